@@ -1,0 +1,66 @@
+// The sending core: commits and the time go in, and paced datagrams come out. It owns no socket or clock.
+#pragma once
+
+#include <functional>
+
+#include "broadcast/air_settings.h"
+#include "record/commit.h"
+#include "store/store.h"
+#include "wire/frames.h"
+#include "wire/keys.h"
+
+namespace kestrel {
+
+struct AirStatus {
+  bool sending = false;
+  Duration cycle{};
+  Duration backlog{};  ///< How long the reports still queued will take to send.
+  std::vector<DiskPlan> disks;
+  std::vector<Mark> marks;
+  bool second_chances = false;
+  std::vector<std::pair<std::string, std::uint64_t>> bytes_sent;  ///< By use, since start.
+};
+
+/// Every server runs one and feeds it every commit, so that a standby can take over at once.
+/// Calls must not overlap each other or a change to the store.
+class Broadcaster {
+ public:
+  /// Runs a slow job that touches nothing shared, on another thread or at once.
+  using Executor = std::function<void(std::function<void()>)>;
+
+  /// `store` must outlive the broadcaster. Make a new one when the store is replaced from a checkpoint.
+  Broadcaster(FeedId feed, Lineage lineage, const SigningKey& key, AirSettings settings, const Store& store,
+              Executor executor);
+  ~Broadcaster();
+
+  /// Call straight after each Store::apply, during replay too.
+  void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now);
+
+  /// Starts sending, with the reports after `heard`, as far back as the last kOnAirDeadline of commits.
+  void take_over(Epoch epoch, Version heard, Instant now);
+  void stand_down();
+
+  /// Appends the datagrams that are due. Call at next_poll() and after a commit, on standbys too. It sends
+  /// nothing while its last commit is older than kTakeoverTimeout, and never makes up for lost time.
+  void poll(Instant now, std::vector<Bytes>& datagrams);
+  [[nodiscard]] Instant next_poll() const;
+
+  /// How often to commit an entry, empty or not.
+  [[nodiscard]] Duration report_interval() const;
+  /// Whether the next commit, stamped `time`, should be a mark.
+  [[nodiscard]] bool wants_mark(FeedTime time) const;
+  /// The most bytes of changes that one commit may ever have on this link.
+  [[nodiscard]] std::size_t largest_report() const;
+  /// The most that the next commit may have without risk to the on-air deadline or the disks' share.
+  [[nodiscard]] std::size_t report_room() const;
+
+  void change_settings(AirSettings settings);
+  void change_key(const SigningKey& key);
+  [[nodiscard]] AirStatus status() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_part(codec LINKS kestrel_record)

@@ -1,0 +1,106 @@
+// Reading and writing the primitives of our binary formats. Fixed-width numbers are little-endian.
+#pragma once
+
+#include <bit>
+#include <concepts>
+#include <cstring>
+#include <limits>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "record/basics.h"
+
+namespace kestrel {
+
+static_assert(std::endian::native == std::endian::little);
+
+using Bytes = std::vector<std::uint8_t>;
+using ByteView = std::span<const std::uint8_t>;
+
+inline ByteView as_bytes(std::string_view text) {
+  return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
+}
+inline std::string_view as_text(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+constexpr std::uint64_t zigzag(std::int64_t number) {
+  return (static_cast<std::uint64_t>(number) << 1U) ^ static_cast<std::uint64_t>(number >> 63);
+}
+constexpr std::int64_t unzigzag(std::uint64_t code) {
+  return static_cast<std::int64_t>((code >> 1U) ^ (0 - (code & 1U)));
+}
+
+/// Appends to a buffer that outlives it.
+class Writer {
+ public:
+  explicit Writer(Bytes& out) : out_(out) {}
+
+  template <std::integral Number>
+  void fixed(Number number) {
+    out_.resize(out_.size() + sizeof number);
+    std::memcpy(out_.data() + out_.size() - sizeof number, &number, sizeof number);
+  }
+  void varint(std::uint64_t number) {
+    for (; number >= 0x80; number >>= 7U) out_.push_back(static_cast<std::uint8_t>(number | 0x80U));
+    out_.push_back(static_cast<std::uint8_t>(number));
+  }
+  void signed_varint(std::int64_t number) { varint(zigzag(number)); }
+  void raw(ByteView bytes) { out_.insert(out_.end(), bytes.begin(), bytes.end()); }
+  void sized(ByteView bytes) {
+    varint(bytes.size());
+    raw(bytes);
+  }
+  void text(std::string_view characters) { sized(as_bytes(characters)); }
+
+ private:
+  Bytes& out_;
+};
+
+/// Reads from bytes that outlive it, and throws FormatError rather than pass their end.
+class Reader {
+ public:
+  explicit Reader(ByteView bytes) : rest_(bytes) {}
+
+  [[nodiscard]] bool done() const { return rest_.empty(); }
+  [[nodiscard]] std::size_t remaining() const { return rest_.size(); }
+
+  template <std::integral Number>
+  Number fixed() {
+    Number number;
+    std::memcpy(&number, raw(sizeof number).data(), sizeof number);
+    return number;
+  }
+  std::uint64_t varint() {
+    std::uint64_t number = 0;
+    for (unsigned shift = 0; shift < 64; shift += 7) {
+      const auto byte = fixed<std::uint8_t>();
+      number |= static_cast<std::uint64_t>(byte & 0x7FU) << shift;
+      if (byte < 0x80) return number;
+    }
+    throw FormatError("a number is longer than 64 bits");
+  }
+  /// A varint that must not exceed `most`.
+  template <std::unsigned_integral Number = std::size_t>
+  Number bounded(std::uint64_t most = std::numeric_limits<Number>::max()) {
+    const std::uint64_t number = varint();
+    if (number > most) throw FormatError("a number is out of range");
+    return static_cast<Number>(number);
+  }
+  std::int64_t signed_varint() { return unzigzag(varint()); }
+  ByteView raw(std::size_t count) {
+    if (count > rest_.size()) throw FormatError("the data ends early");
+    const ByteView bytes = rest_.first(count);
+    rest_ = rest_.subspan(count);
+    return bytes;
+  }
+  ByteView sized() { return raw(varint()); }
+  std::string_view text() { return as_text(sized()); }
+  ByteView rest() { return raw(rest_.size()); }
+
+ private:
+  ByteView rest_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_part(store LINKS kestrel_record)

@@ -1,0 +1,116 @@
+// What goes into the terminal's core, and what comes out.
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "record/schema.h"
+#include "wire/block_receiver.h"
+
+namespace kestrel {
+
+struct CoreSettings {
+  FeedId feed = 0;
+  PublicKey root_key{};
+  std::size_t cache_bytes = 64'000'000;
+  Duration link_delay{};                           ///< The least time from the sender to here.
+  Duration clock_bound = std::chrono::seconds(2);  ///< How wrong the corrected wall clock may be at start.
+};
+
+/// What must survive a restart.
+struct Remembered {
+  Lineage lineage = 0;          ///< With `floor`: no answer so far has been later than this.
+  FeedTime floor;               ///< Written a little ahead, so that answers need not wait for the disk.
+  Duration clock_correction{};  ///< Feed time less the wall clock.
+  std::uint32_t key_serial = 0;
+};
+
+using ReadId = std::uint64_t;
+using PinId = std::uint64_t;
+
+struct Query {
+  std::vector<std::string> keys;
+  std::optional<std::string> prefix;  ///< Reads the keys that start with this, instead of `keys`.
+  std::size_t limit = 1000;           ///< The most keys that a prefix gives.
+  /// By name. Nothing means whole records.
+  std::optional<std::vector<std::string>> fields;
+  std::optional<PinId> pin;  ///< Not with a prefix.
+};
+
+struct CoreAnswer {
+  Lineage lineage = 0;
+  Version version = 0;
+  FeedTime time;
+  Duration age{};
+  std::vector<std::string> silent_publishers;
+  std::shared_ptr<const Schema> schema;
+  std::vector<FieldIndex> fields;  ///< Those asked for, in the order asked.
+  std::vector<std::string> keys;   ///< As asked, or in order for a prefix.
+  /// For each key: one value for each of `fields`, or nothing if the key is absent at this version.
+  std::vector<std::optional<std::vector<Value>>> records;
+};
+
+enum class Condition : std::uint8_t {
+  kLive,
+  // Waiting.
+  kTuningIn,     ///< No beacon yet, or no version later than the start plus the clock bound.
+  kCollecting,   ///< Some items have not come by yet.
+  kSavingFloor,  ///< The floor on disk does not cover the answer yet.
+  kAwaitingMark,
+  // Stale.
+  kNoSignal,
+  kUnknownFormat,
+  kWrongKey,
+  kOtherFeed,
+  kGap,
+  kTooOld,     ///< The newest version is older than two cycles, or than one already returned.
+  kClockSkew,  ///< The wall clock and the feed disagree by more than the bound.
+  // Final for this read.
+  kAborted,  ///< The pin's mark has left the air, grown too old or been missed, or the lineage changed.
+  kRefused,  ///< An unknown field, or more than the cache can hold.
+};
+
+struct Pending {
+  Condition condition = Condition::kCollecting;
+  std::string reason;  ///< A sentence for people.
+  std::size_t records_held = 0;
+  std::size_t records_wanted = 0;
+  Duration expected_wait{};  ///< Zero if unknown.
+};
+
+using Outcome = std::variant<CoreAnswer, Pending>;
+
+struct CoreEvent {
+  enum class Kind : std::uint8_t {
+    kGapOpened,     ///< Nothing is served from here on.
+    kGapRepaired,   ///< Every missed report arrived, and the whole cache is good.
+    kGapAbandoned,  ///< The terminal skipped ahead. Every item is suspect until revalidated or reloaded.
+    kNewLineage,    ///< The cache was dropped.
+  };
+  Kind kind = Kind::kGapOpened;
+  Instant at;
+  Version version = 0;  ///< The terminal's version after the event.
+};
+
+struct CoreStatus {
+  Condition condition = Condition::kTuningIn;
+  std::string reason;
+  Lineage lineage = 0;
+  Version version = 0;
+  FeedTime time;
+  Duration age{};
+  Duration cycle{};
+  Duration clock_skew{};
+  std::uint64_t record_count = 0;  ///< In the feed.
+  std::size_t pages_on_air = 0;    ///< Counted once for each group.
+  std::size_t pages_held = 0;      ///< Those that are current.
+  std::size_t pages_suspect = 0;
+  std::size_t cache_bytes = 0;
+  std::uint64_t gaps = 0;
+  std::uint64_t gaps_abandoned = 0;
+  std::uint64_t pages_revalidated = 0;
+  std::uint64_t pages_loaded = 0;  ///< Those that were missing or suspect.
+  ReceiverCounters receiver;
+};
+
+}  // namespace kestrel

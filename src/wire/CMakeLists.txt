@@ -1,0 +1,1 @@
+kestrel_part(wire LINKS kestrel_record PACKAGES libisal libsodium)

@@ -1,0 +1,43 @@
+// Rebuilds and verifies blocks from datagrams that may be lost, repeated, reordered, damaged or foreign.
+#pragma once
+
+#include <optional>
+
+#include "wire/block_encoder.h"
+
+namespace kestrel {
+
+struct Block {
+  BlockLabel label;
+  ByteView payload;  ///< Good until the receiver's next call.
+  Instant arrival;   ///< Of the datagram that completed it.
+};
+
+struct ReceiverCounters {
+  std::uint64_t datagrams = 0;
+  std::uint64_t damaged = 0;  ///< Truncated, or with a bad checksum.
+  std::uint64_t other_feed = 0;
+  std::uint64_t unknown_format = 0;
+  std::uint64_t bad_signature = 0;  ///< Blocks, including those under an unknown or retired key.
+  std::uint64_t blocks = 0;
+  std::uint64_t blocks_repaired = 0;
+  std::uint64_t blocks_lost = 0;
+};
+
+class BlockReceiver {
+ public:
+  /// Refuses signing keys below `least_key_serial`.
+  BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial);
+
+  /// Gives the block that this datagram completes, once, and only if its signature holds.
+  std::optional<Block> receive(ByteView datagram, Instant arrival);
+
+  /// Gives up blocks that can no longer complete.
+  void expire(Instant now);
+
+  [[nodiscard]] std::uint32_t key_serial() const;
+  [[nodiscard]] std::size_t memory_bytes() const;
+  [[nodiscard]] const ReceiverCounters& counters() const;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,24 @@
+// The keys that sign the air. Terminals hold only the root's public key, which certifies signing keys.
+#pragma once
+
+#include <array>
+
+#include "record/bytes.h"
+
+namespace kestrel {
+
+using PublicKey = std::array<std::uint8_t, 32>;
+using KeySeed = std::array<std::uint8_t, 32>;  ///< The secret from which an Ed25519 key pair follows.
+
+/// A signing key, with the root's signature over its public half, its serial and the feed's id.
+struct SigningKey {
+  KeySeed seed{};
+  std::uint32_t serial = 1;  ///< A terminal that has heard a higher serial refuses this key.
+  std::array<std::uint8_t, 64> certificate{};
+};
+
+KeySeed random_seed();
+PublicKey public_key_of(const KeySeed& seed);
+SigningKey certify(const KeySeed& root, FeedId feed, const KeySeed& seed, std::uint32_t serial);
+
+}  // namespace kestrel
