@@ -1,0 +1,84 @@
+// What a read asks for and what it gets. Everything here is a plain value that owns its data.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+namespace kestrel {
+inline namespace v1 {
+
+/// Exactly `digits` / 10^`scale`. Two are equal only if they are written alike.
+struct Decimal {
+  std::int64_t digits = 0;
+  std::uint8_t scale = 0;
+
+  bool operator==(const Decimal&) const = default;
+};
+
+using Timestamp = std::chrono::sys_time<std::chrono::nanoseconds>;
+using Blob = std::vector<std::uint8_t>;
+
+/// One field of one record: no value, or an int, decimal, timestamp, text or bytes.
+using Cell = std::variant<std::monostate, std::int64_t, Decimal, Timestamp, std::string, Blob>;
+
+/// Spells a cell as publishers do: timestamps in nanoseconds, bytes in hex, and no value as "".
+std::string to_text(const Cell& cell);
+
+struct FieldInfo {
+  enum class Type : std::uint8_t { kInt, kDecimal, kTimestamp, kText, kBytes };
+  std::string name;
+  Type type = Type::kText;
+  std::uint8_t scale = 0;  ///< A decimal's digits after the point.
+  std::uint8_t group =
+      0;  ///< 0 is the key. Group 1 airs most often and is the first to be kept in the cache.
+};
+
+struct FeedInfo {
+  std::uint32_t schema_version = 0;
+  std::vector<FieldInfo> fields;  ///< The key first.
+  std::string valuation;          ///< How the feed says to value a portfolio, as JSON. May be empty.
+};
+
+/// Named keys, or all that start with a prefix.
+struct Request {
+  std::vector<std::string> keys;
+  std::optional<std::vector<std::string>> fields;  ///< By name. Nothing means whole records, key first.
+  std::optional<std::string> prefix;               ///< Instead of `keys`. Gives keys in byte order.
+  std::size_t limit = 1000;                        ///< The most keys that a prefix gives.
+
+  bool operator==(const Request&) const = default;
+};
+
+/// The one committed version that an answer comes from.
+struct Stamp {
+  std::uint64_t lineage = 0;  ///< Answers are ordered by lineage, then version.
+  std::uint64_t version = 0;
+  Timestamp time;                              ///< When the feed committed it.
+  std::chrono::nanoseconds age{};              ///< How old it was when the answer was made.
+  std::vector<std::string> silent_publishers;  ///< Past their deadline: their values may be frozen.
+};
+
+struct Record {
+  std::string key;
+  bool present = false;     ///< False means that the key is certainly not listed at this version.
+  std::vector<Cell> cells;  ///< One for each of the answer's fields. Empty if the key is absent.
+
+  bool operator==(const Record&) const = default;
+};
+
+struct Answer {
+  Stamp stamp;
+  std::vector<FieldInfo> fields;  ///< In the order asked.
+  std::vector<Record> records;    ///< One for each key asked, in the order asked.
+
+  /// Where a field stands in each record's cells. Throws Refused if it was not read.
+  [[nodiscard]] std::size_t column(std::string_view field) const;
+};
+
+}  // namespace v1
+}  // namespace kestrel

@@ -1,0 +1,35 @@
+// The seam between the sockets and the rest of a terminal, for other receivers, recorders and test links.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "kestrel/status.h"
+
+namespace kestrel {
+inline namespace v1 {
+
+struct Packet {
+  std::span<const std::uint8_t> bytes;  ///< One UDP payload. Good only during the call that hands it over.
+  BootTime arrival;       ///< When it reached this machine. An answer's age is measured from it.
+  std::uint8_t line = 0;  ///< Which of the terminal file's lines carried it.
+};
+
+using PacketSink = std::function<void(const Packet&)>;
+
+/// Owned by its terminal and called only from the receiver thread. Packets may be lost, repeated, reordered
+/// or damaged: the terminal trusts nothing but their signatures and their arrival times.
+class PacketSource {
+ public:
+  virtual ~PacketSource() = default;
+
+  /// Hands over what has arrived, without blocking. Called about every 10 ms. A source that holds a packet
+  /// back copies it, and gives it later with the time at which it should have arrived.
+  virtual void drain(const PacketSink& sink) = 0;
+
+  /// Packets lost so far on this machine, because they were not drained in time.
+  [[nodiscard]] virtual std::uint64_t overflows() const { return 0; }
+};
+
+}  // namespace v1
+}  // namespace kestrel

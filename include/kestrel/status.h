@@ -1,0 +1,124 @@
+// Why there is no answer yet, how the terminal is doing, and what calls throw. All are plain values.
+#pragma once
+
+#include <stdexcept>
+
+#include "kestrel/answer.h"
+
+namespace kestrel {
+inline namespace v1 {
+
+/// Linux's CLOCK_BOOTTIME: it never steps, counts suspend, and is shared by a machine's processes.
+struct BootClock {
+  using duration = std::chrono::nanoseconds;  // NOLINT(readability-identifier-naming): <chrono>'s name
+  static std::chrono::time_point<BootClock> now();
+};
+using BootTime = std::chrono::time_point<BootClock>;
+
+enum class Readiness : std::uint8_t {
+  kLive,
+  kWaiting,  ///< The feed is heard, or may yet be, and the answer is on its way.
+  kStale,    ///< The terminal cannot vouch for what it holds.
+};
+
+enum class Cause : std::uint8_t {
+  kNone,
+  // Waiting.
+  kTuningIn,
+  kCollecting,
+  kSavingFloor,
+  kAwaitingMark,
+  kContended,  ///< Other calls on this terminal keep returning later versions first.
+  // Stale.
+  kNoSignal,
+  kUnknownFormat,
+  kWrongKey,
+  kOtherFeed,
+  kGap,
+  kTooOld,
+  kClockSkew,
+};
+
+/// Stable lower-case names, such as "waiting" and "no_signal".
+std::string_view name_of(Readiness readiness);
+std::string_view name_of(Cause cause);
+
+struct Progress {
+  Readiness readiness = Readiness::kLive;
+  Cause cause = Cause::kNone;
+  std::string reason;  ///< A sentence for people.
+  std::size_t records_held = 0;
+  std::size_t records_wanted = 0;
+  std::chrono::nanoseconds expected_wait{};  ///< Zero if unknown.
+};
+
+/// A named count for monitoring. docs/terminal.md lists them. The views last as long as the program.
+struct Reading {
+  std::string_view name;
+  std::string_view meaning;
+  bool cumulative = true;  ///< It only ever rises.
+  std::uint64_t value = 0;
+};
+
+struct TerminalStatus {
+  Progress progress;  ///< Of the terminal as a whole. Its records are not counted.
+  Stamp stamp;        ///< The newest version heard, without its silent publishers.
+  std::chrono::nanoseconds cycle{};
+  std::chrono::nanoseconds clock_skew{};
+  std::vector<Reading> readings;
+  std::vector<std::string> warnings;  ///< Things to fix, such as a small socket buffer or a failing disk.
+
+  /// Throws Refused if there is no such reading.
+  [[nodiscard]] std::uint64_t reading(std::string_view name) const;
+};
+
+struct TerminalEvent {
+  enum class Kind : std::uint8_t {
+    kReadable,      ///< Answers now come from this version. Versions that arrive together give one event.
+    kGapOpened,     ///< Nothing is served from here on.
+    kGapRepaired,   ///< Every missed version arrived, and the whole cache is good.
+    kGapAbandoned,  ///< The terminal skipped ahead. Every item is suspect until revalidated or reloaded.
+    kNewLineage,    ///< The feed's history was replaced, and the cache dropped.
+    kEventsLost,    ///< The listener fell behind, and events before this one were dropped.
+  };
+  Kind kind = Kind::kReadable;
+  BootTime at;
+  std::uint64_t lineage = 0;
+  std::uint64_t version = 0;  ///< The terminal's version after the event.
+};
+
+class TerminalError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// The deadline passed while the terminal was waiting or stale.
+class Unavailable : public TerminalError {
+ public:
+  explicit Unavailable(Progress last);
+  [[nodiscard]] const Progress& progress() const { return progress_; }
+
+ private:
+  Progress progress_;
+};
+
+/// A stop was requested, or the terminal was closed.
+class Cancelled : public TerminalError {
+ public:
+  using TerminalError::TerminalError;
+};
+
+/// A pinned snapshot can no longer be read. Another may be pinned.
+class Aborted : public TerminalError {
+ public:
+  using TerminalError::TerminalError;
+};
+
+/// Asking again will not help: an unknown field, more than the cache can hold, or bad settings.
+class Refused : public TerminalError {
+ public:
+  using TerminalError::TerminalError;
+};
+
+}  // namespace v1
+}  // namespace kestrel

@@ -1,0 +1,141 @@
+// A terminal: it listens to one feed, never transmits, and answers each read from one committed version.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <stop_token>
+
+#include "kestrel/packet_source.h"
+
+namespace kestrel {
+inline namespace v1 {
+
+/// How long a call may take. Past the deadline it throws Unavailable, and on a stop it throws Cancelled.
+/// A deadline that has already passed still gets an answer that is in hand.
+struct Wait {
+  using Clock = std::chrono::steady_clock;
+
+  // NOLINTBEGIN(google-explicit-constructor): so that a call can be given `5s`
+  Wait(Clock::time_point until, std::stop_token token = {}) : deadline(until), stop(std::move(token)) {}
+  template <class Count, class Unit>
+  Wait(std::chrono::duration<Count, Unit> timeout, std::stop_token token = {})
+      : Wait(after(timeout), std::move(token)) {}
+  // NOLINTEND(google-explicit-constructor)
+
+  Clock::time_point deadline;
+  std::stop_token stop;
+  /// Called on the caller's thread when the cause of a wait changes, and about ten times a second.
+  std::function<void(const Progress&)> on_progress;
+
+ private:
+  static Clock::time_point after(std::chrono::duration<double> timeout);
+};
+
+/// The reads of one function transaction. All come from one version. Good only inside that function.
+class Transaction {
+ public:
+  virtual ~Transaction() = default;
+  /// The answer lasts until the function returns. On a miss this throws, to start the function again.
+  virtual const Answer& read(const Request& request) = 0;
+};
+
+/// A pinned snapshot: any number of reads, minutes apart, at one mark. Copies share the pin, which the last
+/// of them releases. It may be used from many threads.
+class Snapshot {
+ public:
+  struct Inner;
+  explicit Snapshot(std::shared_ptr<Inner> inner) : inner_(std::move(inner)) {}
+
+  /// Takes keys, not a prefix. Throws Aborted once the mark has left the air or grown too old.
+  [[nodiscard]] Answer read(const Request& request, const Wait& wait) const;
+
+ private:
+  std::shared_ptr<Inner> inner_;
+};
+
+/// What a watch delivers: an answer when it is live, and otherwise why there is none.
+struct WatchUpdate {
+  Progress progress;
+  std::optional<Answer> answer;
+};
+
+/// A standing request, whose records are kept in hand until the last copy is destroyed. Nothing is queued,
+/// so a slow caller skips ahead. It may be used from many threads.
+class Watch {
+ public:
+  struct Inner;
+  explicit Watch(std::shared_ptr<Inner> inner) : inner_(std::move(inner)) {}
+
+  /// The answer at the newest version, whether or not it has been given before.
+  [[nodiscard]] Answer read(const Wait& wait) const;
+  /// Waits for news since the last next(): a later version, progress, going stale or recovering.
+  /// Gives nothing at the deadline.
+  [[nodiscard]] std::optional<WatchUpdate> next(const Wait& wait) const;
+
+ private:
+  std::shared_ptr<Inner> inner_;
+};
+
+/// A place in the terminal's events, of which the latest thousand are kept. For one thread at a time.
+class EventStream {
+ public:
+  struct Inner;
+  explicit EventStream(std::shared_ptr<Inner> inner) : inner_(std::move(inner)) {}
+
+  /// Waits for events and gives all since the last call, oldest first. Gives none at the deadline.
+  [[nodiscard]] std::vector<TerminalEvent> next(const Wait& wait);
+
+ private:
+  std::shared_ptr<Inner> inner_;
+};
+
+/// Overrides for the terminal file.
+struct TerminalOptions {
+  std::optional<std::filesystem::path> state_folder;  ///< One terminal at a time may use it.
+  std::optional<std::size_t> cache_bytes;
+  /// Given the sockets, gives the source to use instead. It may wrap them or drop them.
+  std::function<std::unique_ptr<PacketSource>(std::unique_ptr<PacketSource> sockets)> wrap_source;
+};
+
+/// Every call may be made from any thread. Watches, snapshots and event streams may outlive their terminal:
+/// their calls then throw Cancelled. The versions that one terminal returns never go backwards, even across
+/// restarts. Only a pinned snapshot stays at its own version.
+class Terminal {
+ public:
+  /// Starts listening, and returns without waiting for the feed. Throws Refused.
+  explicit Terminal(const std::filesystem::path& terminal_file, const TerminalOptions& options = {});
+  Terminal(const Terminal&) = delete;
+  Terminal& operator=(const Terminal&) = delete;
+  ~Terminal();
+
+  /// Cancels all calls, saves the cache and releases the state folder. The destructor does the same.
+  void close();
+
+  /// A declared read or a prefix scan, at the newest version.
+  [[nodiscard]] Answer read(const Request& request, const Wait& wait);
+
+  /// Runs a function whose reads depend on each other, until one run has seen a single, current version.
+  /// Only the last run counts, so it should do nothing but compute, and read only through its argument.
+  Stamp transact(const std::function<void(Transaction&)>& function, const Wait& wait);
+
+  /// Throws Refused at once if the keys cannot fit the cache.
+  [[nodiscard]] Watch watch(const Request& request);
+
+  /// Pins the first mark at or after `time`, which is the same for every terminal, or else the next mark.
+  [[nodiscard]] Snapshot pin(std::optional<Timestamp> time = {});
+  /// Runs a function on the next mark. If that aborts, runs it on a later one, after a random pause.
+  void with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait);
+
+  [[nodiscard]] FeedInfo feed(const Wait& wait);
+  [[nodiscard]] TerminalStatus status() const;
+  /// Starts at the oldest event still kept.
+  [[nodiscard]] EventStream events();
+
+  struct Inner;
+
+ private:
+  std::shared_ptr<Inner> inner_;
+};
+
+}  // namespace v1
+}  // namespace kestrel
