@@ -8,6 +8,8 @@ namespace kestrel {
 inline constexpr std::size_t kMaxKeyBytes = 128;
 inline constexpr std::size_t kMaxRecordBytes = 16 * 1024;  ///< Text and bytes, plus 8 for each number.
 inline constexpr std::size_t kMaxFields = 256;
+inline constexpr std::size_t kMaxFieldNameBytes = 64;
+inline constexpr std::uint8_t kMaxScale = 18;
 inline constexpr std::size_t kMaxGroups = 64;  ///< The key's own group included.
 inline constexpr std::size_t kMaxPages = 1 << 20;
 

@@ -13,6 +13,9 @@ enum class FieldType : std::uint8_t { kInt, kDecimal, kTimestamp, kText, kBytes 
 
 constexpr bool is_textual(FieldType type) { return type == FieldType::kText || type == FieldType::kBytes; }
 
+/// As a schema.json spells it.
+std::string_view type_name(FieldType type);
+
 struct Field {
   std::string name;
   FieldType type = FieldType::kText;
@@ -30,7 +33,7 @@ inline constexpr GroupIndex kFirstGroup = 1;
 /// A later version of a schema only appends fields and groups, so data coded under an earlier one stays good.
 struct Schema {
   std::uint32_t version = 1;
-  std::vector<Field> fields;  ///< The key first. Its value is always a string, whatever its declared type.
+  std::vector<Field> fields;  ///< The key first. It is held as text, whatever its declared type.
   /// Every field once, each group in ascending order: the key alone, then the others, most wanted first.
   std::vector<std::vector<FieldIndex>> groups;
   std::string valuation;  ///< How a portfolio is valued, as JSON. Empty if the feed does not say.
@@ -42,6 +45,11 @@ struct Schema {
 
   bool operator==(const Schema&) const = default;
 };
+
+/// Each throws InputError for what breaks a limit or a rule stated above.
+void check_fields(const std::vector<Field>& fields);
+void check_schema(const Schema& schema);
+void check_key(std::string_view key);
 
 /// Reads a schema.json, and groups the fields that it leaves out. Throws InputError.
 Schema schema_from_json(std::string_view json);
