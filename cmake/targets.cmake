@@ -31,6 +31,9 @@ if(KESTREL_SANITIZE)
   add_link_options(-fsanitize=address,undefined)
 endif()
 
+# Every part under src/, for the program that holds them all.
+add_library(kestrel_parts INTERFACE)
+
 # Builds the current folder as the library kestrel_<name>, and its *_test.cpp files as the test <name>_test.
 # LINKS names CMake targets, PACKAGES names pkg-config modules, and TEST_LINKS what the tests alone need.
 function(kestrel_part name)
@@ -51,6 +54,9 @@ function(kestrel_part name)
   endif()
   target_include_directories(kestrel_${name} ${scope} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(kestrel_${name} ${scope} ${part_LINKS} Threads::Threads)
+  if(CMAKE_CURRENT_SOURCE_DIR MATCHES "^${PROJECT_SOURCE_DIR}/src/")
+    target_link_libraries(kestrel_parts INTERFACE kestrel_${name})
+  endif()
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test kestrel_${name} ${part_TEST_LINKS} GTest::gmock GTest::gtest_main)

@@ -1,0 +1,1 @@
+kestrel_part(config LINKS kestrel_record PACKAGES tomlplusplus)

@@ -1,0 +1,26 @@
+// A terminal's settings, from the terminal.toml that `kestrel create` writes.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "config/address.h"
+#include "wire/keys.h"
+
+namespace kestrel {
+
+struct TerminalConfig {
+  FeedId feed = 0;
+  PublicKey root_key{};
+  std::vector<Line> lines;  ///< One or two.
+  std::size_t cache_bytes = 64'000'000;
+  Duration link_delay{};
+  Duration clock_bound = std::chrono::seconds(2);
+  /// The file's `state_folder`, or else kestrel/<feed id> under $XDG_STATE_HOME or ~/.local/state.
+  std::filesystem::path state_folder;
+};
+
+/// Relative paths in the file are taken from its folder. Throws InputError.
+TerminalConfig load_terminal_config(const std::filesystem::path& file);
+
+}  // namespace kestrel

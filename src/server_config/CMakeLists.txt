@@ -1,0 +1,1 @@
+kestrel_part(server_config LINKS kestrel_config)

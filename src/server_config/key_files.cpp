@@ -1,0 +1,48 @@
+#include "server_config/key_files.h"
+
+#include <fmt/core.h>
+
+#include "config/settings_table.h"
+
+namespace kestrel {
+namespace {
+constexpr std::int64_t kKeyFileFormat = 1;
+}  // namespace
+
+SigningKey read_signing_key(const std::filesystem::path& file) {
+  const auto table = SettingsTable::load(file);
+  table.require_format(kKeyFileFormat);
+  table.allow_only({"format", "serial", "seed", "certificate"});
+  SigningKey key;
+  key.serial = static_cast<std::uint32_t>(table.integer("serial", 1, UINT32_MAX));
+  table.hex("seed", key.seed);
+  table.hex("certificate", key.certificate);
+  return key;
+}
+
+std::string signing_key_text(const SigningKey& key) {
+  return fmt::format(
+      "# The secret key that signs the air. Only the feed's servers may hold it.\n"
+      "format = {}\nserial = {}\nseed = \"{}\"\ncertificate = \"{}\"\n",
+      kKeyFileFormat, key.serial, to_hex(key.seed), to_hex(key.certificate));
+}
+
+RootKey read_root_key(const std::filesystem::path& file) {
+  const auto table = SettingsTable::load(file);
+  table.require_format(kKeyFileFormat);
+  table.allow_only({"format", "feed_id", "last_serial", "root_seed"});
+  RootKey key;
+  key.feed = table.feed_id("feed_id");
+  key.last_serial = static_cast<std::uint32_t>(table.integer("last_serial", 1, UINT32_MAX - 1));
+  table.hex("root_seed", key.seed);
+  return key;
+}
+
+std::string root_key_text(const RootKey& key) {
+  return fmt::format(
+      "# The feed's secret root key. Keep it offline: only `kestrel rotate-key` needs it.\n"
+      "format = {}\nfeed_id = \"{}\"\nlast_serial = {}\nroot_seed = \"{}\"\n",
+      kKeyFileFormat, feed_id_text(key.feed), key.last_serial, to_hex(key.seed));
+}
+
+}  // namespace kestrel

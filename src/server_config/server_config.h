@@ -1,0 +1,78 @@
+// A server's settings, from the server.toml in its bundle.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "broadcast/air_settings.h"
+#include "config/address.h"
+#include "wire/keys.h"
+
+namespace kestrel {
+
+/// One of the feed's servers. It listens on `host` alone.
+struct ServerAddress {
+  std::string name;
+  std::string host = "127.0.0.1";
+  std::uint16_t resp_port = 0;
+  std::uint16_t status_port = 0;  ///< HTTP.
+  std::uint16_t peer_port = 0;    ///< Between `kestrel serve` processes.
+  std::uint16_t etcd_client_port = 0;
+  std::uint16_t etcd_peer_port = 0;
+  std::uint16_t supervisor_port = 0;  ///< Between the supervisors of the etcd members.
+
+  bool operator==(const ServerAddress&) const = default;
+};
+
+struct AirConfig {
+  AirSettings settings;                ///< `popular_keys` is left for the server to read from its file.
+  std::optional<Line> multicast;       ///< The group to send to.
+  int ttl = 1;                         ///< For multicast.
+  std::vector<HostPort> destinations;  ///< Unicast copies, for relays.
+  Line monitor;                        ///< Where this server listens to the air. By default, `multicast`.
+  Duration link_delay{};               ///< The least time from the sender to a monitor.
+};
+
+struct PublisherConfig {
+  std::string name;
+  std::string credential;
+  std::vector<std::string> key_prefixes;     ///< Empty allows every key.
+  std::vector<std::string> fields;           ///< Empty allows every field.
+  std::optional<Duration> silence_deadline;  ///< Without one, it is never reported silent.
+};
+
+/// PEM files. The certificate names this server's host, and serves for both ends of a connection.
+struct TlsFiles {
+  std::filesystem::path authority;
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+struct ServerConfig {
+  std::string name;  ///< One of `servers`.
+  FeedId feed = 0;
+  PublicKey root_key{};
+  std::filesystem::path data_folder;
+  std::filesystem::path signing_key_file;
+  std::optional<std::filesystem::path> popularity_file;
+  std::vector<ServerAddress> servers;  ///< 1, 3 or 5, in the same order on every server.
+  AirConfig air;
+  std::vector<PublisherConfig> publishers;  ///< With none, anybody may publish. That needs loopback.
+  std::optional<TlsFiles> tls;              ///< Always present if any server is off loopback.
+
+  [[nodiscard]] const ServerAddress& self() const;
+  [[nodiscard]] bool on_loopback() const;
+
+  [[nodiscard]] std::filesystem::path checkpoint_folder() const { return data_folder / "checkpoints"; }
+  /// An empty file that `kestrel create` and `kestrel restore` leave. Nothing else permits a new etcd
+  /// cluster.
+  [[nodiscard]] std::filesystem::path new_cluster_marker() const { return data_folder / "new-cluster"; }
+};
+
+/// Relative paths in the file are taken from its folder, and come back absolute. Throws InputError.
+ServerConfig load_server_config(const std::filesystem::path& file);
+/// The same, for text that stands for the contents of `file`.
+ServerConfig parse_server_config(std::string_view text, const std::filesystem::path& file);
+
+}  // namespace kestrel

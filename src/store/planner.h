@@ -1,0 +1,34 @@
+// Turns publishers' batches into the changes of one version.
+#pragma once
+
+#include "record/batch.h"
+#include "store/store.h"
+
+namespace kestrel {
+
+struct Plan {
+  Changes changes;              ///< Every edit is absolute, and alters its field.
+  std::vector<Value> previous;  ///< What each edit replaces, for encode_changes.
+};
+
+/// Plans the version after the store's. The store must outlive the planner, and not change meanwhile.
+/// As in Redis, a key is listed while it has a value in some field: clearing the last one delists it.
+/// A kSet that names the key field alone, or only fields without values, lists the key all the same.
+class Planner {
+ public:
+  explicit Planner(const Store& store);
+  ~Planner();
+
+  /// Takes a batch after those taken so far, and gives one result for each command. If a key, a field or
+  /// a record is beyond the limits or the schema, it throws InputError and the batch has no effect.
+  std::vector<CommandResult> add(const Batch& batch);
+
+  /// The net effect of the batches so far. More may be added afterwards.
+  [[nodiscard]] Plan plan() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel
