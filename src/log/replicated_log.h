@@ -14,6 +14,7 @@ struct LogHead {
   Epoch epoch = 0;
   std::string holder;
   Version version = 0;
+  Lineage lineage = 0;  ///< State of another lineage must not be continued from this log.
 };
 
 enum class LogResult : std::uint8_t {
@@ -40,10 +41,13 @@ class ReplicatedLog {
   virtual ~ReplicatedLog() = default;
 
   /// Delivers every entry after `applied`, and outlasts restarts of the members. Null stops following.
+  /// Once it returns, the earlier listener hears no more. A listener may call it.
   virtual void follow(Version applied, LogListener* listener) = 0;
-  /// Commits if the epoch is `epoch` and the head is `version - 1`.
+  /// Commits if the epoch is `epoch` and the head is `version - 1`. After kUnknown, call again
+  /// with the same bytes: that gives kCommitted if either call committed.
   virtual LogResult append(Epoch epoch, Version version, ByteView entry, Duration timeout) = 0;
-  /// Moves to the next epoch, if the epoch is `epoch` and the head is `applied`.
+  /// Moves to the next epoch, if the epoch is `epoch` and the head is `applied`. It may be repeated
+  /// likewise.
   virtual LogResult take_over(Epoch epoch, Version applied, const std::string& holder, Duration timeout) = 0;
   /// Writes a marker through the log, and gives the head as of that write.
   virtual std::optional<LogHead> write_marker(Duration timeout) = 0;

@@ -1,0 +1,1 @@
+kestrel_part(log LINKS kestrel_record)
