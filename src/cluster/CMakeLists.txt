@@ -1,1 +1,1 @@
-kestrel_part(cluster LINKS kestrel_log kestrel_os)
+kestrel_part(cluster LINKS kestrel_log)
