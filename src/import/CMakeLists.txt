@@ -1,0 +1,1 @@
+kestrel_part(import LINKS kestrel_record kestrel_table)

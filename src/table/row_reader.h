@@ -1,0 +1,42 @@
+// Splits separated text (CSV and its relatives) into rows of cells.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "table/text_source.h"
+
+namespace kestrel {
+
+inline constexpr std::size_t kMaxRowBytes = 1 << 20;
+
+struct TableRow {
+  std::uint64_t line = 0;  ///< Where it starts, from 1.
+  std::vector<std::string_view>
+      cells;               ///< Without their quotes, and otherwise as written. Not checked as UTF-8.
+  bool misquoted = false;  ///< Its quotes break RFC 4180, so its cells are not to be trusted.
+};
+
+/// Passes over a byte order mark, a spreadsheet's "sep=;" line, and rows with nothing in any cell.
+class RowReader {
+ public:
+  /// Without a `separator` it takes the one of , ; tab | that gives the first rows the most even shape.
+  explicit RowReader(TextSource source, std::optional<char> separator = std::nullopt);
+  ~RowReader();
+  RowReader(const RowReader&) = delete;
+  RowReader& operator=(const RowReader&) = delete;
+
+  /// Null at the end. The row is good until the next call. Throws InputError.
+  const TableRow* next();
+  [[nodiscard]] char separator() const;
+
+ private:
+  class Parser;
+  std::unique_ptr<Parser> parser_;
+};
+
+/// Without the spaces, tabs and no-break spaces at either end.
+std::string_view trimmed(std::string_view text);
+
+}  // namespace kestrel

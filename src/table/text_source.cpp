@@ -1,0 +1,134 @@
+#include "table/text_source.h"
+
+#include <archive.h>
+#include <archive_entry.h>
+#include <fmt/format.h>
+#include <iconv.h>
+
+#include <cstring>
+#include <memory>
+#include <utility>
+
+#include "record/basics.h"
+#include "record/text.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kPieceBytes = 256 * std::size_t{1024};
+
+class Unpacker {
+ public:
+  explicit Unpacker(const std::filesystem::path& file) {
+    archive_read_support_filter_gzip(archive_.get());
+    archive_read_support_format_zip(archive_.get());
+    archive_read_support_format_raw(archive_.get());
+    archive_read_support_format_empty(archive_.get());
+    if (archive_read_open_filename(archive_.get(), file == "-" ? nullptr : file.c_str(), kPieceBytes) !=
+        ARCHIVE_OK) {
+      const int cause = archive_errno(archive_.get());
+      if (cause <= 0 || cause == EILSEQ) fail();
+      throw InputError("the file cannot be read: " + std::generic_category().message(cause));
+    }
+    ended_ = !next_member();
+  }
+
+  std::string_view next() {
+    if (ended_) return {};
+    const la_ssize_t size = archive_read_data(archive_.get(), piece_.data(), piece_.size());
+    if (size < 0) fail();
+    total_ += static_cast<std::uint64_t>(size);
+    if (total_ > kMaxTableBytes)
+      throw InputError(fmt::format("the file passes {} GiB", kMaxTableBytes >> 30U));
+    ended_ = size == 0;
+    if (ended_ && next_member()) throw InputError("the zip holds several files: unpack the one to be read");
+    return {piece_.data(), static_cast<std::size_t>(size)};
+  }
+
+ private:
+  /// Passes over folders and what macOS adds.
+  bool next_member() {
+    for (archive_entry* entry = nullptr;;) {
+      const int status = archive_read_next_header(archive_.get(), &entry);
+      if (status == ARCHIVE_EOF) return false;
+      if (status < ARCHIVE_WARN) fail();
+      const char* path = archive_entry_pathname(entry);
+      const std::string_view name = path == nullptr ? "" : path;
+      if (name == "[Content_Types].xml" || name.starts_with("xl/") || name.starts_with("_rels/")) {
+        throw InputError("the file is a spreadsheet: save it as CSV");
+      }
+      if (archive_entry_filetype(entry) != AE_IFDIR && !name.starts_with("__MACOSX/")) return true;
+    }
+  }
+
+  [[noreturn]] void fail() const {
+    const char* cause = archive_error_string(archive_.get());
+    throw InputError(
+        fmt::format("the file is damaged or cut short ({})", cause == nullptr ? "no detail" : cause));
+  }
+
+  std::unique_ptr<archive, decltype(&archive_read_free)> archive_{archive_read_new(), archive_read_free};
+  std::string piece_ = std::string(kPieceBytes, '\0');
+  std::uint64_t total_ = 0;
+  bool ended_ = false;
+};
+
+class Decoder {
+ public:
+  Decoder(TextSource source, const std::string& encoding) : source_(std::move(source)), encoding_(encoding) {
+    iconv_t converter = iconv_open("UTF-8", encoding.c_str());
+    if (reinterpret_cast<std::intptr_t>(converter) == -1) {
+      throw InputError(
+          fmt::format("the encoding {} is unknown: `iconv --list` names them", in_quotes(encoding)));
+    }
+    converter_.reset(converter);
+  }
+
+  std::string_view next() {
+    for (std::string_view piece = source_(); !piece.empty(); piece = source_()) {
+      input_ += piece;
+      if (const std::string_view text = convert(); !text.empty()) return text;
+    }
+    if (!input_.empty()) throw InputError("the file ends inside a character");
+    return {};
+  }
+
+ private:
+  std::string_view convert() {
+    output_.resize(4 * input_.size());
+    char* from = input_.data();
+    char* to = output_.data();
+    std::size_t unread = input_.size();
+    std::size_t room = output_.size();
+    if (iconv(converter_.get(), &from, &unread, &to, &room) == static_cast<std::size_t>(-1) &&
+        errno != EINVAL) {
+      throw InputError("the file is not in the encoding " + in_quotes(encoding_));
+    }
+    input_.erase(0, input_.size() - unread);
+    return {output_.data(), output_.size() - room};
+  }
+
+  TextSource source_;
+  std::string encoding_;
+  std::unique_ptr<void, decltype(&iconv_close)> converter_{nullptr, iconv_close};
+  std::string input_;
+  std::string output_;
+};
+
+}  // namespace
+
+TextSource unpacked_file(const std::filesystem::path& file) {
+  return [unpacker = std::make_shared<Unpacker>(file)] { return unpacker->next(); };
+}
+
+TextSource whole_text(std::string text) {
+  return [text = std::move(text), given = false]() mutable {
+    return std::exchange(given, true) ? std::string_view() : std::string_view(text);
+  };
+}
+
+TextSource decoded(TextSource source, const std::string& encoding) {
+  return [decoder = std::make_shared<Decoder>(std::move(source), encoding)] { return decoder->next(); };
+}
+
+}  // namespace kestrel
