@@ -20,6 +20,13 @@ struct Decimal {
   bool operator==(const Decimal&) const = default;
 };
 
+/// Linux's CLOCK_BOOTTIME: it never steps, counts suspend, and is shared by a machine's processes.
+struct BootClock {
+  using duration = std::chrono::nanoseconds;  // NOLINT(readability-identifier-naming): <chrono>'s name
+  static std::chrono::time_point<BootClock> now();
+};
+using BootTime = std::chrono::time_point<BootClock>;
+
 using Timestamp = std::chrono::sys_time<std::chrono::nanoseconds>;
 using Blob = std::vector<std::uint8_t>;
 
@@ -61,6 +68,7 @@ struct Stamp {
   Timestamp time;                              ///< When the feed committed it.
   std::chrono::nanoseconds age{};              ///< How old it was when the answer was made.
   std::vector<std::string> silent_publishers;  ///< Past their deadline: their values may be frozen.
+  BootTime given;  ///< When the terminal let the answer go. No answer given later has an earlier version.
 };
 
 struct Record {

@@ -8,13 +8,6 @@
 namespace kestrel {
 inline namespace v1 {
 
-/// Linux's CLOCK_BOOTTIME: it never steps, counts suspend, and is shared by a machine's processes.
-struct BootClock {
-  using duration = std::chrono::nanoseconds;  // NOLINT(readability-identifier-naming): <chrono>'s name
-  static std::chrono::time_point<BootClock> now();
-};
-using BootTime = std::chrono::time_point<BootClock>;
-
 enum class Readiness : std::uint8_t {
   kLive,
   kWaiting,  ///< The feed is heard, or may yet be, and the answer is on its way.

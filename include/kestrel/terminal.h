@@ -93,6 +93,7 @@ class EventStream {
 struct TerminalOptions {
   std::optional<std::filesystem::path> state_folder;  ///< One terminal at a time may use it.
   std::optional<std::size_t> cache_bytes;
+  bool saves_cache = true;  ///< False keeps only the version floor on disk, so every start is cold.
   /// Given the sockets, gives the source to use instead. It may wrap them or drop them.
   std::function<std::unique_ptr<PacketSource>(std::unique_ptr<PacketSource> sockets)> wrap_source;
 };
