@@ -1,0 +1,1 @@
+kestrel_part(os LINKS kestrel_record PACKAGES libisal)
