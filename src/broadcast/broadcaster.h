@@ -6,8 +6,8 @@
 #include "broadcast/air_settings.h"
 #include "record/commit.h"
 #include "store/store.h"
+#include "wire/block_receiver.h"
 #include "wire/frames.h"
-#include "wire/keys.h"
 
 namespace kestrel {
 
@@ -35,6 +35,10 @@ class Broadcaster {
 
   /// Call straight after each Store::apply, during replay too.
   void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now);
+
+  /// Call on a standby with each block that its monitor hears. It learns the sender's models and its place
+  /// in the schedule, so that a takeover does not disturb the cycle.
+  void overheard(const Block& block, Instant now);
 
   /// Starts sending, with the reports after `heard`, as far back as the last kOnAirDeadline of commits.
   void take_over(Epoch epoch, Version heard, Instant now);
