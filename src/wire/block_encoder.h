@@ -1,39 +1,37 @@
 // Turns a payload of frames into the signed, parity-protected datagrams of one block.
 #pragma once
 
-#include "wire/keys.h"
+#include "wire/block_seal.h"
+#include "wire/parity.h"
 
 namespace kestrel {
 
-inline constexpr std::size_t kIpAndUdpHeaderBytes = 28;
-inline constexpr std::size_t kMaxBlockPackets = 255;
-
-/// Report blocks are small and urgent. Bulk blocks are large and interleaved.
-enum class Lane : std::uint8_t { kReport, kBulk };
-
-struct BlockLabel {
-  Lane lane = Lane::kBulk;
-  Epoch epoch = 0;
-  Lineage lineage = 0;
-  std::uint32_t schema_version = 0;
-  bool with_certificate = false;  ///< Lets a terminal that does not know the signing key accept it.
-};
-
+/// Use one encoder for a whole epoch. A second would repeat block numbers, and terminals would skip them.
 class BlockEncoder {
  public:
   /// `max_packet_bytes` counts IP and UDP headers.
   BlockEncoder(FeedId feed, const SigningKey& key, std::size_t max_packet_bytes);
+
+  void change_key(const SigningKey& key);
+  void change_packet_bytes(std::size_t max_packet_bytes);
 
   /// The payload that fits a block of `data_packets`, with a certificate.
   [[nodiscard]] std::size_t capacity(std::size_t data_packets) const;
   [[nodiscard]] std::size_t data_packets_for(std::size_t payload_bytes, bool with_certificate) const;
 
   /// Data packets, then parity, all of one size. Blocks of three or more data packets use full-size
-  /// packets, so that the kernel can send them in batches. Blocks are numbered in each epoch and lane.
+  /// packets, so that the kernel can send them in batches. Blocks are numbered in each lane.
+  /// Throws std::length_error past kMaxBlockPackets.
   std::vector<Bytes> encode(const BlockLabel& label, ByteView payload, std::size_t parity_packets);
-};
 
-/// The least parity that loses a block with at most the chance `residual`, under independent `loss`.
-std::size_t parity_for(std::size_t data_packets, double loss, double residual);
+ private:
+  BlockId next_id(const BlockLabel& label);
+
+  FeedId feed_;
+  SigningKey key_;
+  Signer signer_;
+  std::size_t full_shard_bytes_ = 0;
+  std::array<std::uint32_t, 2> encoded_by_lane_{};
+};
 
 }  // namespace kestrel

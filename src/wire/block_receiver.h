@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "wire/block_encoder.h"
+#include "wire/shard_collector.h"
 
 namespace kestrel {
 
@@ -19,6 +20,7 @@ struct ReceiverCounters {
   std::uint64_t other_feed = 0;
   std::uint64_t unknown_format = 0;
   std::uint64_t bad_signature = 0;  ///< Blocks, including those under an unknown or retired key.
+  std::uint64_t before_key = 0;     ///< Of those, the ones that only came before their key's certificate.
   std::uint64_t blocks = 0;
   std::uint64_t blocks_repaired = 0;
   std::uint64_t blocks_lost = 0;
@@ -35,9 +37,21 @@ class BlockReceiver {
   /// Gives up blocks that can no longer complete.
   void expire(Instant now);
 
-  [[nodiscard]] std::uint32_t key_serial() const;
+  [[nodiscard]] std::uint32_t key_serial() const { return key_serial_; }
   [[nodiscard]] std::size_t memory_bytes() const;
-  [[nodiscard]] const ReceiverCounters& counters() const;
+  [[nodiscard]] const ReceiverCounters& counters() const { return counters_; }
+
+ private:
+  std::optional<Block> open(BlockId id, std::span<const Shard> shards, Instant arrival);
+  bool verify(BlockId id, const SealedBlock& block);
+
+  FeedId feed_;
+  PublicKey root_;
+  std::uint32_t key_serial_;
+  std::optional<PublicKey> key_;
+  ShardCollector collector_;
+  Bytes joined_;
+  ReceiverCounters counters_;
 };
 
 }  // namespace kestrel

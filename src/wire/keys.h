@@ -21,4 +21,26 @@ KeySeed random_seed();
 PublicKey public_key_of(const KeySeed& seed);
 SigningKey certify(const KeySeed& root, FeedId feed, const KeySeed& seed, std::uint32_t serial);
 
+using Signature = std::array<std::uint8_t, 64>;
+using Digest = std::array<std::uint8_t, 32>;
+
+/// BLAKE2b of the pieces joined.
+Digest digest_of(std::initializer_list<ByteView> pieces);
+
+class Signer {
+ public:
+  explicit Signer(const KeySeed& seed);
+
+  [[nodiscard]] const PublicKey& public_key() const { return public_key_; }
+  [[nodiscard]] Signature sign(ByteView message) const;
+
+ private:
+  PublicKey public_key_{};
+  std::array<std::uint8_t, 64> secret_{};
+};
+
+bool is_signed_by(const PublicKey& key, ByteView message, const Signature& signature);
+bool is_certified_by(const PublicKey& root, FeedId feed, const PublicKey& key, std::uint32_t serial,
+                     const Signature& certificate);
+
 }  // namespace kestrel

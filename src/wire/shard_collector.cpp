@@ -1,0 +1,82 @@
+#include "wire/shard_collector.h"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kSettledFor = std::chrono::seconds(10);
+constexpr std::size_t kMaxSettledBlocks = 8192;
+constexpr std::size_t kAllocationBytes = 16;  // What the heap adds to each.
+
+}  // namespace
+
+std::optional<std::vector<Shard>> ShardCollector::add(const AirPacket& packet, Instant arrival) {
+  if (settled_.contains(packet.block)) return std::nullopt;
+  const auto block = find_or_open(packet);
+  if (block->present[packet.index]) return std::nullopt;
+  block->present.set(packet.index);
+  block->last_arrival = arrival;
+  block->shards.push_back({packet.index, Bytes(packet.shard.begin(), packet.shard.end())});
+  ++held_shards_;
+  held_bytes_ += block->shard_bytes;
+  if (block->shards.size() == block->data_packets) return close(block);
+  make_room();
+  return std::nullopt;
+}
+
+void ShardCollector::settle(BlockId block, Instant now) {
+  if (settled_.insert(block).second) settled_in_order_.emplace_back(now, block);
+  if (settled_.size() > kMaxSettledBlocks) forget_oldest_settled();
+}
+
+void ShardCollector::expire(Instant now) {
+  for (std::size_t index = open_.size(); index-- > 0;) {
+    if (now - open_[index].last_arrival <= kPatience) continue;
+    close(open_.begin() + static_cast<std::ptrdiff_t>(index));
+    ++blocks_lost_;
+  }
+  while (!settled_in_order_.empty() && now - settled_in_order_.front().first > kSettledFor)
+    forget_oldest_settled();
+}
+
+std::size_t ShardCollector::memory_bytes() const {
+  constexpr std::size_t kBytesPerSettled = 56;
+  std::size_t bytes = held_bytes_ + held_shards_ * kAllocationBytes + settled_.size() * kBytesPerSettled;
+  for (const OpenBlock& block : open_) bytes += block.shards.capacity() * sizeof(Shard);
+  return bytes + open_.capacity() * sizeof(OpenBlock);
+}
+
+ShardCollector::OpenBlocks::iterator ShardCollector::find_or_open(const AirPacket& packet) {
+  // A packet of another shape is gathered apart, so it cannot shut out the true ones by coming first.
+  const auto found = std::find_if(open_.rbegin(), open_.rend(), [&](const OpenBlock& block) {
+    return block.id == packet.block && block.data_packets == packet.data_packets &&
+           block.shard_bytes == packet.shard.size();
+  });
+  if (found != open_.rend()) return std::prev(found.base());
+  open_.push_back(
+      {.id = packet.block, .data_packets = packet.data_packets, .shard_bytes = packet.shard.size()});
+  open_.back().shards.reserve(packet.data_packets);
+  return std::prev(open_.end());
+}
+
+std::vector<Shard> ShardCollector::close(OpenBlocks::iterator block) {
+  std::vector<Shard> shards = std::move(block->shards);
+  held_shards_ -= shards.size();
+  held_bytes_ -= shards.size() * block->shard_bytes;
+  open_.erase(block);
+  return shards;
+}
+
+void ShardCollector::make_room() {
+  if (held_shards_ <= kMaxHeldShards && open_.size() <= kMaxOpenBlocks) return;
+  close(std::ranges::min_element(open_, {}, &OpenBlock::last_arrival));
+  ++blocks_lost_;
+}
+
+void ShardCollector::forget_oldest_settled() {
+  settled_.erase(settled_in_order_.front().second);
+  settled_in_order_.pop_front();
+}
+
+}  // namespace kestrel
