@@ -1,1 +1,1 @@
-kestrel_part(store LINKS kestrel_record)
+kestrel_part(store LINKS kestrel_record TEST_LINKS kestrel_codec)

@@ -12,8 +12,7 @@ struct Plan {
 };
 
 /// Plans the version after the store's. The store must outlive the planner, and not change meanwhile.
-/// As in Redis, a key is listed while it has a value in some field: clearing the last one delists it.
-/// A kSet that names the key field alone, or only fields without values, lists the key all the same.
+/// As in Redis, a kClear that takes away the last value delists the key, and a kSet never does.
 class Planner {
  public:
   explicit Planner(const Store& store);
@@ -23,7 +22,8 @@ class Planner {
   /// a record is beyond the limits or the schema, it throws InputError and the batch has no effect.
   std::vector<CommandResult> add(const Batch& batch);
 
-  /// The net effect of the batches so far. More may be added afterwards.
+  /// The net effect of the batches so far. More may be added afterwards. It includes the records
+  /// that move as pages split and merge.
   [[nodiscard]] Plan plan() const;
 
  private:

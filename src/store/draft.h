@@ -1,0 +1,38 @@
+// One record as the commands of the coming version have left it.
+#pragma once
+
+#include "record/batch.h"
+#include "store/page.h"
+
+namespace kestrel {
+
+/// Keeps only the fields written, so that an update costs what it changes and not the whole record.
+class Draft {
+ public:
+  /// For a key that the store does not hold.
+  Draft() = default;
+  /// For a stored record. The page must outlive the draft.
+  Draft(const Page& page, std::size_t slot) : page_(&page), slot_(slot), listed_(true) {}
+
+  /// Throws InputError, and is then fit only to be thrown away.
+  CommandResult run(const Schema& schema, const Command& command);
+
+  [[nodiscard]] bool listed() const { return listed_; }
+  [[nodiscard]] Row row(const Schema& schema, std::string_view key) const;
+  /// Appends an edit for each field that differs from the stored record, and the value that it replaces.
+  void append_edits(RecordId id, std::vector<Edit>& edits, std::vector<Value>& previous) const;
+
+ private:
+  std::uint32_t set(const Schema& schema, const Command& command);
+  std::uint32_t clear(const Schema& schema, const Command& command);
+  std::uint32_t delist();
+  /// The field's present value, to be overwritten.
+  Value& written(FieldIndex field);
+
+  const Page* page_ = nullptr;
+  std::size_t slot_ = 0;
+  bool listed_ = false;
+  std::vector<std::pair<FieldIndex, Value>> written_;  ///< By field.
+};
+
+}  // namespace kestrel

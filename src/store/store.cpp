@@ -1,0 +1,193 @@
+#include "store/store.h"
+
+#include <algorithm>
+
+#include "record/limits.h"
+#include "store/page_writes.h"
+
+namespace kestrel {
+namespace {
+
+void require(bool condition, const char* otherwise) {
+  if (!condition) throw FormatError(otherwise);
+}
+
+}  // namespace
+
+Store::Store(Schema schema)
+    : schema_(std::make_shared<const Schema>(std::move(schema))),
+      group_by_field_(schema_->group_by_field()),
+      directory_(std::make_shared<Directory>(Directory{{"", 0}})) {
+  open_page(0);
+}
+
+Store::Store(Schema schema, Version version, std::vector<std::shared_ptr<Page>> pages)
+    : Store(std::move(schema)) {
+  version_ = version;
+  pages_ = std::move(pages);
+  require(!pages_.empty() && pages_.back() && pages_.size() <= kMaxPages, "the pages are wrongly numbered");
+  directory_->clear();
+  for (PageNumber number = 0; number < page_count(); ++number) {
+    if (pages_[number]) adopt(number);
+  }
+  for (const auto& [lower, number] : *directory_) check_bounds(pages_[number]->range);
+}
+
+void Store::adopt(PageNumber number) {
+  Page& page = *pages_[number];
+  require(directory_->emplace(page.range.lower, number).second, "two pages own one key");
+  for (std::size_t slot = 0; slot < page.slot_count(); ++slot) {
+    if (page.columns[kKeyField]->present[slot] == 0) continue;
+    const std::string_view key = page.key(slot);
+    require(page.range.contains(key) && !page.find(key), "a key is repeated, or in the wrong page");
+    page.key_tags[slot] = key_tag(key);
+    ++record_count_;
+  }
+}
+
+PagePointer Store::page(PageNumber number) const { return number < pages_.size() ? pages_[number] : nullptr; }
+
+PageNumber Store::page_for(std::string_view key) const {
+  return std::prev(directory_->upper_bound(key))->second;
+}
+
+PageNumber Store::page_below(std::string_view key) const {
+  return std::prev(directory_->lower_bound(key))->second;
+}
+
+std::optional<RecordId> Store::find(std::string_view key) const {
+  const PageNumber number = page_for(key);
+  const auto slot = pages_[number]->find(key);
+  if (!slot) return std::nullopt;
+  return record_id(number, *slot);
+}
+
+Row Store::row(RecordId id) const {
+  const Page* page = peek(page_of(id));
+  return page == nullptr ? Row() : page->row(slot_of(id));
+}
+
+Replaced Store::apply(const Changes& changes) {
+  ++version_;
+  Replaced replaced;
+  replaced.removed.reserve(changes.removals.size());
+  replaced.edited.reserve(changes.edits.size());
+  if (!changes.rebounds.empty()) move_bounds(changes.rebounds);
+  for (const RecordId id : changes.removals) replaced.removed.push_back(remove(id));
+  for (const Rebound& rebound : changes.rebounds) {
+    if (rebound.kind == Rebound::Kind::kClosed) close_page(rebound.page);
+  }
+  for (const Listing& listing : changes.listings) list(listing);
+  for (const Edit& change : changes.edits) replaced.edited.push_back(edit(change));
+  return replaced;
+}
+
+void Store::extend_schema(Schema schema) {
+  for (PageNumber number = 0; number < page_count(); ++number) {
+    if (!pages_[number]) continue;
+    Page& page = writable_page(number);
+    for (std::size_t field = page.columns.size(); field < schema.fields.size(); ++field) {
+      page.columns.push_back(blank_column(holds_text(schema, field), page.slot_count()));
+    }
+    page.changed_at.resize(schema.groups.size(), version_ + 1);
+  }
+  group_by_field_ = schema.group_by_field();
+  schema_ = std::make_shared<const Schema>(std::move(schema));
+}
+
+Page& Store::writable_page(PageNumber number) {
+  require(peek(number) != nullptr, "a change names a page that is not live");
+  return unshare(pages_[number]);
+}
+
+Page& Store::reshaped_page(PageNumber number) {
+  Page& page = writable_page(number);
+  std::ranges::fill(page.changed_at, version_);
+  return page;
+}
+
+void Store::move_bounds(const std::vector<Rebound>& rebounds) {
+  Directory& directory = unshare(directory_);
+  std::vector<std::string> former_bounds;
+  for (const Rebound& rebound : rebounds) {
+    if (rebound.kind == Rebound::Kind::kOpened) {
+      open_page(rebound.page);
+    } else {
+      directory.erase(former_bounds.emplace_back(writable_page(rebound.page).range.lower));
+    }
+  }
+  for (const Rebound& rebound : rebounds) {
+    if (rebound.kind == Rebound::Kind::kClosed) continue;
+    reshaped_page(rebound.page).range = rebound.range;
+    require(directory.emplace(rebound.range.lower, rebound.page).second, "two pages own one key");
+  }
+  require(directory.contains(""), "no page owns the lowest keys");
+  for (const Rebound& rebound : rebounds) {
+    if (rebound.kind != Rebound::Kind::kClosed) check_bounds(rebound.range);
+  }
+  for (const std::string& bound : former_bounds) check_bounds(pages_[page_for(bound)]->range);
+}
+
+void Store::check_bounds(const KeyRange& range) const {
+  const auto own = directory_->find(range.lower);
+  const auto next = std::next(own);
+  const bool meets_previous = own == directory_->begin()
+                                  ? range.lower.empty()
+                                  : pages_[std::prev(own)->second]->range.upper == range.lower;
+  const bool meets_next = next == directory_->end() ? !range.upper : range.upper == next->first;
+  require(meets_previous && meets_next, "the pages' ranges do not cover every key once");
+}
+
+void Store::open_page(PageNumber number) {
+  require(number < kMaxPages && peek(number) == nullptr, "a page is opened twice, or past the limit");
+  auto page = std::make_shared<Page>();
+  for (std::size_t field = 0; field < schema_->fields.size(); ++field) {
+    page->columns.push_back(blank_column(holds_text(*schema_, field), 0));
+  }
+  page->changed_at.resize(schema_->groups.size(), version_);
+  if (number >= pages_.size()) pages_.resize(number + 1);
+  pages_[number] = std::move(page);
+}
+
+void Store::close_page(PageNumber number) {
+  require(writable_page(number).slot_count() == 0, "a page is closed with records in it");
+  pages_[number] = nullptr;
+  while (!pages_.back()) pages_.pop_back();
+}
+
+Row Store::remove(RecordId id) {
+  Page& page = reshaped_page(page_of(id));
+  Row removed = page.row(slot_of(id));
+  require(!removed.empty(), "a removal names an empty slot");
+  empty_slot(page, slot_of(id));
+  --record_count_;
+  return removed;
+}
+
+void Store::list(const Listing& listing) {
+  Page& page = reshaped_page(page_of(listing.id));
+  require(!page.holds(slot_of(listing.id)), "a listing names a slot in use");
+  require(!listing.row.empty() && listing.row.size() <= page.columns.size(),
+          "a listing does not fit the schema");
+  const auto* key = std::get_if<std::string>(&listing.row[kKeyField]);
+  require(key != nullptr && page.range.contains(*key) && !page.find(*key),
+          "a key is repeated, or in the wrong page");
+  fill_slot(page, slot_of(listing.id), listing.row);
+  ++record_count_;
+}
+
+Value Store::edit(const Edit& edit) {
+  Page& page = writable_page(page_of(edit.id));
+  const std::size_t slot = slot_of(edit.id);
+  require(page.holds(slot), "an edit names an empty slot");
+  require(edit.field != kKeyField && edit.field < page.columns.size(),
+          "an edit names no field that can change");
+  Value previous = page.columns[edit.field]->get(slot);
+  Value next = previous;
+  edit.apply_to(next);
+  set_value(page, slot, edit.field, next);
+  page.changed_at[group_by_field_[edit.field]] = version_;
+  return previous;
+}
+
+}  // namespace kestrel
