@@ -19,7 +19,6 @@ struct Checkpoint {
 void write_checkpoint(const std::filesystem::path& file, const Checkpoint& checkpoint);
 /// Throws FormatError if the file is damaged, and std::system_error if it cannot be read.
 Checkpoint read_checkpoint(const std::filesystem::path& file);
-Checkpoint parse_checkpoint(ByteView bytes);
 
 /// A checkpoint in a server's folder, as its name describes it.
 struct CheckpointFile {

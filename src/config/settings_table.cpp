@@ -201,8 +201,6 @@ void SettingsTable::refuse_value(std::string_view key, std::string_view wanted) 
   refuse(key, fmt::format("wanted {}, found {}", wanted, found.str()));
 }
 
-std::string to_hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
-
 std::string feed_id_text(FeedId feed) { return fmt::format("{:016x}", feed); }
 
 }  // namespace kestrel

@@ -53,7 +53,6 @@ class SettingsTable {
   std::shared_ptr<const Place> place_;
 };
 
-std::string to_hex(ByteView bytes);
 std::string feed_id_text(FeedId feed);
 
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "config/settings_table.h"
+#include "record/text.h"
 
 namespace kestrel {
 namespace {
@@ -24,7 +25,7 @@ std::string signing_key_text(const SigningKey& key) {
   return fmt::format(
       "# The secret key that signs the air. Only the feed's servers may hold it.\n"
       "format = {}\nserial = {}\nseed = \"{}\"\ncertificate = \"{}\"\n",
-      kKeyFileFormat, key.serial, to_hex(key.seed), to_hex(key.certificate));
+      kKeyFileFormat, key.serial, to_hex(as_text(key.seed)), to_hex(as_text(key.certificate)));
 }
 
 RootKey read_root_key(const std::filesystem::path& file) {
@@ -42,7 +43,7 @@ std::string root_key_text(const RootKey& key) {
   return fmt::format(
       "# The feed's secret root key. Keep it offline: only `kestrel rotate-key` needs it.\n"
       "format = {}\nfeed_id = \"{}\"\nlast_serial = {}\nroot_seed = \"{}\"\n",
-      kKeyFileFormat, feed_id_text(key.feed), key.last_serial, to_hex(key.seed));
+      kKeyFileFormat, feed_id_text(key.feed), key.last_serial, to_hex(as_text(key.seed)));
 }
 
 }  // namespace kestrel

@@ -41,11 +41,10 @@ std::string read_host(const SettingsTable& table) {
 
 /// The ports follow `port` in order, unless each is named.
 void read_ports(const SettingsTable& table, ServerAddress& server, std::set<std::string>& taken) {
-  const std::array<std::pair<const char*, std::uint16_t*>, 6> ports{{
+  const std::array<std::pair<const char*, std::uint16_t*>, 5> ports{{
       {"port", &server.resp_port},
       {"status_port", &server.status_port},
       {"peer_port", &server.peer_port},
-      {"etcd_client_port", &server.etcd_client_port},
       {"etcd_peer_port", &server.etcd_peer_port},
       {"supervisor_port", &server.supervisor_port},
   }};
@@ -65,8 +64,8 @@ std::vector<ServerAddress> read_servers(const SettingsTable& root) {
   std::set<std::string> names;
   std::set<std::string> addresses;
   for (const SettingsTable& table : root.tables("servers")) {
-    table.allow_only({"name", "host", "port", "status_port", "peer_port", "etcd_client_port",
-                      "etcd_peer_port", "supervisor_port"});
+    table.allow_only(
+        {"name", "host", "port", "status_port", "peer_port", "etcd_peer_port", "supervisor_port"});
     servers.push_back({read_name(table, "name", names), read_host(table)});
     read_ports(table, servers.back(), addresses);
   }
@@ -137,10 +136,7 @@ TlsFiles read_tls(const SettingsTable& table) {
   return {table.path("authority"), table.path("certificate"), table.path("key")};
 }
 
-void check_whole(const SettingsTable& root, const ServerConfig& config) {
-  if (std::ranges::count(config.servers, config.name, &ServerAddress::name) == 0) {
-    root.refuse("name", fmt::format("wanted the name of one of the [[servers]], found \"{}\"", config.name));
-  }
+void check_safety(const SettingsTable& root, const ServerConfig& config) {
   if (config.on_loopback()) return;
   if (!config.tls) root.refuse("tls", "is missing. Servers off loopback must use TLS");
   if (config.publishers.empty()) {
@@ -151,7 +147,7 @@ void check_whole(const SettingsTable& root, const ServerConfig& config) {
 
 ServerConfig read_server_config(const SettingsTable& root) {
   root.require_format(kSettingsFormat);
-  root.allow_only({"format", "name", "feed_id", "root_key", "data_folder", "signing_key_file",
+  root.allow_only({"format", "name", "listen_host", "feed_id", "root_key", "data_folder", "signing_key_file",
                    "popularity_file", "servers", "air", "publishers", "tls"});
   ServerConfig config;
   config.name = root.text("name");
@@ -164,7 +160,11 @@ ServerConfig read_server_config(const SettingsTable& root) {
   config.air = read_air(root.table("air"));
   config.publishers = read_publishers(root);
   if (root.has("tls")) config.tls = read_tls(root.table("tls"));
-  check_whole(root, config);
+  if (std::ranges::count(config.servers, config.name, &ServerAddress::name) == 0) {
+    root.refuse("name", fmt::format("wanted the name of one of the [[servers]], found \"{}\"", config.name));
+  }
+  config.listen_host = root.text("listen_host", config.self().host);
+  check_safety(root, config);
   return config;
 }
 
@@ -175,7 +175,7 @@ const ServerAddress& ServerConfig::self() const {
 }
 
 bool ServerConfig::on_loopback() const {
-  return std::ranges::all_of(servers, is_loopback, &ServerAddress::host);
+  return is_loopback(listen_host) && std::ranges::all_of(servers, is_loopback, &ServerAddress::host);
 }
 
 ServerConfig load_server_config(const std::filesystem::path& file) {

@@ -11,14 +11,13 @@
 
 namespace kestrel {
 
-/// One of the feed's servers. It listens on `host` alone.
+/// One of the feed's servers.
 struct ServerAddress {
   std::string name;
   std::string host = "127.0.0.1";
   std::uint16_t resp_port = 0;
   std::uint16_t status_port = 0;  ///< HTTP.
   std::uint16_t peer_port = 0;    ///< Between `kestrel serve` processes.
-  std::uint16_t etcd_client_port = 0;
   std::uint16_t etcd_peer_port = 0;
   std::uint16_t supervisor_port = 0;  ///< Between the supervisors of the etcd members.
 
@@ -50,7 +49,8 @@ struct TlsFiles {
 };
 
 struct ServerConfig {
-  std::string name;  ///< One of `servers`.
+  std::string name;         ///< One of `servers`.
+  std::string listen_host;  ///< Its own host, unless the machine knows itself by another address.
   FeedId feed = 0;
   PublicKey root_key{};
   std::filesystem::path data_folder;
@@ -65,9 +65,7 @@ struct ServerConfig {
   [[nodiscard]] bool on_loopback() const;
 
   [[nodiscard]] std::filesystem::path checkpoint_folder() const { return data_folder / "checkpoints"; }
-  /// An empty file that `kestrel create` and `kestrel restore` leave. Nothing else permits a new etcd
-  /// cluster.
-  [[nodiscard]] std::filesystem::path new_cluster_marker() const { return data_folder / "new-cluster"; }
+  [[nodiscard]] std::filesystem::path log_folder() const { return data_folder / "log"; }
 };
 
 /// Relative paths in the file are taken from its folder, and come back absolute. Throws InputError.

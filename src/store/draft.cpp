@@ -1,6 +1,7 @@
 #include "store/draft.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "store/record_checks.h"
 
@@ -21,7 +22,7 @@ CommandResult Draft::run(const Schema& schema, const Command& command) {
 }
 
 std::uint32_t Draft::set(const Schema& schema, const Command& command) {
-  check_key_size(command.key);
+  if (!listed_) check_key(command.key);
   bool grew = false;
   std::uint32_t gained = 0;
   listed_ = true;

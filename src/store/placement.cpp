@@ -1,6 +1,7 @@
 #include "store/placement.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "record/limits.h"
 #include "store/split.h"

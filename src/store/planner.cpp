@@ -1,6 +1,7 @@
 #include "store/planner.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "store/draft.h"
 #include "store/placement.h"

@@ -7,13 +7,6 @@
 
 namespace kestrel {
 
-void check_key_size(std::string_view key) {
-  if (key.empty() || key.size() > kMaxKeyBytes) {
-    throw InputError(
-        fmt::format("a key must have 1 to {} bytes, and this one has {}", kMaxKeyBytes, key.size()));
-  }
-}
-
 void check_value_type(const Schema& schema, std::size_t field, const Value& value) {
   if (field >= schema.fields.size())
     throw InputError(fmt::format("the schema has no field number {}", field));

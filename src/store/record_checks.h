@@ -11,7 +11,6 @@ inline std::size_t plain_bytes(const Value& value) {
   return has_value(value) ? sizeof(std::int64_t) : 0;
 }
 
-void check_key_size(std::string_view key);
 void check_value_type(const Schema& schema, std::size_t field, const Value& value);
 void check_record_size(const Row& row);
 

@@ -1,44 +1,28 @@
-// Builds a store in one go from rows in any order.
+// Builds a store in one go, without planning a version.
 #pragma once
-
-#include <deque>
 
 #include "store/store.h"
 
 namespace kestrel {
 
-struct RepeatedKey {
-  std::string key;
-  std::size_t earlier_line = 0;
-  std::size_t line = 0;
-};
-
 class StoreBuilder {
  public:
   explicit StoreBuilder(Schema schema) : schema_(std::move(schema)) {}
 
-  /// `line` is only for reporting repeats. Throws InputError if the row is beyond the limits or the schema.
-  void add(const Row& row, std::size_t line = 0);
-
-  /// Version 0, in key order, with kLoadedSlotsPerPage records a page. Of rows with one key, the last counts.
+  /// Takes rows in rising order of key, as the importer gives them. Throws InputError for one that is out of
+  /// order, or beyond the limits or the schema.
+  void add(const Row& row);
+  /// Version 0, with kLoadedSlotsPerPage records a page.
   Store finish();
-  /// What finish() met, by key.
-  [[nodiscard]] const std::vector<RepeatedKey>& repeated_keys() const { return repeated_keys_; }
 
  private:
-  struct PackedRow {
-    std::string_view key;
-    std::uint32_t value_bytes = 0;  ///< The other values follow the key in memory.
-    std::size_t line = 0;
-  };
-
-  void sort_and_drop_repeats();
-  [[nodiscard]] std::shared_ptr<Page> build_page(std::size_t begin, std::size_t end) const;
+  void start_page(std::string lower);
+  void end_page(std::optional<std::string> upper);
 
   Schema schema_;
-  std::deque<Bytes> chunks_;
-  std::vector<PackedRow> rows_;
-  std::vector<RepeatedKey> repeated_keys_;
+  std::vector<std::shared_ptr<Page>> pages_;
+  std::vector<Column> columns_;  ///< Those of the last page.
+  std::string last_key_;
 };
 
 }  // namespace kestrel

@@ -76,18 +76,15 @@ TEST(Planner, TheRecordLimitCountsStoredFields) {
   EXPECT_THROW(commit(store, {{Command::Kind::kSet, "A", {{kAsk, 1}}}}), InputError);
 }
 
-TEST(StoreBuilder, SortsRowsAndReportsRepeats) {
+TEST(StoreBuilder, TakesShortRowsAndRefusesKeysOutOfOrder) {
   StoreBuilder builder(quote_schema());
-  builder.add({"B", 1}, 2);
-  builder.add({"A", 2, Value(), "a"}, 3);
-  builder.add({"B", 3}, 4);
+  builder.add({"A", 2, Value(), "a"});
+  builder.add({"B", 3});
+  EXPECT_THROW(builder.add({"B", 4}), InputError);
   EXPECT_THROW(builder.add({Value(), 4}), InputError);
   const Store store = builder.finish();
   EXPECT_EQ(store.row(0), (Row{"A", 2, Value(), "a"}));
   EXPECT_EQ(store.row(1), (Row{"B", 3, Value(), Value()}));
-  ASSERT_EQ(builder.repeated_keys().size(), 1);
-  EXPECT_EQ(builder.repeated_keys()[0].earlier_line, 2);
-  EXPECT_EQ(builder.repeated_keys()[0].line, 4);
 }
 
 }  // namespace

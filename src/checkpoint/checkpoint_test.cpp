@@ -1,0 +1,108 @@
+#include "checkpoint/checkpoint.h"
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "os/file.h"
+#include "store/test_support.h"
+
+namespace kestrel::store_testing {
+namespace {
+
+class CheckpointTest : public testing::Test {
+ protected:
+  void SetUp() override { make_folder(folder_); }
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  void expect_refused(ByteView bytes) const {
+    std::ofstream(file_, std::ios::binary) << as_text(bytes);
+    EXPECT_THROW(read_checkpoint(file_), FormatError);
+  }
+
+  const std::filesystem::path folder_ = fmt::format("{}checkpoint-test-{}", testing::TempDir(), getpid());
+  const std::filesystem::path file_ = folder_ / "file";
+};
+
+/// Has closed pages, empty slots, missing values and extreme numbers.
+Store worn_store() {
+  Store store = loaded_store(800);
+  std::vector<Command> commands = {set_bid("A", INT64_MIN), set_bid("B", INT64_MAX)};
+  for (std::size_t number = 150; number < 500; ++number) commands.push_back(delete_key(numbered_key(number)));
+  commit(store, commands);
+  commit(store, {{Command::Kind::kSet, numbered_key(700), {{kAsk, -5}, {kName, {}}}}});
+  return store;
+}
+
+void expect_equal_pages(const Page& page, const Page& original) {
+  EXPECT_EQ(page.range, original.range);
+  EXPECT_EQ(page.changed_at, original.changed_at);
+  EXPECT_EQ(page.key_tags, original.key_tags);
+  for (std::size_t field = 0; field < original.columns.size(); ++field) {
+    EXPECT_EQ(*page.columns[field], *original.columns[field]);
+  }
+}
+
+TEST_F(CheckpointTest, GivesBackTheSameStore) {
+  for (const Store& store : {worn_store(), Store(quote_schema())}) {
+    write_checkpoint(file_, {7, 3, FeedTime(Duration(99)), store, {1, 2, 3}});
+    const Checkpoint read = read_checkpoint(file_);
+    EXPECT_EQ(std::tuple(read.feed, read.lineage, read.time, read.server_state),
+              std::tuple(7, 3, FeedTime(Duration(99)), Bytes{1, 2, 3}));
+    EXPECT_EQ(read.store.schema(), store.schema());
+    EXPECT_EQ(read.store.version(), store.version());
+    EXPECT_EQ(read.store.record_count(), store.record_count());
+    ASSERT_EQ(read.store.page_count(), store.page_count());
+    for (PageNumber number = 0; number < store.page_count(); ++number) {
+      ASSERT_EQ(read.store.peek(number) == nullptr, store.peek(number) == nullptr);
+      if (store.peek(number) != nullptr) expect_equal_pages(*read.store.peek(number), *store.peek(number));
+    }
+  }
+}
+
+TEST_F(CheckpointTest, RefusesEveryFlippedByteAndEveryTruncation) {
+  write_checkpoint(file_, {.store = loaded_store(5)});
+  const Bytes whole = read_file(file_);
+  for (std::size_t place = 0; place < whole.size(); ++place) {
+    Bytes flipped = whole;
+    flipped[place] ^= 0x10U;
+    expect_refused(flipped);
+    expect_refused(std::span(whole).first(place));
+  }
+}
+
+TEST_F(CheckpointTest, AFailedWriteKeepsTheOldFileAndLeavesNothingElse) {
+  write_checkpoint(file_, {.lineage = 1, .store = loaded_store(5)});
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit small{4096, usual.rlim_max};
+  ASSERT_NE(std::signal(SIGXFSZ, SIG_IGN), SIG_ERR);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &small), 0);
+  bool failed = false;
+  try {
+    write_checkpoint(file_, {.lineage = 2, .store = loaded_store(5000)});
+  } catch (const std::system_error&) {
+    failed = true;
+  }
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &usual), 0);
+  EXPECT_TRUE(failed);
+  EXPECT_EQ(read_checkpoint(file_).lineage, 1);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder_), {}), 1);
+}
+
+TEST_F(CheckpointTest, ListsNewestFirstAndIgnoresOtherFiles) {
+  write_file(checkpoint_path(folder_, 1, 900), {});
+  write_file(checkpoint_path(folder_, 2, 5), {});
+  write_file(checkpoint_path(folder_, 1, 1000), {});
+  write_file(checkpoint_path(folder_, 3, 1).concat(".partial"), {});
+  write_file(file_, {});
+  std::vector<std::pair<Lineage, Version>> found;
+  for (const CheckpointFile& file : list_checkpoints(folder_)) found.emplace_back(file.lineage, file.version);
+  EXPECT_EQ(found, (decltype(found){{2, 5}, {1, 1000}, {1, 900}}));
+  EXPECT_TRUE(list_checkpoints(folder_ / "missing").empty());
+}
+
+}  // namespace
+}  // namespace kestrel::store_testing
