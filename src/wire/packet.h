@@ -12,6 +12,9 @@ inline constexpr std::size_t kIpAndUdpHeaderBytes = 28;
 inline constexpr std::size_t kPacketHeaderBytes = 20;
 inline constexpr std::size_t kMaxBlockPackets = 255;
 
+/// What a datagram takes from the rate.
+constexpr std::size_t air_bytes(ByteView datagram) { return kIpAndUdpHeaderBytes + datagram.size(); }
+
 /// Report blocks are small and urgent. Bulk blocks are large and interleaved.
 enum class Lane : std::uint8_t { kReport, kBulk };
 

@@ -1,0 +1,1 @@
+kestrel_part(inspect LINKS kestrel_wire kestrel_os)

@@ -1,0 +1,31 @@
+// A temporary folder that goes away with its owner.
+#pragma once
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "os/descriptor.h"
+
+namespace kestrel {
+
+class ScratchFolder {
+ public:
+  ScratchFolder() {
+    std::string name = std::filesystem::temp_directory_path() / "kestrel-XXXXXX";
+    if (mkdtemp(name.data()) == nullptr) throw_errno("cannot make " + name);
+    path_ = name;
+  }
+  ScratchFolder(const ScratchFolder&) = delete;
+  ScratchFolder& operator=(const ScratchFolder&) = delete;
+  ~ScratchFolder() {
+    std::error_code ignored;
+    std::filesystem::remove_all(path_, ignored);
+  }
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_part(relay LINKS kestrel_wire)

@@ -1,0 +1,53 @@
+#include "relay/relay_queue.h"
+
+#include "wire/packet.h"
+
+namespace kestrel {
+namespace {
+
+/// A later format passes, so that relays need not be upgraded with the servers.
+bool is_damaged(ByteView datagram) {
+  const auto packet = read_packet(datagram);
+  const auto* fault = std::get_if<PacketFault>(&packet);
+  return fault != nullptr && *fault == PacketFault::kDamaged;
+}
+
+}  // namespace
+
+void RelayQueue::add(ByteView datagram, Instant arrival, Instant now) {
+  if (is_damaged(datagram)) {
+    ++counters_.damaged;
+  } else if (now - arrival > kMaxDelay) {
+    ++counters_.late;
+  } else if (waiting_bytes_ + air_bytes(datagram) > bytes_per_second_) {
+    ++counters_.over_rate;
+  } else {
+    waiting_bytes_ += air_bytes(datagram);
+    waiting_.push_back({arrival, Bytes(datagram.begin(), datagram.end())});
+  }
+}
+
+std::vector<Bytes> RelayQueue::take(Instant now) {
+  for (; !sent_.empty() && now - sent_.front().first > std::chrono::seconds(1); sent_.pop_front()) {
+    sent_bytes_ -= sent_.front().second;
+  }
+  std::vector<Bytes> due;
+  for (; !waiting_.empty(); waiting_.pop_front()) {
+    auto& [arrival, datagram] = waiting_.front();
+    const std::size_t size = air_bytes(datagram);
+    if (now - arrival > kMaxDelay) {
+      ++counters_.over_rate;
+    } else if (sent_bytes_ + size <= bytes_per_second_) {
+      sent_.emplace_back(now, size);
+      sent_bytes_ += size;
+      due.push_back(std::move(datagram));
+    } else {
+      break;
+    }
+    waiting_bytes_ -= size;
+  }
+  counters_.forwarded += due.size();
+  return due;
+}
+
+}  // namespace kestrel
