@@ -24,8 +24,9 @@ void record_air(const std::filesystem::path& path) {
                 PageFrame{.version = version, .page = static_cast<PageNumber>(version % 4), .coded = coded});
     for (int copy = 0; copy < 2 && version != 7; ++copy)
       write_frame(payload, ReportFrame{.version = version});
-    write_frame(payload, BeaconFrame{.schema = {.fields = {{.name = "key"}}, .groups = {{0}}},
-                                     .disks = {{.end_page = 4, .period = 5s}}});
+    write_frame(payload,
+                BeaconFrame{.schema = {.fields = {{.name = "key"}, {.name = "note"}}, .groups = {{0}, {1}}},
+                            .disks = {{.end_page = 4, .period = 5s}}});
     const auto datagrams = encoder.encode({.epoch = 2, .with_certificate = true}, payload, 1);
     for (const Bytes& datagram : std::span(datagrams).subspan(1))
       recording.add(datagram, Instant(version * 1s));

@@ -39,6 +39,9 @@ class ArrivalClock {
     return time;
   }
 
+  /// Nothing now in hand arrived much before this.
+  [[nodiscard]] Instant earliest() const { return emptied_; }
+
  private:
   /// The kernel stamps a datagram a little before it queues it.
   static constexpr Duration kDeliverySlack = std::chrono::seconds(2);

@@ -1,6 +1,7 @@
 #include "os/udp_receiver.h"
 
 #include <fmt/format.h>
+#include <linux/net_tstamp.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <poll.h>
@@ -20,9 +21,11 @@ constexpr std::size_t kSlotBytes = std::size_t{64} * 1024;  // A coalesced batch
 constexpr std::size_t kMaxDrain = 4096;
 constexpr int kOn = 1;
 constexpr int kOff = 0;
+/// Not SO_TIMESTAMPNS, which gives a datagram that missed its stamp the time at which it is read.
+constexpr int kStamping = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
 
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
+  std::array<char, CMSG_SPACE(3 * sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
 };
 
 /// A timer that never fires, and whose reads fail with ECANCELED once after each step of the wall clock.
@@ -86,7 +89,7 @@ UdpReceiver::UdpReceiver(const ListenSettings& settings)
       socket_(open_udp_socket()),
       buffer_warning_(size_buffer(socket_, settings.buffer_bytes)),
       slots_(new std::uint8_t[kSlots * kSlotBytes]) {
-  set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, kOn, "arrival stamps");
+  set_option(socket_, SOL_SOCKET, SO_TIMESTAMPING, kStamping, "arrival stamps");
   set_option(socket_, SOL_UDP, UDP_GRO, kOn, "batching");
   bind_and_join(socket_, settings);
 }
@@ -132,9 +135,11 @@ ClockReading UdpReceiver::read_clocks() const {
 }
 
 void UdpReceiver::deliver(mmsghdr& message, const Handler& handler) {
-  const timespec stamp =
-      find_control<timespec>(message.msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS).value_or(timespec{});
-  const auto arrival = clock_.arrival(FeedTime(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec)));
+  const auto stamp = find_control<timespec>(message.msg_hdr, SOL_SOCKET, SCM_TIMESTAMPING);
+  // The kernel takes a moment to start stamping for the first socket that asks.
+  const auto arrival =
+      stamp ? clock_.arrival(FeedTime(std::chrono::seconds(stamp->tv_sec) + Duration(stamp->tv_nsec)))
+            : clock_.earliest();
   const auto segment =
       static_cast<std::size_t>(find_control<int>(message.msg_hdr, SOL_UDP, UDP_GRO).value_or(INT_MAX));
   ByteView rest(static_cast<const std::uint8_t*>(message.msg_hdr.msg_iov->iov_base), message.msg_len);

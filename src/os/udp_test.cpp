@@ -80,8 +80,8 @@ TEST_F(Udp, AWrongInterfaceListsTheRealOnes) {
 }
 
 TEST_F(Udp, AQueuedDatagramDoesNotLookFresh) {
-  UdpReceiver receiver({group, "lo"});
   const Instant before = local_now();
+  UdpReceiver receiver({group, "lo"});
   UdpSender({{group}, "lo"}).send(one);
   receiver.wait(20s);
   const Instant queued = local_now();
