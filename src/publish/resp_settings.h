@@ -10,9 +10,9 @@ namespace kestrel {
 
 struct PublisherAccount {
   std::string name;
-  std::string password_sha256;              ///< From hash_password.
-  std::vector<std::string> keys = {"*"};    ///< Glob patterns of the keys that it may change.
-  std::vector<std::string> fields = {"*"};  ///< Glob patterns of the fields that it may change.
+  std::string credential;
+  std::vector<std::string> key_prefixes;  ///< Of the keys that it may change. Empty allows every key.
+  std::vector<std::string> fields;        ///< Empty allows every field. Only then may it use DEL.
 };
 
 struct RespSettings {
@@ -21,13 +21,7 @@ struct RespSettings {
   std::filesystem::path tls_certificate;  ///< A PEM chain. Empty for plain TCP.
   std::filesystem::path tls_key;
   std::vector<PublisherAccount> publishers;  ///< With none, every connection may write everything.
-  std::size_t max_connections = 1000;
+  std::size_t max_connections = 512;
 };
-
-/// SHA-256 in hex, as `sha256sum` prints it. Passwords are meant to be long and random.
-std::string hash_password(std::string_view password);
-
-/// Throws InputError for settings that are unsafe or contradict themselves. RespServer calls it too.
-void check_settings(const RespSettings& settings);
 
 }  // namespace kestrel

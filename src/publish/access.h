@@ -1,0 +1,22 @@
+// Who a connection is, and what it may write.
+#pragma once
+
+#include <optional>
+
+#include "publish/resp_settings.h"
+#include "record/batch.h"
+#include "record/schema.h"
+
+namespace kestrel {
+
+/// Throws InputError for accounts that could not be told apart, or that need no secret.
+void check_accounts(const std::vector<PublisherAccount>& accounts);
+
+/// Null if none matches. The time taken tells nothing about any credential.
+const PublisherAccount* authenticate(const std::vector<PublisherAccount>& accounts,
+                                     std::optional<std::string_view> name, std::string_view credential);
+
+/// Throws a NOPERM error. Every publisher may read everything.
+void check_rights(const PublisherAccount& account, const Schema& schema, const Command& command);
+
+}  // namespace kestrel

@@ -1,0 +1,159 @@
+#include "publish/client_state.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "publish/access.h"
+#include "record/text.h"
+
+namespace kestrel {
+namespace {
+
+/// Clients choose their features by this. It is the first Redis with HELLO and named users.
+constexpr std::string_view kRedisVersion = "6.0.0";
+
+const PublisherAccount* anybody() {
+  static const PublisherAccount kAnybody;
+  return &kAnybody;
+}
+
+std::string checked_name(std::string_view name) {
+  if (name.size() > kMaxNameBytes ||
+      std::ranges::any_of(name, [](char it) { return it < '!' || it > '~'; })) {
+    throw InputError(
+        fmt::format("a client's name is at most {} ASCII characters, without spaces", kMaxNameBytes));
+  }
+  return std::string(name);
+}
+
+std::string schema_text(const FeedService& feed) {
+  const std::shared_ptr<const Schema> schema = feed.schema();
+  if (!schema) throw CodedError(std::string(kStarting));
+  return schema_to_json(*schema);
+}
+
+}  // namespace
+
+ClientState::ClientState(Door& door)
+    : door_(door), account_(door.accounts.empty() ? anybody() : nullptr), id_(++door.accepted_connections) {}
+
+std::string ClientState::answer(Verb verb, Words words) {
+  if (verb == Verb::kHello) negotiate(words);
+  if (verb == Verb::kAuth && words.size() > 3) refuse_arity("auth");
+  if (verb == Verb::kAuth) log_in(words.size() == 3 ? std::optional(words[1]) : std::nullopt, words.back());
+  if (verb == Verb::kSelect && words[1] != "0") throw InputError("DB index is out of range");
+  quit_ = verb == Verb::kQuit;
+  std::string text;
+  RespWriter out(text, protocol_);
+  switch (verb) {
+    case Verb::kHello:
+      introduce(out);
+      break;
+    case Verb::kPing:
+      ping(words, out);
+      break;
+    case Verb::kEcho:
+      out.bulk(words[1]);
+      break;
+    case Verb::kInfo:
+      out.bulk(info());
+      break;
+    case Verb::kClient:
+      client(words, out);
+      break;
+    case Verb::kCommand:
+      describe_commands(words, out);
+      break;
+    case Verb::kSchema:
+      out.bulk(schema_text(door_.feed));
+      break;
+    default:
+      out.status("OK");
+  }
+  return text;
+}
+
+void ClientState::log_in(std::optional<std::string_view> name, std::string_view credential) {
+  if (door_.accounts.empty() && name == "default") return;
+  if (door_.accounts.empty()) {
+    throw InputError("AUTH called without any password configured: this feed names no publishers");
+  }
+  // Clients that were given only a password send it for the user "default".
+  const PublisherAccount* account =
+      authenticate(door_.accounts, name == "default" ? std::nullopt : name, credential);
+  if (account == nullptr) {
+    ++failed_logins_;
+    ++door_.failed_logins;
+    throw CodedError("WRONGPASS invalid username-password pair");
+  }
+  account_ = account;
+}
+
+void ClientState::negotiate(Words words) {
+  if (words.size() > 1 && words[1] != "2" && words[1] != "3")
+    throw CodedError("NOPROTO unsupported protocol version");
+  std::string name = name_;
+  for (Words rest = words.size() > 2 ? words.subspan(2) : Words(); !rest.empty();) {
+    if (is_named(rest[0], "auth") && rest.size() >= 3) {
+      log_in(rest[1], rest[2]);
+      rest = rest.subspan(3);
+    } else if (is_named(rest[0], "setname") && rest.size() >= 2) {
+      name = checked_name(rest[1]);
+      rest = rest.subspan(2);
+    } else {
+      throw InputError("syntax error: HELLO [2|3 [AUTH publisher credential] [SETNAME name]]");
+    }
+  }
+  if (account_ == nullptr) throw CodedError(std::string(kNoAuth));
+  name_ = std::move(name);
+  if (words.size() > 1) protocol_ = words[1] == "3" ? Protocol::kResp3 : Protocol::kResp2;
+}
+
+void ClientState::introduce(RespWriter& out) const {
+  out.map(7);
+  for (const char* text : {"server", "kestrel", "version"}) out.bulk(text);
+  out.bulk(kRedisVersion);
+  out.bulk("proto");
+  out.integer(static_cast<int>(protocol_));
+  out.bulk("id");
+  out.integer(id_);
+  for (const char* text : {"mode", "standalone", "role", "master", "modules"}) out.bulk(text);
+  out.array(0);
+}
+
+void ClientState::ping(Words words, RespWriter& out) const {
+  if (words.size() > 2) refuse_arity("ping");
+  if (!account_->name.empty()) door_.feed.heard_from(account_->name);
+  words.size() == 2 ? out.bulk(words[1]) : out.status("PONG");
+}
+
+void ClientState::client(Words words, RespWriter& out) {
+  const auto is = [&](std::string_view name, std::size_t size) {
+    return words.size() == size && is_named(words[1], name);
+  };
+  if (is("setname", 3)) name_ = checked_name(words[2]);
+  if (is("setname", 3) || is("setinfo", 4)) return out.status("OK");
+  if (is("getname", 2)) return name_.empty() ? out.null() : out.bulk(name_);
+  if (is("id", 2)) return out.integer(id_);
+  if (is("info", 2) || is("list", 2)) {
+    return out.bulk(fmt::format("id={} name={} db=0 resp={}\n", id_, name_, static_cast<int>(protocol_)));
+  }
+  throw InputError(
+      fmt::format("unknown subcommand or wrong number of arguments for {}: use ID, INFO, LIST, "
+                  "GETNAME, SETNAME or SETINFO",
+                  in_quotes(words[1])));
+}
+
+std::string ClientState::info() const {
+  return fmt::format(
+      "# Server\r\nredis_version:{}\r\nredis_mode:standalone\r\nkestrel_version:{}\r\n\r\n"
+      "# Clients\r\nconnected_clients:{}\r\nbuffered_bytes:{}\r\n\r\n"
+      "# Persistence\r\nloading:{}\r\n\r\n"
+      "# Stats\r\ntotal_commands_processed:{}\r\nrejected_connections:{}\r\n\r\n"
+      "# Replication\r\nrole:master\r\n",
+      kRedisVersion, KESTREL_VERSION, door_.connections.load(), door_.buffered_bytes.load(),
+      door_.feed.schema() ? 0 : 1, door_.commands.load(), door_.refused_connections.load());
+}
+
+}  // namespace kestrel

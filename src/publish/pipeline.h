@@ -1,0 +1,56 @@
+// One connection's commands in flight, and their replies in order.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <utility>
+
+#include "publish/work.h"
+
+namespace kestrel {
+
+/// Each command takes effect after those before it, yet many wait for the feed at once. Writes go down one
+/// ordered stream, and a read behind them follows in it. Other reads go to the store together.
+class Pipeline {
+ public:
+  /// Reads the store as a whole, and gives the reply.
+  using Survey = std::function<std::string(const Store&)>;
+
+  /// `wake` is called from any thread when `advance` has something to do, even after the pipeline is gone.
+  Pipeline(FeedService& feed, std::function<void()> wake);
+
+  void add(Work work, Survey survey = nullptr);
+  void add_reply(std::string_view spelled);
+
+  /// Collects the replies that are ready, and sends on what may start. Collecting stops at `most_output`
+  /// bytes.
+  void advance(std::size_t most_output);
+  std::string take_output() { return std::exchange(output_, {}); }
+
+  [[nodiscard]] bool idle() const { return entries_.empty(); }
+  /// A write's outcome is unknown, so no reply can follow the output so far.
+  [[nodiscard]] bool broken() const { return broken_; }
+  [[nodiscard]] std::size_t waiting_bytes() const { return waiting_bytes_; }
+  [[nodiscard]] std::size_t output_bytes() const { return output_.size(); }
+
+ private:
+  struct Bell;
+  struct Entry;
+
+  void collect(std::size_t most_output);
+  void start_next();
+  void submit(const std::shared_ptr<Entry>& entry);
+  void read_store();
+
+  FeedService& feed_;
+  std::unique_ptr<PublishStream> stream_;
+  std::shared_ptr<Bell> bell_;
+  std::deque<std::shared_ptr<Entry>> entries_;
+  std::size_t started_ = 0;     ///< How many of the entries are with the feed.
+  bool reading_store_ = false;  ///< Those are reads of the store, rather than batches in the stream.
+  bool broken_ = false;
+  std::size_t waiting_bytes_ = 0;
+  std::string output_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,170 @@
+#include "publish/session.h"
+
+#include <fmt/format.h>
+
+namespace kestrel {
+namespace {
+
+using Role = CommandSpec::Role;
+
+constexpr std::string_view kOk = "+OK\r\n";
+constexpr std::string_view kQueued = "+QUEUED\r\n";
+constexpr std::string_view kNoMemory = "TRYAGAIN publishers' requests fill the memory set aside for them";
+
+Pipeline::Survey survey_for(Verb verb, Words words, const std::shared_ptr<Scanner>& scanner) {
+  if (verb == Verb::kDbsize)
+    return [](const Store& store) { return fmt::format(":{}\r\n", store.record_count()); };
+  return [scanner, request = parse_scan(words)](const Store& store) {
+    const ScanResult found = scanner->scan(store, request);
+    std::string text;
+    RespWriter out(text);
+    out.array(2);
+    out.bulk(std::to_string(found.cursor));
+    out.array(found.keys.size());
+    for (const std::string& key : found.keys) out.bulk(key);
+    return text;
+  };
+}
+
+}  // namespace
+
+Session::Session(Door& door, std::function<void()> wake)
+    : door_(door), client_(door), pipeline_(door.feed, std::move(wake)) {}
+
+Session::~Session() { door_.buffered_bytes -= charged_; }
+
+void Session::receive(std::string_view bytes) {
+  parser_.append(bytes);
+  starved_ = false;
+}
+
+void Session::advance(std::size_t unsent) {
+  const auto output_room = [&] { return room() - std::min(room(), unsent); };
+  pipeline_.advance(output_room());
+  if (!starved_ && !pipeline_.broken()) {
+    schema_ = door_.feed.schema();
+    try {
+      run_commands(unsent);
+    } catch (const FormatError& error) {
+      hang_up(fmt::format("ERR Protocol error: {}", error.what()));
+    }
+    pipeline_.advance(0);
+  }
+  charge(unsent);
+}
+
+std::size_t Session::room() const {
+  return door_.short_of_memory() || !logged_in() ? kAssuredBytes : kPipelineBytes;
+}
+
+void Session::run_commands(std::size_t unsent) {
+  const std::size_t most = room();
+  std::uint64_t count = 0;
+  while (!starved_ && pipeline_.waiting_bytes() < most && pipeline_.output_bytes() + unsent < most) {
+    const Words words = parser_.next(logged_in() ? kMaxRequestBytes : kMaxLoginRequestBytes);
+    starved_ = words.empty();
+    if (starved_) break;
+    ++count;
+    run_or_refuse(words);
+    if (client_.must_leave()) hang_up({});
+  }
+  door_.commands += count;
+  if (starved_ && parser_.held_bytes() > kAssuredBytes && door_.short_of_memory()) hang_up(kNoMemory);
+}
+
+void Session::hang_up(std::string_view error) {
+  if (!error.empty()) reply_error(error);
+  parser_ = {};
+  transaction_.reset();
+  starved_ = true;
+  ended_ = true;
+}
+
+void Session::run_or_refuse(Words words) {
+  try {
+    return run(words);
+  } catch (const CodedError& error) {
+    reply_error(error.what());
+  } catch (const InputError& error) {
+    reply_error(fmt::format("ERR {}", error.what()));
+  }
+  if (!transaction_) return;
+  transaction_->work = new_work(true);
+  transaction_->aborted = true;
+}
+
+void Session::run(Words words) {
+  const CommandSpec& spec = find_command(words);
+  if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
+  if (spec.role == Role::kTransaction) return control_transaction(spec.verb);
+  if (transaction_ && spec.verb != Verb::kQuit) return queue(spec, words);
+  if (spec.role == Role::kLogin || spec.role == Role::kLocal) {
+    return pipeline_.add_reply(client_.answer(spec.verb, words));
+  }
+  run_alone(spec, words);
+}
+
+void Session::run_alone(const CommandSpec& spec, Words words) {
+  if (!schema_) return reply_error(kStarting);
+  Work work = new_work(false);
+  if (spec.role == Role::kSurvey)
+    return pipeline_.add(std::move(work), survey_for(spec.verb, words, door_.scanner));
+  add_command(work, spec, words, *client_.account());
+  if (work.bytes > kAssuredBytes && door_.short_of_memory()) return reply_error(kNoMemory);
+  pipeline_.add(std::move(work));
+}
+
+void Session::queue(const CommandSpec& spec, Words words) {
+  if (spec.role == Role::kLogin || spec.role == Role::kSurvey || spec.verb == Verb::kClient) {
+    throw InputError(fmt::format("'{}' is not allowed inside MULTI", spec.name));
+  }
+  Transaction& open = transaction_.value();
+  if (!open.work.schema) open.postponed = kStarting;
+  if (open.work.bytes > kAssuredBytes && door_.short_of_memory()) {
+    open.work = new_work(true);
+    open.postponed = kNoMemory;
+  }
+  if (open.postponed.empty()) {
+    spec.role == Role::kLocal ? add_spelled_reply(open.work, client_.answer(spec.verb, words))
+                              : add_command(open.work, spec, words, *client_.account());
+  }
+  pipeline_.add_reply(kQueued);
+}
+
+void Session::control_transaction(Verb verb) {
+  if (verb == Verb::kMulti) {
+    if (transaction_) return reply_error("ERR MULTI calls can not be nested");
+    transaction_ = Transaction{.work = new_work(true)};
+    return pipeline_.add_reply(kOk);
+  }
+  if (!transaction_)
+    return reply_error(verb == Verb::kExec ? "ERR EXEC without MULTI" : "ERR DISCARD without MULTI");
+  Transaction closed = std::move(*transaction_);
+  transaction_.reset();
+  if (verb == Verb::kDiscard) return pipeline_.add_reply(kOk);
+  if (closed.aborted) return reply_error("EXECABORT Transaction discarded because of previous errors.");
+  if (!closed.postponed.empty()) return reply_error(closed.postponed);
+  pipeline_.add(std::move(closed.work));
+}
+
+Work Session::new_work(bool transaction) const {
+  return {.schema = schema_,
+          .protocol = client_.protocol(),
+          .transaction = transaction,
+          .batch = {.publisher = client_.account()->name}};
+}
+
+void Session::reply_error(std::string_view error) {
+  std::string text;
+  RespWriter(text).error(error);
+  pipeline_.add_reply(text);
+  ++door_.error_replies;
+}
+
+void Session::charge(std::size_t unsent) {
+  const std::size_t held = parser_.held_bytes() + (transaction_ ? transaction_->work.bytes : 0) +
+                           pipeline_.waiting_bytes() + pipeline_.output_bytes() + unsent;
+  door_.buffered_bytes += held - std::exchange(charged_, held);
+}
+
+}  // namespace kestrel
