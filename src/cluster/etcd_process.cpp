@@ -1,0 +1,134 @@
+#include "cluster/etcd_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "log/etcd_log.h"
+#include "os/udp_address.h"
+
+namespace kestrel {
+
+namespace {
+
+constexpr off_t kMostOutputBytes = 8'000'000;
+constexpr int kLockDescriptor = 3;
+
+std::string_view scheme(const ClusterSettings& settings) { return settings.certificates ? "https" : "http"; }
+
+void add_certificates(std::vector<std::string>& command, const ClusterCertificates& files) {
+  command.insert(
+      command.end(),
+      {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + absolute(files.authority).string(),
+       "--peer-cert-file=" + absolute(files.certificate).string(),
+       "--peer-key-file=" + absolute(files.key).string(),
+       // The authority is the feed's own. A peer may call from an address that it does not listen on.
+       "--experimental-peer-skip-client-san-verification"});
+}
+
+std::vector<std::string> command_line(const ClusterSettings& settings, const EtcdLaunch& launch) {
+  const MemberAddress& self = settings.members[settings.self];
+  std::vector<std::string> command{
+      find_etcd(), "--name=" + self.name, "--data-dir=" + launch.folder.string(),
+      fmt::format("--listen-client-urls=unix://{}", kEtcdSocketName),
+      fmt::format("--advertise-client-urls=unix://{}", kEtcdSocketName), "--enable-grpc-gateway=false",
+      fmt::format("--listen-peer-urls={}://{}", scheme(settings), listen_address(settings, self.member_port)),
+      "--initial-advertise-peer-urls=" + peer_url(settings, settings.self),
+      "--initial-cluster=" + launch.members,
+      fmt::format("--initial-cluster-state={}", launch.seeds ? "new" : "existing"),
+      fmt::format("--initial-cluster-token={:x}", unique_number()),
+      // etcd's own check refuses a learner while any voter is down, and for 5 s after any start.
+      "--strict-reconfig-check=false", "--heartbeat-interval=20", "--election-timeout=200", "--pre-vote",
+      // etcd keeps this many entries in memory, and 5,000 more.
+      "--snapshot-count=1000", "--max-wals=2", fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
+      "--experimental-backend-bbolt-freelist-type=map", "--logger=zap", "--log-level=warn",
+      "--log-outputs=stderr"};
+  if (settings.certificates) add_certificates(command, *settings.certificates);
+  return command;
+}
+
+struct ChildSetUp {
+  pid_t parent;
+  const char* folder;
+  int output;
+  int lock;
+  char* const* arguments;
+};
+
+/// Runs in the parent's memory, so it makes nothing but system calls. The environment is left empty, since
+/// etcd would take settings and proxies from it.
+[[noreturn]] void become_etcd(const ChildSetUp& set_up) {
+  sigset_t none;
+  sigemptyset(&none);
+  const std::array<char*, 1> environment{};
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == set_up.parent && chdir(set_up.folder) == 0 &&
+      dup2(set_up.output, STDOUT_FILENO) >= 0 && dup2(set_up.output, STDERR_FILENO) >= 0 &&
+      dup2(set_up.lock, kLockDescriptor) >= 0 && fcntl(kLockDescriptor, F_SETFD, 0) == 0) {
+    closefrom(kLockDescriptor + 1);
+    pthread_sigmask(SIG_SETMASK, &none, nullptr);
+    execve(set_up.arguments[0], set_up.arguments, environment.data());
+  }
+  _exit(EXIT_FAILURE);
+}
+
+/// fork would stall the server while it copied gigabytes of page tables, and posix_spawn cannot tie the
+/// child's life to ours.
+[[gnu::noinline]] pid_t spawn(const ChildSetUp& set_up) {
+  const pid_t child = vfork();          // NOLINT(clang-analyzer-security.insecureAPI.vfork)
+  if (child == 0) become_etcd(set_up);  // NOLINT(clang-analyzer-unix.Vfork)
+  if (child < 0) throw_errno("cannot start etcd");
+  return child;
+}
+
+}  // namespace
+
+EtcdProcess::EtcdProcess(const ClusterSettings& settings, const LogFolder& home, const EtcdLaunch& launch)
+    : output_(open((home.path() / "etcd.log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
+              "cannot open etcd.log in " + home.path().string()) {
+  std::vector<std::string> command = command_line(settings, launch);
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  id_ = spawn({getpid(), launch.folder.c_str(), output_.get(), home.lock().get(), arguments.data()});
+}
+
+EtcdProcess::~EtcdProcess() {
+  if (id_ == 0) return;
+  kill(id_, SIGKILL);
+  while (waitpid(id_, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+bool EtcdProcess::is_running() {
+  if (lseek(output_.get(), 0, SEEK_END) > kMostOutputBytes && ftruncate(output_.get(), 0) != 0) {
+    throw_errno("cannot shorten etcd.log");
+  }
+  if (id_ != 0 && waitpid(id_, nullptr, WNOHANG) != 0) id_ = 0;
+  return id_ != 0;
+}
+
+std::filesystem::path find_etcd() {
+  const char* const path = secure_getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : "/usr/bin");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const auto program = std::filesystem::path(folder) / "etcd";
+    if (access(program.c_str(), X_OK) == 0) return absolute(program);
+  }
+  throw InputError("etcd is not on the PATH: install the package etcd-server");
+}
+
+std::string peer_url(const ClusterSettings& settings, std::size_t server) {
+  const MemberAddress& member = settings.members[server];
+  return fmt::format("{}://{}:{}", scheme(settings), member.host, member.member_port);
+}
+
+std::string listen_address(const ClusterSettings& settings, std::uint16_t port) {
+  const std::string& host =
+      settings.listen_host.empty() ? settings.members[settings.self].host : settings.listen_host;
+  return UdpAddress::parse(fmt::format("{}:{}", host, port)).text();
+}
+
+}  // namespace kestrel

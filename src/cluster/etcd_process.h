@@ -1,0 +1,39 @@
+// One run of etcd, as a child that dies with the thread that started it.
+#pragma once
+
+#include <sys/types.h>
+
+#include "cluster/cluster_settings.h"
+#include "cluster/log_folder.h"
+
+namespace kestrel {
+
+struct EtcdLaunch {
+  std::filesystem::path folder;  ///< New and empty.
+  std::string members;           ///< As name=url,name=url, this member included.
+  bool seeds = false;            ///< It starts a cluster rather than join one.
+};
+
+class EtcdProcess {
+ public:
+  EtcdProcess(const ClusterSettings& settings, const LogFolder& home, const EtcdLaunch& launch);
+  EtcdProcess(const EtcdProcess&) = delete;
+  EtcdProcess& operator=(const EtcdProcess&) = delete;
+  /// Kills it and waits for its end.
+  ~EtcdProcess();
+
+  /// Also keeps its output file within bounds.
+  bool is_running();
+
+ private:
+  Descriptor output_;
+  pid_t id_ = 0;
+};
+
+/// Searches PATH. Throws InputError.
+std::filesystem::path find_etcd();
+std::string peer_url(const ClusterSettings& settings, std::size_t server);
+/// The IPv4 address on which this server listens. Throws InputError.
+std::string listen_address(const ClusterSettings& settings, std::uint16_t port);
+
+}  // namespace kestrel

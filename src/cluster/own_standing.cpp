@@ -1,0 +1,88 @@
+#include "cluster/own_standing.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/etcd_log.h"
+
+namespace kestrel {
+
+OwnStanding::OwnStanding(LogFolder& folder) : folder_(folder) {
+  standing_.promise = folder.read_promise();
+  standing_.description = "starting";
+  stopped();
+}
+
+Standing OwnStanding::get() const {
+  const std::scoped_lock lock(mutex_);
+  return standing_;
+}
+
+std::shared_ptr<EtcdClient> OwnStanding::voter() const {
+  const std::scoped_lock lock(mutex_);
+  return voter_;
+}
+
+void OwnStanding::describe(const std::string& description) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(standing_.description, description) == description) return;
+  lock.unlock();
+  spdlog::info("log: {}", description);
+}
+
+void OwnStanding::stopped() {
+  const std::scoped_lock lock(mutex_);
+  voter_ = nullptr;
+  standing_ = {.stop = unique_number(), .promise = standing_.promise, .description = standing_.description};
+  standing_.lineage = folder_.permitted_lineage();
+}
+
+void OwnStanding::surveyed(const std::optional<LogPosition>& position) {
+  const std::scoped_lock lock(mutex_);
+  standing_.phase = Phase::kSurveyed;
+  standing_.position = position;
+}
+
+bool OwnStanding::promise(std::uint64_t stop, const Promise& promise) {
+  const std::scoped_lock lock(mutex_);
+  if (standing_.phase != Phase::kSurveyed || standing_.stop != stop) return false;
+  if (promise.generation <= standing_.promise.generation) return false;
+  store({promise.generation, std::max(promise.founding, standing_.promise.founding)});
+  return true;
+}
+
+bool OwnStanding::begin_seeding(Generation generation) {
+  const std::scoped_lock lock(mutex_);
+  if (standing_.promise.generation != generation) return false;
+  standing_.phase = Phase::kStarting;
+  return true;
+}
+
+void OwnStanding::begin_joining() {
+  const std::scoped_lock lock(mutex_);
+  standing_.phase = Phase::kStarting;
+}
+
+void OwnStanding::prepare_to_vote() {
+  const std::scoped_lock lock(mutex_);
+  if (standing_.promise.founding != 0) store({standing_.promise.generation, 0});
+}
+
+void OwnStanding::voting(std::shared_ptr<EtcdClient> member, Lineage lineage) {
+  const std::scoped_lock lock(mutex_);
+  voter_ = std::move(member);
+  standing_.phase = Phase::kVoting;
+  standing_.lineage = lineage;
+  standing_.position.reset();
+}
+
+void OwnStanding::wrote(bool committed) {
+  const std::scoped_lock lock(mutex_);
+  standing_.writes = committed;
+}
+
+void OwnStanding::store(const Promise& promise) {
+  folder_.write_promise(promise);
+  standing_.promise = promise;
+}
+
+}  // namespace kestrel

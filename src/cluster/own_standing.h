@@ -1,0 +1,42 @@
+// A supervisor's own standing, shared between its loop and the threads that answer the others.
+#pragma once
+
+#include <mutex>
+
+#include "cluster/log_folder.h"
+#include "log/etcd_client.h"
+
+namespace kestrel {
+
+class OwnStanding {
+ public:
+  explicit OwnStanding(LogFolder& folder);
+
+  [[nodiscard]] Standing get() const;
+  /// Null unless it votes.
+  [[nodiscard]] std::shared_ptr<EtcdClient> voter() const;
+
+  /// Logs each change.
+  void describe(const std::string& description);
+  void stopped();
+  void surveyed(const std::optional<LogPosition>& position);
+  /// Agrees, on disk, if it has been stopped ever since it reported `stop` and the number is new.
+  bool promise(std::uint64_t stop, const Promise& promise);
+  /// Refuses if another seeder has obtained a later promise.
+  bool begin_seeding(Generation generation);
+  void begin_joining();
+  /// From here on its disk may hold acknowledged entries, so losing it is a loss.
+  void prepare_to_vote();
+  void voting(std::shared_ptr<EtcdClient> member, Lineage lineage);
+  void wrote(bool committed);
+
+ private:
+  void store(const Promise& promise);
+
+  LogFolder& folder_;
+  mutable std::mutex mutex_;
+  Standing standing_;
+  std::shared_ptr<EtcdClient> voter_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,132 @@
+#include "cluster/supervisor_link.h"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "log/rpc.h"
+#include "os/file.h"
+
+namespace kestrel {
+
+namespace {
+
+constexpr Duration kAskTimeout = std::chrono::seconds(1);
+constexpr Duration kChangeTimeout = kMembershipTimeout + kAskTimeout;
+constexpr int kKeepAliveMilliseconds = 2000;
+
+std::string read_pem(const std::filesystem::path& file) { return std::string(as_text(read_file(file))); }
+
+std::shared_ptr<grpc::ChannelCredentials> client_credentials(const ClusterSettings& settings) {
+  if (!settings.certificates) return grpc::InsecureChannelCredentials();
+  const ClusterCertificates& files = *settings.certificates;
+  return grpc::SslCredentials({read_pem(files.authority), read_pem(files.key), read_pem(files.certificate)});
+}
+
+std::optional<Standing> read_standing(const supervision::Standing& message) {
+  if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
+  Standing standing{.phase = static_cast<Phase>(message.phase()),
+                    .writes = message.writes(),
+                    .lineage = message.lineage(),
+                    .stop = message.stop(),
+                    .promise = {message.promised(), message.founding()},
+                    .description = message.description()};
+  if (const auto& at = message.position(); message.has_position()) {
+    standing.position = {at.lineage(), at.generation(), at.term(), at.index(), at.head()};
+  }
+  return standing;
+}
+
+}  // namespace
+
+supervision::Standing write_standing(const Standing& standing) {
+  supervision::Standing message;
+  message.set_phase(static_cast<std::uint32_t>(standing.phase));
+  message.set_writes(standing.writes);
+  message.set_lineage(standing.lineage);
+  message.set_stop(standing.stop);
+  message.set_promised(standing.promise.generation);
+  message.set_founding(standing.promise.founding);
+  message.set_description(standing.description);
+  if (standing.position) {
+    auto& at = *message.mutable_position();
+    at.set_lineage(standing.position->lineage);
+    at.set_generation(standing.position->generation);
+    at.set_term(standing.position->term);
+    at.set_index(standing.position->index);
+    at.set_head(standing.position->head);
+  }
+  return message;
+}
+
+std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSettings& settings) {
+  if (!settings.certificates) return grpc::InsecureServerCredentials();
+  const ClusterCertificates& files = *settings.certificates;
+  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  options.pem_root_certs = read_pem(files.authority);
+  options.pem_key_cert_pairs.push_back({read_pem(files.key), read_pem(files.certificate)});
+  return grpc::SslServerCredentials(options);
+}
+
+SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) {
+  // Pings replace a connection that a partition has left waiting for TCP's next retransmission.
+  grpc::ChannelArguments arguments = direct_channel_arguments();
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepAliveMilliseconds);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepAliveMilliseconds);
+  const auto credentials = client_credentials(settings);
+  for (const MemberAddress& member : settings.members) {
+    Link& link = links_.emplace_back();
+    link.envelope.set_feed(settings.feed);
+    link.envelope.set_addressee(member.name);
+    const std::string target = fmt::format("dns:///{}:{}", member.host, member.supervisor_port);
+    link.stub = std::make_unique<Stub>(grpc::CreateCustomChannel(target, credentials, arguments));
+  }
+}
+
+Standings SupervisorLinks::ask_all() {
+  std::vector<std::future<std::optional<Standing>>> answers;
+  for (std::size_t server = 0; server < links_.size(); ++server) {
+    answers.push_back(std::async(std::launch::async, [this, server] { return ask(server); }));
+  }
+  Standings standings;
+  for (auto& answer : answers) standings.push_back(answer.get());
+  return standings;
+}
+
+std::optional<Standing> SupervisorLinks::ask(std::size_t server) {
+  const auto message = call(*links_[server].stub, &Stub::Ask, links_[server].envelope, kAskTimeout);
+  return message ? read_standing(*message) : std::nullopt;
+}
+
+bool SupervisorLinks::obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise) {
+  supervision::Request request = links_[server].envelope;
+  request.set_stop(stop);
+  request.set_generation(promise.generation);
+  request.set_founding(promise.founding);
+  return call(*links_[server].stub, &Stub::Promise, request, kChangeTimeout).has_value();
+}
+
+std::optional<etcd::MemberListResponse> SupervisorLinks::list_members(std::size_t server) {
+  return call(*links_[server].stub, &Stub::ListMembers, links_[server].envelope, kChangeTimeout);
+}
+
+bool SupervisorLinks::remove_member(std::size_t server, MemberId member) {
+  supervision::Request request = links_[server].envelope;
+  request.set_member(member);
+  return call(*links_[server].stub, &Stub::RemoveMember, request, kChangeTimeout).has_value();
+}
+
+std::optional<supervision::Enrolment> SupervisorLinks::add_learner(std::size_t server,
+                                                                   const std::string& peer_url) {
+  supervision::Request request = links_[server].envelope;
+  request.set_peer_url(peer_url);
+  return call(*links_[server].stub, &Stub::AddLearner, request, kChangeTimeout);
+}
+
+bool SupervisorLinks::promote_member(std::size_t server, MemberId member) {
+  supervision::Request request = links_[server].envelope;
+  request.set_member(member);
+  return call(*links_[server].stub, &Stub::PromoteMember, request, kChangeTimeout).has_value();
+}
+
+}  // namespace kestrel

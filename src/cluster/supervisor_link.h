@@ -1,0 +1,46 @@
+// Calls to the supervisors of a feed, with mutual TLS if the settings have certificates.
+#pragma once
+
+#include "cluster/cluster_settings.h"
+#include "cluster/standing.h"
+#include "cluster/supervisor.grpc.pb.h"
+#include "log/etcd_client.h"
+
+namespace kestrel {
+
+namespace supervision {
+using namespace v1;  // NOLINT(google-build-using-namespace): the version of the protocol in use
+}
+
+/// Each call gives nothing, or false, if it is refused or has no answer in time.
+class SupervisorLinks {
+ public:
+  explicit SupervisorLinks(const ClusterSettings& settings);
+
+  /// Asks all at once.
+  Standings ask_all();
+  std::optional<Standing> ask(std::size_t server);
+  bool obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise);
+
+  std::optional<etcd::MemberListResponse> list_members(std::size_t server);
+  bool remove_member(std::size_t server, MemberId member);
+  std::optional<supervision::Enrolment> add_learner(std::size_t server, const std::string& peer_url);
+  bool promote_member(std::size_t server, MemberId member);
+
+ private:
+  using Stub = supervision::Supervision::Stub;
+  struct Link {
+    supervision::Request envelope;
+    std::unique_ptr<Stub> stub;
+  };
+
+  std::vector<Link> links_;
+};
+
+/// How long a supervisor gives its member for a change of membership.
+inline constexpr Duration kMembershipTimeout = std::chrono::seconds(2);
+
+supervision::Standing write_standing(const Standing& standing);
+std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSettings& settings);
+
+}  // namespace kestrel
