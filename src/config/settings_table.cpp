@@ -186,8 +186,9 @@ void SettingsTable::require_format(std::int64_t format) const {
 void SettingsTable::refuse(std::string_view key, std::string_view problem) const {
   const toml::node* node = has(key) ? place_->table->get(key) : place_->table;
   const auto line = node == place_->root.get() ? 0 : node->source().begin.line;
-  throw InputError(fmt::format("{}{}: {}{}: {}", place_->file.string(),
-                               line == 0 ? "" : fmt::format(":{}", line), place_->prefix, key, problem));
+  std::string where = place_->file.string();
+  if (!where.empty()) where += line == 0 ? ": " : fmt::format(":{}: ", line);
+  throw InputError(fmt::format("{}{}{}: {}", where, place_->prefix, key, problem));
 }
 
 void SettingsTable::refuse_value(std::string_view key, std::string_view wanted) const {

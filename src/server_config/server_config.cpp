@@ -136,35 +136,37 @@ TlsFiles read_tls(const SettingsTable& table) {
   return {table.path("authority"), table.path("certificate"), table.path("key")};
 }
 
-void check_safety(const SettingsTable& root, const ServerConfig& config) {
-  if (config.on_loopback()) return;
-  if (!config.tls) root.refuse("tls", "is missing. Servers off loopback must use TLS");
-  if (config.publishers.empty()) {
-    root.refuse("publishers",
-                "servers off loopback need a [[publishers]] section with a name and a credential");
-  }
+void require_credentials(const SettingsTable& root, const ServerConfig& config) {
+  if (config.on_loopback() || !config.publishers.empty()) return;
+  root.refuse("publishers", "servers off loopback need a [[publishers]] section with a name and a credential");
+}
+
+ServerConfig read_shared_settings(const SettingsTable& root) {
+  ServerConfig config;
+  config.servers = read_servers(root);
+  config.air = read_air(root.table("air"));
+  config.publishers = read_publishers(root);
+  return config;
 }
 
 ServerConfig read_server_config(const SettingsTable& root) {
   root.require_format(kSettingsFormat);
   root.allow_only({"format", "name", "listen_host", "feed_id", "root_key", "data_folder", "signing_key_file",
                    "popularity_file", "servers", "air", "publishers", "tls"});
-  ServerConfig config;
+  ServerConfig config = read_shared_settings(root);
   config.name = root.text("name");
   config.feed = root.feed_id("feed_id");
   root.hex("root_key", config.root_key);
   config.data_folder = root.path("data_folder", "data");
   config.signing_key_file = root.path("signing_key_file", "signing.key");
   if (root.has("popularity_file")) config.popularity_file = root.path("popularity_file");
-  config.servers = read_servers(root);
-  config.air = read_air(root.table("air"));
-  config.publishers = read_publishers(root);
   if (root.has("tls")) config.tls = read_tls(root.table("tls"));
   if (std::ranges::count(config.servers, config.name, &ServerAddress::name) == 0) {
     root.refuse("name", fmt::format("wanted the name of one of the [[servers]], found \"{}\"", config.name));
   }
   config.listen_host = root.text("listen_host", config.self().host);
-  check_safety(root, config);
+  if (!config.on_loopback() && !config.tls) root.refuse("tls", "is missing. Servers off loopback must use TLS");
+  require_credentials(root, config);
   return config;
 }
 
@@ -182,8 +184,13 @@ ServerConfig load_server_config(const std::filesystem::path& file) {
   return read_server_config(SettingsTable::load(file));
 }
 
-ServerConfig parse_server_config(std::string_view text, const std::filesystem::path& file) {
-  return read_server_config(SettingsTable::parse(text, file));
+ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file) {
+  const auto root = SettingsTable::parse(text, file);
+  root.allow_only({"servers", "air", "publishers"});
+  ServerConfig config = read_shared_settings(root);
+  config.listen_host = config.servers.front().host;
+  require_credentials(root, config);
+  return config;
 }
 
 }  // namespace kestrel

@@ -70,7 +70,7 @@ struct ServerConfig {
 
 /// Relative paths in the file are taken from its folder, and come back absolute. Throws InputError.
 ServerConfig load_server_config(const std::filesystem::path& file);
-/// The same, for text that stands for the contents of `file`.
-ServerConfig parse_server_config(std::string_view text, const std::filesystem::path& file);
+/// Reads what all of a feed's servers share: `servers`, `air` and `publishers`. `file` is for messages.
+ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file);
 
 }  // namespace kestrel

@@ -1,0 +1,29 @@
+// Makes a new feed: its keys, a bundle for each server and one file for terminals.
+#pragma once
+
+#include "checkpoint/checkpoint.h"
+#include "server_config/server_config.h"
+
+namespace kestrel {
+
+struct NewFeed {
+  std::string settings_text;
+  ServerConfig settings;  ///< What parse_feed_settings makes of that text.
+  Store store;
+  std::optional<std::filesystem::path> popularity_file;
+  bool tls = false;
+};
+
+/// Throws InputError unless the folder is missing or empty.
+void check_unused(const std::filesystem::path& folder);
+
+/// Fills an unused folder. If it fails, it leaves the folder empty.
+FeedId create_feed(const std::filesystem::path& folder, NewFeed feed);
+
+/// The server.toml of each bundle in a feed's folder. Throws InputError if there is none.
+std::vector<std::filesystem::path> server_files_in(const std::filesystem::path& folder);
+
+/// Gives a server the first checkpoint of a lineage, and lets that lineage's log begin there.
+void start_lineage(const ServerConfig& server, const Checkpoint& checkpoint);
+
+}  // namespace kestrel
