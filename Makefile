@@ -10,7 +10,7 @@ PYTHON := /usr/bin/python3
 
 all: setup
 	cmake -S . -B build -G Ninja --log-level=WARNING
-	ninja -C build -j$(JOBS) programs
+	ninja -C build -j$(JOBS) kestrel kestrel-lab
 
 setup:
 	@tools/install-packages

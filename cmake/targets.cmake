@@ -33,6 +33,7 @@ endif()
 
 # Every part under src/, for the program that holds them all.
 add_library(kestrel_parts INTERFACE)
+add_custom_target(tests)
 
 # Builds the current folder as the library kestrel_<name>, and its *_test.cpp files as the test <name>_test.
 # LINKS names CMake targets, PACKAGES names pkg-config modules, and TEST_LINKS what the tests alone need.
@@ -61,5 +62,6 @@ function(kestrel_part name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test kestrel_${name} ${part_TEST_LINKS} GTest::gmock GTest::gtest_main)
     add_test(NAME ${name} COMMAND ${name}_test)
+    add_dependencies(tests ${name}_test)
   endif()
 endfunction()

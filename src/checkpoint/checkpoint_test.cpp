@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "os/file.h"
+#include "os/scratch_folder.h"
 #include "store/test_support.h"
 
 namespace kestrel::store_testing {
@@ -14,15 +15,13 @@ namespace {
 
 class CheckpointTest : public testing::Test {
  protected:
-  void SetUp() override { make_folder(folder_); }
-  void TearDown() override { std::filesystem::remove_all(folder_); }
-
   void expect_refused(ByteView bytes) const {
     std::ofstream(file_, std::ios::binary) << as_text(bytes);
     EXPECT_THROW(read_checkpoint(file_), FormatError);
   }
 
-  const std::filesystem::path folder_ = fmt::format("{}checkpoint-test-{}", testing::TempDir(), getpid());
+  const ScratchFolder scratch_;
+  const std::filesystem::path folder_ = scratch_.path();
   const std::filesystem::path file_ = folder_ / "file";
 };
 
