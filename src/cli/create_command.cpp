@@ -27,7 +27,8 @@ struct Create {
     app.add_option("folder", folder, "A new or empty folder to fill");
     app.add_option("--schema", schema_file, "The feed's schema.json")->check(CLI::ExistingFile);
     app.add_option("--records", records_file, "A CSV file of initial records")->check(CLI::ExistingFile);
-    app.add_option("--popularity", popularity_file, "A CSV file of keys and weights")->check(CLI::ExistingFile);
+    app.add_option("--popularity", popularity_file, "A CSV file of keys and weights")
+        ->check(CLI::ExistingFile);
     app.add_flag("--tls", tls, "Use TLS on loopback too. Off loopback it is always used");
     auto* file = app.add_option("--config", settings_file, "A settings file, in place of the options below");
     file->check(CLI::ExistingFile);
@@ -63,7 +64,8 @@ struct Create {
     if (records_file.empty()) return builder.finish();
     const ImportedFile imported = read_records(records_file, schema, import_options);
     for (const std::string& note : imported.notes) fmt::print(stderr, "{}\n", note);
-    for (std::size_t index = 0; index < imported.records.size(); ++index) builder.add(imported.records.row(index));
+    for (std::size_t index = 0; index < imported.records.size(); ++index)
+      builder.add(imported.records.row(index));
     return builder.finish();
   }
 
@@ -72,7 +74,8 @@ struct Create {
         options.server_count != options.hosts.size()) {
       throw InputError("--servers and --hosts give different numbers of servers");
     }
-    std::string text = settings_file.empty() ? feed_settings_text(options) : std::string(as_text(read_file(settings_file)));
+    std::string text =
+        settings_file.empty() ? feed_settings_text(options) : std::string(as_text(read_file(settings_file)));
     if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
     const ServerConfig settings = parse_feed_settings(text, settings_file);
     if (print_settings) {
@@ -91,24 +94,30 @@ struct Create {
   }
 
   void describe_files(const NewFeed& feed) const {
-    const auto line = [](const std::string& name, const std::string& use) { fmt::print("  {:<22} {}\n", name, use); };
+    const auto line = [](const std::string& name, const std::string& use) {
+      fmt::print("  {:<22} {}\n", name, use);
+    };
     for (const ServerAddress& server : feed.settings.servers) {
-      line(server.name + "/", fmt::format("a server's bundle. Publishers connect to {}:{}", server.host, server.resp_port));
+      line(server.name + "/",
+           fmt::format("a server's bundle. Publishers connect to {}:{}", server.host, server.resp_port));
     }
     line("terminal.toml", "for every terminal");
-    for (const PublisherConfig& publisher : feed.settings.publishers) line(publisher.name + ".credential", "for that publisher");
+    for (const PublisherConfig& publisher : feed.settings.publishers)
+      line(publisher.name + ".credential", "for that publisher");
     if (feed.tls) line("authority.pem", "for publishers, to check the servers' certificates");
     if (feed.tls) line("authority.key", "secret: move it offline");
     line("root.key", "secret: move it offline");
     if (feed.settings.on_loopback()) {
       fmt::print("Start the servers with: kestrel local {}\n", folder);
     } else {
-      fmt::print("Copy each bundle to its host, and start it with: kestrel serve --config BUNDLE/server.toml\n");
+      fmt::print(
+          "Copy each bundle to its host, and start it with: kestrel serve --config BUNDLE/server.toml\n");
     }
   }
 };
 
-const Subcommand<Create> kCreate("create", "Make a new feed: its keys, a bundle for each server and a file for terminals");
+const Subcommand<Create> kCreate(
+    "create", "Make a new feed: its keys, a bundle for each server and a file for terminals");
 
 }  // namespace
 }  // namespace kestrel

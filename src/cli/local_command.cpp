@@ -34,7 +34,9 @@ struct Local {
   bool stopping = false;
   bool failed = false;
 
-  void declare(CLI::App& app) { app.add_option("folder", folder, "A folder that `kestrel create` filled")->required(); }
+  void declare(CLI::App& app) {
+    app.add_option("folder", folder, "A folder that `kestrel create` filled")->required();
+  }
 
   int run() {
     sigset_t awaited;
@@ -46,7 +48,8 @@ struct Local {
       const ServerConfig config = load_server_config(file);
       const pid_t process = start_server(file, usual);
       running[process] = config.name;
-      spdlog::info("{} is process {}, with publishers on port {}", config.name, process, config.self().resp_port);
+      spdlog::info("{} is process {}, with publishers on port {}", config.name, process,
+                   config.self().resp_port);
     }
     for (int number = 0; !running.empty() && sigwait(&awaited, &number) == 0;) {
       number == SIGCHLD ? reap() : stop();

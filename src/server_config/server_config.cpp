@@ -138,7 +138,8 @@ TlsFiles read_tls(const SettingsTable& table) {
 
 void require_credentials(const SettingsTable& root, const ServerConfig& config) {
   if (config.on_loopback() || !config.publishers.empty()) return;
-  root.refuse("publishers", "servers off loopback need a [[publishers]] section with a name and a credential");
+  root.refuse("publishers",
+              "servers off loopback need a [[publishers]] section with a name and a credential");
 }
 
 ServerConfig read_shared_settings(const SettingsTable& root) {
@@ -165,7 +166,8 @@ ServerConfig read_server_config(const SettingsTable& root) {
     root.refuse("name", fmt::format("wanted the name of one of the [[servers]], found \"{}\"", config.name));
   }
   config.listen_host = root.text("listen_host", config.self().host);
-  if (!config.on_loopback() && !config.tls) root.refuse("tls", "is missing. Servers off loopback must use TLS");
+  if (!config.on_loopback() && !config.tls)
+    root.refuse("tls", "is missing. Servers off loopback must use TLS");
   require_credentials(root, config);
   return config;
 }

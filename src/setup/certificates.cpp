@@ -19,7 +19,8 @@ constexpr int kSerialBits = 120;
 void check(bool succeeded) {
   if (succeeded) return;
   const char* reason = ERR_reason_error_string(ERR_get_error());
-  throw std::runtime_error(std::string("cannot make a certificate: ") + (reason == nullptr ? "no reason given" : reason));
+  throw std::runtime_error(std::string("cannot make a certificate: ") +
+                           (reason == nullptr ? "no reason given" : reason));
 }
 
 template <typename Object, typename Free>
@@ -60,17 +61,21 @@ class Application {
   [[nodiscard]] X509* certificate() const { return certificate_.get(); }
   [[nodiscard]] EVP_PKEY* key() const { return key_.get(); }
 
-  CertifiedKey sign(X509* issuer, EVP_PKEY* issuer_key, std::initializer_list<std::pair<int, std::string>> extensions) const {
+  CertifiedKey sign(X509* issuer, EVP_PKEY* issuer_key,
+                    std::initializer_list<std::pair<int, std::string>> extensions) const {
     check(X509_set_issuer_name(certificate(), X509_get_subject_name(issuer)) == 1);
     X509V3_CTX context{};
     X509V3_set_ctx(&context, issuer, certificate(), nullptr, nullptr, 0);
     for (const auto& [id, value] : extensions) {
-      const auto extension = own(X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()), X509_EXTENSION_free);
+      const auto extension =
+          own(X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()), X509_EXTENSION_free);
       check(X509_add_ext(certificate(), extension.get(), -1) == 1);
     }
     check(X509_sign(certificate(), issuer_key, EVP_sha256()) > 0);
     return {pem_text([this](BIO* out) { return PEM_write_bio_X509(out, certificate()); }),
-            pem_text([this](BIO* out) { return PEM_write_bio_PrivateKey(out, key(), nullptr, nullptr, 0, nullptr, nullptr); })};
+            pem_text([this](BIO* out) {
+              return PEM_write_bio_PrivateKey(out, key(), nullptr, nullptr, 0, nullptr, nullptr);
+            })};
   }
 
  private:
@@ -89,8 +94,10 @@ CertifiedKey make_authority(const std::string& name) {
 }
 
 CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host) {
-  const auto issuer = own(PEM_read_bio_X509(reader_of(authority.certificate).get(), nullptr, nullptr, nullptr), X509_free);
-  const auto key = own(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  const auto issuer =
+      own(PEM_read_bio_X509(reader_of(authority.certificate).get(), nullptr, nullptr, nullptr), X509_free);
+  const auto key =
+      own(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
   check(X509_check_private_key(issuer.get(), key.get()) == 1);
   in_addr address{};
   const bool numeric = inet_pton(AF_INET, host.c_str(), &address) == 1;

@@ -47,7 +47,8 @@ class FeedWriter {
       write_file(folder_ / "authority.key", as_bytes(authority_->key), kPrivateFile);
     }
     for (const PublisherConfig& publisher : feed_.settings.publishers) {
-      write_file(folder_ / (publisher.name + ".credential"), as_bytes(publisher.credential + "\n"), kPrivateFile);
+      write_file(folder_ / (publisher.name + ".credential"), as_bytes(publisher.credential + "\n"),
+                 kPrivateFile);
     }
     for (const ServerAddress& server : feed_.settings.servers) write_bundle(server);
     write_file(folder_ / "terminal.toml", as_bytes(terminal_settings_text(feed_.settings)));
@@ -66,14 +67,16 @@ class FeedWriter {
       write_file(bundle / *config.popularity_file, read_file(*feed_.popularity_file));
     }
     if (authority_) config.tls = write_certificates(bundle, *authority_, server.host);
-    write_file(bundle / kServerFile, as_bytes(server_heading_text(config) + feed_.settings_text), kPrivateFile);
+    write_file(bundle / kServerFile, as_bytes(server_heading_text(config) + feed_.settings_text),
+               kPrivateFile);
 
     config = load_server_config(bundle / kServerFile);
     write_file(config.signing_key_file, as_bytes(signing_key_text(signing_key_)), kPrivateFile);
     start_lineage(config, {root_.feed, kFirstLineage, {}, feed_.store});
   }
 
-  static TlsFiles write_certificates(const fs::path& bundle, const CertifiedKey& authority, const std::string& host) {
+  static TlsFiles write_certificates(const fs::path& bundle, const CertifiedKey& authority,
+                                     const std::string& host) {
     TlsFiles files{"tls/authority.pem", "tls/server.pem", "tls/server.key"};
     const CertifiedKey own = certify_host(authority, host);
     make_folder(bundle / "tls");
@@ -94,7 +97,8 @@ class FeedWriter {
 
 void check_unused(const fs::path& folder) {
   if (fs::exists(folder) && !(fs::is_directory(folder) && fs::is_empty(folder))) {
-    throw InputError(fmt::format("{} is already in use. A new feed needs a new or empty folder", folder.string()));
+    throw InputError(
+        fmt::format("{} is already in use. A new feed needs a new or empty folder", folder.string()));
   }
 }
 
@@ -118,7 +122,8 @@ std::vector<fs::path> server_files_in(const fs::path& folder) {
     }
   }
   if (files.empty()) {
-    throw InputError(fmt::format("{} holds no server's bundle. Name a folder that `kestrel create` filled", folder.string()));
+    throw InputError(fmt::format("{} holds no server's bundle. Name a folder that `kestrel create` filled",
+                                 folder.string()));
   }
   std::ranges::sort(files);
   return files;

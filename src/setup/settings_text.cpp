@@ -34,7 +34,8 @@ hot_records = {hot}
 
 )";
 
-constexpr std::string_view kMulticastRoute = R"(# The multicast group to send to. An empty interface leaves the choice to the routing table.
+constexpr std::string_view kMulticastRoute =
+    R"(# The multicast group to send to. An empty interface leaves the choice to the routing table.
 group = {0}
 interface = {1}
 ttl = 1
@@ -43,7 +44,8 @@ ttl = 1
 # Where servers listen, to prove that the air is heard. By default, the group.
 # monitor = {{ address = {0}, interface = {1} }})";
 
-constexpr std::string_view kUnicastRoute = R"(# The air goes as unicast to these relays or links. Set `group` to send multicast as well.
+constexpr std::string_view kUnicastRoute =
+    R"(# The air goes as unicast to these relays or links. Set `group` to send multicast as well.
 destinations = [{2}]
 # Where servers listen, to prove that the air is heard.
 monitor = {{ address = {0}, interface = {1} }})";
@@ -58,7 +60,8 @@ constexpr std::string_view kPublishersComment =
 # silence_deadline_ms = 5000    # answers name the publisher once it has been silent this long
 )";
 
-constexpr std::string_view kTerminalSettings = R"(# What a terminal needs to hear this feed. Nothing here is secret.
+constexpr std::string_view kTerminalSettings =
+    R"(# What a terminal needs to hear this feed. Nothing here is secret.
 format = {format}
 feed_id = "{feed}"
 root_key = "{root}"
@@ -80,7 +83,8 @@ interface = {interface}
 std::string toml_text(std::string_view text) {
   std::string quoted = "\"";
   for (const char letter : text) {
-    const bool special = letter == '"' || letter == '\\' || std::iscntrl(static_cast<unsigned char>(letter)) != 0;
+    const bool special =
+        letter == '"' || letter == '\\' || std::iscntrl(static_cast<unsigned char>(letter)) != 0;
     quoted += special ? fmt::format("\\u{:04x}", int{letter}) : std::string(1, letter);
   }
   return quoted + '"';
@@ -91,8 +95,8 @@ std::string servers_text(const FeedOptions& options) {
   if (hosts.empty()) hosts.assign(options.server_count, "127.0.0.1");
   std::string text(kServersComment);
   for (std::size_t index = 0; index < hosts.size(); ++index) {
-    text += fmt::format("[[servers]]\nname = \"s{}\"\nhost = {}\nport = {}\n\n", index + 1, toml_text(hosts[index]),
-                        options.port + index * kPortsBetweenServers);
+    text += fmt::format("[[servers]]\nname = \"s{}\"\nhost = {}\nport = {}\n\n", index + 1,
+                        toml_text(hosts[index]), options.port + index * kPortsBetweenServers);
   }
   return text;
 }
@@ -100,9 +104,9 @@ std::string servers_text(const FeedOptions& options) {
 std::string air_text(const FeedOptions& options, bool on_loopback) {
   std::vector<std::string> destinations;
   std::ranges::transform(options.destinations, std::back_inserter(destinations), toml_text);
-  const std::string route =
-      fmt::format(fmt::runtime(destinations.empty() ? kMulticastRoute : kUnicastRoute), toml_text(options.group),
-                  toml_text(options.interface.value_or(on_loopback ? "lo" : "")), fmt::join(destinations, ", "));
+  const std::string route = fmt::format(
+      fmt::runtime(destinations.empty() ? kMulticastRoute : kUnicastRoute), toml_text(options.group),
+      toml_text(options.interface.value_or(on_loopback ? "lo" : "")), fmt::join(destinations, ", "));
   const AirSettings& air = options.air;
   return fmt::format(kAirSection, fmt::arg("route", route), fmt::arg("rate", air.rate_bits_per_second),
                      fmt::arg("packet", air.max_packet_bytes), fmt::arg("delay", options.link_delay_ms),
@@ -124,7 +128,8 @@ std::string publishers_text(std::vector<std::string> names, bool on_loopback) {
 
 std::string feed_settings_text(const FeedOptions& options) {
   const bool on_loopback = std::ranges::all_of(options.hosts, is_loopback);
-  return servers_text(options) + air_text(options, on_loopback) + publishers_text(options.publishers, on_loopback);
+  return servers_text(options) + air_text(options, on_loopback) +
+         publishers_text(options.publishers, on_loopback);
 }
 
 std::string server_heading_text(const ServerConfig& config) {
@@ -133,9 +138,11 @@ std::string server_heading_text(const ServerConfig& config) {
       "format = {}\nname = \"{}\"\nfeed_id = \"{}\"\nroot_key = \"{}\"\n"
       "data_folder = \"data\"\nsigning_key_file = \"signing.key\"\n",
       kSettingsFormat, config.name, feed_id_text(config.feed), to_hex(as_text(config.root_key)));
-  if (config.popularity_file) text += fmt::format("popularity_file = {}\n", toml_text(config.popularity_file->string()));
+  if (config.popularity_file)
+    text += fmt::format("popularity_file = {}\n", toml_text(config.popularity_file->string()));
   if (config.tls) {
-    text += fmt::format("tls.authority = {}\ntls.certificate = {}\ntls.key = {}\n", toml_text(config.tls->authority.string()),
+    text += fmt::format("tls.authority = {}\ntls.certificate = {}\ntls.key = {}\n",
+                        toml_text(config.tls->authority.string()),
                         toml_text(config.tls->certificate.string()), toml_text(config.tls->key.string()));
   }
   return text + "\n# The rest is the same on every server.\n\n";
@@ -143,12 +150,13 @@ std::string server_heading_text(const ServerConfig& config) {
 
 std::string terminal_settings_text(const ServerConfig& config) {
   const Line line = config.air.multicast.value_or(config.air.monitor);
-  return fmt::format(kTerminalSettings, fmt::arg("format", kSettingsFormat), fmt::arg("feed", feed_id_text(config.feed)),
-                     fmt::arg("root", to_hex(as_text(config.root_key))),
-                     fmt::arg("cache", config.air.settings.terminal_cache_bytes),
-                     fmt::arg("delay", std::chrono::duration<double, std::milli>(config.air.link_delay).count()),
-                     fmt::arg("address", toml_text(line.address.to_string())),
-                     fmt::arg("interface", toml_text(line.interface == "lo" || config.on_loopback() ? line.interface : "")));
+  return fmt::format(
+      kTerminalSettings, fmt::arg("format", kSettingsFormat), fmt::arg("feed", feed_id_text(config.feed)),
+      fmt::arg("root", to_hex(as_text(config.root_key))),
+      fmt::arg("cache", config.air.settings.terminal_cache_bytes),
+      fmt::arg("delay", std::chrono::duration<double, std::milli>(config.air.link_delay).count()),
+      fmt::arg("address", toml_text(line.address.to_string())),
+      fmt::arg("interface", toml_text(line.interface == "lo" || config.on_loopback() ? line.interface : "")));
 }
 
 }  // namespace kestrel
