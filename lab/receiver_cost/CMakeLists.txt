@@ -1,0 +1,1 @@
+kestrel_part(receiver_cost LINKS kestrel_wire)
