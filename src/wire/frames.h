@@ -74,8 +74,8 @@ struct Mark {
 
 /// One disk of the schedule: some pages of one group, or the hot records.
 struct DiskPlan {
-  enum class Kind : std::uint8_t { kPages, kHotRecords };
-  Kind kind = Kind::kPages;
+  enum class Kind : std::uint8_t { kKeptPages, kHotRecords, kUnkeptPages };
+  Kind kind = Kind::kKeptPages;
   GroupIndex group = 0;
   PageNumber first_page = 0;
   PageNumber end_page = 0;

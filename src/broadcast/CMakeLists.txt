@@ -1,0 +1,1 @@
+kestrel_part(broadcast LINKS kestrel_store kestrel_codec kestrel_wire)

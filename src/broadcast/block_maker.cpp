@@ -1,0 +1,61 @@
+#include "broadcast/block_maker.h"
+
+#include <algorithm>
+
+#include "record/limits.h"
+
+namespace kestrel {
+namespace {
+
+// A lost report stalls a terminal until its second chance, and there are forty a second.
+constexpr double kReportResidual = 2e-7;
+// A lost bulk block costs a read one more turn of the disk. Bursts survive interleaving in part, and they
+// act on a block like a higher independent loss.
+constexpr double kBulkResidual = 1e-5;
+constexpr double kBurstAllowance = 1.8;
+constexpr std::size_t kMostParity = 100;
+
+static_assert((kMaxBlockPackets - kMostParity) * (kMinPacketBytes - 100) > kMaxFrameBytes,
+              "the largest frame fits a block at the smallest packet size");
+
+}  // namespace
+
+BlockMaker::BlockMaker(FeedId feed, Lineage lineage, const SigningKey& key, const AirSettings& settings)
+    : feed_(feed), label_{.lineage = lineage}, encoder_(feed, key, settings.max_packet_bytes) {
+  configure(key, settings);
+}
+
+void BlockMaker::configure(const SigningKey& key, const AirSettings& settings) {
+  encoder_.change_key(key);
+  encoder_.change_packet_bytes(settings.max_packet_bytes);
+  packet_bytes_ = settings.max_packet_bytes;
+  for (std::size_t data = 1; data <= kMaxBlockPackets; ++data) {
+    const auto sized = [&](double loss, double residual) {
+      return static_cast<std::uint8_t>(std::min(kMostParity, parity_for(data, loss, residual)));
+    };
+    parity_[static_cast<std::size_t>(Lane::kReport)][data] = sized(settings.design_loss, kReportResidual);
+    parity_[static_cast<std::size_t>(Lane::kBulk)][data] =
+        sized(settings.design_loss * kBurstAllowance, kBulkResidual);
+  }
+}
+
+std::size_t BlockMaker::capacity(Lane lane, double packets) const {
+  const auto total = static_cast<std::size_t>(std::clamp<double>(packets, 1, kMaxBlockPackets));
+  std::size_t data = total;
+  while (data > 1 && data + parity(lane, data) > total) --data;
+  return encoder_.capacity(data);
+}
+
+double BlockMaker::efficiency() const {
+  return static_cast<double>(capacity(Lane::kBulk, kMaxBlockPackets)) /
+         static_cast<double>(kMaxBlockPackets * packet_bytes_);
+}
+
+std::vector<Bytes> BlockMaker::seal(Lane lane, ByteView payload, bool with_certificate) {
+  label_.lane = lane;
+  label_.with_certificate = with_certificate;
+  const std::size_t data = encoder_.data_packets_for(payload.size(), with_certificate);
+  return encoder_.encode(label_, payload, std::min(parity(lane, data), kMaxBlockPackets - data));
+}
+
+}  // namespace kestrel

@@ -1,0 +1,40 @@
+// Seals payloads into blocks under the current epoch, with parity sized for the link.
+#pragma once
+
+#include <array>
+
+#include "broadcast/air_settings.h"
+#include "wire/block_encoder.h"
+
+namespace kestrel {
+
+class BlockMaker {
+ public:
+  BlockMaker(FeedId feed, Lineage lineage, const SigningKey& key, const AirSettings& settings);
+
+  /// Takes effect from the next block.
+  void configure(const SigningKey& key, const AirSettings& settings);
+  void set_epoch(Epoch epoch) { label_.epoch = epoch; }
+  void set_schema_version(std::uint32_t version) { label_.schema_version = version; }
+  [[nodiscard]] Lineage lineage() const { return label_.lineage; }
+
+  /// The payload of a block that has about `packets`, parity included.
+  [[nodiscard]] std::size_t capacity(Lane lane, double packets) const;
+  /// The share of a full block's air that is payload.
+  [[nodiscard]] double efficiency() const;
+
+  std::vector<Bytes> seal(Lane lane, ByteView payload, bool with_certificate);
+
+ private:
+  [[nodiscard]] std::size_t parity(Lane lane, std::size_t data_packets) const {
+    return parity_[static_cast<std::size_t>(lane)][data_packets];
+  }
+
+  FeedId feed_;
+  BlockLabel label_;
+  BlockEncoder encoder_;
+  std::size_t packet_bytes_ = 0;
+  std::array<std::array<std::uint8_t, kMaxBlockPackets + 1>, 2> parity_{};
+};
+
+}  // namespace kestrel

@@ -1,0 +1,260 @@
+#include "broadcast/broadcaster.h"
+
+#include "broadcast/bulk_lane.h"
+#include "broadcast/pacer.h"
+#include "broadcast/report_lane.h"
+#include "broadcast/schedule.h"
+
+namespace kestrel {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReplanInterval = 250ms;
+constexpr Duration kShortestReportInterval = 25ms;
+constexpr Duration kLongestReportInterval = 100ms;
+constexpr double kPacketsPerReportInterval = 80;
+/// The longest that a report waits for its block, and that one block takes. Terminals bear twice this.
+constexpr Duration kLongestHold = 300ms;
+constexpr Duration kShortestBeaconInterval = 250ms;
+constexpr Duration kLongestBeaconInterval = 2s;
+constexpr double kBeaconShare = 0.02;
+
+/// Reports never take this share of the air, so the cycle turns under any load.
+constexpr double kBulkFloor = 0.06;
+/// The air time of reports that may be queued. The rest of the on-air deadline allows for a takeover, and for
+/// a new broadcaster that replays them all.
+constexpr Duration kMostBacklog = 3s;
+static_assert(2 * kMostBacklog + 2 * kLongestHold + 10 * kTakeoverTimeout < kOnAirDeadline);
+/// Above this share of the air for changes, a second copy of each does not fit.
+constexpr double kMostLoadWithRepeats = 0.36;
+
+}  // namespace
+
+struct Broadcaster::Parts {
+  Parts(FeedId feed, Lineage lineage, const SigningKey& signing_key, AirSettings air, const Store& records,
+        Executor executor)
+      : store(records),
+        key(signing_key),
+        settings(std::move(air)),
+        pacer(settings),
+        maker(feed, lineage, key, settings),
+        schedule(store, std::move(executor)) {}
+
+  [[nodiscard]] double payload_rate() const { return pacer.rate() * maker.efficiency(); }
+  [[nodiscard]] double report_rate() const { return payload_rate() * (1 - kBulkFloor); }
+  [[nodiscard]] double load() const { return changes.per_second() / payload_rate(); }
+
+  [[nodiscard]] Duration report_interval() const {
+    return std::clamp(from_seconds(kPacketsPerReportInterval / pacer.packets_per_second()),
+                      kShortestReportInterval, kLongestReportInterval);
+  }
+
+  [[nodiscard]] ReportPace report_pace() const {
+    const double intervals = load() < 0.4 ? 0 : load() < 0.7 ? 1.5 : 2.8;
+    return {std::min(from_seconds(intervals * kPacketsPerReportInterval / pacer.packets_per_second()),
+                     kLongestHold),
+            maker.capacity(Lane::kReport, pacer.packets_per_second() * seconds(kLongestHold))};
+  }
+
+  void replan(Instant now) {
+    for (Meter* meter : {&changes, &report_air}) meter->settle(now - planned);
+    planned = now;
+    repeating = load() < kMostLoadWithRepeats;
+    // A standby measures no air, but must have a plan ready.
+    const double reports_take = sending ? report_air.per_second() : 1.7 * changes.per_second();
+    const double bulk_rate = std::max(pacer.rate() - reports_take, pacer.rate() * kBulkFloor);
+    bulk.set_rate(bulk_rate / static_cast<double>(settings.max_packet_bytes), maker);
+    const double repeats = repeating ? changes.per_second() : 0;
+    const AirBudget budget{
+        .whole = payload_rate(),
+        .free = std::max(bulk_rate * maker.efficiency() - repeats, payload_rate() * kBulkFloor),
+        .changes = changes.per_second(),
+        .waiting = repeats * seconds(repeat_delay())};
+    schedule.replan(now, settings, budget, sending);
+  }
+
+  [[nodiscard]] Duration repeat_delay() const {
+    return repeating ? kRepeatAfter + kInterleaveSpan + 200ms : Duration::zero();
+  }
+
+  bool write_beacon(Instant now, Bytes& payload, Version sent) {
+    if (now < beacon_due) return false;
+    BeaconFrame beacon{.version = sent,
+                       .schema = store.schema(),
+                       .report_interval = report_interval(),
+                       .repeat_delay = repeat_delay(),
+                       .page_count = store.page_count(),
+                       .record_count = store.record_count()};
+    schedule.describe(now, beacon);
+    write_frame(payload, beacon);
+    beacon_due =
+        now + std::clamp(from_seconds(static_cast<double>(payload.size()) / (payload_rate() * kBeaconShare)),
+                         kShortestBeaconInterval, kLongestBeaconInterval);
+    return true;
+  }
+
+  std::optional<Bytes> take_bulk_packet(Instant now) {
+    return bulk.take_packet(maker, [&](Bytes& frame) {
+      if (!repeating) reports.drop_repeats();
+      if (!reports.write_repeat(now, frame)) return schedule.next_frame(now, frame_target(), frame);
+      repeat_bytes += frame.size();
+      return true;
+    });
+  }
+
+  [[nodiscard]] std::size_t frame_target() const {
+    return std::min<std::size_t>(bulk.capacity() / 3, 40'000);
+  }
+
+  std::optional<Bytes> take_packet(Instant now) {
+    if (bulk_owed < static_cast<double>(settings.max_packet_bytes)) {
+      reports.prepare(now, pace, maker,
+                      [&](Bytes& payload, Version sent) { return write_beacon(now, payload, sent); });
+      if (std::optional<Bytes> packet = reports.take_packet(now)) {
+        const std::size_t bytes = packet->size() + kIpAndUdpHeaderBytes;
+        report_air.add(bytes);
+        report_bytes += bytes;
+        bulk_owed += static_cast<double>(bytes) * kBulkFloor / (1 - kBulkFloor);
+        return packet;
+      }
+    }
+    const bool was_owed = bulk_owed >= static_cast<double>(settings.max_packet_bytes);
+    bulk_owed = std::max(0.0, bulk_owed - static_cast<double>(settings.max_packet_bytes));
+    std::optional<Bytes> packet = take_bulk_packet(now);
+    return !packet && was_owed ? take_packet(now) : packet;
+  }
+
+  const Store& store;
+  SigningKey key;
+  AirSettings settings;
+  Pacer pacer;
+  BlockMaker maker;
+  ReportLane reports;
+  BulkLane bulk;
+  Schedule schedule;
+
+  bool sending = false;
+  bool repeating = true;
+  ReportPace pace;
+  Instant last_commit;
+  Instant planned;
+  Instant beacon_due;
+  std::uint32_t schema_version = 0;
+  double bulk_owed = 0;
+  Meter changes{1s};
+  Meter report_air{1s};
+  std::uint64_t report_bytes = 0;
+  std::uint64_t repeat_bytes = 0;
+};
+
+Broadcaster::Broadcaster(FeedId feed, Lineage lineage, const SigningKey& key, AirSettings settings,
+                         const Store& store, Executor executor)
+    : parts_(std::make_unique<Parts>(feed, lineage, key, std::move(settings), store, std::move(executor))) {}
+
+Broadcaster::~Broadcaster() = default;
+
+void Broadcaster::committed(const Commit& commit, const Changes& changes, const Replaced& replaced,
+                            Instant now) {
+  parts_->last_commit = now;
+  parts_->changes.add(parts_->reports.add(commit, now));
+  parts_->schedule.committed(commit, changes, replaced, now);
+  if (std::exchange(parts_->schema_version, commit.schema_version) != commit.schema_version) {
+    parts_->maker.set_schema_version(commit.schema_version);
+    parts_->beacon_due = {};
+  }
+}
+
+void Broadcaster::overheard(const Block& block, Instant now) {
+  if (parts_->sending || block.label.lineage != parts_->maker.lineage()) return;
+  try {
+    for (Reader payload(block.payload); !payload.done();) {
+      if (const std::optional<Frame> frame = read_frame(payload)) parts_->schedule.overheard(*frame, now);
+    }
+  } catch (const FormatError&) {
+    // Following the sender only saves time after a takeover, so the rest of this block can go unread.
+    return;
+  }
+}
+
+void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
+  stand_down();
+  parts_->sending = true;
+  parts_->maker.set_epoch(epoch);
+  parts_->pacer.empty(now);
+  parts_->reports.open(heard);
+  parts_->schedule.start(now);
+  parts_->beacon_due = {};
+}
+
+void Broadcaster::stand_down() {
+  parts_->sending = false;
+  parts_->reports.close();
+  parts_->bulk.clear();
+}
+
+void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
+  Parts& parts = *parts_;
+  if (now - parts.planned >= kReplanInterval) parts.replan(now);
+  parts.pacer.refill(now);
+  if (!parts.sending || now - parts.last_commit > kTakeoverTimeout) return;
+  parts.pace = parts.report_pace();
+  while (parts.pacer.allows_packet()) {
+    std::optional<Bytes> packet = parts.take_packet(now);
+    if (!packet) break;
+    parts.pacer.spend(packet->size() + kIpAndUdpHeaderBytes);
+    datagrams.push_back(std::move(*packet));
+  }
+}
+
+Instant Broadcaster::next_poll() const {
+  return parts_->sending ? parts_->pacer.next_batch() : parts_->planned + kReplanInterval;
+}
+
+Duration Broadcaster::report_interval() const { return parts_->report_interval(); }
+
+bool Broadcaster::wants_mark(FeedTime time) const { return parts_->schedule.history().wants_mark(time); }
+
+std::size_t Broadcaster::largest_report() const {
+  return std::min(kMaxReportBytes,
+                  static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog) * 0.75));
+}
+
+std::size_t Broadcaster::report_room() const {
+  const auto most = static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog));
+  return std::min(largest_report(), most - std::min(most, parts_->reports.backlog_bytes()));
+}
+
+void Broadcaster::change_settings(AirSettings settings) {
+  parts_->settings = std::move(settings);
+  parts_->pacer = Pacer(parts_->settings);
+  parts_->pacer.empty(parts_->last_commit);
+  parts_->maker.configure(parts_->key, parts_->settings);
+}
+
+void Broadcaster::change_key(const SigningKey& key) {
+  parts_->key = key;
+  parts_->maker.configure(key, parts_->settings);
+  parts_->beacon_due = {};
+}
+
+AirStatus Broadcaster::status() const {
+  const Parts& parts = *parts_;
+  BeaconFrame plan;
+  parts.schedule.describe(parts.planned, plan);
+  AirStatus status{
+      .sending = parts.sending,
+      .cycle = plan.cycle,
+      .backlog = from_seconds(static_cast<double>(parts.reports.backlog_bytes()) / parts.report_rate()),
+      .disks = std::move(plan.disks),
+      .marks = std::move(plan.marks),
+      .second_chances = parts.repeating,
+      .bytes_sent = {{"reports", parts.report_bytes}, {"second_chances", parts.repeat_bytes}}};
+  for (std::size_t use = 0; use < Schedule::kUseCount; ++use) {
+    status.bytes_sent.emplace_back(Schedule::kUseNames[use],
+                                   parts.schedule.bytes_sent(static_cast<Schedule::Use>(use)));
+  }
+  return status;
+}
+
+}  // namespace kestrel

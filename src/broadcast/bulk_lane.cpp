@@ -1,0 +1,64 @@
+#include "broadcast/bulk_lane.h"
+
+#include <algorithm>
+
+namespace kestrel {
+namespace {
+
+// Terminals buffer half of every open block on average, and that comes out of their cache.
+constexpr double kMostInterleaved = 8;
+constexpr double kLeastBlockPackets = 24;
+
+}  // namespace
+
+void BulkLane::set_rate(double packets_per_second, const BlockMaker& maker) {
+  const double packets = std::max(kLeastBlockPackets, packets_per_second * seconds(kInterleaveSpan));
+  depth_ = static_cast<std::size_t>(std::clamp(packets / kMaxBlockPackets + 0.5, 1.0, kMostInterleaved));
+  capacity_ = maker.capacity(Lane::kBulk, packets);
+}
+
+std::optional<Bytes> BulkLane::take_packet(BlockMaker& maker, const FrameSource& source) {
+  // Blocks start evenly staggered, which halves what a terminal buffers.
+  const bool staggered = blocks_.empty() || blocks_.back().sent * depth_ >= blocks_.back().packets.size();
+  if (blocks_.size() < depth_ && staggered) start_block(maker, source);
+  if (blocks_.empty()) return std::nullopt;
+
+  turn_ %= blocks_.size();
+  Sending& block = blocks_[turn_];
+  Bytes packet = std::move(block.packets[block.sent++]);
+  if (block.sent == block.packets.size()) {
+    blocks_.erase(blocks_.begin() + static_cast<std::ptrdiff_t>(turn_));
+  } else {
+    ++turn_;
+  }
+  // The next block is coded over the last half of the wait for it: late, so that its pages are fresh, and a
+  // little with each packet, so that no poll takes long enough to delay a report.
+  sent_since_start_ += packet.size();
+  if (2 * sent_since_start_ > capacity_) fill(2 * sent_since_start_ - capacity_, source);
+  return packet;
+}
+
+void BulkLane::fill(std::size_t bytes, const FrameSource& source) {
+  while (payload_.size() < bytes) {
+    if (left_over_.empty() && !source(left_over_)) return;
+    if (!payload_.empty() && payload_.size() + left_over_.size() > capacity_) return;
+    Writer(payload_).raw(left_over_);
+    left_over_.clear();
+  }
+}
+
+void BulkLane::start_block(BlockMaker& maker, const FrameSource& source) {
+  fill(capacity_, source);
+  if (payload_.empty()) return;
+  blocks_.push_back({maker.seal(Lane::kBulk, payload_, true)});
+  payload_.clear();
+  sent_since_start_ = 0;
+}
+
+void BulkLane::clear() {
+  blocks_.clear();
+  payload_.clear();
+  left_over_.clear();
+}
+
+}  // namespace kestrel

@@ -1,0 +1,45 @@
+// Packs frames into large blocks and interleaves them, so that a burst of loss takes little from each.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "broadcast/block_maker.h"
+
+namespace kestrel {
+
+/// The time over which one block's packets are sent.
+inline constexpr Duration kInterleaveSpan = std::chrono::milliseconds(700);
+
+class BulkLane {
+ public:
+  /// Appends the next frame, or returns false if there is nothing to send.
+  using FrameSource = std::function<bool(Bytes& frame)>;
+
+  /// Sizes the blocks for the packets a second that reports leave free.
+  void set_rate(double packets_per_second, const BlockMaker& maker);
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
+
+  std::optional<Bytes> take_packet(BlockMaker& maker, const FrameSource& source);
+  void clear();
+
+ private:
+  struct Sending {
+    std::vector<Bytes> packets;
+    std::size_t sent = 0;
+  };
+
+  /// Adds frames to the next block until it has `bytes` or is full.
+  void fill(std::size_t bytes, const FrameSource& source);
+  void start_block(BlockMaker& maker, const FrameSource& source);
+
+  std::size_t depth_ = 1;
+  std::size_t capacity_ = 0;
+  std::deque<Sending> blocks_;  ///< Oldest first.
+  std::size_t turn_ = 0;
+  Bytes payload_;
+  Bytes left_over_;  ///< A frame that did not fit `payload_`.
+  std::size_t sent_since_start_ = 0;
+};
+
+}  // namespace kestrel

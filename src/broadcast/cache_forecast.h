@@ -1,0 +1,65 @@
+// Works out which pages a terminal's cache holds, by the same accounting that terminals use.
+#pragma once
+
+#include <deque>
+
+#include "broadcast/meter.h"
+#include "broadcast/models.h"
+#include "broadcast/periods.h"
+#include "record/commit.h"
+#include "record/layout.h"
+
+namespace kestrel {
+
+class CacheForecast {
+ public:
+  explicit CacheForecast(const Store& store, const Models& models) : store_(store), models_(models) {}
+
+  void committed(const Layout& layout, const Commit& commit, const Changes& changes);
+  /// A terminal replaces a page, and drops its log, each time that it airs.
+  void aired(GroupIndex group, PageNumber page, std::size_t coded_bytes);
+
+  /// `room` is what a terminal has for pages and their logs. `unpaged` groups air as rows, so none is kept.
+  /// A page counts as kept only once terminals have had room for it for `settle`, and so have heard it.
+  void update(Instant now, double room, GroupSet unpaged, Duration settle);
+
+  [[nodiscard]] const std::vector<GroupIndex>& keep_order() const { return order_; }
+  /// Terminals keep a group's pages below this.
+  [[nodiscard]] PageNumber kept_end(GroupIndex group) const { return groups_[group].kept_end; }
+  [[nodiscard]] const PerDisk& disk_bytes() const { return disk_bytes_; }
+  [[nodiscard]] double group_bytes(GroupIndex group) const { return groups_[group].bytes; }
+  /// Bytes a second that changes take in a terminal's logs, over all groups.
+  [[nodiscard]] double log_rate() const;
+
+ private:
+  struct PageLoad {
+    std::uint32_t coded = 0;  ///< Zero until it has aired.
+    std::uint32_t logged = 0;
+  };
+  struct Group {
+    std::vector<PageLoad> pages;
+    Meter log_meter{std::chrono::seconds(5)};
+    double bytes = 0;
+    PageNumber kept_end = 0;
+  };
+  /// A place in the keep order: a group's rank, then a page.
+  using Boundary = std::pair<std::size_t, PageNumber>;
+
+  void match_store();
+  [[nodiscard]] double coded_bytes(GroupIndex group, PageNumber page) const;
+  void reorder(Instant now, GroupSet unpaged);
+  [[nodiscard]] Boundary boundary_for(double room, GroupSet unpaged) const;
+  void adopt(Boundary boundary);
+
+  const Store& store_;
+  const Models& models_;
+  std::vector<Group> groups_;
+  std::vector<GroupIndex> order_;
+  std::deque<std::pair<Instant, Boundary>> boundaries_;
+  PerDisk disk_bytes_;
+  GroupSet unpaged_ = 0;
+  Instant updated_;
+  Bytes scratch_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,24 @@
+// The records that air most often: those that the operator says are read, then those that change most.
+#pragma once
+
+#include "record/changes.h"
+#include "store/store.h"
+
+namespace kestrel {
+
+class HotRecords {
+ public:
+  void count_changes(const Changes& changes);
+
+  /// Chooses up to `most` records, and halves the counts so that the choice follows a moving market.
+  void choose(const Store& store, const std::vector<std::string>& popular_keys, std::size_t most);
+
+  /// Ascending. A record may have moved or gone since it was chosen.
+  [[nodiscard]] const std::vector<RecordId>& ids() const { return ids_; }
+
+ private:
+  std::vector<std::uint8_t> changes_;  ///< By id.
+  std::vector<RecordId> ids_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,145 @@
+#include "broadcast/mark_history.h"
+
+#include <tuple>
+
+#include "codec/change_codec.h"
+
+namespace kestrel {
+namespace {
+
+// Bounds the work of one frame when little has changed.
+constexpr std::size_t kMostPagesInFrame = 1024;
+
+std::size_t plain_bytes(const Value& value) {
+  const auto* text = std::get_if<std::string>(&value);
+  return text != nullptr ? text->size() + 4 : 12;
+}
+
+std::size_t plain_bytes(const std::string& key, const Row& row) {
+  std::size_t bytes = key.size() + 4;
+  for (const Value& value : row) bytes += plain_bytes(value);
+  return bytes;
+}
+
+}  // namespace
+
+struct MarkHistory::Draft {
+  HistoryFrame frame;
+  Changes undo;
+  std::size_t bytes = 0;  ///< An upper bound.
+};
+
+MarkHistory::PageUndo& MarkHistory::undo_for(RecordId id) {
+  if (page_of(id) >= pages_.size()) pages_.resize(page_of(id) + 1);
+  return pages_[page_of(id)];
+}
+
+std::vector<Edit> MarkHistory::old_values(PageNumber page) const {
+  std::vector<Edit> edits;
+  if (page >= pages_.size()) return edits;
+  EditLogReader log(pages_[page].log, basis(), page);
+  for (Edit edit; log.next(edit);) {
+    if (!pages_[page].displaced[slot_of(edit.id)]) edits.push_back(edit);
+  }
+  return edits;
+}
+
+void MarkHistory::displace(const std::string& key, RecordId id, Row row_at_mark) {
+  undo_for(id).displaced.set(slot_of(id));
+  const std::size_t bytes = plain_bytes(key, row_at_mark);
+  // A key that is already here has its state at the mark.
+  if (displaced_.try_emplace(key, std::move(row_at_mark)).second) bytes_ += bytes / 2;
+}
+
+void MarkHistory::record(const Changes& changes, const Replaced& replaced) {
+  std::vector<Edit> old;
+  for (std::size_t at = 0; at < changes.removals.size(); ++at) {
+    const RecordId id = changes.removals[at];
+    if (at == 0 || page_of(id) != page_of(changes.removals[at - 1])) old = old_values(page_of(id));
+    Row row = replaced.removed[at];
+    for (const Edit& edit : old) {
+      if (edit.id == id) apply_edit(edit, row);
+    }
+    displace(std::get<std::string>(replaced.removed[at][kKeyField]), id, std::move(row));
+  }
+  for (const auto& [id, row] : changes.listings) displace(std::get<std::string>(row[kKeyField]), id, {});
+
+  for (std::size_t at = 0; at < changes.edits.size();) {
+    const RecordId id = changes.edits[at].id;
+    PageUndo& undo = undo_for(id);
+    const std::size_t before = undo.log.size();
+    EditLogWriter log(undo.log, basis());
+    for (; at < changes.edits.size() && changes.edits[at].id == id; ++at) {
+      const FieldIndex field = changes.edits[at].field;
+      if (field >= undo.edited.size()) undo.edited.resize(field + 1);
+      if (undo.displaced[slot_of(id)] || undo.edited[field][slot_of(id)]) continue;
+      undo.edited[field].set(slot_of(id));
+      log.append({id, field, false, replaced.edited[at]});
+    }
+    bytes_ += (undo.log.size() - before) * 3 / 4;
+  }
+}
+
+KeyRange MarkHistory::part_that_fits(const Page& page, PageNumber number, std::size_t target_bytes) const {
+  KeyRange range{cursor_, page.range.upper};
+  std::map<std::string_view, std::size_t> sizes;
+  for (const Edit& edit : old_values(number)) {
+    sizes[page.columns[kKeyField]->text(slot_of(edit.id))] += plain_bytes(edit.value);
+  }
+  std::size_t bytes = 0;
+  for (auto at = displaced_.lower_bound(cursor_); at != displaced_.end() && range.contains(at->first); ++at) {
+    sizes[at->first] = plain_bytes(at->first, at->second);
+    if (bytes > target_bytes) break;
+    bytes += sizes[at->first];
+  }
+  bytes = 0;
+  for (auto at = sizes.lower_bound(cursor_); at != sizes.end(); ++at) {
+    if (bytes > 0 && bytes + at->second > target_bytes) return {cursor_, std::string(at->first)};
+    bytes += at->second;
+  }
+  return range;
+}
+
+void MarkHistory::add_range(const Page& page, PageNumber number, const KeyRange& range, Draft& draft) const {
+  const bool whole_page = range == page.range;
+  for (Edit& edit : old_values(number)) {
+    if (!whole_page && !range.contains(page.columns[kKeyField]->text(slot_of(edit.id)))) continue;
+    draft.bytes += plain_bytes(edit.value);
+    draft.undo.edits.push_back(std::move(edit));
+  }
+  for (auto at = displaced_.lower_bound(range.lower); at != displaced_.end() && range.contains(at->first);
+       ++at) {
+    draft.bytes += plain_bytes(at->first, at->second);
+    draft.frame.displaced.emplace_back(*at);
+  }
+}
+
+bool MarkHistory::write_next(const Store& store, std::size_t target_bytes, Bytes& out) {
+  Draft draft{{.mark = mark_.version, .version = store.version(), .range = {cursor_, cursor_}}};
+  std::optional<std::string>& end = draft.frame.range.upper;
+  for (std::size_t pages = 0; end && pages < kMostPagesInFrame; ++pages) {
+    const PageNumber number = store.page_for(*end);
+    const PagePointer page = store.page(number);
+    Draft more;
+    add_range(*page, number, {*end, page->range.upper}, more);
+    if (draft.bytes + more.bytes > target_bytes) {
+      if (pages > 0) break;
+      const KeyRange part = part_that_fits(*page, number, target_bytes);
+      add_range(*page, number, part, draft);
+      end = part.upper;
+      break;
+    }
+    draft.bytes += more.bytes;
+    std::ranges::move(more.undo.edits, std::back_inserter(draft.undo.edits));
+    std::ranges::move(more.frame.displaced, std::back_inserter(draft.frame.displaced));
+    end = page->range.upper;
+  }
+  std::ranges::sort(draft.undo.edits, {}, [](const Edit& edit) { return std::pair(edit.id, edit.field); });
+  const Bytes undo = encode_changes(store.schema(), draft.undo);
+  draft.frame.undo = undo;
+  write_frame(out, draft.frame);
+  cursor_ = end.value_or("");
+  return !end;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,49 @@
+// The old versions of one mark: enough to give back every record as it stood then.
+#pragma once
+
+#include <bitset>
+#include <map>
+
+#include "codec/edit_log.h"
+#include "store/store.h"
+#include "wire/frames.h"
+
+namespace kestrel {
+
+class MarkHistory {
+ public:
+  explicit MarkHistory(Mark mark) : mark_(mark) {}
+
+  [[nodiscard]] const Mark& mark() const { return mark_; }
+  /// Roughly the air that one pass takes.
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+
+  /// Call with each version after the mark.
+  void record(const Changes& changes, const Replaced& replaced);
+
+  /// Writes the next range of keys, of about `target_bytes`. Returns whether that ended a pass.
+  bool write_next(const Store& store, std::size_t target_bytes, Bytes& out);
+
+ private:
+  struct PageUndo {
+    Bytes log;                                       ///< Each edited field's value at the mark, once.
+    std::vector<std::bitset<kSlotsPerPage>> edited;  ///< By field.
+    std::bitset<kSlotsPerPage> displaced;            ///< Slots whose record at the mark has left.
+  };
+  struct Draft;
+
+  PageUndo& undo_for(RecordId id);
+  [[nodiscard]] LogBasis basis() const { return {mark_.time.time_since_epoch().count(), 0}; }
+  [[nodiscard]] std::vector<Edit> old_values(PageNumber page) const;
+  void displace(const std::string& key, RecordId id, Row row_at_mark);
+  [[nodiscard]] KeyRange part_that_fits(const Page& page, PageNumber number, std::size_t target_bytes) const;
+  void add_range(const Page& page, PageNumber number, const KeyRange& range, Draft& draft) const;
+
+  Mark mark_;
+  std::vector<PageUndo> pages_;
+  std::map<std::string, Row> displaced_;
+  std::size_t bytes_ = 0;
+  std::string cursor_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,50 @@
+// Keeps the sender under the link's rate in every second.
+#pragma once
+
+#include <algorithm>
+
+#include "broadcast/air_settings.h"
+
+namespace kestrel {
+
+/// A token bucket that fills slower than the link by its own depth, so that no burst can pass the rate.
+class Pacer {
+ public:
+  explicit Pacer(const AirSettings& settings)
+      : packet_bytes_(static_cast<double>(settings.max_packet_bytes)),
+        depth_(std::max(link_rate(settings) * kDepthSeconds, 2 * packet_bytes_)),
+        rate_(std::max(link_rate(settings) * kTimingMargin - depth_, link_rate(settings) / 4)) {}
+
+  /// Bytes a second, IP and UDP headers included.
+  [[nodiscard]] double rate() const { return rate_; }
+  [[nodiscard]] double packets_per_second() const { return rate_ / packet_bytes_; }
+
+  void refill(Instant now) {
+    tokens_ = std::min(depth_, tokens_ + rate_ * std::max(0.0, seconds(now - filled_)));
+    filled_ = now;
+  }
+  void empty(Instant now) {
+    tokens_ = 0;
+    filled_ = now;
+  }
+  [[nodiscard]] bool allows_packet() const { return tokens_ >= packet_bytes_; }
+  void spend(std::size_t bytes) { tokens_ -= static_cast<double>(bytes); }
+
+  /// When a batch will be ready. Batches are what let one machine serve a thousand receivers.
+  [[nodiscard]] Instant next_batch() const { return filled_ + from_seconds(depth_ * 0.4 / rate_); }
+
+ private:
+  static constexpr double kDepthSeconds = 0.012;
+  static constexpr double kTimingMargin = 0.997;
+  static double link_rate(const AirSettings& settings) {
+    return static_cast<double>(settings.rate_bits_per_second) / 8;
+  }
+
+  double packet_bytes_;
+  double depth_;
+  double rate_;
+  double tokens_ = 0;
+  Instant filled_;
+};
+
+}  // namespace kestrel

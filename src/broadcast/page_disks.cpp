@@ -1,0 +1,152 @@
+#include "broadcast/page_disks.h"
+
+#include "codec/edit_log.h"
+
+namespace kestrel {
+
+using namespace std::chrono_literals;
+
+void PageDisks::committed(const Layout& layout, const Commit& commit, const Changes& changes, Instant now) {
+  forecast_.committed(layout, commit, changes);
+  rewrites_.resize(layout.group_count(), Meter(2s));
+  for (auto& [group, order] : unpaged_) {
+    for (const RecordId id : changes.removals) order.remove(id);
+    for (const Listing& listing : changes.listings) order.aired(listing.id, now);
+  }
+  for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
+    const std::span<const Edit> record = take_record(edits);
+    for (GroupSet whole = layout.restated_by(record); whole != 0;) {
+      const GroupIndex group = take_lowest(whole);
+      rewrites_[group].add(1);
+      if (const auto found = unpaged_.find(group); found != unpaged_.end())
+        found->second.aired(record.front().id, now);
+    }
+  }
+}
+
+void PageDisks::overheard(const PageFrame& frame) {
+  forecast_.aired(frame.group, frame.page, frame.coded.size());
+  for (const DiskPlan& disk : senders_plan_) {
+    if (disk.kind == DiskPlan::Kind::kHotRecords || disk.group != frame.group) continue;
+    if (frame.page < disk.first_page || frame.page >= disk.end_page) continue;
+    const Disk kept = frame.group <= kFirstGroup ? Disk::kPrime : Disk::kKept;
+    turns_[static_cast<std::size_t>(disk.kind == DiskPlan::Kind::kKeptPages ? kept : Disk::kUnkept)]
+        .resume_after(frame.page);
+  }
+}
+
+void PageDisks::overheard(const RowsFrame& frame, Instant now) {
+  for (const RowsFrame::Part& part : frame.parts) {
+    const auto found = unpaged_.find(part.group);
+    if (found == unpaged_.end()) continue;
+    for (const RecordId id : frame.ids) found->second.aired(id, now);
+  }
+}
+
+GroupSet PageDisks::unpaged() const {
+  GroupSet groups = 0;
+  for (const auto& [group, order] : unpaged_) groups |= only(group);
+  return groups;
+}
+
+void PageDisks::choose_unpaged(Instant now, double cache_bytes) {
+  for (std::size_t index = kFirstGroup; index < std::min(rewrites_.size(), models_.count()); ++index) {
+    const auto group = static_cast<GroupIndex>(index);
+    rewrites_[group].settle(now - assigned_);
+    const double rewrites_per_turn =
+        rewrites_[group].per_second() * periods_.unkept / static_cast<double>(store_.record_count() + 1);
+    if (rewrites_per_turn < 0.2) unpaged_.erase(group);
+    // Rows cannot be kept as pages can, so this pays only where most of the group would not be kept anyway.
+    if (unpaged_.contains(group) || rewrites_per_turn < 1 || forecast_.group_bytes(group) < 2 * cache_bytes)
+      continue;
+    AiringOrder& order = unpaged_[group];
+    for (PageNumber number = 0; number < store_.page_count(); ++number) {
+      const PagePointer page = store_.page(number);
+      for (std::size_t slot = 0; page && slot < page->columns[kKeyField]->size(); ++slot) {
+        if (page->columns[kKeyField]->present[slot] != 0) order.aired(record_id(number, slot), now);
+      }
+    }
+  }
+}
+
+void PageDisks::assign(Instant now, double room, double cache_bytes) {
+  forecast_.update(now, room, unpaged(), std::min<Duration>(period(Disk::kUnkept) * 5 / 4 + 2s, 10min));
+  choose_unpaged(now, cache_bytes);
+  assigned_ = now;
+}
+
+Disk PageDisks::disk_of(GroupIndex group, PageNumber page) const {
+  if (page >= forecast_.kept_end(group)) return Disk::kUnkept;
+  return group <= kFirstGroup ? Disk::kPrime : Disk::kKept;
+}
+
+double PageDisks::step(Disk disk, FrameQueue& out) {
+  const auto [page, share] = turns_[static_cast<std::size_t>(disk)].step(store_.page_count());
+  if (page >= store_.page_count() || !store_.page(page)) return share;
+  for (std::size_t index = 0; index < std::min(models_.count(), forecast_.keep_order().size()); ++index) {
+    const auto group = static_cast<GroupIndex>(index);
+    if (disk_of(group, page) != disk || unpaged_.contains(group)) continue;
+    const std::size_t coded = PageWriter(store_, models_).write_page(group, page, out);
+    forecast_.aired(group, page, coded);
+    if (disk == Disk::kUnkept && !unpaged_.empty()) unpaged_credit_ += static_cast<double>(coded);
+  }
+  return share;
+}
+
+bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue& out) {
+  const auto oldest = std::ranges::max_element(
+      unpaged_, {}, [&](const auto& entry) { return entry.second.longest_wait(now); });
+  if (oldest == unpaged_.end()) return false;
+  auto& [group, order] = *oldest;
+  double unpaged_bytes = 0;
+  for (const auto& entry : unpaged_) unpaged_bytes += forecast_.group_bytes(entry.first);
+  const double paged_share = std::max(0.0, forecast_.disk_bytes().unkept / unpaged_bytes - 1);
+  if (paged_share > 1e-6 && unpaged_credit_ < 0) return false;
+
+  const double row_bytes = forecast_.group_bytes(group) / static_cast<double>(store_.record_count() + 1);
+  const auto rows = std::clamp<std::size_t>(
+      static_cast<std::size_t>(static_cast<double>(target_bytes) / row_bytes), 1, kSlotsPerPage);
+  std::vector<RecordId> ids;
+  for (std::size_t left = std::min(rows, order.size()); left > 0; --left) {
+    const RecordId id = order.oldest();
+    if (page_of(id) < store_.page_count() && store_.page(page_of(id))) {
+      ids.push_back(id);
+      order.aired(id, now);
+    } else {
+      order.remove(id);
+    }
+  }
+  std::ranges::sort(ids);
+  PageWriter(store_, models_).write_rows(ids, only(group), out);
+  unpaged_credit_ -= row_bytes * static_cast<double>(ids.size()) * paged_share;
+  return !ids.empty();
+}
+
+Duration PageDisks::period(Disk disk) const {
+  const std::array<double, 3> periods{periods_.prime, periods_.kept, periods_.unkept};
+  return from_seconds(periods[static_cast<std::size_t>(disk)]);
+}
+
+std::vector<DiskPlan> PageDisks::plan(Instant now) const {
+  std::vector<DiskPlan> disks;
+  const PageNumber end = store_.page_count();
+  for (const GroupIndex group : forecast_.keep_order()) {
+    if (const auto found = unpaged_.find(group); found != unpaged_.end()) {
+      disks.push_back({DiskPlan::Kind::kUnkeptPages, group, 0, end, found->second.longest_wait(now)});
+      continue;
+    }
+    const PageNumber split = std::min(forecast_.kept_end(group), end);
+    if (split > 0) disks.push_back({DiskPlan::Kind::kKeptPages, group, 0, split, period(disk_of(group, 0))});
+    if (split < end)
+      disks.push_back({DiskPlan::Kind::kUnkeptPages, group, split, end, period(Disk::kUnkept)});
+  }
+  return disks;
+}
+
+Duration PageDisks::cycle(Instant now) const {
+  Duration cycle = kMinCycle;
+  for (const DiskPlan& disk : plan(now)) cycle = std::max(cycle, disk.period);
+  return cycle;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,84 @@
+#include "broadcast/page_writer.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace kestrel {
+namespace {
+
+// Leaves room in a frame for its header, its ids and its key range.
+constexpr std::size_t kMostCodedBytes = kMaxFrameBytes - 4096;
+
+/// Versions from the present back to the first, each span about 2.3 times as long as the one before.
+std::vector<Version> span_starts(Version version) {
+  std::vector<Version> starts{version};
+  for (Version span = 80; starts.size() < 15 && span < version; span = span * 7 / 3)
+    starts.push_back(version - span);
+  starts.push_back(0);
+  return starts;
+}
+
+}  // namespace
+
+std::size_t PageWriter::write_page(GroupIndex group, PageNumber number, FrameQueue& out) const {
+  const PagePointer page = store_.page(number);
+  const GroupModel& model = models_.of(group);
+  const Bytes coded = model.codec.encode(columns_of(*page, store_.schema().groups[group]));
+  if (coded.size() > kMostCodedBytes) {
+    std::vector<RecordId> ids(page->columns[kKeyField]->size());
+    std::iota(ids.begin(), ids.end(), record_id(number, 0));
+    write_rows(ids, only(group), out);
+  } else {
+    write_frame(out.emplace_back(), PageFrame{store_.version(), number, group, model.id,
+                                              group == kKeyGroup ? page->range : KeyRange{}, coded});
+  }
+  return coded.size();
+}
+
+Bytes PageWriter::code_rows(std::span<const RecordId> ids, GroupIndex group) const {
+  const std::vector<FieldIndex>& fields = store_.schema().groups[group];
+  std::vector<Column> gathered;
+  for (std::size_t row = 0; row < ids.size(); ++row) {
+    const PagePointer page = store_.page(page_of(ids[row]));
+    for (std::size_t at = 0; at < fields.size(); ++at) {
+      const Column& source = *page->columns[fields[at]];
+      if (row == 0) gathered.emplace_back(source.textual);
+      gathered[at].set(row, source.get(slot_of(ids[row])));
+    }
+  }
+  ColumnRefs columns;
+  for (const Column& column : gathered) columns.push_back(&column);
+  return models_.of(group).codec.encode(columns);
+}
+
+void PageWriter::write_rows(std::span<const RecordId> ids, GroupSet groups, FrameQueue& out) const {
+  if (ids.empty()) return;
+  RowsFrame frame{store_.version(), {ids.begin(), ids.end()}};
+  std::deque<Bytes> coded;
+  std::size_t bytes = 0;
+  for (GroupSet left = groups; left != 0;) {
+    const GroupIndex group = take_lowest(left);
+    bytes += coded.emplace_back(code_rows(ids, group)).size();
+    frame.parts.push_back({group, models_.of(group).id, coded.back()});
+  }
+  if (bytes > kMostCodedBytes && ids.size() > 1) {
+    write_rows(ids.first(ids.size() / 2), groups, out);
+    write_rows(ids.subspan(ids.size() / 2), groups, out);
+  } else {
+    write_frame(out.emplace_back(), frame);
+  }
+}
+
+void PageWriter::write_window(GroupIndex group, PageNumber first, PageNumber end, FrameQueue& out) const {
+  WindowFrame frame{store_.version(), group, first, span_starts(store_.version())};
+  for (PageNumber number = first; number < end; ++number) {
+    const PagePointer page = store_.page(number);
+    const Version changed_at = page ? page->changed_at[group] : store_.version();
+    const auto unchanged =
+        std::ranges::count_if(frame.span_starts, [&](Version start) { return start >= changed_at; });
+    frame.spans.push_back(static_cast<std::uint8_t>(std::max<std::ptrdiff_t>(unchanged, 1) - 1));
+  }
+  write_frame(out.emplace_back(), frame);
+}
+
+}  // namespace kestrel

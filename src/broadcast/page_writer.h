@@ -1,0 +1,32 @@
+// Writes the store's current values as frames.
+#pragma once
+
+#include <deque>
+
+#include "broadcast/models.h"
+#include "record/layout.h"
+
+namespace kestrel {
+
+/// Finished frames, waiting for a block.
+using FrameQueue = std::deque<Bytes>;
+
+class PageWriter {
+ public:
+  PageWriter(const Store& store, const Models& models) : store_(store), models_(models) {}
+
+  /// Writes one group of a live page, as rows if it is too large for a frame. Returns its coded size.
+  std::size_t write_page(GroupIndex group, PageNumber number, FrameQueue& out) const;
+  /// `ids` are ascending, in live pages, and at most kSlotsPerPage.
+  void write_rows(std::span<const RecordId> ids, GroupSet groups, FrameQueue& out) const;
+  /// Says how long each page of a run has gone unchanged.
+  void write_window(GroupIndex group, PageNumber first, PageNumber end, FrameQueue& out) const;
+
+ private:
+  [[nodiscard]] Bytes code_rows(std::span<const RecordId> ids, GroupIndex group) const;
+
+  const Store& store_;
+  const Models& models_;
+};
+
+}  // namespace kestrel

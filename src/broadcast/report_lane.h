@@ -1,0 +1,66 @@
+// Airs each version's report at once, and hands it over for a second chance later.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "broadcast/block_maker.h"
+#include "record/commit.h"
+
+namespace kestrel {
+
+/// A report airs again this long after it first did, so that a fade of one second cannot take both.
+inline constexpr Duration kRepeatAfter = std::chrono::milliseconds(1100);
+
+/// How report blocks are formed under the present load.
+struct ReportPace {
+  Duration hold{};           ///< The least time between blocks. Larger blocks need less parity.
+  std::size_t capacity = 0;  ///< The most payload in one block, unless one frame is larger.
+};
+
+class ReportLane {
+ public:
+  /// Keeps a commit for replay, and queues it if the lane is open. Returns its size on air.
+  std::size_t add(const Commit& commit, Instant now);
+
+  /// Queues the kept reports after `heard`.
+  void open(Version heard);
+  void close();
+
+  /// Appends a beacon to a payload if one is due, given the last version that is wholly on air.
+  using BeaconWriter = std::function<bool(Bytes& payload, Version sent)>;
+  /// Seals the next block if it is time to.
+  void prepare(Instant now, const ReportPace& pace, BlockMaker& maker, const BeaconWriter& beacon);
+  /// The next packet that is due.
+  std::optional<Bytes> take_packet(Instant now);
+
+  /// Appends a frame whose second chance is due.
+  bool write_repeat(Instant now, Bytes& payload);
+  void drop_repeats() { repeats_.clear(); }
+
+  [[nodiscard]] std::size_t backlog_bytes() const { return backlog_bytes_; }
+
+ private:
+  struct Piece {
+    Version version = 0;
+    bool last = false;  ///< Of its version.
+    Instant at;         ///< When it was committed or, among the repeats, when it first aired.
+    std::shared_ptr<const Bytes> frame;
+  };
+
+  void queue(const Piece& piece);
+  void spread(std::vector<Bytes> packets, Instant now);
+
+  bool open_ = false;
+  std::deque<Piece> kept_;
+  std::deque<Piece> waiting_;
+  std::deque<Piece> repeats_;
+  std::multimap<Instant, Bytes> packets_;
+  std::size_t backlog_bytes_ = 0;
+  Version sent_ = 0;
+  Instant last_block_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,112 @@
+#include "codec/edit_log.h"
+
+#include "record/limits.h"
+
+namespace kestrel {
+namespace {
+
+// An edit is a tag, the slot if the tag's lowest bit is set, and a value. Above that bit the tag has three
+// bits of kind, and then the number of fields skipped since the slot's last edit.
+enum Kind : std::uint8_t { kNoValue, kDifference, kIncrement, kNumber, kNearbyNumber, kText, kEmptySlot };
+constexpr unsigned kKindShift = 1;
+constexpr unsigned kSkipShift = 4;
+
+Kind kind_of(const Edit& edit, std::int64_t nearby) {
+  if (edit.field == kEveryField) return kEmptySlot;
+  const auto* number = std::get_if<std::int64_t>(&edit.value);
+  if (number == nullptr) return has_value(edit.value) ? kText : kNoValue;
+  if (edit.relative) return *number == 1 ? kIncrement : kDifference;
+  return zigzag(wrapping_subtract(*number, nearby)) < zigzag(*number) ? kNearbyNumber : kNumber;
+}
+
+}  // namespace
+
+void EditLogWriter::append(const Edit& edit) {
+  const bool new_slot = slot_of(edit.id) != slot_ || edit.field < next_field_;
+  if (new_slot) {
+    slot_ = slot_of(edit.id);
+    next_field_ = basis_.first_field;
+    nearby_ = basis_.anchor;
+  }
+  const Kind kind = kind_of(edit, nearby_);
+  const std::uint64_t skipped = kind == kEmptySlot ? 0 : edit.field - next_field_;
+  out_.varint(skipped << kSkipShift | static_cast<unsigned>(kind) << kKindShift | (new_slot ? 1U : 0U));
+  if (new_slot) out_.varint(slot_);
+  if (kind != kEmptySlot) next_field_ = edit.field + 1;
+
+  if (kind == kText) {
+    out_.text(std::get<std::string>(edit.value));
+  } else if (kind == kNearbyNumber) {
+    out_.signed_varint(wrapping_subtract(std::get<std::int64_t>(edit.value), nearby_));
+    nearby_ = std::get<std::int64_t>(edit.value);
+  } else if (kind == kNumber || kind == kDifference) {
+    out_.signed_varint(std::get<std::int64_t>(edit.value));
+  }
+}
+
+bool EditLogReader::next(Edit& edit) {
+  if (in_.done()) return false;
+  const std::uint64_t tag = in_.varint();
+  if ((tag & 1U) != 0) {
+    slot_ = in_.bounded(kSlotsPerPage - 1);
+    next_field_ = basis_.first_field;
+    nearby_ = basis_.anchor;
+  }
+  const auto kind = static_cast<Kind>(tag >> kKindShift & 7U);
+  edit.id = record_id(page_, slot_);
+  edit.relative = kind == kDifference || kind == kIncrement;
+  edit.field = kEveryField;
+  if (kind != kEmptySlot) {
+    next_field_ += (tag >> kSkipShift) + 1;
+    if (next_field_ > kMaxFields) throw FormatError("an edit names no field");
+    edit.field = static_cast<FieldIndex>(next_field_ - 1);
+  }
+
+  if (kind == kText) {
+    edit.value = std::string(in_.text());
+  } else if (kind == kNearbyNumber) {
+    edit.value = nearby_ = wrapping_add(nearby_, in_.signed_varint());
+  } else if (kind == kNumber || kind == kDifference) {
+    edit.value = in_.signed_varint();
+  } else if (kind == kIncrement) {
+    edit.value = std::int64_t{1};
+  } else {
+    edit.value = std::monostate{};
+  }
+  return true;
+}
+
+void append_group(const Layout& layout, GroupIndex group, std::span<const Edit> edits, std::int64_t anchor,
+                  Bytes& log) {
+  EditLogWriter out(log, {anchor, layout.fields(group).front()});
+  for (const Edit& edit : edits) {
+    if (edit.field == kEveryField || layout.group_of(edit.field) == group) out.append(edit);
+  }
+}
+
+bool PageEdits::next() {
+  if (removals_.empty() && listings_.empty() && edits_.empty()) return false;
+  page_ = page_of(std::min({removals_.empty() ? UINT32_MAX : removals_.front(),
+                            listings_.empty() ? UINT32_MAX : listings_.front().id,
+                            edits_.empty() ? UINT32_MAX : edits_.front().id}));
+  spelled_.clear();
+  for (; !removals_.empty() && page_of(removals_.front()) == page_; removals_ = removals_.subspan(1)) {
+    spelled_.push_back({.id = removals_.front(), .field = kEveryField});
+  }
+  for (; !listings_.empty() && page_of(listings_.front().id) == page_; listings_ = listings_.subspan(1)) {
+    const auto& [id, row] = listings_.front();
+    for (std::size_t field = 0; field < row.size(); ++field) {
+      if (has_value(row[field])) spelled_.push_back({id, static_cast<FieldIndex>(field), false, row[field]});
+    }
+  }
+  const auto end = std::ranges::find_if(edits_, [&](const Edit& edit) { return page_of(edit.id) != page_; });
+  current_ = {edits_.begin(), end};
+  edits_ = edits_.subspan(current_.size());
+  if (!spelled_.empty()) {
+    spelled_.insert(spelled_.end(), current_.begin(), current_.end());
+    current_ = spelled_;
+  }
+  return true;
+}
+
+}  // namespace kestrel

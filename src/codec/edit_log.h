@@ -1,0 +1,92 @@
+// A byte-aligned list of edits to one page. It is cheap to append to, and is never sent.
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "record/layout.h"
+
+namespace kestrel {
+
+/// The field of an edit that empties its whole slot.
+inline constexpr FieldIndex kEveryField = UINT16_MAX;
+
+/// What a log's writers and readers must agree on.
+struct LogBasis {
+  std::int64_t anchor = 0;     ///< Numbers near this, such as recent timestamps, take fewer bytes.
+  FieldIndex first_field = 0;  ///< No edit has a lower field.
+};
+
+/// Each writer starts afresh, so one may append to what another wrote.
+class EditLogWriter {
+ public:
+  EditLogWriter(Bytes& log, LogBasis basis) : out_(log), basis_(basis) {}
+  void append(const Edit& edit);
+
+ private:
+  Writer out_;
+  LogBasis basis_;
+  std::size_t slot_ = kSlotsPerPage;
+  FieldIndex next_field_ = 0;
+  std::int64_t nearby_ = 0;
+};
+
+class EditLogReader {
+ public:
+  EditLogReader(ByteView log, LogBasis basis, PageNumber page) : in_(log), basis_(basis), page_(page) {}
+  /// False at the end. Throws FormatError.
+  bool next(Edit& edit);
+
+ private:
+  Reader in_;
+  LogBasis basis_;
+  PageNumber page_;
+  std::size_t slot_ = 0;
+  std::size_t next_field_ = 0;
+  std::int64_t nearby_ = 0;
+};
+
+/// Appends to a group's log those of one page's edits that concern the group.
+void append_group(const Layout& layout, GroupIndex group, std::span<const Edit> edits, std::int64_t anchor,
+                  Bytes& log);
+
+/// Walks a version's changes a page at a time, with removals and listings spelled as edits.
+class PageEdits {
+ public:
+  explicit PageEdits(const Changes& changes)
+      : removals_(changes.removals), listings_(changes.listings), edits_(changes.edits) {}
+
+  /// Moves to the next page that changed. False at the end.
+  bool next();
+  [[nodiscard]] PageNumber page() const { return page_; }
+  /// In the order in which they apply.
+  [[nodiscard]] std::span<const Edit> edits() const { return current_; }
+
+ private:
+  std::span<const RecordId> removals_;
+  std::span<const Listing> listings_;
+  std::span<const Edit> edits_;
+  PageNumber page_ = 0;
+  std::span<const Edit> current_;
+  std::vector<Edit> spelled_;
+};
+
+/// Takes the leading edits that belong to one record.
+inline std::span<const Edit> take_record(std::span<const Edit>& edits) {
+  const auto end = std::ranges::find_if(edits, [&](const Edit& edit) { return edit.id != edits.front().id; });
+  const std::span<const Edit> record(edits.begin(), end);
+  edits = edits.subspan(record.size());
+  return record;
+}
+
+/// Applies an edit to the record that it names.
+inline void apply_edit(const Edit& edit, Row& row) {
+  if (edit.field == kEveryField) {
+    std::ranges::fill(row, Value{});
+    return;
+  }
+  if (edit.field >= row.size()) row.resize(edit.field + 1);
+  edit.apply_to(row[edit.field]);
+}
+
+}  // namespace kestrel

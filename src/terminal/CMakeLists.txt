@@ -1,0 +1,1 @@
+kestrel_part(terminal LINKS kestrel_codec kestrel_wire TEST_LINKS kestrel_broadcast)

@@ -1,0 +1,99 @@
+#include "terminal/open_reads.h"
+
+#include <fmt/format.h>
+
+namespace kestrel {
+
+ReadId OpenReads::add(Query query) {
+  if (query.prefix && query.pin) throw InputError("a pinned snapshot cannot scan by prefix");
+  const std::size_t count = query.prefix ? query.limit : query.keys.size();
+  const std::size_t most = most_bytes_ / (TrackedRecords::kEntryBytes + 64);
+  if (count > most) {
+    throw InputError(
+        fmt::format("a read of {} records cannot fit this cache, which has room for {}", count, most));
+  }
+  reads_.emplace(++last_id_, Read(std::move(query)));
+  return last_id_;
+}
+
+void OpenReads::close(ReadId id, Replica* replica) {
+  auto read = reads_.extract(id);
+  if (!read || replica == nullptr) return;
+  read.mapped().detach(*replica);
+  if (read.mapped().query().prefix) protect_scans(*replica);
+}
+
+Read& OpenReads::refresh(ReadId id, Replica* replica) {
+  const auto found = reads_.find(id);
+  if (found == reads_.end()) throw InputError("the read is not open");
+  Read& read = found->second;
+  if (replica == nullptr) return read;
+  read.attach(*replica);
+  follow_pin(read, *replica);
+  if (read.query().prefix) protect_scans(*replica);
+  return read;
+}
+
+void OpenReads::follow_pin(Read& read, Replica& replica) {
+  const Pin* pin = read.query().pin ? pins_.find(*read.query().pin) : nullptr;
+  if (pin == nullptr || !pin->mark || !pin->aborted.empty() || !read.refusal().empty()) return;
+  if (!read.pinned()) read.pin_to(pin->mark->version);
+  read.capture(replica);
+}
+
+void OpenReads::protect_scans(Replica& replica) {
+  std::set<PageNumber> pages;
+  std::vector<std::string> needed;
+  for (const auto& [id, read] : reads_) {
+    pages.insert(read.scanned_pages().begin(), read.scanned_pages().end());
+    if (read.scan_needs()) needed.push_back(*read.scan_needs());
+  }
+  replica.protect(std::move(pages), std::move(needed));
+}
+
+void OpenReads::maintain(Replica& replica) {
+  for (auto& [id, read] : reads_) {
+    // A scan is redone only when it is asked for its answer.
+    if (!read.query().prefix) refresh(id, &replica);
+  }
+  for (auto read = reads_.rbegin(); read != reads_.rend(); ++read) {
+    if (replica.tracked().memory_bytes() + memory_bytes() <= most_bytes_) return;
+    replica.tracked().shed(0);
+    if (replica.tracked().memory_bytes() + memory_bytes() <= most_bytes_) return;
+    read->second.refuse(replica,
+                        "the open reads and watches want more records than this terminal's cache can hold");
+  }
+}
+
+void OpenReads::committed(Replica& replica, bool answerable) {
+  if (!replica.head().mark) return;
+  pins_.pass_mark(replica.head(), [&](PinId pin) {
+    bool has_read = false;
+    for (auto& [id, read] : reads_) {
+      if (read.query().pin != pin) continue;
+      if (!refresh(id, &replica).in_hand(replica)) return false;
+      has_read = true;
+    }
+    return has_read && answerable;
+  });
+  maintain(replica);
+}
+
+void OpenReads::take(Replica& replica, const HistoryFrame& frame) {
+  for (auto& [id, read] : reads_) {
+    if (read.pinned() && !read.pinned()->complete()) read.pinned()->take(*replica.schema(), frame);
+  }
+}
+
+void OpenReads::forget_replica() {
+  for (auto& [id, read] : reads_) read.forget_replica();
+  pins_.abort_marked("the feed has started a new lineage");
+}
+
+std::size_t OpenReads::memory_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [id, read] : reads_) bytes += read.memory_bytes();
+  return bytes;
+}
+
+}  // namespace kestrel

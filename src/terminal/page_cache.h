@@ -1,0 +1,68 @@
+// As much of the market as fits, compressed and kept current.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "terminal/page_reader.h"
+
+namespace kestrel {
+
+class PageCache {
+ public:
+  /// Both must outlive the cache.
+  PageCache(const Layout& layout, PageReader& reader) : layout_(layout), reader_(reader) {}
+
+  /// Groups are kept in this order, and low pages before high. Any that it leaves out come last.
+  void set_keep_order(const std::vector<GroupIndex>& order);
+  /// Evicts from the end of the order until the cache fits `bytes`, which then bounds what it admits.
+  void fit(std::size_t bytes);
+  /// Pages of keys that stay whatever their place in the order.
+  void protect(std::set<PageNumber> key_pages) { protected_ = std::move(key_pages); }
+
+  /// Null unless the page is current and can be decoded.
+  [[nodiscard]] const HeldPage* readable(GroupIndex group, PageNumber page) const;
+  /// The current page of keys whose range holds `key`.
+  [[nodiscard]] std::optional<PageNumber> page_for(std::string_view key) const;
+
+  /// Whether an airing of the page would add to the cache, or shorten a log.
+  [[nodiscard]] bool wants(const PageFrame& frame) const;
+  void put(GroupIndex group, PageNumber number, HeldPage page);
+
+  void apply(const Changes& changes, FeedTime time);
+  /// After a gap. Every page was right at `version`, and is not served again until a window or an airing.
+  void suspect_all(Version version);
+  /// Returns the pages that the window clears. It must cover the latest gap.
+  std::vector<PageNumber> revalidate(const WindowFrame& window);
+
+  void each_page(const std::function<void(GroupIndex, PageNumber, const HeldPage&)>& visit) const;
+  [[nodiscard]] bool uses(GroupIndex group, ModelId model) const;
+  [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t pages_current() const { return current_; }
+  [[nodiscard]] std::size_t pages_suspect() const { return suspect_; }
+
+ private:
+  [[nodiscard]] const HeldPage* find(GroupIndex group, PageNumber page) const;
+  [[nodiscard]] bool has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const;
+  /// Every change to an entry's state or range happens between these two.
+  void unregister(GroupIndex group, PageNumber number);
+  void register_page(GroupIndex group, PageNumber number);
+  void drop(GroupIndex group, PageNumber number);
+  void apply_rebounds(const std::vector<Rebound>& rebounds, FeedTime time);
+  void append(GroupIndex group, PageNumber number, std::span<const Edit> edits, FeedTime time);
+  [[nodiscard]] std::size_t keys_position(std::string_view key) const;
+
+  const Layout& layout_;
+  PageReader& reader_;
+  std::vector<std::deque<HeldPage>> groups_;  ///< Each ends with a page that is held.
+  std::vector<GroupIndex> order_;
+  std::vector<PageNumber> keys_in_order_;  ///< The current pages of keys, by range.
+  std::set<PageNumber> protected_;
+  std::size_t budget_ = 0;
+  std::size_t bytes_ = 0;
+  std::size_t current_ = 0;
+  std::size_t suspect_ = 0;
+  Bytes scratch_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,95 @@
+#include "terminal/page_reader.h"
+
+namespace kestrel {
+
+bool PageReader::learn(const Schema& schema, const ModelFrame& frame) {
+  if (frame.group >= layout_.group_count()) return false;
+  const ModelId id = model_id(frame.group, frame.model);
+  const bool is_new = !knows(id);
+  if (is_new) {
+    const Model model{frame.group, PageCodec::parse(schema.fields_of(frame.group), frame.model)};
+    memory_bytes_ += model.codec.memory_bytes();
+    models_.emplace(id, model);
+  }
+  newest_[frame.group] = id;
+  return is_new;
+}
+
+void PageReader::forget_models(const std::function<bool(GroupIndex, ModelId)>& used) {
+  std::erase_if(models_, [&](const auto& entry) {
+    const auto& [id, model] = entry;
+    if (newest_[model.group] == id || used(model.group, id)) return false;
+    memory_bytes_ -= model.codec.memory_bytes();
+    return true;
+  });
+}
+
+void PageReader::each_model(const std::function<void(const ModelFrame&)>& visit) const {
+  for (const auto& [id, model] : models_) visit({model.group, model.codec.serialize()});
+}
+
+std::vector<Column>& PageReader::decode(GroupIndex group, ModelId model, ByteView coded, std::size_t rows) {
+  scratch_.resize(layout_.group_count());
+  std::vector<Column>& columns = scratch_[group];
+  if (coded.empty()) {
+    columns.clear();
+    for (const FieldIndex field : layout_.fields(group)) columns.emplace_back(layout_.textual(field));
+    return columns;
+  }
+  const Model& found = models_.at(model);
+  if (found.group != group) throw FormatError("a page names another group's model");
+  found.codec.decode(coded, columns, rows);
+  return columns;
+}
+
+std::vector<Column>& PageReader::columns(GroupIndex group, const HeldPage& page) {
+  std::vector<Column>& columns = decode(group, page.model(), page.coded());
+  const std::vector<FieldIndex>& fields = layout_.fields(group);
+  EditLogReader log(page.log(), {page.anchor(), fields.front()}, 0);
+  for (Edit edit; log.next(edit);) {
+    if (edit.id >= columns.front().size()) {
+      for (Column& column : columns) column.grow(edit.id + 1);
+    }
+    if (edit.field == kEveryField) {
+      for (Column& column : columns) column.set(edit.id, {});
+      continue;
+    }
+    const auto field = std::ranges::lower_bound(fields, edit.field);
+    if (field == fields.end() || *field != edit.field) throw FormatError("a log has another group's field");
+    Column& column = columns[static_cast<std::size_t>(field - fields.begin())];
+    Value value = edit.relative ? column.get(edit.id) : Value();
+    edit.apply_to(value);
+    column.set(edit.id, value);
+  }
+  return columns;
+}
+
+std::optional<HeldPage> PageReader::folded(GroupIndex group, const HeldPage& page, FeedTime now) {
+  const auto newest = newest_.find(group);
+  if (newest == newest_.end() || !can_read(page)) return std::nullopt;
+  ColumnRefs refs;
+  for (const Column& column : columns(group, page)) refs.push_back(&column);
+  const KeyRange range = page.range();
+  return HeldPage(newest->second, &range, models_.at(newest->second).codec.encode(refs), now);
+}
+
+void PageReader::take_row(GroupIndex group, const std::vector<Column>& columns, std::size_t at,
+                          Row& row) const {
+  const std::vector<FieldIndex>& fields = layout_.fields(group);
+  for (std::size_t index = 0; index < fields.size(); ++index) row[fields[index]] = columns[index].get(at);
+}
+
+void PageReader::apply_log(GroupIndex group, const HeldPage& page, std::size_t slot, Row& row) const {
+  const std::vector<FieldIndex>& fields = layout_.fields(group);
+  EditLogReader log(page.log(), {page.anchor(), fields.front()}, 0);
+  for (Edit edit; log.next(edit);) {
+    if (edit.id != slot) continue;
+    if (edit.field != kEveryField) {
+      apply_edit(edit, row);
+    } else {
+      for (const FieldIndex field : fields) row[field] = {};
+    }
+  }
+}
+
+}  // namespace kestrel

@@ -1,0 +1,56 @@
+// Turns held pages back into values, with the models that the air has supplied.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "codec/page_codec.h"
+#include "terminal/held_page.h"
+
+namespace kestrel {
+
+class PageReader {
+ public:
+  /// `layout` must outlive the reader, and may grow.
+  explicit PageReader(const Layout& layout) : layout_(layout) {}
+
+  /// Returns whether the model is new. Throws FormatError.
+  bool learn(const Schema& schema, const ModelFrame& frame);
+  /// Forgets the models that `used` does not claim, apart from each group's newest.
+  void forget_models(const std::function<bool(GroupIndex, ModelId)>& used);
+  void each_model(const std::function<void(const ModelFrame&)>& visit) const;
+
+  [[nodiscard]] bool knows(ModelId model) const { return models_.contains(model); }
+  [[nodiscard]] bool knows_every_group() const { return newest_.size() >= layout_.group_count(); }
+  [[nodiscard]] bool can_read(const HeldPage& page) const {
+    return knows(page.model()) || page.coded().empty();
+  }
+  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
+
+  /// Decodes coded rows, without any log. The columns are good until the next call.
+  std::vector<Column>& decode(GroupIndex group, ModelId model, ByteView coded,
+                              std::size_t rows = kSlotsPerPage);
+  /// Every row of a page, with its log applied. Good until the next call.
+  std::vector<Column>& columns(GroupIndex group, const HeldPage& page);
+  /// The page with its log folded in. Nothing if its group has no model yet.
+  std::optional<HeldPage> folded(GroupIndex group, const HeldPage& page, FeedTime now);
+
+  /// Copies a row of decoded columns into a record.
+  void take_row(GroupIndex group, const std::vector<Column>& columns, std::size_t at, Row& row) const;
+  /// Applies what a page's log holds for one slot.
+  void apply_log(GroupIndex group, const HeldPage& page, std::size_t slot, Row& row) const;
+
+ private:
+  struct Model {
+    GroupIndex group = 0;
+    PageCodec codec;
+  };
+
+  const Layout& layout_;
+  std::map<ModelId, Model> models_;
+  std::map<GroupIndex, ModelId> newest_;
+  std::size_t memory_bytes_ = 0;
+  std::vector<std::vector<Column>> scratch_;  ///< By group.
+};
+
+}  // namespace kestrel

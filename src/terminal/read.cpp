@@ -1,0 +1,151 @@
+#include "terminal/read.h"
+
+#include <numeric>
+
+#include "record/text.h"
+
+namespace kestrel {
+
+void Read::refuse(Replica& replica, std::string reason) {
+  detach(replica);
+  refusal_ = std::move(reason);
+}
+
+void Read::choose_fields(const Replica& replica) {
+  schema_ = replica.schema();
+  fields_.clear();
+  if (!query_.fields) {
+    fields_.resize(schema_->fields.size());
+    std::iota(fields_.begin(), fields_.end(), 0);
+  }
+  for (const std::string& name : query_.fields.value_or(std::vector<std::string>())) {
+    if (const std::optional<FieldIndex> field = schema_->find(name)) {
+      fields_.push_back(*field);
+    } else {
+      refusal_ = "the feed has no field " + in_quotes(name);
+    }
+  }
+  groups_ = only(kKeyGroup);
+  for (const FieldIndex field : fields_) groups_ |= only(replica.layout().group_of(field));
+}
+
+void Read::hold(Replica& replica, const std::vector<std::string>& keys) {
+  std::vector<Replica::Entry*> held;
+  held.reserve(keys.size());
+  for (const std::string& key : keys) held.push_back(&replica.tracked().acquire(key, groups_));
+  for (Replica::Entry* entry : std::exchange(entries_, std::move(held))) replica.tracked().release(*entry);
+  counted_at_ = 0;
+  replica.complete(entries_);
+}
+
+void Read::rescan(Replica& replica) {
+  if (scanned_at_ == replica.head().version) return;
+  scanned_at_ = replica.head().version;
+  scanned_pages_.clear();
+  std::string needed;
+  const std::optional<std::vector<std::string>> keys =
+      replica.scan(*query_.prefix, query_.limit, needed, scanned_pages_);
+  scan_needs_ = keys ? std::nullopt : std::optional(needed);
+  if (keys) hold(replica, *keys);
+}
+
+void Read::attach(Replica& replica) {
+  // A pinned read keeps the fields that there were at its mark.
+  if (!refusal_.empty() || pinned_) return;
+  if (schema_ != replica.schema()) {
+    choose_fields(replica);
+    if (!refusal_.empty()) return;
+    scanned_at_.reset();
+    if (!query_.prefix) hold(replica, query_.keys);
+  }
+  if (query_.prefix) rescan(replica);
+}
+
+void Read::detach(Replica& replica) {
+  for (Replica::Entry* entry : entries_) replica.tracked().release(*entry);
+  forget_replica();
+}
+
+void Read::forget_replica() {
+  pinned_.reset();
+  entries_.clear();
+  schema_.reset();
+  scanned_pages_.clear();
+  scan_needs_.reset();
+}
+
+bool Read::in_hand(Replica& replica) {
+  if (!schema_ || scan_needs_) return false;
+  if (std::exchange(counted_at_, replica.tracked().generation()) != replica.tracked().generation()) {
+    in_hand_ = static_cast<std::size_t>(std::ranges::count_if(
+        entries_, [&](const Replica::Entry* entry) { return entry->second.has(groups_); }));
+  }
+  return in_hand_ == entries_.size();
+}
+
+void Read::capture(Replica& replica) {
+  if (pinned_ &&
+      std::exchange(captured_at_, replica.tracked().generation()) != replica.tracked().generation()) {
+    pinned_->capture(groups_, replica.head().version);
+  }
+}
+
+Pending Read::progress(const Replica& replica, const BeaconFrame& beacon) const {
+  Pending pending{
+      .reason = pinned_ ? "collecting old versions from the air" : "collecting records from the air",
+      .records_held = pinned_ ? pinned_->rows_settled() : in_hand_,
+      .records_wanted = entries_.size()};
+  // What is still missing may be anywhere on its disk, and a few records stand for all.
+  constexpr std::size_t kSample = 32;
+  std::size_t sampled = 0;
+  for (auto entry = entries_.begin(); entry != entries_.end() && sampled < kSample; ++entry) {
+    const Tracked& record = (*entry)->second;
+    if (record.has(groups_)) continue;
+    ++sampled;
+    const bool located = record.state == Tracked::State::kListed;
+    for (const DiskPlan& disk : beacon.disks) {
+      const bool on_disk =
+          !located || (page_of(record.id) >= disk.first_page && page_of(record.id) < disk.end_page);
+      if (disk.kind == DiskPlan::Kind::kHotRecords || disk.group >= replica.layout().group_count()) continue;
+      if (on_disk && (groups_ & ~record.valid & only(disk.group)) != 0) {
+        pending.expected_wait = std::max(pending.expected_wait, disk.period);
+      }
+    }
+  }
+  if (sampled == 0) {
+    pending.expected_wait = beacon.cycle / 2;
+  } else {
+    // Of n records spread over a turn, the last comes after about the share of them that is still missing.
+    const auto wanted = static_cast<double>(entries_.size());
+    pending.expected_wait = from_seconds(seconds(pending.expected_wait) *
+                                         (wanted - static_cast<double>(in_hand_)) / (wanted + 1));
+  }
+  return pending;
+}
+
+void Read::write_records(const Replica& replica, CoreAnswer& answer) const {
+  answer.schema = schema_;
+  answer.fields = fields_;
+  answer.keys.reserve(entries_.size());
+  answer.records.reserve(entries_.size());
+  Row row;
+  for (const Replica::Entry* entry : entries_) {
+    const auto& [key, record] = *entry;
+    answer.keys.push_back(key);
+    const PackedRow* listed = record.state == Tracked::State::kListed ? &record.values : nullptr;
+    const PackedRow* packed = pinned_ ? pinned_->values(key) : listed;
+    std::optional<std::vector<Value>>& values = answer.records.emplace_back();
+    if (packed == nullptr) continue;
+    packed->unpack(row, replica.layout().field_count());
+    row[kKeyField] = key;
+    values.emplace().reserve(fields_.size());
+    for (const FieldIndex field : fields_) values->push_back(row[field]);
+  }
+}
+
+std::size_t Read::memory_bytes() const {
+  return entries_.size() * (sizeof(Replica::Entry*) + sizeof(std::string)) +
+         (pinned_ ? pinned_->memory_bytes() : 0);
+}
+
+}  // namespace kestrel

@@ -1,0 +1,60 @@
+// One open query: the records that it holds in the replica, and its answer once they are all in hand.
+#pragma once
+
+#include "terminal/pinned_rows.h"
+#include "terminal/replica.h"
+#include "terminal/terminal_types.h"
+
+namespace kestrel {
+
+class Read {
+ public:
+  explicit Read(Query query) : query_(std::move(query)) {}
+
+  [[nodiscard]] const Query& query() const { return query_; }
+  /// Why it can never be answered, if so.
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
+  void refuse(Replica& replica, std::string reason);
+
+  /// Takes hold of its records, or adjusts to a new schema or to a scan's keys having changed.
+  void attach(Replica& replica);
+  void detach(Replica& replica);
+  /// For when the replica has been replaced.
+  void forget_replica();
+
+  /// Whether every record is in hand at the replica's version.
+  [[nodiscard]] bool in_hand(Replica& replica);
+  void pin_to(Version mark) { pinned_.emplace(mark, entries_); }
+  [[nodiscard]] std::optional<PinnedRows>& pinned() { return pinned_; }
+  void capture(Replica& replica);
+
+  [[nodiscard]] Pending progress(const Replica& replica, const BeaconFrame& beacon) const;
+  /// Fills in the schema, the fields, the keys and the records.
+  void write_records(const Replica& replica, CoreAnswer& answer) const;
+
+  /// The pages of keys that a scan has read, and the key whose page it needs next.
+  [[nodiscard]] const std::set<PageNumber>& scanned_pages() const { return scanned_pages_; }
+  [[nodiscard]] const std::optional<std::string>& scan_needs() const { return scan_needs_; }
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  void choose_fields(const Replica& replica);
+  void hold(Replica& replica, const std::vector<std::string>& keys);
+  void rescan(Replica& replica);
+
+  Query query_;
+  std::string refusal_;
+  std::shared_ptr<const Schema> schema_;
+  std::vector<FieldIndex> fields_;
+  GroupSet groups_ = 0;
+  std::vector<Replica::Entry*> entries_;
+  std::size_t in_hand_ = 0;
+  std::uint64_t counted_at_ = 0;   ///< The tracked records' generation.
+  std::uint64_t captured_at_ = 0;  ///< Likewise.
+  std::optional<PinnedRows> pinned_;
+  std::set<PageNumber> scanned_pages_;
+  std::optional<std::string> scan_needs_;
+  std::optional<Version> scanned_at_;
+};
+
+}  // namespace kestrel

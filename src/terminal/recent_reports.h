@@ -1,0 +1,52 @@
+// The last few reports, indexed by page, to bring forward a page that was coded before them.
+#pragma once
+
+#include <deque>
+
+#include "codec/edit_log.h"
+#include "record/commit.h"
+
+namespace kestrel {
+
+class RecentReports {
+ public:
+  /// Forgets everything. The next report will be the one after `version`.
+  void restart(Version version);
+  void add(const Commit& commit, const Changes& changes);
+  /// Notes the version of a page that has just come, so that enough is kept for others as late as that.
+  void expect(Version version);
+  /// Forgets the reports before `time` that no page is expected to need, and then the oldest until
+  /// `most_bytes` are left.
+  void trim(FeedTime time, std::size_t most_bytes);
+
+  /// Whether every report after `version` is here.
+  [[nodiscard]] bool reaches(Version version) const { return version >= base_; }
+  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
+
+  /// A page's edits after `version`, in order. Good until the next call.
+  std::span<const Edit> edits_after(Version version, PageNumber page);
+  /// The page's last rebound after `version`, if any.
+  [[nodiscard]] const Rebound* rebound_after(Version version, PageNumber page) const;
+
+ private:
+  struct Start {
+    PageNumber page = 0;
+    std::uint32_t offset = 0;
+  };
+  struct Report {
+    FeedTime time;
+    Bytes log;
+    std::vector<Start> starts;
+    std::vector<Rebound> rebounds;
+    [[nodiscard]] std::size_t memory_bytes() const;
+  };
+
+  Version base_ = 0;  ///< The version before the first report.
+  std::deque<Report> reports_;
+  std::size_t memory_bytes_ = 0;
+  double lateness_ = 0;  ///< In versions: the most seen lately.
+  Report draft_;
+  std::vector<Edit> edits_;
+};
+
+}  // namespace kestrel

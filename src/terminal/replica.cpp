@@ -1,0 +1,117 @@
+// Keeping the replica current. replica_supply.cpp has the half that serves reads.
+#include "terminal/replica.h"
+
+#include "codec/change_codec.h"
+
+namespace kestrel {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A cold terminal holds rows until their models come, and has the memory to keep reports for that long.
+constexpr Duration kColdReportSpan = 6s;
+constexpr std::size_t kMostEditsKept = 16'384;
+constexpr Version kVersionsBetweenSweeps = 1024;
+
+}  // namespace
+
+Replica::Replica(Schema schema)
+    : schema_(std::make_shared<const Schema>(std::move(schema))), layout_(*schema_) {
+  pages_.set_keep_order({});
+}
+
+void Replica::hear(const BeaconFrame& beacon) {
+  if (beacon.schema.version > schema_->version) {
+    const Schema& later = beacon.schema;
+    const auto extends = [](const auto& longer, const auto& shorter) {
+      return longer.size() >= shorter.size() && std::equal(shorter.begin(), shorter.end(), longer.begin());
+    };
+    if (!extends(later.fields, schema_->fields) || !extends(later.groups, schema_->groups)) {
+      throw FormatError("the schema changed other than by growing");
+    }
+    schema_ = std::make_shared<const Schema>(later);
+    layout_ = Layout(later);
+  }
+  pages_.set_keep_order(beacon.keep_order);
+}
+
+void Replica::apply(Commit commit) {
+  decode_changes(*schema_, commit.changes, changes_);
+  pages_.apply(changes_, commit.time);
+  tracked_.apply(changes_);
+  recent_.add(commit, changes_);
+  // A split or a merge can bring a key that was waiting for its page into one that is held.
+  const bool rebounded = !changes_.rebounds.empty();
+  if (changes_.edits.capacity() + changes_.listings.capacity() > kMostEditsKept * 4) changes_ = {};
+  head_ = std::move(commit);
+  head_.changes = Bytes();
+  if (rebounded) complete_all();
+  if (head_.version % kVersionsBetweenSweeps == 0) {
+    reader_.forget_models([&](GroupIndex group, ModelId model) { return pages_.uses(group, model); });
+  }
+}
+
+void Replica::skip_to(Version version) {
+  pages_.suspect_all(head_.version);
+  tracked_.forget_values();
+  recent_.restart(version);
+  head_ = {.version = version};
+  resumed_ = version;
+}
+
+bool Replica::take(const PageFrame& frame) {
+  if (frame.group >= layout_.group_count() || frame.page >= kMaxPages) return true;
+  recent_.expect(frame.version);
+  const bool for_scan = scan_needs(frame);
+  const bool kept = for_scan || pages_.wants(frame);
+  const bool needed = reads_need(frame.group, frame.page, frame.range);
+  if (!kept && !needed) return true;
+  if (frame.version > head_.version || (!kept && !reader_.knows(frame.model))) return false;
+  if (!recent_.reaches(frame.version)) return true;
+
+  const Rebound* rebound = recent_.rebound_after(frame.version, frame.page);
+  if (rebound != nullptr && rebound->kind == Rebound::Kind::kClosed) return true;
+  const KeyRange* range = rebound != nullptr ? &rebound->range : &frame.range;
+  HeldPage page(frame.model, frame.group == kKeyGroup ? range : nullptr, frame.coded, head_.time);
+  scratch_.clear();
+  append_group(layout_, frame.group, recent_.edits_after(frame.version, frame.page), page.anchor(), scratch_);
+  page.append_log(scratch_);
+
+  if (needed && reader_.can_read(page)) supply(frame.group, frame.page, page);
+  if (!kept) return true;
+  if (pages_.readable(frame.group, frame.page) == nullptr) ++pages_loaded_;
+  pages_.put(frame.group, frame.page, std::move(page));
+  if (for_scan) {
+    scanned_pages_.insert(frame.page);
+    pages_.protect(scanned_pages_);
+  }
+  return true;
+}
+
+void Replica::take(const WindowFrame& frame) {
+  if (frame.group >= layout_.group_count() || frame.version < resumed_) return;
+  for (const PageNumber number : pages_.revalidate(frame)) {
+    ++pages_revalidated_;
+    const HeldPage* page = pages_.readable(frame.group, number);
+    if (page != nullptr && reads_need(frame.group, number, page->range())) supply(frame.group, number, *page);
+  }
+}
+
+void Replica::take(const ModelFrame& frame) {
+  if (reader_.learn(*schema_, frame)) complete_all();
+}
+
+std::size_t Replica::unevictable_bytes() const {
+  return reader_.memory_bytes() + recent_.memory_bytes() + tracked_.memory_bytes();
+}
+
+void Replica::fit(std::size_t bytes, std::size_t cache_bytes) {
+  // While the cache has room to spare, reports stay longer, for rows that wait for their models.
+  const bool cold = pages_.memory_bytes() < bytes / 2;
+  recent_.trim(head_.time - (cold ? kColdReportSpan : kRecentReportSpan),
+               std::max(cache_bytes / 4, kMaxReportBytes / 8));
+  tracked_.shed(read_allowance(cache_bytes) / 4 * 3);
+  pages_.fit(bytes - std::min(bytes, unevictable_bytes()));
+}
+
+}  // namespace kestrel

@@ -1,0 +1,93 @@
+// What a terminal knows of one lineage, all of it true at one version: kept pages and tracked records.
+#pragma once
+
+#include <functional>
+
+#include "terminal/page_cache.h"
+#include "terminal/recent_reports.h"
+#include "terminal/tracked_records.h"
+
+namespace kestrel {
+
+/// Any call that takes data throws FormatError if it contradicts what is held. The replica is then unusable.
+class Replica {
+ public:
+  using Entry = TrackedRecords::Entry;
+
+  explicit Replica(Schema schema);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+  ~Replica() = default;
+
+  [[nodiscard]] const std::shared_ptr<const Schema>& schema() const { return schema_; }
+  [[nodiscard]] const Layout& layout() const { return layout_; }
+  /// The last commit applied, without its changes. After a skip only its version means anything.
+  [[nodiscard]] const Commit& head() const { return head_; }
+
+  void hear(const BeaconFrame& beacon);
+  /// Takes the next version.
+  void apply(Commit commit);
+  /// Moves on to `version` without the reports that lead to it, so that all that is held becomes suspect.
+  void skip_to(Version version);
+
+  /// These two return false if the frame is of use but must wait, for its version or for its model.
+  bool take(const PageFrame& frame);
+  bool take(const RowsFrame& frame);
+  [[nodiscard]] bool holds(const PageFrame& frame) const {
+    return frame.group < layout_.group_count() && pages_.readable(frame.group, frame.page) != nullptr;
+  }
+  void take(const WindowFrame& frame);
+  void take(const ModelFrame& frame);
+
+  /// Gives records whatever the kept pages can supply.
+  void complete(const std::vector<Entry*>& entries);
+  /// The listed keys that start with `prefix`, in order. Otherwise nothing, and `needed` is the first key
+  /// whose page is not here. `pages` gains the pages that were read.
+  std::optional<std::vector<std::string>> scan(const std::string& prefix, std::size_t limit,
+                                               std::string& needed, std::set<PageNumber>& pages);
+  /// Keeps these pages of keys, and any that holds one of `needed`, whatever else must go.
+  void protect(std::set<PageNumber> pages, std::vector<std::string> needed);
+
+  /// Evicts until the replica takes at most `bytes`, of a cache of `cache_bytes`.
+  void fit(std::size_t bytes, std::size_t cache_bytes);
+  [[nodiscard]] std::size_t memory_bytes() const { return pages_.memory_bytes() + unevictable_bytes(); }
+
+  [[nodiscard]] TrackedRecords& tracked() { return tracked_; }
+  [[nodiscard]] PageCache& pages() { return pages_; }
+  [[nodiscard]] const PageCache& pages() const { return pages_; }
+  [[nodiscard]] const PageReader& reader() const { return reader_; }
+  [[nodiscard]] std::uint64_t pages_loaded() const { return pages_loaded_; }
+  [[nodiscard]] std::uint64_t pages_revalidated() const { return pages_revalidated_; }
+
+ private:
+  [[nodiscard]] std::size_t unevictable_bytes() const;
+  [[nodiscard]] bool scan_needs(const PageFrame& frame) const;
+  [[nodiscard]] bool reads_need(GroupIndex group, PageNumber number, const KeyRange& range);
+  /// Gives tracked records what they lack from a page that is current.
+  void supply(GroupIndex group, PageNumber number, const HeldPage& page);
+  void supply_items(GroupIndex group, PageNumber number, const HeldPage& page);
+  /// Returns the entries that it resolved.
+  std::vector<Entry*> supply_keys(PageNumber number, const HeldPage& page);
+  void complete_items(const std::vector<Entry*>& entries);
+  void complete_all();
+  void take_row(RecordId id, Version version, GroupSet groups, Row& row);
+
+  std::shared_ptr<const Schema> schema_;
+  Layout layout_;
+  Commit head_;
+  Version resumed_ = 0;  ///< The version after the latest gap.
+  PageReader reader_{layout_};
+  PageCache pages_{layout_, reader_};
+  RecentReports recent_;
+  TrackedRecords tracked_{layout_};
+  std::set<PageNumber> scanned_pages_;
+  std::vector<std::string> scan_needs_;
+  std::uint64_t pages_loaded_ = 0;
+  std::uint64_t pages_revalidated_ = 0;
+  Changes changes_;
+  std::vector<Entry*> found_;
+  Row row_;
+  Bytes scratch_;
+};
+
+}  // namespace kestrel

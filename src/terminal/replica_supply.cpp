@@ -1,0 +1,175 @@
+// Giving reads their records, from kept pages and from pages and rows as they pass.
+#include "terminal/replica.h"
+
+namespace kestrel {
+namespace {
+
+// From this many wanted rows, applying a page's whole log once is cheaper than searching it for each.
+constexpr std::size_t kManyRows = 8;
+
+std::optional<std::size_t> slot_with(const Column& keys, std::string_view key) {
+  for (std::size_t slot = 0; slot < keys.size(); ++slot) {
+    if (keys.present[slot] != 0 && keys.text(slot) == key) return slot;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool Replica::reads_need(GroupIndex group, PageNumber number, const KeyRange& range) {
+  if (group == kKeyGroup) {
+    tracked_.unresolved(range, found_);
+  } else {
+    tracked_.lacking(group, number, found_);
+  }
+  return !found_.empty();
+}
+
+void Replica::supply(GroupIndex group, PageNumber number, const HeldPage& page) {
+  if (group == kKeyGroup) {
+    complete_items(supply_keys(number, page));
+  } else {
+    supply_items(group, number, page);
+  }
+}
+
+std::vector<Replica::Entry*> Replica::supply_keys(PageNumber number, const HeldPage& page) {
+  std::vector<Entry*> entries;
+  tracked_.unresolved(page.range(), entries);
+  const Column& keys = reader_.columns(kKeyGroup, page).front();
+  for (Entry* entry : entries) {
+    const std::optional<std::size_t> slot = slot_with(keys, entry->first);
+    tracked_.resolve(*entry, slot ? std::optional(record_id(number, *slot)) : std::nullopt);
+  }
+  return entries;
+}
+
+void Replica::supply_items(GroupIndex group, PageNumber number, const HeldPage& page) {
+  tracked_.lacking(group, number, found_);
+  if (found_.empty()) return;
+  const bool many = found_.size() >= kManyRows;
+  const std::vector<Column>& columns =
+      many ? reader_.columns(group, page)
+           : reader_.decode(group, page.model(), page.coded(), slot_of(found_.back()->second.id) + 1);
+  row_.resize(layout_.field_count());
+  for (Entry* entry : found_) {
+    const std::size_t slot = slot_of(entry->second.id);
+    reader_.take_row(group, columns, slot, row_);
+    if (!many) reader_.apply_log(group, page, slot, row_);
+    tracked_.fill(*entry, only(group), row_);
+  }
+}
+
+void Replica::complete_items(const std::vector<Entry*>& entries) {
+  for (const Entry* entry : entries) {
+    const PageNumber number = page_of(entry->second.id);
+    for (GroupSet missing = entry->second.missing() & layout_.all_groups(); missing != 0;) {
+      const GroupIndex group = take_lowest(missing);
+      if (const HeldPage* page = pages_.readable(group, number)) supply_items(group, number, *page);
+    }
+  }
+}
+
+void Replica::complete(const std::vector<Entry*>& entries) {
+  for (const Entry* entry : entries) {
+    if (entry->second.state != Tracked::State::kUnknown) continue;
+    if (const std::optional<PageNumber> number = pages_.page_for(entry->first)) {
+      supply(kKeyGroup, *number, *pages_.readable(kKeyGroup, *number));
+    }
+  }
+  complete_items(entries);
+}
+
+void Replica::complete_all() {
+  std::vector<Entry*> entries;
+  for (Entry& entry : tracked_) {
+    if (!entry.second.has(entry.second.wanted)) entries.push_back(&entry);
+  }
+  complete(entries);
+}
+
+void Replica::take_row(RecordId id, Version version, GroupSet groups, Row& row) {
+  const bool keyed = (groups & only(kKeyGroup)) != 0;
+  const auto owner = [&]() -> Entry* {
+    const auto* key = std::get_if<std::string>(&row[kKeyField]);
+    if (keyed) return key != nullptr ? tracked_.find(*key) : nullptr;
+    return tracked_.find(id);
+  };
+  const Entry* before = owner();
+  if (before == nullptr || before->second.has(before->second.wanted)) return;
+  for (const Edit& edit : recent_.edits_after(version, page_of(id))) {
+    if (edit.id == id && (edit.field == kEveryField || (groups & only(layout_.group_of(edit.field))) != 0)) {
+      apply_edit(edit, row);
+    }
+  }
+  Entry* entry = owner();
+  if (entry == nullptr) return;
+  if (entry->second.state == Tracked::State::kUnknown) tracked_.resolve(*entry, id);
+  if (entry->second.state != Tracked::State::kListed || entry->second.id != id) {
+    throw FormatError("a row contradicts what is known of its key");
+  }
+  tracked_.fill(*entry, groups & entry->second.wanted, row);
+  complete_items({entry});
+}
+
+bool Replica::take(const RowsFrame& frame) {
+  recent_.expect(frame.version);
+  GroupSet groups = 0;
+  for (const RowsFrame::Part& part : frame.parts) {
+    if (part.group >= layout_.group_count()) return true;
+    groups |= only(part.group);
+  }
+  const bool may_name_keys = (groups & only(kKeyGroup)) != 0 && tracked_.any_unresolved();
+  const bool needed = may_name_keys || std::ranges::any_of(frame.ids, [&](RecordId id) {
+                        const Entry* entry = tracked_.find(id);
+                        return entry != nullptr && (entry->second.missing() & groups) != 0;
+                      });
+  if (!needed) return true;
+  const auto decodable = [&](const RowsFrame::Part& part) { return reader_.knows(part.model); };
+  if (frame.version > head_.version || !std::ranges::all_of(frame.parts, decodable)) return false;
+  if (!recent_.reaches(frame.version)) return true;
+
+  std::vector<Row> rows(frame.ids.size(), Row(layout_.field_count()));
+  for (const RowsFrame::Part& part : frame.parts) {
+    const std::vector<Column>& columns = reader_.decode(part.group, part.model, part.coded);
+    for (std::size_t at = 0; at < rows.size(); ++at) reader_.take_row(part.group, columns, at, rows[at]);
+  }
+  for (std::size_t at = 0; at < rows.size(); ++at) take_row(frame.ids[at], frame.version, groups, rows[at]);
+  return true;
+}
+
+std::optional<std::vector<std::string>> Replica::scan(const std::string& prefix, std::size_t limit,
+                                                      std::string& needed, std::set<PageNumber>& pages) {
+  std::vector<std::string> keys;
+  for (std::optional<std::string> from = prefix; from && from->starts_with(prefix) && keys.size() < limit;) {
+    const std::optional<PageNumber> number = pages_.page_for(*from);
+    if (!number) {
+      needed = *from;
+      return std::nullopt;
+    }
+    pages.insert(*number);
+    const HeldPage& page = *pages_.readable(kKeyGroup, *number);
+    const Column& column = reader_.columns(kKeyGroup, page).front();
+    for (std::size_t slot = 0; slot < column.size(); ++slot) {
+      if (column.present[slot] != 0 && column.text(slot).starts_with(prefix))
+        keys.emplace_back(column.text(slot));
+    }
+    from = page.range().upper;
+  }
+  std::ranges::sort(keys);
+  keys.resize(std::min(keys.size(), limit));
+  return keys;
+}
+
+void Replica::protect(std::set<PageNumber> pages, std::vector<std::string> needed) {
+  scanned_pages_ = std::move(pages);
+  scan_needs_ = std::move(needed);
+  pages_.protect(scanned_pages_);
+}
+
+bool Replica::scan_needs(const PageFrame& frame) const {
+  return frame.group == kKeyGroup &&
+         std::ranges::any_of(scan_needs_, [&](const std::string& key) { return frame.range.contains(key); });
+}
+
+}  // namespace kestrel

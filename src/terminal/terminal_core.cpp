@@ -1,0 +1,267 @@
+#include "terminal/terminal_core.h"
+
+#include <fmt/format.h>
+
+#include "terminal/open_reads.h"
+#include "terminal/saved_cache.h"
+#include "terminal/signal_watch.h"
+#include "terminal/tuner.h"
+
+namespace kestrel {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The floor on disk runs this far ahead, and is renewed when half of that is left. A restart waits it out.
+constexpr Duration kFloorLead = 4s;
+/// How long a terminal that has just started calls silence "tuning in".
+constexpr Duration kPatienceAtStart = 2s;
+
+}  // namespace
+
+struct TerminalCore::Parts final : TunerListener {
+  Parts(const CoreSettings& core_settings, const Remembered& remembered, Instant now, FeedTime wall)
+      : settings(core_settings),
+        at_start(remembered),
+        on_disk(remembered),
+        started(now),
+        clock(settings, now, wall + remembered.clock_correction),
+        tuner(settings, remembered, clock, *this),
+        reads(std::max<std::size_t>(settings.cache_bytes / 4 * 3, read_allowance(0))) {}
+
+  void on_reset() override { reads.forget_replica(); }
+  void on_beacon(const BeaconFrame& beacon) override { reads.pins().hear(beacon); }
+  void on_history(const HistoryFrame& frame) override { reads.take(*tuner.replica(), frame); }
+  void on_commit(const Commit& commit, bool after_skip) override {
+    if (after_skip) reads.pins().resume(commit.time);
+    reads.committed(*tuner.replica(), past_start(commit));
+  }
+
+  /// Whether a commit is later than anything that an earlier run can have returned.
+  [[nodiscard]] bool past_start(const Commit& commit) const {
+    return commit.time > clock.earliest_answer() &&
+           (tuner.lineage() > at_start.lineage || commit.time > at_start.floor);
+  }
+
+  [[nodiscard]] Duration oldest_allowed() const {
+    return std::min(2 * std::max(tuner.beacon().cycle, kMinCycle), kMaxSnapshotAge);
+  }
+
+  /// Why nothing can be served now, if so.
+  [[nodiscard]] std::optional<Pending> hindrance(Instant now) const {
+    const bool gap = tuner.sequence().in_gap(now);
+    if (gap || !tuner.at_commit()) {
+      std::optional<Pending> trouble = signal.trouble(now);
+      if (trouble && (trouble->condition != Condition::kNoSignal || now - started > kPatienceAtStart))
+        return trouble;
+      if (!clock.heard()) return Pending{Condition::kTuningIn, "tuning in"};
+      if (tuner.sequence().silent(now))
+        return Pending{Condition::kNoSignal, "no new version has come for too long"};
+      return Pending{Condition::kGap, "a version was missed: waiting for its second chance"};
+    }
+    const Commit& head = tuner.replica()->head();
+    if (!clock.agreed()) {
+      const double skew = seconds(clock.skew(now));
+      return Pending{
+          Condition::kClockSkew,
+          fmt::format(
+              "this machine's clock is {:.1f} s {} the feed, and may differ by {:.1f} s at most: set the "
+              "clock and restart the terminal",
+              std::abs(skew), skew > 0 ? "ahead of" : "behind", seconds(settings.clock_bound))};
+    }
+    if (clock.age(head.time, now) > oldest_allowed()) {
+      return Pending{Condition::kTooOld, fmt::format("the newest version heard is {:.0f} s old",
+                                                     seconds(clock.age(head.time, now)))};
+    }
+    if (!past_start(head))
+      return Pending{Condition::kTuningIn, "waiting for a version later than this terminal's start"};
+    if (std::pair(tuner.lineage(), head.version) < returned) {
+      return Pending{Condition::kTooOld, "the air is behind a version that this terminal has returned"};
+    }
+    if (on_disk.lineage != tuner.lineage() || on_disk.floor < head.time) {
+      return Pending{Condition::kSavingFloor, "waiting for the version floor to reach the disk"};
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] CoreAnswer answer_at(const Commit& commit, const Read& read, Instant now) const {
+    CoreAnswer answer{tuner.lineage(), commit.version, commit.time, clock.age(commit.time, now),
+                      commit.silent_publishers};
+    read.write_records(*tuner.replica(), answer);
+    return answer;
+  }
+
+  /// Why a pinned read will never be answered, if so. One that has its rows no longer needs the air.
+  [[nodiscard]] std::optional<Pending> doom(Read& read, const Pin* pin, Instant now) const {
+    if (pin == nullptr) return Pending{Condition::kAborted, "the snapshot has been released"};
+    if (!pin->aborted.empty() && !(read.pinned() && read.pinned()->complete()))
+      return Pending{Condition::kAborted, pin->aborted};
+    if (!pin->mark) return std::nullopt;
+    if (clock.age(pin->mark->time, now) > oldest_allowed()) {
+      return Pending{Condition::kAborted, "the snapshot is older than two cycles"};
+    }
+    if (!past_start(*pin->mark))
+      return Pending{Condition::kAborted, "the snapshot names a time before this terminal's start"};
+    return std::nullopt;
+  }
+
+  Outcome answer(ReadId id, Instant now) {
+    Replica* replica = tuner.replica();
+    Read& read = reads.refresh(id, replica);
+    if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
+    const Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
+    if (std::optional<Pending> doomed = read.query().pin ? doom(read, pin, now) : std::nullopt)
+      return *doomed;
+
+    tuner.check_gap(now);
+    const std::optional<Pending> hindered = hindrance(now);
+    const bool in_hand = replica != nullptr && read.in_hand(*replica);
+    if (!hindered && pin == nullptr && in_hand) {
+      returned = {tuner.lineage(), replica->head().version};
+      return answer_at(replica->head(), read, now);
+    }
+    if (!hindered && read.pinned() && read.pinned()->complete()) return answer_at(*pin->mark, read, now);
+
+    Pending pending = replica != nullptr ? read.progress(*replica, tuner.beacon()) : Pending{};
+    if (replica == nullptr) pending.records_wanted = read.query().keys.size();
+    if (hindered) {
+      pending.condition = hindered->condition;
+      pending.reason = hindered->reason;
+      if (in_hand) pending.expected_wait = {};
+    } else if (pin != nullptr && !pin->mark && in_hand) {
+      pending.condition = Condition::kAwaitingMark;
+      pending.reason = "waiting for the next mark";
+    }
+    return pending;
+  }
+
+  /// A held page that does not decode means that the sender or the saved cache is at fault.
+  template <typename Call>
+  auto resetting_on_bad_data(Instant now, Call call) {
+    try {
+      return call();
+    } catch (const FormatError&) {
+      tuner.reset(now);
+      return call();
+    }
+  }
+
+  CoreSettings settings;
+  Remembered at_start;
+  Remembered on_disk;
+  Instant started;
+  Instant advanced = started;
+  FeedClock clock;
+  Tuner tuner;
+  SignalWatch signal;
+  OpenReads reads;
+  std::pair<Lineage, Version> returned{};
+  enum class Restore : std::uint8_t { kNotBegun, kTaking, kIgnoring } restore = Restore::kNotBegun;
+};
+
+TerminalCore::TerminalCore(const CoreSettings& settings, const Remembered& remembered, Instant now,
+                           FeedTime wall)
+    : parts_(std::make_unique<Parts>(settings, remembered, now, wall)) {}
+
+TerminalCore::~TerminalCore() = default;
+
+void TerminalCore::receive(ByteView datagram, Instant arrival) { parts_->tuner.receive(datagram, arrival); }
+
+void TerminalCore::advance(Instant now) {
+  Parts& parts = *parts_;
+  parts.advanced = now;
+  parts.signal.observe(parts.tuner.receiver().counters(), now);
+  parts.resetting_on_bad_data(now, [&] {
+    if (Replica* replica = parts.tuner.replica()) parts.reads.maintain(*replica);
+  });
+  parts.tuner.advance(now, parts.reads.memory_bytes());
+}
+
+std::vector<CoreEvent> TerminalCore::take_events() { return parts_->tuner.take_events(); }
+
+std::shared_ptr<const Schema> TerminalCore::schema() const {
+  const Replica* replica = parts_->tuner.replica();
+  return replica != nullptr ? replica->schema() : nullptr;
+}
+
+CoreStatus TerminalCore::status(Instant now) const {
+  const Tuner& tuner = parts_->tuner;
+  const Pending hindrance = parts_->hindrance(now).value_or(Pending{Condition::kLive, "live"});
+  CoreStatus status{.condition = hindrance.condition,
+                    .reason = hindrance.reason,
+                    .lineage = tuner.lineage(),
+                    .cycle = tuner.beacon().cycle,
+                    .clock_skew = parts_->clock.skew(now),
+                    .record_count = tuner.beacon().record_count,
+                    .cache_bytes = tuner.memory_bytes() + parts_->reads.memory_bytes(),
+                    .gaps = tuner.gaps(),
+                    .gaps_abandoned = tuner.gaps_abandoned(),
+                    .receiver = tuner.receiver().counters()};
+  const Replica* replica = tuner.replica();
+  if (replica == nullptr) return status;
+  if (tuner.at_commit()) {
+    status.version = replica->head().version;
+    status.time = replica->head().time;
+    status.age = parts_->clock.age(status.time, now);
+  }
+  status.pages_on_air = tuner.beacon().page_count * replica->layout().group_count();
+  status.pages_held = replica->pages().pages_current();
+  status.pages_suspect = replica->pages().pages_suspect();
+  status.pages_revalidated = replica->pages_revalidated();
+  status.pages_loaded = replica->pages_loaded();
+  return status;
+}
+
+ReadId TerminalCore::open(Query query) {
+  const ReadId id = parts_->reads.add(std::move(query));
+  parts_->resetting_on_bad_data(parts_->advanced,
+                                [&] { parts_->reads.refresh(id, parts_->tuner.replica()); });
+  return id;
+}
+
+Outcome TerminalCore::answer(ReadId read, Instant now) {
+  return parts_->resetting_on_bad_data(now, [&] { return parts_->answer(read, now); });
+}
+
+void TerminalCore::close(ReadId read) { parts_->reads.close(read, parts_->tuner.replica()); }
+
+PinId TerminalCore::pin(std::optional<FeedTime> time) { return parts_->reads.pins().add(time); }
+
+void TerminalCore::unpin(PinId pin) { parts_->reads.pins().remove(pin); }
+
+std::optional<Remembered> TerminalCore::to_remember(Instant now, FeedTime wall) const {
+  const Parts& parts = *parts_;
+  if (!parts.tuner.at_commit() || !parts.clock.agreed()) return std::nullopt;
+  const FeedTime time = parts.tuner.replica()->head().time;
+  // Until the old floor is passed nothing is answered, and saving would only push it further off.
+  if (!parts.past_start(parts.tuner.replica()->head())) return std::nullopt;
+  if (parts.on_disk.lineage == parts.tuner.lineage() && parts.on_disk.floor > time + kFloorLead / 2)
+    return std::nullopt;
+  return Remembered{parts.tuner.lineage(), time + kFloorLead, parts.clock.feed_time(now) - wall,
+                    parts.tuner.receiver().key_serial()};
+}
+
+void TerminalCore::saved(const Remembered& remembered) { parts_->on_disk = remembered; }
+
+void TerminalCore::save_cache(const std::function<void(ByteView)>& write) const {
+  if (const Replica* replica = parts_->tuner.replica())
+    save_replica(parts_->settings.feed, parts_->tuner.lineage(), *replica, write);
+}
+
+void TerminalCore::restore_cache(ByteView piece) {
+  Parts& parts = *parts_;
+  const Parts::Restore stage = std::exchange(parts.restore, Parts::Restore::kIgnoring);
+  if (stage == Parts::Restore::kIgnoring) return;
+  if (stage == Parts::Restore::kNotBegun) {
+    Lineage lineage = 0;
+    std::unique_ptr<Replica> replica = begin_replica(parts.settings.feed, piece, lineage);
+    if (!replica || lineage < parts.tuner.lineage()) return;
+    parts.tuner.resume(lineage, std::move(replica));
+  } else {
+    restore_piece(piece, *parts.tuner.replica());
+    parts.tuner.advance(parts.started, 0);
+  }
+  parts.restore = Parts::Restore::kTaking;
+}
+
+}  // namespace kestrel

@@ -1,0 +1,167 @@
+#include "terminal/tracked_records.h"
+
+namespace kestrel {
+
+void PackedRow::pack(const Row& row) {
+  thread_local Bytes scratch;
+  scratch.clear();
+  Writer out(scratch);
+  for (const Value& value : row) write_value(out, value);
+  if (scratch.size() > bytes_.capacity() || scratch.size() * 2 < bytes_.capacity()) {
+    bytes_ = Bytes(scratch);
+  } else {
+    bytes_.assign(scratch.begin(), scratch.end());
+  }
+}
+
+void PackedRow::unpack(Row& row, std::size_t fields) const {
+  row.resize(fields);
+  Reader in(bytes_);
+  for (Value& value : row) value = in.done() ? Value() : read_value(in);
+}
+
+TrackedRecords::Entry& TrackedRecords::acquire(const std::string& key, GroupSet groups) {
+  const auto [entry, added] = by_key_.try_emplace(key);
+  if (added) {
+    bytes_ += kEntryBytes + key.size();
+  } else if (entry->second.readers == 0) {
+    --released_;
+  }
+  ++entry->second.readers;
+  entry->second.wanted |= groups;
+  return *entry;
+}
+
+void TrackedRecords::release(Entry& entry) {
+  if (--entry.second.readers > 0) return;
+  entry.second.released = ++releases_;
+  ++released_;
+}
+
+void TrackedRecords::shed(std::size_t bytes) {
+  if (bytes_ <= bytes || released_ == 0) return;
+  std::vector<Entry*> idle;
+  for (Entry& entry : by_key_) {
+    if (entry.second.readers == 0) idle.push_back(&entry);
+  }
+  std::ranges::sort(idle, {}, [](const Entry* entry) { return entry->second.released; });
+  // Going a little further makes this search rare.
+  for (auto entry = idle.begin(); entry != idle.end() && bytes_ > bytes / 8 * 7; ++entry) {
+    unresolve(**entry);
+    bytes_ -= kEntryBytes + (*entry)->first.size();
+    --released_;
+    by_key_.erase(by_key_.find((*entry)->first));
+  }
+}
+
+void TrackedRecords::unresolve(Entry& entry) {
+  Tracked& record = entry.second;
+  if (record.state == Tracked::State::kUnknown) return;
+  if (record.state == Tracked::State::kListed) {
+    by_id_.erase(record.id);
+    --on_page_[page_of(record.id)];
+  }
+  bytes_ -= record.values.memory_bytes();
+  record.values = {};
+  record.valid = 0;
+  record.state = Tracked::State::kUnknown;
+  --resolved_;
+  ++generation_;
+}
+
+void TrackedRecords::resolve(Entry& entry, std::optional<RecordId> id) {
+  unresolve(entry);
+  if (id && !by_id_.emplace(*id, &entry).second) throw FormatError("two keys claim one id");
+  ++resolved_;
+  ++generation_;
+  entry.second.state = id ? Tracked::State::kListed : Tracked::State::kAbsent;
+  if (!id) return;
+  entry.second.id = *id;
+  entry.second.valid = only(kKeyGroup);
+  if (page_of(*id) >= on_page_.size()) on_page_.resize(page_of(*id) + 1);
+  ++on_page_[page_of(*id)];
+}
+
+void TrackedRecords::store(Tracked& record, const Row& row) {
+  bytes_ -= record.values.memory_bytes();
+  record.values.pack(row);
+  bytes_ += record.values.memory_bytes();
+}
+
+void TrackedRecords::fill(Entry& entry, GroupSet groups, const Row& row) {
+  Tracked& record = entry.second;
+  groups &= ~record.valid;
+  if (groups == 0) return;
+  record.values.unpack(row_, layout_.field_count());
+  record.valid |= groups;
+  while (groups != 0) {
+    for (const FieldIndex field : layout_.fields(take_lowest(groups)))
+      row_[field] = field < row.size() ? row[field] : Value();
+  }
+  store(record, row_);
+  ++generation_;
+}
+
+void TrackedRecords::apply_edits(Entry& entry, std::span<const Edit> edits) {
+  Tracked& record = entry.second;
+  const GroupSet gained = record.missing() != 0 ? record.missing() & layout_.restated_by(edits) : 0;
+  if (gained != 0) ++generation_;
+  record.valid |= gained;
+  if ((record.valid & layout_.touched_by(edits)) == 0) return;
+  record.values.unpack(row_, layout_.field_count());
+  for (const Edit& edit : edits) {
+    if ((record.valid & only(layout_.group_of(edit.field))) != 0) edit.apply_to(row_[edit.field]);
+  }
+  store(record, row_);
+}
+
+void TrackedRecords::apply(const Changes& changes) {
+  if (by_key_.empty()) return;
+  for (const RecordId id : changes.removals) {
+    if (Entry* entry = find(id)) resolve(*entry, std::nullopt);
+  }
+  for (const auto& [id, row] : changes.listings) {
+    Entry* entry = find(std::get<std::string>(row.at(kKeyField)));
+    if (entry == nullptr) continue;
+    resolve(*entry, id);
+    fill(*entry, layout_.all_groups(), row);
+  }
+  for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
+    const std::span<const Edit> record = take_record(edits);
+    if (Entry* entry = find(record.front().id)) apply_edits(*entry, record);
+  }
+}
+
+void TrackedRecords::forget_values() {
+  for (Entry& entry : by_key_) unresolve(entry);
+}
+
+TrackedRecords::Entry* TrackedRecords::find(std::string_view key) {
+  const auto found = by_key_.find(key);
+  return found == by_key_.end() ? nullptr : &*found;
+}
+
+TrackedRecords::Entry* TrackedRecords::find(RecordId id) const {
+  if (page_of(id) >= on_page_.size() || on_page_[page_of(id)] == 0) return nullptr;
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? nullptr : found->second;
+}
+
+void TrackedRecords::lacking(GroupIndex group, PageNumber page, std::vector<Entry*>& found) const {
+  found.clear();
+  if (page >= on_page_.size() || on_page_[page] == 0) return;
+  for (auto at = by_id_.lower_bound(record_id(page, 0)); at != by_id_.end() && page_of(at->first) == page;
+       ++at) {
+    if ((at->second->second.missing() & only(group)) != 0) found.push_back(at->second);
+  }
+}
+
+void TrackedRecords::unresolved(const KeyRange& range, std::vector<Entry*>& found) {
+  found.clear();
+  if (!any_unresolved()) return;
+  for (auto at = by_key_.lower_bound(range.lower); at != by_key_.end() && range.contains(at->first); ++at) {
+    if (at->second.state == Tracked::State::kUnknown) found.push_back(&*at);
+  }
+}
+
+}  // namespace kestrel

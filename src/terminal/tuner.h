@@ -1,0 +1,86 @@
+// Follows the air: verified blocks in, and a replica of the newest lineage kept in step with its reports.
+#pragma once
+
+#include <deque>
+
+#include "terminal/feed_clock.h"
+#include "terminal/replica.h"
+#include "terminal/report_sequence.h"
+
+namespace kestrel {
+
+/// What the reads above need to hear as it happens.
+class TunerListener {
+ public:
+  virtual ~TunerListener() = default;
+  /// The replica is about to be destroyed.
+  virtual void on_reset() = 0;
+  virtual void on_beacon(const BeaconFrame& beacon) = 0;
+  /// `after_skip` is true for the first commit of all, and for the first after versions were skipped.
+  virtual void on_commit(const Commit& commit, bool after_skip) = 0;
+  virtual void on_history(const HistoryFrame& frame) = 0;
+};
+
+class Tuner {
+ public:
+  Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock,
+        TunerListener& listener);
+
+  void receive(ByteView datagram, Instant arrival);
+  /// `other_bytes` is what the reads take of the cache.
+  void advance(Instant now, std::size_t other_bytes);
+  /// Carries on from a saved replica. Its lineage must not be below lineage().
+  void resume(Lineage lineage, std::unique_ptr<Replica> replica);
+  /// Drops everything, for when what is held turns out not to be consistent.
+  void reset(Instant now);
+
+  /// Null until a beacon has been heard.
+  [[nodiscard]] Replica* replica() const { return replica_.get(); }
+  [[nodiscard]] const BeaconFrame& beacon() const { return beacon_; }
+  [[nodiscard]] Lineage lineage() const { return lineage_; }
+  /// Whether the replica is at a commit that has been applied, rather than skipped to or restored.
+  [[nodiscard]] bool at_commit() const { return at_commit_; }
+  [[nodiscard]] const ReportSequence& sequence() const { return sequence_; }
+  [[nodiscard]] const BlockReceiver& receiver() const { return receiver_; }
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+  /// Notes the start or the end of a gap, and returns whether there is one.
+  bool check_gap(Instant now);
+  std::vector<CoreEvent> take_events();
+  [[nodiscard]] std::uint64_t gaps() const { return gaps_; }
+  [[nodiscard]] std::uint64_t gaps_abandoned() const { return gaps_abandoned_; }
+
+ private:
+  struct Deferred {
+    Bytes frame;
+    Version version = 0;
+    Instant arrival;
+  };
+
+  void take_block(const Block& block);
+  void take_frame(const Frame& frame, Instant arrival);
+  void take_beacon(const BeaconFrame& beacon, Instant arrival);
+  void defer(const Frame& frame, Version version, Instant arrival);
+  void retry_deferred(Instant now, bool new_model);
+  void apply_reports(Instant now);
+  void note(CoreEvent::Kind kind, Instant now);
+  [[nodiscard]] std::size_t buffer_bytes() const;
+
+  std::size_t cache_bytes_;
+  FeedClock& clock_;
+  TunerListener& listener_;
+  BlockReceiver receiver_;
+  Lineage lineage_;
+  BeaconFrame beacon_;
+  ReportSequence sequence_;
+  std::unique_ptr<Replica> replica_;
+  bool at_commit_ = false;
+  bool in_gap_ = false;
+  std::deque<Deferred> deferred_;
+  std::size_t deferred_bytes_ = 0;
+  std::deque<CoreEvent> events_;
+  std::uint64_t gaps_ = 0;
+  std::uint64_t gaps_abandoned_ = 0;
+};
+
+}  // namespace kestrel
