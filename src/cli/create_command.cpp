@@ -1,6 +1,7 @@
 // `kestrel create`: makes a new feed's keys, bundles and first checkpoint.
 #include <fmt/core.h>
 
+#include "cli/import_flags.h"
 #include "cli/subcommand.h"
 #include "config/settings_table.h"
 #include "import/read_records.h"
@@ -35,6 +36,7 @@ struct Create {
     app.add_flag("--print-config", print_settings, "Print a commented settings file to start from, and stop")
         ->excludes(file);
     for (CLI::Option* option : declare_settings(app)) option->group("Settings")->excludes(file);
+    add_import_options(app, import_options);
   }
 
   std::vector<CLI::Option*> declare_settings(CLI::App& app) {
@@ -63,7 +65,7 @@ struct Create {
     StoreBuilder builder(schema);
     if (records_file.empty()) return builder.finish();
     const ImportedFile imported = read_records(records_file, schema, import_options);
-    for (const std::string& note : imported.notes) fmt::print(stderr, "{}\n", note);
+    print_notes(imported.notes);
     for (std::size_t index = 0; index < imported.records.size(); ++index)
       builder.add(imported.records.row(index));
     return builder.finish();

@@ -1,44 +1,130 @@
 #include "import/read_records.h"
 
-#include <fmt/format.h>
+#include <algorithm>
 
+#include "import/cell_reader.h"
+#include "import/problem_list.h"
+#include "import/row_walk.h"
 #include "record/text.h"
-#include "table/row_reader.h"
+#include "store/record_checks.h"
 
 namespace kestrel {
+namespace {
+
+/// By exact name, or else without regard to case.
+std::optional<FieldIndex> field_for(const Schema& schema, const TableFile& table, std::size_t column) {
+  if (const std::optional<FieldIndex> exact = schema.find(table.columns()[column])) return exact;
+  for (std::size_t field = 0; field < schema.fields.size(); ++field) {
+    if (table.find_column(schema.fields[field].name) == column) return static_cast<FieldIndex>(field);
+  }
+  return std::nullopt;
+}
+
+/// Which column fills which field.
+class RecordReader {
+ public:
+  RecordReader(const TableFile& table, const Schema& schema, const ImportOptions& options)
+      : schema_(schema),
+        keys_(table,
+              options.key_columns.empty() ? std::vector{schema.fields[kKeyField].name} : options.key_columns,
+              options),
+        values_(schema.fields.size()) {
+    std::vector<std::string> strays;
+    for (std::size_t column = 0; column < table.columns().size(); ++column) {
+      if (table.ignores(column)) continue;
+      const FieldIndex field = field_for(schema, table, column).value_or(kKeyField);
+      if (field != kKeyField) {
+        fields_.push_back(field);
+        cells_.emplace_back(table, column, options);
+      } else if (!keys_.uses(column)) {
+        strays.push_back(in_quotes(table.columns()[column]));
+      }
+    }
+    if (strays.empty()) return;
+    throw InputError(
+        fmt::format("the schema has no field for the columns {}: add the fields, or give --ignore-columns",
+                    fmt::join(strays, ", ")));
+  }
+
+  [[nodiscard]] const std::vector<FieldIndex>& fields() const { return fields_; }
+
+  const Row& read(const TableRow& row) {
+    values_[kKeyField] = keys_.key(row);
+    for (std::size_t at = 0; at < fields_.size(); ++at) {
+      values_[fields_[at]] = cells_[at].value(row, schema_.fields[fields_[at]]);
+    }
+    check_record_size(values_);
+    return values_;
+  }
+
+ private:
+  const Schema& schema_;
+  KeyReader keys_;
+  std::vector<FieldIndex> fields_;
+  std::vector<CellReader> cells_;
+  Row values_;
+};
+
+void settle_repeats(ImportedFile& imported, RepeatedKeys rule) {
+  const RecordSet& records = imported.records;
+  ProblemList repeats;
+  for (std::size_t at = 1; at < records.size(); ++at) {
+    if (records.key(at) != records.key(at - 1)) continue;
+    repeats.add(records.line(at),
+                fmt::format("{} is also on line {}", in_quotes(records.key(at)), records.line(at - 1)));
+  }
+  if (repeats.count() == 0) return;
+  if (rule == RepeatedKeys::kRefuse) {
+    throw InputError(fmt::format(
+        "repeated keys ({}):{}\nName more columns with --key, or choose a row with --repeated-keys",
+        repeats.count(), repeats.lines()));
+  }
+  imported.notes.push_back(fmt::format("Left out rows with a repeated key ({})", repeats.count()));
+  imported.records.drop_repeats(rule);
+}
+
+void note_oddities(ImportedFile& imported, const Schema& schema) {
+  std::vector<std::string> missing;
+  for (FieldIndex field = kKeyField + 1; field < schema.fields.size(); ++field) {
+    if (std::ranges::count(imported.fields, field) == 0)
+      missing.push_back(in_quotes(schema.fields[field].name));
+  }
+  if (!missing.empty())
+    imported.notes.push_back(fmt::format("The file has no column for {}", fmt::join(missing, ", ")));
+  ProblemList padded;
+  for (std::size_t at = 0; at < imported.records.size(); ++at) {
+    const std::string_view key = imported.records.key(at);
+    if (trimmed(key) != key) padded.add(imported.records.line(at), in_quotes(key));
+  }
+  if (padded.count() == 0) return;
+  imported.notes.push_back("Kept the spaces around these keys, which --trim would remove:" + padded.lines());
+}
+
+ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
+                        const ImportOptions& options) {
+  std::vector<std::string> known_names = options.key_columns;
+  for (const Field& field : schema.fields) known_names.push_back(field.name);
+  TableFile table(file, options, known_names);
+  RecordReader reader(table, schema, options);
+  ImportedFile imported{.fields = reader.fields()};
+  imported.bad_rows = walk_rows(table, options.max_bad_rows, imported.notes, [&](const TableRow& row) {
+    imported.records.add(reader.read(row), row.line);
+  });
+  imported.records.sort();
+  settle_repeats(imported, options.repeated_keys);
+  note_oddities(imported, schema);
+  return imported;
+}
+
+}  // namespace
 
 ImportedFile read_records(const std::filesystem::path& file, const Schema& schema,
                           const ImportOptions& options) {
-  RowReader reader(unpacked_file(file), options.separator);
-  const TableRow* header = reader.next();
-  if (header == nullptr) throw InputError("the file is empty");
-  std::vector<FieldIndex> columns;
-  for (const std::string_view name : header->cells) {
-    const std::optional<FieldIndex> field = schema.find(name);
-    if (!field) throw InputError("the schema has no field " + in_quotes(name));
-    columns.push_back(*field);
+  try {
+    return read_table(file, schema, options);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", file.string(), error.what()));
   }
-  ImportedFile imported;
-  Row values(schema.fields.size());
-  while (const TableRow* row = reader.next()) {
-    try {
-      if (row->misquoted || row->cells.size() != columns.size())
-        throw InputError("the row does not fit the header");
-      for (std::size_t at = 0; at < columns.size(); ++at) {
-        values[columns[at]] = parse_value(schema.fields[columns[at]], row->cells[at]);
-      }
-      check_key(format_value(schema.fields[kKeyField], values[kKeyField]));
-      imported.records.add(values, row->line);
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("line {}: {}", row->line, error.what()));
-    }
-  }
-  imported.records.sort();
-  for (std::size_t at = 1; at < imported.records.size(); ++at) {
-    if (imported.records.key(at) != imported.records.key(at - 1)) continue;
-    throw InputError(fmt::format("line {}: the key is repeated", imported.records.line(at)));
-  }
-  return imported;
 }
 
 }  // namespace kestrel

@@ -1,1 +1,1 @@
-kestrel_part(table LINKS kestrel_record csv PACKAGES libarchive)
+kestrel_part(table LINKS kestrel_record csv PACKAGES libarchive zlib)

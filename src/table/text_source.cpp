@@ -4,6 +4,8 @@
 #include <archive_entry.h>
 #include <fmt/format.h>
 #include <iconv.h>
+#include <unistd.h>
+#include <zlib.h>
 
 #include <cstring>
 #include <memory>
@@ -17,26 +19,50 @@ namespace {
 
 constexpr std::size_t kPieceBytes = 256 * std::size_t{1024};
 
+/// Reads gzip with zlib, because libarchive does not verify gzip's checksum. Other files pass unchanged.
+class Gunzipper {
+ public:
+  explicit Gunzipper(const std::filesystem::path& file)
+      : file_(file == "-" ? gzdopen(dup(STDIN_FILENO), "rb") : gzopen(file.c_str(), "rbe"), gzclose) {
+    if (!file_) throw InputError("the file cannot be read: " + std::generic_category().message(errno));
+  }
+
+  [[nodiscard]] bool failed() const {
+    int status = Z_OK;
+    gzerror(file_.get(), &status);
+    return status != Z_OK;
+  }
+
+  static la_ssize_t read(archive* reader, void* self, const void** piece) {
+    auto& [file, buffer] = *static_cast<Gunzipper*>(self);
+    const int size = gzread(file.get(), buffer.data(), kPieceBytes);
+    *piece = buffer.data();
+    int status = Z_OK;
+    const char* cause = gzerror(file.get(), &status);
+    if (status == Z_OK) return size;
+    archive_set_error(reader, EIO, "%s", cause);
+    return ARCHIVE_FATAL;
+  }
+
+ private:
+  std::unique_ptr<gzFile_s, decltype(&gzclose)> file_;
+  std::string piece_ = std::string(kPieceBytes, '\0');
+};
+
 class Unpacker {
  public:
-  explicit Unpacker(const std::filesystem::path& file) {
-    archive_read_support_filter_gzip(archive_.get());
+  explicit Unpacker(const std::filesystem::path& file) : input_(file) {
     archive_read_support_format_zip(archive_.get());
     archive_read_support_format_raw(archive_.get());
     archive_read_support_format_empty(archive_.get());
-    if (archive_read_open_filename(archive_.get(), file == "-" ? nullptr : file.c_str(), kPieceBytes) !=
-        ARCHIVE_OK) {
-      const int cause = archive_errno(archive_.get());
-      if (cause <= 0 || cause == EILSEQ) fail();
-      throw InputError("the file cannot be read: " + std::generic_category().message(cause));
-    }
+    if (archive_read_open(archive_.get(), &input_, nullptr, Gunzipper::read, nullptr) != ARCHIVE_OK) fail();
     ended_ = !next_member();
   }
 
   std::string_view next() {
     if (ended_) return {};
     const la_ssize_t size = archive_read_data(archive_.get(), piece_.data(), piece_.size());
-    if (size < 0) fail();
+    if (size < 0 || input_.failed()) fail();
     total_ += static_cast<std::uint64_t>(size);
     if (total_ > kMaxTableBytes)
       throw InputError(fmt::format("the file passes {} GiB", kMaxTableBytes >> 30U));
@@ -50,6 +76,7 @@ class Unpacker {
   bool next_member() {
     for (archive_entry* entry = nullptr;;) {
       const int status = archive_read_next_header(archive_.get(), &entry);
+      if (input_.failed()) fail();
       if (status == ARCHIVE_EOF) return false;
       if (status < ARCHIVE_WARN) fail();
       const char* path = archive_entry_pathname(entry);
@@ -63,10 +90,11 @@ class Unpacker {
 
   [[noreturn]] void fail() const {
     const char* cause = archive_error_string(archive_.get());
-    throw InputError(
-        fmt::format("the file is damaged or cut short ({})", cause == nullptr ? "no detail" : cause));
+    throw InputError(fmt::format("the file is unreadable, damaged or cut short ({})",
+                                 cause == nullptr ? "no detail" : cause));
   }
 
+  Gunzipper input_;
   std::unique_ptr<archive, decltype(&archive_read_free)> archive_{archive_read_new(), archive_read_free};
   std::string piece_ = std::string(kPieceBytes, '\0');
   std::uint64_t total_ = 0;

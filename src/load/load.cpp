@@ -1,0 +1,83 @@
+#include "load/load.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "load/batch_sender.h"
+#include "publish/request_parser.h"
+
+namespace kestrel {
+namespace {
+
+constexpr std::size_t kKeysShown = 5;
+
+std::string ask_text(FeedLink& link, std::string_view command) {
+  std::string text;
+  link.ask({command}, [&](ReplyReader& replies) { text = replies.bulk().value_or(""); });
+  return text;
+}
+
+double air_bytes_per_second(FeedLink& link) {
+  constexpr std::string_view kName = "air_bits_per_second:";
+  const std::string info = ask_text(link, "INFO");
+  const std::size_t at = info.find(kName);
+  if (at == std::string::npos) throw FormatError("the server does not state the rate of its air");
+  const std::string_view rest = std::string_view(info).substr(at + kName.size());
+  return static_cast<double>(parse_count(rest.substr(0, rest.find('\r')), "the air's rate")) / 8;
+}
+
+LoadSummary summarize(const Differences& differences, const RecordSet& records, double pace) {
+  const auto add = [](LoadSummary::Keys& keys, std::string_view key) {
+    if (++keys.count <= kKeysShown) keys.first.emplace_back(key);
+  };
+  LoadSummary summary{.unchanged = records.size() - differences.writes.size(),
+                      .air_time = from_seconds(static_cast<double>(air_bytes_of(differences)) / pace)};
+  for (const RecordToWrite& write : differences.writes) {
+    add(write.is_new ? summary.listed : summary.changed, records.key(write.index));
+  }
+  for (const std::string& key : differences.deletes) add(summary.deleted, key);
+  return summary;
+}
+
+void guard_deletes(const Differences& differences, double max_percent) {
+  if (differences.deletes.empty()) return;
+  const double percent =
+      100 * static_cast<double>(differences.deletes.size()) / static_cast<double>(differences.live_keys);
+  if (percent <= max_percent) return;
+  throw InputError(
+      fmt::format("nothing was changed: the file lacks {} of {} live keys, which is more than {}%. "
+                  "If they should all be deleted, give --max-delete-percent {}",
+                  differences.deletes.size(), differences.live_keys, max_percent, std::ceil(percent)));
+}
+
+}  // namespace
+
+void load_file(const std::filesystem::path& file, const ImportOptions& spelling, const FeedAccess& access,
+               const LoadOptions& options, const LoadListener& listener) {
+  FeedLink link(access,
+                [&](std::string_view cause) { listener.on_note(fmt::format("Trying again: {}", cause)); });
+  const Schema schema = schema_from_json(ask_text(link, "KESTREL.SCHEMA"));
+  const double pace = air_bytes_per_second(link) * options.air_percent / 100;
+  const ImportedFile imported = read_records(file, schema, spelling);
+  for (const std::string& note : imported.notes) listener.on_note(note);
+  if (options.replace && imported.bad_rows > 0) {
+    throw InputError(
+        "nothing was changed: --replace would delete the records of the bad rows, so mend them first");
+  }
+  Differences differences{.writes = find_writes(link, schema, imported)};
+  if (options.replace) find_deletes(link, imported.records, options.prefixes, differences);
+  listener.on_plan(summarize(differences, imported.records, pace));
+  guard_deletes(differences, options.max_delete_percent);
+  if (options.dry_run) return;
+  const std::size_t total = differences.writes.size() + differences.deletes.size();
+  try {
+    send_differences(link, schema, imported, differences, pace,
+                     [&](std::size_t done) { listener.on_progress(done, total); });
+  } catch (const InputError& error) {
+    throw InputError(
+        fmt::format("{}\nThe load may be partly done. Running it again sends only the rest", error.what()));
+  }
+}
+
+}  // namespace kestrel
