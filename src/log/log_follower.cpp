@@ -23,7 +23,7 @@ KeyValues read(EtcdClient& member, const EtcdTransaction& transaction) {
 std::optional<Bytes> fetch_entry(EtcdClient& member, Version version, std::string_view value) {
   const EntryLabel label = EntryLabel::read(value);
   if (label.pieces == 0) return join_entry(version, value, {});
-  const KeyRange pieces{label.piece_key(version, 0), label.piece_key(version, label.pieces)};
+  const KeySpan pieces{label.piece_key(version, 0), label.piece_key(version, label.pieces)};
   return join_entry(version, value, read(member, EtcdTransaction().read(pieces)));
 }
 

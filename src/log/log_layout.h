@@ -23,9 +23,9 @@ inline constexpr std::string_view kTrimmedKey = "state/trimmed";
 inline constexpr std::string_view kPulseKey = "news/pulse";  ///< Written with each takeover and each piece.
 inline constexpr std::string_view kMarkerKey = "marker";
 
-inline KeyRange state_keys() { return {"state/", "state0"}; }
+inline KeySpan state_keys() { return {"state/", "state0"}; }
 /// The entries and the pulse: all that followers watch.
-inline KeyRange news_keys() { return {"news/", "news0"}; }
+inline KeySpan news_keys() { return {"news/", "news0"}; }
 
 /// Of fixed width, so that keys and values sort as their numbers do.
 std::string spell_number(std::uint64_t number);

@@ -10,7 +10,7 @@ namespace {
 
 using etcdserverpb::Compare;
 
-void add_read(etcdserverpb::RequestOp& operation, const KeyRange& keys) {
+void add_read(etcdserverpb::RequestOp& operation, const KeySpan& keys) {
   etcdserverpb::RangeRequest& range = *operation.mutable_range();
   range.set_key(keys.first);
   range.set_range_end(keys.end);
@@ -44,19 +44,19 @@ EtcdTransaction& EtcdTransaction::put(std::string_view key, std::string value) {
   return *this;
 }
 
-EtcdTransaction& EtcdTransaction::erase(const KeyRange& keys) {
+EtcdTransaction& EtcdTransaction::erase(const KeySpan& keys) {
   etcdserverpb::DeleteRangeRequest& range = *request_.add_success()->mutable_delete_range();
   range.set_key(keys.first);
   range.set_range_end(keys.end);
   return *this;
 }
 
-EtcdTransaction& EtcdTransaction::read(const KeyRange& keys) {
+EtcdTransaction& EtcdTransaction::read(const KeySpan& keys) {
   add_read(*request_.add_success(), keys);
   return *this;
 }
 
-EtcdTransaction& EtcdTransaction::read_if_refused(const KeyRange& keys) {
+EtcdTransaction& EtcdTransaction::read_if_refused(const KeySpan& keys) {
   add_read(*request_.add_failure(), keys);
   return *this;
 }

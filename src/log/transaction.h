@@ -12,7 +12,7 @@ namespace kestrel {
 using KeyValues = std::map<std::string, std::string, std::less<>>;
 
 /// From `first` up to but not including `end`. An empty `end` means `first` alone.
-struct KeyRange {
+struct KeySpan {
   std::string first;
   std::string end;
 };
@@ -24,10 +24,10 @@ class EtcdTransaction {
   EtcdTransaction& require(std::string_view key, std::string value,
                            Relation relation = etcdserverpb::Compare::EQUAL);
   EtcdTransaction& put(std::string_view key, std::string value);
-  EtcdTransaction& erase(const KeyRange& keys);
+  EtcdTransaction& erase(const KeySpan& keys);
   /// A transaction that only reads is answered by the local member, from what it has applied.
-  EtcdTransaction& read(const KeyRange& keys);
-  EtcdTransaction& read_if_refused(const KeyRange& keys);
+  EtcdTransaction& read(const KeySpan& keys);
+  EtcdTransaction& read_if_refused(const KeySpan& keys);
 
   [[nodiscard]] const etcdserverpb::TxnRequest& request() const { return request_; }
 
