@@ -40,7 +40,8 @@ void BlockMaker::configure(const SigningKey& key, const AirSettings& settings) {
 }
 
 std::size_t BlockMaker::capacity(Lane lane, double packets) const {
-  const auto total = static_cast<std::size_t>(std::clamp<double>(packets, 1, kMaxBlockPackets));
+  // One short of the most, because parity that reaches the most may have been cut to fit.
+  const auto total = static_cast<std::size_t>(std::clamp<double>(packets, 1, kMaxBlockPackets - 1));
   std::size_t data = total;
   while (data > 1 && data + parity(lane, data) > total) --data;
   return encoder_.capacity(data);
@@ -48,7 +49,7 @@ std::size_t BlockMaker::capacity(Lane lane, double packets) const {
 
 double BlockMaker::efficiency() const {
   return static_cast<double>(capacity(Lane::kBulk, kMaxBlockPackets)) /
-         static_cast<double>(kMaxBlockPackets * packet_bytes_);
+         static_cast<double>((kMaxBlockPackets - 1) * packet_bytes_);
 }
 
 std::vector<Bytes> BlockMaker::seal(Lane lane, ByteView payload, bool with_certificate) {
