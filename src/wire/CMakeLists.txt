@@ -1,1 +1,1 @@
-kestrel_part(wire LINKS kestrel_record PACKAGES libisal libsodium)
+kestrel_part(wire LINKS kestrel_record PACKAGES libisal libsodium libcrypto)

@@ -5,7 +5,7 @@
 namespace kestrel {
 namespace {
 
-/// Ed25519 hashes its message with SHA-512, twice to sign. BLAKE2b first is much cheaper for large blocks.
+/// Ed25519 hashes its message with SHA-512, twice to sign. SHA-256 first is much cheaper for large blocks.
 Digest signed_message(FeedId feed, BlockId id, ByteView covered) {
   Bytes identity;
   Writer out(identity);

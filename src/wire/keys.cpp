@@ -1,11 +1,13 @@
 #include "wire/keys.h"
 
+// The 1.1.1 hash calls need no provider to be loaded, which saves a terminal memory.
+#define OPENSSL_API_COMPAT 10101  // NOLINT(cppcoreguidelines-macro-usage)
+#include <openssl/sha.h>
 #include <sodium.h>
 
 namespace kestrel {
 namespace {
 
-/// Also picks the fastest code for this processor.
 void start_sodium() {
   static const bool started = sodium_init() >= 0;
   if (!started) throw std::runtime_error("libsodium could not start");
@@ -37,12 +39,12 @@ SigningKey certify(const KeySeed& root, FeedId feed, const KeySeed& seed, std::u
 }
 
 Digest digest_of(std::initializer_list<ByteView> pieces) {
-  start_sodium();
+  // OpenSSL uses the processor's SHA instructions, and libsodium does not.
+  SHA256_CTX state;
+  SHA256_Init(&state);
+  for (const ByteView piece : pieces) SHA256_Update(&state, piece.data(), piece.size());
   Digest digest{};
-  crypto_generichash_state state;
-  crypto_generichash_init(&state, nullptr, 0, digest.size());
-  for (const ByteView piece : pieces) crypto_generichash_update(&state, piece.data(), piece.size());
-  crypto_generichash_final(&state, digest.data(), digest.size());
+  SHA256_Final(digest.data(), &state);
   return digest;
 }
 

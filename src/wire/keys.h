@@ -24,7 +24,7 @@ SigningKey certify(const KeySeed& root, FeedId feed, const KeySeed& seed, std::u
 using Signature = std::array<std::uint8_t, 64>;
 using Digest = std::array<std::uint8_t, 32>;
 
-/// BLAKE2b of the pieces joined.
+/// SHA-256 of the pieces joined.
 Digest digest_of(std::initializer_list<ByteView> pieces);
 
 class Signer {

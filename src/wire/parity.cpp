@@ -103,7 +103,7 @@ std::size_t join_shards(std::span<const Shard> shards, Bytes& data) {
   for (const Shard& shard : shards) {
     present.set(shard.index);
     if (shard.index < shards.size()) {
-      std::ranges::copy(shard.bytes, data.data() + shard.index * shard_bytes);
+      std::memcpy(data.data() + shard.index * shard_bytes, shard.bytes.data(), shard_bytes);
     } else {
       parity_indexes.push_back(shard.index);
     }
