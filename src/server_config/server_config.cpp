@@ -144,6 +144,9 @@ void require_credentials(const SettingsTable& root, const ServerConfig& config) 
 
 ServerConfig read_shared_settings(const SettingsTable& root) {
   ServerConfig config;
+  if (root.has("checkpoint_interval_s")) {
+    config.checkpoint_interval = std::chrono::seconds(root.integer("checkpoint_interval_s", 1, 3600));
+  }
   config.servers = read_servers(root);
   config.air = read_air(root.table("air"));
   config.publishers = read_publishers(root);
@@ -153,7 +156,7 @@ ServerConfig read_shared_settings(const SettingsTable& root) {
 ServerConfig read_server_config(const SettingsTable& root) {
   root.require_format(kSettingsFormat);
   root.allow_only({"format", "name", "listen_host", "feed_id", "root_key", "data_folder", "signing_key_file",
-                   "popularity_file", "servers", "air", "publishers", "tls"});
+                   "popularity_file", "checkpoint_interval_s", "servers", "air", "publishers", "tls"});
   ServerConfig config = read_shared_settings(root);
   config.name = root.text("name");
   config.feed = root.feed_id("feed_id");

@@ -56,7 +56,8 @@ struct ServerConfig {
   std::filesystem::path data_folder;
   std::filesystem::path signing_key_file;
   std::optional<std::filesystem::path> popularity_file;
-  std::vector<ServerAddress> servers;  ///< 1, 3 or 5, in the same order on every server.
+  Duration checkpoint_interval = std::chrono::minutes(1);  ///< Sooner when publishers write a great deal.
+  std::vector<ServerAddress> servers;                      ///< 1, 3 or 5, in the same order on every server.
   AirConfig air;
   std::vector<PublisherConfig> publishers;  ///< With none, anybody may publish. That needs loopback.
   std::optional<TlsFiles> tls;              ///< Always present if any server is off loopback.

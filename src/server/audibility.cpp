@@ -1,0 +1,61 @@
+#include "server/audibility.h"
+
+#include <algorithm>
+
+#include "server/timing.h"
+
+namespace kestrel::server {
+
+void Audibility::committed(const Commit& commit, Duration air_time, Instant now) {
+  reports_.push_back({commit.version, commit.time, air_time, now});
+  if (reports_.size() > kMostReports) reports_.pop_front();
+}
+
+void Audibility::heard(const Hearing& hearing, Instant now) {
+  if (hearing.heard > heard_ && hearing.heard > hearing.given_up) {
+    progress_ = now;
+    fruitless_epochs_ = 0;
+    const auto report = std::ranges::find(reports_, hearing.heard, &Report::version);
+    if (report != reports_.end()) delay_ = std::min(link_delay_, now - report->committed);
+  }
+  heard_ = std::max(heard_, hearing.heard);
+  while (!reports_.empty() && reports_.front().version + kReplayMargin <= heard_) reports_.pop_front();
+}
+
+void Audibility::epoch_began() { ++fruitless_epochs_; }
+
+Duration Audibility::unheard_for(Instant now) const { return overdue(progress_, now); }
+
+Duration Audibility::sent_unheard_for(Instant now) const {
+  return overdue(std::max(progress_, sending_from_), now);
+}
+
+Duration Audibility::overdue(Instant since, Instant now) const {
+  // Reports share the air with their parity, their second chances and the disks.
+  constexpr int kAirForEachByte = 3;
+  Duration allowance = delay_;
+  for (const Report& report : reports_) {
+    allowance += kAirForEachByte * report.air_time;
+    if (report.version > heard_) {
+      return std::max(now - std::max(since, report.committed) - allowance, Duration::zero());
+    }
+  }
+  return {};
+}
+
+Duration Audibility::patience() const {
+  Duration patience = kLeastPatience;
+  for (unsigned epoch = 1; epoch < fruitless_epochs_ && patience < kMostPatience; ++epoch) patience *= 2;
+  return std::min(patience, kMostPatience);
+}
+
+Version Audibility::too_old(FeedTime time) const {
+  Version newest = 0;
+  for (const Report& report : reports_) {
+    if (time - report.time < kGiveUpAge) break;
+    newest = report.version;
+  }
+  return newest;
+}
+
+}  // namespace kestrel::server

@@ -1,0 +1,72 @@
+#include "server/audibility.h"
+
+#include <gtest/gtest.h>
+
+#include "server/publisher_watch.h"
+#include "server/timing.h"
+
+namespace kestrel::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Instant kStart{1h};
+
+TEST(ReportTally, CountsOnlyWholeReportsWithNoHoleBefore) {
+  ReportTally tally;
+  tally.receive({1, 0, 2});
+  tally.receive({1, 0, 2});
+  tally.receive({2, 0, 1});
+  tally.receive({4, 0, 1});
+  EXPECT_EQ(tally.hearing().heard, 0);
+  tally.receive({1, 1, 2});
+  EXPECT_EQ(tally.hearing().heard, 2);
+  tally.merge({3, 0});
+  EXPECT_EQ(tally.hearing(), (Hearing{4, 0}));
+}
+
+TEST(Audibility, AllowsForTheLinkAndForALargeReport) {
+  Audibility audibility(270ms);
+  audibility.committed({.version = 1}, 1s, kStart);
+  EXPECT_EQ(audibility.unheard_for(kStart + 3s), 0s);
+  EXPECT_EQ(audibility.unheard_for(kStart + 4270ms), 1s);
+  audibility.sending_from(kStart + 2s);
+  EXPECT_EQ(audibility.sent_unheard_for(kStart + 4270ms), 0s);
+  audibility.heard({1, 0}, kStart + 5s);
+  EXPECT_EQ(audibility.unheard_for(kStart + 1min), 0s);
+}
+
+TEST(Audibility, BacksOffUntilSomebodyIsHeard) {
+  Audibility audibility(0s);
+  audibility.epoch_began();
+  EXPECT_EQ(audibility.patience(), kLeastPatience);
+  audibility.epoch_began();
+  EXPECT_EQ(audibility.patience(), 2 * kLeastPatience);
+  for (int epoch = 0; epoch < 100; ++epoch) audibility.epoch_began();
+  audibility.heard({5, 5}, kStart);
+  EXPECT_EQ(audibility.patience(), kMostPatience) << "giving up is no progress";
+  audibility.heard({6, 5}, kStart);
+  EXPECT_EQ(audibility.patience(), kLeastPatience);
+}
+
+TEST(Audibility, NamesTheReportsTooOldToWaitFor) {
+  Audibility audibility(0s);
+  for (Version version = 1; version <= 5; ++version) {
+    audibility.committed({version, FeedTime(std::chrono::seconds(version))}, 0s, kStart);
+  }
+  EXPECT_EQ(audibility.too_old(FeedTime(5s)), 0);
+  EXPECT_EQ(audibility.too_old(FeedTime(3500ms + kGiveUpAge)), 3);
+}
+
+TEST(PublisherWatch, ASilentPublisherStaysSoAcrossARestartUntilItSpeaks) {
+  using Names = std::vector<std::string>;
+  PublisherWatch watch({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 2s}, {"c"}},
+                       kStart);
+  EXPECT_EQ(watch.silent({"b"}, kStart + 1s), Names{"b"});
+  watch.heard_from("b", kStart + 2s);
+  watch.heard_from("b", kStart);
+  EXPECT_EQ(watch.silent({"b"}, kStart + 3s), Names{"a"});
+}
+
+}  // namespace
+}  // namespace kestrel::server

@@ -1,0 +1,52 @@
+// This server's folder of checkpoints: writing them off the write path, and finding one to start from.
+#pragma once
+
+#include <future>
+
+#include "server/folded_log.h"
+#include "server/peer_calls.h"
+#include "server/pulse.h"
+#include "server/replica.h"
+
+namespace kestrel::server {
+
+/// The thread that changes the replica makes the calls that take it. The rest are safe from any thread.
+class CheckpointKeeper {
+ public:
+  CheckpointKeeper(const ServerConfig& config, FoldedLog& warnings);
+
+  /// Installs the newest whole checkpoint on disk, of `lineage` if one is given. Says whether there was one.
+  bool load(Replica& replica, std::optional<Lineage> lineage);
+  /// Installs a copy of the newest that a peer holds, if that is of `lineage` and ahead of the replica.
+  bool fetch(Replica& replica, Lineage lineage, std::vector<Pulse> peers, const std::stop_token& stop);
+  /// Call after each entry. Starts writing a checkpoint when one is due.
+  void applied(const Replica& replica, std::size_t entry_bytes);
+
+  /// Makes a checkpoint due at the next entry.
+  void request() { requested_ = true; }
+
+  /// The newest that this process has written or read back whole. What was on disk before it counts for
+  /// nothing.
+  [[nodiscard]] std::optional<CheckpointFile> held() const;
+  /// Whether too little space is left for the next checkpoint and the log.
+  [[nodiscard]] bool disk_full() const;
+
+ private:
+  bool install(Replica& replica, const CheckpointFile& file);
+  void write(const Checkpoint& checkpoint);
+  void hold(const CheckpointFile& file);
+
+  const ServerConfig& config_;
+  FoldedLog& warnings_;
+  Instant last_started_;
+  std::size_t bytes_since_ = 0;
+  std::atomic<bool> requested_ = false;
+
+  mutable std::mutex mutex_;
+  std::optional<CheckpointFile> held_;
+  std::uintmax_t held_bytes_ = 0;
+
+  std::future<void> writing_;
+};
+
+}  // namespace kestrel::server

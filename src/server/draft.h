@@ -1,0 +1,56 @@
+// The changes and the receipts that some batches would give, if they were the next version.
+#pragma once
+
+#include <map>
+
+#include "server/retry_table.h"
+#include "store/planner.h"
+
+namespace kestrel::server {
+
+struct Decision {
+  OriginId origin = 0;
+  Ticket ticket = 0;
+  std::optional<RetryKey> remember;
+  Receipt receipt;  ///< An acknowledgement at version 0 stands for the version that commits this decision.
+};
+
+struct Draft {
+  Bytes changes;
+  std::vector<Decision> decisions;
+
+  [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;
+};
+
+/// The store and the table must outlive it, and not change meanwhile.
+class Drafter {
+ public:
+  static constexpr std::size_t kMostReadsInBatch = 10'000;
+
+  Drafter(const Store& store, const RetryTable& retries)
+      : store_(store), retries_(retries), planner_(store) {}
+
+  void add(const Submission& submission);
+  /// Roughly what the rows read so far add to the entry.
+  [[nodiscard]] std::size_t bytes_read() const { return bytes_read_; }
+  [[nodiscard]] Draft finish() &&;
+
+ private:
+  /// The answer to a batch that is not the next of its series.
+  [[nodiscard]] std::optional<Receipt> out_of_turn(const RetryKey& key) const;
+  Receipt plan(const Batch& batch);
+
+  const Store& store_;
+  const RetryTable& retries_;
+  Planner planner_;
+  std::vector<Decision> decisions_;
+  std::map<std::string, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
+  std::uint32_t position_ = 0;
+  std::size_t bytes_read_ = 0;
+};
+
+std::optional<RetryKey> retry_key_of(const Batch& batch);
+/// The answer to a batch whose sequence has been committed already, if it has.
+std::optional<Receipt> answer_to_repeat(const RetryTable& retries, const RetryKey& key);
+
+}  // namespace kestrel::server

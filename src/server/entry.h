@@ -1,0 +1,52 @@
+// One entry of the replicated log. docs/log-format.md describes its bytes.
+#pragma once
+
+#include "publish/feed_service.h"
+#include "record/commit.h"
+#include "server/hearing.h"
+#include "server/submission.h"
+
+namespace kestrel::server {
+
+/// Names a batch sent with KESTREL.BATCH.
+struct RetryKey {
+  std::string series;  ///< The authenticated publisher and the name that it gave, from series_of.
+  std::uint64_t sequence = 0;
+
+  bool operator==(const RetryKey&) const = default;
+};
+
+/// What became of one submission. Its origin reads this from the log, so no reply can be lost.
+struct Outcome {
+  OriginId origin = 0;
+  Ticket ticket = 0;
+  std::optional<RetryKey> remember;  ///< Set when the receipt joins the retry table.
+  Bytes receipt;                     ///< From encode_receipt.
+
+  bool operator==(const Outcome&) const = default;
+};
+
+struct Entry {
+  Lineage lineage = 0;
+  Epoch epoch = 0;
+  std::string broadcaster;
+  std::string successor;  ///< If not empty, the epoch ends here and this server should take over at once.
+  Hearing hearing;
+  std::optional<Schema> schema;  ///< A later schema, which takes effect before this version's changes.
+  Commit commit;
+  std::vector<Outcome> outcomes;
+
+  bool operator==(const Entry&) const = default;
+};
+
+Bytes encode_entry(const Entry& entry);
+Bytes encode_receipt(const Receipt& receipt);
+/// These throw FormatError.
+Entry decode_entry(ByteView bytes);
+Receipt decode_receipt(ByteView bytes);
+
+inline Receipt refusal(Receipt::Status status, std::string reason) {
+  return {.status = status, .reason = std::move(reason)};
+}
+
+}  // namespace kestrel::server

@@ -1,0 +1,83 @@
+#include "server/entry.h"
+
+#include <gtest/gtest.h>
+
+#include "server/pulse.h"
+#include "store/test_support.h"
+
+namespace kestrel::server {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace store_testing;
+
+Entry sample_entry() {
+  const Receipt read{.status = Receipt::Status::kAcknowledged,
+                     .version = 7,
+                     .position = 3,
+                     .results = {{2, {}}, {1, {"K", std::int64_t{-5}, Value()}}}};
+  return {.lineage = 2,
+          .epoch = 3,
+          .broadcaster = "s1",
+          .successor = "s2",
+          .hearing = {6, 1},
+          .schema = quote_schema(),
+          .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}},
+          .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
+                       {11, 20, {}, encode_receipt(refusal(Receipt::Status::kTryAgain, "busy"))},
+                       {UINT64_MAX, 1, {}, encode_receipt(read)}}};
+}
+
+TEST(Entry, ComesBackAsItWasWritten) {
+  const Entry entry = sample_entry();
+  EXPECT_EQ(decode_entry(encode_entry(entry)), entry);
+  const Receipt read = decode_receipt(entry.outcomes[0].receipt);
+  EXPECT_EQ(read.position, 3);
+  ASSERT_EQ(read.results.size(), 2);
+  EXPECT_EQ(read.results[1].row, (Row{"K", std::int64_t{-5}, Value()}));
+  EXPECT_EQ(decode_receipt(entry.outcomes[1].receipt).reason, "busy");
+}
+
+TEST(Entry, IsRefusedWhenCutShortOrOfAnotherFormat) {
+  Bytes bytes = encode_entry(sample_entry());
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_THROW(decode_entry(ByteView(bytes).first(size)), FormatError) << size;
+  }
+  bytes[0] = 2;
+  EXPECT_THROW(decode_entry(bytes), FormatError);
+}
+
+TEST(Parcel, ComesBackAsItWasWritten) {
+  const Batch batch{"pricer", {{"run", 9}}, {set_bid("A", -1), delete_key("B")}};
+  const Parcel parcel = decode_parcel(encode_parcel({4, {{1, 2, 3, std::make_shared<Batch>(batch), 0}}}));
+  ASSERT_EQ(parcel.submissions.size(), 1);
+  const Submission& submission = parcel.submissions[0];
+  EXPECT_EQ(std::tuple(parcel.epoch, submission.origin, submission.ticket, submission.stream),
+            std::tuple(4, 1, 2, 3));
+  EXPECT_EQ(submission.weight, weight_of(batch));
+  EXPECT_EQ(submission.batch->sequence, batch.sequence);
+  EXPECT_EQ(submission.batch->commands[0].fields, batch.commands[0].fields);
+  EXPECT_EQ(submission.batch->commands[1].kind, Command::Kind::kDelete);
+}
+
+TEST(Pulse, TellsACheckpointAtVersionZeroFromNone) {
+  Pulse pulse{.name = "s1", .ready = true, .wall = FeedTime(5s), .publishers = {{"pricer", 2s}}};
+  EXPECT_EQ(decode_pulse(encode_pulse(pulse)), pulse);
+  pulse.checkpoint = 0;
+  pulse.feed_time = FeedTime(4s);
+  EXPECT_EQ(decode_pulse(encode_pulse(pulse)), pulse);
+}
+
+TEST(Pulse, AClaimToACheckpointLapsesWithItsServer) {
+  Peers peers;
+  peers.receive({.name = "s2", .checkpoint = 50}, Instant(1s));
+  EXPECT_EQ(peers.live(Instant(1500ms)).at(0).wall, FeedTime(500ms));
+  EXPECT_TRUE(peers.live(Instant(3s)).empty());
+  EXPECT_EQ(safely_checkpointed({90}, 3), 0);
+  EXPECT_EQ(safely_checkpointed({90, 50}, 3), 50);
+  EXPECT_EQ(safely_checkpointed({10, 90, 50, 70}, 5), 50);
+  EXPECT_EQ(safely_checkpointed({90}, 1), 90);
+}
+
+}  // namespace
+}  // namespace kestrel::server

@@ -1,0 +1,73 @@
+#include "server/feed_clock.h"
+
+#include <algorithm>
+
+namespace kestrel::server {
+namespace {
+
+/// How fast a standby's estimate may fall: the slew, plus two oscillators that are each 100 ppm off.
+constexpr std::int64_t kMostDrift = FeedClock::kMostSlew + 200;
+
+Duration parts_per_million(Duration span, std::int64_t parts) {
+  return std::max(span, Duration::zero()) / 1000 * parts / 1000;
+}
+
+}  // namespace
+
+void FeedClock::observe(FeedTime time, Instant arrival) {
+  const std::optional<FeedTime> reading = read(arrival);
+  if (reading) time = std::max(time, *reading - parts_per_million(arrival - adjusted_, kMostDrift));
+  set(time, arrival);
+}
+
+std::optional<FeedTime> FeedClock::read(Instant now) const {
+  if (!offset_) return std::nullopt;
+  return FeedTime(now.time_since_epoch() + *offset_);
+}
+
+bool FeedClock::start(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now) {
+  if (offset_) return true;
+  if (walls.size() < majority()) return false;
+  std::ranges::sort(walls);
+  if (!majority_agrees(walls) && walls.size() < servers_) {
+    if (!disagreed_since_) disagreed_since_ = now;
+    if (now - *disagreed_since_ < kAgreementWait) return false;
+    guessed_ = true;
+  }
+  // The latest time that a majority has reached. Erring early can be mended, and erring late cannot.
+  set(std::max(walls[walls.size() - majority()], last_stamp), now);
+  return true;
+}
+
+FeedTime FeedClock::stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now) {
+  std::ranges::sort(walls);
+  FeedTime time = read(now).value_or(last_stamp);
+  const Duration wanted = error(walls, time);
+  // A long pause earns no more slew than a short one.
+  const Duration most = parts_per_million(std::min<Duration>(now - adjusted_, kAgreement), kMostSlew);
+  const bool may_step = guessed_ && majority_agrees(walls);
+  if (may_step) guessed_ = false;
+  time += std::clamp(wanted, -most, may_step ? Duration::max() : most);
+  time = std::max(time, last_stamp + Duration(1));
+  set(time, now);
+  return time;
+}
+
+bool FeedClock::majority_agrees(const std::vector<FeedTime>& sorted) const {
+  for (std::size_t last = majority() - 1; last < sorted.size(); ++last) {
+    if (sorted[last] - sorted[last + 1 - majority()] <= kAgreement) return true;
+  }
+  return false;
+}
+
+Duration FeedClock::error(const std::vector<FeedTime>& sorted, FeedTime time) const {
+  if (sorted.size() < majority()) return {};
+  return std::clamp(time, sorted[sorted.size() - majority()], sorted[majority() - 1]) - time;
+}
+
+void FeedClock::set(FeedTime time, Instant now) {
+  offset_ = time.time_since_epoch() - now.time_since_epoch();
+  adjusted_ = std::max(adjusted_, now);
+}
+
+}  // namespace kestrel::server

@@ -1,0 +1,48 @@
+// Feed time: it runs on the local monotonic clock, and is steered gently by the servers' wall clocks.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "record/basics.h"
+
+namespace kestrel::server {
+
+class FeedClock {
+ public:
+  /// Terminals count on this bound, in parts per million.
+  static constexpr std::int64_t kMostSlew = 100;
+  /// Wall clocks that are this close agree.
+  static constexpr Duration kAgreement = std::chrono::milliseconds(250);
+  /// How long a start waits for agreeing clocks, once it has a majority that disagree.
+  static constexpr Duration kAgreementWait = std::chrono::seconds(5);
+
+  explicit FeedClock(std::size_t servers) : servers_(servers) {}
+
+  /// Feed time had reached at least `time` by `arrival`. Only for news that is known to be recent.
+  void observe(FeedTime time, Instant arrival);
+  /// None until something has been observed or the clock has been started.
+  [[nodiscard]] std::optional<FeedTime> read(Instant now) const;
+
+  /// Starts from the wall clocks when no server has a running feed clock. Says whether it is now running.
+  /// `walls` holds the present reading of each server that is in touch, this one included.
+  bool start(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now);
+
+  /// The time for the next entry. The clock must be running.
+  FeedTime stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now);
+
+ private:
+  [[nodiscard]] std::size_t majority() const { return servers_ / 2 + 1; }
+  [[nodiscard]] bool majority_agrees(const std::vector<FeedTime>& sorted) const;
+  /// How far `time` must move to have no majority on either side of it.
+  [[nodiscard]] Duration error(const std::vector<FeedTime>& sorted, FeedTime time) const;
+  void set(FeedTime time, Instant now);
+
+  std::size_t servers_;
+  std::optional<Duration> offset_;  ///< Feed time less local time.
+  Instant adjusted_;
+  std::optional<Instant> disagreed_since_;
+  bool guessed_ = false;  ///< Started without agreement, so it may step forward once there is some.
+};
+
+}  // namespace kestrel::server

@@ -1,0 +1,79 @@
+#include "server/feed_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Instant kStart{50h};
+constexpr FeedTime kTrue{500'000h};
+
+/// Stamps every 25 ms, with each wall clock this far from true time. Gives feed time's last error.
+Duration run(FeedClock& clock, const std::vector<Duration>& errors, Duration from, Duration to) {
+  FeedTime last = clock.read(kStart + from).value_or(FeedTime()) - 1ns;
+  for (Duration elapsed = from; elapsed <= to; elapsed += 25ms) {
+    std::vector<FeedTime> walls;
+    walls.reserve(errors.size());
+    for (const Duration error : errors) walls.push_back(kTrue + elapsed + error);
+    const FeedTime stamp = clock.stamp(walls, last, kStart + elapsed);
+    EXPECT_GT(stamp, std::exchange(last, stamp));
+  }
+  return last - (kTrue + to);
+}
+
+TEST(FeedClock, OneWrongClockMovesNothing) {
+  for (const std::vector<Duration>& errors :
+       std::vector<std::vector<Duration>>{{1h, 0s, 0s}, {0s, -1h, 0s}, {1h, 0s}, {-1h, 0s}, {1h}}) {
+    FeedClock clock(3);
+    clock.observe(kTrue, kStart);
+    EXPECT_EQ(run(clock, errors, 0s, 100s), 0s);
+  }
+}
+
+TEST(FeedClock, SlewsTowardsTheMedianAtAHundredPartsPerMillion) {
+  for (const int sign : {1, -1}) {
+    FeedClock clock(3);
+    clock.observe(kTrue, kStart);
+    const std::vector<Duration> errors{sign * 1h, sign * 20ms, 0s};
+    EXPECT_EQ(run(clock, errors, 0s, 100s), sign * 10ms);
+    EXPECT_EQ(run(clock, errors, 100s, 400s), sign * 20ms);
+  }
+}
+
+TEST(FeedClock, ALoneServerDoesNotFollowAStepOfItsClock) {
+  FeedClock clock(1);
+  ASSERT_TRUE(clock.start({kTrue}, {}, kStart));
+  EXPECT_EQ(run(clock, {1h}, 0s, 10s), 1ms);
+}
+
+TEST(FeedClock, AStandbyIgnoresEntriesThatArriveLate) {
+  FeedClock clock(3);
+  clock.observe(kTrue, kStart + 2ms);
+  clock.observe(kTrue + 25ms, kStart + 10s);
+  EXPECT_NEAR(seconds(clock.read(kStart + 10s).value_or(FeedTime()) - kTrue), 10, 0.006);
+}
+
+TEST(FeedClock, StartsFromAMajorityAndNeverBeforeTheLastStamp) {
+  FeedClock clock(3);
+  EXPECT_FALSE(clock.start({kTrue}, {}, kStart));
+  EXPECT_FALSE(clock.start({kTrue, kTrue + 1h}, {}, kStart));
+  ASSERT_TRUE(clock.start({kTrue + 1h, kTrue, kTrue}, kTrue - 1min, kStart));
+  EXPECT_EQ(clock.read(kStart), kTrue);
+
+  FeedClock ahead(3);
+  ASSERT_TRUE(ahead.start({kTrue, kTrue}, kTrue + 1s, kStart));
+  EXPECT_EQ(ahead.read(kStart), kTrue + 1s);
+}
+
+TEST(FeedClock, BetweenTwoThatDisagreeItErrsEarlyAndMendsThatLater) {
+  FeedClock clock(3);
+  EXPECT_FALSE(clock.start({kTrue - 1h, kTrue}, {}, kStart - 6s));
+  ASSERT_TRUE(clock.start({kTrue - 1h, kTrue}, kTrue - 1min, kStart));
+  EXPECT_EQ(run(clock, {-1h, 0s}, 0s, 1s), -1min);
+  EXPECT_EQ(run(clock, {-1h, 0s, 0s}, 1s, 2s), 0s);
+}
+
+}  // namespace
+}  // namespace kestrel::server

@@ -1,0 +1,80 @@
+#include "server/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "os/clock.h"
+
+namespace kestrel::server {
+
+Monitor::Monitor(const ServerConfig& config, Listeners listeners)
+    : alone_(config.servers.size() == 1),
+      listeners_(std::move(listeners)),
+      socket_({UdpAddress::parse(config.air.monitor.address.to_string()), config.air.monitor.interface}),
+      blocks_(config.feed, config.root_key, 0) {
+  if (const auto& warning = socket_.buffer_warning()) spdlog::warn("{}", *warning);
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void Monitor::listen_for(Lineage lineage) {
+  const std::scoped_lock lock(mutex_);
+  if (lineage == lineage_) return;
+  lineage_ = lineage;
+  own_epoch_ = 0;
+  tally_ = {};
+}
+
+void Monitor::sending_in(Epoch epoch) {
+  const std::scoped_lock lock(mutex_);
+  if (!alone_) own_epoch_ = epoch;
+}
+
+void Monitor::merge(Lineage lineage, const Hearing& hearing) {
+  const std::scoped_lock lock(mutex_);
+  if (lineage == lineage_) tally_.merge(hearing);
+}
+
+Monitor::View Monitor::view() const {
+  const std::scoped_lock lock(mutex_);
+  return {lineage_, tally_.hearing(), tally_.newest(), key_serial_, counters_};
+}
+
+void Monitor::run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    socket_.wait(std::chrono::milliseconds(50));
+    socket_.drain([&](ByteView datagram, Instant arrival) {
+      if (const std::optional<Block> block = blocks_.receive(datagram, arrival)) take(*block);
+    });
+    blocks_.expire(local_now());
+    const std::scoped_lock lock(mutex_);
+    counters_ = blocks_.counters();
+    key_serial_ = blocks_.key_serial();
+  }
+}
+
+void Monitor::take(const Block& block) {
+  if (!counts(block.label)) return;
+  if (block.label.lane == Lane::kReport && count(block)) listeners_.on_heard();
+  if (!alone_) listeners_.on_block(block);
+}
+
+bool Monitor::counts(const BlockLabel& label) const {
+  const std::scoped_lock lock(mutex_);
+  return label.lineage == lineage_ && label.epoch > own_epoch_;
+}
+
+bool Monitor::count(const Block& block) {
+  const std::scoped_lock lock(mutex_);
+  if (block.label.lineage != lineage_) return false;
+  const Version before = tally_.hearing().heard;
+  try {
+    for (Reader payload(block.payload); !payload.done();) {
+      const std::optional<Frame> frame = read_frame(payload);
+      if (const auto* report = frame ? std::get_if<ReportFrame>(&*frame) : nullptr) tally_.receive(*report);
+    }
+  } catch (const FormatError& error) {
+    spdlog::debug("a terminal could not read this block either: {}", error.what());
+  }
+  return tally_.hearing().heard > before;
+}
+
+}  // namespace kestrel::server

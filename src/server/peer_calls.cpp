@@ -1,0 +1,163 @@
+#include "server/peer_calls.h"
+
+#include "log/rpc.h"
+#include "os/file.h"
+#include "server/peer.grpc.pb.h"
+
+namespace kestrel::server {
+namespace {
+
+using peer::v1::Letter;
+using peer::v1::Peer;
+
+constexpr int kMostLetterBytes = 256 << 20;
+constexpr std::size_t kPieceBytes = std::size_t{1} << 20U;
+constexpr int kKeepaliveMilliseconds = 2000;
+constexpr Duration kFetchTimeout = std::chrono::minutes(30);
+
+std::string text_of(const std::filesystem::path& file) { return std::string(as_text(read_file(file))); }
+
+std::shared_ptr<grpc::ChannelCredentials> client_credentials(const std::optional<TlsFiles>& tls) {
+  if (!tls) return grpc::InsecureChannelCredentials();
+  return grpc::SslCredentials({text_of(tls->authority), text_of(tls->key), text_of(tls->certificate)});
+}
+
+std::shared_ptr<grpc::ServerCredentials> server_credentials(const std::optional<TlsFiles>& tls) {
+  if (!tls) return grpc::InsecureServerCredentials();
+  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  options.pem_root_certs = text_of(tls->authority);
+  options.pem_key_cert_pairs.push_back({text_of(tls->key), text_of(tls->certificate)});
+  return grpc::SslServerCredentials(options);
+}
+
+Letter letter_of(FeedId feed, ByteView body) {
+  Letter letter;
+  letter.set_feed(feed);
+  letter.set_body(std::string(as_text(body)));
+  return letter;
+}
+
+}  // namespace
+
+class PeerClient::Connection {
+ public:
+  Connection(const ServerConfig& config, const ServerAddress& peer) : feed(config.feed), name_(peer.name) {
+    grpc::ChannelArguments arguments = direct_channel_arguments();
+    // After a partition, a new connection is far quicker than TCP's backed-off retransmissions.
+    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveMilliseconds);
+    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveMilliseconds);
+    arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+    const std::string target = HostPort{peer.host, peer.peer_port}.to_string();
+    stub = Peer::NewStub(grpc::CreateCustomChannel(target, client_credentials(config.tls), arguments));
+  }
+
+  void check(const grpc::Status& status) const {
+    if (status.ok()) return;
+    if (status.error_code() == grpc::FAILED_PRECONDITION)
+      throw PeerError(name_ + ": " + status.error_message());
+    throw PeerError(name_ + " does not answer");
+  }
+
+  FeedId feed;
+  std::unique_ptr<Peer::Stub> stub;
+
+ private:
+  std::string name_;
+};
+
+PeerClient::PeerClient(const ServerConfig& config, const ServerAddress& peer)
+    : connection_(std::make_unique<Connection>(config, peer)) {}
+PeerClient::~PeerClient() = default;
+PeerClient::PeerClient(PeerClient&& other) noexcept = default;
+
+Bytes PeerClient::ask(Question question, ByteView arguments, Duration timeout) {
+  Bytes body{static_cast<std::uint8_t>(question)};
+  Writer(body).raw(arguments);
+  grpc::ClientContext context;
+  context.set_deadline(rpc_deadline(timeout));
+  Letter answer;
+  connection_->check(connection_->stub->Ask(&context, letter_of(connection_->feed, body), &answer));
+  return {answer.body().begin(), answer.body().end()};
+}
+
+CheckpointFile PeerClient::fetch_checkpoint(const std::filesystem::path& folder,
+                                            const std::stop_token& stop) {
+  grpc::ClientContext context;
+  context.set_deadline(rpc_deadline(kFetchTimeout));
+  const auto pieces = connection_->stub->FetchCheckpoint(&context, letter_of(connection_->feed, {}));
+  const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+  Letter piece;
+  if (!pieces->Read(&piece)) connection_->check(pieces->Finish());
+  Reader heading(as_bytes(piece.body()));
+  CheckpointFile file{.lineage = heading.varint(), .version = heading.varint()};
+  file.path = checkpoint_path(folder, file.lineage, file.version);
+  AtomicFile copy(file.path);
+  while (pieces->Read(&piece)) copy.write(as_bytes(piece.body()));
+  connection_->check(pieces->Finish());
+  copy.commit();
+  return file;
+}
+
+class PeerServer::Service final : public Peer::Service {
+ public:
+  Service(FeedId feed, Handlers handlers) : feed_(feed), handlers_(std::move(handlers)) {}
+
+  grpc::Status Ask(grpc::ServerContext* /*context*/, const Letter* request, Letter* answer) override {
+    return attempt(*request, [&] {
+      Reader in(as_bytes(request->body()));
+      const auto question = static_cast<Question>(in.fixed<std::uint8_t>());
+      *answer = letter_of(feed_, handlers_.answer(question, in.rest()));
+    });
+  }
+
+  grpc::Status FetchCheckpoint(grpc::ServerContext* /*context*/, const Letter* request,
+                               grpc::ServerWriter<Letter>* pieces) override {
+    return attempt(*request, [&] {
+      const std::optional<CheckpointFile> file = handlers_.newest_checkpoint();
+      if (!file) throw InputError("it holds no checkpoint yet");
+      const Descriptor source = open_for_reading(file->path);
+      Bytes piece;
+      Writer(piece).varint(file->lineage);
+      Writer(piece).varint(file->version);
+      while (!piece.empty()) {
+        if (!pieces->Write(letter_of(feed_, piece))) throw InputError("the transfer was cut off");
+        piece.resize(kPieceBytes);
+        piece.resize(read_fully(source, piece));
+      }
+    });
+  }
+
+  std::unique_ptr<grpc::Server> server;
+
+ private:
+  grpc::Status attempt(const Letter& request, const std::function<void()>& action) const {
+    try {
+      if (request.feed() != feed_) throw InputError("it serves another feed");
+      action();
+      return grpc::Status::OK;
+    } catch (const std::exception& error) {
+      return {grpc::FAILED_PRECONDITION, error.what()};
+    }
+  }
+
+  FeedId feed_;
+  Handlers handlers_;
+};
+
+PeerServer::PeerServer(const ServerConfig& config, Handlers handlers)
+    : service_(std::make_unique<Service>(config.feed, std::move(handlers))) {
+  const std::string address = HostPort{config.listen_host, config.self().peer_port}.to_string();
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(address, server_credentials(config.tls));
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  builder.SetMaxReceiveMessageSize(kMostLetterBytes);
+  builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
+  builder.RegisterService(service_.get());
+  service_->server = builder.BuildAndStart();
+  if (!service_->server) throw InputError("cannot listen for other servers on " + address);
+}
+
+PeerServer::~PeerServer() { service_->server->Shutdown(rpc_deadline(std::chrono::milliseconds(100))); }
+
+}  // namespace kestrel::server

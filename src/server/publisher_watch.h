@@ -1,0 +1,35 @@
+// Which publishers are past their silence deadline.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "server_config/server_config.h"
+
+namespace kestrel::server {
+
+/// Safe to call from any thread.
+class PublisherWatch {
+ public:
+  PublisherWatch(const std::vector<PublisherConfig>& publishers, Instant now);
+
+  /// Ignores a name that has no deadline.
+  void heard_from(const std::string& name, Instant when);
+
+  /// For the other servers.
+  [[nodiscard]] std::map<std::string, Duration> ages(Instant now) const;
+  /// One that was silent at the last version stays so until it is heard from.
+  [[nodiscard]] std::vector<std::string> silent(const std::vector<std::string>& before, Instant now) const;
+
+ private:
+  struct Watched {
+    Duration deadline{};
+    std::optional<Instant> heard;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Watched> watched_;
+  Instant started_;
+};
+
+}  // namespace kestrel::server

@@ -1,0 +1,45 @@
+// What each server tells the others about itself, several times a second.
+#pragma once
+
+#include <mutex>
+
+#include "server/hearing.h"
+
+namespace kestrel::server {
+
+struct Pulse {
+  std::string name;
+  Lineage lineage = 0;
+  bool ready = false;  ///< Caught up, and willing to broadcast.
+  bool disk_full = false;
+  Hearing hearing;
+  Version newest_heard = 0;
+  std::optional<Version> checkpoint;  ///< The newest that this process has written or read back whole.
+  std::uint32_t key_serial = 0;       ///< Of the newest signing key that it holds.
+  FeedTime wall;
+  std::optional<FeedTime> feed_time;
+  std::map<std::string, Duration> publishers;  ///< How long ago it heard from each one with a deadline.
+
+  bool operator==(const Pulse&) const = default;
+};
+
+Bytes encode_pulse(const Pulse& pulse);
+/// Throws FormatError.
+Pulse decode_pulse(ByteView bytes);
+
+/// The other servers' latest pulses. Safe to call from any thread.
+class Peers {
+ public:
+  void receive(Pulse pulse, Instant now);
+  /// Those that are recent, with their clocks moved on to `now`.
+  [[nodiscard]] std::vector<Pulse> live(Instant now) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::string, std::pair<Pulse, Instant>> latest_;
+};
+
+/// The newest version for which a majority of `servers` hold that checkpoint or a later one. Zero if none.
+Version safely_checkpointed(std::vector<Version> claims, std::size_t servers);
+
+}  // namespace kestrel::server

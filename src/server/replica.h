@@ -1,0 +1,56 @@
+// This server's copy of the committed state. Every server applies the same entries to it.
+#pragma once
+
+#include <shared_mutex>
+
+#include "checkpoint/checkpoint.h"
+#include "server/retry_table.h"
+#include "server/transmitter.h"
+
+namespace kestrel::server {
+
+/// One thread changes it and may use all of it. Other threads may call read() and schema() alone.
+class Replica {
+ public:
+  explicit Replica(Transmitter& transmitter) : transmitter_(transmitter) {}
+  ~Replica() { clear(); }
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  void clear();
+  /// Throws FormatError if the checkpoint's server state cannot be read.
+  void install(Checkpoint checkpoint);
+  /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
+  void apply(const Entry& entry, Instant alive_at);
+  [[nodiscard]] Checkpoint snapshot() const;
+
+  [[nodiscard]] bool loaded() const { return state_ != nullptr; }
+  [[nodiscard]] Lineage lineage() const { return state_->lineage; }
+  [[nodiscard]] Version version() const { return state_->store.version(); }
+  [[nodiscard]] FeedTime time() const { return state_->time; }
+  /// The version of the checkpoint that was installed. Its report and earlier ones cannot be replayed.
+  [[nodiscard]] Version base() const { return base_; }
+  [[nodiscard]] const Store& store() const { return state_->store; }
+  [[nodiscard]] const RetryTable& retries() const { return retries_; }
+  [[nodiscard]] const std::vector<std::string>& silent_publishers() const { return silent_publishers_; }
+
+  /// Gives null if nothing is loaded.
+  void read(const std::function<void(const Store*)>& reader) const;
+  [[nodiscard]] std::shared_ptr<const Schema> schema() const;
+
+ private:
+  void publish_schema();
+
+  Transmitter& transmitter_;
+  mutable std::shared_mutex store_mutex_;
+  std::unique_ptr<Checkpoint> state_;
+  Version base_ = 0;
+  RetryTable retries_;
+  std::vector<std::string> silent_publishers_;
+  Changes changes_;
+
+  mutable std::mutex schema_mutex_;
+  std::shared_ptr<const Schema> schema_;
+};
+
+}  // namespace kestrel::server

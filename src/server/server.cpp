@@ -1,0 +1,75 @@
+#include "server/server.h"
+
+#include <algorithm>
+
+#include "cluster/supervisor.h"
+#include "os/clock.h"
+#include "os/file.h"
+#include "server/answers.h"
+#include "server/chores.h"
+#include "server/engine.h"
+#include "server/part_settings.h"
+#include "server/service.h"
+#include "server/status.h"
+#include "server/status_server.h"
+
+namespace kestrel::server {
+namespace {
+
+constexpr Duration kLongestFarewell = std::chrono::seconds(3);
+
+Descriptor claim_folder(const std::filesystem::path& folder) {
+  make_folder(folder);
+  return lock_folder(folder);
+}
+
+}  // namespace
+
+struct Server::Parts {
+  explicit Parts(ServerConfig settings) : config(std::move(settings)) {}
+
+  std::function<std::string()> status_source() {
+    return [this] { return status_json(station, supervisor.describe(), front_door.counters()); };
+  }
+
+  ServerConfig config;
+  Descriptor folder_lock = claim_folder(config.data_folder);
+  Supervisor supervisor{cluster_settings_of(config)};
+  Station station{config, supervisor.log()};
+  Service service{station};
+  RespServer front_door{resp_settings_of(config), service};
+  PeerServer peer_server{config, answers_of(station, status_source())};
+  StatusServer status_server{{config.listen_host, config.self().status_port},
+                             {[this] { return station.standing.get().ready(); }, status_source()}};
+  Chores chores{station};
+  Engine engine{station};
+};
+
+Server::Server(ServerConfig config) : parts_(std::make_unique<Parts>(std::move(config))) {}
+
+Server::~Server() = default;
+
+void Server::check() const { parts_->engine.check(); }
+
+void Server::reload(const ServerConfig& config) {
+  if (config.feed != parts_->config.feed) throw InputError("the settings are for another feed");
+  parts_->station.transmitter.reload(config);
+}
+
+void Server::leave() {
+  Station& station = parts_->station;
+  station.desk.close("the server is stopping");
+  parts_->engine.leave();
+  const auto done = [&] {
+    const Standing standing = station.standing.get();
+    const bool relieved = standing.role != Role::kBroadcaster && standing.broadcaster != station.config.name;
+    const bool relief_exists = std::ranges::count(station.peers.live(local_now()), true, &Pulse::ready) > 0;
+    return station.desk.counters().unanswered == 0 &&
+           (relieved || !relief_exists || standing.role < Role::kStandby);
+  };
+  for (const Instant deadline = local_now() + kLongestFarewell; !done() && local_now() < deadline;) {
+    sleep_until(local_now() + std::chrono::milliseconds(5));
+  }
+}
+
+}  // namespace kestrel::server

@@ -1,0 +1,29 @@
+// One whole server: its member of the log, its replica, the air, and the ports on which it answers.
+#pragma once
+
+#include <memory>
+
+#include "server_config/server_config.h"
+
+namespace kestrel::server {
+
+/// Serves on threads of its own from construction to destruction.
+class Server {
+ public:
+  /// Throws InputError if a port or the data folder is taken, or a file cannot be used.
+  explicit Server(ServerConfig config);
+  ~Server();
+
+  /// Throws whatever has made it unfit to go on, if anything has.
+  void check() const;
+  /// Takes the air's settings, the popularity file and the signing key afresh. Throws InputError.
+  void reload(const ServerConfig& config);
+  /// Hands over the air and answers the batches that it has taken, so that it can stop without a gap.
+  void leave();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::server

@@ -1,0 +1,73 @@
+// Where the engine stands, for the server's other threads to see.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "record/basics.h"
+
+namespace kestrel::server {
+
+enum class Role : std::uint8_t { kStarting, kCatchingUp, kStandby, kBroadcaster };
+
+struct Standing {
+  Role role = Role::kStarting;
+  bool leaving = false;
+  Lineage lineage = 0;
+  Epoch epoch = 0;
+  std::string broadcaster;  ///< Of the last entry applied.
+  Version version = 0;
+  Instant applied_at;
+  std::size_t records = 0;
+  std::vector<std::string> silent_publishers;
+  std::optional<Duration> feed_offset;  ///< Feed time less local time, once that is known.
+  Duration unheard_for{};
+  std::string refusing;  ///< Why the broadcaster commits no batch, if it is this server.
+  std::uint64_t takeovers = 0;
+  std::uint64_t log_bytes = 0;
+
+  [[nodiscard]] bool ready() const { return role >= Role::kStandby && !leaving; }
+  [[nodiscard]] std::optional<FeedTime> feed_time(Instant now) const {
+    if (!feed_offset) return std::nullopt;
+    return FeedTime(now.time_since_epoch() + *feed_offset);
+  }
+};
+
+/// Safe to call from any thread.
+class SharedStanding {
+ public:
+  void set(const Standing& standing) {
+    {
+      const std::scoped_lock lock(mutex_);
+      standing_ = standing;
+    }
+    changed_.notify_all();
+  }
+
+  [[nodiscard]] Standing get() const {
+    const std::scoped_lock lock(mutex_);
+    return standing_;
+  }
+
+  [[nodiscard]] Role role() const {
+    const std::scoped_lock lock(mutex_);
+    return standing_.role;
+  }
+
+  /// Says whether `wanted` came to hold in time.
+  template <typename Condition>
+  bool wait_for(Duration timeout, const Condition& wanted) const {
+    std::unique_lock lock(mutex_);
+    return changed_.wait_for(lock, timeout, [&] { return wanted(standing_); });
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  mutable std::condition_variable changed_;
+  Standing standing_;
+};
+
+}  // namespace kestrel::server

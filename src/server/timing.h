@@ -1,0 +1,37 @@
+// The server's deadlines, and the relations between them.
+#pragma once
+
+#include "record/limits.h"
+
+namespace kestrel::server {
+
+/// How long a batch is held for want of a broadcaster, before it is refused.
+inline constexpr Duration kHoldLimit = std::chrono::seconds(4);
+/// How long a batch waits for room on the air.
+inline constexpr Duration kRoomWaitLimit = std::chrono::seconds(1);
+/// How long it waits at the broadcaster for any other reason.
+inline constexpr Duration kQueueWaitLimit = std::chrono::seconds(3);
+/// How long a publisher waits for any receipt.
+inline constexpr Duration kReceiptDeadline = std::chrono::seconds(9);
+
+/// A broadcaster that goes unheard for this long hands over. It doubles while handovers do not help.
+inline constexpr Duration kLeastPatience = std::chrono::milliseconds(500);
+inline constexpr Duration kMostPatience = std::chrono::seconds(8);
+/// No batch is committed once the air has gone unheard for this long.
+inline constexpr Duration kUnheardLimit = std::chrono::milliseconds(1200);
+/// A report that is still unheard at this age is given up, and its batches are never acknowledged.
+inline constexpr Duration kGiveUpAge = std::chrono::seconds(9);
+/// A new broadcaster replays this many reports that were heard already, for terminals that fared worse.
+inline constexpr Version kReplayMargin = 4;
+
+inline constexpr Duration kPulseInterval = std::chrono::milliseconds(100);
+/// What a peer said of itself counts for this long.
+inline constexpr Duration kPulseLifetime = std::chrono::seconds(1);
+
+static_assert(kHoldLimit + kQueueWaitLimit < kReceiptDeadline, "a refusal arrives before the deadline");
+static_assert(kReceiptDeadline < kOnAirDeadline);
+static_assert(kGiveUpAge < kOnAirDeadline, "the broadcaster still holds every report that may be replayed");
+static_assert(kTakeoverTimeout < kLeastPatience, "a broadcaster that cannot commit is replaced first");
+static_assert(2 * kLeastPatience < kUnheardLimit, "one handover refuses nobody");
+
+}  // namespace kestrel::server

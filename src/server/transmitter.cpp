@@ -1,0 +1,112 @@
+#include "server/transmitter.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "os/clock.h"
+#include "server/popularity.h"
+#include "server_config/key_files.h"
+
+namespace kestrel::server {
+namespace {
+
+constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
+
+SenderSettings sender_settings(const AirConfig& air) {
+  SenderSettings settings{.hops = air.ttl};
+  if (air.multicast) {
+    settings.destinations.push_back(UdpAddress::parse(air.multicast->address.to_string()));
+    settings.interface = air.multicast->interface;
+  }
+  for (const HostPort& relay : air.destinations) {
+    settings.destinations.push_back(UdpAddress::parse(relay.to_string()));
+  }
+  return settings;
+}
+
+}  // namespace
+
+class Transmitter::SlowJobs : public boost::asio::thread_pool {
+ public:
+  SlowJobs() : thread_pool(1) {}
+};
+
+Transmitter::Transmitter(const ServerConfig& config, FoldedLog& warnings)
+    : feed_(config.feed),
+      warnings_(warnings),
+      sender_(sender_settings(config.air)),
+      slow_jobs_(std::make_unique<SlowJobs>()) {
+  reload(config);
+  key_ = offered_key_;
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+Transmitter::~Transmitter() = default;
+
+void Transmitter::attach(Lineage lineage, const Store& store) {
+  const std::scoped_lock lock(mutex_, key_mutex_);
+  broadcaster_ = std::make_unique<Broadcaster>(
+      feed_, lineage, key_, settings_, store,
+      [this](std::function<void()> job) { boost::asio::post(*slow_jobs_, std::move(job)); });
+}
+
+void Transmitter::detach() {
+  const std::scoped_lock lock(mutex_);
+  broadcaster_.reset();
+}
+
+void Transmitter::with_broadcaster(const std::function<void(Broadcaster&)>& action) {
+  const std::scoped_lock lock(mutex_);
+  if (broadcaster_) action(*broadcaster_);
+}
+
+void Transmitter::reload(const ServerConfig& config) {
+  const SigningKey key = read_signing_key(config.signing_key_file);
+  AirSettings settings = config.air.settings;
+  if (config.popularity_file) {
+    settings.popular_keys = read_popular_keys(*config.popularity_file, 2 * settings.hot_records);
+  }
+  const std::scoped_lock lock(mutex_, key_mutex_);
+  offered_key_ = key;
+  settings_ = std::move(settings);
+  rate_ = settings_.rate_bits_per_second;
+  if (broadcaster_) broadcaster_->change_settings(settings_);
+}
+
+std::uint32_t Transmitter::offered_key_serial() const {
+  const std::scoped_lock lock(key_mutex_);
+  return offered_key_.serial;
+}
+
+std::uint32_t Transmitter::key_serial() const {
+  const std::scoped_lock lock(key_mutex_);
+  return key_.serial;
+}
+
+void Transmitter::use_offered_key() {
+  const std::scoped_lock lock(mutex_, key_mutex_);
+  key_ = offered_key_;
+  if (broadcaster_) broadcaster_->change_key(key_);
+  spdlog::info("signing with key {}", key_.serial);
+}
+
+void Transmitter::run(const std::stop_token& stop) {
+  std::vector<Bytes> datagrams;
+  while (!stop.stop_requested()) {
+    Instant next = local_now() + kLongestSleep;
+    with_broadcaster([&](Broadcaster& broadcaster) {
+      broadcaster.poll(local_now(), datagrams);
+      next = std::min(next, broadcaster.next_poll());
+    });
+    if (!datagrams.empty() && !sender_.send(datagrams)) {
+      failed_sends_ = sender_.counters().failed;
+      warnings_.warn(sender_.counters().last_error);
+    }
+    datagrams.clear();
+    bell_.wait(stop, std::max(next, Instant()) - local_now());
+  }
+}
+
+}  // namespace kestrel::server

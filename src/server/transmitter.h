@@ -1,0 +1,63 @@
+// Runs the Broadcaster on a thread of its own, so that pacing is steady, and sends what it gives.
+#pragma once
+
+#include <thread>
+
+#include "broadcast/broadcaster.h"
+#include "os/udp_sender.h"
+#include "server/folded_log.h"
+#include "server/waits.h"
+#include "server_config/server_config.h"
+
+namespace kestrel::server {
+
+/// Safe to call from any thread.
+class Transmitter {
+ public:
+  /// Throws InputError if the interface, the signing key or the popularity file cannot be used.
+  Transmitter(const ServerConfig& config, FoldedLog& warnings);
+  ~Transmitter();
+
+  /// Starts a new Broadcaster on `store`, which must outlive it.
+  void attach(Lineage lineage, const Store& store);
+  void detach();
+
+  /// Runs `action` while nothing else uses the Broadcaster. Does nothing while none is attached.
+  void with_broadcaster(const std::function<void(Broadcaster&)>& action);
+  /// Makes the thread poll at once.
+  void wake() { bell_.ring(); }
+
+  /// Takes the rate and the other air settings from `config`, and offers its signing key for use_offered_key.
+  void reload(const ServerConfig& config);
+  [[nodiscard]] std::uint32_t offered_key_serial() const;
+  [[nodiscard]] std::uint32_t key_serial() const;
+  void use_offered_key();
+
+  [[nodiscard]] std::uint64_t rate_bits_per_second() const { return rate_; }
+  [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
+
+ private:
+  class SlowJobs;
+
+  void run(const std::stop_token& stop);
+
+  FeedId feed_;
+  FoldedLog& warnings_;
+  UdpSender sender_;
+  std::atomic<std::uint64_t> rate_ = 0;
+  std::atomic<std::uint64_t> failed_sends_ = 0;
+  std::unique_ptr<SlowJobs> slow_jobs_;
+
+  mutable std::mutex key_mutex_;
+  SigningKey key_;
+  SigningKey offered_key_;
+
+  std::mutex mutex_;
+  AirSettings settings_;
+  std::unique_ptr<Broadcaster> broadcaster_;
+
+  Bell bell_;
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::server

@@ -1,0 +1,163 @@
+"""The broadcaster is killed, paused, cut off or relieved, while a publisher writes."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+import redis
+
+from harness import KESTREL, kestrel, wait_until
+from server_rig import UPLINK_HOST, Publisher, Uplink, etcd_of, standbys, wait_for_successor
+
+RATE = 2_000_000
+
+
+@pytest.fixture(scope="module")
+def rig(make_module_feed):
+    feed = make_module_feed(servers=3, rate=RATE, start=False)
+    link = Uplink(feed)
+    yield feed, link
+    link.close()
+
+
+@pytest.fixture
+def uplink(rig):
+    """After each test, all senders together must have kept within the link's rate."""
+    link = rig[1]
+    link.packets.clear()
+    yield link
+    link.cut.clear()
+    assert link.busiest_second_bits() <= RATE
+
+
+@pytest.fixture
+def cluster(rig, uplink):
+    return rig[0].start()
+
+
+@pytest.fixture
+def publish(request):
+    publishers = []
+
+    def start(servers):
+        publishers.append(Publisher(servers, f"{request.node.name}-{len(publishers)}"[-40:]))
+        publishers[-1].advance()
+        return publishers[-1]
+
+    yield start
+    for publisher in publishers:
+        publisher.stop()
+
+
+def test_every_server_takes_writes_and_reads_what_another_acknowledged(cluster):
+    clients = [server.redis() for server in cluster.servers]
+    for volume in range(30):
+        clients[volume % 3].hset("K0001", "volume", volume)
+        assert [client.hget("K0001", "volume") for client in clients] == [str(volume)] * 3
+
+
+def test_pipelined_writes_through_a_standby_keep_their_order_across_a_handover(cluster):
+    writes = standbys(cluster)[0].redis().pipeline(transaction=False)
+    for number in range(3000):
+        writes.hset("ordered", "volume", number).delete("ordered")
+    with subprocess.Popen([KESTREL, "handover", cluster.servers[0].config]):
+        assert writes.execute() == [1, 1] * 3000
+
+
+def test_a_killed_broadcaster_is_replaced_and_its_publishers_retry_elsewhere(cluster, publish):
+    old, others = cluster.broadcaster(), standbys(cluster)
+    direct, forwarded = publish([old, *others]), publish(others[:1])
+    old.kill()
+    wait_for_successor(cluster, old)
+    direct.advance()
+    forwarded.advance()
+    assert not any(isinstance(error, redis.ConnectionError) for error in forwarded.errors)
+    cluster.start()
+    direct.check(old)
+    forwarded.check(old)
+
+
+def test_a_paused_broadcaster_wakes_as_a_standby(cluster, publish):
+    old = cluster.broadcaster()
+    publisher = publish([old])
+    old.signal(signal.SIGSTOP)
+    try:
+        new = wait_for_successor(cluster, old)
+    finally:
+        old.signal(signal.SIGCONT)
+    publisher.advance()
+    publisher.check(new)
+
+
+def test_a_broadcaster_cut_from_the_log_alone_falls_silent(cluster, uplink, publish):
+    old = cluster.broadcaster()
+    publisher = publish(standbys(cluster))
+    member = etcd_of(old)
+    os.kill(member, signal.SIGSTOP)
+    try:
+        wait_for_successor(cluster, old)
+        publisher.advance()
+        senders = [name for _, name, _ in sorted(uplink.packets)]
+        assert old.name not in senders[-50:]
+    finally:
+        os.kill(member, signal.SIGCONT)
+    cluster.wait_until_healthy()
+    publisher.check(old)
+
+
+def test_a_broadcaster_cut_from_the_air_alone_hands_over(cluster, uplink, publish):
+    old = cluster.broadcaster()
+    publisher = publish([old])
+    uplink.cut.add(old.name)
+    wait_for_successor(cluster, old)
+    publisher.advance()
+    publisher.check(old)
+
+
+def test_when_every_send_fails_nothing_is_acknowledged_and_the_cause_is_given(cluster):
+    def refusal():
+        try:
+            cluster.servers[0].redis().hset("K0002", "volume", 1)
+        except redis.ResponseError as error:
+            return str(error)
+        except redis.ConnectionError:
+            return None
+        pytest.fail("an update that nobody heard was acknowledged")
+
+    old = cluster.broadcaster()
+    route = ["prohibit", f"{UPLINK_HOST}/32", "table", "local"]
+    subprocess.run(["ip", "route", "add", *route], check=True)
+    try:
+        wait_until(lambda: old.status()["unheard_s"] > 2, "the silence to be noticed")
+        assert "no monitor hears the air" in wait_until(refusal)
+        assert kestrel("status", old.config, check=False).returncode == 1
+    finally:
+        subprocess.run(["ip", "route", "delete", *route], check=True)
+    status = old.status()
+    assert status["air"]["failed_sends"] > 10
+    assert [message for message in status["warnings"] if "handing over" in message]
+    (failure,) = [message for message in status["warnings"] if UPLINK_HOST in message]
+    assert old.log.read_text().count(failure) < status["warnings"][failure] / 5
+    cluster.wait_until_healthy()
+    assert old.redis().hset("K0002", "volume", 2) == 0
+
+
+def test_handover_goes_to_the_named_server(cluster, publish):
+    publisher = publish(cluster.servers[:1])
+    for server in cluster.servers:
+        assert kestrel("handover", server.config, "--to", server.name).stdout.startswith(server.name)
+        publisher.advance()
+    assert publisher.errors == []
+    publisher.check(cluster.servers[1])
+    assert "'s9'" in kestrel("handover", cluster.servers[0].config, "--to", "s9", check=False).stderr
+
+
+def test_a_stopping_broadcaster_hands_over_first(cluster, publish):
+    old, others = cluster.broadcaster(), standbys(cluster)
+    publisher = publish(others)
+    assert old.stop() == 0
+    assert "handing over" in old.log.read_text().rpartition("stopping")[2]
+    publisher.advance()
+    assert publisher.errors == []
+    publisher.check(others[1])
