@@ -1,0 +1,1 @@
+kestrel_part(bench LINKS kestrel_check kestrel_link kestrel_publisher PACKAGES tomlplusplus)

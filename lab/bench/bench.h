@@ -1,0 +1,22 @@
+// Plays a workload on real processes, and judges what was recorded.
+#pragma once
+
+#include "lab/check/check.h"
+#include "lab/recording/plan.h"
+
+namespace kestrel::lab {
+
+struct BenchSettings {
+  std::filesystem::path workload;
+  PlanSettings plan;
+  std::size_t servers = 3;
+  std::optional<std::uint64_t> fault_seed;
+  std::vector<std::string> fault_kinds;
+  std::optional<Duration> kill_broadcaster_at;
+  std::filesystem::path keep;  ///< A new folder for the recording and the logs. Empty keeps nothing.
+};
+
+/// Call before any thread has started. The process stays in the bench's network namespace.
+Result run_bench(BenchSettings settings);
+
+}  // namespace kestrel::lab

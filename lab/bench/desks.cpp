@@ -1,0 +1,80 @@
+#include "lab/bench/desks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+namespace kestrel::lab {
+namespace {
+
+constexpr Duration kTimeToStop = std::chrono::seconds(30);
+
+void await_end(Process& process, Time deadline) {
+  while (!process.exit_status() && now() < deadline)
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+}
+
+}  // namespace
+
+Desks::Desks(std::filesystem::path workload, RunFolder run, std::filesystem::path terminal_file, Time start)
+    : workload_(std::move(workload)),
+      run_(std::move(run)),
+      terminal_file_(std::move(terminal_file)),
+      start_(start) {
+  for (const std::size_t terminal : run_.terminals()) launch(terminal, false);
+}
+
+Desks::~Desks() {
+  for (const auto& [terminal, process] : processes_) process->signal(SIGTERM);
+  const Time deadline = now() + kTimeToStop;
+  for (const auto& [terminal, process] : processes_) await_end(*process, deadline);
+}
+
+void Desks::launch(std::size_t terminal, bool again) {
+  remove(run_.terminal(terminal, "done"));
+  CommandLine command = {
+      sibling_program("kestrel-lab-desk"),
+      workload_,
+      "--run=" + run_.path.string(),
+      fmt::format("--terminal={}", terminal),
+      "--terminal-file=" + terminal_file_.string(),
+      fmt::format("--start-ms={}", start_.time_since_epoch() / std::chrono::milliseconds(1))};
+  if (again) command.emplace_back("--restarted");
+  processes_[terminal] = std::make_unique<Process>(command, run_.terminal(terminal, "out"));
+}
+
+std::vector<std::size_t> Desks::running() const {
+  std::vector<std::size_t> terminals;
+  for (const auto& entry : processes_) terminals.push_back(entry.first);
+  return terminals;
+}
+
+void Desks::signal(std::size_t terminal, int number) const {
+  if (processes_.contains(terminal)) processes_.at(terminal)->signal(number);
+}
+
+void Desks::stop(std::size_t terminal, int signal) {
+  const auto entry = processes_.extract(terminal);
+  if (!entry) return;
+  entry.mapped()->signal(signal);
+  await_end(*entry.mapped(), now() + kTimeToStop);
+}
+
+bool Desks::done() const {
+  return std::ranges::all_of(
+      processes_, [this](const auto& entry) { return exists(run_.terminal(entry.first, "done")); });
+}
+
+std::vector<std::string> Desks::supervise() {
+  std::vector<std::string> endings;
+  std::erase_if(processes_, [&endings](const auto& entry) {
+    if (!entry.second->exit_status()) return false;
+    endings.push_back(fmt::format("terminal {}: {}", entry.first, entry.second->obituary()));
+    return true;
+  });
+  return endings;
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,110 @@
+#include "lab/bench/stage.h"
+
+#include <fmt/format.h>
+
+#include "lab/publisher/read_back.h"
+#include "os/stop_signal.h"
+
+namespace kestrel::lab {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestRecovery = 120s;
+
+/// Each batch costs the kernel a copy for every terminal, so a crowd gets fewer and larger ones.
+Duration downlink_tick(std::size_t terminals) { return terminals <= 250 ? 2ms : 5ms; }
+
+}  // namespace
+
+void tell(std::string_view news) { fmt::print(stderr, "kestrel-lab: {}\n", news); }
+
+Stage::Stage(std::filesystem::path workload, const RunFolder& run, std::size_t servers, bool separate_hosts)
+    : workload_(std::move(workload)),
+      run_(run),
+      layout_(workload_),
+      profile_(read_link_profile(workload_)),
+      run_log_(run.run_log()),
+      publisher_log_(run.publisher_log()),
+      network_(servers, separate_hosts, run.path / "network.out"),
+      servers_(workload_, profile_, network_, run.path / "feed"),
+      link_(profile_, servers_.open_uplinks(), Servers::open_downlink(),
+            downlink_tick(run.terminals().size()), run.tap_log()) {
+  const Time began = now();
+  for (std::size_t server = 0; server < servers; ++server) servers_.start(server);
+  if (!await_servers()) throw InputError("the servers did not start: " + servers_.process(0)->obituary());
+  while (link_.last_carried() == Time()) {
+    if (now() - began > kLongestRecovery)
+      throw InputError("the servers started, but sent nothing to the link");
+    pass(50ms);
+  }
+  start_up_time_ = now() - began;
+}
+
+Stage::~Stage() { stop_publishing_.request_stop(); }
+
+Time Stage::begin() {
+  start_ = std::chrono::ceil<std::chrono::milliseconds>(now() + 1s + run_.terminals().size() * 5ms);
+  run_log_.write(RunStarted{start_});
+  desks_ = std::make_unique<Desks>(workload_, run_, servers_.terminal_file(), start_);
+  publisher_ = std::make_unique<Publisher>(PublisherSettings{workload_, servers_.addresses(), start_},
+                                           [this](const BatchEnded& batch) { publisher_log_.write(batch); });
+  publishing_ = std::async(std::launch::async,
+                           [this] { publisher_->run(stop_publishing_.get_token(), kLongestRecovery / 2); });
+  return start_;
+}
+
+void Stage::pass(Duration span) {
+  const Time until = now() + span;
+  do {
+    std::this_thread::sleep_for(std::min<Duration>(until - now(), 200ms));
+    if (stop_requested()) throw InputError("interrupted");
+    for (std::string& ending : servers_.supervise()) {
+      if (!desks_) throw InputError(ending);
+      record_trouble(std::move(ending));
+    }
+    if (!desks_) continue;
+    for (std::string& ending : desks_->supervise()) record_trouble(std::move(ending));
+
+    if (publishing_.valid() && publishing_.wait_for(0s) == std::future_status::ready) publishing_.get();
+  } while (now() < until);
+}
+
+bool Stage::await_servers() {
+  const Time deadline = now() + kLongestRecovery;
+  for (const UdpAddress& server : servers_.addresses()) {
+    while (!is_serving(server, layout_)) {
+      if (now() > deadline) return false;
+      pass(100ms);
+    }
+  }
+  return true;
+}
+
+void Stage::finish() {
+  while (!desks_->done() && !updates_ran_out()) pass(200ms);
+  run_log_.write(RunEnded{std::min(now(), publisher_->ran_out_at())});
+  run_log_.flush();
+  stop_publishing_.request_stop();
+  desks_.reset();
+  if (publishing_.valid()) publishing_.get();
+  for (auto& trouble :
+       record_read_backs(servers_.addresses(), layout_, publisher_->changed_keys(), publisher_log_)) {
+    record_trouble(std::move(trouble));
+  }
+  if (now() - link_.last_carried() > 5s) record_trouble("the air was silent at the end");
+}
+
+void Stage::record(const ServersBack& back) { run_log_.write(back); }
+
+void Stage::record(const FaultMade& fault) {
+  tell(fmt::format("{:.1f} s: {}", seconds(fault.at - start_), fault.description));
+  run_log_.write(fault);
+}
+
+void Stage::record_trouble(std::string description) {
+  tell(description);
+  run_log_.write(Trouble{now(), std::move(description)});
+}
+
+}  // namespace kestrel::lab

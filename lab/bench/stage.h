@@ -1,0 +1,62 @@
+// All that is running during a bench: the servers, the link, the publisher and the terminals.
+#pragma once
+
+#include <future>
+
+#include "lab/bench/desks.h"
+#include "lab/bench/servers.h"
+#include "lab/publisher/publisher.h"
+
+namespace kestrel::lab {
+
+/// Tells the person who is waiting, on standard error.
+void tell(std::string_view news);
+
+class Stage {
+ public:
+  /// Creates the feed and starts its servers. The run's folder already holds the plans.
+  Stage(std::filesystem::path workload, const RunFolder& run, std::size_t servers, bool separate_hosts);
+  Stage(const Stage&) = delete;
+  Stage& operator=(const Stage&) = delete;
+  ~Stage();
+
+  /// Starts the terminals and the publisher, and gives the workload's time zero.
+  Time begin();
+  /// Lets time pass while it watches over the processes. Throws InputError when the bench is interrupted.
+  void pass(Duration span);
+  /// Waits until every server answers reads. Gives false if that takes too long.
+  bool await_servers();
+  [[nodiscard]] bool updates_ran_out() const { return publisher_->ran_out_at() != Time::max(); }
+  /// Waits for the last read or update, stops the terminals and the publisher, and reads the servers back.
+  void finish();
+
+  void record(const FaultMade& fault);
+  void record(const ServersBack& back);
+  void record_trouble(std::string description);
+
+  [[nodiscard]] const RunFolder& run() const { return run_; }
+  [[nodiscard]] const Network& network() const { return network_; }
+  Servers& servers() { return servers_; }
+  Link& link() { return link_; }
+  Desks& desks() { return *desks_; }
+  [[nodiscard]] Duration start_up_time() const { return start_up_time_; }
+
+ private:
+  std::filesystem::path workload_;
+  RunFolder run_;
+  Layout layout_;
+  LinkProfile profile_;
+  EventWriter run_log_;
+  EventWriter publisher_log_;
+  Network network_;
+  Servers servers_;
+  Link link_;
+  Duration start_up_time_{};
+  Time start_;
+  std::unique_ptr<Desks> desks_;
+  std::unique_ptr<Publisher> publisher_;
+  std::stop_source stop_publishing_;
+  std::future<void> publishing_;
+};
+
+}  // namespace kestrel::lab

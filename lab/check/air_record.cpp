@@ -1,0 +1,133 @@
+#include "lab/check/air_record.h"
+
+#include <numeric>
+
+#include "lab/check/cycle_meter.h"
+
+namespace kestrel::lab {
+namespace {
+
+constexpr Duration kShortestCycle = std::chrono::seconds(5);
+constexpr Duration kOldestSnapshot = std::chrono::seconds(160);
+
+}  // namespace
+
+AirRecord::AirRecord(const std::filesystem::path& tap_log, Time start, Findings& findings) {
+  CycleMeter meter(start);
+  BlockAired carrier;
+  const auto add_block = [&](const BlockAired& aired) {
+    if (lineage_ != 0 && aired.lineage != lineage_) {
+      findings.broke(Promise::kNoRewind, aired.at,
+                     fmt::format("the air changed to lineage {}", aired.lineage));
+    }
+    lineage_ = aired.lineage;
+    if (aired.at >= start && aired.epoch > epoch_ && epoch_ != 0) ++takeovers_;
+    epoch_ = std::max(epoch_, aired.epoch);
+    block(aired.block).aired = carrier = aired;
+  };
+  const auto add_packet = [this](const PacketAired& aired) {
+    Packet& packet = packets_.try_emplace(aired.packet, Packet{aired.block}).first->second;
+    if (packet.airings++ == 0) ++block(aired.block).packets;
+  };
+  read_events(
+      tap_log, add_block, add_packet,
+      [&](const ReportAired& report) { add_report(report, carrier, findings); },
+      [&](const PageAired& page) { meter.aired(page, carrier.at); },
+      [&](const BeaconAired& beacon) { announced_cycle_ = std::max(announced_cycle_, beacon.cycle); },
+      [&](const AirTotals& totals) { totals_ = totals; });
+  cycle_complete_ = meter.complete();
+  cycle_ = meter.longest();
+  if (!cycle_complete_) cycle_ = std::max(cycle_, carrier.at - start);
+}
+
+AirRecord::Block& AirRecord::block(std::uint32_t number) {
+  if (number >= blocks_.size()) blocks_.resize(number + 1);
+  return blocks_[number];
+}
+
+void AirRecord::add_report(const ReportAired& report, const BlockAired& carrier, Findings& findings) {
+  std::vector<Part>& parts = reports_.try_emplace(report.version, report.parts).first->second;
+  const bool cut_alike = parts.size() == report.parts && report.part < report.parts;
+  if (!cut_alike || (!parts[report.part].blocks.empty() && parts[report.part].bytes != report.bytes)) {
+    findings.broke(Promise::kNoRewind, carrier.at,
+                   fmt::format("version {} aired in two forms", report.version));
+    return;
+  }
+  parts[report.part].bytes = report.bytes;
+  parts[report.part].blocks.push_back(carrier.block);
+  if (newest_.empty() || report.version > newest_.back().first)
+    newest_.emplace_back(report.version, carrier.at);
+}
+
+Time AirRecord::aired(std::uint64_t version) const { return receivable(version, {}); }
+
+Time AirRecord::first_seen(std::uint64_t version) const {
+  const auto found = std::ranges::lower_bound(newest_, version, {}, &std::pair<std::uint64_t, Time>::first);
+  return found == newest_.end() ? Time::max() : found->second;
+}
+
+std::uint64_t AirRecord::newest_at(Time time) const {
+  const auto later = std::ranges::upper_bound(newest_, time, {}, &std::pair<std::uint64_t, Time>::second);
+  return later == newest_.begin() ? 0 : std::prev(later)->first;
+}
+
+Losses AirRecord::losses(const std::vector<Digest>& dropped) const {
+  absl::flat_hash_map<Digest, std::uint32_t> drops;
+  Losses losses;
+  for (const Digest digest : dropped) {
+    const auto packet = packets_.find(digest);
+    if (packet != packets_.end() && ++drops[digest] == packet->second.airings) ++losses[packet->second.block];
+  }
+  return losses;
+}
+
+bool AirRecord::survives(const Block& block, const Losses& losses) {
+  const auto lost = losses.find(block.aired.block);
+  return lost == losses.end() || block.packets >= block.aired.packets_needed + lost->second;
+}
+
+Time AirRecord::receivable(std::uint64_t version, const Losses& losses) const {
+  const auto report = reports_.find(version);
+  if (report == reports_.end()) return Time::max();
+  Time whole;
+  for (const Part& part : report->second) {
+    const auto first = std::ranges::find_if(
+        part.blocks, [&](std::uint32_t number) { return survives(blocks_[number], losses); });
+    if (first == part.blocks.end()) return Time::max();
+    whole = std::max(whole, blocks_[*first].aired.at);
+  }
+  return whole;
+}
+
+bool AirRecord::could_revalidate(Time from, Time to, const Losses& losses) const {
+  return std::ranges::any_of(blocks_, [&](const Block& block) {
+    return block.aired.revalidates && block.aired.at >= from && block.aired.at <= to &&
+           survives(block, losses);
+  });
+}
+
+Duration AirRecord::oldest_allowed() const {
+  const Duration measured = std::max(cycle_, kShortestCycle);
+  const Duration cycle = std::clamp(announced_cycle_, measured, measured * 5 / 4);
+  return std::min(2 * cycle, kOldestSnapshot);
+}
+
+void AirRecord::describe(Result& result) const {
+  result["cycle_s"] = seconds(cycle_);
+  result["air_mbit_s"] = static_cast<double>(totals_.busiest_second_bytes) * 8 / 1e6;
+  Result& air = result["air"];
+  air = {{"cycle_seen_whole", cycle_complete_},
+         {"announced_cycle_s", seconds(announced_cycle_)},
+         {"takeovers", takeovers_},
+         {"packets", totals_.packets},
+         {"dropped_over_rate", totals_.over_rate},
+         {"dropped_oversize", totals_.oversize},
+         {"unreadable", totals_.unreadable},
+         {"missed_by_the_link", totals_.missed}};
+  const auto all = std::reduce(totals_.bytes_by_use.begin(), totals_.bytes_by_use.end());
+  for (std::size_t use = 0; use < totals_.uses.size(); ++use) {
+    air["shares"][totals_.uses[use]] = std::round(share(totals_.bytes_by_use[use], all) * 1e4) / 1e4;
+  }
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,71 @@
+// What the tap heard: when each version aired, in which packets, and how long the cycle took.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "lab/check/findings.h"
+#include "lab/recording/event_log.h"
+
+namespace kestrel::lab {
+
+/// For each block that one terminal lost packets of, how many.
+using Losses = absl::flat_hash_map<std::uint32_t, std::uint32_t>;
+
+class AirRecord {
+ public:
+  /// Finds forks in the versions on air. The cycle is measured from `start`.
+  AirRecord(const std::filesystem::path& tap_log, Time start, Findings& findings);
+
+  [[nodiscard]] std::uint64_t lineage() const { return lineage_; }
+  /// When the whole of a version's report had aired, or Time::max().
+  [[nodiscard]] Time aired(std::uint64_t version) const;
+  /// When any of it, or of a later one, first aired. It had been committed by then. Or Time::max().
+  [[nodiscard]] Time first_seen(std::uint64_t version) const;
+  /// The highest version of which anything had aired by then.
+  [[nodiscard]] std::uint64_t newest_at(Time time) const;
+
+  /// `dropped` holds a packet once for each time that it was dropped.
+  [[nodiscard]] Losses losses(const std::vector<Digest>& dropped) const;
+  /// The earliest that a terminal with these losses could have had the whole report, or Time::max().
+  [[nodiscard]] Time receivable(std::uint64_t version, const Losses& losses) const;
+  /// Whether it could rebuild anything in this span that can clear a suspect item.
+  [[nodiscard]] bool could_revalidate(Time from, Time to, const Losses& losses) const;
+
+  /// Twice the cycle. The announced cycle counts only as far as the measured one bears it out.
+  [[nodiscard]] Duration oldest_allowed() const;
+  void describe(Result& result) const;
+
+ private:
+  struct Block {
+    BlockAired aired{.at = Time::max()};
+    std::uint32_t packets = 0;  ///< Distinct ones.
+  };
+  struct Packet {
+    std::uint32_t block = 0;
+    std::uint32_t airings = 0;
+  };
+  struct Part {
+    Digest bytes = 0;
+    std::vector<std::uint32_t> blocks;
+  };
+
+  Block& block(std::uint32_t number);
+  void add_report(const ReportAired& report, const BlockAired& carrier, Findings& findings);
+  [[nodiscard]] static bool survives(const Block& block, const Losses& losses);
+
+  std::uint64_t lineage_ = 0;
+  std::vector<Block> blocks_;
+  absl::flat_hash_map<Digest, Packet> packets_;
+  std::map<std::uint64_t, std::vector<Part>> reports_;
+  std::vector<std::pair<std::uint64_t, Time>> newest_;  ///< Each version that was the highest so far.
+  std::uint32_t epoch_ = 0;
+  std::uint64_t takeovers_ = 0;
+  Duration cycle_{};
+  bool cycle_complete_ = false;
+  Duration announced_cycle_{};
+  AirTotals totals_;
+};
+
+}  // namespace kestrel::lab

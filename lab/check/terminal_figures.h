@@ -1,0 +1,36 @@
+// How fresh terminals kept, how they recovered from gaps and failovers, and what they cost.
+#pragma once
+
+#include "lab/check/terminal_promises.h"
+
+namespace kestrel::lab {
+
+class TerminalFigures {
+ public:
+  explicit TerminalFigures(const Evidence& evidence) : evidence_(evidence) {}
+
+  void add(const TerminalRecord& terminal);
+  void describe(Result& result) const;
+
+ private:
+  void add_ages(const Life& life);
+  void add_recoveries(const TerminalRecord& terminal, const Life& life);
+  void add_availability(const TerminalRecord& terminal, const Life& life);
+  void add_failover(const Life& life, const FaultMade& fault);
+
+  const Evidence& evidence_;
+  Histogram ages_;
+  Histogram failovers_;
+  Histogram full_restarts_;
+  std::map<std::string, Histogram> recoveries_;
+  std::uint64_t moments_ = 0;
+  std::uint64_t fresh_moments_ = 0;
+  std::uint64_t terminals_ = 0;
+  std::uint64_t gaps_ = 0;
+  std::uint64_t gaps_abandoned_ = 0;
+  std::uint64_t abandoned_in_failover_ = 0;
+  double processor_shares_ = 0;
+  Usage totals_;
+};
+
+}  // namespace kestrel::lab

@@ -1,0 +1,24 @@
+// Holds one terminal's answers against the promises that do not need their values: P3, P4 and P5.
+#pragma once
+
+#include "lab/check/publishing_record.h"
+#include "lab/check/terminal_record.h"
+#include "lab/workload/link_profile.h"
+
+namespace kestrel::lab {
+
+/// What every part of the checker may consult.
+struct Evidence {
+  const LinkProfile& link;
+  const AirRecord& air;
+  const PublishingRecord& publishing;
+  Spell run;
+  std::vector<FaultMade> faults;
+};
+
+void judge_terminal(const TerminalRecord& terminal, const Evidence& evidence, Findings& findings);
+
+/// The library's word on when an answer was made, as far as the calls around it bear that out.
+inline Time made_at(const Answered& answer) { return std::clamp(answer.given, answer.began, answer.at); }
+
+}  // namespace kestrel::lab

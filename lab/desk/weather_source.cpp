@@ -1,0 +1,71 @@
+#include "lab/desk/weather_source.h"
+
+namespace kestrel::lab {
+namespace {
+
+constexpr Duration kShortestSilence = std::chrono::milliseconds(100);
+
+}  // namespace
+
+WeatherSource::WeatherSource(std::unique_ptr<PacketSource> sockets, Weather weather, Time start,
+                             EventWriter& log, PacketCounts& counts)
+    : sockets_(std::move(sockets)), weather_(std::move(weather)), start_(start), log_(log), counts_(counts) {}
+
+void WeatherSource::drain(const PacketSink& sink) {
+  const BootTime began = BootClock::now();
+  const std::uint64_t before = counts_.packets;
+  sockets_->drain([&](const Packet& packet) { receive(packet, began, sink); });
+  release(began, sink);
+  const Time time = run_time(began.time_since_epoch());
+  // After a pause, one drain may not empty the socket.
+  if (counts_.packets - before == dropped_.packets.size()) notice_silence(time);
+  if (!dropped_.packets.empty()) {
+    counts_.dropped += dropped_.packets.size();
+    log_.write(std::exchange(dropped_, {}));
+  }
+  if (time < next_count_) return;
+  next_count_ = time + std::chrono::seconds(1);
+  counts_.kernel_drops = overflows();
+}
+
+std::uint64_t WeatherSource::overflows() const { return sockets_->overflows(); }
+
+void WeatherSource::receive(const Packet& packet, BootTime drained, const PacketSink& sink) {
+  ++counts_.packets;
+  const Fate fate = weather_.next(run_time(packet.arrival.time_since_epoch()) - start_);
+  if (fate.lost) {
+    dropped_.packets.push_back(digest_text(as_text(packet.bytes)));
+    return;
+  }
+  const BootTime due = packet.arrival + fate.held;
+  release(fate.reordered ? packet.arrival : std::min(due, drained), sink);
+  for (int copies = fate.duplicated ? 2 : 1; copies > 0; --copies) {
+    if (fate.held == Duration::zero() || (!fate.reordered && due <= drained)) {
+      deliver({packet.bytes, due, packet.line}, sink);
+    } else {
+      held_.emplace(due, std::pair(Bytes(packet.bytes.begin(), packet.bytes.end()), packet.line));
+    }
+  }
+}
+
+void WeatherSource::release(BootTime until, const PacketSink& sink) {
+  for (auto next = held_.begin(); next != held_.end() && next->first <= until; next = held_.erase(next)) {
+    deliver({next->second.first, next->first, next->second.second}, sink);
+  }
+}
+
+void WeatherSource::deliver(const Packet& packet, const PacketSink& sink) {
+  const Time arrival = run_time(packet.arrival.time_since_epoch());
+  notice_silence(arrival);
+  if (std::exchange(silent_, false)) log_.write(SilenceEnded{arrival});
+  last_delivered_ = std::max(last_delivered_, arrival);
+  sink(packet);
+}
+
+void WeatherSource::notice_silence(Time at) {
+  if (silent_ || at - last_delivered_ < kShortestSilence) return;
+  silent_ = true;
+  log_.write(SilenceBegan{last_delivered_});
+}
+
+}  // namespace kestrel::lab

@@ -1,0 +1,47 @@
+// Puts one terminal's weather between its sockets and the library, and records what that cost it.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+
+#include "kestrel/packet_source.h"
+#include "lab/recording/event_log.h"
+#include "lab/workload/weather.h"
+
+namespace kestrel::lab {
+
+struct PacketCounts {
+  std::atomic<std::uint64_t> packets = 0;
+  std::atomic<std::uint64_t> dropped = 0;
+  std::atomic<std::uint64_t> kernel_drops = 0;
+};
+
+class WeatherSource : public PacketSource {
+ public:
+  /// `log` and `counts` must outlive it.
+  WeatherSource(std::unique_ptr<PacketSource> sockets, Weather weather, Time start, EventWriter& log,
+                PacketCounts& counts);
+
+  void drain(const PacketSink& sink) override;
+  [[nodiscard]] std::uint64_t overflows() const override;
+
+ private:
+  void receive(const Packet& packet, BootTime drained, const PacketSink& sink);
+  void release(BootTime until, const PacketSink& sink);
+  void deliver(const Packet& packet, const PacketSink& sink);
+  void notice_silence(Time at);
+
+  std::unique_ptr<PacketSource> sockets_;
+  Weather weather_;
+  Time start_;
+  EventWriter& log_;
+  PacketCounts& counts_;
+  std::multimap<BootTime, std::pair<Bytes, std::uint8_t>> held_;  ///< Bounded by the longest hold.
+  PacketsDropped dropped_;
+  Time last_delivered_ = now();
+  Time next_count_;
+  bool silent_ = false;
+};
+
+}  // namespace kestrel::lab

@@ -1,0 +1,1 @@
+kestrel_part(link LINKS kestrel_recording PACKAGES libisal TEST_LINKS kestrel_wire)

@@ -1,0 +1,1 @@
+kestrel_part(publisher LINKS kestrel_recording PACKAGES hiredis)

@@ -1,0 +1,1 @@
+kestrel_part(recording LINKS kestrel_workload kestrel_os)

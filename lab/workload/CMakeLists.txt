@@ -1,0 +1,1 @@
+kestrel_part(workload LINKS kestrel_record csv PACKAGES simdjson libxxhash)

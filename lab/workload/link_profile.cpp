@@ -1,0 +1,56 @@
+#include "lab/workload/link_profile.h"
+
+#include "lab/workload/json_file.h"
+
+namespace kestrel::lab {
+namespace {
+
+LossClass read_loss_class(Json json) {
+  const std::string_view model = json["model"];
+  const double share = number_or(json, "share", 1);
+  if (model == "independent") return {.share = share, .loss_good = json["loss"]};
+  if (model != "gilbert-elliott") throw InputError("unknown loss model '" + std::string(model) + "'");
+  return {share, json["loss_good"], json["loss_bad"], milliseconds_at(json, "mean_good_ms"),
+          milliseconds_at(json, "mean_bad_ms")};
+}
+
+std::uint64_t count_at(Json json, const std::string& name) {
+  const double count = number_or(json, name, 0);
+  if (count < 1 || count > 1e15) throw InputError("'" + name + "' must be a positive number");
+  return static_cast<std::uint64_t>(count);
+}
+
+std::uint64_t seed_of(Json json) {
+  const auto seed = member(json, "seed");
+  if (!seed) return 0;
+  return seed->is_uint64() ? static_cast<std::uint64_t>(*seed) : static_cast<std::int64_t>(*seed);
+}
+
+}  // namespace
+
+LinkProfile read_link_profile(const std::filesystem::path& workload) {
+  LinkProfile link;
+  read_json(workload / "link.json", [&link](Json json) {
+    link = {.rate_bits_per_second = count_at(json, "rate_bits_per_s"),
+            .max_packet_bytes = count_at(json, "max_packet_bytes"),
+            .terminals = count_at(json, "terminals"),
+            .terminal_cache_bytes = count_at(json, "terminal_cache_bytes"),
+            .seed = seed_of(json),
+            .delay = milliseconds_at(json, "delay_ms"),
+            .jitter = milliseconds_at(json, "jitter_ms"),
+            .duplicate_share = number_or(json, "duplicate_share", 0)};
+    if (const auto reorder = member(json, "reorder")) {
+      link.reorder_share = number_or(*reorder, "share", 0);
+      link.reorder_delay = milliseconds_at(*reorder, "extra_delay_ms");
+    }
+    for (const Json loss : list_at(json, "loss")) link.loss.push_back(read_loss_class(loss));
+    for (const Json fade : list_at(json, "fades")) {
+      link.fades.push_back({milliseconds_at(fade, "start_ms"), milliseconds_at(fade, "length_ms"),
+                            number_or(fade, "first", 0), number_or(fade, "share", 1),
+                            number_or(fade, "loss", 1)});
+    }
+  });
+  return link;
+}
+
+}  // namespace kestrel::lab

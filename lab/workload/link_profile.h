@@ -1,0 +1,46 @@
+// A workload's link.json.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "record/basics.h"
+
+namespace kestrel::lab {
+
+/// A Gilbert-Elliott channel. Independent loss is one that never leaves its good state.
+struct LossClass {
+  double share = 1;
+  double loss_good = 0;
+  double loss_bad = 0;
+  Duration mean_good{};
+  Duration mean_bad{};  ///< Zero for independent loss.
+};
+
+struct Fade {
+  Duration start{};
+  Duration length{};
+  double first = 0;
+  double share = 1;
+  double loss = 1;
+};
+
+struct LinkProfile {
+  std::uint64_t rate_bits_per_second = 0;
+  std::size_t max_packet_bytes = 0;
+  std::size_t terminals = 0;
+  std::size_t terminal_cache_bytes = 0;
+  std::uint64_t seed = 0;
+  Duration delay{};
+  Duration jitter{};
+  double reorder_share = 0;
+  Duration reorder_delay{};
+  double duplicate_share = 0;
+  std::vector<LossClass> loss;
+  std::vector<Fade> fades;
+};
+
+/// Throws InputError.
+LinkProfile read_link_profile(const std::filesystem::path& workload);
+
+}  // namespace kestrel::lab

@@ -1,0 +1,38 @@
+// What link.json does to one terminal's packets, apart from the delay that all terminals share.
+#pragma once
+
+#include <random>
+
+#include "lab/workload/link_profile.h"
+
+namespace kestrel::lab {
+
+struct Fate {
+  bool lost = false;
+  bool duplicated = false;
+  bool reordered = false;
+  Duration held{};  ///< Jitter and reordering.
+};
+
+class Weather {
+ public:
+  Weather(const LinkProfile& link, std::size_t terminal);
+
+  /// For the packet that arrives `at` this long into the run. Call in order of arrival.
+  Fate next(Duration at);
+
+ private:
+  double uniform() { return std::generate_canonical<double, 53>(random_); }
+  bool happens(double chance) { return chance > 0 && uniform() < chance; }
+  Duration spell_length();
+  double loss_at(Duration at);
+
+  LinkProfile link_;  ///< With only the fades that cover this terminal.
+  LossClass loss_;
+  std::mt19937_64 random_;
+  bool bad_ = false;
+  Duration spell_end_{};
+  Duration last_in_order_ = Duration::min();
+};
+
+}  // namespace kestrel::lab
