@@ -77,6 +77,14 @@ TEST_F(Import, NeverDropsAColumnOrGuessesADate) {
   EXPECT_EQ(read("id,name\na,caf\xE9\n", {.encoding = "cp1252"}), "a//café//");
 }
 
+TEST_F(Import, RefusesWhatParsesButCannotBeMeant) {
+  EXPECT_THAT(read("id,bid\na,1\nb,2\nTotal,3\n"), HasSubstr("line 4 is the total"));
+  EXPECT_EQ(read("id,bid\na,1\nTOTAL,3\n"), "TOTAL/3.00///a/1.00///");
+  EXPECT_THAT(read("id,at\na,45323\n"), HasSubstr("day numbers"));
+  EXPECT_THAT(read("id,at\na,1706745600\n"), HasSubstr("--date-format seconds"));
+  EXPECT_EQ(read("id,at\na,45323\n", {.date_formats = {"nanoseconds"}}), "a///45323/");
+}
+
 TEST_F(Import, FollowsItsOptions) {
   EXPECT_EQ(read("X NA 1.234,5 0 20240201 ?\nY 0 0,00 NA NA ?\nTotal\n",
                  {.separator = ' ',

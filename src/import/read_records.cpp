@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "import/cell_reader.h"
+#include "import/plausibility.h"
 #include "import/problem_list.h"
 #include "import/row_walk.h"
 #include "record/text.h"
@@ -11,7 +12,7 @@
 namespace kestrel {
 namespace {
 
-/// By exact name, or else without regard to case.
+/// By exact name, or else loosely.
 std::optional<FieldIndex> field_for(const Schema& schema, const TableFile& table, std::size_t column) {
   if (const std::optional<FieldIndex> exact = schema.find(table.columns()[column])) return exact;
   for (std::size_t field = 0; field < schema.fields.size(); ++field) {
@@ -47,6 +48,15 @@ class RecordReader {
   }
 
   [[nodiscard]] const std::vector<FieldIndex>& fields() const { return fields_; }
+
+  [[nodiscard]] std::vector<FieldIndex> counted_times() const {
+    std::vector<FieldIndex> counted;
+    for (std::size_t at = 0; at < fields_.size(); ++at) {
+      const bool is_time = schema_.fields[fields_[at]].type == FieldType::kTimestamp;
+      if (is_time && !cells_[at].times().has_formats()) counted.push_back(fields_[at]);
+    }
+    return counted;
+  }
 
   const Row& read(const TableRow& row) {
     values_[kKeyField] = keys_.key(row);
@@ -107,9 +117,15 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   TableFile table(file, options, known_names);
   RecordReader reader(table, schema, options);
   ImportedFile imported{.fields = reader.fields()};
+  Plausibility plausibility(schema, reader.counted_times());
   imported.bad_rows = walk_rows(table, options.max_bad_rows, imported.notes, [&](const TableRow& row) {
-    imported.records.add(reader.read(row), row.line);
+    const Row& values = reader.read(row);
+    imported.records.add(values, row.line);
+    plausibility.add(values);
   });
+  if (const std::size_t count = imported.records.size(); count > 0) {
+    plausibility.check(imported.records.row(count - 1), imported.records.line(count - 1));
+  }
   imported.records.sort();
   settle_repeats(imported, options.repeated_keys);
   note_oddities(imported, schema);

@@ -15,11 +15,13 @@ std::size_t walk_rows(TableFile& table, std::size_t max_bad_rows, std::vector<st
                       const std::function<void(const TableRow&)>& take) {
   ProblemList bad;
   std::size_t bad_in_a_run = 0;
+  bool any_good = false;
   while (const TableRow* row = table.next()) {
     try {
       table.check_shape(*row);
       take(*row);
       bad_in_a_run = 0;
+      any_good = true;
     } catch (const InputError& error) {
       bad.add(row->line, error.what());
       ++bad_in_a_run;
@@ -29,9 +31,9 @@ std::size_t walk_rows(TableFile& table, std::size_t max_bad_rows, std::vector<st
     }
   }
   if (bad.count() > max_bad_rows) {
-    const std::string advice = bad_in_a_run == bad.count()
+    const std::string advice = bad_in_a_run == bad.count() && any_good
                                    ? fmt::format("If they are a footer, give --footer-rows {}", bad_in_a_run)
-                                   : "To leave them out, give --max-bad-rows";
+                                   : "Mend them, or leave them out with --max-bad-rows";
     throw InputError(fmt::format("bad rows ({}):{}\n{}", bad.count(), bad.lines(), advice));
   }
   notes.insert(notes.begin(), table.notes().begin(), table.notes().end());

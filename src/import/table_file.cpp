@@ -21,20 +21,23 @@ TextSource text_of(const std::filesystem::path& file, const std::string& encodin
 
 bool is_filled(std::string_view cell) { return !trimmed(cell).empty(); }
 
+std::string loosened(std::string_view name) {
+  std::string loose;
+  for (const unsigned char character : trimmed(name)) {
+    if (character != ' ' && character != '_' && character != '-')
+      loose += static_cast<char>(std::tolower(character));
+  }
+  return loose;
+}
+
 std::ptrdiff_t count_known(const std::vector<std::string>& cells, const std::vector<std::string>& names) {
-  return std::ranges::count_if(names, [&](const std::string& name) {
-    return std::ranges::any_of(cells,
-                               [&](std::string_view cell) { return same_but_for_case(trimmed(cell), name); });
-  });
+  std::set<std::string> present;
+  for (const std::string& cell : cells) present.insert(loosened(cell));
+  return std::ranges::count_if(names,
+                               [&](const std::string& name) { return present.contains(loosened(name)); });
 }
 
 }  // namespace
-
-bool same_but_for_case(std::string_view left, std::string_view right) {
-  return std::ranges::equal(left, right, [](unsigned char one, unsigned char other) {
-    return std::tolower(one) == std::tolower(other);
-  });
-}
 
 TableFile::TableFile(const std::filesystem::path& file, const ImportOptions& options,
                      const std::vector<std::string>& known_names)
@@ -101,10 +104,7 @@ void TableFile::check_columns() const {
 
 std::optional<std::size_t> TableFile::find_column(std::string_view name) const {
   auto found = std::ranges::find(columns_, name);
-  if (found == columns_.end()) {
-    found =
-        std::ranges::find_if(columns_, [&](const std::string& it) { return same_but_for_case(it, name); });
-  }
+  if (found == columns_.end()) found = std::ranges::find(columns_, loosened(name), loosened);
   if (found == columns_.end()) return std::nullopt;
   return static_cast<std::size_t>(found - columns_.begin());
 }

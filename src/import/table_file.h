@@ -15,7 +15,7 @@ class TableFile {
             const std::vector<std::string>& known_names);
 
   [[nodiscard]] const std::vector<std::string>& columns() const { return columns_; }
-  /// By exact name, or else without regard to case.
+  /// By exact name, or else without regard to case, spaces, dashes and underscores.
   [[nodiscard]] std::optional<std::size_t> find_column(std::string_view name) const;
   /// Throws InputError, which lists the columns.
   [[nodiscard]] std::size_t column(std::string_view name) const;
@@ -56,7 +56,5 @@ class TableFile {
   HeldRow given_;
   TableRow view_;
 };
-
-[[nodiscard]] bool same_but_for_case(std::string_view left, std::string_view right);
 
 }  // namespace kestrel

@@ -18,7 +18,7 @@ constexpr std::size_t kDateSize = 10;
 constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
 
 std::optional<std::int64_t> read_count(std::string_view text, std::size_t unit) {
-  if (text.find_first_not_of("-.0123456789") != std::string::npos) return std::nullopt;
+  if (std::ranges::any_of(text, [](char it) { return it < '-' || it > '9'; })) return std::nullopt;
   try {
     return std::get<std::int64_t>(
         parse_value({"", FieldType::kDecimal, static_cast<std::uint8_t>(3 * unit)}, text));
@@ -88,10 +88,12 @@ TimeSpelling::TimeSpelling(std::vector<std::string> formats, const std::string& 
 }
 
 std::optional<std::int64_t> TimeSpelling::read(std::string_view cell) const {
-  const std::string text(cell);
   std::optional<std::int64_t> found;
   for (const std::string& format : formats_) {
-    const std::optional<std::int64_t> reading = read_as(format, text);
+    const auto* unit = std::ranges::find(kUnits, format);
+    const std::optional<std::int64_t> reading =
+        unit == kUnits.end() ? read_as(format, std::string(cell))
+                             : read_count(cell, static_cast<std::size_t>(unit - kUnits.begin()));
     if (found && reading && found != reading) {
       throw InputError(in_quotes(cell) + " fits two of the date formats: give each as COLUMN=FORMAT");
     }
@@ -99,12 +101,10 @@ std::optional<std::int64_t> TimeSpelling::read(std::string_view cell) const {
   }
   if (found) return found;
   const std::string iso = iso_format_for(cell);
-  return iso.empty() ? std::nullopt : read_as(iso, text);
+  return iso.empty() ? std::nullopt : read_as(iso, std::string(cell));
 }
 
 std::optional<std::int64_t> TimeSpelling::read_as(std::string format, std::string text) const {
-  const auto* unit = std::ranges::find(kUnits, format);
-  if (unit != kUnits.end()) return read_count(text, static_cast<std::size_t>(unit - kUnits.begin()));
   std::tm parts{.tm_mday = 1, .tm_gmtoff = offset_seconds_};
   const std::optional<std::int64_t> fraction = take_fraction(format, text);
   if (!fraction || strptime(text.c_str(), format.c_str(), &parts) != text.c_str() + text.size())

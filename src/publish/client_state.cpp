@@ -76,8 +76,9 @@ std::string ClientState::answer(Verb verb, Words words) {
 
 void ClientState::log_in(std::optional<std::string_view> name, std::string_view credential) {
   if (door_.accounts.empty() && name == "default") return;
-  if (door_.accounts.empty()) {
-    throw InputError("AUTH called without any password configured: this feed names no publishers");
+  if (door_.accounts.empty()) {  // ioredis carries on if it finds these words.
+    throw InputError(
+        "AUTH called without any password configured for the default user: this feed names no publishers");
   }
   // Clients that were given only a password send it for the user "default".
   const PublisherAccount* account =

@@ -1,0 +1,31 @@
+// Catches files that parse, but almost surely do not mean what they say.
+#pragma once
+
+#include "record/schema.h"
+
+namespace kestrel {
+
+class Plausibility {
+ public:
+  /// `counted_times` are the timestamp fields whose unit the options leave unstated.
+  Plausibility(const Schema& schema, std::vector<FieldIndex> counted_times);
+
+  void add(const Row& row);
+  /// Throws InputError if the last row totals the others, or a column of nanoseconds is in another unit.
+  void check(const Row& last_row, std::uint64_t last_line) const;
+
+ private:
+  struct Tally {
+    std::int64_t sum = 0;
+    std::int64_t least = INT64_MAX;
+    std::int64_t most = INT64_MIN;
+  };
+
+  [[nodiscard]] bool is_total(const Row& row) const;
+
+  const Schema& schema_;
+  std::vector<FieldIndex> counted_times_;
+  std::vector<Tally> tallies_;
+};
+
+}  // namespace kestrel
