@@ -1,0 +1,1 @@
+kestrel_part(simulate LINKS kestrel_broadcast kestrel_terminal kestrel_store kestrel_codec kestrel_wire)

@@ -1,0 +1,107 @@
+#include "lab/simulate/auditor.h"
+
+#include "record/limits.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+constexpr Duration kLongestUnnoticedSilence = 1s;
+
+void check_shape(const Query& query, const CoreAnswer& answer, const Chronicle& chronicle) {
+  const std::vector<Field>& fields = answer.schema->fields;
+  require(fields.size() <= chronicle.schema().fields.size() &&
+              std::equal(fields.begin(), fields.end(), chronicle.schema().fields.begin()),
+          "P2: the schema is not this lineage's");
+  std::vector<std::string> given;
+  for (const FieldIndex field : answer.fields) given.push_back(fields.at(field).name);
+  std::vector<std::string> all;
+  for (const Field& field : fields) all.push_back(field.name);
+  require(given == query.fields.value_or(all), "P2: the fields are not those asked for");
+  const auto keys =
+      query.prefix ? chronicle.keys_with(*query.prefix, query.limit, answer.version) : query.keys;
+  require(answer.keys == keys && answer.records.size() == keys.size(),
+          "P2: {} keys at version {}, and not the {} right ones", answer.keys.size(), answer.version,
+          keys.size());
+}
+
+void check_values(const Query& query, const CoreAnswer& answer, const Chronicle& chronicle) {
+  for (std::size_t index = 0; index < answer.keys.size(); ++index) {
+    const std::string& key = answer.keys[index];
+    Row row = chronicle.row(key, answer.version);
+    const auto& record = answer.records[index];
+    require(record.has_value() != row.empty(), "P2: {} is wrongly {} at version {}", key,
+            record ? "listed" : "absent", answer.version);
+    if (!record) continue;
+    require(record->size() == answer.fields.size(), "P2: {} has {} values", key, record->size());
+    row.resize(chronicle.schema().fields.size());
+    for (std::size_t place = 0; place < record->size(); ++place) {
+      require((*record)[place] == row[answer.fields[place]], "P2: {} has a wrong field {} at version {}", key,
+              answer.fields[place], answer.version);
+    }
+    const auto unknown = std::span(row).subspan(answer.schema->fields.size());
+    require(query.fields || std::ranges::none_of(unknown, has_value),
+            "P2: whole record {} lacks an added field at version {}", key, answer.version);
+  }
+}
+
+}  // namespace
+
+void Auditor::started(const Remembered& remembered) {
+  tap_ = Tap(remembered.key_serial);
+  pins_.clear();
+  gap_open_ = false;
+}
+
+void Auditor::told(const CoreEvent& event) { gap_open_ = event.kind == CoreEvent::Kind::kGapOpened; }
+
+void Auditor::pinned(PinId pin, std::optional<FeedTime> time) {
+  pins_[pin] = {floor_, time.value_or(FeedTime{})};
+}
+
+void Auditor::check(const Query& query, const CoreAnswer& answer, Time now) {
+  const auto found = truth_.find(answer.lineage);
+  require(found != truth_.end() && answer.version <= found->second.head() &&
+              answer.time == found->second.moment(answer.version).time,
+          "P2: version {} of lineage {} was not committed at that time", answer.version, answer.lineage);
+  check_shape(query, answer, found->second);
+  check_values(query, answer, found->second);
+  check_order(query, answer, found->second);
+  check_age(answer, now);
+  require(answer.lineage >= tap_.lineage(), "P3: an answer from lineage {} after a later one was heard",
+          answer.lineage);
+  if (!query.pin) check_gap(answer, now);
+}
+
+void Auditor::check_order(const Query& query, const CoreAnswer& answer, const Chronicle& chronicle) {
+  const Position position{answer.lineage, answer.version};
+  if (!query.pin) {
+    require(position >= floor_, "P3: version {} after version {}", answer.version, floor_.second);
+  } else {
+    Pin& pin = pins_.at(*query.pin);
+    require(chronicle.moment(answer.version).mark, "P2: pinned version {} is no mark", answer.version);
+    require(position >= pin.floor && answer.time >= pin.not_before, "P3: mark {} is too early for its pin",
+            answer.version);
+    require(pin.mark.value_or(position) == position, "P2: a pin moved to version {}", answer.version);
+    pin.mark = position;
+  }
+  floor_ = std::max(floor_, position);
+}
+
+void Auditor::check_age(const CoreAnswer& answer, Time now) const {
+  const Duration age = kBeginning + now - answer.time;
+  require(age <= std::min(2 * tap_.cycle(), kMaxSnapshotAge),
+          "P4: an answer {:.3f} s old (said to be {:.3f}), with a cycle of {:.3f} s", seconds(age),
+          seconds(answer.age), seconds(tap_.cycle()));
+  require(age - answer.age <= 2 * settings_.clock_bound,
+          "P4: an answer {:.3f} s old is said to be {:.3f} s old", seconds(age), seconds(answer.age));
+}
+
+void Auditor::check_gap(const CoreAnswer& answer, Time now) const {
+  require(!gap_open_, "P5: an answer during a gap that the terminal announced");
+  require(answer.version >= tap_.newest_report(), "P5: an answer at version {} after report {} was heard",
+          answer.version, tap_.newest_report());
+  require(now - tap_.last_block() <= kLongestUnnoticedSilence, "P5: an answer after {:.3f} s of silence",
+          seconds(now - tap_.last_block()));
+}
+
+}  // namespace kestrel::lab::simulate

@@ -1,0 +1,166 @@
+#include "lab/simulate/exchange.h"
+
+#include "codec/change_codec.h"
+#include "record/limits.h"
+#include "store/planner.h"
+#include "store/store_builder.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+constexpr Duration kCheckpointInterval = 12s;
+constexpr Duration kUnheardTimeout = 1s;
+
+}  // namespace
+
+Exchange::Exchange(Dice dice, AirSettings settings, const Schema& schema, const std::vector<Row>& rows,
+                   Publishers publishers)
+    : dice_(dice), settings_(std::move(settings)), publishers_(std::move(publishers)), key_(signing_key(1)) {
+  truth_.emplace(1, Chronicle(schema, rows));
+  StoreBuilder builder(schema);
+  for (const Row& row : rows) builder.add(row);
+  checkpoints_.push_back(builder.finish());
+  for (auto& station : stations_) station = start_station({});
+}
+
+std::unique_ptr<Station> Exchange::start_station(Time at) {
+  auto station = std::make_unique<Station>(dice_.fork(), lineage(), key_, settings_, checkpoints_.front());
+  station->troubles.paused_until = at;
+  return station;
+}
+
+void Exchange::restart(bool sender, Time back_at) {
+  stations_[(sender_ + (sender ? 0 : 1 + dice_.below(2))) % stations_.size()] = start_station(back_at);
+}
+
+void Exchange::restore(Time back_at) {
+  checkpoints_.erase(checkpoints_.begin() + 1, checkpoints_.end());
+  const Store& backup = checkpoints_.front();
+  Chronicle fork = chronicle();
+  fork.rewind(backup.version(), backup.schema());
+  truth_.emplace(lineage() + 1, std::move(fork));
+  log_.clear();
+  next_schema_.reset();
+  epoch_ = 0;
+  heard_ = backup.version();
+  for (auto& station : stations_) station = start_station(back_at);
+}
+
+void Exchange::rotate_key() {
+  key_ = signing_key(key_.serial + 1);
+  for (auto& station : stations_) station->broadcaster().change_key(key_);
+}
+
+std::vector<Bytes> Exchange::step(Time now) {
+  std::vector<Bytes> air;
+  const std::size_t first = dice_.below(stations_.size());
+  for (std::size_t turn = 0; turn < stations_.size(); ++turn) {
+    const std::size_t index = (first + turn) % stations_.size();
+    Station& station = *stations_[index];
+    if (now < station.troubles.paused_until) continue;
+    transmit(station, now, air);  // First, so that a deposed sender wakes before it learns the news.
+    if (now >= std::max(station.troubles.paused_until, station.troubles.cut_from_log_until))
+      follow_log(index, now);
+  }
+  check_rate(air, now);
+  // No sender can take back what it had already handed on, so this one batch is outside the rate.
+  while (!held_.empty() && held_.begin()->first <= now)
+    air.push_back(std::move(held_.extract(held_.begin()).mapped()));
+  listen(air, now);
+  return air;
+}
+
+void Exchange::follow_log(std::size_t index, Time now) {
+  Station& station = *stations_[index];
+  const bool unheard = now < station.troubles.cut_from_air_until;
+  if (station.epoch != 0 &&
+      (station.epoch != epoch_ || (unheard && now - unheard_since_ > kUnheardTimeout))) {
+    station.broadcaster().stand_down();
+    station.epoch = 0;
+  }
+  while (station.store().version() < chronicle().head())
+    station.apply(log_.at(station.store().version() + 1), now);
+  if (station.epoch == 0 && !unheard && now - last_sign_of_life_ > kTakeoverTimeout) take_over(index, now);
+  if (station.epoch != 0 && now >= next_commit_) commit(station, now);
+}
+
+void Exchange::take_over(std::size_t index, Time now) {
+  Station& station = *stations_[index];
+  sender_ = index;
+  station.epoch = ++epoch_;
+  ++takeovers_;
+  next_commit_ = now;
+  // What the servers know to have been heard lags a little.
+  station.broadcaster().take_over(epoch_, heard_ - std::min<Version>(heard_, dice_.below(4)),
+                                  station.clock(now));
+}
+
+void Exchange::commit(Station& station, Time now) {
+  Chronicle& history = truth_.rbegin()->second;
+  LogEntry entry{.commit = {.version = history.head() + 1, .time = kBeginning + now + 1ns},
+                 .schema = std::exchange(next_schema_, std::nullopt)};
+  entry.commit.mark = station.broadcaster().wants_mark(entry.commit.time);
+  Batch batch = publishers_(history);
+  Planner planner(station.store());
+  planner.add(batch);
+  const Plan plan = planner.plan();
+  entry.commit.changes = encode_changes(history.schema(), plan.changes, plan.previous);
+  if (entry.commit.changes.size() > station.broadcaster().report_room()) {
+    entry.commit.changes.clear();
+    batch = {};
+  }
+  if (entry.schema) history.extend_schema(*entry.schema);
+  entry.commit.schema_version = history.schema().version;
+  history.commit(batch, {entry.commit.time, entry.commit.mark});
+  station.apply(log_[history.head()] = std::move(entry), now);
+
+  last_sign_of_life_ = now;
+  next_commit_ = now + station.broadcaster().report_interval();
+  if (kBeginning + now - history.moment(checkpoints_.back().version()).time < kCheckpointInterval) return;
+  checkpoints_.push_back(station.store());
+  if (checkpoints_.size() > 2) checkpoints_.pop_front();
+}
+
+void Exchange::transmit(Station& station, Time now, std::vector<Bytes>& air) {
+  std::vector<Bytes> datagrams;
+  station.poll(now, datagrams);
+  if (datagrams.empty() || now < station.troubles.cut_from_air_until) return;
+  unheard_since_ = now;
+  if (midway_pause_ == Duration{}) {
+    std::ranges::move(datagrams, back_inserter(air));
+    return;
+  }
+  station.troubles.paused_until = now + std::exchange(midway_pause_, {});
+  for (Bytes& datagram : datagrams) held_.emplace(station.troubles.paused_until, std::move(datagram));
+}
+
+void Exchange::listen(const std::vector<Bytes>& air, Time now) {
+  for (const Bytes& datagram : air) {
+    const auto block = tap_.hear(datagram, now);
+    for (auto& station : stations_) {
+      if (block && station->epoch == 0 && now >= station->troubles.paused_until) {
+        station->broadcaster().overheard(*block, station->clock(now));
+      }
+    }
+  }
+  while (tap_.lineage() == lineage() && tap_.has_report(heard_ + 1)) ++heard_;
+  if (heard_ == chronicle().head()) return;
+  require(kBeginning + now - chronicle().moment(heard_ + 1).time <= kOnAirDeadline,
+          "P1: version {} is not on air after 10 s", heard_ + 1);
+}
+
+void Exchange::check_rate(const std::vector<Bytes>& air, Time now) {
+  for (const Bytes& datagram : air) {
+    require(air_bytes(datagram) <= settings_.max_packet_bytes, "a packet has {} bytes", air_bytes(datagram));
+    last_second_.emplace_back(now, air_bytes(datagram));
+    last_second_bytes_ += air_bytes(datagram);
+  }
+  for (; !last_second_.empty() && now - last_second_.front().first >= 1s; last_second_.pop_front()) {
+    last_second_bytes_ -= last_second_.front().second;
+  }
+  require(last_second_bytes_ * 8 <= settings_.rate_bits_per_second,
+          "{} bits in one second pass the rate of {}", last_second_bytes_ * 8,
+          settings_.rate_bits_per_second);
+}
+
+}  // namespace kestrel::lab::simulate

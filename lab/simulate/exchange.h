@@ -1,0 +1,73 @@
+// The sending side: shipped cores on three stations, around a model of the log and of takeover.
+#pragma once
+
+#include "lab/simulate/station.h"
+#include "lab/simulate/tap.h"
+#include "lab/simulate/truth.h"
+
+namespace kestrel::lab::simulate {
+
+class Exchange {
+ public:
+  /// Asked once for each version. A batch that the air has no room for is refused whole.
+  using Publishers = std::function<Batch(const Chronicle&)>;
+
+  Exchange(Dice dice, AirSettings settings, const Schema& schema, const std::vector<Row>& rows,
+           Publishers publishers);
+
+  /// Gives what goes on air at `now`. Throws Violation if that passes the rate, or a report is overdue.
+  std::vector<Bytes> step(Time now);
+
+  /// Those of the station that last took over.
+  Troubles& senders_troubles() { return stations_[sender_]->troubles; }
+  /// Stops the sender between taking its next datagrams and sending them.
+  void pause_sender_midway(Duration length) { midway_pause_ = length; }
+  /// Replaces the sender, or a standby, with one that starts from a checkpoint.
+  void restart(bool sender, Time back_at);
+  /// Starts a new lineage from a checkpoint.
+  void restore(Time back_at);
+  void extend_schema(Schema schema) { next_schema_ = std::move(schema); }
+  void rotate_key();
+
+  [[nodiscard]] const Truth& truth() const { return truth_; }
+  [[nodiscard]] const Chronicle& chronicle() const { return truth_.rbegin()->second; }
+  [[nodiscard]] Lineage lineage() const { return truth_.rbegin()->first; }
+  [[nodiscard]] const Tap& tap() const { return tap_; }
+  [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
+
+ private:
+  std::unique_ptr<Station> start_station(Time at);
+  void follow_log(std::size_t index, Time now);
+  void take_over(std::size_t index, Time now);
+  void commit(Station& station, Time now);
+  void transmit(Station& station, Time now, std::vector<Bytes>& air);
+  void listen(const std::vector<Bytes>& air, Time now);
+  void check_rate(const std::vector<Bytes>& air, Time now);
+
+  Dice dice_;
+  AirSettings settings_;
+  Publishers publishers_;
+  Truth truth_;
+  SigningKey key_;
+  std::optional<Schema> next_schema_;
+
+  std::map<Version, LogEntry> log_;
+  std::deque<Store> checkpoints_;  ///< The last two.
+  Epoch epoch_ = 0;
+  Time last_sign_of_life_ = -1s;
+  Time next_commit_{};
+  Time unheard_since_{};
+  std::uint64_t takeovers_ = 0;
+
+  std::array<std::unique_ptr<Station>, 3> stations_;
+  std::size_t sender_ = 0;
+  Duration midway_pause_{};
+  std::multimap<Time, Bytes> held_;
+
+  Tap tap_;
+  Version heard_ = 0;
+  std::deque<std::pair<Time, std::size_t>> last_second_;
+  std::size_t last_second_bytes_ = 0;
+};
+
+}  // namespace kestrel::lab::simulate

@@ -1,0 +1,249 @@
+// Faults that users of other multicast feeds have met. Each answer here is also audited against every
+// promise.
+#include <gmock/gmock.h>
+#include <isa-l/crc.h>
+
+#include "lab/simulate/story.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+constexpr std::optional<Duration> kLost;
+constexpr std::optional<Duration> kOnTime = 0s;
+
+Version report_version(const Frame& frame) {
+  const auto* report = std::get_if<ReportFrame>(&frame);
+  return report != nullptr ? report->version : 0;
+}
+
+class ColdTerminal : public testing::Test, public Story {};
+
+class WarmTerminal : public testing::Test, public Story {
+ public:
+  void SetUp() override { await_answer(15s); }
+
+  [[nodiscard]] Version head() const { return exchange.chronicle().head(); }
+
+  /// The place in the standing read of a key that is listed now.
+  std::size_t listed_key() {
+    const CoreAnswer answer = await_answer(1s);
+    return std::ranges::find_if(answer.records, [](const auto& record) { return record.has_value(); }) -
+           answer.records.begin();
+  }
+
+  void run_until_heard(Version version) {
+    while (!exchange.tap().has_report(version)) run(kStep);
+  }
+};
+
+TEST_F(WarmTerminal, ServesNothingUntilEveryMissedVersionIsCovered) {
+  const Version base = head();
+  fate = [&](const Frame& frame) -> std::optional<Duration> {
+    if (report_version(frame) == base + 4) return 800ms;
+    return report_version(frame) == base + 3 ? 300ms : 0ms;
+  };
+  run_until_heard(base + 5);
+  EXPECT_EQ(run(600ms), 0);
+  EXPECT_EQ(condition(), Condition::kGap);
+  EXPECT_GT(await_answer(300ms).version, base + 5);
+  EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
+}
+
+TEST_F(ColdTerminal, JoinsAtEveryPacketOffsetOfACycle) {
+  run(20s);
+  std::size_t joins = 0;
+  for (std::size_t offset = 0; aired[offset].first < 7s; ++offset) {
+    if (aired[offset].first < 2s) continue;
+    Desk joiner({offset, 0}, exchange.truth(), desk_settings(kCacheBytes, {}), {}, aired[offset].first);
+    const ReadId its_read = joiner.open(query);
+    EXPECT_TRUE(std::ranges::any_of(std::span(aired).subspan(offset),
+                                    [&](const auto& packet) {
+                                      joiner.receive(packet.second, packet.first);
+                                      joiner.advance(packet.first);
+                                      return std::holds_alternative<CoreAnswer>(
+                                          joiner.ask(its_read, packet.first));
+                                    }))
+        << "joining at packet " << offset;
+    ++joins;
+  }
+  EXPECT_GT(joins, 100);
+}
+
+TEST_F(ColdTerminal, TakesChangesBeforeTheirPagesAndPagesBeforeTheirChanges) {
+  for (const auto& [pages_late, reports_late] : {std::pair{300ms, 0ms}, {0ms, 900ms}}) {
+    fate = [pages = pages_late, reports = reports_late](const Frame& frame) -> std::optional<Duration> {
+      return std::holds_alternative<PageFrame>(frame) || std::holds_alternative<RowsFrame>(frame) ? pages
+                                                                                                  : reports;
+    };
+    desk.restart(Disk::kEmpty, now);
+    reopen();
+    EXPECT_GT(run(20s), 0);
+  }
+}
+
+TEST_F(WarmTerminal, IgnoresOldPagesAfterNewerChanges) {
+  fate = [](const Frame& frame) -> std::optional<Duration> {
+    return std::holds_alternative<PageFrame>(frame) ? 8s : 0s;
+  };
+  run(10s);
+  EXPECT_EQ(run(10s), 10s / kStep);
+}
+
+TEST_F(WarmTerminal, ARecordDeletedWhileDeafIsAbsentAfterARestartFromTheSavedCache) {
+  updates_per_version = 0;
+  const std::size_t place = listed_key();
+  deaf = true;
+  next_batch.commands.push_back({Command::Kind::kDelete, query.keys[place]});
+  run(5s);
+  desk.save_cache();
+  desk.restart(Disk::kCurrent, now);
+  reopen();
+  deaf = false;
+  EXPECT_FALSE(await_answer(15s).records[place]);
+}
+
+TEST_F(WarmTerminal, NoticesTheLossOfTheLastUpdateBeforeAQuietSpell) {
+  updates_per_version = 0;
+  const std::size_t place = listed_key();
+  const Version last = head() + 1;
+  next_batch.commands.push_back({Command::Kind::kDelete, query.keys[place]});
+  fate = [&](const Frame& frame) { return report_version(frame) == last ? kLost : kOnTime; };
+  run_until_heard(last + 1);
+  EXPECT_EQ(condition(), Condition::kGap);
+  EXPECT_FALSE(await_answer(15s).records[place]);
+}
+
+TEST_F(WarmTerminal, CarriesOnWhenAPausedOldSenderWakes) {
+  exchange.pause_sender_midway(3s);
+  run(1s);
+  EXPECT_EQ(run(5s), 5s / kStep);
+  EXPECT_EQ(exchange.takeovers(), 2);
+  EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
+  std::map<std::pair<BlockId, int>, Bytes> by_id;
+  for (const auto& [time, datagram] : aired) {
+    const auto packet = std::get<AirPacket>(read_packet(datagram));
+    EXPECT_EQ(by_id.try_emplace({packet.block, packet.index}, datagram).first->second, datagram);
+  }
+}
+
+TEST_F(WarmTerminal, SendersStayWithinTheRateThroughPausesAndCuts) {
+  exchange.senders_troubles().paused_until = now + 150ms;  // Too short for a takeover.
+  EXPECT_NO_THROW(run(3s));
+  EXPECT_EQ(exchange.takeovers(), 1);
+  exchange.senders_troubles().cut_from_log_until = now + 5s;
+  EXPECT_NO_THROW(run(7s));
+  EXPECT_EQ(exchange.takeovers(), 2);
+  EXPECT_EQ(condition(), Condition::kLive);
+}
+
+TEST_F(WarmTerminal, IgnoresAndReportsAnotherFeedWithHigherVersions) {
+  Bytes payload;
+  write_frame(payload, ReportFrame{.version = 1'000'000});
+  BlockEncoder other(kFeed + 1, signing_key(1), 1500);
+  in_flight.emplace(now, other.encode({.lineage = 9, .with_certificate = true}, payload, 0).front());
+  EXPECT_EQ(run(1s), 1s / kStep);
+  EXPECT_EQ(desk.status(now).receiver.other_feed, 1);
+}
+
+TEST_F(WarmTerminal, PacketsQueuedThroughThreeCyclesDoNotPassAsFresh) {
+  const Time paused_at = now;
+  paused = true;
+  run(3 * exchange.tap().cycle());
+  for (const auto& [arrival, datagram] : std::exchange(in_flight, {})) {
+    if (arrival > paused_at + 2s) break;  // The socket overflowed.
+    desk.receive(datagram, arrival);
+    EXPECT_TRUE(std::holds_alternative<Pending>(desk.ask(read, now)));
+  }
+  paused = false;
+  EXPECT_LT(await_answer(15s).age, 1s);
+}
+
+TEST_F(WarmTerminal, RecoversUnaidedFromABlackoutLongerThanAllHistory) {
+  deaf = true;
+  run(1s);
+  EXPECT_EQ(run(200s), 0);
+  EXPECT_EQ(condition(), Condition::kNoSignal);
+  deaf = false;
+  EXPECT_LT(await_answer(15s).age, 1s);
+}
+
+TEST_F(ColdTerminal, LosingEachKindOfFrameCostsABoundedWait) {
+  for (std::size_t kind = 0; kind < std::variant_size_v<Frame>; ++kind) {
+    fate = [&, until = now + 6s](const Frame& frame) {
+      return frame.index() == kind && now < until ? kLost : kOnTime;
+    };
+    desk.restart(Disk::kEmpty, now);
+    reopen();
+    EXPECT_NO_THROW(await_answer(6s + 10s)) << "frame kind " << kind + 1;
+  }
+}
+
+TEST_F(ColdTerminal, TellsSilenceAnUnknownFormatAWrongKeyAndAnotherFeedApart) {
+  const auto condition_after = [&](const std::function<std::vector<Bytes>()>& packets) {
+    desk.restart(Disk::kEmpty, now);
+    reopen();
+    for (int turn = 0; turn < 60; ++turn) {
+      for (Bytes& packet : packets()) in_flight.emplace(now, std::move(packet));
+      run(100ms);
+    }
+    return condition();
+  };
+  deaf = true;
+  BlockEncoder wrong_key(kFeed, certify(KeySeed{9}, kFeed, KeySeed{8}, 1), 1500);
+  BlockEncoder other_feed(kFeed + 1, signing_key(1), 1500);
+  Bytes future(100, kAirFormat + 1);
+  const std::uint32_t checksum = ~crc32_iscsi(future.data() + 4, 96, ~0U);
+  std::memcpy(future.data(), &checksum, sizeof checksum);
+  EXPECT_EQ(condition_after([] { return std::vector<Bytes>{}; }), Condition::kNoSignal);
+  EXPECT_EQ(condition_after([&] { return std::vector<Bytes>{future}; }), Condition::kUnknownFormat);
+  EXPECT_EQ(condition_after([&] { return wrong_key.encode({.with_certificate = true}, {}, 0); }),
+            Condition::kWrongKey);
+  EXPECT_EQ(condition_after([&] { return other_feed.encode({}, {}, 0); }), Condition::kOtherFeed);
+}
+
+class DriftingTerminal : public testing::TestWithParam<double>, public Story {};
+
+// To keep the test short, the whole world sleeps between visits. The clocks do not.
+TEST_P(DriftingTerminal, IsNeitherStaleNorFooledAfterNinetyDays) {
+  desk.clocks.drift = GetParam();
+  while (now < 90 * 24h) {
+    ASSERT_LT(await_answer(15s).age, 1s) << "on day " << now / 24h;
+    run(2s);
+    while (!exchange.tap().has_report(exchange.chronicle().head())) run(kStep);
+    now += 12h;
+  }
+  run(10s);
+  desk.restart(Disk::kCurrent, now);  // The wall clock is now 13 minutes out.
+  reopen();
+  EXPECT_LT(await_answer(15s).age, 1s);
+  fate = [](const Frame&) { return 30s; };
+  run(1s);
+  EXPECT_EQ(run(40s), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(AHundredPartsPerMillion, DriftingTerminal, testing::Values(1e-4, -1e-4));
+
+TEST_F(WarmTerminal, NeverMixesHistoriesAcrossARestore) {
+  run(20s);
+  desk.save_cache();
+  exchange.restore(now + 1s);
+  run(2s);
+  EXPECT_EQ(await_answer(15s).lineage, 2);
+  run(20s);
+  desk.restart(Disk::kOld, now);  // As one that was switched off throughout, with its cache from before.
+  reopen();
+  EXPECT_EQ(await_answer(15s).lineage, 2);
+}
+
+TEST_F(ColdTerminal, ShowsItsProgressAndTheExpectedWait) {
+  fate = [](const Frame& frame) { return frame.index() == 1 || frame.index() == 2 ? kLost : kOnTime; };
+  run(5s);
+  const Pending pending = std::get<Pending>(outcome);
+  EXPECT_EQ(pending.condition, Condition::kCollecting);
+  EXPECT_EQ(pending.records_held, 0);
+  EXPECT_EQ(pending.records_wanted, query.keys.size());
+  EXPECT_GT(pending.expected_wait, 0s);
+}
+
+}  // namespace
+}  // namespace kestrel::lab::simulate

@@ -1,0 +1,61 @@
+#include "lab/simulate/line.h"
+
+#include "wire/packet.h"
+
+namespace kestrel::lab::simulate {
+
+Weather Weather::draw(Dice& dice) {
+  return {.loss = dice.pick({0.0, 0.01, 0.01, 0.05, 0.15}),
+          .burst_loss = dice.maybe(0.003, 0.1),
+          .burst_length = dice.span(2ms, 400ms),
+          .reordered = dice.maybe(0.001, 0.2),
+          .duplicated = dice.maybe(0.001, 0.2),
+          .corrupted = dice.maybe(0.001, 0.02),
+          .forged = dice.maybe(0.0002, 0.005)};
+}
+
+void AirLine::carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight) {
+  for (const Bytes& datagram : air) {
+    if (loses(now)) continue;
+    const Duration late = dice_.chance(weather_.reordered) ? dice_.span(1ms, 500ms) : 0ms;
+    in_flight.emplace(now + delay_ + late, maltreated(datagram));
+    if (dice_.chance(weather_.duplicated)) in_flight.emplace(now + delay_ + dice_.span(1ms, 15s), datagram);
+  }
+}
+
+void AirLine::fade(Time until, double loss) {
+  fade_end_ = until;
+  fade_loss_ = loss;
+}
+
+void AirLine::clear_up(double loss) {
+  weather_ = {.loss = loss};
+  burst_end_ = fade_end_ = {};
+}
+
+bool AirLine::loses(Time now) {
+  while (weather_.burst_loss > 0 && now >= burst_end_) {
+    burst_start_ =
+        burst_end_ + from_seconds(dice_.exponential(seconds(weather_.burst_length) / weather_.burst_loss));
+    burst_end_ = burst_start_ + from_seconds(dice_.exponential(seconds(weather_.burst_length)));
+  }
+  return (now >= burst_start_ && now < burst_end_) || (now < fade_end_ && dice_.chance(fade_loss_)) ||
+         dice_.chance(weather_.loss);
+}
+
+Bytes AirLine::maltreated(Bytes datagram) {
+  const auto flip_a_bit = [&](Bytes& bytes) { bytes[dice_.below(bytes.size())] ^= 1U << dice_.below(8); };
+  if (dice_.chance(weather_.forged)) {
+    AirPacket packet = std::get<AirPacket>(read_packet(datagram));
+    Bytes shard(packet.shard.begin(), packet.shard.end());
+    flip_a_bit(shard);
+    packet.shard = shard;
+    if (dice_.chance(0.3)) packet.block ^= BlockId{1} << dice_.below(57);
+    return write_packet(packet);
+  }
+  if (dice_.chance(weather_.corrupted / 2)) flip_a_bit(datagram);
+  if (dice_.chance(weather_.corrupted / 2)) datagram.resize(dice_.below(datagram.size()));
+  return datagram;
+}
+
+}  // namespace kestrel::lab::simulate

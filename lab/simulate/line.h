@@ -1,0 +1,48 @@
+// The way from the sender to one terminal.
+#pragma once
+
+#include <map>
+
+#include "lab/simulate/world.h"
+
+namespace kestrel::lab::simulate {
+
+struct Weather {
+  double loss = 0;
+  double burst_loss = 0;  ///< The share of time spent in bursts, which lose everything.
+  Duration burst_length = 10ms;
+  double reordered = 0;
+  double duplicated = 0;
+  double corrupted = 0;
+  double forged = 0;  ///< Altered, with the checksum mended.
+
+  static Weather draw(Dice& dice);
+};
+
+using InFlight = std::multimap<Time, Bytes>;
+
+class AirLine {
+ public:
+  AirLine(Dice dice, Duration delay, const Weather& weather)
+      : dice_(dice), delay_(delay), weather_(weather) {}
+
+  /// Adds what survives, by its time of arrival.
+  void carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight);
+
+  void fade(Time until, double loss);
+  void clear_up(double loss);
+
+ private:
+  bool loses(Time now);
+  Bytes maltreated(Bytes datagram);
+
+  Dice dice_;
+  Duration delay_;
+  Weather weather_;
+  Time burst_start_{};
+  Time burst_end_{};
+  Time fade_end_{};
+  double fade_loss_ = 0;
+};
+
+}  // namespace kestrel::lab::simulate

@@ -1,0 +1,119 @@
+#include "lab/simulate/site.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+DeskClocks draw_clocks(Dice& dice) {
+  return {.drift = dice.pick({0.0, 1e-4, -1e-4}), .wall_error = dice.up_to(3s) - 1500ms};
+}
+
+}  // namespace
+
+Site::Site(Dice dice, const Truth& truth, const Traffic& traffic, std::size_t cache_bytes, Tally& tally)
+    : dice_(dice),
+      tally_(tally),
+      desk_{dice_.fork(),
+            truth,
+            desk_settings(cache_bytes, dice_.pick<Duration>({0ms, 270ms})),
+            draw_clocks(dice_),
+            {}},
+      trader_(dice_.fork(), desk_, traffic, tally),
+      between_mishaps_(dice_.span(3s, 60s)),
+      socket_packets_(dice_.count(100, 10'000)) {
+  const Duration delay = desk_.settings().link_delay;
+  lines_.push_back({dice_.fork(), delay, Weather::draw(dice_)});
+  if (dice_.chance(0.2)) lines_.push_back({dice_.fork(), delay + dice_.up_to(400ms), Weather::draw(dice_)});
+}
+
+void Site::step(const std::vector<Bytes>& air, Time now) {
+  for (AirLine& line : lines_) line.carry(air, now, in_flight_);
+  keep_for_replay(air, now);
+  while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
+    auto arrived = in_flight_.extract(in_flight_.begin());
+    if (!restart_with_ && socket_.size() < socket_packets_)
+      socket_.emplace_back(arrived.key(), std::move(arrived.mapped()));
+  }
+  if (now < paused_until_ || now < next_turn_) return;
+  next_turn_ = now + dice_.up_to(30ms);
+  if (restart_with_) restart(now);
+  if (healed_ && !std::exchange(insisted_, true)) trader_.insist(now);
+  // A caller may get in ahead of the socket or the timers, after a pause too.
+  if (dice_.chance(0.3)) trader_.follow_up(now);
+  for (; !socket_.empty(); socket_.pop_front()) {
+    desk_.receive(socket_.front().second, socket_.front().first);
+    if (dice_.chance(0.05)) trader_.follow_up(now);
+  }
+  desk_.advance(now);
+  trader_.follow_up(now);
+}
+
+void Site::keep_for_replay(const std::vector<Bytes>& air, Time now) {
+  if (now >= taping_until_) return;
+  for (const Bytes& datagram : air) in_flight_.emplace(now + replay_delay_, datagram);
+}
+
+void Site::stir(const Schema& schema, Time now, Duration step, const Narrator& tell) {
+  if (now < paused_until_ || restart_with_) return;
+  trader_.browse(schema, now, step);
+  if (dice_.happens(step, between_mishaps_)) start_mishap(now, tell);
+}
+
+void Site::start_mishap(Time now, const Narrator& tell) {
+  const Duration length = dice_.span(100ms, 25s);
+  const std::string lasting = fmt::format("{:.2f} s", seconds(length));
+  const std::size_t draw = dice_.below(10);
+  if (draw < 4) {
+    const double loss = dice_.pick({1.0, 1.0, 0.5, 0.2});
+    lines_[dice_.below(lines_.size())].fade(now + length, loss);
+    tell("fades", fmt::format("{}, loss {}", lasting, loss));
+  } else if (draw == 4) {
+    paused_until_ = now + length;
+    tell("terminal pauses", lasting);
+  } else if (draw == 5) {
+    taping_until_ = now + dice_.span(500ms, 10s);
+    replay_delay_ = 1s + 2 * length;
+    tell("replays", fmt::format("{:.2f} s late", seconds(replay_delay_)));
+  } else if (draw == 6) {
+    desk_.clocks.wall_error += dice_.pick({1, -1}) * dice_.span(1s, 10h);
+    tell("wall clock steps", "");
+  } else if (draw == 7) {
+    desk_.save_cache();
+    tell("caches saved", "");
+  } else {
+    switch_off(now + length / 2, tell);
+  }
+}
+
+void Site::switch_off(Time until, const Narrator& tell) {
+  const bool saves = dice_.chance(0.6);
+  if (saves) desk_.save_cache();
+  restart_with_ = dice_.pick({Disk::kCurrent, Disk::kCurrent, Disk::kOld, Disk::kEmpty});
+  paused_until_ = until;
+  socket_.clear();
+  trader_.forget();
+  tell("terminal restarts",
+       fmt::format("until {:.3f}, {} disk{}", seconds(until),
+                   std::array{"current", "old", "empty"}.at(static_cast<std::size_t>(*restart_with_)),
+                   saves ? ", cache saved" : ""));
+}
+
+void Site::restart(Time now) {
+  const CoreStatus last = desk_.status(now);
+  tally_["gaps"] += last.gaps;
+  tally_["gaps abandoned"] += last.gaps_abandoned;
+  tally_["pages revalidated"] += last.pages_revalidated;
+  desk_.restart_within_bound(*std::exchange(restart_with_, std::nullopt), now);
+}
+
+void Site::heal(double loss, Time now) {
+  for (AirLine& line : lines_) line.clear_up(loss);
+  paused_until_ = taping_until_ = now;
+  socket_packets_ = SIZE_MAX;
+  healed_ = true;
+}
+
+std::optional<std::string> Site::unfinished(Time now) {
+  return insisted_ ? trader_.unfinished(now) : "not yet asked";
+}
+
+}  // namespace kestrel::lab::simulate

@@ -1,0 +1,51 @@
+// A desk with its lines, its socket and its trader, and the mishaps that befall them.
+#pragma once
+
+#include <deque>
+
+#include "lab/simulate/line.h"
+#include "lab/simulate/trader.h"
+
+namespace kestrel::lab::simulate {
+
+/// Tells of one event in a run.
+using Narrator = std::function<void(const std::string& kind, const std::string& detail)>;
+
+class Site {
+ public:
+  Site(Dice dice, const Truth& truth, const Traffic& traffic, std::size_t cache_bytes, Tally& tally);
+
+  void step(const std::vector<Bytes>& air, Time now);
+  /// Starts reads, and now and then a mishap.
+  void stir(const Schema& schema, Time now, Duration step, const Narrator& tell);
+  /// Ends every trouble but the loss that the link is designed for, and insists on answers.
+  void heal(double loss, Time now);
+
+  std::optional<std::string> unfinished(Time now);
+  [[nodiscard]] CoreStatus status(Time now) const { return desk_.status(now); }
+
+ private:
+  void start_mishap(Time now, const Narrator& tell);
+  void switch_off(Time until, const Narrator& tell);
+  void restart(Time now);
+  void keep_for_replay(const std::vector<Bytes>& air, Time now);
+
+  Dice dice_;
+  Tally& tally_;
+  Desk desk_;
+  Trader trader_;
+  std::vector<AirLine> lines_;
+  Duration between_mishaps_;
+  InFlight in_flight_;
+  std::deque<std::pair<Time, Bytes>> socket_;
+  std::size_t socket_packets_;
+  Time paused_until_{};
+  std::optional<Disk> restart_with_;
+  Time next_turn_{};
+  Time taping_until_{};
+  Duration replay_delay_{};
+  bool healed_ = false;
+  bool insisted_ = false;
+};
+
+}  // namespace kestrel::lab::simulate

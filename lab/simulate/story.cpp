@@ -1,0 +1,67 @@
+#include "lab/simulate/story.h"
+
+namespace kestrel::lab::simulate {
+
+Story::Story()
+    : traffic({3, 0}, kRecords),
+      exchange({3, 1}, {.rate_bits_per_second = 400'000, .terminal_cache_bytes = kCacheBytes},
+               traffic.first_schema(), traffic.first_rows(),
+               [this](const Chronicle& chronicle) {
+                 Batch batch = std::exchange(next_batch, {});
+                 traffic.add_updates(chronicle, updates_per_version, batch);
+                 return batch;
+               }),
+      desk({3, 2}, exchange.truth(), desk_settings(kCacheBytes, {}), {}, {}) {
+  for (std::size_t number = 0; number < 2 * kRecords; number += 12) query.keys.push_back(traffic.key(number));
+  reopen();
+}
+
+std::size_t Story::run(Duration length) {
+  std::size_t answers = 0;
+  for (const Time end = now + length; now < end;) {
+    step();
+    if (!paused && std::holds_alternative<CoreAnswer>(outcome)) ++answers;
+  }
+  return answers;
+}
+
+CoreAnswer Story::await_answer(Duration patience) {
+  for (const Time end = now + patience; run(kStep) == 0;) {
+    require(now < end, "no answer after {} s: {}", seconds(patience), std::get<Pending>(outcome).reason);
+  }
+  return std::get<CoreAnswer>(outcome);
+}
+
+void Story::step() {
+  now += kStep;
+  for (Bytes& datagram : exchange.step(now)) {
+    carry(datagram);
+    aired.emplace_back(now, std::move(datagram));
+  }
+  if (paused) return;
+  while (!in_flight.empty() && in_flight.begin()->first <= now) {
+    const auto arrived = in_flight.extract(in_flight.begin());
+    desk.receive(arrived.mapped(), arrived.key());
+  }
+  desk.advance(now);
+  outcome = desk.ask(read, now);
+}
+
+void Story::carry(const Bytes& datagram) {
+  const auto block = tap_.hear(datagram, now);
+  if (deaf) return;
+  if (!fate) in_flight.emplace(now, datagram);
+  if (!fate || !block) return;
+  BlockLabel label = block->label;
+  label.epoch += 1000;  // Keeps these blocks' ids apart from the sender's own.
+  for (Reader payload(block->payload); !payload.done();) {
+    const auto frame = read_frame(payload);
+    const auto delay = frame ? fate(*frame) : std::nullopt;
+    if (!frame || !delay) continue;
+    Bytes alone;
+    write_frame(alone, *frame);
+    for (Bytes& packet : encoder_.encode(label, alone, 0)) in_flight.emplace(now + *delay, std::move(packet));
+  }
+}
+
+}  // namespace kestrel::lab::simulate

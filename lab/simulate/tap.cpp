@@ -1,0 +1,35 @@
+#include "lab/simulate/tap.h"
+
+namespace kestrel::lab::simulate {
+
+std::optional<Block> Tap::hear(ByteView datagram, Time now) {
+  const auto block = receiver_.receive(datagram, Instant(now));
+  if (!block || block->label.lineage < lineage_) return block;
+  receiver_.expire(Instant(now));
+  if (block->label.lineage > lineage_) {
+    lineage_ = block->label.lineage;
+    parts_.clear();
+    whole_.clear();
+    beacon_version_ = 0;
+  }
+  last_block_ = now;
+  for (Reader payload(block->payload); !payload.done();) {
+    if (const auto frame = read_frame(payload)) note(*frame);
+  }
+  return block;
+}
+
+void Tap::note(const Frame& frame) {
+  if (const auto* report = std::get_if<ReportFrame>(&frame)) {
+    auto& parts = parts_[report->version];
+    parts.insert(report->part);
+    if (parts.size() == report->parts) whole_.insert(report->version);
+  }
+  if (const auto* beacon = std::get_if<BeaconFrame>(&frame);
+      beacon != nullptr && beacon->version >= beacon_version_) {
+    beacon_version_ = beacon->version;
+    cycle_ = beacon->cycle;
+  }
+}
+
+}  // namespace kestrel::lab::simulate

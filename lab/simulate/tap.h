@@ -1,0 +1,41 @@
+// A listener that keeps only what the checks need to know about the air.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "lab/simulate/world.h"
+#include "wire/block_receiver.h"
+#include "wire/frames.h"
+
+namespace kestrel::lab::simulate {
+
+class Tap {
+ public:
+  explicit Tap(std::uint32_t least_key_serial = 0)
+      : receiver_(kFeed, public_key_of(kRootSeed), least_key_serial) {}
+
+  std::optional<Block> hear(ByteView datagram, Time now);
+
+  [[nodiscard]] Lineage lineage() const { return lineage_; }
+  /// Whether every part of this version's report has come, in the highest lineage heard.
+  [[nodiscard]] bool has_report(Version version) const { return whole_.contains(version); }
+  [[nodiscard]] Version newest_report() const { return whole_.empty() ? 0 : *whole_.rbegin(); }
+  [[nodiscard]] Time last_block() const { return last_block_; }
+  /// As the newest beacon announced it.
+  [[nodiscard]] Duration cycle() const { return cycle_; }
+
+ private:
+  void note(const Frame& frame);
+
+  BlockReceiver receiver_;
+  Lineage lineage_ = 0;
+  std::map<Version, std::set<std::uint32_t>> parts_;
+  std::set<Version> whole_;
+  Time last_block_{};
+  Version beacon_version_ = 0;
+  Duration cycle_{};
+};
+
+}  // namespace kestrel::lab::simulate

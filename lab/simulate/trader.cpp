@@ -1,0 +1,118 @@
+#include "lab/simulate/trader.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+constexpr std::size_t kMostErrands = 5;
+/// A pin may still die of the faults just healed, and the next of a restart's lack of history.
+constexpr std::size_t kMostLateAborts = kMostErrands + 2;
+constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix answers", "pinned answers"};
+
+}  // namespace
+
+void Trader::browse(const Schema& schema, Time now, Duration step) {
+  if (!dice_.happens(step, 1500ms)) return;
+  if (errands_.size() < kMostErrands) {
+    errands_.push_back(
+        plan(dice_.pick({Kind::kDeclared, Kind::kDeclared, Kind::kPrefix, Kind::kPinned}), schema, now));
+  } else if (dice_.chance(0.2)) {
+    errands_.front().steps = 0;  // Gives up, in whatever state the read is.
+  }
+}
+
+Trader::Errand Trader::plan(Kind kind, const Schema& schema, Time now) {
+  Errand errand{.kind = kind, .query = draw_query(kind, schema), .steps = dice_.count(1, 60)};
+  if (kind != Kind::kPinned) return errand;
+  errand.steps = 2 + dice_.below(3);
+  errand.query.pin =
+      desk_.pin(dice_.chance(0.3) ? std::optional(kBeginning + now + dice_.up_to(10s) - 3s) : std::nullopt);
+  return errand;
+}
+
+Query Trader::draw_query(Kind kind, const Schema& schema) {
+  // Small enough that no cache may refuse all the errands together.
+  const std::size_t most =
+      std::clamp<std::size_t>(desk_.settings().cache_bytes / 40 / (traffic_.record_bytes() + 600), 1, 300);
+  Query query{.limit = dice_.count(1, most)};
+  const std::size_t first = traffic_.any_number(dice_);
+  if (kind == Kind::kPrefix) {
+    query.prefix = traffic_.key(first).substr(0, dice_.below(9));
+  } else {
+    const bool neighbours = dice_.chance(0.3);
+    for (std::size_t index = 0; index < query.limit; ++index) {
+      query.keys.push_back(traffic_.key(neighbours ? first + index : traffic_.any_number(dice_)));
+    }
+    if (dice_.chance(0.1)) query.keys.emplace_back(dice_.pick({"!", "~"}));
+  }
+  if (dice_.chance(0.5)) return query;
+  query.fields.emplace();
+  for (std::size_t left = dice_.below(4); left > 0; --left) {
+    query.fields->push_back(schema.fields[dice_.below(schema.fields.size())].name);
+  }
+  return query;
+}
+
+void Trader::follow_up(Time now) {
+  for (auto errand = errands_.begin(); errand != errands_.end();) {
+    if (errand->steps > 0 && (now < errand->next_ask || pursue(*errand, now))) {
+      ++errand;
+      continue;
+    }
+    if (errand->read) desk_.close(*errand->read);
+    if (errand->query.pin) desk_.core().unpin(*errand->query.pin);
+    errand = errands_.erase(errand);
+  }
+}
+
+bool Trader::pursue(Errand& errand, Time now) {
+  if (!errand.read) errand.read = desk_.open(errand.query);
+  const Outcome outcome = desk_.ask(*errand.read, now);
+  errand.next_ask = now + dice_.span(5ms, 500ms);
+  if (const auto* pending = std::get_if<Pending>(&outcome)) return !accept_failure(errand, *pending, now);
+  ++tally_[kAnswerNames.at(static_cast<std::size_t>(errand.kind))];
+  if (errand.kind == Kind::kPinned && dice_.chance(0.8)) {
+    desk_.close(*std::exchange(errand.read, std::nullopt));
+    const auto pin = errand.query.pin;
+    errand.query = draw_query(errand.kind, traffic_.first_schema());
+    errand.query.pin = pin;
+    if (!insisting_) errand.next_ask += dice_.span(10ms, 5s);
+  }
+  return --errand.steps > 0;
+}
+
+bool Trader::accept_failure(const Errand& errand, const Pending& pending, Time now) {
+  if (pending.condition == Condition::kRefused) {
+    const auto is_added = [&](const std::string& name) { return !traffic_.first_schema().find(name); };
+    require(errand.query.fields && std::ranges::any_of(*errand.query.fields, is_added),
+            "a fair read was refused: {}", pending.reason);
+    return true;
+  }
+  if (pending.condition != Condition::kAborted) return false;
+  require(errand.kind == Kind::kPinned, "a read without a pin aborted: {}", pending.reason);
+  ++tally_["pins aborted"];
+  if (insisting_) {
+    require(++late_aborts_ <= kMostLateAborts, "pins keep aborting on a healthy feed: {}", pending.reason);
+    errands_.push_back(plan(Kind::kPinned, traffic_.first_schema(), now));
+    errands_.back().steps = 2;
+  }
+  return true;
+}
+
+void Trader::insist(Time now) {
+  insisting_ = true;
+  for (const Kind kind : {Kind::kDeclared, Kind::kPrefix, Kind::kPinned}) {
+    errands_.push_back(plan(kind, traffic_.first_schema(), now));
+  }
+  for (Errand& errand : errands_) errand.steps = std::min<std::size_t>(errand.steps, 2);
+}
+
+std::optional<std::string> Trader::unfinished(Time now) {
+  if (errands_.empty()) return std::nullopt;
+  const Errand& errand = errands_.front();
+  const Outcome outcome = errand.read ? desk_.ask(*errand.read, now) : Pending{.reason = "not yet opened"};
+  const auto* pending = std::get_if<Pending>(&outcome);
+  return fmt::format("still waiting for {}: {}", kAnswerNames.at(static_cast<std::size_t>(errand.kind)),
+                     pending != nullptr ? pending->reason : "only just answered");
+}
+
+}  // namespace kestrel::lab::simulate

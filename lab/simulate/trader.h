@@ -1,0 +1,56 @@
+// Asks one desk for random reads: declared, by prefix and pinned.
+#pragma once
+
+#include <list>
+
+#include "lab/simulate/desk.h"
+#include "lab/simulate/traffic.h"
+
+namespace kestrel::lab::simulate {
+
+/// Things that happened, by name. They show that the runs reach what they are meant to test.
+using Tally = std::map<std::string, std::uint64_t>;
+
+class Trader {
+ public:
+  Trader(Dice dice, Desk& desk, const Traffic& traffic, Tally& tally)
+      : dice_(dice), desk_(desk), traffic_(traffic), tally_(tally) {}
+
+  /// Perhaps starts an errand. `schema` is the feed's present one.
+  void browse(const Schema& schema, Time now, Duration step);
+  /// Asks after the open reads, and opens their next steps.
+  void follow_up(Time now);
+  /// The desk has restarted.
+  void forget() { errands_.clear(); }
+
+  /// From now on every open read must be answered, and a new one of each kind.
+  void insist(Time now);
+  /// Describes a read that is still unanswered, if there is one.
+  std::optional<std::string> unfinished(Time now);
+
+ private:
+  enum class Kind : std::uint8_t { kDeclared, kPrefix, kPinned };
+  struct Errand {
+    Kind kind = Kind::kDeclared;
+    Query query;
+    std::optional<ReadId> read;
+    std::size_t steps = 1;  ///< Still to go: answers to the same read, or for a pin, to new ones.
+    Time next_ask{};
+  };
+
+  Errand plan(Kind kind, const Schema& schema, Time now);
+  Query draw_query(Kind kind, const Schema& schema);
+  /// Gives whether the errand goes on.
+  bool pursue(Errand& errand, Time now);
+  bool accept_failure(const Errand& errand, const Pending& pending, Time now);
+
+  Dice dice_;
+  Desk& desk_;
+  const Traffic& traffic_;
+  Tally& tally_;
+  std::list<Errand> errands_;
+  bool insisting_ = false;
+  std::size_t late_aborts_ = 0;
+};
+
+}  // namespace kestrel::lab::simulate

@@ -1,0 +1,51 @@
+// A random schema, its records, and what publishers do to them.
+#pragma once
+
+#include "lab/simulate/truth.h"
+
+namespace kestrel::lab::simulate {
+
+class Traffic {
+ public:
+  Traffic(Dice dice, std::size_t records);
+
+  [[nodiscard]] const Schema& first_schema() const { return first_schema_; }
+  /// In order of key.
+  std::vector<Row> first_rows();
+  /// The same schema with a field or two more.
+  Schema extended(Schema schema);
+
+  /// Keys are numbered. About half are listed at first, and neighbours by number mostly share a page.
+  [[nodiscard]] std::string key(std::size_t number) const;
+  /// Often one of the busy keys.
+  std::size_t any_number(Dice& dice) const;
+  /// Roughly, of a whole record before coding.
+  [[nodiscard]] std::size_t record_bytes() const { return record_bytes_; }
+
+  /// Edits, with the odd listing and delisting.
+  void add_updates(const Chronicle& chronicle, std::size_t count, Batch& batch);
+  /// Lists or delists a run of neighbours, which splits or merges pages.
+  void add_run(const Schema& schema, std::size_t longest, Batch& batch);
+
+ private:
+  enum class Style : std::uint8_t { kConstant, kFewChoices, kWalk, kNoise, kExtreme, kSparse };
+
+  Value value(const Field& field, const Value& before);
+  std::int64_t number(Style style, const Value& before);
+  std::string text(const Field& field, Style style);
+  Command whole_record(const Schema& schema, std::string key);
+
+  Dice dice_;
+  std::size_t records_;
+  std::size_t key_space_;
+  std::size_t key_digits_;
+  std::size_t key_noise_;
+  std::size_t longest_text_;
+  double rewrite_share_;
+  double churn_share_;
+  std::map<std::string, Style> styles_;  ///< By field name.
+  Schema first_schema_;
+  std::size_t record_bytes_ = 0;
+};
+
+}  // namespace kestrel::lab::simulate

@@ -1,0 +1,48 @@
+#include "lab/simulate/truth.h"
+
+namespace kestrel::lab::simulate {
+
+Chronicle::Chronicle(Schema schema, const std::vector<Row>& rows)
+    : schema_(std::move(schema)), moments_{{kBeginning}} {
+  for (const Row& row : rows) rows_[std::get<std::string>(row[kKeyField])][0] = row;
+}
+
+void Chronicle::commit(const Batch& batch, const Moment& moment) {
+  moments_.push_back(moment);
+  for (const Command& command : batch.commands) {
+    Row next;
+    if (command.kind == Command::Kind::kSet) {
+      next = row(command.key, head());
+      next.resize(schema_.fields.size());
+      next[kKeyField] = command.key;
+      for (const auto& [field, value] : command.fields) next[field] = value;
+    }
+    rows_[command.key][head()] = std::move(next);
+  }
+}
+
+void Chronicle::rewind(Version version, Schema schema) {
+  schema_ = std::move(schema);
+  moments_.resize(version + 1);
+  for (auto& [key, versions] : rows_) versions.erase(versions.upper_bound(version), versions.end());
+}
+
+const Row& Chronicle::row(const std::string& key, Version version) const {
+  static const Row absent;
+  const auto found = rows_.find(key);
+  if (found == rows_.end()) return absent;
+  const auto later = found->second.upper_bound(version);
+  return later == found->second.begin() ? absent : std::prev(later)->second;
+}
+
+std::vector<std::string> Chronicle::keys_with(const std::string& prefix, std::size_t limit,
+                                              Version version) const {
+  std::vector<std::string> keys;
+  for (auto entry = rows_.lower_bound(prefix); entry != rows_.end() && entry->first.starts_with(prefix);
+       ++entry) {
+    if (keys.size() < limit && !row(entry->first, version).empty()) keys.push_back(entry->first);
+  }
+  return keys;
+}
+
+}  // namespace kestrel::lab::simulate
