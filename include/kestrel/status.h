@@ -35,6 +35,7 @@ enum class Cause : std::uint8_t {
 /// Stable lower-case names, such as "waiting" and "no_signal".
 std::string_view name_of(Readiness readiness);
 std::string_view name_of(Cause cause);
+std::string_view name_of(FieldInfo::Type type);
 
 struct Progress {
   Readiness readiness = Readiness::kLive;

@@ -1,1 +1,1 @@
-kestrel_part(client)
+kestrel_part(client LINKS kestrel_terminal kestrel_config kestrel_os)

@@ -1,0 +1,43 @@
+#include "client/bulletin.h"
+
+namespace kestrel::client {
+
+void Bulletin::post(std::span<const TerminalEvent> events) {
+  {
+    const std::lock_guard lock(mutex_);
+    ++edition_;
+    events_.insert(events_.end(), events.begin(), events.end());
+    for (; events_.size() > kEventsKept; ++first_event_) events_.pop_front();
+  }
+  posted_.notify_all();
+}
+
+std::uint64_t Bulletin::edition() const {
+  const std::lock_guard lock(mutex_);
+  return edition_;
+}
+
+void Bulletin::wait(std::uint64_t edition, Wait::Clock::time_point until, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  posted_.wait_until(lock, stop, until, [&] { return edition_ != edition; });
+}
+
+std::uint64_t Bulletin::first_event() const {
+  const std::lock_guard lock(mutex_);
+  return first_event_;
+}
+
+std::vector<TerminalEvent> Bulletin::events_from(std::uint64_t& next) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<TerminalEvent> events;
+  if (next < first_event_) {
+    events.push_back(events_.front());
+    events.back().kind = TerminalEvent::Kind::kEventsLost;
+    next = first_event_;
+  }
+  events.insert(events.end(), events_.begin() + static_cast<std::ptrdiff_t>(next - first_event_), events_.end());
+  next = first_event_ + events_.size();
+  return events;
+}
+
+}  // namespace kestrel::client

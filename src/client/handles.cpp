@@ -1,0 +1,60 @@
+#include "client/handles.h"
+
+namespace kestrel {
+namespace {
+
+/// Spares decoding an answer that the caller already has.
+bool still_live_at(client::Station& station, client::Position position) {
+  const CoreStatus status = station.core.use([](TerminalCore& core, Instant now) { return core.status(now); });
+  return status.condition == Condition::kLive && client::Position(status.lineage, status.version) == position;
+}
+
+std::optional<WatchUpdate> news_of(Watch::Inner& watch) {
+  const auto lock = watch.station->order.lock();
+  const bool was_live = watch.told && watch.told->readiness == Readiness::kLive;
+  if (was_live && still_live_at(*watch.station, watch.told_position)) return {};
+  client::Attempt<Answer> outcome = watch.read.try_to_give();
+  if (auto* answer = std::get_if<Answer>(&outcome)) {
+    if (was_live && client::position_of(answer->stamp) == watch.told_position) return {};
+    watch.told = Progress{.records_held = answer->records.size(), .records_wanted = answer->records.size()};
+    watch.told_position = client::position_of(answer->stamp);
+    return WatchUpdate{*watch.told, std::move(*answer)};
+  }
+  const Progress& progress = std::get<Progress>(outcome);
+  if (progress.cause == Cause::kContended) return {};
+  if (watch.told && watch.told->cause == progress.cause && watch.told->records_held == progress.records_held) return {};
+  watch.told = progress;
+  return WatchUpdate{progress};
+}
+
+}  // namespace
+
+Answer Watch::read(const Wait& wait) const { return inner_->read.give(wait); }
+
+std::optional<WatchUpdate> Watch::next(const Wait& wait) const {
+  return client::Waiter(inner_->station->bulletin, wait).until_some([this] { return news_of(*inner_); });
+}
+
+Snapshot::Inner::Inner(std::shared_ptr<client::Station> shared, std::optional<Timestamp> time)
+    : station(std::move(shared)), pin(station->core.use([&](TerminalCore& core, Instant) { return core.pin(time); })) {}
+
+Snapshot::Inner::~Inner() {
+  station->core.use_if_open([this](TerminalCore& core) { core.unpin(pin); });
+}
+
+Answer Snapshot::read(const Request& request, const Wait& wait) const {
+  return client::OpenRead(*inner_->station, request, inner_->pin).give(wait);
+}
+
+std::vector<TerminalEvent> EventStream::next(const Wait& wait) {
+  client::Station& station = *inner_->station;
+  const auto attempt = [&]() -> std::optional<std::vector<TerminalEvent>> {
+    std::vector<TerminalEvent> events = station.bulletin.events_from(inner_->next_event);
+    if (!events.empty()) return events;
+    station.core.use([](TerminalCore&, Instant) {});  // Throws if the terminal is closed.
+    return {};
+  };
+  return client::Waiter(station.bulletin, wait).until_some(attempt).value_or(std::vector<TerminalEvent>{});
+}
+
+}  // namespace kestrel

@@ -1,0 +1,65 @@
+#include "client/keepers.h"
+
+#include <random>
+
+namespace kestrel::client {
+namespace {
+
+constexpr Duration kRetryAfterFailure = std::chrono::milliseconds(500);
+constexpr Duration kCacheSaveInterval = std::chrono::minutes(10);
+
+}  // namespace
+
+FloorKeeper::FloorKeeper(Station& station, StateFolder& folder)
+    : station_(station), folder_(folder), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void FloorKeeper::offer(const Remembered& remembered) {
+  const std::lock_guard lock(mutex_);
+  if (floor_) return;
+  floor_ = remembered;
+  offered_.notify_one();
+}
+
+void FloorKeeper::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (offered_.wait(lock, stop, [this] { return floor_.has_value(); })) {
+    const Remembered floor = floor_.value_or(Remembered{});
+    lock.unlock();
+    if (folder_.save_floor(floor)) {
+      station_.core.use_if_open([&](TerminalCore& core) { core.saved(floor); });
+      station_.bulletin.post();
+    } else {
+      stopped_during(kRetryAfterFailure, stop);
+    }
+    lock.lock();
+    floor_.reset();
+  }
+}
+
+std::jthread start_cache_keeper(Station& station, StateFolder& folder) {
+  return std::jthread([&](const std::stop_token& stop) {
+    while (!stopped_during(kCacheSaveInterval + random_span(kCacheSaveInterval / 5), stop)) {
+      folder.save_cache([&](CheckedFileWriter& file) {
+        station.core.use([&](const TerminalCore& core, Instant) { write_cache(core, file); });
+      });
+    }
+  });
+}
+
+void write_cache(const TerminalCore& core, CheckedFileWriter& file) {
+  core.save_cache([&](ByteView piece) { file.write(piece); });
+}
+
+Duration random_span(Duration most) {
+  std::random_device entropy;
+  return Duration(std::uniform_int_distribution<Duration::rep>(0, most.count())(entropy));
+}
+
+bool stopped_during(Duration span, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, span, [] { return false; });
+  return stop.stop_requested();
+}
+
+}  // namespace kestrel::client

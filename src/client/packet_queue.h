@@ -1,0 +1,53 @@
+// Packets that have left the sockets and wait for the core.
+#pragma once
+
+#include <algorithm>
+
+#include "client/translate.h"
+#include "kestrel/packet_source.h"
+
+namespace kestrel::client {
+
+class PacketQueue {
+ public:
+  /// Most of a second of the full link. Normally it holds a hundredth.
+  static constexpr std::size_t kMaxBytes = std::size_t{4} << 20U;
+
+  void push(const Packet& packet) {
+    if (bytes_.size() + packet.bytes.size() + (entries_.size() + 1) * sizeof(Entry) > kMaxBytes) {
+      ++overflows_;
+      return;
+    }
+    entries_.push_back({to_instant(packet.arrival), bytes_.size(), packet.bytes.size()});
+    bytes_.insert(bytes_.end(), packet.bytes.begin(), packet.bytes.end());
+  }
+
+  /// Calls take(bytes, arrival) for each in order of arrival, which merges two lines packet by packet.
+  template <class Take>
+  void empty_into(Take&& take) {
+    if (!std::ranges::is_sorted(entries_, {}, &Entry::arrival)) std::ranges::stable_sort(entries_, {}, &Entry::arrival);
+    for (const Entry& entry : entries_) take(ByteView(bytes_).subspan(entry.offset, entry.size), entry.arrival);
+    entries_.clear();
+    bytes_.clear();
+    if (bytes_.capacity() <= kKeptBytes) return;
+    entries_.shrink_to_fit();
+    bytes_.shrink_to_fit();
+  }
+
+  [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
+
+ private:
+  static constexpr std::size_t kKeptBytes = std::size_t{400} << 10U;
+
+  struct Entry {
+    Instant arrival;
+    std::size_t offset;
+    std::size_t size;
+  };
+
+  Bytes bytes_;
+  std::vector<Entry> entries_;
+  std::uint64_t overflows_ = 0;
+};
+
+}  // namespace kestrel::client

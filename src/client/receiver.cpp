@@ -1,0 +1,80 @@
+#include "client/receiver.h"
+
+namespace kestrel::client {
+namespace {
+
+/// Waking for each packet would cost several times the CPU, and the sender would pay for each wake-up too.
+constexpr Duration kTick = std::chrono::milliseconds(10);
+constexpr std::uint64_t kTicksBetweenCounts = 20;
+
+TerminalEvent::Kind to_public(CoreEvent::Kind kind) {
+  switch (kind) {
+    case CoreEvent::Kind::kGapOpened: return TerminalEvent::Kind::kGapOpened;
+    case CoreEvent::Kind::kGapRepaired: return TerminalEvent::Kind::kGapRepaired;
+    case CoreEvent::Kind::kGapAbandoned: return TerminalEvent::Kind::kGapAbandoned;
+    case CoreEvent::Kind::kNewLineage: break;
+  }
+  return TerminalEvent::Kind::kNewLineage;
+}
+
+}  // namespace
+
+Receiver::Receiver(Station& station, FloorKeeper& floor_keeper, std::unique_ptr<PacketSource> source, const CoreMaker& make_core)
+    : station_(station), floor_keeper_(floor_keeper), source_(std::move(source)) {
+  std::packaged_task<void()> open([&] { station_.core.open(make_core()); });
+  std::future<void> opened = open.get_future();
+  thread_ = std::jthread([this, open = std::move(open)](const std::stop_token& stop) mutable {
+    pthread_setname_np(pthread_self(), "kestrel-receive");
+    open();
+    run(stop);
+  });
+  opened.get();
+}
+
+void Receiver::run(const std::stop_token& stop) {
+  try {
+    for (std::uint64_t ticks = 0; !stop.stop_requested(); ++ticks) {
+      const Instant next = local_now() + kTick;
+      tick();
+      if (ticks % kTicksBetweenCounts == 0) overflows_ = source_->overflows() + queue_.overflows();
+      sleep_until(next);
+    }
+  } catch (const std::exception& error) {
+    // A core that was interrupted halfway through a version must never answer again.
+    station_.core.close(std::string("the terminal's receiver failed: ") + error.what());
+    station_.bulletin.post();
+  }
+}
+
+void Receiver::tick() {
+  const auto drain = [this] { source_->drain([this](const Packet& packet) { queue_.push(packet); }); };
+  drain();
+  station_.core.use([this](TerminalCore& core) { step(core); }, kTick, drain);
+  if (std::exchange(has_news_, false)) station_.bulletin.post(events_);
+  events_.clear();
+}
+
+void Receiver::step(TerminalCore& core) {
+  queue_.empty_into([&](ByteView datagram, Instant arrival) { core.receive(datagram, arrival); });
+  const Instant now = local_now();
+  core.advance(now);
+  if (const std::optional<Remembered> floor = core.to_remember(now, wall_now())) floor_keeper_.offer(*floor);
+  announce(core, now);
+}
+
+void Receiver::announce(TerminalCore& core, Instant now) {
+  const CoreStatus status = core.status(now);
+  for (const CoreEvent& event : core.take_events()) {
+    events_.push_back({to_public(event.kind), to_boot_time(event.at), status.lineage, event.version});
+  }
+  const Position position(status.lineage, status.version);
+  const bool changed = position != position_ || status.condition != condition_;
+  if (changed && status.condition == Condition::kLive) {
+    events_.push_back({TerminalEvent::Kind::kReadable, to_boot_time(now), status.lineage, status.version});
+  }
+  has_news_ = changed || !events_.empty();
+  position_ = position;
+  condition_ = status.condition;
+}
+
+}  // namespace kestrel::client

@@ -1,0 +1,91 @@
+#include "client/state_folder.h"
+
+#include <fmt/format.h>
+
+namespace kestrel::client {
+namespace {
+
+constexpr FileFormat kFloorFormat{"version floor", 1};
+constexpr FileFormat kCacheFormat{"saved cache", 1};
+
+Bytes encode(const Remembered& remembered) {
+  Bytes bytes;
+  Writer out(bytes);
+  out.fixed(remembered.lineage);
+  out.fixed(remembered.floor.time_since_epoch().count());
+  out.fixed(remembered.clock_correction.count());
+  out.fixed(remembered.key_serial);
+  return bytes;
+}
+
+Remembered decode(ByteView bytes) {
+  Reader in(bytes);
+  return {.lineage = in.fixed<Lineage>(),
+          .floor = FeedTime(Duration(in.fixed<std::int64_t>())),
+          .clock_correction = Duration(in.fixed<std::int64_t>()),
+          .key_serial = in.fixed<std::uint32_t>()};
+}
+
+}  // namespace
+
+StateFolder::StateFolder(const std::filesystem::path& folder, FeedId feed)
+    : floor_file_(folder / fmt::format("{:016x}.floor", feed)), cache_file_(folder / fmt::format("{:016x}.cache", feed)) {
+  make_folder(folder);
+  try {
+    lock_ = lock_folder(folder);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}. Give each terminal its own state folder, or share one `kestrel terminal`", error.what()));
+  }
+}
+
+Remembered StateFolder::load_floor() {
+  Remembered remembered;
+  attempt("started without the saved floor", [&] {
+    if (exists(floor_file_)) remembered = decode(read_checked_file(floor_file_, kFloorFormat));
+  });
+  return remembered;
+}
+
+bool StateFolder::save_floor(const Remembered& remembered) {
+  return attempt("answers are held back until the floor can be saved",
+                 [&] { write_checked_file(floor_file_, kFloorFormat, encode(remembered)); });
+}
+
+bool StateFolder::restore_cache(TerminalCore& core) {
+  return attempt("started without the saved cache", [&] {
+    if (!exists(cache_file_)) return;
+    CheckedFileReader file(cache_file_, kCacheFormat);
+    while (const std::optional<ByteView> piece = file.next()) core.restore_cache(*piece);
+  });
+}
+
+void StateFolder::save_cache(const std::function<void(CheckedFileWriter&)>& fill) {
+  attempt("the cache was not saved", [&] {
+    CheckedFileWriter file(cache_file_, kCacheFormat);
+    fill(file);
+    file.commit();
+  });
+}
+
+std::vector<std::string> StateFolder::warnings() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> sentences;
+  sentences.reserve(warnings_.size());
+  for (const auto& [subject, cause] : warnings_) sentences.push_back(fmt::format("{}: {}", subject, cause));
+  return sentences;
+}
+
+bool StateFolder::attempt(const std::string& subject, const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const std::runtime_error& error) {
+    const std::lock_guard lock(mutex_);
+    warnings_[subject] = error.what();
+    return false;
+  }
+  const std::lock_guard lock(mutex_);
+  warnings_.erase(subject);
+  return true;
+}
+
+}  // namespace kestrel::client
