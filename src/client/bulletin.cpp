@@ -35,7 +35,8 @@ std::vector<TerminalEvent> Bulletin::events_from(std::uint64_t& next) const {
     events.back().kind = TerminalEvent::Kind::kEventsLost;
     next = first_event_;
   }
-  events.insert(events.end(), events_.begin() + static_cast<std::ptrdiff_t>(next - first_event_), events_.end());
+  events.insert(events.end(), events_.begin() + static_cast<std::ptrdiff_t>(next - first_event_),
+                events_.end());
   next = first_event_ + events_.size();
   return events;
 }

@@ -107,13 +107,15 @@ Attempt<std::monostate> FunctionTransaction::refill(Duration reservation) {
 Attempt<Stamp> FunctionTransaction::commit() {
   const auto lock = station_.order.lock();
   if (station_.order.reserved_by_another()) return contended();
-  const CoreStatus status = station_.core.use([](TerminalCore& core, Instant now) { return core.status(now); });
+  const CoreStatus status =
+      station_.core.use([](TerminalCore& core, Instant now) { return core.status(now); });
   if (status.condition != Condition::kLive) return to_progress({status.condition, status.reason});
   if (status.lineage != stamp_.lineage) return moved_on();
   Stamp stamp = stamp_;
   stamp.age += local_now() - stamped_at_;
   if (stamp.age > std::min(2 * status.cycle, kMaxSnapshotAge)) {
-    return Progress{Readiness::kStale, Cause::kTooOld, "the function ran for so long that its version grew too old"};
+    return Progress{Readiness::kStale, Cause::kTooOld,
+                    "the function ran for so long that its version grew too old"};
   }
   if (!station_.order.give(stamp)) return contended();
   return stamp;

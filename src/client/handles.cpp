@@ -5,7 +5,8 @@ namespace {
 
 /// Spares decoding an answer that the caller already has.
 bool still_live_at(client::Station& station, client::Position position) {
-  const CoreStatus status = station.core.use([](TerminalCore& core, Instant now) { return core.status(now); });
+  const CoreStatus status =
+      station.core.use([](TerminalCore& core, Instant now) { return core.status(now); });
   return status.condition == Condition::kLive && client::Position(status.lineage, status.version) == position;
 }
 
@@ -22,7 +23,8 @@ std::optional<WatchUpdate> news_of(Watch::Inner& watch) {
   }
   const Progress& progress = std::get<Progress>(outcome);
   if (progress.cause == Cause::kContended) return {};
-  if (watch.told && watch.told->cause == progress.cause && watch.told->records_held == progress.records_held) return {};
+  if (watch.told && watch.told->cause == progress.cause && watch.told->records_held == progress.records_held)
+    return {};
   watch.told = progress;
   return WatchUpdate{progress};
 }
@@ -36,7 +38,8 @@ std::optional<WatchUpdate> Watch::next(const Wait& wait) const {
 }
 
 Snapshot::Inner::Inner(std::shared_ptr<client::Station> shared, std::optional<Timestamp> time)
-    : station(std::move(shared)), pin(station->core.use([&](TerminalCore& core, Instant) { return core.pin(time); })) {}
+    : station(std::move(shared)),
+      pin(station->core.use([&](TerminalCore& core, Instant) { return core.pin(time); })) {}
 
 Snapshot::Inner::~Inner() {
   station->core.use_if_open([this](TerminalCore& core) { core.unpin(pin); });

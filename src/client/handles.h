@@ -6,7 +6,8 @@
 namespace kestrel {
 
 struct Watch::Inner {
-  Inner(std::shared_ptr<client::Station> shared, const Request& request) : station(std::move(shared)), read(*station, request) {}
+  Inner(std::shared_ptr<client::Station> shared, const Request& request)
+      : station(std::move(shared)), read(*station, request) {}
 
   std::shared_ptr<client::Station> station;
   client::OpenRead read;

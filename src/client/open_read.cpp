@@ -16,7 +16,9 @@ ReadId open_or_refuse(SharedCore& shared, Query query) {
 }  // namespace
 
 OpenRead::OpenRead(Station& station, const Request& request, std::optional<PinId> pin)
-    : station_(station), pinned_(pin.has_value()), id_(open_or_refuse(station.core, to_query(request, pin))) {}
+    : station_(station),
+      pinned_(pin.has_value()),
+      id_(open_or_refuse(station.core, to_query(request, pin))) {}
 
 OpenRead::~OpenRead() {
   station_.core.use_if_open([this](TerminalCore& core) { core.close(id_); });
@@ -31,7 +33,8 @@ Answer OpenRead::give(const Wait& wait) const {
 
 Attempt<Answer> OpenRead::try_to_give() const {
   if (!pinned_ && station_.order.reserved_by_another()) return contended();
-  Outcome outcome = station_.core.use([this](TerminalCore& core, Instant now) { return core.answer(id_, now); });
+  Outcome outcome =
+      station_.core.use([this](TerminalCore& core, Instant now) { return core.answer(id_, now); });
   if (const auto* pending = std::get_if<Pending>(&outcome)) return to_progress(*pending);
   Answer answer = to_answer(std::get<CoreAnswer>(std::move(outcome)));
   if (pinned_) {

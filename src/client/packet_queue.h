@@ -25,8 +25,10 @@ class PacketQueue {
   /// Calls take(bytes, arrival) for each in order of arrival, which merges two lines packet by packet.
   template <class Take>
   void empty_into(Take&& take) {
-    if (!std::ranges::is_sorted(entries_, {}, &Entry::arrival)) std::ranges::stable_sort(entries_, {}, &Entry::arrival);
-    for (const Entry& entry : entries_) take(ByteView(bytes_).subspan(entry.offset, entry.size), entry.arrival);
+    if (!std::ranges::is_sorted(entries_, {}, &Entry::arrival))
+      std::ranges::stable_sort(entries_, {}, &Entry::arrival);
+    for (const Entry& entry : entries_)
+      take(ByteView(bytes_).subspan(entry.offset, entry.size), entry.arrival);
     entries_.clear();
     bytes_.clear();
     if (bytes_.capacity() <= kKeptBytes) return;

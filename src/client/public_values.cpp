@@ -23,7 +23,8 @@ std::string to_text(const Cell& cell) {
     return format_value({.type = FieldType::kDecimal, .scale = decimal->scale}, decimal->digits);
   }
   if (const auto* number = std::get_if<std::int64_t>(&cell)) return std::to_string(*number);
-  if (const auto* time = std::get_if<Timestamp>(&cell)) return std::to_string(time->time_since_epoch().count());
+  if (const auto* time = std::get_if<Timestamp>(&cell))
+    return std::to_string(time->time_since_epoch().count());
   if (const auto* text = std::get_if<std::string>(&cell)) return *text;
   if (const auto* blob = std::get_if<Blob>(&cell)) {
     return format_value({.type = FieldType::kBytes}, std::string(as_text(*blob)));

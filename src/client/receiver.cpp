@@ -9,17 +9,22 @@ constexpr std::uint64_t kTicksBetweenCounts = 20;
 
 TerminalEvent::Kind to_public(CoreEvent::Kind kind) {
   switch (kind) {
-    case CoreEvent::Kind::kGapOpened: return TerminalEvent::Kind::kGapOpened;
-    case CoreEvent::Kind::kGapRepaired: return TerminalEvent::Kind::kGapRepaired;
-    case CoreEvent::Kind::kGapAbandoned: return TerminalEvent::Kind::kGapAbandoned;
-    case CoreEvent::Kind::kNewLineage: break;
+    case CoreEvent::Kind::kGapOpened:
+      return TerminalEvent::Kind::kGapOpened;
+    case CoreEvent::Kind::kGapRepaired:
+      return TerminalEvent::Kind::kGapRepaired;
+    case CoreEvent::Kind::kGapAbandoned:
+      return TerminalEvent::Kind::kGapAbandoned;
+    case CoreEvent::Kind::kNewLineage:
+      break;
   }
   return TerminalEvent::Kind::kNewLineage;
 }
 
 }  // namespace
 
-Receiver::Receiver(Station& station, FloorKeeper& floor_keeper, std::unique_ptr<PacketSource> source, const CoreMaker& make_core)
+Receiver::Receiver(Station& station, FloorKeeper& floor_keeper, std::unique_ptr<PacketSource> source,
+                   const CoreMaker& make_core)
     : station_(station), floor_keeper_(floor_keeper), source_(std::move(source)) {
   std::packaged_task<void()> open([&] { station_.core.open(make_core()); });
   std::future<void> opened = open.get_future();

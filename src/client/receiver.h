@@ -15,7 +15,8 @@ class Receiver {
 
   /// Returns once the station has its core, or throws what `make_core` threw. That runs on the new thread:
   /// malloc keeps a heap for each thread, and a cache restored into one and renewed in another costs both.
-  Receiver(Station& station, FloorKeeper& floor_keeper, std::unique_ptr<PacketSource> source, const CoreMaker& make_core);
+  Receiver(Station& station, FloorKeeper& floor_keeper, std::unique_ptr<PacketSource> source,
+           const CoreMaker& make_core);
 
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
 

@@ -33,7 +33,8 @@ class SharedCore {
     return work(*core_, local_now());
   }
 
-  /// Calls work(core) unless it is closed, and calls `meanwhile` once every `patience` for as long as somebody else has the core.
+  /// Calls work(core) unless it is closed, and calls `meanwhile` once every `patience` for as long as
+  /// somebody else has the core.
   template <class Work, class Meanwhile>
   void use(Work&& work, Duration patience, Meanwhile&& meanwhile) {
     std::unique_lock turnstile(turnstile_, std::defer_lock);

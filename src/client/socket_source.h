@@ -14,7 +14,9 @@ class SocketSource final : public PacketSource {
 
   void drain(const PacketSink& sink) override;
   [[nodiscard]] std::uint64_t overflows() const override;
-  [[nodiscard]] std::optional<std::string> buffer_warning() const { return sockets_.front().buffer_warning(); }
+  [[nodiscard]] std::optional<std::string> buffer_warning() const {
+    return sockets_.front().buffer_warning();
+  }
 
  private:
   std::vector<UdpReceiver> sockets_;

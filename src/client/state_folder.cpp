@@ -29,12 +29,14 @@ Remembered decode(ByteView bytes) {
 }  // namespace
 
 StateFolder::StateFolder(const std::filesystem::path& folder, FeedId feed)
-    : floor_file_(folder / fmt::format("{:016x}.floor", feed)), cache_file_(folder / fmt::format("{:016x}.cache", feed)) {
+    : floor_file_(folder / fmt::format("{:016x}.floor", feed)),
+      cache_file_(folder / fmt::format("{:016x}.cache", feed)) {
   make_folder(folder);
   try {
     lock_ = lock_folder(folder);
   } catch (const InputError& error) {
-    throw InputError(fmt::format("{}. Give each terminal its own state folder, or share one `kestrel terminal`", error.what()));
+    throw InputError(fmt::format(
+        "{}. Give each terminal its own state folder, or share one `kestrel terminal`", error.what()));
   }
 }
 

@@ -26,7 +26,10 @@ TerminalConfig configure(const std::filesystem::path& file, const TerminalOption
 class Running {
  public:
   Running(Station& station, const TerminalConfig& config, const TerminalOptions& options)
-      : station_(station), saves_cache_(options.saves_cache), folder_(config.state_folder, config.feed), floor_keeper_(station, folder_),
+      : station_(station),
+        saves_cache_(options.saves_cache),
+        folder_(config.state_folder, config.feed),
+        floor_keeper_(station, folder_),
         receiver_(station, floor_keeper_, open_source(config, options), [&] { return make_core(config); }) {
     if (saves_cache_) cache_keeper_ = client::start_cache_keeper(station, folder_);
   }
@@ -37,11 +40,13 @@ class Running {
     const std::unique_ptr<TerminalCore> core = station_.core.close("the terminal is closed");
     station_.bulletin.post();
     cache_keeper_ = {};
-    if (core && saves_cache_) folder_.save_cache([&](CheckedFileWriter& file) { client::write_cache(*core, file); });
+    if (core && saves_cache_)
+      folder_.save_cache([&](CheckedFileWriter& file) { client::write_cache(*core, file); });
   }
 
   void describe(TerminalStatus& status) const {
-    status.readings.push_back({"local_drops", "Packets lost on this machine, not on the link", true, receiver_.overflows()});
+    status.readings.push_back(
+        {"local_drops", "Packets lost on this machine, not on the link", true, receiver_.overflows()});
     status.warnings = folder_.warnings();
     if (buffer_warning_) status.warnings.push_back(*buffer_warning_);
   }
@@ -57,10 +62,15 @@ class Running {
   }
 
   std::unique_ptr<TerminalCore> make_core(const TerminalConfig& config) {
-    const CoreSettings settings{.feed = config.feed, .root_key = config.root_key, .cache_bytes = config.cache_bytes,
-                                .link_delay = config.link_delay, .clock_bound = config.clock_bound};
+    const CoreSettings settings{.feed = config.feed,
+                                .root_key = config.root_key,
+                                .cache_bytes = config.cache_bytes,
+                                .link_delay = config.link_delay,
+                                .clock_bound = config.clock_bound};
     const Remembered remembered = folder_.load_floor();
-    const auto cold = [&] { return std::make_unique<TerminalCore>(settings, remembered, local_now(), wall_now()); };
+    const auto cold = [&] {
+      return std::make_unique<TerminalCore>(settings, remembered, local_now(), wall_now());
+    };
     std::unique_ptr<TerminalCore> core = cold();
     if (saves_cache_ && !folder_.restore_cache(*core)) return cold();
     return core;
@@ -83,7 +93,8 @@ struct Terminal::Inner {
   std::optional<Running> running;
 };
 
-Terminal::Terminal(const std::filesystem::path& terminal_file, const TerminalOptions& options) : inner_(std::make_shared<Inner>()) {
+Terminal::Terminal(const std::filesystem::path& terminal_file, const TerminalOptions& options)
+    : inner_(std::make_shared<Inner>()) {
   try {
     inner_->running.emplace(*inner_->station, configure(terminal_file, options), options);
   } catch (const std::runtime_error& error) {
@@ -98,15 +109,21 @@ void Terminal::close() {
   inner_->running.reset();
 }
 
-Answer Terminal::read(const Request& request, const Wait& wait) { return client::OpenRead(*inner_->station, request).give(wait); }
+Answer Terminal::read(const Request& request, const Wait& wait) {
+  return client::OpenRead(*inner_->station, request).give(wait);
+}
 
 Stamp Terminal::transact(const std::function<void(Transaction&)>& function, const Wait& wait) {
   return client::FunctionTransaction(*inner_->station).run(function, wait);
 }
 
-Watch Terminal::watch(const Request& request) { return Watch(std::make_shared<Watch::Inner>(inner_->station, request)); }
+Watch Terminal::watch(const Request& request) {
+  return Watch(std::make_shared<Watch::Inner>(inner_->station, request));
+}
 
-Snapshot Terminal::pin(std::optional<Timestamp> time) { return Snapshot(std::make_shared<Snapshot::Inner>(inner_->station, time)); }
+Snapshot Terminal::pin(std::optional<Timestamp> time) {
+  return Snapshot(std::make_shared<Snapshot::Inner>(inner_->station, time));
+}
 
 void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
   for (Duration longest = kFirstPinPause;; longest = std::min(2 * longest, kLongestPinPause)) {
@@ -132,14 +149,16 @@ FeedInfo Terminal::feed(const Wait& wait) {
 }
 
 TerminalStatus Terminal::status() const {
-  TerminalStatus status = client::to_status(inner_->station->core.use([](const TerminalCore& core, Instant now) { return core.status(now); }));
+  TerminalStatus status = client::to_status(
+      inner_->station->core.use([](const TerminalCore& core, Instant now) { return core.status(now); }));
   const std::lock_guard lock(inner_->mutex);
   if (inner_->running) inner_->running->describe(status);
   return status;
 }
 
 EventStream Terminal::events() {
-  return EventStream(std::make_shared<EventStream::Inner>(EventStream::Inner{inner_->station, inner_->station->bulletin.first_event()}));
+  return EventStream(std::make_shared<EventStream::Inner>(
+      EventStream::Inner{inner_->station, inner_->station->bulletin.first_event()}));
 }
 
 }  // namespace kestrel

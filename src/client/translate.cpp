@@ -5,11 +5,16 @@ namespace {
 
 FieldInfo::Type to_public(FieldType type) {
   switch (type) {
-    case FieldType::kInt: return FieldInfo::Type::kInt;
-    case FieldType::kDecimal: return FieldInfo::Type::kDecimal;
-    case FieldType::kTimestamp: return FieldInfo::Type::kTimestamp;
-    case FieldType::kBytes: return FieldInfo::Type::kBytes;
-    case FieldType::kText: break;
+    case FieldType::kInt:
+      return FieldInfo::Type::kInt;
+    case FieldType::kDecimal:
+      return FieldInfo::Type::kDecimal;
+    case FieldType::kTimestamp:
+      return FieldInfo::Type::kTimestamp;
+    case FieldType::kBytes:
+      return FieldInfo::Type::kBytes;
+    case FieldType::kText:
+      break;
   }
   return FieldInfo::Type::kText;
 }
@@ -34,20 +39,34 @@ Cell to_cell(const FieldInfo& field, Value&& value) {
 
 std::pair<Readiness, Cause> classify(const Pending& pending) {
   switch (pending.condition) {
-    case Condition::kLive: return {Readiness::kLive, Cause::kNone};
-    case Condition::kTuningIn: return {Readiness::kWaiting, Cause::kTuningIn};
-    case Condition::kCollecting: return {Readiness::kWaiting, Cause::kCollecting};
-    case Condition::kSavingFloor: return {Readiness::kWaiting, Cause::kSavingFloor};
-    case Condition::kAwaitingMark: return {Readiness::kWaiting, Cause::kAwaitingMark};
-    case Condition::kNoSignal: return {Readiness::kStale, Cause::kNoSignal};
-    case Condition::kUnknownFormat: return {Readiness::kStale, Cause::kUnknownFormat};
-    case Condition::kWrongKey: return {Readiness::kStale, Cause::kWrongKey};
-    case Condition::kOtherFeed: return {Readiness::kStale, Cause::kOtherFeed};
-    case Condition::kGap: return {Readiness::kStale, Cause::kGap};
-    case Condition::kTooOld: return {Readiness::kStale, Cause::kTooOld};
-    case Condition::kClockSkew: return {Readiness::kStale, Cause::kClockSkew};
-    case Condition::kAborted: throw Aborted(pending.reason);
-    case Condition::kRefused: break;
+    case Condition::kLive:
+      return {Readiness::kLive, Cause::kNone};
+    case Condition::kTuningIn:
+      return {Readiness::kWaiting, Cause::kTuningIn};
+    case Condition::kCollecting:
+      return {Readiness::kWaiting, Cause::kCollecting};
+    case Condition::kSavingFloor:
+      return {Readiness::kWaiting, Cause::kSavingFloor};
+    case Condition::kAwaitingMark:
+      return {Readiness::kWaiting, Cause::kAwaitingMark};
+    case Condition::kNoSignal:
+      return {Readiness::kStale, Cause::kNoSignal};
+    case Condition::kUnknownFormat:
+      return {Readiness::kStale, Cause::kUnknownFormat};
+    case Condition::kWrongKey:
+      return {Readiness::kStale, Cause::kWrongKey};
+    case Condition::kOtherFeed:
+      return {Readiness::kStale, Cause::kOtherFeed};
+    case Condition::kGap:
+      return {Readiness::kStale, Cause::kGap};
+    case Condition::kTooOld:
+      return {Readiness::kStale, Cause::kTooOld};
+    case Condition::kClockSkew:
+      return {Readiness::kStale, Cause::kClockSkew};
+    case Condition::kAborted:
+      throw Aborted(pending.reason);
+    case Condition::kRefused:
+      break;
   }
   throw Refused(pending.reason);
 }
@@ -80,7 +99,11 @@ std::vector<Reading> readings_of(const CoreStatus& status) {
 Query to_query(const Request& request, std::optional<PinId> pin) {
   if (request.prefix && !request.keys.empty()) throw Refused("a request takes keys or a prefix, not both");
   if (request.prefix && pin) throw Refused("a pinned snapshot reads keys, not a prefix");
-  return {.keys = request.keys, .prefix = request.prefix, .limit = request.limit, .fields = request.fields, .pin = pin};
+  return {.keys = request.keys,
+          .prefix = request.prefix,
+          .limit = request.limit,
+          .fields = request.fields,
+          .pin = pin};
 }
 
 Answer to_answer(CoreAnswer&& answer) {
@@ -123,7 +146,8 @@ TerminalStatus to_status(const CoreStatus& status) {
 
 Progress to_progress(const Pending& pending) {
   const auto [readiness, cause] = classify(pending);
-  return {readiness, cause, pending.reason, pending.records_held, pending.records_wanted, pending.expected_wait};
+  return {
+      readiness, cause, pending.reason, pending.records_held, pending.records_wanted, pending.expected_wait};
 }
 
 }  // namespace kestrel::client

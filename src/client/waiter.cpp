@@ -8,7 +8,8 @@ constexpr auto kGlance = std::chrono::milliseconds(100);
 
 }  // namespace
 
-Waiter::Waiter(Bulletin& bulletin, const Wait& wait) : bulletin_(bulletin), wait_(wait), edition_(bulletin.edition()) {
+Waiter::Waiter(Bulletin& bulletin, const Wait& wait)
+    : bulletin_(bulletin), wait_(wait), edition_(bulletin.edition()) {
   throw_if_stopped();
 }
 

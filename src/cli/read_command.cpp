@@ -1,0 +1,56 @@
+// `kestrel read`: records from the air, by key or by prefix.
+#include "cli/answer_text.h"
+#include "cli/subcommand.h"
+#include "cli/terminal_flags.h"
+#include "gateway/json_forms.h"
+#include "record/basics.h"
+
+namespace kestrel {
+namespace {
+
+struct Read {
+  TerminalFlags terminal_flags;
+  AnswerFlags flags;
+  Request request;
+  std::vector<std::string> fields;
+
+  void declare(CLI::App& app) {
+    auto* keys = app.add_option("keys", request.keys, "The keys to read");
+    app.add_option("--prefix", request.prefix, "Read the keys that start with this instead")->excludes(keys);
+    app.add_option("--limit", request.limit, "The most keys that a prefix gives")->capture_default_str();
+    app.add_option("--fields", fields, "Field names, split by commas. Otherwise whole records")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    terminal_flags.declare(app);
+    flags.declare(app);
+  }
+
+  template <class Subject>
+  [[nodiscard]] std::string text_of(const Subject& subject) const {
+    return flags.json ? to_json(subject) : describe(subject);
+  }
+
+  int run() {
+    if (request.keys.empty() && !request.prefix) throw InputError("name some keys, or give --prefix");
+    if (!fields.empty()) request.fields = fields;
+    const std::optional<Timestamp> at = flags.pinned_time();
+    const std::unique_ptr<Terminal> terminal = terminal_flags.open();
+    if (!flags.watch) {
+      return flags.once([&](const Wait& wait) {
+        return std::pair(text_of(at ? terminal->pin(at).read(request, wait) : terminal->read(request, wait)),
+                         0);
+      });
+    }
+    return flags.until_stopped(
+        [&, watch = terminal->watch(request)](const Wait& wait) -> std::optional<std::string> {
+          const std::optional<WatchUpdate> update = watch.next(wait);
+          if (!update) return {};
+          return update->answer ? text_of(*update->answer) : text_of(update->progress);
+        });
+  }
+};
+
+const Subcommand<Read> kRead("read", "Read records from the air, all at one version");
+
+}  // namespace
+}  // namespace kestrel

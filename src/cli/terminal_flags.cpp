@@ -1,0 +1,129 @@
+#include "cli/terminal_flags.h"
+
+#include <fmt/format.h>
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "cli/answer_text.h"
+#include "gateway/json_forms.h"
+#include "os/clock.h"
+#include "os/stop_signal.h"
+#include "record/text.h"
+
+namespace kestrel {
+namespace {
+
+constexpr Duration kGlance = std::chrono::milliseconds(100);
+
+void print(const std::string& text) {
+  if (!(std::cout << text << std::endl)) throw InputError("the output is closed");
+}
+
+/// Keeps one line up to date on a terminal. Elsewhere it writes a line for each cause, and every few seconds.
+class ProgressLine {
+ public:
+  void show(const Progress& progress) {
+    if (interactive_) {
+      // Without wrapping, and with the cursor left at the start, so that the answer can overwrite it.
+      std::cerr << "\x1b[?7l\x1b[K" << describe(progress) << "\x1b[?7h\r";
+    } else if (progress.cause != cause_ || local_now() >= due_) {
+      std::cerr << describe(progress) << '\n';
+      cause_ = progress.cause;
+      due_ = local_now() + std::chrono::seconds(5);
+    }
+  }
+
+  void clear() const {
+    if (interactive_) std::cerr << "\x1b[K";
+  }
+
+ private:
+  bool interactive_ = isatty(STDERR_FILENO) == 1;
+  Cause cause_ = Cause::kNone;
+  Instant due_;
+};
+
+}  // namespace
+
+void TerminalFlags::declare(CLI::App& app) {
+  app.add_option("--config", config, "The feed's terminal.toml")->required()->envname("KESTREL_TERMINAL");
+  app.add_option("--state", state, "The folder for this terminal's floor and saved cache");
+}
+
+std::unique_ptr<Terminal> TerminalFlags::open() const {
+  // Otherwise each thread that has made a large answer keeps a heap of that size.
+  mallopt(M_ARENA_MAX, 2);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
+  catch_stop_signals();
+  TerminalOptions options;
+  if (!state.empty()) options.state_folder = state;
+  auto terminal = std::make_unique<Terminal>(config, options);
+  for (const std::string& warning : terminal->status().warnings) spdlog::warn("{}", warning);
+  return terminal;
+}
+
+void AnswerFlags::declare(CLI::App& app) {
+  app.add_flag("--json", json, "Print JSON, one line for each answer");
+  auto* watching = app.add_flag("--watch", watch, "Keep answering until Ctrl-C");
+  app.add_option("--interval", interval_seconds, "Seconds between a watch's answers")
+      ->check(CLI::Range(0.0, 3600.0))
+      ->capture_default_str();
+  app.add_option("--timeout", timeout_seconds, "Seconds to wait for an answer")
+      ->check(CLI::Range(0.0, 1e7))
+      ->capture_default_str();
+  app.add_option("--at", at, "Pin the first mark from this time on, such as 2030-01-31T16:00:00Z")
+      ->excludes(watching);
+}
+
+std::optional<Timestamp> AnswerFlags::pinned_time() const {
+  if (at.empty()) return {};
+  constexpr int kLastYear = 2261 - 1900;  // Of 64-bit nanoseconds.
+  std::tm parts{};
+  const char* rest = strptime(at.c_str(), "%Y-%m-%dT%H:%M:%S%z", &parts);
+  if (rest == nullptr || *rest != '\0' || parts.tm_year < 70 || parts.tm_year > kLastYear) {
+    throw InputError(
+        fmt::format("--at wants a time with its zone, such as 2030-01-31T16:00:00Z, not {}", in_quotes(at)));
+  }
+  const long offset = parts.tm_gmtoff;
+  return Timestamp(std::chrono::seconds(timegm(&parts) - offset));
+}
+
+int AnswerFlags::once(const std::function<std::pair<std::string, int>(const Wait&)>& answer) const {
+  ProgressLine line;
+  Wait wait(from_seconds(timeout_seconds));
+  // A pinned time is waited for before the timeout starts.
+  if (const auto time = pinned_time(); time && *time > wall_now()) wait.deadline += *time - wall_now();
+  wait.on_progress = [&](const Progress& progress) {
+    if (stop_requested()) throw Cancelled("interrupted");
+    line.show(progress);
+  };
+  try {
+    const auto [text, status] = answer(wait);
+    line.clear();
+    print(text);
+    return status;
+  } catch (const Unavailable& unavailable) {
+    line.clear();
+    if (json) print(to_json(unavailable.progress()));
+    std::cerr << "kestrel: no answer in time. " << describe(unavailable.progress()) << '\n';
+    return kNoAnswerStatus;
+  } catch (const std::exception&) {
+    line.clear();
+    throw;
+  }
+}
+
+int AnswerFlags::until_stopped(const std::function<std::optional<std::string>(const Wait&)>& update) const {
+  while (!stop_requested()) {
+    const std::optional<std::string> text = update(Wait(kGlance));
+    if (!text) continue;
+    print(fills_screen() ? as_screen(*text) : *text);
+    const Instant due = local_now() + from_seconds(interval_seconds);
+    while (!stop_requested() && local_now() < due) sleep_until(std::min(due, local_now() + kGlance));
+  }
+  return 0;
+}
+
+bool AnswerFlags::fills_screen() const { return watch && !json && isatty(STDOUT_FILENO) == 1; }
+
+}  // namespace kestrel

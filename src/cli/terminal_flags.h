@@ -1,0 +1,39 @@
+// What the commands that listen to a feed share: their options, their terminal and their waiting.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "kestrel/terminal.h"
+
+namespace kestrel {
+
+inline constexpr int kNoAnswerStatus = 3;
+
+struct TerminalFlags {
+  std::string config;
+  std::string state;
+
+  void declare(CLI::App& app);
+  /// Also logs its warnings, and makes Ctrl-C a request to stop, so that the cache gets saved.
+  [[nodiscard]] std::unique_ptr<Terminal> open() const;
+};
+
+struct AnswerFlags {
+  double timeout_seconds = 300;
+  double interval_seconds = 0.25;
+  std::string at;
+  bool json = false;
+  bool watch = false;
+
+  void declare(CLI::App& app);
+  [[nodiscard]] std::optional<Timestamp> pinned_time() const;
+
+  /// Prints the text that `answer` gives, and gives its exit status. Meanwhile it shows progress.
+  int once(const std::function<std::pair<std::string, int>(const Wait&)>& answer) const;
+  /// Prints what `update` gives, at most once an interval, until Ctrl-C.
+  int until_stopped(const std::function<std::optional<std::string>(const Wait&)>& update) const;
+  /// Whether each update replaces the last, as opposed to following it.
+  [[nodiscard]] bool fills_screen() const;
+};
+
+}  // namespace kestrel

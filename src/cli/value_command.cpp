@@ -1,0 +1,87 @@
+// `kestrel value`: what a holdings file is worth, at one version.
+#include "cli/answer_text.h"
+#include "cli/subcommand.h"
+#include "cli/terminal_flags.h"
+#include "gateway/json_forms.h"
+#include "record/basics.h"
+
+namespace kestrel {
+namespace {
+
+constexpr int kPartialStatus = 4;
+constexpr std::size_t kMostScreenRows = 200;
+
+/// Puts the file's name before whatever is wrong with it.
+template <class Parse>
+auto from_file(const std::string& file, const Parse& parse) {
+  try {
+    return parse(unpacked_file(file));
+  } catch (const InputError& error) {
+    throw InputError(file + ": " + error.what());
+  }
+}
+
+struct ValuePortfolio {
+  TerminalFlags terminal_flags;
+  AnswerFlags flags;
+  std::string file;
+  std::string alias_file;
+  HoldingsOptions file_options;
+  ValuerOptions options;
+
+  void declare(CLI::App& app) {
+    app.add_option("file", file, "The holdings: a CSV file with symbols and quantities")->required();
+    terminal_flags.declare(app);
+    flags.declare(app);
+    app.add_option("--aliases", alias_file, "A CSV file of spellings and the feed's keys for them");
+    app.add_option("--key-column", file_options.key_column, "The symbols' column, by header or number");
+    app.add_option("--quantity-column", file_options.quantity_column,
+                   "The quantities' column, by header or number");
+    app.add_option("--decimal-mark", file_options.decimal_mark,
+                   "'.' or ',', where the quantities do not tell");
+    app.add_option("--encoding", file_options.encoding, "The file's encoding, if it is not UTF-8");
+    app.add_option("--price", options.prices, "Price fields in order of choice, instead of the feed's")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    app.add_option("--currency", options.currency, "Convert the totals to this, at the same version's rates");
+    app.add_flag("!--no-names", options.names, "Do not collect the instruments' names");
+  }
+
+  [[nodiscard]] Portfolio load() const {
+    const Aliases aliases = alias_file.empty() ? Aliases() : from_file(alias_file, read_aliases);
+    return from_file(file,
+                     [&](TextSource text) { return read_holdings(std::move(text), file_options, aliases); });
+  }
+
+  [[nodiscard]] std::string text_of(const ValuationUpdate& update, const Portfolio& portfolio) const {
+    if (!update.valuation) return flags.json ? to_json(update.progress) : describe(update.progress);
+    if (flags.json) return to_json(*update.valuation, portfolio);
+    if (!flags.watch) return describe(*update.valuation, portfolio);
+    return flags.fills_screen() ? describe(*update.valuation, portfolio, kMostScreenRows)
+                                : summarise(*update.valuation);
+  }
+
+  int run() {
+    options.at = flags.pinned_time();
+    Portfolio portfolio = load();
+    const std::unique_ptr<Terminal> terminal = terminal_flags.open();
+    Valuer valuer(*terminal, std::move(portfolio), options);
+    if (!flags.watch) {
+      return flags.once([&](const Wait& wait) {
+        const ValuationUpdate update{.valuation = valuer.value(wait)};
+        return std::pair(text_of(update, valuer.portfolio()),
+                         update.valuation->unvalued > 0 ? kPartialStatus : 0);
+      });
+    }
+    return flags.until_stopped([&](const Wait& wait) -> std::optional<std::string> {
+      const std::optional<ValuationUpdate> update = valuer.next(wait);
+      if (!update) return {};
+      return text_of(*update, valuer.portfolio());
+    });
+  }
+};
+
+const Subcommand<ValuePortfolio> kValue("value", "Value a portfolio file from the air, at one version");
+
+}  // namespace
+}  // namespace kestrel

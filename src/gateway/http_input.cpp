@@ -1,0 +1,179 @@
+#include "gateway/http_input.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "config/address.h"
+#include "record/text.h"
+
+namespace kestrel::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::size_t kMaxFormParts = 4;
+constexpr int kMaxJsonDepth = 2;
+
+std::int64_t whole_number(std::string_view name, std::string_view text, std::int64_t most) {
+  std::int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc() && end == text.end() && number >= 0 && number <= most) return number;
+  throw InputError(
+      fmt::format("{} must be a whole number from 0 to {}, not {}", name, most, in_quotes(text)));
+}
+
+/// Whether the option is one of those that every call takes.
+bool set_timing(Timing& timing, const std::string& name, const std::string& text) {
+  using std::chrono::milliseconds;
+  if (name == "timeout_ms" || name == "interval_ms") {
+    (name == "timeout_ms" ? timing.timeout : timing.interval) =
+        milliseconds(whole_number(name, text, kMaxTimeout / milliseconds(1)));
+  } else if (name == "at_ns") {
+    timing.at = Timestamp(Duration(whole_number(name, text, INT64_MAX)));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void set_option(ReadCall& call, const std::string& name, const std::string& text) {
+  if (name == "prefix") {
+    call.request.prefix = text;
+  } else if (name == "limit") {
+    call.request.limit = static_cast<std::size_t>(whole_number(name, text, kMaxKeys));
+  } else if (!set_timing(call.timing, name, text)) {
+    throw InputError("a read has no option " + in_quotes(name));
+  }
+}
+
+std::vector<std::string> take_strings(const std::string& name, Json& list) {
+  if (!list.is_array() || !std::ranges::all_of(list, &Json::is_string))
+    throw InputError(name + " must be a list of strings");
+  std::vector<std::string> strings;
+  strings.reserve(list.size());
+  for (Json& item : list) strings.push_back(std::move(item.get_ref<std::string&>()));
+  return strings;
+}
+
+/// Stops at the first value past the limits, before a body of many small ones can fill the memory.
+Json parse_within_limits(const std::string& body) {
+  std::size_t values = 0;
+  try {
+    return Json::parse(body, [&](int depth, Json::parse_event_t, const Json&) {
+      if (depth > kMaxJsonDepth) throw InputError("the JSON is nested more deeply than any request");
+      if (++values > kMaxKeys + 1000)
+        throw TooLarge(fmt::format("a request takes at most {} keys", kMaxKeys));
+      return true;
+    });
+  } catch (const Json::exception& error) {
+    throw InputError(fmt::format("the body is not JSON: {}", error.what()));
+  }
+}
+
+ReadCall checked(ReadCall call) {
+  if (call.request.keys.size() > kMaxKeys)
+    throw TooLarge(fmt::format("a request takes at most {} keys", kMaxKeys));
+  return call;
+}
+
+void set_option(ValueCall& call, HoldingsOptions& file, const std::string& name, const std::string& text) {
+  const std::map<std::string_view, std::string*> texts = {{"key_column", &file.key_column},
+                                                          {"quantity_column", &file.quantity_column},
+                                                          {"decimal_mark", &file.decimal_mark},
+                                                          {"encoding", &file.encoding},
+                                                          {"currency", &call.options.currency}};
+  if (const auto found = texts.find(name); found != texts.end()) {
+    *found->second = text;
+  } else if (name == "price") {
+    call.options.prices.push_back(text);
+  } else if (name == "names") {
+    call.options.names = whole_number(name, text, 1) == 1;
+  } else if (!set_timing(call.timing, name, text)) {
+    throw InputError("a valuation has no option " + in_quotes(name));
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> foreign_origin(const httplib::Request& request) {
+  // A site can point its own name at 127.0.0.1, but its requests then still carry that name.
+  const std::string host = request.get_header_value("Host");
+
+  if (!is_loopback(host.substr(0, host.find(':'))))
+    return "the Host header must name this machine's loopback address";
+  const std::string site = request.get_header_value("Sec-Fetch-Site");
+  const bool opens_page = request.path == "/" && request.get_header_value("Sec-Fetch-Mode") == "navigate";
+  if ((request.has_header("Origin") && request.get_header_value("Origin") != "http://" + host) ||
+      (!opens_page && !site.empty() && site != "same-origin" && site != "none")) {
+    return "pages from other origins may not use this terminal";
+  }
+  return {};
+}
+
+Body read_body(const httplib::Request& request, const httplib::ContentReader& reader) {
+  Body body;
+  std::string* part = nullptr;
+  std::size_t total =
+      request.get_header_value<std::uint64_t>("Content-Length") > kMaxBodyBytes ? kMaxBodyBytes + 1 : 0;
+  const auto append = [&](const char* data, std::size_t size) {
+    total += size;
+    if (total <= kMaxBodyBytes && part != nullptr) part->append(data, size);
+    return total <= kMaxBodyBytes;
+  };
+  const auto begin_part = [&](const httplib::MultipartFormData& header) {
+    part = &body[header.name];
+    return body.size() <= kMaxFormParts;
+  };
+  if (!request.is_multipart_form_data()) part = &body[""];
+  const bool whole = part != nullptr ? reader(append) : reader(begin_part, append);
+  if (total > kMaxBodyBytes)
+    throw TooLarge(fmt::format("a request's body takes at most {} bytes", kMaxBodyBytes));
+  if (!whole) throw InputError("the request's body is cut short or malformed");
+  return body;
+}
+
+ReadCall read_call_from_json(const std::string& body, const httplib::Params& query) {
+  Json json = parse_within_limits(body);
+  if (!json.is_object()) throw InputError(R"(the body must be an object, such as {"keys": ["A"]})");
+  ReadCall call = read_call_from_query(query);
+  for (const auto& [name, value] : json.items()) {
+    if (value.is_null()) continue;
+    if (name == "keys") {
+      call.request.keys = take_strings(name, value);
+    } else if (name == "fields") {
+      call.request.fields = take_strings(name, value);
+    } else {
+      set_option(call, name, value.is_string() ? value.get<std::string>() : value.dump());
+    }
+  }
+  return checked(std::move(call));
+}
+
+ReadCall read_call_from_query(const httplib::Params& query) {
+  ReadCall call;
+  std::vector<std::string> fields;
+  for (const auto& [name, text] : query) {
+    if (name == "key" || name == "field") {
+      (name == "key" ? call.request.keys : fields).push_back(text);
+    } else {
+      set_option(call, name, text);
+    }
+  }
+  if (!fields.empty()) call.request.fields = std::move(fields);
+  return checked(std::move(call));
+}
+
+ValueCall value_call(Body body, const httplib::Params& query) {
+  ValueCall call;
+  HoldingsOptions file;
+  for (const auto& [name, text] : query) set_option(call, file, name, text);
+  call.options.at = call.timing.at;
+  const Aliases aliases = read_aliases(whole_text(std::move(body["aliases"])));
+  call.portfolio =
+      read_holdings(whole_text(std::move(body[body.contains("") ? "" : "holdings"])), file, aliases);
+  return call;
+}
+
+}  // namespace kestrel::gateway

@@ -1,0 +1,17 @@
+// The JSON that the HTTP interface and the commands' --json share. docs/terminal.md describes it.
+#pragma once
+
+#include "valuation/valuer.h"
+
+namespace kestrel {
+
+/// Each is one object on one line. Field values are strings, since JSON's numbers are not exact.
+std::string to_json(const Answer& answer);
+std::string to_json(const Progress& progress);
+std::string to_json(const Valuation& valuation, const Portfolio& portfolio);
+std::string to_json(const FeedInfo& feed);
+std::string to_json(const TerminalStatus& status);
+/// `state` is "refused", "aborted" or "cancelled".
+std::string failure_json(std::string_view state, std::string_view reason);
+
+}  // namespace kestrel
