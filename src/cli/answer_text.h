@@ -1,6 +1,7 @@
 // Answers and valuations for people. Control characters in records never reach the screen.
 #pragma once
 
+#include "kestrel/status.h"
 #include "valuation/valuation.h"
 
 namespace kestrel {

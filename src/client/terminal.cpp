@@ -130,11 +130,14 @@ void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& functio
     try {
       function(pin());
       return;
-    } catch (const Aborted&) {
+    } catch (const Aborted& aborted) {
       // One fade aborts every pin in its region. A random pause spreads their retries over several marks.
-      const Duration pause = client::random_span(longest);
-      if (Wait::Clock::now() + pause >= wait.deadline) throw;
-      if (client::stopped_during(pause, wait.stop)) throw Cancelled("the call was cancelled");
+      const auto resume = Wait::Clock::now() + client::random_span(longest);
+      if (resume >= wait.deadline) throw;
+      client::Waiter(inner_->station->bulletin, wait).until([&]() -> client::Attempt<std::monostate> {
+        if (Wait::Clock::now() >= resume) return std::monostate{};
+        return Progress{Readiness::kWaiting, Cause::kAwaitingMark, aborted.what()};
+      });
     }
   }
 }

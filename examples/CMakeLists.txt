@@ -1,0 +1,12 @@
+# Builds as part of the project, or by itself against an installed library.
+cmake_minimum_required(VERSION 3.25)
+if(CMAKE_SOURCE_DIR STREQUAL CMAKE_CURRENT_SOURCE_DIR)
+  project(kestrel_examples CXX)
+  find_package(kestrel REQUIRED)
+endif()
+
+foreach(example read_prices follow_and_pin watch_prices time_reads)
+  add_executable(${example} ${example}.cpp)
+  target_link_libraries(${example} kestrel::kestrel)
+  set_target_properties(${example} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()

@@ -1,0 +1,29 @@
+// Times warm reads. Each line of the input is one read's keys, split by tabs. Each line of the output is its
+// milliseconds and how many of its keys were present.
+//
+//     time_reads terminal.toml FIELD... < reads.tsv
+#include <kestrel/terminal.h>
+
+#include <algorithm>
+#include <iostream>
+#include <sstream>
+
+int main(int count, char** arguments) try {
+  using Clock = std::chrono::steady_clock;
+  if (count < 3) throw std::invalid_argument("usage: time_reads terminal.toml FIELD... < reads.tsv");
+  kestrel::Terminal terminal(arguments[1]);
+  for (std::string line; std::getline(std::cin, line);) {
+    kestrel::Request request{.fields = std::vector<std::string>(arguments + 2, arguments + count)};
+    std::istringstream keys(line);
+    for (std::string key; std::getline(keys, key, '\t');) request.keys.push_back(key);
+
+    const Clock::time_point start = Clock::now();
+    const kestrel::Answer answer = terminal.read(request, std::chrono::minutes(5));
+    const std::chrono::duration<double, std::milli> taken = Clock::now() - start;
+    std::cout << taken.count() << ' ' << std::ranges::count(answer.records, true, &kestrel::Record::present)
+              << std::endl;
+  }
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

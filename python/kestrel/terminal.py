@@ -1,0 +1,205 @@
+"""A terminal and the handles that it gives out. Any of them may be used from many threads."""
+
+from __future__ import annotations
+
+import math
+import os
+import time
+from collections.abc import Callable, Iterable, Iterator
+from datetime import datetime, timedelta, timezone
+from typing import Optional, TypeVar, Union
+
+from kestrel import _native
+from kestrel._native import Canceller
+from kestrel.values import Answer, Cancelled, Field, Progress, Stamp, Status, Update
+
+Result = TypeVar("Result")
+Names = Iterable[str]
+Path = Union[str, os.PathLike[str]]
+OnProgress = Optional[Callable[[Progress], object]]
+
+DEFAULT_TIMEOUT = 60.0
+DEFAULT_LIMIT = 1000
+_GLANCE = 0.1
+_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+
+
+def _listed(names: Names) -> list[str]:
+    if isinstance(names, (str, bytes)):
+        raise TypeError(f"wanted a list of names, such as [{names!r}]")
+    return list(names)
+
+
+def _request(keys: Names, fields: Optional[Names], prefix: Optional[str] = None, limit: int = DEFAULT_LIMIT) -> _native.Request:
+    return _native.Request(_listed(keys), None if fields is None else _listed(fields), prefix, limit)
+
+
+class Transaction:
+    """The reads of one function transaction, all at one version. Good only inside that function."""
+
+    def __init__(self, native: _native.Transaction) -> None:
+        self._native = native
+
+    def read(self, keys: Names, fields: Optional[Names] = None) -> Answer:
+        return self._native.read(_request(keys, fields))
+
+    def scan(self, prefix: str, fields: Optional[Names] = None, *, limit: int = DEFAULT_LIMIT) -> Answer:
+        return self._native.read(_request([], fields, prefix, limit))
+
+
+class Snapshot:
+    """Any number of reads, minutes apart, at one mark. The pin is released with the last reference."""
+
+    def __init__(self, native: _native.Snapshot) -> None:
+        self._native = native
+
+    def read(
+        self,
+        keys: Names,
+        fields: Optional[Names] = None,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        cancel: Optional[Canceller] = None,
+        on_progress: OnProgress = None,
+    ) -> Answer:
+        """Raises Aborted once the mark has left the air or grown too old."""
+        return self._native.read(_request(keys, fields), _native.Wait(timeout, cancel, on_progress))
+
+
+class Watch:
+    """A standing request, kept in hand until it is closed. Nothing is queued: a slow caller skips ahead."""
+
+    def __init__(self, native: _native.Watch) -> None:
+        self._native: Optional[_native.Watch] = native
+
+    def read(
+        self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None, on_progress: OnProgress = None
+    ) -> Answer:
+        """The answer at the newest version, whether or not it has been given before."""
+        return self._open().read(_native.Wait(timeout, cancel, on_progress))
+
+    def next(self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None) -> Optional[Update]:
+        """Waits for a later version, progress, going stale or recovering. Gives None at the timeout."""
+        deadline = time.monotonic() + timeout
+        while True:  # In short steps, so that Ctrl-C and close() are noticed.
+            left = deadline - time.monotonic()
+            update = self._open().next(_native.Wait(min(left, _GLANCE), cancel, None))
+            if update is not None or not left > _GLANCE:
+                return update
+
+    def close(self) -> None:
+        self._native = None
+
+    def __iter__(self) -> Iterator[Update]:
+        """Each update, until the watch is closed."""
+        try:
+            while (update := self.next(timeout=math.inf)) is not None:
+                yield update
+        except Cancelled:
+            if self._native is not None:
+                raise
+
+    def __enter__(self) -> Watch:
+        return self
+
+    def __exit__(self, *failure: object) -> None:
+        self.close()
+
+    def _open(self) -> _native.Watch:
+        native = self._native
+        if native is None:
+            raise Cancelled("the watch is closed")
+        return native
+
+
+class Terminal:
+    """Listens to one feed, never transmits, and answers each read from one committed version.
+
+    Calls that wait take a `timeout` in seconds, after which they raise Waiting or Stale, a Canceller, and a
+    function that is told why there is no answer yet. They release the GIL, and Ctrl-C interrupts them.
+    """
+
+    def __init__(self, terminal_file: Path, *, state_folder: Optional[Path] = None, cache_bytes: Optional[int] = None) -> None:
+        """Starts listening, and returns without waiting for the feed."""
+        state = None if state_folder is None else os.fsencode(state_folder)
+        self._native = _native.Terminal(os.fsencode(terminal_file), state, cache_bytes)
+
+    def read(
+        self,
+        keys: Names,
+        fields: Optional[Names] = None,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        cancel: Optional[Canceller] = None,
+        on_progress: OnProgress = None,
+    ) -> Answer:
+        """Reads keys at the newest version. Without `fields` it reads whole records."""
+        return self._native.read(_request(keys, fields), _native.Wait(timeout, cancel, on_progress))
+
+    def scan(
+        self,
+        prefix: str,
+        fields: Optional[Names] = None,
+        *,
+        limit: int = DEFAULT_LIMIT,
+        timeout: float = DEFAULT_TIMEOUT,
+        cancel: Optional[Canceller] = None,
+        on_progress: OnProgress = None,
+    ) -> Answer:
+        """Reads the first `limit` keys that start with a prefix, in byte order."""
+        return self._native.read(_request([], fields, prefix, limit), _native.Wait(timeout, cancel, on_progress))
+
+    def transact(
+        self,
+        function: Callable[[Transaction], Result],
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        cancel: Optional[Canceller] = None,
+        on_progress: OnProgress = None,
+    ) -> tuple[Result, Stamp]:
+        """Runs a function until one run has seen a single, current version, and gives that run's result."""
+        wait = _native.Wait(timeout, cancel, on_progress)
+        return self._native.transact(lambda native: function(Transaction(native)), wait)
+
+    def watch(
+        self,
+        keys: Names = (),
+        fields: Optional[Names] = None,
+        *,
+        prefix: Optional[str] = None,
+        limit: int = DEFAULT_LIMIT,
+    ) -> Watch:
+        """Raises Refused at once if the keys cannot fit the cache."""
+        return Watch(self._native.watch(_request(keys, fields, prefix, limit)))
+
+    def pin(self, at: Union[None, int, datetime] = None) -> Snapshot:
+        """Pins the first mark from a time on, which is the same for every terminal, or else the next mark."""
+        if isinstance(at, datetime):
+            if at.utcoffset() is None:
+                raise ValueError("the time needs a zone, since desks in other zones must pin the same mark")
+            at = (at - _EPOCH) // timedelta(microseconds=1) * 1000
+        return Snapshot(self._native.pin(at))
+
+    def with_snapshot(
+        self, function: Callable[[Snapshot], Result], *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None
+    ) -> Result:
+        """Runs a function on the next mark. If that aborts, runs it on a later one, after a random pause."""
+        wait = _native.Wait(timeout, cancel, None)
+        return self._native.with_snapshot(lambda native: function(Snapshot(native)), wait)
+
+    def fields(self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None) -> list[Field]:
+        """The feed's fields, the key first."""
+        return self._native.fields(_native.Wait(timeout, cancel, None))
+
+    def status(self) -> Status:
+        return self._native.status()
+
+    def close(self) -> None:
+        """Cancels all calls, saves the cache and releases the state folder."""
+        self._native.close()
+
+    def __enter__(self) -> Terminal:
+        return self
+
+    def __exit__(self, *failure: object) -> None:
+        self.close()

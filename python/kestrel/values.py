@@ -1,0 +1,121 @@
+"""What reads give and raise. All of it is plain data, which outlives its terminal."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Literal, Optional, Union
+
+Value = Union[None, int, Decimal, str, bytes]
+"""One field. A timestamp is an int of nanoseconds since 1970, which a datetime could not hold."""
+
+Record = dict[str, Value]
+
+
+@dataclass(frozen=True)
+class Stamp:
+    """The one committed version that an answer comes from."""
+
+    lineage: int
+    version: int
+    time_ns: int
+    age: float
+    """In seconds, when the answer was made."""
+    silent_publishers: list[str]
+    """Past their deadline, so their values may be frozen."""
+
+
+@dataclass(frozen=True)
+class Field:
+    name: str
+    type: Literal["int", "decimal", "timestamp", "text", "bytes"]
+    scale: int
+    group: int
+
+
+@dataclass(frozen=True, eq=False)
+class Answer(Mapping[str, Optional[Record]]):
+    """Each key's record, in the order asked. None means that the key is certainly absent at this version."""
+
+    stamp: Stamp
+    records: dict[str, Optional[Record]]
+
+    def __getitem__(self, key: str) -> Optional[Record]:
+        return self.records[key]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.records)
+
+    def __len__(self) -> int:
+        return len(self.records)
+
+
+@dataclass(frozen=True)
+class Progress:
+    """Why there is no answer yet, unless the state is "live"."""
+
+    state: Literal["live", "waiting", "stale"]
+    cause: str
+    reason: str
+    records_held: int
+    records_wanted: int
+    expected_wait: Optional[float]
+    """In seconds, if known."""
+
+
+@dataclass(frozen=True)
+class Update:
+    """What a watch delivers: an answer when it is live, and otherwise why there is none."""
+
+    progress: Progress
+    answer: Optional[Answer]
+
+
+@dataclass(frozen=True)
+class Status:
+    progress: Progress
+    stamp: Stamp
+    cycle: float
+    clock_skew: float
+    readings: dict[str, int]
+    warnings: list[str]
+
+
+class Error(Exception):
+    """The base of what a terminal raises."""
+
+
+class Unavailable(Error, TimeoutError):
+    """The timeout passed without an answer."""
+
+    def __init__(self, progress: Progress) -> None:
+        super().__init__(progress)
+        self.progress = progress
+
+    def __str__(self) -> str:
+        return f"{self.progress.cause}: {self.progress.reason}"
+
+
+class Waiting(Unavailable):
+    """The answer was still on its way."""
+
+
+class Stale(Unavailable):
+    """The terminal could not vouch for what it held."""
+
+
+class Cancelled(Error):
+    """The call was cancelled, or its terminal or watch was closed."""
+
+
+class Aborted(Error):
+    """A pinned snapshot can no longer be read. Another may be pinned."""
+
+
+class Refused(Error, ValueError):
+    """Asking again will not help: an unknown field, more than the cache can hold, or bad settings."""
+
+
+class Miss(BaseException):
+    """Unwinds a transaction's function so that it can run again. `except Exception` lets it by."""

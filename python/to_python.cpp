@@ -1,0 +1,99 @@
+#include "to_python.h"
+
+namespace kestrel::python {
+namespace {
+
+double seconds(std::chrono::nanoseconds span) { return std::chrono::duration<double>(span).count(); }
+
+/// Messages may quote a file name or a key that is not UTF-8.
+py::object lenient_text(std::string_view text) {
+  return py::reinterpret_steal<py::object>(
+      PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "backslashreplace"));
+}
+
+py::object to_python(const Cell& cell, const py::object& decimal_class) {
+  if (std::holds_alternative<Decimal>(cell)) return decimal_class(to_text(cell));
+  if (const auto* number = std::get_if<std::int64_t>(&cell)) return py::int_(*number);
+  if (const auto* time = std::get_if<Timestamp>(&cell)) return py::int_(time->time_since_epoch().count());
+  if (const auto* text = std::get_if<std::string>(&cell)) return lenient_text(*text);
+  if (const auto* blob = std::get_if<Blob>(&cell))
+    return py::bytes(reinterpret_cast<const char*>(blob->data()), blob->size());
+  return py::none();
+}
+
+void raise(const char* name, const py::object& argument) {
+  const py::object type = class_named(name);
+  PyErr_SetObject(type.ptr(), type(argument).ptr());
+}
+
+}  // namespace
+
+py::object class_named(const char* name) { return py::module_::import("kestrel.values").attr(name); }
+
+py::object to_python(const Stamp& stamp) {
+  return class_named("Stamp")(stamp.lineage, stamp.version, stamp.time.time_since_epoch().count(),
+                              seconds(stamp.age), stamp.silent_publishers);
+}
+
+py::object to_python(const Answer& answer) {
+  const py::object decimal_class = py::module_::import("decimal").attr("Decimal");
+  std::vector<py::object> names;
+  names.reserve(answer.fields.size());
+  for (const FieldInfo& field : answer.fields) names.push_back(lenient_text(field.name));
+  const py::dict records;
+  for (const Record& record : answer.records) {
+    const py::object values = record.present ? py::object(py::dict()) : py::object(py::none());
+    for (std::size_t column = 0; column < record.cells.size(); ++column) {
+      values[names[column]] = to_python(record.cells[column], decimal_class);
+    }
+    records[lenient_text(record.key)] = values;
+  }
+  return class_named("Answer")(to_python(answer.stamp), records);
+}
+
+py::object to_python(const Progress& progress) {
+  const auto expected =
+      progress.expected_wait.count() > 0 ? std::optional(seconds(progress.expected_wait)) : std::nullopt;
+  return class_named("Progress")(name_of(progress.readiness), name_of(progress.cause),
+                                 lenient_text(progress.reason), progress.records_held,
+                                 progress.records_wanted, expected);
+}
+
+py::object to_python(const std::optional<WatchUpdate>& update) {
+  if (!update) return py::none();
+  return class_named("Update")(to_python(update->progress),
+                               update->answer ? to_python(*update->answer) : py::none());
+}
+
+py::list to_python(const FeedInfo& feed) {
+  py::list fields;
+  for (const FieldInfo& field : feed.fields)
+    fields.append(class_named("Field")(field.name, name_of(field.type), field.scale, field.group));
+  return fields;
+}
+
+py::object to_python(const TerminalStatus& status) {
+  const py::dict readings;
+  for (const Reading& reading : status.readings) readings[lenient_text(reading.name)] = reading.value;
+  py::list warnings;
+  for (const std::string& warning : status.warnings) warnings.append(lenient_text(warning));
+  return class_named("Status")(to_python(status.progress), to_python(status.stamp), seconds(status.cycle),
+                               seconds(status.clock_skew), readings, warnings);
+}
+
+void translate_error(std::exception_ptr error) {
+  try {
+    std::rethrow_exception(std::move(error));
+  } catch (const Unavailable& failure) {
+    raise(failure.progress().readiness == Readiness::kStale ? "Stale" : "Waiting",
+          to_python(failure.progress()));
+  } catch (const Cancelled& failure) {
+    raise("Cancelled", lenient_text(failure.what()));
+  } catch (const Aborted& failure) {
+    raise("Aborted", lenient_text(failure.what()));
+  } catch (const Refused& failure) {
+    raise("Refused", lenient_text(failure.what()));
+  }
+}
+
+}  // namespace kestrel::python

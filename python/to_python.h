@@ -1,0 +1,23 @@
+// From the library's values and errors to those of kestrel/values.py. The GIL is held throughout.
+#pragma once
+
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include "kestrel/terminal.h"
+
+namespace kestrel::python {
+
+namespace py = pybind11;
+
+py::object to_python(const Stamp& stamp);
+py::object to_python(const Answer& answer);
+py::object to_python(const Progress& progress);
+py::object to_python(const std::optional<WatchUpdate>& update);
+py::list to_python(const FeedInfo& feed);
+py::object to_python(const TerminalStatus& status);
+
+py::object class_named(const char* name);
+void translate_error(std::exception_ptr error);
+
+}  // namespace kestrel::python
