@@ -16,7 +16,9 @@ endif()
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
-find_package(GTest REQUIRED)
+if(NOT KESTREL_TERMINAL_ONLY)
+  find_package(GTest REQUIRED)
+endif()
 
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -fno-semantic-interposition)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
@@ -33,7 +35,9 @@ endif()
 
 # Every part under src/, for the program that holds them all.
 add_library(kestrel_parts INTERFACE)
-add_custom_target(tests)
+if(NOT KESTREL_TERMINAL_ONLY)
+  add_custom_target(tests)
+endif()
 
 # Builds the current folder as the library kestrel_<name>, and its *_test.cpp files as the test <name>_test.
 # LINKS names CMake targets, PACKAGES names pkg-config modules, and TEST_LINKS what the tests alone need.
@@ -58,7 +62,7 @@ function(kestrel_part name)
   if(CMAKE_CURRENT_SOURCE_DIR MATCHES "^${PROJECT_SOURCE_DIR}/src/")
     target_link_libraries(kestrel_parts INTERFACE kestrel_${name})
   endif()
-  if(tests)
+  if(tests AND NOT KESTREL_TERMINAL_ONLY)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test kestrel_${name} ${part_TEST_LINKS} GTest::gmock GTest::gtest_main)
     add_test(NAME ${name} COMMAND ${name}_test)

@@ -30,7 +30,9 @@ def _listed(names: Names) -> list[str]:
     return list(names)
 
 
-def _request(keys: Names, fields: Optional[Names], prefix: Optional[str] = None, limit: int = DEFAULT_LIMIT) -> _native.Request:
+def _request(
+    keys: Names, fields: Optional[Names], prefix: Optional[str] = None, limit: int = DEFAULT_LIMIT
+) -> _native.Request:
     return _native.Request(_listed(keys), None if fields is None else _listed(fields), prefix, limit)
 
 
@@ -73,12 +75,18 @@ class Watch:
         self._native: Optional[_native.Watch] = native
 
     def read(
-        self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None, on_progress: OnProgress = None
+        self,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        cancel: Optional[Canceller] = None,
+        on_progress: OnProgress = None,
     ) -> Answer:
         """The answer at the newest version, whether or not it has been given before."""
         return self._open().read(_native.Wait(timeout, cancel, on_progress))
 
-    def next(self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None) -> Optional[Update]:
+    def next(
+        self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None
+    ) -> Optional[Update]:
         """Waits for a later version, progress, going stale or recovering. Gives None at the timeout."""
         deadline = time.monotonic() + timeout
         while True:  # In short steps, so that Ctrl-C and close() are noticed.
@@ -119,7 +127,9 @@ class Terminal:
     function that is told why there is no answer yet. They release the GIL, and Ctrl-C interrupts them.
     """
 
-    def __init__(self, terminal_file: Path, *, state_folder: Optional[Path] = None, cache_bytes: Optional[int] = None) -> None:
+    def __init__(
+        self, terminal_file: Path, *, state_folder: Optional[Path] = None, cache_bytes: Optional[int] = None
+    ) -> None:
         """Starts listening, and returns without waiting for the feed."""
         state = None if state_folder is None else os.fsencode(state_folder)
         self._native = _native.Terminal(os.fsencode(terminal_file), state, cache_bytes)
@@ -147,7 +157,9 @@ class Terminal:
         on_progress: OnProgress = None,
     ) -> Answer:
         """Reads the first `limit` keys that start with a prefix, in byte order."""
-        return self._native.read(_request([], fields, prefix, limit), _native.Wait(timeout, cancel, on_progress))
+        return self._native.read(
+            _request([], fields, prefix, limit), _native.Wait(timeout, cancel, on_progress)
+        )
 
     def transact(
         self,
@@ -181,7 +193,11 @@ class Terminal:
         return Snapshot(self._native.pin(at))
 
     def with_snapshot(
-        self, function: Callable[[Snapshot], Result], *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None
+        self,
+        function: Callable[[Snapshot], Result],
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        cancel: Optional[Canceller] = None,
     ) -> Result:
         """Runs a function on the next mark. If that aborts, runs it on a later one, after a random pause."""
         wait = _native.Wait(timeout, cancel, None)

@@ -1,6 +1,8 @@
 // Puts a terminal's parts together, and takes them apart in the right order.
 #include "kestrel/terminal.h"
 
+#include <fmt/format.h>
+
 #include "client/function_transaction.h"
 #include "client/handles.h"
 #include "client/receiver.h"
@@ -19,6 +21,8 @@ TerminalConfig configure(const std::filesystem::path& file, const TerminalOption
   TerminalConfig config = load_terminal_config(file);
   config.state_folder = options.state_folder.value_or(config.state_folder);
   config.cache_bytes = options.cache_bytes.value_or(config.cache_bytes);
+  if (config.cache_bytes < kLeastCacheBytes)
+    throw InputError(fmt::format("the cache needs at least {} bytes", kLeastCacheBytes));
   return config;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/settings_table.h"
+#include "config/terminal_config.h"
 
 namespace kestrel {
 
@@ -17,7 +18,7 @@ inline Duration read_link_delay(const SettingsTable& table) {
 }
 
 inline std::size_t read_cache_bytes(const SettingsTable& table, std::string_view key, std::size_t fallback) {
-  return table.integer(key, 256'000, std::int64_t{1} << 40, fallback);
+  return table.integer(key, kLeastCacheBytes, std::int64_t{1} << 40, fallback);
 }
 
 }  // namespace kestrel

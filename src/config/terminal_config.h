@@ -9,6 +9,8 @@
 
 namespace kestrel {
 
+inline constexpr std::size_t kLeastCacheBytes = 256'000;
+
 struct TerminalConfig {
   FeedId feed = 0;
   PublicKey root_key{};

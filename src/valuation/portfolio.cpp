@@ -32,7 +32,10 @@ bool is_note(const SheetRow& row, const Sheet& sheet, const Layout& layout) {
     return true;
   if (!quantity.empty()) return false;
   const std::string_view first = row.cell(0);
-  return row.cells.size() == 1 && (first.starts_with('#') || std::ranges::count(first, ' ') >= 2);
+  // A symbol such as "AAPL US Equity" has a few words too.
+  const bool sentence = std::ranges::count(first, ' ') >= (layout.key == 0 ? 3 : 1) ||
+                        first.find(": ") != std::string_view::npos;
+  return row.cells.size() == 1 && (first.starts_with('#') || sentence);
 }
 
 Rows holding_rows(const Sheet& sheet, const Layout& layout, std::vector<std::uint64_t>& skipped) {

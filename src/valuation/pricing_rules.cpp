@@ -22,10 +22,22 @@ Amount to_amount(const Json& value) {
 
 Json as_list(const Json& value) { return value.is_array() ? value : Json::array({value}); }
 
+/// A misspelt or newer rule, if passed over, would give a wrong total.
+void refuse_unknown_rules(const Json& json) {
+  constexpr std::array kKnown = {"price", "no_value",         "currency",           "multiplier",
+                                 "name",  "default_currency", "default_multiplier", "rate_key"};
+  for (const auto& rule : json.items()) {
+    if (std::ranges::find(kKnown, rule.key()) != kKnown.end()) continue;
+    throw InputError(fmt::format("the feed's valuation rule {} is not one of: {}", in_quotes(rule.key()),
+                                 fmt::join(kKnown, ", ")));
+  }
+}
+
 PricingRules parse(const std::string& text) {
   PricingRules rules;
   try {
     const Json json = text.empty() ? Json::object() : Json::parse(text);
+    refuse_unknown_rules(json);
     rules.prices = as_list(json.value("price", Json::array())).get<std::vector<std::string>>();
     for (const Json& marker : as_list(json.value("no_value", Json::array())))
       rules.no_values.push_back(to_amount(marker));
