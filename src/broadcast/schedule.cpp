@@ -54,8 +54,11 @@ double Schedule::room_for_pages(const AirSettings& settings, const AirBudget& bu
   for (std::size_t group = 0; group < models_.count(); ++group) {
     models += static_cast<double>(models_.of(static_cast<GroupIndex>(group)).codec.memory_bytes());
   }
-  // Open blocks are half full on average. A fade leaves a second set that waits to be given up.
-  const double blocks = budget.whole * seconds(kInterleaveSpan) * 0.75;
+  // Open blocks are a little over half full on average. The one that completes is there twice.
+  const double in_flight = budget.whole * seconds(kInterleaveSpan);
+  const double blocks =
+      0.6 * in_flight +
+      1.7 * std::min(in_flight, static_cast<double>(kMaxBlockPackets * settings.max_packet_bytes));
   const double recent = disks_.forecast().log_rate() * seconds(kRecentReportSpan) * 1.6;
   const auto reads = static_cast<double>(read_allowance(settings.terminal_cache_bytes));
   return static_cast<double>(settings.terminal_cache_bytes) - models - blocks - recent - budget.waiting -

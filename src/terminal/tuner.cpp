@@ -160,7 +160,12 @@ void Tuner::advance(Instant now, std::size_t other_bytes) {
     reset(now);
     return;
   }
-  replica_->fit(cache_bytes_ - std::min(cache_bytes_, other_bytes + buffer_bytes()), cache_bytes_);
+  const auto room = [&](std::size_t taken) {
+    return cache_bytes_ - std::min(cache_bytes_, other_bytes + taken);
+  };
+  // Evicting a page that the schedule counts on costs a slow disk's turn, so broken blocks go first.
+  receiver_.shed(room(memory_bytes() - receiver_.memory_bytes()), now);
+  replica_->fit(room(buffer_bytes()), cache_bytes_);
 }
 
 std::size_t Tuner::buffer_bytes() const {

@@ -27,6 +27,10 @@ void BlockReceiver::expire(Instant now) {
   counters_.blocks_lost = collector_.blocks_lost();
 }
 
+void BlockReceiver::shed(std::size_t bytes, Instant now) {
+  collector_.shed(bytes - std::min(bytes, joined_.capacity()), now);
+}
+
 std::size_t BlockReceiver::memory_bytes() const { return collector_.memory_bytes() + joined_.capacity(); }
 
 std::optional<Block> BlockReceiver::open(BlockId id, std::span<const Shard> shards, Instant arrival) {

@@ -36,6 +36,8 @@ class BlockReceiver {
 
   /// Gives up blocks that can no longer complete.
   void expire(Instant now);
+  /// Gives up the remains of a fade sooner, until the receiver takes at most `bytes`.
+  void shed(std::size_t bytes, Instant now);
 
   [[nodiscard]] std::uint32_t key_serial() const { return key_serial_; }
   [[nodiscard]] std::size_t memory_bytes() const;

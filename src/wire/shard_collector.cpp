@@ -17,6 +17,8 @@ std::optional<std::vector<Shard>> ShardCollector::add(const AirPacket& packet, I
   if (block->present[packet.index]) return std::nullopt;
   block->present.set(packet.index);
   block->last_arrival = arrival;
+  block->parity_packets = packet.parity_packets;
+  block->packets_passed = std::max<std::size_t>(block->packets_passed, packet.index + 1U);
   block->shards.push_back({packet.index, Bytes(packet.shard.begin(), packet.shard.end())});
   ++held_shards_;
   held_bytes_ += block->shard_bytes;
@@ -38,6 +40,24 @@ void ShardCollector::expire(Instant now) {
   }
   while (!settled_in_order_.empty() && now - settled_in_order_.front().first > kSettledFor)
     forget_oldest_settled();
+}
+
+void ShardCollector::shed(std::size_t bytes, Instant now) {
+  // Small blocks free little, and are the reports, which matter most.
+  constexpr std::size_t kLeastShards = 16;
+  constexpr std::size_t kReordered = 4;
+  constexpr Duration kStopped = std::chrono::milliseconds(400);
+  for (std::size_t index = 0; index < open_.size() && memory_bytes() > bytes;) {
+    const OpenBlock& block = open_[index];
+    const bool hopeless = block.packets_passed - block.shards.size() > block.parity_packets + kReordered ||
+                          now - block.last_arrival > kStopped;
+    if (!hopeless || block.shards.size() < kLeastShards) {
+      ++index;
+      continue;
+    }
+    close(open_.begin() + static_cast<std::ptrdiff_t>(index));
+    ++blocks_lost_;
+  }
 }
 
 std::size_t ShardCollector::memory_bytes() const {

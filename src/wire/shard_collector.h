@@ -28,6 +28,9 @@ class ShardCollector {
   void settle(BlockId block, Instant now);
 
   void expire(Instant now);
+  /// Gives up blocks until those left take at most `bytes`, but only blocks that have missed more than their
+  /// parity or have stopped coming. Only a slower line could still complete those.
+  void shed(std::size_t bytes, Instant now);
 
   /// Blocks of which some packets came, but too few.
   [[nodiscard]] std::uint64_t blocks_lost() const { return blocks_lost_; }
@@ -38,6 +41,8 @@ class ShardCollector {
     BlockId id = 0;
     std::size_t data_packets = 0;
     std::size_t shard_bytes = 0;
+    std::size_t parity_packets = 0;
+    std::size_t packets_passed = 0;  ///< One more than the highest index seen.
     Instant last_arrival;
     std::bitset<kMaxBlockPackets> present;
     std::vector<Shard> shards;

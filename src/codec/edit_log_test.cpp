@@ -1,0 +1,56 @@
+#include "codec/edit_log.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel {
+namespace {
+
+constexpr std::int64_t kNow = 1'800'000'000'000'000'000;
+
+std::vector<Edit> read_all(ByteView log, LogBasis basis, PageNumber page) {
+  std::vector<Edit> edits;
+  EditLogReader in(log, basis, page);
+  for (Edit edit; in.next(edit);) edits.push_back(edit);
+  return edits;
+}
+
+TEST(EditLog, GivesBackEveryKindOfEditAcrossWriters) {
+  const RecordId id = record_id(3, 255);
+  const std::vector<Edit> edits{{id, 2, true, std::int64_t{-5}},
+                                {id, 3, true, std::int64_t{1}},
+                                {id, 40, false, kNow + 17},
+                                {id, 41, false, kNow + 20},
+                                {id, 42, false, INT64_MIN},
+                                {id, kEveryField},
+                                {id, 2, false, std::string()},
+                                {id, 255},
+                                {record_id(3, 0), 9, false, std::string("text")}};
+  const LogBasis basis{kNow, 2};
+  for (std::size_t split = 0; split < edits.size(); ++split) {
+    Bytes log;
+    for (const auto part : {std::span(edits).first(split), std::span(edits).subspan(split)}) {
+      EditLogWriter out(log, basis);
+      for (const Edit& edit : part) out.append(edit);
+    }
+    EXPECT_EQ(read_all(log, basis, 3), edits) << split;
+  }
+}
+
+TEST(EditLog, SpellsRemovalsAndListingsBeforeEditsPageByPage) {
+  const Changes changes{.removals = {record_id(1, 4)},
+                        .listings = {{record_id(1, 4), {std::string("NEW"), Value(), std::int64_t{7}}}},
+                        .edits = {{record_id(0, 1), 1}, {record_id(1, 2), 1}}};
+  PageEdits page(changes);
+  ASSERT_TRUE(page.next());
+  EXPECT_EQ(page.edits().size(), 1U);
+  ASSERT_TRUE(page.next());
+  const std::vector<Edit> expected{{record_id(1, 4), kEveryField},
+                                   {record_id(1, 4), 0, false, std::string("NEW")},
+                                   {record_id(1, 4), 2, false, std::int64_t{7}},
+                                   {record_id(1, 2), 1}};
+  EXPECT_TRUE(std::ranges::equal(page.edits(), expected));
+  EXPECT_FALSE(page.next());
+}
+
+}  // namespace
+}  // namespace kestrel
