@@ -1,1 +1,1 @@
-kestrel_part(checkpoint LINKS kestrel_store kestrel_os)
+kestrel_part(checkpoint LINKS kestrel_store kestrel_os PACKAGES libzstd)

@@ -1,6 +1,7 @@
 #include "checkpoint/checkpoint.h"
 
 #include <fmt/core.h>
+#include <zstd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -13,6 +14,41 @@ namespace {
 
 constexpr FileFormat kFormat{"checkpoint", 1};
 constexpr std::size_t kDigits = 20;
+
+constexpr int kCompressionLevel = 1;
+constexpr std::size_t kMaxPieceBytes = std::size_t{1} << 30U;
+
+class Compressor {
+ public:
+  ByteView operator()(ByteView piece) {
+    buffer_.resize(std::max(buffer_.size(), ZSTD_compressBound(piece.size())));
+    const std::size_t size = ZSTD_compressCCtx(context_.get(), buffer_.data(), buffer_.size(), piece.data(),
+                                               piece.size(), kCompressionLevel);
+    if (ZSTD_isError(size) != 0) throw std::system_error(std::make_error_code(std::errc::not_enough_memory));
+    return std::span(buffer_).first(size);
+  }
+
+ private:
+  std::shared_ptr<ZSTD_CCtx> context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
+  Bytes buffer_;
+};
+
+class Expander {
+ public:
+  ByteView operator()(ByteView piece) {
+    const auto size = ZSTD_getFrameContentSize(piece.data(), piece.size());
+    if (size > kMaxPieceBytes) throw FormatError("a piece of the checkpoint has no valid size");
+    buffer_.resize(size);
+    if (ZSTD_decompressDCtx(context_.get(), buffer_.data(), size, piece.data(), piece.size()) != size) {
+      throw FormatError("a piece of the checkpoint cannot be expanded");
+    }
+    return buffer_;
+  }
+
+ private:
+  std::shared_ptr<ZSTD_DCtx> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
+  Bytes buffer_;
+};
 
 std::optional<CheckpointFile> describe(const std::filesystem::path& path) {
   const std::string name = path.filename();
@@ -28,13 +64,18 @@ std::optional<CheckpointFile> describe(const std::filesystem::path& path) {
 
 void write_checkpoint(const std::filesystem::path& file, const Checkpoint& checkpoint) {
   CheckedFileWriter writer(file, kFormat, kPrivateFile);
-  encode_checkpoint(checkpoint, [&writer](ByteView piece) { writer.write(piece); });
+  Compressor compress;
+  encode_checkpoint(checkpoint, [&](ByteView piece) { writer.write(compress(piece)); });
   writer.commit();
 }
 
 Checkpoint read_checkpoint(const std::filesystem::path& file) {
   CheckedFileReader reader(file, kFormat);
-  return decode_checkpoint([&reader] { return reader.next(); });
+  Expander expand;
+  return decode_checkpoint([&] {
+    const auto piece = reader.next();
+    return piece ? expand(*piece) : piece;
+  });
 }
 
 std::filesystem::path checkpoint_path(const std::filesystem::path& folder, Lineage lineage, Version version) {

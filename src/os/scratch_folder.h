@@ -10,8 +10,9 @@ namespace kestrel {
 
 class ScratchFolder {
  public:
-  ScratchFolder() {
-    std::string name = std::filesystem::temp_directory_path() / "kestrel-XXXXXX";
+  ScratchFolder() : ScratchFolder(std::filesystem::temp_directory_path()) {}
+  explicit ScratchFolder(const std::filesystem::path& parent) {
+    std::string name = parent / "kestrel-XXXXXX";
     if (mkdtemp(name.data()) == nullptr) throw_errno("cannot make " + name);
     path_ = name;
   }

@@ -54,34 +54,33 @@ std::uint32_t Draft::clear(const Schema& schema, const Command& command) {
 }
 
 std::uint32_t Draft::delist() {
-  written_.clear();
   const std::size_t stored_fields = page_ == nullptr ? 0 : page_->columns.size();
-  for (FieldIndex field = kKeyField + 1; field < stored_fields; ++field)
-    written_.emplace_back(field, Value());
+  for (std::size_t field = kKeyField + 1; field < stored_fields; ++field) written(field);
+  for (Written& entry : written_) entry.latest = {};
   return std::exchange(listed_, false) ? 1 : 0;
 }
 
 Value& Draft::written(FieldIndex field) {
-  auto place = std::ranges::lower_bound(written_, field, {}, [](const auto& entry) { return entry.first; });
-  if (place == written_.end() || place->first != field) {
-    place = written_.emplace(place, field, page_ == nullptr ? Value() : page_->columns[field]->get(slot_));
+  auto place = std::ranges::lower_bound(written_, field, {}, &Written::field);
+  if (place == written_.end() || place->field != field) {
+    const Value stored = page_ == nullptr ? Value() : page_->columns[field]->get(slot_);
+    place = written_.insert(place, {field, stored, stored});
   }
-  return place->second;
+  return place->latest;
 }
 
 Row Draft::row(const Schema& schema, std::string_view key) const {
   Row values = page_ == nullptr ? Row(schema.fields.size()) : page_->row(slot_);
   values[kKeyField] = std::string(key);
-  for (const auto& [field, value] : written_) values[field] = value;
+  for (const Written& entry : written_) values[entry.field] = entry.latest;
   return values;
 }
 
 void Draft::append_edits(RecordId id, std::vector<Edit>& edits, std::vector<Value>& previous) const {
-  for (const auto& [field, value] : written_) {
-    Value stored = page_->columns[field]->get(slot_);
-    if (stored == value) continue;
-    edits.push_back({id, field, false, value});
-    previous.push_back(std::move(stored));
+  for (const auto& [field, stored, latest] : written_) {
+    if (stored == latest) continue;
+    edits.push_back({id, field, false, latest});
+    previous.push_back(stored);
   }
 }
 

@@ -23,6 +23,12 @@ class Draft {
   void append_edits(RecordId id, std::vector<Edit>& edits, std::vector<Value>& previous) const;
 
  private:
+  struct Written {
+    FieldIndex field = 0;
+    Value stored;
+    Value latest;
+  };
+
   std::uint32_t set(const Schema& schema, const Command& command);
   std::uint32_t clear(const Schema& schema, const Command& command);
   std::uint32_t delist();
@@ -32,7 +38,7 @@ class Draft {
   const Page* page_ = nullptr;
   std::size_t slot_ = 0;
   bool listed_ = false;
-  std::vector<std::pair<FieldIndex, Value>> written_;  ///< By field.
+  std::vector<Written> written_;  ///< By field.
 };
 
 }  // namespace kestrel

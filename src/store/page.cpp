@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/prefetch.h"
+
 namespace kestrel {
 
 std::size_t Page::record_count() const { return kSlotsPerPage - std::ranges::count(key_tags, 0); }
@@ -18,6 +20,7 @@ std::optional<std::size_t> Page::find(std::string_view wanted) const {
 Row Page::row(std::size_t slot) const {
   Row values;
   if (!holds(slot)) return values;
+  prefetch_row(*this, slot);
   values.reserve(columns.size());
   for (const auto& column : columns) values.push_back(column->get(slot));
   return values;

@@ -5,6 +5,7 @@
 
 #include "store/draft.h"
 #include "store/placement.h"
+#include "store/prefetch.h"
 
 namespace kestrel {
 
@@ -46,6 +47,9 @@ std::vector<CommandResult> Planner::add(const Batch& batch) {
   results.reserve(batch.commands.size());
   try {
     for (const Command& command : batch.commands) {
+      if (results.size() % kCommandsFetchedTogether == 0) {
+        prefetch_commands(parts.store, std::span(batch.commands).subspan(results.size()));
+      }
       Parts::Entry& entry = parts.entry_for(command.key);
       if (std::exchange(entry.saved_in_batch, parts.batch_count) != parts.batch_count) {
         parts.before_batch.emplace_back(&entry, entry.draft);

@@ -4,6 +4,7 @@
 
 #include "record/limits.h"
 #include "store/page_writes.h"
+#include "store/prefetch.h"
 
 namespace kestrel {
 namespace {
@@ -78,7 +79,10 @@ Replaced Store::apply(const Changes& changes) {
     if (rebound.kind == Rebound::Kind::kClosed) close_page(rebound.page);
   }
   for (const Listing& listing : changes.listings) list(listing);
-  for (const Edit& change : changes.edits) replaced.edited.push_back(edit(change));
+  for (std::span<const Edit> edits = changes.edits; !edits.empty(); edits = edits.subspan(1)) {
+    prefetch_edits(*this, edits);
+    replaced.edited.push_back(edit(edits.front()));
+  }
   return replaced;
 }
 

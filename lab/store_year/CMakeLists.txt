@@ -1,0 +1,1 @@
+kestrel_part(store_year LINKS kestrel_checkpoint kestrel_codec kestrel_import kestrel_store)
