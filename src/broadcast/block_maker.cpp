@@ -21,7 +21,7 @@ static_assert((kMaxBlockPackets - kMostParity) * (kMinPacketBytes - 100) > kMaxF
 }  // namespace
 
 BlockMaker::BlockMaker(FeedId feed, Lineage lineage, const SigningKey& key, const AirSettings& settings)
-    : feed_(feed), label_{.lineage = lineage}, encoder_(feed, key, settings.max_packet_bytes) {
+    : label_{.lineage = lineage}, encoder_(feed, key, settings.max_packet_bytes) {
   configure(key, settings);
 }
 

@@ -30,7 +30,6 @@ class BlockMaker {
     return parity_[static_cast<std::size_t>(lane)][data_packets];
   }
 
-  FeedId feed_;
   BlockLabel label_;
   BlockEncoder encoder_;
   std::size_t packet_bytes_ = 0;

@@ -48,7 +48,7 @@ void MarkHistory::displace(const std::string& key, RecordId id, Row row_at_mark)
   undo_for(id).displaced.set(slot_of(id));
   const std::size_t bytes = plain_bytes(key, row_at_mark);
   // A key that is already here has its state at the mark.
-  if (displaced_.try_emplace(key, std::move(row_at_mark)).second) bytes_ += bytes / 2;
+  if (displaced_.emplace(key, std::move(row_at_mark)).second) bytes_ += bytes / 2;
 }
 
 void MarkHistory::record(const Changes& changes, const Replaced& replaced) {

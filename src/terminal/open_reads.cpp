@@ -56,12 +56,12 @@ void OpenReads::maintain(Replica& replica) {
     // A scan is redone only when it is asked for its answer.
     if (!read.query().prefix) refresh(id, &replica);
   }
-  for (auto read = reads_.rbegin(); read != reads_.rend(); ++read) {
+  for (auto read = reads_.end(); read != reads_.begin();) {
     if (replica.tracked().memory_bytes() + memory_bytes() <= most_bytes_) return;
     replica.tracked().shed(0);
     if (replica.tracked().memory_bytes() + memory_bytes() <= most_bytes_) return;
-    read->second.refuse(replica,
-                        "the open reads and watches want more records than this terminal's cache can hold");
+    (--read)->second.refuse(
+        replica, "the open reads and watches want more records than this terminal's cache can hold");
   }
 }
 
