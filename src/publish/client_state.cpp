@@ -148,13 +148,15 @@ void ClientState::client(Words words, RespWriter& out) {
 
 std::string ClientState::info() const {
   return fmt::format(
-      "# Server\r\nredis_version:{}\r\nredis_mode:standalone\r\nkestrel_version:{}\r\n\r\n"
+      "# Server\r\nredis_version:{}\r\nredis_mode:standalone\r\nkestrel_version:{}\r\n"
+      "air_bits_per_second:{}\r\n\r\n"
       "# Clients\r\nconnected_clients:{}\r\nbuffered_bytes:{}\r\n\r\n"
       "# Persistence\r\nloading:{}\r\n\r\n"
       "# Stats\r\ntotal_commands_processed:{}\r\nrejected_connections:{}\r\n\r\n"
       "# Replication\r\nrole:master\r\n",
-      kRedisVersion, KESTREL_VERSION, door_.connections.load(), door_.buffered_bytes.load(),
-      door_.feed.schema() ? 0 : 1, door_.commands.load(), door_.refused_connections.load());
+      kRedisVersion, KESTREL_VERSION, door_.feed.air_bits_per_second(), door_.connections.load(),
+      door_.buffered_bytes.load(), door_.feed.schema() ? 0 : 1, door_.commands.load(),
+      door_.refused_connections.load());
 }
 
 }  // namespace kestrel

@@ -38,6 +38,7 @@ class FeedService {
   virtual ~FeedService() = default;
   /// Null while the server is starting.
   [[nodiscard]] virtual std::shared_ptr<const Schema> schema() const = 0;
+  [[nodiscard]] virtual std::uint64_t air_bits_per_second() const = 0;
   virtual std::unique_ptr<PublishStream> open_stream() = 0;
   /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this
   /// call, or with null if this server cannot vouch for that. The store is good for that call alone.

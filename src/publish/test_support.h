@@ -12,6 +12,7 @@ namespace kestrel {
 class ManualFeed : public FeedService {
  public:
   [[nodiscard]] std::shared_ptr<const Schema> schema() const override { return starting ? nullptr : schema_; }
+  [[nodiscard]] std::uint64_t air_bits_per_second() const override { return 1'000'000; }
   std::unique_ptr<PublishStream> open_stream() override { return std::make_unique<Stream>(*this); }
   void read(std::function<void(const Store*)> reader) override { readers.push_back(std::move(reader)); }
   void heard_from(const std::string& publisher) override { heard.push_back(publisher); }

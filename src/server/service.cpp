@@ -30,6 +30,8 @@ std::shared_ptr<const Schema> Service::schema() const {
   return station_.standing.role() >= Role::kStandby ? station_.replica.schema() : nullptr;
 }
 
+std::uint64_t Service::air_bits_per_second() const { return station_.transmitter.rate_bits_per_second(); }
+
 std::unique_ptr<PublishStream> Service::open_stream() {
   return std::make_unique<Stream>(station_, ++streams_);
 }

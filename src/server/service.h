@@ -10,6 +10,7 @@ class Service final : public FeedService {
   explicit Service(Station& station);
 
   [[nodiscard]] std::shared_ptr<const Schema> schema() const override;
+  [[nodiscard]] std::uint64_t air_bits_per_second() const override;
   std::unique_ptr<PublishStream> open_stream() override;
   void read(std::function<void(const Store*)> reader) override;
   void heard_from(const std::string& publisher) override;
