@@ -1,0 +1,57 @@
+"""Runs `kestrel terminal` for the tests of its HTTP interface and its page."""
+
+import contextlib
+import http.client
+import json
+import socket
+import subprocess
+
+from harness import DEADLINE_S, KESTREL, wait_until
+
+
+class Daemon:
+    def __init__(self, feed, state):
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            self.port = probe.getsockname()[1]
+        self.url = f"http://127.0.0.1:{self.port}/"
+        self.options = [
+            "--config",
+            feed.terminal_config,
+            "--state",
+            state,
+            "--listen",
+            f"127.0.0.1:{self.port}",
+        ]
+
+    def __enter__(self):
+        self.process = subprocess.Popen([KESTREL, "terminal", *self.options])
+        wait_until(self._answers, "the terminal's HTTP")
+        return self
+
+    def __exit__(self, *failure):
+        self.process.terminate()
+        assert self.process.wait(DEADLINE_S) == 0
+
+    def _answers(self):
+        assert self.process.poll() is None
+        with contextlib.suppress(ConnectionRefusedError):
+            return self.call("/v1/status")
+
+    def open(self, path, body=None, headers=None):
+        """Gives the response, which closes its connection when it is closed."""
+        connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=DEADLINE_S)
+        body = json.dumps(body) if isinstance(body, dict) else body
+        connection.request("GET" if body is None else "POST", path, body, headers or {})
+        response = connection.getresponse()
+        if connection.sock is not None:
+            connection.sock.close()  # The response holds the socket open for as long as it needs it.
+        return response
+
+    def call(self, path, body=None, headers=None):
+        with self.open(path, body, headers) as response:
+            return response.status, json.load(response)
+
+
+def next_update(lines, wanted):
+    """The first update of a stream of JSON lines that `wanted` accepts."""
+    return next(update for line in lines if line.strip() and wanted(update := json.loads(line)))

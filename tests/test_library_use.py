@@ -1,0 +1,117 @@
+"""The examples, and the library as others take it: installed, as a wheel and from a git URL."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from harness import BUILD, ROOT
+
+BUILD_DEADLINE_S = 1200
+KEYS = [f"K{number:04}" for number in range(1, 501)]
+
+
+def run(*command, **environment):
+    done = subprocess.run(
+        [str(part) for part in command],
+        env=os.environ | {name: str(value) for name, value in environment.items()},
+        capture_output=True,
+        text=True,
+        timeout=BUILD_DEADLINE_S,
+        cwd="/",
+    )
+    assert done.returncode == 0, done.stdout[-3000:] + done.stderr[-3000:]
+    return done.stdout
+
+
+def assert_reads_a_portfolio(program, feed, **environment):
+    lines = run(program, feed.terminal_config, "last", *KEYS, "nothing", **environment).splitlines()
+    assert lines[1:] == [f"{key} {int(key[1:])}.25" for key in KEYS] + ["nothing absent"]
+
+
+def assert_values_a_portfolio(packages, feed):
+    example = ROOT / "examples" / "value_portfolio.py"
+    output = run(
+        sys.executable,
+        example,
+        feed.terminal_config,
+        "last",
+        *(f"{key}=2" for key in KEYS),
+        PYTHONPATH=packages,
+    )
+    assert output.startswith("250750.00 at version ")
+
+
+@pytest.fixture(scope="module")
+def git_url(tmp_path_factory):
+    """A repository of the files as they are now, committed or not."""
+    copy = tmp_path_factory.mktemp("repository")
+    for name in ("cmake", "include", "library", "python", "src"):
+        shutil.copytree(
+            ROOT / name, copy / name, ignore=shutil.ignore_patterns("build", "*.egg-info", "__pycache__")
+        )
+    shutil.copy(ROOT / "CMakeLists.txt", copy)
+    git = ["git", "-C", copy, "-c", "user.name=test", "-c", "user.email=test@localhost"]
+    for step in (["init", "-b", "main"], ["add", "."], ["commit", "-m", "Copy"]):
+        run(*git, *step)
+    return copy.as_uri()
+
+
+def test_the_examples(feed):
+    feed.redis().hset("K0900", "name", "K0901")
+    lines = run(BUILD / "examples/follow_and_pin", feed.terminal_config, "K0900", "name", "ask").splitlines()
+    assert [line.split()[::2] for line in lines] == [["newest", "901.50"], ["pinned", "901.50"]]
+    lines = run(BUILD / "examples/watch_prices", feed.terminal_config, "K100", "bid", 3).splitlines()
+    assert [line.split()[1] for line in lines] == ["K1000=1000.00"] * 3 and len(set(lines)) == 3
+
+
+def test_an_installed_library_serves_cmake_and_pkg_config(feed, tmp_path):
+    prefix = tmp_path / "prefix"
+    run("cmake", "--install", BUILD, "--component", "development", "--prefix", prefix)
+    examples = shutil.copytree(ROOT / "examples", tmp_path / "examples")
+    run("cmake", "-S", examples, "-B", tmp_path / "build", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
+    run("cmake", "--build", tmp_path / "build")
+    assert_reads_a_portfolio(tmp_path / "build/read_prices", feed)
+
+    description = next(prefix.rglob("kestrel.pc"))
+    flags = run("pkg-config", "--cflags", "--libs", "kestrel", PKG_CONFIG_PATH=description.parent).split()
+    run("g++", "-std=c++20", examples / "read_prices.cpp", "-o", tmp_path / "plain", *flags)
+    assert_reads_a_portfolio(tmp_path / "plain", feed, LD_LIBRARY_PATH=description.parent.parent)
+    assert "grpc" not in run("ldd", description.parent.parent / "libkestrel.so")
+
+
+def test_cmake_fetches_the_library_from_a_git_url(feed, git_url, tmp_path):
+    shutil.copy(ROOT / "examples/read_prices.cpp", tmp_path)
+    (tmp_path / "CMakeLists.txt").write_text(
+        f"""cmake_minimum_required(VERSION 3.25)
+        project(desk CXX)
+        include(FetchContent)
+        FetchContent_Declare(kestrel GIT_REPOSITORY {git_url} GIT_TAG main)
+        FetchContent_MakeAvailable(kestrel)
+        add_executable(desk read_prices.cpp)
+        target_link_libraries(desk kestrel::kestrel)
+        """
+    )
+    run("cmake", "-S", tmp_path, "-B", tmp_path / "build", "-G", "Ninja")
+    run("cmake", "--build", tmp_path / "build")
+    assert_reads_a_portfolio(tmp_path / "build/desk", feed)
+
+
+def test_pip_makes_a_typed_wheel_from_a_git_url(feed, git_url, tmp_path):
+    pip, offline = [sys.executable, "-m", "pip"], ["--no-index", "--no-build-isolation", "--no-cache-dir"]
+    run(*pip, "wheel", *offline, "-w", tmp_path, f"git+{git_url}#subdirectory=python")
+    run(*pip, "install", *offline, "--target", tmp_path / "packages", *tmp_path.glob("kestrel-*.whl"))
+    assert_values_a_portfolio(tmp_path / "packages", feed)
+    example = shutil.copy(ROOT / "examples/value_portfolio.py", tmp_path)
+    run(
+        sys.executable,
+        "-m",
+        "mypy",
+        "--strict",
+        "--cache-dir",
+        tmp_path / "cache",
+        example,
+        PYTHONPATH=tmp_path / "packages",
+    )

@@ -1,0 +1,130 @@
+"""The Python package, on a real feed."""
+
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from decimal import Decimal
+
+import kestrel
+import pytest
+
+from harness import DEADLINE_S, wait_until
+
+SCHEMA = {
+    "key": "symbol",
+    "fields": [
+        {"name": "symbol", "type": "text"},
+        {"name": "price", "type": "decimal", "scale": 9},
+        {"name": "size", "type": "int"},
+        {"name": "time", "type": "timestamp"},
+        {"name": "link", "type": "text"},
+        {"name": "blob", "type": "bytes"},
+    ],
+}
+RECORDS = "symbol,price,size,time,link,blob\nA1,-9223372036.854775807,-5,1700000000123456789,é,00ff\nA2,0.000000001,,,,\nB,1,0,,A1,\n"
+
+
+@pytest.fixture(scope="module")
+def feed(make_module_feed):
+    return make_module_feed(schema=SCHEMA, records=RECORDS)
+
+
+@pytest.fixture(scope="module")
+def terminal(feed, tmp_path_factory):
+    with kestrel.Terminal(feed.terminal_config, state_folder=tmp_path_factory.mktemp("state")) as opened:
+        yield opened
+
+
+@pytest.fixture
+def deaf(make_feed):
+    with kestrel.Terminal(make_feed(start=False).terminal_config) as opened:
+        yield opened
+
+
+def test_every_type_is_exact_and_absent_is_none(terminal):
+    answer = terminal.read(["A1", "nothing"])
+    record = {
+        "symbol": "A1",
+        "price": Decimal("-9223372036.854775807"),
+        "size": -5,
+        "time": 1700000000123456789,
+    }
+    assert dict(answer) == {"A1": record | {"link": "é", "blob": b"\0\xff"}, "nothing": None}
+    assert terminal.scan("A", ["price", "size"])["A2"] == {"price": Decimal("1e-9"), "size": None}
+    assert terminal.fields()[1].scale == 9 and terminal.status().stamp.version >= answer.stamp.version
+
+
+def test_mistakes_are_refused(terminal, tmp_path):
+    with pytest.raises(kestrel.Refused, match="colour"):
+        terminal.read(["A1"], ["colour"])
+    with pytest.raises(TypeError, match="list of names"):
+        terminal.read("A1")
+    with pytest.raises(ValueError, match="zone"):
+        terminal.pin(datetime(2030, 1, 1))
+    with pytest.raises(kestrel.Refused, match="missing.toml"):
+        kestrel.Terminal(tmp_path / "missing.toml")
+    with pytest.raises(kestrel.Refused, match="cache"):
+        terminal.watch([f"{number:0100}" for number in range(1_000_000)])
+    escaped, _ = terminal.transact(lambda transaction: transaction)
+    with pytest.raises(kestrel.Refused, match="inside its function"):
+        escaped.read(["A1"])
+
+
+def test_a_function_that_straddles_a_change_runs_again(terminal, feed):
+    publisher = feed.redis()
+    runs = []
+
+    def follow(transaction):
+        link = transaction.read(["B"], ["link"])["B"]["link"]
+        runs.append(link)
+        if len(runs) == 1:
+            publisher.pipeline().hset("B", "link", "C").hset("C", "size", 7).execute()
+            wait_until(lambda: terminal.read(["C"])["C"])
+        try:
+            return transaction.read([link], ["size"])[link]["size"]
+        except Exception:
+            return "a miss was caught"
+
+    terminal.read(["B"])
+    assert terminal.transact(follow)[0] == 7 and (runs[0], runs[-1]) == ("A1", "C")
+    with pytest.raises(ZeroDivisionError):
+        terminal.transact(lambda transaction: 1 / 0)
+
+
+def test_a_snapshot_keeps_old_values_while_a_watch_moves_on(terminal, feed):
+    def read_around_a_change(snapshot):
+        mark = snapshot.read(["B"], ["size"]).stamp.version
+        feed.redis().hset("A2", "link", "changed")
+        with terminal.watch(["A2"], ["link"]) as watch:
+            next(update for update in watch if update.answer and update.answer["A2"]["link"] == "changed")
+        return mark, snapshot.read(["A2"], ["link"])
+
+    mark, answer = terminal.with_snapshot(read_around_a_change, timeout=DEADLINE_S)
+    assert (answer.stamp.version, answer["A2"]) == (mark, {"link": None})
+
+
+def test_stale_says_why(deaf):
+    wait_until(lambda: deaf.status().progress.state == "stale")
+    with pytest.raises(kestrel.Stale) as failure:
+        deaf.read(["A"], timeout=0)
+    assert (failure.value.progress.cause, failure.value.progress.records_wanted) == ("no_signal", 1)
+
+
+@pytest.mark.parametrize("how", ["cancel", "close"])
+def test_a_wait_can_be_ended_from_another_thread(deaf, how):
+    canceller, waiting = kestrel.Canceller(), threading.Event()
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(
+            deaf.read, ["A"], timeout=DEADLINE_S, cancel=canceller, on_progress=lambda _: waiting.set()
+        )
+        assert waiting.wait(DEADLINE_S)
+        canceller.cancel() if how == "cancel" else deaf.close()
+        assert isinstance(call.exception(), kestrel.Cancelled)
+
+
+def test_ctrl_c_ends_a_wait(deaf):
+    with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
+        deaf.read(["A"], timeout=DEADLINE_S)
