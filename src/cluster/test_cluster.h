@@ -13,7 +13,7 @@
 #include "cluster/permit.h"
 #include "cluster/supervisor.h"
 #include "os/clock.h"
-#include "os/descriptor.h"
+#include "os/scratch_folder.h"
 
 namespace kestrel {
 
@@ -87,9 +87,6 @@ class TestCluster {
 
   /// Nothing is permitted or started yet. The address is this process's own, so that ports never clash.
   explicit TestCluster(std::size_t servers) : supervisors_(servers) {
-    std::string name = testing::TempDir() + "kestrel-cluster-XXXXXX";
-    if (mkdtemp(name.data()) == nullptr) throw_errno("cannot make " + name);
-    root_ = name;
     const std::string host =
         inet_ntoa({htonl((127U << 24U) | (1U << 23U) | getpid())});  // NOLINT(*-mt-unsafe)
     for (std::uint16_t server = 0; server < servers; ++server) {
@@ -98,17 +95,19 @@ class TestCluster {
                                static_cast<std::uint16_t>(port + 1)});
     }
   }
-  TestCluster(const TestCluster&) = delete;
-  TestCluster& operator=(const TestCluster&) = delete;
-  ~TestCluster() {
-    supervisors_.clear();
-    remove_all(root_);
-  }
 
   [[nodiscard]] std::size_t size() const { return supervisors_.size(); }
-  [[nodiscard]] const std::filesystem::path& root() const { return root_; }
+  [[nodiscard]] const std::filesystem::path& root() const { return root_.path(); }
   [[nodiscard]] std::filesystem::path folder(std::size_t server) const {
-    return root_ / std::to_string(server);
+    return root() / std::to_string(server);
+  }
+  /// The newest.
+  [[nodiscard]] std::filesystem::path member_folder(std::size_t server) const {
+    std::filesystem::path newest;
+    for (const auto& item : std::filesystem::directory_iterator(folder(server))) {
+      if (item.is_directory()) newest = std::max(newest, item.path());
+    }
+    return newest;
   }
   [[nodiscard]] ClusterSettings settings(std::size_t server) const {
     ClusterSettings settings = base_;
@@ -168,8 +167,8 @@ class TestCluster {
   }
 
   /// The server must be stopped for these three.
-  void save_disk(std::size_t server) { copy_files(folder(server), root_ / "saved"); }
-  void roll_back_disk(std::size_t server) { copy_files(root_ / "saved", folder(server)); }
+  void save_disk(std::size_t server) { copy_files(folder(server), root() / "saved"); }
+  void roll_back_disk(std::size_t server) { copy_files(root() / "saved", folder(server)); }
   void empty_disk(std::size_t server) { remove_all(folder(server)); }
 
   /// Finds the member among this process's children.
@@ -195,7 +194,7 @@ class TestCluster {
     }
   }
 
-  std::filesystem::path root_;
+  ScratchFolder root_;
   ClusterSettings base_{.feed = 42};
   std::vector<std::unique_ptr<Supervisor>> supervisors_;
 };

@@ -1,0 +1,133 @@
+#include "cluster/disk_rule.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/own_standing.h"
+#include "os/scratch_folder.h"
+
+namespace kestrel {
+namespace {
+
+using enum Decision::Action;
+using testing::HasSubstr;
+
+constexpr Instant kStart;
+constexpr Instant kMuchLater = kStart + std::chrono::hours(1);
+constexpr std::nullopt_t kSilent = std::nullopt;
+
+Standing writing() { return {.phase = Phase::kVoting, .writes = true, .lineage = 1}; }
+Standing failing() { return {.phase = Phase::kVoting, .lineage = 1}; }
+Standing stopped() { return {}; }
+Standing emptied() { return {.phase = Phase::kSurveyed}; }
+Standing holding(Generation generation, std::uint64_t term, std::uint64_t index, Lineage lineage = 1) {
+  return {.phase = Phase::kSurveyed, .position = LogPosition{lineage, generation, term, index}};
+}
+Standing permitted(Lineage lineage = 1) { return holding(0, 0, 0, lineage); }
+
+DiskRule rule_for(std::size_t self) { return {{"a", "b", "c", "d", "e"}, self}; }
+Decision at_once(const Standings& standings, std::size_t self = 0) {
+  return rule_for(self).decide(standings, kStart);
+}
+Decision in_the_end(const Standings& standings, std::size_t self = 0) {
+  DiskRule rule = rule_for(self);
+  rule.decide(standings, kStart);
+  return rule.decide(standings, kMuchLater);
+}
+
+TEST(DiskRule, NobodyStopsAMemberThatCanWrite) {
+  EXPECT_EQ(in_the_end({writing(), emptied(), holding(9, 9, 9)}).action, kWait);
+}
+
+TEST(DiskRule, AFailingMemberRunsOnWhileAnybodyIsSilent) {
+  const Decision decision = in_the_end({failing(), stopped(), kSilent});
+  EXPECT_EQ(decision.action, kWait);
+  EXPECT_THAT(decision.reason, HasSubstr("waiting for c to answer"));
+}
+
+TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {
+  for (const Standings& trouble :
+       {Standings{failing(), stopped(), failing()}, Standings{failing(), writing(), kSilent}}) {
+    EXPECT_EQ(at_once(trouble).action, kWait);
+    EXPECT_EQ(in_the_end(trouble).action, kStop);
+    DiskRule rule = rule_for(0);
+    rule.decide(trouble, kStart);
+    rule.decide({failing(), kSilent, kSilent}, kStart);
+    EXPECT_EQ(rule.decide(trouble, kMuchLater).action, kWait);
+  }
+}
+
+TEST(DiskRule, EvenTheBestDiskJoinsARunningCluster) {
+  const Decision decision = at_once({holding(9, 9, 9), kSilent, writing()});
+  EXPECT_EQ(decision.action, kJoin);
+  EXPECT_EQ(decision.sponsor, 2);
+}
+
+TEST(DiskRule, JoinersTakeTurnsButNobodyWaitsForEver) {
+  EXPECT_EQ(at_once({stopped(), stopped(), writing()}, 1).action, kWait);
+  EXPECT_EQ(in_the_end({stopped(), stopped(), writing()}, 1).action, kJoin);
+}
+
+TEST(DiskRule, ASeedNeedsEverySupervisorStoppedAndSurveyed) {
+  EXPECT_EQ(at_once({stopped(), kSilent, kSilent}).action, kSurvey);
+  for (const auto& third : Standings{kSilent, stopped(), failing(), Standing{.phase = Phase::kStarting}}) {
+    EXPECT_EQ(in_the_end({holding(1, 2, 9), holding(1, 2, 9), third}).action, kWait);
+  }
+}
+
+TEST(DiskRule, TheBestLogIsByLineageThenGenerationThenTermThenIndex) {
+  const std::vector rising{holding(1, 2, 900), holding(1, 2, 901), holding(1, 3, 5), holding(2, 2, 1),
+                           permitted(2)};
+  for (std::size_t place = 1; place < rising.size(); ++place) {
+    const Standings standings{rising[place - 1], rising[place], rising[place]};
+    EXPECT_EQ(at_once(standings, 0).action, kWait);
+    EXPECT_EQ(at_once(standings, 1).action, kSeed);
+    EXPECT_EQ(at_once(standings, 2).action, kWait);
+  }
+}
+
+TEST(DiskRule, ANewGenerationIsAboveEveryPromise) {
+  Standing promised = holding(1, 2, 3);
+  promised.promise.generation = 8;
+  EXPECT_EQ(at_once({holding(2, 2, 2), emptied(), promised}).promise.generation, 9);
+}
+
+TEST(DiskRule, OneLostLogIsAllowedForAndTwoAreNot) {
+  EXPECT_EQ(at_once({holding(1, 2, 3)}).action, kSeed);
+  EXPECT_EQ(at_once({emptied()}).action, kWait);
+  EXPECT_EQ(at_once({holding(1, 2, 3), holding(1, 2, 3), emptied()}).action, kSeed);
+  EXPECT_THAT(at_once({holding(1, 2, 3), emptied(), emptied()}).reason, HasSubstr("recover` on a"));
+  EXPECT_EQ(at_once({holding(1, 2, 3), permitted(), permitted()}).action, kWait) << "bundles copied again";
+}
+
+TEST(DiskRule, ServersThatNeverVotedHaveLostNothing) {
+  const Decision first = at_once({permitted(), emptied(), emptied()});
+  ASSERT_EQ(first.action, kSeed);
+  Standing witness = emptied();
+  witness.promise = first.promise;
+  EXPECT_EQ(at_once({holding(1, 2, 3), witness, witness}).action, kSeed);
+}
+
+TEST(DiskRule, ARestoredServerDoesNotJoinTheOldLineage) {
+  EXPECT_THAT(in_the_end({Standing{.lineage = 2}, writing(), writing()}).reason, HasSubstr("older lineage"));
+}
+
+TEST(OwnStanding, APromiseNeedsTheSameStopAndOutlivesTheProcess) {
+  const ScratchFolder scratch;
+  LogFolder folder(scratch.path());
+  OwnStanding own(folder);
+  own.surveyed({});
+  const std::uint64_t earlier = own.get().stop;
+  own.stopped();
+  own.surveyed({});
+  EXPECT_FALSE(own.promise(earlier, {1}));
+  EXPECT_TRUE(own.promise(own.get().stop, {1}));
+  EXPECT_FALSE(own.promise(own.get().stop, {1}));
+  EXPECT_TRUE(own.promise(own.get().stop, {2}));
+  EXPECT_FALSE(own.begin_seeding(1));
+  EXPECT_TRUE(own.begin_seeding(2));
+  EXPECT_FALSE(own.promise(own.get().stop, {3}));
+  EXPECT_EQ(OwnStanding(folder).get().promise.generation, 2);
+}
+
+}  // namespace
+}  // namespace kestrel
