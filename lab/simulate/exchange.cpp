@@ -72,15 +72,16 @@ std::vector<Bytes> Exchange::step(Time now) {
 
 void Exchange::follow_log(std::size_t index, Time now) {
   Station& station = *stations_[index];
-  const bool unheard = now < station.troubles.cut_from_air_until;
-  if (station.epoch != 0 &&
-      (station.epoch != epoch_ || (unheard && now - unheard_since_ > kUnheardTimeout))) {
+  const bool unheard = packets_went_missing_ && now - last_hearing_ > kUnheardTimeout;
+  if (station.epoch != 0 && (station.epoch != epoch_ || unheard)) {
     station.broadcaster().stand_down();
     station.epoch = 0;
   }
   while (station.store().version() < chronicle().head())
     station.apply(log_.at(station.store().version() + 1), now);
-  if (station.epoch == 0 && !unheard && now - last_sign_of_life_ > kTakeoverTimeout) take_over(index, now);
+  if (station.epoch == 0 && now >= station.troubles.cut_from_air_until &&
+      now - last_sign_of_life_ > kTakeoverTimeout)
+    take_over(index, now);
   if (station.epoch != 0 && now >= next_commit_) commit(station, now);
 }
 
@@ -88,8 +89,9 @@ void Exchange::take_over(std::size_t index, Time now) {
   Station& station = *stations_[index];
   sender_ = index;
   station.epoch = ++epoch_;
-  ++takeovers_;
-  next_commit_ = now;
+  takeovers_.push_back(now);
+  next_commit_ = last_hearing_ = now;
+  packets_went_missing_ = false;
   // What the servers know to have been heard lags a little.
   station.broadcaster().take_over(epoch_, heard_ - std::min<Version>(heard_, dice_.below(4)),
                                   station.clock(now));
@@ -124,8 +126,11 @@ void Exchange::commit(Station& station, Time now) {
 void Exchange::transmit(Station& station, Time now, std::vector<Bytes>& air) {
   std::vector<Bytes> datagrams;
   station.poll(now, datagrams);
-  if (datagrams.empty() || now < station.troubles.cut_from_air_until) return;
-  unheard_since_ = now;
+  if (datagrams.empty()) return;
+  if (now < station.troubles.cut_from_air_until) {
+    packets_went_missing_ = true;
+    return;
+  }
   if (midway_pause_ == Duration{}) {
     std::ranges::move(datagrams, back_inserter(air));
     return;
@@ -143,9 +148,12 @@ void Exchange::listen(const std::vector<Bytes>& air, Time now) {
       }
     }
   }
-  while (tap_.lineage() == lineage() && tap_.has_report(heard_ + 1)) ++heard_;
+  for (; tap_.lineage() == lineage() && tap_.has_report(heard_ + 1); ++heard_) last_hearing_ = now;
   if (heard_ == chronicle().head()) return;
-  require(kBeginning + now - chronicle().moment(heard_ + 1).time <= kOnAirDeadline,
+  // Admission allows for one takeover. Past that the promise rests on the acknowledgement, which waits.
+  const Time committed = chronicle().moment(heard_ + 1).time - kBeginning;
+  const bool excused = takeovers_.size() > 1 && takeovers_[takeovers_.size() - 2] > committed;
+  require(now - (excused ? takeovers_.back() : committed) <= kOnAirDeadline,
           "P1: version {} is not on air after 10 s", heard_ + 1);
 }
 

@@ -33,7 +33,7 @@ class Exchange {
   [[nodiscard]] const Chronicle& chronicle() const { return truth_.rbegin()->second; }
   [[nodiscard]] Lineage lineage() const { return truth_.rbegin()->first; }
   [[nodiscard]] const Tap& tap() const { return tap_; }
-  [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
+  [[nodiscard]] std::uint64_t takeovers() const { return takeovers_.size(); }
 
  private:
   std::unique_ptr<Station> start_station(Time at);
@@ -56,8 +56,9 @@ class Exchange {
   Epoch epoch_ = 0;
   Time last_sign_of_life_ = -1s;
   Time next_commit_{};
-  Time unheard_since_{};
-  std::uint64_t takeovers_ = 0;
+  Time last_hearing_{};
+  bool packets_went_missing_ = false;
+  std::vector<Time> takeovers_;
 
   std::array<std::unique_ptr<Station>, 3> stations_;
   std::size_t sender_ = 0;

@@ -145,21 +145,43 @@ class Run {
     }
   }
 
-  void demand_progress() {
-    const Time healed = std::max(now_, troubled_until_);
+  /// Runs until every read is answered, or gives the one that has used up its time or its retries.
+  std::optional<Unfinished> await_answers() {
+    // Every pin that was open may abort for what came before, and so may the next two.
+    constexpr std::size_t kMostAborts = 7;
+    const Time start = std::max(now_, troubled_until_);
+    std::vector<std::size_t> aborts(sites_.size());
+    std::optional<Unfinished> hopeless;
     for (Duration cycle{};;) {
       for (const Time until = now_ + 1s; now_ < until;) step();
-      std::optional<std::string> waiting;
-      for (std::size_t index = 0; index < sites_.size() && !waiting; ++index) {
-        acting_ = index == 0 ? "terminal 0" : "terminal 1";
-        waiting = sites_[index]->unfinished(now_);
+      std::optional<Unfinished> waiting;
+      for (std::size_t index = 0; index < sites_.size(); ++index) {
+        for (const std::string& reason : sites_[index]->trader().take_late_aborts()) {
+          if (++aborts[index] > kMostAborts)
+            hopeless = {true, fmt::format("terminal {}'s pins keep aborting: {}", index, reason)};
+        }
+        const auto unfinished = sites_[index]->trader().unfinished(now_);
+        if (!unfinished || (waiting && unfinished->pinned)) continue;
+        waiting = {unfinished->pinned, fmt::format("terminal {} is {}", index, unfinished->description)};
       }
-      if (!waiting) return;
+      if (hopeless && (!waiting || waiting->pinned)) return hopeless;
       // A pin may wait a minute for its mark, and may have to start again once.
       cycle = std::max(cycle, exchange_.tap().cycle());
-      require(now_ - healed < 130s + 6 * std::min<Duration>(cycle, 200s),
-              "no progress with a cycle of {:.1f} s: {}", seconds(cycle), *waiting);
+      if (!waiting || now_ - start > 130s + 6 * std::min<Duration>(cycle, 200s)) return waiting;
     }
+  }
+
+  /// Reads must finish under any load. Pins may abort while old versions outgrow their share of the air.
+  void demand_progress() {
+    std::optional<Unfinished> left = await_answers();
+    if (left && left->pinned) {
+      tell("runs whose pins finish only under a lighter load", left->description);
+      updates_per_version_ = 2;
+      run_chance_ = 0;
+      left = await_answers();
+    }
+    acting_ = "after healing";
+    if (left) throw Violation(left->description);
   }
 
   void count(const CoreStatus& status) {
@@ -176,8 +198,9 @@ class Run {
   }
 
   void trace_state() {
-    std::string line = fmt::format("version {}, cycle {:.1f} s", exchange_.chronicle().head(),
-                                   seconds(exchange_.tap().cycle()));
+    std::string line = fmt::format("version {}, aired {}, pages {} behind, cycle {:.1f} s",
+                                   exchange_.chronicle().head(), exchange_.tap().newest_report(),
+                                   exchange_.tap().page_lag(), seconds(exchange_.tap().cycle()));
     for (const auto& site : sites_) {
       const CoreStatus status = site->status(now_);
       line += fmt::format(" | at {}, {}+{} of {} pages, {} bytes {}", status.version, status.pages_held,

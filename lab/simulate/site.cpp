@@ -112,8 +112,4 @@ void Site::heal(double loss, Time now) {
   healed_ = true;
 }
 
-std::optional<std::string> Site::unfinished(Time now) {
-  return insisted_ ? trader_.unfinished(now) : "not yet asked";
-}
-
 }  // namespace kestrel::lab::simulate

@@ -21,7 +21,7 @@ class Site {
   /// Ends every trouble but the loss that the link is designed for, and insists on answers.
   void heal(double loss, Time now);
 
-  std::optional<std::string> unfinished(Time now);
+  Trader& trader() { return trader_; }
   [[nodiscard]] CoreStatus status(Time now) const { return desk_.status(now); }
 
  private:

@@ -20,6 +20,9 @@ std::optional<Block> Tap::hear(ByteView datagram, Time now) {
 }
 
 void Tap::note(const Frame& frame) {
+  const auto lag = [&](Version version) { page_lag_ = static_cast<std::int64_t>(newest_report() - version); };
+  if (const auto* page = std::get_if<PageFrame>(&frame)) lag(page->version);
+  if (const auto* rows = std::get_if<RowsFrame>(&frame)) lag(rows->version);
   if (const auto* report = std::get_if<ReportFrame>(&frame)) {
     auto& parts = parts_[report->version];
     parts.insert(report->part);

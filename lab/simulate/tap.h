@@ -26,6 +26,9 @@ class Tap {
   /// As the newest beacon announced it.
   [[nodiscard]] Duration cycle() const { return cycle_; }
 
+  /// How many versions had passed the last page or rows by the time they arrived.
+  [[nodiscard]] std::int64_t page_lag() const { return page_lag_; }
+
  private:
   void note(const Frame& frame);
 
@@ -36,6 +39,7 @@ class Tap {
   Time last_block_{};
   Version beacon_version_ = 0;
   Duration cycle_{};
+  std::int64_t page_lag_ = 0;
 };
 
 }  // namespace kestrel::lab::simulate

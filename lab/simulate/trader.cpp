@@ -4,8 +4,7 @@ namespace kestrel::lab::simulate {
 namespace {
 
 constexpr std::size_t kMostErrands = 5;
-/// A pin may still die of the faults just healed, and the next of a restart's lack of history.
-constexpr std::size_t kMostLateAborts = kMostErrands + 2;
+
 constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix answers", "pinned answers"};
 
 }  // namespace
@@ -91,7 +90,7 @@ bool Trader::accept_failure(const Errand& errand, const Pending& pending, Time n
   require(errand.kind == Kind::kPinned, "a read without a pin aborted: {}", pending.reason);
   ++tally_["pins aborted"];
   if (insisting_) {
-    require(++late_aborts_ <= kMostLateAborts, "pins keep aborting on a healthy feed: {}", pending.reason);
+    late_aborts_.push_back(pending.reason);
     errands_.push_back(plan(Kind::kPinned, traffic_.first_schema(), now));
     errands_.back().steps = 2;
   }
@@ -106,13 +105,15 @@ void Trader::insist(Time now) {
   for (Errand& errand : errands_) errand.steps = std::min<std::size_t>(errand.steps, 2);
 }
 
-std::optional<std::string> Trader::unfinished(Time now) {
+std::optional<Unfinished> Trader::unfinished(Time now) {
   if (errands_.empty()) return std::nullopt;
-  const Errand& errand = errands_.front();
+  const Errand& errand = *std::ranges::min_element(errands_, {}, &Errand::kind);
   const Outcome outcome = errand.read ? desk_.ask(*errand.read, now) : Pending{.reason = "not yet opened"};
   const auto* pending = std::get_if<Pending>(&outcome);
-  return fmt::format("still waiting for {}: {}", kAnswerNames.at(static_cast<std::size_t>(errand.kind)),
-                     pending != nullptr ? pending->reason : "only just answered");
+  return Unfinished{
+      errand.kind == Kind::kPinned,
+      fmt::format("still waiting for {}: {}", kAnswerNames.at(static_cast<std::size_t>(errand.kind)),
+                  pending != nullptr ? pending->reason : "only just answered")};
 }
 
 }  // namespace kestrel::lab::simulate

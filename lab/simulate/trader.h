@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <utility>
 
 #include "lab/simulate/desk.h"
 #include "lab/simulate/traffic.h"
@@ -10,6 +11,11 @@ namespace kestrel::lab::simulate {
 
 /// Things that happened, by name. They show that the runs reach what they are meant to test.
 using Tally = std::map<std::string, std::uint64_t>;
+
+struct Unfinished {
+  bool pinned = false;
+  std::string description;
+};
 
 class Trader {
  public:
@@ -25,8 +31,10 @@ class Trader {
 
   /// From now on every open read must be answered, and a new one of each kind.
   void insist(Time now);
-  /// Describes a read that is still unanswered, if there is one.
-  std::optional<std::string> unfinished(Time now);
+  /// A read that is still unanswered, if there is one. Pinned ones come last.
+  std::optional<Unfinished> unfinished(Time now);
+  /// Why each pin aborted since insist(), or since the last call. Each was replaced with another.
+  std::vector<std::string> take_late_aborts() { return std::exchange(late_aborts_, {}); }
 
  private:
   enum class Kind : std::uint8_t { kDeclared, kPrefix, kPinned };
@@ -50,7 +58,7 @@ class Trader {
   Tally& tally_;
   std::list<Errand> errands_;
   bool insisting_ = false;
-  std::size_t late_aborts_ = 0;
+  std::vector<std::string> late_aborts_;
 };
 
 }  // namespace kestrel::lab::simulate
