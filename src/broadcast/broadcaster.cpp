@@ -14,8 +14,8 @@ constexpr Duration kReplanInterval = 250ms;
 constexpr Duration kShortestReportInterval = 25ms;
 constexpr Duration kLongestReportInterval = 100ms;
 constexpr double kPacketsPerReportInterval = 80;
-/// The longest that a report waits for its block, and that one block takes. Terminals bear twice this.
-constexpr Duration kLongestHold = 300ms;
+/// The most of the air that the parity of reports takes, out of what their changes leave.
+constexpr double kReportParityShare = 0.12;
 constexpr Duration kShortestBeaconInterval = 250ms;
 constexpr Duration kLongestBeaconInterval = 2s;
 constexpr double kBeaconShare = 0.02;
@@ -51,9 +51,7 @@ struct Broadcaster::Parts {
   }
 
   [[nodiscard]] ReportPace report_pace() const {
-    const double intervals = load() < 0.4 ? 0 : load() < 0.7 ? 1.5 : 2.8;
-    return {std::min(from_seconds(intervals * kPacketsPerReportInterval / pacer.packets_per_second()),
-                     kLongestHold),
+    return {pacer.rate() * kReportParityShare * std::max(1 - load(), 0.25),
             maker.capacity(Lane::kReport, pacer.packets_per_second() * seconds(kLongestHold))};
   }
 

@@ -62,10 +62,9 @@ void ReportLane::close() {
 void ReportLane::prepare(Instant now, const ReportPace& pace, BlockMaker& maker, const BeaconWriter& beacon) {
   const bool behind = !packets_.empty() && packets_.rbegin()->first < now;
   if (waiting_.empty() || behind) return;
-  if (now - last_block_ < pace.hold && backlog_bytes_ < pace.capacity) return;
+  if (now < hold_until_ && backlog_bytes_ < pace.capacity) return;
   // A backlog leaves in full blocks, one after another, rather than all at once.
   if (packets_.size() > kMaxBlockPackets / 2) return;
-  last_block_ = now;
 
   Bytes payload;
   const bool with_beacon = beacon(payload, sent_);
@@ -78,7 +77,10 @@ void ReportLane::prepare(Instant now, const ReportPace& pace, BlockMaker& maker,
     piece.at = now;
     repeats_.push_back(std::move(piece));
   } while (!waiting_.empty() && payload.size() + waiting_.front().frame->size() <= pace.capacity);
-  spread(maker.seal(Lane::kReport, payload, with_beacon), now);
+  std::vector<Bytes> packets = maker.seal(Lane::kReport, payload, with_beacon);
+  const std::size_t overhead = packets.size() * packets.front().size() - payload.size();
+  hold_until_ = now + std::min(from_seconds(static_cast<double>(overhead) / pace.parity_rate), kLongestHold);
+  spread(std::move(packets), now);
   while (now - repeats_.front().at > kRepeatTooLate) repeats_.pop_front();
 }
 

@@ -14,9 +14,12 @@ namespace kestrel {
 /// A report airs again this long after it first did, so that a fade of one second cannot take both.
 inline constexpr Duration kRepeatAfter = std::chrono::milliseconds(1100);
 
+/// The longest that a report waits for its block, and that one block takes. Terminals bear twice this.
+inline constexpr Duration kLongestHold = std::chrono::milliseconds(300);
+
 /// How report blocks are formed under the present load.
 struct ReportPace {
-  Duration hold{};           ///< The least time between blocks. Larger blocks need less parity.
+  double parity_rate = 1;    ///< Bytes a second. Reports wait for a larger block rather than take more.
   std::size_t capacity = 0;  ///< The most payload in one block, unless one frame is larger.
 };
 
@@ -60,7 +63,7 @@ class ReportLane {
   std::multimap<Instant, Bytes> packets_;
   std::size_t backlog_bytes_ = 0;
   Version sent_ = 0;
-  Instant last_block_;
+  Instant hold_until_;
 };
 
 }  // namespace kestrel
