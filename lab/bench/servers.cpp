@@ -39,6 +39,7 @@ Servers::Servers(const std::filesystem::path& workload, const LinkProfile& link,
   option("--schema", (workload / "schema.json").string());
   option("--records", (workload / "records.csv").string());
   if (exists(workload / "popularity.csv")) option("--popularity", (workload / "popularity.csv").string());
+  option("--date-format", "nanoseconds");
   option("--servers", size());
   option("--hosts", fmt::format("{}", fmt::join(hosts, ",")));
   option("--port", kFirstPort);

@@ -41,6 +41,7 @@ struct TerminalRecord {
   TerminalRecord(const RunFolder& run, std::size_t terminal, Time end);
 
   std::size_t number;
+  Duration power_on{};
   std::vector<PlannedPortfolio> portfolios;  ///< By id.
   std::vector<Ask> asks;                     ///< By id.
   std::vector<Life> lives;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kLongestWait = std::chrono::seconds(600);
 
+}  // namespace
+
 std::string kind_of(const Ask& ask, const Portfolio& portfolio, bool tuned_in, bool repeat) {
   if (ask.purpose == Purpose::kPinned) return "pinned";
   if (ask.purpose == Purpose::kPowerOnWatchlist) return "power_on_watchlist";
@@ -15,8 +17,6 @@ std::string kind_of(const Ask& ask, const Portfolio& portfolio, bool tuned_in, b
   if (repeat && portfolio.standing) return "watched";
   return portfolio.prices ? "new_prices" : "new_records";
 }
-
-}  // namespace
 
 void WaitFigures::add(const TerminalRecord& terminal) {
   std::vector<Time> answered(terminal.asks.size(), Time::max());

@@ -7,6 +7,9 @@ namespace kestrel::lab {
 
 inline constexpr Duration kTuningIn = std::chrono::seconds(60);
 
+/// The name under which a read's wait is reported.
+std::string kind_of(const Ask& ask, const Portfolio& portfolio, bool tuned_in, bool repeat);
+
 class WaitFigures {
  public:
   explicit WaitFigures(const Evidence& evidence) : evidence_(evidence) {}

@@ -1,0 +1,1 @@
+kestrel_part(peer LINKS kestrel_bench)

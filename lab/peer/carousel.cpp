@@ -1,0 +1,107 @@
+#include "lab/peer/carousel.h"
+
+#include <fmt/format.h>
+
+#include <list>
+#include <thread>
+
+#include "lab/bench/process.h"
+#include "lab/link/tap.h"
+
+namespace kestrel::lab {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kGroup = "239.255.77.3";
+constexpr std::size_t kUdpcastHeaderBytes = 16;
+constexpr std::size_t kLargestBlockBytes = 1456;
+
+CommandLine udpcast(const char* program, const CommandLine& options) {
+  CommandLine command = {program, "--nokbd", "--interface", "lo", "--mcast-rdv-address", kGroup};
+  command.insert(command.end(), options.begin(), options.end());
+  return command;
+}
+
+UdpAddress air() { return UdpAddress::parse(fmt::format("{}:9000", kGroup)); }
+
+/// A receiver takes packets only from the sender's own port.
+Descriptor open_as_sender() {
+  Descriptor socket = open_udp_socket();
+  const sockaddr_in address = UdpAddress::parse("127.0.0.1:9001").to_socket_address();
+  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    throw_errno("cannot bind udpcast's port");
+  }
+  set_option(socket, IPPROTO_IP, IP_MULTICAST_IF, find_interface("lo"), "multicast interface");
+  return socket;
+}
+
+std::string first_word(const std::filesystem::path& file) {
+  std::string word;
+  std::ifstream(file) >> word;
+  return word;
+}
+
+}  // namespace
+
+Carousel::Carousel(const LinkProfile& link, const RunFolder& run, std::filesystem::path file, std::string parity)
+    : link_(link),
+      run_(run),
+      file_(std::move(file)),
+      parity_(std::move(parity)),
+      network_(run.terminals().size(), true, run.path / "network.out"),
+      from_sender_({air(), "lo"}),
+      limit_(link.rate_bits_per_second, link.max_packet_bytes) {
+  for (const std::size_t terminal : run.terminals()) {
+    network_.on_host(dishes_.size(), [&] { dishes_.push_back({terminal, Weather(link, terminal), open_as_sender()}); });
+  }
+  run_to_end({"cksum", file_}, run.path / "checksum");
+  checksum_ = first_word(run.path / "checksum");
+}
+
+Pass Carousel::send_once(Time start) {
+  std::list<Process> receivers;
+  for (const Dish& dish : dishes_) {
+    const auto checksum = run_.terminal(dish.terminal, "checksum");
+    remove(checksum);
+    network_.on_host(receivers.size(), [&] {
+      receivers.emplace_back(udpcast("udp-receiver", {"--nosync", "--pipe", "cksum", "--file", checksum}),
+                             run_.terminal(dish.terminal, "out"));
+    });
+  }
+  const std::size_t block = std::min(link_.max_packet_bytes - kIpAndUdpBytes - kUdpcastHeaderBytes, kLargestBlockBytes);
+  Pass pass{{now()}};
+  Process sender(udpcast("udp-sender", {"--async", "--mcast-data-address", kGroup, "--fec", parity_, "--max-bitrate",
+                                        fmt::to_string(link_.rate_bits_per_second * 99 / 100), "-b",
+                                        fmt::to_string(block / 4 * 4), "--autostart", "4",
+                                        "--rexmit-hello-interval", "30", "--file", file_}),
+                 run_.path / "sender.out");
+  for (bool ended = false; !ended; from_sender_.wait(5ms)) {
+    ended = sender.exit_status().has_value();
+    from_sender_.drain([&](ByteView packet, Instant arrival) {
+      pass.on_air.to = run_time(arrival.time_since_epoch());
+      repeat(packet, pass.on_air.to, start);
+    });
+  }
+  if (sender.exit_status() != 0) throw InputError(sender.obituary());
+  const auto heard_all = [this](const Dish& dish) {
+    return first_word(run_.terminal(dish.terminal, "checksum")) == checksum_;
+  };
+  while (now() < pass.on_air.to + 1s && !std::ranges::all_of(dishes_, heard_all)) std::this_thread::sleep_for(5ms);
+  std::ranges::transform(dishes_, std::back_inserter(pass.received), heard_all);
+  return pass;
+}
+
+void Carousel::repeat(ByteView packet, Time at, Time start) {
+  if (!limit_.admit(at, packet.size() + kIpAndUdpBytes)) {
+    ++over_rate_;
+    return;
+  }
+  static const sockaddr_in group = air().to_socket_address();
+  for (Dish& dish : dishes_) {
+    if (dish.weather.next(at - start).lost) continue;
+    sendto(dish.socket.get(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&group), sizeof group);
+  }
+}
+
+}  // namespace kestrel::lab

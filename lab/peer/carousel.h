@@ -1,0 +1,49 @@
+// The peer: udpcast sends one file again and again, one way and with parity, through the workload's link.
+#pragma once
+
+#include "lab/bench/network.h"
+#include "lab/check/terminal_record.h"
+#include "lab/link/rate_limit.h"
+#include "lab/workload/weather.h"
+#include "os/udp_receiver.h"
+
+namespace kestrel::lab {
+
+struct Pass {
+  Spell on_air;
+  std::vector<bool> received;  ///< For each terminal: whole, and with the right checksum.
+};
+
+/// Each terminal is a real udp-receiver, in a network namespace of its own so that it can have its own losses.
+class Carousel {
+ public:
+  /// `parity` is udp-sender's --fec setting.
+  Carousel(const LinkProfile& link, const RunFolder& run, std::filesystem::path file, std::string parity);
+
+  /// `start` is the workload's time zero.
+  Pass send_once(Time start);
+  [[nodiscard]] std::uint64_t busiest_second_bytes() const { return limit_.busiest_second_bytes(); }
+  [[nodiscard]] std::uint64_t dropped_over_rate() const { return over_rate_; }
+
+ private:
+  struct Dish {
+    std::size_t terminal = 0;
+    Weather weather;
+    Descriptor socket;
+  };
+
+  void repeat(ByteView packet, Time at, Time start);
+
+  LinkProfile link_;
+  RunFolder run_;
+  std::filesystem::path file_;
+  std::string parity_;
+  Network network_;
+  UdpReceiver from_sender_;
+  RateLimit limit_;
+  std::vector<Dish> dishes_;
+  std::string checksum_;
+  std::uint64_t over_rate_ = 0;
+};
+
+}  // namespace kestrel::lab
