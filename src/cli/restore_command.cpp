@@ -24,9 +24,7 @@ struct Restore {
   [[nodiscard]] int run() const {
     const ServerConfig config = load_server_config(config_file);
     const Checkpoint backup = read_backup(backup_file, config.feed);
-    // The disks may remember no earlier restore, so the clock orders this one above them.
-    const auto now = std::chrono::floor<std::chrono::milliseconds>(wall_now().time_since_epoch());
-    const Lineage lineage = restore(config, backup, std::max<Lineage>(above + 1, now.count()));
+    const Lineage lineage = restore(config, backup, std::max(above + 1, lineage_at(wall_now())));
     fmt::print("Restored {} records at version {} to {}, as lineage {}\n", backup.store.record_count(),
                backup.store.version(), config.name, lineage);
     fmt::print(

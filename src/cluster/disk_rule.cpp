@@ -75,7 +75,8 @@ Decision DiskRule::decide_joining(const Standings& standings, std::size_t sponso
                                        names_[sponsor])};
   }
   for (std::size_t server = 0; server < standings.size(); ++server) {
-    if (!standings[server] || standings[server]->phase == Phase::kVoting) continue;
+    if (!standings[server] || standings[server]->excused) continue;
+    if (standings[server]->phase == Phase::kVoting) continue;
     const bool goes_first = server < self_ || standings[server]->phase == Phase::kStarting;
     if (goes_first && endure(Trouble::kNotOurTurn, now) < kTurnPatience) {
       return {Action::kWait, fmt::format("waiting for {} to join first", names_[server])};

@@ -59,12 +59,13 @@ struct ChildSetUp {
   char* const* arguments;
 };
 
-/// Runs in the parent's memory, so it makes nothing but system calls. The environment is left empty, since
+/// Runs in the parent's memory, so it makes nothing but system calls. Our environment is withheld, since
 /// etcd would take settings and proxies from it.
 [[noreturn]] void become_etcd(const ChildSetUp& set_up) {
   sigset_t none;
   sigemptyset(&none);
-  const std::array<char*, 1> environment{};
+  std::array<char, 8> collect_early{"GOGC=30"};  // By default Go lets garbage double the heap.
+  const std::array<char*, 2> environment{collect_early.data()};
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == set_up.parent && chdir(set_up.folder) == 0 &&
       dup2(set_up.output, STDOUT_FILENO) >= 0 && dup2(set_up.output, STDERR_FILENO) >= 0 &&
       dup2(set_up.lock, kLockDescriptor) >= 0 && fcntl(kLockDescriptor, F_SETFD, 0) == 0) {

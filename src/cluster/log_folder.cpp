@@ -92,7 +92,7 @@ void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version
   write_pair(log_folder / kPermitName, kPermitFormat, {lineage, version});
 }
 
-LogFolder::LogFolder(fs::path path) : path_(absolute(std::move(path))), lock_(claim(path_)) {}
+LogFolder::LogFolder(const fs::path& path) : path_(absolute(path)), lock_(claim(path_)) {}
 
 std::optional<StoredLog> LogFolder::read_permit() const {
   const auto permit = read_pair(path_ / kPermitName, kPermitFormat);

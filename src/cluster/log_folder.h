@@ -10,7 +10,7 @@ namespace kestrel {
 class LogFolder {
  public:
   /// Throws InputError if a server or its member is still using it.
-  explicit LogFolder(std::filesystem::path path);
+  explicit LogFolder(const std::filesystem::path& path);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   /// A member inherits this, so that the folder stays locked until it too is dead.

@@ -33,6 +33,14 @@ bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std
          std::ranges::count(member.peer_urls(), peer_url(settings, server)) > 0;
 }
 
+const etcd::Member* find_member(const etcd::MemberListResponse& members, const ClusterSettings& settings,
+                                std::size_t server) {
+  for (const etcd::Member& member : members.members()) {
+    if (belongs_to(member, settings, server)) return &member;
+  }
+  return nullptr;
+}
+
 std::size_t count_voters(const etcd::MemberListResponse& members) {
   return std::ranges::count(members.members(), false, &etcd::Member::is_learner);
 }
@@ -40,7 +48,7 @@ std::size_t count_voters(const etcd::MemberListResponse& members) {
 std::unique_ptr<RunningMember> MemberStarter::seed(const Standings& standings, const Promise& promise) {
   // If all are still in the stops that they reported, there was an instant at which no member ran.
   for (std::size_t server = 0; server < standings.size(); ++server) {
-    require(links_.obtain_promise(server, standings[server]->stop, promise),
+    require(standings[server]->excused || links_.obtain_promise(server, standings[server]->stop, promise),
             settings_.members[server].name + " did not agree to a new generation");
   }
   require(standing_.begin_seeding(promise.generation), "another server is starting a later generation");

@@ -50,6 +50,9 @@ class MemberStarter {
 
 /// By its name, or by its address if it never started.
 bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std::size_t server);
+/// Null if that server has none.
+const etcd::Member* find_member(const etcd::MemberListResponse& members, const ClusterSettings& settings,
+                                std::size_t server);
 std::size_t count_voters(const etcd::MemberListResponse& members);
 /// A member that may be alive is removed only if this many vote, so that no voter is ever left alone.
 inline constexpr std::ptrdiff_t kVotersToSpareOne = 3;

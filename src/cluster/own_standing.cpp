@@ -80,6 +80,22 @@ void OwnStanding::wrote(bool committed) {
   standing_.writes = committed;
 }
 
+void OwnStanding::excuse(std::size_t server, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  excused_until_[server] = now + std::chrono::seconds(30);
+}
+
+void OwnStanding::complete(Standings& standings, std::size_t self, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  standings[self] = standing_;
+  std::erase_if(excused_until_,
+                [&](const auto& excuse) { return standings[excuse.first] || now > excuse.second; });
+  if (excused_until_.size() >= majority_of(standings.size())) return;
+  for (const auto& [server, until] : excused_until_) {
+    standings[server] = {.phase = Phase::kSurveyed, .excused = true};
+  }
+}
+
 void OwnStanding::store(const Promise& promise) {
   folder_.write_promise(promise);
   standing_.promise = promise;

@@ -1,6 +1,7 @@
 // A supervisor's own standing, shared between its loop and the threads that answer the others.
 #pragma once
 
+#include <map>
 #include <mutex>
 
 #include "cluster/log_folder.h"
@@ -30,12 +31,18 @@ class OwnStanding {
   void voting(std::shared_ptr<EtcdClient> member, Lineage lineage);
   void wrote(bool committed);
 
+  /// Holds for half a minute, or until that server is heard.
+  void excuse(std::size_t server, Instant now);
+  /// Fills in this supervisor's standing, and those of the excused.
+  void complete(Standings& standings, std::size_t self, Instant now);
+
  private:
   void store(const Promise& promise);
 
   LogFolder& folder_;
   mutable std::mutex mutex_;
   Standing standing_;
+  std::map<std::size_t, Instant> excused_until_;
   std::shared_ptr<EtcdClient> voter_;
 };
 

@@ -45,6 +45,8 @@ struct Standing {
   Promise promise;
   std::optional<LogPosition> position;  ///< Once surveyed: the best on its disk.
   std::string description;
+  bool excused =
+      false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
 };
 
 /// By each server's place in the settings. Empty where a supervisor did not answer.

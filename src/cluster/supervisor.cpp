@@ -66,7 +66,7 @@ class Supervisor::Parts {
   void act(MemberStarter& starter) {
     // A member that can write has nothing to learn from the others.
     Standings standings = standing_.get().writes ? Standings(settings_.members.size()) : links_.ask_all();
-    standings[settings_.self] = standing_.get();
+    standing_.complete(standings, settings_.self, local_now());
     const Decision decision = rule_.decide(standings, local_now());
     const bool gathering = standings[settings_.self]->writes && !open_;
     standing_.describe(gathering ? "waiting for a majority to join" : decision.reason);

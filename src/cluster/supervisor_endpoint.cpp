@@ -1,10 +1,9 @@
 #include "cluster/supervisor_endpoint.h"
 
-#include <spdlog/spdlog.h>
-
 #include "cluster/etcd_process.h"
 #include "cluster/supervisor_link.h"
 #include "log/rpc.h"
+#include "os/clock.h"
 
 namespace kestrel {
 
@@ -20,7 +19,10 @@ constexpr int kMostRequestBytes = 4096;
 class Service final : public supervision::Supervision::Service {
  public:
   Service(const ClusterSettings& settings, OwnStanding& standing)
-      : feed_(settings.feed), name_(settings.members[settings.self].name), standing_(standing) {}
+      : feed_(settings.feed),
+        name_(settings.members[settings.self].name),
+        servers_(settings.members.size()),
+        standing_(standing) {}
 
   Status Ask(ServerContext* /*context*/, const Request* request, supervision::Standing* reply) override {
     return answer(*request, [&] {
@@ -32,6 +34,14 @@ class Service final : public supervision::Supervision::Service {
   Status Promise(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
       return standing_.promise(request->stop(), {request->generation(), request->founding()});
+    });
+  }
+
+  Status Excuse(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] {
+      if (request->absent() >= servers_) return false;
+      standing_.excuse(request->absent(), local_now());
+      return true;
     });
   }
 
@@ -88,6 +98,7 @@ class Service final : public supervision::Supervision::Service {
 
   FeedId feed_;
   std::string name_;
+  std::size_t servers_;
   OwnStanding& standing_;
 };
 

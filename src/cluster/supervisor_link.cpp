@@ -106,6 +106,12 @@ bool SupervisorLinks::obtain_promise(std::size_t server, std::uint64_t stop, con
   return call(*links_[server].stub, &Stub::Promise, request, kChangeTimeout).has_value();
 }
 
+bool SupervisorLinks::excuse(std::size_t server, std::size_t absent) {
+  supervision::Request request = links_[server].envelope;
+  request.set_absent(absent);
+  return call(*links_[server].stub, &Stub::Excuse, request, kChangeTimeout).has_value();
+}
+
 std::optional<etcd::MemberListResponse> SupervisorLinks::list_members(std::size_t server) {
   return call(*links_[server].stub, &Stub::ListMembers, links_[server].envelope, kChangeTimeout);
 }

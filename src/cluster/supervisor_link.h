@@ -21,6 +21,7 @@ class SupervisorLinks {
   Standings ask_all();
   std::optional<Standing> ask(std::size_t server);
   bool obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise);
+  bool excuse(std::size_t server, std::size_t absent);
 
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
   bool remove_member(std::size_t server, MemberId member);

@@ -1,3 +1,4 @@
+#include "cluster/roster.h"
 #include "cluster/test_cluster.h"
 
 namespace kestrel {
@@ -82,19 +83,23 @@ TEST(Supervisor, TwoRestartsStopTheThirdMemberAndTheLogGoesOn) {
 TEST(Supervisor, TwoLostDisksWaitForTheOperatorWhoStartsANewLineage) {
   TestCluster cluster(3);
   ASSERT_NO_FATAL_FAILURE(cluster.create());
+  Recorder throughout(cluster.log(kC), 0);
   cluster.append(kA, 1, 10);
-  cluster.crash_all();
+  ASSERT_TRUE(throughout.reaches(10));
+  cluster.crash(kA);
+  cluster.crash(kB);
   cluster.empty_disk(kA);
   cluster.empty_disk(kB);
   cluster.start_all();
   EXPECT_TRUE(cluster.says(kA, "a and b have lost their logs"));
   EXPECT_FALSE(cluster.log(kC).write_marker(kShortWait));
   cluster.stop(kB);
-  permit_new_log(cluster.folder(kB), TestCluster::kLineage + 1, 500);
+  permit_new_log(cluster.folder(kB), TestCluster::kLineage + 1, 5);
   cluster.start(kB);
   const LogHead head = cluster.log(kC).write_marker(kTestPatience).value();
   EXPECT_EQ(head.lineage, TestCluster::kLineage + 1);
-  EXPECT_EQ(head.version, 500);
+  EXPECT_EQ(head.version, 5);
+  EXPECT_TRUE(eventually([&] { return throughout.heard().heads.back().lineage == head.lineage; }));
 }
 
 TEST(Supervisor, OneOfFiveRejoinsWhileAnotherIsDown) {
@@ -105,6 +110,40 @@ TEST(Supervisor, OneOfFiveRejoinsWhileAnotherIsDown) {
   cluster.append(kC, 1, 20);
   cluster.start(kB);
   cluster.expect_entries(kB, 1, 20);
+}
+
+TEST(Supervisor, TwoGoOnWithoutTheThirdOnlyOnTheOperatorsWord) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.append(kA, 1, 10);
+  Roster running(cluster.settings(kA));
+  EXPECT_THROW(running.go_on_without("c"), InputError);
+  cluster.crash(kC);
+  cluster.crash(kB);
+  cluster.start(kB);
+  ASSERT_TRUE(cluster.says(kA, "waiting for c to answer"));
+  EXPECT_TRUE(eventually([&] {
+    Roster roster(cluster.settings(kA));
+    if (!roster.has_quorum()) roster.go_on_without("c");
+    return roster.has_quorum();
+  }));
+  cluster.append(kB, 11, 20);
+  cluster.start(kC);
+  cluster.expect_entries(kC, 1, 20);
+}
+
+TEST(Supervisor, RemovingTwoLostServersOfFiveGivesBackSlack) {
+  TestCluster cluster(5);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.crash(3);
+  cluster.crash(4);
+  cluster.append(kA, 1, 1);
+  for (const char* name : {"d", "e"}) {
+    EXPECT_TRUE(eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name); }));
+  }
+  cluster.crash(kC);
+  cluster.append(kA, 2, 10);
+  EXPECT_FALSE(Roster(cluster.settings(kA)).remove_voter("c"));
 }
 
 TEST(Supervisor, RefusesAFolderThatIsInUse) {

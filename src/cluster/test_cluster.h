@@ -89,7 +89,7 @@ class TestCluster {
   explicit TestCluster(std::size_t servers) : supervisors_(servers) {
     const std::string host =
         inet_ntoa({htonl((127U << 24U) | (1U << 23U) | getpid())});  // NOLINT(*-mt-unsafe)
-    for (std::uint16_t server = 0; server < servers; ++server) {
+    for (std::size_t server = 0; server < servers; ++server) {
       const auto port = static_cast<std::uint16_t>(17000 + 2 * server);
       base_.members.push_back({std::string(1, static_cast<char>('a' + server)), host, port,
                                static_cast<std::uint16_t>(port + 1)});

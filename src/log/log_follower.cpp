@@ -37,6 +37,7 @@ void LogFollower::follow(Version applied, LogListener* listener) {
   listener_ = listener;
   applied_ = applied;
   told_epoch_ = 0;
+  lineage_.reset();
   moved_ = true;
 }
 
@@ -62,6 +63,7 @@ void LogFollower::watch(EtcdClient& member, const std::stop_token& stop) {
       continue;
     }
     misses = 0;
+    // A watch first answers without events, so nothing is taken from a new member before it has been read.
     bool understood = !moved_ && !news->events().empty();
     for (const auto& event : news->events()) understood = hear(event.pair()) && understood;
     if (!understood) catch_up(member, stop);
@@ -90,6 +92,7 @@ std::size_t LogFollower::catch_up(EtcdClient& member, const std::stop_token& sto
         read(member, EtcdTransaction().read(state_keys()).read({entry_key(*next), entry_key(end)}));
     if (pairs.empty()) break;
     const LogState state = read_state(pairs);
+    if (!keeps_lineage(state.head)) break;
     Version version = *next;
     for (; version < end && version > state.trimmed && version <= state.head.version; ++version) {
       const auto found = pairs.find(entry_key(version));
@@ -116,6 +119,13 @@ bool LogFollower::deliver(Version version, ByteView entry) {
   applied_ = version;
   listener_->on_entry(version, entry);
   return true;
+}
+
+bool LogFollower::keeps_lineage(const LogHead& head) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(lineage_, head.lineage).value_or(head.lineage) == head.lineage) return true;
+  if (listener_ != nullptr) std::exchange(listener_, nullptr)->on_head(head);
+  return false;
 }
 
 void LogFollower::conclude(Version next, const LogState& state) {

@@ -24,6 +24,8 @@ class LogFollower {
   std::size_t catch_up(EtcdClient& member, const std::stop_token& stop);
   std::optional<Version> wanted();
   bool deliver(Version version, ByteView entry);
+  /// Stops following if the log has begun again, as after a restore.
+  bool keeps_lineage(const LogHead& head);
   void conclude(Version next, const LogState& state);
 
   MemberSlot& slot_;
@@ -33,6 +35,7 @@ class LogFollower {
   LogListener* listener_ = nullptr;
   Version applied_ = 0;
   Epoch told_epoch_ = 0;
+  std::optional<Lineage> lineage_;
   std::atomic<bool> moved_ = false;  ///< follow() has been called since the last read.
 
   std::jthread thread_;

@@ -30,6 +30,7 @@ class LogListener {
   /// Each entry once, with no hole.
   virtual void on_entry(Version version, ByteView entry) = 0;
   /// The epoch changed, or a piece of a large entry was stored. Both are signs of life.
+  /// If the lineage has changed, following has stopped until follow() is called again.
   virtual void on_head(const LogHead& head) = 0;
   /// The next entry has been trimmed. Following has stopped until follow() is called again.
   virtual void on_trimmed(Version first_kept) = 0;

@@ -12,6 +12,11 @@ Checkpoint take_backup(const ServerConfig& config, const std::filesystem::path& 
 /// Reads a backup or a checkpoint whole. Throws InputError if it is damaged or belongs to another feed.
 Checkpoint read_backup(const std::filesystem::path& file, FeedId feed);
 
+/// The disks may remember no earlier restore, so the clock orders a new lineage above them.
+inline Lineage lineage_at(FeedTime time) {
+  return std::chrono::floor<std::chrono::milliseconds>(time.time_since_epoch()).count();
+}
+
 /// Gives a stopped server the backup, under a lineage above any that its disk knows, and `least_lineage` at
 /// least. Gives that lineage. Throws InputError if the server is running.
 Lineage restore(const ServerConfig& server, Checkpoint backup, Lineage least_lineage);

@@ -1,0 +1,78 @@
+// `kestrel recover`: starts a feed again from one surviving disk, as a new lineage.
+#include <fmt/chrono.h>
+#include <fmt/core.h>
+
+#include "cli/subcommand.h"
+#include "cluster/roster.h"
+#include "os/clock.h"
+#include "salvage/salvage.h"
+#include "server/part_settings.h"
+#include "setup/backup.h"
+
+namespace kestrel {
+namespace {
+
+/// Recovery discards every other log, so it must not pass over a better one.
+void check_others(const ServerConfig& config, const Roster& roster, const Salvage& found) {
+  for (const auto& [name, seat, standing] : roster.rows()) {
+    if (name == config.name) continue;
+    if (!standing || !standing->position) {
+      const bool surveyed = standing && standing->phase == Phase::kSurveyed;
+      fmt::print("{} {}.\n", name, surveyed ? "has no log" : "has not said what it holds, which may be more");
+    } else if (!found.log || standing->position->rank() > found.log->rank()) {
+      throw InputError(fmt::format("{} holds a better log, up to version {}. Recover there", name,
+                                   standing->position->head));
+    }
+  }
+}
+
+void describe(const ServerConfig& config, const Salvage& found) {
+  for (const std::string& problem : found.problems) fmt::print("Note: {}.\n", problem);
+  const std::time_t time =
+      std::chrono::floor<std::chrono::seconds>(found.state.time).time_since_epoch().count();
+  fmt::print("{} holds {} records at version {}, committed at {:%F %T} UTC.\n", config.name,
+             found.state.store.record_count(), found.state.store.version(), fmt::gmtime(time));
+  fmt::print(
+      "Any later update is lost, even if it was acknowledged or aired, and publishers must send it again.\n"
+      "Their sequence numbers are forgotten. Every terminal drops its cache.\n");
+}
+
+struct Recover {
+  std::filesystem::path file;
+  std::optional<Version> accepted;
+
+  void declare(CLI::App& app) {
+    app.add_option("config,--config", file, "The server.toml of the survivor, which must be stopped")
+        ->required();
+    app.add_option("--accept-loss-after", accepted,
+                   "Go ahead, from the version that a run without this names");
+  }
+
+  [[nodiscard]] int run() const {
+    const ServerConfig config = load_server_config(file);
+    const Roster roster(server::cluster_settings_of(config));
+    if (roster.has_quorum()) {
+      throw InputError(
+          "the servers have a quorum, so there is nothing to recover. Start any that is stopped");
+    }
+    Salvage found = salvage(config);
+    check_others(config, roster, found);
+    describe(config, found);
+    const Version version = found.state.store.version();
+    if (accepted != version) {
+      fmt::print("Nothing has been changed. To go ahead, add --accept-loss-after {}\n", version);
+      return 1;
+    }
+    const Lineage lineage = restore(config, std::move(found.state), lineage_at(wall_now()));
+    fmt::print(
+        "{} will start lineage {}. Start every server, with an empty `data` folder where it is lost.\n",
+        config.name, lineage);
+    return 0;
+  }
+};
+
+const Subcommand<Recover> kRecover("recover",
+                                   "Start again from one disk after a double loss, as a new lineage");
+
+}  // namespace
+}  // namespace kestrel

@@ -1,0 +1,1 @@
+kestrel_part(salvage LINKS kestrel_server kestrel_setup)

@@ -1,0 +1,20 @@
+// The newest state that one stopped server's disk can give, when the other disks are gone.
+#pragma once
+
+#include "checkpoint/checkpoint.h"
+#include "cluster/standing.h"
+#include "server_config/server_config.h"
+
+namespace kestrel {
+
+struct Salvage {
+  Checkpoint state;
+  std::optional<LogPosition> log;     ///< Empty if the disk holds none.
+  std::vector<std::string> problems;  ///< What kept it from going further.
+};
+
+/// Applies the log, as far as it is sound, to the newest sound checkpoint. Changes nothing.
+/// Throws InputError if the server is running, or has no sound checkpoint.
+Salvage salvage(const ServerConfig& server);
+
+}  // namespace kestrel

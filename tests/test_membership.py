@@ -1,0 +1,128 @@
+"""The operator's commands for the log's members, on real servers."""
+
+import json
+import re
+import shutil
+import socket
+import ssl
+import tomllib
+
+import pytest
+import redis
+
+from harness import kestrel, wait_until
+
+
+def members(server):
+    return json.loads(kestrel("members", "--config", server.config, "--json", check=False).stdout)
+
+
+def wait_for_words(server, words):
+    wait_until(lambda: any(words in each["state"] for each in members(server)["members"]), words)
+
+
+def publish(server, volume):
+    def attempt():
+        try:
+            server.redis().hset("K0001", "volume", volume)
+        except redis.RedisError:
+            return False
+        return True
+
+    wait_until(attempt, "an acknowledgement")
+
+
+def volumes(feed):
+    return {server.redis().hget("K0001", "volume") for server in feed.servers}
+
+
+def test_a_server_is_replaced_by_an_empty_one(make_feed):
+    feed = make_feed(servers=3)
+    first, _, lost = feed.servers
+    assert [each["seat"] for each in members(first)["members"]] == ["voter"] * 3
+    assert "is running" in kestrel("replace", "--config", first.config, lost.name, check=False).stderr
+    assert "no server called" in kestrel("replace", "--config", first.config, "s9", check=False).stderr
+    lost.kill()
+    shutil.rmtree(lost.data)
+    publish(first, 11)
+    assert "does not answer" in kestrel("members", first.config, check=False).stdout
+    assert (
+        "nothing can be lost" in kestrel("replace", "--config", first.config, lost.name, check=False).stdout
+    )
+    assert "have a quorum" in kestrel("recover", lost.config, check=False).stderr
+    feed.start()
+    assert volumes(feed) == {"11"}
+
+
+def test_one_gone_and_one_restarted_waits_for_confirmation(make_feed):
+    feed = make_feed(servers=3)
+    first, restarted, gone = feed.servers
+    publish(first, 12)
+    gone.kill()
+    restarted.kill()
+    restarted.start()
+    wait_for_words(first, f"waiting for {gone.name} to answer")
+    wait_until(lambda: not members(first)["quorum"], "the loss of the quorum")
+    refused = kestrel("replace", "--config", first.config, gone.name, check=False)
+    assert refused.returncode == 1 and "Nothing has been changed" in refused.stdout
+    assert not members(first)["quorum"]
+
+    kestrel("replace", "--config", first.config, gone.name, "--confirm-off")
+    wait_until(lambda: restarted.status().get("ready"), "the restarted server")
+    assert restarted.redis().hget("K0001", "volume") == "12"
+    publish(restarted, 13)
+    assert volumes(feed.start()) == {"13"}
+
+
+def test_a_double_loss_needs_confirmation_and_starts_a_new_lineage(make_feed):
+    feed = make_feed(servers=3)
+    survivor, *lost = feed.servers
+    publish(survivor, 14)
+    lineage = survivor.status()["lineage"]
+    for server in lost:
+        server.kill()
+        shutil.rmtree(server.data)
+    for server in lost:
+        server.start()
+    wait_for_words(survivor, f"run `kestrel recover` on {survivor.name}")
+    wait_until(lambda: not members(survivor)["quorum"], "the loss of the quorum")
+    assert "in use" in kestrel("recover", survivor.config, check=False).stderr
+    survivor.kill()
+
+    version = int(
+        re.search(r"--accept-loss-after (\d+)", kestrel("recover", survivor.config, check=False).stdout)[1]
+    )
+    assert (
+        kestrel("recover", survivor.config, "--accept-loss-after", version + 1, check=False).returncode == 1
+    )
+    kestrel("recover", survivor.config, "--accept-loss-after", version)
+    assert volumes(feed.start()) == {"14"}
+    assert all(server.status()["lineage"] > lineage for server in feed.servers)
+
+
+@pytest.mark.parametrize("offset", [3, 4], ids=["etcd", "supervisor"])
+def test_members_and_supervisors_want_the_feeds_own_certificate(make_feed, offset):
+    server = make_feed("--tls", servers=3).servers[0]
+    stranger = make_feed("--tls", start=False).servers[0]
+
+    def is_answered(holder):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.set_alpn_protocols(["h2"] if offset == 4 else ["http/1.1"])
+        if holder:
+            files = tomllib.loads(holder.config.read_text())["tls"]
+            context.load_cert_chain(holder.bundle / files["certificate"], holder.bundle / files["key"])
+        try:
+            with context.wrap_socket(
+                socket.create_connection((server.host, server.port + offset), 60)
+            ) as link:
+                link.sendall(
+                    b"GET /version HTTP/1.0\r\n\r\n" if offset == 3 else b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+                )
+                return bool(link.recv(1))
+        except (ssl.SSLError, ConnectionError):
+            return False
+
+    assert is_answered(server)
+    assert not is_answered(stranger)
+    assert not is_answered(None)
