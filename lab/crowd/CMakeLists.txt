@@ -1,0 +1,1 @@
+kestrel_part(crowd LINKS kestrel_inspect kestrel_terminal kestrel_workload TEST_LINKS kestrel_simulate)

@@ -1,0 +1,21 @@
+// Hundreds of thousands of terminals on one recorded air. docs/simulation.md says what is real in it.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "lab/crowd/full_terminal.h"
+
+namespace kestrel::lab::crowd {
+
+struct CrowdSettings {
+  LinkProfile link;  ///< Its losses and fades, its count of terminals and their cache.
+  std::vector<std::vector<std::string>> portfolios;
+  Duration warm_up = std::chrono::seconds(60);
+  Duration asking = std::chrono::seconds(45);  ///< Each terminal asks once, within this time of the warm-up.
+  std::size_t sample = 100;                    ///< How many also run as full terminals.
+  std::size_t threads = 1;
+};
+
+nlohmann::ordered_json run_crowd(const RecordedAir& air, CrowdSettings settings);
+
+}  // namespace kestrel::lab::crowd

@@ -1,0 +1,39 @@
+#include "lab/crowd/crowd.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "lab/simulate/story.h"
+
+namespace kestrel::lab::crowd {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Crowd, AgreesWithFullTerminalsThroughShortAndLongFades) {
+  simulate::Story story;
+  story.run(35s);
+  const RecordedAir air{{simulate::kFeed, public_key_of(simulate::kRootSeed)}, story.aired};
+  const LinkProfile link{.terminals = 40,
+                         .terminal_cache_bytes = simulate::Story::kCacheBytes,
+                         .loss = {{.loss_good = 0.01}},
+                         .fades = {{12s, 400ms, 0, 0.25}, {12s, 5s, 0.25, 0.25}}};
+  const auto figures = run_crowd(air, {.link = link,
+                                       .portfolios = {story.query.keys},
+                                       .warm_up = 10s,
+                                       .asking = 10s,
+                                       .sample = 16,
+                                       .threads = 2});
+
+  EXPECT_EQ(figures["unnoticed"], 0);
+  EXPECT_GE(figures["gaps"], 20);
+  EXPECT_GE(figures["gaps_abandoned"], 10);
+  EXPECT_EQ(figures["terminals_in_a_gap"]["most"], 20);
+  EXPECT_EQ(figures["wait_s"]["new_records"]["p50"], 0);
+  EXPECT_GT(figures["wait_s"]["new_records"]["max"], 2);
+  for (const auto& sample : figures["full_terminals"]) EXPECT_EQ(sample["same_gaps"], 8) << sample;
+}
+
+}  // namespace
+}  // namespace kestrel::lab::crowd

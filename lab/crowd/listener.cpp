@@ -1,0 +1,112 @@
+#include "lab/crowd/listener.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "record/limits.h"
+#include "terminal/report_sequence.h"
+#include "wire/shard_collector.h"
+
+namespace kestrel::lab::crowd {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Enough of the warm-up to fall into step with the reports and their second chances.
+constexpr Duration kRunUp = 4s;
+constexpr Duration kLongestUnnoticedSilence = 1s;
+
+class Listener {
+ public:
+  Listener(const AirMap& air, Duration warm_up)
+      : air_(air), warm_up_(warm_up), due_(air.newest_aired.begin()) {
+    hearing_.completed.assign(air.blocks.size(), kNever);
+  }
+
+  void receive(const AirMap::Packet& packet) {
+    const AirMap::Block& block = air_.blocks[packet.block];
+    AirPacket header = block.header;
+    header.index = packet.index;
+    if (!collector_.add(header, Instant(packet.at))) return;
+    collector_.settle(header.block, Instant(packet.at));
+    hearing_.completed[packet.block] = packet.at;
+    note_gap(packet.at);
+    for (const auto& news : block.news) {
+      std::visit([&](const auto& frame) { take(frame, packet.at); }, news);
+      apply_reports(packet.at);
+    }
+    note_gap(packet.at);
+  }
+
+  void tick(Duration now) {
+    collector_.expire(Instant(now));
+    if (sequence_.missing()) apply_reports(now);
+    note_gap(now);
+  }
+
+  Hearing finish() { return std::move(hearing_); }
+
+ private:
+  void take(const BeaconFrame& beacon, Duration now) { sequence_.hear(beacon, Instant(now)); }
+
+  /// A report's bytes are its version, so that what comes out can be checked.
+  void take(ReportFrame report, Duration now) {
+    report.bytes = {reinterpret_cast<const std::uint8_t*>(&report.version), sizeof report.version};
+    sequence_.offer(report, Instant(now));
+    if (report.part + 1 == report.parts) must_reach_ = std::max(must_reach_, report.version);
+  }
+
+  void apply_reports(Duration now) {
+    for (;;) {
+      for (; const auto commit = sequence_.next(); sequence_.advance()) {
+        const auto version = Reader(*commit).fixed<Version>();
+        if (applied_ != 0 && version != applied_ + 1) ++hearing_.unnoticed;
+        applied_ = version;
+      }
+      if (!sequence_.skip_lost(Instant(now))) return;
+      const Version from = std::exchange(applied_, sequence_.applied().value_or(0));
+      if (now < warm_up_) continue;
+      hearing_.skips.push_back({now, from, applied_});
+      if (!in_gap()) hearing_.gaps.push_back({now});
+    }
+  }
+
+  [[nodiscard]] bool in_gap() const { return !hearing_.gaps.empty() && hearing_.gaps.back().end == kNever; }
+
+  void note_gap(Duration now) {
+    if (now < warm_up_) return;
+    const bool gap = sequence_.in_gap(Instant(now));
+    if (gap && !in_gap()) hearing_.gaps.push_back({now});
+    if (!gap && in_gap()) hearing_.gaps.back().end = now;
+    for (; due_ != air_.newest_aired.end() && now - due_->first > kLongestUnnoticedSilence; ++due_) {
+      must_reach_ = std::max(must_reach_, due_->second);
+    }
+    if (!gap && applied_ < must_reach_) ++hearing_.unnoticed;
+  }
+
+  const AirMap& air_;
+  Duration warm_up_;
+  ShardCollector collector_;
+  ReportSequence sequence_{2 * kMaxReportBytes};
+  Version applied_ = 0;
+  Version must_reach_ =
+      0;  ///< It has heard this version's report, or had a second to notice that it has not.
+  std::map<Duration, Version>::const_iterator due_;
+  Hearing hearing_;
+};
+
+}  // namespace
+
+Hearing listen(const AirMap& air, Weather weather, Duration warm_up) {
+  Listener listener(air, warm_up);
+  Duration next_tick = warm_up - kRunUp;
+  const auto first = std::ranges::lower_bound(air.packets, next_tick, {}, &AirMap::Packet::at);
+  for (const AirMap::Packet& packet : std::ranges::subrange(first, air.packets.end())) {
+    for (; next_tick <= packet.at; next_tick += kTick) listener.tick(next_tick);
+    if (packet.at < warm_up || !weather.next(packet.at).lost) listener.receive(packet);
+  }
+  return listener.finish();
+}
+
+}  // namespace kestrel::lab::crowd
