@@ -74,7 +74,9 @@ Result run_bench(BenchSettings settings) {
   tell("checking every answer");
   Result result = check_run(settings.workload, run);
   result["servers"].update(servers);
-  if (result["run_s"] < seconds(asking)) notes.push_back("the updates ran out before every read was due");
+  if (stop_requested()) {
+    notes.push_back("the run was interrupted");
+  } else if (result["run_s"] < seconds(asking)) { notes.push_back("the updates ran out before every read was due"); }
   if (result["wait_s"]["all"]["count"] == 0) notes.push_back("no terminal was on for 60 s before a read");
   result["notes"] = notes;
   return result;

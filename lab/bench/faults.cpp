@@ -47,7 +47,7 @@ std::vector<std::string> Faults::names() {
 void Faults::make_until(Time end, std::vector<std::string> kinds) {
   std::vector<std::string> deck;
   if (std::ranges::count(kinds, "kill-broadcaster") > 0) deck = {"kill-broadcaster"};
-  while (now() < end && !stage_.updates_ran_out()) {
+  while (now() < end && !stage_.over()) {
     if (deck.empty()) {
       std::ranges::shuffle(kinds, random_);
       deck = kinds;

@@ -58,7 +58,7 @@ void Stage::pass(Duration span) {
   const Time until = now() + span;
   do {
     std::this_thread::sleep_for(std::min<Duration>(until - now(), 200ms));
-    if (stop_requested()) throw InputError("interrupted");
+    if (stop_requested() && !desks_) throw InputError("interrupted");
     for (std::string& ending : servers_.supervise()) {
       if (!desks_) throw InputError(ending);
       record_trouble(std::move(ending));
@@ -67,7 +67,7 @@ void Stage::pass(Duration span) {
     for (std::string& ending : desks_->supervise()) record_trouble(std::move(ending));
 
     if (publishing_.valid() && publishing_.wait_for(0s) == std::future_status::ready) publishing_.get();
-  } while (now() < until);
+  } while (now() < until && !stop_requested());
 }
 
 bool Stage::await_servers() {
@@ -81,8 +81,10 @@ bool Stage::await_servers() {
   return true;
 }
 
+bool Stage::over() const { return stop_requested() || publisher_->ran_out_at() != Time::max(); }
+
 void Stage::finish() {
-  while (!desks_->done() && !updates_ran_out()) pass(200ms);
+  while (!desks_->done() && !over()) pass(200ms);
   run_log_.write(RunEnded{std::min(now(), publisher_->ran_out_at())});
   run_log_.flush();
   stop_publishing_.request_stop();

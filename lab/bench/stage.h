@@ -22,11 +22,12 @@ class Stage {
 
   /// Starts the terminals and the publisher, and gives the workload's time zero.
   Time begin();
-  /// Lets time pass while it watches over the processes. Throws InputError when the bench is interrupted.
+  /// Lets time pass while it watches over the processes.
   void pass(Duration span);
   /// Waits until every server answers reads. Gives false if that takes too long.
   bool await_servers();
-  [[nodiscard]] bool updates_ran_out() const { return publisher_->ran_out_at() != Time::max(); }
+  /// Whether the updates have run out, or the bench has been interrupted.
+  [[nodiscard]] bool over() const;
   /// Waits for the last read or update, stops the terminals and the publisher, and reads the servers back.
   void finish();
 
