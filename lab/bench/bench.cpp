@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "lab/bench/faults.h"
 #include "lab/bench/machine.h"
 #include "os/scratch_folder.h"
@@ -46,8 +48,17 @@ Result record_run(const BenchSettings& settings, const RunFolder& run, Duration 
   const Duration processor_before = stage.servers().processor_time();
   tell(fmt::format("playing {} terminals for {:.0f} s", settings.plan.terminals, seconds(asking)));
   const Time start = stage.begin();
+  std::optional<Process> recorder;
+  if (!settings.air_file.empty()) {
+    recorder.emplace(CommandLine{sibling_program("kestrel"), "inspect", "--config", stage.servers().terminal_file(),
+                                 "--seconds", "86400", "--record", settings.air_file}, run.path / "inspect.out");
+  }
   make_faults(settings, stage, start, asking);
   stage.finish();
+  if (recorder) {
+    recorder->signal(SIGINT);
+    if (recorder->exit_status(true) != 0) stage.record_trouble(recorder->obituary());
+  }
   return {
       {"count", settings.servers},
       {"rss_mb", static_cast<double>(stage.servers().peak_resident_bytes()) / 1e6},

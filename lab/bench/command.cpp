@@ -30,6 +30,7 @@ void add_bench(CLI::App& app) {
       ->needs(faults);
   add_seconds(command, "--kill-broadcaster-at", settings->kill_broadcaster_at, "Make just this one fault")
       ->excludes(faults);
+  command.add_option("--record-air", settings->air_file, "Also record the air in this file");
   command.add_option("--keep", settings->keep, "Keep the recording and the logs in this new folder");
   const auto* json = command.add_flag("--json")->description("Print the result as JSON");
   command.callback([settings, json] { report(run_bench(*settings), json->count() > 0); });

@@ -135,7 +135,7 @@ void TerminalFigures::describe(Result& result) const {
   result["full_restart_s"] = full_restarts_.summary(1s);
   result["recovery_s"] = Result::object();
   for (const auto& [kind, times] : recoveries_) result["recovery_s"][kind] = times.summary(1s);
-  result["watched_fresh_share"] = share(fresh_moments_, moments_);
+  result["watched_fresh_share"] = moments_ == 0 ? Result() : Result(share(fresh_moments_, moments_));
   result["terminals"].update({{"count", terminals_},
                               {"gaps", gaps_},
                               {"gaps_not_repaired", gaps_abandoned_},
