@@ -12,13 +12,15 @@
 namespace kestrel {
 namespace {
 
-/// By exact name, or else loosely.
-std::optional<FieldIndex> field_for(const Schema& schema, const TableFile& table, std::size_t column) {
-  if (const std::optional<FieldIndex> exact = schema.find(table.columns()[column])) return exact;
+/// The field that each column fills, or the key's for none. An exact name wins over a loose one.
+std::vector<FieldIndex> fields_by_column(const Schema& schema, const TableFile& table) {
+  std::vector<FieldIndex> fields(table.columns().size(), kKeyField);
   for (std::size_t field = 0; field < schema.fields.size(); ++field) {
-    if (table.find_column(schema.fields[field].name) == column) return static_cast<FieldIndex>(field);
+    const std::optional<std::size_t> column = table.find_column(schema.fields[field].name);
+    if (column)
+      fields[*column] = schema.find(table.columns()[*column]).value_or(static_cast<FieldIndex>(field));
   }
-  return std::nullopt;
+  return fields;
 }
 
 /// Which column fills which field.
@@ -30,10 +32,11 @@ class RecordReader {
               options.key_columns.empty() ? std::vector{schema.fields[kKeyField].name} : options.key_columns,
               options),
         values_(schema.fields.size()) {
+    const std::vector<FieldIndex> by_column = fields_by_column(schema, table);
     std::vector<std::string> strays;
     for (std::size_t column = 0; column < table.columns().size(); ++column) {
       if (table.ignores(column)) continue;
-      const FieldIndex field = field_for(schema, table, column).value_or(kKeyField);
+      const FieldIndex field = by_column[column];
       if (field != kKeyField) {
         fields_.push_back(field);
         cells_.emplace_back(table, column, options);
@@ -95,7 +98,7 @@ void settle_repeats(ImportedFile& imported, RepeatedKeys rule) {
 
 void note_oddities(ImportedFile& imported, const Schema& schema) {
   std::vector<std::string> missing;
-  for (FieldIndex field = kKeyField + 1; field < schema.fields.size(); ++field) {
+  for (std::size_t field = kKeyField + 1; field < schema.fields.size(); ++field) {
     if (std::ranges::count(imported.fields, field) == 0)
       missing.push_back(in_quotes(schema.fields[field].name));
   }

@@ -13,7 +13,7 @@ namespace kestrel {
 struct ScanRequest {
   std::uint64_t cursor = 0;
   std::string pattern = "*";
-  std::size_t count = 10;  ///< Keys to look at.
+  std::size_t count = 1000;  ///< Keys to look at. Redis's 10 would spend a trip through the log on too few.
   bool wants_hashes = true;
 };
 

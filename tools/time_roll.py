@@ -1,0 +1,120 @@
+#!/usr/bin/python3
+"""Times an overnight roll of the market workload while a terminal reads, and checks every answer.
+
+Usage: unshare -n tools/time_roll.py WORKLOAD [options for kestrel load]
+"""
+
+import contextlib
+import csv
+import json
+import random
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Iterator
+from decimal import Decimal
+from pathlib import Path
+
+KESTREL = Path(__file__).resolve().parent.parent / "build" / "kestrel"
+TERMINAL = "127.0.0.1:7800"
+CHECKED = ["bid", "ask"]
+DAY_NS = 86_400 * 10**9
+
+Quote = list[Decimal | None] | None  # None for a key that is not listed.
+
+
+def quote_of(values: dict[str, str] | None) -> Quote:
+    return None if values is None else [Decimal(values[f]) if values.get(f) else None for f in CHECKED]
+
+
+def next_day(row: dict[str, str]) -> dict[str, str]:
+    move = Decimal(random.randint(1, 500)) / 100
+    prices = {f: str(Decimal(row[f]) + move) for f in ("bid", "ask", "last", "previous_close") if row[f]}
+    later = DAY_NS + random.randrange(10**12)
+    times = {f: str(int(row[f]) + later) for f in ("exchange_time", "receive_time")}
+    return row | prices | times | {"high": "", "low": "", "volume": "0", "sequence": "0"}
+
+
+def write_next_day(today: Path, tomorrow: Path) -> dict[str, tuple[Quote, Quote]]:
+    """A tenth of the keys expire, a twentieth are new, and the rest change. Gives a sample's two states."""
+    sample = {}
+    with today.open() as source, tomorrow.open("w") as target:
+        rows = csv.DictReader(source)
+        writer = csv.DictWriter(target, rows.fieldnames or [])
+        writer.writeheader()
+        for number, row in enumerate(rows):
+            draw = random.random()
+            after = None if draw < 0.1 else next_day(row)
+            if after:
+                writer.writerow(after)
+            if draw < 0.05:
+                writer.writerow(row | {"symbol": row["symbol"] + "N"})
+            if number % 20 == 0:
+                sample[row["symbol"]] = (quote_of(row), quote_of(after))
+    return sample
+
+
+def read(keys: list[str]) -> tuple[dict[str, Quote], float]:
+    """Asks until the terminal answers. Gives the quotes and their age in milliseconds."""
+    body = json.dumps({"keys": keys, "fields": CHECKED}).encode()
+    request = urllib.request.Request(f"http://{TERMINAL}/v1/read", body, {"Content-Type": "application/json"})
+    while True:
+        with contextlib.suppress(urllib.error.URLError):
+            answer = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request))
+            return {r["key"]: quote_of(r["values"]) for r in answer["records"]}, answer["age_ms"]
+        time.sleep(0.2)
+
+
+@contextlib.contextmanager
+def running(*arguments: str | Path) -> Iterator["subprocess.Popen[bytes]"]:
+    with subprocess.Popen([KESTREL, *arguments]) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def watch(load: "subprocess.Popen[bytes]", sample: dict[str, tuple[Quote, Quote]]) -> None:
+    keys, waits, ages = list(sample), [], []
+    while load.poll() is None:
+        start = time.monotonic()
+        quotes, age = read(random.sample(keys, 500))
+        waits.append(1000 * (time.monotonic() - start))
+        ages.append(age)
+        assert all(quote in sample[key] for key, quote in quotes.items()), "a record is of neither day"
+        time.sleep(0.2)
+    assert load.returncode == 0
+    for name, figures in (("wait", sorted(waits)), ("age", sorted(ages))):
+        median, p99 = figures[len(figures) // 2], figures[len(figures) * 99 // 100]
+        print(
+            f"{len(figures)} reads, {name} in ms: median {median:.0f}, p99 {p99:.0f}, most {figures[-1]:.0f}"
+        )
+    time.sleep(10)
+    last, _ = read(keys[::5])
+    assert all(quote == sample[key][1] for key, quote in last.items()), "a record is still of the first day"
+
+
+def main(workload: Path, scratch: Path, options: list[str]) -> None:
+    if [name for _, name in socket.if_nameindex()] != ["lo"]:
+        sys.exit(__doc__)
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    random.seed(1)
+    sample = write_next_day(workload / "records.csv", scratch / "next.csv")
+    feed = scratch / "feed"
+    files: list[str | Path] = ["--schema", workload / "schema.json", "--records", workload / "records.csv"]
+    subprocess.run([KESTREL, "create", feed, *files], check=True)
+    terminal: list[str | Path] = ["--config", feed / "terminal.toml", "--state", scratch / "state"]
+    with running("local", feed), running("terminal", *terminal, "--listen", TERMINAL):
+        read(list(sample)[::5])
+        server = feed / "s1" / "server.toml"
+        with running("load", scratch / "next.csv", "--config", server, "--replace", *options) as load:
+            watch(load, sample)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder:
+        main(Path(sys.argv[1]), Path(folder), sys.argv[2:])
