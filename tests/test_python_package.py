@@ -23,7 +23,11 @@ SCHEMA = {
         {"name": "blob", "type": "bytes"},
     ],
 }
-RECORDS = "symbol,price,size,time,link,blob\nA1,-9223372036.854775807,-5,1700000000123456789,é,00ff\nA2,0.000000001,,,,\nB,1,0,,A1,\n"
+RECORDS = """symbol,price,size,time,link,blob
+A1,-9223372036.854775807,-5,1700000000123456789,é,00ff
+A2,0.000000001,,,,
+B,1,0,,A1,
+"""
 
 
 @pytest.fixture(scope="module")

@@ -88,8 +88,8 @@ Attempt<std::monostate> FunctionTransaction::refill(Duration reservation) {
   station_.core.use([&](TerminalCore& core, Instant now) {
     stamped_at_ = now;
     // The last step is the likeliest to be missing, and asking about it is cheap while it is.
-    for (auto step = steps_.rbegin(); step != steps_.rend(); ++step) {
-      outcomes.push_back(core.answer(step->read->id(), now));
+    for (std::size_t left = steps_.size(); left > 0; --left) {
+      outcomes.push_back(core.answer(steps_[left - 1].read->id(), now));
       if (std::holds_alternative<Pending>(outcomes.back())) return;
     }
   });
