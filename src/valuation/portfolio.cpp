@@ -22,7 +22,7 @@ bool is_one_of(std::string_view text, std::initializer_list<std::string_view> ch
   return std::ranges::find(choices, text) != choices.end();
 }
 
-/// A disclaimer, a comment, a total or the header again.
+/// A total, the header again, or a line with neither a quantity nor what could be a symbol.
 bool is_note(const SheetRow& row, const Sheet& sheet, const Layout& layout) {
   const std::string_view quantity = row.cell(layout.quantity);
   if (layout.first_row > 0 && row.cells == sheet[layout.first_row - 1].cells) return true;
@@ -31,11 +31,10 @@ bool is_note(const SheetRow& row, const Sheet& sheet, const Layout& layout) {
   if (is_one_of(label, {"Total", "Totals", "Total:", "Grand Total", "Subtotal", "Summe", "Gesamt"}))
     return true;
   if (!quantity.empty()) return false;
-  const std::string_view first = row.cell(0);
   // A symbol such as "AAPL US Equity" has a few words too.
-  const bool sentence = std::ranges::count(first, ' ') >= (layout.key == 0 ? 3 : 1) ||
-                        first.find(": ") != std::string_view::npos;
-  return row.cells.size() == 1 && (first.starts_with('#') || sentence);
+  const std::string_view symbol = row.cell(layout.key);
+  return symbol.empty() || symbol.starts_with('#') || std::ranges::count(symbol, ' ') >= 3 ||
+         symbol.find(": ") != std::string_view::npos;
 }
 
 Rows holding_rows(const Sheet& sheet, const Layout& layout, std::vector<std::uint64_t>& skipped) {

@@ -87,6 +87,10 @@ TEST(Holdings, TellsApartCompaniesThatShareATicker) {
   EXPECT_THAT(refusal(text, {}, "A,B\nA,C\n"), HasSubstr("two aliases"));
 }
 
+TEST(Holdings, TakesHeadersInAnyCaseAndNotesInAnyColumn) {
+  EXPECT_THAT(load("NR;STÜCK;SYMBOL\n1;5;A\n2\n3;;Past results say very little\n"), ElementsAre("A 5"));
+}
+
 TEST(Holdings, TakesOtherEncodingsOnlyWhenTold) {
   const std::string text =
       "Symbol;St\xFC"

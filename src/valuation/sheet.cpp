@@ -60,7 +60,10 @@ std::string folded(std::string_view text) {
     if (character == ' ' || character == '_' || character == '\n' || character == '\r') {
       if (!result.ends_with(' ')) result += ' ';
     } else {
-      result += character >= 'A' && character <= 'Z' ? static_cast<char>(character - 'A' + 'a') : character;
+      const auto byte = static_cast<unsigned char>(character);
+      const bool accented_capital = result.ends_with('\xC3') && byte >= 0x80 && byte <= 0x9E;
+      result +=
+          static_cast<char>(accented_capital || (byte >= 'A' && byte <= 'Z') ? byte + ('a' - 'A') : byte);
     }
   }
   return result;

@@ -20,7 +20,7 @@ using Sheet = std::vector<SheetRow>;
 /// Throws InputError for broken quotes, text that is not UTF-8, and a file past the limits.
 Sheet read_sheet(TextSource source);
 
-/// Lower case, with single spaces for spaces and underscores.
+/// Western European letters in lower case, with single spaces for spaces and underscores.
 std::string folded(std::string_view text);
 bool is_number(std::string_view text);
 
