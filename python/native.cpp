@@ -71,10 +71,11 @@ py::object with_snapshot(Terminal& terminal, const py::function& function, const
 
 std::unique_ptr<Terminal> open_terminal(const std::string& file,
                                         const std::optional<std::string>& state_folder,
-                                        std::optional<std::size_t> cache_bytes) {
+                                        std::optional<std::size_t> cache_bytes, bool trusts_clock) {
   return without_gil([&] {
     return std::make_unique<Terminal>(
-        file, TerminalOptions{.state_folder = state_folder, .cache_bytes = cache_bytes});
+        file, TerminalOptions{
+                  .state_folder = state_folder, .cache_bytes = cache_bytes, .trusts_clock = trusts_clock});
   });
 }
 

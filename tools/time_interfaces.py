@@ -90,7 +90,9 @@ def measure(name: str, read: Read, keys: tuple[str, ...]) -> None:
         times, present = zip(*sorted(read(sample(size)) for _ in range(count)))
         figures = (statistics.median(times), times[int(0.99 * count)], times[-1])
         absent = count * min(size, len(keys)) - sum(present)
-        print(f"{name:8}{size:8}" + "".join(f"{figure:10.2f}" for figure in figures) + f"{absent:8}", flush=True)
+        print(
+            f"{name:8}{size:8}" + "".join(f"{figure:10.2f}" for figure in figures) + f"{absent:8}", flush=True
+        )
 
 
 def main() -> None:

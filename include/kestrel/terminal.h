@@ -93,7 +93,8 @@ class EventStream {
 struct TerminalOptions {
   std::optional<std::filesystem::path> state_folder;  ///< One terminal at a time may use it.
   std::optional<std::size_t> cache_bytes;
-  bool saves_cache = true;  ///< False keeps only the version floor on disk, so every start is cold.
+  bool saves_cache = true;    ///< False keeps only the version floor on disk, so every start is cold.
+  bool trusts_clock = false;  ///< The wall clock has just been set, so the saved correction to it is dropped.
   /// Given the sockets, gives the source to use instead. It may wrap them or drop them.
   std::function<std::unique_ptr<PacketSource>(std::unique_ptr<PacketSource> sockets)> wrap_source;
 };

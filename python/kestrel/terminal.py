@@ -128,11 +128,16 @@ class Terminal:
     """
 
     def __init__(
-        self, terminal_file: Path, *, state_folder: Optional[Path] = None, cache_bytes: Optional[int] = None
+        self,
+        terminal_file: Path,
+        *,
+        state_folder: Optional[Path] = None,
+        cache_bytes: Optional[int] = None,
+        trusts_clock: bool = False,
     ) -> None:
         """Starts listening, and returns without waiting for the feed."""
         state = None if state_folder is None else os.fsencode(state_folder)
-        self._native = _native.Terminal(os.fsencode(terminal_file), state, cache_bytes)
+        self._native = _native.Terminal(os.fsencode(terminal_file), state, cache_bytes, trusts_clock)
 
     def read(
         self,

@@ -49,13 +49,14 @@ class ProgressLine {
 void TerminalFlags::declare(CLI::App& app) {
   app.add_option("--config", config, "The feed's terminal.toml")->required()->envname("KESTREL_TERMINAL");
   app.add_option("--state", state, "The folder for this terminal's floor and saved cache");
+  app.add_flag("--trust-clock", trust_clock, "Drop the saved correction, after setting this machine's clock");
 }
 
 std::unique_ptr<Terminal> TerminalFlags::open() const {
   // Otherwise each thread that has made a large answer keeps a heap of that size.
   mallopt(M_ARENA_MAX, 2);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
   catch_stop_signals();
-  TerminalOptions options;
+  TerminalOptions options{.trusts_clock = trust_clock};
   if (!state.empty()) options.state_folder = state;
   auto terminal = std::make_unique<Terminal>(config, options);
   for (const std::string& warning : terminal->status().warnings) spdlog::warn("{}", warning);

@@ -12,6 +12,7 @@ inline constexpr int kNoAnswerStatus = 3;
 struct TerminalFlags {
   std::string config;
   std::string state;
+  bool trust_clock = false;
 
   void declare(CLI::App& app);
   /// Also logs its warnings, and makes Ctrl-C a request to stop, so that the cache gets saved.

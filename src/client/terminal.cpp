@@ -34,7 +34,8 @@ class Running {
         saves_cache_(options.saves_cache),
         folder_(config.state_folder, config.feed),
         floor_keeper_(station, folder_),
-        receiver_(station, floor_keeper_, open_source(config, options), [&] { return make_core(config); }) {
+        receiver_(station, floor_keeper_, open_source(config, options),
+                  [&] { return make_core(config, options.trusts_clock); }) {
     if (saves_cache_) cache_keeper_ = client::start_cache_keeper(station, folder_);
   }
   Running(const Running&) = delete;
@@ -65,13 +66,14 @@ class Running {
     return source;
   }
 
-  std::unique_ptr<TerminalCore> make_core(const TerminalConfig& config) {
+  std::unique_ptr<TerminalCore> make_core(const TerminalConfig& config, bool trusts_clock) {
     const CoreSettings settings{.feed = config.feed,
                                 .root_key = config.root_key,
                                 .cache_bytes = config.cache_bytes,
                                 .link_delay = config.link_delay,
                                 .clock_bound = config.clock_bound};
-    const Remembered remembered = folder_.load_floor();
+    Remembered remembered = folder_.load_floor();
+    if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {
       return std::make_unique<TerminalCore>(settings, remembered, local_now(), wall_now());
     };

@@ -1,6 +1,7 @@
 #include <future>
 #include <thread>
 
+#include "client/state_folder.h"
 #include "client/test_feed.h"
 
 namespace kestrel::client_testing {
@@ -189,6 +190,25 @@ TEST(Terminal, HoldsAnswersBackWhileTheFloorCannotBeSaved) {
   };
   std::ignore = terminal.read(moving_bids(), wait);
   EXPECT_TRUE(held_back);
+}
+
+TEST(Terminal, DropsAnOutdatedClockCorrectionOnlyWhenTold) {
+  TestFeed feed;
+  client::StateFolder(feed.state("floor").parent_path(), TestFeed::kFeed)
+      .save_floor({.clock_correction = 1h});
+  TerminalOptions options = feed.options();
+  {
+    Terminal skewed(feed.file(), options);
+    const Watch watch = skewed.watch(moving_bids());
+    for (Cause cause = Cause::kNone; cause != Cause::kClockSkew;) {
+      const WatchUpdate update = watch.next(kPatience).value();
+      ASSERT_FALSE(update.answer);
+      cause = update.progress.cause;
+    }
+  }
+  options.trusts_clock = true;
+  const Answer answer = Terminal(feed.file(), options).read(moving_bids(), kPatience);
+  expect_bids_at(answer, answer.stamp.version);
 }
 
 TEST(Terminal, RestartsFromACurrentOrDamagedStateFolder) {

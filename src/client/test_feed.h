@@ -26,6 +26,8 @@ inline constexpr auto kPatience = std::chrono::seconds(120);
 /// number of one of those keys. So any answer can be checked against its own stamp.
 class TestFeed {
  public:
+  static constexpr FeedId kFeed = 0x1234;
+
   TestFeed() {
     const PublicKey root = public_key_of(root_);
     // The socket hears nothing. Its loopback address is this process's own, so that tests can run together.
@@ -57,8 +59,6 @@ class TestFeed {
   std::atomic<bool> broken = false;
 
  private:
-  static constexpr FeedId kFeed = 0x1234;
-
   struct Source final : PacketSource {
     explicit Source(TestFeed& whole) : feed(whole) {}
     void drain(const PacketSink& sink) override { feed.run(sink); }
