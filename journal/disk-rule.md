@@ -1,0 +1,61 @@
+# Trusting no disk
+
+## The problem
+
+Raft assumes that a disk never forgets. If A and B acknowledge 100 writes while C is behind, A stops and B comes
+back with an old disk, then B and C elect a leader with none of them. An old disk looks like any restart, so
+every start has to be treated as one. With a quorum of others that is easy: be removed, and rejoin as a learner.
+The hard case is when there is none.
+
+## Options without a quorum
+
+| Option | Verdict |
+|---|---|
+| Restart the best log with just enough partners that no election can pass it over | Not built. It fails when the best log's membership has no majority left, so a second way is needed anyway, and stale disks still vote |
+| `etcd --force-new-cluster` on the best log | Not built. It cuts the log at the commit index on disk, and a follower holds an acknowledged entry before it learns of the commit |
+| `etcdctl snapshot restore` of the best database | Not built. The database lags the write-ahead log, by up to 100 ms of entries |
+| Read the database and the write-ahead log ourselves, and copy the result into a new cluster | Chosen, for every case |
+
+The last costs about 300 lines of readers. It works because our transactions compare only values, so they can be
+replayed on a map. It leaves one path where there would have been two, and one server is not a special case. The
+same reader tells the operator which version each disk holds. A whole restart takes 3.2 s with 240 MB of log.
+The risk is that we depend on etcd's files, so the tests read folders that real members wrote: torn, with a flipped
+byte, with an old database, and after a snapshot from the leader.
+
+## What the plain statement of the rule left out
+
+Each of these is a switch in the spin model, and the search fails without it.
+
+| Part | The story without it |
+|---|---|
+| No member restarts in a used folder | The one above |
+| The old folder is kept until the new member is whole | A joiner discards its log, and the disk of a seeder that is still alone fails. One fault has become a double loss |
+| The log opens only once a majority votes | A seeder alone acknowledges a write, and loses its disk |
+| A promise names the stop that was reported | Reports are not simultaneous. A supervisor says "stopped", joins a live cluster and takes writes, while a slow seeder goes on from an older log |
+| Generation numbers are promised on every disk first | A seeder's disk is rolled back, the number is used again, and two different logs cannot be ranked |
+| Servers that never voted have lost nothing | A crash during the very first start looks like two lost disks, and waits for an operator |
+
+These were found by reasoning before the model was written. The model found no new flaw, and the switches are
+what shows that it could have. One of them exposed a flaw in the model itself: the check *passed* without the
+stop in the promise, which nearly persuaded us that it was needless. The model heard the supervisors in a fixed
+order, which happened to agree with how ties are broken. The code asks all at once. With any order allowed, the
+search lost a write in 1.3 million states.
+
+| Search, three servers | States | Time | Result |
+|---|---|---|---|
+| Two generations, one write (in the tests) | 7.2 million | 19 s | no error |
+| Two generations, two writes, hash-compacted | 29 million | 49 s | no error |
+| Three generations, one write, hash-compacted | 218 million | 644 s | no error before its 8 GB ran out: incomplete |
+
+Removal is by member id, not by name. A request that waited in a paused sponsor could otherwise remove the
+server's *next* member and leave one voter alone. For the same reason another server's abandoned learner is
+evicted only while three vote.
+
+## What it costs
+
+- Three servers stop when one is down and another restarts, until the third returns or the operator vouches that it
+  is off. Bare etcd would carry on, and would usually be right.
+- Five servers need an operator when two logs are missing at a full restart, although three logs would usually be
+  enough. While servers rejoin, the voters can be as few as three, and then a write is on only two disks.
+- A member is stopped only when every supervisor answers. Stopping sooner is just as safe, but would turn a short
+  partition into a full restart.

@@ -1,0 +1,87 @@
+// `kestrel-lab takeovers`: times each change of broadcaster in a recorded run, from the recording alone.
+// Across machines, whoever makes a fault knows its time only roughly. The tap knows when the air stopped.
+#include "lab/command.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "lab/bench/options.h"
+
+namespace kestrel::lab {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A gap that opens later than this after the new sender's first block has another cause.
+constexpr Duration kAftermath = 2s;
+
+struct Takeover {
+  std::uint32_t epoch = 0;
+  Time silent;                ///< The old sender's last whole block.
+  Time resumed;               ///< The new sender's first.
+  std::uint64_t aired = 0;    ///< The newest version that the old sender aired.
+  std::vector<double> waits;  ///< For each terminal that was on, from `silent` to a newer version.
+  std::size_t gaps = 0;
+};
+
+std::vector<Takeover> find_takeovers(const RunFolder& run) {
+  std::vector<Takeover> takeovers;
+  BlockAired last;
+  std::uint64_t newest = 0;
+  read_events(
+      run.tap_log(),
+      [&](const BlockAired& block) {
+        if (block.epoch < last.epoch) return;
+        if (block.epoch > last.epoch && last.epoch != 0)
+          takeovers.push_back({block.epoch, last.at, block.at, newest});
+        last = block;
+      },
+      [&](const ReportAired& report) { newest = std::max(newest, report.version); });
+  return takeovers;
+}
+
+void add_terminal(const std::filesystem::path& log, std::vector<Takeover>& takeovers) {
+  std::vector<Readable> steps;
+  std::vector<Time> gaps;
+  read_events(
+      log, [&](const Readable& step) { steps.push_back(step); },
+      [&](const GapOpened& gap) { gaps.push_back(gap.at); });
+  for (Takeover& takeover : takeovers) {
+    if (steps.empty() || steps.front().at > takeover.silent) continue;
+    // The version after the last one aired may have been committed by the old broadcaster.
+    const auto fresh = std::ranges::upper_bound(steps, takeover.aired + 1, {}, &Readable::version);
+    takeover.waits.push_back(fresh == steps.end() ? INFINITY : seconds(fresh->at - takeover.silent));
+    takeover.gaps += std::ranges::count_if(gaps, [&](Time opened) {
+      return opened >= takeover.silent && opened <= takeover.resumed + kAftermath;
+    });
+  }
+}
+
+void print_takeovers(const RunFolder& run) {
+  Time start;
+  read_events(run.run_log(), [&](const RunStarted& started) { start = started.at; });
+  std::vector<Takeover> takeovers = find_takeovers(run);
+  for (const std::size_t terminal : run.terminals()) add_terminal(run.terminal(terminal, "log"), takeovers);
+  fmt::print("   at_s  epoch  air_silent_s  terminals  median_s  slowest_s  gaps\n");
+  for (Takeover& takeover : takeovers) {
+    std::vector<double>& waits = takeover.waits;
+    if (waits.empty()) continue;
+    std::ranges::sort(waits);
+    fmt::print("{:7.1f} {:6} {:13.3f} {:10} {:9.3f} {:10.3f} {:5}\n", seconds(takeover.silent - start),
+               takeover.epoch, seconds(takeover.resumed - takeover.silent), waits.size(),
+               waits[waits.size() / 2], waits.back(), takeover.gaps);
+  }
+}
+
+void add_takeovers(CLI::App& app) {
+  const auto run = std::make_shared<RunFolder>();
+  CLI::App& command = *app.add_subcommand("takeovers", "Time each change of broadcaster in a recorded run");
+  add_run(command, *run)->check(CLI::ExistingDirectory);
+  command.callback([run] { print_takeovers(*run); });
+}
+
+const Registration kTakeovers(add_takeovers);
+
+}  // namespace
+}  // namespace kestrel::lab

@@ -1,0 +1,182 @@
+#!/usr/bin/python3
+"""Plays a workload on separate machines and checks it. docs/separate-machines.md has the steps."""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from tls_front import open_front
+
+PUBLISHER = "lab"
+MONITOR_PORT = 7700
+LINK_PORT = 7701
+RELAY_PORT = 7702
+SITE_GROUP = "239.255.77.2:7703"
+# Terminals stay on this long after the last update, so that they can be seen to get it.
+LINGER_S = 15
+
+Options = argparse.Namespace
+
+
+def run(*command: object) -> None:
+    subprocess.run([str(word) for word in command], check=True)
+
+
+@contextlib.contextmanager
+def running(*command: object) -> Iterator[None]:
+    with subprocess.Popen([str(word) for word in command]) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
+
+
+def set_line(file: Path, key: str, value: object) -> None:
+    file.write_text(re.sub(rf"(?m)^{key} = .*$", f"{key} = {value}", file.read_text()))
+
+
+def read_json(file: Path) -> Any:
+    return json.loads(file.read_text())
+
+
+def create_feed(options: Options, link: dict[str, int]) -> None:
+    feed, workload = options.trial / "feed", options.workload
+    settings = {
+        "schema": workload / "schema.json",
+        "records": workload / "records.csv",
+        "popularity": workload / "popularity.csv",
+        "hosts": ",".join(options.servers),
+        "publisher": PUBLISHER,
+        "send-to": f"{options.uplink}:{LINK_PORT}",
+        "rate": link["rate_bits_per_s"],
+        "max-packet-bytes": link["max_packet_bytes"],
+        "cache-bytes": link["terminal_cache_bytes"],
+    }
+    run("kestrel", "create", feed, "--tls", *(f"--{name}={value}" for name, value in settings.items()))
+    for number, host in enumerate(options.servers, start=1):
+        set_line(feed / f"s{number}/server.toml", "monitor", f'{{ address = "{host}:{MONITOR_PORT}" }}')
+    set_line(feed / "terminal.toml", "address", f'"{SITE_GROUP}"')
+    set_line(feed / "terminal.toml", "interface", '"lo"')
+    set_line(feed / "terminal.toml", "link_delay_ms", link["delay_ms"])
+
+
+def prepare(options: Options) -> None:
+    """Makes the feed, and deals the terminals' plans among the sites."""
+    create_feed(options, read_json(options.workload / "link.json"))
+    plans = options.trial / "plans"
+    sizes = ["--terminals", options.terminals, "--seconds", options.seconds]
+    run("kestrel-lab", "plan", options.workload, "--run", plans, *sizes)
+    for place, plan in enumerate(sorted(plans.iterdir())):
+        site = plans / options.sites[place % len(options.sites)]
+        site.mkdir(exist_ok=True)
+        plan.rename(site / plan.name)
+    layout = {"uplink": options.uplink, "sites": options.sites}
+    (options.trial / "layout.json").write_text(json.dumps(layout))
+
+
+async def publish(options: Options, servers: list[dict[str, Any]]) -> None:
+    feed = options.trial / "feed"
+    credential = (feed / f"{PUBLISHER}.credential").read_text().strip()
+    fronts = [
+        await open_front(server["host"], server["port"], feed / "authority.pem", PUBLISHER, credential)
+        for server in servers
+    ]
+    ports = ",".join(f"127.0.0.1:{front.sockets[0].getsockname()[1]}" for front in fronts)
+    where = [options.workload, "--run", options.run, "--to", ports]
+    times = ["--start-ms", options.start_ms, "--seconds", options.seconds]
+    await asyncio.to_thread(run, "kestrel-lab", "play", *where, *times)
+    await asyncio.sleep(LINGER_S)
+
+
+def uplink(options: Options) -> None:
+    """Carries and taps the air, and publishes."""
+    layout = read_json(options.trial / "layout.json")
+    servers = tomllib.loads((options.trial / "feed/s1/server.toml").read_text())["servers"]
+    link = read_json(options.workload / "link.json")
+    if options.real_delay:
+        link["delay_ms"] = 0
+    addresses = {
+        "listen": f"{layout['uplink']}:{LINK_PORT}",
+        "monitors": ",".join(f"{server['host']}:{MONITOR_PORT}" for server in servers),
+        "terminals": ",".join(f"{site}:{RELAY_PORT}" for site in layout["sites"]),
+    }
+    flags = [f"--{name}={value}" for name, value in addresses.items()]
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "link.json").write_text(json.dumps(link))
+        with running("kestrel-lab", "link", folder, "--run", options.run, *flags):
+            asyncio.run(publish(options, servers))
+
+
+def site(options: Options) -> None:
+    """Runs a relay, and this site's terminals behind it."""
+    shutil.copytree(options.trial / "plans" / options.host, options.run)
+    rate = read_json(options.workload / "link.json")["rate_bits_per_s"]
+    route = ["--listen", f"{options.host}:{RELAY_PORT}", "--to", SITE_GROUP, "--interface", "lo"]
+    files = [options.workload, "--run", options.run, "--terminal-file", options.trial / "feed/terminal.toml"]
+    times = ["--start-ms", options.start_ms, "--seconds", options.seconds + LINGER_S]
+    with running("kestrel", "relay", *route, "--rate", rate):
+        run("kestrel-lab", "desks", *files, *times)
+
+
+def check(options: Options) -> None:
+    """Holds every answer against what publishers were acknowledged."""
+    with tempfile.TemporaryDirectory() as merged:
+        for file in (file for folder in options.runs for file in folder.iterdir()):
+            if file.suffix in (".log", ".plan"):
+                Path(merged, file.name).symlink_to(file.resolve())
+        options.result.write_bytes(
+            subprocess.check_output(["kestrel-lab", "check", options.workload, "--run", merged, "--json"])
+        )
+        run("kestrel-lab", "takeovers", "--run", merged)
+    result = read_json(options.result)
+    print(
+        f"{result['violations']} violations in {result['answers_checked']} answers",
+        *result["troubles"],
+        sep="\n",
+    )
+    sys.exit(0 if result["violations"] == 0 and result["healthy"] and result["answers_checked"] > 0 else 1)
+
+
+def parse() -> Options:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    steps = {}
+    for step in (prepare, uplink, site, check):
+        steps[step] = commands.add_parser(step.__name__, help=step.__doc__)
+        steps[step].set_defaults(step=step)
+        steps[step].add_argument("workload", type=Path)
+    for step in (prepare, uplink, site):
+        steps[step].add_argument("trial", type=Path, help="the folder that `prepare` fills")
+        steps[step].add_argument("--seconds", type=int, required=True, help="how long to read, or to publish")
+    for step in (uplink, site):
+        steps[step].add_argument("--run", type=Path, required=True, help="a new folder for the recording")
+        steps[step].add_argument(
+            "--start-ms", type=int, required=True, help="time zero, in Unix milliseconds"
+        )
+    steps[prepare].add_argument("--servers", nargs="+", required=True)
+    steps[prepare].add_argument("--uplink", required=True)
+    steps[prepare].add_argument("--sites", nargs="+", required=True)
+    steps[prepare].add_argument("--terminals", type=int, default=20)
+    steps[uplink].add_argument("--real-delay", action="store_true", help="the network has link.json's delay")
+    steps[site].add_argument("--host", required=True, help="this site, as `prepare` was told it")
+    steps[check].add_argument("runs", type=Path, nargs="+", help="the uplink's recording, and every site's")
+    steps[check].add_argument("--result", type=Path, required=True, help="a file for every figure, as JSON")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    chosen = parse()
+    try:
+        chosen.step(chosen)
+    except (OSError, subprocess.CalledProcessError) as error:
+        sys.exit(f"trial.py: {error}")
