@@ -29,13 +29,15 @@ tidy: everything
 unit: everything
 	ctest --test-dir build -j$(JOBS) --output-on-failure
 
-end-to-end: everything
-	$(PYTHON) -m pytest tests -q -n $(TEST_JOBS) --dist loadfile --durations 5
+# Debian has no ioredis. Without npm, the tests of that client are skipped.
+end-to-end: package
+	-test -d tests/ioredis/node_modules || npm install --prefix tests/ioredis --no-package-lock --no-audit
+	$(PYTHON) -m pytest tests -q -rs -n $(TEST_JOBS) --dist loadfile --durations 5
 
 # The unit tests again, and the fuzzers, under AddressSanitizer and UndefinedBehaviorSanitizer.
 sanitize: setup
 	CC=clang-16 CXX=clang++-16 cmake -S . -B build/sanitize -G Ninja --log-level=WARNING -DKESTREL_SANITIZE=ON
-	ninja -C build/sanitize -j$(JOBS) tests
+	ninja -C build/sanitize -j$(JOBS) tests fuzzers
 	ctest --test-dir build/sanitize -j$(JOBS) --output-on-failure
 
 demo: all

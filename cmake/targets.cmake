@@ -31,6 +31,9 @@ option(KESTREL_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSaniti
 if(KESTREL_SANITIZE)
   add_compile_options(-O1 -g1 -fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+    add_compile_options(-fsanitize=fuzzer-no-link)
+  endif()
 endif()
 
 # Every part under src/, for the program that holds them all.

@@ -8,6 +8,7 @@
 #include "cli/answer_text.h"
 #include "gateway/json_forms.h"
 #include "os/clock.h"
+#include "os/resident_memory.h"
 #include "os/stop_signal.h"
 #include "record/text.h"
 
@@ -55,6 +56,7 @@ void TerminalFlags::declare(CLI::App& app) {
 std::unique_ptr<Terminal> TerminalFlags::open() const {
   // Otherwise each thread that has made a large answer keeps a heap of that size.
   mallopt(M_ARENA_MAX, 2);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
+  release_startup_pages();
   catch_stop_signals();
   TerminalOptions options{.trusts_clock = trust_clock};
   if (!state.empty()) options.state_folder = state;

@@ -41,6 +41,7 @@ class Rig {
       broadcaster.poll(now, datagrams);
       for (const Bytes& datagram : datagrams) {
         sent.emplace_back(now, datagram.size() + kIpAndUdpHeaderBytes);
+        tap(datagram);
         if (!std::bernoulli_distribution(loss)(random)) terminal->receive(datagram, now);
       }
       terminal->advance(now);
@@ -88,6 +89,7 @@ class Rig {
   Broadcaster broadcaster;
   std::unique_ptr<TerminalCore> terminal;
   std::function<std::vector<Command>()> traffic = [] { return std::vector<Command>(); };
+  std::function<void(ByteView)> tap = [](ByteView) {};  ///< Sees every datagram sent.
   double loss = 0.01;
   std::mt19937_64 random{1};  // NOLINT(cert-*): tests must repeat
   Pending pending;
