@@ -1,5 +1,7 @@
 #include "lab/simulate/auditor.h"
 
+#include <utility>
+
 #include "record/limits.h"
 
 namespace kestrel::lab::simulate {
@@ -49,10 +51,17 @@ void check_values(const Query& query, const CoreAnswer& answer, const Chronicle&
 void Auditor::started(const Remembered& remembered) {
   tap_ = Tap(remembered.key_serial);
   pins_.clear();
+  settled_lineage_ = 1;
   gap_open_ = false;
 }
 
-void Auditor::told(const CoreEvent& event) { gap_open_ = event.kind == CoreEvent::Kind::kGapOpened; }
+void Auditor::told(const CoreEvent& event) {
+  gap_open_ = event.kind == CoreEvent::Kind::kGapOpened;
+  if (event.kind != CoreEvent::Kind::kNewLineage) return;
+  // A terminal also starts afresh when signed data contradicts itself, which would hide a bug at either end.
+  require(std::exchange(settled_lineage_, settled_lineage_ + 1) < tap_.lineage(),
+          "the cache was dropped without a new lineage");
+}
 
 void Auditor::pinned(PinId pin, std::optional<FeedTime> time) {
   pins_[pin] = {floor_, time.value_or(FeedTime{})};
@@ -70,6 +79,7 @@ void Auditor::check(const Query& query, const CoreAnswer& answer, Time now) {
   require(answer.lineage >= tap_.lineage(), "P3: an answer from lineage {} after a later one was heard",
           answer.lineage);
   if (!query.pin) check_gap(answer, now);
+  settled_lineage_ = answer.lineage;
 }
 
 void Auditor::check_order(const Query& query, const CoreAnswer& answer, const Chronicle& chronicle) {

@@ -37,6 +37,7 @@ class Auditor {
   Tap tap_;
   Position floor_;
   std::map<PinId, Pin> pins_;
+  Lineage settled_lineage_ = 1;  ///< The least that the cache can belong to.
   bool gap_open_ = false;
 };
 

@@ -51,6 +51,13 @@ void Exchange::rotate_key() {
   for (auto& station : stations_) station->broadcaster().change_key(key_);
 }
 
+void Exchange::change_rate(std::uint64_t bits_per_second, Time now) {
+  former_rate_ = std::max(now < former_rate_until_ ? former_rate_ : 0, settings_.rate_bits_per_second);
+  former_rate_until_ = now + 1s;
+  settings_.rate_bits_per_second = bits_per_second;
+  for (auto& station : stations_) station->broadcaster().change_settings(settings_);
+}
+
 std::vector<Bytes> Exchange::step(Time now) {
   std::vector<Bytes> air;
   const std::size_t first = dice_.below(stations_.size());
@@ -166,9 +173,10 @@ void Exchange::check_rate(const std::vector<Bytes>& air, Time now) {
   for (; !last_second_.empty() && now - last_second_.front().first >= 1s; last_second_.pop_front()) {
     last_second_bytes_ -= last_second_.front().second;
   }
-  require(last_second_bytes_ * 8 <= settings_.rate_bits_per_second,
-          "{} bits in one second pass the rate of {}", last_second_bytes_ * 8,
-          settings_.rate_bits_per_second);
+  const std::uint64_t rate =
+      std::max(now < former_rate_until_ ? former_rate_ : 0, settings_.rate_bits_per_second);
+  require(last_second_bytes_ * 8 <= rate, "{} bits in one second pass the rate of {}", last_second_bytes_ * 8,
+          rate);
 }
 
 }  // namespace kestrel::lab::simulate

@@ -28,6 +28,7 @@ class Exchange {
   void restore(Time back_at);
   void extend_schema(Schema schema) { next_schema_ = std::move(schema); }
   void rotate_key();
+  void change_rate(std::uint64_t bits_per_second, Time now);
 
   [[nodiscard]] const Truth& truth() const { return truth_; }
   [[nodiscard]] const Chronicle& chronicle() const { return truth_.rbegin()->second; }
@@ -69,6 +70,8 @@ class Exchange {
   Version heard_ = 0;
   std::deque<std::pair<Time, std::size_t>> last_second_;
   std::size_t last_second_bytes_ = 0;
+  std::uint64_t former_rate_ = 0;
+  Time former_rate_until_{};
 };
 
 }  // namespace kestrel::lab::simulate

@@ -11,12 +11,13 @@ std::size_t draw_records(Dice& dice) { return dice.chance(0.05) ? dice.below(3) 
 /// The link is sized to the data, so that a cycle takes from a few seconds to about a minute.
 AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records) {
   const std::size_t data_bytes = records * traffic.record_bytes();
-  AirSettings air{.rate_bits_per_second = static_cast<std::uint64_t>(std::max(
-                      dice.spread(4e5, 2e6), static_cast<double>(data_bytes) * 8 / dice.spread(4, 15))),
-                  .max_packet_bytes = dice.pick<std::size_t>({576, 1200, 1500, 1500, 1500, 9000}),
-                  .terminal_cache_bytes = dice.chance(0.3) ? 64'000'000 : dice.count(150'000, 2'000'000),
-                  .history_share = dice.pick({0.05, 0.05, 0.15}),
-                  .hot_records = dice.pick<std::size_t>({0, 20, 300, 10'000})};
+  AirSettings air{
+      .rate_bits_per_second = static_cast<std::uint64_t>(
+          std::max(dice.spread(4e5, 2e6), static_cast<double>(data_bytes) * 8 / dice.spread(4, 15))),
+      .max_packet_bytes = dice.pick<std::size_t>({576, 1200, 1500, 1500, 1500, 9000}),
+      .terminal_cache_bytes = dice.chance(0.3) ? kAmpleCacheBytes : dice.count(150'000, 2'000'000),
+      .history_share = dice.pick({0.05, 0.05, 0.15}),
+      .hot_records = dice.pick<std::size_t>({0, 20, 300, 10'000})};
   if (air.max_packet_bytes == 9000) air.rate_bits_per_second += 2'000'000;
   for (std::size_t left = dice.below(200); left > 0; --left)
     air.popular_keys.push_back(traffic.key(traffic.any_number(dice)));
@@ -128,7 +129,7 @@ class Run {
   }
 
   void change_feed() {
-    const std::size_t draw = dice_.below(8);
+    const std::size_t draw = dice_.below(9);
     if (draw < 2) {
       exchange_.extend_schema(traffic_.extended(exchange_.chronicle().schema()));
       tell("fields added", "");
@@ -139,6 +140,10 @@ class Run {
     } else if (draw == 3) {
       exchange_.rotate_key();
       tell("keys rotated", "");
+    } else if (draw == 8) {
+      const std::uint64_t rate = air_.rate_bits_per_second * (4 + dice_.below(3)) / 4;
+      exchange_.change_rate(rate, now_);
+      tell("rates changed", fmt::format("{} bit/s", rate));
     } else {
       (draw < 6 ? burst_until_ : quiet_until_) = now_ + dice_.span(500ms, 10s);
       tell(draw < 6 ? "bursts of updates" : "quiet spells", "");

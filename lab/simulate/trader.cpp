@@ -21,6 +21,10 @@ void Trader::browse(const Schema& schema, Time now, Duration step) {
 
 Trader::Errand Trader::plan(Kind kind, const Schema& schema, Time now) {
   Errand errand{.kind = kind, .query = draw_query(kind, schema), .steps = dice_.count(1, 60)};
+  if (kind == Kind::kPrefix && desk_.settings().cache_bytes >= kAmpleCacheBytes && dice_.chance(0.4)) {
+    // The whole feed, so that no wrong page can lie unseen.
+    return {.kind = kind, .query = {.prefix = "", .limit = 30'000}};
+  }
   if (kind != Kind::kPinned) return errand;
   errand.steps = 2 + dice_.below(3);
   errand.query.pin =
