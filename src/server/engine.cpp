@@ -189,6 +189,7 @@ void Engine::begin_term(Epoch epoch) {
 }
 
 void Engine::append_entry() {
+  const Instant started = local_now();
   const Entry entry = term_->compose(leaving_);
   const Bytes bytes = encode_entry(entry);
   if (!entry.successor.empty()) {
@@ -198,6 +199,7 @@ void Engine::append_entry() {
   // Standbys count their timeout from the commit, so a sender that counts from before it stops first.
   const Instant began = local_now();
   const LogResult result = station_.log.append(entry.epoch, entry.commit.version, bytes, kLogTimeout);
+  const Instant appended = local_now();
   if (result != LogResult::kCommitted) {
     spdlog::warn("standing down: {}",
                  result == LogResult::kRefused ? "another server has taken over" : "the log does not answer");
@@ -206,6 +208,10 @@ void Engine::append_entry() {
   }
   apply(entry, bytes.size(), began);
   if (term_) term_->committed(began);
+  if (const Instant done = local_now(); done - started > kTakeoverTimeout * 2 / 3) {
+    spdlog::warn("version {} was slow: {:.3f} s to plan, {:.3f} s to commit and {:.3f} s to apply",
+                 entry.commit.version, seconds(began - started), seconds(appended - began), seconds(done - appended));
+  }
 }
 
 void Engine::publish_standing() {
