@@ -10,6 +10,7 @@ namespace {
 
 /// Gathers single writes into parcels, so that a busy server makes few calls.
 constexpr Duration kGatherTime = std::chrono::milliseconds(1);
+constexpr std::size_t kMostUnsettledEntries = 64;
 constexpr Duration kRetryPause = std::chrono::milliseconds(5);
 
 OriginId random_origin() {
@@ -41,11 +42,7 @@ Desk::Desk(const ServerConfig& config, Intake& intake, FoldedLog& warnings)
     if (server.name != name_) peers_.try_emplace(server.name, config, server);
   }
   forwarder_ = std::jthread([this](const std::stop_token& stop) { forward(stop); });
-  timekeeper_ = std::jthread([this](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); pause(stop, kPulseInterval)) {
-      update([&](Outbox::Replies& replies) { outbox_.expire(local_now(), replies); });
-    }
-  });
+  clerk_ = std::jthread([this](const std::stop_token& stop) { settle(stop); });
 }
 
 Desk::~Desk() { abandon("the server is stopping"); }
@@ -60,8 +57,9 @@ void Desk::close(const std::string& reason) {
 void Desk::abandon(const std::string& reason) {
   update([&](Outbox::Replies& replies) {
     closed_ = reason;
-    hearing_ = {};
     outbox_.abandon(reason, replies);
+    const std::scoped_lock lock(news_mutex_);
+    news_ = {};
   });
 }
 
@@ -73,22 +71,45 @@ void Desk::submit(std::uint64_t stream, Batch batch, Outbox::Done done) {
       replies.emplace_back(std::move(done), refusal(Receipt::Status::kTryAgain, closed_));
     }
   });
-  bell_.ring();
+  parcel_bell_.ring();
 }
 
-void Desk::applied(const Entry& entry) {
-  update([&](Outbox::Replies& replies) {
-    outbox_.applied(entry, local_now(), replies);
-    outbox_.heard(hearing_, replies);
-  });
-  bell_.ring();
+void Desk::applied(Entry entry) {
+  {
+    std::unique_lock lock(news_mutex_);
+    news_taken_.wait(lock, [&] { return news_.entries.size() < kMostUnsettledEntries; });
+    news_.entries.emplace_back(std::move(entry), local_now());
+  }
+  news_bell_.ring();
 }
 
 void Desk::heard(const Hearing& hearing) {
-  update([&](Outbox::Replies& replies) {
-    hearing_.merge(hearing);
-    outbox_.heard(hearing_, replies);
-  });
+  {
+    const std::scoped_lock lock(news_mutex_);
+    news_.hearing.merge(hearing);
+  }
+  news_bell_.ring();
+}
+
+void Desk::settle(const std::stop_token& stop) {
+  Instant expired;
+  for (; !stop.stop_requested(); news_bell_.wait(stop, kPulseInterval)) {
+    News news;
+    update([&](Outbox::Replies& replies) {
+      {
+        const std::scoped_lock lock(news_mutex_);
+        news = std::exchange(news_, {.hearing = news_.hearing});
+      }
+      news_taken_.notify_one();
+      for (const auto& [entry, applied_at] : news.entries) outbox_.applied(entry, applied_at, replies);
+      outbox_.heard(news.hearing, replies);
+      if (const Instant now = local_now(); now - expired >= kPulseInterval) {
+        outbox_.expire(now, replies);
+        expired = now;
+      }
+    });
+    if (!news.entries.empty()) parcel_bell_.ring();
+  }
 }
 
 Desk::Counters Desk::counters() const {
@@ -107,7 +128,7 @@ void Desk::forward(const std::stop_token& stop) {
       broadcaster = outbox_.broadcaster();
     }
     if (!parcel) {
-      bell_.wait(stop, kPulseInterval);
+      parcel_bell_.wait(stop, kPulseInterval);
       pause(stop, kGatherTime);
     } else if (deliver(*parcel, broadcaster)) {
       parcel.reset();

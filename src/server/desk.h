@@ -26,7 +26,8 @@ class Desk {
   void abandon(const std::string& reason);
 
   void submit(std::uint64_t stream, Batch batch, Outbox::Done done);
-  void applied(const Entry& entry);
+  /// These two leave the work to the desk's own thread. The first blocks if that is far behind.
+  void applied(Entry entry);
   void heard(const Hearing& hearing);
 
   struct Counters {
@@ -39,6 +40,7 @@ class Desk {
   /// Runs `change` under the lock, and delivers the receipts that it gives outside it.
   template <typename Change>
   void update(const Change& change);
+  void settle(const std::stop_token& stop);
   void forward(const std::stop_token& stop);
   bool deliver(const Parcel& parcel, const std::string& broadcaster);
 
@@ -49,13 +51,22 @@ class Desk {
 
   mutable std::mutex mutex_;
   Outbox outbox_;
-  Hearing hearing_;
+
   std::string closed_ = "the server is starting";
   Counters counters_;
 
-  Bell bell_;
+  struct News {
+    std::vector<std::pair<Entry, Instant>> entries;
+    Hearing hearing;
+  };
+  std::mutex news_mutex_;  ///< Taken after `mutex_`, if both are.
+  std::condition_variable news_taken_;
+  News news_;
+
+  Bell news_bell_;
+  Bell parcel_bell_;
   std::jthread forwarder_;
-  std::jthread timekeeper_;
+  std::jthread clerk_;
 };
 
 }  // namespace kestrel::server

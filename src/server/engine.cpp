@@ -99,10 +99,10 @@ void Engine::step() {
 void Engine::handle(const LogInbox::Delivered& delivered) {
   if (delivered.version <= station_.replica.version()) return;
   term_.reset();  // Another server wrote this, and applying it must not let this one send.
-  const Entry entry = decode_entry(delivered.entry);
+  Entry entry = decode_entry(delivered.entry);
   if (entry.lineage != station_.replica.lineage()) return part_from_log("the feed has a new lineage");
   if (delivered.version > marker_) clock_.observe(entry.commit.time, delivered.arrival);
-  apply(entry, delivered.entry.size(), delivered.arrival);
+  apply(std::move(entry), delivered.entry.size(), delivered.arrival);
 }
 
 void Engine::handle(const LogHead& head) {
@@ -122,11 +122,10 @@ void Engine::handle(LogInbox::Trimmed /*trimmed*/) {
   part_from_log("the server is catching up");
 }
 
-void Engine::apply(const Entry& entry, std::size_t entry_bytes, Instant alive_at) {
+void Engine::apply(Entry entry, std::size_t entry_bytes, Instant alive_at) {
   if (entry.commit.version != station_.replica.version() + 1)
     throw FormatError("a log entry is out of order");
   station_.replica.apply(entry, alive_at);
-  station_.desk.applied(entry);
   station_.learn(entry.lineage, entry.hearing);
   station_.checkpoints.applied(station_.replica, entry_bytes);
 
@@ -145,6 +144,7 @@ void Engine::apply(const Entry& entry, std::size_t entry_bytes, Instant alive_at
   standing_.applied_at = last_sign_of_life_;
   standing_.silent_publishers = entry.commit.silent_publishers;
   standing_.log_bytes += entry_bytes;
+  station_.desk.applied(std::move(entry));
 }
 
 Instant Engine::takeover_due() const {
@@ -190,7 +190,7 @@ void Engine::begin_term(Epoch epoch) {
 
 void Engine::append_entry() {
   const Instant started = local_now();
-  const Entry entry = term_->compose(leaving_);
+  Entry entry = term_->compose(leaving_);
   const Bytes bytes = encode_entry(entry);
   if (!entry.successor.empty()) {
     spdlog::info("handing over to {}", entry.successor);
@@ -206,11 +206,12 @@ void Engine::append_entry() {
     last_sign_of_life_ = local_now();
     return term_.reset();
   }
-  apply(entry, bytes.size(), began);
+  apply(std::move(entry), bytes.size(), began);
   if (term_) term_->committed(began);
   if (const Instant done = local_now(); done - started > kTakeoverTimeout * 2 / 3) {
     spdlog::warn("version {} was slow: {:.3f} s to plan, {:.3f} s to commit and {:.3f} s to apply",
-                 entry.commit.version, seconds(began - started), seconds(appended - began), seconds(done - appended));
+                 station_.replica.version(), seconds(began - started), seconds(appended - began),
+                 seconds(done - appended));
   }
 }
 

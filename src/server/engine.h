@@ -26,7 +26,7 @@ class Engine {
   void handle(const LogInbox::Delivered& delivered);
   void handle(const LogHead& head);
   void handle(LogInbox::Trimmed trimmed);
-  void apply(const Entry& entry, std::size_t entry_bytes, Instant alive_at);
+  void apply(Entry entry, std::size_t entry_bytes, Instant alive_at);
 
   [[nodiscard]] Instant takeover_due() const;
   bool clock_runs();

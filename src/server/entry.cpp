@@ -96,7 +96,9 @@ Entry decode_entry(ByteView bytes) {
 }
 
 Bytes encode_receipt(const Receipt& receipt) {
+  constexpr std::size_t kUsualHeadingBytes = 12;
   Bytes bytes;
+  bytes.reserve(kUsualHeadingBytes + receipt.results.size());
   Writer out(bytes);
   out.varint(static_cast<std::uint64_t>(receipt.status));
   if (receipt.status != Receipt::Status::kAcknowledged) {

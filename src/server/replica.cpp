@@ -36,11 +36,12 @@ void Replica::install(Checkpoint checkpoint) {
 
 void Replica::apply(const Entry& entry, Instant alive_at) {
   decode_changes(entry.schema ? *entry.schema : store().schema(), entry.commit.changes, changes_);
+  Replaced replaced;
   {
     const std::scoped_lock lock(store_mutex_);
     transmitter_.with_broadcaster([&](Broadcaster& broadcaster) {
       if (entry.schema) state_->store.extend_schema(*entry.schema);
-      const Replaced replaced = state_->store.apply(changes_);
+      replaced = state_->store.apply(changes_);
       broadcaster.committed(entry.commit, changes_, replaced, alive_at);
     });
   }

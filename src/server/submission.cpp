@@ -52,7 +52,8 @@ Batch read_batch(Reader& in) {
 
 std::size_t weight_of(const Batch& batch) {
   constexpr std::size_t kBytesForEachPart = 4;
-  std::size_t weight = kBytesForEachPart;
+  constexpr std::size_t kBytesForReceipt = 16;
+  std::size_t weight = kBytesForReceipt;
   for (const Command& command : batch.commands) {
     weight += kBytesForEachPart + command.key.size();
     for (const auto& [field, value] : command.fields) {

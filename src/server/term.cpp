@@ -11,8 +11,8 @@ namespace kestrel::server {
 namespace {
 
 /// Heavier work is drafted on another thread, while empty entries show that the broadcaster is alive.
-constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
-constexpr Duration kHeavyDraftWait = std::chrono::milliseconds(60);
+constexpr std::size_t kHeavyWeight = std::size_t{256} << 10U;
+constexpr Duration kHeavyDraftWait = std::chrono::milliseconds(40);
 constexpr double kMostQuotaUsed = 0.5;
 
 }  // namespace
