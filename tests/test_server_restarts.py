@@ -54,7 +54,9 @@ def test_a_standby_paused_until_the_log_is_trimmed_past_it_catches_up(cluster, p
     try:
         version = other.status()["version"]
         wait_until(
-            lambda: any(s.status()["log"]["trimmed"] > version + 100 for s in cluster.servers if s != sleeper),
+            lambda: any(
+                s.status()["log"]["trimmed"] > version + 100 for s in cluster.servers if s != sleeper
+            ),
             "the log to be trimmed",
         )
     finally:

@@ -83,9 +83,10 @@ void Desk::applied(Entry entry) {
   news_bell_.ring();
 }
 
-void Desk::heard(const Hearing& hearing) {
+void Desk::heard(Lineage lineage, const Hearing& hearing) {
   {
     const std::scoped_lock lock(news_mutex_);
+    if (std::exchange(news_.lineage, lineage) != lineage) news_.hearing = {};
     news_.hearing.merge(hearing);
   }
   news_bell_.ring();
@@ -98,11 +99,11 @@ void Desk::settle(const std::stop_token& stop) {
     update([&](Outbox::Replies& replies) {
       {
         const std::scoped_lock lock(news_mutex_);
-        news = std::exchange(news_, {.hearing = news_.hearing});
+        news = std::exchange(news_, {.lineage = news_.lineage, .hearing = news_.hearing});
       }
       news_taken_.notify_one();
       for (const auto& [entry, applied_at] : news.entries) outbox_.applied(entry, applied_at, replies);
-      outbox_.heard(news.hearing, replies);
+      outbox_.heard(news.lineage, news.hearing, replies);
       if (const Instant now = local_now(); now - expired >= kPulseInterval) {
         outbox_.expire(now, replies);
         expired = now;

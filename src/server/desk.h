@@ -28,7 +28,7 @@ class Desk {
   void submit(std::uint64_t stream, Batch batch, Outbox::Done done);
   /// These two leave the work to the desk's own thread. The first blocks if that is far behind.
   void applied(Entry entry);
-  void heard(const Hearing& hearing);
+  void heard(Lineage lineage, const Hearing& hearing);
 
   struct Counters {
     std::size_t unanswered = 0;
@@ -57,6 +57,7 @@ class Desk {
 
   struct News {
     std::vector<std::pair<Entry, Instant>> entries;
+    Lineage lineage = 0;  ///< That of `hearing`.
     Hearing hearing;
   };
   std::mutex news_mutex_;  ///< Taken after `mutex_`, if both are.

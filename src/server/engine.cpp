@@ -156,11 +156,10 @@ Instant Engine::takeover_due() const {
 }
 
 bool Engine::clock_runs() {
-  const Instant now = local_now();
-  if (clock_.read(now)) return true;
+  // A server that was still replaying saw the last entries late, so another may know the time better.
   const std::vector<Pulse> pulses = station_.pulses();
   for (const Pulse& pulse : pulses) {
-    if (pulse.feed_time) clock_.observe(*pulse.feed_time, local_now());
+    if (pulse.feed_time) clock_.keep_up_with(*pulse.feed_time, local_now());
   }
   return clock_.start(walls_of(pulses), station_.replica.time(), local_now());
 }

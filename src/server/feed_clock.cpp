@@ -15,20 +15,26 @@ Duration parts_per_million(Duration span, std::int64_t parts) {
 }  // namespace
 
 void FeedClock::observe(FeedTime time, Instant arrival) {
+  guessed_ = false;
   const std::optional<FeedTime> reading = read(arrival);
   if (reading) time = std::max(time, *reading - parts_per_million(arrival - adjusted_, kMostDrift));
   set(time, arrival);
 }
 
+void FeedClock::keep_up_with(FeedTime time, Instant now) {
+  set(std::max(time, read(now).value_or(time)), now);
+}
+
 std::optional<FeedTime> FeedClock::read(Instant now) const {
-  if (!offset_) return std::nullopt;
+  if (!offset_ || tentative_) return std::nullopt;
   return FeedTime(now.time_since_epoch() + *offset_);
 }
 
 bool FeedClock::start(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now) {
-  if (offset_) return true;
+  if (read(now)) return true;
   if (walls.size() < majority()) return false;
   std::ranges::sort(walls);
+  guessed_ = false;
   if (!majority_agrees(walls) && walls.size() < servers_) {
     if (!disagreed_since_) disagreed_since_ = now;
     if (now - *disagreed_since_ < kAgreementWait) return false;
@@ -36,11 +42,13 @@ bool FeedClock::start(std::vector<FeedTime> walls, FeedTime last_stamp, Instant 
   }
   // The latest time that a majority has reached. Erring early can be mended, and erring late cannot.
   set(std::max(walls[walls.size() - majority()], last_stamp), now);
+  tentative_ = true;
   return true;
 }
 
 FeedTime FeedClock::stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now) {
   std::ranges::sort(walls);
+  tentative_ = false;
   FeedTime time = read(now).value_or(last_stamp);
   const Duration wanted = error(walls, time);
   // A long pause earns no more slew than a short one.
@@ -68,6 +76,7 @@ Duration FeedClock::error(const std::vector<FeedTime>& sorted, FeedTime time) co
 void FeedClock::set(FeedTime time, Instant now) {
   offset_ = time.time_since_epoch() - now.time_since_epoch();
   adjusted_ = std::max(adjusted_, now);
+  tentative_ = false;
 }
 
 }  // namespace kestrel::server

@@ -21,7 +21,9 @@ class FeedClock {
 
   /// Feed time had reached at least `time` by `arrival`. Only for news that is known to be recent.
   void observe(FeedTime time, Instant arrival);
-  /// None until something has been observed or the clock has been started.
+  /// Another server's reading. It can only move this clock forward.
+  void keep_up_with(FeedTime time, Instant now);
+  /// None until this clock has followed another or stamped an entry.
   [[nodiscard]] std::optional<FeedTime> read(Instant now) const;
 
   /// Starts from the wall clocks when no server has a running feed clock. Says whether it is now running.
@@ -42,7 +44,8 @@ class FeedClock {
   std::optional<Duration> offset_;  ///< Feed time less local time.
   Instant adjusted_;
   std::optional<Instant> disagreed_since_;
-  bool guessed_ = false;  ///< Started without agreement, so it may step forward once there is some.
+  bool tentative_ = false;  ///< Started but not yet used, so it yields to whichever server takes over.
+  bool guessed_ = false;    ///< Started without agreement, so it may step forward once there is some.
 };
 
 }  // namespace kestrel::server

@@ -60,11 +60,22 @@ TEST(FeedClock, StartsFromAMajorityAndNeverBeforeTheLastStamp) {
   EXPECT_FALSE(clock.start({kTrue}, {}, kStart));
   EXPECT_FALSE(clock.start({kTrue, kTrue + 1h}, {}, kStart));
   ASSERT_TRUE(clock.start({kTrue + 1h, kTrue, kTrue}, kTrue - 1min, kStart));
-  EXPECT_EQ(clock.read(kStart), kTrue);
+  EXPECT_EQ(clock.stamp({}, {}, kStart), kTrue);
 
   FeedClock ahead(3);
   ASSERT_TRUE(ahead.start({kTrue, kTrue}, kTrue + 1s, kStart));
-  EXPECT_EQ(ahead.read(kStart), kTrue + 1s);
+  EXPECT_EQ(ahead.stamp({}, kTrue + 1s, kStart + 1ms), kTrue + 1001ms);
+}
+
+TEST(FeedClock, AServerThatLosesTheFirstTakeoverFollowsTheWinner) {
+  FeedClock clock(3);
+  ASSERT_TRUE(clock.start({kTrue + 200ms, kTrue + 200ms}, {}, kStart));
+  EXPECT_FALSE(clock.read(kStart));
+  clock.observe(kTrue, kStart);
+  clock.keep_up_with(kTrue - 1s, kStart);
+  EXPECT_EQ(clock.read(kStart), kTrue);
+  clock.keep_up_with(kTrue + 3s, kStart);
+  EXPECT_EQ(clock.read(kStart), kTrue + 3s);
 }
 
 TEST(FeedClock, BetweenTwoThatDisagreeItErrsEarlyAndMendsThatLater) {

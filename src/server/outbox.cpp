@@ -42,6 +42,7 @@ bool Outbox::awaits(const Parcel& parcel) const {
 
 void Outbox::applied(const Entry& entry, Instant now, Replies& replies) {
   if (entry.epoch > epoch_) {
+    lineage_ = entry.lineage;
     epoch_ = entry.epoch;
     broadcaster_ = entry.broadcaster;
     offered_ = 0;
@@ -68,7 +69,8 @@ void Outbox::settle(const Outcome& outcome, Version version, Replies& replies) {
   unheard_.emplace_hint(unheard_.end(), version, Unheard{std::move(receipt), close(open), accepted});
 }
 
-void Outbox::heard(const Hearing& hearing, Replies& replies) {
+void Outbox::heard(Lineage lineage, const Hearing& hearing, Replies& replies) {
+  if (lineage != lineage_) return;
   while (!unheard_.empty() && unheard_.begin()->first <= hearing.heard) {
     auto& [version, batch] = *unheard_.begin();
     if (version <= hearing.given_up) batch.receipt = refusal(Status::kUnknown, kNotHeard);

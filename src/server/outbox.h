@@ -30,7 +30,7 @@ class Outbox {
 
   /// Call for every entry, in order.
   void applied(const Entry& entry, Instant now, Replies& replies);
-  void heard(const Hearing& hearing, Replies& replies);
+  void heard(Lineage lineage, const Hearing& hearing, Replies& replies);
   void expire(Instant now, Replies& replies);
   /// Answers every batch at once. For when entries are skipped, or the server stops.
   void abandon(const std::string& reason, Replies& replies);
@@ -57,6 +57,7 @@ class Outbox {
   OriginId origin_;
   Ticket last_ticket_ = 0;
   Ticket offered_ = 0;  ///< Batches up to this ticket may be in the hands of the present epoch.
+  Lineage lineage_ = 0;
   Epoch epoch_ = 0;
   std::string broadcaster_;
   std::optional<Instant> last_entry_;  ///< None if its epoch is known to have ended.

@@ -21,7 +21,7 @@ class OutboxTest : public testing::Test {
   /// The next version, in which `tickets` commit.
   void apply(Epoch epoch, const std::vector<Ticket>& tickets = {}, OriginId origin = kOrigin,
              const std::string& successor = "") {
-    Entry entry{.epoch = epoch, .successor = successor, .commit = {.version = ++version}};
+    Entry entry{.lineage = 1, .epoch = epoch, .successor = successor, .commit = {.version = ++version}};
     for (const Ticket ticket : tickets) {
       entry.outcomes.push_back({origin, ticket, {}, encode_receipt({Status::kAcknowledged, "", version})});
     }
@@ -55,9 +55,10 @@ TEST_F(OutboxTest, AcknowledgesOnlyWhatIsCommittedAndHeard) {
   EXPECT_THAT(offered(), ElementsAre(1));
   apply(1, {1}, kOrigin + 1);
   apply(1, {1});
-  outbox.heard({2, 0}, replies);
+  outbox.heard(1, {2, 0}, replies);
+  outbox.heard(2, {9, 0}, replies);
   EXPECT_THAT(answers(), IsEmpty());
-  outbox.heard({3, 0}, replies);
+  outbox.heard(1, {3, 0}, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kAcknowledged));
 }
 
@@ -66,7 +67,7 @@ TEST_F(OutboxTest, NeverAcknowledgesAReportThatWasGivenUp) {
   submit();
   offered();
   apply(1, {1});
-  outbox.heard({9, 2}, replies);
+  outbox.heard(1, {9, 2}, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kUnknown));
 }
 

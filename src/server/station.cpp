@@ -10,7 +10,8 @@ namespace {
 Monitor::Listeners listeners_for(Station& station) {
   const auto on_heard = [&station] {
     for (Bell& bell : station.pulse_bells) bell.ring();
-    station.desk.heard(station.monitor.view().hearing);
+    const Monitor::View air = station.monitor.view();
+    station.desk.heard(air.lineage, air.hearing);
   };
   const auto on_block = [&station](const Block& block) {
     station.transmitter.with_broadcaster(
@@ -34,7 +35,8 @@ Station::Station(const ServerConfig& settings, ReplicatedLog& replicated_log)
 
 void Station::learn(Lineage lineage, const Hearing& hearing) {
   monitor.merge(lineage, hearing);
-  desk.heard(monitor.view().hearing);
+  const Monitor::View air = monitor.view();
+  desk.heard(air.lineage, air.hearing);
 }
 
 bool Station::catch_up() const {

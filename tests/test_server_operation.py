@@ -1,0 +1,119 @@
+"""What an operator sees of a running feed, and changes without stopping it."""
+
+import json
+import re
+import signal
+import tomllib
+import urllib.request
+
+import pytest
+import redis
+
+from harness import ROOT, kestrel, wait_until
+from server_rig import Publisher, Uplink, edit_settings, standbys
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_feed):
+    return make_module_feed(servers=3, rate=40_000_000)
+
+
+def fetch(server, path):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{server.host}:{server.status_port}{path}") as reply:
+        return reply.read().decode()
+
+
+def read_from_air(feed, key):
+    return json.loads(kestrel("read", key, "--json", "--config", feed.terminal_config).stdout)
+
+
+def test_status_names_every_server_and_the_broadcaster(cluster):
+    status = json.loads(kestrel("status", cluster.servers[0].config, "--json").stdout)
+    assert [server["name"] for server in status["servers"]] == ["s1", "s2", "s3"]
+    assert [s["name"] for s in status["servers"] if s["role"] == "broadcaster"] == [status["broadcaster"]]
+    assert "The feed is healthy" in kestrel("status", cluster.servers[1].config).stdout
+    assert fetch(cluster.servers[0], "/ready") == "ready\n"
+
+
+def test_status_of_a_stopped_feed_says_so(make_feed):
+    done = kestrel("status", make_feed(start=False).servers[0].config, check=False)
+    assert done.returncode == 1
+    assert "s1 does not answer" in done.stdout
+
+
+def test_the_alert_rules_and_the_manual_name_real_metrics(cluster):
+    wait_until(lambda: cluster.broadcaster().status()["wall_ahead_of_feed_s"] is not None)
+    exported = set(re.findall(r"^kestrel_server_\w+", fetch(cluster.broadcaster(), "/metrics"), re.MULTILINE))
+    rules = (ROOT / "packaging" / "server-alerts.yml").read_text()
+    assert set(re.findall(r"kestrel_server_\w+", rules)) <= exported
+    manual = (ROOT / "docs" / "monitoring.md").read_text()
+    assert [name for name in exported if f"`{name.removeprefix('kestrel_server_')}`" not in manual] == []
+
+
+def test_a_second_server_on_the_same_folder_is_refused(cluster):
+    done = kestrel("serve", cluster.servers[0].config, check=False)
+    assert done.returncode == 1
+    assert str(cluster.servers[0].data) in done.stderr
+
+
+def test_an_added_field_reaches_every_server_and_the_air(cluster):
+    config = cluster.servers[0].config
+    kestrel("add-field", "yield", "--type", "decimal", "--scale", 3, "--config", config)
+    for server in cluster.servers:
+        assert server.redis().exists("K0005")  # Waits until this server has applied the change.
+        server.redis().hset("K0005", "yield", "4.125")
+    assert read_from_air(cluster, "K0005")["records"][0]["values"]["yield"] == "4.125"
+    again = kestrel("add-field", "yield", "--type", "int", "--config", config, check=False)
+    assert again.returncode == 1 and "yield" in again.stderr
+
+
+def test_one_batch_lists_a_hundred_thousand_records(cluster):
+    first, second = standbys(cluster)
+    batch = first.redis().pipeline()
+    for number in range(100_000):
+        batch.hset(f"B{number:06}", mapping={"bid": number, "ask": number + 1})
+    assert batch.execute() == [2] * 100_000
+    assert second.redis().hgetall("B099999") == {"bid": "99999.00", "ask": "100000.00"}
+
+
+def test_the_rate_changes_on_sighup_and_bad_settings_change_nothing(make_feed):
+    feed = make_feed(rate=4_000_000, start=False)
+    link = Uplink(feed)
+    (server,) = feed.start().servers
+    publisher = Publisher([server])
+    edit_settings(server, r"^rate_bits_per_s = .*", "rate_bits_per_s = 1")
+    server.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "keeping the old settings" in server.log.read_text())
+    edit_settings(server, r"^rate_bits_per_s = .*", "rate_bits_per_s = 300000")
+    server.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: server.status()["air"]["rate_bits_per_s"] == 300_000)
+    publisher.advance(2)
+    link.packets.clear()
+    publisher.advance(15)
+    publisher.check(server)
+    link.close()
+    assert 0 < link.busiest_second_bits() <= 300_000
+
+
+def test_a_batch_too_large_for_the_link_is_rejected_with_the_limit(make_feed):
+    client = make_feed(rate=200_000).redis()
+    batch = client.pipeline()
+    for number in range(20_000):
+        batch.hset(f"B{number}", "volume", hash(f"noise {number}") // 2)
+    with pytest.raises(redis.ResponseError, match=r"this link allows \d+: split it"):
+        batch.execute()
+    assert client.exists("B0") == 0
+
+
+def test_a_silent_publisher_shows_in_answers_until_it_speaks_to_any_server(make_feed):
+    feed = make_feed("--publisher", "pricer", servers=3, start=False)
+    for server in feed.servers:
+        edit_settings(server, r'^name = "pricer"', 'name = "pricer"\nsilence_deadline_ms = 1000')
+    feed.start()
+    wait_until(lambda: feed.broadcaster().status()["silent_publishers"] == ["pricer"])
+    assert read_from_air(feed, "K0001")["silent_publishers"] == ["pricer"]
+
+    credential = tomllib.loads(feed.servers[0].config.read_text())["publishers"][0]["credential"]
+    client = standbys(feed)[0].redis(username="pricer", password=credential)
+    wait_until(lambda: client.ping() and feed.broadcaster().status()["silent_publishers"] == [])
