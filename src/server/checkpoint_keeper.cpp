@@ -97,8 +97,10 @@ void CheckpointKeeper::write(const Checkpoint& checkpoint) {
       if (before && old.path != before->path && old.lineage <= file.lineage)
         std::filesystem::remove(old.path);
     }
+    const Instant began = local_now();
     write_checkpoint(file.path, checkpoint);
     hold(file);
+    spdlog::info("checkpoint at version {} took {:.0f} ms", version, 1000 * seconds(local_now() - began));
   } catch (const std::system_error& error) {
     warnings_.warn("cannot write a checkpoint in " + folder.string() + ": " + error.code().message());
   }
