@@ -19,6 +19,8 @@ constexpr double kReportParityShare = 0.12;
 constexpr Duration kShortestBeaconInterval = 250ms;
 constexpr Duration kLongestBeaconInterval = 2s;
 constexpr double kBeaconShare = 0.02;
+/// For this long after the signing key may have changed, every block carries its certificate.
+constexpr Duration kCertifyingSpan = 2s;
 
 /// Reports never take this share of the air, so the cycle turns under any load.
 constexpr double kBulkFloor = 0.06;
@@ -83,7 +85,8 @@ struct Broadcaster::Parts {
                        .report_interval = report_interval(),
                        .repeat_delay = repeat_delay(),
                        .page_count = store.page_count(),
-                       .record_count = store.record_count()};
+                       .record_count = store.record_count(),
+                       .latest = latest};
     schedule.describe(now, beacon);
     write_frame(payload, beacon);
     beacon_due =
@@ -107,8 +110,9 @@ struct Broadcaster::Parts {
 
   std::optional<Bytes> take_packet(Instant now) {
     if (bulk_owed < static_cast<double>(settings.max_packet_bytes)) {
-      reports.prepare(now, pace, maker,
-                      [&](Bytes& payload, Version sent) { return write_beacon(now, payload, sent); });
+      reports.prepare(now, pace, maker, [&](Bytes& payload, Version sent) {
+        return write_beacon(now, payload, sent) || now < certify_until;
+      });
       if (std::optional<Bytes> packet = reports.take_packet(now)) {
         const std::size_t bytes = packet->size() + kIpAndUdpHeaderBytes;
         report_air.add(bytes);
@@ -136,7 +140,9 @@ struct Broadcaster::Parts {
   bool repeating = true;
   ReportPace pace;
   Instant last_commit;
+  FeedTime latest;
   Instant planned;
+  Instant certify_until;
   Instant beacon_due;
   std::uint32_t schema_version = 0;
   double bulk_owed = 0;
@@ -155,6 +161,7 @@ Broadcaster::~Broadcaster() = default;
 void Broadcaster::committed(const Commit& commit, const Changes& changes, const Replaced& replaced,
                             Instant now) {
   parts_->last_commit = now;
+  parts_->latest = commit.time;
   parts_->changes.add(parts_->reports.add(commit, now));
   parts_->schedule.committed(commit, changes, replaced, now);
   if (std::exchange(parts_->schema_version, commit.schema_version) != commit.schema_version) {
@@ -183,6 +190,7 @@ void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
   parts_->reports.open(heard);
   parts_->schedule.start(now);
   parts_->beacon_due = {};
+  parts_->certify_until = now + kCertifyingSpan;
 }
 
 void Broadcaster::stand_down() {
@@ -233,7 +241,7 @@ void Broadcaster::change_settings(AirSettings settings) {
 void Broadcaster::change_key(const SigningKey& key) {
   parts_->key = key;
   parts_->maker.configure(key, parts_->settings);
-  parts_->beacon_due = {};
+  parts_->certify_until = parts_->last_commit + kCertifyingSpan;
 }
 
 AirStatus Broadcaster::status() const {

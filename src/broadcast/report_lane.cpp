@@ -67,7 +67,7 @@ void ReportLane::prepare(Instant now, const ReportPace& pace, BlockMaker& maker,
   if (packets_.size() > kMaxBlockPackets / 2) return;
 
   Bytes payload;
-  const bool with_beacon = beacon(payload, sent_);
+  const bool with_certificate = beacon(payload, sent_);
   do {
     Piece piece = std::move(waiting_.front());
     waiting_.pop_front();
@@ -77,7 +77,7 @@ void ReportLane::prepare(Instant now, const ReportPace& pace, BlockMaker& maker,
     piece.at = now;
     repeats_.push_back(std::move(piece));
   } while (!waiting_.empty() && payload.size() + waiting_.front().frame->size() <= pace.capacity);
-  std::vector<Bytes> packets = maker.seal(Lane::kReport, payload, with_beacon);
+  std::vector<Bytes> packets = maker.seal(Lane::kReport, payload, with_certificate);
   const std::size_t overhead = packets.size() * packets.front().size() - payload.size();
   hold_until_ = now + std::min(from_seconds(static_cast<double>(overhead) / pace.parity_rate), kLongestHold);
   spread(std::move(packets), now);

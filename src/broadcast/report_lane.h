@@ -33,6 +33,7 @@ class ReportLane {
   void close();
 
   /// Appends a beacon to a payload if one is due, given the last version that is wholly on air.
+  /// Returns whether the block needs the signing key's certificate.
   using BeaconWriter = std::function<bool(Bytes& payload, Version sent)>;
   /// Seals the next block if it is time to.
   void prepare(Instant now, const ReportPace& pace, BlockMaker& maker, const BeaconWriter& beacon);

@@ -83,6 +83,8 @@ void Schedule::plan_hot_records(Instant now, const AirSettings& settings, double
 
 void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget& budget, bool sending) {
   for (Account& use : uses_) use.meter.settle(now - planned_);
+  // Snapshots live for two cycles, so a cycle that fell at once would abort them.
+  cycle_ = std::max(disks_.cycle(now), std::min(cycle_, kMaxSnapshotAge / 2) - (now - planned_) / 2);
   planned_ = now;
   const auto model_bytes =
       static_cast<std::size_t>(std::clamp(budget.whole * kModelSeconds, 2048.0, 60'000.0));
@@ -92,7 +94,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget&
   history_air_ =
       std::max(1.0, std::min(budget.whole * settings.history_share,
                              budget.free * std::max(kHistoryShareUnderPressure, settings.history_share)));
-  history_.adapt(disks_.cycle(now), history_air_, budget.changes);
+  history_.adapt(cycle_, history_air_, budget.changes);
   disks_.assign(now, room_for_pages(settings, budget), static_cast<double>(settings.terminal_cache_bytes));
 
   const auto used = [&](Use use) { return uses_[use].meter.per_second(); };
@@ -195,7 +197,7 @@ Duration Schedule::write_history(std::size_t target_bytes) {
 }
 
 void Schedule::describe(Instant now, BeaconFrame& beacon) const {
-  beacon.cycle = disks_.cycle(now);
+  beacon.cycle = std::max(cycle_, disks_.cycle(now));
   beacon.keep_order = disks_.forecast().keep_order();
   beacon.disks = disks_.plan(now);
   if (hot_on_air_ && !hot_.ids().empty())

@@ -65,6 +65,7 @@ class Schedule {
   std::array<Account, kUseCount> uses_;
   FrameQueue frames_;
   Instant planned_;
+  Duration cycle_{};
 
   double free_air_ = 1;
   double history_air_ = 1;

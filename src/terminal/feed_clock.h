@@ -45,6 +45,10 @@ class FeedClock {
     return std::max(Duration::zero(),
                     FeedTime(now.time_since_epoch() - offset_) + drift(now - observed_) - stamped);
   }
+  /// How much older a version may be than age() says, if even the quickest beacon was delayed.
+  [[nodiscard]] Duration doubt(Instant now) const {
+    return std::clamp(skew(now) + bound_, Duration::zero(), 2 * bound_);
+  }
   /// An old state folder cannot be recognised, so nothing stamped before this may be an answer.
   [[nodiscard]] FeedTime earliest_answer() const { return earliest_answer_; }
 

@@ -43,14 +43,15 @@ struct TerminalCore::Parts final : TunerListener {
            (tuner.lineage() > at_start.lineage || commit.time > at_start.floor);
   }
 
-  [[nodiscard]] Duration oldest_allowed() const {
-    return std::min(2 * std::max(tuner.beacon().cycle, kMinCycle), kMaxSnapshotAge);
+  [[nodiscard]] Duration oldest_allowed(Instant now) const {
+    const Duration promised = std::min(2 * std::max(tuner.beacon().cycle, kMinCycle), kMaxSnapshotAge);
+    return promised - std::min(clock.doubt(now), promised / 2);
   }
 
   /// Why nothing can be served now, if so.
   [[nodiscard]] std::optional<Pending> hindrance(Instant now) const {
     const bool gap = tuner.sequence().in_gap(now);
-    if (gap || !tuner.at_commit()) {
+    if (gap || !tuner.at_commit() || !clock.heard()) {
       std::optional<Pending> trouble = signal.trouble(now);
       if (trouble && (trouble->condition != Condition::kNoSignal || now - started > kPatienceAtStart))
         return trouble;
@@ -69,7 +70,7 @@ struct TerminalCore::Parts final : TunerListener {
               "clock and restart the terminal",
               std::abs(skew), skew > 0 ? "ahead of" : "behind", seconds(settings.clock_bound))};
     }
-    if (clock.age(head.time, now) > oldest_allowed()) {
+    if (clock.age(head.time, now) > oldest_allowed(now)) {
       return Pending{Condition::kTooOld, fmt::format("the newest version heard is {:.0f} s old",
                                                      seconds(clock.age(head.time, now)))};
     }
@@ -97,7 +98,7 @@ struct TerminalCore::Parts final : TunerListener {
     if (!pin->aborted.empty() && !(read.pinned() && read.pinned()->complete()))
       return Pending{Condition::kAborted, pin->aborted};
     if (!pin->mark) return std::nullopt;
-    if (clock.age(pin->mark->time, now) > oldest_allowed()) {
+    if (clock.age(pin->mark->time, now) > oldest_allowed(now)) {
       return Pending{Condition::kAborted, "the snapshot is older than two cycles"};
     }
     if (!past_start(*pin->mark))

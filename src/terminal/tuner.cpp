@@ -69,6 +69,7 @@ void Tuner::take_beacon(const BeaconFrame& beacon, Instant arrival) {
   // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
   if (beacon.version != 0 && beacon.version < beacon_.version) return;
   beacon_ = beacon;
+  clock_.observe(beacon.latest, arrival);
   replica_->hear(beacon);
   sequence_.hear(beacon, arrival);
   listener_.on_beacon(beacon);
@@ -134,7 +135,7 @@ void Tuner::apply_reports(Instant now) {
       throw FormatError("a report has another version's commit");
     if (commit.schema_version > replica_->schema()->version) break;
     if (commit.version != replica_->head().version + 1) replica_->skip_to(commit.version - 1);
-    clock_.observe(commit.time, now);
+
     replica_->apply(std::move(commit));
     sequence_.advance();
     listener_.on_commit(replica_->head(), !std::exchange(at_commit_, true));

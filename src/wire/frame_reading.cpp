@@ -111,6 +111,7 @@ Frame read_beacon(Reader& in) {
   for (auto left = read_count(in); left > 0; --left) {
     frame.marks.push_back({.version = in.varint(), .time = FeedTime(Duration(in.fixed<std::int64_t>()))});
   }
+  frame.latest = FeedTime(Duration(in.fixed<std::int64_t>()));
   return frame;
 }
 

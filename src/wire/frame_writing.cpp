@@ -103,6 +103,7 @@ void put(Writer& out, const BeaconFrame& frame) {
     out.varint(mark.version);
     out.fixed(mark.time.time_since_epoch().count());
   }
+  out.fixed(frame.latest.time_since_epoch().count());
 }
 
 }  // namespace

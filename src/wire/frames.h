@@ -93,6 +93,7 @@ struct BeaconFrame {
   std::vector<GroupIndex> keep_order;  ///< Terminals keep groups in this order, and low pages before high.
   std::vector<DiskPlan> disks;
   std::vector<Mark> marks;  ///< Those with history on air, oldest first.
+  FeedTime latest;          ///< The stamp of the last commit, whose report may still be queued.
 };
 
 using Frame =
