@@ -233,8 +233,9 @@ std::size_t Broadcaster::report_room() const {
 
 void Broadcaster::change_settings(AirSettings settings) {
   parts_->settings = std::move(settings);
+  const Instant refilled = parts_->pacer.refilled();
   parts_->pacer = Pacer(parts_->settings);
-  parts_->pacer.empty(parts_->last_commit);
+  parts_->pacer.empty(refilled);
   parts_->maker.configure(parts_->key, parts_->settings);
 }
 

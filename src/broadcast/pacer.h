@@ -27,6 +27,7 @@ class Pacer {
     tokens_ = 0;
     filled_ = now;
   }
+  [[nodiscard]] Instant refilled() const { return filled_; }
   [[nodiscard]] bool allows_packet() const { return tokens_ >= packet_bytes_; }
   void spend(std::size_t bytes) { tokens_ -= static_cast<double>(bytes); }
 
