@@ -83,7 +83,8 @@ Layout with_header(const Sheet& sheet, std::size_t header, std::size_t key, std:
       .quantity = quantity,
       .name = first_named(row, {"name", "security name", "description", "bezeichnung"}),
       .asset_class = first_named(row, {"asset class", "anlageklasse", "asset type", "security type", "type"}),
-      .currency = first_named(row, {"market currency", "marktwährung", "currency", "währung", "ccy"})};
+      .currency = first_named(row, {"market currency", "marktwährung", "currency", "währung", "ccy"}),
+      .market_currency = first_named(row, {"market currency", "marktwährung"})};
 }
 
 /// Without a known header, the holdings start at the first row with a number for a quantity.

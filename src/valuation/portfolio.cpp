@@ -128,6 +128,7 @@ void classify(Holding& holding, std::string_view asset_class, std::string_view c
 void apply_alias(Holding& holding, std::string_view target) {
   const bool cash = target.starts_with(kCashAlias);
   holding.doubt.clear();
+  holding.market_currency.clear();
   settle(holding, cash ? Holding::Kind::kCash : Holding::Kind::kInstrument,
          target.substr(cash ? kCashAlias.size() : 0));
 }
@@ -163,6 +164,7 @@ Portfolio read_holdings(TextSource source, const HoldingsOptions& options, const
   for (const SheetRow* row : rows) {
     Holding holding{row->line, std::string(row->cell(layout.key)), std::string(row->cell(layout.name)),
                     quantity_of(*row, layout.quantity, mark)};
+    holding.market_currency = row->cell(layout.market_currency);
     classify(holding, row->cell(layout.asset_class), row->cell(layout.currency));
     auto alias = aliases.find(holding.name);
     if (alias == aliases.end() && holding.kind != Holding::Kind::kCash) alias = aliases.find(holding.symbol);

@@ -24,6 +24,7 @@ struct Holding {
   Kind kind = Kind::kInstrument;
   std::string key;
   std::string doubt;
+  std::string market_currency;  ///< If the file gives one, a match in another currency is another instrument.
 };
 
 struct Portfolio {

@@ -32,7 +32,8 @@ struct Layout {
   std::size_t quantity = 0;
   std::optional<std::size_t> name;
   std::optional<std::size_t> asset_class;
-  std::optional<std::size_t> currency;
+  std::optional<std::size_t> currency;  ///< Perhaps only the one that the file reports in.
+  std::optional<std::size_t> market_currency;
 };
 
 /// Throws InputError if the file does not tell and the options do not either.

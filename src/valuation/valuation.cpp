@@ -31,6 +31,9 @@ class Pricer {
       position.problem = "no multiplier";
     } else if (currency_ && position.currency.empty()) {
       position.problem = "no currency";
+    } else if (const std::string& stated = position.holding->market_currency;
+               !stated.empty() && !position.currency.empty() && stated != position.currency) {
+      position.problem = "in " + position.currency + ", not " + stated + ": give an alias";
     } else {
       Amount value = position.holding->quantity;
       value *= *position.price;

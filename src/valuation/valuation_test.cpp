@@ -71,6 +71,13 @@ TEST_F(Valuing, CountsNothingMissingAsZeroOrOne) {
   EXPECT_THAT(totals(valuation), ElementsAre("5 USD"));
 }
 
+TEST_F(Valuing, DoubtsAMatchInAnotherCurrencyThanTheFileStates) {
+  const Valuation valuation = value("Ticker,Shares,Market Currency\nA,1,USD\nB,1,USD\n",
+                                    {quote("A", 7, {}, "USD", 1), quote("B", 9, {}, "CHF", 1)});
+  EXPECT_THAT(totals(valuation), ElementsAre("7 USD"));
+  EXPECT_EQ(valuation.positions[1].problem, "in CHF, not USD: give an alias");
+}
+
 TEST_F(Valuing, ConvertsOnlyCurrenciesWithARate) {
   const std::string holdings = "Symbol,Name,Quantity\nA,,1\nB,,1\nC,,1\nEUR,EUR CASH,10\n";
   const Decimal price{250, 2};
