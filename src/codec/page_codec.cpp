@@ -1,88 +1,90 @@
 #include "codec/page_codec.h"
 
-#include <algorithm>
-
-#include "record/limits.h"
+#include "codec/modelled_page.h"
+#include "codec/page_trainer.h"
+#include "codec/plain_page.h"
 
 namespace kestrel {
 
-struct PageCodec::Model {
-  std::vector<Field> fields;
-};
+struct PageCodec::Model : codec::PageModel {};
 
 namespace {
 
-void write_cell(Writer& out, const Column& column, std::size_t row) {
-  if (column.textual) {
-    out.text(column.text(row));
-  } else {
-    out.fixed(column.numbers[row]);
-  }
+enum class PageForm : std::uint8_t { kPlain, kModelled };
+
+Writer begin_page(Bytes& page, std::size_t slots, PageForm form) {
+  Writer out(page);
+  out.varint(2 * slots + static_cast<std::size_t>(form));
+  return out;
 }
 
-void read_cell(Reader& in, Column& column, bool present) {
-  column.present.push_back(present ? 1 : 0);
-  if (!column.textual) {
-    column.numbers.push_back(present ? in.fixed<std::int64_t>() : 0);
-    return;
-  }
-  if (present) column.characters += as_text(in.raw(in.bounded(kMaxRecordBytes)));
-  column.numbers.push_back(static_cast<std::int64_t>(column.characters.size()));
+/// No plain page of these columns can be shorter.
+std::size_t least_plain_size(const ColumnRefs& columns) {
+  std::size_t size = 0;
+  for (const Column* column : columns)
+    size += column->characters.size() + std::ranges::count(column->present, 1);
+  return size;
 }
 
-void write_row(Writer& out, const ColumnRefs& columns, std::size_t row) {
-  Bytes presence((columns.size() + 7) / 8);
-  for (std::size_t at = 0; at < columns.size(); ++at) {
-    presence[at / 8] |= static_cast<std::uint8_t>(columns[at]->present[row] << (at % 8));
-  }
-  out.raw(presence);
-  for (const Column* column : columns) {
-    if (column->present[row] != 0) write_cell(out, *column, row);
-  }
-}
-
-void read_row(Reader& in, std::vector<Column>& columns) {
-  const ByteView presence = in.raw((columns.size() + 7) / 8);
-  for (std::size_t at = 0; at < columns.size(); ++at) {
-    read_cell(in, columns[at], ((presence[at / 8] >> (at % 8)) & 1U) != 0);
-  }
+void clear(Column& column, bool textual, std::size_t rows) {
+  column.textual = textual;
+  column.present.assign(rows, 0);
+  column.numbers.assign(rows, 0);
+  column.characters.clear();
 }
 
 }  // namespace
 
-PageCodec PageCodec::train(const std::vector<Field>& fields, const std::vector<ColumnRefs>& /*sample*/,
-                           DecodeBudget /*budget*/, std::size_t /*max_model_bytes*/) {
-  return PageCodec(std::make_shared<Model>(Model{fields}));
+PageCodec PageCodec::train(const std::vector<Field>& fields, const std::vector<ColumnRefs>& sample,
+                           DecodeBudget budget, std::size_t max_model_bytes) {
+  return parse(fields,
+               codec::write_page_model(codec::train_page_model(fields, sample, budget, max_model_bytes)));
 }
 
 PageCodec PageCodec::parse(const std::vector<Field>& fields, ByteView model) {
-  if (!model.empty()) throw FormatError("the page model has an unknown format");
-  return PageCodec(std::make_shared<Model>(Model{fields}));
+  return PageCodec(std::make_shared<Model>(Model{codec::read_page_model(fields, model)}));
 }
 
-Bytes PageCodec::serialize() const { return {}; }
+Bytes PageCodec::serialize() const { return codec::write_page_model(*model_); }
 
 Bytes PageCodec::encode(const ColumnRefs& columns) const {
-  Bytes page;
-  Writer out(page);
-  const std::size_t rows = columns.empty() ? 0 : columns.front()->size();
-  out.varint(rows);
-  for (std::size_t row = 0; row < rows; ++row) write_row(out, columns, row);
-  return page;
+  const std::size_t slots = columns.empty() ? 0 : columns.front()->size();
+  Bytes modelled;
+  if (!model_->columns.empty()) {
+    Writer out = begin_page(modelled, slots, PageForm::kModelled);
+    codec::write_modelled_rows(out, *model_, columns);
+    if (modelled.size() <= least_plain_size(columns)) return modelled;
+  }
+  Bytes plain;
+  Writer out = begin_page(plain, slots, PageForm::kPlain);
+  codec::write_plain_rows(out, columns);
+  return !modelled.empty() && modelled.size() < plain.size() ? modelled : plain;
 }
 
 void PageCodec::decode(ByteView page, std::vector<Column>& columns, std::size_t rows) const {
-  columns.resize(model_->fields.size());
-  for (std::size_t at = 0; at < columns.size(); ++at) {
-    columns[at].textual = is_textual(model_->fields[at].type);
-    columns[at].present.clear();
-    columns[at].numbers.clear();
-    columns[at].characters.clear();
-  }
   Reader in(page);
-  for (auto left = std::min(rows, in.bounded(kSlotsPerPage)); left > 0; --left) read_row(in, columns);
+  const std::size_t header = in.bounded(2 * kSlotsPerPage + 1);
+  const std::size_t slots = header / 2;
+  columns.resize(model_->textual.size());
+  for (std::size_t at = 0; at < columns.size(); ++at)
+    clear(columns[at], model_->textual[at], std::min(rows, slots));
+  if (static_cast<PageForm>(header % 2) == PageForm::kPlain) {
+    codec::read_plain_rows(in, columns);
+  } else if (model_->columns.empty()) {
+    throw FormatError("a page was coded with another model");
+  } else {
+    codec::read_modelled_rows(in, *model_, slots, columns);
+  }
 }
 
-std::size_t PageCodec::memory_bytes() const { return sizeof(Model) + model_->fields.size() * sizeof(Field); }
+std::vector<double> PageCodec::bits_by_column(const ColumnRefs& columns) const {
+  std::vector<double> bits(columns.size());
+  Bytes unused;
+  Writer out(unused);
+  if (!model_->columns.empty()) codec::write_modelled_rows(out, *model_, columns, bits);
+  return bits;
+}
+
+std::size_t PageCodec::memory_bytes() const { return sizeof(Model) + model_->heap_bytes(); }
 
 }  // namespace kestrel

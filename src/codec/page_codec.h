@@ -30,6 +30,9 @@ class PageCodec {
   /// Replaces `columns` with at least the first `rows` rows, or all if there are fewer. Throws FormatError.
   void decode(ByteView page, std::vector<Column>& columns, std::size_t rows = kSlotsPerPage) const;
 
+  /// The bits that each column takes in encode(), for measurements. Zeros if nothing has been learned.
+  [[nodiscard]] std::vector<double> bits_by_column(const ColumnRefs& columns) const;
+
   /// What the model occupies in a terminal's cache.
   [[nodiscard]] std::size_t memory_bytes() const;
 

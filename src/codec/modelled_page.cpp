@@ -1,0 +1,129 @@
+#include "codec/modelled_page.h"
+
+#include <numeric>
+
+#include "codec/number_coder.h"
+#include "codec/text_decoder.h"
+#include "codec/text_encoder.h"
+
+namespace kestrel::codec {
+namespace {
+
+/// Each column is coded for this many rows before the next, so a reader can stop early.
+constexpr int kRowsAtOnce = 16;
+constexpr std::size_t kMaxPageTextBytes = kSlotsPerPage * kMaxRecordBytes;
+
+/// Runs of occupied and of empty slots in turn. A run that reaches the end is a zero.
+void write_slots(BitWriter& out, const std::vector<std::uint8_t>& occupied, std::size_t slots) {
+  std::size_t slot = 0;
+  for (std::size_t row = 0; slot < slots;) {
+    std::size_t run = 0;
+    for (; row < occupied.size() && occupied[row] == slot + run; ++row) ++run;
+    slot += run;
+    out.golomb(slot == slots ? 0 : run + 1, 2);
+    if (slot == slots) return;
+    const std::size_t next = row < occupied.size() ? occupied[row] : slots;
+    out.golomb(next - slot - 1);
+    slot = next;
+  }
+}
+
+void read_slots(BitReader& in, std::vector<std::uint8_t>& occupied, std::size_t slots) {
+  for (std::size_t slot = 0; slot < slots;) {
+    const std::size_t code = in.bounded(slots - slot, 2);
+    const std::size_t run = code == 0 ? slots - slot : code - 1;
+    occupied.resize(occupied.size() + run);
+    std::iota(occupied.end() - static_cast<std::ptrdiff_t>(run), occupied.end(),
+              static_cast<std::uint8_t>(slot));
+    slot += run;
+    if (code != 0) slot += in.bounded(slots - slot - 1) + 1;
+  }
+}
+
+/// A coder for each column, in coding order. The storage serves every page that this thread codes.
+template <typename TextCoder>
+auto& make_coders(const PageModel& model, Sheet& sheet) {
+  thread_local std::vector<std::variant<NumberCoder, TextCoder>> coders;
+  coders.clear();
+  coders.reserve(model.columns.size());
+  for (const ColumnModel& column : model.columns) {
+    if (const auto* numbers = std::get_if<NumberModel>(&column)) {
+      coders.emplace_back(std::in_place_type<NumberCoder>, *numbers, sheet);
+    } else {
+      coders.emplace_back(std::in_place_type<TextCoder>, std::get<TextModel>(column), sheet);
+    }
+  }
+  return coders;
+}
+
+std::size_t column_of(const ColumnModel& model) {
+  return std::visit([](const auto& held) { return held.column; }, model);
+}
+
+Sheet& thread_sheet() {
+  thread_local Sheet sheet;
+  return sheet;
+}
+
+/// A few bytes can stand for a great deal of text, which must not be believed without limit.
+void check_text_size(const PageModel& model, Sheet& sheet, int begin, int end, std::size_t& total) {
+  for (int column = 0; column < sheet.layout.columns; ++column) {
+    for (int row = begin; model.textual[column] && row < end; ++row) {
+      if (sheet.traits(row)[sheet.layout.trait(column, kOutcome)] != 0)
+        total += sheet.text(column).cell(row).size;
+    }
+  }
+  if (total > kMaxPageTextBytes) throw FormatError("a page holds too much text");
+}
+
+}  // namespace
+
+void open_sheet(Sheet& sheet, const ColumnRefs& columns) {
+  sheet.reset({static_cast<int>(columns.size())});
+  for (std::size_t slot = 0; slot < columns.front()->size(); ++slot) {
+    if (std::ranges::any_of(columns, [&](const Column* column) { return column->present[slot] != 0; })) {
+      sheet.slots.push_back(static_cast<std::uint8_t>(slot));
+    }
+  }
+}
+
+void write_modelled_rows(Writer& out, const PageModel& model, const ColumnRefs& columns,
+                         std::span<double> bits_by_column) {
+  Sheet& sheet = thread_sheet();
+  open_sheet(sheet, columns);
+  SymbolWriter symbols;
+  write_slots(symbols.plain, sheet.slots, columns.front()->size());
+  auto& coders = make_coders<TextEncoder>(model, sheet);
+  for (int begin = 0; begin < sheet.rows(); begin += kRowsAtOnce) {
+    const int end = std::min(begin + kRowsAtOnce, sheet.rows());
+    for (std::size_t place = 0; place < coders.size(); ++place) {
+      const std::size_t column = column_of(model.columns[place]);
+      if (!bits_by_column.empty()) bits_by_column[column] -= symbols.bit_count();
+      std::visit([&](auto& coder) { coder.encode(symbols, *columns[column], begin, end); }, coders[place]);
+      if (!bits_by_column.empty()) bits_by_column[column] += symbols.bit_count();
+    }
+  }
+  symbols.finish(out);
+}
+
+void read_modelled_rows(Reader& in, const PageModel& model, std::size_t slots, std::vector<Column>& columns) {
+  Sheet& sheet = thread_sheet();
+  sheet.reset(model.layout());
+  SymbolReader symbols(in);
+  read_slots(symbols.plain, sheet.slots, slots);
+  const auto rows =
+      static_cast<int>(std::ranges::lower_bound(sheet.slots, columns.front().size()) - sheet.slots.begin());
+  auto& coders = make_coders<TextDecoder>(model, sheet);
+  std::size_t text_bytes = 0;
+  for (int begin = 0; begin < rows; begin += kRowsAtOnce) {
+    const int end = std::min(begin + kRowsAtOnce, sheet.rows());
+    for (auto& coder : coders) std::visit([&](auto& held) { held.decode(symbols, begin, end); }, coder);
+    if (coders.size() > 1) check_text_size(model, sheet, begin, end, text_bytes);
+  }
+  for (std::size_t place = 0; place < coders.size(); ++place) {
+    Column& column = columns[column_of(model.columns[place])];
+    std::visit([&](const auto& held) { held.store(column, rows); }, coders[place]);
+  }
+}
+
+}  // namespace kestrel::codec

@@ -1,0 +1,58 @@
+#include "codec/page_model.h"
+
+#include "codec/list_io.h"
+
+namespace kestrel::codec {
+namespace {
+
+constexpr std::uint64_t kFormatVersion = 1;
+
+}  // namespace
+
+std::size_t PageModel::heap_bytes() const {
+  std::size_t bytes = columns.capacity() * sizeof(ColumnModel);
+  for (const ColumnModel& column : columns) {
+    bytes += std::visit([](const auto& model) { return model.heap_bytes(); }, column);
+  }
+  return bytes;
+}
+
+PageModel plain_model(const std::vector<Field>& fields) {
+  PageModel model;
+  for (const Field& field : fields) model.textual.push_back(is_textual(field.type));
+  return model;
+}
+
+Bytes write_page_model(const PageModel& model) {
+  Bytes bytes;
+  Writer out(bytes);
+  out.varint(kFormatVersion);
+  write_list(out, model.columns, [&](const ColumnModel& column) {
+    std::visit([&](const auto& held) { out.varint(held.column); }, column);
+    std::visit([&](const auto& held) { write_model(out, held); }, column);
+  });
+  return bytes;
+}
+
+PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes) {
+  Reader in(bytes);
+  if (in.varint() != kFormatVersion) throw FormatError("the page model has an unknown format version");
+  PageModel model = plain_model(fields);
+  std::vector<bool> seen(fields.size());
+  std::vector<bool> earlier_texts(fields.size());
+  model.columns = read_list(in, fields.size(), [&]() -> ColumnModel {
+    const int column = read_up_to(in, model.layout().columns - 1);
+    if (seen[column]) throw FormatError("a column has two models");
+    seen[column] = true;
+    if (!model.textual[column]) return read_number_model(in, model.layout(), column);
+    TextModel text_model = read_text_model(in, model.layout(), column, earlier_texts);
+    earlier_texts[column] = true;
+    return text_model;
+  });
+  if (!in.done() || (!model.columns.empty() && model.columns.size() != fields.size())) {
+    throw FormatError("the page model does not match its fields");
+  }
+  return model;
+}
+
+}  // namespace kestrel::codec

@@ -1,0 +1,29 @@
+// What was learned about one group's columns.
+#pragma once
+
+#include <variant>
+
+#include "codec/number_model.h"
+#include "codec/text_model.h"
+#include "record/schema.h"
+
+namespace kestrel::codec {
+
+using ColumnModel = std::variant<NumberModel, TextModel>;
+
+struct PageModel {
+  [[nodiscard]] Layout layout() const { return {static_cast<int>(textual.size())}; }
+  [[nodiscard]] std::size_t heap_bytes() const;
+
+  std::vector<bool> textual;         ///< By column.
+  std::vector<ColumnModel> columns;  ///< In coding order. With none at all, pages are stored plainly.
+};
+
+/// The model of an empty sample.
+PageModel plain_model(const std::vector<Field>& fields);
+
+Bytes write_page_model(const PageModel& model);
+/// Throws FormatError.
+PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes);
+
+}  // namespace kestrel::codec

@@ -1,0 +1,97 @@
+#include "codec/page_trainer.h"
+
+#include <numeric>
+
+#include "codec/column_order.h"
+#include "codec/modelled_page.h"
+#include "codec/number_trainer.h"
+#include "codec/text_trainer.h"
+
+namespace kestrel::codec {
+namespace {
+
+// These bound the time and the memory of training, whatever the sample.
+constexpr std::size_t kMaxPages = 400;
+constexpr std::size_t kMaxCells = 1'000'000;
+constexpr std::size_t kMaxTextBytes = 8'000'000;
+constexpr std::size_t kTrialShare =
+    14;  ///< A trial learns from one in this many of the pages that those allow.
+constexpr std::size_t kMaxRelatives = 14;
+
+constexpr std::size_t kLeastColumnBytes = 16;
+
+struct Sample {
+  std::vector<SamplePage> pages;
+  std::size_t few = 0;
+};
+
+Sample scattered(const std::vector<ColumnRefs>& offered) {
+  // Steps of the golden ratio spread evenly, however few are taken.
+  std::size_t step = offered.size() * 618 / 1000;
+  while (std::gcd(step, offered.size()) > 1) ++step;
+  Sample sample;
+  std::size_t cells = 0;
+  std::size_t text_bytes = 0;
+  const auto within = [&](std::size_t share) {
+    return sample.pages.size() * share < kMaxPages && cells * share < kMaxCells &&
+           text_bytes * share < kMaxTextBytes;
+  };
+  for (std::size_t count = 0; count < offered.size() && within(1); ++count) {
+    SamplePage page{offered[count * step % offered.size()]};
+    open_sheet(page.sheet, page.columns);
+    if (page.sheet.rows() == 0) continue;
+    sample.few += within(kTrialShare) ? 1 : 0;
+    cells += page.columns.size() * page.sheet.rows();
+    for (const Column* column : page.columns) text_bytes += column->characters.size();
+    sample.pages.push_back(std::move(page));
+  }
+  sample.few = std::min(sample.few, (sample.pages.size() + 1) / 2);
+  return sample;
+}
+
+/// Of the columns before `place`, the latest and those nearest in the schema, which tend to be related.
+std::vector<int> relatives(const std::vector<int>& order, std::size_t place) {
+  std::vector<int> earlier(order.begin(), order.begin() + static_cast<std::ptrdiff_t>(place));
+  if (earlier.size() <= kMaxRelatives) return earlier;
+  std::ranges::stable_sort(earlier.begin(), earlier.end() - kMaxRelatives / 2, std::greater(),
+                           [&](int column) { return std::abs(column - order[place]); });
+  return {earlier.end() - kMaxRelatives, earlier.end()};
+}
+
+PageModel train_within(const std::vector<Field>& fields, Sample& sample, DecodeBudget budget,
+                       std::size_t bytes) {
+  PageModel model = plain_model(fields);
+  const std::vector<int> order =
+      order_columns(std::span(sample.pages).first(std::min(sample.pages.size(), 2 * sample.few)));
+  std::vector<NumberModel> trained_numbers;
+  for (std::size_t place = 0; place < order.size(); ++place) {
+    // Most columns need far less than an even share of what is left, so each may take twice that.
+    const std::size_t left = bytes - std::min(bytes, write_page_model(model).size());
+    const std::size_t allowance = 2 * left / (order.size() - place + 1);
+    const Training training{fields,   sample.pages, sample.few, budget, order[place], relatives(order, place),
+                            allowance};
+    if (model.textual[training.column]) {
+      model.columns.emplace_back(train_text(training));
+    } else {
+      model.columns.emplace_back(trained_numbers.emplace_back(train_numbers(training, trained_numbers)));
+    }
+  }
+  return model;
+}
+
+}  // namespace
+
+PageModel train_page_model(const std::vector<Field>& fields, const std::vector<ColumnRefs>& sample,
+                           DecodeBudget budget, std::size_t max_bytes) {
+  Sample chosen = fields.empty() ? Sample() : scattered(sample);
+  std::size_t aim = std::min<std::size_t>(max_bytes, 1 << 20) * 9 / 10;
+  for (int attempt = 0; attempt < 3 && !chosen.pages.empty() && aim >= kLeastColumnBytes * fields.size();
+       ++attempt) {
+    PageModel model = train_within(fields, chosen, budget, aim);
+    if (write_page_model(model).size() <= max_bytes) return model;
+    aim /= 3;
+  }
+  return plain_model(fields);
+}
+
+}  // namespace kestrel::codec

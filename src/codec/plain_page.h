@@ -1,0 +1,12 @@
+// A page coded without a model: the form of last resort, which bounds every page's size.
+#pragma once
+
+#include "record/column.h"
+
+namespace kestrel::codec {
+
+void write_plain_rows(Writer& out, const ColumnRefs& columns);
+/// Fills columns that have their length and no values yet. Throws FormatError.
+void read_plain_rows(Reader& in, std::vector<Column>& columns);
+
+}  // namespace kestrel::codec

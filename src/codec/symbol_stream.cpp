@@ -1,0 +1,46 @@
+#include "codec/symbol_stream.h"
+
+#include <cmath>
+#include <ranges>
+
+namespace kestrel::codec {
+
+// The state is written without its leading zero bytes. If words follow, it takes five to eight bytes, so
+// the total length tells how many.
+void SymbolWriter::finish(Writer& out) const {
+  std::vector<std::uint32_t> words;
+  std::uint64_t state = 0;
+  for (const Share& share : std::views::reverse(shares_)) {
+    if (state >> (64 - kProbabilityBits) >= share.size) {
+      words.push_back(static_cast<std::uint32_t>(state));
+      state >>= 32U;
+    }
+    state = state / share.size * kCertainty + state % share.size + share.start;
+  }
+  const std::size_t state_bytes = (width_of(state) + 7) / 8;
+  out.varint(state_bytes + words.size() * sizeof(std::uint32_t));
+  for (std::size_t byte = 0; byte < state_bytes; ++byte)
+    out.fixed(static_cast<std::uint8_t>(state >> 8 * byte));
+  for (const std::uint32_t word : std::views::reverse(words)) out.fixed(word);
+  out.raw(plain.bytes());
+}
+
+double SymbolWriter::bit_count() const {
+  auto bits = static_cast<double>(plain.bit_count());
+  for (const Share& share : shares_) bits += kProbabilityBits - std::log2(share.size);
+  return bits;
+}
+
+SymbolReader::SymbolReader(Reader& in) : words_(in.sized()), plain(in.rest()) {
+  const std::size_t size = words_.size();
+  const std::size_t state_bytes = size <= sizeof state_ ? size : (size - 1) % sizeof(std::uint32_t) + 5;
+  for (std::size_t byte = 0; byte < state_bytes; ++byte) state_ |= std::uint64_t{words_[byte]} << 8 * byte;
+  words_ = words_.subspan(state_bytes);
+}
+
+Symbol SymbolReader::get_escaped(const ContextTree& tree) {
+  const Symbol symbol = take(tree.fallback);
+  return symbol != kEscape ? symbol : static_cast<Symbol>(plain.bits(kSymbolBits));
+}
+
+}  // namespace kestrel::codec

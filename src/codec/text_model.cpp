@@ -1,0 +1,50 @@
+#include "codec/text_model.h"
+
+#include "codec/list_io.h"
+
+namespace kestrel::codec {
+
+std::size_t TextModel::heap_bytes() const {
+  std::size_t bytes = wholes.heap_bytes() + words.heap_bytes() + pieces.size() * sizeof(Piece);
+  for (const ContextTree& tree : trees) bytes += tree.heap_bytes();
+  return bytes;
+}
+
+void write_model(Writer& out, const TextModel& model) {
+  const TextHabits& habits = model.habits;
+  for (const bool habit : {habits.raw, habits.steps, habits.matches, habits.suffixes, habits.prefixes}) {
+    out.varint(habit ? 1 : 0);
+  }
+  out.varint(habits.follow_bytes);
+  out.varint(static_cast<unsigned>(model.check));
+  model.wholes.write(out);
+  model.words.write(out);
+  write_list(out, model.pieces, [&](const Piece& piece) {
+    out.varint(piece.column);
+    for (const unsigned number : {static_cast<unsigned>(piece.form), piece.detail, piece.scale})
+      out.varint(number);
+  });
+  for (const ContextTree& tree : model.trees) write_tree(out, tree);
+}
+
+TextModel read_text_model(Reader& in, Layout layout, int column, const std::vector<bool>& earlier_texts) {
+  const auto flag = [&] { return read_up_to(in, true); };
+  TextModel model{.column = column,
+                  .habits = {flag(), flag(), flag(), flag(), flag(), read_up_to(in, 8U)},
+                  .check = read_up_to(in, CheckRule::kGtin),
+                  .wholes = Lexicon(in, opening::kMaxWholes),
+                  .words = Lexicon(in, kAlphabetSize)};
+  model.pieces = read_list(in, part::kMaxPieces, [&] {
+    const Piece piece{read_up_to(in, layout.columns - 1), read_up_to(in, Piece::Form::kDate),
+                      read_up_to(in, Piece::kMaxDetail), read_up_to(in, Piece::kMaxDetail)};
+    if (piece.reads_text() && !earlier_texts[piece.column])
+      throw FormatError("a text is built from a later one");
+    return piece;
+  });
+  for (std::size_t role = 0; role < TextModel::kRoles; ++role) {
+    model.trees[role] = read_tree(in, layout.trait_reach(), TextModel::kChoices[role]);
+  }
+  return model;
+}
+
+}  // namespace kestrel::codec

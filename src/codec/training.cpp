@@ -1,0 +1,64 @@
+#include "codec/training.h"
+
+namespace kestrel::codec {
+namespace {
+
+// Each step down a tree costs a decoder about 2 ns, and each leaf about 300 bytes of cache.
+constexpr TreeLimits kInstantLimits = {.leaves = 24, .depth = 6, .least_gain = 0.05};
+constexpr TreeLimits kRelaxedLimits = {.leaves = 96, .depth = 12, .least_gain = 0.003};
+constexpr TreeLimits kTrialLimits = {.leaves = 6, .depth = 4, .least_gain = 0.02};
+
+std::vector<Examples> gather(const Learner& learner, std::span<SamplePage> pages) {
+  std::vector<Examples> gathered = learner.blanks;
+  for (SamplePage& page : pages) {
+    SymbolWriter out(gathered);
+    learner.encode(out, page);
+  }
+  return gathered;
+}
+
+double bits_taken(const Learner& learner, std::span<SamplePage> pages) {
+  SymbolWriter out;
+  for (SamplePage& page : pages) learner.encode(out, page);
+  return out.bit_count();
+}
+
+}  // namespace
+
+std::vector<int> Training::earlier_ones(bool textual) const {
+  std::vector<int> chosen;
+  std::ranges::copy_if(earlier, std::back_inserter(chosen),
+                       [&](int other) { return is_textual(fields[other].type) == textual; });
+  return chosen;
+}
+
+std::vector<TraitOffset> Training::traits(int local_traits) const {
+  std::vector<TraitOffset> offsets;
+  for (const int other : earlier) {
+    for (int which = 0; which < kCellTraits; ++which) offsets.push_back(layout().trait(other, which));
+  }
+  for (int which = 0; which < kCellTraits; ++which) offsets.push_back(layout().trait(column, which, 1));
+  for (const int which : {kOutcome, kChange}) offsets.push_back(layout().trait(column, which, 2));
+  for (int local = 0; local < local_traits; ++local) offsets.push_back(static_cast<TraitOffset>(local));
+  return offsets;
+}
+
+double try_out(const Training& training, const Learner& learner) {
+  for (const Examples& examples : gather(learner, training.few_pages())) learn_tree(examples, kTrialLimits);
+  return bits_taken(learner, training.other_pages());
+}
+
+void learn_fully(const Training& training, const Learner& learner) {
+  const std::vector<Examples> gathered = gather(learner, training.pages);
+  std::size_t total = 1;
+  for (const Examples& examples : gathered) total += examples.size();
+  for (const Examples& examples : gathered) {
+    TreeLimits limits = training.instant() ? kInstantLimits : kRelaxedLimits;
+    limits.bytes = training.bytes * (examples.size() + total / gathered.size()) / (2 * total);
+    learn_tree(examples, limits);
+  }
+  // What a cell tells the next depends on the choices that the new trees make.
+  for (const Examples& examples : gather(learner, training.pages)) recount_tree(examples);
+}
+
+}  // namespace kestrel::codec
