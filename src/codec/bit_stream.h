@@ -47,6 +47,15 @@ class BitWriter {
     bits(low_bits(number, count), count);
   }
 
+  /// A number up to `most`. When the width has codes to spare, some numbers take a bit less.
+  void up_to(std::uint64_t number, std::uint64_t most) {
+    if (most == 0) return;
+    const unsigned count = width_of(most) - 1;
+    const std::uint64_t half = std::uint64_t{1} << count;
+    bits(low_bits(number, count), count);
+    if (number >= half || number + half <= most) few_bits(number >> count, 1);
+  }
+
   void raw(std::string_view bytes) {
     for (std::size_t at = 0; at < bytes.size(); at += kBitsAtOnce / 8) {
       const std::size_t count = std::min<std::size_t>(kBitsAtOnce / 8, bytes.size() - at);
@@ -111,6 +120,20 @@ class BitReader {
     return number;
   }
 
+  std::uint64_t up_to(std::uint64_t most) {
+    const unsigned count = width_of(most | 1U) - 1;
+    const std::uint64_t low = bits(count);
+    return low | few_bits(low + (std::uint64_t{1} << count) <= most ? 1 : 0) << count;
+  }
+
+  /// The next few bits, with zeros past the end. skip() takes them.
+  [[nodiscard]] std::uint64_t preview(unsigned count) const { return low_bits(peek(), count); }
+
+  void skip(std::size_t count) {
+    if (count > bits_left()) throw FormatError("the data ends early");
+    position_ += count;
+  }
+
   void raw(std::span<char> out) {
     std::size_t at = 0;
     for (; at + sizeof(std::uint64_t) <= out.size(); at += kBitsAtOnce / 8) {
@@ -132,11 +155,6 @@ class BitReader {
       for (std::size_t byte = bytes_.size(); byte > at; --byte) word = word << 8U | bytes_[byte - 1];
     }
     return word >> (position_ % 8);
-  }
-
-  void skip(std::size_t count) {
-    if (count > bits_left()) throw FormatError("the data ends early");
-    position_ += count;
   }
 
   std::uint64_t few_bits(unsigned count) {

@@ -1,99 +1,231 @@
 #include "codec/change_codec.h"
 
-#include "codec/change_check.h"
+#include <utility>
+
+#include "codec/lane_reader.h"
+#include "codec/lane_writer.h"
+#include "codec/text_series.h"
 #include "record/limits.h"
 
 namespace kestrel {
 namespace {
 
-void write_plain(Writer& out, const Value& value) {
-  out.varint(value.index());
-  if (const auto* number = std::get_if<std::int64_t>(&value)) out.fixed(*number);
-  if (const auto* text = std::get_if<std::string>(&value)) out.text(*text);
+using codec::Allowance;
+using codec::BitReader;
+using codec::BitWriter;
+using codec::Series;
+
+constexpr std::uint64_t kFormatVersion = 0;
+constexpr std::uint64_t kIdLimit = kMaxPages * kSlotsPerPage;
+
+/// Records that closely follow another, as in a requoted chain, resemble it. They get a lane of their own,
+/// if there are enough of them.
+constexpr std::int64_t kCloseGap = 2;
+constexpr std::size_t kFewestForALane = 12;
+
+/// Ascending ids as the gaps between them.
+class IdGaps {
+ public:
+  void add(std::uint32_t id) { gaps.push_back(id - std::exchange(next_, std::int64_t{id} + 1)); }
+
+  /// Returns how much of an Allowance the reader will spend.
+  std::size_t write(BitWriter& out) const {
+    out.golomb(gaps.size());
+    codec::write_series(out, gaps);
+    return gaps.size();
+  }
+
+  /// Reads the gaps, and returns the ids. Throws FormatError.
+  std::vector<std::uint32_t> read(BitReader& in, Allowance& allowance) {
+    gaps = codec::read_series(in, allowance.spend(in.golomb()));
+    std::vector<std::uint32_t> ids;
+    ids.reserve(gaps.size());
+    for (const std::int64_t gap : gaps) {
+      if (static_cast<std::uint64_t>(gap) >= kIdLimit - next_) throw FormatError("an id is out of range");
+      ids.push_back(static_cast<std::uint32_t>(next_ + gap));
+      next_ += gap + 1;
+    }
+    return ids;
+  }
+
+  /// Gaps below this put a record in the second lane.
+  [[nodiscard]] std::int64_t lane_divide() const {
+    const std::size_t close = std::ranges::count_if(gaps, [](std::int64_t gap) { return gap < kCloseGap; });
+    return close >= kFewestForALane && gaps.size() - close >= kFewestForALane ? kCloseGap : 0;
+  }
+
+  Series gaps;
+
+ private:
+  std::int64_t next_ = 0;
+};
+
+std::size_t write_rebounds(BitWriter& out, const std::vector<Rebound>& rebounds) {
+  IdGaps pages;
+  for (const Rebound& rebound : rebounds) pages.add(rebound.page);
+  std::size_t cells = pages.write(out);
+  std::vector<std::string_view> bounds;
+  for (const Rebound& rebound : rebounds) {
+    out.up_to(static_cast<std::uint64_t>(rebound.kind), static_cast<std::uint64_t>(Rebound::Kind::kClosed));
+    out.bits(rebound.range.upper ? 1 : 0, 1);
+    bounds.emplace_back(rebound.range.lower);
+    bounds.emplace_back(rebound.range.upper ? std::string_view(*rebound.range.upper) : "");
+  }
+  if (!bounds.empty()) codec::write_texts(out, bounds);
+  for (const std::string_view bound : bounds) cells += bound.size() / Allowance::kTextBytesPerCell;
+  return cells;
 }
 
-Value read_plain(Reader& in) {
-  const std::size_t kind = in.bounded(2);
-  if (kind == 0) return {};
-  if (kind == 1) return in.fixed<std::int64_t>();
-  return std::string(in.text());
+void read_rebounds(BitReader& in, Allowance& allowance, std::vector<Rebound>& rebounds) {
+  rebounds.clear();
+  for (const PageNumber page : IdGaps().read(in, allowance)) {
+    rebounds.push_back(
+        {page, static_cast<Rebound::Kind>(in.up_to(static_cast<std::uint64_t>(Rebound::Kind::kClosed)))});
+    if (in.flag()) rebounds.back().range.upper.emplace();
+  }
+  if (rebounds.empty()) return;
+  const std::vector<std::string> bounds = codec::read_texts(in, 2 * rebounds.size(), allowance);
+  for (std::size_t at = 0; at < rebounds.size(); ++at) {
+    rebounds[at].range.lower = bounds[2 * at];
+    if (rebounds[at].range.upper) rebounds[at].range.upper = bounds[2 * at + 1];
+    if (rebounds[at].page >= kMaxPages ||
+        std::max(bounds[2 * at].size(), bounds[2 * at + 1].size()) > kMaxKeyBytes) {
+      throw FormatError("a page or its bounds are out of range");
+    }
+  }
 }
 
-void write_item(Writer& out, const Rebound& rebound) {
-  out.fixed(rebound.page);
-  out.varint(static_cast<std::uint64_t>(rebound.kind));
-  out.text(rebound.range.lower);
-  out.varint(rebound.range.upper ? 1 : 0);
-  if (rebound.range.upper) out.text(*rebound.range.upper);
+std::size_t write_removals(BitWriter& out, const std::vector<RecordId>& removals) {
+  IdGaps ids;
+  for (const RecordId id : removals) ids.add(id);
+  return ids.write(out);
 }
 
-void read_item(Reader& in, Rebound& rebound) {
-  rebound.page = in.fixed<PageNumber>();
-  rebound.kind = static_cast<Rebound::Kind>(in.bounded(static_cast<std::uint64_t>(Rebound::Kind::kClosed)));
-  rebound.range.lower = in.text();
-  if (in.bounded(1) == 1) rebound.range.upper = in.text();
+std::size_t write_listings(BitWriter& out, const Schema& schema, const std::vector<Listing>& listings) {
+  IdGaps ids;
+  Series lengths;
+  std::size_t cells = 0;
+  codec::LaneWriter lane(schema);
+  for (const Listing& listing : listings) {
+    ids.add(listing.id);
+    lengths.push_back(std::ssize(listing.row));
+    cells += listing.row.size();
+    lane.begin_record();
+    for (FieldIndex field = 0; const Value& value : listing.row) {
+      if (has_value(value)) lane.add(field, value, false, nullptr);
+      ++field;
+    }
+  }
+  cells += ids.write(out);
+  codec::write_series(out, lengths);
+  return cells + lane.write(out);
 }
 
-void write_item(Writer& out, RecordId id) { out.fixed(id); }
-
-void read_item(Reader& in, RecordId& id) { id = in.fixed<RecordId>(); }
-
-void write_item(Writer& out, const Listing& listing) {
-  out.fixed(listing.id);
-  out.varint(listing.row.size());
-  for (const Value& value : listing.row) write_plain(out, value);
+void check_listing(const Schema& schema, const Row& row) {
+  const auto* key = row.empty() ? nullptr : std::get_if<std::string>(&row[kKeyField]);
+  if (key == nullptr || key->size() > kMaxKeyBytes) throw FormatError("a listing has no valid key");
+  std::size_t size = 0;
+  for (const Value& value : std::span(row).subspan(1)) {
+    const auto* text = std::get_if<std::string>(&value);
+    if (has_value(value)) size += text != nullptr ? text->size() : sizeof(std::int64_t);
+  }
+  if (row.size() > schema.fields.size() || size > kMaxRecordBytes) throw FormatError("a record is too large");
 }
 
-void read_item(Reader& in, Listing& listing) {
-  listing.id = in.fixed<RecordId>();
-  for (auto left = in.bounded(kMaxFields); left > 0; --left) listing.row.push_back(read_plain(in));
+void read_listings(BitReader& in, const Schema& schema, Allowance& allowance,
+                   std::vector<Listing>& listings) {
+  listings.clear();
+  const std::vector<RecordId> ids = IdGaps().read(in, allowance);
+  const Series lengths = codec::read_series(in, ids.size());
+  codec::LaneReader lane(in, schema, ids.size(), allowance);
+  for (std::size_t at = 0; at < ids.size(); ++at) {
+    listings.push_back({ids[at], Row(allowance.spend(lengths[at]))});
+    lane.read_record([&row = listings.back().row](FieldIndex field, bool relative) -> Value& {
+      if (field >= row.size() || relative) throw FormatError("a listing is malformed");
+      return row[field];
+    });
+    check_listing(schema, listings.back().row);
+  }
 }
 
-void write_item(Writer& out, const Edit& edit) {
-  out.fixed(edit.id);
-  out.varint(edit.field);
-  write_plain(out, edit.value);
+std::size_t write_edits(BitWriter& out, const Schema& schema, const std::vector<Edit>& edits,
+                        std::span<const Value> previous) {
+  const auto starts_record = [&](std::size_t at) { return at == 0 || edits[at].id != edits[at - 1].id; };
+  IdGaps ids;
+  for (std::size_t at = 0; at < edits.size(); ++at) {
+    if (starts_record(at)) ids.add(edits[at].id);
+  }
+  std::size_t cells = ids.write(out);
+  const std::int64_t divide = ids.lane_divide();
+  std::array lanes = {codec::LaneWriter(schema), codec::LaneWriter(schema)};
+  codec::LaneWriter* lane = lanes.data();
+  for (std::size_t at = 0, record = 0; at < edits.size(); ++at) {
+    if (starts_record(at)) {
+      lane = &lanes[ids.gaps[record++] < divide ? 1 : 0];
+      lane->begin_record();
+    }
+    lane->add(edits[at].field, edits[at].value, edits[at].relative,
+              at < previous.size() ? &previous[at] : nullptr);
+  }
+  for (codec::LaneWriter& full_lane : lanes) cells += full_lane.write(out);
+  return cells;
 }
 
-void read_item(Reader& in, Edit& edit) {
-  edit.id = in.fixed<RecordId>();
-  edit.field = in.bounded<FieldIndex>();
-  edit.value = read_plain(in);
-}
-
-template <typename Item>
-void write_items(Writer& out, const std::vector<Item>& items) {
-  out.varint(items.size());
-  for (const Item& item : items) write_item(out, item);
-}
-
-template <typename Item>
-void read_items(Reader& in, std::vector<Item>& items) {
-  items.clear();
-  for (auto left = in.done() ? 0 : in.varint(); left > 0; --left) read_item(in, items.emplace_back());
+void read_edits(BitReader& in, const Schema& schema, Allowance& allowance, std::vector<Edit>& edits) {
+  IdGaps gaps;
+  const std::vector<RecordId> ids = gaps.read(in, allowance);
+  const std::int64_t divide = gaps.lane_divide();
+  const std::size_t close = std::ranges::count_if(gaps.gaps, [&](std::int64_t gap) { return gap < divide; });
+  std::array lanes = {codec::LaneReader(in, schema, ids.size() - close, allowance),
+                      codec::LaneReader(in, schema, close, allowance)};
+  edits.resize(lanes[0].cells() + lanes[1].cells());
+  Edit* edit = edits.data();
+  for (std::size_t record = 0; record < ids.size(); ++record) {
+    FieldIndex last_field = kKeyField;
+    lanes[gaps.gaps[record] < divide ? 1 : 0].read_record([&](FieldIndex field, bool relative) -> Value& {
+      if (field <= std::exchange(last_field, field))
+        throw FormatError("an edit repeats a field or changes a key");
+      edit->id = ids[record];
+      edit->field = field;
+      edit->relative = relative;
+      return edit++->value;
+    });
+  }
 }
 
 }  // namespace
 
-Bytes encode_changes(const Schema& /*schema*/, const Changes& changes, std::span<const Value> /*previous*/) {
-  Bytes bytes;
-  if (changes == Changes()) return bytes;
-  Writer out(bytes);
-  write_items(out, changes.rebounds);
-  write_items(out, changes.removals);
-  write_items(out, changes.listings);
-  write_items(out, changes.edits);
+Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<const Value> previous) {
+  if (changes == Changes()) return {};
+  BitWriter out;
+  out.golomb(kFormatVersion);
+  std::size_t cells = write_rebounds(out, changes.rebounds);
+  cells += write_removals(out, changes.removals);
+  cells += write_listings(out, schema, changes.listings);
+  cells += write_edits(out, schema, changes.edits, previous.first(0));
+  Bytes bytes(out.bytes().begin(), out.bytes().end());
+  bytes.resize(std::max(bytes.size(), Allowance::bytes_for(cells)));
   return bytes;
 }
 
 void decode_changes(const Schema& schema, ByteView bytes, Changes& changes) {
-  Reader in(bytes);
-  read_items(in, changes.rebounds);
-  read_items(in, changes.removals);
-  read_items(in, changes.listings);
-  read_items(in, changes.edits);
-  if (!in.done()) throw FormatError("bytes follow the changes");
-  check_changes(schema, changes);
+  if (bytes.empty()) {
+    changes.rebounds.clear();
+    changes.removals.clear();
+    changes.listings.clear();
+    changes.edits.clear();
+    return;
+  }
+  BitReader in(bytes);
+  if (in.golomb() != kFormatVersion) throw FormatError("the changes have an unknown format version");
+  Allowance allowance(bytes.size());
+  read_rebounds(in, allowance, changes.rebounds);
+  changes.removals = IdGaps().read(in, allowance);
+  read_listings(in, schema, allowance, changes.listings);
+  read_edits(in, schema, allowance, changes.edits);
+  while (in.bits_left() > 0) {
+    if (in.flag()) throw FormatError("bytes follow the changes");
+  }
 }
 
 }  // namespace kestrel

@@ -1,6 +1,7 @@
 // What the codecs' tests share.
 #pragma once
 
+#include <algorithm>
 #include <random>
 
 #include "record/bytes.h"

@@ -1,0 +1,141 @@
+#include "codec/lane_writer.h"
+
+#include <cmath>
+#include <utility>
+
+#include "codec/text_series.h"
+
+namespace kestrel::codec {
+namespace {
+
+constexpr std::size_t kSampledCells = 64;
+constexpr std::size_t kReferencesTried = 8;
+constexpr std::size_t kCodingsWeighed = 3;
+
+/// How much neighbours differ: a quick stand-in for the bits that a series would take.
+std::size_t roughness(const Series& numbers) {
+  std::size_t bits = 0;
+  std::int64_t before = 0;
+  for (const std::int64_t number : numbers) {
+    bits += width_of(magnitude_of(wrapping_subtract(number, std::exchange(before, number))));
+  }
+  return bits;
+}
+
+}  // namespace
+
+/// What a column sends, and what is taken from each number first.
+struct LaneWriter::Coding {
+  const Series* sent = nullptr;
+  /// 0: nothing. 1: the column's own last number. More: the latest that the column `reference` - 1 back sent.
+  std::size_t reference = 0;
+};
+
+void LaneWriter::add(FieldIndex field, const Value& value, bool relative, const Value* previous) {
+  const auto* number = std::get_if<std::int64_t>(&value);
+  const auto* text = std::get_if<std::string>(&value);
+  if (field >= schema_.fields.size() ||
+      (is_textual(schema_.fields[field].type) ? number != nullptr : text != nullptr)) {
+    throw FormatError("a value does not match its field's type");
+  }
+  const auto* old_number = std::get_if<std::int64_t>(previous);
+  CellKind kind = has_value(value) ? CellKind::kAbsolute : CellKind::kCleared;
+  if (number != nullptr && old_number != nullptr) kind = CellKind::kEither;
+  if (number != nullptr && relative) kind = CellKind::kDifference;
+
+  LaneColumn& column = columns_[field * kCellKinds + static_cast<std::size_t>(kind)];
+  column.records.push_back(records_ - 1);
+  if (text != nullptr) column.texts.emplace_back(*text);
+  if (number != nullptr) (relative ? column.differences : column.values).push_back(*number);
+  if (kind == CellKind::kEither) column.differences.push_back(wrapping_subtract(*number, *old_number));
+  cells_ += 1 + (text != nullptr ? text->size() / Allowance::kTextBytesPerCell : 0);
+}
+
+std::size_t LaneWriter::write(BitWriter& out) {
+  if (records_ == 0) return 0;
+  for (LaneColumn& column : columns_) {
+    if (!column.records.empty()) used_.push_back(&column);
+  }
+  out.golomb(used_.size(), 2);
+  std::size_t last_field = 0;
+  for (const LaneColumn* column : used_) {
+    const std::size_t index = column - columns_.data();
+    out.golomb(index / kCellKinds - std::exchange(last_field, index / kCellKinds), 1);
+    out.bits(index % kCellKinds == static_cast<std::size_t>(CellKind::kCleared) ? 1 : 0, 1);
+  }
+  write_masks(out);
+  for (std::size_t place = 0; place < used_.size(); ++place) {
+    const LaneColumn& column = *used_[place];
+    if (!column.texts.empty()) write_texts(out, column.texts);
+    if (!column.values.empty() || !column.differences.empty()) write_numbers(out, place);
+  }
+  return cells_ + records_ * (used_.size() / kColumnsPerMask);
+}
+
+void LaneWriter::write_masks(BitWriter& out) const {
+  for (std::size_t first = 0; first < used_.size() && records_ > 1; first += kColumnsPerMask) {
+    Series masks(records_);
+    for (std::size_t place = first; place < std::min(first + kColumnsPerMask, used_.size()); ++place) {
+      for (const std::uint32_t record : used_[place]->records) masks[record] |= 1 << (place - first);
+    }
+    write_series(out, masks);
+  }
+}
+
+void LaneWriter::write_numbers(BitWriter& out, std::size_t place) {
+  LaneColumn& column = *used_[place];
+  const Coding coding = choose_coding(place);
+  column.sent = coding.sent;
+  out.bits(coding.sent == &column.differences ? 1 : 0, 1);
+  out.golomb(coding.reference);
+  write_series(out, residuals(place, coding, 1));
+}
+
+LaneWriter::Coding LaneWriter::choose_coding(std::size_t place) const {
+  const LaneColumn& column = *used_[place];
+  const std::size_t stride = column.records.size() / kSampledCells + 1;
+  struct Trial {
+    Coding coding;
+    Series sample;
+    std::size_t roughness;
+  };
+  std::vector<Trial> trials;
+  for (const Series* sent : {&column.values, &column.differences}) {
+    for (std::size_t reference = 0, tried = 0;
+         !sent->empty() && reference < place + 2 && tried < kReferencesTried; ++reference) {
+      if (reference >= 2 && used_[place + 1 - reference]->sent == nullptr) continue;
+      Series sample = residuals(place, {sent, reference}, stride);
+      const std::size_t rough = roughness(sample);
+      trials.push_back({{sent, reference}, std::move(sample), rough});
+      ++tried;
+    }
+  }
+  std::ranges::stable_sort(trials, {}, &Trial::roughness);
+  std::pair<double, Coding> best = {INFINITY, {}};
+  for (std::size_t rank = 0; rank < trials.size(); ++rank) {
+    // Roughness overrates numbers that fall in a few clusters, which only unreferenced ones are apt to do.
+    if (rank >= kCodingsWeighed && trials[rank].coding.reference != 0) continue;
+    const double bits = series_bits(trials[rank].sample) + (trials[rank].coding.reference == 0 ? 0 : 3);
+    if (bits < best.first) best = {bits, trials[rank].coding};
+  }
+  return best.second;
+}
+
+Series LaneWriter::residuals(std::size_t place, const Coding& coding, std::size_t stride) const {
+  const Series& sent = *coding.sent;
+  const LaneColumn* other = coding.reference >= 2 ? used_[place + 1 - coding.reference] : nullptr;
+  Series result;
+  result.reserve(sent.size() / stride + 1);
+  std::size_t passed = 0;  // How many of the other column's cells come no later than this one.
+  for (std::size_t at = stride - 1; at < sent.size(); at += stride) {
+    std::int64_t base = coding.reference == 1 && at > 0 ? sent[at - 1] : 0;
+    if (other != nullptr) {
+      while (passed < other->records.size() && other->records[passed] <= used_[place]->records[at]) ++passed;
+      base = passed == 0 ? 0 : (*other->sent)[passed - 1];
+    }
+    result.push_back(wrapping_subtract(sent[at], base));
+  }
+  return result;
+}
+
+}  // namespace kestrel::codec

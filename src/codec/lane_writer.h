@@ -1,0 +1,43 @@
+// Gathers records' cells into columns, and codes each column in the way that suits this report.
+#pragma once
+
+#include "codec/lane.h"
+#include "record/schema.h"
+
+namespace kestrel::codec {
+
+/// The values handed in must outlive it.
+class LaneWriter {
+ public:
+  explicit LaneWriter(const Schema& schema) : schema_(schema), columns_(schema.fields.size() * kCellKinds) {}
+
+  void begin_record() { ++records_; }
+  /// `previous` may be null. Throws FormatError if the value does not fit the schema.
+  void add(FieldIndex field, const Value& value, bool relative, const Value* previous);
+
+  /// Returns how much of an Allowance the reader will spend.
+  std::size_t write(BitWriter& out);
+
+ private:
+  struct LaneColumn {
+    std::vector<std::uint32_t> records;  ///< Those that have a cell here.
+    std::vector<std::string_view> texts;
+    Series values;
+    Series differences;
+    const Series* sent = nullptr;  ///< Which of those two was chosen.
+  };
+  struct Coding;
+
+  void write_masks(BitWriter& out) const;
+  void write_numbers(BitWriter& out, std::size_t place);
+  [[nodiscard]] Coding choose_coding(std::size_t place) const;
+  [[nodiscard]] Series residuals(std::size_t place, const Coding& coding, std::size_t stride) const;
+
+  const Schema& schema_;
+  std::vector<LaneColumn> columns_;  ///< By field, then kind.
+  std::vector<LaneColumn*> used_;
+  std::uint32_t records_ = 0;
+  std::size_t cells_ = 0;
+};
+
+}  // namespace kestrel::codec

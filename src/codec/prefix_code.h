@@ -1,0 +1,40 @@
+// A Huffman code for a few symbols, which travels with the data that it codes.
+#pragma once
+
+#include <array>
+
+#include "codec/bit_stream.h"
+
+namespace kestrel::codec {
+
+class PrefixCode {
+ public:
+  static constexpr std::size_t kMaxSymbols = 64;
+
+  /// One count for each symbol, and at least one symbol.
+  explicit PrefixCode(std::span<const std::size_t> counts);
+  /// Throws FormatError.
+  PrefixCode(BitReader& in, std::size_t symbols);
+  void write_lengths(BitWriter& out) const;
+
+  void put(BitWriter& out, std::size_t symbol) const { out.bits(codes_[symbol], lengths_[symbol]); }
+
+  std::size_t get(BitReader& in) const {
+    const std::size_t symbol = symbols_by_bits_[in.preview(longest_)];
+    in.skip(lengths_[symbol]);
+    return symbol;
+  }
+
+ private:
+  static constexpr unsigned kLongestCode = 8;
+
+  void assign_codes();
+
+  std::size_t symbols_;
+  unsigned longest_ = 0;
+  std::array<std::uint8_t, kMaxSymbols> lengths_{};
+  std::array<std::uint8_t, kMaxSymbols> codes_{};
+  std::array<std::uint8_t, 1U << kLongestCode> symbols_by_bits_{};
+};
+
+}  // namespace kestrel::codec
