@@ -202,7 +202,7 @@ Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<con
   std::size_t cells = write_rebounds(out, changes.rebounds);
   cells += write_removals(out, changes.removals);
   cells += write_listings(out, schema, changes.listings);
-  cells += write_edits(out, schema, changes.edits, previous.first(0));
+  cells += write_edits(out, schema, changes.edits, previous);
   Bytes bytes(out.bytes().begin(), out.bytes().end());
   bytes.resize(std::max(bytes.size(), Allowance::bytes_for(cells)));
   return bytes;
