@@ -6,6 +6,7 @@
 #include "config/settings_table.h"
 #include "import/read_records.h"
 #include "os/file.h"
+#include "record/grouping.h"
 #include "setup/create_feed.h"
 #include "setup/settings_text.h"
 #include "store/store_builder.h"
@@ -61,11 +62,12 @@ struct Create {
   }
 
   [[nodiscard]] Store initial_store() const {
-    const Schema schema = schema_from_json(as_text(read_file(schema_file)));
-    StoreBuilder builder(schema);
-    if (records_file.empty()) return builder.finish();
+    const std::string json(as_text(read_file(schema_file)));
+    const Schema schema = schema_from_json(json);
+    if (records_file.empty()) return StoreBuilder(schema).finish();
     const ImportedFile imported = read_records(records_file, schema, import_options);
     print_notes(imported.notes);
+    StoreBuilder builder(schema_from_json(json, grouping_sample(imported.records)));
     for (std::size_t index = 0; index < imported.records.size(); ++index)
       builder.add(imported.records.row(index));
     return builder.finish();

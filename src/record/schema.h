@@ -51,8 +51,9 @@ void check_fields(const std::vector<Field>& fields);
 void check_schema(const Schema& schema);
 void check_key(std::string_view key);
 
-/// Reads a schema.json, and groups the fields that it leaves out. Throws InputError.
-Schema schema_from_json(std::string_view json);
+/// Reads a schema.json, and groups the fields that it leaves out, by `sample` too if that is given
+/// (see grouping_sample). Throws InputError.
+Schema schema_from_json(std::string_view json, std::span<const Row> sample = {});
 std::string schema_to_json(const Schema& schema);
 
 /// The binary form used on air, in the log and on disk. Reading throws FormatError.

@@ -113,6 +113,19 @@ Groups wanted_groups(const Json& listed, const Schema& schema) {
   return groups;
 }
 
+std::vector<FieldIndex> valued_fields(const Json& valuation, const Schema& schema) {
+  std::vector<FieldIndex> fields;
+  if (valuation.is_null()) return fields;
+  for (const char* role : {"price", "currency", "multiplier"}) {
+    // A lone name iterates as a list of one.
+    for (const Json& name : member(valuation, role)) {
+      const auto field = name.is_string() ? schema.find(name.get<std::string>()) : std::nullopt;
+      if (field) fields.push_back(*field);
+    }
+  }
+  return fields;
+}
+
 Json field_to_json(const Field& field) {
   Json json = {{"name", field.name}, {"type", type_name(field.type)}};
   if (field.type == FieldType::kDecimal) json["scale"] = field.scale;
@@ -125,18 +138,20 @@ Json field_to_json(const Field& field) {
 
 std::string_view type_name(FieldType type) { return kTypeNames.at(static_cast<std::size_t>(type)); }
 
-Schema schema_from_json(std::string_view json) {
+Schema schema_from_json(std::string_view json, std::span<const Row> sample) {
   const Json object = parse_object(json);
   Schema schema;
   if (const Json version = member(object, "version"); !version.is_null()) {
     schema.version = count_of(version, "the schema's version", UINT32_MAX);
   }
   schema.fields = fields_from(object);
-  schema.groups = group_fields(schema.fields, wanted_groups(member(object, "groups"), schema));
-  if (const Json valuation = member(object, "valuation"); !valuation.is_null()) {
+  const Json valuation = member(object, "valuation");
+  if (!valuation.is_null()) {
     if (!valuation.is_object()) throw InputError(R"("valuation" must be an object)");
     schema.valuation = valuation.dump();
   }
+  schema.groups = group_fields(schema.fields, wanted_groups(member(object, "groups"), schema),
+                               valued_fields(valuation, schema), sample);
   check_schema(schema);
   return schema;
 }
