@@ -1,0 +1,1 @@
+kestrel_part(codecs LINKS kestrel_codec kestrel_import kestrel_os kestrel_store kestrel_workload)

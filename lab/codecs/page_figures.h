@@ -1,0 +1,11 @@
+// What a store's pages take, in bytes and in time.
+#pragma once
+
+#include "store/store.h"
+
+namespace kestrel::lab {
+
+/// Trains on some pages, codes the others, checks that each comes back whole, and prints a table.
+void print_page_figures(const Store& store, std::size_t max_model_bytes);
+
+}  // namespace kestrel::lab
