@@ -31,10 +31,6 @@ Conduct read_conduct(const RunFolder& run) {
 }
 
 void note_troubles(const TerminalRecord& terminal, Time end, std::vector<Trouble>& troubles) {
-  for (const ReadRefused& refusal : terminal.refusals) {
-    troubles.push_back(
-        {refusal.at, fmt::format("terminal {} refused a read: {}", terminal.number, refusal.reason)});
-  }
   if (terminal.lives.empty()) return;
   const Life& life = terminal.lives.back();
   const Time last_news = life.steps.empty() ? life.on.from : life.steps.back().readable.at;

@@ -83,16 +83,21 @@ void TerminalFigures::add_recoveries(const TerminalRecord& terminal, const Life&
   }
 }
 
-// A watched portfolio is out of reach from a gap's opening until it has been read again.
+// A watched portfolio is out of reach until its first answer, and from a gap's opening until the next.
 void TerminalFigures::add_availability(const TerminalRecord& terminal, const Life& life) {
-  std::vector<Spell> outages;
+  const auto stands = [&](const Ask& ask) { return terminal.portfolios.at(ask.portfolio).shape.standing; };
+  const auto first_ask = std::ranges::find_if(terminal.asks, stands);
+  if (first_ask == terminal.asks.end()) return;
+  const auto first_answer = std::ranges::find_if(life.answers, stands, &Answered::ask);
+  std::vector<Spell> outages = {{life.on.from, first_answer == life.answers.end() ? Time::max() : first_answer->at}};
   for (const Gap& gap : life.gaps) outages.push_back(gap.open);
   for (const Answered& answer : life.answers) {
     if (is_probe(terminal, answer, true)) outages.push_back({answer.began, answer.at});
   }
   std::ranges::sort(outages, {}, &Spell::from);
   auto outage = outages.begin();
-  for (Time moment = life.on.from + kTuningIn; moment < life.on.to; moment += 47ms) {
+  const Time first = std::max(life.on.from, evidence_.run.from + first_ask->due) + kTuningIn;
+  for (Time moment = first; moment < life.on.to; moment += 47ms) {
     while (outage != outages.end() && outage->to <= moment) ++outage;
     const auto next = first_step_after(life, moment);
     ++moments_;
@@ -114,17 +119,19 @@ void TerminalFigures::add_failover(const Life& life, const FaultMade& fault) {
     const auto& last = *std::prev(sent_after);
     if (last.acknowledged < fault.at) fresh = std::max(fresh, last.version + 1);
   }
-  Histogram& times = fault.lost_all ? full_restarts_ : failovers_;
   const auto step = first_step_at(life, fresh);
-  if (step == life.steps.end()) {
-    if (life.on.to - fault.at > (fault.lost_all ? 90s : 20s)) times.add_endless();
-    return;
+  const bool recovered = step != life.steps.end();
+  if (!recovered && life.on.to - fault.at < (fault.lost_all ? 90s : 20s)) return;
+  auto& [times, caches_dropped] = by_fault_[&fault];
+  for (Histogram* spread : {&times, fault.lost_all ? &full_restarts_ : &failovers_}) {
+    recovered ? spread->add(step->readable.at - fault.at) : spread->add_endless();
   }
-  times.add(step->readable.at - fault.at);
-  if (fault.lost_all) return;
-  abandoned_in_failover_ += std::ranges::count_if(life.gaps, [&](const Gap& gap) {
+  if (!recovered) return;
+  const auto dropped = std::ranges::count_if(life.gaps, [&](const Gap& gap) {
     return !gap.repaired && gap.open.from >= fault.at && gap.open.from <= step->readable.at;
   });
+  caches_dropped += dropped;
+  if (!fault.lost_all) abandoned_in_failover_ += dropped;
 }
 
 void TerminalFigures::describe(Result& result) const {
@@ -133,6 +140,11 @@ void TerminalFigures::describe(Result& result) const {
   result["terminal_cpu_share"] = terminals_ == 0 ? 0 : processor_shares_ / static_cast<double>(terminals_);
   result["failover_s"] = failovers_.summary(1s);
   result["full_restart_s"] = full_restarts_.summary(1s);
+  result["failovers"] = Result::array();
+  for (const auto& [fault, outcome] : by_fault_) {
+    result["failovers"].push_back({{"at_s", seconds(fault->at - evidence_.run.from)}, {"fault", fault->description},
+                                   {"failover_s", outcome.first.summary(1s)}, {"caches_dropped", outcome.second}});
+  }
   result["recovery_s"] = Result::object();
   for (const auto& [kind, times] : recoveries_) result["recovery_s"][kind] = times.summary(1s);
   result["watched_fresh_share"] = moments_ == 0 ? Result() : Result(share(fresh_moments_, moments_));

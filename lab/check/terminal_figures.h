@@ -22,6 +22,7 @@ class TerminalFigures {
   Histogram ages_;
   Histogram failovers_;
   Histogram full_restarts_;
+  std::map<const FaultMade*, std::pair<Histogram, std::uint64_t>> by_fault_;  ///< With the caches dropped.
   std::map<std::string, Histogram> recoveries_;
   std::uint64_t moments_ = 0;
   std::uint64_t fresh_moments_ = 0;

@@ -28,6 +28,7 @@ void WaitFigures::add(const TerminalRecord& terminal) {
       if (answer.step == Step::kSecond) ++pins_finished_;
     }
   }
+  for (const ReadRefused& refusal : terminal.refusals) ++refusals_[refusal.reason];
   pins_aborted_ += terminal.pins_aborted;
 
   std::set<std::pair<Time, std::uint32_t>> asked_in_life;
@@ -81,6 +82,7 @@ void WaitFigures::describe(Result& result) const {
   result["answer_age_s"] = ages_.summary(kUnit);
   result["aborted_share"] = share(pins_aborted_, pins_aborted_ + pins_finished_);
   result["terminals"]["reads_cut_short_by_restarts"] = interrupted_;
+  result["terminals"]["reads_refused_at_first"] = refusals_;
 }
 
 }  // namespace kestrel::lab

@@ -23,6 +23,7 @@ class WaitFigures {
 
   const Evidence& evidence_;
   std::map<std::string, Histogram> waits_;
+  std::map<std::string, std::uint64_t> refusals_;
   Histogram ages_;
   std::uint64_t pins_aborted_ = 0;
   std::uint64_t pins_finished_ = 0;

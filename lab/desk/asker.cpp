@@ -1,6 +1,7 @@
 #include "lab/desk/asker.h"
 
 #include <set>
+#include <thread>
 
 namespace kestrel::lab {
 namespace {
@@ -32,18 +33,18 @@ std::shared_ptr<const Holding> Asker::hold(Portfolio portfolio) const {
   return holding;
 }
 
+// A terminal refuses a read while its other reads fill the cache, so that one is asked again.
 void Asker::ask(const Holding& holding, const Ask& ask, Time deadline) const {
-  try {
-    const Wait wait(deadline - now());
-    if (ask.purpose == Purpose::kPinned) {
-      read_pinned(holding, ask, wait);
-    } else {
-      read_current(holding, ask, wait);
+  for (bool first = true; now() < deadline; first = false) {
+    try {
+      const Wait wait(deadline - now());
+      return ask.purpose == Purpose::kPinned ? read_pinned(holding, ask, wait) : read_current(holding, ask, wait);
+    } catch (const Refused& refusal) {
+      if (first) log_.write(ReadRefused{now(), refusal.what()});
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+    } catch (const TerminalError&) {
+      return;  // The checker sees a read without an answer.
     }
-  } catch (const Refused& refusal) {
-    log_.write(ReadRefused{now(), refusal.what()});
-  } catch (const TerminalError&) {
-    return;  // The checker sees a read without an answer.
   }
 }
 

@@ -20,7 +20,7 @@ class Asker {
       : terminal_(terminal), layout_(layout), log_(log) {}
 
   [[nodiscard]] std::shared_ptr<const Holding> hold(Portfolio portfolio) const;
-  /// Returns once the read has been answered, refused or cancelled, or at the deadline.
+  /// Returns once the read has been answered or cancelled, or at the deadline.
   void ask(const Holding& holding, const Ask& ask, Time deadline) const;
 
  private:
