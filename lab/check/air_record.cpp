@@ -55,20 +55,26 @@ void AirRecord::add_report(const ReportAired& report, const BlockAired& carrier,
   }
   parts[report.part].bytes = report.bytes;
   parts[report.part].blocks.push_back(carrier.block);
-  if (newest_.empty() || report.version > newest_.back().first)
-    newest_.emplace_back(report.version, carrier.at);
+  if (newest_.empty() || report.version > newest_.back().version) { newest_.push_back({report.version, carrier.at, report.stamp}); }
 }
 
 Time AirRecord::aired(std::uint64_t version) const { return receivable(version, {}); }
 
 Time AirRecord::first_seen(std::uint64_t version) const {
-  const auto found = std::ranges::lower_bound(newest_, version, {}, &std::pair<std::uint64_t, Time>::first);
-  return found == newest_.end() ? Time::max() : found->second;
+  const auto found = std::ranges::lower_bound(newest_, version, {}, &Sighting::version);
+  return found == newest_.end() ? Time::max() : found->at;
 }
 
-std::uint64_t AirRecord::newest_at(Time time) const {
-  const auto later = std::ranges::upper_bound(newest_, time, {}, &std::pair<std::uint64_t, Time>::second);
-  return later == newest_.begin() ? 0 : std::prev(later)->first;
+// Stamps are placed on the bench's clock by the least time that any took to air. Without a stamp, a version
+// counts as old. The margin covers a commit that was under way.
+std::uint64_t AirRecord::first_made_after(Time time) const {
+  constexpr Duration kMargin = std::chrono::milliseconds(50);
+  Duration offset = Duration::max();
+  for (const Sighting& sighting : newest_) {
+    if (sighting.at < time) offset = std::min(offset, sighting.at - sighting.stamp);
+    if (sighting.at >= time && sighting.stamp - time > kMargin - offset) return sighting.version;
+  }
+  return UINT64_MAX;
 }
 
 Losses AirRecord::losses(const std::vector<Digest>& dropped) const {

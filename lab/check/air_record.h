@@ -23,8 +23,8 @@ class AirRecord {
   [[nodiscard]] Time aired(std::uint64_t version) const;
   /// When any of it, or of a later one, first aired. It had been committed by then. Or Time::max().
   [[nodiscard]] Time first_seen(std::uint64_t version) const;
-  /// The highest version of which anything had aired by then.
-  [[nodiscard]] std::uint64_t newest_at(Time time) const;
+  /// The first version that neither aired before `time` nor, by its stamp, was waiting to.
+  [[nodiscard]] std::uint64_t first_made_after(Time time) const;
 
   /// `dropped` holds a packet once for each time that it was dropped.
   [[nodiscard]] Losses losses(const std::vector<Digest>& dropped) const;
@@ -46,6 +46,11 @@ class AirRecord {
     std::uint32_t block = 0;
     std::uint32_t airings = 0;
   };
+  struct Sighting {
+    std::uint64_t version = 0;
+    Time at;
+    Time stamp;
+  };
   struct Part {
     Digest bytes = 0;
     std::vector<std::uint32_t> blocks;
@@ -59,7 +64,7 @@ class AirRecord {
   std::vector<Block> blocks_;
   absl::flat_hash_map<Digest, Packet> packets_;
   std::map<std::uint64_t, std::vector<Part>> reports_;
-  std::vector<std::pair<std::uint64_t, Time>> newest_;  ///< Each version that was the highest so far.
+  std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
   std::uint32_t epoch_ = 0;
   std::uint64_t takeovers_ = 0;
   Duration cycle_{};

@@ -106,20 +106,12 @@ void TerminalFigures::add_availability(const TerminalRecord& terminal, const Lif
   }
 }
 
-// Only terminals that were current when the fault came are timed. A new version is one that had not aired,
-// and was not in the old broadcaster's queue either.
+// Only terminals that were current when the fault came are timed.
 void TerminalFigures::add_failover(const Life& life, const FaultMade& fault) {
   if (!fault.lost_broadcaster && !fault.lost_all) return;
   const auto next = first_step_after(life, fault.at);
   if (next == life.steps.begin() || fault.at - std::prev(next)->readable.at > 500ms) return;
-  const auto& receipts = evidence_.publishing.receipts();
-  const auto sent_after = std::ranges::lower_bound(receipts, fault.at, {}, &PublishingRecord::Receipt::sent);
-  std::uint64_t fresh = evidence_.air.newest_at(fault.at + 100ms) + 2;
-  if (sent_after != receipts.begin()) {
-    const auto& last = *std::prev(sent_after);
-    if (last.acknowledged < fault.at) fresh = std::max(fresh, last.version + 1);
-  }
-  const auto step = first_step_at(life, fresh);
+  const auto step = first_step_at(life, evidence_.air.first_made_after(fault.at));
   const bool recovered = step != life.steps.end();
   if (!recovered && life.on.to - fault.at < (fault.lost_all ? 90s : 20s)) return;
   auto& [times, caches_dropped] = by_fault_[&fault];

@@ -1,9 +1,12 @@
 // kestrel-lab-desk: one terminal of a run. SIGINT closes it in good order. SIGTERM ends it at once.
+#include <malloc.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <iostream>
 
 #include "lab/desk/desk.h"
+#include "os/resident_memory.h"
 
 namespace kestrel::lab {
 namespace {
@@ -30,6 +33,9 @@ void run_desk(const DeskSettings& settings, bool restarted) {
     if (await_signal(signals, power_on - time) != 0) return;
   }
 
+  // As the product's own terminal commands do.
+  mallopt(M_ARENA_MAX, 2);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
+  release_startup_pages();
   Desk desk(settings, power_on);
   for (int signal = 0; signal != SIGINT;) {
     signal = await_signal(signals, std::chrono::seconds(1));

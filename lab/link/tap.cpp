@@ -69,6 +69,17 @@ std::string rebuild(std::map<std::size_t, std::string>& shards) {
   return block;
 }
 
+ReportAired read_report(Cursor body) {
+  ReportAired report{body.varint(), body.count(), body.count()};
+  const std::string_view bytes = body.sized();
+  report.bytes = digest_text(bytes);
+  if (report.part > 0) return report;
+  Cursor commit(bytes);
+  commit.varint();
+  report.stamp = Time(Duration(commit.little_endian(8)));
+  return report;
+}
+
 std::string read_page(Cursor body, std::vector<Event>& events) {
   body.varint();
   PageAired page{.page = body.count(), .group = static_cast<std::uint32_t>(body.little_endian(1))};
@@ -100,7 +111,7 @@ std::string read_frame(std::uint64_t kind, Cursor body, std::vector<Event>& even
   enum : std::uint8_t { kReport = 1, kPage, kRows, kModel, kWindow, kHistory, kBeacon };
   switch (kind) {
     case kReport:
-      events.emplace_back(ReportAired{body.varint(), body.count(), body.count(), digest_text(body.sized())});
+      events.emplace_back(read_report(body));
       return "reports";
     case kPage:
       return read_page(body, events);

@@ -174,6 +174,7 @@ struct ReportAired {
   std::uint32_t part = 0;
   std::uint32_t parts = 1;
   Digest bytes = 0;
+  Time stamp;  ///< The feed's own time for the version. Only in the first part.
 };
 struct PageAired {
   std::uint32_t page = 0;
