@@ -8,6 +8,7 @@
 #include <map>
 
 #include "cli/subcommand.h"
+#include "log/rpc_process.h"
 
 namespace kestrel {
 namespace {
@@ -48,6 +49,7 @@ int main(int count, char** arguments) {
   // A closed socket or a file past its size limit is an error to report, not a reason to die.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
+  kestrel::prepare_process_for_rpc();
   try {
     return kestrel::run(count, arguments);
   } catch (const std::exception& error) {
