@@ -15,7 +15,8 @@ struct StatusServer::Parts {
   std::future<bool> serving;
 };
 
-StatusServer::StatusServer(const HostPort& address, Sources sources) : parts_(std::make_unique<Parts>()) {
+StatusServer::StatusServer(const HostPort& address, const Sources& sources)
+    : parts_(std::make_unique<Parts>()) {
   using httplib::Request;
   using httplib::Response;
   httplib::Server& http = parts_->http;

@@ -16,7 +16,7 @@ class StatusServer {
   };
 
   /// Throws InputError if the address is taken.
-  StatusServer(const HostPort& address, Sources sources);
+  StatusServer(const HostPort& address, const Sources& sources);
   ~StatusServer();
 
  private:
