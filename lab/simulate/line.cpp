@@ -17,7 +17,8 @@ Weather Weather::draw(Dice& dice) {
 void AirLine::carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight) {
   for (const Bytes& datagram : air) {
     if (loses(now)) continue;
-    const Duration late = dice_.chance(weather_.reordered) ? dice_.span(1ms, 500ms) : 0ms;
+    const Duration late =
+        (dice_.chance(weather_.reordered) ? dice_.span(1ms, 500ms) : 0ms) + (now < lag_end_ ? lag_ : 0ms);
     in_flight.emplace(now + delay_ + late, maltreated(datagram));
     if (dice_.chance(weather_.duplicated)) in_flight.emplace(now + delay_ + dice_.span(1ms, 15s), datagram);
   }
@@ -28,9 +29,14 @@ void AirLine::fade(Time until, double loss) {
   fade_loss_ = loss;
 }
 
+void AirLine::lag(Time until, Duration extra) {
+  lag_end_ = until;
+  lag_ = extra;
+}
+
 void AirLine::clear_up(double loss) {
   weather_ = {.loss = loss};
-  burst_end_ = fade_end_ = {};
+  burst_end_ = fade_end_ = lag_end_ = {};
 }
 
 bool AirLine::loses(Time now) {

@@ -30,6 +30,8 @@ class AirLine {
   void carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight);
 
   void fade(Time until, double loss);
+  /// As behind a relay that buffers.
+  void lag(Time until, Duration extra);
   void clear_up(double loss);
 
  private:
@@ -43,6 +45,8 @@ class AirLine {
   Time burst_end_{};
   Time fade_end_{};
   double fade_loss_ = 0;
+  Time lag_end_{};
+  Duration lag_{};
 };
 
 }  // namespace kestrel::lab::simulate

@@ -3,6 +3,8 @@
 namespace kestrel::lab::simulate {
 namespace {
 
+constexpr Duration kRecentAir = 4s;
+
 DeskClocks draw_clocks(Dice& dice) {
   return {.drift = dice.pick({0.0, 1e-4, -1e-4}), .wall_error = dice.up_to(3s) - 1500ms};
 }
@@ -48,6 +50,8 @@ void Site::step(const std::vector<Bytes>& air, Time now) {
 }
 
 void Site::keep_for_replay(const std::vector<Bytes>& air, Time now) {
+  for (const Bytes& datagram : air) recent_air_.emplace_back(now, datagram);
+  while (!recent_air_.empty() && now - recent_air_.front().first > kRecentAir) recent_air_.pop_front();
   if (now >= taping_until_) return;
   for (const Bytes& datagram : air) in_flight_.emplace(now + replay_delay_, datagram);
 }
@@ -61,7 +65,7 @@ void Site::stir(const Schema& schema, Time now, Duration step, const Narrator& t
 void Site::start_mishap(Time now, const Narrator& tell) {
   const Duration length = dice_.span(100ms, 25s);
   const std::string lasting = fmt::format("{:.2f} s", seconds(length));
-  const std::size_t draw = dice_.below(10);
+  const std::size_t draw = dice_.below(12);
   if (draw < 4) {
     const double loss = dice_.pick({1.0, 1.0, 0.5, 0.2});
     lines_[dice_.below(lines_.size())].fade(now + length, loss);
@@ -79,8 +83,21 @@ void Site::start_mishap(Time now, const Narrator& tell) {
   } else if (draw == 7) {
     desk_.save_cache();
     tell("caches saved", "");
+  } else if (draw == 8) {
+    const Duration extra = dice_.span(2s, 30s);
+    fall_behind(extra, now);
+    tell("lagging lines", fmt::format("{:.2f} s late", seconds(extra)));
   } else {
     switch_off(now + length / 2, tell);
+  }
+}
+
+void Site::fall_behind(Duration extra, Time now) {
+  for (AirLine& line : lines_) line.lag(now + 2 * extra + 3s, extra);
+  in_flight_.clear();
+  for (const auto& [sent, datagram] : recent_air_) {
+    const Time arrival = sent + desk_.settings().link_delay + extra;
+    if (arrival > now) in_flight_.emplace(arrival, datagram);
   }
 }
 
@@ -103,6 +120,8 @@ void Site::restart(Time now) {
   tally_["gaps abandoned"] += last.gaps_abandoned;
   tally_["pages revalidated"] += last.pages_revalidated;
   desk_.restart_within_bound(*std::exchange(restart_with_, std::nullopt), now);
+  // It then hears again versions older than some that it has already returned.
+  if (!healed_ && dice_.chance(0.4)) fall_behind(dice_.span(1s, kRecentAir), now);
 }
 
 void Site::heal(double loss, Time now) {

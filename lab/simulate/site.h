@@ -28,6 +28,7 @@ class Site {
   void start_mishap(Time now, const Narrator& tell);
   void switch_off(Time until, const Narrator& tell);
   void restart(Time now);
+  void fall_behind(Duration extra, Time now);
   void keep_for_replay(const std::vector<Bytes>& air, Time now);
 
   Dice dice_;
@@ -42,6 +43,7 @@ class Site {
   Time paused_until_{};
   std::optional<Disk> restart_with_;
   Time next_turn_{};
+  std::deque<std::pair<Time, Bytes>> recent_air_;
   Time taping_until_{};
   Duration replay_delay_{};
   bool healed_ = false;
