@@ -81,7 +81,7 @@ function direction(position) {
 function fillRow(row, position) {
   const multiplier = position.multiplier && position.multiplier !== "1" ? ` × ${grouped(position.multiplier)}` : "";
   const texts = [
-    position.key && position.key !== position.symbol ? `${position.symbol} → ${position.key}` : position.symbol,
+    position.key && position.key !== position.symbol ? `${position.symbol ?? ""} → ${position.key}` : position.symbol ?? "",
     position.cash ? "Cash" : position.matched_name ?? "",
     position.name ?? "",
     grouped(position.quantity) + multiplier,

@@ -12,13 +12,12 @@ using Json = nlohmann::ordered_json;
 std::string one_line(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 double milliseconds(Duration span) {
-  return static_cast<double>(span.count() / 1000) / 1000;
-}  // NOLINT(bugprone-integer-division)
+  return std::chrono::duration<double, std::milli>(std::chrono::floor<std::chrono::microseconds>(span))
+      .count();
+}
 
 Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
-Json or_null(const std::optional<Amount>& amount, unsigned least_places = 0) {
-  return amount ? Json(amount->text(least_places)) : Json();
-}
+Json or_null(const std::optional<Amount>& amount) { return amount ? Json(amount->text()) : Json(); }
 
 Json stamped(const Stamp& stamp) {
   return {{"state", "live"},
@@ -40,21 +39,69 @@ Json describe(const std::vector<FieldInfo>& fields) {
   return list;
 }
 
-Json describe(const Position& position) {
+// Records and positions are written straight into the text. As a tree they cost more than reading them.
+
+void write_string(std::string& out, std::string_view text) {
+  const auto plain = [](unsigned char byte) {
+    return byte >= 0x20 && byte < 0x80 && byte != '"' && byte != '\\';
+  };
+  if (std::ranges::all_of(text, plain)) {
+    out.append(1, '"').append(text).append(1, '"');
+  } else {
+    out += one_line(text);
+  }
+}
+
+void write_record(std::string& out, const Record& record, const std::vector<std::string>& labels) {
+  out += R"({"key":)";
+  write_string(out, record.key);
+  out += record.present ? R"(,"values":{)" : R"(,"values":null)";
+  for (std::size_t column = 0; column < record.cells.size(); ++column) {
+    out += labels[column];
+    if (std::holds_alternative<std::monostate>(record.cells[column])) {
+      out += "null";
+    } else {
+      write_string(out, to_text(record.cells[column]));
+    }
+  }
+  out += record.present ? "}}" : "}";
+}
+
+void write_position(std::string& out, const Position& position) {
+  const auto member = [&](std::string_view name, std::string_view text) {
+    out.append(",\"").append(name).append(text.empty() ? "\":null" : "\":");
+    if (!text.empty()) write_string(out, text);
+  };
   const Holding& holding = *position.holding;
-  return {{"line", holding.line},
-          {"symbol", holding.symbol},
-          {"key", holding.kind == Holding::Kind::kInstrument ? Json(holding.key) : Json()},
-          {"cash", holding.kind == Holding::Kind::kCash},
-          {"name", or_null(holding.name)},
-          {"matched_name", or_null(position.matched_name)},
-          {"quantity", holding.quantity.text()},
-          {"price", or_null(position.price, 2)},
-          {"price_field", or_null(position.price_field)},
-          {"multiplier", or_null(position.multiplier)},
-          {"currency", or_null(position.currency)},
-          {"value", or_null(position.value, 2)},
-          {"problem", or_null(position.problem)}};
+  out.append(R"({"line":)").append(std::to_string(holding.line));
+  out.append(holding.kind == Holding::Kind::kCash ? R"(,"cash":true)" : R"(,"cash":false)");
+  member("symbol", holding.symbol);
+  member("key", holding.kind == Holding::Kind::kInstrument ? holding.key : "");
+  member("name", holding.name);
+  member("matched_name", position.matched_name);
+  member("quantity", holding.quantity.text());
+  member("price", position.price ? position.price->text(2) : "");
+  member("price_field", position.price_field);
+  member("multiplier", position.multiplier ? position.multiplier->text() : "");
+  member("currency", position.currency);
+  member("value", position.value ? position.value->text(2) : "");
+  member("problem", position.problem);
+  out += '}';
+}
+
+/// The object, with one more member that lists the items.
+template <class Item, class Write>
+std::string with_list(const Json& object, std::string_view name, const std::vector<Item>& items,
+                      const Write& write) {
+  std::string out = one_line(object);
+  out.back() = ',';
+  out.append("\"").append(name).append("\":[");
+  for (const Item& item : items) {
+    if (&item != items.data()) out += ',';
+    write(out, item);
+  }
+  out += "]}";
+  return out;
 }
 
 }  // namespace
@@ -62,17 +109,12 @@ Json describe(const Position& position) {
 std::string to_json(const Answer& answer) {
   Json json = stamped(answer.stamp);
   json["fields"] = describe(answer.fields);
-  Json& records = json["records"] = Json::array();
-  for (const Record& record : answer.records) {
-    Json values = record.present ? Json::object() : Json();
-    for (std::size_t column = 0; column < record.cells.size(); ++column) {
-      const Cell& cell = record.cells[column];
-      values[answer.fields[column].name] =
-          std::holds_alternative<std::monostate>(cell) ? Json() : Json(to_text(cell));
-    }
-    records.push_back({{"key", record.key}, {"values", std::move(values)}});
-  }
-  return one_line(json);
+  std::vector<std::string> labels;
+  labels.reserve(answer.fields.size());
+  for (const FieldInfo& field : answer.fields)
+    labels.push_back((labels.empty() ? "" : ",") + one_line(field.name) + ":");
+  return with_list(json, "records", answer.records,
+                   [&](std::string& out, const Record& record) { write_record(out, record, labels); });
 }
 
 std::string to_json(const Progress& progress) {
@@ -91,7 +133,7 @@ std::string to_json(const Valuation& valuation, const Portfolio& portfolio) {
   json["partial"] = valuation.unvalued > 0;
   json["unvalued"] = valuation.unvalued;
   json["skipped_lines"] = portfolio.skipped_lines;
-  for (const char* list : {"totals", "conversions", "positions"}) json[list] = Json::array();
+  for (const char* list : {"totals", "conversions"}) json[list] = Json::array();
   for (const Total& total : valuation.totals) {
     json["totals"].push_back({{"currency", or_null(total.currency)},
                               {"value", total.value.text(2)},
@@ -101,9 +143,7 @@ std::string to_json(const Valuation& valuation, const Portfolio& portfolio) {
     json["conversions"].push_back(
         {{"from", or_null(conversion.from)}, {"to", conversion.to}, {"rate", or_null(conversion.rate)}});
   }
-  Json& positions = json["positions"];
-  for (const Position& position : valuation.positions) positions.push_back(describe(position));
-  return one_line(json);
+  return with_list(json, "positions", valuation.positions, write_position);
 }
 
 std::string to_json(const FeedInfo& feed) {
