@@ -92,18 +92,20 @@ def test_other_origins_are_refused(daemon, headers):
     assert daemon.call("/v1/read", {"keys": ["K0001"]}, headers)[0] == 403
 
 
-def test_a_refused_body_is_not_taken_for_a_request(daemon):
+@pytest.mark.parametrize(
+    "path, status", [(b"/v1/read", 403), (b"/" + b"x" * 9000, 414)], ids=["origin", "long"]
+)
+def test_a_refused_body_is_not_taken_for_a_request(daemon, path, status):
     inner = b"GET /v1/status HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
-    head = b"POST /v1/read HTTP/1.1\r\nHost: localhost\r\nOrigin: null\r\nContent-Length: %d\r\n\r\n" % len(
-        inner
-    )
+    head = b"POST %s HTTP/1.1\r\nHost: localhost\r\nOrigin: null\r\n" % path
+    head += b"Content-Length: %d\r\n\r\n" % len(inner)
     with socket.create_connection(("127.0.0.1", daemon.port)) as connection:
         connection.sendall(head)
         replies = connection.recv(65536)
         with contextlib.suppress(ConnectionError):
             connection.sendall(inner)
             replies += connection.makefile("rb").read()
-    assert replies.startswith(b"HTTP/1.1 403") and replies.count(b"HTTP/1.1") == 1
+    assert replies.startswith(b"HTTP/1.1 %d" % status) and replies.count(b"HTTP/1.1") == 1
 
 
 def test_too_many_watches_are_refused_and_closed_ones_make_room(daemon):

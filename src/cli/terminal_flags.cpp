@@ -117,10 +117,12 @@ int AnswerFlags::once(const std::function<std::pair<std::string, int>(const Wait
 }
 
 int AnswerFlags::until_stopped(const std::function<std::optional<std::string>(const Wait&)>& update) const {
+  std::string shown;
   while (!stop_requested()) {
-    const std::optional<std::string> text = update(Wait(kGlance));
-    if (!text) continue;
-    print(fills_screen() ? as_screen(*text) : *text);
+    std::optional<std::string> text = update(Wait(kGlance));
+    if (!text || *text == shown) continue;
+    shown = std::move(*text);
+    print(fills_screen() ? as_screen(shown) : shown);
     const Instant due = local_now() + from_seconds(interval_seconds);
     while (!stop_requested() && local_now() < due) sleep_until(std::min(due, local_now() + kGlance));
   }

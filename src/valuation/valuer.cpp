@@ -31,10 +31,10 @@ Valuation Valuer::value(const Wait& wait) {
       if (std::optional<Valuation> valuation = complete(answer)) return std::move(*valuation);
     }
   };
-  // The numbers are read last, so that they do not age while the names come by.
+  // The numbers must not age while the names come by, and a mark must not be missed for them.
   if (!snapshot_) collect_names(wait);
   Valuation valuation = read();
-  if (snapshot_) collect_names(wait);
+  collect_names(Wait(std::chrono::seconds(0)));
   add_names(valuation);
   return valuation;
 }

@@ -26,7 +26,7 @@ class Valuer {
 
   [[nodiscard]] const Portfolio& portfolio() const { return portfolio_; }
 
-  /// Waits for the names too, but goes without them at the deadline.
+  /// Waits for the names too, but goes without them at the deadline or a pinned time.
   Valuation value(const Wait& wait);
   /// As Watch::next. Numbers never wait for names.
   std::optional<ValuationUpdate> next(const Wait& wait);
