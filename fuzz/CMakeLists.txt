@@ -1,5 +1,5 @@
 # Each *_fuzzer.cpp is one libFuzzer program in a sanitized Clang build. Other builds only compile them.
-set(KESTREL_FUZZ_RUNS 3000 CACHE STRING "How many inputs each fuzzer tries under ctest")
+set(KESTREL_FUZZ_RUNS 20000 CACHE STRING "How many inputs each fuzzer tries under ctest")
 add_custom_target(fuzzers)
 add_library(kestrel_fuzz OBJECT fuzz_target.cpp sample_feed.cpp)
 target_include_directories(kestrel_fuzz PUBLIC ${PROJECT_SOURCE_DIR})

@@ -93,7 +93,9 @@ def show(folder: Path, scale: float) -> None:
         while not run(KESTREL, "status", "--config", feed / "s1" / "server.toml", check=False):
             pause_unless_ended(started, log)
         for number in (1, 2):
-            started.append(start(KESTREL, "terminal", *terminal(number), "--listen", f"127.0.0.1:780{number}"))
+            started.append(
+                start(KESTREL, "terminal", *terminal(number), "--listen", f"127.0.0.1:780{number}")
+            )
         player = start(LAB, "play", market, "--to", SERVERS)
         started.append(start(KESTREL, "value", portfolio, "--watch", *terminal(3), on_screen=True))
         while player.poll() != 0:

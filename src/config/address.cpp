@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "record/basics.h"
@@ -20,10 +21,22 @@ HostPort HostPort::parse(std::string_view text) {
   throw InputError(fmt::format("wanted host:port with a port from 1 to 65535, found \"{}\"", text));
 }
 
+bool is_plain_host(std::string_view host) {
+  const auto allowed = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '.';
+  };
+  return !host.empty() && host != "0.0.0.0" && std::ranges::all_of(host, allowed);
+}
+
 bool is_loopback(std::string_view host) {
   in_addr address{};
   if (inet_pton(AF_INET, std::string(host).c_str(), &address) != 1) return host == "localhost";
   return ntohl(address.s_addr) >> 24U == IN_LOOPBACKNET;
+}
+
+bool is_multicast(std::string_view host) {
+  in_addr address{};
+  return inet_pton(AF_INET, std::string(host).c_str(), &address) == 1 && IN_MULTICAST(ntohl(address.s_addr));
 }
 
 }  // namespace kestrel

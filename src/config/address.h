@@ -17,7 +17,10 @@ struct HostPort {
   bool operator==(const HostPort&) const = default;
 };
 
+/// Whether it could be one machine's IPv4 address or name.
+bool is_plain_host(std::string_view host);
 bool is_loopback(std::string_view host);
+bool is_multicast(std::string_view host);
 
 /// One source of the air.
 struct Line {

@@ -30,9 +30,7 @@ std::string read_name(const SettingsTable& table, std::string_view key, std::set
 
 std::string read_host(const SettingsTable& table) {
   std::string host = table.text("host");
-  const bool plain = std::ranges::all_of(
-      host, [](unsigned char letter) { return std::isalnum(letter) != 0 || letter == '-' || letter == '.'; });
-  if (!plain || host.empty() || host == "0.0.0.0") {
+  if (!is_plain_host(host)) {
     table.refuse("host",
                  fmt::format("wanted this server's own IPv4 address or host name, found \"{}\"", host));
   }
@@ -95,6 +93,10 @@ AirConfig read_air(const SettingsTable& table) {
   AirConfig air;
   air.settings = read_air_settings(table);
   if (table.has("group")) air.multicast = Line{table.address("group"), table.text("interface", "lo")};
+  if (air.multicast && !is_multicast(air.multicast->address.host)) {
+    table.refuse("group", fmt::format("wanted a multicast address, found {}. Unicast goes in `destinations`",
+                                      air.multicast->address.host));
+  }
   air.ttl = static_cast<int>(table.integer("ttl", 0, 255, air.ttl));
   air.destinations = table.addresses("destinations");
   air.link_delay = read_link_delay(table);

@@ -8,6 +8,7 @@
 #include <memory>
 #include <stdexcept>
 
+#include "config/address.h"
 #include "record/bytes.h"
 
 namespace kestrel {
@@ -99,6 +100,7 @@ CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host
   const auto key =
       own(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
   check(X509_check_private_key(issuer.get(), key.get()) == 1);
+  if (!is_plain_host(host)) throw InputError("a host is an IPv4 address or a name, without a port");
   in_addr address{};
   const bool numeric = inet_pton(AF_INET, host.c_str(), &address) == 1;
   return Application(host).sign(issuer.get(), key.get(),

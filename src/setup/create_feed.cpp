@@ -9,7 +9,6 @@
 #include "os/file.h"
 #include "record/text.h"
 #include "server_config/key_files.h"
-#include "setup/certificates.h"
 #include "setup/settings_text.h"
 
 namespace kestrel {
@@ -66,24 +65,17 @@ class FeedWriter {
       config.popularity_file = "popularity.csv";
       write_file(bundle / *config.popularity_file, read_file(*feed_.popularity_file));
     }
-    if (authority_) config.tls = write_certificates(bundle, *authority_, server.host);
+    if (authority_) {
+      const TlsFiles files = write_certificates(bundle / "tls", *authority_, server.host);
+      config.tls = {relative(files.authority, bundle), relative(files.certificate, bundle),
+                    relative(files.key, bundle)};
+    }
     write_file(bundle / kServerFile, as_bytes(server_heading_text(config) + feed_.settings_text),
                kPrivateFile);
 
     config = load_server_config(bundle / kServerFile);
     write_file(config.signing_key_file, as_bytes(signing_key_text(signing_key_)), kPrivateFile);
     start_lineage(config, {root_.feed, kFirstLineage, {}, feed_.store});
-  }
-
-  static TlsFiles write_certificates(const fs::path& bundle, const CertifiedKey& authority,
-                                     const std::string& host) {
-    TlsFiles files{"tls/authority.pem", "tls/server.pem", "tls/server.key"};
-    const CertifiedKey own = certify_host(authority, host);
-    make_folder(bundle / "tls");
-    write_file(bundle / files.authority, as_bytes(authority.certificate));
-    write_file(bundle / files.certificate, as_bytes(own.certificate));
-    write_file(bundle / files.key, as_bytes(own.key), kPrivateFile);
-    return files;
   }
 
   fs::path folder_;
@@ -95,10 +87,19 @@ class FeedWriter {
 
 }  // namespace
 
+TlsFiles write_certificates(const fs::path& folder, const CertifiedKey& authority, const std::string& host) {
+  TlsFiles files{folder / "authority.pem", folder / "server.pem", folder / "server.key"};
+  const CertifiedKey own = certify_host(authority, host);
+  make_folder(folder);
+  write_file(files.authority, as_bytes(authority.certificate));
+  write_file(files.certificate, as_bytes(own.certificate));
+  write_file(files.key, as_bytes(own.key), kPrivateFile);
+  return files;
+}
+
 void check_unused(const fs::path& folder) {
   if (fs::exists(folder) && !(fs::is_directory(folder) && fs::is_empty(folder))) {
-    throw InputError(
-        fmt::format("{} is already in use. A new feed needs a new or empty folder", folder.string()));
+    throw InputError(fmt::format("{} is already in use. Name a new or empty folder", folder.string()));
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "checkpoint/checkpoint.h"
 #include "server_config/server_config.h"
+#include "setup/certificates.h"
 
 namespace kestrel {
 
@@ -19,6 +20,10 @@ void check_unused(const std::filesystem::path& folder);
 
 /// Fills an unused folder. If it fails, it leaves the folder empty.
 FeedId create_feed(const std::filesystem::path& folder, NewFeed feed);
+
+/// Fills a bundle's tls folder for a server at `host`.
+TlsFiles write_certificates(const std::filesystem::path& folder, const CertifiedKey& authority,
+                            const std::string& host);
 
 /// The server.toml of each bundle in a feed's folder. Throws InputError if there is none.
 std::vector<std::filesystem::path> server_files_in(const std::filesystem::path& folder);

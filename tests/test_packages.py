@@ -1,0 +1,77 @@
+"""What `make package` built, unpacked away from the checkout, running the main job on a real file."""
+
+import csv
+import io
+import json
+import os
+import shutil
+import subprocess
+import sys
+import zipfile
+from decimal import Decimal
+
+import pytest
+
+import harness
+from harness import BUILD, DEADLINE_S, ROOT, kestrel
+
+PACKAGES = BUILD / "packages"
+
+
+def run(*command, **environment):
+    words = [str(word) for word in command]
+    options = {"env": os.environ | environment, "cwd": "/", "text": True, "timeout": 3 * DEADLINE_S}
+    return subprocess.check_output(words, **options)
+
+
+@pytest.fixture
+def installed(tmp_path, monkeypatch):
+    if not PACKAGES.is_dir():
+        pytest.skip("needs: make package")
+    root = tmp_path / "root"
+    for package in PACKAGES.glob("*.deb"):
+        run("dpkg-deb", "--extract", package, root)
+    offline = ["--no-index", "--no-cache-dir", "--target", root / "python"]
+    run(sys.executable, "-m", "pip", "install", *offline, *PACKAGES.glob("*.whl"))
+    monkeypatch.setattr(harness, "KESTREL", root / "usr/bin/kestrel")
+    return root
+
+
+def test_the_packages_value_500_contracts_of_a_real_exchange_file(
+    installed, shared_data, make_feed, tmp_path
+):
+    records = shared_data / "nse-fo-bhavcopy-20250224.csv.zip"
+    with zipfile.ZipFile(records) as archive:
+        rows = list(csv.DictReader(io.StringIO(archive.read(archive.namelist()[0]).decode())))
+    prices = {row["FinInstrmNm"]: Decimal(row["ClsPric"]) for row in rows[::80][:500]}
+    schema = json.loads(kestrel("draft", records).stdout)
+    feed = make_feed(servers=3, schema=schema, records=records, rate=8_000_000)
+    changed = next(iter(prices))
+    prices[changed] = Decimal("1234.55")
+    feed.redis().hset(changed, "ClsPric", "1234.55")
+
+    holdings = tmp_path / "holdings.csv"
+    holdings.write_text("symbol,quantity\n" + "".join(f"{key},3\n" for key in prices))
+    total = 3 * sum(prices.values())
+    valued = kestrel("value", holdings, "--price", "ClsPric", "--config", feed.terminal_config, "--json")
+    assert Decimal(json.loads(valued.stdout)["totals"][0]["value"]) == total
+
+    script = shutil.copy(ROOT / "examples/value_portfolio.py", tmp_path)
+    positions = [f"{key}=3" for key in prices]
+    said = run(
+        sys.executable,
+        script,
+        feed.terminal_config,
+        "ClsPric",
+        *positions,
+        PYTHONPATH=str(installed / "python"),
+    )
+    assert Decimal(said.split()[0]) == total
+
+    library = installed / "usr/lib"
+    flags = run(
+        "pkg-config", "--cflags", "--libs", "kestrel", PKG_CONFIG_PATH=str(library / "pkgconfig")
+    ).split()
+    run("g++", "-std=c++20", ROOT / "examples/read_prices.cpp", "-o", tmp_path / "read", *flags)
+    said = run(tmp_path / "read", feed.terminal_config, "ClsPric", *prices, LD_LIBRARY_PATH=str(library))
+    assert {key: Decimal(price) for key, price in map(str.split, said.splitlines()[1:])} == prices
