@@ -65,7 +65,7 @@ Pass Carousel::send_once(Time start) {
     const auto checksum = run_.terminal(dish.terminal, "checksum");
     remove(checksum);
     network_.on_host(receivers.size(), [&] {
-      receivers.emplace_back(udpcast("udp-receiver", {"--nosync", "--pipe", "cksum", "--file", checksum}),
+      receivers.emplace_back(udpcast("udp-receiver", {"--nosync", "--rcvbuf", "4194304", "--pipe", "cksum", "--file", checksum}),
                              run_.terminal(dish.terminal, "out"));
     });
   }
@@ -93,10 +93,8 @@ Pass Carousel::send_once(Time start) {
 }
 
 void Carousel::repeat(ByteView packet, Time at, Time start) {
-  if (!limit_.admit(at, packet.size() + kIpAndUdpBytes)) {
-    ++over_rate_;
-    return;
-  }
+  // udpcast keeps to its rate only on average, and one burst dropped would cost every terminal a pass.
+  if (!limit_.admit(at, packet.size() + kIpAndUdpBytes)) ++over_rate_;
   static const sockaddr_in group = air().to_socket_address();
   for (Dish& dish : dishes_) {
     if (dish.weather.next(at - start).lost) continue;

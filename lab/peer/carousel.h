@@ -23,7 +23,7 @@ class Carousel {
   /// `start` is the workload's time zero.
   Pass send_once(Time start);
   [[nodiscard]] std::uint64_t busiest_second_bytes() const { return limit_.busiest_second_bytes(); }
-  [[nodiscard]] std::uint64_t dropped_over_rate() const { return over_rate_; }
+  [[nodiscard]] std::uint64_t packets_over_rate() const { return over_rate_; }
 
  private:
   struct Dish {
