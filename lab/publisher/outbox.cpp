@@ -50,7 +50,8 @@ void Outbox::acknowledged(std::uint64_t version, std::uint64_t position, Time at
   }
   batches_.front().batch.version = version;
   batches_.front().batch.position = position;
-  end_oldest(BatchEnded::Outcome::kAcknowledged, at);
+  end(batches_.front(), BatchEnded::Outcome::kAcknowledged, at);
+  batches_.pop_front();
   ++oldest_sequence_;
   --sent_;
 }
@@ -64,31 +65,36 @@ void Outbox::refused(std::string_view reason, bool lasting) {
 
 void Outbox::rewind(Time at, bool maybe_heard) {
   for (std::size_t index = answered_; maybe_heard && index < sent_; ++index) batches_[index].in_doubt = true;
-  if (refused_ && std::ranges::none_of(batches_, &Entry::in_doubt)) {
-    const std::string reason = batches_.front().batch.refusal;
-    while (!empty() && (batches_.front().hopeless || at - batches_.front().batch.due > kPatience)) {
-      if (batches_.front().batch.refusal.empty()) batches_.front().batch.refusal = reason;
-      end_oldest(BatchEnded::Outcome::kGivenUp, at);
-    }
-  }
+  if (refused_) give_up_old_batches(at);
   sent_ = answered_ = replies_ = 0;
   refused_ = false;
 }
 
-void Outbox::abandon(Time at) {
-  rewind(at, true);
-  while (!empty()) {
-    end_oldest(batches_.front().in_doubt ? BatchEnded::Outcome::kUnknown : BatchEnded::Outcome::kGivenUp, at);
+// Only those behind the last batch in doubt, whose number must not change.
+void Outbox::give_up_old_batches(Time at) {
+  const std::string reason = batches_.front().batch.refusal;
+  const auto first = std::ranges::find_if(batches_.rbegin(), batches_.rend(), &Entry::in_doubt).base();
+  auto last = first;
+  for (; last != batches_.end() && (last->hopeless || at - last->batch.due > kPatience); ++last) {
+    if (last->batch.refusal.empty()) last->batch.refusal = reason;
+    end(*last, BatchEnded::Outcome::kGivenUp, at);
   }
+  batches_.erase(first, last);
 }
 
-void Outbox::end_oldest(BatchEnded::Outcome outcome, Time at) {
-  Entry& entry = batches_.front();
+void Outbox::abandon(Time at) {
+  rewind(at, true);
+  for (Entry& entry : batches_) {
+    end(entry, entry.in_doubt ? BatchEnded::Outcome::kUnknown : BatchEnded::Outcome::kGivenUp, at);
+  }
+  batches_.clear();
+}
+
+void Outbox::end(Entry& entry, BatchEnded::Outcome outcome, Time at) {
   entry.batch.outcome = outcome;
   entry.batch.at = at;
   record_(entry.batch);
   bytes_ -= entry.commands.size();
-  batches_.pop_front();
 }
 
 }  // namespace kestrel::lab

@@ -48,7 +48,8 @@ class Outbox {
     bool hopeless = false;
   };
 
-  void end_oldest(BatchEnded::Outcome outcome, Time at);
+  void give_up_old_batches(Time at);
+  void end(Entry& entry, BatchEnded::Outcome outcome, Time at);
 
   std::string publisher_;
   Recorder record_;

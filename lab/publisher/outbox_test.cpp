@@ -73,7 +73,20 @@ TEST_F(OutboxTest, NeverReusesTheNumberOfABatchThatMayHaveCommitted) {
   reply("TRYAGAIN");
   outbox.rewind(time += 5s, true);
   outbox.abandon(time);
-  EXPECT_THAT(outcomes, ElementsAre(Outcome::kUnknown, Outcome::kGivenUp));
+  EXPECT_THAT(outcomes, ElementsAre(Outcome::kGivenUp, Outcome::kUnknown));  // b, then a.
+}
+
+TEST_F(OutboxTest, GivesUpOldBatchesBehindOneInDoubt) {
+  add("a");
+  EXPECT_EQ(sent(), "1a");
+  outbox.rewind(time, true);
+  add("b");
+  time += 5s;
+  add("c");
+  EXPECT_EQ(sent(), "1a 2b 3c");
+  for (int batch = 0; batch < 3; ++batch) reply("TRYAGAIN");
+  outbox.rewind(time, true);
+  EXPECT_EQ(sent(), "1a 2c");
 }
 
 TEST_F(OutboxTest, GivesUpABadBatchAtOnce) {

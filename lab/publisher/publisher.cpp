@@ -10,9 +10,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A server that says nothing is left for the next, with more patience each time.
-constexpr Duration kFirstReplyDeadline = 1500ms;
-constexpr Duration kLastReplyDeadline = 12s;
+// A server that says nothing is left for the next. A feed that has lately been slow or refusing gets longer,
+// because each batch that is left without a reply must be sent until it commits, however late it has become.
+constexpr Duration kReplyDeadline = 1500ms;
+constexpr Duration kPatientReplyDeadline = 10s;
 constexpr Duration kRetryPause = 20ms;
 constexpr std::size_t kKeptKeys = 20'000;
 
@@ -41,8 +42,7 @@ Publisher::Publisher(PublisherSettings settings, Outbox::Recorder record)
       updates_(settings_.workload),
       next_(updates_.next()),
       outbox_(fmt::format("lab-{:x}", now().time_since_epoch().count()), std::move(record)),
-      connection_(settings_.servers.at(0)),
-      reply_deadline_(kFirstReplyDeadline) {
+      connection_(settings_.servers.at(0)){
   const Layout layout(settings_.workload);
   key_field_ = layout.name_of(layout.key_field());
 }
@@ -90,15 +90,16 @@ void Publisher::exchange(Duration timeout) {
   if (!outbox_.awaits_reply()) last_news_ = now();
   connection_.queue(outbox_.take_unsent(now()));
   const bool open = connection_.exchange(timeout, [this](const redisReply& reply) { take_reply(reply); });
-  const bool overdue = now() - last_news_ > reply_deadline_;
-  if (overdue) reply_deadline_ = std::min(reply_deadline_ * 5 / 4, kLastReplyDeadline);
+  const bool patient = last_news_ - last_difficulty_ < kPatientReplyDeadline;
+  const bool overdue = now() - last_news_ > (patient ? kPatientReplyDeadline : kReplyDeadline);
+  if (outbox_.stalled() || (overdue && ++servers_left_in_silence_ >= settings_.servers.size())) last_difficulty_ = now();
   if (!open || overdue || outbox_.stalled()) move_to_next_server();
 }
 
 void Publisher::take_reply(const redisReply& reply) {
   if (!outbox_.next_reply_ends_batch()) return;
   last_news_ = now();
-  reply_deadline_ = kFirstReplyDeadline;
+  servers_left_in_silence_ = 0;
   if (reply.type == REDIS_REPLY_ERROR) {
     outbox_.refused(text_of(reply), !text_of(reply).starts_with("TRYAGAIN"));
   } else if (is_receipt(reply)) {

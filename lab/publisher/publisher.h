@@ -45,7 +45,8 @@ class Publisher {
   std::size_t server_ = 0;
   RespConnection connection_;
   Time last_news_;
-  Duration reply_deadline_;
+  Time last_difficulty_;
+  std::size_t servers_left_in_silence_ = 0;
   std::uint64_t changes_ = 0;
   std::vector<std::string> latest_keys_;
   std::vector<std::string> sampled_keys_;

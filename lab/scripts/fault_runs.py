@@ -26,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time")
     parser.add_argument("--scale", type=float, default=0.05)
     parser.add_argument("--seconds", type=int, default=200)
-    parser.add_argument("--terminals", type=int, default=10)
+    parser.add_argument("--terminals", type=int, default=30)
     parser.add_argument("--workload", type=Path, help="play this folder, and generate none")
     parser.add_argument("--only", help="kinds of fault, with commas between them")
     return parser.parse_args()

@@ -44,7 +44,7 @@ def make_workload(folder: Path, records: int, rate: int, seconds: int) -> None:
 
 def longest_checkpoint_seconds(run: Path) -> float:
     logs = "".join(log.read_text() for log in run.glob("server-*.out"))
-    return max(map(float, re.findall(r"wrote a checkpoint .* in ([\d.]+) s", logs)), default=math.nan)
+    return max(map(float, re.findall(r"checkpoint at .* took (\d+) ms", logs)), default=math.nan) / 1000
 
 
 def measure(out: Path, records: int, rate: int, seconds: int) -> bool:
