@@ -53,16 +53,24 @@ void check_round_trips(const PageCodec& codec, const std::vector<ColumnRefs>& pa
   }
 }
 
-/// Microseconds for a page picked at random, up to a row picked at random or whole.
+enum class Access : std::uint8_t { kWhole, kByRow, kByKey };
+
+/// Microseconds for a page picked at random, whole or for one of its rows.
 double decode_time(const PageCodec& codec, const std::vector<ColumnRefs>& pages,
-                   const std::vector<Bytes>& coded, bool whole) {
+                   const std::vector<Bytes>& coded, Access access) {
   std::minstd_rand random;
   std::vector<Column> decoded;
   return 1e6 / kTimedDecodes * seconds_taken([&] {
            for (std::size_t count = 0; count < kTimedDecodes; ++count) {
              const std::size_t at = random() % coded.size();
-             codec.decode(coded[at], decoded,
-                          whole ? kSlotsPerPage : 1 + random() % (pages[at].front()->size() + 1));
+             const Column& first = *pages[at].front();
+             const std::size_t row = random() % std::max<std::size_t>(first.size(), 1);
+             if (access == Access::kByKey && row < first.size()) {
+               std::ignore = codec.find(coded[at], first.text(row));
+             } else {
+               codec.decode(coded[at], decoded, access == Access::kWhole ? kSlotsPerPage : row + 1,
+                            access == Access::kWhole ? 0 : row);
+             }
            }
          });
 }
@@ -98,9 +106,10 @@ double print_group(const Store& store, GroupIndex group, std::size_t max_model_b
   const auto page_count = static_cast<double>(coded.size());
   fmt::print("group {:<20}{:>8.2f}{:>10.1f}{:>10.1f}{:>10.1f}{:>9.2f}{:>10.1f}{:>11.1f}\n", group,
              bytes / pages.held_out_rows, encoding * 1e6 / page_count,
-             decode_time(codec, pages.held_out, coded, true),
-             decode_time(codec, pages.held_out, coded, false), training,
-             static_cast<double>(model.size()) / 1e3, static_cast<double>(codec.memory_bytes()) / 1e3);
+             decode_time(codec, pages.held_out, coded, Access::kWhole),
+             decode_time(codec, pages.held_out, coded, group == kKeyGroup ? Access::kByKey : Access::kByRow),
+             training, static_cast<double>(model.size()) / 1e3,
+             static_cast<double>(codec.memory_bytes()) / 1e3);
   print_columns(codec, fields, pages.held_out, pages.held_out_rows / page_count);
   return bytes / pages.held_out_rows;
 }
@@ -109,7 +118,7 @@ double print_group(const Store& store, GroupIndex group, std::size_t max_model_b
 
 void print_page_figures(const Store& store, std::size_t max_model_bytes) {
   fmt::print("{:<26}{:>8}{:>10}{:>10}{:>10}{:>9}{:>10}{:>11}\n", "", "B/row", "encode us", "decode us",
-             "to row us", "train s", "model KB", "memory KB");
+             "a row us", "train s", "model KB", "memory KB");
   double total = 0;
   for (std::size_t group = 0; group < store.schema().groups.size(); ++group) {
     total += print_group(store, static_cast<GroupIndex>(group), max_model_bytes);

@@ -40,7 +40,7 @@ double levels_given(std::span<const SamplePage> pages, int column, int other) {
     std::array<unsigned, 3> sums{};
     std::int64_t above = 0;
     std::int64_t gap_above = 0;
-    for (std::size_t slot = 0; slot < own.size(); ++slot) {
+    for (const std::size_t slot : page.sheet.slots) {
       if (own.present[slot] == 0) continue;
       const std::int64_t number = own.numbers[slot];
       const std::int64_t gap = wrapping_subtract(number, column == other ? 0 : known.numbers[slot]);

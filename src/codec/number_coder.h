@@ -16,26 +16,19 @@ class NumberCoder {
 
   /// Throws FormatError.
   void decode(SymbolReader& in, int begin, int end);
-  /// Copies the first `rows` rows to a column that has room for them and no values yet.
+  /// Copies the first `rows` rows to a column that has room for them.
   void store(Column& column, int rows) const;
 
  private:
-  struct Cell;
+  class Cell;
 
   void load(const Column& column);
-  Cell open(int row);
-  void close(const Cell& cell, std::int64_t number, std::size_t symbol) const;
-  [[nodiscard]] std::optional<Symbol> shortcut(const Cell& cell, std::int64_t number) const;
+  void guess(const Cell& cell, int row);
   [[nodiscard]] std::size_t best_grid(int row, std::size_t current) const;
-  Symbol encode_number(SymbolWriter& out, const Cell& cell, int row);
-  [[nodiscard]] std::int64_t resolve_shortcut(const Cell& cell, std::size_t symbol) const;
+  Symbol encode_number(SymbolWriter& out, Cell& cell, int row);
 
   const NumberModel& model_;
   Sheet& sheet_;
-  int own_number_;
-  int previous_number_;
-  int own_traits_;
-  int first_grid_trait_;
   std::array<Guesser, kMaxHints> guessers_;
   std::array<std::uint8_t, kSlotsPerPage> on_grids_;  ///< For each row, a bit for each grid that it lies on.
 };

@@ -25,13 +25,14 @@ Predictor read_predictor(Reader& in, Layout layout) {
 }  // namespace
 
 std::size_t NumberModel::heap_bytes() const {
-  return (grids.size() + favourites.size()) * sizeof(std::int64_t) + hints.size() * sizeof(Hint) +
-         echoes.size() * sizeof(int) + predictors.size() * sizeof(Predictor) + tree.heap_bytes();
+  return grids.size() * sizeof(Grid) + favourites.size() * sizeof(std::int64_t) +
+         hints.size() * sizeof(Hint) + echoes.size() * sizeof(int) + predictors.size() * sizeof(Predictor) +
+         tree.heap_bytes();
 }
 
 void write_model(Writer& out, const NumberModel& model) {
   out.signed_varint(model.seed);
-  write_list(out, model.grids, [&](std::int64_t grid) { out.varint(grid - 1); });
+  write_list(out, model.grids, [&](const Grid& grid) { out.varint(grid.step() - 1); });
   out.varint(model.grid_leader.value_or(-1) + 1);
   out.varint(model.grid_run);
   write_list(out, model.hints, [&](const Hint& hint) {
@@ -52,8 +53,10 @@ void write_model(Writer& out, const NumberModel& model) {
 NumberModel read_number_model(Reader& in, Layout layout, int column) {
   NumberModel model{.column = column, .seed = in.signed_varint()};
   const auto read_column = [&] { return read_up_to(in, layout.columns - 1); };
-  model.grids = read_list(in, NumberModel::kMaxGrids, [&] { return read_up_to(in, INT64_MAX - 1) + 1; });
-  if (model.grids.empty() || model.grids.front() != 1) throw FormatError("a column lacks the finest grid");
+  model.grids =
+      read_list(in, NumberModel::kMaxGrids, [&] { return Grid(read_up_to(in, INT64_MAX - 1) + 1); });
+  if (model.grids.empty() || model.grids.front().step() != 1)
+    throw FormatError("a column lacks the finest grid");
   if (const int leader = read_up_to(in, layout.columns); leader != 0) model.grid_leader = leader - 1;
   model.grid_run = in.bounded(kSlotsPerPage);
   model.hints = read_list(in, kMaxHints, [&] {

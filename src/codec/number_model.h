@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "codec/grid.h"
 #include "codec/hint.h"
 #include "codec/residual.h"
 
@@ -48,10 +49,10 @@ struct NumberModel {
   static constexpr int kLocalTraitsUsed = kFirstDoubtTrait + kMaxHints;
 
   int column = 0;
-  std::int64_t seed = 0;                  ///< Stands in the rows before the first.
-  std::vector<std::int64_t> grids = {1};  ///< Ticks and lots, ascending from 1.
-  std::optional<int> grid_leader;         ///< The column whose grid is tried first, if not the row before's.
-  std::size_t grid_run = 1;  ///< How many rows must lie on a coarser grid to move to it. 0: never.
+  std::int64_t seed = 0;               ///< Stands in the rows before the first.
+  std::vector<Grid> grids = {Grid()};  ///< Ascending from 1.
+  std::optional<int> grid_leader;      ///< The column whose grid is tried first, if not the row before's.
+  std::size_t grid_run = 1;            ///< How many rows must lie on a coarser grid to move to it. 0: never.
   std::vector<Hint> hints;
   std::vector<int> echoes;               ///< The offsets of numbers that this one often equals.
   std::vector<std::int64_t> favourites;  ///< Frequent numbers, ascending.

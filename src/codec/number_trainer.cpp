@@ -26,7 +26,7 @@ Numbers changing_numbers(std::span<SamplePage> pages, int column) {
   for (const SamplePage& page : pages) {
     const Column& cells = *page.columns[column];
     const std::size_t page_start = numbers.size();
-    for (std::size_t slot = 0; slot < cells.size(); ++slot) {
+    for (const std::size_t slot : page.sheet.slots) {
       const bool repeats = numbers.size() > page_start && numbers.back() == cells.numbers[slot];
       if (cells.present[slot] != 0 && !repeats) numbers.push_back(cells.numbers[slot]);
     }
@@ -41,7 +41,7 @@ std::int64_t median(Numbers numbers) {
 }
 
 /// A grid is a divisor that short runs of numbers share far more often than chance would have it.
-Numbers find_grids(const Numbers& numbers) {
+std::vector<Grid> find_grids(const Numbers& numbers) {
   constexpr std::size_t kRun = 5;
   std::map<std::int64_t, double> runs_by_divisor;
   for (std::size_t at = 0; at + kRun <= numbers.size(); ++at) {
@@ -64,7 +64,7 @@ Numbers find_grids(const Numbers& numbers) {
   Numbers grids = best_scored(scores, NumberModel::kMaxGrids - 1, 0.02 * static_cast<double>(numbers.size()));
   grids.push_back(1);
   std::ranges::sort(grids);
-  return grids;
+  return {grids.begin(), grids.end()};
 }
 
 Numbers find_favourites(const Numbers& numbers, std::size_t most, double least_share) {
@@ -110,7 +110,7 @@ NumberModel first_model(const Training& training, const Numbers& numbers) {
 
 void vary_grids(Contest<NumberModel>& contest, const Training& training,
                 const std::vector<NumberModel>& trained) {
-  const Numbers grids = contest.best().grids;
+  const std::vector<Grid> grids = contest.best().grids;
   if (grids.size() == 1) return;
   for (const std::size_t run : {1, 8}) contest.vary([&](NumberModel& model) { model.grid_run = run; });
   int tried = 0;
@@ -126,7 +126,7 @@ void vary_grids(Contest<NumberModel>& contest, const Training& training,
     });
   }
   contest.vary([](NumberModel& model) {
-    model.grids = {1};
+    model.grids = {Grid()};
     model.grid_leader.reset();
   });
 }

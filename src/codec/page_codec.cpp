@@ -1,8 +1,10 @@
 #include "codec/page_codec.h"
 
-#include "codec/modelled_page.h"
+#include <ranges>
+
 #include "codec/page_trainer.h"
 #include "codec/plain_page.h"
+#include "codec/segment.h"
 
 namespace kestrel {
 
@@ -18,12 +20,66 @@ Writer begin_page(Bytes& page, std::size_t slots, PageForm form) {
   return out;
 }
 
-/// No plain page of these columns can be shorter.
-std::size_t least_plain_size(const ColumnRefs& columns) {
+/// A model that does worse than this does not suit the page, which may be shorter in its plain form.
+std::size_t modest_size(const ColumnRefs& columns) {
   std::size_t size = 0;
-  for (const Column* column : columns)
-    size += column->characters.size() + std::ranges::count(column->present, 1);
+  for (const Column* column : columns) {
+    size += column->textual ? column->characters.size() + column->size() : 3 * column->size();
+  }
   return size;
+}
+
+/// A coded page, cut into its segments.
+class PageParts {
+ public:
+  PageParts(const codec::PageModel& model, ByteView page) : model_(model), in_(page) {
+    const std::size_t header = in_.bounded(2 * kSlotsPerPage + 1);
+    slots_ = header / 2;
+    plain_ = static_cast<PageForm>(header % 2) == PageForm::kPlain;
+    if (!plain_ && model.columns.empty()) throw FormatError("a page was coded with another model");
+  }
+
+  [[nodiscard]] std::size_t slots() const { return slots_; }
+  [[nodiscard]] std::optional<Reader> plain_rows() const {
+    return plain_ ? std::optional(in_) : std::nullopt;
+  }
+
+  /// Moves to the next segment, if there is one.
+  bool next() {
+    range = codec::segment_of(slots_, model_.segment_slots, index_++);
+    bytes = range.end == slots_ ? in_.rest() : in_.sized();
+    return range.begin < range.end;
+  }
+
+  codec::SlotRange range;
+  ByteView bytes;
+
+ private:
+  const codec::PageModel& model_;
+  Reader in_;
+  std::size_t slots_ = 0;
+  bool plain_ = false;
+  std::size_t index_ = 0;
+};
+
+Bytes encode_modelled(const codec::PageModel& model, const ColumnRefs& columns,
+                      std::span<double> bits_by_column = {}) {
+  Bytes page;
+  const std::size_t slots = columns.front()->size();
+  Writer out = begin_page(page, slots, PageForm::kModelled);
+  for (std::size_t index = 0, done = 0; done < slots; ++index) {
+    const codec::SlotRange range = codec::segment_of(slots, model.segment_slots, index);
+    const Bytes segment = codec::write_segment(model, columns, range, bits_by_column);
+    done = range.end;
+    if (done < slots) out.varint(segment.size());
+    out.raw(segment);
+  }
+  return page;
+}
+
+/// A slot without text ends where the one before it does.
+void fill_ends(Column& column) {
+  for (std::int64_t end = 0; std::int64_t & own_end : column.numbers) own_end = end = std::max(end, own_end);
 }
 
 void clear(Column& column, bool textual, std::size_t rows) {
@@ -48,40 +104,56 @@ PageCodec PageCodec::parse(const std::vector<Field>& fields, ByteView model) {
 Bytes PageCodec::serialize() const { return codec::write_page_model(*model_); }
 
 Bytes PageCodec::encode(const ColumnRefs& columns) const {
-  const std::size_t slots = columns.empty() ? 0 : columns.front()->size();
-  Bytes modelled;
-  if (!model_->columns.empty()) {
-    Writer out = begin_page(modelled, slots, PageForm::kModelled);
-    codec::write_modelled_rows(out, *model_, columns);
-    if (modelled.size() <= least_plain_size(columns)) return modelled;
-  }
+  Bytes modelled = model_->columns.empty() ? Bytes() : encode_modelled(*model_, columns);
+  if (!modelled.empty() && modelled.size() <= modest_size(columns)) return modelled;
   Bytes plain;
-  Writer out = begin_page(plain, slots, PageForm::kPlain);
+  Writer out = begin_page(plain, columns.empty() ? 0 : columns.front()->size(), PageForm::kPlain);
   codec::write_plain_rows(out, columns);
   return !modelled.empty() && modelled.size() < plain.size() ? modelled : plain;
 }
 
-void PageCodec::decode(ByteView page, std::vector<Column>& columns, std::size_t rows) const {
-  Reader in(page);
-  const std::size_t header = in.bounded(2 * kSlotsPerPage + 1);
-  const std::size_t slots = header / 2;
+void PageCodec::decode(ByteView page, std::vector<Column>& columns, std::size_t rows,
+                       std::size_t first) const {
+  PageParts parts(*model_, page);
   columns.resize(model_->textual.size());
   for (std::size_t at = 0; at < columns.size(); ++at)
-    clear(columns[at], model_->textual[at], std::min(rows, slots));
-  if (static_cast<PageForm>(header % 2) == PageForm::kPlain) {
-    codec::read_plain_rows(in, columns);
-  } else if (model_->columns.empty()) {
-    throw FormatError("a page was coded with another model");
-  } else {
-    codec::read_modelled_rows(in, *model_, slots, columns);
+    clear(columns[at], model_->textual[at], std::min(rows, parts.slots()));
+  if (std::optional<Reader> plain = parts.plain_rows()) {
+    codec::read_plain_rows(*plain, columns);
+    return;
   }
+  while (parts.next() && parts.range.begin < rows) {
+    if (parts.range.end > first) codec::read_segment(*model_, parts.bytes, parts.range, columns);
+  }
+  for (Column& column : columns) {
+    if (column.textual) fill_ends(column);
+  }
+}
+
+std::optional<std::size_t> PageCodec::find(ByteView page, std::string_view text) const {
+  if (model_->textual != std::vector{true})
+    throw std::logic_error("only a page of one text column can be searched");
+  PageParts parts(*model_, page);
+  if (std::optional<Reader> plain = parts.plain_rows())
+    return codec::search_plain_rows(*plain, parts.slots(), text);
+  std::vector<std::pair<ByteView, codec::SlotRange>> segments;
+  while (parts.next()) segments.emplace_back(parts.bytes, parts.range);
+  // From the last segment back, those that begin past the text are put off until all others have failed.
+  std::vector<std::pair<ByteView, codec::SlotRange>> put_off;
+  for (const auto& [bytes, range] : std::views::reverse(segments)) {
+    const codec::Sighting sighting = codec::search_segment(*model_, bytes, range, text, range.begin != 0);
+    if (sighting.slot) return sighting.slot;
+    if (sighting.passed) put_off.emplace_back(bytes, range);
+  }
+  for (const auto& [bytes, range] : put_off) {
+    if (const auto slot = codec::search_segment(*model_, bytes, range, text, false).slot) return slot;
+  }
+  return std::nullopt;
 }
 
 std::vector<double> PageCodec::bits_by_column(const ColumnRefs& columns) const {
   std::vector<double> bits(columns.size());
-  Bytes unused;
-  Writer out(unused);
-  if (!model_->columns.empty()) codec::write_modelled_rows(out, *model_, columns, bits);
+  if (!model_->columns.empty()) encode_modelled(*model_, columns, bits);
   return bits;
 }
 

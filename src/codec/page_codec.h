@@ -28,7 +28,12 @@ class PageCodec {
   /// Codes up to kSlotsPerPage rows. Equal columns give equal bytes.
   [[nodiscard]] Bytes encode(const ColumnRefs& columns) const;
   /// Replaces `columns` with at least the first `rows` rows, or all if there are fewer. Throws FormatError.
-  void decode(ByteView page, std::vector<Column>& columns, std::size_t rows = kSlotsPerPage) const;
+  /// Those before `first` may be left without values, which is quicker.
+  void decode(ByteView page, std::vector<Column>& columns, std::size_t rows = kSlotsPerPage,
+              std::size_t first = 0) const;
+  /// A row that holds `text`, in a page of one text column. It is quicker than decode(), most of all when the
+  /// rows are in order. Throws FormatError.
+  [[nodiscard]] std::optional<std::size_t> find(ByteView page, std::string_view text) const;
 
   /// The bits that each column takes in encode(), for measurements. Zeros if nothing has been learned.
   [[nodiscard]] std::vector<double> bits_by_column(const ColumnRefs& columns) const;

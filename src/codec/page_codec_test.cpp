@@ -118,6 +118,36 @@ TEST(PageCodec, DecodesAnyNumberOfLeadingRows) {
   }
 }
 
+TEST(PageCodec, DecodesOneRowOfASegmentedPage) {
+  const PageCodec codec = train(6, DecodeBudget::kInstant);
+  const Page page = SampleTable(6).next_page(200);
+  const Bytes bytes = codec.encode(refs_of(page));
+  Page decoded;
+  for (std::size_t row = 0; row < 200; ++row) {
+    codec.decode(bytes, decoded, row + 1, row);
+    ASSERT_TRUE(is_well_formed(decoded));
+    for (std::size_t field = 0; field < page.size(); ++field)
+      ASSERT_EQ(decoded[field].get(row), page[field].get(row));
+  }
+  EXPECT_LT(std::ranges::count(decoded[0].present, 1), 100) << "earlier segments are passed over";
+}
+
+TEST(PageCodec, FindsTextsInAnyOrder) {
+  for (const std::size_t field : {0, 11}) {
+    SampleTable table(12);
+    const std::vector<Column> pages = {table.next_page(256)[field], table.next_page(256)[field]};
+    for (const std::vector<ColumnRefs>& sample : {std::vector<ColumnRefs>{{pages.data()}}, {}}) {
+      const PageCodec codec = PageCodec::train({Field()}, sample, DecodeBudget::kInstant, 10'000);
+      const Bytes bytes = codec.encode({&pages[1]});
+      for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
+        const std::string text(pages[1].text(slot));
+        ASSERT_EQ(codec.find(bytes, text), text.empty() ? std::nullopt : std::optional(slot));
+        ASSERT_EQ(codec.find(bytes, text + "~"), std::nullopt);
+      }
+    }
+  }
+}
+
 TEST(PageCodec, FindsWhatColumnsHaveInCommon) {
   const Page page = SampleTable(7).next_page(kSlotsPerPage);
   const std::vector<double> bits = trained().bits_by_column(refs_of(page));
@@ -145,7 +175,7 @@ TEST(PageCodec, ModelsKeepWithinTheirLimit) {
   }
 }
 
-TEST(PageCodec, NoPageIsLargerThanItsPlainForm) {
+TEST(PageCodec, APageThatDoesNotSuitTheModelIsNoLargerThanItsPlainForm) {
   SampleTable table(9);
   Page page = table.next_page(0);
   for (std::size_t slot = 0; slot < 100; ++slot) {
@@ -157,7 +187,8 @@ TEST(PageCodec, NoPageIsLargerThanItsPlainForm) {
 
 TEST(PageCodec, DamagedPagesAreRefusedOrWellFormed) {
   const Page page = SampleTable(10).next_page(40);
-  for (const PageCodec& codec : {trained(), train(0, DecodeBudget::kRelaxed)}) {
+  for (const PageCodec& codec :
+       {trained(), train(2, DecodeBudget::kInstant), train(0, DecodeBudget::kRelaxed)}) {
     EXPECT_GT(decode_all(codec, damaged_copies(codec.encode(refs_of(page)), 3000)), 0U);
   }
 }

@@ -27,6 +27,7 @@ Bytes write_page_model(const PageModel& model) {
   Bytes bytes;
   Writer out(bytes);
   out.varint(kFormatVersion);
+  out.varint(model.segment_slots - 1);
   write_list(out, model.columns, [&](const ColumnModel& column) {
     std::visit([&](const auto& held) { out.varint(held.column); }, column);
     std::visit([&](const auto& held) { write_model(out, held); }, column);
@@ -38,6 +39,7 @@ PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes) {
   Reader in(bytes);
   if (in.varint() != kFormatVersion) throw FormatError("the page model has an unknown format version");
   PageModel model = plain_model(fields);
+  model.segment_slots = in.bounded(kSlotsPerPage - 1) + 1;
   std::vector<bool> seen(fields.size());
   std::vector<bool> earlier_texts(fields.size());
   model.columns = read_list(in, fields.size(), [&]() -> ColumnModel {

@@ -3,15 +3,16 @@
 #include <numeric>
 
 #include "codec/column_order.h"
-#include "codec/modelled_page.h"
 #include "codec/number_trainer.h"
+#include "codec/segment.h"
 #include "codec/text_trainer.h"
 
 namespace kestrel::codec {
 namespace {
 
 // These bound the time and the memory of training, whatever the sample.
-constexpr std::size_t kMaxPages = 400;
+constexpr std::size_t kMaxPages = 1500;
+constexpr std::size_t kMaxRows = 64'000;
 constexpr std::size_t kMaxCells = 1'000'000;
 constexpr std::size_t kMaxTextBytes = 8'000'000;
 constexpr std::size_t kTrialShare =
@@ -20,29 +21,40 @@ constexpr std::size_t kMaxRelatives = 14;
 
 constexpr std::size_t kLeastColumnBytes = 16;
 
+// Work is counted in well-predicted numbers, which take about 15 ns each. A text counts as two.
+constexpr double kWorkPerByte = 3;
+constexpr double kMostByteWork = 20;  ///< For each row. Longer rows are mostly noise, which is only copied.
+constexpr double kSegmentWork = 400;
+constexpr std::size_t kShortestSegment = 20;
+
 struct Sample {
   std::vector<SamplePage> pages;
   std::size_t few = 0;
 };
 
-Sample scattered(const std::vector<ColumnRefs>& offered) {
+Sample scattered(const std::vector<ColumnRefs>& offered, std::size_t segment_slots) {
   // Steps of the golden ratio spread evenly, however few are taken.
   std::size_t step = offered.size() * 618 / 1000;
   while (std::gcd(step, offered.size()) > 1) ++step;
   Sample sample;
-  std::size_t cells = 0;
+  std::size_t rows = 0;
   std::size_t text_bytes = 0;
   const auto within = [&](std::size_t share) {
-    return sample.pages.size() * share < kMaxPages && cells * share < kMaxCells &&
+    return sample.pages.size() * share < kMaxPages &&
+           rows * share < std::min(kMaxRows, kMaxCells / offered.front().size()) &&
            text_bytes * share < kMaxTextBytes;
   };
-  for (std::size_t count = 0; count < offered.size() && within(1); ++count) {
+  for (std::size_t count = 0; count < offered.size() * (kSlotsPerPage / segment_slots + 1) && within(1);
+       ++count) {
     SamplePage page{offered[count * step % offered.size()]};
-    open_sheet(page.sheet, page.columns);
+    const SlotRange range = segment_of(page.columns.front()->size(), segment_slots, count / offered.size());
+    if (range.begin == range.end) continue;
+    open_sheet(page.sheet, page.columns, range);
     if (page.sheet.rows() == 0) continue;
     sample.few += within(kTrialShare) ? 1 : 0;
-    cells += page.columns.size() * page.sheet.rows();
-    for (const Column* column : page.columns) text_bytes += column->characters.size();
+    rows += page.sheet.slots.size();
+    for (const Column* column : page.columns)
+      text_bytes += column->characters.size() * (range.end - range.begin) / column->size();
     sample.pages.push_back(std::move(page));
   }
   sample.few = std::min(sample.few, (sample.pages.size() + 1) / 2);
@@ -79,19 +91,46 @@ PageModel train_within(const std::vector<Field>& fields, Sample& sample, DecodeB
   return model;
 }
 
-}  // namespace
-
-PageModel train_page_model(const std::vector<Field>& fields, const std::vector<ColumnRefs>& sample,
-                           DecodeBudget budget, std::size_t max_bytes) {
-  Sample chosen = fields.empty() ? Sample() : scattered(sample);
+PageModel train_segmented(const std::vector<Field>& fields, const std::vector<ColumnRefs>& offered,
+                          DecodeBudget budget, std::size_t max_bytes, std::size_t segment_slots) {
+  Sample sample = scattered(offered, segment_slots);
   std::size_t aim = std::min<std::size_t>(max_bytes, 1 << 20) * 9 / 10;
-  for (int attempt = 0; attempt < 3 && !chosen.pages.empty() && aim >= kLeastColumnBytes * fields.size();
+  for (int attempt = 0; attempt < 3 && !sample.pages.empty() && aim >= kLeastColumnBytes * fields.size();
        ++attempt) {
-    PageModel model = train_within(fields, chosen, budget, aim);
+    PageModel model = train_within(fields, sample, budget, aim);
+    model.segment_slots = segment_slots;
     if (write_page_model(model).size() <= max_bytes) return model;
     aim /= 3;
   }
   return plain_model(fields);
+}
+
+/// The longest segments in which a row can still be had at once. Time goes mostly with the cells and the
+/// bits.
+std::size_t instant_segment_slots(const PageModel& model, const std::vector<ColumnRefs>& sample) {
+  const std::size_t cells = model.textual.size() + std::ranges::count(model.textual, true);
+  double work = 1;
+  double slots = 0;
+  for (std::size_t at = 0; at < sample.size(); at += sample.size() / 50 + 1) {
+    const std::size_t size = sample[at].front()->size();
+    const auto bytes = static_cast<double>(write_segment(model, sample[at], {0, size}).size());
+    work += static_cast<double>(size * cells) +
+            std::min(kWorkPerByte * bytes, kMostByteWork * static_cast<double>(size));
+    slots += static_cast<double>(size);
+  }
+  return std::clamp(static_cast<std::size_t>(kSegmentWork * slots / work), kShortestSegment, kSlotsPerPage);
+}
+
+}  // namespace
+
+PageModel train_page_model(const std::vector<Field>& fields, const std::vector<ColumnRefs>& sample,
+                           DecodeBudget budget, std::size_t max_bytes) {
+  if (fields.empty()) return {};
+  PageModel model = train_segmented(fields, sample, budget, max_bytes, kSlotsPerPage);
+  if (budget == DecodeBudget::kRelaxed || model.columns.empty()) return model;
+  const std::size_t segment_slots = instant_segment_slots(model, sample);
+  return segment_slots == kSlotsPerPage ? model
+                                        : train_segmented(fields, sample, budget, max_bytes, segment_slots);
 }
 
 }  // namespace kestrel::codec

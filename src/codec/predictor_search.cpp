@@ -81,7 +81,7 @@ void measure(const Training& training, const NumberModel& model, Candidate& cand
       if (traits[kOutcome] == 0 || std::ranges::binary_search(model.favourites, number)) continue;
       const std::uint64_t miss = magnitude_of(wrapping_subtract(number, predicted));
       if (counted++ % kRowsPerBlock == 0) candidate.misses.push_back(0);
-      candidate.misses.back() += level_of(miss >> (width_of(model.grids[traits[kGrain]]) - 1));
+      candidate.misses.back() += level_of(miss >> model.grids[traits[kGrain]].bits());
     }
   }
 }

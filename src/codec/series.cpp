@@ -5,7 +5,9 @@
 #include <tuple>
 
 #include "codec/binning.h"
+#include "codec/grid.h"
 #include "codec/prefix_code.h"
+#include "codec/search.h"
 #include "record/value.h"
 
 namespace kestrel::codec {
@@ -16,7 +18,8 @@ constexpr std::size_t kSurveyed = 64;
 
 /// Every number is a multiple of a fine grid. Many may also be multiples of one of these times that, as round
 /// lots and the prices of larger ticks are. Those are binned apart. Each divides the next.
-constexpr std::array<std::int64_t, 8> kCoarseGrids = {1, 5, 10, 50, 100, 1000, 10'000, 1'000'000};
+constexpr std::array kCoarseGrids = {Grid(1),   Grid(5),    Grid(10),     Grid(50),
+                                     Grid(100), Grid(1000), Grid(10'000), Grid(1'000'000)};
 
 std::int64_t common_divisor(std::span<const std::int64_t> numbers) {
   std::uint64_t divisor = 0;
@@ -28,12 +31,12 @@ std::int64_t common_divisor(std::span<const std::int64_t> numbers) {
 }
 
 /// The index of the coarse grid that saves most, if any saves more than it costs to say who is on it.
-std::size_t find_coarse_grid(std::span<const std::int64_t> numbers, std::int64_t fine) {
+std::size_t find_coarse_grid(std::span<const std::int64_t> numbers, const Grid& fine) {
   const std::size_t stride = numbers.size() / kSurveyed + 1;
   std::array<double, kCoarseGrids.size()> counts{};
   for (std::size_t at = 0; at < numbers.size(); at += stride) {
-    const std::int64_t number = numbers[at] / fine;
-    for (std::size_t grid = 0; number != 0 && grid < counts.size() && number % kCoarseGrids[grid] == 0;
+    const std::int64_t number = fine.steps_to(numbers[at]);
+    for (std::size_t grid = 0; number != 0 && grid < counts.size() && kCoarseGrids[grid].holds(number);
          ++grid) {
       ++counts[grid];
     }
@@ -43,7 +46,7 @@ std::size_t find_coarse_grid(std::span<const std::int64_t> numbers, std::int64_t
   for (std::size_t grid = 1; grid < counts.size() && counts[grid] > 0; ++grid) {
     const double off = counts[0] - counts[grid];
     const double saving =
-        counts[grid] * std::log2(static_cast<double>(kCoarseGrids[grid]) * counts[grid] / counts[0]) +
+        counts[grid] * std::log2(static_cast<double>(kCoarseGrids[grid].step()) * counts[grid] / counts[0]) +
         (off == 0 ? 0 : off * std::log2(off / counts[0]));
     if (saving > best_saving) std::tie(best, best_saving) = std::pair(grid, saving);
   }
@@ -66,13 +69,13 @@ struct Plan {
 
   /// Which grid a number is on, and how many steps along.
   [[nodiscard]] std::pair<std::size_t, std::int64_t> locate(std::int64_t number) const {
-    const std::int64_t steps = fine == 1 ? number : number / fine;
-    const std::int64_t coarse = kCoarseGrids[coarse_index];
-    if (coarse_index != 0 && steps % coarse == 0) return {1, steps / coarse};
+    const std::int64_t steps = fine.steps_to(number);
+    const Grid& coarse = kCoarseGrids[coarse_index];
+    if (coarse_index != 0 && coarse.holds(steps)) return {1, coarse.steps_to(steps)};
     return {0, steps};
   }
 
-  std::int64_t fine;
+  Grid fine;
   std::size_t coarse_index;
   std::array<Binning, 2> binnings;
 };
@@ -116,21 +119,13 @@ std::size_t read_bins(BitReader& in, std::uint64_t grid, std::span<ScaledBin> bi
   return count;
 }
 
-std::size_t bin_of(const std::vector<Bin>& bins, std::int64_t step) {
-  std::size_t found = 0;
-  for (std::size_t count = bins.size(); count > 1; count -= count / 2) {
-    found += bins[found + count / 2].lowest <= step ? count / 2 : 0;
-  }
-  return found;
-}
-
 }  // namespace
 
 void write_series(BitWriter& out, std::span<const std::int64_t> numbers) {
   if (numbers.size() == 1) write_wide(out, zigzag(numbers[0]));
   if (numbers.size() <= 1) return;
   const Plan plan(numbers);
-  out.golomb(plan.fine - 1);
+  out.golomb(plan.fine.step() - 1);
   out.golomb(plan.coarse_index);
   write_bins(out, plan.binnings[0].bins);
   if (plan.coarse_index != 0) write_bins(out, plan.binnings[1].bins);
@@ -143,7 +138,7 @@ void write_series(BitWriter& out, std::span<const std::int64_t> numbers) {
   for (const std::int64_t number : numbers) {
     const auto [grid, step] = plan.locate(number);
     const std::vector<Bin>& bins = plan.binnings[grid].bins;
-    const std::size_t bin = bin_of(bins, step);
+    const std::size_t bin = last_not_above(std::span(bins), step, &Bin::lowest);
     code.put(out, grid * plan.binnings[0].bins.size() + bin);
     out.up_to(wrapping_subtract(step, bins[bin].lowest), bins[bin].reach);
   }
@@ -154,7 +149,7 @@ Series read_series(BitReader& in, std::size_t count) {
   if (count == 1) numbers[0] = unzigzag(read_wide(in));
   if (count <= 1) return numbers;
   const std::uint64_t fine = in.golomb() + 1;
-  const std::uint64_t coarse = kCoarseGrids[in.bounded(kCoarseGrids.size() - 1)];
+  const std::uint64_t coarse = kCoarseGrids[in.bounded(kCoarseGrids.size() - 1)].step();
   std::array<ScaledBin, PrefixCode::kMaxSymbols> bins;
   std::size_t bin_count = read_bins(in, fine, bins);
   if (coarse != 1) bin_count += read_bins(in, fine * coarse, std::span(bins).subspan(bin_count));
@@ -170,7 +165,7 @@ Series read_series(BitReader& in, std::size_t count) {
 
 double series_bits(std::span<const std::int64_t> numbers) {
   const Plan plan(numbers);
-  return plan.binnings[0].bits + plan.binnings[1].bits + 2 * width_of(plan.fine);
+  return plan.binnings[0].bits + plan.binnings[1].bits + 2 * plan.fine.bits();
 }
 
 }  // namespace kestrel::codec

@@ -7,8 +7,9 @@ namespace kestrel::codec {
 
 // The state is written without its leading zero bytes. If words follow, it takes five to eight bytes, so
 // the total length tells how many.
-void SymbolWriter::finish(Writer& out) const {
+Bytes SymbolWriter::finish() const {
   std::vector<std::uint32_t> words;
+  words.reserve(shares_.size() / 2);
   std::uint64_t state = 0;
   for (const Share& share : std::views::reverse(shares_)) {
     if (state >> (64 - kProbabilityBits) >= share.size) {
@@ -18,11 +19,16 @@ void SymbolWriter::finish(Writer& out) const {
     state = state / share.size * kCertainty + state % share.size + share.start;
   }
   const std::size_t state_bytes = (width_of(state) + 7) / 8;
+  Bytes bytes;
+  bytes.reserve(2 * sizeof state + words.size() * sizeof(std::uint32_t) + plain.bytes().size());
+  Writer out(bytes);
   out.varint(state_bytes + words.size() * sizeof(std::uint32_t));
   for (std::size_t byte = 0; byte < state_bytes; ++byte)
     out.fixed(static_cast<std::uint8_t>(state >> 8 * byte));
-  for (const std::uint32_t word : std::views::reverse(words)) out.fixed(word);
+  std::ranges::reverse(words);
+  out.raw({reinterpret_cast<const std::uint8_t*>(words.data()), words.size() * sizeof(std::uint32_t)});
   out.raw(plain.bytes());
+  return bytes;
 }
 
 double SymbolWriter::bit_count() const {
@@ -31,16 +37,11 @@ double SymbolWriter::bit_count() const {
   return bits;
 }
 
-SymbolReader::SymbolReader(Reader& in) : words_(in.sized()), plain(in.rest()) {
+SymbolReader::SymbolReader(Reader in) : words_(in.sized()), plain(in.rest()) {
   const std::size_t size = words_.size();
   const std::size_t state_bytes = size <= sizeof state_ ? size : (size - 1) % sizeof(std::uint32_t) + 5;
   for (std::size_t byte = 0; byte < state_bytes; ++byte) state_ |= std::uint64_t{words_[byte]} << 8 * byte;
   words_ = words_.subspan(state_bytes);
-}
-
-Symbol SymbolReader::get_escaped(const ContextTree& tree) {
-  const Symbol symbol = take(tree.fallback);
-  return symbol != kEscape ? symbol : static_cast<Symbol>(plain.bits(kSymbolBits));
 }
 
 }  // namespace kestrel::codec

@@ -33,7 +33,8 @@ class SymbolWriter {
     choose(tree, traits, [symbol](std::size_t) { return Spelling{static_cast<Symbol>(symbol)}; });
   }
 
-  void finish(Writer& out) const;
+  void reserve(std::size_t symbols) { shares_.reserve(symbols); }
+  [[nodiscard]] Bytes finish() const;
 
   /// All that has been written, give or take the few bytes that finish() adds.
   [[nodiscard]] double bit_count() const;
@@ -52,11 +53,14 @@ class SymbolWriter {
 /// Any bytes give some symbols or a FormatError.
 class SymbolReader {
  public:
-  explicit SymbolReader(Reader& in);
+  explicit SymbolReader(Reader in);
 
   Symbol get(const ContextTree& tree, const ContextTree::Leaf& leaf) {
-    const Symbol symbol = take(leaf.table);
-    return symbol != kEscape ? symbol : get_escaped(tree);
+    Symbol symbol = take(leaf.table);
+    if (symbol != kEscape) [[likely]]
+      return symbol;
+    symbol = take(tree.fallback);
+    return symbol != kEscape ? symbol : static_cast<Symbol>(plain.bits(kSymbolBits));
   }
 
   Symbol get(const ContextTree& tree, const std::uint8_t* traits) { return get(tree, tree.find(traits)); }
@@ -74,8 +78,6 @@ class SymbolReader {
     }
     return share.symbol;
   }
-
-  Symbol get_escaped(const ContextTree& tree);
 
   ByteView words_;
   std::uint64_t state_ = 0;

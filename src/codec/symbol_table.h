@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "codec/search.h"
 #include "record/bytes.h"
 
 namespace kestrel::codec {
@@ -35,10 +36,7 @@ class SymbolTable {
 
   /// The escape's share if the symbol has none.
   [[nodiscard]] Share share_of(Symbol symbol) const {
-    const Entry* found = entries_.data();
-    for (std::size_t count = entries_.size() - 1; count > 1; count -= count / 2) {
-      found += found[count / 2].symbol <= symbol ? count / 2 : 0;
-    }
+    const Entry* found = &entries_[last_not_above(std::span(entries_), symbol, &Entry::symbol)];
     return share(found->symbol == symbol ? found : &entries_[entries_.size() - 2]);
   }
 

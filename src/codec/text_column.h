@@ -37,7 +37,17 @@ class TextColumn {
     return missing == sizeof word ? 0 : word >> 8 * missing << 8 * missing;
   }
 
-  void clear() { begin_ = end_ = kSlack; }
+  [[nodiscard]] bool equals(int row, std::string_view whole) const {
+    if (cell(row).check == 0) return text(row) == whole;
+    return whole.ends_with(cell(row).check) && text(row) == whole.substr(0, whole.size() - 1);
+  }
+  /// The length of all values so far, repeated ones too.
+  [[nodiscard]] std::size_t given_bytes() const { return given_bytes_; }
+
+  void clear() {
+    begin_ = end_ = kSlack;
+    given_bytes_ = 0;
+  }
 
   /// Lengthens the draft. Views of this column may not outlive the call. Throws FormatError.
   std::span<char> extend(std::size_t count) {
@@ -71,6 +81,7 @@ class TextColumn {
     begin_ = end_;
   }
   void finish_as(int row, int earlier_row) { cells_[row + 2] = cell(earlier_row); }
+  void count_given(int row) { given_bytes_ += cell(row).size; }
   void set_check(int row, char check) { cells_[row + 2].check = check; }
 
   /// Room around the text, which lets short copies move a fixed number of bytes.
@@ -88,6 +99,7 @@ class TextColumn {
   std::vector<char> characters_ = std::vector<char>(2 * kSlack);
   std::size_t begin_ = kSlack;
   std::size_t end_ = kSlack;
+  std::size_t given_bytes_ = 0;
   std::array<Cell, kSlotsPerPage + 2> cells_;
 };
 

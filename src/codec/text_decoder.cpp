@@ -129,6 +129,7 @@ void TextDecoder::decode(SymbolReader& in, int begin, int end) {
     if (unchecked) opened = in.get(tree(TextModel::kOpening), traits_);
     if (opened > opening::kAlternate) build(in, opened);
     close(opened);
+    if (opened != opening::kAbsent) texts_.count_given(row);
     if (model_.check == CheckRule::kNone) continue;
     texts_.set_check(row, unchecked ? '\0' : check_digit(model_.check, texts_.text(row)));
   }
@@ -137,24 +138,17 @@ void TextDecoder::decode(SymbolReader& in, int begin, int end) {
 void TextDecoder::store(Column& column, int rows) const {
   const std::uint8_t* const outcomes = sheet_.traits(0) + own_traits_ + kOutcome;
   const std::size_t stride = sheet_.layout.traits_per_row();
-  const std::uint8_t* const slots = sheet_.slots.data();
   std::uint8_t* const present = column.present.data();
   std::int64_t* const ends = column.numbers.data();
-  std::size_t room = TextColumn::kSlack;
-  for (int row = 0; row < rows; ++row) room += texts_.cell(row).size + 1;
-  column.characters.resize(room);
-
+  std::size_t size = column.characters.size();
+  column.characters.resize(size + texts_.given_bytes() + rows + TextColumn::kSlack);
   char* const characters = column.characters.data();
-  std::size_t size = 0;
-  std::size_t slot = 0;
-  for (int row = 0; row < rows; ++row) {
-    if (outcomes[row * stride] == opening::kAbsent) continue;
-    for (; slot < slots[row]; ++slot) ends[slot] = static_cast<std::int64_t>(size);
-    size += texts_.copy_with_check(row, characters + size);
+  for (int row = 0; const std::uint8_t slot : std::span(sheet_.slots).first(rows)) {
+    if (outcomes[row++ * stride] == opening::kAbsent) continue;
+    size += texts_.copy_with_check(row - 1, characters + size);
     present[slot] = 1;
-    ends[slot++] = static_cast<std::int64_t>(size);
+    ends[slot] = static_cast<std::int64_t>(size);
   }
-  std::fill(ends + slot, ends + column.size(), static_cast<std::int64_t>(size));
   column.characters.resize(size);
 }
 

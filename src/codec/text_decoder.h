@@ -14,7 +14,8 @@ class TextDecoder : TextCursor {
   /// Rows come in order, and after the same rows of every column that the model refers to. Throws
   /// FormatError.
   void decode(SymbolReader& in, int begin, int end);
-  /// Copies the first `rows` rows to a column that has room for them and no values yet.
+  /// Copies the first `rows` rows to a column that has room for them. It leaves the ends of other slots
+  /// alone.
   void store(Column& column, int rows) const;
 
  private:

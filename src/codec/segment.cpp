@@ -1,4 +1,4 @@
-#include "codec/modelled_page.h"
+#include "codec/segment.h"
 
 #include <numeric>
 
@@ -10,12 +10,11 @@ namespace kestrel::codec {
 namespace {
 
 /// Each column is coded for this many rows before the next, so a reader can stop early.
-constexpr int kRowsAtOnce = 16;
-constexpr std::size_t kMaxPageTextBytes = kSlotsPerPage * kMaxRecordBytes;
+constexpr int kRowsAtOnce = 8;
 
 /// Runs of occupied and of empty slots in turn. A run that reaches the end is a zero.
-void write_slots(BitWriter& out, const std::vector<std::uint8_t>& occupied, std::size_t slots) {
-  std::size_t slot = 0;
+void write_slots(BitWriter& out, const std::vector<std::uint8_t>& occupied, SlotRange range) {
+  auto [slot, slots] = range;
   for (std::size_t row = 0; slot < slots;) {
     std::size_t run = 0;
     for (; row < occupied.size() && occupied[row] == slot + run; ++row) ++run;
@@ -28,8 +27,8 @@ void write_slots(BitWriter& out, const std::vector<std::uint8_t>& occupied, std:
   }
 }
 
-void read_slots(BitReader& in, std::vector<std::uint8_t>& occupied, std::size_t slots) {
-  for (std::size_t slot = 0; slot < slots;) {
+void read_slots(BitReader& in, std::vector<std::uint8_t>& occupied, SlotRange range) {
+  for (auto [slot, slots] = range; slot < slots;) {
     const std::size_t code = in.bounded(slots - slot, 2);
     const std::size_t run = code == 0 ? slots - slot : code - 1;
     occupied.resize(occupied.size() + run);
@@ -66,33 +65,45 @@ Sheet& thread_sheet() {
 }
 
 /// A few bytes can stand for a great deal of text, which must not be believed without limit.
-void check_text_size(const PageModel& model, Sheet& sheet, int begin, int end, std::size_t& total) {
-  for (int column = 0; column < sheet.layout.columns; ++column) {
-    for (int row = begin; model.textual[column] && row < end; ++row) {
-      if (sheet.traits(row)[sheet.layout.trait(column, kOutcome)] != 0)
-        total += sheet.text(column).cell(row).size;
-    }
+void check_text_size(const PageModel& model, Sheet& sheet, int rows) {
+  std::size_t total = 0;
+  for (const ColumnModel& column : model.columns) {
+    if (const auto* texts = std::get_if<TextModel>(&column)) total += sheet.text(texts->column).given_bytes();
   }
-  if (total > kMaxPageTextBytes) throw FormatError("a page holds too much text");
+  if (total > rows * kMaxRecordBytes) throw FormatError("a page holds too much text");
+}
+
+SymbolReader begin_reading(const PageModel& model, ByteView bytes, SlotRange range, Sheet& sheet) {
+  sheet.reset(model.layout());
+  SymbolReader symbols{Reader(bytes)};
+  read_slots(symbols.plain, sheet.slots, range);
+  return symbols;
 }
 
 }  // namespace
 
-void open_sheet(Sheet& sheet, const ColumnRefs& columns) {
+SlotRange segment_of(std::size_t slots, std::size_t segment_slots, std::size_t index) {
+  const std::size_t count = std::max<std::size_t>(1, (slots + segment_slots / 2) / segment_slots);
+  const std::size_t size = (slots + count - 1) / count;
+  return {std::min(slots, index * size), std::min(slots, (index + 1) * size)};
+}
+
+void open_sheet(Sheet& sheet, const ColumnRefs& columns, SlotRange range) {
   sheet.reset({static_cast<int>(columns.size())});
-  for (std::size_t slot = 0; slot < columns.front()->size(); ++slot) {
+  for (std::size_t slot = range.begin; slot < range.end; ++slot) {
     if (std::ranges::any_of(columns, [&](const Column* column) { return column->present[slot] != 0; })) {
       sheet.slots.push_back(static_cast<std::uint8_t>(slot));
     }
   }
 }
 
-void write_modelled_rows(Writer& out, const PageModel& model, const ColumnRefs& columns,
-                         std::span<double> bits_by_column) {
+Bytes write_segment(const PageModel& model, const ColumnRefs& columns, SlotRange range,
+                    std::span<double> bits_by_column) {
   Sheet& sheet = thread_sheet();
-  open_sheet(sheet, columns);
+  open_sheet(sheet, columns, range);
   SymbolWriter symbols;
-  write_slots(symbols.plain, sheet.slots, columns.front()->size());
+  symbols.reserve(2 * columns.size() * sheet.slots.size());
+  write_slots(symbols.plain, sheet.slots, range);
   auto& coders = make_coders<TextEncoder>(model, sheet);
   for (int begin = 0; begin < sheet.rows(); begin += kRowsAtOnce) {
     const int end = std::min(begin + kRowsAtOnce, sheet.rows());
@@ -103,27 +114,38 @@ void write_modelled_rows(Writer& out, const PageModel& model, const ColumnRefs& 
       if (!bits_by_column.empty()) bits_by_column[column] += symbols.bit_count();
     }
   }
-  symbols.finish(out);
+  return symbols.finish();
 }
 
-void read_modelled_rows(Reader& in, const PageModel& model, std::size_t slots, std::vector<Column>& columns) {
+void read_segment(const PageModel& model, ByteView bytes, SlotRange range, std::vector<Column>& columns) {
   Sheet& sheet = thread_sheet();
-  sheet.reset(model.layout());
-  SymbolReader symbols(in);
-  read_slots(symbols.plain, sheet.slots, slots);
+  SymbolReader symbols = begin_reading(model, bytes, range, sheet);
   const auto rows =
       static_cast<int>(std::ranges::lower_bound(sheet.slots, columns.front().size()) - sheet.slots.begin());
   auto& coders = make_coders<TextDecoder>(model, sheet);
-  std::size_t text_bytes = 0;
   for (int begin = 0; begin < rows; begin += kRowsAtOnce) {
     const int end = std::min(begin + kRowsAtOnce, sheet.rows());
     for (auto& coder : coders) std::visit([&](auto& held) { held.decode(symbols, begin, end); }, coder);
-    if (coders.size() > 1) check_text_size(model, sheet, begin, end, text_bytes);
+    check_text_size(model, sheet, end);
   }
   for (std::size_t place = 0; place < coders.size(); ++place) {
     Column& column = columns[column_of(model.columns[place])];
     std::visit([&](const auto& held) { held.store(column, rows); }, coders[place]);
   }
+}
+
+Sighting search_segment(const PageModel& model, ByteView bytes, SlotRange range, std::string_view text,
+                        bool sorted) {
+  Sheet& sheet = thread_sheet();
+  SymbolReader symbols = begin_reading(model, bytes, range, sheet);
+  TextDecoder decoder(std::get<TextModel>(model.columns.front()), sheet);
+  const TextColumn& texts = sheet.text(0);
+  for (int row = 0; row < sheet.rows(); ++row) {
+    decoder.decode(symbols, row, row + 1);
+    if (texts.equals(row, text)) return {sheet.slots[row]};
+    if (row == 0 && sorted && texts.text(0) > text) return {.passed = true};
+  }
+  return {};
 }
 
 }  // namespace kestrel::codec
