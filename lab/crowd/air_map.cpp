@@ -40,13 +40,14 @@ struct Filing {
 
 }  // namespace
 
-RecordedAir load_air(const std::filesystem::path& file) {
+RecordedAir load_air(const std::filesystem::path& file, Duration longest) {
   RecordingReader recording(file);
   RecordedAir air{recording.source()};
   std::optional<Instant> start;
   recording.play([&](ByteView datagram, Instant arrival) {
     if (!start) start = arrival;
-    air.packets.emplace_back(arrival - *start, Bytes(datagram.begin(), datagram.end()));
+    if (arrival - *start <= longest)
+      air.packets.emplace_back(arrival - *start, Bytes(datagram.begin(), datagram.end()));
   });
   return air;
 }

@@ -15,7 +15,7 @@ struct RecordedAir {
   std::vector<std::pair<Duration, Bytes>> packets;
 };
 
-RecordedAir load_air(const std::filesystem::path& file);
+RecordedAir load_air(const std::filesystem::path& file, Duration longest);
 
 struct AirMap {
   struct Packet {

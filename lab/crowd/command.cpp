@@ -19,7 +19,7 @@ struct Options {
   std::filesystem::path weather;
   std::size_t terminals = 300'000;
   double warm_up = 60;
-  double asking = 45;
+  double asking = 35;
   CrowdSettings settings{.threads = std::max(1U, std::thread::hardware_concurrency())};
 };
 
@@ -42,7 +42,8 @@ void run(const Options& options) {
   settings.portfolios = read_portfolios(options.workload);
   settings.warm_up = from_seconds(options.warm_up);
   settings.asking = from_seconds(options.asking);
-  const auto figures = run_crowd(load_air(options.recording), std::move(settings));
+  const auto figures = run_crowd(
+      load_air(options.recording, from_seconds(options.warm_up + 2 * options.asking)), std::move(settings));
   std::cout << figures.dump(2) << '\n';
   if (figures["unnoticed"] != 0) throw CLI::RuntimeError(2);
 }
@@ -62,7 +63,9 @@ void add_commands(CLI::App& app) {
   command->add_option("--warm-up", options->warm_up, "Seconds without loss, in which caches fill")
       ->check(CLI::Range(5, 3600))
       ->capture_default_str();
-  command->add_option("--asking", options->asking, "Seconds after that, in which reads are asked for")
+  command
+      ->add_option("--asking", options->asking,
+                   "Seconds in which reads are then asked for. As long again is played")
       ->check(CLI::Range(1, 3600))
       ->capture_default_str();
   command->add_option("--jobs", options->settings.threads, "Threads")->check(CLI::Range(1, 1024));

@@ -10,12 +10,13 @@
 namespace kestrel::lab::crowd {
 namespace {
 
+using namespace std::chrono_literals;
 using Figures = nlohmann::ordered_json;
 
 struct Member {
   Ask ask;
   Experience modelled;
-  std::vector<Hearing::Gap> gaps;
+
   std::uint64_t unnoticed = 0;
 };
 
@@ -43,20 +44,40 @@ Figures waits_of(const std::vector<Experience>& experiences) {
   return {{"new_prices", percentiles(prices)}, {"new_records", percentiles(records)}};
 }
 
-Figures terminals_in_a_gap(const std::vector<Member>& members, Duration start, Duration end) {
-  std::vector<std::pair<Duration, int>> steps;
-  double total_seconds = 0;
-  for (const Member& member : members) {
-    for (const Hearing::Gap& gap : member.gaps) {
-      steps.emplace_back(gap.start, 1);
-      steps.emplace_back(gap.end, -1);
-      total_seconds += seconds(std::min(gap.end, end) - gap.start);
-    }
+/// Counts the terminals that are in a gap at each millisecond. Any thread may add to it.
+class GapCensus {
+ public:
+  GapCensus(Duration start, Duration end) : start_(start), end_(end), steps_(slot(end) + 1) {}
+
+  void add(const Hearing::Gap& gap) {
+    ++steps_[slot(gap.start)];
+    --steps_[slot(gap.end)];
+    // Shorter ones come when a block that needs its parity is overtaken by the next.
+    if (gap.end - gap.start > 100ms) ++long_gaps_;
   }
-  std::ranges::sort(steps);
-  int most = 0;
-  for (int count = 0; const auto& [at, step] : steps) most = std::max(most, count += step);
-  return {{"mean", total_seconds / seconds(end - start)}, {"most", most}};
+
+  [[nodiscard]] std::uint64_t long_gaps() const { return long_gaps_; }
+  [[nodiscard]] Figures summary() const {
+    std::vector<std::int64_t> counts(steps_.begin(), steps_.end() - 1);
+    std::partial_sum(counts.begin(), counts.end(), counts.begin());
+    return {{"mean", std::reduce(counts.begin(), counts.end(), 0.0) / static_cast<double>(counts.size())},
+            {"most", std::ranges::max(counts)}};
+  }
+
+ private:
+  [[nodiscard]] std::size_t slot(Duration at) const { return (std::min(at, end_) - start_) / 1ms; }
+
+  Duration start_;
+  Duration end_;
+  std::vector<std::atomic<std::int64_t>> steps_;
+  std::atomic<std::uint64_t> long_gaps_ = 0;
+};
+
+Duration checked_length(const RecordedAir& air, const CrowdSettings& settings) {
+  if (air.packets.empty() || air.packets.back().first < settings.warm_up + settings.asking) {
+    throw InputError("the recording ends before the last read is asked for");
+  }
+  return air.packets.back().first;
 }
 
 class Crowd {
@@ -64,11 +85,9 @@ class Crowd {
   Crowd(const RecordedAir& air, CrowdSettings settings)
       : air_(air),
         settings_(std::move(settings)),
+        census_(settings_.warm_up, checked_length(air, settings_)),
         map_(map_air(air, settings_.warm_up)),
         members_(settings_.link.terminals) {
-    if (air.packets.back().first < settings_.warm_up + settings_.asking) {
-      throw InputError("the recording ends before the last read is asked for");
-    }
     const auto last_group = static_cast<GroupIndex>(map_.beacon.schema.groups.size() - 1);
     for (const auto& keys : settings_.portfolios)
       needs_.emplace_back(Needs(map_, keys, kFirstGroup), Needs(map_, keys, last_group));
@@ -82,8 +101,8 @@ class Crowd {
     std::iota(numbers.begin(), numbers.end(), 0);
     const std::size_t half = std::min(settings_.sample / 2, numbers.size());
     figures["full_terminals"]["evenly_spread"] = compare(spread_over(numbers, half));
-    std::erase_if(numbers, [&](std::size_t number) { return members_[number].gaps.empty(); });
-    figures["full_terminals"]["among_those_with_gaps"] =
+    std::erase_if(numbers, [&](std::size_t number) { return members_[number].modelled.skips == 0; });
+    figures["full_terminals"]["among_those_that_abandoned_a_gap"] =
         compare(spread_over(numbers, std::min(half, numbers.size())));
     return figures;
   }
@@ -105,8 +124,8 @@ class Crowd {
     members_[number] = {{asked, &settings_.portfolios[portfolio]},
                         {hearing.gaps.size(), hearing.skips.size(), prices.wait(hearing, asked),
                          records.wait(hearing, asked)},
-                        hearing.gaps,
                         hearing.unnoticed};
+    for (const Hearing::Gap& gap : hearing.gaps) census_.add(gap);
   }
 
   [[nodiscard]] Figures summarize() const {
@@ -126,9 +145,10 @@ class Crowd {
             {"cycle_s", seconds(map_.beacon.cycle)},
             {"gaps", total.gaps},
             {"gaps_per_cycle", static_cast<double>(total.gaps) / cycles},
+            {"gaps_over_100_ms", census_.long_gaps()},
             {"gaps_abandoned", total.skips},
             {"unnoticed", unnoticed},
-            {"terminals_in_a_gap", terminals_in_a_gap(members_, settings_.warm_up, end)},
+            {"terminals_in_a_gap", census_.summary()},
             {"wait_s", waits_of(experiences)}};
   }
 
@@ -142,9 +162,7 @@ class Crowd {
     std::vector<Experience> modelled;
     std::size_t same_gaps = 0;
     std::size_t same_waits = 0;
-    const auto close = [](Duration left, Duration right) {
-      return std::chrono::abs(left - right) < std::chrono::seconds(1);
-    };
+    const auto close = [](Duration left, Duration right) { return std::chrono::abs(left - right) < 1s; };
     for (std::size_t place = 0; place < numbers.size(); ++place) {
       const Experience& model = modelled.emplace_back(members_[numbers[place]].modelled);
       if (model.gaps == full[place].gaps && model.skips == full[place].skips) ++same_gaps;
@@ -161,6 +179,7 @@ class Crowd {
 
   const RecordedAir& air_;
   CrowdSettings settings_;
+  GapCensus census_;
   AirMap map_;
   std::vector<std::pair<Needs, Needs>> needs_;  ///< For each portfolio: its prices, and its whole records.
   std::vector<Member> members_;

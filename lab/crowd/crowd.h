@@ -11,7 +11,7 @@ struct CrowdSettings {
   LinkProfile link;  ///< Its losses and fades, its count of terminals and their cache.
   std::vector<std::vector<std::string>> portfolios;
   Duration warm_up = std::chrono::seconds(60);
-  Duration asking = std::chrono::seconds(45);  ///< Each terminal asks once, within this time of the warm-up.
+  Duration asking = std::chrono::seconds(35);  ///< Each terminal asks once, within this time of the warm-up.
   std::size_t sample = 100;                    ///< How many also run as full terminals.
   std::size_t threads = 1;
 };
