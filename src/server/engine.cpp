@@ -207,11 +207,17 @@ void Engine::append_entry() {
   }
   apply(std::move(entry), bytes.size(), began);
   if (term_) term_->committed(began);
-  if (const Instant done = local_now(); done - started > kTakeoverTimeout * 2 / 3) {
-    spdlog::warn("version {} was slow: {:.3f} s to plan, {:.3f} s to commit and {:.3f} s to apply",
-                 station_.replica.version(), seconds(began - started), seconds(appended - began),
-                 seconds(done - appended));
-  }
+  account({began - started, appended - began, local_now() - appended});
+}
+
+void Engine::account(const StageTimes& took) {
+  standing_.busy.planning += took.planning;
+  standing_.busy.appending += took.appending;
+  standing_.busy.applying += took.applying;
+  if (took.planning + took.appending + took.applying < kTakeoverTimeout * 2 / 3) return;
+  spdlog::warn("version {} was slow: {:.3f} s to plan, {:.3f} s to commit and {:.3f} s to apply",
+               station_.replica.version(), seconds(took.planning), seconds(took.appending),
+               seconds(took.applying));
 }
 
 void Engine::publish_standing() {

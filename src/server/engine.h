@@ -33,6 +33,7 @@ class Engine {
   void try_takeover();
   void begin_term(Epoch epoch);
   void append_entry();
+  void account(const StageTimes& took);
   void publish_standing();
 
   Station& station_;

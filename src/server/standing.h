@@ -13,6 +13,13 @@ namespace kestrel::server {
 
 enum class Role : std::uint8_t { kStarting, kCatchingUp, kStandby, kBroadcaster };
 
+/// The stages of committing a version, which follow one another on one thread.
+struct StageTimes {
+  Duration planning{};
+  Duration appending{};
+  Duration applying{};
+};
+
 struct Standing {
   Role role = Role::kStarting;
   bool leaving = false;
@@ -28,6 +35,7 @@ struct Standing {
   std::string refusing;  ///< Why the broadcaster commits no batch, if it is this server.
   std::uint64_t takeovers = 0;
   std::uint64_t log_bytes = 0;
+  StageTimes busy;  ///< In all, as the broadcaster.
 
   [[nodiscard]] bool ready() const { return role >= Role::kStandby && !leaving; }
   [[nodiscard]] std::optional<FeedTime> feed_time(Instant now) const {
