@@ -43,8 +43,8 @@ Duration Audibility::overdue(Instant since, Instant now) const {
   return {};
 }
 
-Duration Audibility::patience() const {
-  Duration patience = kLeastPatience;
+Duration Audibility::patience(Duration least) const {
+  Duration patience = least;
   for (unsigned epoch = 1; epoch < fruitless_epochs_ && patience < kMostPatience; ++epoch) patience *= 2;
   return std::min(patience, kMostPatience);
 }

@@ -26,7 +26,7 @@ class Audibility {
   /// For how much of that this server has been sending.
   [[nodiscard]] Duration sent_unheard_for(Instant now) const;
   /// How long to be unheard before handing over.
-  [[nodiscard]] Duration patience() const;
+  [[nodiscard]] Duration patience(Duration least) const;
   /// The newest report that is too old to wait for at `time`, or zero.
   [[nodiscard]] Version too_old(FeedTime time) const;
 

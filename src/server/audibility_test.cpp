@@ -39,14 +39,14 @@ TEST(Audibility, AllowsForTheLinkAndForALargeReport) {
 TEST(Audibility, BacksOffUntilSomebodyIsHeard) {
   Audibility audibility(0s);
   audibility.epoch_began();
-  EXPECT_EQ(audibility.patience(), kLeastPatience);
+  EXPECT_EQ(audibility.patience(250ms), 250ms);
   audibility.epoch_began();
-  EXPECT_EQ(audibility.patience(), 2 * kLeastPatience);
+  EXPECT_EQ(audibility.patience(250ms), 500ms);
   for (int epoch = 0; epoch < 100; ++epoch) audibility.epoch_began();
   audibility.heard({5, 5}, kStart);
-  EXPECT_EQ(audibility.patience(), kMostPatience) << "giving up is no progress";
+  EXPECT_EQ(audibility.patience(250ms), kMostPatience) << "giving up is no progress";
   audibility.heard({6, 5}, kStart);
-  EXPECT_EQ(audibility.patience(), kLeastPatience);
+  EXPECT_EQ(audibility.patience(250ms), 250ms);
 }
 
 TEST(Audibility, NamesTheReportsTooOldToWaitFor) {

@@ -13,11 +13,7 @@ Monitor::Listeners listeners_for(Station& station) {
     const Monitor::View air = station.monitor.view();
     station.desk.heard(air.lineage, air.hearing);
   };
-  const auto on_block = [&station](const Block& block) {
-    station.transmitter.with_broadcaster(
-        [&](Broadcaster& standby) { standby.overheard(block, local_now()); });
-  };
-  return {on_heard, on_block};
+  return {on_heard, [&station](const Block& block) { station.transmitter.overhear(block); }};
 }
 
 }  // namespace

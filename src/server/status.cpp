@@ -81,7 +81,7 @@ std::string status_json(Station& station, const std::string& member, const RespC
   const Pulse pulse = station.own_pulse();
   const Duration commit_age = local_now() - standing.applied_at;
   const bool live = standing.epoch > 0 && commit_age < kPulseLifetime;
-  const bool heard = pulse.hearing.heard > pulse.hearing.given_up && standing.unheard_for < kLeastPatience;
+  const bool heard = pulse.hearing.heard > pulse.hearing.given_up && standing.unheard_for < kUnheardLimit / 2;
   const Json json{
       {"name", station.config.name},
       {"reachable", true},

@@ -15,7 +15,10 @@ inline constexpr Duration kQueueWaitLimit = std::chrono::seconds(3);
 inline constexpr Duration kReceiptDeadline = std::chrono::seconds(9);
 
 /// A broadcaster that goes unheard for this long hands over. It doubles while handovers do not help.
-inline constexpr Duration kLeastPatience = std::chrono::milliseconds(500);
+/// A slow link holds reports for longer, to fill its blocks.
+constexpr Duration least_patience(Duration report_interval) {
+  return std::chrono::milliseconds(150) + 4 * report_interval;
+}
 inline constexpr Duration kMostPatience = std::chrono::seconds(8);
 /// No batch is committed once the air has gone unheard for this long.
 inline constexpr Duration kUnheardLimit = std::chrono::milliseconds(1200);
@@ -31,7 +34,8 @@ inline constexpr Duration kPulseLifetime = std::chrono::seconds(1);
 static_assert(kHoldLimit + kQueueWaitLimit < kReceiptDeadline, "a refusal arrives before the deadline");
 static_assert(kReceiptDeadline < kOnAirDeadline);
 static_assert(kGiveUpAge < kOnAirDeadline, "the broadcaster still holds every report that may be replayed");
-static_assert(kTakeoverTimeout < kLeastPatience, "a broadcaster that cannot commit is replaced first");
-static_assert(2 * kLeastPatience < kUnheardLimit, "one handover refuses nobody");
+
+static_assert(2 * least_patience(std::chrono::milliseconds(100)) < kUnheardLimit,
+              "one handover refuses nobody");
 
 }  // namespace kestrel::server

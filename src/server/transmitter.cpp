@@ -12,6 +12,7 @@
 namespace kestrel::server {
 namespace {
 
+constexpr std::size_t kMostOverheardBlocks = 128;
 constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
 
 SenderSettings sender_settings(const AirConfig& air) {
@@ -92,11 +93,28 @@ void Transmitter::use_offered_key() {
   spdlog::info("signing with key {}", key_.serial);
 }
 
+void Transmitter::overhear(const Block& block) {
+  const std::scoped_lock lock(overheard_mutex_);
+  if (overheard_.size() >= kMostOverheardBlocks) overheard_.erase(overheard_.begin());
+  overheard_.push_back({block.label, {block.payload.begin(), block.payload.end()}, block.arrival});
+}
+
+void Transmitter::pass_on_overheard(Broadcaster& broadcaster) {
+  std::vector<Overheard> blocks;
+  {
+    const std::scoped_lock lock(overheard_mutex_);
+    blocks.swap(overheard_);
+  }
+  for (const Overheard& block : blocks)
+    broadcaster.overheard({block.label, block.payload, block.arrival}, local_now());
+}
+
 void Transmitter::run(const std::stop_token& stop) {
   std::vector<Bytes> datagrams;
   while (!stop.stop_requested()) {
     Instant next = local_now() + kLongestSleep;
     with_broadcaster([&](Broadcaster& broadcaster) {
+      pass_on_overheard(broadcaster);
       broadcaster.poll(local_now(), datagrams);
       next = std::min(next, broadcaster.next_poll());
     });

@@ -24,6 +24,8 @@ class Transmitter {
 
   /// Runs `action` while nothing else uses the Broadcaster. Does nothing while none is attached.
   void with_broadcaster(const std::function<void(Broadcaster&)>& action);
+  /// Keeps a block for Broadcaster::overheard. It never waits for a version to be applied.
+  void overhear(const Block& block);
   /// Makes the thread poll at once.
   void wake() { bell_.ring(); }
 
@@ -40,6 +42,7 @@ class Transmitter {
   class SlowJobs;
 
   void run(const std::stop_token& stop);
+  void pass_on_overheard(Broadcaster& broadcaster);
 
   FeedId feed_;
   FoldedLog& warnings_;
@@ -55,6 +58,14 @@ class Transmitter {
   std::mutex mutex_;
   AirSettings settings_;
   std::unique_ptr<Broadcaster> broadcaster_;
+
+  struct Overheard {
+    BlockLabel label;
+    Bytes payload;
+    Instant arrival;
+  };
+  std::mutex overheard_mutex_;
+  std::vector<Overheard> overheard_;
 
   Bell bell_;
   std::jthread thread_;
