@@ -33,7 +33,8 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, Time start, Findings&
       tap_log, add_block, add_packet,
       [&](const ReportAired& report) { add_report(report, carrier, findings); },
       [&](const PageAired& page) { meter.aired(page, carrier.at); },
-      [&](const BeaconAired& beacon) { announced_cycle_ = std::max(announced_cycle_, beacon.cycle); },
+      [&](const RowsAired& rows) { meter.aired(rows, carrier.at); },
+[&](const BeaconAired& beacon) { announced_cycle_ = std::max(announced_cycle_, beacon.cycle); },
       [&](const AirTotals& totals) { totals_ = totals; });
   cycle_complete_ = meter.complete();
   cycle_ = meter.longest();

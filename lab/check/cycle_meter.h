@@ -1,7 +1,8 @@
-// Finds the longest time between two airings of any page, in any group.
+// Finds the longest time between two airings of any item, from the frames' headers alone.
 #pragma once
 
-#include <algorithm>
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "lab/recording/events.h"
@@ -12,37 +13,12 @@ class CycleMeter {
  public:
   explicit CycleMeter(Time start) : start_(start) {}
 
-  void aired(const PageAired& frame, Time at) {
-    if (frame.has_range) retire_pages_within(frame);
-    if (at < start_) return;
-    groups_ = std::max<std::size_t>(groups_, frame.group + 1);
-    std::vector<Airings>& groups = pages_[frame.page];
-    groups.resize(groups_);
-    Airings& airings = groups[frame.group];
-    if (airings.count++ > 0) longest_ = std::max(longest_, at - airings.last);
-    airings.last = at;
-  }
+  void aired(const PageAired& frame, Time at);
+  void aired(const RowsAired& frame, Time at);
 
-  /// A group that has stopped airing counts for as long as its page's keys have gone on.
-  [[nodiscard]] Duration longest() const {
-    Duration longest = longest_;
-    for (const auto& [page, groups] : pages_) {
-      for (const Airings& airings : groups) {
-        if (airings.count > 0 && groups[0].count > 0)
-          longest = std::max(longest, groups[0].last - airings.last);
-      }
-    }
-    return longest;
-  }
-
+  [[nodiscard]] Duration longest() const;
   /// Whether nearly all aired twice. Pages that were opened or closed during the run may not have.
-  [[nodiscard]] bool complete() const {
-    std::size_t twice = 0;
-    for (const auto& [page, groups] : pages_) {
-      twice += std::ranges::count_if(groups, [](const Airings& airings) { return airings.count >= 2; });
-    }
-    return twice > 0 && twice * 100 >= pages_.size() * groups_ * 95;
-  }
+  [[nodiscard]] bool complete() const;
 
  private:
   struct Airings {
@@ -50,25 +26,24 @@ class CycleMeter {
     Time last;
   };
 
-  /// A page whose keys another page has taken over was closed, and its number may come back much later.
-  void retire_pages_within(const PageAired& frame) {
-    const auto [known, is_new] = lower_of_.try_emplace(frame.page, frame.lower);
-    if (!is_new) page_from_.erase(std::exchange(known->second, frame.lower));
-    auto covered = page_from_.lower_bound(frame.lower);
-    while (covered != page_from_.end() && (frame.upper.empty() || covered->first < frame.upper)) {
-      pages_.erase(covered->second);
-      lower_of_.erase(covered->second);
-      covered = page_from_.erase(covered);
-    }
-    page_from_[frame.lower] = frame.page;
-  }
+  /// A group may air record by record, the longest unaired first, where a report that rewrites a record counts
+  /// as its airing. The tap cannot see into reports, so it takes the turn of such a group from the records
+  /// that came round soonest: those that no report rewrote in between.
+  struct Group {
+    Duration longest_for_a_page{};
+    bool by_record = false;
+    absl::flat_hash_map<std::uint32_t, Time> record_aired;
+    std::map<std::int64_t, Duration> soonest_by_period;
+  };
+
+  Group& group(std::size_t number);
+  void retire_pages_within(const PageAired& frame);
 
   Time start_;
-  std::size_t groups_ = 1;
+  std::vector<Group> groups_;
   std::map<std::uint32_t, std::vector<Airings>> pages_;
   std::map<std::uint32_t, std::string> lower_of_;
   std::map<std::string, std::uint32_t> page_from_;
-  Duration longest_{};
 };
 
 }  // namespace kestrel::lab

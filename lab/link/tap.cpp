@@ -2,8 +2,6 @@
 
 #include <isa-l/erasure_code.h>
 
-#include <set>
-
 namespace kestrel::lab {
 namespace {
 
@@ -93,17 +91,16 @@ std::string read_page(Cursor body, std::vector<Event>& events) {
   return "group_" + std::to_string(page.group);
 }
 
-/// Rows of one page in one group stand for that page. Any others are hot records, which air besides.
+/// Hot records air with their keys, and besides their turn on a disk.
 std::string read_rows(Cursor body, std::vector<Event>& events) {
-  constexpr std::uint32_t kSlots = 256;
   body.varint();
-  std::set<std::uint32_t> pages;
-  for (std::uint32_t left = body.count(), id = 0; left > 0; --left)
-    pages.insert((id += body.count()) / kSlots);
-  if (body.varint() != 1 || pages.size() != 1) return "hot_records";
-  const auto group = static_cast<std::uint32_t>(body.little_endian(1));
-  events.emplace_back(PageAired{*pages.begin(), group});
-  return "group_" + std::to_string(group);
+  RowsAired rows;
+  for (std::uint32_t left = body.count(), id = 0; left > 0; --left) rows.ids.push_back(id += body.count());
+  const std::uint64_t parts = body.varint();
+  rows.group = static_cast<std::uint32_t>(body.little_endian(1));
+  if (parts != 1 || rows.group == 0) return "hot_records";
+  events.emplace_back(rows);
+  return "group_" + std::to_string(rows.group);
 }
 
 /// Gives the frame's use of the air.

@@ -168,7 +168,7 @@ struct BlockAired {
   std::uint32_t epoch = 0;
   bool revalidates = false;  ///< It carries pages, rows, windows or history.
 };
-// These three are the frames of the last block.
+// These four are the frames of the last block.
 struct ReportAired {
   std::uint64_t version = 0;
   std::uint32_t part = 0;
@@ -182,6 +182,10 @@ struct PageAired {
   bool has_range = false;
   std::string lower;
   std::string upper;  ///< Empty for no end.
+};
+struct RowsAired {
+  std::uint32_t group = 0;
+  std::vector<std::uint32_t> ids;  ///< Ascending.
 };
 struct BeaconAired {
   Duration cycle{};
@@ -202,6 +206,6 @@ using Event =
     std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started, Answered,
                  PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
                  SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
-                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack>;
+                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired>;
 
 }  // namespace kestrel::lab
