@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "client/translate.h"
 #include "kestrel/packet_source.h"
@@ -18,6 +19,7 @@ class PacketQueue {
       ++overflows_;
       return;
     }
+    several_lines_ = several_lines_ || packet.line != 0;
     entries_.push_back({to_instant(packet.arrival), bytes_.size(), packet.bytes.size()});
     bytes_.insert(bytes_.end(), packet.bytes.begin(), packet.bytes.end());
   }
@@ -25,8 +27,8 @@ class PacketQueue {
   /// Calls take(bytes, arrival) for each in order of arrival, which merges two lines packet by packet.
   template <class Take>
   void empty_into(Take&& take) {
-    if (!std::ranges::is_sorted(entries_, {}, &Entry::arrival))
-      std::ranges::stable_sort(entries_, {}, &Entry::arrival);
+    // One line keeps its own order, which is surer than its stamps.
+    if (std::exchange(several_lines_, false)) std::ranges::stable_sort(entries_, {}, &Entry::arrival);
     for (const Entry& entry : entries_)
       take(ByteView(bytes_).subspan(entry.offset, entry.size), entry.arrival);
     entries_.clear();
@@ -49,6 +51,7 @@ class PacketQueue {
 
   Bytes bytes_;
   std::vector<Entry> entries_;
+  bool several_lines_ = false;
   std::uint64_t overflows_ = 0;
 };
 

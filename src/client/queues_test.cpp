@@ -9,7 +9,7 @@ namespace {
 TEST(PacketQueue, MergesLinesByArrival) {
   PacketQueue queue;
   for (const auto& [text, time] : {std::pair{"a1", 1}, {"a4", 4}, {"b2", 2}, {"b4", 4}})
-    queue.push({as_bytes(text), BootTime(Duration(time))});
+    queue.push({as_bytes(text), BootTime(Duration(time)), static_cast<std::uint8_t>(*text - 'a')});
   std::string order;
   queue.empty_into([&](ByteView bytes, Instant) { order += as_text(bytes); });
   EXPECT_EQ(order, "a1b2a4b4");
