@@ -18,6 +18,7 @@ class Draft {
   CommandResult run(const Schema& schema, const Command& command);
 
   [[nodiscard]] bool listed() const { return listed_; }
+  [[nodiscard]] std::size_t fields_written() const { return written_.size(); }
   [[nodiscard]] Row row(const Schema& schema, std::string_view key) const;
   /// Appends an edit for each field that differs from the stored record, and the value that it replaces.
   void append_edits(RecordId id, std::vector<Edit>& edits, std::vector<Value>& previous) const;

@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <functional>
+#include <map>
 
 #include "store/store.h"
 

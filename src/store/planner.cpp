@@ -1,6 +1,9 @@
 #include "store/planner.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <deque>
 #include <utility>
 
 #include "store/draft.h"
@@ -15,21 +18,35 @@ struct Planner::Parts {
     std::size_t saved_in_batch = 0;
   };
 
-  Entry& entry_for(const std::string& key) {
-    const auto id = store.find(key);
-    if (!id) return unstored[key];
-    return stored.try_emplace(*id, Entry{Draft(*store.peek(page_of(*id)), slot_of(*id))}).first->second;
+  Entry& entry_for(const std::string& key, PageNumber number) {
+    const Page& page = *store.peek(number);
+    const auto slot = page.find(key);
+    if (!slot) return unstored[key];
+    Entry*& entry = stored[record_id(number, *slot)];
+    if (entry == nullptr) entry = &stored_entries.emplace_back(Entry{Draft(page, *slot)});
+    return *entry;
+  }
+
+  void run(std::span<const Command> commands, std::vector<CommandResult>& results) {
+    const auto pages = prefetch_commands(store, commands);
+    for (std::size_t index = 0; index < std::min(pages.size(), commands.size()); ++index) {
+      Entry& entry = entry_for(commands[index].key, pages[index]);
+      if (std::exchange(entry.saved_in_batch, batch_count) != batch_count)
+        before_batch.emplace_back(&entry, entry.draft);
+      results.push_back(entry.draft.run(store.schema(), commands[index]));
+    }
   }
 
   /// The record at an id as the batches leave it, for a move to another page.
   [[nodiscard]] Row latest_row(RecordId id) const {
     const auto found = stored.find(id);
     if (found == stored.end()) return store.row(id);
-    return found->second.draft.row(store.schema(), store.peek(page_of(id))->key(slot_of(id)));
+    return found->second->draft.row(store.schema(), store.peek(page_of(id))->key(slot_of(id)));
   }
 
   const Store& store;
-  std::map<RecordId, Entry> stored;
+  std::deque<Entry> stored_entries;
+  absl::flat_hash_map<RecordId, Entry*> stored;
   std::map<std::string, Entry> unstored;
   std::size_t batch_count = 0;
   std::vector<std::pair<Entry*, Draft>> before_batch;
@@ -46,16 +63,8 @@ std::vector<CommandResult> Planner::add(const Batch& batch) {
   std::vector<CommandResult> results;
   results.reserve(batch.commands.size());
   try {
-    for (const Command& command : batch.commands) {
-      if (results.size() % kCommandsFetchedTogether == 0) {
-        prefetch_commands(parts.store, std::span(batch.commands).subspan(results.size()));
-      }
-      Parts::Entry& entry = parts.entry_for(command.key);
-      if (std::exchange(entry.saved_in_batch, parts.batch_count) != parts.batch_count) {
-        parts.before_batch.emplace_back(&entry, entry.draft);
-      }
-      results.push_back(entry.draft.run(parts.store.schema(), command));
-    }
+    while (results.size() < batch.commands.size())
+      parts.run(std::span(batch.commands).subspan(results.size()), results);
   } catch (...) {
     for (auto& [entry, draft] : parts.before_batch) entry->draft = std::move(draft);
     throw;
@@ -67,16 +76,22 @@ Plan Planner::plan() const {
   const Parts& parts = *parts_;
   if (parts.stored.empty() && parts.unstored.empty()) return {};
   Placement placement(parts.store, [&parts](RecordId id) { return parts.latest_row(id); });
-  for (const auto& [id, entry] : parts.stored) {
-    if (!entry.draft.listed()) placement.delist(id);
+  std::vector<std::pair<RecordId, const Parts::Entry*>> stored(parts.stored.begin(), parts.stored.end());
+  std::ranges::sort(stored);
+  std::size_t most_edits = 0;
+  for (const auto& [id, entry] : stored) {
+    if (!entry->draft.listed()) placement.delist(id);
+    most_edits += entry->draft.fields_written();
   }
   for (const auto& [key, entry] : parts.unstored) {
     if (entry.draft.listed()) placement.list(entry.draft.row(parts.store.schema(), key));
   }
   Plan plan{placement.finish()};
-  for (const auto& [id, entry] : parts.stored) {
+  plan.changes.edits.reserve(most_edits);
+  plan.previous.reserve(most_edits);
+  for (const auto& [id, entry] : stored) {
     if (std::ranges::binary_search(plan.changes.removals, id)) continue;
-    entry.draft.append_edits(id, plan.changes.edits, plan.previous);
+    entry->draft.append_edits(id, plan.changes.edits, plan.previous);
   }
   return plan;
 }

@@ -59,17 +59,21 @@ struct Path {
 
 }  // namespace
 
-void prefetch_commands(const Store& store, std::span<const Command> commands) {
+std::array<PageNumber, kCommandsFetchedTogether> prefetch_commands(const Store& store,
+                                                                   std::span<const Command> commands) {
+  std::array<PageNumber, kCommandsFetchedTogether> pages{};
   std::array<Path, kCommandsFetchedTogether> room;
   const auto paths = std::span(room).first(std::min(room.size(), commands.size()));
   for (std::size_t index = 0; index < paths.size(); ++index) {
-    paths[index] = {&commands[index], store.peek(store.page_for(commands[index].key))};
+    pages[index] = store.page_for(commands[index].key);
+    paths[index] = {&commands[index], store.peek(pages[index])};
     paths[index].fetch_page();
   }
   for (const Path& path : paths) path.fetch_pointers();
   for (const Path& path : paths) path.fetch_columns();
   for (Path& path : paths) path.fetch_values();
   for (const Path& path : paths) path.fetch_key();
+  return pages;
 }
 
 void prefetch_edits(const Store& store, std::span<const Edit> edits) {

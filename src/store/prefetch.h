@@ -9,8 +9,9 @@ namespace kestrel {
 
 inline constexpr std::size_t kCommandsFetchedTogether = 16;
 
-/// Fetches the keys and fields that the first kCommandsFetchedTogether commands name.
-void prefetch_commands(const Store& store, std::span<const Command> commands);
+/// Fetches the keys and fields that the first kCommandsFetchedTogether commands name, and gives their pages.
+std::array<PageNumber, kCommandsFetchedTogether> prefetch_commands(const Store& store,
+                                                                   std::span<const Command> commands);
 /// Call before each edit, with the edits from that one on.
 void prefetch_edits(const Store& store, std::span<const Edit> edits);
 void prefetch_row(const Page& page, std::size_t slot);

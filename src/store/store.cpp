@@ -16,10 +16,9 @@ void require(bool condition, const char* otherwise) {
 }  // namespace
 
 Store::Store(Schema schema)
-    : schema_(std::make_shared<const Schema>(std::move(schema))),
-      group_by_field_(schema_->group_by_field()),
-      directory_(std::make_shared<Directory>(Directory{{"", 0}})) {
+    : schema_(std::make_shared<const Schema>(std::move(schema))), group_by_field_(schema_->group_by_field()) {
   open_page(0);
+  directory_ = std::make_shared<Directory>(Directory().changed(pages_, {}, std::array{PageNumber{0}}));
 }
 
 Store::Store(Schema schema, Version version, std::vector<std::shared_ptr<Page>> pages)
@@ -27,16 +26,16 @@ Store::Store(Schema schema, Version version, std::vector<std::shared_ptr<Page>> 
   version_ = version;
   pages_ = std::move(pages);
   require(!pages_.empty() && pages_.back() && pages_.size() <= kMaxPages, "the pages are wrongly numbered");
-  directory_->clear();
+  std::vector<PageNumber> live;
   for (PageNumber number = 0; number < page_count(); ++number) {
-    if (pages_[number]) adopt(number);
+    if (pages_[number]) adopt(live.emplace_back(number));
   }
-  for (const auto& [lower, number] : *directory_) check_bounds(pages_[number]->range);
+  directory_ = std::make_shared<Directory>(Directory().changed(pages_, {}, live));
+  for (std::size_t position = 0; position < live.size(); ++position) check_bounds(position);
 }
 
 void Store::adopt(PageNumber number) {
   Page& page = *pages_[number];
-  require(directory_->emplace(page.range.lower, number).second, "two pages own one key");
   for (std::size_t slot = 0; slot < page.slot_count(); ++slot) {
     if (page.columns[kKeyField]->present[slot] == 0) continue;
     const std::string_view key = page.key(slot);
@@ -49,11 +48,13 @@ void Store::adopt(PageNumber number) {
 PagePointer Store::page(PageNumber number) const { return number < pages_.size() ? pages_[number] : nullptr; }
 
 PageNumber Store::page_for(std::string_view key) const {
-  return std::prev(directory_->upper_bound(key))->second;
+  return directory_->page_at(directory_->position_for(pages_, key));
 }
 
 PageNumber Store::page_below(std::string_view key) const {
-  return std::prev(directory_->lower_bound(key))->second;
+  const std::size_t position = directory_->position_for(pages_, key);
+  const bool starts_there = pages_[directory_->page_at(position)]->range.lower == key;
+  return directory_->page_at(starts_there ? position - 1 : position);
 }
 
 std::optional<RecordId> Store::find(std::string_view key) const {
@@ -111,35 +112,26 @@ Page& Store::reshaped_page(PageNumber number) {
 }
 
 void Store::move_bounds(const std::vector<Rebound>& rebounds) {
-  Directory& directory = unshare(directory_);
-  std::vector<std::string> former_bounds;
+  std::vector<PageNumber> leaving;
+  std::vector<PageNumber> arriving;
+  std::vector<std::string> bounds;  // Former and new.
   for (const Rebound& rebound : rebounds) {
     if (rebound.kind == Rebound::Kind::kOpened) {
       open_page(rebound.page);
     } else {
-      directory.erase(former_bounds.emplace_back(writable_page(rebound.page).range.lower));
+      bounds.push_back(writable_page(leaving.emplace_back(rebound.page)).range.lower);
     }
-  }
-  for (const Rebound& rebound : rebounds) {
     if (rebound.kind == Rebound::Kind::kClosed) continue;
-    reshaped_page(rebound.page).range = rebound.range;
-    require(directory.emplace(rebound.range.lower, rebound.page).second, "two pages own one key");
+    reshaped_page(arriving.emplace_back(rebound.page)).range = rebound.range;
+    bounds.push_back(rebound.range.lower);
   }
-  require(directory.contains(""), "no page owns the lowest keys");
-  for (const Rebound& rebound : rebounds) {
-    if (rebound.kind != Rebound::Kind::kClosed) check_bounds(rebound.range);
-  }
-  for (const std::string& bound : former_bounds) check_bounds(pages_[page_for(bound)]->range);
+  directory_ = std::make_shared<Directory>(directory_->changed(pages_, leaving, arriving));
+  require(directory_->size() > 0, "every page is closed");
+  for (const std::string& bound : bounds) check_bounds(directory_->position_for(pages_, bound));
 }
 
-void Store::check_bounds(const KeyRange& range) const {
-  const auto own = directory_->find(range.lower);
-  const auto next = std::next(own);
-  const bool meets_previous = own == directory_->begin()
-                                  ? range.lower.empty()
-                                  : pages_[std::prev(own)->second]->range.upper == range.lower;
-  const bool meets_next = next == directory_->end() ? !range.upper : range.upper == next->first;
-  require(meets_previous && meets_next, "the pages' ranges do not cover every key once");
+void Store::check_bounds(std::size_t position) const {
+  require(directory_->meets_neighbours(pages_, position), "the pages' ranges do not cover every key once");
 }
 
 void Store::open_page(PageNumber number) {

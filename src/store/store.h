@@ -4,7 +4,7 @@
 #include <map>
 
 #include "record/schema.h"
-#include "store/page.h"
+#include "store/directory.h"
 
 namespace kestrel {
 
@@ -44,8 +44,6 @@ class Store {
   void extend_schema(Schema schema);
 
  private:
-  using Directory = std::map<std::string, PageNumber, std::less<>>;
-
   void adopt(PageNumber number);
   Page& writable_page(PageNumber number);
   /// The same, for a change that every group feels.
@@ -53,7 +51,7 @@ class Store {
   void move_bounds(const std::vector<Rebound>& rebounds);
   void open_page(PageNumber number);
   void close_page(PageNumber number);
-  void check_bounds(const KeyRange& range) const;
+  void check_bounds(std::size_t position) const;
   Row remove(RecordId id);
   void list(const Listing& listing);
   Value edit(const Edit& edit);
@@ -63,7 +61,7 @@ class Store {
   Version version_ = 0;
   std::size_t record_count_ = 0;
   std::vector<std::shared_ptr<Page>> pages_;
-  std::shared_ptr<Directory> directory_;  ///< The live pages, by lower bound.
+  std::shared_ptr<const Directory> directory_;
 };
 
 }  // namespace kestrel

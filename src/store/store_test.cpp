@@ -30,6 +30,20 @@ TEST(Store, ALaterSchemaAddsEmptyFields) {
   EXPECT_EQ(snapshot.row(1).size(), 4);
 }
 
+TEST(Store, FindsKeysThatDifferOnlyLateOrByZeroBytes) {
+  Store store(quote_schema());
+  const auto key = [](std::size_t number) {
+    return number % 2 == 0 ? "A prefix of more than 16 bytes " + numbered_key(number)
+                           : static_cast<char>('B' + number % 3) + std::string(number / 30, '\0') +
+                                 std::to_string(number);
+  };
+  for (std::size_t index = 0; index < 3000; ++index) {
+    commit(store, {set_bid(key(index * 7 % 3000), static_cast<std::int64_t>(index * 7 % 3000))});
+  }
+  for (std::int64_t number = 0; number < 3000; ++number)
+    ASSERT_EQ(store.row(store.find(key(number)).value())[kBid], Value(number));
+}
+
 TEST(Store, RefusesChangesThatDoNotFit) {
   using enum Rebound::Kind;
   const std::vector<Changes> misfits = {
