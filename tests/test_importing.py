@@ -127,7 +127,7 @@ def test_a_short_or_damaged_file_deletes_nothing(feed, tmp_path):
 def slow_load(feed, tmp_path, bid):
     """Starts a load that takes some seconds, and returns once it has begun to publish."""
     file = saved(tmp_path, "symbol,bid\n" + "".join(f"K{n:04},{bid}\n" for n in range(1, 3001)))
-    command = [KESTREL, "load", file, "--config", feed.servers[0].config, "--air-percent", "2"]
+    command = [KESTREL, "load", file, "--config", feed.servers[0].config, "--air-percent", "6"]
     process = subprocess.Popen(command)
     wait_until(lambda: feed.redis().hget("K0001", "bid") == bid, "the first batch")
     return file, process

@@ -40,3 +40,13 @@ def test_a_flood_leaves_room_for_others(make_feed, flood):
         assert client.info()["buffered_bytes"] < 450 * MEBIBYTE
     wait_until(lambda: client.info()["buffered_bytes"] < MEBIBYTE, "the memory to be given back")
     assert server.running()
+
+
+def test_one_batch_changes_a_hundred_thousand_records(make_feed):
+    records = "symbol,bid\n" + "".join(f"K{n},1\n" for n in range(100_000))
+    client = make_feed(records=records, rate=40_000_000).redis()
+    batch = client.pipeline()
+    for n in range(100_000):
+        batch.hset(f"K{n}", mapping={"bid": n, "ask": n + 1, "volume": 5})
+    assert batch.execute() == [2] * 100_000
+    assert client.hmget("K99999", "bid", "ask") == ["99999.00", "100000.00"]

@@ -101,12 +101,16 @@ struct Load {
     const Instant start = local_now();
     Instant next_report = start + kProgressInterval;
     const auto on_note = [](std::string_view note) { fmt::print(stderr, "{}\n", note); };
+    const auto on_plan = [&](const LoadSummary& summary) {
+      print_plan(summary);
+      next_report = local_now() + kProgressInterval;
+    };
     const auto on_progress = [&](std::size_t done, std::size_t total) {
       if (local_now() < next_report) return;
       next_report = local_now() + kProgressInterval;
       on_note(fmt::format("{} of {} done", done, total));
     };
-    load_file(file, spelling, chosen_access(), options, {on_note, print_plan, on_progress});
+    load_file(file, spelling, chosen_access(), options, {on_note, on_plan, on_progress});
     fmt::print("{}\n", options.dry_run ? "Dry run: nothing was changed"
                                        : fmt::format("Loaded in {:.1f} s", seconds(local_now() - start)));
     return 0;

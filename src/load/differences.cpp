@@ -12,6 +12,8 @@ constexpr std::size_t kKeysInRequest = 256;
 constexpr std::size_t kRequestsInFlight = 16;
 constexpr std::size_t kMostRequestBytes = 64 * std::size_t{1024};
 constexpr std::uint32_t kAirBytesForAnId = 2;
+/// However small its change, a record costs the servers the same work.
+constexpr std::uint32_t kLeastAirBytes = 16;
 
 /// What a plain difference takes. The air's coding does better on all but noise, so pacing errs on the slow
 /// side.
@@ -72,7 +74,7 @@ class Comparison {
       if (live != row[field]) write.air_bytes += air_bytes_for(live, row[field]);
     }
     if (write.air_bytes == 0) return;
-    write.air_bytes += kAirBytesForAnId;
+    write.air_bytes = std::max(write.air_bytes + kAirBytesForAnId, kLeastAirBytes);
     writes_.push_back(write);
   }
 

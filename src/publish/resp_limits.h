@@ -19,7 +19,7 @@ inline constexpr unsigned kMaxFailedLogins = 5;
 /// Memory held for one MULTI. Each key that it reads counts as a record of the largest size.
 inline constexpr std::size_t kMaxTransactionBytes = 96 * kMebibyte;
 /// A connection is not read while its unanswered commands, or its unsent replies, hold this much.
-inline constexpr std::size_t kPipelineBytes = 32 * kMebibyte;
+inline constexpr std::size_t kPipelineBytes = 64 * kMebibyte;
 /// For all connections together. Past it, each is held to the assured amount.
 inline constexpr std::size_t kMaxBufferedBytes = 256 * kMebibyte;
 inline constexpr std::size_t kAssuredBytes = 128 * std::size_t{1024};
