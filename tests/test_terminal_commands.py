@@ -144,3 +144,12 @@ def test_real_holdings_files(shared_data, make_feed, tmp_path, file, columns, ma
     positions = {position["symbol"]: position for position in valuation["positions"]}
     assert len(positions) == len(rows) - 1 and positions["BRKB"]["matched_name"] == "Name of BRK.B"
     assert valuation["unvalued"] == 2, "a money market fund and a future are not in this feed"
+
+
+def test_either_of_two_lines_is_enough(feed, tmp_path):
+    settings, line = feed.terminal_config.read_text().rsplit("[[lines]]", 1)
+    lines = [line, line.replace("239.255.77.1", "239.255.77.2")]
+    for name, order in (("first", lines), ("second", lines[::-1])):
+        config = tmp_path / f"{name}.toml"
+        config.write_text("[[lines]]".join([settings, *order]))
+        assert "3.25" in kestrel("read", "--config", config, "--state", tmp_path / name, "K0003").stdout

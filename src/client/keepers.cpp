@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRetryAfterFailure = std::chrono::milliseconds(500);
 constexpr Duration kCacheSaveInterval = std::chrono::minutes(10);
+/// The core is locked while its cache is copied to the kernel, which normally takes a sixth of this.
+constexpr Duration kLongestCacheSave = std::chrono::milliseconds(350);
 
 }  // namespace
 
@@ -40,14 +42,19 @@ std::jthread start_cache_keeper(Station& station, StateFolder& folder) {
   return std::jthread([&](const std::stop_token& stop) {
     while (!stopped_during(kCacheSaveInterval + random_span(kCacheSaveInterval / 5), stop)) {
       folder.save_cache([&](CheckedFileWriter& file) {
-        station.core.use([&](const TerminalCore& core, Instant) { write_cache(core, file); });
+        station.core.use(
+            [&](const TerminalCore& core, Instant now) { write_cache(core, file, now + kLongestCacheSave); });
       });
     }
   });
 }
 
-void write_cache(const TerminalCore& core, CheckedFileWriter& file) {
-  core.save_cache([&](ByteView piece) { file.write(piece); });
+void write_cache(const TerminalCore& core, CheckedFileWriter& file, Instant deadline) {
+  core.save_cache([&](ByteView piece) {
+    if (local_now() > deadline)
+      throw std::runtime_error("the disk is too slow to take it without holding up answers");
+    file.write(piece);
+  });
 }
 
 Duration random_span(Duration most) {

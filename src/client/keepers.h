@@ -28,7 +28,8 @@ class FloorKeeper {
 /// Saves the cache about every ten minutes, so that a crash does not cost a full reload.
 std::jthread start_cache_keeper(Station& station, StateFolder& folder);
 
-void write_cache(const TerminalCore& core, CheckedFileWriter& file);
+/// Throws past the deadline.
+void write_cache(const TerminalCore& core, CheckedFileWriter& file, Instant deadline = Instant::max());
 
 /// A duration from zero to `most`, different on every terminal.
 Duration random_span(Duration most);

@@ -24,7 +24,7 @@ class OpenRead {
  private:
   Station& station_;
   bool pinned_;
-  ReadId id_;
+  ReadId id_ = 0;
 };
 
 }  // namespace kestrel::client

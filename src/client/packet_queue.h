@@ -11,8 +11,8 @@ namespace kestrel::client {
 
 class PacketQueue {
  public:
-  /// Most of a second of the full link. Normally it holds a hundredth.
-  static constexpr std::size_t kMaxBytes = std::size_t{4} << 20U;
+  /// Enough for a full socket buffer. Normally it holds 10 ms of the link.
+  static constexpr std::size_t kMaxBytes = std::size_t{8} << 20U;
 
   void push(const Packet& packet) {
     if (bytes_.size() + packet.bytes.size() + (entries_.size() + 1) * sizeof(Entry) > kMaxBytes) {
@@ -38,6 +38,7 @@ class PacketQueue {
     bytes_.shrink_to_fit();
   }
 
+  [[nodiscard]] bool half_full() const { return bytes_.size() > kMaxBytes / 2; }
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
 
  private:

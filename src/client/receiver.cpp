@@ -52,7 +52,10 @@ void Receiver::run(const std::stop_token& stop) {
 }
 
 void Receiver::tick() {
-  const auto drain = [this] { source_->drain([this](const Packet& packet) { queue_.push(packet); }); };
+  const auto drain = [this] {
+    // Past that, packets are safer in the socket's buffer.
+    if (!queue_.half_full()) source_->drain([this](const Packet& packet) { queue_.push(packet); });
+  };
   drain();
   station_.core.use([this](TerminalCore& core) { step(core); }, kTick, drain);
   if (std::exchange(has_news_, false)) station_.bulletin.post(events_);

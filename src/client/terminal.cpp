@@ -102,7 +102,9 @@ struct Terminal::Inner {
 Terminal::Terminal(const std::filesystem::path& terminal_file, const TerminalOptions& options)
     : inner_(std::make_shared<Inner>()) {
   try {
-    inner_->running.emplace(*inner_->station, configure(terminal_file, options), options);
+    const TerminalConfig config = configure(terminal_file, options);
+    inner_->station->cache_bytes = config.cache_bytes;
+    inner_->running.emplace(*inner_->station, config, options);
   } catch (const std::runtime_error& error) {
     throw Refused(error.what());
   }
