@@ -1,16 +1,11 @@
 #include "broadcast/cache_forecast.h"
 
-#include "codec/edit_log.h"
-#include "wire/cache_contract.h"
-
 namespace kestrel {
 namespace {
 
 // A page frame's own header, and a key page's range.
 constexpr double kFrameBytes = 18;
 constexpr double kRangeBytes = 44;
-// How far a change is from the anchor of the log that it joins.
-constexpr Duration kTypicalLogAge = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -22,25 +17,26 @@ void CacheForecast::match_store() {
   for (Group& group : groups_) group.pages.resize(store_.page_count());
 }
 
-void CacheForecast::committed(const Layout& layout, const Commit& commit, const Changes& changes) {
+void CacheForecast::committed(const Layout& layout, const Changes& changes) {
   match_store();
+  anchor_ = anchor_for(changes, anchor_);
   for (PageEdits page(changes); page.next() && page.page() < store_.page_count();) {
     for (GroupSet touched = layout.touched_by(page.edits()); touched != 0;) {
       const GroupIndex group = take_lowest(touched);
-      scratch_.clear();
-      append_group(layout, group, page.edits(),
-                   commit.time.time_since_epoch().count() - kTypicalLogAge.count(), scratch_);
-      groups_[group].log_meter.add(scratch_.size());
       PageLoad& load = groups_[group].pages[page.page()];
-      load.logged += static_cast<std::uint32_t>(scratch_.size());
-      if (load.logged > fold_threshold(load.coded)) load.logged = 0;
+      const std::size_t before = load.log.view().size();
+      load.log.append(layout, group, page.edits(), anchor_);
+      groups_[group].log_meter.add(load.log.view().size() - std::min(before, load.log.view().size()));
+      if (load.log.outweighs(load.coded)) load.log = {};
     }
   }
 }
 
 void CacheForecast::aired(GroupIndex group, PageNumber page, std::size_t coded_bytes) {
   if (group >= groups_.size() || page >= groups_[group].pages.size()) return;
-  groups_[group].pages[page] = {.coded = static_cast<std::uint32_t>(std::max<std::size_t>(coded_bytes, 1))};
+  PageLoad& load = groups_[group].pages[page];
+  load.coded = static_cast<std::uint32_t>(std::max<std::size_t>(coded_bytes, 1));
+  if (load.log.worth_dropping()) load.log = {};
 }
 
 double CacheForecast::coded_bytes(GroupIndex group, PageNumber page) const {
@@ -76,7 +72,8 @@ CacheForecast::Boundary CacheForecast::boundary_for(double room, GroupSet unpage
     if ((unpaged & only(group)) != 0) continue;
     for (PageNumber page = 0; page < groups_[group].pages.size(); ++page) {
       const auto coded = static_cast<std::size_t>(coded_bytes(group, page));
-      room -= static_cast<double>(page_cost(coded, groups_[group].pages[page].logged));
+      room -= static_cast<double>(kCacheEntryBytes + PageBody::heap_for(coded + 2) +
+                                  groups_[group].pages[page].log.heap());
       if (room < 0) return {rank, page};
     }
   }

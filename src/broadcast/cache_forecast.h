@@ -6,8 +6,7 @@
 #include "broadcast/meter.h"
 #include "broadcast/models.h"
 #include "broadcast/periods.h"
-#include "record/commit.h"
-#include "record/layout.h"
+#include "codec/cache_contract.h"
 
 namespace kestrel {
 
@@ -15,7 +14,7 @@ class CacheForecast {
  public:
   explicit CacheForecast(const Store& store, const Models& models) : store_(store), models_(models) {}
 
-  void committed(const Layout& layout, const Commit& commit, const Changes& changes);
+  void committed(const Layout& layout, const Changes& changes);
   /// A terminal replaces a page, and drops its log, each time that it airs.
   void aired(GroupIndex group, PageNumber page, std::size_t coded_bytes);
 
@@ -34,7 +33,7 @@ class CacheForecast {
  private:
   struct PageLoad {
     std::uint32_t coded = 0;  ///< Zero until it has aired.
-    std::uint32_t logged = 0;
+    PageLog log;
   };
   struct Group {
     std::vector<PageLoad> pages;
@@ -59,7 +58,7 @@ class CacheForecast {
   PerDisk disk_bytes_;
   GroupSet unpaged_ = 0;
   Instant updated_;
-  Bytes scratch_;
+  std::int64_t anchor_ = 0;
 };
 
 }  // namespace kestrel

@@ -52,6 +52,7 @@ void MarkHistory::displace(const std::string& key, RecordId id, Row row_at_mark)
 }
 
 void MarkHistory::record(const Changes& changes, const Replaced& replaced) {
+  if (pages_.empty()) anchor_ = anchor_for(changes, anchor_);
   std::vector<Edit> old;
   for (std::size_t at = 0; at < changes.removals.size(); ++at) {
     const RecordId id = changes.removals[at];
@@ -68,14 +69,15 @@ void MarkHistory::record(const Changes& changes, const Replaced& replaced) {
     const RecordId id = changes.edits[at].id;
     PageUndo& undo = undo_for(id);
     const std::size_t before = undo.log.size();
-    EditLogWriter log(undo.log, basis());
+    old.clear();
     for (; at < changes.edits.size() && changes.edits[at].id == id; ++at) {
       const FieldIndex field = changes.edits[at].field;
       if (field >= undo.edited.size()) undo.edited.resize(field + 1);
       if (undo.displaced[slot_of(id)] || undo.edited[field][slot_of(id)]) continue;
       undo.edited[field].set(slot_of(id));
-      log.append({id, field, false, replaced.edited[at]});
+      old.push_back({id, field, false, replaced.edited[at]});
     }
+    append_edits(old, basis(), undo.log);
     bytes_ += (undo.log.size() - before) * 3 / 4;
   }
 }

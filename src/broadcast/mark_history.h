@@ -33,7 +33,7 @@ class MarkHistory {
   struct Draft;
 
   PageUndo& undo_for(RecordId id);
-  [[nodiscard]] LogBasis basis() const { return {mark_.time.time_since_epoch().count(), 0}; }
+  [[nodiscard]] LogBasis basis() const { return {anchor_, 0}; }
   [[nodiscard]] std::vector<Edit> old_values(PageNumber page) const;
   void displace(const std::string& key, RecordId id, Row row_at_mark);
   [[nodiscard]] KeyRange part_that_fits(const Page& page, PageNumber number, std::size_t target_bytes) const;
@@ -43,6 +43,7 @@ class MarkHistory {
   std::vector<PageUndo> pages_;
   std::map<std::string, Row> displaced_;
   std::size_t bytes_ = 0;
+  std::int64_t anchor_ = 0;  ///< Fixed from the first entry on.
   std::string cursor_;
 };
 

@@ -6,8 +6,8 @@ namespace kestrel {
 
 using namespace std::chrono_literals;
 
-void PageDisks::committed(const Layout& layout, const Commit& commit, const Changes& changes, Instant now) {
-  forecast_.committed(layout, commit, changes);
+void PageDisks::committed(const Layout& layout, const Changes& changes, Instant now) {
+  forecast_.committed(layout, changes);
   rewrites_.resize(layout.group_count(), Meter(2s));
   for (auto& [group, order] : unpaged_) {
     for (const RecordId id : changes.removals) order.remove(id);

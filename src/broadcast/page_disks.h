@@ -18,7 +18,7 @@ class PageDisks {
   PageDisks(const Store& store, const Models& models)
       : store_(store), models_(models), forecast_(store, models) {}
 
-  void committed(const Layout& layout, const Commit& commit, const Changes& changes, Instant now);
+  void committed(const Layout& layout, const Changes& changes, Instant now);
   /// Follows another server's disks.
   void overheard(const PageFrame& frame);
   void overheard(const RowsFrame& frame, Instant now);

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "broadcast/bulk_lane.h"
-#include "wire/cache_contract.h"
 
 namespace kestrel {
 namespace {
@@ -32,7 +31,7 @@ constexpr double kHistoryShareUnderPressure = 0.08;
 void Schedule::committed(const Commit& commit, const Changes& changes, const Replaced& replaced,
                          Instant now) {
   if (layout_.field_count() != store_.schema().fields.size()) layout_ = Layout(store_.schema());
-  disks_.committed(layout_, commit, changes, now);
+  disks_.committed(layout_, changes, now);
   hot_.count_changes(changes);
   history_.committed(commit, changes, replaced);
 }
@@ -59,7 +58,8 @@ double Schedule::room_for_pages(const AirSettings& settings, const AirBudget& bu
   const double blocks =
       0.6 * in_flight +
       1.7 * std::min(in_flight, static_cast<double>(kMaxBlockPackets * settings.max_packet_bytes));
-  const double recent = disks_.forecast().log_rate() * seconds(kRecentReportSpan) * 1.6;
+  // Recent changes are held twice: among the reports, and in the logs of pages still on their way.
+  const double recent = disks_.forecast().log_rate() * seconds(kRecentReportSpan) * 2.3;
   const auto reads = static_cast<double>(read_allowance(settings.terminal_cache_bytes));
   return static_cast<double>(settings.terminal_cache_bytes) - models - blocks - recent - budget.waiting -
          reads;

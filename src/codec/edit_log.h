@@ -17,19 +17,16 @@ struct LogBasis {
   FieldIndex first_field = 0;  ///< No edit has a lower field.
 };
 
-/// Each writer starts afresh, so one may append to what another wrote.
-class EditLogWriter {
- public:
-  EditLogWriter(Bytes& log, LogBasis basis) : out_(log), basis_(basis) {}
-  void append(const Edit& edit);
+/// Appends edits of one page.
+void append_edits(std::span<const Edit> edits, LogBasis basis, Bytes& log);
+/// Appends to a group's log those of one page's edits that concern the group.
+void append_group(const Layout& layout, GroupIndex group, std::span<const Edit> edits, std::int64_t anchor,
+                  Bytes& log);
+/// A log with the same effect, and at most one edit for each field of each slot. Throws FormatError.
+Bytes merge_log(ByteView log, LogBasis basis);
 
- private:
-  Writer out_;
-  LogBasis basis_;
-  std::size_t slot_ = kSlotsPerPage;
-  FieldIndex next_field_ = 0;
-  std::int64_t nearby_ = 0;
-};
+/// An anchor that suits these changes: one of their large numbers, or `previous` if none is at hand.
+std::int64_t anchor_for(const Changes& changes, std::int64_t previous);
 
 class EditLogReader {
  public:
@@ -45,10 +42,6 @@ class EditLogReader {
   std::size_t next_field_ = 0;
   std::int64_t nearby_ = 0;
 };
-
-/// Appends to a group's log those of one page's edits that concern the group.
-void append_group(const Layout& layout, GroupIndex group, std::span<const Edit> edits, std::int64_t anchor,
-                  Bytes& log);
 
 /// Walks a version's changes a page at a time, with removals and listings spelled as edits.
 class PageEdits {

@@ -60,9 +60,11 @@ void PageCache::register_page(GroupIndex group, PageNumber number) {
 }
 
 void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
-  std::deque<HeldPage>& pages = groups_[group];
+  std::vector<HeldPage>& pages = groups_[group];
   if (number >= pages.size()) {
     bytes_ += (number + 1 - pages.size()) * kCacheEntryBytes;
+    // Room that is reserved and never touched takes no memory.
+    if (number >= pages.capacity()) pages.reserve(std::max<std::size_t>(2 * std::size_t{number}, 16'384));
     pages.resize(number + 1);
   }
   unregister(group, number);
@@ -71,7 +73,7 @@ void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
 }
 
 void PageCache::drop(GroupIndex group, PageNumber number) {
-  std::deque<HeldPage>& pages = groups_[group];
+  std::vector<HeldPage>& pages = groups_[group];
   if (number >= pages.size()) return;
   unregister(group, number);
   pages[number] = {};
@@ -92,25 +94,28 @@ void PageCache::fit(std::size_t bytes) {
 bool PageCache::has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const {
   const std::size_t held = groups_[group].size();
   if (page < held) return true;
-  if (bytes_ + (page - held) * kCacheEntryBytes + page_cost(coded_bytes, 0) <= budget_) return true;
+  if (bytes_ + (page - held) * kCacheEntryBytes + kCacheEntryBytes + coded_bytes <= budget_) return true;
   const auto later = std::ranges::find(order_, group) + 1;
   return std::any_of(later, order_.end(), [&](GroupIndex other) { return !groups_[other].empty(); });
 }
 
 bool PageCache::wants(const PageFrame& frame) const {
-  const HeldPage* held = readable(frame.group, frame.page);
-  if (held == nullptr) return has_room_for(frame.group, frame.page, frame.coded.size());
-  return reader_.knows(frame.model) && (!held->log().empty() || held->model() != frame.model);
+  const HeldPage* held = find(frame.group, frame.page);
+  if (held == nullptr || !held->current()) return has_room_for(frame.group, frame.page, frame.coded.size());
+  if (held->model() == frame.model) return held->log().worth_dropping();
+  return reader_.knows(frame.model) || !reader_.can_read(*held);
 }
 
-void PageCache::apply_rebounds(const std::vector<Rebound>& rebounds, FeedTime time) {
+void PageCache::apply_rebounds(const std::vector<Rebound>& rebounds) {
   // Ranges may pass through each other, so all leave the index before any returns.
   std::vector<std::pair<PageNumber, HeldPage>> key_pages;
   for (const Rebound& rebound : rebounds) {
     if (rebound.kind == Rebound::Kind::kResized) {
-      const HeldPage* keys = find(kKeyGroup, rebound.page);
-      if (keys != nullptr && keys->current())
-        key_pages.emplace_back(rebound.page, keys->with_range(rebound.range));
+      if (const HeldPage* keys = find(kKeyGroup, rebound.page); keys != nullptr && keys->current()) {
+        unregister(kKeyGroup, rebound.page);
+        key_pages.emplace_back(rebound.page, std::exchange(groups_[kKeyGroup][rebound.page], {}));
+        key_pages.back().second.set_range(rebound.range);
+      }
       drop(kKeyGroup, rebound.page);
       continue;
     }
@@ -118,48 +123,82 @@ void PageCache::apply_rebounds(const std::vector<Rebound>& rebounds, FeedTime ti
       drop(group, rebound.page);
       if (rebound.kind == Rebound::Kind::kClosed || !has_room_for(group, rebound.page, 0)) continue;
       if (group == kKeyGroup) {
-        key_pages.emplace_back(rebound.page, HeldPage(0, &rebound.range, {}, time));
+        key_pages.emplace_back(rebound.page, HeldPage(0, &rebound.range, {}));
       } else {
-        put(group, rebound.page, HeldPage(0, nullptr, {}, time));
+        put(group, rebound.page, HeldPage(0, nullptr, {}));
       }
     }
   }
   for (auto& [number, page] : key_pages) put(kKeyGroup, number, std::move(page));
 }
 
-void PageCache::append(GroupIndex group, PageNumber number, std::span<const Edit> edits, FeedTime time) {
+void PageCache::append(GroupIndex group, PageNumber number, std::span<const Edit> edits,
+                       std::int64_t anchor) {
   if (find(group, number) == nullptr) return;
   HeldPage& page = groups_[group][number];
   if (!page.current()) {
     drop(group, number);  // No window will clear it now.
     return;
   }
-  scratch_.clear();
-  append_group(layout_, group, edits, page.anchor(), scratch_);
-  bytes_ -= page.heap();
-  page.append_log(scratch_);
-  bytes_ += page.heap();
-  if (page.log().size() <= fold_threshold(page.body_size())) return;
-  if (std::optional<HeldPage> folded = reader_.folded(group, page, time)) {
+  bytes_ -= page.log().heap();
+  page.log().append(layout_, group, edits, anchor);
+  bytes_ += page.log().heap();
+  if (!page.log().outweighs(page.body_size())) return;
+  if (std::optional<HeldPage> folded = reader_.folded(group, page)) {
     put(group, number, std::move(*folded));
-  } else if (page.log().size() > kMaxFrameBytes) {
+  } else if (page.log().outweighs(SIZE_MAX)) {
     drop(group, number);
   }
 }
 
-void PageCache::apply(const Changes& changes, FeedTime time) {
-  apply_rebounds(changes.rebounds, time);
+void PageCache::prefetch(std::span<const Edit> edits) const {
+  // Each change lands on a cold entry and a cold log. Asking for them all at once overlaps the misses.
+  const auto each_entry = [&](auto touch) {
+    for (const Edit& edit : edits) {
+      const std::vector<HeldPage>& pages = groups_[layout_.group_of(edit.field)];
+      if (page_of(edit.id) < pages.size()) touch(pages[page_of(edit.id)]);
+    }
+  };
+  each_entry([](const HeldPage& page) { __builtin_prefetch(&page); });
+  each_entry([](const HeldPage& page) {
+    __builtin_prefetch(page.log().view().data() + page.log().view().size(), 1);
+  });
+}
+
+void PageCache::apply(const Changes& changes, std::int64_t anchor) {
+  apply_rebounds(changes.rebounds);
+  prefetch(changes.edits);
   for (PageEdits page(changes); page.next();) {
     for (GroupSet touched = layout_.touched_by(page.edits()); touched != 0;) {
-      append(take_lowest(touched), page.page(), page.edits(), time);
+      append(take_lowest(touched), page.page(), page.edits(), anchor);
     }
   }
 }
 
+std::uint32_t PageCache::gap_after(Version version) {
+  if (suspect_ == 0) before_gap_.clear();
+  auto found = std::ranges::find(before_gap_, version);
+  if (found == before_gap_.end()) found = before_gap_.insert(found, version);
+  return static_cast<std::uint32_t>(found - before_gap_.begin() + 1);
+}
+
+void PageCache::put_suspect(GroupIndex group, PageNumber number, HeldPage page, Version good_until) {
+  page.set_gap(gap_after(good_until));
+  put(group, number, std::move(page));
+}
+
 void PageCache::suspect_all(Version version) {
-  for (std::deque<HeldPage>& pages : groups_) {
+  constexpr std::size_t kMostGaps = 256;
+  const bool too_many = before_gap_.size() >= kMostGaps;
+  for (std::size_t group = 0; too_many && group < groups_.size(); ++group) {
+    for (PageNumber number = 0; number < groups_[group].size(); ++number) {
+      if (groups_[group][number].gap() != 0) drop(static_cast<GroupIndex>(group), number);
+    }
+  }
+  const std::uint32_t gap = gap_after(version);
+  for (std::vector<HeldPage>& pages : groups_) {
     for (HeldPage& page : pages) {
-      if (page.current()) page.set_good_until(version);
+      if (page.current()) page.set_gap(gap);
     }
   }
   suspect_ += std::exchange(current_, 0);
@@ -172,19 +211,23 @@ std::vector<PageNumber> PageCache::revalidate(const WindowFrame& window) {
     const auto number = static_cast<PageNumber>(window.first_page + at);
     const HeldPage* page = find(window.group, number);
     if (page == nullptr || page->current() || window.spans[at] >= window.span_starts.size()) continue;
-    if (window.span_starts[window.spans[at]] > page->good_until()) continue;
+    if (window.span_starts[window.spans[at]] > before_gap_[page->gap() - 1]) continue;
     unregister(window.group, number);
-    groups_[window.group][number].set_good_until(HeldPage::kCurrent);
+    groups_[window.group][number].set_gap(0);
     register_page(window.group, number);
     cleared.push_back(number);
   }
   return cleared;
 }
 
-void PageCache::each_page(const std::function<void(GroupIndex, PageNumber, const HeldPage&)>& visit) const {
+void PageCache::each_page(
+    Version version,
+    const std::function<void(GroupIndex, PageNumber, const HeldPage&, Version)>& visit) const {
   for (const GroupIndex group : order_) {
     for (PageNumber number = 0; number < groups_[group].size(); ++number) {
-      if (const HeldPage* page = find(group, number)) visit(group, number, *page);
+      const HeldPage* page = find(group, number);
+      if (page != nullptr)
+        visit(group, number, *page, page->current() ? version : before_gap_[page->gap() - 1]);
     }
   }
 }

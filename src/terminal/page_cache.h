@@ -1,7 +1,6 @@
 // As much of the market as fits, compressed and kept current.
 #pragma once
 
-#include <deque>
 #include <set>
 
 #include "terminal/page_reader.h"
@@ -29,13 +28,17 @@ class PageCache {
   [[nodiscard]] bool wants(const PageFrame& frame) const;
   void put(GroupIndex group, PageNumber number, HeldPage page);
 
-  void apply(const Changes& changes, FeedTime time);
+  void apply(const Changes& changes, std::int64_t anchor);
   /// After a gap. Every page was right at `version`, and is not served again until a window or an airing.
   void suspect_all(Version version);
   /// Returns the pages that the window clears. It must cover the latest gap.
   std::vector<PageNumber> revalidate(const WindowFrame& window);
 
-  void each_page(const std::function<void(GroupIndex, PageNumber, const HeldPage&)>& visit) const;
+  /// Visits each page with the last version at which it is known to have been right, which is `version` if it
+  /// is current.
+  void each_page(Version version,
+                 const std::function<void(GroupIndex, PageNumber, const HeldPage&, Version)>& visit) const;
+  void put_suspect(GroupIndex group, PageNumber number, HeldPage page, Version good_until);
   [[nodiscard]] bool uses(GroupIndex group, ModelId model) const;
   [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
   [[nodiscard]] std::size_t pages_current() const { return current_; }
@@ -48,13 +51,15 @@ class PageCache {
   void unregister(GroupIndex group, PageNumber number);
   void register_page(GroupIndex group, PageNumber number);
   void drop(GroupIndex group, PageNumber number);
-  void apply_rebounds(const std::vector<Rebound>& rebounds, FeedTime time);
-  void append(GroupIndex group, PageNumber number, std::span<const Edit> edits, FeedTime time);
+  std::uint32_t gap_after(Version version);
+  void apply_rebounds(const std::vector<Rebound>& rebounds);
+  void prefetch(std::span<const Edit> edits) const;
+  void append(GroupIndex group, PageNumber number, std::span<const Edit> edits, std::int64_t anchor);
   [[nodiscard]] std::size_t keys_position(std::string_view key) const;
 
   const Layout& layout_;
   PageReader& reader_;
-  std::vector<std::deque<HeldPage>> groups_;  ///< Each ends with a page that is held.
+  std::vector<std::vector<HeldPage>> groups_;  ///< Each ends with a page that is held.
   std::vector<GroupIndex> order_;
   std::vector<PageNumber> keys_in_order_;  ///< The current pages of keys, by range.
   std::set<PageNumber> protected_;
@@ -62,7 +67,8 @@ class PageCache {
   std::size_t bytes_ = 0;
   std::size_t current_ = 0;
   std::size_t suspect_ = 0;
-  Bytes scratch_;
+  /// By gap, from the first: the last version before it. Emptied whenever no page is suspect.
+  std::vector<Version> before_gap_;
 };
 
 }  // namespace kestrel

@@ -45,7 +45,7 @@ std::vector<Column>& PageReader::decode(GroupIndex group, ModelId model, ByteVie
 std::vector<Column>& PageReader::columns(GroupIndex group, const HeldPage& page) {
   std::vector<Column>& columns = decode(group, page.model(), page.coded());
   const std::vector<FieldIndex>& fields = layout_.fields(group);
-  EditLogReader log(page.log(), {page.anchor(), fields.front()}, 0);
+  EditLogReader log(page.log().view(), page.log().basis(layout_, group), 0);
   for (Edit edit; log.next(edit);) {
     if (edit.id >= columns.front().size()) {
       for (Column& column : columns) column.grow(edit.id + 1);
@@ -64,13 +64,13 @@ std::vector<Column>& PageReader::columns(GroupIndex group, const HeldPage& page)
   return columns;
 }
 
-std::optional<HeldPage> PageReader::folded(GroupIndex group, const HeldPage& page, FeedTime now) {
+std::optional<HeldPage> PageReader::folded(GroupIndex group, const HeldPage& page) {
   const auto newest = newest_.find(group);
   if (newest == newest_.end() || !can_read(page)) return std::nullopt;
   ColumnRefs refs;
   for (const Column& column : columns(group, page)) refs.push_back(&column);
   const KeyRange range = page.range();
-  return HeldPage(newest->second, &range, models_.at(newest->second).codec.encode(refs), now);
+  return HeldPage(newest->second, &range, models_.at(newest->second).codec.encode(refs));
 }
 
 void PageReader::take_row(GroupIndex group, const std::vector<Column>& columns, std::size_t at,
@@ -81,7 +81,7 @@ void PageReader::take_row(GroupIndex group, const std::vector<Column>& columns, 
 
 void PageReader::apply_log(GroupIndex group, const HeldPage& page, std::size_t slot, Row& row) const {
   const std::vector<FieldIndex>& fields = layout_.fields(group);
-  EditLogReader log(page.log(), {page.anchor(), fields.front()}, 0);
+  EditLogReader log(page.log().view(), page.log().basis(layout_, group), 0);
   for (Edit edit; log.next(edit);) {
     if (edit.id != slot) continue;
     if (edit.field != kEveryField) {

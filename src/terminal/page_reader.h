@@ -33,7 +33,7 @@ class PageReader {
   /// Every row of a page, with its log applied. Good until the next call.
   std::vector<Column>& columns(GroupIndex group, const HeldPage& page);
   /// The page with its log folded in. Nothing if its group has no model yet.
-  std::optional<HeldPage> folded(GroupIndex group, const HeldPage& page, FeedTime now);
+  std::optional<HeldPage> folded(GroupIndex group, const HeldPage& page);
 
   /// Copies a row of decoded columns into a record.
   void take_row(GroupIndex group, const std::vector<Column>& columns, std::size_t at, Row& row) const;

@@ -2,30 +2,32 @@
 
 namespace kestrel {
 
-std::size_t RecentReports::Report::memory_bytes() const {
-  return sizeof(Report) + log.size() + starts.size() * sizeof(Start) + rebounds.size() * sizeof(Rebound);
-}
-
 void RecentReports::restart(Version version) {
   base_ = version;
   reports_.clear();
+  rebounds_.clear();
   memory_bytes_ = 0;
 }
 
-void RecentReports::add(const Commit& commit, const Changes& changes) {
+void RecentReports::add(const Commit& commit, const Changes& changes, std::int64_t anchor) {
   lateness_ *= 0.999;
-  draft_.time = commit.time;
-  draft_.rebounds = changes.rebounds;
-  draft_.log.clear();
-  draft_.starts.clear();
+  for (const Rebound& rebound : changes.rebounds) rebounds_.emplace_back(commit.version, rebound);
+  const Position oldest = reports_.empty() ? end_ : reports_.front().start;
+  draft_.clear();
+  Writer out(draft_);
   for (PageEdits page(changes); page.next();) {
-    draft_.starts.push_back({page.page(), static_cast<std::uint32_t>(draft_.log.size())});
-    EditLogWriter out(draft_.log, {commit.time.time_since_epoch().count(), 0});
-    for (const Edit& edit : page.edits()) out.append(edit);
+    if (page.page() >= latest_.size()) latest_.resize(page.page() + 1);
+    const Position here = end_ + draft_.size();
+    const Position previous = std::exchange(latest_[page.page()], here);
+    out.varint(previous >= oldest ? here - previous : 0);
+    page_draft_.clear();
+    append_edits(page.edits(), {anchor, 0}, page_draft_);
+    out.sized(page_draft_);
   }
-  // A copy has no spare capacity.
-  memory_bytes_ += reports_.emplace_back(draft_).memory_bytes();
-  if (draft_.log.size() > kMaxFrameBytes * 4) draft_ = {};
+  reports_.push_back({commit.time, anchor, end_, draft_});
+  end_ += draft_.size();
+  memory_bytes_ += sizeof(Report) + draft_.size();
+  if (draft_.size() > kMaxFrameBytes * 4) draft_ = page_draft_ = Bytes();
 }
 
 void RecentReports::expect(Version version) {
@@ -38,34 +40,37 @@ void RecentReports::trim(FeedTime time, std::size_t most_bytes) {
     return reports_.front().time<time&& static_cast<double>(reports_.size())> 1.2 * lateness_ + 2;
   };
   while (!reports_.empty() && (spare() || memory_bytes_ > most_bytes)) {
-    memory_bytes_ -= reports_.front().memory_bytes();
+    memory_bytes_ -= sizeof(Report) + reports_.front().log.size();
     reports_.pop_front();
     ++base_;
   }
+  while (!rebounds_.empty() && rebounds_.front().first <= base_) rebounds_.pop_front();
 }
 
 std::span<const Edit> RecentReports::edits_after(Version version, PageNumber page) {
   edits_.clear();
-  for (std::size_t index = version - base_; index < reports_.size(); ++index) {
-    const Report& report = reports_[index];
-    const auto start = std::ranges::lower_bound(report.starts, page, {}, &Start::page);
-    if (start == report.starts.end() || start->page != page) continue;
-    const std::size_t end = start + 1 == report.starts.end() ? report.log.size() : (start + 1)->offset;
-    EditLogReader log(ByteView(report.log).subspan(start->offset, end - start->offset),
-                      {report.time.time_since_epoch().count(), 0}, page);
+  if (version - base_ >= reports_.size() || page >= latest_.size()) return edits_;
+  const auto first = reports_.begin() + static_cast<std::ptrdiff_t>(version - base_);
+  entries_.clear();
+  for (Position at = latest_[page]; at >= first->start;) {
+    const Report& report =
+        *std::prev(std::ranges::upper_bound(first, reports_.end(), at, {}, &Report::start));
+    Reader in(ByteView(report.log).subspan(at - report.start));
+    const Position back = in.varint();
+    entries_.push_back({in.sized(), report.anchor});
+    at = back == 0 ? 0 : at - back;
+  }
+  for (; !entries_.empty(); entries_.pop_back()) {
+    EditLogReader log(entries_.back().edits, {entries_.back().anchor, 0}, page);
     for (Edit edit; log.next(edit);) edits_.push_back(std::move(edit));
   }
   return edits_;
 }
 
 const Rebound* RecentReports::rebound_after(Version version, PageNumber page) const {
-  const Rebound* last = nullptr;
-  for (std::size_t index = version - base_; index < reports_.size(); ++index) {
-    const std::vector<Rebound>& rebounds = reports_[index].rebounds;
-    const auto found = std::ranges::lower_bound(rebounds, page, {}, &Rebound::page);
-    if (found != rebounds.end() && found->page == page) last = &*found;
-  }
-  return last;
+  const auto found = std::find_if(rebounds_.rbegin(), rebounds_.rend(),
+                                  [&](const auto& entry) { return entry.second.page == page; });
+  return found != rebounds_.rend() && found->first > version ? &found->second : nullptr;
 }
 
 }  // namespace kestrel

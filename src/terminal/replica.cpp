@@ -37,9 +37,10 @@ void Replica::hear(const BeaconFrame& beacon) {
 
 void Replica::apply(Commit commit) {
   decode_changes(*schema_, commit.changes, changes_);
-  pages_.apply(changes_, commit.time);
+  anchor_ = anchor_for(changes_, anchor_);
+  pages_.apply(changes_, anchor_);
   tracked_.apply(changes_);
-  recent_.add(commit, changes_);
+  recent_.add(commit, changes_, anchor_);
   // A split or a merge can bring a key that was waiting for its page into one that is held.
   const bool rebounded = !changes_.rebounds.empty();
   if (changes_.edits.capacity() + changes_.listings.capacity() > kMostEditsKept * 4) changes_ = {};
@@ -72,14 +73,12 @@ bool Replica::take(const PageFrame& frame) {
   const Rebound* rebound = recent_.rebound_after(frame.version, frame.page);
   if (rebound != nullptr && rebound->kind == Rebound::Kind::kClosed) return true;
   const KeyRange* range = rebound != nullptr ? &rebound->range : &frame.range;
-  HeldPage page(frame.model, frame.group == kKeyGroup ? range : nullptr, frame.coded, head_.time);
-  scratch_.clear();
-  append_group(layout_, frame.group, recent_.edits_after(frame.version, frame.page), page.anchor(), scratch_);
-  page.append_log(scratch_);
+  HeldPage page(frame.model, frame.group == kKeyGroup ? range : nullptr, frame.coded);
+  page.log().append(layout_, frame.group, recent_.edits_after(frame.version, frame.page), anchor_);
 
   if (needed && reader_.can_read(page)) supply(frame.group, frame.page, page);
   if (!kept) return true;
-  if (pages_.readable(frame.group, frame.page) == nullptr) ++pages_loaded_;
+  if (!holds(frame)) ++pages_loaded_;
   pages_.put(frame.group, frame.page, std::move(page));
   if (for_scan) {
     scanned_pages_.insert(frame.page);

@@ -87,7 +87,7 @@ class Replica {
   Changes changes_;
   std::vector<Entry*> found_;
   Row row_;
-  Bytes scratch_;
+  std::int64_t anchor_ = 0;
 };
 
 }  // namespace kestrel

@@ -28,10 +28,12 @@ void save_replica(FeedId feed, Lineage lineage, const Replica& replica,
     out.varint(model.group);
     out.sized(model.model);
   });
-  replica.pages().each_page([&](GroupIndex group, PageNumber number, const HeldPage& page) {
+  replica.pages().each_page(replica.head().version, [&](GroupIndex group, PageNumber number,
+                                                        const HeldPage& page, Version good_until) {
     out.varint(kPage);
     out.varint(group);
     out.varint(number);
+    out.varint(good_until);
     page.save(out);
     if (piece.size() >= kPieceBytes) flush();
   });
@@ -43,7 +45,7 @@ std::unique_ptr<Replica> begin_replica(FeedId feed, ByteView piece, Lineage& lin
   if (in.varint() != kFormatVersion) throw FormatError("the saved cache is from a later release");
   if (in.fixed<FeedId>() != feed) return nullptr;
   lineage = in.varint();
-  const Version version = in.bounded<Version>(HeldPage::kCurrent - 1);
+  const Version version = in.bounded<Version>(INT64_MAX);
   auto replica = std::make_unique<Replica>(read_schema(in));
   replica->skip_to(version);
   return replica;
@@ -58,9 +60,8 @@ void restore_piece(ByteView piece, Replica& replica) {
       continue;
     }
     const auto number = in.bounded<PageNumber>(kMaxPages - 1);
-    HeldPage page = HeldPage::restore(in);
-    page.set_good_until(std::min(page.good_until(), replica.head().version));
-    replica.pages().put(group, number, std::move(page));
+    const auto good_until = in.bounded<Version>(replica.head().version);
+    replica.pages().put_suspect(group, number, HeldPage::restore(in), good_until);
   }
 }
 

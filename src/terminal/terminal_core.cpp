@@ -67,7 +67,7 @@ struct TerminalCore::Parts final : TunerListener {
           Condition::kClockSkew,
           fmt::format(
               "this machine's clock is {:.1f} s {} the feed, and may differ by {:.1f} s at most: set the "
-              "clock and restart the terminal",
+              "clock and restart the terminal with --trust-clock",
               std::abs(skew), skew > 0 ? "ahead of" : "behind", seconds(settings.clock_bound))};
     }
     if (clock.age(head.time, now) > oldest_allowed(now)) {
