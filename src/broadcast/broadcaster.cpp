@@ -217,6 +217,8 @@ Instant Broadcaster::next_poll() const {
   return parts_->sending ? parts_->pacer.next_batch() : parts_->planned + kReplanInterval;
 }
 
+void Broadcaster::left_at(Instant time) { parts_->pacer.left_at(time); }
+
 Duration Broadcaster::report_interval() const { return parts_->report_interval(); }
 
 bool Broadcaster::wants_mark(FeedTime time) const { return parts_->schedule.history().wants_mark(time); }

@@ -48,6 +48,8 @@ class Broadcaster {
   /// nothing while its last commit is older than kTakeoverTimeout, and never makes up for lost time.
   void poll(Instant now, std::vector<Bytes>& datagrams);
   [[nodiscard]] Instant next_poll() const;
+  /// Says when the last poll's datagrams had left, so that a sender which was held up does not then burst.
+  void left_at(Instant time);
 
   /// How often to commit an entry, empty or not.
   [[nodiscard]] Duration report_interval() const;

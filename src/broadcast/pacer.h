@@ -22,6 +22,7 @@ class Pacer {
   void refill(Instant now) {
     tokens_ = std::min(depth_, tokens_ + rate_ * std::max(0.0, seconds(now - filled_)));
     filled_ = now;
+    batch_ = 0;
   }
   void empty(Instant now) {
     tokens_ = 0;
@@ -29,7 +30,15 @@ class Pacer {
   }
   [[nodiscard]] Instant refilled() const { return filled_; }
   [[nodiscard]] bool allows_packet() const { return tokens_ >= packet_bytes_; }
-  void spend(std::size_t bytes) { tokens_ -= static_cast<double>(bytes); }
+  void spend(std::size_t bytes) {
+    tokens_ -= static_cast<double>(bytes);
+    batch_ += static_cast<double>(bytes);
+  }
+  /// Counts what was spent since the last refill as having left only `now`.
+  void left_at(Instant now) {
+    tokens_ = std::min(depth_ - batch_, tokens_ + rate_ * std::max(0.0, seconds(now - filled_)));
+    filled_ = std::max(filled_, now);
+  }
 
   /// When a batch will be ready. Batches are what let one machine serve a thousand receivers.
   [[nodiscard]] Instant next_batch() const { return filled_ + from_seconds(depth_ * 0.4 / rate_); }
@@ -45,6 +54,7 @@ class Pacer {
   double depth_;
   double rate_;
   double tokens_ = 0;
+  double batch_ = 0;
   Instant filled_;
 };
 

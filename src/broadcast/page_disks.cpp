@@ -86,7 +86,7 @@ double PageDisks::step(Disk disk, FrameQueue& out) {
   for (std::size_t index = 0; index < std::min(models_.count(), forecast_.keep_order().size()); ++index) {
     const auto group = static_cast<GroupIndex>(index);
     if (disk_of(group, page) != disk || unpaged_.contains(group)) continue;
-    const std::size_t coded = PageWriter(store_, models_).write_page(group, page, out);
+    const std::size_t coded = writer_.write_page(group, page, out);
     forecast_.aired(group, page, coded);
     if (disk == Disk::kUnkept && !unpaged_.empty()) unpaged_credit_ += static_cast<double>(coded);
   }
@@ -117,7 +117,7 @@ bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue&
     }
   }
   std::ranges::sort(ids);
-  PageWriter(store_, models_).write_rows(ids, only(group), out);
+  writer_.write_rows(ids, only(group), out);
   unpaged_credit_ -= row_bytes * static_cast<double>(ids.size()) * paged_share;
   return !ids.empty();
 }

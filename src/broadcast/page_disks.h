@@ -47,6 +47,7 @@ class PageDisks {
   const Store& store_;
   const Models& models_;
   CacheForecast forecast_;
+  PageWriter writer_{store_, models_};
   PerDisk periods_{1, 1, 1};
   std::array<Turn, 3> turns_;
   std::vector<DiskPlan> senders_plan_;

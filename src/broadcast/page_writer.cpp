@@ -8,6 +8,8 @@ namespace {
 
 // Leaves room in a frame for its header, its ids and its key range.
 constexpr std::size_t kMostCodedBytes = kMaxFrameBytes - 4096;
+// Larger pages are mostly noise, which is quick to code and costly to keep.
+constexpr std::size_t kMostRememberedBytes = 8192;
 
 /// Versions from the present back to the first, each span about 2.3 times as long as the one before.
 std::vector<Version> span_starts(Version version) {
@@ -20,10 +22,22 @@ std::vector<Version> span_starts(Version version) {
 
 }  // namespace
 
-std::size_t PageWriter::write_page(GroupIndex group, PageNumber number, FrameQueue& out) const {
+Bytes PageWriter::code_page(GroupIndex group, PageNumber number, const Page& page) {
+  coded_.resize(store_.schema().groups.size());
+  coded_[group].resize(store_.page_count());
+  Coded& last = coded_[group][number];
+  const GroupModel& model = models_.of(group);
+  const bool unchanged = page.changed_at[group] <= last.version;
+  if (unchanged && last.model == model.id && !last.bytes.empty()) return last.bytes;
+  Bytes bytes = model.codec.encode(columns_of(page, store_.schema().groups[group]));
+  last = {store_.version(), model.id, unchanged && bytes.size() <= kMostRememberedBytes ? bytes : Bytes()};
+  return bytes;
+}
+
+std::size_t PageWriter::write_page(GroupIndex group, PageNumber number, FrameQueue& out) {
   const PagePointer page = store_.page(number);
   const GroupModel& model = models_.of(group);
-  const Bytes coded = model.codec.encode(columns_of(*page, store_.schema().groups[group]));
+  const Bytes coded = code_page(group, number, *page);
   if (coded.size() > kMostCodedBytes) {
     std::vector<RecordId> ids(page->columns[kKeyField]->size());
     std::iota(ids.begin(), ids.end(), record_id(number, 0));

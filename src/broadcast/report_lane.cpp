@@ -9,8 +9,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kPieceBytes = 16 * 1024;
-// A block's packets are spaced over this time, so that one burst of loss takes few of them.
-constexpr Duration kSpread = 40ms;
+// A block's packets are spaced out, so that one burst of loss takes few of them. Its data and enough parity
+// for ordinary loss come before the next report, because a terminal that hears that one first has a gap.
+constexpr Duration kFrontSpan = 20ms;
+constexpr Duration kTrailingSpan = 30ms;
 // Terminals have stopped waiting for a second chance that is this late.
 constexpr Duration kRepeatTooLate = kRepeatAfter + 1s;
 
@@ -55,16 +57,14 @@ void ReportLane::close() {
   open_ = false;
   waiting_.clear();
   repeats_.clear();
-  packets_.clear();
+  front_.clear();
+  trailing_.clear();
   backlog_bytes_ = 0;
 }
 
 void ReportLane::prepare(Instant now, const ReportPace& pace, BlockMaker& maker, const BeaconWriter& beacon) {
-  const bool behind = !packets_.empty() && packets_.rbegin()->first < now;
-  if (waiting_.empty() || behind) return;
+  if (waiting_.empty() || !front_.empty()) return;
   if (now < hold_until_ && backlog_bytes_ < pace.capacity) return;
-  // A backlog leaves in full blocks, one after another, rather than all at once.
-  if (packets_.size() > kMaxBlockPackets / 2) return;
 
   Bytes payload;
   const bool with_certificate = beacon(payload, sent_);
@@ -80,23 +80,34 @@ void ReportLane::prepare(Instant now, const ReportPace& pace, BlockMaker& maker,
   std::vector<Bytes> packets = maker.seal(Lane::kReport, payload, with_certificate);
   const std::size_t overhead = packets.size() * packets.front().size() - payload.size();
   hold_until_ = now + std::min(from_seconds(static_cast<double>(overhead) / pace.parity_rate), kLongestHold);
-  spread(std::move(packets), now);
+  const std::size_t data_packets = packets.size() - overhead / packets.front().size();
+  spread(std::move(packets), data_packets, now);
   while (now - repeats_.front().at > kRepeatTooLate) repeats_.pop_front();
 }
 
-void ReportLane::spread(std::vector<Bytes> packets, Instant now) {
-  const Duration step = kSpread / packets.size();
-  for (Bytes& packet : packets) {
-    backlog_bytes_ += packet.size();
-    packets_.emplace(now, std::move(packet));
-    now += step;
+void ReportLane::spread(std::vector<Bytes> packets, std::size_t data_packets, Instant now) {
+  const std::size_t trailing = (packets.size() - data_packets) / 2;
+  const std::size_t front = packets.size() - trailing;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    backlog_bytes_ += packets[index].size();
+    if (index < front) {
+      front_.emplace_back(now + kFrontSpan * index / front, std::move(packets[index]));
+    } else {
+      trailing_.emplace(now + kFrontSpan + kTrailingSpan * (index - front + 1) / trailing,
+                        std::move(packets[index]));
+    }
   }
 }
 
 std::optional<Bytes> ReportLane::take_packet(Instant now) {
-  if (packets_.empty() || packets_.begin()->first > now) return std::nullopt;
-  Bytes packet = std::move(packets_.extract(packets_.begin()).mapped());
-  backlog_bytes_ -= packet.size();
+  std::optional<Bytes> packet;
+  if (!trailing_.empty() && trailing_.begin()->first <= now) {
+    packet = std::move(trailing_.extract(trailing_.begin()).mapped());
+  } else if (!front_.empty() && front_.front().first <= now) {
+    packet = std::move(front_.front().second);
+    front_.pop_front();
+  }
+  if (packet) backlog_bytes_ -= packet->size();
   return packet;
 }
 

@@ -55,13 +55,15 @@ class ReportLane {
   };
 
   void queue(const Piece& piece);
-  void spread(std::vector<Bytes> packets, Instant now);
+  void spread(std::vector<Bytes> packets, std::size_t data_packets, Instant now);
 
   bool open_ = false;
   std::deque<Piece> kept_;
   std::deque<Piece> waiting_;
   std::deque<Piece> repeats_;
-  std::multimap<Instant, Bytes> packets_;
+  /// The latest block's data and first parity, with when each is due. The next block waits for these.
+  std::deque<std::pair<Instant, Bytes>> front_;
+  std::multimap<Instant, Bytes> trailing_;  ///< The rest of the parity, which mixes with later blocks.
   std::size_t backlog_bytes_ = 0;
   Version sent_ = 0;
   Instant hold_until_;

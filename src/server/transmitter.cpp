@@ -111,10 +111,12 @@ void Transmitter::pass_on_overheard(Broadcaster& broadcaster) {
 
 void Transmitter::run(const std::stop_token& stop) {
   std::vector<Bytes> datagrams;
+  Instant sent_at = local_now();
   while (!stop.stop_requested()) {
     Instant next = local_now() + kLongestSleep;
     with_broadcaster([&](Broadcaster& broadcaster) {
       pass_on_overheard(broadcaster);
+      broadcaster.left_at(sent_at);
       broadcaster.poll(local_now(), datagrams);
       next = std::min(next, broadcaster.next_poll());
     });
@@ -122,6 +124,7 @@ void Transmitter::run(const std::stop_token& stop) {
       failed_sends_ = sender_.counters().failed;
       warnings_.warn(sender_.counters().last_error);
     }
+    sent_at = local_now();
     datagrams.clear();
     bell_.wait(stop, std::max(next, Instant()) - local_now());
   }

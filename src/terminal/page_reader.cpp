@@ -28,7 +28,8 @@ void PageReader::each_model(const std::function<void(const ModelFrame&)>& visit)
   for (const auto& [id, model] : models_) visit({model.group, model.codec.serialize()});
 }
 
-std::vector<Column>& PageReader::decode(GroupIndex group, ModelId model, ByteView coded, std::size_t rows) {
+std::vector<Column>& PageReader::decode(GroupIndex group, ModelId model, ByteView coded, std::size_t rows,
+                                        std::size_t first) {
   scratch_.resize(layout_.group_count());
   std::vector<Column>& columns = scratch_[group];
   if (coded.empty()) {
@@ -36,10 +37,29 @@ std::vector<Column>& PageReader::decode(GroupIndex group, ModelId model, ByteVie
     for (const FieldIndex field : layout_.fields(group)) columns.emplace_back(layout_.textual(field));
     return columns;
   }
+  codec(group, model).decode(coded, columns, rows, first);
+  return columns;
+}
+
+const PageCodec& PageReader::codec(GroupIndex group, ModelId model) const {
   const Model& found = models_.at(model);
   if (found.group != group) throw FormatError("a page names another group's model");
-  found.codec.decode(coded, columns, rows);
-  return columns;
+  return found.codec;
+}
+
+std::optional<std::size_t> PageReader::find(const HeldPage& page, std::string_view key) const {
+  std::optional<std::size_t> slot;
+  if (!page.coded().empty()) slot = codec(kKeyGroup, page.model()).find(page.coded(), key);
+  EditLogReader log(page.log().view(), page.log().basis(layout_, kKeyGroup), 0);
+  for (Edit edit; log.next(edit);) {
+    const auto* text = std::get_if<std::string>(&edit.value);
+    if (text != nullptr && *text == key) {
+      slot = edit.id;
+    } else if (slot == edit.id) {
+      slot.reset();
+    }
+  }
+  return slot;
 }
 
 std::vector<Column>& PageReader::columns(GroupIndex group, const HeldPage& page) {

@@ -29,7 +29,9 @@ class PageReader {
 
   /// Decodes coded rows, without any log. The columns are good until the next call.
   std::vector<Column>& decode(GroupIndex group, ModelId model, ByteView coded,
-                              std::size_t rows = kSlotsPerPage);
+                              std::size_t rows = kSlotsPerPage, std::size_t first = 0);
+  /// The slot of a key in a page of keys, with its log applied.
+  std::optional<std::size_t> find(const HeldPage& page, std::string_view key) const;
   /// Every row of a page, with its log applied. Good until the next call.
   std::vector<Column>& columns(GroupIndex group, const HeldPage& page);
   /// The page with its log folded in. Nothing if its group has no model yet.
@@ -45,6 +47,8 @@ class PageReader {
     GroupIndex group = 0;
     PageCodec codec;
   };
+
+  [[nodiscard]] const PageCodec& codec(GroupIndex group, ModelId model) const;
 
   const Layout& layout_;
   std::map<ModelId, Model> models_;

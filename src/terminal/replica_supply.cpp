@@ -36,9 +36,10 @@ void Replica::supply(GroupIndex group, PageNumber number, const HeldPage& page) 
 std::vector<Replica::Entry*> Replica::supply_keys(PageNumber number, const HeldPage& page) {
   std::vector<Entry*> entries;
   tracked_.unresolved(page.range(), entries);
-  const Column& keys = reader_.columns(kKeyGroup, page).front();
+  const Column* keys = entries.size() >= kManyRows ? &reader_.columns(kKeyGroup, page).front() : nullptr;
   for (Entry* entry : entries) {
-    const std::optional<std::size_t> slot = slot_with(keys, entry->first);
+    const std::optional<std::size_t> slot =
+        keys != nullptr ? slot_with(*keys, entry->first) : reader_.find(page, entry->first);
     tracked_.resolve(*entry, slot ? std::optional(record_id(number, *slot)) : std::nullopt);
   }
   return entries;
@@ -50,7 +51,8 @@ void Replica::supply_items(GroupIndex group, PageNumber number, const HeldPage& 
   const bool many = found_.size() >= kManyRows;
   const std::vector<Column>& columns =
       many ? reader_.columns(group, page)
-           : reader_.decode(group, page.model(), page.coded(), slot_of(found_.back()->second.id) + 1);
+           : reader_.decode(group, page.model(), page.coded(), slot_of(found_.back()->second.id) + 1,
+                            slot_of(found_.front()->second.id));
   row_.resize(layout_.field_count());
   for (Entry* entry : found_) {
     const std::size_t slot = slot_of(entry->second.id);
@@ -164,6 +166,10 @@ std::optional<std::vector<std::string>> Replica::scan(const std::string& prefix,
 void Replica::protect(std::set<PageNumber> pages, std::vector<std::string> needed) {
   scanned_pages_ = std::move(pages);
   scan_needs_ = std::move(needed);
+  // A page that has come since a scan asked for it must stay until the scan looks again.
+  for (const std::string& key : scan_needs_) {
+    if (const std::optional<PageNumber> page = pages_.page_for(key)) scanned_pages_.insert(*page);
+  }
   pages_.protect(scanned_pages_);
 }
 

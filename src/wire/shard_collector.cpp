@@ -43,15 +43,13 @@ void ShardCollector::expire(Instant now) {
 }
 
 void ShardCollector::shed(std::size_t bytes, Instant now) {
-  // Small blocks free little, and are the reports, which matter most.
-  constexpr std::size_t kLeastShards = 16;
   constexpr std::size_t kReordered = 4;
   constexpr Duration kStopped = std::chrono::milliseconds(400);
   for (std::size_t index = 0; index < open_.size() && memory_bytes() > bytes;) {
     const OpenBlock& block = open_[index];
     const bool hopeless = block.packets_passed - block.shards.size() > block.parity_packets + kReordered ||
                           now - block.last_arrival > kStopped;
-    if (!hopeless || block.shards.size() < kLeastShards) {
+    if (!hopeless || lane_of(block.id) == Lane::kReport) {
       ++index;
       continue;
     }

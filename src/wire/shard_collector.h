@@ -28,8 +28,8 @@ class ShardCollector {
   void settle(BlockId block, Instant now);
 
   void expire(Instant now);
-  /// Gives up blocks until those left take at most `bytes`, but only blocks that have missed more than their
-  /// parity or have stopped coming. Only a slower line could still complete those.
+  /// Gives up blocks until those left take at most `bytes`, but only bulk blocks that have missed more than
+  /// their parity or have stopped coming. Only a slower line could still complete those.
   void shed(std::size_t bytes, Instant now);
 
   /// Blocks of which some packets came, but too few.
