@@ -16,6 +16,7 @@ struct Options {
   double seconds = 30;
   double interval_ms = 25;
   std::size_t model_bytes = 60'000;
+  bool stale = false;
 };
 
 Store load(const std::filesystem::path& folder) {
@@ -28,11 +29,12 @@ Store load(const std::filesystem::path& folder) {
 
 void run(const Options& options) {
   Store store = load(options.folder);
+  const Store initial = store;
   if (options.seconds > 0 && std::filesystem::exists(options.folder / "updates.jsonl")) {
     print_report_figures(store, options.folder, from_seconds(options.interval_ms / 1000),
                          from_seconds(options.seconds));
   }
-  print_page_figures(store, options.model_bytes);
+  print_page_figures(store, options.stale ? initial : store, options.model_bytes);
 }
 
 void add_commands(CLI::App& app) {
@@ -52,6 +54,7 @@ void add_commands(CLI::App& app) {
       ->capture_default_str();
   command.add_option("--model-bytes", options->model_bytes, "The most that a group's model may take")
       ->capture_default_str();
+  command.add_flag("--stale", options->stale, "Train on the records as they were before the updates");
   command.callback([options] { run(*options); });
 }
 

@@ -88,8 +88,10 @@ void print_columns(const PageCodec& codec, const std::vector<Field>& fields,
 }
 
 /// Returns the bytes a row.
-double print_group(const Store& store, GroupIndex group, std::size_t max_model_bytes) {
-  const GroupPages pages = divide_pages(store, group);
+double print_group(const Store& store, const Store& learned_from, GroupIndex group,
+                   std::size_t max_model_bytes) {
+  GroupPages pages = divide_pages(store, group);
+  pages.training = divide_pages(learned_from, group).training;
   const std::vector<Field> fields = store.schema().fields_of(group);
   const DecodeBudget budget = group <= kFirstGroup ? DecodeBudget::kInstant : DecodeBudget::kRelaxed;
   Bytes model;
@@ -116,12 +118,12 @@ double print_group(const Store& store, GroupIndex group, std::size_t max_model_b
 
 }  // namespace
 
-void print_page_figures(const Store& store, std::size_t max_model_bytes) {
+void print_page_figures(const Store& store, const Store& learned_from, std::size_t max_model_bytes) {
   fmt::print("{:<26}{:>8}{:>10}{:>10}{:>10}{:>9}{:>10}{:>11}\n", "", "B/row", "encode us", "decode us",
              "a row us", "train s", "model KB", "memory KB");
   double total = 0;
   for (std::size_t group = 0; group < store.schema().groups.size(); ++group) {
-    total += print_group(store, static_cast<GroupIndex>(group), max_model_bytes);
+    total += print_group(store, learned_from, static_cast<GroupIndex>(group), max_model_bytes);
   }
   fmt::print("{:<26}{:>8.2f}\n", "all groups", total);
 }

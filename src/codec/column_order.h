@@ -5,7 +5,9 @@
 
 namespace kestrel::codec {
 
-/// Categories come first, as contexts. Numbers follow, and then other text, which may spell out any of them.
-std::vector<int> order_columns(std::span<const SamplePage> pages);
+/// The orders worth trying. Categories come first, as contexts. Numbers follow, as declared or from small to
+/// large, since a sum or a product is larger than its parts. Other text, which may spell out any of them, is
+/// last.
+std::vector<std::vector<int>> column_orders(std::span<const SamplePage> pages);
 
 }  // namespace kestrel::codec

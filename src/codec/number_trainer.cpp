@@ -133,6 +133,11 @@ void vary_grids(Contest<NumberModel>& contest, const Training& training,
 
 }  // namespace
 
+double size_up_numbers(const Training& training) {
+  NumberModel model = first_model(training, changing_numbers(training.few_pages(), training.column));
+  return try_out(training, learner_of(training, model));
+}
+
 NumberModel train_numbers(const Training& training, const std::vector<NumberModel>& trained) {
   const Numbers numbers = changing_numbers(training.pages, training.column);
   Contest<NumberModel> contest(training, first_model(training, numbers), learner_of);

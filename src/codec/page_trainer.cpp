@@ -70,11 +70,26 @@ std::vector<int> relatives(const std::vector<int>& order, std::size_t place) {
   return {earlier.end() - kMaxRelatives, earlier.end()};
 }
 
+std::vector<int> choose_order(const std::vector<Field>& fields, Sample& sample, DecodeBudget budget) {
+  const auto orders =
+      column_orders(std::span(sample.pages).first(std::min(sample.pages.size(), 2 * sample.few)));
+  if (orders.size() == 1) return orders.front();
+  std::vector<double> sizes;
+  for (std::vector<int> order : orders) {
+    std::erase_if(order, [&](int column) { return is_textual(fields[column].type); });
+    double& bits = sizes.emplace_back();
+    for (std::size_t place = 0; place < order.size(); ++place) {
+      bits +=
+          size_up_numbers({fields, sample.pages, sample.few, budget, order[place], relatives(order, place)});
+    }
+  }
+  return orders[std::ranges::min_element(sizes) - sizes.begin()];
+}
+
 PageModel train_within(const std::vector<Field>& fields, Sample& sample, DecodeBudget budget,
                        std::size_t bytes) {
   PageModel model = plain_model(fields);
-  const std::vector<int> order =
-      order_columns(std::span(sample.pages).first(std::min(sample.pages.size(), 2 * sample.few)));
+  const std::vector<int> order = choose_order(fields, sample, budget);
   std::vector<NumberModel> trained_numbers;
   for (std::size_t place = 0; place < order.size(); ++place) {
     // Most columns need far less than an even share of what is left, so each may take twice that.

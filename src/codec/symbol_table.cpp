@@ -5,12 +5,12 @@
 
 namespace kestrel::codec {
 
-SymbolTable::SymbolTable(const SymbolCounts& counts) {
+SymbolTable::SymbolTable(const SymbolCounts& counts, std::uint32_t escape_parts) {
   // Symbols seen once tell how often a new one comes (Good and Turing).
   const std::uint64_t unseen = std::ranges::count(counts, 1U) / 2 + 1;
   const std::uint64_t total = std::accumulate(counts.begin(), counts.end(), unseen);
   const std::uint64_t seen = counts.size() - std::ranges::count(counts, 0U);
-  const std::uint64_t spare = kCertainty - seen - 1;
+  const std::uint64_t spare = kCertainty - seen - kCertainty / escape_parts;
   std::uint64_t counted = 0;
   const auto used = [&] { return static_cast<std::uint16_t>(counted * spare / total + entries_.size()); };
   for (std::size_t symbol = 0; symbol < counts.size(); ++symbol) {

@@ -29,7 +29,8 @@ class SymbolTable {
  public:
   /// Holds the escape alone.
   SymbolTable() { finish(0); }
-  explicit SymbolTable(const SymbolCounts& counts);
+  /// The escape gets at least one part in `escape_parts`, for data that drifts away from the sample.
+  SymbolTable(const SymbolCounts& counts, std::uint32_t escape_parts);
   /// Throws FormatError.
   explicit SymbolTable(Reader& in);
   void write(Writer& out) const;

@@ -3,9 +3,9 @@
 namespace kestrel::codec {
 namespace {
 
-// Each step down a tree costs a decoder about 2 ns, and each leaf about 300 bytes of cache.
-constexpr TreeLimits kInstantLimits = {.leaves = 24, .depth = 6, .least_gain = 0.05};
-constexpr TreeLimits kRelaxedLimits = {.leaves = 96, .depth = 12, .least_gain = 0.003};
+// Each step down a tree costs a decoder about 3 ns, and each leaf about 300 bytes of cache.
+constexpr TreeLimits kInstantLimits = {.leaves = 48, .depth = 8, .least_gain = 0.02};
+constexpr TreeLimits kRelaxedLimits = {.leaves = 96, .depth = 12, .least_gain = 0.01};
 constexpr TreeLimits kTrialLimits = {.leaves = 6, .depth = 4, .least_gain = 0.02};
 
 std::vector<Examples> gather(const Learner& learner, std::span<SamplePage> pages) {
@@ -54,6 +54,7 @@ void learn_fully(const Training& training, const Learner& learner) {
   for (const Examples& examples : gathered) total += examples.size();
   for (const Examples& examples : gathered) {
     TreeLimits limits = training.instant() ? kInstantLimits : kRelaxedLimits;
+
     limits.bytes = training.bytes * (examples.size() + total / gathered.size()) / (2 * total);
     learn_tree(examples, limits);
   }

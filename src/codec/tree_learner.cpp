@@ -12,6 +12,9 @@ namespace {
 constexpr double kBitsPerEntry = 5;
 constexpr double kBitsPerLeaf = 60;
 
+constexpr std::uint32_t kLeafEscapeParts = 1024;
+constexpr std::uint32_t kFallbackEscapeParts = 4;
+
 constexpr std::size_t kBytesPerEntry = 3;
 constexpr std::size_t kBytesPerLeaf = 6;
 constexpr std::size_t kSearchedExamples = 2000;  ///< A split is sought among this many, and judged on all.
@@ -175,12 +178,12 @@ void set_tables(ContextTree& tree, const std::vector<SymbolCounts>& counts_by_le
   SymbolCounts spread{};
   for (std::size_t leaf = 0; leaf < counts_by_leaf.size(); ++leaf) {
     const SymbolCounts& counts = counts_by_leaf[leaf];
-    tree.leaves[leaf].table = SymbolTable(counts);
+    tree.leaves[leaf].table = SymbolTable(counts, kLeafEscapeParts);
     // A symbol that is new to one leaf is likely to be one that many others have seen.
     for (std::size_t symbol = 0; symbol < spread.size(); ++symbol)
       spread[symbol] += counts[symbol] != 0 ? 1 : 0;
   }
-  if (tree.leaves.size() > 1) tree.fallback = SymbolTable(spread);
+  if (tree.leaves.size() > 1) tree.fallback = SymbolTable(spread, kFallbackEscapeParts);
 }
 
 void make_leaves(const std::vector<Bud>& buds, ContextTree& tree) {
