@@ -193,7 +193,7 @@ ServerConfig load_server_config(const std::filesystem::path& file) {
 
 ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file) {
   const auto root = SettingsTable::parse(text, file);
-  root.allow_only({"servers", "air", "publishers"});
+  root.allow_only({"checkpoint_interval_s", "servers", "air", "publishers"});
   ServerConfig config = read_shared_settings(root);
   config.listen_host = config.servers.front().host;
   require_credentials(root, config);
