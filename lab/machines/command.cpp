@@ -18,11 +18,11 @@ constexpr Duration kAftermath = 2s;
 
 struct Takeover {
   std::uint32_t epoch = 0;
-  Time silent;                ///< The old sender's last whole block.
-  Time resumed;               ///< The new sender's first.
-  std::uint64_t aired = 0;    ///< The newest version that the old sender aired.
-  std::vector<double> waits;  ///< For each terminal that was on, from `silent` to a newer version.
-  std::size_t gaps = 0;
+  Time silent;                 ///< The old sender's last whole block.
+  Time resumed;                ///< The new sender's first.
+  std::uint64_t aired = 0;     ///< The newest version that the old sender aired.
+  std::vector<double> waits;   ///< For each terminal that was on, from `silent` to a newer version.
+  std::size_t unrepaired = 0;  ///< Gaps after which a terminal had to revalidate its cache.
 };
 
 std::vector<Takeover> find_takeovers(const RunFolder& run) {
@@ -43,18 +43,21 @@ std::vector<Takeover> find_takeovers(const RunFolder& run) {
 
 void add_terminal(const std::filesystem::path& log, std::vector<Takeover>& takeovers) {
   std::vector<Readable> steps;
-  std::vector<Time> gaps;
+  std::vector<Time> given_up;
+  Time opened;
   read_events(
       log, [&](const Readable& step) { steps.push_back(step); },
-      [&](const GapOpened& gap) { gaps.push_back(gap.at); });
+      [&](const GapOpened& gap) { opened = gap.at; },
+      [&](const GapClosed& gap) {
+        if (!gap.repaired) given_up.push_back(opened);
+      });
   for (Takeover& takeover : takeovers) {
     if (steps.empty() || steps.front().at > takeover.silent) continue;
     // The version after the last one aired may have been committed by the old broadcaster.
     const auto fresh = std::ranges::upper_bound(steps, takeover.aired + 1, {}, &Readable::version);
     takeover.waits.push_back(fresh == steps.end() ? INFINITY : seconds(fresh->at - takeover.silent));
-    takeover.gaps += std::ranges::count_if(gaps, [&](Time opened) {
-      return opened >= takeover.silent && opened <= takeover.resumed + kAftermath;
-    });
+    takeover.unrepaired += std::ranges::count_if(
+        given_up, [&](Time gap) { return gap >= takeover.silent && gap <= takeover.resumed + kAftermath; });
   }
 }
 
@@ -63,14 +66,14 @@ void print_takeovers(const RunFolder& run) {
   read_events(run.run_log(), [&](const RunStarted& started) { start = started.at; });
   std::vector<Takeover> takeovers = find_takeovers(run);
   for (const std::size_t terminal : run.terminals()) add_terminal(run.terminal(terminal, "log"), takeovers);
-  fmt::print("   at_s  epoch  air_silent_s  terminals  median_s  slowest_s  gaps\n");
+  fmt::print("   at_s  epoch  air_silent_s  terminals  median_s  slowest_s  unrepaired\n");
   for (Takeover& takeover : takeovers) {
     std::vector<double>& waits = takeover.waits;
     if (waits.empty()) continue;
     std::ranges::sort(waits);
-    fmt::print("{:7.1f} {:6} {:13.3f} {:10} {:9.3f} {:10.3f} {:5}\n", seconds(takeover.silent - start),
+    fmt::print("{:7.1f} {:6} {:13.3f} {:10} {:9.3f} {:10.3f} {:11}\n", seconds(takeover.silent - start),
                takeover.epoch, seconds(takeover.resumed - takeover.silent), waits.size(),
-               waits[waits.size() / 2], waits.back(), takeover.gaps);
+               waits[waits.size() / 2], waits.back(), takeover.unrepaired);
   }
 }
 

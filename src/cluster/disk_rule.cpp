@@ -18,6 +18,16 @@ Decision wait_for(std::string_view what, const std::vector<std::string>& names) 
 
 bool is_silent(const Heard& standing) { return !standing; }
 bool can_write(const Heard& standing) { return standing && standing->writes; }
+bool is_clogged(const Heard& standing) { return standing && standing->clogged; }
+
+std::optional<std::size_t> goes_before(const Standings& standings, std::size_t self) {
+  for (std::size_t server = 0; server < standings.size(); ++server) {
+    const Heard& other = standings[server];
+    if (!other || other->excused || other->phase == Phase::kVoting) continue;
+    if (server < self || other->phase == Phase::kStarting) return server;
+  }
+  return std::nullopt;
+}
 
 /// The first of equals.
 std::optional<std::size_t> best_log(const Standings& standings) {
@@ -74,12 +84,14 @@ Decision DiskRule::decide_joining(const Standings& standings, std::size_t sponso
     return {Action::kWait, fmt::format("{} still runs an older lineage: stop every server, then start them",
                                        names_[sponsor])};
   }
-  for (std::size_t server = 0; server < standings.size(); ++server) {
-    if (!standings[server] || standings[server]->excused) continue;
-    if (standings[server]->phase == Phase::kVoting) continue;
-    const bool goes_first = server < self_ || standings[server]->phase == Phase::kStarting;
-    if (goes_first && endure(Trouble::kNotOurTurn, now) < kTurnPatience) {
-      return {Action::kWait, fmt::format("waiting for {} to join first", names_[server])};
+  if (const auto clogged = names_where(standings, is_clogged); !clogged.empty()) {
+    if (endure(Trouble::kClogged, now) < kClogPatience) {
+      return {Action::kWait,
+              fmt::format("waiting for {} to drop a dead connection", fmt::join(clogged, ", "))};
+    }
+  } else if (const auto first = goes_before(standings, self_)) {
+    if (endure(Trouble::kNotOurTurn, now) < kTurnPatience) {
+      return {Action::kWait, fmt::format("waiting for {} to join first", names_[*first])};
     }
   }
   return {Action::kJoin, "joining through " + names_[sponsor], sponsor};

@@ -28,7 +28,9 @@ class DiskRule {
   /// Writes fail here alone for this long before the member is replaced.
   static constexpr Duration kLaggingPatience = std::chrono::seconds(5);
   /// etcd takes one learner at a time. A supervisor gives way to others for this long.
-  static constexpr Duration kTurnPatience = std::chrono::seconds(4);
+  static constexpr Duration kTurnPatience = std::chrono::seconds(8);
+  /// etcd gives up a clogged link by itself within this long.
+  static constexpr Duration kClogPatience = std::chrono::seconds(15);
 
   DiskRule(std::vector<std::string> names, std::size_t self) : names_(std::move(names)), self_(self) {}
 
@@ -36,7 +38,7 @@ class DiskRule {
   Decision decide(const Standings& standings, Instant now);
 
  private:
-  enum class Trouble : std::uint8_t { kNone, kOutage, kLagging, kNotOurTurn };
+  enum class Trouble : std::uint8_t { kNone, kOutage, kLagging, kNotOurTurn, kClogged };
 
   Decision decide_voting(const Standings& standings, Instant now);
   Decision decide_joining(const Standings& standings, std::size_t sponsor, Instant now);

@@ -67,6 +67,13 @@ TEST(DiskRule, JoinersTakeTurnsButNobodyWaitsForEver) {
   EXPECT_EQ(in_the_end({stopped(), stopped(), writing()}, 1).action, kJoin);
 }
 
+TEST(DiskRule, AJoinerWaitsAWhileForCloggedLinks) {
+  Standing clogged = writing();
+  clogged.clogged = true;
+  EXPECT_EQ(at_once({stopped(), writing(), clogged}).action, kWait);
+  EXPECT_EQ(in_the_end({stopped(), writing(), clogged}).action, kJoin);
+}
+
 TEST(DiskRule, ASeedNeedsEverySupervisorStoppedAndSurveyed) {
   EXPECT_EQ(at_once({stopped(), kSilent, kSilent}).action, kSurvey);
   for (const auto& third : Standings{kSilent, stopped(), failing(), Standing{.phase = Phase::kStarting}}) {

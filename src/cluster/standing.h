@@ -45,6 +45,7 @@ struct Standing {
   Promise promise;
   std::optional<LogPosition> position;  ///< Once surveyed: the best on its disk.
   std::string description;
+  bool clogged = false;  ///< Removing a member now could freeze this one: see clogged_links.h.
   bool excused =
       false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
 };

@@ -1,5 +1,6 @@
 #include "cluster/supervisor_endpoint.h"
 
+#include "cluster/clogged_links.h"
 #include "cluster/etcd_process.h"
 #include "cluster/supervisor_link.h"
 #include "log/rpc.h"
@@ -22,11 +23,14 @@ class Service final : public supervision::Supervision::Service {
       : feed_(settings.feed),
         name_(settings.members[settings.self].name),
         servers_(settings.members.size()),
+        member_port_(settings.members[settings.self].member_port),
         standing_(standing) {}
 
   Status Ask(ServerContext* /*context*/, const Request* request, supervision::Standing* reply) override {
     return answer(*request, [&] {
-      *reply = write_standing(standing_.get());
+      Standing standing = standing_.get();
+      standing.clogged = standing.writes && has_clogged_link(member_port_);
+      *reply = write_standing(standing);
       return true;
     });
   }
@@ -99,6 +103,7 @@ class Service final : public supervision::Supervision::Service {
   FeedId feed_;
   std::string name_;
   std::size_t servers_;
+  std::uint16_t member_port_;
   OwnStanding& standing_;
 };
 

@@ -30,7 +30,8 @@ std::optional<Standing> read_standing(const supervision::Standing& message) {
                     .lineage = message.lineage(),
                     .stop = message.stop(),
                     .promise = {message.promised(), message.founding()},
-                    .description = message.description()};
+                    .description = message.description(),
+                    .clogged = message.clogged()};
   if (const auto& at = message.position(); message.has_position()) {
     standing.position = {at.lineage(), at.generation(), at.term(), at.index(), at.head()};
   }
@@ -47,6 +48,7 @@ supervision::Standing write_standing(const Standing& standing) {
   message.set_stop(standing.stop);
   message.set_promised(standing.promise.generation);
   message.set_founding(standing.promise.founding);
+  message.set_clogged(standing.clogged);
   message.set_description(standing.description);
   if (standing.position) {
     auto& at = *message.mutable_position();
