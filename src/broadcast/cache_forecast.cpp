@@ -32,10 +32,12 @@ void CacheForecast::committed(const Layout& layout, const Changes& changes) {
   }
 }
 
-void CacheForecast::aired(GroupIndex group, PageNumber page, std::size_t coded_bytes) {
+void CacheForecast::aired(GroupIndex group, PageNumber page, std::size_t coded) {
   if (group >= groups_.size() || page >= groups_[group].pages.size()) return;
   PageLoad& load = groups_[group].pages[page];
-  load.coded = static_cast<std::uint32_t>(std::max<std::size_t>(coded_bytes, 1));
+  load.coded = static_cast<std::uint32_t>(std::max<std::size_t>(coded, 1));
+  load.heap = static_cast<std::uint32_t>(
+      PageBody::heap_after(load.heap, static_cast<std::size_t>(coded_bytes(group, page)) + 2));
   if (load.log.worth_dropping()) load.log = {};
 }
 
@@ -71,9 +73,9 @@ CacheForecast::Boundary CacheForecast::boundary_for(double room, GroupSet unpage
     const GroupIndex group = order_[rank];
     if ((unpaged & only(group)) != 0) continue;
     for (PageNumber page = 0; page < groups_[group].pages.size(); ++page) {
-      const auto coded = static_cast<std::size_t>(coded_bytes(group, page));
-      room -= static_cast<double>(kCacheEntryBytes + PageBody::heap_for(coded + 2) +
-                                  groups_[group].pages[page].log.heap());
+      const PageLoad& load = groups_[group].pages[page];
+      room -= (load.heap != 0 ? load.heap : coded_bytes(group, page)) +
+              static_cast<double>(kCacheEntryBytes + load.log.heap());
       if (room < 0) return {rank, page};
     }
   }

@@ -16,7 +16,7 @@ class CacheForecast {
 
   void committed(const Layout& layout, const Changes& changes);
   /// A terminal replaces a page, and drops its log, each time that it airs.
-  void aired(GroupIndex group, PageNumber page, std::size_t coded_bytes);
+  void aired(GroupIndex group, PageNumber page, std::size_t coded);
 
   /// `room` is what a terminal has for pages and their logs. `unpaged` groups air as rows, so none is kept.
   /// A page counts as kept only once terminals have had room for it for `settle`, and so have heard it.
@@ -33,6 +33,7 @@ class CacheForecast {
  private:
   struct PageLoad {
     std::uint32_t coded = 0;  ///< Zero until it has aired.
+    std::uint32_t heap = 0;
     PageLog log;
   };
   struct Group {

@@ -9,7 +9,7 @@ namespace kestrel {
 /// A terminal's table has an entry of this size for each page, up to the last that it holds of each group.
 inline constexpr std::size_t kCacheEntryBytes = 40;
 
-using PageBody = Buffer<16>;
+using PageBody = Buffer<16, 128>;
 
 /// The changes to one group of one page since it aired.
 class PageLog {
@@ -27,7 +27,7 @@ class PageLog {
   [[nodiscard]] bool worth_dropping() const { return entries_.size() > kShortLogBytes; }
   /// Whether the terminal codes the page afresh itself, which costs far more than merging.
   [[nodiscard]] bool outweighs(std::size_t coded_bytes) const {
-    return merged_size_ > std::clamp<std::size_t>(coded_bytes, 1024, kLargestLogBytes);
+    return merged_size_ > std::clamp<std::size_t>(coded_bytes / 2 * 3, 1536, kLargestLogBytes);
   }
 
   void save(Writer& out) const;
@@ -38,7 +38,7 @@ class PageLog {
   static constexpr std::size_t kShortLogBytes = 24;
   static constexpr std::size_t kLargestLogBytes = 16'384;
 
-  Buffer<64> entries_;
+  Buffer<64, 64> entries_;
   std::int32_t anchor_ = 0;
   std::uint32_t merged_size_ = 0;  ///< Its size when it was last merged.
 };

@@ -8,6 +8,14 @@ HeldPage::HeldPage(ModelId model, const KeyRange* range, ByteView coded) : model
   set_body(range, coded);
 }
 
+void HeldPage::replace_with(HeldPage other) {
+  if (held()) {
+    body_.splice(0, other.body_.view());
+    other.body_ = std::move(body_);
+  }
+  *this = std::move(other);
+}
+
 void HeldPage::set_body(const KeyRange* range, ByteView coded) {
   thread_local Bytes body;
   body.clear();

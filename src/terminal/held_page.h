@@ -12,6 +12,9 @@ class HeldPage {
   /// A current page. Only a page of keys has a `range`. No `coded` bytes stand for no rows.
   HeldPage(ModelId model, const KeyRange* range, ByteView coded);
 
+  /// Becomes `other`, but stays where it is in memory if it can.
+  void replace_with(HeldPage other);
+
   [[nodiscard]] bool held() const { return body_.size() != 0; }
   [[nodiscard]] bool current() const { return held() && gap_ == 0; }
   /// Zero for a current page. Otherwise the cache's number for the gap that made it suspect.

@@ -68,7 +68,7 @@ void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
     pages.resize(number + 1);
   }
   unregister(group, number);
-  pages[number] = std::move(page);
+  pages[number].replace_with(std::move(page));
   register_page(group, number);
 }
 
@@ -146,7 +146,7 @@ void PageCache::append(GroupIndex group, PageNumber number, std::span<const Edit
   if (!page.log().outweighs(page.body_size())) return;
   if (std::optional<HeldPage> folded = reader_.folded(group, page)) {
     put(group, number, std::move(*folded));
-  } else if (page.log().outweighs(SIZE_MAX)) {
+  } else if (page.log().outweighs(kMaxFrameBytes)) {
     drop(group, number);
   }
 }
