@@ -15,8 +15,8 @@ namespace {
 constexpr Duration kAirTimeOfBatch = std::chrono::milliseconds(25);
 constexpr std::size_t kMostBatchBytes = 512 * std::size_t{1024};
 constexpr std::size_t kBatchesInFlight = 16;
-/// The air goes on carrying a deleted record among the old versions.
-constexpr std::uint32_t kAirBytesForADelete = 32;
+/// The servers keep the whole of a deleted record for each old version on air.
+constexpr std::uint32_t kAirBytesForADelete = 128;
 
 std::string fresh_series() {
   std::random_device source;
