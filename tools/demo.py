@@ -43,7 +43,8 @@ def run(*command: Word, check: bool = True) -> bool:
 @contextlib.contextmanager
 def running(log: Path | None, *command: Word) -> Iterator["subprocess.Popen[bytes]"]:
     """Without a log, the program writes to our screen. It ends with the block, or if we are killed."""
-    with log.open("ab") if log else contextlib.nullcontext() as output:
+    with contextlib.ExitStack() as files:
+        output = files.enter_context(log.open("ab")) if log else None
         words = ["setpriv", "--pdeathsig", "TERM", *map(str, command)]
         process = subprocess.Popen(words, stdout=output, stderr=output, start_new_session=True)
     try:

@@ -23,7 +23,7 @@ std::vector<PagePointer> live_pages(const Store& store) {
 
 std::size_t bytes_when_coded(const Schema& schema, const std::vector<PagePointer>& pages) {
   std::size_t bytes = 0;
-  for (GroupIndex group = 0; group < schema.groups.size(); ++group) {
+  for (std::size_t group = 0; group < schema.groups.size(); ++group) {
     std::vector<ColumnRefs> all(pages.size());
     std::vector<ColumnRefs> sample;
     for (std::size_t index = 0; index < pages.size(); ++index) {
