@@ -167,16 +167,12 @@ void Exchange::listen(const std::vector<Bytes>& air, Time now) {
 void Exchange::check_rate(const std::vector<Bytes>& air, Time now) {
   for (const Bytes& datagram : air) {
     require(air_bytes(datagram) <= settings_.max_packet_bytes, "a packet has {} bytes", air_bytes(datagram));
-    last_second_.emplace_back(now, air_bytes(datagram));
-    last_second_bytes_ += air_bytes(datagram);
+    last_second_.add(Instant(now), air_bytes(datagram));
   }
-  for (; !last_second_.empty() && now - last_second_.front().first >= 1s; last_second_.pop_front()) {
-    last_second_bytes_ -= last_second_.front().second;
-  }
+  const std::size_t bits = 8 * last_second_.bytes(Instant(now));
   const std::uint64_t rate =
       std::max(now < former_rate_until_ ? former_rate_ : 0, settings_.rate_bits_per_second);
-  require(last_second_bytes_ * 8 <= rate, "{} bits in one second pass the rate of {}", last_second_bytes_ * 8,
-          rate);
+  require(bits <= rate, "{} bits in one second pass the rate of {}", bits, rate);
 }
 
 }  // namespace kestrel::lab::simulate

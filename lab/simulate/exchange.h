@@ -4,6 +4,7 @@
 #include "lab/simulate/station.h"
 #include "lab/simulate/tap.h"
 #include "lab/simulate/truth.h"
+#include "wire/last_second.h"
 
 namespace kestrel::lab::simulate {
 
@@ -68,8 +69,7 @@ class Exchange {
 
   Tap tap_;
   Version heard_ = 0;
-  std::deque<std::pair<Time, std::size_t>> last_second_;
-  std::size_t last_second_bytes_ = 0;
+  LastSecond last_second_;
   std::uint64_t former_rate_ = 0;
   Time former_rate_until_{};
 };

@@ -27,12 +27,8 @@ void AirSurvey::count_rate(std::size_t bytes, Instant arrival) {
   if (!start_) start_ = arrival;
   tally_.length = arrival - *start_;
   tally_.bytes_heard += bytes;
-  last_second_.emplace_back(arrival, bytes);
-  last_second_bytes_ += bytes;
-  for (; arrival - last_second_.front().first >= std::chrono::seconds(1); last_second_.pop_front()) {
-    last_second_bytes_ -= last_second_.front().second;
-  }
-  tally_.busiest_second_bytes = std::max(tally_.busiest_second_bytes, last_second_bytes_);
+  last_second_.add(arrival, bytes);
+  tally_.busiest_second_bytes = std::max(tally_.busiest_second_bytes, last_second_.bytes(arrival));
 }
 
 void AirSurvey::count_block(const Block& block, const AirPacket& last_packet) {

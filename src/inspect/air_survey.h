@@ -1,12 +1,12 @@
 // Tallies what the air is spent on. It owns no socket or clock.
 #pragma once
 
-#include <deque>
 #include <set>
 
 #include "inspect/disk_timer.h"
 #include "inspect/recording.h"
 #include "wire/block_receiver.h"
+#include "wire/last_second.h"
 
 namespace kestrel {
 
@@ -43,8 +43,7 @@ class AirSurvey {
   BlockReceiver receiver_;
   AirTally tally_;
   std::optional<Instant> start_;
-  std::deque<std::pair<Instant, std::size_t>> last_second_;
-  std::uint64_t last_second_bytes_ = 0;
+  LastSecond last_second_;
   std::set<std::pair<Version, std::uint32_t>> recent_parts_;
 };
 

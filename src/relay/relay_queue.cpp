@@ -28,18 +28,14 @@ void RelayQueue::add(ByteView datagram, Instant arrival, Instant now) {
 }
 
 std::vector<Bytes> RelayQueue::take(Instant now) {
-  for (; !sent_.empty() && now - sent_.front().first > std::chrono::seconds(1); sent_.pop_front()) {
-    sent_bytes_ -= sent_.front().second;
-  }
   std::vector<Bytes> due;
   for (; !waiting_.empty(); waiting_.pop_front()) {
     auto& [arrival, datagram] = waiting_.front();
     const std::size_t size = air_bytes(datagram);
     if (now - arrival > kMaxDelay) {
       ++counters_.over_rate;
-    } else if (sent_bytes_ + size <= bytes_per_second_) {
-      sent_.emplace_back(now, size);
-      sent_bytes_ += size;
+    } else if (sent_.bytes(now) + size <= bytes_per_second_) {
+      sent_.add(now, size);
       due.push_back(std::move(datagram));
     } else {
       break;

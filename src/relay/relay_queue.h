@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "record/bytes.h"
+#include "wire/last_second.h"
 
 namespace kestrel {
 
@@ -38,9 +39,8 @@ class RelayQueue {
   std::size_t bytes_per_second_;
   std::deque<Waiting> waiting_;  ///< At most a second of air.
   std::size_t waiting_bytes_ = 0;
-  /// The last second's sends. A token bucket would have to run below the rate, and fall behind a full link.
-  std::deque<std::pair<Instant, std::size_t>> sent_;
-  std::size_t sent_bytes_ = 0;
+  /// A token bucket would have to run below the rate, and fall behind a full link.
+  LastSecond sent_;
   RelayCounters counters_;
 };
 
