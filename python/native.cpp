@@ -1,23 +1,19 @@
 // The module kestrel._native. kestrel/terminal.py gives it its defaults and its documentation.
+#include "gil.h"
 #include "to_python.h"
 
 namespace kestrel::python {
 namespace {
-
-template <class Call>
-auto without_gil(const Call& call) {
-  const py::gil_scoped_release released;
-  return call();
-}
 
 /// Made and destroyed with the GIL held, and never copied, since it holds a Python function.
 Wait make_wait(double timeout, const std::stop_source* cancel, py::object on_progress) {
   Wait wait(std::chrono::duration<double>(timeout),
             cancel == nullptr ? std::stop_token() : cancel->get_token());
   wait.on_progress = [tell = std::move(on_progress)](const Progress& progress) {
-    const py::gil_scoped_acquire acquired;
-    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-    if (!tell.is_none()) tell(to_python(progress));
+    with_gil([&] {
+      if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+      if (!tell.is_none()) tell(to_python(progress));
+    });
   };
   return wait;
 }
@@ -44,11 +40,12 @@ struct TransactionHandle {
 py::tuple transact(Terminal& terminal, const py::function& function, const Wait& wait) {
   py::object result;
   const auto run = [&](Transaction& transaction) {
-    const py::gil_scoped_acquire acquired;
-    const py::object handle = py::cast(TransactionHandle{&transaction});
-    const std::shared_ptr<void> expiry(&handle.cast<TransactionHandle&>(),
-                                       [](TransactionHandle* used) { used->transaction = nullptr; });
-    result = function(handle);
+    with_gil([&] {
+      const py::object handle = py::cast(TransactionHandle{&transaction});
+      const std::shared_ptr<void> expiry(&handle.cast<TransactionHandle&>(),
+                                         [](TransactionHandle* used) { used->transaction = nullptr; });
+      result = function(handle);
+    });
   };
   const Stamp stamp = without_gil([&] { return terminal.transact(run, wait); });
   return py::make_tuple(result, to_python(stamp));
@@ -57,13 +54,14 @@ py::tuple transact(Terminal& terminal, const py::function& function, const Wait&
 py::object with_snapshot(Terminal& terminal, const py::function& function, const Wait& wait) {
   py::object result;
   const auto run = [&](const Snapshot& snapshot) {
-    const py::gil_scoped_acquire acquired;
-    try {
-      result = function(Snapshot(snapshot));
-    } catch (py::error_already_set& error) {
-      if (error.matches(class_named("Aborted"))) throw Aborted(py::str(error.value()).cast<std::string>());
-      throw;
-    }
+    with_gil([&] {
+      try {
+        result = function(Snapshot(snapshot));
+      } catch (py::error_already_set& error) {
+        if (error.matches(class_named("Aborted"))) throw Aborted(py::str(error.value()).cast<std::string>());
+        throw;
+      }
+    });
   };
   without_gil([&] { terminal.with_snapshot(run, wait); });
   return result;
@@ -110,12 +108,15 @@ void define(py::module_& module) {
       .def(py::init(&open_terminal))
       .def("read", blocking<Terminal, Request, Wait>(&Terminal::read))
       .def("transact", &transact)
-      .def("watch", &Terminal::watch, py::call_guard<py::gil_scoped_release>())
+      .def("watch",
+           [](Terminal& terminal, const Request& request) {
+             return without_gil([&] { return terminal.watch(request); });
+           })
       .def("pin", &pin)
       .def("with_snapshot", &with_snapshot)
       .def("fields", blocking<Terminal, Wait>(&Terminal::feed))
       .def("status", blocking<Terminal>(&Terminal::status))
-      .def("close", &Terminal::close, py::call_guard<py::gil_scoped_release>());
+      .def("close", [](Terminal& terminal) { without_gil([&] { terminal.close(); }); });
 }
 
 }  // namespace

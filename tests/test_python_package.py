@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -10,7 +12,7 @@ from decimal import Decimal
 import kestrel
 import pytest
 
-from harness import DEADLINE_S, wait_until
+from harness import BUILD, DEADLINE_S, wait_until
 
 SCHEMA = {
     "key": "symbol",
@@ -132,3 +134,22 @@ def test_ctrl_c_ends_a_wait(deaf):
     with pytest.raises(KeyboardInterrupt):
         threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
         deaf.read(["A"], timeout=DEADLINE_S)
+
+
+@pytest.mark.parametrize(
+    "call", ["read(['A'])", "transact(lambda transaction: transaction.read(['A']))", "watch(['A']).read()"]
+)
+def test_a_program_may_end_while_a_daemon_thread_waits(make_feed, call):
+    script = f"""
+import kestrel, sys, threading, time
+class SlowExit:
+    def __del__(self, sleep=time.sleep): sleep(0.5)
+sys.modules["slow_exit"] = SlowExit()
+terminal = kestrel.Terminal(sys.argv[1])
+threading.Thread(target=lambda: terminal.{call}, daemon=True).start()
+time.sleep(0.2)
+"""
+    command = [sys.executable, "-c", script, make_feed(start=False).terminal_config]
+    subprocess.run(
+        command, env=os.environ | {"PYTHONPATH": str(BUILD / "python")}, timeout=DEADLINE_S, check=True
+    )
