@@ -8,7 +8,8 @@ namespace {
 // A wait is a period plus about a second of interleaving and tuning in, against targets of 20, 45 and 20 s.
 constexpr PerDisk kTargets{.prime = 18.3, .kept = 43, .unkept = 18.7};
 constexpr double kShortestPeriod = 1;
-constexpr double kLongestKeptPeriod = 120;
+// A terminal reads at full speed only once it has heard every kept page, which should take under a minute.
+constexpr double kLongestKeptPeriod = 56;
 // Nothing can be read without its key, so the keys keep this period while it costs at most a third of the
 // air.
 constexpr double kLongestPrimePeriod = 55;

@@ -19,7 +19,7 @@ TEST(Periods, TheUnkeptDiskGetsAllThatTheTargetsLeave) {
 }
 
 TEST(Periods, PowerOnGivesWayToTheFirstReadsOfAWarmTerminal) {
-  const PerDisk bytes{14e6, 38e6, 42e6};
+  const PerDisk bytes{14e6, 38e6, 37e6};
   EXPECT_FALSE(meets_targets(bytes, kAir));
   EXPECT_LT(choose_periods(bytes, kAir).unkept, 19);
   EXPECT_GT(choose_periods(bytes, kAir).kept, 45);

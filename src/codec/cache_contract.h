@@ -48,7 +48,8 @@ inline constexpr Duration kRecentReportSpan = std::chrono::milliseconds(1000);
 
 /// The part of the cache that the schedule leaves for the records of open reads and watches.
 constexpr std::size_t read_allowance(std::size_t cache_bytes) {
-  return std::max<std::size_t>(cache_bytes / 50, 400'000);
+  // A portfolio of 500 whole records takes about 200 KB, whatever the size of the cache.
+  return std::max(cache_bytes / 50, std::clamp<std::size_t>(cache_bytes / 3, 400'000, 1'200'000));
 }
 
 }  // namespace kestrel

@@ -91,6 +91,38 @@ void PageCache::fit(std::size_t bytes) {
   }
 }
 
+std::optional<std::size_t> PageCache::spare_bytes(const std::vector<DiskPlan>& disks,
+                                                  std::size_t most) const {
+  std::size_t bytes = 0;
+  for (const DiskPlan& disk : disks) {
+    if (disk.kind == DiskPlan::Kind::kHotRecords || disk.group >= groups_.size()) continue;
+    const std::vector<HeldPage>& pages = groups_[disk.group];
+    if (disk.kind == DiskPlan::Kind::kKeptPages) {
+      if (pages.size() < disk.end_page - disk.end_page / 32) return std::nullopt;
+      continue;
+    }
+    for (std::size_t number = disk.first_page; number < pages.size() && bytes < most; ++number) {
+      bytes += kCacheEntryBytes + pages[number].heap();
+    }
+  }
+  return bytes;
+}
+
+void PageCache::fold_some() {
+  constexpr std::size_t kMostLookedAt = 256;
+  constexpr std::size_t kMostFolded = 8;
+  constexpr std::size_t kShortestLog = 256;
+  for (std::size_t looked = 0, folded = 0; looked < kMostLookedAt && folded < kMostFolded; ++looked) {
+    const auto group = static_cast<GroupIndex>(++fold_cursor_ % groups_.size());
+    if (groups_[group].empty()) continue;
+    const auto number = static_cast<PageNumber>(fold_cursor_ / groups_.size() % groups_[group].size());
+    const HeldPage& page = groups_[group][number];
+    if (!page.current() || page.log().heap() < std::max(kShortestLog, page.body_size() / 8)) continue;
+    if (std::optional<HeldPage> fresh = reader_.folded(group, page)) put(group, number, std::move(*fresh));
+    ++folded;
+  }
+}
+
 bool PageCache::has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const {
   const std::size_t held = groups_[group].size();
   if (page < held) return true;

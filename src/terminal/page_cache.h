@@ -16,6 +16,12 @@ class PageCache {
   void set_keep_order(const std::vector<GroupIndex>& order);
   /// Evicts from the end of the order until the cache fits `bytes`, which then bounds what it admits.
   void fit(std::size_t bytes);
+  /// The bytes, counted up to `most`, in pages that the schedule does not count on this cache to keep.
+  /// Nothing if the cache has already given up some that it does count on.
+  [[nodiscard]] std::optional<std::size_t> spare_bytes(const std::vector<DiskPlan>& disks,
+                                                       std::size_t most) const;
+  /// Folds a few long logs into their pages, which frees memory at the cost of processor time.
+  void fold_some();
   /// Pages of keys that stay whatever their place in the order.
   void protect(std::set<PageNumber> key_pages) { protected_ = std::move(key_pages); }
 
@@ -64,6 +70,7 @@ class PageCache {
   std::vector<PageNumber> keys_in_order_;  ///< The current pages of keys, by range.
   std::set<PageNumber> protected_;
   std::size_t budget_ = 0;
+  std::size_t fold_cursor_ = 0;
   std::size_t bytes_ = 0;
   std::size_t current_ = 0;
   std::size_t suspect_ = 0;

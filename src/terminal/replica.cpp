@@ -33,6 +33,7 @@ void Replica::hear(const BeaconFrame& beacon) {
     layout_ = Layout(later);
   }
   pages_.set_keep_order(beacon.keep_order);
+  disks_ = beacon.disks;
 }
 
 void Replica::apply(Commit commit) {
@@ -109,7 +110,13 @@ void Replica::fit(std::size_t bytes, std::size_t cache_bytes) {
   const bool cold = pages_.memory_bytes() < bytes / 2;
   recent_.trim(head_.time - (cold ? kColdReportSpan : kRecentReportSpan),
                std::max(cache_bytes / 4, kMaxReportBytes / 8));
-  tracked_.shed(read_allowance(cache_bytes) / 4 * 3);
+  tracked_.shed(read_allowance(cache_bytes) / 2);
+  // Losing a page that the schedule counts on makes reads wait for a slow disk, so logs give way before that.
+  const std::size_t headroom = read_allowance(cache_bytes) / 3;
+  if (memory_bytes() + headroom > bytes) {
+    const std::size_t short_by = memory_bytes() + headroom - bytes;
+    if (pages_.spare_bytes(disks_, short_by).value_or(short_by) < short_by) pages_.fold_some();
+  }
   pages_.fit(bytes - std::min(bytes, unevictable_bytes()));
 }
 

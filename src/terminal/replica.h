@@ -74,6 +74,7 @@ class Replica {
 
   std::shared_ptr<const Schema> schema_;
   Layout layout_;
+  std::vector<DiskPlan> disks_;
   Commit head_;
   Version resumed_ = 0;  ///< The version after the latest gap.
   PageReader reader_{layout_};

@@ -157,10 +157,13 @@ void Tuner::advance(Instant now, std::size_t other_bytes) {
   try {
     check_gap(now);
     if (sequence_.missing()) apply_reports(now);
+    fit(now, other_bytes);
   } catch (const FormatError&) {
     reset(now);
-    return;
   }
+}
+
+void Tuner::fit(Instant now, std::size_t other_bytes) {
   const auto room = [&](std::size_t taken) {
     return cache_bytes_ - std::min(cache_bytes_, other_bytes + taken);
   };

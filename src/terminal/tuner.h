@@ -63,6 +63,7 @@ class Tuner {
   void defer(const Frame& frame, Version version, Instant arrival);
   void retry_deferred(Instant now, bool new_model);
   void apply_reports(Instant now);
+  void fit(Instant now, std::size_t other_bytes);
   void note(CoreEvent::Kind kind, Instant now);
   [[nodiscard]] std::size_t buffer_bytes() const;
 
