@@ -5,7 +5,7 @@
 #include <list>
 #include <thread>
 
-#include "lab/bench/process.h"
+#include "lab/bench/stage.h"
 #include "lab/link/tap.h"
 
 namespace kestrel::lab {
@@ -36,6 +36,14 @@ Descriptor open_as_sender() {
   return socket;
 }
 
+bool mentions(const std::filesystem::path& file, std::string_view words) {
+  std::ifstream stream(file);
+  for (std::string line; std::getline(stream, line);) {
+    if (line.find(words) != std::string::npos) return true;
+  }
+  return false;
+}
+
 std::string first_word(const std::filesystem::path& file) {
   std::string word;
   std::ifstream(file) >> word;
@@ -64,10 +72,16 @@ Pass Carousel::send_once(Time start) {
   for (const Dish& dish : dishes_) {
     const auto checksum = run_.terminal(dish.terminal, "checksum");
     remove(checksum);
+    remove(run_.terminal(dish.terminal, "out"));
     network_.on_host(receivers.size(), [&] {
       receivers.emplace_back(udpcast("udp-receiver", {"--nosync", "--rcvbuf", "4194304", "--pipe", "cksum", "--file", checksum}),
                              run_.terminal(dish.terminal, "out"));
     });
+  }
+  // A receiver that is not listening for the hello packets misses the pass. Its second line follows its sockets.
+  for (const Dish& dish : dishes_) {
+    const Time deadline = now() + 5s;
+    while (!mentions(run_.terminal(dish.terminal, "out"), "UDP receiver for") && now() < deadline) std::this_thread::sleep_for(1ms);
   }
   const std::size_t block = std::min(link_.max_packet_bytes - kIpAndUdpBytes - kUdpcastHeaderBytes, kLargestBlockBytes);
   Pass pass{{now()}};
@@ -89,6 +103,11 @@ Pass Carousel::send_once(Time start) {
   };
   while (now() < pass.on_air.to + 1s && !std::ranges::all_of(dishes_, heard_all)) std::this_thread::sleep_for(5ms);
   std::ranges::transform(dishes_, std::back_inserter(pass.received), heard_all);
+  if (const auto lost = std::ranges::find(pass.received, false); lost != pass.received.end()) {
+    Process& receiver = *std::next(receivers.begin(), lost - pass.received.begin());
+    receiver.exit_status();
+    tell(fmt::format("{} terminals lost a pass. One {}", std::ranges::count(pass.received, false), receiver.obituary()));
+  }
   return pass;
 }
 

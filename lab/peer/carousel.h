@@ -25,6 +25,8 @@ class Carousel {
   [[nodiscard]] std::uint64_t busiest_second_bytes() const { return limit_.busiest_second_bytes(); }
   [[nodiscard]] std::uint64_t packets_over_rate() const { return over_rate_; }
 
+  [[nodiscard]] std::uint64_t missed_by_the_link() const { return from_sender_.counters().kernel_drops; }
+
  private:
   struct Dish {
     std::size_t terminal = 0;

@@ -126,7 +126,7 @@ Result run_peer(const PeerSettings& settings) {
   result.update({{"snapshot_mb", static_cast<double>(file_size(snapshot)) / 1e6},
                  {"compressing_s", seconds(compressing)},
                  {"air_mbit_s", static_cast<double>(carousel.busiest_second_bytes()) * 8 / 1e6},
-                 {"packets_over_rate", carousel.packets_over_rate()}});
+                 {"missed_by_the_link", carousel.missed_by_the_link()}, {"packets_over_rate", carousel.packets_over_rate()}});
   return result;
 }
 
