@@ -210,7 +210,7 @@ TEST_P(DriftingTerminal, IsNeitherStaleNorFooledAfterNinetyDays) {
     ASSERT_LT(await_answer(15s).age, 1s) << "on day " << now / 24h;
     run(2s);
     while (!exchange.tap().has_report(exchange.chronicle().head())) run(kStep);
-    now += 12h;
+    now += 72h;
   }
   run(10s);
   desk.restart(Disk::kCurrent, now);  // The wall clock is now 13 minutes out.

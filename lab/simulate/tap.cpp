@@ -10,7 +10,8 @@ std::optional<Block> Tap::hear(ByteView datagram, Time now) {
     lineage_ = block->label.lineage;
     parts_.clear();
     whole_.clear();
-    beacon_version_ = 0;
+    newest_report_ = 0;
+    beacon_version_.reset();
   }
   last_block_ = now;
   for (Reader payload(block->payload); !payload.done();) {
@@ -26,7 +27,9 @@ void Tap::note(const Frame& frame) {
   if (const auto* report = std::get_if<ReportFrame>(&frame)) {
     auto& parts = parts_[report->version];
     parts.insert(report->part);
-    if (parts.size() == report->parts) whole_.insert(report->version);
+    if (parts.size() < report->parts) return;
+    whole_.insert(report->version);
+    if (beacon_version_) newest_report_ = std::max(newest_report_, report->version);
   }
   if (const auto* beacon = std::get_if<BeaconFrame>(&frame);
       beacon != nullptr && beacon->version >= beacon_version_) {

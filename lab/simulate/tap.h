@@ -21,7 +21,8 @@ class Tap {
   [[nodiscard]] Lineage lineage() const { return lineage_; }
   /// Whether every part of this version's report has come, in the highest lineage heard.
   [[nodiscard]] bool has_report(Version version) const { return whole_.contains(version); }
-  [[nodiscard]] Version newest_report() const { return whole_.empty() ? 0 : *whole_.rbegin(); }
+  /// Of those that came after a beacon. Without a schema a terminal makes nothing of a report.
+  [[nodiscard]] Version newest_report() const { return newest_report_; }
   [[nodiscard]] Time last_block() const { return last_block_; }
   /// As the newest beacon announced it.
   [[nodiscard]] Duration cycle() const { return cycle_; }
@@ -37,7 +38,8 @@ class Tap {
   std::map<Version, std::set<std::uint32_t>> parts_;
   std::set<Version> whole_;
   Time last_block_{};
-  Version beacon_version_ = 0;
+  Version newest_report_ = 0;
+  std::optional<Version> beacon_version_;
   Duration cycle_{};
   std::int64_t page_lag_ = 0;
 };
