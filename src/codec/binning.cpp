@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <boost/sort/spreadsort/integer_sort.hpp>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 namespace kestrel::codec {
 namespace {
@@ -76,7 +76,7 @@ class Splitter {
 
 Binning find_bins(std::vector<std::int64_t> numbers, std::size_t total, std::size_t most_bins) {
   if (numbers.empty()) return {};
-  boost::sort::spreadsort::integer_sort(numbers.begin(), numbers.end());
+  boost::sort::pdqsort_branchless(numbers.begin(), numbers.end());
   const Splitter splitter(numbers, total);
   std::vector<Splitter::Range> ranges = {splitter.planned(0, numbers.size())};
   while (ranges.size() < most_bins) {

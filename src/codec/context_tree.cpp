@@ -31,7 +31,7 @@ void write_tree(Writer& out, const ContextTree& tree) {
   tree.fallback.write(out);
 }
 
-ContextTree read_tree(Reader& in, std::pair<int, int> reach, std::size_t choices) {
+ContextTree read_tree(Reader& in, std::size_t choices, const std::function<TraitOffset()>& read_trait) {
   ContextTree tree{.nodes = {}, .leaves = {}};
   for (std::uint32_t promised = 1; tree.nodes.size() < promised;) {
     if (const std::size_t tag = in.bounded(choices); tag != 0) {
@@ -39,10 +39,9 @@ ContextTree read_tree(Reader& in, std::pair<int, int> reach, std::size_t choices
       tree.leaves.push_back({SymbolTable(in), static_cast<std::uint8_t>(tag - 1)});
       continue;
     }
-    const std::int64_t trait = in.signed_varint();
-    if (trait < reach.first || trait >= reach.second) throw FormatError("a context lies outside the page");
+
     if (promised >= kMaxNodes) throw FormatError("a context tree is too large");
-    tree.nodes.push_back({static_cast<TraitOffset>(trait), in.fixed<std::uint8_t>(), false, promised});
+    tree.nodes.push_back({read_trait(), in.fixed<std::uint8_t>(), false, promised});
     promised += 2;
   }
   tree.fallback = SymbolTable(in);

@@ -37,7 +37,7 @@ struct ContextTree {
 };
 
 void write_tree(Writer& out, const ContextTree& tree);
-/// Accepts only traits within `reach` of the row's start, and choices below `choices`. Throws FormatError.
-ContextTree read_tree(Reader& in, std::pair<int, int> reach, std::size_t choices);
+/// Accepts only choices below `choices`. Throws FormatError.
+ContextTree read_tree(Reader& in, std::size_t choices, const std::function<TraitOffset()>& read_trait);
 
 }  // namespace kestrel::codec

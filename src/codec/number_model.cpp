@@ -1,25 +1,45 @@
 #include "codec/number_model.h"
 
-#include "codec/list_io.h"
-
 namespace kestrel::codec {
 namespace {
 
-int read_between(Reader& in, int least, int most) {
-  const std::int64_t number = in.signed_varint();
-  if (number < least || number > most) throw FormatError("a predictor is out of range");
-  return static_cast<int>(number);
+constexpr std::uint64_t kMaxZigzaggedWeight = 127;
+
+/// How many other columns a hint looks at.
+int sources_of(Hint::Kind kind) {
+  if (kind == Hint::Kind::kProduct) return 2;
+  return kind >= Hint::Kind::kScaled ? 1 : 0;
 }
 
-int read_offset(Reader& in, Layout layout) {
-  return read_between(in, -kRowsBack * layout.numbers_per_row(), layout.numbers_per_row() - 1);
+Hint read_hint(Reader& in, const KnownCells& known) {
+  Hint hint{read_up_to(in, Hint::Kind::kInterpolated)};
+  if (sources_of(hint.kind) >= 1) hint.first = known.read_earlier_column(in, false);
+  if (sources_of(hint.kind) >= 2) hint.second = known.read_earlier_column(in, false);
+  return hint;
 }
 
-Predictor read_predictor(Reader& in, Layout layout) {
+void write_hint(Writer& out, const Hint& hint) {
+  out.varint(static_cast<unsigned>(hint.kind));
+  if (sources_of(hint.kind) >= 1) out.varint(hint.first);
+  if (sources_of(hint.kind) >= 2) out.varint(hint.second);
+}
+
+Predictor read_predictor(Reader& in, const KnownCells& known, std::size_t guesses) {
   Predictor predictor;
-  for (Predictor::Term& term : predictor.terms) term = {read_offset(in, layout), read_between(in, -64, 63)};
+  for (Predictor::Term& term : predictor.terms) {
+    term.weight = static_cast<int>(unzigzag(in.bounded(kMaxZigzaggedWeight)));
+    if (term.weight != 0) term.offset = known.read_number(in, guesses);
+  }
   predictor.halvings = read_up_to(in, 8U);
   return predictor;
+}
+
+void write_predictor(Writer& out, const Predictor& predictor) {
+  for (const auto& [offset, weight] : predictor.terms) {
+    out.signed_varint(weight);
+    if (weight != 0) out.signed_varint(offset);
+  }
+  out.varint(predictor.halvings);
 }
 
 }  // namespace
@@ -33,39 +53,32 @@ std::size_t NumberModel::heap_bytes() const {
 void write_model(Writer& out, const NumberModel& model) {
   out.signed_varint(model.seed);
   write_list(out, model.grids, [&](const Grid& grid) { out.varint(grid.step() - 1); });
-  out.varint(model.grid_leader.value_or(-1) + 1);
+  out.varint(model.grid_leader ? 1 : 0);
+  if (model.grid_leader) out.varint(*model.grid_leader);
   out.varint(model.grid_run);
-  write_list(out, model.hints, [&](const Hint& hint) {
-    for (const int part : {static_cast<int>(hint.kind), hint.first, hint.second}) out.varint(part);
-  });
+  write_list(out, model.hints, [&](const Hint& hint) { write_hint(out, hint); });
   write_list(out, model.echoes, [&](int offset) { out.signed_varint(offset); });
   write_list(out, model.favourites, [&](std::int64_t number) { out.signed_varint(number); });
-  write_list(out, model.predictors, [&](const Predictor& predictor) {
-    for (const auto& [offset, weight] : predictor.terms) {
-      out.signed_varint(offset);
-      out.signed_varint(weight);
-    }
-    out.varint(predictor.halvings);
-  });
+  write_list(out, model.predictors, [&](const Predictor& predictor) { write_predictor(out, predictor); });
   write_tree(out, model.tree);
 }
 
-NumberModel read_number_model(Reader& in, Layout layout, int column) {
-  NumberModel model{.column = column, .seed = in.signed_varint()};
-  const auto read_column = [&] { return read_up_to(in, layout.columns - 1); };
+NumberModel read_number_model(Reader& in, const KnownCells& known) {
+  NumberModel model{.column = known.column(), .seed = in.signed_varint()};
   model.grids =
       read_list(in, NumberModel::kMaxGrids, [&] { return Grid(read_up_to(in, INT64_MAX - 1) + 1); });
   if (model.grids.empty() || model.grids.front().step() != 1)
     throw FormatError("a column lacks the finest grid");
-  if (const int leader = read_up_to(in, layout.columns); leader != 0) model.grid_leader = leader - 1;
+  if (read_up_to(in, true)) model.grid_leader = known.read_earlier_column(in, false);
   model.grid_run = in.bounded(kSlotsPerPage);
-  model.hints = read_list(in, kMaxHints, [&] {
-    return Hint{read_up_to(in, Hint::Kind::kInterpolated), read_column(), read_column()};
-  });
-  model.echoes = read_list(in, NumberModel::kMaxEchoes, [&] { return read_offset(in, layout); });
+  model.hints = read_list(in, kMaxHints, [&] { return read_hint(in, known); });
+  const std::size_t guesses = model.hints.size();
+  model.echoes = read_list(in, NumberModel::kMaxEchoes, [&] { return known.read_number(in, guesses); });
   model.favourites = read_list(in, NumberModel::kMaxFavourites, [&] { return in.signed_varint(); });
-  model.predictors = read_list(in, NumberModel::kMaxPredictors, [&] { return read_predictor(in, layout); });
-  model.tree = read_tree(in, layout.trait_reach(), model.predictors.size());
+  model.predictors =
+      read_list(in, NumberModel::kMaxPredictors, [&] { return read_predictor(in, known, guesses); });
+  model.tree =
+      read_tree(in, model.predictors.size(), [&] { return known.read_trait(in, model.local_traits()); });
   return model;
 }
 

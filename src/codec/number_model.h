@@ -5,6 +5,7 @@
 
 #include "codec/grid.h"
 #include "codec/hint.h"
+#include "codec/known_cells.h"
 #include "codec/residual.h"
 
 namespace kestrel::codec {
@@ -46,7 +47,7 @@ struct NumberModel {
   static constexpr int kGridTrait = 0;
   static constexpr int kRegriddedTrait = 1;
   static constexpr int kFirstDoubtTrait = 2;
-  static constexpr int kLocalTraitsUsed = kFirstDoubtTrait + kMaxHints;
+  [[nodiscard]] std::size_t local_traits() const { return kFirstDoubtTrait + hints.size(); }
 
   int column = 0;
   std::int64_t seed = 0;               ///< Stands in the rows before the first.
@@ -64,6 +65,6 @@ struct NumberModel {
 
 void write_model(Writer& out, const NumberModel& model);
 /// Throws FormatError.
-NumberModel read_number_model(Reader& in, Layout layout, int column);
+NumberModel read_number_model(Reader& in, const KnownCells& known);
 
 }  // namespace kestrel::codec

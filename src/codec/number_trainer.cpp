@@ -13,8 +13,7 @@ namespace {
 using Numbers = std::vector<std::int64_t>;
 
 Learner learner_of(const Training& training, NumberModel& model) {
-  const int local_traits = NumberModel::kFirstDoubtTrait + static_cast<int>(model.hints.size());
-  return {{{&model.tree, training.traits(local_traits), model.predictors.size()}},
+  return {{{&model.tree, training.traits(model.local_traits()), model.predictors.size()}},
           [&model](SymbolWriter& out, SamplePage& page) {
             NumberCoder(model, page.sheet).encode(out, *page.columns[model.column], 0, page.sheet.rows());
           }};

@@ -193,15 +193,20 @@ TEST(PageCodec, DamagedPagesAreRefusedOrWellFormed) {
   }
 }
 
-TEST(PageCodec, DamagedModelsAreRefusedOrSafeToUse) {
-  const Bytes page = trained().encode(refs_of(SampleTable(11).next_page(40)));
+TEST(PageCodec, DamagedModelsAreRefusedOrStillCodeCorrectly) {
+  const Page page = SampleTable(11).next_page(40);
+  const Bytes bytes = trained().encode(refs_of(page));
   std::size_t refused = 0;
   for (const Bytes& model : damaged_copies(trained().serialize(), 2000)) {
+    std::optional<PageCodec> codec;
     try {
-      decode_all(PageCodec::parse(SampleTable::fields(), model), {page});
+      codec = PageCodec::parse(SampleTable::fields(), model);
     } catch (const FormatError&) {
       ++refused;
+      continue;
     }
+    decode_all(*codec, {bytes});
+    ASSERT_EQ(round_trip(*codec, page), page);
   }
   EXPECT_GT(refused, 0U);
 }

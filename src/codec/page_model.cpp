@@ -40,16 +40,10 @@ PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes) {
   if (in.varint() != kFormatVersion) throw FormatError("the page model has an unknown format version");
   PageModel model = plain_model(fields);
   model.segment_slots = in.bounded(kSlotsPerPage - 1) + 1;
-  std::vector<bool> seen(fields.size());
-  std::vector<bool> earlier_texts(fields.size());
+  KnownCells known(model.textual);
   model.columns = read_list(in, fields.size(), [&]() -> ColumnModel {
-    const int column = read_up_to(in, model.layout().columns - 1);
-    if (seen[column]) throw FormatError("a column has two models");
-    seen[column] = true;
-    if (!model.textual[column]) return read_number_model(in, model.layout(), column);
-    TextModel text_model = read_text_model(in, model.layout(), column, earlier_texts);
-    earlier_texts[column] = true;
-    return text_model;
+    if (model.textual[known.read_next_column(in)]) return read_text_model(in, known);
+    return read_number_model(in, known);
   });
   if (!in.done() || (!model.columns.empty() && model.columns.size() != fields.size())) {
     throw FormatError("the page model does not match its fields");

@@ -31,7 +31,7 @@ inline std::int64_t read_residual(std::size_t symbol, BitReader& plain) {
   };
   static constexpr auto kClasses = [] {
     std::array<SizeClass, kResidualSymbols / 2> classes{};
-    for (std::uint8_t index = 0; index < classes.size(); ++index) {
+    for (std::size_t index = 0; index < classes.size(); ++index) {
       classes[index] = {static_cast<std::uint8_t>(index < 8 ? index : 2 + index % 2),
                         static_cast<std::uint8_t>(index < 8 ? 0 : index / 2 - 2)};
     }

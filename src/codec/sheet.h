@@ -34,9 +34,6 @@ struct Layout {
   [[nodiscard]] TraitOffset trait(int column, int which, int back = 0) const {
     return static_cast<TraitOffset>(kLocalTraits + column * kCellTraits + which - back * traits_per_row());
   }
-  [[nodiscard]] std::pair<int, int> trait_reach() const {
-    return {-kRowsBack * traits_per_row(), traits_per_row()};
-  }
 
   int columns = 0;
 };

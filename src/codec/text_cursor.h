@@ -40,6 +40,10 @@ class TextCursor {
     traits_[trait] = static_cast<std::uint8_t>(value);
   }
 
+  void note_capped(TextModel::LocalTrait trait, std::size_t value) {
+    note(trait, std::min<std::size_t>(value, 254));
+  }
+
   void open(int row) {
     row_ = row;
     traits_ = sheet_.traits(row);
@@ -65,7 +69,7 @@ class TextCursor {
   void look_after(std::string_view so_far) {
     const std::size_t size = so_far.size();
     const std::string_view upper = above();
-    note(TextModel::kPosition, std::min<std::size_t>(size, 255));
+    note_capped(TextModel::kPosition, size);
     note(TextModel::kRoomAbove,
          std::clamp<std::ptrdiff_t>(std::ssize(upper) - std::ssize(so_far), -64, 191) + 64);
     note(TextModel::kLastLetter, size >= 1 ? so_far[size - 1] : 0);

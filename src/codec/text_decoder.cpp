@@ -59,6 +59,8 @@ inline void TextDecoder::read_part(SymbolReader& in, Symbol symbol) {
   } else if (symbol >= part::kFirstSuffix) {
     const std::size_t count = symbol - part::kFirstSuffix;
     copy_row(row_ - 1, above().size() - count, count);
+  } else if (symbol >= part::kFirstStay) {
+    copy_row(row_ - 1, texts_.draft().size(), symbol - part::kFirstStay + 1);
   } else if (symbol >= part::kFirstRun) {
     read_run(in, symbol - part::kFirstRun + 1);
   } else if (symbol >= part::kFirstPiece) {
@@ -75,7 +77,7 @@ inline void TextDecoder::read_part(SymbolReader& in, Symbol symbol) {
     const Symbol word = in.get(tree(TextModel::kWord), traits_);
     require(word < model_.words.size());
     texts_.append(model_.words[word]);
-    note(TextModel::kLastWord, std::min<Symbol>(word, 254));
+    note_capped(TextModel::kLastWord, word);
   }
 }
 
@@ -95,7 +97,7 @@ void TextDecoder::read_parts(SymbolReader& in, Symbol opened) {
     read_part(in, symbol);
     if (symbol >= part::kFirstSuffix) return;
     require(texts_.draft().size() > size);
-    note(TextModel::kLastPart, symbol);
+    note_capped(TextModel::kLastPart, symbol);
   }
 }
 

@@ -6,6 +6,7 @@ namespace kestrel::codec {
 namespace {
 
 constexpr std::size_t kMaxStepDigits = 15;
+constexpr std::size_t kShortestStay = 4;
 /// A match takes as many bits as this many letters, and more than a word.
 constexpr std::size_t kMatchHandicap = 4;
 
@@ -153,6 +154,12 @@ TextEncoder::Part TextEncoder::find_match(std::size_t at) const {
   return size < part::kShortestMatch ? Part() : Part{part::kMatch, size, from};
 }
 
+TextEncoder::Part TextEncoder::find_stay(std::size_t at) const {
+  if (!model_.habits.stays || at >= above().size()) return {};
+  const std::size_t size = common_prefix(text_.substr(at, part::kMaxStay), above().substr(at));
+  return size < kShortestStay ? Part() : Part{static_cast<Symbol>(part::kFirstStay + size - 1), size};
+}
+
 TextEncoder::Part TextEncoder::find_part(std::size_t at) const {
   Part best;
   for (std::size_t index = 0; index < model_.pieces.size(); ++index) {
@@ -175,12 +182,12 @@ void TextEncoder::write_part(SymbolWriter& out, const Part& chosen, std::size_t 
   write_symbol(out, chosen.symbol, at);
   if (chosen.symbol == part::kWord) {
     out.put(tree(TextModel::kWord), traits_, chosen.source);
-    note(TextModel::kLastWord, std::min<std::size_t>(chosen.source, 254));
+    note_capped(TextModel::kLastWord, chosen.source);
   } else if (chosen.symbol == part::kMatch) {
     out.plain.bits(chosen.source, width_of(texts_.past().size()));
     out.plain.golomb(chosen.size - part::kShortestMatch, 2);
   }
-  note(TextModel::kLastPart, chosen.symbol);
+  note_capped(TextModel::kLastPart, chosen.symbol);
 }
 
 void TextEncoder::write_runs(SymbolWriter& out, std::size_t begin, std::size_t end) {
@@ -195,7 +202,7 @@ void TextEncoder::write_runs(SymbolWriter& out, std::size_t begin, std::size_t e
         return Spelling{static_cast<std::uint8_t>(text_[at] - relative * traits_[TextModel::kLetterAbove])};
       });
     }
-    note(TextModel::kLastPart, symbol);
+    note_capped(TextModel::kLastPart, symbol);
   }
 }
 
@@ -211,7 +218,10 @@ Symbol TextEncoder::write_parts(SymbolWriter& out) {
   while (at < text_.size()) {
     const bool may_start = at == written || is_boundary(text_, at);
     if (may_start && is_suffix(at) && (at == written || at + 1 < text_.size())) break;
-    const Part chosen = may_start ? find_part(at) : Part();
+    Part chosen = may_start ? find_part(at) : Part();
+    if (const Part stay = find_stay(at);
+        stay.size + (chosen.symbol == part::kMatch ? kMatchHandicap : 0) > chosen.size && stay.size != 0)
+      chosen = stay;
     if (may_start && at + part::kShortestMatch <= text_.size()) {
       match_starts_[match_place(at)] = static_cast<std::uint32_t>(texts_.past().size() + at);
     }

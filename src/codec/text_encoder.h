@@ -38,6 +38,7 @@ class TextEncoder : TextCursor {
   [[nodiscard]] Part find_part(std::size_t at) const;
   [[nodiscard]] Part find_word(std::size_t at) const;
   [[nodiscard]] Part find_match(std::size_t at) const;
+  [[nodiscard]] Part find_stay(std::size_t at) const;
   [[nodiscard]] bool is_suffix(std::size_t at) const;
   [[nodiscard]] std::size_t match_place(std::size_t at) const;
 

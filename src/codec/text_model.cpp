@@ -12,7 +12,8 @@ std::size_t TextModel::heap_bytes() const {
 
 void write_model(Writer& out, const TextModel& model) {
   const TextHabits& habits = model.habits;
-  for (const bool habit : {habits.raw, habits.steps, habits.matches, habits.suffixes, habits.prefixes}) {
+  for (const bool habit :
+       {habits.raw, habits.steps, habits.matches, habits.suffixes, habits.prefixes, habits.stays}) {
     out.varint(habit ? 1 : 0);
   }
   out.varint(habits.follow_bytes);
@@ -20,29 +21,30 @@ void write_model(Writer& out, const TextModel& model) {
   model.wholes.write(out);
   model.words.write(out);
   write_list(out, model.pieces, [&](const Piece& piece) {
-    out.varint(piece.column);
     for (const unsigned number : {static_cast<unsigned>(piece.form), piece.detail, piece.scale})
       out.varint(number);
+    out.varint(piece.column);
   });
   for (const ContextTree& tree : model.trees) write_tree(out, tree);
 }
 
-TextModel read_text_model(Reader& in, Layout layout, int column, const std::vector<bool>& earlier_texts) {
+TextModel read_text_model(Reader& in, const KnownCells& known) {
   const auto flag = [&] { return read_up_to(in, true); };
-  TextModel model{.column = column,
-                  .habits = {flag(), flag(), flag(), flag(), flag(), read_up_to(in, 8U)},
+  TextModel model{.column = known.column(),
+                  .habits = {flag(), flag(), flag(), flag(), flag(), flag(), read_up_to(in, 8U)},
                   .check = read_up_to(in, CheckRule::kGtin),
                   .wholes = Lexicon(in, opening::kMaxWholes),
                   .words = Lexicon(in, kAlphabetSize)};
   model.pieces = read_list(in, part::kMaxPieces, [&] {
-    const Piece piece{read_up_to(in, layout.columns - 1), read_up_to(in, Piece::Form::kDate),
-                      read_up_to(in, Piece::kMaxDetail), read_up_to(in, Piece::kMaxDetail)};
-    if (piece.reads_text() && !earlier_texts[piece.column])
-      throw FormatError("a text is built from a later one");
+    Piece piece{.form = read_up_to(in, Piece::Form::kDate),
+                .detail = read_up_to(in, Piece::kMaxDetail),
+                .scale = read_up_to(in, Piece::kMaxDetail)};
+    piece.column = known.read_earlier_column(in, piece.reads_text());
     return piece;
   });
   for (std::size_t role = 0; role < TextModel::kRoles; ++role) {
-    model.trees[role] = read_tree(in, layout.trait_reach(), TextModel::kChoices[role]);
+    model.trees[role] = read_tree(in, TextModel::kChoices[role],
+                                  [&] { return known.read_trait(in, TextModel::kKnownTraits[role]); });
   }
   return model;
 }

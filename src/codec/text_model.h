@@ -2,6 +2,7 @@
 #pragma once
 
 #include "codec/check_digit.h"
+#include "codec/known_cells.h"
 #include "codec/lexicon.h"
 #include "codec/text_piece.h"
 
@@ -33,6 +34,7 @@ inline constexpr std::size_t kMaxWholes = 255 - kFirstWhole;
 namespace part {
 inline constexpr std::size_t kMaxPieces = 16;
 inline constexpr std::size_t kMaxRun = 32;
+inline constexpr std::size_t kMaxStay = 256;
 inline constexpr std::size_t kShortestMatch = 5;
 
 inline constexpr Symbol kWord = 0;  ///< The word's number follows.
@@ -40,7 +42,9 @@ inline constexpr Symbol kMatch =
     1;  ///< Earlier text of this page. Its place and length follow in plain bits.
 inline constexpr Symbol kFirstPiece = 2;
 inline constexpr Symbol kFirstRun = kFirstPiece + kMaxPieces;  ///< One or more letters, which follow.
-inline constexpr Symbol kFirstSuffix = kFirstRun + kMaxRun;    ///< None or more of the last characters above.
+inline constexpr Symbol kFirstStay =
+    kFirstRun + kMaxRun;  ///< One or more characters, as in the same place above.
+inline constexpr Symbol kFirstSuffix = kFirstStay + kMaxStay;  ///< None or more of the last characters above.
 inline constexpr Symbol kFirstLastRun = kFirstSuffix + kMaxRun;
 inline constexpr Symbol kRaw = kFirstLastRun + kMaxRun;  ///< A length and the bytes, in plain bits.
 inline constexpr Symbol kRawAsAbove = kRaw + 1;          ///< The same, with the length of the row above.
@@ -53,6 +57,7 @@ struct TextHabits {
   bool matches = true;
   bool suffixes = true;
   bool prefixes = true;
+  bool stays = true;
   unsigned follow_bytes = 0;  ///< How much of two rows' ends must agree for kFollow, up to 8. 0: never.
 };
 
@@ -76,6 +81,10 @@ struct TextModel {
     kRunLeft,
   };
 
+  /// How many of them have been set by the time that each role's symbol is coded.
+  static constexpr std::array<std::size_t, kRoles> kKnownTraits = {kOpened, kRunDone, kRunLeft + 1, kRunDone,
+                                                                   kLastPart};
+
   int column = 0;
   TextHabits habits;
   CheckRule check = CheckRule::kNone;
@@ -90,7 +99,7 @@ struct TextModel {
 static_assert(TextModel::kRunLeft < kLocalTraits);
 
 void write_model(Writer& out, const TextModel& model);
-/// `earlier_texts` says which columns are text and come before this one. Throws FormatError.
-TextModel read_text_model(Reader& in, Layout layout, int column, const std::vector<bool>& earlier_texts);
+/// Throws FormatError.
+TextModel read_text_model(Reader& in, const KnownCells& known);
 
 }  // namespace kestrel::codec

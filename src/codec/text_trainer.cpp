@@ -11,15 +11,12 @@ constexpr double kToAdd = 0.99;
 constexpr double kToDrop = 1.001;
 
 Learner learner_of(const Training& training, TextModel& model) {
-  // How many of the local traits have been set by the time that each role's symbol is coded.
-  constexpr std::array<int, TextModel::kRoles> kKnownTraits = {
-      TextModel::kOpened, TextModel::kRunDone, kLocalTraits, TextModel::kRunDone, TextModel::kLastPart};
   Learner learner{.encode = [&model](SymbolWriter& out, SamplePage& page) {
     TextEncoder(model, page.sheet).encode(out, *page.columns[model.column], 0, page.sheet.rows());
   }};
   for (std::size_t role = 0; role < TextModel::kRoles; ++role) {
     learner.blanks.push_back(
-        {&model.trees[role], training.traits(kKnownTraits[role]), TextModel::kChoices[role]});
+        {&model.trees[role], training.traits(TextModel::kKnownTraits[role]), TextModel::kChoices[role]});
   }
   return learner;
 }
@@ -53,8 +50,8 @@ TextModel train_text(const Training& training) {
   }
   // A column whose values are all frequent tries none of these, and should keep them for values to come.
   const double to_drop = contest.best().wholes.size() != 0 ? kToAdd : kToDrop;
-  for (const auto habit :
-       {&TextHabits::steps, &TextHabits::matches, &TextHabits::suffixes, &TextHabits::prefixes}) {
+  for (const auto habit : {&TextHabits::stays, &TextHabits::steps, &TextHabits::matches,
+                           &TextHabits::suffixes, &TextHabits::prefixes}) {
     contest.vary([&](TextModel& model) { model.habits.*habit = false; }, to_drop);
   }
   return contest.finish();

@@ -32,14 +32,15 @@ std::vector<int> Training::earlier_ones(bool textual) const {
   return chosen;
 }
 
-std::vector<TraitOffset> Training::traits(int local_traits) const {
+std::vector<TraitOffset> Training::traits(std::size_t local_traits) const {
   std::vector<TraitOffset> offsets;
   for (const int other : earlier) {
     for (int which = 0; which < kCellTraits; ++which) offsets.push_back(layout().trait(other, which));
   }
   for (int which = 0; which < kCellTraits; ++which) offsets.push_back(layout().trait(column, which, 1));
   for (const int which : {kOutcome, kChange}) offsets.push_back(layout().trait(column, which, 2));
-  for (int local = 0; local < local_traits; ++local) offsets.push_back(static_cast<TraitOffset>(local));
+  for (std::size_t local = 0; local < local_traits; ++local)
+    offsets.push_back(static_cast<TraitOffset>(local));
   return offsets;
 }
 

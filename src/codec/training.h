@@ -26,7 +26,7 @@ struct Training {
   /// The earlier columns of one kind.
   [[nodiscard]] std::vector<int> earlier_ones(bool textual) const;
   /// The cell traits that a tree may ask about, and the first `local_traits` local ones.
-  [[nodiscard]] std::vector<TraitOffset> traits(int local_traits) const;
+  [[nodiscard]] std::vector<TraitOffset> traits(std::size_t local_traits) const;
 
   const std::vector<Field>& fields;
   std::span<SamplePage> pages;

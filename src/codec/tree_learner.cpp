@@ -82,12 +82,10 @@ class QuestionSearch {
         order_(size_) {
     for (std::size_t at = 0; at < size_; ++at) {
       const std::size_t member = members[at * members.size() / size_];
-      for (std::size_t trait = 0; trait < traits_.size(); ++trait) {
-        traits_[trait][at] = examples.traits[member * traits_.size() + trait];
-      }
-      for (std::size_t choice = 0; choice < spellings_.size(); ++choice) {
-        spellings_[choice][at] = examples.spellings[member * spellings_.size() + choice];
-      }
+      for (std::size_t from = member * traits_.size(); auto& values : traits_)
+        values[at] = examples.traits[from++];
+      for (std::size_t from = member * spellings_.size(); auto& values : spellings_)
+        values[at] = examples.spellings[from++];
     }
   }
 
