@@ -131,14 +131,14 @@ std::string describe(const Answer& answer) {
   return describe(answer.stamp) + table(std::move(rows), alignment);
 }
 
-std::string summarise(const Valuation& valuation) {
+std::string summarise(const Valuation& valuation, std::string_view separator) {
   std::vector<std::string> totals;
   for (const Total& total : valuation.totals)
     totals.push_back(total.value.grouped(2) +
                      (total.currency.empty() ? "" : " " + printable(total.currency)));
   if (totals.empty()) totals.emplace_back("nothing");
-  return fmt::format("{} {}  ({} of {} positions, {})", valuation.unvalued > 0 ? "PARTIAL total" : "Total",
-                     fmt::join(totals, " + "), valuation.positions.size() - valuation.unvalued,
+  return fmt::format("{} {}{}{} of {} positions, {}", valuation.unvalued > 0 ? "PARTIAL total" : "Total",
+                     fmt::join(totals, " + "), separator, valuation.positions.size() - valuation.unvalued,
                      valuation.positions.size(), describe(valuation.stamp));
 }
 
@@ -147,7 +147,8 @@ std::string describe(const Valuation& valuation, const Portfolio& portfolio, std
   for (const Position& position : valuation.positions) {
     if (position.value && rows.size() <= most_rows) rows.push_back(row_of(position));
   }
-  return summarise(valuation) + cautions(valuation, portfolio) + "\n" + table(std::move(rows), "<>>><<<");
+  return summarise(valuation, "\n") + cautions(valuation, portfolio) + "\n" +
+         table(std::move(rows), "<>>><<<");
 }
 
 std::string as_screen(std::string_view text) {

@@ -9,8 +9,8 @@ namespace kestrel {
 /// None of these ends in a newline.
 std::string describe(const Progress& progress);
 std::string describe(const Answer& answer);
-/// The totals and their version, on one line.
-std::string summarise(const Valuation& valuation);
+/// The totals, then their version.
+std::string summarise(const Valuation& valuation, std::string_view separator = ": ");
 /// That, then the lines that could not be valued, then at most `most_rows` positions.
 std::string describe(const Valuation& valuation, const Portfolio& portfolio,
                      std::size_t most_rows = SIZE_MAX);

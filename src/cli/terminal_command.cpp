@@ -1,4 +1,5 @@
 // `kestrel terminal`: one cache for all the programs and browsers on a machine.
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/answer_text.h"
@@ -12,20 +13,29 @@ namespace kestrel {
 namespace {
 
 constexpr Duration kLogInterval = std::chrono::milliseconds(500);
+constexpr Duration kTrimInterval = std::chrono::minutes(1);
+
+void log_changes(const TerminalStatus& last, const TerminalStatus& status) {
+  if (status.progress.cause != last.progress.cause) {
+    const bool live = status.progress.readiness == Readiness::kLive;
+    spdlog::info("{}",
+                 live ? fmt::format("Live at version {}", status.stamp.version) : describe(status.progress));
+  }
+  for (const std::string& warning : status.warnings) {
+    if (std::ranges::find(last.warnings, warning) == last.warnings.end()) spdlog::warn("{}", warning);
+  }
+}
 
 /// Looks only now and then, so that a flickering link cannot flood the log.
-void log_changes(const Terminal& terminal) {
+void attend_until_stopped(const Terminal& terminal) {
+  Instant trimmed = local_now();
   for (TerminalStatus last = terminal.status(); !stop_requested(); sleep_until(local_now() + kLogInterval)) {
     TerminalStatus status = terminal.status();
-    if (status.progress.cause != last.progress.cause) {
-      const bool live = status.progress.readiness == Readiness::kLive;
-      spdlog::info(
-          "{}", live ? fmt::format("Live at version {}", status.stamp.version) : describe(status.progress));
-    }
-    for (const std::string& warning : status.warnings) {
-      if (std::ranges::find(last.warnings, warning) == last.warnings.end()) spdlog::warn("{}", warning);
-    }
+    log_changes(last, status);
     last = std::move(status);
+    if (local_now() < trimmed + kTrimInterval) continue;
+    malloc_trim(0);  // Gives back what large answers left behind.
+    trimmed = local_now();
   }
 }
 
@@ -43,7 +53,7 @@ struct RunTerminal {
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
     const Gateway gateway(*terminal, address);
     spdlog::info("Serving http://{}/", gateway.address().to_string());
-    log_changes(*terminal);
+    attend_until_stopped(*terminal);
     return 0;
   }
 };
