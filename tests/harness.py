@@ -69,9 +69,9 @@ class Server:
         self.host, self.port, self.status_port = own["host"], own["port"], own["port"] + 1
         self.process = None
 
-    def start(self):
+    def start(self, *wrapper):
         with self.log.open("a") as log:
-            command = [KESTREL, "serve", "--config", self.config]
+            command = [*wrapper, KESTREL, "serve", "--config", self.config]
             self.process = subprocess.Popen(command, stdout=log, stderr=log, process_group=0)
 
     def running(self):

@@ -17,12 +17,6 @@ constexpr int kKeepAliveMilliseconds = 2000;
 
 std::string read_pem(const std::filesystem::path& file) { return std::string(as_text(read_file(file))); }
 
-std::shared_ptr<grpc::ChannelCredentials> client_credentials(const ClusterSettings& settings) {
-  if (!settings.certificates) return grpc::InsecureChannelCredentials();
-  const ClusterCertificates& files = *settings.certificates;
-  return grpc::SslCredentials({read_pem(files.authority), read_pem(files.key), read_pem(files.certificate)});
-}
-
 std::optional<Standing> read_standing(const supervision::Standing& message) {
   if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
   Standing standing{.phase = static_cast<Phase>(message.phase()),
@@ -61,6 +55,12 @@ supervision::Standing write_standing(const Standing& standing) {
   return message;
 }
 
+std::shared_ptr<grpc::ChannelCredentials> client_credentials(const ClusterSettings& settings) {
+  if (!settings.certificates) return grpc::InsecureChannelCredentials();
+  const ClusterCertificates& files = *settings.certificates;
+  return grpc::SslCredentials({read_pem(files.authority), read_pem(files.key), read_pem(files.certificate)});
+}
+
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSettings& settings) {
   if (!settings.certificates) return grpc::InsecureServerCredentials();
   const ClusterCertificates& files = *settings.certificates;
@@ -81,7 +81,8 @@ SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) {
     link.envelope.set_feed(settings.feed);
     link.envelope.set_addressee(member.name);
     const std::string target = fmt::format("dns:///{}:{}", member.host, member.supervisor_port);
-    link.stub = std::make_unique<Stub>(grpc::CreateCustomChannel(target, credentials, arguments));
+    link.channel = grpc::CreateCustomChannel(target, credentials, arguments);
+    link.stub = std::make_unique<Stub>(link.channel);
   }
 }
 
@@ -97,6 +98,7 @@ Standings SupervisorLinks::ask_all() {
 
 std::optional<Standing> SupervisorLinks::ask(std::size_t server) {
   const auto message = call(*links_[server].stub, &Stub::Ask, links_[server].envelope, kAskTimeout);
+  if (!message) reconnect_now(*links_[server].channel);
   return message ? read_standing(*message) : std::nullopt;
 }
 

@@ -1,6 +1,8 @@
 // Calls to the supervisors of a feed, with mutual TLS if the settings have certificates.
 #pragma once
 
+#include <grpcpp/security/credentials.h>
+
 #include "cluster/cluster_settings.h"
 #include "cluster/standing.h"
 #include "cluster/supervisor.grpc.pb.h"
@@ -32,6 +34,7 @@ class SupervisorLinks {
   using Stub = supervision::Supervision::Stub;
   struct Link {
     supervision::Request envelope;
+    std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<Stub> stub;
   };
 
@@ -42,6 +45,7 @@ class SupervisorLinks {
 inline constexpr Duration kMembershipTimeout = std::chrono::seconds(2);
 
 supervision::Standing write_standing(const Standing& standing);
+std::shared_ptr<grpc::ChannelCredentials> client_credentials(const ClusterSettings& settings);
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSettings& settings);
 
 }  // namespace kestrel

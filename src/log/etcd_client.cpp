@@ -113,7 +113,9 @@ bool EtcdClient::compact(std::int64_t revision, Duration timeout) {
 }
 
 std::optional<etcd::StatusResponse> EtcdClient::status(Duration timeout) {
-  return call(maintenance_, &etcd::Maintenance::Stub::Status, {}, timeout);
+  auto answer = call(maintenance_, &etcd::Maintenance::Stub::Status, {}, timeout);
+  if (!answer) reconnect_now(*channel_);
+  return answer;
 }
 
 std::optional<etcd::MemberListResponse> EtcdClient::members(Duration timeout) {

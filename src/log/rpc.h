@@ -27,6 +27,12 @@ inline grpc::ChannelArguments direct_channel_arguments() {
   return arguments;
 }
 
+/// Call after a failed call. gRPC's timers sleep on the wall clock, so after that steps back the channel
+/// would not reconnect for as long as the step.
+inline void reconnect_now(grpc::Channel& channel) {
+  grpc::experimental::ChannelResetConnectionBackoff(&channel);
+}
+
 template <typename Stub, typename Request, typename Response>
 using RpcMethod = grpc::Status (Stub::*)(grpc::ClientContext*, const Request&, Response*);
 

@@ -1,7 +1,10 @@
 #include "server/peer_calls.h"
 
+#include "cluster/supervisor_link.h"
 #include "log/rpc.h"
+#include "os/clock.h"
 #include "os/file.h"
+#include "server/part_settings.h"
 #include "server/peer.grpc.pb.h"
 
 namespace kestrel::server {
@@ -13,22 +16,8 @@ using peer::v1::Peer;
 constexpr int kMostLetterBytes = 256 << 20;
 constexpr std::size_t kPieceBytes = std::size_t{1} << 20U;
 constexpr int kKeepaliveMilliseconds = 2000;
+constexpr Duration kReconnectInterval = std::chrono::milliseconds(50);
 constexpr Duration kFetchTimeout = std::chrono::minutes(30);
-
-std::string text_of(const std::filesystem::path& file) { return std::string(as_text(read_file(file))); }
-
-std::shared_ptr<grpc::ChannelCredentials> client_credentials(const std::optional<TlsFiles>& tls) {
-  if (!tls) return grpc::InsecureChannelCredentials();
-  return grpc::SslCredentials({text_of(tls->authority), text_of(tls->key), text_of(tls->certificate)});
-}
-
-std::shared_ptr<grpc::ServerCredentials> server_credentials(const std::optional<TlsFiles>& tls) {
-  if (!tls) return grpc::InsecureServerCredentials();
-  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  options.pem_root_certs = text_of(tls->authority);
-  options.pem_key_cert_pairs.push_back({text_of(tls->key), text_of(tls->certificate)});
-  return grpc::SslServerCredentials(options);
-}
 
 Letter letter_of(FeedId feed, ByteView body) {
   Letter letter;
@@ -48,13 +37,18 @@ class PeerClient::Connection {
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveMilliseconds);
     arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
     const std::string target = HostPort{peer.host, peer.peer_port}.to_string();
-    stub = Peer::NewStub(grpc::CreateCustomChannel(target, client_credentials(config.tls), arguments));
+    channel_ = grpc::CreateCustomChannel(target, client_credentials(cluster_settings_of(config)), arguments);
+    stub = Peer::NewStub(channel_);
   }
 
-  void check(const grpc::Status& status) const {
+  void check(const grpc::Status& status) {
     if (status.ok()) return;
     if (status.error_code() == grpc::FAILED_PRECONDITION)
       throw PeerError(name_ + ": " + status.error_message());
+    if (const Instant now = local_now(); now - reconnected_ > kReconnectInterval) {
+      reconnect_now(*channel_);
+      reconnected_ = now;
+    }
     throw PeerError(name_ + " does not answer");
   }
 
@@ -63,6 +57,8 @@ class PeerClient::Connection {
 
  private:
   std::string name_;
+  std::shared_ptr<grpc::Channel> channel_;
+  Instant reconnected_;
 };
 
 PeerClient::PeerClient(const ServerConfig& config, const ServerAddress& peer)
@@ -148,7 +144,7 @@ PeerServer::PeerServer(const ServerConfig& config, Handlers handlers)
     : service_(std::make_unique<Service>(config.feed, std::move(handlers))) {
   const std::string address = HostPort{config.listen_host, config.self().peer_port}.to_string();
   grpc::ServerBuilder builder;
-  builder.AddListeningPort(address, server_credentials(config.tls));
+  builder.AddListeningPort(address, server_credentials(cluster_settings_of(config)));
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   builder.SetMaxReceiveMessageSize(kMostLetterBytes);

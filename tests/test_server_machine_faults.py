@@ -1,0 +1,87 @@
+"""A server's machine has a wrong clock, a full disk or the wrong interface."""
+
+import json
+import os
+import time
+from pathlib import Path
+
+import pytest
+import redis
+
+from harness import kestrel, wait_until
+from server_rig import Publisher, edit_settings
+
+
+def with_wall_clock(offset_file):
+    """Runs a program with its wall clock off by what the file says, and its other clocks true."""
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    settings = (f"FAKETIME_TIMESTAMP_FILE={offset_file}", "FAKETIME_CACHE_DURATION=1")
+    sanitizer = f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"
+    return "env", f"LD_PRELOAD={library}", "FAKETIME_DONT_FAKE_MONOTONIC=1", *settings, sanitizer
+
+
+def test_one_clock_an_hour_ahead_does_not_move_feed_time(make_feed, tmp_path):
+    def broadcast_from_the_wrong_one():
+        wait_until(lambda: wrong.status()["wall_ahead_of_feed_s"] > 3500, "the skew to show")
+        kestrel("handover", wrong.config, "--to", wrong.name)
+        wait_until(lambda: wrong.status()["on_air"])
+        answer = json.loads(kestrel("read", "K0001", "--json", "--config", feed.terminal_config).stdout)
+        assert -60 < int(answer["time_ns"]) / 1e9 - time.time() < 0.1
+
+    feed = make_feed(servers=3, start=False)
+    wrong, offset = feed.servers[0], tmp_path / "offset"
+    offset.write_text("+0\n")
+    wrong.start(*with_wall_clock(offset))
+    feed.start()
+    kestrel("handover", wrong.config, "--to", wrong.name)
+    publisher = Publisher([wrong])
+    offset.write_text("+1h\n")
+    broadcast_from_the_wrong_one()
+
+    feed.kill()
+    wrong.start(*with_wall_clock(offset))
+    feed.start()
+    broadcast_from_the_wrong_one()
+    publisher.advance()
+    publisher.check(wrong)
+
+
+def test_a_nearly_full_disk_refuses_writes_until_space_is_freed(make_feed):
+    def write(volume):
+        try:
+            return f"added {server.redis().hset('K0001', 'volume', volume)}"
+        except redis.ResponseError as error:
+            return str(error)
+
+    feed = make_feed(start=False)
+    (server,) = feed.servers
+    on_small_disk = 'mv "$0" "$0.first"; mkdir "$0"; mount -t tmpfs -o size=500m none "$0"; '
+    on_small_disk += 'cp -a "$0.first/." "$0"; exec "$@"'
+    server.start("unshare", "--mount", "sh", "-ec", on_small_disk, server.data)
+    feed.start()
+    assert write(1) == "added 0"
+
+    filler = Path(f"/proc/{server.process.pid}/root{server.data}/filler")
+    with filler.open("w") as file:
+        os.posix_fallocate(file.fileno(), 0, 200 << 20)
+    wait_until(lambda: server.status()["refusing"])
+    assert write(2) == "TRYAGAIN the servers' disks are nearly full"
+    assert server.redis().hget("K0001", "volume") == "1"
+    assert server.status()["on_air"]
+    filler.unlink()
+    wait_until(lambda: write(3) == "added 0")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "replacement", "message"),
+    [
+        (r"^interface = .*", 'interface = "eth9"', "lo (127.0.0.1)"),
+        (r"^signing_key_file = .*", 'signing_key_file = "lost.key"', "lost.key"),
+    ],
+)
+def test_settings_that_the_machine_cannot_meet_stop_it_at_once(make_feed, pattern, replacement, message):
+    (server,) = make_feed(start=False).servers
+    edit_settings(server, pattern, replacement)
+    done = kestrel("serve", server.config, check=False)
+    assert done.returncode == 1
+    assert message in done.stderr
