@@ -13,6 +13,7 @@ void Audibility::committed(const Commit& commit, Duration air_time, Instant now)
 
 void Audibility::heard(const Hearing& hearing, Instant now) {
   if (hearing.heard > heard_ && hearing.heard > hearing.given_up) {
+    stalls_.note(unheard_for(now), now);
     progress_ = now;
     fruitless_epochs_ = 0;
     const auto report = std::ranges::find(reports_, hearing.heard, &Report::version);
@@ -43,8 +44,9 @@ Duration Audibility::overdue(Instant since, Instant now) const {
   return {};
 }
 
-Duration Audibility::patience(Duration least) const {
-  Duration patience = least;
+Duration Audibility::patience(Duration least, bool backing_off) const {
+  Duration patience = stalls_.timeout(least);
+  if (!backing_off) return patience;
   for (unsigned epoch = 1; epoch < fruitless_epochs_ && patience < kMostPatience; ++epoch) patience *= 2;
   return std::min(patience, kMostPatience);
 }

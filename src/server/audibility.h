@@ -6,6 +6,7 @@
 
 #include "record/commit.h"
 #include "server/hearing.h"
+#include "server/stall_gauge.h"
 
 namespace kestrel::server {
 
@@ -25,8 +26,8 @@ class Audibility {
   [[nodiscard]] Duration unheard_for(Instant now) const;
   /// For how much of that this server has been sending.
   [[nodiscard]] Duration sent_unheard_for(Instant now) const;
-  /// How long to be unheard before handing over.
-  [[nodiscard]] Duration patience(Duration least) const;
+  /// How long to be unheard before handing over, if `least` is enough on machines that keep up.
+  [[nodiscard]] Duration patience(Duration least, bool backing_off) const;
   /// The newest report that is too old to wait for at `time`, or zero.
   [[nodiscard]] Version too_old(FeedTime time) const;
 
@@ -48,6 +49,7 @@ class Audibility {
   Instant progress_;
   Instant sending_from_;
   unsigned fruitless_epochs_ = 0;
+  StallGauge stalls_;
 };
 
 }  // namespace kestrel::server

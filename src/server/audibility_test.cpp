@@ -39,14 +39,14 @@ TEST(Audibility, AllowsForTheLinkAndForALargeReport) {
 TEST(Audibility, BacksOffUntilSomebodyIsHeard) {
   Audibility audibility(0s);
   audibility.epoch_began();
-  EXPECT_EQ(audibility.patience(250ms), 250ms);
+  EXPECT_EQ(audibility.patience(250ms, true), 250ms);
   audibility.epoch_began();
-  EXPECT_EQ(audibility.patience(250ms), 500ms);
+  EXPECT_EQ(audibility.patience(250ms, true), 500ms);
   for (int epoch = 0; epoch < 100; ++epoch) audibility.epoch_began();
   audibility.heard({5, 5}, kStart);
-  EXPECT_EQ(audibility.patience(250ms), kMostPatience) << "giving up is no progress";
+  EXPECT_EQ(audibility.patience(250ms, true), kMostPatience) << "giving up is no progress";
   audibility.heard({6, 5}, kStart);
-  EXPECT_EQ(audibility.patience(250ms), 250ms);
+  EXPECT_EQ(audibility.patience(250ms, true), 250ms);
 }
 
 TEST(Audibility, NamesTheReportsTooOldToWaitFor) {

@@ -125,6 +125,10 @@ void Engine::handle(LogInbox::Trimmed /*trimmed*/) {
 void Engine::apply(Entry entry, std::size_t entry_bytes, Instant alive_at) {
   if (entry.commit.version != station_.replica.version() + 1)
     throw FormatError("a log entry is out of order");
+  // Until the entry arrives, or on the broadcaster until it commits: the silence that a standby has to bear.
+  const Duration silence = local_now() - standing_.applied_at;
+  if (standing_.role >= Role::kStandby)
+    stalls_.note(silence - station_.transmitter.report_interval(), local_now());
   station_.replica.apply(entry, alive_at);
   station_.learn(entry.lineage, entry.hearing);
   station_.checkpoints.applied(station_.replica, entry_bytes);
@@ -152,7 +156,7 @@ Instant Engine::takeover_due() const {
   if (successor_ == station_.config.name) return last_sign_of_life_;
   const std::vector<std::string> order = servers_after(station_.config, head_.holder);
   const auto turn = std::ranges::find(order, station_.config.name) - order.begin();
-  return last_sign_of_life_ + kTakeoverTimeout + turn * kTakeoverStagger;
+  return last_sign_of_life_ + stalls_.timeout(kTakeoverTimeout) + turn * kTakeoverStagger;
 }
 
 bool Engine::clock_runs() {
@@ -174,7 +178,7 @@ void Engine::try_takeover() {
   }
   if (result == LogResult::kCommitted) return begin_term(claimed_);
   successor_.clear();
-  last_sign_of_life_ = local_now() - kTakeoverTimeout + kRetryPause;
+  last_sign_of_life_ = local_now() - stalls_.timeout(kTakeoverTimeout) + kRetryPause;
 }
 
 void Engine::begin_term(Epoch epoch) {
@@ -231,6 +235,7 @@ void Engine::publish_standing() {
   if (const auto time = clock_.read(now))
     standing_.feed_offset = time->time_since_epoch() - now.time_since_epoch();
   standing_.unheard_for = audibility_.unheard_for(now);
+  standing_.takeover_timeout = stalls_.timeout(kTakeoverTimeout);
   standing_.refusing = term_ ? term_->refusing() : "";
   station_.standing.set(standing_);
 }

@@ -46,6 +46,7 @@ class Engine {
   Version marker_ = 0;        ///< Caught up once this is applied. Later entries are fresh.
   bool left_behind_ = false;  ///< The log has been trimmed past the replica.
   Instant last_sign_of_life_;
+  StallGauge stalls_;      ///< By how much entries have been later than the report interval.
   std::string successor_;  ///< Named by the last entry.
   Epoch claimed_ = 0;      ///< The epoch of a takeover by this process whose outcome is unknown.
   std::optional<LogInbox> inbox_;

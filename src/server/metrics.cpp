@@ -33,6 +33,8 @@ constexpr auto kMetrics = std::to_array<Metric>({
     {"disk_full", "/disk_full", "1 while the disk lacks room for a checkpoint and the log"},
     {"clock_skew_seconds", "/wall_ahead_of_feed_s", "This machine's wall clock less feed time"},
     {"takeovers_total", "/takeovers", "Times that this server became the broadcaster"},
+    {"takeover_timeout_seconds", "/takeover_timeout_s",
+     "The silence after which this server would take over"},
     {"busy_seconds_total", "/busy_s", "The broadcaster's time spent on versions, by stage", "stage"},
     {"silent_publishers", "/silent_publishers", "Publishers past their silence deadline"},
     {"log_quota_used_ratio", "/log/quota_used", "The share of the log's quota in use"},

@@ -32,6 +32,7 @@ struct Standing {
   std::vector<std::string> silent_publishers;
   std::optional<Duration> feed_offset;  ///< Feed time less local time, once that is known.
   Duration unheard_for{};
+  Duration takeover_timeout{};
   std::string refusing;  ///< Why the broadcaster commits no batch, if it is this server.
   std::uint64_t takeovers = 0;
   std::uint64_t log_bytes = 0;

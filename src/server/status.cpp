@@ -100,6 +100,7 @@ std::string status_json(Station& station, const std::string& member, const RespC
       {"disk_full", pulse.disk_full},
       {"wall_ahead_of_feed_s", pulse.feed_time ? Json(seconds(pulse.wall - *pulse.feed_time)) : Json()},
       {"takeovers", standing.takeovers},
+      {"takeover_timeout_s", seconds(standing.takeover_timeout)},
       {"busy_s",
        {{"plan", seconds(standing.busy.planning)},
         {"commit", seconds(standing.busy.appending)},

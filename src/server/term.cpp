@@ -139,8 +139,8 @@ bool Term::unheard_too_long(const std::vector<Pulse>& pulses) const {
   const bool hole = std::ranges::any_of(pulses, [&](const Pulse& pulse) {
     return pulse.newest_heard > heard + 1 && pulse.newest_heard >= first_version_;
   });
-  const Duration least = least_patience(interval_);
-  return audibility_.sent_unheard_for(local_now()) > (hole ? least : audibility_.patience(least));
+
+  return audibility_.sent_unheard_for(local_now()) > audibility_.patience(least_patience(interval_), !hole);
 }
 
 void Term::give_up_old_reports(FeedTime time) {

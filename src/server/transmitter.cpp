@@ -119,6 +119,7 @@ void Transmitter::run(const std::stop_token& stop) {
       broadcaster.left_at(sent_at);
       broadcaster.poll(local_now(), datagrams);
       next = std::min(next, broadcaster.next_poll());
+      report_interval_ = broadcaster.report_interval();
     });
     if (!datagrams.empty() && !sender_.send(datagrams)) {
       failed_sends_ = sender_.counters().failed;

@@ -36,6 +36,7 @@ class Transmitter {
   void use_offered_key();
 
   [[nodiscard]] std::uint64_t rate_bits_per_second() const { return rate_; }
+  [[nodiscard]] Duration report_interval() const { return report_interval_; }
   [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
 
  private:
@@ -48,6 +49,7 @@ class Transmitter {
   FoldedLog& warnings_;
   UdpSender sender_;
   std::atomic<std::uint64_t> rate_ = 0;
+  std::atomic<Duration> report_interval_{};
   std::atomic<std::uint64_t> failed_sends_ = 0;
   std::unique_ptr<SlowJobs> slow_jobs_;
 
