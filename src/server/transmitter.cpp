@@ -59,7 +59,9 @@ void Transmitter::detach() {
 }
 
 void Transmitter::with_broadcaster(const std::function<void(Broadcaster&)>& action) {
+  std::unique_lock turn(turnstile_);
   const std::scoped_lock lock(mutex_);
+  turn.unlock();
   if (broadcaster_) action(*broadcaster_);
 }
 

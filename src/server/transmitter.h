@@ -57,6 +57,9 @@ class Transmitter {
   SigningKey key_;
   SigningKey offered_key_;
 
+  /// Held while waiting for `mutex_`. Without it, a sender that is behind would take that again at once, and
+  /// keep versions from committing.
+  std::mutex turnstile_;
   std::mutex mutex_;
   AirSettings settings_;
   std::unique_ptr<Broadcaster> broadcaster_;
