@@ -104,7 +104,10 @@ def main() -> None:
     options = parser.parse_args()
     random.seed(1)
     options.folder.mkdir(parents=True, exist_ok=True)
-    fields = [{"name": name, "type": kind} | ({"scale": 3} if kind == "decimal" else {}) for name, kind in TYPES.items()]
+    fields = [
+        {"name": name, "type": kind} | ({"scale": 3} if kind == "decimal" else {})
+        for name, kind in TYPES.items()
+    ]
     schema = {"key": "isin", "fields": fields, "groups": [["bid1", "ask1"]]}
     (options.folder / "schema.json").write_text(json.dumps(schema))
     records = [new_record() for _ in range(options.records)]
@@ -114,7 +117,9 @@ def main() -> None:
         writer.writerows(records)
     with (options.folder / "updates.jsonl").open("w") as file:
         for at_ms in range(options.seconds * 1000):
-            sets = {record["isin"]: update(record, at_ms) for record in random.sample(records, UPDATES_PER_MS)}
+            sets = {
+                record["isin"]: update(record, at_ms) for record in random.sample(records, UPDATES_PER_MS)
+            }
             print(json.dumps({"at_ms": at_ms, "set": sets}), file=file)
 
 

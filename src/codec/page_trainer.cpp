@@ -21,10 +21,10 @@ constexpr std::size_t kMaxRelatives = 14;
 
 constexpr std::size_t kLeastColumnBytes = 16;
 
-// Work is counted in well-predicted numbers, which take about 15 ns each. A text counts as two.
+// Work is counted in well-predicted numbers, which take about 15 ns each. A text counts as three.
 constexpr double kWorkPerByte = 3;
 constexpr double kMostByteWork = 20;  ///< For each row. Longer rows are mostly noise, which is only copied.
-constexpr double kSegmentWork = 400;
+constexpr double kSegmentWork = 420;
 constexpr std::size_t kShortestSegment = 20;
 
 struct Sample {
@@ -123,7 +123,7 @@ PageModel train_segmented(const std::vector<Field>& fields, const std::vector<Co
 /// The longest segments in which a row can still be had at once. Time goes mostly with the cells and the
 /// bits.
 std::size_t instant_segment_slots(const PageModel& model, const std::vector<ColumnRefs>& sample) {
-  const std::size_t cells = model.textual.size() + std::ranges::count(model.textual, true);
+  const std::size_t cells = model.textual.size() + 2 * std::ranges::count(model.textual, true);
   double work = 1;
   double slots = 0;
   for (std::size_t at = 0; at < sample.size(); at += sample.size() / 50 + 1) {
