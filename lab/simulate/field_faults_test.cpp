@@ -235,6 +235,28 @@ TEST_F(WarmTerminal, NeverMixesHistoriesAcrossARestore) {
   EXPECT_EQ(await_answer(15s).lineage, 2);
 }
 
+TEST_F(WarmTerminal, KeepsItsCacheWhenOldVersionsNameAFieldThatItHasNotHeardOf) {
+  updates_per_version = 0;
+  const std::string key = query.keys[listed_key()];
+  query.pin = desk.pin(std::nullopt);
+  reopen();
+  const Version mark = await_answer(15s).version;
+  const Time history_returns = now + 1500ms;
+  fate = [&](const Frame& frame) {
+    const bool withheld = std::holds_alternative<HistoryFrame>(frame) && now < history_returns;
+    return withheld || std::holds_alternative<BeaconFrame>(frame) ? kLost : kOnTime;
+  };
+  run(300ms);
+  reopen();  // This step needs old versions.
+  const Schema wider = traffic.extended(exchange.chronicle().schema());
+  exchange.extend_schema(wider);
+  run(200ms);
+  next_batch.commands.push_back(traffic.whole_record(wider, key));
+  run(3s);
+  fate = nullptr;
+  EXPECT_EQ(await_answer(5s).version, mark);
+}
+
 TEST_F(ColdTerminal, ShowsItsProgressAndTheExpectedWait) {
   fate = [](const Frame& frame) { return frame.index() == 1 || frame.index() == 2 ? kLost : kOnTime; };
   run(5s);

@@ -59,7 +59,10 @@ void Tuner::take_block(const Block& block) {
   // Silence that has ended is still a gap, and the record of events must show it.
   check_gap(block.arrival);
   for (Reader payload(block.payload); !payload.done();) {
-    if (const std::optional<Frame> frame = read_frame(payload)) take_frame(*frame, block.arrival);
+    const std::optional<Frame> frame = read_frame(payload);
+    // Old versions may name a field whose beacon was lost. They will air again.
+    const bool ahead = replica_ && block.label.schema_version > replica_->schema()->version;
+    if (frame && !(ahead && std::holds_alternative<HistoryFrame>(*frame))) take_frame(*frame, block.arrival);
   }
   check_gap(block.arrival);
 }
