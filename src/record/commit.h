@@ -28,10 +28,17 @@ inline void write_commit(Writer& out, const Commit& commit) {
   out.sized(commit.changes);
 }
 
+/// From 1970 to 2188, so that sums and differences of times cannot overflow.
+inline FeedTime read_feed_time(Reader& in) {
+  const auto count = in.fixed<std::int64_t>();
+  if (count < 0 || count > INT64_MAX / 4 * 3) throw FormatError("a time is out of range");
+  return FeedTime(Duration(count));
+}
+
 inline Commit read_commit(Reader& in) {
   Commit commit;
   commit.version = in.varint();
-  commit.time = FeedTime(Duration(in.fixed<std::int64_t>()));
+  commit.time = read_feed_time(in);
   commit.schema_version = in.bounded<std::uint32_t>();
   commit.mark = in.bounded(1) == 1;
   for (auto left = in.bounded(in.remaining()); left > 0; --left)

@@ -1,5 +1,6 @@
 #include <array>
 
+#include "record/commit.h"
 #include "record/limits.h"
 #include "wire/frames.h"
 
@@ -13,7 +14,11 @@ std::size_t read_count(Reader& in, std::size_t most = SIZE_MAX) {
   return in.bounded(std::min(most, in.remaining()));
 }
 
-Duration read_duration(Reader& in) { return Duration(static_cast<Duration::rep>(in.bounded(INT64_MAX))); }
+/// A longer span than a year is taken as a year, so that its multiples cannot overflow.
+Duration read_duration(Reader& in) {
+  return std::min<Duration>(Duration(static_cast<Duration::rep>(in.bounded(INT64_MAX))),
+                            std::chrono::years(1));
+}
 
 PageNumber read_page_bound(Reader& in) { return in.bounded<PageNumber>(kMaxPages); }
 
@@ -109,9 +114,9 @@ Frame read_beacon(Reader& in) {
   for (const std::uint8_t group : in.sized()) frame.keep_order.push_back(checked_group(group));
   for (auto left = read_count(in); left > 0; --left) frame.disks.push_back(read_disk(in));
   for (auto left = read_count(in); left > 0; --left) {
-    frame.marks.push_back({.version = in.varint(), .time = FeedTime(Duration(in.fixed<std::int64_t>()))});
+    frame.marks.push_back({.version = in.varint(), .time = read_feed_time(in)});
   }
-  frame.latest = FeedTime(Duration(in.fixed<std::int64_t>()));
+  frame.latest = read_feed_time(in);
   return frame;
 }
 
