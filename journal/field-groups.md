@@ -22,7 +22,7 @@ Small groups are costly: the second timestamp takes 5.2 bytes alone, and 2.3 bes
 and the expiry from the name that spells them.
 
 One group is 1% smaller than two. We chose two, on reasoning and not on a measured wait: the descriptive fifth of the market then
-never changes, so it needs no log in the cache, is not coded again by the broadcaster or the terminal, and need not be
+hardly changes, so it needs next to no log in the cache, is not coded again by the broadcaster or the terminal, and need not be
 reloaded after an outage.
 
 ## Telling what ticks from one snapshot
@@ -32,6 +32,8 @@ in key order share the number, or a text of the same record spells it. Zeros are
 no trades, and their volumes would look constant. Spelling is compared with an unrelated record, because short numbers
 turn up in long texts by chance.
 
-It errs in both directions. NSE's price of the underlying is shared by a whole chain and so passes as descriptive, though it
-would tick. A lot size that is random from row to row passes as ticking. A mistake costs bytes or reloads and never an answer,
+The first rule took NSE's price of the underlying for descriptive, because a whole chain shares it. So a shared decimal must now
+have few values, as a tick size does, and a shared time must be in whole seconds.
+
+It can still err. A lot size that is random from row to row passes as ticking. A mistake costs bytes or reloads and never an answer,
 and naming the groups overrides it.

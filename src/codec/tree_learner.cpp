@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 namespace kestrel::codec {
@@ -82,10 +83,10 @@ class QuestionSearch {
         order_(size_) {
     for (std::size_t at = 0; at < size_; ++at) {
       const std::size_t member = members[at * members.size() / size_];
-      for (std::size_t from = member * traits_.size(); auto& values : traits_)
-        values[at] = examples.traits[from++];
-      for (std::size_t from = member * spellings_.size(); auto& values : spellings_)
-        values[at] = examples.spellings[from++];
+      std::size_t trait = member * traits_.size();
+      for (auto& values : traits_) values[at] = examples.traits[trait++];
+      std::size_t spelling = member * spellings_.size();
+      for (auto& values : spellings_) values[at] = examples.spellings[spelling++];
     }
   }
 
@@ -95,7 +96,7 @@ class QuestionSearch {
       if (!sort_by(traits_[trait])) continue;
       const std::vector<float> below = sweep(order_.begin(), ends_);
       std::vector<std::size_t> ends_from_top;
-      for (auto end = ends_.rbegin(); end != ends_.rend(); ++end) ends_from_top.push_back(size_ - *end);
+      for (const std::size_t end : std::views::reverse(ends_)) ends_from_top.push_back(size_ - end);
       const std::vector<float> above = sweep(order_.rbegin(), ends_from_top);
       for (std::size_t cut = 0; cut < ends_.size(); ++cut) {
         const float bits = below[cut] + above[ends_.size() - 1 - cut];

@@ -1,6 +1,7 @@
 #include "record/grouping.h"
 
 #include <algorithm>
+#include <set>
 
 #include "record/limits.h"
 
@@ -27,9 +28,20 @@ bool spells(const Row& row, std::int64_t number) {
   });
 }
 
+/// Neighbours also share what ticks for a whole chain: its underlying's price, or the time of its last
+/// requote. Such prices are many, and such times are not whole seconds.
+bool could_be_fixed(FieldType type, const std::set<std::int64_t>& numbers) {
+  constexpr std::size_t kMaxFixedDecimals = 16;
+  constexpr std::int64_t kSecond = 1'000'000'000;
+  if (type == FieldType::kDecimal) return numbers.size() <= kMaxFixedDecimals;
+  return type != FieldType::kTimestamp ||
+         std::ranges::all_of(numbers, [](std::int64_t time) { return time % kSecond == 0; });
+}
+
 /// A snapshot cannot show what changes. But a number that neighbours share (an expiry, a lot size) or that
 /// the record's own name spells out (a strike) describes the instrument, and not its trading.
-bool is_descriptive(FieldIndex field, std::span<const Row> sample) {
+bool is_descriptive(FieldIndex field, FieldType type, std::span<const Row> sample) {
+  std::set<std::int64_t> distinct;
   std::size_t numbers = 0;
   std::size_t shared = 0;
   std::size_t spelled = 0;
@@ -39,13 +51,14 @@ bool is_descriptive(FieldIndex field, std::span<const Row> sample) {
     const std::int64_t* number = nonzero_number(sample[at], field);
     if (number == nullptr) continue;
     ++numbers;
+    distinct.insert(*number);
     shared += above != nullptr && *above == *number ? 1 : 0;
     spelled += spells(sample[at], *number) ? 1 : 0;
     spelled_by_chance += spells(sample[(at + sample.size() / 2) % sample.size()], *number) ? 1 : 0;
     above = number;
   }
-  return 2 * shared > numbers ||
-         (10 * spelled > 7 * numbers && 2 * spelled > 2 * spelled_by_chance + numbers / 2);
+  if (2 * shared > numbers && could_be_fixed(type, distinct)) return true;
+  return 10 * spelled > 7 * numbers && spelled > spelled_by_chance + numbers / 4;
 }
 
 /// Removes up to `most` of the fields that `chosen` accepts, and returns them.
@@ -87,7 +100,7 @@ Groups group_fields(const std::vector<Field>& fields, const Groups& wanted,
   // Without room for two more groups, everything left shares one.
   const std::vector<FieldIndex> descriptive = take(ticking, [&](FieldIndex field) {
     return groups.size() + 2 <= kMaxGroups &&
-           (is_textual(fields[field].type) || is_descriptive(field, sample));
+           (is_textual(fields[field].type) || is_descriptive(field, fields[field].type, sample));
   });
   if (groups.size() == kFirstGroup) {
     const auto is_price = [&](FieldIndex field) { return fields[field].type == FieldType::kDecimal; };

@@ -33,6 +33,22 @@ TEST(Grouping, NumbersThatDescribeTheInstrumentJoinTheText) {
   EXPECT_EQ(schema_from_json(schema_json(""), option_rows()).groups, (Groups{{0}, {4}, {5, 6}, {1, 2, 3}}));
 }
 
+TEST(Grouping, APriceOrATimeThatAChainSharesStillTicks) {
+  using enum FieldType;
+  const std::vector<Field> fields = {{"key"},
+                                     {"bid", kDecimal},
+                                     {"spot", kDecimal},
+                                     {"tick", kDecimal},
+                                     {"requoted", kTimestamp},
+                                     {"expiry", kTimestamp}};
+  std::vector<Row> rows;
+  for (std::int64_t row = 0; row < 400; ++row) {
+    const std::int64_t chain = 1 + row / 10;
+    rows.push_back({"K", row, 997 * chain, 1 + chain % 3, 1'000'000'007 * chain, 86'400'000'000'000 * chain});
+  }
+  EXPECT_EQ(group_fields(fields, {{1}}, {}, rows), (Groups{{0}, {1}, {2, 4}, {3, 5}}));
+}
+
 TEST(Grouping, NamedGroupsComeFirstAndUnchanged) {
   const std::string json = schema_json(R"("groups": [["size", "name"], ["lot"]],)");
   EXPECT_EQ(schema_from_json(json, option_rows()).groups, (Groups{{0}, {1, 5}, {3}, {4, 6}, {2}}));
