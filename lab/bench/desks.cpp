@@ -1,15 +1,21 @@
 #include "lab/bench/desks.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <csignal>
 #include <thread>
 
+#include "lab/bench/machine.h"
+
 namespace kestrel::lab {
 namespace {
 
 constexpr Duration kTimeToStop = std::chrono::seconds(30);
+// A crowd of terminals yields to the servers and the link, which in service have machines of their own.
+constexpr std::size_t kCrowdPerCore = 8;
+constexpr int kCrowdNiceness = 10;
 
 void await_end(Process& process, Time deadline) {
   while (!process.exit_status() && now() < deadline)
@@ -22,7 +28,7 @@ Desks::Desks(std::filesystem::path workload, RunFolder run, std::filesystem::pat
     : workload_(std::move(workload)),
       run_(std::move(run)),
       terminal_file_(std::move(terminal_file)),
-      start_(start) {
+      start_(start), crowded_(run_.terminals().size() > kCrowdPerCore * Machine::measure().cores) {
   for (const std::size_t terminal : run_.terminals()) launch(terminal, false);
 }
 
@@ -43,6 +49,7 @@ void Desks::launch(std::size_t terminal, bool again) {
       fmt::format("--start-ms={}", start_.time_since_epoch() / std::chrono::milliseconds(1))};
   if (again) command.emplace_back("--restarted");
   processes_[terminal] = std::make_unique<Process>(command, run_.terminal(terminal, "out"));
+  if (crowded_) setpriority(PRIO_PROCESS, processes_[terminal]->id(), kCrowdNiceness);
 }
 
 std::vector<std::size_t> Desks::running() const {
