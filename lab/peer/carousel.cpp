@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "lab/bench/stage.h"
+#include "lab/link/delay_line.h"
 #include "lab/link/tap.h"
 
 namespace kestrel::lab {
@@ -78,7 +79,7 @@ Pass Carousel::send_once(Time start) {
                              run_.terminal(dish.terminal, "out"));
     });
   }
-  // A receiver that is not listening for the hello packets misses the pass. Its second line follows its sockets.
+  // A receiver that is not listening for the hello packets misses the pass. It says this once it is.
   for (const Dish& dish : dishes_) {
     const Time deadline = now() + 5s;
     while (!mentions(run_.terminal(dish.terminal, "out"), "UDP receiver for") && now() < deadline) std::this_thread::sleep_for(1ms);
@@ -90,18 +91,25 @@ Pass Carousel::send_once(Time start) {
                                         fmt::to_string(block / 4 * 4), "--autostart", "4",
                                         "--rexmit-hello-interval", "30", "--file", file_}),
                  run_.path / "sender.out");
-  for (bool ended = false; !ended; from_sender_.wait(5ms)) {
-    ended = sender.exit_status().has_value();
-    from_sender_.drain([&](ByteView packet, Instant arrival) {
-      pass.on_air.to = run_time(arrival.time_since_epoch());
-      repeat(packet, pass.on_air.to, start);
+  {
+    // Copying to every terminal is slow, and must not keep the sender's packets from being taken.
+    DelayLine line(0ms, 2ms, [&](auto packets, auto arrivals) {
+      for (std::size_t index = 0; index < packets.size(); ++index) repeat(packets[index], arrivals[index], start);
     });
+    for (bool ended = false; !ended; from_sender_.wait(5ms)) {
+      ended = sender.exit_status().has_value();
+      from_sender_.drain([&](ByteView packet, Instant arrival) {
+        pass.on_air.to = run_time(arrival.time_since_epoch());
+        line.push({packet.begin(), packet.end()}, pass.on_air.to);
+      });
+    }
   }
   if (sender.exit_status() != 0) throw InputError(sender.obituary());
   const auto heard_all = [this](const Dish& dish) {
     return first_word(run_.terminal(dish.terminal, "checksum")) == checksum_;
   };
-  while (now() < pass.on_air.to + 1s && !std::ranges::all_of(dishes_, heard_all)) std::this_thread::sleep_for(5ms);
+  const Time deadline = now() + 1s;
+  while (now() < deadline && !std::ranges::all_of(dishes_, heard_all)) std::this_thread::sleep_for(5ms);
   std::ranges::transform(dishes_, std::back_inserter(pass.received), heard_all);
   if (const auto lost = std::ranges::find(pass.received, false); lost != pass.received.end()) {
     Process& receiver = *std::next(receivers.begin(), lost - pass.received.begin());
