@@ -58,12 +58,15 @@ struct Broadcaster::Parts {
   }
 
   void replan(Instant now) {
-    for (Meter* meter : {&changes, &report_air}) meter->settle(now - planned);
+    for (Meter* meter : {&changes, &report_air, &unused_air}) meter->settle(now - planned);
     planned = now;
     repeating = load() < kMostLoadWithRepeats;
     // A standby measures no air, but must have a plan ready.
     const double reports_take = sending ? report_air.per_second() : 1.7 * changes.per_second();
-    const double bulk_rate = std::max(pacer.rate() - reports_take, pacer.rate() * kBulkFloor);
+    // A sender that is short of processor time has less air, and must not announce periods that it cannot
+    // keep.
+    const double reached = pacer.rate() - std::min(unused_air.per_second(), pacer.rate() / 2);
+    const double bulk_rate = std::max(reached - reports_take, pacer.rate() * kBulkFloor);
     bulk.set_rate(bulk_rate / static_cast<double>(settings.max_packet_bytes), maker);
     const double repeats = repeating ? changes.per_second() : 0;
     const AirBudget budget{
@@ -138,6 +141,7 @@ struct Broadcaster::Parts {
 
   bool sending = false;
   bool repeating = true;
+  bool stopped_by_rate = false;  ///< The last poll had more to send.
   ReportPace pace;
   Instant last_commit;
   FeedTime latest;
@@ -148,6 +152,7 @@ struct Broadcaster::Parts {
   double bulk_owed = 0;
   Meter changes{1s};
   Meter report_air{1s};
+  Meter unused_air{10s};
   std::uint64_t report_bytes = 0;
   std::uint64_t repeat_bytes = 0;
 };
@@ -202,8 +207,13 @@ void Broadcaster::stand_down() {
 void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
   Parts& parts = *parts_;
   if (now - parts.planned >= kReplanInterval) parts.replan(now);
-  parts.pacer.refill(now);
+  const bool was_short = parts.stopped_by_rate;
+  const double spilled = parts.pacer.refill(now);
+  parts.stopped_by_rate = false;
   if (!parts.sending || now - parts.last_commit > kTakeoverTimeout) return;
+  if (was_short)
+    parts.unused_air.add(
+        static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
   parts.pace = parts.report_pace();
   while (parts.pacer.allows_packet()) {
     std::optional<Bytes> packet = parts.take_packet(now);
@@ -211,6 +221,7 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
     parts.pacer.spend(packet->size() + kIpAndUdpHeaderBytes);
     datagrams.push_back(std::move(*packet));
   }
+  parts.stopped_by_rate = !parts.pacer.allows_packet();
 }
 
 Instant Broadcaster::next_poll() const {

@@ -47,6 +47,12 @@ double CacheForecast::coded_bytes(GroupIndex group, PageNumber page) const {
   return (known != 0 ? known : guess) + (group == kKeyGroup ? kRangeBytes : 0);
 }
 
+double CacheForecast::total_bytes() const {
+  double bytes = 0;
+  for (const Group& group : groups_) bytes += group.bytes;
+  return bytes;
+}
+
 double CacheForecast::log_rate() const {
   double rate = 0;
   for (const Group& group : groups_) rate += group.log_meter.per_second();
@@ -83,7 +89,7 @@ CacheForecast::Boundary CacheForecast::boundary_for(double room, GroupSet unpage
 }
 
 void CacheForecast::adopt(Boundary boundary) {
-  disk_bytes_ = {};
+  loads_ = {std::vector<KeptDisk>(groups_.size())};
   for (std::size_t rank = 0; rank < order_.size(); ++rank) {
     const GroupIndex index = order_[rank];
     Group& group = groups_[index];
@@ -93,12 +99,13 @@ void CacheForecast::adopt(Boundary boundary) {
       group.kept_end = boundary.second;
     }
     group.bytes = 0;
-    double& kept = index <= kFirstGroup ? disk_bytes_.prime : disk_bytes_.kept;
+    KeptDisk& kept = loads_.kept[index];
     for (PageNumber page = 0; page < group.pages.size(); ++page) {
       const double bytes = coded_bytes(index, page) + kFrameBytes;
       group.bytes += bytes;
-      (page < group.kept_end && (unpaged_ & only(index)) == 0 ? kept : disk_bytes_.unkept) += bytes;
+      (page < group.kept_end && (unpaged_ & only(index)) == 0 ? kept.bytes : loads_.unkept_bytes) += bytes;
     }
+    kept.log_rate = group.log_meter.per_second() * kept.bytes / (group.bytes + 1);
   }
 }
 

@@ -25,7 +25,8 @@ class CacheForecast {
   [[nodiscard]] const std::vector<GroupIndex>& keep_order() const { return order_; }
   /// Terminals keep a group's pages below this.
   [[nodiscard]] PageNumber kept_end(GroupIndex group) const { return groups_[group].kept_end; }
-  [[nodiscard]] const PerDisk& disk_bytes() const { return disk_bytes_; }
+  [[nodiscard]] const DiskLoads& loads() const { return loads_; }
+  [[nodiscard]] double total_bytes() const;
   [[nodiscard]] double group_bytes(GroupIndex group) const { return groups_[group].bytes; }
   /// Bytes a second that changes take in a terminal's logs, over all groups.
   [[nodiscard]] double log_rate() const;
@@ -56,7 +57,7 @@ class CacheForecast {
   std::vector<Group> groups_;
   std::vector<GroupIndex> order_;
   std::deque<std::pair<Instant, Boundary>> boundaries_;
-  PerDisk disk_bytes_;
+  DiskLoads loads_;
   GroupSet unpaged_ = 0;
   Instant updated_;
   std::int64_t anchor_ = 0;

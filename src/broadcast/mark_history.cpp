@@ -44,27 +44,36 @@ std::vector<Edit> MarkHistory::old_values(PageNumber page) const {
   return edits;
 }
 
-void MarkHistory::displace(const std::string& key, RecordId id, Row row_at_mark) {
+void MarkHistory::displace(const std::string& key, RecordId id, const Row& leaving) {
   undo_for(id).displaced.set(slot_of(id));
-  const std::size_t bytes = plain_bytes(key, row_at_mark);
-  // A key that is already here has its state at the mark.
-  if (displaced_.emplace(key, std::move(row_at_mark)).second) bytes_ += bytes / 2;
+  const auto [entry, added] = displaced_.try_emplace(key, Displaced{id});
+  if (!added) return;
+  Writer out(entry->second.row);
+  for (const Value& value : leaving) write_value(out, value);
+  bytes_ += key.size() + entry->second.row.size();
+}
+
+Row MarkHistory::row_at_mark(const Displaced& displaced) const {
+  Row row;
+  for (Reader in(displaced.row); !in.done();) row.push_back(read_value(in));
+  if (row.empty()) return row;
+  // The slot's log ends where it was displaced.
+  EditLogReader log(pages_[page_of(displaced.id)].log, basis(), page_of(displaced.id));
+  for (Edit edit; log.next(edit);) {
+    if (edit.id == displaced.id) apply_edit(edit, row);
+  }
+  return row;
 }
 
 void MarkHistory::record(const Changes& changes, const Replaced& replaced) {
   if (pages_.empty()) anchor_ = anchor_for(changes, anchor_);
-  std::vector<Edit> old;
   for (std::size_t at = 0; at < changes.removals.size(); ++at) {
-    const RecordId id = changes.removals[at];
-    if (at == 0 || page_of(id) != page_of(changes.removals[at - 1])) old = old_values(page_of(id));
-    Row row = replaced.removed[at];
-    for (const Edit& edit : old) {
-      if (edit.id == id) apply_edit(edit, row);
-    }
-    displace(std::get<std::string>(replaced.removed[at][kKeyField]), id, std::move(row));
+    displace(std::get<std::string>(replaced.removed[at][kKeyField]), changes.removals[at],
+             replaced.removed[at]);
   }
   for (const auto& [id, row] : changes.listings) displace(std::get<std::string>(row[kKeyField]), id, {});
 
+  std::vector<Edit> old;
   for (std::size_t at = 0; at < changes.edits.size();) {
     const RecordId id = changes.edits[at].id;
     PageUndo& undo = undo_for(id);
@@ -90,7 +99,7 @@ KeyRange MarkHistory::part_that_fits(const Page& page, PageNumber number, std::s
   }
   std::size_t bytes = 0;
   for (auto at = displaced_.lower_bound(cursor_); at != displaced_.end() && range.contains(at->first); ++at) {
-    sizes[at->first] = plain_bytes(at->first, at->second);
+    sizes[at->first] = plain_bytes(at->first, row_at_mark(at->second));
     if (bytes > target_bytes) break;
     bytes += sizes[at->first];
   }
@@ -111,8 +120,8 @@ void MarkHistory::add_range(const Page& page, PageNumber number, const KeyRange&
   }
   for (auto at = displaced_.lower_bound(range.lower); at != displaced_.end() && range.contains(at->first);
        ++at) {
-    draft.bytes += plain_bytes(at->first, at->second);
-    draft.frame.displaced.emplace_back(*at);
+    const auto& [key, row] = draft.frame.displaced.emplace_back(at->first, row_at_mark(at->second));
+    draft.bytes += plain_bytes(key, row);
   }
 }
 

@@ -30,18 +30,24 @@ class MarkHistory {
     std::vector<std::bitset<kSlotsPerPage>> edited;  ///< By field.
     std::bitset<kSlotsPerPage> displaced;            ///< Slots whose record at the mark has left.
   };
+  /// A key that has been listed, removed or moved since the mark.
+  struct Displaced {
+    RecordId id = 0;  ///< Its id at the mark.
+    Bytes row;        ///< Its values when it left that slot. None if it was absent at the mark.
+  };
   struct Draft;
 
   PageUndo& undo_for(RecordId id);
   [[nodiscard]] LogBasis basis() const { return {anchor_, 0}; }
   [[nodiscard]] std::vector<Edit> old_values(PageNumber page) const;
-  void displace(const std::string& key, RecordId id, Row row_at_mark);
+  void displace(const std::string& key, RecordId id, const Row& leaving);
+  [[nodiscard]] Row row_at_mark(const Displaced& displaced) const;
   [[nodiscard]] KeyRange part_that_fits(const Page& page, PageNumber number, std::size_t target_bytes) const;
   void add_range(const Page& page, PageNumber number, const KeyRange& range, Draft& draft) const;
 
   Mark mark_;
   std::vector<PageUndo> pages_;
-  std::map<std::string, Row> displaced_;
+  std::map<std::string, Displaced> displaced_;
   std::size_t bytes_ = 0;
   std::int64_t anchor_ = 0;  ///< Fixed from the first entry on.
   std::string cursor_;

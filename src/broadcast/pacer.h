@@ -19,10 +19,11 @@ class Pacer {
   [[nodiscard]] double rate() const { return rate_; }
   [[nodiscard]] double packets_per_second() const { return rate_ / packet_bytes_; }
 
-  void refill(Instant now) {
-    tokens_ = std::min(depth_, tokens_ + rate_ * std::max(0.0, seconds(now - filled_)));
-    filled_ = now;
+  /// Returns the bytes of air that have gone unused since the last refill, because the bucket was full.
+  double refill(Instant now) {
+    fill_to(depth_, now);
     batch_ = 0;
+    return std::exchange(spilled_, 0);
   }
   void empty(Instant now) {
     tokens_ = 0;
@@ -35,10 +36,7 @@ class Pacer {
     batch_ += static_cast<double>(bytes);
   }
   /// Counts what was spent since the last refill as having left only `now`.
-  void left_at(Instant now) {
-    tokens_ = std::min(depth_ - batch_, tokens_ + rate_ * std::max(0.0, seconds(now - filled_)));
-    filled_ = std::max(filled_, now);
-  }
+  void left_at(Instant now) { fill_to(depth_ - batch_, now); }
 
   /// When a batch will be ready. Batches are what let one machine serve a thousand receivers.
   [[nodiscard]] Instant next_batch() const { return filled_ + from_seconds(depth_ * 0.4 / rate_); }
@@ -50,11 +48,19 @@ class Pacer {
     return static_cast<double>(settings.rate_bits_per_second) / 8;
   }
 
+  void fill_to(double most, Instant now) {
+    const double offered = tokens_ + rate_ * std::max(0.0, seconds(now - filled_));
+    tokens_ = std::min(most, offered);
+    spilled_ += offered - tokens_;
+    filled_ = std::max(filled_, now);
+  }
+
   double packet_bytes_;
   double depth_;
   double rate_;
   double tokens_ = 0;
   double batch_ = 0;
+  double spilled_ = 0;
   Instant filled_;
 };
 

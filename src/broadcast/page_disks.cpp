@@ -29,9 +29,11 @@ void PageDisks::overheard(const PageFrame& frame) {
   for (const DiskPlan& disk : senders_plan_) {
     if (disk.kind == DiskPlan::Kind::kHotRecords || disk.group != frame.group) continue;
     if (frame.page < disk.first_page || frame.page >= disk.end_page) continue;
-    const Disk kept = frame.group <= kFirstGroup ? Disk::kPrime : Disk::kKept;
-    turns_[static_cast<std::size_t>(disk.kind == DiskPlan::Kind::kKeptPages ? kept : Disk::kUnkept)]
-        .resume_after(frame.page);
+    if (disk.kind == DiskPlan::Kind::kUnkeptPages) {
+      unkept_turn_.resume_after(frame.page);
+    } else if (frame.group < kept_turns_.size()) {
+      kept_turns_[frame.group].turn.resume_after(frame.page);
+    }
   }
 }
 
@@ -70,27 +72,52 @@ void PageDisks::choose_unpaged(Instant now, double cache_bytes) {
 }
 
 void PageDisks::assign(Instant now, double room, double cache_bytes) {
-  forecast_.update(now, room, unpaged(), std::min<Duration>(period(Disk::kUnkept) * 5 / 4 + 2s, 10min));
+  forecast_.update(now, room, unpaged(),
+                   std::min<Duration>(from_seconds(periods_.unkept * 1.25) + 2s, 10min));
+  kept_turns_.resize(forecast_.keep_order().size());
   choose_unpaged(now, cache_bytes);
   assigned_ = now;
 }
 
-Disk PageDisks::disk_of(GroupIndex group, PageNumber page) const {
-  if (page >= forecast_.kept_end(group)) return Disk::kUnkept;
-  return group <= kFirstGroup ? Disk::kPrime : Disk::kKept;
+std::size_t PageDisks::air(GroupIndex group, PageNumber page, bool kept, FrameQueue& out) {
+  if (group >= models_.count() || unpaged_.contains(group) || kept != (page < forecast_.kept_end(group)))
+    return 0;
+  if (page >= store_.page_count() || store_.peek(page) == nullptr) return 0;
+  const std::size_t coded = writer_.write_page(group, page, out);
+  forecast_.aired(group, page, coded);
+  return coded;
 }
 
-double PageDisks::step(Disk disk, FrameQueue& out) {
-  const auto [page, share] = turns_[static_cast<std::size_t>(disk)].step(store_.page_count());
-  if (page >= store_.page_count() || !store_.page(page)) return share;
-  for (std::size_t index = 0; index < std::min(models_.count(), forecast_.keep_order().size()); ++index) {
-    const auto group = static_cast<GroupIndex>(index);
-    if (disk_of(group, page) != disk || unpaged_.contains(group)) continue;
-    const std::size_t coded = writer_.write_page(group, page, out);
-    forecast_.aired(group, page, coded);
-    if (disk == Disk::kUnkept && !unpaged_.empty()) unpaged_credit_ += static_cast<double>(coded);
+Duration PageDisks::step_kept(FrameQueue& out) {
+  const auto next = std::ranges::min_element(kept_turns_, {}, &KeptTurn::due);
+  const auto group = static_cast<GroupIndex>(next - kept_turns_.begin());
+  if (unkept_owed_ < next->due) {
+    step_unkept(out);
+  } else if (forecast_.kept_end(group) == 0) {
+    next->due += 250ms;
+  } else {
+    const auto [page, share] = next->turn.step(store_.page_count());
+    air(group, page, true, out);
+    next->due += from_seconds(periods_.kept[group] * share);
   }
-  return share;
+  const Duration pause =
+      std::min(unkept_owed_, std::ranges::min_element(kept_turns_, {}, &KeptTurn::due)->due);
+  unkept_owed_ -= pause;
+  for (KeptTurn& turn : kept_turns_) turn.due -= pause;
+  return pause;
+}
+
+Duration PageDisks::step_unkept(FrameQueue& out) {
+  unkept_owed_ = 50ms;
+  if (forecast_.loads().unkept_bytes == 0) return 50ms;
+  const auto [page, share] = unkept_turn_.step(store_.page_count());
+  for (const GroupIndex group : forecast_.keep_order()) {
+    const std::size_t coded = air(group, page, false, out);
+    if (!unpaged_.empty()) unpaged_credit_ += static_cast<double>(coded);
+  }
+  unkept_owed_ = from_seconds(2 * periods_.unkept * share);
+  // It takes all the air that is left, but a few pages need not go round for ever.
+  return from_seconds(std::min(periods_.unkept, 0.5) * share);
 }
 
 bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue& out) {
@@ -100,7 +127,7 @@ bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue&
   auto& [group, order] = *oldest;
   double unpaged_bytes = 0;
   for (const auto& entry : unpaged_) unpaged_bytes += forecast_.group_bytes(entry.first);
-  const double paged_share = std::max(0.0, forecast_.disk_bytes().unkept / unpaged_bytes - 1);
+  const double paged_share = std::max(0.0, forecast_.loads().unkept_bytes / unpaged_bytes - 1);
   if (paged_share > 1e-6 && unpaged_credit_ < 0) return false;
 
   const double row_bytes = forecast_.group_bytes(group) / static_cast<double>(store_.record_count() + 1);
@@ -122,23 +149,20 @@ bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue&
   return !ids.empty();
 }
 
-Duration PageDisks::period(Disk disk) const {
-  const std::array<double, 3> periods{periods_.prime, periods_.kept, periods_.unkept};
-  return from_seconds(periods[static_cast<std::size_t>(disk)]);
-}
-
 std::vector<DiskPlan> PageDisks::plan(Instant now) const {
   std::vector<DiskPlan> disks;
   const PageNumber end = store_.page_count();
   for (const GroupIndex group : forecast_.keep_order()) {
+    if (group >= periods_.kept.size()) continue;
     if (const auto found = unpaged_.find(group); found != unpaged_.end()) {
       disks.push_back({DiskPlan::Kind::kUnkeptPages, group, 0, end, found->second.longest_wait(now)});
       continue;
     }
     const PageNumber split = std::min(forecast_.kept_end(group), end);
-    if (split > 0) disks.push_back({DiskPlan::Kind::kKeptPages, group, 0, split, period(disk_of(group, 0))});
+    if (split > 0)
+      disks.push_back({DiskPlan::Kind::kKeptPages, group, 0, split, from_seconds(periods_.kept[group])});
     if (split < end)
-      disks.push_back({DiskPlan::Kind::kUnkeptPages, group, split, end, period(Disk::kUnkept)});
+      disks.push_back({DiskPlan::Kind::kUnkeptPages, group, split, end, from_seconds(periods_.unkept)});
   }
   return disks;
 }

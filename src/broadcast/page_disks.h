@@ -1,7 +1,6 @@
 // The disks of current values: which pages are on which, how fast each turns, and what airs next on it.
 #pragma once
 
-#include <array>
 #include <map>
 
 #include "broadcast/airing_order.h"
@@ -10,8 +9,6 @@
 #include "broadcast/turn.h"
 
 namespace kestrel {
-
-enum class Disk : std::uint8_t { kPrime, kKept, kUnkept };
 
 class PageDisks {
  public:
@@ -27,20 +24,27 @@ class PageDisks {
   /// Moves pages between disks. `room` is what terminals have for pages, out of `cache_bytes`.
   void assign(Instant now, double room, double cache_bytes);
   /// `air` is in bytes a second.
-  void set_air(double air) { periods_ = choose_periods(forecast_.disk_bytes(), air); }
+  void set_air(double air) { periods_ = choose_periods(forecast_.loads(), air); }
 
-  /// Airs the next pages of a disk, if any fall on this step, and returns the share of the turn used.
-  double step(Disk disk, FrameQueue& out);
+  /// Each takes one step of a turn, which may air nothing, and returns the time until the next is due.
+  Duration step_kept(FrameQueue& out);
+  Duration step_unkept(FrameQueue& out);
   /// Airs the records that have gone longest without a rewrite, if their groups are owed air.
   bool write_unpaged(Instant now, std::size_t target_bytes, FrameQueue& out);
 
   [[nodiscard]] const CacheForecast& forecast() const { return forecast_; }
-  [[nodiscard]] Duration period(Disk disk) const;
+
   [[nodiscard]] Duration cycle(Instant now) const;
   [[nodiscard]] std::vector<DiskPlan> plan(Instant now) const;
 
  private:
-  [[nodiscard]] Disk disk_of(GroupIndex group, PageNumber page) const;
+  struct KeptTurn {
+    Turn turn;
+    Duration due{};  ///< From the next step of any kept disk.
+  };
+
+  /// Airs a page if it is live and on a disk of that kind. Returns its coded size, or zero.
+  std::size_t air(GroupIndex group, PageNumber page, bool kept, FrameQueue& out);
   [[nodiscard]] GroupSet unpaged() const;
   void choose_unpaged(Instant now, double cache_bytes);
 
@@ -48,8 +52,11 @@ class PageDisks {
   const Models& models_;
   CacheForecast forecast_;
   PageWriter writer_{store_, models_};
-  PerDisk periods_{1, 1, 1};
-  std::array<Turn, 3> turns_;
+  Periods periods_;
+  std::vector<KeptTurn> kept_turns_;  ///< By group.
+  Turn unkept_turn_;
+  /// When the kept disks must let it have a step, should a slow sender leave no air over for it.
+  Duration unkept_owed_{};
   std::vector<DiskPlan> senders_plan_;
 
   /// Groups that are rewritten whole so fast that they air as rows rather than pages.

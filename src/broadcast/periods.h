@@ -1,22 +1,34 @@
-// Divides the air among the three page disks.
+// Divides the air among the page disks.
 #pragma once
+
+#include <vector>
 
 #include "record/basics.h"
 
 namespace kestrel {
 
-/// The three page disks, in bytes or in seconds.
-struct PerDisk {
-  double prime = 0;   ///< Keys and the first group, where terminals keep them. They bound a cold price read.
-  double kept = 0;    ///< The rest of what terminals keep. It bounds a cold read of whole records.
-  double unkept = 0;  ///< What their caches cannot hold. It bounds every first read of a warm terminal.
+/// The pages of one group that terminals keep.
+struct KeptDisk {
+  double bytes = 0;
+  double log_rate = 0;  ///< The bytes a second that changes add to a terminal's logs of them.
+};
+
+struct DiskLoads {
+  std::vector<KeptDisk> kept;  ///< By group.
+  double unkept_bytes = 0;     ///< What terminals' caches cannot hold.
+};
+
+/// In seconds.
+struct Periods {
+  std::vector<double> kept;  ///< By group. They bound a cold terminal's reads.
+  double unkept = 1;         ///< It bounds every first read of a warm terminal.
 };
 
 /// Whether `air` bytes a second can turn every disk within its target.
-bool meets_targets(const PerDisk& bytes, double air);
+bool meets_targets(const DiskLoads& loads, double air);
 
-/// The kept disks turn just within their targets, and the unkept one gets all the rest. If that would leave
-/// it beyond its own target, the kept disks slow down first.
-PerDisk choose_periods(const PerDisk& bytes, double air);
+/// The periods that give a warm terminal the shortest wait while the kept disks meet their targets. If the
+/// unkept disk would miss its own, the kept disks slow down first.
+Periods choose_periods(const DiskLoads& loads, double air);
 
 }  // namespace kestrel

@@ -11,29 +11,41 @@ namespace {
 
 constexpr double kAir = 3.5e6;
 
+/// Keys, prices, and `rest` bytes that change at `log_rate`.
+DiskLoads market(double rest, double unkept, double log_rate = 0) {
+  return {{{3e6, 0}, {11e6, 0}, {rest, log_rate}}, unkept};
+}
+
+double air_used(const DiskLoads& loads) {
+  const Periods periods = choose_periods(loads, kAir);
+  double air = loads.unkept_bytes / periods.unkept;
+  for (std::size_t group = 0; group < loads.kept.size(); ++group)
+    air += loads.kept[group].bytes / periods.kept[group];
+  return air;
+}
+
+TEST(Periods, UseAllTheAirAtEverySize) {
+  for (const double unkept : {0.0, 1e6, 20e6, 37e6, 60e6, 700e6})
+    EXPECT_NEAR(air_used(market(38e6, unkept, 2e5)), kAir, 1000);
+}
+
 TEST(Periods, TheUnkeptDiskGetsAllThatTheTargetsLeave) {
-  const PerDisk periods = choose_periods({14e6, 38e6, 20e6}, kAir);
-  EXPECT_LT(periods.prime, 19);
-  EXPECT_LT(periods.kept, 44);
-  EXPECT_NEAR(14e6 / periods.prime + 38e6 / periods.kept + 20e6 / periods.unkept, kAir, 1000);
+  EXPECT_EQ(choose_periods(market(38e6, 20e6), kAir).kept, (std::vector<double>{18.3, 18.3, 43}));
 }
 
 TEST(Periods, PowerOnGivesWayToTheFirstReadsOfAWarmTerminal) {
-  const PerDisk bytes{14e6, 38e6, 37e6};
-  EXPECT_FALSE(meets_targets(bytes, kAir));
-  EXPECT_LT(choose_periods(bytes, kAir).unkept, 19);
-  EXPECT_GT(choose_periods(bytes, kAir).kept, 45);
+  EXPECT_FALSE(meets_targets(market(38e6, 37e6), kAir));
+  EXPECT_LT(choose_periods(market(38e6, 37e6), kAir).unkept, 19);
+  EXPECT_GT(choose_periods(market(38e6, 37e6), kAir).kept[2], 45);
 }
 
-TEST(Periods, AMarketThatFitsTurnsAsFastAsTheAirAllows) {
-  const PerDisk periods = choose_periods({4e6, 10e6, 0}, kAir);
-  EXPECT_NEAR(4e6 / periods.prime + 10e6 / periods.kept, kAir, 1000);
+TEST(Periods, ABusyGroupTurnsFasterWhenTheMarketNearlyFits) {
+  EXPECT_LT(choose_periods(market(38e6, 1e6, 4e5), kAir).kept[2],
+            choose_periods(market(38e6, 1e6), kAir).kept[2] * 0.9);
 }
 
 TEST(Periods, KeysStayQuickWhenTheMarketDwarfsTheCache) {
-  const PerDisk periods = choose_periods({8e6, 0, 400e6}, 0.5e6);
-  EXPECT_LE(periods.prime, 55);
-  EXPECT_NEAR(8e6 / periods.prime + 400e6 / periods.unkept, 0.5e6, 1000);
+  EXPECT_LE(choose_periods({{{4e6, 0}, {0, 0}}, 400e6}, 0.5e6).kept[0], 56);
 }
 
 TEST(Turn, VisitsEveryPageOnceATurnEvenAsPagesAreAdded) {

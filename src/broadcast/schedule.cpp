@@ -15,7 +15,7 @@ constexpr Duration kHotChoiceInterval = 30s;
 constexpr std::size_t kHotRowsInFrame = 128;
 constexpr Duration kWindowPeriod = 2s;
 constexpr PageNumber kPagesInWindow = 4096;
-constexpr Duration kShortestUnkeptPeriod = 500ms;
+
 // A use that is further behind than this does not try to catch up.
 constexpr Duration kMostLag = 1s;
 
@@ -66,10 +66,8 @@ double Schedule::room_for_pages(const AirSettings& settings, const AirBudget& bu
 }
 
 void Schedule::plan_hot_records(Instant now, const AirSettings& settings, double air, double disk_air) {
-  const PerDisk& bytes = disks_.forecast().disk_bytes();
   // Scattered records code less tightly than a page of neighbours.
-  const double guess =
-      1.5 * (bytes.prime + bytes.kept + bytes.unkept) / static_cast<double>(store_.record_count() + 1);
+  const double guess = 1.5 * disks_.forecast().total_bytes() / static_cast<double>(store_.record_count() + 1);
   const double record_bytes = std::max(1.0, hot_record_bytes_ > 0 ? hot_record_bytes_ : guess);
   if (models_.count() > 0 &&
       (hot_.ids().empty() ? now - hot_chosen_ > 5s : now - hot_chosen_ > kHotChoiceInterval)) {
@@ -78,7 +76,7 @@ void Schedule::plan_hot_records(Instant now, const AirSettings& settings, double
     hot_chosen_ = now;
   }
   const double hot_air = static_cast<double>(hot_.ids().size()) * record_bytes / seconds(kHotPeriod);
-  hot_on_air_ = disks_.cycle(now) > kMinCycle && meets_targets(bytes, disk_air - hot_air);
+  hot_on_air_ = disks_.cycle(now) > kMinCycle && meets_targets(disks_.forecast().loads(), disk_air - hot_air);
 }
 
 void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget& budget, bool sending) {
@@ -121,9 +119,6 @@ bool Schedule::next_frame(Instant now, std::size_t target_bytes, Bytes& frame) {
 }
 
 Duration Schedule::serve(Use use, Instant now, std::size_t target_bytes) {
-  const auto turn = [&](Disk disk, Duration period) {
-    return from_seconds(seconds(period) * disks_.step(disk, frames_));
-  };
   switch (use) {
     case kModels:
       return write_models();
@@ -133,13 +128,11 @@ Duration Schedule::serve(Use use, Instant now, std::size_t target_bytes) {
       return write_window();
     case kHistory:
       return write_history(target_bytes);
-    case kPrime:
-      return turn(Disk::kPrime, disks_.period(Disk::kPrime));
     case kKept:
-      return turn(Disk::kKept, disks_.period(Disk::kKept));
+      return disks_.step_kept(frames_);
     default:
       if (disks_.write_unpaged(now, target_bytes, frames_)) return Duration::zero();
-      return turn(Disk::kUnkept, kShortestUnkeptPeriod);
+      return disks_.step_unkept(frames_);
   }
 }
 
@@ -150,7 +143,7 @@ Duration Schedule::write_models() {
     write_frame(frames_.emplace_back(), ModelFrame{group, models_.of(group).bytes});
     bytes += static_cast<double>(frames_.back().size());
   }
-  return std::max(std::min(kHotPeriod, disks_.period(Disk::kPrime)),
+  return std::max(cycle_ > kMinCycle ? kHotPeriod : Duration(1s),
                   from_seconds(bytes / (free_air_ * kModelsShare)));
 }
 

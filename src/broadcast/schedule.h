@@ -19,9 +19,9 @@ struct AirBudget {
 class Schedule {
  public:
   /// All but the last have periods to keep. The unkept disk takes whatever they leave.
-  enum Use : std::uint8_t { kModels, kHot, kWindows, kHistory, kPrime, kKept, kUnkept, kUseCount };
-  static constexpr std::array<const char*, kUseCount> kUseNames{
-      "models", "hot_records", "windows", "history", "prime_pages", "kept_pages", "unkept_pages"};
+  enum Use : std::uint8_t { kModels, kHot, kWindows, kHistory, kKept, kUnkept, kUseCount };
+  static constexpr std::array<const char*, kUseCount> kUseNames{"models",  "hot_records", "windows",
+                                                                "history", "kept_pages",  "unkept_pages"};
 
   Schedule(const Store& store, Models::Executor executor)
       : store_(store), models_(store, std::move(executor)), disks_(store, models_) {}

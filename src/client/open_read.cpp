@@ -1,16 +1,9 @@
 #include "client/open_read.h"
 
-#include <algorithm>
-#include <deque>
-
 #include "client/translate.h"
 
 namespace kestrel::client {
 namespace {
-
-constexpr std::size_t kSliceKeys = 1000;
-/// A read that leaves each record less than this may well be refused, which should happen at once.
-constexpr std::size_t kAmpleBytesPerRecord = 500;
 
 ReadId open_or_refuse(SharedCore& shared, Query query) {
   try {
@@ -20,27 +13,12 @@ ReadId open_or_refuse(SharedCore& shared, Query query) {
   }
 }
 
-/// Opening a read decodes its records with the core locked. This does that work for a large one in slices, so
-/// that the receiver and other callers get their turns. The records stay in hand while the slices live.
-std::deque<OpenRead> open_in_slices(Station& station, const Request& request) {
-  std::deque<OpenRead> slices;
-  const std::size_t count = request.keys.size();
-  if (count <= kSliceKeys || count > station.cache_bytes / kAmpleBytesPerRecord) return slices;
-  std::vector<std::string_view> keys(request.keys.begin(), request.keys.end());
-  std::ranges::sort(keys);  // Neighbours share pages.
-  for (std::size_t first = 0; first < count; first += kSliceKeys) {
-    const auto slice = std::span(keys).subspan(first, std::min(kSliceKeys, count - first));
-    slices.emplace_back(station, Request{{slice.begin(), slice.end()}, request.fields});
-  }
-  return slices;
-}
-
 }  // namespace
 
 OpenRead::OpenRead(Station& station, const Request& request, std::optional<PinId> pin)
-    : station_(station), pinned_(pin.has_value()) {
-  const std::deque<OpenRead> slices = open_in_slices(station, request);
-  id_ = open_or_refuse(station.core, to_query(request, pin));
+    : station_(station), pinned_(pin.has_value()), id_(open_or_refuse(station.core, to_query(request, pin))) {
+  // In slices, so that the receiver and other callers get the core in between.
+  while (station_.core.use([this](TerminalCore& core, Instant) { return core.prepare(id_); })) continue;
 }
 
 OpenRead::~OpenRead() {

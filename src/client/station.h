@@ -9,7 +9,6 @@ namespace kestrel::client {
 
 /// The order's lock is taken before the core's, and the bulletin's last.
 struct Station {
-  std::size_t cache_bytes = 0;
   AnswerOrder order;
   SharedCore core;
   Bulletin bulletin;

@@ -103,7 +103,6 @@ Terminal::Terminal(const std::filesystem::path& terminal_file, const TerminalOpt
     : inner_(std::make_shared<Inner>()) {
   try {
     const TerminalConfig config = configure(terminal_file, options);
-    inner_->station->cache_bytes = config.cache_bytes;
     inner_->running.emplace(*inner_->station, config, options);
   } catch (const std::runtime_error& error) {
     throw Refused(error.what());

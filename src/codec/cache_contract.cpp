@@ -4,7 +4,7 @@ namespace kestrel {
 
 void PageLog::append(const Layout& layout, GroupIndex group, std::span<const Edit> edits,
                      std::int64_t anchor) {
-  constexpr std::size_t kGrowthBetweenMerges = 640;
+  constexpr std::size_t kGrowthBetweenMerges = 1024;
   thread_local Bytes added;
   if (entries_.size() == 0) anchor_ = static_cast<std::int32_t>(anchor >> kAnchorShift);
   added.clear();

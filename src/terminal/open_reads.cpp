@@ -29,6 +29,7 @@ Read& OpenReads::refresh(ReadId id, Replica* replica) {
   Read& read = found->second;
   if (replica == nullptr) return read;
   read.attach(*replica);
+  read.decode_slice(*replica);
   follow_pin(read, *replica);
   if (read.query().prefix) protect_scans(*replica);
   return read;

@@ -35,7 +35,17 @@ void Read::hold(Replica& replica, const std::vector<std::string>& keys) {
   for (const std::string& key : keys) held.push_back(&replica.tracked().acquire(key, groups_));
   for (Replica::Entry* entry : std::exchange(entries_, std::move(held))) replica.tracked().release(*entry);
   counted_at_ = 0;
-  replica.complete(entries_);
+  decoded_ = 0;
+}
+
+void Read::decode_slice(Replica& replica) {
+  // About a millisecond or two, so that a large read does not keep the receiver or a watch waiting.
+  const bool quick = (groups_ & ~(only(kKeyGroup) | only(kFirstGroup))) == 0;
+  const std::size_t first = decoded_;
+  for (std::size_t left = quick ? 256 : 24; left > 0 && decoded_ < entries_.size(); ++decoded_) {
+    if (!entries_[decoded_]->second.has(groups_)) --left;
+  }
+  replica.complete(std::span(entries_).subspan(first, decoded_ - first));
 }
 
 void Read::rescan(Replica& replica) {
@@ -69,6 +79,7 @@ void Read::detach(Replica& replica) {
 void Read::forget_replica() {
   pinned_.reset();
   entries_.clear();
+  decoded_ = 0;
   schema_.reset();
   scanned_pages_.clear();
   scan_needs_.reset();

@@ -22,6 +22,10 @@ class Read {
   /// For when the replica has been replaced.
   void forget_replica();
 
+  /// Takes the next few records from the kept pages, until it has tried for all.
+  void decode_slice(Replica& replica);
+  [[nodiscard]] bool decoding() const { return decoded_ < entries_.size(); }
+
   /// Whether every record is in hand at the replica's version.
   [[nodiscard]] bool in_hand(Replica& replica);
   void pin_to(Version mark) { pinned_.emplace(mark, entries_); }
@@ -48,6 +52,7 @@ class Read {
   std::vector<FieldIndex> fields_;
   GroupSet groups_ = 0;
   std::vector<Replica::Entry*> entries_;
+  std::size_t decoded_ = 0;
   std::size_t in_hand_ = 0;
   std::uint64_t counted_at_ = 0;   ///< The tracked records' generation.
   std::uint64_t captured_at_ = 0;  ///< Likewise.

@@ -40,7 +40,7 @@ class Replica {
   void take(const ModelFrame& frame);
 
   /// Gives records whatever the kept pages can supply.
-  void complete(const std::vector<Entry*>& entries);
+  void complete(std::span<Entry* const> entries);
   /// The listed keys that start with `prefix`, in order. Otherwise nothing, and `needed` is the first key
   /// whose page is not here. `pages` gains the pages that were read.
   std::optional<std::vector<std::string>> scan(const std::string& prefix, std::size_t limit,
@@ -68,7 +68,7 @@ class Replica {
   void supply_items(GroupIndex group, PageNumber number, const HeldPage& page);
   /// Returns the entries that it resolved.
   std::vector<Entry*> supply_keys(PageNumber number, const HeldPage& page);
-  void complete_items(const std::vector<Entry*>& entries);
+  void complete_items(std::span<Entry* const> entries);
   void complete_all();
   void take_row(RecordId id, Version version, GroupSet groups, Row& row);
 

@@ -62,7 +62,7 @@ void Replica::supply_items(GroupIndex group, PageNumber number, const HeldPage& 
   }
 }
 
-void Replica::complete_items(const std::vector<Entry*>& entries) {
+void Replica::complete_items(std::span<Entry* const> entries) {
   for (const Entry* entry : entries) {
     const PageNumber number = page_of(entry->second.id);
     for (GroupSet missing = entry->second.missing() & layout_.all_groups(); missing != 0;) {
@@ -72,7 +72,7 @@ void Replica::complete_items(const std::vector<Entry*>& entries) {
   }
 }
 
-void Replica::complete(const std::vector<Entry*>& entries) {
+void Replica::complete(std::span<Entry* const> entries) {
   for (const Entry* entry : entries) {
     if (entry->second.state != Tracked::State::kUnknown) continue;
     if (const std::optional<PageNumber> number = pages_.page_for(entry->first)) {
@@ -111,7 +111,7 @@ void Replica::take_row(RecordId id, Version version, GroupSet groups, Row& row) 
     throw FormatError("a row contradicts what is known of its key");
   }
   tracked_.fill(*entry, groups & entry->second.wanted, row);
-  complete_items({entry});
+  complete_items({&entry, 1});
 }
 
 bool Replica::take(const RowsFrame& frame) {

@@ -109,6 +109,7 @@ struct TerminalCore::Parts final : TunerListener {
   Outcome answer(ReadId id, Instant now) {
     Replica* replica = tuner.replica();
     Read& read = reads.refresh(id, replica);
+    while (replica != nullptr && read.decoding()) reads.refresh(id, replica);
     if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
     const Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
     if (std::optional<Pending> doomed = read.query().pin ? doom(read, pin, now) : std::nullopt)
@@ -215,9 +216,13 @@ CoreStatus TerminalCore::status(Instant now) const {
 
 ReadId TerminalCore::open(Query query) {
   const ReadId id = parts_->reads.add(std::move(query));
-  parts_->resetting_on_bad_data(parts_->advanced,
-                                [&] { parts_->reads.refresh(id, parts_->tuner.replica()); });
+  prepare(id);
   return id;
+}
+
+bool TerminalCore::prepare(ReadId read) {
+  return parts_->resetting_on_bad_data(
+      parts_->advanced, [&] { return parts_->reads.refresh(read, parts_->tuner.replica()).decoding(); });
 }
 
 Outcome TerminalCore::answer(ReadId read, Instant now) {

@@ -2,6 +2,12 @@
 
 namespace kestrel {
 
+namespace {
+
+constexpr std::uint64_t slot_bit(RecordId id) { return std::uint64_t{1} << id % 64; }
+
+}  // namespace
+
 void PackedRow::pack(const Row& row) {
   thread_local Bytes scratch;
   scratch.clear();
@@ -59,7 +65,11 @@ void TrackedRecords::unresolve(Entry& entry) {
   if (record.state == Tracked::State::kUnknown) return;
   if (record.state == Tracked::State::kListed) {
     by_id_.erase(record.id);
-    --on_page_[page_of(record.id)];
+    const PageNumber page = page_of(record.id);
+    on_page_[page] &= ~slot_bit(record.id);
+    for (RecordId twin = record_id(page, record.id % 64); page_of(twin) == page; twin += 64) {
+      if (by_id_.contains(twin)) on_page_[page] |= slot_bit(twin);
+    }
   }
   bytes_ -= record.values.memory_bytes();
   record.values = {};
@@ -79,7 +89,7 @@ void TrackedRecords::resolve(Entry& entry, std::optional<RecordId> id) {
   entry.second.id = *id;
   entry.second.valid = only(kKeyGroup);
   if (page_of(*id) >= on_page_.size()) on_page_.resize(page_of(*id) + 1);
-  ++on_page_[page_of(*id)];
+  on_page_[page_of(*id)] |= slot_bit(*id);
 }
 
 void TrackedRecords::store(Tracked& record, const Row& row) {
@@ -142,17 +152,19 @@ TrackedRecords::Entry* TrackedRecords::find(std::string_view key) {
 }
 
 TrackedRecords::Entry* TrackedRecords::find(RecordId id) const {
-  if (page_of(id) >= on_page_.size() || on_page_[page_of(id)] == 0) return nullptr;
+  if (page_of(id) >= on_page_.size() || (on_page_[page_of(id)] & slot_bit(id)) == 0) return nullptr;
   const auto found = by_id_.find(id);
   return found == by_id_.end() ? nullptr : found->second;
 }
 
 void TrackedRecords::lacking(GroupIndex group, PageNumber page, std::vector<Entry*>& found) const {
   found.clear();
-  if (page >= on_page_.size() || on_page_[page] == 0) return;
-  for (auto at = by_id_.lower_bound(record_id(page, 0)); at != by_id_.end() && page_of(at->first) == page;
-       ++at) {
-    if ((at->second->second.missing() & only(group)) != 0) found.push_back(at->second);
+  if (page >= on_page_.size()) return;
+  for (RecordId first = record_id(page, 0); on_page_[page] != 0 && page_of(first) == page; first += 64) {
+    for (std::uint64_t bits = on_page_[page]; bits != 0; bits &= bits - 1) {
+      Entry* entry = find(first + static_cast<RecordId>(std::countr_zero(bits)));
+      if (entry != nullptr && (entry->second.missing() & only(group)) != 0) found.push_back(entry);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 
 #include "codec/edit_log.h"
 
@@ -81,8 +82,9 @@ class TrackedRecords {
 
   const Layout& layout_;
   std::map<std::string, Tracked, std::less<>> by_key_;
-  std::map<RecordId, Entry*> by_id_;
-  std::vector<std::uint16_t> on_page_;  ///< Spares most changes a search of `by_id_`.
+  std::unordered_map<RecordId, Entry*> by_id_;
+  /// By page: a bit for each slot in `by_id_`, modulo 64. It spares most changes a search.
+  std::vector<std::uint64_t> on_page_;
   std::size_t resolved_ = 0;
   std::size_t released_ = 0;
   std::size_t bytes_ = 0;
