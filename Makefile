@@ -31,7 +31,7 @@ unit: everything
 
 # Debian has no ioredis. Without npm, the tests of that client are skipped.
 end-to-end: package
-	-test -d tests/ioredis/node_modules || npm install --prefix tests/ioredis --no-package-lock --no-audit
+	-! command -v npm || test -d tests/ioredis/node_modules || npm install --prefix tests/ioredis --no-package-lock --no-audit
 	$(PYTHON) -m pytest tests -q -rs -n $(TEST_JOBS) --dist loadfile --durations 5
 
 # The unit tests again, and the fuzzers, under AddressSanitizer and UndefinedBehaviorSanitizer.

@@ -5,6 +5,7 @@ import ctypes
 import itertools
 import json
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -27,6 +28,12 @@ def _unshare(flags):
 
 
 def pytest_configure():
+    # A shell's background job ignores Ctrl-C, and would hand that on to the programs under test.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    _become_root()
+
+
+def _become_root():
     """A user who is not root becomes root of a user namespace, which may make network namespaces."""
     user, group = os.geteuid(), os.getegid()
     if user != 0:
