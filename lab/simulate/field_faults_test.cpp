@@ -248,10 +248,11 @@ TEST_F(WarmTerminal, KeepsItsCacheWhenOldVersionsNameAFieldThatItHasNotHeardOf) 
   };
   run(300ms);
   reopen();  // This step needs old versions.
-  const Schema wider = traffic.extended(exchange.chronicle().schema());
+  Schema wider = traffic.extended(exchange.chronicle().schema());
+  wider.fields.back() = {.name = "added", .type = FieldType::kInt};
   exchange.extend_schema(wider);
   run(200ms);
-  next_batch.commands.push_back(traffic.whole_record(wider, key));
+  next_batch.commands.push_back({.key = key, .fields = {{wider.fields.size() - 1, 1}}});
   run(3s);
   fate = nullptr;
   EXPECT_EQ(await_answer(5s).version, mark);

@@ -11,7 +11,7 @@ std::optional<Block> Tap::hear(ByteView datagram, Time now) {
     parts_.clear();
     whole_.clear();
     newest_report_ = 0;
-    beacon_version_.reset();
+    beacon_time_.reset();
   }
   last_block_ = now;
   for (Reader payload(block->payload); !payload.done();) {
@@ -29,11 +29,11 @@ void Tap::note(const Frame& frame) {
     parts.insert(report->part);
     if (parts.size() < report->parts) return;
     whole_.insert(report->version);
-    if (beacon_version_) newest_report_ = std::max(newest_report_, report->version);
+    if (beacon_time_) newest_report_ = std::max(newest_report_, report->version);
   }
   if (const auto* beacon = std::get_if<BeaconFrame>(&frame);
-      beacon != nullptr && beacon->version >= beacon_version_) {
-    beacon_version_ = beacon->version;
+      beacon != nullptr && beacon->latest >= beacon_time_) {
+    beacon_time_ = beacon->latest;
     cycle_ = beacon->cycle;
   }
 }

@@ -22,7 +22,6 @@ class Traffic {
   /// Roughly, of a whole record before coding.
   [[nodiscard]] std::size_t record_bytes() const { return record_bytes_; }
 
-  Command whole_record(const Schema& schema, std::string key);
   /// Edits, with the odd listing and delisting.
   void add_updates(const Chronicle& chronicle, std::size_t count, Batch& batch);
   /// Lists or delists a run of neighbours, which splits or merges pages.
@@ -34,6 +33,7 @@ class Traffic {
   Value value(const Field& field, const Value& before);
   std::int64_t number(Style style, const Value& before);
   std::string text(const Field& field, Style style);
+  Command whole_record(const Schema& schema, std::string key);
 
   Dice dice_;
   std::size_t records_;
