@@ -11,6 +11,11 @@ Checking the version again just before returning, and retrying, is the obvious f
 second lock, which the receiver never takes, is held from asking the core until the answer is stamped. Answers are built one at
 a time, which costs little, since the core serves one at a time anyway.
 
+That was not enough. The bench caught one answer in 4,578, on an overloaded machine, that left while a gap was open: the gap
+had opened during the conversion, after the core had vouched for the values. We had thought of the order of answers, and not of
+the order between answers and gaps. Every answer now passes one last check under the core's lock, which also brings its age up
+to date, and is made again if a gap has opened since its values were taken.
+
 ## Function transactions
 
 A caller's function cannot run under a lock, so here there is a check at the end, and the same starvation. The options:

@@ -24,8 +24,8 @@ or throwing callback. With `next()`, a slow caller simply reads the newest versi
 ## Large reads
 
 The first version took the lock once for a whole read. Opening a read decodes its records, so 50,000 keys held the core
-for a second. That is longer than the silence deadline, and every other caller waited too. Now a read of more than 1,000
-keys is first opened in sorted slices, with the lock released between them, and the real read finds its records in hand.
+for a second. That is longer than the silence deadline, and every other caller waited too. So a read of more than 1,000
+keys was first opened in sorted slices, with the lock released between them. The core has since taken that over as `prepare`.
 Sorting matters: unsorted slices would each decode the same pages. Five reads of each, run side by side:
 
 | | The large read | The worst single-key read meanwhile |

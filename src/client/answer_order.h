@@ -18,11 +18,10 @@ class AnswerOrder {
  public:
   [[nodiscard]] std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
 
-  /// Whether an answer may leave now. If so, it is stamped and no earlier version may follow.
-  bool give(Stamp& stamp) {
+  /// Whether an answer may leave now. If so, no earlier version may follow.
+  bool admit(const Stamp& stamp) {
     if (position_of(stamp) < latest_) return false;
     latest_ = position_of(stamp);
-    stamp.given = BootClock::now();
     return true;
   }
 

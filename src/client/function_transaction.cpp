@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "client/translate.h"
-#include "record/limits.h"
 
 namespace kestrel::client {
 namespace {
@@ -68,7 +67,7 @@ const Answer& FunctionTransaction::read(const Request& request) {
 
 bool FunctionTransaction::fill(Step& step, bool first) {
   Outcome outcome = station_.core.use([&](TerminalCore& core, Instant now) {
-    if (first) stamped_at_ = now;
+    if (first) taken_ = Taken(core, now);
     return core.answer(step.read->id(), now);
   });
   if (const auto* pending = std::get_if<Pending>(&outcome)) {
@@ -86,7 +85,7 @@ Attempt<std::monostate> FunctionTransaction::refill(Duration reservation) {
   if (station_.order.reserved_by_another()) return contended();
   std::vector<Outcome> outcomes;
   station_.core.use([&](TerminalCore& core, Instant now) {
-    stamped_at_ = now;
+    taken_ = Taken(core, now);
     // The last step is the likeliest to be missing, and asking about it is cheap while it is.
     for (std::size_t left = steps_.size(); left > 0; --left) {
       outcomes.push_back(core.answer(steps_[left - 1].read->id(), now));
@@ -107,17 +106,8 @@ Attempt<std::monostate> FunctionTransaction::refill(Duration reservation) {
 Attempt<Stamp> FunctionTransaction::commit() {
   const auto lock = station_.order.lock();
   if (station_.order.reserved_by_another()) return contended();
-  const CoreStatus status =
-      station_.core.use([](TerminalCore& core, Instant now) { return core.status(now); });
-  if (status.condition != Condition::kLive) return to_progress({status.condition, status.reason});
-  if (status.lineage != stamp_.lineage) return moved_on();
   Stamp stamp = stamp_;
-  stamp.age += local_now() - stamped_at_;
-  if (stamp.age > std::min(2 * status.cycle, kMaxSnapshotAge)) {
-    return Progress{Readiness::kStale, Cause::kTooOld,
-                    "the function ran for so long that its version grew too old"};
-  }
-  if (!station_.order.give(stamp)) return contended();
+  if (std::optional<Progress> setback = clear_to_leave(station_, stamp, taken_)) return *setback;
   return stamp;
 }
 

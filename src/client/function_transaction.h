@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "client/clearance.h"
 #include "client/open_read.h"
 
 namespace kestrel::client {
@@ -36,7 +37,7 @@ class FunctionTransaction final : public Transaction {
   std::size_t next_step_ = 0;
   bool missed_ = false;
   Stamp stamp_;  ///< Of this run's answers.
-  Instant stamped_at_;
+  Taken taken_;
 };
 
 }  // namespace kestrel::client

@@ -1,5 +1,6 @@
 #include "client/open_read.h"
 
+#include "client/clearance.h"
 #include "client/translate.h"
 
 namespace kestrel::client {
@@ -34,15 +35,15 @@ Answer OpenRead::give(const Wait& wait) const {
 
 Attempt<Answer> OpenRead::try_to_give() const {
   if (!pinned_ && station_.order.reserved_by_another()) return contended();
-  Outcome outcome =
-      station_.core.use([this](TerminalCore& core, Instant now) { return core.answer(id_, now); });
+  Taken taken;
+  Outcome outcome = station_.core.use([&](TerminalCore& core, Instant now) {
+    taken = Taken(core, now);
+    return core.answer(id_, now);
+  });
   if (const auto* pending = std::get_if<Pending>(&outcome)) return to_progress(*pending);
   Answer answer = to_answer(std::get<CoreAnswer>(std::move(outcome)));
-  if (pinned_) {
-    answer.stamp.given = BootClock::now();
-  } else if (!station_.order.give(answer.stamp)) {
-    return contended();
-  }
+  if (std::optional<Progress> setback = clear_to_leave(station_, answer.stamp, taken, pinned_))
+    return *setback;
   return answer;
 }
 

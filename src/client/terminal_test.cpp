@@ -130,6 +130,38 @@ TEST(Terminal, AFunctionThatEndsInAGapDoesNotCommit) {
   EXPECT_GT(stamp.version, last_before_gap);
 }
 
+TEST(Terminal, NoAnswerLeavesDuringAGapThatOpensWhileItIsMade) {
+  TestFeed feed;
+  Terminal terminal(feed.file(), feed.options());
+  EventStream events = terminal.events();
+  const Watch watch = terminal.watch(moving_bids(2500));
+  std::vector<BootTime> given = {watch.read(kPatience).stamp.given};
+  std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) given.push_back(watch.read(kPatience).stamp.given);
+  });
+  std::map<BootTime, TerminalEvent::Kind> changes;
+  const auto note_changes = [&] {
+    for (const TerminalEvent& event : events.next(kPatience)) {
+      if (event.kind != TerminalEvent::Kind::kReadable) changes[event.at] = event.kind;
+    }
+  };
+  for (int gap = 0; gap < 8; ++gap) {
+    feed.deaf = true;
+    std::this_thread::sleep_for(80ms);
+    feed.deaf = false;
+    std::this_thread::sleep_for(80ms);
+    std::ignore = watch.read(kPatience);
+    note_changes();
+  }
+  reader = {};
+  note_changes();
+  ASSERT_FALSE(changes.empty());
+  for (const BootTime time : given) {
+    const auto after = changes.upper_bound(time);
+    EXPECT_TRUE(after == changes.begin() || std::prev(after)->second != TerminalEvent::Kind::kGapOpened);
+  }
+}
+
 TEST(Terminal, AWatchSkipsAheadAndTellsOfStalenessAndRecovery) {
   TestFeed feed;
   Terminal terminal(feed.file(), feed.options());

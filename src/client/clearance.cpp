@@ -1,0 +1,26 @@
+#include "client/clearance.h"
+
+#include "client/translate.h"
+#include "record/limits.h"
+
+namespace kestrel::client {
+
+std::optional<Progress> clear_to_leave(Station& station, Stamp& stamp, const Taken& taken, bool pinned) {
+  // Under the core's lock, so that no gap can open between the check and the stamp.
+  return station.core.use([&](const TerminalCore& core, Instant now) -> std::optional<Progress> {
+    const CoreStatus status = core.status(now);
+    if (status.condition != Condition::kLive) return to_progress({status.condition, status.reason});
+    if (status.gaps != taken.gaps || status.lineage != stamp.lineage) {
+      return Progress{Readiness::kStale, Cause::kGap, "a gap came while the answer was being made"};
+    }
+    stamp.age += now - taken.at;
+    if (stamp.age > std::min(2 * std::max(status.cycle, kMinCycle), kMaxSnapshotAge)) {
+      return Progress{Readiness::kStale, Cause::kTooOld, "the answer grew too old while it was being made"};
+    }
+    if (!pinned && !station.order.admit(stamp)) return contended();
+    stamp.given = to_boot_time(now);
+    return std::nullopt;
+  });
+}
+
+}  // namespace kestrel::client
