@@ -20,6 +20,7 @@ async def _copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> Non
 async def open_front(host: str, port: int, authority: Path, name: str, credential: str) -> asyncio.Server:
     """Listens on a free loopback port. Each connection to it becomes a signed-in one to the server."""
     context = ssl.create_default_context(cafile=authority)
+    tasks: set[asyncio.Task[None]] = set()
 
     async def serve(from_publisher: asyncio.StreamReader, to_publisher: asyncio.StreamWriter) -> None:
         with contextlib.closing(to_publisher), contextlib.suppress(OSError):
@@ -32,4 +33,9 @@ async def open_front(host: str, port: int, authority: Path, name: str, credentia
                 return to_server.transport.abort()
             await asyncio.gather(_copy(from_publisher, to_server), _copy(from_server, to_publisher))
 
-    return await asyncio.start_server(serve, "127.0.0.1", 0)
+    def accept(from_publisher: asyncio.StreamReader, to_publisher: asyncio.StreamWriter) -> None:
+        task = asyncio.create_task(serve(from_publisher, to_publisher))
+        tasks.add(task)  # The event loop alone does not keep a task alive.
+        task.add_done_callback(tasks.discard)
+
+    return await asyncio.start_server(accept, "127.0.0.1", 0)

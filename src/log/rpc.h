@@ -3,6 +3,7 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include <mutex>
 #include <optional>
 
 #include "record/basics.h"
@@ -16,6 +17,9 @@ inline gpr_timespec rpc_deadline(Duration timeout) {
 
 /// For a channel that goes straight to its address, and reconnects as soon as the other end is back.
 inline grpc::ChannelArguments direct_channel_arguments() {
+  // gRPC leaks a little whenever it shuts down with its last channel, so it is kept up.
+  static std::once_flag started;
+  std::call_once(started, grpc_init);
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
