@@ -16,6 +16,7 @@ constexpr Duration kTimeToStop = std::chrono::seconds(30);
 // A crowd of terminals yields to the servers and the link, which in service have machines of their own.
 constexpr std::size_t kCrowdPerCore = 8;
 constexpr int kCrowdNiceness = 10;
+constexpr std::size_t kMostSavedCaches = 50;  // More could fill the disk.
 
 void await_end(Process& process, Time deadline) {
   while (!process.exit_status() && now() < deadline)
@@ -28,7 +29,7 @@ Desks::Desks(std::filesystem::path workload, RunFolder run, std::filesystem::pat
     : workload_(std::move(workload)),
       run_(std::move(run)),
       terminal_file_(std::move(terminal_file)),
-      start_(start), crowded_(run_.terminals().size() > kCrowdPerCore * Machine::measure().cores) {
+      start_(start), count_(run_.terminals().size()), crowded_(count_ > kCrowdPerCore * Machine::measure().cores) {
   for (const std::size_t terminal : run_.terminals()) launch(terminal, false);
 }
 
@@ -47,6 +48,7 @@ void Desks::launch(std::size_t terminal, bool again) {
       fmt::format("--terminal={}", terminal),
       "--terminal-file=" + terminal_file_.string(),
       fmt::format("--start-ms={}", start_.time_since_epoch() / std::chrono::milliseconds(1))};
+  if (count_ <= kMostSavedCaches) command.emplace_back("--save-cache");
   if (again) command.emplace_back("--restarted");
   processes_[terminal] = std::make_unique<Process>(command, run_.terminal(terminal, "out"));
   if (crowded_) setpriority(PRIO_PROCESS, processes_[terminal]->id(), kCrowdNiceness);

@@ -36,6 +36,7 @@ class Desks {
   RunFolder run_;
   std::filesystem::path terminal_file_;
   Time start_;
+  std::size_t count_;
   bool crowded_;
   std::map<std::size_t, std::unique_ptr<Process>> processes_;
 };

@@ -53,6 +53,7 @@ TerminalOptions Desk::options() {
   const LinkProfile link = read_link_profile(settings_.workload);
   return {.state_folder = settings_.run.terminal(settings_.terminal, "state"),
           .cache_bytes = link.terminal_cache_bytes,
+          .saves_cache = settings_.saves_cache,
           .wrap_source = [this, link](std::unique_ptr<PacketSource> sockets) {
             return std::make_unique<WeatherSource>(std::move(sockets), Weather(link, settings_.terminal),
                                                    settings_.start, log_, counts_);

@@ -12,6 +12,7 @@ struct DeskSettings {
   RunFolder run;
   std::filesystem::path terminal_file;
   std::size_t terminal = 0;
+  bool saves_cache = false;
   Time start;  ///< The workload's time zero.
 };
 

@@ -40,7 +40,7 @@ void run_desk(const DeskSettings& settings, bool restarted) {
   for (int signal = 0; signal != SIGINT;) {
     signal = await_signal(signals, std::chrono::seconds(1));
     desk.report();
-    if (signal == SIGTERM) std::_Exit(0);  // A thousand saved caches would fill the disk.
+    if (signal == SIGTERM) std::_Exit(0);
   }
 }
 
@@ -57,6 +57,7 @@ int main(int argc, char** argv) try {
   app.add_option("--terminal", settings.terminal, "The terminal's number")->required();
   app.add_option("--terminal-file", settings.terminal_file, "The feed's terminal.toml")->required();
   app.add_option("--start-ms", start_ms, "The workload's time zero, in Unix milliseconds")->required();
+  app.add_flag("--save-cache", settings.saves_cache, "Keep the cache on disk, for a restart");
   app.add_flag("--restarted", restarted, "Skip the reads that are already due");
   CLI11_PARSE(app, argc, argv);
   settings.start = kestrel::lab::Time(std::chrono::milliseconds(start_ms));

@@ -26,10 +26,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time")
     parser.add_argument("--scale", type=float, default=0.05)
     parser.add_argument("--seconds", type=int, default=200)
-    parser.add_argument("--terminals", type=int, default=30)
+    parser.add_argument("--terminals", type=int, default=10)
     parser.add_argument("--workload", type=Path, help="play this folder, and generate none")
     parser.add_argument("--only", help="kinds of fault, with commas between them")
     return parser.parse_args()
+
+
+def read_more_often(workload: Path) -> Path:
+    """Asks for each standing portfolio twenty times as often, so that answers fall inside every fault."""
+    file = workload / "reads.jsonl"
+    reads = [json.loads(line) for line in file.read_text().splitlines()]
+    watched = [read for read in reads if read.get("watch")]
+    reads += [read | {"at_ms": read["at_ms"] + 500 * step} for read in watched for step in range(1, 20)]
+    reads.sort(key=lambda read: read["at_ms"])
+    file.write_text("".join(json.dumps(read) + "\n" for read in reads))
+    return workload
 
 
 def failure(result: Result) -> str:
@@ -66,7 +77,10 @@ def main() -> int:
     size = {"scale": arguments.scale, "seconds": arguments.seconds, "terminals": arguments.terminals}
     workloads = [arguments.workload]
     if not arguments.workload:
-        workloads = [generate(name, arguments.out / name, tail_seconds=120, **size) for name in WORKLOADS]
+        workloads = [
+            read_more_often(generate(name, arguments.out / name, tail_seconds=60, **size))
+            for name in WORKLOADS
+        ]
     figures = ["Faults", "Answers", "Violations", "Failover p50, s", "Failover max, s", "Caches dropped"]
     table_head("Seed", "Workload", "Servers", *figures, "End")
     with ThreadPoolExecutor(arguments.jobs) as pool:
