@@ -31,7 +31,7 @@ Pipeline::Survey survey_for(Verb verb, Words words, const std::shared_ptr<Scanne
 Session::Session(Door& door, std::function<void()> wake)
     : door_(door), client_(door), pipeline_(door.feed, std::move(wake)) {}
 
-Session::~Session() { door_.buffered_bytes -= charged_; }
+Session::~Session() { charge(0, 0); }
 
 void Session::receive(std::string_view bytes) {
   parser_.append(bytes);
@@ -50,7 +50,9 @@ void Session::advance(std::size_t unsent) {
     }
     pipeline_.advance(0);
   }
-  charge(unsent);
+  const std::size_t waiting = pipeline_.waiting_bytes();
+  const std::size_t queued = transaction_ ? transaction_->work.bytes : 0;
+  charge(parser_.held_bytes() + queued + waiting + pipeline_.output_bytes() + unsent, waiting);
 }
 
 std::size_t Session::room() const {
@@ -59,8 +61,9 @@ std::size_t Session::room() const {
 
 void Session::run_commands(std::size_t unsent) {
   const std::size_t most = room();
+  const std::size_t window = std::min(most, door_.window());
   std::uint64_t count = 0;
-  while (!starved_ && pipeline_.waiting_bytes() < most && pipeline_.output_bytes() + unsent < most) {
+  while (!starved_ && pipeline_.waiting_bytes() < window && pipeline_.output_bytes() + unsent < most) {
     const Words words = parser_.next(logged_in() ? kMaxRequestBytes : kMaxLoginRequestBytes);
     starved_ = words.empty();
     if (starved_) break;
@@ -161,9 +164,10 @@ void Session::reply_error(std::string_view error) {
   ++door_.error_replies;
 }
 
-void Session::charge(std::size_t unsent) {
-  const std::size_t held = parser_.held_bytes() + (transaction_ ? transaction_->work.bytes : 0) +
-                           pipeline_.waiting_bytes() + pipeline_.output_bytes() + unsent;
+void Session::charge(std::size_t held, std::size_t waiting) {
+  if (waiting > 0 && charged_waiting_ == 0) ++door_.waiting_connections;
+  if (waiting == 0 && charged_waiting_ > 0) --door_.waiting_connections;
+  door_.waiting_bytes += waiting - std::exchange(charged_waiting_, waiting);
   door_.buffered_bytes += held - std::exchange(charged_, held);
 }
 

@@ -47,7 +47,7 @@ class Session {
   void control_transaction(Verb verb);
   [[nodiscard]] Work new_work(bool transaction) const;
   void reply_error(std::string_view error);
-  void charge(std::size_t unsent);
+  void charge(std::size_t held, std::size_t waiting);
 
   Door& door_;
   RequestParser parser_;
@@ -58,6 +58,7 @@ class Session {
   bool starved_ = true;  ///< No whole command is left to run.
   bool ended_ = false;
   std::size_t charged_ = 0;
+  std::size_t charged_waiting_ = 0;
 };
 
 }  // namespace kestrel

@@ -94,6 +94,21 @@ TEST_F(Publishing, StopsReadingWhileTheFeedIsBehind) {
   EXPECT_EQ(door.buffered_bytes, 0);
 }
 
+TEST_F(Publishing, BusyConnectionsShareTheWindow) {
+  std::deque<Session> floods;
+  for (int count = 0; count < 4; ++count) {
+    Session& flood = floods.emplace_back(door, [] {});
+    for (int piece = 0; piece < 100 && flood.wants_input(); ++piece) {
+      flood.receive(repeated("DEL a\n", 2000));
+      flood.advance();
+    }
+  }
+  EXPECT_LT(feed.waiting.size(), 250'000);
+  session.receive(repeated("DEL a\n", 5000));
+  session.advance();
+  EXPECT_TRUE(session.wants_input());
+}
+
 TEST_F(Publishing, RefusesABatchPastTheLimit) {
   const std::size_t reads = kMaxTransactionBytes / kMaxRecordBytes;
   EXPECT_THAT(say("MULTI\n" + repeated("HGETALL a\n", reads) + "EXEC\n"), HasSubstr("-ERR a batch may take"));
