@@ -1,6 +1,7 @@
 #include "broadcast/block_maker.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "record/limits.h"
 
@@ -12,8 +13,9 @@ constexpr double kReportResidual = 2e-7;
 // A lost bulk block costs a read one more turn of the disk. Bursts survive interleaving in part, and they
 // act on a block like a higher independent loss.
 constexpr double kBulkResidual = 1e-5;
-constexpr double kBurstAllowance = 1.8;
+constexpr double kBurstAllowance = 2.6;
 constexpr std::size_t kMostParity = 100;
+constexpr std::size_t kMostParityForBursts = 7;
 
 static_assert((kMaxBlockPackets - kMostParity) * (kMinPacketBytes - 100) > kMaxFrameBytes,
               "the largest frame fits a block at the smallest packet size");
@@ -52,11 +54,13 @@ double BlockMaker::efficiency() const {
          static_cast<double>((kMaxBlockPackets - 1) * packet_bytes_);
 }
 
-std::vector<Bytes> BlockMaker::seal(Lane lane, ByteView payload, bool with_certificate) {
+std::vector<Bytes> BlockMaker::seal(Lane lane, ByteView payload, bool with_certificate, double burst_share) {
   label_.lane = lane;
   label_.with_certificate = with_certificate;
   const std::size_t data = encoder_.data_packets_for(payload.size(), with_certificate);
-  return encoder_.encode(label_, payload, std::min(parity(lane, data), kMaxBlockPackets - data));
+  const auto for_bursts = static_cast<std::size_t>(std::lround(burst_share * static_cast<double>(data + 2)));
+  const std::size_t wanted = std::max(parity(lane, data), std::min(for_bursts, kMostParityForBursts));
+  return encoder_.encode(label_, payload, std::min(wanted, kMaxBlockPackets - data));
 }
 
 }  // namespace kestrel

@@ -23,7 +23,8 @@ class BlockMaker {
   /// The share of a full block's air that is payload.
   [[nodiscard]] double efficiency() const;
 
-  std::vector<Bytes> seal(Lane lane, ByteView payload, bool with_certificate);
+  /// `burst_share` is the part of a small block that one burst of loss may take.
+  std::vector<Bytes> seal(Lane lane, ByteView payload, bool with_certificate, double burst_share = 0);
 
  private:
   [[nodiscard]] std::size_t parity(Lane lane, std::size_t data_packets) const {

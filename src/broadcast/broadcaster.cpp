@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReplanInterval = 250ms;
 constexpr Duration kShortestReportInterval = 25ms;
+/// While first reads wait long for the air, larger reports save a third of their parity.
+constexpr Duration kThriftyReportInterval = 40ms;
 constexpr Duration kLongestReportInterval = 100ms;
 constexpr double kPacketsPerReportInterval = 80;
 /// The most of the air that the parity of reports takes, out of what their changes leave.
@@ -49,11 +51,13 @@ struct Broadcaster::Parts {
 
   [[nodiscard]] Duration report_interval() const {
     return std::clamp(from_seconds(kPacketsPerReportInterval / pacer.packets_per_second()),
-                      kShortestReportInterval, kLongestReportInterval);
+                      air_is_short ? kThriftyReportInterval : kShortestReportInterval,
+                      kLongestReportInterval);
   }
 
   [[nodiscard]] ReportPace report_pace() const {
     return {pacer.rate() * kReportParityShare * std::max(1 - load(), 0.25),
+            std::min(report_interval(), kThriftyReportInterval) * 4 / 5,
             maker.capacity(Lane::kReport, pacer.packets_per_second() * seconds(kLongestHold))};
   }
 
@@ -75,6 +79,7 @@ struct Broadcaster::Parts {
         .changes = changes.per_second(),
         .waiting = repeats * seconds(repeat_delay())};
     schedule.replan(now, settings, budget, sending);
+    air_is_short = schedule.first_read_wait() > (air_is_short ? 4s : 6s);
   }
 
   [[nodiscard]] Duration repeat_delay() const {
@@ -141,6 +146,7 @@ struct Broadcaster::Parts {
 
   bool sending = false;
   bool repeating = true;
+  bool air_is_short = false;
   bool stopped_by_rate = false;  ///< The last poll had more to send.
   ReportPace pace;
   Instant last_commit;

@@ -45,7 +45,7 @@ class Models {
   std::vector<GroupModel> models_;
   std::future<std::vector<GroupModel>> training_;
   Instant trained_at_;
-  Duration retrain_after_ = std::chrono::minutes(2);
+  Duration retrain_after_ = std::chrono::seconds(30);
   std::size_t trained_records_ = 0;
 };
 

@@ -91,33 +91,26 @@ std::size_t PageDisks::air(GroupIndex group, PageNumber page, bool kept, FrameQu
 Duration PageDisks::step_kept(FrameQueue& out) {
   const auto next = std::ranges::min_element(kept_turns_, {}, &KeptTurn::due);
   const auto group = static_cast<GroupIndex>(next - kept_turns_.begin());
-  if (unkept_owed_ < next->due) {
-    step_unkept(out);
-  } else if (forecast_.kept_end(group) == 0) {
+  if (forecast_.kept_end(group) == 0) {
     next->due += 250ms;
   } else {
     const auto [page, share] = next->turn.step(store_.page_count());
     air(group, page, true, out);
     next->due += from_seconds(periods_.kept[group] * share);
   }
-  const Duration pause =
-      std::min(unkept_owed_, std::ranges::min_element(kept_turns_, {}, &KeptTurn::due)->due);
-  unkept_owed_ -= pause;
+  const Duration pause = std::ranges::min_element(kept_turns_, {}, &KeptTurn::due)->due;
   for (KeptTurn& turn : kept_turns_) turn.due -= pause;
   return pause;
 }
 
 Duration PageDisks::step_unkept(FrameQueue& out) {
-  unkept_owed_ = 50ms;
-  if (forecast_.loads().unkept_bytes == 0) return 50ms;
+  if (forecast_.loads().unkept_bytes == 0) return from_seconds(periods_.unkept);
   const auto [page, share] = unkept_turn_.step(store_.page_count());
   for (const GroupIndex group : forecast_.keep_order()) {
     const std::size_t coded = air(group, page, false, out);
     if (!unpaged_.empty()) unpaged_credit_ += static_cast<double>(coded);
   }
-  unkept_owed_ = from_seconds(2 * periods_.unkept * share);
-  // It takes all the air that is left, but a few pages need not go round for ever.
-  return from_seconds(std::min(periods_.unkept, 0.5) * share);
+  return from_seconds(periods_.unkept * share);
 }
 
 bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue& out) {

@@ -34,6 +34,7 @@ class PageDisks {
 
   [[nodiscard]] const CacheForecast& forecast() const { return forecast_; }
 
+  [[nodiscard]] Duration unkept_period() const { return from_seconds(periods_.unkept); }
   [[nodiscard]] Duration cycle(Instant now) const;
   [[nodiscard]] std::vector<DiskPlan> plan(Instant now) const;
 
@@ -55,8 +56,6 @@ class PageDisks {
   Periods periods_;
   std::vector<KeptTurn> kept_turns_;  ///< By group.
   Turn unkept_turn_;
-  /// When the kept disks must let it have a step, should a slow sender leave no air over for it.
-  Duration unkept_owed_{};
   std::vector<DiskPlan> senders_plan_;
 
   /// Groups that are rewritten whole so fast that they air as rows rather than pages.

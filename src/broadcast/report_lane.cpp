@@ -11,8 +11,10 @@ using namespace std::chrono_literals;
 constexpr std::size_t kPieceBytes = 16 * 1024;
 // A block's packets are spaced out, so that one burst of loss takes few of them. Its data and enough parity
 // for ordinary loss come before the next report, because a terminal that hears that one first has a gap.
-constexpr Duration kFrontSpan = 20ms;
+
 constexpr Duration kTrailingSpan = 30ms;
+// Seven times the mean of the bursts that satellite links show. A longer one needs the second chance.
+constexpr Duration kLongestBurst = 17ms;
 // Terminals have stopped waiting for a second chance that is this late.
 constexpr Duration kRepeatTooLate = kRepeatAfter + 1s;
 
@@ -77,23 +79,25 @@ void ReportLane::prepare(Instant now, const ReportPace& pace, BlockMaker& maker,
     piece.at = now;
     repeats_.push_back(std::move(piece));
   } while (!waiting_.empty() && payload.size() + waiting_.front().frame->size() <= pace.capacity);
-  std::vector<Bytes> packets = maker.seal(Lane::kReport, payload, with_certificate);
+  std::vector<Bytes> packets =
+      maker.seal(Lane::kReport, payload, with_certificate, seconds(kLongestBurst) / seconds(pace.front_span));
   const std::size_t overhead = packets.size() * packets.front().size() - payload.size();
   hold_until_ = now + std::min(from_seconds(static_cast<double>(overhead) / pace.parity_rate), kLongestHold);
   const std::size_t data_packets = packets.size() - overhead / packets.front().size();
-  spread(std::move(packets), data_packets, now);
+  spread(std::move(packets), data_packets, pace.front_span, now);
   while (now - repeats_.front().at > kRepeatTooLate) repeats_.pop_front();
 }
 
-void ReportLane::spread(std::vector<Bytes> packets, std::size_t data_packets, Instant now) {
-  const std::size_t trailing = (packets.size() - data_packets) / 2;
+void ReportLane::spread(std::vector<Bytes> packets, std::size_t data_packets, Duration front_span,
+                        Instant now) {
+  const std::size_t trailing = (packets.size() - data_packets + 1) / 2;
   const std::size_t front = packets.size() - trailing;
   for (std::size_t index = 0; index < packets.size(); ++index) {
     backlog_bytes_ += packets[index].size();
     if (index < front) {
-      front_.emplace_back(now + kFrontSpan * index / front, std::move(packets[index]));
+      front_.emplace_back(now + front_span * index / front, std::move(packets[index]));
     } else {
-      trailing_.emplace(now + kFrontSpan + kTrailingSpan * (index - front + 1) / trailing,
+      trailing_.emplace(now + front_span + kTrailingSpan * (index - front + 1) / trailing,
                         std::move(packets[index]));
     }
   }

@@ -20,6 +20,7 @@ inline constexpr Duration kLongestHold = std::chrono::milliseconds(300);
 /// How report blocks are formed under the present load.
 struct ReportPace {
   double parity_rate = 1;    ///< Bytes a second. Reports wait for a larger block rather than take more.
+  Duration front_span{};     ///< Over which a block's data and first parity are spaced.
   std::size_t capacity = 0;  ///< The most payload in one block, unless one frame is larger.
 };
 
@@ -55,7 +56,7 @@ class ReportLane {
   };
 
   void queue(const Piece& piece);
-  void spread(std::vector<Bytes> packets, std::size_t data_packets, Instant now);
+  void spread(std::vector<Bytes> packets, std::size_t data_packets, Duration front_span, Instant now);
 
   bool open_ = false;
   std::deque<Piece> kept_;

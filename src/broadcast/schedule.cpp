@@ -103,11 +103,18 @@ void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget&
 
 bool Schedule::next_frame(Instant now, std::size_t target_bytes, Bytes& frame) {
   while (frames_.empty()) {
-    auto* next = std::ranges::min_element(uses_.begin(), uses_.begin() + kUnkept, {}, &Account::due);
-    if (next->due > now) next = &uses_[kUnkept];
-    if (next->due > now || models_.count() == 0) return false;
+    auto* next = std::ranges::min_element(uses_, {}, &Account::due);
+    const bool spare_air = next->due > now;
+    if (models_.count() == 0 || (spare_air && unkept_rested_ > now)) return false;
+    if (spare_air) next = &uses_[kUnkept];
     const Duration pause = serve(static_cast<Use>(next - uses_.begin()), now, target_bytes);
-    next->due = std::max(next->due, now - kMostLag) + pause;
+    if (spare_air) {
+      // Far above its planned rate, the unkept disk is a few pages that need not go round for ever.
+      unkept_rested_ = std::max(unkept_rested_, now - kMostLag) + pause / 4;
+    } else {
+      // It is owed half its planned rate, so that it still turns when a slow sender leaves nothing spare.
+      next->due = std::max(next->due, now - kMostLag) + (next == &uses_[kUnkept] ? 2 * pause : pause);
+    }
     for (const Bytes& queued : frames_) {
       next->meter.add(queued.size());
       next->bytes += queued.size();
@@ -131,7 +138,8 @@ Duration Schedule::serve(Use use, Instant now, std::size_t target_bytes) {
     case kKept:
       return disks_.step_kept(frames_);
     default:
-      if (disks_.write_unpaged(now, target_bytes, frames_)) return Duration::zero();
+      if (disks_.write_unpaged(now, target_bytes, frames_))
+        return from_seconds(static_cast<double>(frames_.back().size()) / free_air_);
       return disks_.step_unkept(frames_);
   }
 }

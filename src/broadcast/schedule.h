@@ -18,7 +18,7 @@ struct AirBudget {
 
 class Schedule {
  public:
-  /// All but the last have periods to keep. The unkept disk takes whatever they leave.
+  /// Each has a period to keep. The unkept disk also takes whatever the others leave.
   enum Use : std::uint8_t { kModels, kHot, kWindows, kHistory, kKept, kUnkept, kUseCount };
   static constexpr std::array<const char*, kUseCount> kUseNames{"models",  "hot_records", "windows",
                                                                 "history", "kept_pages",  "unkept_pages"};
@@ -37,6 +37,7 @@ class Schedule {
 
   /// Fills in the cycle, the keep order, the disks and the marks.
   void describe(Instant now, BeaconFrame& beacon) const;
+  [[nodiscard]] Duration first_read_wait() const { return disks_.unkept_period(); }
   [[nodiscard]] const History& history() const { return history_; }
   [[nodiscard]] std::uint64_t bytes_sent(Use use) const { return uses_[use].bytes; }
 
@@ -65,6 +66,7 @@ class Schedule {
   std::array<Account, kUseCount> uses_;
   FrameQueue frames_;
   Instant planned_;
+  Instant unkept_rested_;
   Duration cycle_{};
 
   double free_air_ = 1;
