@@ -2,6 +2,7 @@
 
     PYTHONPATH=build/python python3 tools/time_interfaces.py terminal.toml records.csv bid ask last
 
+The rows marked "again" repeat one list.
 Every key comes from the first column of the records file. The last column of the table counts those that an
 answer gave as absent, which only delistings should cause.
 """
@@ -79,20 +80,28 @@ def through_http(config: str, fields: list[str]) -> Iterator[Read]:
             daemon.terminate()
 
 
+def report(name: str, read: Read, reads: list[list[str]]) -> None:
+    def after_a_pause(keys: list[str]) -> tuple[float, int]:
+        time.sleep(PAUSE_S)
+        return read(keys)
+
+    times, present = zip(*sorted(map(after_a_pause, reads)))
+    figures = (statistics.median(times), times[int(0.99 * len(times))], times[-1])
+    columns = "".join(f"{figure:10.2f}" for figure in figures)
+    print(f"{name:14}{len(reads[0]):8}{columns}{sum(map(len, reads)) - sum(present):8}", flush=True)
+
+
 def measure(name: str, read: Read, keys: tuple[str, ...]) -> None:
     def sample(size: int) -> list[str]:
-        time.sleep(PAUSE_S)
         return random.sample(keys, min(size, len(keys)))
 
     for _ in range(WARM_UP_READS):
         read(sample(max(READS_BY_SIZE)))
     for size, count in READS_BY_SIZE.items():
-        times, present = zip(*sorted(read(sample(size)) for _ in range(count)))
-        figures = (statistics.median(times), times[int(0.99 * count)], times[-1])
-        absent = count * min(size, len(keys)) - sum(present)
-        print(
-            f"{name:8}{size:8}" + "".join(f"{figure:10.2f}" for figure in figures) + f"{absent:8}", flush=True
-        )
+        report(name, read, [sample(size) for _ in range(count)])
+    portfolio = sample(500)
+    read(portfolio)
+    report(f"{name}, again", read, [portfolio] * READS_BY_SIZE[500])
 
 
 def main() -> None:
@@ -103,7 +112,7 @@ def main() -> None:
     options = parser.parse_args()
     with options.records.open(newline="") as file:
         keys = tuple(row[0] for row in csv.reader(file))[1:]
-    print(f"{'':8}{'keys':>8}{'p50 ms':>10}{'p99 ms':>10}{'max ms':>10}{'absent':>8}")
+    print(f"{'':14}{'keys':>8}{'p50 ms':>10}{'p99 ms':>10}{'max ms':>10}{'absent':>8}")
     with tempfile.TemporaryDirectory() as state:
         os.environ["XDG_STATE_HOME"] = state
         for name, interface in (("C++", through_cpp), ("Python", through_python), ("HTTP", through_http)):
