@@ -44,7 +44,8 @@ void make_faults(const BenchSettings& settings, Stage& stage, Time start, Durati
 /// Gives the figures about the servers that only the machine that runs them can know.
 Result record_run(const BenchSettings& settings, const RunFolder& run, Duration asking) {
   tell("creating the feed and starting its servers");
-  Stage stage(settings.workload, run, settings.servers, settings.fault_seed || settings.kill_broadcaster_at);
+  Stage stage(settings.workload, run, settings.servers, settings.fault_seed || settings.kill_broadcaster_at,
+              settings.history_share);
   const Duration processor_before = stage.servers().processor_time();
   tell(fmt::format("playing {} terminals for {:.0f} s", settings.plan.terminals, seconds(asking)));
   const Time start = stage.begin();

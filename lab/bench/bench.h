@@ -10,6 +10,7 @@ struct BenchSettings {
   std::filesystem::path workload;
   PlanSettings plan;
   std::size_t servers = 3;
+  std::optional<double> history_share;  ///< Nothing leaves the servers their default.
   std::optional<std::uint64_t> fault_seed;
   std::vector<std::string> fault_kinds;
   std::optional<Duration> kill_broadcaster_at;

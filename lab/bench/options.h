@@ -32,6 +32,11 @@ inline void add_plan_options(CLI::App& command, PlanSettings& plan) {
   command.add_option("--late-share", plan.late_share, "The share of terminals that start late")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
+  command
+      .add_option("--pin-one-in", plan.pin_one_in,
+                  "Also run one in this many first reads as a pinned snapshot")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
 }
 
 }  // namespace kestrel::lab

@@ -78,6 +78,15 @@ std::vector<Uplink> Servers::open_uplinks() const {
 
 UdpSender Servers::open_downlink() { return multicast_to(kTerminalGroup); }
 
+void Servers::set_history_share(double share) {
+  for (std::size_t server = 0; server < size(); ++server) {
+    const std::filesystem::path file = bundle(server) / "server.toml";
+    toml::table settings = toml::parse_file(file.string());
+    settings["air"].ref<toml::table>().insert_or_assign("history_share", share);
+    std::ofstream(file) << settings << '\n';
+  }
+}
+
 void Servers::start(std::size_t server) {
   kill(server);
   network_.on_host(server, [&] {

@@ -26,6 +26,8 @@ class Servers {
   [[nodiscard]] std::vector<Uplink> open_uplinks() const;
   [[nodiscard]] static UdpSender open_downlink();
 
+  /// For the servers that start from now on.
+  void set_history_share(double share);
   void start(std::size_t server);
   /// With its etcd member, as a crash would.
   void kill(std::size_t server);

@@ -19,7 +19,8 @@ Duration downlink_tick(std::size_t terminals) { return terminals <= 250 ? 2ms : 
 
 void tell(std::string_view news) { fmt::print(stderr, "kestrel-lab: {}\n", news); }
 
-Stage::Stage(std::filesystem::path workload, const RunFolder& run, std::size_t servers, bool separate_hosts)
+Stage::Stage(std::filesystem::path workload, const RunFolder& run, std::size_t servers, bool separate_hosts,
+             std::optional<double> history_share)
     : workload_(std::move(workload)),
       run_(run),
       layout_(workload_),
@@ -30,6 +31,7 @@ Stage::Stage(std::filesystem::path workload, const RunFolder& run, std::size_t s
       servers_(workload_, profile_, network_, run.path / "feed"),
       link_(profile_, servers_.open_uplinks(), Servers::open_downlink(),
             downlink_tick(run.terminals().size()), run.tap_log()) {
+  if (history_share) servers_.set_history_share(*history_share);
   const Time began = now();
   for (std::size_t server = 0; server < servers; ++server) servers_.start(server);
   if (!await_servers()) throw InputError("the servers did not start: " + servers_.process(0)->obituary());

@@ -15,7 +15,8 @@ void tell(std::string_view news);
 class Stage {
  public:
   /// Creates the feed and starts its servers. The run's folder already holds the plans.
-  Stage(std::filesystem::path workload, const RunFolder& run, std::size_t servers, bool separate_hosts);
+  Stage(std::filesystem::path workload, const RunFolder& run, std::size_t servers, bool separate_hosts,
+        std::optional<double> history_share);
   Stage(const Stage&) = delete;
   Stage& operator=(const Stage&) = delete;
   ~Stage();

@@ -41,6 +41,8 @@ void TerminalFigures::add(const TerminalRecord& terminal) {
     totals_.packets += life.usage.packets;
     totals_.packets_dropped += life.usage.packets_dropped;
     totals_.kernel_drops += life.usage.kernel_drops;
+    totals_.pages_loaded += life.usage.pages_loaded;
+    totals_.pages_revalidated += life.usage.pages_revalidated;
   }
   if (lived == Duration::zero()) return;
   ++terminals_;
@@ -144,6 +146,8 @@ void TerminalFigures::describe(Result& result) const {
                               {"gaps", gaps_},
                               {"gaps_not_repaired", gaps_abandoned_},
                               {"caches_dropped_in_failover", abandoned_in_failover_},
+                              {"pages_loaded", totals_.pages_loaded},
+                              {"pages_revalidated", totals_.pages_revalidated},
                               {"injected_loss", share(totals_.packets_dropped, totals_.packets)},
                               {"kernel_drops", totals_.kernel_drops}});
 }

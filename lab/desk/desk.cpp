@@ -62,8 +62,10 @@ TerminalOptions Desk::options() {
 
 void Desk::report() {
   const ProcessUsage usage = usage_of(getpid());
+  const TerminalStatus status = terminal_.status();
   log_.write(Usage{now(), usage.processor, usage.peak_resident_bytes, counts_.packets, counts_.dropped,
-                   counts_.kernel_drops});
+                   counts_.kernel_drops, status.reading("pages_loaded"),
+                   status.reading("pages_revalidated")});
   log_.flush();
   if (unfinished_ == 0) std::ofstream(settings_.run.terminal(settings_.terminal, "done")).put('\n');
 }

@@ -130,6 +130,8 @@ struct Usage {
   std::uint64_t packets = 0;
   std::uint64_t packets_dropped = 0;
   std::uint64_t kernel_drops = 0;
+  std::uint64_t pages_loaded = 0;
+  std::uint64_t pages_revalidated = 0;
 };
 
 // ---- publisher.log

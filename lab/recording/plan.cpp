@@ -13,7 +13,6 @@
 namespace kestrel::lab {
 namespace {
 
-constexpr std::size_t kPinOneIn = 20;
 constexpr std::size_t kWatchlistKeys = 100;
 constexpr std::size_t kHottestRecords = 10'000;
 constexpr double kFullRate = 40e6;
@@ -154,7 +153,7 @@ Duration write_plans(const std::filesystem::path& workload, const RunFolder& run
     TerminalPlan& plan = found->second;
     if (due < plan.power_on() || (due >= asking && !plan.awaits_first_read())) return;
     const bool first = plan.add_read(read_portfolio(line, layout), due);
-    if (first && ++first_reads % kPinOneIn == kPinOneIn / 2) plan.pin_last();
+    if (first && ++first_reads % settings.pin_one_in == settings.pin_one_in / 2) plan.pin_last();
   };
   const auto awaits_first_read = [](const auto& entry) { return entry.second.awaits_first_read(); };
   JsonLines lines(workload / "reads.jsonl");
