@@ -5,6 +5,7 @@ import ctypes
 import itertools
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -92,6 +93,8 @@ def _feed_maker(tmp_path_factory):
     finally:
         for feed in feeds:
             feed.kill()
+            for server in feed.servers:
+                shutil.rmtree(server.data, ignore_errors=True)  # etcd takes 128 MB however little it holds.
         for server in (server for feed in feeds for server in feed.servers if server.log.exists()):
             log = server.log.read_text(errors="replace")
             print(f"--- {server.log}\n{log[-4000:]}")
