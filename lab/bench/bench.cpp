@@ -51,8 +51,10 @@ Result record_run(const BenchSettings& settings, const RunFolder& run, Duration 
   const Time start = stage.begin();
   std::optional<Process> recorder;
   if (!settings.air_file.empty()) {
-    recorder.emplace(CommandLine{sibling_program("kestrel"), "inspect", "--config", stage.servers().terminal_file(),
-                                 "--seconds", "86400", "--record", settings.air_file}, run.path / "inspect.out");
+    recorder.emplace(
+        CommandLine{sibling_program("kestrel"), "inspect", "--config", stage.servers().terminal_file(),
+                    "--seconds", "86400", "--record", settings.air_file},
+        run.path / "inspect.out");
   }
   make_faults(settings, stage, start, asking);
   stage.finish();
@@ -88,7 +90,9 @@ Result run_bench(BenchSettings settings) {
   result["servers"].update(servers);
   if (stop_requested()) {
     notes.push_back("the run was interrupted");
-  } else if (result["run_s"] < seconds(asking)) { notes.push_back("the updates ran out before every read was due"); }
+  } else if (result["run_s"] < seconds(asking)) {
+    notes.push_back("the updates ran out before every read was due");
+  }
   if (result["wait_s"]["all"]["count"] == 0) notes.push_back("no terminal was on for 60 s before a read");
   result["notes"] = notes;
   return result;

@@ -15,7 +15,7 @@ struct BenchSettings {
   std::vector<std::string> fault_kinds;
   std::optional<Duration> kill_broadcaster_at;
   std::filesystem::path air_file;  ///< Where `kestrel inspect` records the air, if anywhere.
-  std::filesystem::path keep;  ///< A new folder for the recording and the logs. Empty keeps nothing.
+  std::filesystem::path keep;      ///< A new folder for the recording and the logs. Empty keeps nothing.
 };
 
 /// Call before any thread has started. The process stays in the bench's network namespace.

@@ -29,7 +29,9 @@ Desks::Desks(std::filesystem::path workload, RunFolder run, std::filesystem::pat
     : workload_(std::move(workload)),
       run_(std::move(run)),
       terminal_file_(std::move(terminal_file)),
-      start_(start), count_(run_.terminals().size()), crowded_(count_ > kCrowdPerCore * Machine::measure().cores) {
+      start_(start),
+      count_(run_.terminals().size()),
+      crowded_(count_ > kCrowdPerCore * Machine::measure().cores) {
   for (const std::size_t terminal : run_.terminals()) launch(terminal, false);
 }
 

@@ -29,6 +29,7 @@ const std::map<std::string, Faults::Maker>& Faults::makers() {
       {"partition-one-way", &Faults::partition_one_way},
       {"cut-from-peers", &Faults::cut_from_peers},
       {"cut-from-air", &Faults::cut_from_air},
+      {"cut-all-from-air", &Faults::cut_all_from_air},
       {"deafen-monitor", &Faults::deafen_monitor},
       {"roll-back-disk", &Faults::roll_back_disk},
       {"empty-disk", &Faults::empty_disk},
@@ -159,6 +160,14 @@ void Faults::cut_from_air() {
   announce(fmt::format("cut from the air{} for {:.1f} s", deaf_too ? " both ways" : "", seconds(span)),
            {server});
   stage_.link().cut(1U << server, deaf_too ? 1U << server : 0);
+  stage_.pass(span);
+  stage_.link().cut(0, 0);
+}
+
+void Faults::cut_all_from_air() {
+  const Duration span = draw_span(4, 30);
+  stage_.record(FaultMade{now(), fmt::format("every server cut from the air for {:.1f} s", seconds(span))});
+  stage_.link().cut(~0U, 0);
   stage_.pass(span);
   stage_.link().cut(0, 0);
 }

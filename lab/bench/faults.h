@@ -34,6 +34,7 @@ class Faults {
   void partition_one_way();
   void cut_from_peers() { cut({broadcaster()}, true, true); }
   void cut_from_air();
+  void cut_all_from_air();
   void deafen_monitor();
   void roll_back_disk();
   void empty_disk();

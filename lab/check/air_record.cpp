@@ -34,7 +34,7 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, Time start, Findings&
       [&](const ReportAired& report) { add_report(report, carrier, findings); },
       [&](const PageAired& page) { meter.aired(page, carrier.at); },
       [&](const RowsAired& rows) { meter.aired(rows, carrier.at); },
-[&](const BeaconAired& beacon) { announced_cycle_ = std::max(announced_cycle_, beacon.cycle); },
+      [&](const BeaconAired& beacon) { announced_cycle_ = std::max(announced_cycle_, beacon.cycle); },
       [&](const AirTotals& totals) { totals_ = totals; });
   cycle_complete_ = meter.complete();
   cycle_ = meter.longest();
@@ -56,7 +56,9 @@ void AirRecord::add_report(const ReportAired& report, const BlockAired& carrier,
   }
   parts[report.part].bytes = report.bytes;
   parts[report.part].blocks.push_back(carrier.block);
-  if (newest_.empty() || report.version > newest_.back().version) { newest_.push_back({report.version, carrier.at, report.stamp}); }
+  if (newest_.empty() || report.version > newest_.back().version) {
+    newest_.push_back({report.version, carrier.at, report.stamp});
+  }
 }
 
 Time AirRecord::aired(std::uint64_t version) const { return receivable(version, {}); }

@@ -36,7 +36,8 @@ void CycleMeter::aired(const RowsAired& frame, Time at) {
   for (const std::uint32_t id : frame.ids) {
     const Time before = std::exchange(rows.record_aired[id], at);
     if (before == Time()) continue;
-    Duration& soonest = rows.soonest_by_period.try_emplace((at - start_) / kSamplingPeriod, at - before).first->second;
+    Duration& soonest =
+        rows.soonest_by_period.try_emplace((at - start_) / kSamplingPeriod, at - before).first->second;
     soonest = std::min(soonest, at - before);
   }
 }
@@ -62,7 +63,8 @@ bool CycleMeter::complete() const {
     const std::size_t twice = std::ranges::count_if(pages_, [index](const auto& entry) {
       return index < entry.second.size() && entry.second[index].count >= 2;
     });
-    if (groups_[index].by_record ? groups_[index].soonest_by_period.empty() : twice * 100 < pages_.size() * 95) {
+    if (groups_[index].by_record ? groups_[index].soonest_by_period.empty()
+                                 : twice * 100 < pages_.size() * 95) {
       return false;
     }
   }

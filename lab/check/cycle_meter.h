@@ -26,9 +26,9 @@ class CycleMeter {
     Time last;
   };
 
-  /// A group may air record by record, the longest unaired first, where a report that rewrites a record counts
-  /// as its airing. The tap cannot see into reports, so it takes the turn of such a group from the records
-  /// that came round soonest: those that no report rewrote in between.
+  /// A group may air record by record, the longest unaired first, where a report that rewrites a record
+  /// counts as its airing. The tap cannot see into reports, so it takes the turn of such a group from the
+  /// records that came round soonest: those that no report rewrote in between.
   struct Group {
     Duration longest_for_a_page{};
     bool by_record = false;

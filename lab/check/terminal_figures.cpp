@@ -91,7 +91,8 @@ void TerminalFigures::add_availability(const TerminalRecord& terminal, const Lif
   const auto first_ask = std::ranges::find_if(terminal.asks, stands);
   if (first_ask == terminal.asks.end()) return;
   const auto first_answer = std::ranges::find_if(life.answers, stands, &Answered::ask);
-  std::vector<Spell> outages = {{life.on.from, first_answer == life.answers.end() ? Time::max() : first_answer->at}};
+  std::vector<Spell> outages = {
+      {life.on.from, first_answer == life.answers.end() ? Time::max() : first_answer->at}};
   for (const Gap& gap : life.gaps) outages.push_back(gap.open);
   for (const Answered& answer : life.answers) {
     if (is_probe(terminal, answer, true)) outages.push_back({answer.began, answer.at});
@@ -136,8 +137,10 @@ void TerminalFigures::describe(Result& result) const {
   result["full_restart_s"] = full_restarts_.summary(1s);
   result["failovers"] = Result::array();
   for (const auto& [fault, outcome] : by_fault_) {
-    result["failovers"].push_back({{"at_s", seconds(fault->at - evidence_.run.from)}, {"fault", fault->description},
-                                   {"failover_s", outcome.first.summary(1s)}, {"caches_dropped", outcome.second}});
+    result["failovers"].push_back({{"at_s", seconds(fault->at - evidence_.run.from)},
+                                   {"fault", fault->description},
+                                   {"failover_s", outcome.first.summary(1s)},
+                                   {"caches_dropped", outcome.second}});
   }
   result["recovery_s"] = Result::object();
   for (const auto& [kind, times] : recoveries_) result["recovery_s"][kind] = times.summary(1s);

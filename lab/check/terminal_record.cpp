@@ -57,7 +57,10 @@ TerminalRecord::TerminalRecord(const RunFolder& run, std::size_t terminal, Time 
     std::ranges::transform(std::exchange(portfolio.keys, {}), std::back_inserter(planned.keys), digest_text);
     planned.shape = std::move(portfolio);
   };
-  read_events(run.terminal(terminal, "plan"), add_portfolio, [this](const PowerOn& planned) { power_on = planned.at; }, [this](const Ask& ask) { asks.push_back(ask); });
+  read_events(
+      run.terminal(terminal, "plan"), add_portfolio,
+      [this](const PowerOn& planned) { power_on = planned.at; },
+      [this](const Ask& ask) { asks.push_back(ask); });
   read_events(run.terminal(terminal, "log"), LogReader{this, end});
 }
 

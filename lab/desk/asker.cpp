@@ -38,7 +38,8 @@ void Asker::ask(const Holding& holding, const Ask& ask, Time deadline) const {
   for (bool first = true; now() < deadline; first = false) {
     try {
       const Wait wait(deadline - now());
-      return ask.purpose == Purpose::kPinned ? read_pinned(holding, ask, wait) : read_current(holding, ask, wait);
+      return ask.purpose == Purpose::kPinned ? read_pinned(holding, ask, wait)
+                                             : read_current(holding, ask, wait);
     } catch (const Refused& refusal) {
       if (first) log_.write(ReadRefused{now(), refusal.what()});
       std::this_thread::sleep_for(std::chrono::seconds(1));

@@ -93,14 +93,33 @@ void Desk::follow_plan(const std::stop_token& stop) {
 
 void Desk::start_read(const std::shared_ptr<const Holding>& holding, const Ask& ask) {
   ++unfinished_;
-  workers_.run([this, holding, ask] {
-    asker_.ask(*holding, ask, settings_.start + ask.due + kLongestWait);
-    --unfinished_;
-    const Portfolio& portfolio = holding->portfolio;
-    const std::scoped_lock lock(probe_mutex_);
-    Probe& probe = probes_.at(portfolio.standing ? 1 : 0);
-    if (!probe.holding && (portfolio.standing || portfolio.prices)) probe.holding = holding;
-  });
+  if (!holding->portfolio.standing || ask.purpose == Purpose::kPinned) {
+    workers_.run([this, holding, ask] { read(holding, ask); });
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  std::deque<Ask>& repeats = repeats_[ask.portfolio];
+  repeats.push_back(ask);
+  if (repeats.size() == 1) workers_.run([this, holding] { read_repeats(holding); });
+}
+
+void Desk::read(const std::shared_ptr<const Holding>& holding, const Ask& ask) {
+  asker_.ask(*holding, ask, settings_.start + ask.due + kLongestWait);
+  --unfinished_;
+  const Portfolio& portfolio = holding->portfolio;
+  const std::scoped_lock lock(mutex_);
+  Probe& probe = probes_.at(portfolio.standing ? 1 : 0);
+  if (!probe.holding && (portfolio.standing || portfolio.prices)) probe.holding = holding;
+}
+
+void Desk::read_repeats(const std::shared_ptr<const Holding>& holding) {
+  std::unique_lock lock(mutex_);
+  for (std::deque<Ask>& repeats = repeats_[holding->portfolio.id]; !repeats.empty(); repeats.pop_front()) {
+    const Ask ask = repeats.front();
+    lock.unlock();
+    read(holding, ask);
+    lock.lock();
+  }
 }
 
 void Desk::listen() {
@@ -117,7 +136,7 @@ void Desk::listen() {
 }
 
 void Desk::start_probes() {
-  const std::scoped_lock lock(probe_mutex_);
+  const std::scoped_lock lock(mutex_);
   for (Probe& probe : probes_) {
     if (!probe.holding) continue;
     probe.wanted = true;
@@ -126,7 +145,7 @@ void Desk::start_probes() {
 }
 
 void Desk::run_probe(Probe& probe) {
-  std::unique_lock lock(probe_mutex_);
+  std::unique_lock lock(mutex_);
   while (std::exchange(probe.wanted, false)) {
     lock.unlock();
     const Ask ask{0, probe.holding->portfolio.id, now() - settings_.start, Purpose::kAfterGap};

@@ -39,6 +39,8 @@ class Desk {
   TerminalOptions options();
   void follow_plan(const std::stop_token& stop);
   void start_read(const std::shared_ptr<const Holding>& holding, const Ask& ask);
+  void read(const std::shared_ptr<const Holding>& holding, const Ask& ask);
+  void read_repeats(const std::shared_ptr<const Holding>& holding);
   void listen();
   void start_probes();
   void run_probe(Probe& probe);
@@ -51,7 +53,9 @@ class Desk {
   Terminal terminal_;
   Asker asker_;
   std::atomic<std::size_t> unfinished_ = 1;  ///< Open reads, and the plan itself.
-  std::mutex probe_mutex_;
+  std::mutex mutex_;
+  /// Repeats of a standing portfolio take turns on one thread, so that an outage piles up no threads.
+  std::map<std::uint32_t, std::deque<Ask>> repeats_;
   std::array<Probe, 2> probes_;  ///< Some prices, and a standing portfolio.
   Workers workers_;
   std::jthread listener_;

@@ -21,7 +21,7 @@ class Workers {
 
  private:
   /// Later jobs queue, and their waits show it.
-  static constexpr std::size_t kMostThreads = 512;
+  static constexpr std::size_t kMostThreads = 128;
 
   void work(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);

@@ -53,7 +53,8 @@ std::string first_word(const std::filesystem::path& file) {
 
 }  // namespace
 
-Carousel::Carousel(const LinkProfile& link, const RunFolder& run, std::filesystem::path file, std::string parity)
+Carousel::Carousel(const LinkProfile& link, const RunFolder& run, std::filesystem::path file,
+                   std::string parity)
     : link_(link),
       run_(run),
       file_(std::move(file)),
@@ -62,7 +63,9 @@ Carousel::Carousel(const LinkProfile& link, const RunFolder& run, std::filesyste
       from_sender_({air(), "lo"}),
       limit_(link.rate_bits_per_second, link.max_packet_bytes) {
   for (const std::size_t terminal : run.terminals()) {
-    network_.on_host(dishes_.size(), [&] { dishes_.push_back({terminal, Weather(link, terminal), open_as_sender()}); });
+    network_.on_host(dishes_.size(), [&] {
+      dishes_.push_back({terminal, Weather(link, terminal), open_as_sender()});
+    });
   }
   run_to_end({"cksum", file_}, run.path / "checksum");
   checksum_ = first_word(run.path / "checksum");
@@ -75,26 +78,31 @@ Pass Carousel::send_once(Time start) {
     remove(checksum);
     remove(run_.terminal(dish.terminal, "out"));
     network_.on_host(receivers.size(), [&] {
-      receivers.emplace_back(udpcast("udp-receiver", {"--nosync", "--rcvbuf", "4194304", "--pipe", "cksum", "--file", checksum}),
-                             run_.terminal(dish.terminal, "out"));
+      receivers.emplace_back(
+          udpcast("udp-receiver", {"--nosync", "--rcvbuf", "4194304", "--pipe", "cksum", "--file", checksum}),
+          run_.terminal(dish.terminal, "out"));
     });
   }
   // A receiver that is not listening for the hello packets misses the pass. It says this once it is.
   for (const Dish& dish : dishes_) {
     const Time deadline = now() + 5s;
-    while (!mentions(run_.terminal(dish.terminal, "out"), "UDP receiver for") && now() < deadline) std::this_thread::sleep_for(1ms);
+    while (!mentions(run_.terminal(dish.terminal, "out"), "UDP receiver for") && now() < deadline)
+      std::this_thread::sleep_for(1ms);
   }
-  const std::size_t block = std::min(link_.max_packet_bytes - kIpAndUdpBytes - kUdpcastHeaderBytes, kLargestBlockBytes);
+  const std::size_t block =
+      std::min(link_.max_packet_bytes - kIpAndUdpBytes - kUdpcastHeaderBytes, kLargestBlockBytes);
   Pass pass{{now()}};
-  Process sender(udpcast("udp-sender", {"--async", "--mcast-data-address", kGroup, "--fec", parity_, "--max-bitrate",
-                                        fmt::to_string(link_.rate_bits_per_second * 99 / 100), "-b",
-                                        fmt::to_string(block / 4 * 4), "--autostart", "4",
-                                        "--rexmit-hello-interval", "30", "--file", file_}),
-                 run_.path / "sender.out");
+  Process sender(
+      udpcast("udp-sender",
+              {"--async", "--mcast-data-address", kGroup, "--fec", parity_, "--max-bitrate",
+               fmt::to_string(link_.rate_bits_per_second * 99 / 100), "-b", fmt::to_string(block / 4 * 4),
+               "--autostart", "4", "--rexmit-hello-interval", "30", "--file", file_}),
+      run_.path / "sender.out");
   {
     // Copying to every terminal is slow, and must not keep the sender's packets from being taken.
     DelayLine line(0ms, 2ms, [&](auto packets, auto arrivals) {
-      for (std::size_t index = 0; index < packets.size(); ++index) repeat(packets[index], arrivals[index], start);
+      for (std::size_t index = 0; index < packets.size(); ++index)
+        repeat(packets[index], arrivals[index], start);
     });
     for (bool ended = false; !ended; from_sender_.wait(5ms)) {
       ended = sender.exit_status().has_value();
@@ -114,7 +122,8 @@ Pass Carousel::send_once(Time start) {
   if (const auto lost = std::ranges::find(pass.received, false); lost != pass.received.end()) {
     Process& receiver = *std::next(receivers.begin(), lost - pass.received.begin());
     receiver.exit_status();
-    tell(fmt::format("{} terminals lost a pass. One {}", std::ranges::count(pass.received, false), receiver.obituary()));
+    tell(fmt::format("{} terminals lost a pass. One {}", std::ranges::count(pass.received, false),
+                     receiver.obituary()));
   }
   return pass;
 }
@@ -125,7 +134,8 @@ void Carousel::repeat(ByteView packet, Time at, Time start) {
   static const sockaddr_in group = air().to_socket_address();
   for (Dish& dish : dishes_) {
     if (dish.weather.next(at - start).lost) continue;
-    sendto(dish.socket.get(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&group), sizeof group);
+    sendto(dish.socket.get(), packet.data(), packet.size(), 0, reinterpret_cast<const sockaddr*>(&group),
+           sizeof group);
   }
 }
 

@@ -14,7 +14,8 @@ struct Pass {
   std::vector<bool> received;  ///< For each terminal: whole, and with the right checksum.
 };
 
-/// Each terminal is a real udp-receiver, in a network namespace of its own so that it can have its own losses.
+/// Each terminal is a real udp-receiver, in a network namespace of its own so that it can have its own
+/// losses.
 class Carousel {
  public:
   /// `parity` is udp-sender's --fec setting.

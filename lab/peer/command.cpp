@@ -39,7 +39,8 @@ class PeerFigures {
       const auto [asked, first] = first_asked.emplace(ask.portfolio, due);
       // Without room for the snapshot, a terminal picks the records it wants out of a whole pass.
       const Pass* pass = pass_for(index, fits_cache_ ? on : asked->second, due);
-      Histogram& waits = waits_[kind_of(ask, terminal.portfolios[ask.portfolio].shape, due - on >= kTuningIn, !first)];
+      Histogram& waits =
+          waits_[kind_of(ask, terminal.portfolios[ask.portfolio].shape, due - on >= kTuningIn, !first)];
       if (pass == nullptr) {
         waits.add_endless();
         continue;
@@ -110,8 +111,9 @@ Result run_peer(const PeerSettings& settings) {
   tell("compressing the snapshot");
   const auto snapshot = run.path / "snapshot.zst";
   const Time began = now();
-  run_to_end({"zstd", fmt::format("-{}", settings.level), "-T0", settings.workload / "records.csv", "-o", snapshot},
-             run.path / "zstd.out");
+  run_to_end(
+      {"zstd", fmt::format("-{}", settings.level), "-T0", settings.workload / "records.csv", "-o", snapshot},
+      run.path / "zstd.out");
   const Duration compressing = now() - began;
 
   tell(fmt::format("sending it to {} terminals for {:.0f} s", terminals.size(), seconds(asking)));
@@ -126,18 +128,22 @@ Result run_peer(const PeerSettings& settings) {
   result.update({{"snapshot_mb", static_cast<double>(file_size(snapshot)) / 1e6},
                  {"compressing_s", seconds(compressing)},
                  {"air_mbit_s", static_cast<double>(carousel.busiest_second_bytes()) * 8 / 1e6},
-                 {"missed_by_the_link", carousel.missed_by_the_link()}, {"packets_over_rate", carousel.packets_over_rate()}});
+                 {"missed_by_the_link", carousel.missed_by_the_link()},
+                 {"packets_over_rate", carousel.packets_over_rate()}});
   return result;
 }
 
 void add_peer(CLI::App& app) {
   auto settings = std::make_shared<PeerSettings>();
-  CLI::App& command = *app.add_subcommand("peer", "Time the workload's reads on udpcast looping a zstd snapshot");
+  CLI::App& command =
+      *app.add_subcommand("peer", "Time the workload's reads on udpcast looping a zstd snapshot");
   add_workload(command, settings->workload);
   add_plan_options(command, settings->plan);
   command.get_option("--terminals")->check(CLI::Range(1, 200));
   command.add_option("--fec", settings->parity, "udp-sender's parity")->capture_default_str();
-  command.add_option("--level", settings->level, "zstd's level")->check(CLI::Range(1, 19))->capture_default_str();
+  command.add_option("--level", settings->level, "zstd's level")
+      ->check(CLI::Range(1, 19))
+      ->capture_default_str();
   command.add_flag("--json", settings->json, "Print the result as JSON");
   command.callback([settings] { print_result(run_peer(*settings), settings->json); });
 }

@@ -42,7 +42,7 @@ Publisher::Publisher(PublisherSettings settings, Outbox::Recorder record)
       updates_(settings_.workload),
       next_(updates_.next()),
       outbox_(fmt::format("lab-{:x}", now().time_since_epoch().count()), std::move(record)),
-      connection_(settings_.servers.at(0)){
+      connection_(settings_.servers.at(0)) {
   const Layout layout(settings_.workload);
   key_field_ = layout.name_of(layout.key_field());
 }
@@ -92,7 +92,8 @@ void Publisher::exchange(Duration timeout) {
   const bool open = connection_.exchange(timeout, [this](const redisReply& reply) { take_reply(reply); });
   const bool patient = last_news_ - last_difficulty_ < kPatientReplyDeadline;
   const bool overdue = now() - last_news_ > (patient ? kPatientReplyDeadline : kReplyDeadline);
-  if (outbox_.stalled() || (overdue && ++servers_left_in_silence_ >= settings_.servers.size())) last_difficulty_ = now();
+  if (outbox_.stalled() || (overdue && ++servers_left_in_silence_ >= settings_.servers.size()))
+    last_difficulty_ = now();
   if (!open || overdue || outbox_.stalled()) move_to_next_server();
 }
 

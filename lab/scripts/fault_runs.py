@@ -60,7 +60,7 @@ def run_seed(arguments: argparse.Namespace, workloads: list[Path], seed: int) ->
     options += [f"--terminals={arguments.terminals}", f"--seconds={arguments.seconds}"]
     result = bench(workload, *options, *([f"--only={arguments.only}"] if arguments.only else []))
     kept.with_suffix(".json").write_text(json.dumps(result, indent=2))
-    figures = ["-"] * 6
+    figures: list[object] = ["-"] * 6
     if "error" not in result:
         figures = [len(result["faults"]), result["answers_checked"], result["violations"]]
         figures += [result["failover_s"]["p50"], result["failover_s"]["max"]]
