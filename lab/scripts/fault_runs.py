@@ -9,6 +9,7 @@ import json
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from pathlib import Path
 
 from runs import Result, bench, generate, table_head, table_row
@@ -38,7 +39,7 @@ def read_more_often(workload: Path) -> Path:
     reads = [json.loads(line) for line in file.read_text().splitlines()]
     watched = [read for read in reads if read.get("watch")]
     reads += [read | {"at_ms": read["at_ms"] + 500 * step} for read in watched for step in range(1, 20)]
-    reads.sort(key=lambda read: read["at_ms"])
+    reads.sort(key=itemgetter("at_ms"))
     file.write_text("".join(json.dumps(read) + "\n" for read in reads))
     return workload
 
