@@ -59,3 +59,25 @@ evicted only while three vote.
   enough. While servers rejoin, the voters can be as few as three, and then a write is on only two disks.
 - A member is stopped only when every supervisor answers. Stopping sooner is just as safe, but would turn a short
   partition into a full restart.
+
+## What only separate machines showed
+
+On loopback a killed process resets its connections. A machine that loses power says nothing, and etcd's leader
+goes on writing to it until the socket is full. When that server came back and asked for its old member to be
+removed, the leader waited for the blocked write while it held the lock that all its sending needs. With two of
+five away there was no quorum without the leader, and the air stopped for 2.2 s. It took 3.1 s when we made it
+happen again. With three servers, one loss would be enough. So the safe step, rejoining, was itself an outage.
+
+Our first guesses were a slow dial and an election. etcd's log settled it: the removal began at one instant, and
+ended exactly when the connection was reported lost.
+
+A fixed wait before every rejoin would have covered it, but must be about 15 s and would slow every clean restart.
+Instead each supervisor looks in the kernel's table for a connection of its member that is full and timing out,
+and a joiner waits while anybody has one. That wait was 2 to 6.4 s wherever it arose, and the air did
+not stop again.
+
+The same trial found that gRPC's own resolver waits for DNS even for a name in `/etc/hosts`, and that a command
+could crash at exit when OpenSSL was torn down under a handshake (2 runs in 60).
+
+Joining through a snapshot often takes 5 s longer than it should. It looks like etcd's learner waiting out a
+timeout on its own announcement, which the snapshot already holds. We did not confirm that, and left it.
