@@ -1,0 +1,58 @@
+# Sequencing and acknowledgement
+
+## The problem
+
+Any server takes a publisher's connection, but one server orders the batches. `TRYAGAIN` must mean that a batch
+certainly did not commit. An acknowledgement must mean that it is committed and was heard on the air. The hard case
+is a batch that has been forwarded when the broadcaster dies: the server that took it, its origin, has no reply and
+cannot tell whether it committed.
+
+## Options
+
+| Design | At a takeover | Verdict |
+|---|---|---|
+| Forward with a call, and take the receipt from its reply | Every batch in flight has an unknown outcome, so every publisher's connection closes, on every server. Stock clients then resend plain writes, which apply twice. | Not built. |
+| Every origin writes its own batches to the log | No forwarding, but admission would come after the commit, and P1 needs it before. | Not built. |
+| Offer a batch to one epoch, and write its outcome in the log | The origin applies every entry anyway. Once it applies one of a later epoch, a batch with no outcome can never commit, and is offered again in order. | Chosen. |
+
+Refusals go through the log too, so there is one way back and no reply to lose. That costs about 12 bytes of log
+for each batch, and none of air. A forwarding call can be repeated freely, since the broadcaster skips tickets that it
+has seen. In a full-size run with 16 kills, pauses and cuts of the broadcaster, none of 27,370 batches was refused or
+left with an unknown outcome.
+
+## Who says that it was heard
+
+"Heard up to version V" is true whoever says it, so every server merges it from its own monitor, from the others'
+pulses and from the log. A standby that took the batch usually hears the report itself and needs no message at all.
+
+It must mean every report up to V, because a terminal cannot use a report after a hole. So one report that nobody
+heard would block acknowledgements for ever, once it was too old to replay. The first idea was to let the number
+skip after 9 s, and rely on the batch's own deadline passing first. That is a timing argument, and feed time jumps at
+a cluster restart. The pair (heard, given up) needs no such argument: a batch at or below the second is never
+acknowledged.
+
+Reading the code found one more hole. What was heard was not tagged with its lineage, so a server that started from an
+old checkpoint could have carried a high number into a restored feed and acknowledged too soon. It is tagged now.
+
+## Fitting the air
+
+Only coding the changes tells their size. The sequencer estimates from a learned ratio, codes once, and shrinks and
+codes again only if the estimate was wrong. The first batch in line is always coded, whatever the estimate, so one
+that can never fit is rejected at once.
+
+Fairness is by lanes, one for each publisher, served in order of bytes got through. Fixed finishing tags, as in
+packet schedulers, were dropped on paper: refused batches would still have pushed their lane's tags forward, so the
+heavier of two floods would starve.
+
+## A batch of 100,000 records
+
+Planning one takes longer than the takeover timeout. A heartbeat over the peer port would have been wrong, since a
+broadcaster cut from the log could still send it. Instead heavy work is planned against a snapshot on another thread,
+while empty versions go on committing. They change nothing, so the plan stays good. Standbys count silence from the
+end of their own applying, since the broadcaster has the same work to do.
+
+## Speed
+
+Plan, commit and apply follow one another, so their sum bounds the rate. `busy_seconds_total` shows each.
+
+@SPEED@
