@@ -8,16 +8,17 @@ from pathlib import Path
 import pytest
 import redis
 
-from harness import kestrel, wait_until
+from harness import KESTREL, kestrel, wait_until
 from server_rig import Publisher, edit_settings
 
 
 def with_wall_clock(offset_file):
     """Runs a program with its wall clock off by what the file says, and its other clocks true."""
+    if b"__asan_init" in KESTREL.read_bytes():
+        pytest.skip("libfaketime and AddressSanitizer call into each other before main()")
     (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
     settings = (f"FAKETIME_TIMESTAMP_FILE={offset_file}", "FAKETIME_CACHE_DURATION=1")
-    sanitizer = f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"
-    return "env", f"LD_PRELOAD={library}", "FAKETIME_DONT_FAKE_MONOTONIC=1", *settings, sanitizer
+    return "env", f"LD_PRELOAD={library}", "FAKETIME_DONT_FAKE_MONOTONIC=1", *settings
 
 
 def test_one_clock_an_hour_ahead_does_not_move_feed_time(make_feed, tmp_path):
