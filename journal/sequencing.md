@@ -31,6 +31,13 @@ skip after 9 s, and rely on the batch's own deadline passing first. That is a ti
 a cluster restart. The pair (heard, given up) needs no such argument: a batch at or below the second is never
 acknowledged.
 
+That was still wrong, and five fault runs showed it. After an outage of more than 9 s the publisher resent the batch,
+and the repeat was acknowledged with its first receipt as soon as the repeat's own version was heard. The first
+version had been given up, so the value reached terminals only with its page. Age was the wrong test for giving up:
+publishing stops 1.2 s into an outage, so almost all unheard reports are empty and cheap to keep. They are now kept by
+amount, for six minutes or more. A checkpoint waits until its version is heard, so that a restart can replay them too.
+For what is given up all the same, a repeat stays unacknowledged for 160 s.
+
 Reading the code found one more hole. What was heard was not tagged with its lineage, so a server that started from an
 old checkpoint could have carried a high number into a restored feed and acknowledged too soon. It is tagged now.
 

@@ -143,6 +143,16 @@ def test_when_every_send_fails_nothing_is_acknowledged_and_the_cause_is_given(cl
     assert old.redis().hset("K0002", "volume", 2) == 0
 
 
+def test_after_a_long_outage_of_the_air_every_report_is_replayed(cluster, uplink, publish):
+    publisher = publish(cluster.servers)
+    uplink.cut.update(server.name for server in cluster.servers)
+    wait_until(lambda: cluster.servers[0].status()["unheard_s"] > 11, "a long outage")
+    uplink.cut.clear()
+    publisher.advance()
+    assert [server.status()["given_up"] for server in cluster.servers] == [0, 0, 0]
+    publisher.check(cluster.servers[0])
+
+
 def test_handover_goes_to_the_named_server(cluster, publish):
     publisher = publish(cluster.servers[:1])
     for server in cluster.servers:

@@ -40,7 +40,7 @@ class Broadcaster {
   /// in the schedule, so that a takeover does not disturb the cycle.
   void overheard(const Block& block, Instant now);
 
-  /// Starts sending, with the reports after `heard`, as far back as the last kOnAirDeadline of commits.
+  /// Starts sending, with the reports after `heard`, as far back as limits.h says that they are kept.
   void take_over(Epoch epoch, Version heard, Instant now);
   void stand_down();
 

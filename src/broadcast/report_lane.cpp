@@ -31,11 +31,13 @@ std::size_t ReportLane::add(const Commit& commit, Instant now) {
     write_frame(*frame,
                 ReportFrame{commit.version, part, parts, rest.first(std::min(rest.size(), kPieceBytes))});
     kept_.push_back({commit.version, part + 1 == parts, now, std::move(frame)});
+    kept_bytes_ += kept_.back().frame->size();
     if (open_) queue(kept_.back());
   }
-  // Counted in versions too, because a long stall must not empty what a takeover has to replay.
-  constexpr Version kLeastKept = kOnAirDeadline / 100ms;
-  while (now - kept_.front().at > kOnAirDeadline && commit.version - kept_.front().version > kLeastKept) {
+  // Kept by amount too, because a long outage must not empty what a takeover has to replay.
+  while (now - kept_.front().at > kOnAirDeadline &&
+         (commit.version - kept_.front().version > kReplayableVersions || kept_bytes_ > kReplayableBytes)) {
+    kept_bytes_ -= kept_.front().frame->size();
     kept_.pop_front();
   }
   return bytes.size();

@@ -60,6 +60,7 @@ class ReportLane {
 
   bool open_ = false;
   std::deque<Piece> kept_;
+  std::size_t kept_bytes_ = 0;
   std::deque<Piece> waiting_;
   std::deque<Piece> repeats_;
   /// The latest block's data and first parity, with when each is due. The next block waits for these.

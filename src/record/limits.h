@@ -21,6 +21,10 @@ inline constexpr std::size_t kMaxPacketBytes = 9000;
 inline constexpr std::size_t kMaxFrameBytes = 64 * 1024;
 inline constexpr std::size_t kMaxReportBytes = 4 * 1024 * 1024;
 
+/// Reports stay ready for a replay while they are within both of these, or younger than kOnAirDeadline.
+inline constexpr Version kReplayableVersions = 16'384;
+inline constexpr std::size_t kReplayableBytes = 32 * 1024 * 1024;
+
 inline constexpr Duration kOnAirDeadline = std::chrono::seconds(10);
 inline constexpr Duration kTakeoverTimeout = std::chrono::milliseconds(300);
 inline constexpr Duration kMinCycle = std::chrono::seconds(5);

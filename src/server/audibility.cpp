@@ -7,7 +7,10 @@
 namespace kestrel::server {
 
 void Audibility::committed(const Commit& commit, Duration air_time, Instant now) {
-  reports_.push_back({commit.version, commit.time, air_time, now});
+  constexpr std::size_t kHeadingBytes = 64;
+  std::size_t bytes = kHeadingBytes + commit.changes.size();
+  for (const std::string& name : commit.silent_publishers) bytes += name.size() + 1;
+  reports_.push_back({commit.version, commit.time, air_time, now, bytes});
   if (reports_.size() > kMostReports) reports_.pop_front();
 }
 
@@ -52,12 +55,14 @@ Duration Audibility::patience(Duration least, bool backing_off) const {
 }
 
 Version Audibility::too_old(FeedTime time) const {
-  Version newest = 0;
-  for (const Report& report : reports_) {
-    if (time - report.time < kGiveUpAge) break;
-    newest = report.version;
+  std::size_t bytes = 0;
+  for (auto report = reports_.rbegin(); report != reports_.rend(); ++report) {
+    bytes += report->bytes;
+    const bool crowded = bytes > kReplayableBytes / 8 * 7 ||
+                         reports_.back().version - report->version > kReplayableVersions / 8 * 7;
+    if (crowded && time - report->time >= kGiveUpAge) return report->version;
   }
-  return newest;
+  return 0;
 }
 
 }  // namespace kestrel::server

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "record/commit.h"
+#include "record/limits.h"
 #include "server/hearing.h"
 #include "server/stall_gauge.h"
 
@@ -28,7 +29,7 @@ class Audibility {
   [[nodiscard]] Duration sent_unheard_for(Instant now) const;
   /// How long to be unheard before handing over, if `least` is enough on machines that keep up.
   [[nodiscard]] Duration patience(Duration least, bool backing_off) const;
-  /// The newest report that is too old to wait for at `time`, or zero.
+  /// The newest report that may soon be impossible to replay at `time`, or zero.
   [[nodiscard]] Version too_old(FeedTime time) const;
 
  private:
@@ -37,8 +38,9 @@ class Audibility {
     FeedTime time;
     Duration air_time{};
     Instant committed;
+    std::size_t bytes = 0;
   };
-  static constexpr std::size_t kMostReports = 4096;
+  static constexpr std::size_t kMostReports = 2 * kReplayableVersions;
 
   [[nodiscard]] Duration overdue(Instant since, Instant now) const;
 

@@ -49,13 +49,19 @@ TEST(Audibility, BacksOffUntilSomebodyIsHeard) {
   EXPECT_EQ(audibility.patience(250ms, true), 250ms);
 }
 
-TEST(Audibility, NamesTheReportsTooOldToWaitFor) {
+TEST(Audibility, GivesUpOnlyWhatIsBothOldAndCrowdedOut) {
   Audibility audibility(0s);
-  for (Version version = 1; version <= 5; ++version) {
-    audibility.committed({version, FeedTime(std::chrono::seconds(version))}, 0s, kStart);
-  }
-  EXPECT_EQ(audibility.too_old(FeedTime(5s)), 0);
-  EXPECT_EQ(audibility.too_old(FeedTime(3500ms + kGiveUpAge)), 3);
+  Version version = 0;
+  while (version < 100) audibility.committed({.version = ++version}, 0s, kStart);
+  EXPECT_EQ(audibility.too_old(FeedTime(1h)), 0);
+  while (version < kReplayableVersions) audibility.committed({.version = ++version}, 0s, kStart);
+  EXPECT_EQ(audibility.too_old(FeedTime(1s)), 0);
+  EXPECT_GT(audibility.too_old(FeedTime(kGiveUpAge)), 100);
+
+  Audibility large(0s);
+  large.committed({.version = 1}, 0s, kStart);
+  large.committed({.version = 2, .time = FeedTime(1h), .changes = Bytes(kReplayableBytes)}, 0s, kStart);
+  EXPECT_EQ(large.too_old(FeedTime(1h)), 1);
 }
 
 TEST(PublisherWatch, ASilentPublisherStaysSoAcrossARestartUntilItSpeaks) {

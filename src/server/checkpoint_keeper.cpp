@@ -51,6 +51,7 @@ bool CheckpointKeeper::fetch(Replica& replica, Lineage lineage, std::vector<Puls
 
 bool CheckpointKeeper::install(Replica& replica, const CheckpointFile& file) {
   if (writing_.valid()) writing_.get();
+  unheard_.reset();
   replica.clear();  // Two stores at once would double the memory.
   try {
     Checkpoint checkpoint = read_checkpoint(file.path);
@@ -68,21 +69,25 @@ bool CheckpointKeeper::install(Replica& replica, const CheckpointFile& file) {
   return true;
 }
 
-void CheckpointKeeper::applied(const Replica& replica, std::size_t entry_bytes) {
+void CheckpointKeeper::applied(const Replica& replica, std::size_t entry_bytes, Version heard) {
   bytes_since_ += entry_bytes;
+  if (writing_.valid() && writing_.wait_for(Duration::zero()) != std::future_status::ready) return;
   const Instant now = local_now();
   const bool due =
       now - last_started_ >= config_.checkpoint_interval || bytes_since_ >= kMostLogBetweenCheckpoints;
-  if (!due && !requested_) return;
-  if (writing_.valid() && writing_.wait_for(Duration::zero()) != std::future_status::ready) return;
-  last_started_ = now;
-  bytes_since_ = 0;
-  requested_ = false;
-  writing_ = std::async(std::launch::async, [this, snapshot = replica.snapshot()]() mutable {
-    // The future outlives the write, and must not keep the old pages alive.
-    const Checkpoint checkpoint = std::move(snapshot);
-    write(checkpoint);
-  });
+  const bool requested = requested_.exchange(false);
+  if (requested || (due && !unheard_)) {
+    last_started_ = now;
+    bytes_since_ = 0;
+    unheard_ = replica.snapshot();
+  }
+  if (!unheard_ || (!requested && heard < unheard_->store.version())) return;
+  writing_ =
+      std::async(std::launch::async, [this, snapshot = *std::exchange(unheard_, std::nullopt)]() mutable {
+        // The future outlives the write, and must not keep the old pages alive.
+        const Checkpoint checkpoint = std::move(snapshot);
+        write(checkpoint);
+      });
 }
 
 void CheckpointKeeper::write(const Checkpoint& checkpoint) {

@@ -19,10 +19,12 @@ class CheckpointKeeper {
   bool load(Replica& replica, std::optional<Lineage> lineage);
   /// Installs a copy of the newest that a peer holds, if that is of `lineage` and ahead of the replica.
   bool fetch(Replica& replica, Lineage lineage, std::vector<Pulse> peers, const std::stop_token& stop);
-  /// Call after each entry. Starts writing a checkpoint when one is due.
-  void applied(const Replica& replica, std::size_t entry_bytes);
+  /// Call after each entry, with what it says was heard. Takes a snapshot when one is due, and writes it once
+  /// its version is heard, because a server that starts from a checkpoint cannot replay the reports before
+  /// it.
+  void applied(const Replica& replica, std::size_t entry_bytes, Version heard);
 
-  /// Makes a checkpoint due at the next entry.
+  /// Has one written at the next entry, heard or not.
   void request() { requested_ = true; }
 
   /// The newest that this process has written or read back whole. What was on disk before it counts for
@@ -40,6 +42,7 @@ class CheckpointKeeper {
   FoldedLog& warnings_;
   Instant last_started_;
   std::size_t bytes_since_ = 0;
+  std::optional<Checkpoint> unheard_;
   std::atomic<bool> requested_ = false;
 
   mutable std::mutex mutex_;

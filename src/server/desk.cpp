@@ -103,7 +103,7 @@ void Desk::settle(const std::stop_token& stop) {
       }
       news_taken_.notify_one();
       for (const auto& [entry, applied_at] : news.entries) outbox_.applied(entry, applied_at, replies);
-      outbox_.heard(news.lineage, news.hearing, replies);
+      outbox_.heard(news.lineage, news.hearing, local_now(), replies);
       if (const Instant now = local_now(); now - expired >= kPulseInterval) {
         outbox_.expire(now, replies);
         expired = now;

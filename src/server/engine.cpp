@@ -131,7 +131,7 @@ void Engine::apply(Entry entry, std::size_t entry_bytes, Instant alive_at) {
     stalls_.note(silence - station_.transmitter.report_interval(), local_now());
   station_.replica.apply(entry, alive_at);
   station_.learn(entry.lineage, entry.hearing);
-  station_.checkpoints.applied(station_.replica, entry_bytes);
+  station_.checkpoints.applied(station_.replica, entry_bytes, entry.hearing.heard);
 
   // Silence is counted from the end of the work, since the broadcaster has had the same work to do.
   last_sign_of_life_ = local_now();

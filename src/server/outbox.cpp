@@ -1,5 +1,7 @@
 #include "server/outbox.h"
 
+#include <utility>
+
 #include "server/timing.h"
 
 namespace kestrel::server {
@@ -69,11 +71,14 @@ void Outbox::settle(const Outcome& outcome, Version version, Replies& replies) {
   unheard_.emplace_hint(unheard_.end(), version, Unheard{std::move(receipt), close(open), accepted});
 }
 
-void Outbox::heard(Lineage lineage, const Hearing& hearing, Replies& replies) {
+void Outbox::heard(Lineage lineage, const Hearing& hearing, Instant now, Replies& replies) {
   if (lineage != lineage_) return;
+  if (std::exchange(given_up_, hearing.given_up) != hearing.given_up) given_up_at_ = now;
   while (!unheard_.empty() && unheard_.begin()->first <= hearing.heard) {
     auto& [version, batch] = *unheard_.begin();
-    if (version <= hearing.given_up) batch.receipt = refusal(Status::kUnknown, kNotHeard);
+    // A repeat waits under its own version, but vouches for the one in its first receipt.
+    const bool unaired = batch.receipt.version <= given_up_ && now - given_up_at_ < kGivenUpQuarantine;
+    if (version <= given_up_ || unaired) batch.receipt = refusal(Status::kUnknown, kNotHeard);
     replies.emplace_back(std::move(batch.done), std::move(batch.receipt));
     unheard_.erase(unheard_.begin());
   }

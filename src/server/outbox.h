@@ -30,7 +30,7 @@ class Outbox {
 
   /// Call for every entry, in order.
   void applied(const Entry& entry, Instant now, Replies& replies);
-  void heard(Lineage lineage, const Hearing& hearing, Replies& replies);
+  void heard(Lineage lineage, const Hearing& hearing, Instant now, Replies& replies);
   void expire(Instant now, Replies& replies);
   /// Answers every batch at once. For when entries are skipped, or the server stops.
   void abandon(const std::string& reason, Replies& replies);
@@ -61,6 +61,8 @@ class Outbox {
   Epoch epoch_ = 0;
   std::string broadcaster_;
   std::optional<Instant> last_entry_;  ///< None if its epoch is known to have ended.
+  Version given_up_ = 0;
+  Instant given_up_at_;
   std::size_t weight_ = 0;
   OpenBatches open_;
   std::multimap<Version, Unheard> unheard_;

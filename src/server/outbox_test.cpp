@@ -55,10 +55,10 @@ TEST_F(OutboxTest, AcknowledgesOnlyWhatIsCommittedAndHeard) {
   EXPECT_THAT(offered(), ElementsAre(1));
   apply(1, {1}, kOrigin + 1);
   apply(1, {1});
-  outbox.heard(1, {2, 0}, replies);
-  outbox.heard(2, {9, 0}, replies);
+  outbox.heard(1, {2, 0}, now, replies);
+  outbox.heard(2, {9, 0}, now, replies);
   EXPECT_THAT(answers(), IsEmpty());
-  outbox.heard(1, {3, 0}, replies);
+  outbox.heard(1, {3, 0}, now, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kAcknowledged));
 }
 
@@ -67,8 +67,25 @@ TEST_F(OutboxTest, NeverAcknowledgesAReportThatWasGivenUp) {
   submit();
   offered();
   apply(1, {1});
-  outbox.heard(1, {9, 2}, replies);
+  outbox.heard(1, {9, 2}, now, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kUnknown));
+}
+
+TEST_F(OutboxTest, ARepeatOfABatchThatWasGivenUpWaitsForItsPagesToAir) {
+  const auto repeat = [&](Ticket ticket) {
+    apply(1);
+    submit();
+    offered();
+    const Bytes first_receipt = encode_receipt({Status::kAcknowledged, "", 1});
+    outbox.applied(
+        {.lineage = 1, .epoch = 1, .commit = {++version}, .outcomes = {{kOrigin, ticket, {}, first_receipt}}},
+        now, replies);
+    outbox.heard(1, {version, 1}, now, replies);
+    return answers();
+  };
+  EXPECT_THAT(repeat(1), ElementsAre(Status::kUnknown));
+  now += kGivenUpQuarantine;
+  EXPECT_THAT(repeat(2), ElementsAre(Status::kAcknowledged));
 }
 
 TEST_F(OutboxTest, OffersAgainInOrderWhatTheLastEpochDidNotCommit) {

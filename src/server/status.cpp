@@ -93,6 +93,7 @@ std::string status_json(Station& station, const std::string& member, const RespC
       {"epoch", standing.epoch},
       {"version", standing.version},
       {"heard", pulse.hearing.heard},
+      {"given_up", pulse.hearing.given_up},
       {"unheard_s", seconds(standing.unheard_for)},
       {"commit_age_s", standing.epoch > 0 ? Json(seconds(commit_age)) : Json()},
       {"records", standing.records},

@@ -22,8 +22,10 @@ constexpr Duration least_patience(Duration report_interval) {
 inline constexpr Duration kMostPatience = std::chrono::seconds(8);
 /// No batch is committed once the air has gone unheard for this long.
 inline constexpr Duration kUnheardLimit = std::chrono::milliseconds(1200);
-/// A report that is still unheard at this age is given up, and its batches are never acknowledged.
+/// An unheard report is given up once it is this old, and has nearly too much after it to be replayed.
 inline constexpr Duration kGiveUpAge = std::chrono::seconds(9);
+/// A retry of a batch in such a report is not acknowledged for this long, in which its pages air.
+inline constexpr Duration kGivenUpQuarantine = kMaxSnapshotAge;
 /// A new broadcaster replays this many reports that were heard already, for terminals that fared worse.
 inline constexpr Version kReplayMargin = 4;
 
