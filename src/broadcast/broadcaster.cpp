@@ -37,13 +37,13 @@ constexpr double kMostLoadWithRepeats = 0.36;
 
 struct Broadcaster::Parts {
   Parts(FeedId feed, Lineage lineage, const SigningKey& signing_key, AirSettings air, const Store& records,
-        Executor executor)
+        const Executor& executor)
       : store(records),
         key(signing_key),
         settings(std::move(air)),
         pacer(settings),
         maker(feed, lineage, key, settings),
-        schedule(store, std::move(executor)) {}
+        schedule(store, executor) {}
 
   [[nodiscard]] double payload_rate() const { return pacer.rate() * maker.efficiency(); }
   [[nodiscard]] double report_rate() const { return payload_rate() * (1 - kBulkFloor); }
@@ -164,8 +164,8 @@ struct Broadcaster::Parts {
 };
 
 Broadcaster::Broadcaster(FeedId feed, Lineage lineage, const SigningKey& key, AirSettings settings,
-                         const Store& store, Executor executor)
-    : parts_(std::make_unique<Parts>(feed, lineage, key, std::move(settings), store, std::move(executor))) {}
+                         const Store& store, const Executor& executor)
+    : parts_(std::make_unique<Parts>(feed, lineage, key, std::move(settings), store, executor)) {}
 
 Broadcaster::~Broadcaster() = default;
 

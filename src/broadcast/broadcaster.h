@@ -30,7 +30,7 @@ class Broadcaster {
 
   /// `store` must outlive the broadcaster. Make a new one when the store is replaced from a checkpoint.
   Broadcaster(FeedId feed, Lineage lineage, const SigningKey& key, AirSettings settings, const Store& store,
-              Executor executor);
+              const Executor& executor);
   ~Broadcaster();
 
   /// Call straight after each Store::apply, during replay too.

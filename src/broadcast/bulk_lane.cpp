@@ -31,10 +31,12 @@ std::optional<Bytes> BulkLane::take_packet(BlockMaker& maker, const FrameSource&
   } else {
     ++turn_;
   }
-  // The next block is coded over the last half of the wait for it: late, so that its pages are fresh, and a
-  // little with each packet, so that no poll takes long enough to delay a report.
+  // The next block is filled a little with each packet, so that no poll takes long enough to delay a report.
+  // Where blocks are far apart that starts only halfway, so that its pages are fresh.
   sent_since_start_ += packet.size();
-  if (2 * sent_since_start_ > capacity_) fill(2 * sent_since_start_ - capacity_, source);
+  const std::size_t pace = depth_ == 1 ? 2 : 1;
+  if (pace * sent_since_start_ > (pace - 1) * capacity_)
+    fill(pace * sent_since_start_ - (pace - 1) * capacity_, source);
   return packet;
 }
 

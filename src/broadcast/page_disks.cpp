@@ -79,25 +79,40 @@ void PageDisks::assign(Instant now, double room, double cache_bytes) {
   assigned_ = now;
 }
 
-std::size_t PageDisks::air(GroupIndex group, PageNumber page, bool kept, FrameQueue& out) {
-  if (group >= models_.count() || unpaged_.contains(group) || kept != (page < forecast_.kept_end(group)))
-    return 0;
-  if (page >= store_.page_count() || store_.peek(page) == nullptr) return 0;
-  const std::size_t coded = writer_.write_page(group, page, out);
-  forecast_.aired(group, page, coded);
-  return coded;
+void PageDisks::add_places(PageNumber page, GroupSet groups, bool kept,
+                           std::vector<PagePlace>& places) const {
+  if (page >= store_.page_count() || store_.peek(page) == nullptr) return;
+  for (groups &= ~unpaged(); groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    if (group >= std::min(models_.count(), kept_turns_.size())) return;
+    if (kept == (page < forecast_.kept_end(group))) places.push_back({group, page});
+  }
+}
+
+Duration PageDisks::step(Turn& turn, GroupSet groups, bool kept, double period, FrameQueue& out) {
+  constexpr double kSecondsAhead = 0.05;
+  std::vector<PagePlace> places;
+  for (const PageNumber page : turn.look_ahead(store_.page_count(), kSecondsAhead / period))
+    add_places(page, groups, kept, places);
+  if (!places.empty()) coder_.code_ahead(places);
+
+  const auto [page, share] = turn.step(store_.page_count());
+  places.clear();
+  add_places(page, groups, kept, places);
+  for (const PagePlace place : places) {
+    const CodedPage coded = coder_.code(place);
+    writer_.write_page(place, coded, out);
+    forecast_.aired(place.group, place.page, coded.bytes.size());
+    if (!kept && !unpaged_.empty()) unpaged_credit_ += static_cast<double>(coded.bytes.size());
+  }
+  return from_seconds(period * share);
 }
 
 Duration PageDisks::step_kept(FrameQueue& out) {
   const auto next = std::ranges::min_element(kept_turns_, {}, &KeptTurn::due);
   const auto group = static_cast<GroupIndex>(next - kept_turns_.begin());
-  if (forecast_.kept_end(group) == 0) {
-    next->due += 250ms;
-  } else {
-    const auto [page, share] = next->turn.step(store_.page_count());
-    air(group, page, true, out);
-    next->due += from_seconds(periods_.kept[group] * share);
-  }
+  next->due +=
+      forecast_.kept_end(group) == 0 ? 250ms : step(next->turn, only(group), true, periods_.kept[group], out);
   const Duration pause = std::ranges::min_element(kept_turns_, {}, &KeptTurn::due)->due;
   for (KeptTurn& turn : kept_turns_) turn.due -= pause;
   return pause;
@@ -105,12 +120,7 @@ Duration PageDisks::step_kept(FrameQueue& out) {
 
 Duration PageDisks::step_unkept(FrameQueue& out) {
   if (forecast_.loads().unkept_bytes == 0) return from_seconds(periods_.unkept);
-  const auto [page, share] = unkept_turn_.step(store_.page_count());
-  for (const GroupIndex group : forecast_.keep_order()) {
-    const std::size_t coded = air(group, page, false, out);
-    if (!unpaged_.empty()) unpaged_credit_ += static_cast<double>(coded);
-  }
-  return from_seconds(periods_.unkept * share);
+  return step(unkept_turn_, ~GroupSet{0}, false, periods_.unkept, out);
 }
 
 bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue& out) {

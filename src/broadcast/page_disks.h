@@ -12,8 +12,11 @@ namespace kestrel {
 
 class PageDisks {
  public:
-  PageDisks(const Store& store, const Models& models)
-      : store_(store), models_(models), forecast_(store, models) {}
+  PageDisks(const Store& store, const Models& models, Models::Executor executor)
+      : store_(store),
+        models_(models),
+        forecast_(store, models),
+        coder_(store, models, std::move(executor)) {}
 
   void committed(const Layout& layout, const Changes& changes, Instant now);
   /// Follows another server's disks.
@@ -44,14 +47,17 @@ class PageDisks {
     Duration due{};  ///< From the next step of any kept disk.
   };
 
-  /// Airs a page if it is live and on a disk of that kind. Returns its coded size, or zero.
-  std::size_t air(GroupIndex group, PageNumber page, bool kept, FrameQueue& out);
+  /// Takes one step of a disk of these groups, and returns the time that it stands for.
+  Duration step(Turn& turn, GroupSet groups, bool kept, double period, FrameQueue& out);
+  /// Lists the groups of a page that are on such a disk.
+  void add_places(PageNumber page, GroupSet groups, bool kept, std::vector<PagePlace>& places) const;
   [[nodiscard]] GroupSet unpaged() const;
   void choose_unpaged(Instant now, double cache_bytes);
 
   const Store& store_;
   const Models& models_;
   CacheForecast forecast_;
+  PageCoder coder_;
   PageWriter writer_{store_, models_};
   Periods periods_;
   std::vector<KeptTurn> kept_turns_;  ///< By group.

@@ -8,8 +8,6 @@ namespace {
 
 // Leaves room in a frame for its header, its ids and its key range.
 constexpr std::size_t kMostCodedBytes = kMaxFrameBytes - 4096;
-// Larger pages are mostly noise, which is quick to code and costly to keep.
-constexpr std::size_t kMostRememberedBytes = 8192;
 
 /// Versions from the present back to the first, each span about 2.3 times as long as the one before.
 std::vector<Version> span_starts(Version version) {
@@ -22,38 +20,22 @@ std::vector<Version> span_starts(Version version) {
 
 }  // namespace
 
-Bytes PageWriter::code_page(GroupIndex group, PageNumber number, const Page& page) {
-  coded_.resize(store_.schema().groups.size());
-  coded_[group].resize(store_.page_count());
-  Coded& last = coded_[group][number];
-  const GroupModel& model = models_.of(group);
-  const bool unchanged = page.changed_at[group] <= last.version;
-  if (unchanged && last.model == model.id && !last.bytes.empty()) return last.bytes;
-  Bytes bytes = model.codec.encode(columns_of(page, store_.schema().groups[group]));
-  last = {store_.version(), model.id, unchanged && bytes.size() <= kMostRememberedBytes ? bytes : Bytes()};
-  return bytes;
-}
-
-std::size_t PageWriter::write_page(GroupIndex group, PageNumber number, FrameQueue& out) {
-  const PagePointer page = store_.page(number);
-  const GroupModel& model = models_.of(group);
-  const Bytes coded = code_page(group, number, *page);
-  if (coded.size() > kMostCodedBytes) {
-    std::vector<RecordId> ids(page->columns[kKeyField]->size());
-    std::iota(ids.begin(), ids.end(), record_id(number, 0));
-    write_rows(ids, only(group), out);
-  } else {
-    write_frame(out.emplace_back(), PageFrame{store_.version(), number, group, model.id,
-                                              group == kKeyGroup ? page->range : KeyRange{}, coded});
+void PageWriter::write_page(PagePlace place, const CodedPage& coded, FrameQueue& out) const {
+  if (coded.bytes.size() <= kMostCodedBytes) {
+    write_frame(out.emplace_back(),
+                PageFrame{coded.version, place.page, place.group, coded.model, coded.range, coded.bytes});
+    return;
   }
-  return coded.size();
+  std::vector<RecordId> ids(store_.peek(place.page)->columns[kKeyField]->size());
+  std::iota(ids.begin(), ids.end(), record_id(place.page, 0));
+  write_rows(ids, only(place.group), out);
 }
 
 Bytes PageWriter::code_rows(std::span<const RecordId> ids, GroupIndex group) const {
   const std::vector<FieldIndex>& fields = store_.schema().groups[group];
   std::vector<Column> gathered;
   for (std::size_t row = 0; row < ids.size(); ++row) {
-    const PagePointer page = store_.page(page_of(ids[row]));
+    const Page* page = store_.peek(page_of(ids[row]));
     for (std::size_t at = 0; at < fields.size(); ++at) {
       const Column& source = *page->columns[fields[at]];
       if (row == 0) gathered.emplace_back(source.textual);
@@ -86,8 +68,8 @@ void PageWriter::write_rows(std::span<const RecordId> ids, GroupSet groups, Fram
 void PageWriter::write_window(GroupIndex group, PageNumber first, PageNumber end, FrameQueue& out) const {
   WindowFrame frame{store_.version(), group, first, span_starts(store_.version())};
   for (PageNumber number = first; number < end; ++number) {
-    const PagePointer page = store_.page(number);
-    const Version changed_at = page ? page->changed_at[group] : store_.version();
+    const Page* page = store_.peek(number);
+    const Version changed_at = page != nullptr ? page->changed_at[group] : store_.version();
     const auto unchanged =
         std::ranges::count_if(frame.span_starts, [&](Version start) { return start >= changed_at; });
     frame.spans.push_back(static_cast<std::uint8_t>(std::max<std::ptrdiff_t>(unchanged, 1) - 1));

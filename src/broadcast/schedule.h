@@ -23,8 +23,8 @@ class Schedule {
   static constexpr std::array<const char*, kUseCount> kUseNames{"models",  "hot_records", "windows",
                                                                 "history", "kept_pages",  "unkept_pages"};
 
-  Schedule(const Store& store, Models::Executor executor)
-      : store_(store), models_(store, std::move(executor)), disks_(store, models_) {}
+  Schedule(const Store& store, const Models::Executor& executor)
+      : store_(store), models_(store, executor), disks_(store, models_, executor) {}
 
   void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now);
   void overheard(const Frame& frame, Instant now);

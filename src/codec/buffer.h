@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 
+#include "codec/spare_blocks.h"
 #include "record/bytes.h"
 
 namespace kestrel {
@@ -22,7 +23,7 @@ class Buffer {
   }
   Buffer(const Buffer&) = delete;
   Buffer& operator=(const Buffer&) = delete;
-  ~Buffer() { delete[] data(); }
+  ~Buffer() { give_back_block(data(), heap()); }
 
   /// What a buffer that has `heap` takes once it holds `size` bytes.
   static constexpr std::size_t heap_after(std::size_t heap, std::size_t size) {
@@ -44,10 +45,9 @@ class Buffer {
     if (total >> (32 - kSpareBits) != 0) throw FormatError("a page is too large to hold");
     const std::size_t room = heap_after(heap(), total);
     if (room != heap()) {
-      // A fresh block beats realloc, whose look at the neighbouring blocks misses the processor's cache.
-      auto* fresh = room == 0 ? nullptr : new std::uint8_t[room - kHeapHeaderBytes];
+      std::uint8_t* fresh = take_block(room);
       std::copy_n(data(), kept, fresh);
-      delete[] data();
+      give_back_block(data(), heap());
       pointer_ = std::bit_cast<Pointer>(fresh);
     }
     std::ranges::copy(more, data() + kept);
@@ -56,7 +56,6 @@ class Buffer {
   }
 
  private:
-  static constexpr std::size_t kHeapHeaderBytes = 8;
   static constexpr unsigned kSpareBits = 8;
   static constexpr std::uint32_t kSpareMask = (1U << kSpareBits) - 1;
   static_assert(Step <= Slack && Slack <= kSpareMask);

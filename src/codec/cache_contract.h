@@ -23,6 +23,16 @@ class PageLog {
   /// Takes those of a page's edits that concern the group. A busy record's edits are merged now and then.
   void append(const Layout& layout, GroupIndex group, std::span<const Edit> edits, std::int64_t anchor);
 
+  /// Starts fetching what the next append will touch: the end, or all of a log that is about to move.
+  void prefetch() const {
+    constexpr std::size_t kLine = 64;
+    constexpr std::size_t kUsualEntry = 32;
+    const ByteView log = view();
+    const bool moving = log.size() + kUsualEntry > heap();
+    for (std::size_t at = moving ? 0 : log.size(); at <= log.size(); at += kLine)
+      __builtin_prefetch(log.data() + at);
+  }
+
   /// Whether the page's next airing replaces it. Dropping a short log is not worth the work.
   [[nodiscard]] bool worth_dropping() const { return entries_.size() > kShortLogBytes; }
   /// Whether the terminal codes the page afresh itself, which costs far more than merging.

@@ -31,7 +31,7 @@ SenderSettings sender_settings(const AirConfig& air) {
 
 class Transmitter::SlowJobs : public boost::asio::thread_pool {
  public:
-  SlowJobs() : thread_pool(1) {}
+  SlowJobs() : thread_pool(2) {}  // One may train a model while the other codes pages.
 };
 
 Transmitter::Transmitter(const ServerConfig& config, FoldedLog& warnings)

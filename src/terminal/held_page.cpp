@@ -8,12 +8,11 @@ HeldPage::HeldPage(ModelId model, const KeyRange* range, ByteView coded) : model
   set_body(range, coded);
 }
 
-void HeldPage::replace_with(HeldPage other) {
-  if (held()) {
-    body_.splice(0, other.body_.view());
-    other.body_ = std::move(body_);
-  }
-  *this = std::move(other);
+void HeldPage::refill(ModelId model, const KeyRange* range, ByteView coded, PageLog log) {
+  set_body(range, coded);
+  log_ = std::move(log);
+  model_ = model;
+  gap_ = 0;
 }
 
 void HeldPage::set_body(const KeyRange* range, ByteView coded) {

@@ -12,8 +12,8 @@ class HeldPage {
   /// A current page. Only a page of keys has a `range`. No `coded` bytes stand for no rows.
   HeldPage(ModelId model, const KeyRange* range, ByteView coded);
 
-  /// Becomes `other`, but stays where it is in memory if it can.
-  void replace_with(HeldPage other);
+  /// Becomes such a page with this log, but stays where it is in memory if it can.
+  void refill(ModelId model, const KeyRange* range, ByteView coded, PageLog log);
 
   [[nodiscard]] bool held() const { return body_.size() != 0; }
   [[nodiscard]] bool current() const { return held() && gap_ == 0; }

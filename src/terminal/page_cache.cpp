@@ -59,7 +59,7 @@ void PageCache::register_page(GroupIndex group, PageNumber number) {
                         number);
 }
 
-void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
+HeldPage& PageCache::vacate(GroupIndex group, PageNumber number) {
   std::vector<HeldPage>& pages = groups_[group];
   if (number >= pages.size()) {
     bytes_ += (number + 1 - pages.size()) * kCacheEntryBytes;
@@ -68,8 +68,18 @@ void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
     pages.resize(number + 1);
   }
   unregister(group, number);
-  pages[number].replace_with(std::move(page));
+  return pages[number];
+}
+
+void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
+  vacate(group, number) = std::move(page);
   register_page(group, number);
+}
+
+const HeldPage& PageCache::put(const PageFrame& frame, const KeyRange* range, PageLog log) {
+  vacate(frame.group, frame.page).refill(frame.model, range, frame.coded, std::move(log));
+  register_page(frame.group, frame.page);
+  return groups_[frame.group][frame.page];
 }
 
 void PageCache::drop(GroupIndex group, PageNumber number) {
@@ -186,15 +196,17 @@ void PageCache::append(GroupIndex group, PageNumber number, std::span<const Edit
 void PageCache::prefetch(std::span<const Edit> edits) const {
   // Each change lands on a cold entry and a cold log. Asking for them all at once overlaps the misses.
   const auto each_entry = [&](auto touch) {
-    for (const Edit& edit : edits) {
-      const std::vector<HeldPage>& pages = groups_[layout_.group_of(edit.field)];
-      if (page_of(edit.id) < pages.size()) touch(pages[page_of(edit.id)]);
+    GroupSet done = 0;
+    for (const Edit* edit = edits.data(); edit != edits.data() + edits.size(); ++edit) {
+      if (edit != edits.data() && page_of(edit->id) != page_of((edit - 1)->id)) done = 0;
+      const GroupIndex group = layout_.group_of(edit->field);
+      if ((done & only(group)) != 0 || page_of(edit->id) >= groups_[group].size()) continue;
+      done |= only(group);
+      touch(groups_[group][page_of(edit->id)]);
     }
   };
   each_entry([](const HeldPage& page) { __builtin_prefetch(&page); });
-  each_entry([](const HeldPage& page) {
-    __builtin_prefetch(page.log().view().data() + page.log().view().size(), 1);
-  });
+  each_entry([](const HeldPage& page) { page.log().prefetch(); });
 }
 
 void PageCache::apply(const Changes& changes, std::int64_t anchor) {

@@ -32,7 +32,8 @@ class PageCache {
 
   /// Whether an airing of the page would add to the cache, or shorten a log.
   [[nodiscard]] bool wants(const PageFrame& frame) const;
-  void put(GroupIndex group, PageNumber number, HeldPage page);
+  /// Keeps an airing, with the log and the range that bring it up to date.
+  const HeldPage& put(const PageFrame& frame, const KeyRange* range, PageLog log);
 
   void apply(const Changes& changes, std::int64_t anchor);
   /// After a gap. Every page was right at `version`, and is not served again until a window or an airing.
@@ -56,6 +57,9 @@ class PageCache {
   /// Every change to an entry's state or range happens between these two.
   void unregister(GroupIndex group, PageNumber number);
   void register_page(GroupIndex group, PageNumber number);
+  /// Makes sure of an entry, and unregisters it.
+  HeldPage& vacate(GroupIndex group, PageNumber number);
+  void put(GroupIndex group, PageNumber number, HeldPage page);
   void drop(GroupIndex group, PageNumber number);
   std::uint32_t gap_after(Version version);
   void apply_rebounds(const std::vector<Rebound>& rebounds);

@@ -73,14 +73,18 @@ bool Replica::take(const PageFrame& frame) {
 
   const Rebound* rebound = recent_.rebound_after(frame.version, frame.page);
   if (rebound != nullptr && rebound->kind == Rebound::Kind::kClosed) return true;
-  const KeyRange* range = rebound != nullptr ? &rebound->range : &frame.range;
-  HeldPage page(frame.model, frame.group == kKeyGroup ? range : nullptr, frame.coded);
-  page.log().append(layout_, frame.group, recent_.edits_after(frame.version, frame.page), anchor_);
-
-  if (needed && reader_.can_read(page)) supply(frame.group, frame.page, page);
-  if (!kept) return true;
+  const KeyRange* latest_range = rebound != nullptr ? &rebound->range : &frame.range;
+  const KeyRange* range = frame.group == kKeyGroup ? latest_range : nullptr;
+  PageLog log;
+  log.append(layout_, frame.group, recent_.edits_after(frame.version, frame.page), anchor_);
+  if (!kept) {
+    passing_.refill(frame.model, range, frame.coded, std::move(log));
+    supply(frame.group, frame.page, passing_);
+    return true;
+  }
   if (!holds(frame)) ++pages_loaded_;
-  pages_.put(frame.group, frame.page, std::move(page));
+  const HeldPage& page = pages_.put(frame, range, std::move(log));
+  if (needed && reader_.can_read(page)) supply(frame.group, frame.page, page);
   if (for_scan) {
     scanned_pages_.insert(frame.page);
     pages_.protect(scanned_pages_);

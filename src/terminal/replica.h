@@ -85,6 +85,7 @@ class Replica {
   std::vector<std::string> scan_needs_;
   std::uint64_t pages_loaded_ = 0;
   std::uint64_t pages_revalidated_ = 0;
+  HeldPage passing_;  ///< A page that reads need and the cache does not keep.
   Changes changes_;
   std::vector<Entry*> found_;
   Row row_;
