@@ -3,9 +3,9 @@
 namespace kestrel {
 namespace {
 
-// A page frame's own header, and a key page's range.
+// A page frame's own header, and a key page's range with its place in the index.
 constexpr double kFrameBytes = 18;
-constexpr double kRangeBytes = 44;
+constexpr double kRangeBytes = 50;
 
 }  // namespace
 

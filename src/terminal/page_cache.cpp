@@ -25,18 +25,14 @@ const HeldPage* PageCache::readable(GroupIndex group, PageNumber page) const {
   return held != nullptr && held->current() && reader_.can_read(*held) ? held : nullptr;
 }
 
-std::size_t PageCache::keys_position(std::string_view key) const {
-  const auto lower = [&](PageNumber page) { return groups_[kKeyGroup][page].lower(); };
-  return static_cast<std::size_t>(std::ranges::upper_bound(keys_in_order_, key, {}, lower) -
-                                  keys_in_order_.begin());
+KeyIndex::LowerOf PageCache::lower_of() const {
+  return [this](PageNumber page) { return groups_[kKeyGroup][page].lower(); };
 }
 
 std::optional<PageNumber> PageCache::page_for(std::string_view key) const {
-  const std::size_t after = keys_position(key);
-  if (after == 0) return std::nullopt;
-  const PageNumber page = keys_in_order_[after - 1];
-  const HeldPage* held = readable(kKeyGroup, page);
-  return held != nullptr && held->range().contains(key) ? std::optional(page) : std::nullopt;
+  const std::optional<PageNumber> page = key_index_.last_up_to(key, lower_of());
+  const HeldPage* held = page ? readable(kKeyGroup, *page) : nullptr;
+  return held != nullptr && held->range().contains(key) ? page : std::nullopt;
 }
 
 void PageCache::unregister(GroupIndex group, PageNumber number) {
@@ -45,9 +41,8 @@ void PageCache::unregister(GroupIndex group, PageNumber number) {
   bytes_ -= page.heap();
   --(page.current() ? current_ : suspect_);
   if (group != kKeyGroup || !page.current()) return;
-  const auto before = keys_in_order_.begin() + static_cast<std::ptrdiff_t>(keys_position(page.lower()));
-  const auto found = std::find(std::make_reverse_iterator(before), keys_in_order_.rend(), number);
-  keys_in_order_.erase(std::prev(found.base()));
+  key_index_.erase(number, lower_of());
+  bytes_ -= KeyIndex::kBytesPerPage;
 }
 
 void PageCache::register_page(GroupIndex group, PageNumber number) {
@@ -55,8 +50,8 @@ void PageCache::register_page(GroupIndex group, PageNumber number) {
   bytes_ += page.heap();
   ++(page.current() ? current_ : suspect_);
   if (group != kKeyGroup || !page.current()) return;
-  keys_in_order_.insert(keys_in_order_.begin() + static_cast<std::ptrdiff_t>(keys_position(page.lower())),
-                        number);
+  key_index_.insert(number, lower_of());
+  bytes_ += KeyIndex::kBytesPerPage;
 }
 
 HeldPage& PageCache::vacate(GroupIndex group, PageNumber number) {
@@ -246,7 +241,8 @@ void PageCache::suspect_all(Version version) {
     }
   }
   suspect_ += std::exchange(current_, 0);
-  keys_in_order_.clear();
+  bytes_ -= key_index_.size() * KeyIndex::kBytesPerPage;
+  key_index_.clear();
 }
 
 std::vector<PageNumber> PageCache::revalidate(const WindowFrame& window) {

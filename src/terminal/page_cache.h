@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "terminal/key_index.h"
 #include "terminal/page_reader.h"
 
 namespace kestrel {
@@ -65,13 +66,13 @@ class PageCache {
   void apply_rebounds(const std::vector<Rebound>& rebounds);
   void prefetch(std::span<const Edit> edits) const;
   void append(GroupIndex group, PageNumber number, std::span<const Edit> edits, std::int64_t anchor);
-  [[nodiscard]] std::size_t keys_position(std::string_view key) const;
+  [[nodiscard]] KeyIndex::LowerOf lower_of() const;
 
   const Layout& layout_;
   PageReader& reader_;
   std::vector<std::vector<HeldPage>> groups_;  ///< Each ends with a page that is held.
   std::vector<GroupIndex> order_;
-  std::vector<PageNumber> keys_in_order_;  ///< The current pages of keys, by range.
+  KeyIndex key_index_;  ///< The current pages of keys.
   std::set<PageNumber> protected_;
   std::size_t budget_ = 0;
   std::size_t fold_cursor_ = 0;
