@@ -1,0 +1,1 @@
+"""An outside check of a feed's promises, through public interfaces alone. See docs/audit.md."""

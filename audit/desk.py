@@ -1,0 +1,92 @@
+"""What a trader's desk asks of its terminal, through the Python package or through the daemon."""
+import itertools
+import os
+import random
+import signal
+import threading
+import time
+import traceback
+from collections.abc import Callable
+
+from audit.http_terminal import HttpTerminal
+from audit.library_terminal import LibraryTerminal
+from audit.plan import STEADY_TERMINAL, Plan
+from audit.record import Recorder, Trouble
+from audit.values import ALL_KEYS, BUSY_KEYS, FIELDS, LISTING_KEYS, LISTING_PREFIX, NEVER_LISTED
+from audit.values import PRICE_FIELDS, QUIET_KEYS
+
+PIN_EVERY_S = 10
+
+
+class Desk:
+    def __init__(self, plan: Plan, number: int) -> None:
+        self._plan = plan
+        self._recorder = Recorder(plan.record)
+        self._dice = random.Random(f"{plan.seed} desk {number}")
+        self._closing = threading.Event()
+        # P1 is judged on the steady terminal's watch, so that holds a part of every batch.
+        self._watched = BUSY_KEYS + QUIET_KEYS[: None if number == STEADY_TERMINAL else 12] + NEVER_LISTED
+        place = plan, number, self._recorder
+        self._terminal: HttpTerminal | LibraryTerminal = (
+            HttpTerminal(*place) if number % 2 else LibraryTerminal(*place)
+        )
+
+    def run(self) -> None:
+        signal.signal(signal.SIGTERM, lambda *_: self._closing.set())
+        terminal = self._terminal
+        # Short timeouts pin down the instant of each answer.
+        self._repeat(0.05, lambda: terminal.read("read", BUSY_KEYS[:6], PRICE_FIELDS, 0.2))
+        self._repeat(0.1, lambda: terminal.read("read", self._some_keys(), PRICE_FIELDS, 0.3))
+        self._repeat(0.2, lambda: terminal.read("read", self._some_keys(), FIELDS, 90))
+        self._repeat(0.3, lambda: terminal.scan(*self._some_prefix(), PRICE_FIELDS, 30))
+        self._repeat(1, lambda: terminal.scan(*self._some_prefix(), FIELDS, 90))
+        self._repeat(0.1, lambda: terminal.watch(self._watched))
+        self._repeat(1, terminal.note_cycle)
+        self._repeat(0, self._pin_with_the_other_desks)
+        if isinstance(terminal, LibraryTerminal):
+            transact = terminal.transact
+            self._repeat(0.3, lambda: transact(self._dice.choice(BUSY_KEYS)))
+            self._repeat(1, lambda: terminal.pin(0, [self._some_keys() for _ in range(3)], 1))
+            self._repeat(1, lambda: terminal.pin(0, itertools.repeat(self._some_keys()), 1))
+        while not self._closing.wait(0.1):
+            if self._plan.reached("final") and terminal.read("final", ALL_KEYS, FIELDS, 100):
+                break
+        self._closing.set()
+        terminal.close()
+
+    def _some_keys(self) -> list[str]:
+        sample = self._dice.sample
+        return sample(BUSY_KEYS, 8) + sample(QUIET_KEYS, 20) + sample(LISTING_KEYS, 8) + NEVER_LISTED[:2]
+
+    def _some_prefix(self) -> tuple[str, int]:
+        tail = self._dice.choice(["", f"{self._dice.randrange(12):02}"])
+        return LISTING_PREFIX + tail, self._dice.choice([7, 150])
+
+    def _pin_with_the_other_desks(self) -> None:
+        at = (int(time.time()) // PIN_EVERY_S + 1) * PIN_EVERY_S
+        steps = [self._some_keys(), self._some_keys()]
+        self._start(lambda: self._terminal.pin(at * 10**9, steps, 2))
+        time.sleep(at + 0.01 - time.time())
+
+    def _repeat(self, pause: float, action: Callable[[], object]) -> None:
+        def loop() -> None:
+            while not self._closing.wait(pause):
+                action()
+
+        self._start(loop)
+
+    def _start(self, action: Callable[[], object]) -> None:
+        def guarded() -> None:
+            try:
+                action()
+            except Exception:
+                if not self._closing.wait(0.5):
+                    self._recorder.add(Trouble(f"a desk's call failed: {traceback.format_exc()}"))
+
+        threading.Thread(target=guarded, daemon=True).start()
+
+
+def run_desk(plan: Plan, number: int) -> None:
+    os.setsid()
+    Desk(plan, number).run()
+    os._exit(0)  # Other threads are still inside their calls.

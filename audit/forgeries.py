@@ -1,0 +1,127 @@
+"""Each forgery doctors a record in one small way, to show that a check can fail."""
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from audit.history import History
+from audit.plan import STEADY_TERMINAL
+from audit.record import AirSecond, Answer, Event, Record, Rows, ServerRead, Spell, Trouble
+from audit.terminal_checks import of_kind
+from audit.values import BUSY_KEYS
+
+Forgery = Callable[[History], Record]
+
+
+def adding(history: History, *events: Event) -> Record:
+    return Record([*history.record.events, *events])
+
+
+def last_answer(history: History, kind: str) -> Answer:
+    return [answer for answer in of_kind(history, kind) if any(answer.rows.values())][-1]
+
+
+def with_one_value_changed(rows: Rows) -> Rows:
+    key, tags = next((key, tags) for key, tags in rows.items() if tags)
+    return rows | {key: [*tags[:-1], tags[-1] - 1]}
+
+
+def mixed(kind: str) -> Forgery:
+    def forge(history: History) -> Record:
+        answer = last_answer(history, kind)
+        return adding(history, replace(answer, rows=with_one_value_changed(answer.rows)))
+
+    return forge
+
+
+def outdated(kind: str) -> Forgery:
+    """A server's read that is right but for the last batch acknowledged before it."""
+
+    def forge(history: History) -> Record:
+        read = [read for read in history.record.all(ServerRead) if read.kind == kind][-1]
+        point = history.acknowledged.by(read.started) - 1
+        return adding(history, replace(read, rows={key: history.tags(key, point) for key in read.rows}))
+
+    return forge
+
+
+def resent(**changes: Any) -> Forgery:
+    return lambda history: adding(history, replace(history.batches[-1], **changes))
+
+
+def late_on_air(history: History) -> Record:
+    def delayed(event: Event) -> Event:
+        steady = isinstance(event, Answer) and event.terminal == STEADY_TERMINAL
+        if isinstance(event, Answer) and steady and event.version >= history.batches[-1].receipt[0]:
+            return replace(event, ended=event.ended + 11)
+        return event
+
+    return Record([delayed(event) for event in history.record.events])
+
+
+def step_back(history: History) -> Record:
+    last = last_answer(history, "read")
+    return adding(
+        history, replace(last, started=last.ended + 1, ended=last.ended + 1, version=last.version - 1)
+    )
+
+
+def kept_for(seconds: float) -> Forgery:
+    def forge(history: History) -> Record:
+        last = last_answer(history, "read")
+        return adding(history, replace(last, started=last.ended + seconds, ended=last.ended + seconds))
+
+    return forge
+
+
+def answer_in_a_gap(history: History) -> Record:
+    last = last_answer(history, "read")
+    return adding(history, Spell(last.terminal, last.started - 1, last.ended + 1, 0))
+
+
+def reused_version(history: History) -> Record:
+    last = last_answer(history, "read")
+    return adding(history, replace(last, time_ns=last.time_ns + 1))
+
+
+def listed_key_absent(history: History) -> Record:
+    last = last_answer(history, "read")
+    return adding(history, replace(last, rows={BUSY_KEYS[0]: None}))
+
+
+def scan_skips_a_key(history: History) -> Record:
+    last = last_answer(history, "scan")
+    return adding(history, replace(last, rows=dict(list(last.rows.items())[1:])))
+
+
+def server_scan_finds_nothing(history: History) -> Record:
+    scans = [read for read in history.record.all(ServerRead) if read.kind == "scan"]
+    return adding(history, replace(max(scans, key=lambda scan: len(scan.rows)), rows={}))
+
+
+def pin_at_another_mark(history: History) -> Record:
+    last = [answer for answer in of_kind(history, "pin") if answer.at_ns][-1]
+    return adding(history, replace(last, version=last.version + 200, time_ns=last.time_ns + 5 * 10**9))
+
+
+def refused_but_applied(history: History) -> Record:
+    last = history.batches[-1]
+    refused = replace(last, outcome="try_again", tag=10**9)
+    return adding(history, refused, ServerRead("batch", 0, last.ended, last.ended, {BUSY_KEYS[0]: [10**9]}))
+
+
+def held_too_long(history: History) -> Record:
+    last = history.batches[-1]
+    return adding(history, replace(last, outcome="timeout", started=last.ended + 20, ended=last.ended + 31))
+
+
+def nobody_silent(history: History) -> Record:
+    return Record([replace(e, silent=[]) if isinstance(e, Answer) else e for e in history.record.events])
+
+
+def one_bit_too_many(history: History) -> Record:
+    second = history.record.all(AirSecond)[0]
+    return adding(history, replace(second, bits=second.allowed_bits + 1))
+
+
+def crash(history: History) -> Record:
+    return adding(history, Trouble("a server ended by itself"))

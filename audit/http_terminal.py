@@ -1,0 +1,87 @@
+"""Runs `kestrel terminal`, asks it over HTTP, and records what it says."""
+import http.client
+import json
+import subprocess
+import time
+from collections.abc import Iterable
+from contextlib import closing
+from typing import Any
+
+from audit.plan import HOST, Plan
+from audit.record import Answer, Cycle, NoAnswer, Recorder, Rows, Trouble
+from audit.values import FIELDS, tags_of
+
+
+class HttpTerminal:
+    def __init__(self, plan: Plan, number: int, recorder: Recorder) -> None:
+        self._number, self._recorder, self._port = number, recorder, 7800 + number
+        settings = str(plan.feed / f"terminal-{number}.toml")
+        with (plan.logs / f"terminal-{number}.log").open("a") as log:
+            command = [plan.kestrel, "terminal", "--config", settings, "--listen", f"{HOST}:{self._port}"]
+            self._daemon = subprocess.Popen(command, stdout=log, stderr=log)
+        while self._daemon.poll() is None:
+            try:
+                return self.note_cycle()
+            except ConnectionError:
+                time.sleep(0.05)
+        raise RuntimeError(f"terminal {number} did not start")
+
+    def close(self) -> None:
+        self._daemon.terminate()
+        if self._daemon.wait() != 0:
+            self._recorder.add(Trouble(f"terminal {self._number} exited with {self._daemon.returncode}"))
+
+    def note_cycle(self) -> None:
+        with closing(http.client.HTTPConnection(HOST, self._port)) as connection:
+            connection.request("GET", "/v1/status")
+            self._recorder.add(Cycle(time.time(), json.load(connection.getresponse())["cycle_ms"] / 1000))
+
+    def read(self, kind: str, keys: list[str], fields: list[str], timeout: float) -> bool:
+        request = {"keys": keys} if kind == "final" else {"keys": keys, "fields": fields}
+        return self._ask(kind, request, fields, timeout, asked=keys)
+
+    def scan(self, prefix: str, limit: int, fields: list[str], timeout: float) -> None:
+        request = {"prefix": prefix, "limit": limit, "fields": fields}
+        self._ask("scan", request, fields, timeout, prefix=prefix, limit=limit)
+
+    def pin(self, at_ns: int, steps: Iterable[list[str]], pause: float) -> None:
+        """The daemon reads a snapshot in one step."""
+        keys = sorted({key for step in steps for key in step})
+        request = {"keys": keys, "fields": FIELDS, "at_ns": str(at_ns)}
+        self._ask("pin", request, FIELDS, 200, asked=keys, opened=time.time(), at_ns=at_ns)
+
+    def watch(self, keys: list[str]) -> None:
+        """A line may have waited in the socket, so all that is known is that it came after the request."""
+        opened = time.time()
+        with self._post("/v1/watch", {"keys": keys, "fields": FIELDS, "interval_ms": 100}) as connection:
+            for line in connection.getresponse():
+                if line.strip():
+                    self._note("watch", opened, json.loads(line), FIELDS, asked=keys, opened=opened)
+
+    def _post(self, path: str, request: dict[str, Any]) -> "closing[http.client.HTTPConnection]":
+        connection = http.client.HTTPConnection(HOST, self._port)
+        connection.request("POST", path, json.dumps(request), {"Content-Type": "application/json"})
+        return closing(connection)
+
+    def _ask(
+        self, kind: str, request: dict[str, Any], fields: list[str], timeout: float, **more: Any
+    ) -> bool:
+        started = time.time()
+        with self._post("/v1/read", request | {"timeout_ms": round(timeout * 1000)}) as connection:
+            return self._note(kind, started, json.load(connection.getresponse()), fields, **more)
+
+    def _note(self, kind: str, started: float, reply: dict[str, Any], fields: list[str], **more: Any) -> bool:
+        ended, state = time.time(), reply["state"]
+        if state not in ("live", "waiting", "stale", "aborted"):
+            raise RuntimeError(f"terminal {self._number} said {reply}")
+        if state != "live":
+            self._recorder.add(NoAnswer(self._number, kind, started, ended, state, more.get("opened", 0)))
+            return False
+        rows: Rows = {}
+        for record in reply["records"]:
+            key, values = record["key"], record["values"]
+            rows[key] = None if values is None else tags_of(key, fields, [values[field] for field in fields])
+        stamp = reply["lineage"], reply["version"], int(reply["time_ns"]), reply["age_ms"] / 1000
+        silent = reply["silent_publishers"]
+        self._recorder.add(Answer(self._number, kind, started, ended, *stamp, silent, fields, rows, **more))
+        return True

@@ -1,0 +1,98 @@
+"""Asks a terminal in this process, through the Python package, and records what it says."""
+import importlib
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from datetime import datetime, timezone
+from typing import Any
+
+from audit.plan import Plan
+from audit.record import Answer, Cycle, NoAnswer, Recorder, Rows
+from audit.values import BUSY_KEYS, FIELDS, QUIET_KEYS, tags_of
+
+
+def rows_of(answer: Any, fields: list[str]) -> Rows:
+    return {
+        key: None if row is None else tags_of(key, fields, [row[field] for field in fields])
+        for key, row in answer.items()
+    }
+
+
+class LibraryTerminal:
+    def __init__(self, plan: Plan, number: int, recorder: Recorder) -> None:
+        sys.path.insert(0, str(plan.build / "python"))
+        self._package = importlib.import_module("kestrel")
+        self._number, self._recorder = number, recorder
+        self._terminal = self._package.Terminal(str(plan.feed / f"terminal-{number}.toml"))
+
+    def close(self) -> None:
+        self._terminal.close()
+
+    def note_cycle(self) -> None:
+        self._recorder.add(Cycle(time.time(), self._terminal.status().cycle))
+
+    def read(self, kind: str, keys: list[str], fields: list[str], timeout: float) -> bool:
+        with self._call(kind) as started:
+            answer = self._terminal.read(keys, None if kind == "final" else fields, timeout=timeout)
+            self._note(kind, started, answer.stamp, fields, rows_of(answer, fields), asked=keys)
+            return True
+        return False
+
+    def scan(self, prefix: str, limit: int, fields: list[str], timeout: float) -> None:
+        with self._call("scan") as started:
+            answer = self._terminal.scan(prefix, fields, limit=limit, timeout=timeout)
+            rows = rows_of(answer, fields)
+            self._note("scan", started, answer.stamp, fields, rows, prefix=prefix, limit=limit)
+
+    def transact(self, first: str) -> None:
+        def follow(transaction: Any) -> Rows:
+            rows = rows_of(transaction.read([first], FIELDS), FIELDS)
+            time.sleep(0.03)  # Long enough for the terminal to move on.
+            choice = (rows[first] or [0])[0] // 400
+            keys = [key for key in BUSY_KEYS[:6] if key != first] + [QUIET_KEYS[choice % len(QUIET_KEYS)]]
+            return rows | rows_of(transaction.read(keys, FIELDS), FIELDS)
+
+        with self._call("transaction") as started:
+            rows, stamp = self._terminal.transact(follow, timeout=90)
+            self._note("transaction", started, stamp, FIELDS, rows, asked=list(rows))
+
+    def watch(self, keys: list[str]) -> None:
+        opened = started = time.time()
+        with self._terminal.watch(keys, FIELDS) as watch:
+            for update in watch:
+                if update.answer is None:
+                    state = str(update.progress.state)
+                    self._recorder.add(NoAnswer(self._number, "watch", started, time.time(), state, opened))
+                else:
+                    rows = rows_of(update.answer, FIELDS)
+                    self._note("watch", started, update.answer.stamp, FIELDS, rows, asked=keys, opened=opened)
+                time.sleep(0.05)
+                started = time.time()
+
+    def pin(self, at_ns: int, steps: Iterable[list[str]], pause: float) -> None:
+        with self._call("pin") as opened:
+            snapshot = self._terminal.pin(
+                datetime.fromtimestamp(at_ns // 10**9, timezone.utc) if at_ns else None
+            )
+            for keys in steps:
+                started = time.time()
+                answer = snapshot.read(keys, FIELDS, timeout=200)
+                rows = rows_of(answer, FIELDS)
+                self._note("pin", started, answer.stamp, FIELDS, rows, asked=keys, opened=opened, at_ns=at_ns)
+                time.sleep(pause)
+
+    @contextmanager
+    def _call(self, kind: str) -> Iterator[float]:
+        started = time.time()
+        try:
+            yield started
+        except (self._package.Unavailable, self._package.Aborted) as failure:
+            state = type(failure).__name__.lower()
+            self._recorder.add(NoAnswer(self._number, kind, started, time.time(), state))
+
+    def _note(
+        self, kind: str, started: float, stamp: Any, fields: list[str], rows: Rows, **more: Any
+    ) -> None:
+        facts = stamp.lineage, stamp.version, stamp.time_ns, stamp.age, list(stamp.silent_publishers)
+        self._recorder.add(Answer(self._number, kind, started, time.time(), *facts, fields, rows, **more))

@@ -1,0 +1,105 @@
+"""Stands between the servers and the terminals: measures the air, then loses, damages and delays it."""
+import json
+import random
+import socket
+import struct
+import time
+from collections import deque
+
+from audit.plan import HOST, LINK_PORT, STEADY_TERMINAL, Plan, air_port
+from audit.record import AirSecond, Recorder, Spell
+
+SO_TIMESTAMPNS = 35
+HEADER_BYTES = 28
+# Seconds, and the lag of the packets that come meanwhile. With no lag, none come.
+SPELLS = [(0.3, 0), (0.9, 0), (1.6, 0), (3, 0), (3, 0), (8, 0), (25, 0), (9, 3), (18, 12)]
+
+
+class Meter:
+    def __init__(self, plan: Plan, recorder: Recorder) -> None:
+        link = json.loads((plan.workload / "link.json").read_text())
+        self._allowed = link["rate_bits_per_s"], link["max_packet_bytes"]
+        self._recorder = recorder
+        self._window: deque[tuple[float, int]] = deque()
+        self._bits = 0
+        self._second = AirSecond(time.time(), 0, 0, *self._allowed)
+
+    def count(self, arrival: float, size: int) -> None:
+        if arrival > self._second.at + 1:
+            self._recorder.add(self._second)
+            self._second = AirSecond(arrival, 0, 0, *self._allowed)
+        self._window.append((arrival, size * 8))
+        self._bits += size * 8
+        while self._window[0][0] <= arrival - 1:
+            self._bits -= self._window.popleft()[1]
+        self._second.bits = max(self._second.bits, self._bits)
+        self._second.largest_packet = max(self._second.largest_packet, size)
+
+
+class Dish:
+    """One terminal's weather: 1% loss, a few damaged and doubled packets, and spells."""
+
+    def __init__(self, plan: Plan, terminal: int, recorder: Recorder) -> None:
+        self._plan, self._terminal, self._recorder = plan, terminal, recorder
+        self._dice = random.Random(f"{plan.seed} packets {terminal}")
+        self._spell_dice = random.Random(f"{plan.seed} spells {terminal}")
+        self._spells = self._spell_dice.sample([s for s in SPELLS if s[0] < plan.seconds / 4] * 9, 36)
+        self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self._held: deque[tuple[float, bytes]] = deque()
+        self._spell: Spell | None = None
+        self._next_spell = time.time() + 10
+
+    def carry(self, packet: bytes, now: float) -> None:
+        if self._terminal == STEADY_TERMINAL:
+            return self._give(packet)
+        self._change_weather(now)
+        if self._spell is None:
+            self._give_roughly(packet)
+        elif self._spell.lag:
+            self._held.append((now + self._spell.lag, packet))
+            while self._held[0][0] <= now:
+                self._give_roughly(self._held.popleft()[1])
+
+    def _change_weather(self, now: float) -> None:
+        if self._spell and now >= self._spell.ended:
+            self._spell.ended, self._next_spell = now, now + self._spell_dice.uniform(4, 25)
+            self._recorder.add(self._spell)
+            self._spell = None
+            self._held.clear()
+        elif not self._spell and now >= self._next_spell:
+            self._next_spell = float("inf")
+            if self._spells and not self._plan.reached("calm"):
+                seconds, lag = self._spells.pop()
+                self._spell = Spell(self._terminal, now, now + seconds, lag)
+
+    def _give_roughly(self, packet: bytes) -> None:
+        luck = self._dice.random()
+        if luck < 0.009:
+            return
+        if luck < 0.01:
+            damaged = bytearray(packet)
+            damaged[self._dice.randrange(len(packet))] ^= 1 << self._dice.randrange(8)
+            packet = bytes(damaged) if luck < 0.0095 else packet[:-7]
+        elif luck < 0.011:
+            self._give(packet)
+        self._give(packet)
+
+    def _give(self, packet: bytes) -> None:
+        self._socket.sendto(packet, (HOST, air_port(self._terminal)))
+
+
+def carry_air(plan: Plan) -> None:
+    recorder = Recorder(plan.record)
+    meter = Meter(plan, recorder)
+    dishes = [Dish(plan, terminal, recorder) for terminal in range(plan.terminals)]
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as air:
+        air.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 20)
+        air.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        air.bind((HOST, LINK_PORT))
+        while True:
+            packet, notes, _, _ = air.recvmsg(65536, 64)
+            seconds, nanoseconds = struct.unpack("qq", notes[0][2])
+            meter.count(seconds + nanoseconds / 1e9, len(packet) + HEADER_BYTES)
+            now = time.time()
+            for dish in dishes:
+                dish.carry(packet, now)

@@ -1,0 +1,158 @@
+"""The record of a run: what was sent and what came back. Times are the machine's wall clock, in seconds."""
+import json
+import os
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+
+# A key and the tags of its values, or None if it is absent.
+Rows = dict[str, list[int] | None]
+
+
+@dataclass
+class Try:
+    """One sending of one numbered batch. A step is [verb, key, fields]."""
+
+    publisher: str
+    sequence: int
+    purpose: str  # "write", or one that must change nothing: "repeat", "hole" or "spoiled"
+    tag: int
+    steps: list[list[Any]]
+    server: int
+    started: float
+    ended: float = 0
+    outcome: str = "closed"  # or "acknowledged", "try_again", "error", "nil" or "timeout"
+    message: str = ""
+    receipt: list[int] = field(default_factory=list)
+    replies: list[Any] = field(default_factory=list)
+
+
+@dataclass
+class PlainWrite:
+    publisher: str
+    key: str
+    server: int
+    started: float
+    ended: float
+    outcome: str
+
+
+@dataclass
+class ServerRead:
+    kind: str  # "batch", "final", "scan" or "plain"
+    server: int
+    started: float
+    ended: float
+    rows: Rows
+
+
+@dataclass
+class Answer:
+    """What a terminal returned at some instant between `started` and `ended`."""
+
+    terminal: int
+    kind: str  # "read", "final", "scan", "transaction", "watch" or "pin"
+    started: float
+    ended: float
+    lineage: int
+    version: int
+    time_ns: int
+    age: float
+    silent: list[str]
+    fields: list[str]
+    rows: Rows
+    asked: list[str] = field(default_factory=list)
+    prefix: str = ""
+    limit: int = 0
+    opened: float = 0  # When its watch or pin was made, which also tells those apart.
+    at_ns: int = 0
+
+
+@dataclass
+class NoAnswer:
+    terminal: int
+    kind: str
+    started: float
+    ended: float
+    state: str
+    opened: float = 0
+
+
+@dataclass
+class Cycle:
+    at: float
+    seconds: float
+
+
+@dataclass
+class Spell:
+    """A time in which the link gave a terminal nothing or, with a lag, only old packets."""
+
+    terminal: int
+    started: float
+    ended: float
+    lag: float
+
+
+@dataclass
+class Fault:
+    kind: str
+    servers: list[int]
+    terminal: int | None
+    started: float
+    ended: float
+
+
+@dataclass
+class AirSecond:
+    """The busiest sliding second that ended within one second of the run, with IP and UDP headers."""
+
+    at: float
+    bits: int
+    largest_packet: int
+    allowed_bits: int
+    allowed_packet: int
+
+
+@dataclass
+class Load:
+    due: int
+    acknowledged: int
+
+
+@dataclass
+class Trouble:
+    text: str
+
+
+Event = Try | PlainWrite | ServerRead | Answer | NoAnswer | Cycle | Spell | Fault | AirSecond | Load | Trouble
+Kind = TypeVar("Kind")
+
+
+class Recorder:
+    """Appends each event with one write, so that threads may share it and a kill loses nothing."""
+
+    def __init__(self, folder: Path) -> None:
+        self._file = os.open(folder / f"{os.getpid()}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+
+    def add(self, event: Event) -> None:
+        line = json.dumps([type(event).__name__, vars(event)], separators=(",", ":"))
+        os.write(self._file, f"{line}\n".encode())
+
+
+class Record:
+    def __init__(self, events: list[Event]) -> None:
+        self.events = events
+
+    def all(self, kind: type[Kind]) -> list[Kind]:
+        return [event for event in self.events if isinstance(event, kind)]
+
+
+def load_record(folder: Path) -> Record:
+    kinds = {kind.__name__: kind for kind in Event.__args__}  # type: ignore[attr-defined]
+    events = []
+    for path in sorted(folder.glob("*.jsonl")):
+        with path.open() as lines:
+            whole = (json.loads(line) for line in lines if line.endswith("\n"))
+            events += [kinds[name](**members) for name, members in whole]
+    return Record(events)

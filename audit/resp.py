@@ -1,0 +1,72 @@
+"""A stock redis-py connection that never resends by itself, so that every try is on the record."""
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import redis  # type: ignore[import]
+
+from audit.plan import CREDENTIAL, HOST, server_port
+
+Command = Sequence[str | int]
+
+
+class Lost(Exception):
+    """The connection ended without a reply. Its argument is "closed" or "timeout"."""
+
+
+class Session:
+    def __init__(self, server: int, servers: int, patience: float, user: str = "audit") -> None:
+        self.server = server % servers
+        self._servers = servers
+        self._connections = [
+            redis.Connection(
+                HOST,
+                server_port(index),
+                username=user,
+                password=f"{user}-{CREDENTIAL}",
+                socket_timeout=patience,
+                decode_responses=True,
+            )
+            for index in range(servers)
+        ]
+
+    def move_on(self) -> None:
+        self.server = (self.server + 1) % self._servers
+
+    def send(self, commands: Sequence[Command]) -> None:
+        connection = self._connections[self.server]
+        try:
+            connection.send_packed_command(connection.pack_commands(commands))
+        except (redis.RedisError, OSError) as error:
+            raise self._lost(error) from error
+
+    def receive(self, count: int) -> list[Any]:
+        """The next replies. An error reply is given as an exception object."""
+        replies = []
+        for _ in range(count):
+            try:
+                replies.append(self._connections[self.server].read_response())
+            except redis.ResponseError as refusal:
+                replies.append(refusal)
+            except (redis.RedisError, OSError) as error:
+                raise self._lost(error) from error
+        return replies
+
+    def call(self, commands: Sequence[Command]) -> list[Any]:
+        self.send(commands)
+        return self.receive(len(commands))
+
+    def _lost(self, error: Exception) -> Lost:
+        self._connections[self.server].disconnect()
+        time.sleep(0.02)
+        return Lost("timeout" if isinstance(error, redis.TimeoutError) else "closed")
+
+
+def atomic(commands: Sequence[Command]) -> list[Command]:
+    return [["MULTI"], *commands, ["EXEC"]]
+
+
+def outcome_of(reply: object) -> str:
+    if isinstance(reply, Exception):
+        return "try_again" if str(reply).startswith("TRYAGAIN") else "error"
+    return "nil" if reply is None else "acknowledged"

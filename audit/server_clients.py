@@ -1,0 +1,135 @@
+"""The servers' other clients: readers, plain writers, a publisher that falls silent, and the market."""
+import itertools
+import json
+import random
+import time
+from collections.abc import Iterator
+
+from audit.plan import PATIENCE_S, SLEEPER, Plan
+from audit.record import Load, PlainWrite, Recorder, Rows, ServerRead, Trouble
+from audit.resp import Command, Lost, Session, atomic, outcome_of
+from audit.values import ALL_KEYS, BUSY_KEYS, FIELDS, LISTING_PREFIX, QUIET_KEYS, tags_of
+
+LOADERS = 3
+
+
+def read_batch(session: Session, keys: list[str]) -> Rows | None:
+    commands: list[Command] = []
+    for key in keys:
+        commands += [["EXISTS", key], ["HMGET", key, *FIELDS]]
+    reply = session.call(atomic(commands))[-1]
+    if outcome_of(reply) != "acknowledged":
+        return None
+    found = zip(keys, reply[::2], reply[1::2], strict=True)
+    return {key: tags_of(key, FIELDS, values) if listed else None for key, listed, values in found}
+
+
+def scan_listings(session: Session) -> Rows | None:
+    rows: Rows = {}
+    cursor = "0"
+    while True:
+        (reply,) = session.call([["SCAN", cursor, "MATCH", f"{LISTING_PREFIX}*", "COUNT", 100]])
+        if outcome_of(reply) != "acknowledged":
+            return None
+        cursor = reply[0]
+        rows |= {key: [] for key in reply[1]}
+        if cursor == "0":
+            return rows
+
+
+def record_read(recorder: Recorder, session: Session, kind: str, keys: list[str]) -> bool:
+    started = time.time()
+    try:
+        rows = scan_listings(session) if kind == "scan" else read_batch(session, keys)
+    except Lost:
+        return False
+    if rows is not None:
+        recorder.add(ServerRead(kind, session.server, started, time.time(), rows))
+    return rows is not None
+
+
+def read_server(plan: Plan, server: int) -> None:
+    """Stays with one server whatever befalls it, and reads everything from it at the end."""
+    recorder, dice = Recorder(plan.record), random.Random(f"{plan.seed} reader {server}")
+    session = Session(server, plan.servers, PATIENCE_S)
+    while not plan.reached("final"):
+        kind = "scan" if dice.random() < 0.05 else "batch"
+        record_read(recorder, session, kind, BUSY_KEYS + dice.sample(QUIET_KEYS, 10))
+        time.sleep(0.1)
+    while not record_read(recorder, session, "final", ALL_KEYS):
+        time.sleep(0.1)
+
+
+def write_plainly(recorder: Recorder, session: Session, publisher: str, key: str) -> None:
+    started = time.time()
+    try:
+        outcome = outcome_of(session.call([["HSET", key, "volume", 1]])[0])
+    except Lost as lost:
+        outcome = str(lost)
+    recorder.add(PlainWrite(publisher, key, session.server, started, time.time(), outcome))
+
+
+def list_new_keys(plan: Plan, server: int) -> None:
+    """Lists each key once, with no retry, and looks for it through another server at once and at the end."""
+    recorder = Recorder(plan.record)
+    session, other = Session(server, plan.servers, PATIENCE_S), Session(server + 1, plan.servers, 1.5)
+    keys: list[str] = []
+    while not plan.reached("quiet"):
+        keys.append(f"P~plain{server}-{len(keys)}")
+        write_plainly(recorder, session, "audit", keys[-1])
+        record_read(recorder, other, "plain", keys[-1:])
+        time.sleep(0.2)
+    while not (plan.reached("final") and record_read(recorder, session, "plain", keys)):
+        time.sleep(0.1)
+
+
+def doze(plan: Plan) -> None:
+    """Writes for a while and is silent for a while, in turn."""
+    recorder, session = Recorder(plan.record), Session(0, plan.servers, 1.5, SLEEPER)
+    while not plan.reached("quiet"):
+        for _ in range(6):
+            write_plainly(recorder, session, SLEEPER, "S~sleeper")
+            time.sleep(0.4)
+        time.sleep(6)
+        session.move_on()
+
+
+def market_updates(plan: Plan, share: int) -> Iterator[tuple[float, list[Command]]]:
+    with (plan.workload / "updates.jsonl").open() as lines:
+        for line in itertools.islice(lines, share, None, LOADERS):
+            batch = json.loads(line)
+            sets = batch.get("set", {}).items()
+            commands: list[Command] = [["HSET", key, *itertools.chain(*row.items())] for key, row in sets]
+            yield batch["at_ms"] / 1000, commands + [["DEL", key] for key in batch.get("delete", [])]
+
+
+def load_market(plan: Plan, share: int) -> None:
+    """Plays a share of the workload's updates on time. What a fault holds up is sent late, or given up."""
+    recorder, session = Recorder(plan.record), Session(share, plan.servers, 3)
+    began, load = time.time(), Load(0, 0)
+    waiting: list[Command] = []
+    for due, commands in market_updates(plan, share):
+        if waiting and (began + due > time.time() or len(waiting) > 2000):
+            if plan.reached("quiet"):
+                break
+            load.acknowledged += len(waiting) * any(send_market(session, waiting) for _ in range(10))
+            load.due += len(waiting)
+            waiting = []
+            time.sleep(max(0, began + due - time.time()))
+        waiting += commands
+    else:
+        recorder.add(Trouble("the workload's updates ran out before the faults did"))
+    if load.due:  # Updates that were due and never reached count too.
+        load.due = round(load.due * (time.time() - began) / max(due, 0.001))
+    recorder.add(load)
+
+
+def send_market(session: Session, commands: list[Command]) -> bool:
+    try:
+        if outcome_of(session.call(atomic(commands))[-1]) == "acknowledged":
+            return True
+    except Lost:
+        pass
+    session.move_on()
+    time.sleep(0.2)
+    return False

@@ -1,0 +1,185 @@
+"""Promises to readers. A check yields once for each case that it judges: "" or what was wrong."""
+from collections import defaultdict
+from itertools import islice, pairwise
+
+from audit.history import Highest, History
+from audit.plan import SILENCE_DEADLINE_S, SLEEPER, STEADY_TERMINAL
+from audit.record import Answer, Cycle, Fault, NoAnswer, PlainWrite, Spell
+from audit.server_checks import Cases, unless
+from audit.values import LISTING_KEYS
+
+GAP_S = 0.6
+# For a packet's way from the link into the terminal, and for the least delay that a terminal cannot see.
+SLACK_S = 0.25
+
+
+def name(answer: Answer) -> str:
+    when = f"{answer.started:.3f} to {answer.ended:.3f}"
+    return f"terminal {answer.terminal}'s {answer.kind} of version {answer.version}, {when}"
+
+
+def of_kind(history: History, *kinds: str) -> list[Answer]:
+    return [answer for answer in history.answers if answer.kind in kinds]
+
+
+def by_opening(answers: list[Answer]) -> list[list[Answer]]:
+    """The answers of each watch or pin, in order."""
+    groups = defaultdict(list)
+    for answer in answers:
+        groups[answer.terminal, answer.opened].append(answer)
+    return list(groups.values())
+
+
+def floors(history: History) -> dict[int, Highest]:
+    returned = [answer for answer in history.answers if answer.kind != "pin"]
+    terminals = {answer.terminal for answer in history.answers}
+    return {t: Highest((a.ended, a.version) for a in returned if a.terminal == t) for t in terminals}
+
+
+def right_values(history: History, *kinds: str) -> Cases:
+    for answer in of_kind(history, *kinds):
+        point, due_keys = history.point_of(answer.version), answer.asked
+        if answer.kind == "scan":
+            listed = (
+                k for k in LISTING_KEYS if k.startswith(answer.prefix) and history.tags(k, point) is not None
+            )
+            due_keys = list(islice(listed, answer.limit))
+        if list(answer.rows) != due_keys:
+            yield f"{name(answer)}: the keys differ in order or by {sorted({*answer.rows} ^ {*due_keys})[:5]}"
+        else:
+            difference = history.difference(answer.rows, point, answer.fields)
+            yield difference and f"{name(answer)}: {difference}"
+
+
+def on_air(history: History) -> Cases:
+    steady = Highest((a.ended, a.version) for a in of_kind(history, "watch") if a.terminal == STEADY_TERMINAL)
+    tuned_in = steady.reached(1)
+    for batch in history.batches:
+        wait = steady.reached(batch.receipt[0]) - batch.ended
+        if batch.ended > tuned_in:
+            yield unless(wait <= 10, f"{batch.receipt} was readable {wait:.1f} s after {batch.ended:.3f}")
+
+
+def one_version(history: History) -> Cases:
+    return right_values(history, "read", "final")
+
+
+def absent_keys(history: History) -> Cases:
+    for answer in history.answers:
+        point = history.point_of(answer.version)
+        absent = [key for key, tags in answer.rows.items() if tags is None]
+        if absent:
+            listed = [key for key in absent if history.tags(key, point) is not None]
+            yield unless(not listed, f"{name(answer)} calls {listed[:3]} absent")
+
+
+def scans(history: History) -> Cases:
+    return right_values(history, "scan")
+
+
+def transactions(history: History) -> Cases:
+    return right_values(history, "transaction")
+
+
+def never_backwards(history: History) -> Cases:
+    returned = floors(history)
+    for answer in history.answers:
+        floor = returned[answer.terminal].by(answer.opened if answer.kind == "pin" else answer.started)
+        yield unless(answer.version >= floor, f"{name(answer)} came after version {floor}")
+
+
+def least_age(history: History, answer: Answer) -> float:
+    return answer.started - history.committed.reached(answer.version)
+
+
+def never_too_old(history: History) -> Cases:
+    cycles = history.record.all(Cycle)
+    for answer in history.answers:
+        age, cycle = max(least_age(history, answer), answer.age), 5.0
+        if age > 2 * cycle:
+            cycle = max(
+                [cycle] + [c.seconds for c in cycles if answer.started - age <= c.at <= answer.ended + 1]
+            )
+        yield unless(
+            age <= min(160, 2 * cycle), f"{name(answer)} is {age:.2f} s old, with a cycle of {cycle} s"
+        )
+
+
+def truthful_ages(history: History) -> Cases:
+    for answer in history.answers:
+        least, point = least_age(history, answer), history.point_of(answer.version)
+        most = answer.ended - history.sent_at(history.batches[point - 1]) if point else float("inf")
+        truthful = least - SLACK_S <= answer.age <= most + SLACK_S
+        yield unless(
+            truthful, f"{name(answer)} says {answer.age:.3f} s, but is {least:.3f} to {most:.3f} s old"
+        )
+
+
+def deaf_times(history: History) -> list[tuple[int, float, float]]:
+    """When each terminal had certainly been without a packet for longer than its deadline."""
+    spells = history.record.all(Spell)
+    deaf = [
+        (s.terminal, s.started + GAP_S + SLACK_S, s.started + s.lag if s.lag else s.ended) for s in spells
+    ]
+    return [(terminal, first, last) for terminal, first, last in deaf if first < last]
+
+
+def nothing_in_a_gap(history: History) -> Cases:
+    calls: list[Answer | NoAnswer] = [*history.answers, *history.record.all(NoAnswer)]
+    for terminal, first, last in deaf_times(history):
+        for call in calls:
+            if call.terminal == terminal and first < call.started and call.ended < last:
+                yield f"{name(call)}, in a gap since {first:.3f}" if isinstance(call, Answer) else ""
+
+
+def watches(history: History) -> Cases:
+    yield from right_values(history, "watch")
+    stale = [call for call in history.record.all(NoAnswer) if call.kind == "watch" and call.state == "stale"]
+    pauses = [fault for fault in history.record.all(Fault) if fault.kind == "pause"]
+    deaf = [(terminal, first, last) for terminal, first, last in deaf_times(history) if last > first + 1]
+    for updates in by_opening(of_kind(history, "watch")):
+        for old, new in pairwise(updates):
+            yield unless(old.version <= new.version, f"{name(new)} follows version {old.version}")
+            spans_gap = any(
+                t == old.terminal and old.ended < first and last < new.ended for t, first, last in deaf
+            )
+            paused = spans_gap and any(
+                p.terminal == old.terminal and old.ended < p.ended and p.started < new.ended for p in pauses
+            )
+            if spans_gap and not paused:
+                told = any(
+                    call.opened == old.opened and old.ended <= call.ended <= new.ended for call in stale
+                )
+                yield unless(told, f"{name(new)} follows a gap, and the watch never said that it was stale")
+
+
+def pins(history: History) -> Cases:
+    yield from right_values(history, "pin")
+    for steps in by_opening(of_kind(history, "pin")):
+        for old, new in pairwise(steps):
+            yield unless(old.version == new.version, f"{name(new)} follows a step at version {old.version}")
+
+
+def pins_agree(history: History) -> Cases:
+    timed = [
+        answer for answer in of_kind(history, "pin") if answer.at_ns and answer.opened * 1e9 < answer.at_ns
+    ]
+    marks = {(answer.time_ns, answer.version) for answer in of_kind(history, "pin")}
+    for answer in timed:
+        first = min((version for time_ns, version in marks if time_ns >= answer.at_ns), default=None)
+        yield unless(answer.version == first, f"{name(answer)} for {answer.at_ns}, but {first} is a mark")
+
+
+def silent_publishers(history: History) -> Cases:
+    writes = [write for write in history.record.all(PlainWrite) if write.publisher == SLEEPER]
+    # A write that was not acknowledged may still arrive, when its server wakes or is joined again.
+    lives = [(w.started, w.ended + (0 if w.outcome == "acknowledged" else 15)) for w in writes]
+    for at, silent in sorted({(answer.time_ns / 1e9, tuple(answer.silent)) for answer in history.answers}):
+        recent = (w for w in writes if w.ended + SLACK_S < at < w.started + SILENCE_DEADLINE_S - SLACK_S)
+        if any(write.outcome == "acknowledged" for write in recent):
+            yield unless(not silent, f"the version of {at:.3f} names {silent}, which had just written")
+        elif at > lives[0][1] and not any(
+            a - SLACK_S < at < b + SILENCE_DEADLINE_S + SLACK_S for a, b in lives
+        ):
+            quiet = at - max(last for first, last in lives if first < at)
+            yield unless(silent == (SLEEPER,), f"the version of {at:.3f} names {silent} after {quiet:.1f} s")

@@ -1,0 +1,97 @@
+"""Holds a record against every promise, and each check against its forgery."""
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from audit import forgeries as forge
+from audit import server_checks as servers
+from audit import terminal_checks as terminals
+from audit.history import History
+from audit.record import AirSecond, Fault, Load, NoAnswer, PlainWrite, Record, Spell
+
+PROMISES: list[tuple[str, Callable[[History], servers.Cases], forge.Forgery]] = [
+    ("P1 saved", servers.saved, forge.outdated("final")),
+    ("P1 on air", terminals.on_air, forge.late_on_air),
+    ("P2 one version", terminals.one_version, forge.mixed("read")),
+    ("P3 never backwards", terminals.never_backwards, forge.step_back),
+    ("P4 never too old", terminals.never_too_old, forge.kept_for(161)),
+    ("P5 nothing in a gap", terminals.nothing_in_a_gap, forge.answer_in_a_gap),
+    ("P6 no rewind", servers.no_rewind, forge.reused_version),
+    ("Atomic batches", servers.atomic_batches, forge.resent(purpose="spoiled")),
+    ("Exactly once", servers.exactly_once, forge.resent(purpose="repeat", receipt=[10**9, 0])),
+    ("Refusals change nothing", servers.refusals_change_nothing, forge.refused_but_applied),
+    ("EXEC is never nil", servers.never_nil, forge.resent(outcome="nil")),
+    ("Answered or closed", servers.answered_or_closed, forge.held_too_long),
+    ("Reads see writes", servers.reads_see_writes, forge.outdated("batch")),
+    ("SCAN is complete", servers.scans_are_complete, forge.server_scan_finds_nothing),
+    ("Absent keys", terminals.absent_keys, forge.listed_key_absent),
+    ("Prefix scans", terminals.scans, forge.scan_skips_a_key),
+    ("Function transactions", terminals.transactions, forge.mixed("transaction")),
+    ("Watches", terminals.watches, forge.mixed("watch")),
+    ("Pinned snapshots", terminals.pins, forge.mixed("pin")),
+    ("Pins agree", terminals.pins_agree, forge.pin_at_another_mark),
+    ("Truthful ages", terminals.truthful_ages, forge.kept_for(2)),
+    ("Silent publishers", terminals.silent_publishers, forge.nobody_silent),
+    ("The rate", servers.within_the_rate, forge.one_bit_too_many),
+    ("Heals unaided", servers.heals, forge.crash),
+]
+
+
+@dataclass
+class Verdict:
+    promise: str
+    cases: int
+    complaints: list[str]
+    forgery_caught: bool
+
+    @property
+    def word(self) -> str:
+        if self.complaints:
+            return "BROKEN"
+        return "kept" if self.cases and self.forgery_caught else "UNPROVEN"
+
+
+def judge(history: History) -> list[Verdict]:
+    verdicts = []
+    for promise, check, forgery in PROMISES:
+        cases = list(check(history))
+        try:
+            forged = forgery(history)
+        except (IndexError, ValueError):  # The record has nothing of the kind to doctor.
+            forged = Record([])
+        caught = bool(cases and forged.events) and any(check(History(forged)))
+        verdicts.append(Verdict(promise, len(cases), [case for case in cases if case], caught))
+    return verdicts
+
+
+def tally(words: Iterable[str]) -> str:
+    return ", ".join(f"{count} {word}" for word, count in sorted(Counter(words).items())) or "none"
+
+
+def print_coverage(history: History) -> None:
+    record = history.record
+    faults, loads, air = record.all(Fault), record.all(Load), record.all(AirSecond)
+    print("Server faults:", tally(fault.kind for fault in faults if fault.servers))
+    print("Terminal faults:", tally(fault.kind for fault in faults if not fault.servers))
+    spells = [f"of {s.ended - s.started:.0f} s{' late' * bool(s.lag)}" for s in record.all(Spell)]
+    print("Spells:", tally(spells))
+    print("Numbered batches:", tally(attempt.outcome for attempt in history.tries))
+    print("Plain writes:", tally(write.outcome for write in record.all(PlainWrite)))
+    print("Answers:", tally(answer.kind for answer in history.answers))
+    print("No answer:", tally(f"{call.kind} {call.state}" for call in record.all(NoAnswer)))
+    print(f"Oldest answer: {max((answer.age for answer in history.answers), default=0):.1f} s")
+    print(f"Market updates: {sum(x.acknowledged for x in loads)} acknowledged of {sum(x.due for x in loads)}")
+    print(f"Busiest second: {max((second.bits for second in air), default=0) / 1e6:.3f} Mbit\n")
+
+
+def report(record: Record) -> bool:
+    history = History(record)
+    print_coverage(history)
+    verdicts = judge(history)
+    print(f"{'PROMISE':26}{'VERDICT':10}{'CASES':>8}{'WRONG':>8}  FORGERY")
+    for verdict in verdicts:
+        forgery = "caught" if verdict.forgery_caught else "not caught"
+        print(f"{verdict.promise:26}{verdict.word:10}{verdict.cases:8}{len(verdict.complaints):8}  {forgery}")
+        for complaint in verdict.complaints[:5]:
+            print(f"    {complaint}")
+    return all(verdict.word == "kept" for verdict in verdicts)
