@@ -62,4 +62,28 @@ end of their own applying, since the broadcaster has the same work to do.
 
 Plan, commit and apply follow one another, so their sum bounds the rate. `busy_seconds_total` shows each.
 
-@SPEED@
+All of these are three servers and 2 million records on one 32-core machine, with writes sent through a standby. Other
+work shared it throughout, so they show where the time goes and not what a quiet machine does.
+
+| Load | Step | Updates a second | Load average |
+|---|---|---|---|
+| One `HSET` a batch, 40,000 in flight | First version (`6853913`) | 115,000, and 76,000 straight to the broadcaster | 30 to 35 |
+| | Receipts settled on their own thread (`aa48a6b`) | 168,000, and 100,000 | 38 |
+| | Flat planner, servers at raised priority | 182,000, and 168,000 | 400 |
+| `sustained`, 200,000 a second offered | Plain report coding | 61,000: the air was full | 18 |
+| | Real report coding, three runs | 131,000 to 140,000 | 73 to 86 |
+| | Flat planner | 121,000 | 67 |
+| | The same at raised priority | 131,000, with a takeover | 700 |
+| | The same at raised priority | All 200,000, for 20 s | 195 |
+
+In the last row the committing thread had no time to spare. Planning and coding took about 60% of it, applying 27% and
+etcd 13%. The guess beforehand had been that etcd would be the limit. Huge pages and jemalloc were each tried, but the
+machine's load swung too much to tell anything, so neither is used. The next step would be to plan one version while the
+last commits, against a second copy of the store.
+
+At 20,000 updates a second the median acknowledgement took 46 and 47 ms in two runs. Their p99 was 2.2 and 1.1 s, at a load
+average near 600. The second run's logs were kept, and show etcd taking 0.25 to 0.7 s over four commits.
+
+A batch that changes three fields of 100,000 records was acknowledged in 1.0 to 1.2 s, client's time included, with no
+takeover. The largest server peaked at 1.1 GB. After the `sustained` load a killed server was serving again in 6.3 s, one with
+an empty disk in 7.6 s, and all three in 7.2 s.
