@@ -112,11 +112,24 @@ def test_a_publishers_fields_must_be_in_the_schema(create, template, tmp_path):
     assert "'offer', which the schema does not have" in create("--config", settings).stderr
 
 
-def test_a_server_can_take_a_fresh_certificate_from_the_feeds_authority(make_feed):
-    feed = make_feed("--tls", servers=3, start=False)
+def test_a_server_moves_to_a_new_address_with_a_fresh_certificate(make_feed):
+    feed = make_feed("--tls", servers=3)
     moved = feed.servers[1]
+    tls = {"ssl": True, "ssl_ca_certs": str(feed.folder / "authority.pem"), "ssl_check_hostname": True}
+    moved.redis(**tls).hset("NEW", "bid", "1.00")
+    for server in feed.servers:
+        server.stop()
+        old = '"s2"\nhost = "127.0.0.1"'
+        server.config.write_text(server.config.read_text().replace(old, old.replace("0.1", "0.2")))
+    moved.host = "127.0.0.2"
     shutil.rmtree(moved.bundle / "tls")
     kestrel("certify", moved.host, "--authority", feed.folder, "--out", moved.bundle / "tls")
     feed.start()
-    publisher = moved.redis(ssl=True, ssl_ca_certs=str(feed.folder / "authority.pem"))
-    assert publisher.hset("NEW", "bid", "1.00") == 1
+    assert moved.redis(**tls).hget("NEW", "bid") == "1.00"
+
+
+def test_a_bad_popularity_file_is_refused_before_any_server_reads_it(create, tmp_path):
+    popularity = tmp_path / "popularity.csv"
+    popularity.write_text("symbol,weight\nA,2\nB,heavy\n")
+    assert "popularity.csv" in create("--popularity", popularity).stderr
+    assert not (tmp_path / "feed").exists()

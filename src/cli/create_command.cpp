@@ -7,6 +7,7 @@
 #include "import/read_records.h"
 #include "os/file.h"
 #include "record/grouping.h"
+#include "server/popularity.h"
 #include "setup/create_feed.h"
 #include "setup/settings_text.h"
 #include "store/store_builder.h"
@@ -88,6 +89,8 @@ struct Create {
     }
     if (folder.empty() || schema_file.empty()) throw InputError("a folder and --schema are required");
     check_unused(folder);
+    // A bad file is refused here, and not when a server starts.
+    if (!popularity_file.empty()) server::read_popular_keys(popularity_file, 1);
     NewFeed feed{text, settings, initial_store(), std::nullopt, tls || !settings.on_loopback()};
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     const std::size_t records = feed.store.record_count();
