@@ -34,7 +34,8 @@ strings that need escapes, was the largest gain outside the core. Thread CPU tim
 | A valuation of 50,000 | 223 ms | 42 ms |
 
 We had expected Python's `Decimal` objects or HTTP to be the worst gap. They were not: when first timed at full size, 500 new
-keys took 23 to 26 ms through all three interfaces, and a profile put it in decoding pages. That was fixed in the codec and the core.
+keys took 23 to 26 ms through all three interfaces, and a profile put it in decoding pages. Searching key pages and
+decoding only a segment brought the median to 9 to 13 ms at load averages of 40 to 800, which still misses 10 ms.
 
 ## What cpp-httplib does by default
 
