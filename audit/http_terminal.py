@@ -75,7 +75,8 @@ class HttpTerminal:
         if state not in ("live", "waiting", "stale", "aborted"):
             raise RuntimeError(f"terminal {self._number} said {reply}")
         if state != "live":
-            self._recorder.add(NoAnswer(self._number, kind, started, ended, state, more.get("opened", 0)))
+            why = state, more.get("opened", 0), reply["reason"]
+            self._recorder.add(NoAnswer(self._number, kind, started, ended, *why))
             return False
         rows: Rows = {}
         for record in reply["records"]:

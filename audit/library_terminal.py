@@ -62,8 +62,8 @@ class LibraryTerminal:
         with self._terminal.watch(keys, FIELDS) as watch:
             for update in watch:
                 if update.answer is None:
-                    state = str(update.progress.state)
-                    self._recorder.add(NoAnswer(self._number, "watch", started, time.time(), state, opened))
+                    why = update.progress.state, opened, update.progress.reason
+                    self._recorder.add(NoAnswer(self._number, "watch", started, time.time(), *why))
                 else:
                     rows = rows_of(update.answer, FIELDS)
                     self._note("watch", started, update.answer.stamp, FIELDS, rows, asked=keys, opened=opened)
@@ -89,7 +89,7 @@ class LibraryTerminal:
             yield started
         except (self._package.Unavailable, self._package.Aborted) as failure:
             state = type(failure).__name__.lower()
-            self._recorder.add(NoAnswer(self._number, kind, started, time.time(), state))
+            self._recorder.add(NoAnswer(self._number, kind, started, time.time(), state, reason=str(failure)))
 
     def _note(
         self, kind: str, started: float, stamp: Any, fields: list[str], rows: Rows, **more: Any

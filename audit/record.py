@@ -76,6 +76,7 @@ class NoAnswer:
     ended: float
     state: str
     opened: float = 0
+    reason: str = ""
 
 
 @dataclass
