@@ -35,17 +35,22 @@ void Read::hold(Replica& replica, const std::vector<std::string>& keys) {
   for (const std::string& key : keys) held.push_back(&replica.tracked().acquire(key, groups_));
   for (Replica::Entry* entry : std::exchange(entries_, std::move(held))) replica.tracked().release(*entry);
   counted_at_ = 0;
-  decoded_ = 0;
+  undecoded_.clear();
+  std::ranges::copy_if(entries_, std::back_inserter(undecoded_),
+                       [&](const Replica::Entry* entry) { return !entry->second.has(groups_); });
+  // In key order, neighbours share pages and each search starts where the last one left the processor's
+  // cache.
+  std::ranges::sort(undecoded_, std::greater(),
+                    [](const Replica::Entry* entry) { return std::string_view(entry->first); });
 }
 
 void Read::decode_slice(Replica& replica) {
   // About a millisecond or two, so that a large read does not keep the receiver or a watch waiting.
   const bool quick = (groups_ & ~(only(kKeyGroup) | only(kFirstGroup))) == 0;
-  const std::size_t first = decoded_;
-  for (std::size_t left = quick ? 256 : 24; left > 0 && decoded_ < entries_.size(); ++decoded_) {
-    if (!entries_[decoded_]->second.has(groups_)) --left;
-  }
-  replica.complete(std::span(entries_).subspan(first, decoded_ - first));
+  const std::size_t rest = undecoded_.size() - std::min<std::size_t>(undecoded_.size(), quick ? 256 : 24);
+  replica.complete(std::span(undecoded_).subspan(rest));
+  undecoded_.resize(rest);
+  if (rest == 0) undecoded_.shrink_to_fit();
 }
 
 void Read::rescan(Replica& replica) {
@@ -79,7 +84,7 @@ void Read::detach(Replica& replica) {
 void Read::forget_replica() {
   pinned_.reset();
   entries_.clear();
-  decoded_ = 0;
+  undecoded_.clear();
   schema_.reset();
   scanned_pages_.clear();
   scan_needs_.reset();

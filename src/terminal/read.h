@@ -24,7 +24,7 @@ class Read {
 
   /// Takes the next few records from the kept pages, until it has tried for all.
   void decode_slice(Replica& replica);
-  [[nodiscard]] bool decoding() const { return decoded_ < entries_.size(); }
+  [[nodiscard]] bool decoding() const { return !undecoded_.empty(); }
 
   /// Whether every record is in hand at the replica's version.
   [[nodiscard]] bool in_hand(Replica& replica);
@@ -52,7 +52,8 @@ class Read {
   std::vector<FieldIndex> fields_;
   GroupSet groups_ = 0;
   std::vector<Replica::Entry*> entries_;
-  std::size_t decoded_ = 0;
+  std::vector<Replica::Entry*>
+      undecoded_;  ///< Those that the kept pages have not been asked for, last key first.
   std::size_t in_hand_ = 0;
   std::uint64_t counted_at_ = 0;   ///< The tracked records' generation.
   std::uint64_t captured_at_ = 0;  ///< Likewise.
