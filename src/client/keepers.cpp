@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "os/waits.h"
+
 namespace kestrel::client {
 namespace {
 
@@ -60,13 +62,6 @@ void write_cache(const TerminalCore& core, CheckedFileWriter& file, Instant dead
 Duration random_span(Duration most) {
   std::random_device entropy;
   return Duration(std::uniform_int_distribution<Duration::rep>(0, most.count())(entropy));
-}
-
-bool stopped_during(Duration span, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop, span, [] { return false; });
-  return stop.stop_requested();
 }
 
 }  // namespace kestrel::client

@@ -33,7 +33,5 @@ void write_cache(const TerminalCore& core, CheckedFileWriter& file, Instant dead
 
 /// A duration from zero to `most`, different on every terminal.
 Duration random_span(Duration most);
-/// Sleeps, and tells whether it was cut short by a stop.
-bool stopped_during(Duration span, const std::stop_token& stop);
 
 }  // namespace kestrel::client

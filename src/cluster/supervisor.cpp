@@ -1,12 +1,11 @@
 #include "cluster/supervisor.h"
 
-#include <condition_variable>
-
 #include "cluster/disk_rule.h"
 #include "cluster/member_start.h"
 #include "cluster/supervisor_endpoint.h"
 #include "log/etcd_log.h"
 #include "os/clock.h"
+#include "os/waits.h"
 
 namespace kestrel {
 
@@ -46,18 +45,16 @@ class Supervisor::Parts {
   void run(const std::stop_token& stop) {
     MemberStarter starter(settings_, folder_, links_, standing_, stop);
     while (!stop.stop_requested()) {
-      Duration pause = kPauseAfterFailure;
+      Duration rest = kPauseAfterFailure;
       try {
         if (member_) check_member();
         act(starter);
-        pause = open_ && standing_.get().writes ? kCalmInterval : kBusyInterval;
+        rest = open_ && standing_.get().writes ? kCalmInterval : kBusyInterval;
       } catch (const std::runtime_error& error) {
         standing_.describe(error.what());
         stop_member();
       }
-      std::mutex mutex;
-      std::unique_lock lock(mutex);
-      std::condition_variable_any().wait_for(lock, stop, pause, [] { return false; });
+      pause(stop, rest);
     }
     if (member_) hand_over_leadership();
     stop_member();

@@ -3,8 +3,9 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
-#include "client/keepers.h"
 #include "gateway/http_input.h"
+#include "os/clock.h"
+#include "os/waits.h"
 
 namespace kestrel::gateway {
 namespace {
@@ -66,7 +67,7 @@ void stream(httplib::Response& response, NextUpdate next, Duration interval, con
                                                                            httplib::DataSink& sink) mutable {
     try {
       const Duration rest = due - local_now();
-      if (rest > Duration{} && client::stopped_during(std::min(rest, kHeartbeat), stop)) return false;
+      if (rest > Duration{} && stopped_during(std::min(rest, kHeartbeat), stop)) return false;
       const std::optional<std::string> update =
           rest > kHeartbeat ? std::nullopt : next(Wait(kHeartbeat, stop));
       if (update) due = local_now() + interval;

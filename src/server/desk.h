@@ -4,11 +4,11 @@
 #include <array>
 #include <thread>
 
+#include "os/waits.h"
 #include "server/folded_log.h"
 #include "server/intake.h"
 #include "server/outbox.h"
 #include "server/peer_calls.h"
-#include "server/waits.h"
 
 namespace kestrel::server {
 

@@ -5,8 +5,8 @@
 
 #include "broadcast/broadcaster.h"
 #include "os/udp_sender.h"
+#include "os/waits.h"
 #include "server/folded_log.h"
-#include "server/waits.h"
 #include "server_config/server_config.h"
 
 namespace kestrel::server {

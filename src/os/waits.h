@@ -8,7 +8,7 @@
 
 #include "record/basics.h"
 
-namespace kestrel::server {
+namespace kestrel {
 
 /// Wakes one thread. A ring that comes before the wait is kept.
 class Bell {
@@ -35,4 +35,10 @@ class Bell {
 
 inline void pause(const std::stop_token& stop, Duration span) { Bell().wait(stop, span); }
 
-}  // namespace kestrel::server
+/// Pauses, and tells whether that was cut short by a stop.
+inline bool stopped_during(Duration span, const std::stop_token& stop) {
+  pause(stop, span);
+  return stop.stop_requested();
+}
+
+}  // namespace kestrel
