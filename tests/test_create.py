@@ -112,6 +112,14 @@ def test_a_publishers_fields_must_be_in_the_schema(create, template, tmp_path):
     assert "'offer', which the schema does not have" in create("--config", settings).stderr
 
 
+def test_two_publishers_may_not_share_a_credential(create, template, tmp_path):
+    credential = next(line for line in template.splitlines() if line.startswith("credential = "))
+    settings = tmp_path / "feed.toml"
+    settings.write_text(f'{template}[[publishers]]\nname = "twin"\n{credential}\n')
+    assert "is another publisher's too" in create("--config", settings).stderr
+    assert not (tmp_path / "feed").exists()
+
+
 def test_a_server_moves_to_a_new_address_with_a_fresh_certificate(make_feed):
     feed = make_feed("--tls", servers=3)
     moved = feed.servers[1]

@@ -119,6 +119,8 @@ std::vector<PublisherConfig> read_publishers(const SettingsTable& root) {
     publisher.name = read_name(table, "name", names);
     publisher.credential = table.text("credential");
     if (publisher.credential.empty()) table.refuse("credential", "must not be empty");
+    if (std::ranges::count(publishers, publisher.credential, &PublisherConfig::credential) > 1)
+      table.refuse("credential", "is another publisher's too");
     publisher.key_prefixes = table.texts("key_prefixes");
     publisher.fields = table.texts("fields");
     for (const char* key : {"key_prefixes", "fields"}) {
