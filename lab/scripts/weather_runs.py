@@ -32,6 +32,7 @@ WORKLOADS: dict[str, tuple[str, dict[str, float]]] = {
 }
 HISTORY_SHARES = [0.005, 0.01, 0.02, 0.035, 0.05, 0.1, 0.15]
 SMALL_CACHE = {"terminal_cache_bytes": 40_000_000}
+QUARTER_CACHE = {"terminal_cache_bytes": 10_000_000}
 BURSTS_OF_EIGHT = {
     "loss": [
         {"model": "gilbert-elliott", "mean_good_ms": 237.6, "mean_bad_ms": 2.4, "loss_good": 0, "loss_bad": 1}
@@ -72,7 +73,17 @@ RUNS = {
     **in_both_caches("bursty-loss", BURSTS_OF_EIGHT, options=("--late-share=0.3",)),
     **in_both_caches("short-fades", fades([0.2, 0.5, 0.8, 1], 11, 180), options=NONE_LATE),
     **in_both_caches("long-fades", fades([2, 3, 10, 30], 47, 170), options=NONE_LATE),
-    "repeated-fades-40": Run(link=fades([3], 12, 240) | SMALL_CACHE, terminals=10, options=NONE_LATE),
+    "quarter": Run("quarter", QUARTER_CACHE, seconds=150, terminals=30, options=("--late-share=0.3",)),
+    **{
+        f"fades-every-{period}": Run(
+            "quarter",
+            fades([3], period - 3, 200) | QUARTER_CACHE,
+            seconds=150,
+            terminals=12,
+            options=NONE_LATE,
+        )
+        for period in (15, 30)
+    },
     **in_both_caches("pins", {}, seconds=150, options=("--pin-one-in=3", *NONE_LATE)),
     "large-batch": Run(seconds=100, terminals=10, options=NONE_LATE, large_batch=True),
     "burst": Run("burst", seconds=200),
@@ -83,7 +94,7 @@ RUNS = {
     **{
         f"history-{share}": Run(
             "quarter",
-            {"terminal_cache_bytes": 10_000_000},
+            QUARTER_CACHE,
             terminals=40,
             options=(f"--history-share={share}", "--pin-one-in=4", *NONE_LATE),
         )
