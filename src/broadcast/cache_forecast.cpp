@@ -1,5 +1,7 @@
 #include "broadcast/cache_forecast.h"
 
+#include "codec/packed_page.h"
+
 namespace kestrel {
 namespace {
 
@@ -27,7 +29,7 @@ void CacheForecast::committed(const Layout& layout, const Changes& changes) {
       const std::size_t before = load.log.view().size();
       load.log.append(layout, group, page.edits(), anchor_);
       groups_[group].log_meter.add(load.log.view().size() - std::min(before, load.log.view().size()));
-      if (load.log.outweighs(load.coded)) load.log = {};
+      if (group == kFirstGroup || load.log.outweighs(load.coded)) load.log = {};
     }
   }
 }
@@ -38,6 +40,10 @@ void CacheForecast::aired(GroupIndex group, PageNumber page, std::size_t coded) 
   load.coded = static_cast<std::uint32_t>(std::max<std::size_t>(coded, 1));
   load.heap = static_cast<std::uint32_t>(
       PageBody::heap_after(load.heap, static_cast<std::size_t>(coded_bytes(group, page)) + 2));
+  if (const Page* live = store_.peek(page); group == kFirstGroup && live != nullptr) {
+    const Bytes packed = pack_columns(columns_of(*live, store_.schema().groups[group]));
+    load.heap = static_cast<std::uint32_t>(PageBody::heap_after(0, packed.size() + 2));
+  }
   if (load.log.worth_dropping()) load.log = {};
 }
 
@@ -105,7 +111,7 @@ void CacheForecast::adopt(Boundary boundary) {
       group.bytes += bytes;
       (page < group.kept_end && (unpaged_ & only(index)) == 0 ? kept.bytes : loads_.unkept_bytes) += bytes;
     }
-    kept.log_rate = group.log_meter.per_second() * kept.bytes / (group.bytes + 1);
+    if (index != kFirstGroup) kept.log_rate = group.log_meter.per_second() * kept.bytes / (group.bytes + 1);
   }
 }
 

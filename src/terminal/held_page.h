@@ -6,6 +6,9 @@
 
 namespace kestrel {
 
+/// In place of a model: the page is a PackedPage.
+inline constexpr ModelId kPacked = 1;
+
 class HeldPage {
  public:
   HeldPage() = default;

@@ -67,6 +67,8 @@ HeldPage& PageCache::vacate(GroupIndex group, PageNumber number) {
 }
 
 void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
+  if (group == kFirstGroup && page.current() && page.model() != kPacked && reader_.can_read(page))
+    page = reader_.packed(page);
   vacate(group, number) = std::move(page);
   register_page(group, number);
 }
@@ -74,6 +76,8 @@ void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
 const HeldPage& PageCache::put(const PageFrame& frame, const KeyRange* range, PageLog log) {
   vacate(frame.group, frame.page).refill(frame.model, range, frame.coded, std::move(log));
   register_page(frame.group, frame.page);
+  if (const HeldPage* prices = frame.group == kFirstGroup ? readable(kFirstGroup, frame.page) : nullptr)
+    put(kFirstGroup, frame.page, reader_.packed(*prices));
   return groups_[frame.group][frame.page];
 }
 
@@ -139,6 +143,7 @@ bool PageCache::has_room_for(GroupIndex group, PageNumber page, std::size_t code
 bool PageCache::wants(const PageFrame& frame) const {
   const HeldPage* held = find(frame.group, frame.page);
   if (held == nullptr || !held->current()) return has_room_for(frame.group, frame.page, frame.coded.size());
+  if (held->model() == kPacked) return false;
   if (held->model() == frame.model) return held->log().worth_dropping();
   return reader_.knows(frame.model) || !reader_.can_read(*held);
 }
@@ -177,9 +182,12 @@ void PageCache::append(GroupIndex group, PageNumber number, std::span<const Edit
     drop(group, number);  // No window will clear it now.
     return;
   }
+  if (page.model() == kPacked) edits = reader_.edit_in_place(page, edits);
+  if (edits.empty()) return;
   bytes_ -= page.log().heap();
   page.log().append(layout_, group, edits, anchor);
   bytes_ += page.log().heap();
+  if (group == kFirstGroup && reader_.can_read(page)) return put(group, number, reader_.packed(page));
   if (!page.log().outweighs(page.body_size())) return;
   if (std::optional<HeldPage> folded = reader_.folded(group, page)) {
     put(group, number, std::move(*folded));

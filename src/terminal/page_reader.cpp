@@ -1,6 +1,35 @@
 #include "terminal/page_reader.h"
 
+#include "codec/packed_page.h"
+
 namespace kestrel {
+namespace {
+
+PackedPage open_packed(ByteView bytes) {
+  return PackedPage({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
+}
+
+}  // namespace
+
+HeldPage PageReader::packed(const HeldPage& page) {
+  ColumnRefs refs;
+  for (const Column& column : columns(kFirstGroup, page)) refs.push_back(&column);
+  return {kPacked, nullptr, pack_columns(refs)};
+}
+
+std::span<const Edit> PageReader::edit_in_place(HeldPage& page, std::span<const Edit> edits) const {
+  PackedPage packed = open_packed(page.coded());
+  const std::vector<FieldIndex>& fields = layout_.fields(kFirstGroup);
+  for (; !edits.empty() && edits.front().field != kEveryField; edits = edits.subspan(1)) {
+    const Edit& edit = edits.front();
+    if (layout_.group_of(edit.field) != kFirstGroup) continue;
+    const auto column = static_cast<std::size_t>(std::ranges::find(fields, edit.field) - fields.begin());
+    Value value = edit.relative ? packed.get(column, slot_of(edit.id)) : Value();
+    edit.apply_to(value);
+    if (!packed.set(column, slot_of(edit.id), value)) break;
+  }
+  return edits;
+}
 
 bool PageReader::learn(const Schema& schema, const ModelFrame& frame) {
   if (frame.group >= layout_.group_count()) return false;
@@ -35,6 +64,21 @@ std::vector<Column>& PageReader::decode(GroupIndex group, ModelId model, ByteVie
   if (coded.empty()) {
     columns.clear();
     for (const FieldIndex field : layout_.fields(group)) columns.emplace_back(layout_.textual(field));
+    return columns;
+  }
+  if (model == kPacked) {
+    const PackedPage packed = open_packed(coded);
+    const std::vector<FieldIndex>& fields = layout_.fields(group);
+    columns.resize(fields.size());
+    for (std::size_t at = 0; at < fields.size(); ++at) {
+      Column& column = columns[at];
+      column.textual = layout_.textual(fields[at]);
+      column.present.clear();
+      column.numbers.clear();
+      column.characters.clear();
+      for (std::size_t row = first; row < std::min(rows, packed.rows()); ++row)
+        column.set(row, packed.get(at, row));
+    }
     return columns;
   }
   codec(group, model).decode(coded, columns, rows, first);

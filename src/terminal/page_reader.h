@@ -23,7 +23,7 @@ class PageReader {
   [[nodiscard]] bool knows(ModelId model) const { return models_.contains(model); }
   [[nodiscard]] bool knows_every_group() const { return newest_.size() >= layout_.group_count(); }
   [[nodiscard]] bool can_read(const HeldPage& page) const {
-    return knows(page.model()) || page.coded().empty();
+    return page.model() == kPacked || knows(page.model()) || page.coded().empty();
   }
   [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
 
@@ -36,6 +36,11 @@ class PageReader {
   std::vector<Column>& columns(GroupIndex group, const HeldPage& page);
   /// The page with its log folded in. Nothing if its group has no model yet.
   std::optional<HeldPage> folded(GroupIndex group, const HeldPage& page);
+
+  /// A page of the first group with its log applied, as a PackedPage.
+  HeldPage packed(const HeldPage& page);
+  /// Changes a packed page where it lies, and returns the edits from the first that did not fit.
+  std::span<const Edit> edit_in_place(HeldPage& page, std::span<const Edit> edits) const;
 
   /// Copies a row of decoded columns into a record.
   void take_row(GroupIndex group, const std::vector<Column>& columns, std::size_t at, Row& row) const;
