@@ -1,5 +1,6 @@
 #include "lab/desk/asker.h"
 
+#include <iostream>
 #include <set>
 #include <thread>
 
@@ -50,6 +51,7 @@ void Asker::ask(const Holding& holding, const Ask& ask, Time deadline) const {
 }
 
 void Asker::read_current(const Holding& holding, const Ask& ask, const Wait& wait) const {
+  if (!holding.portfolio.follows && !holding.watch) return race_a_mark(holding, ask, wait);
   Answered answered{.ask = ask, .began = now()};
   if (!holding.portfolio.follows) {
     const Answer answer = holding.watch ? holding.watch->read(wait) : terminal_.read(holding.request, wait);
@@ -69,6 +71,52 @@ void Asker::read_current(const Holding& holding, const Ask& ask, const Wait& wai
   const Stamp stamp = terminal_.transact(read_and_follow, wait);
   answered.at = now();
   record(answered, stamp);
+}
+
+// The same records are also read at the next mark, and whichever answer comes first is taken.
+void Asker::race_a_mark(const Holding& holding, const Ask& ask, const Wait& wait) const {
+  const Time began = now();
+  std::stop_source decided;
+  const Wait racing(wait.deadline, decided.get_token());
+  const auto read_at_next_mark = [&] {
+    const Time pinned_at = now();
+    Answer first = terminal_.pin(terminal_.status().stamp.time + std::chrono::milliseconds(100))
+                       .read(holding.request, racing);
+    if (!decided.request_stop()) return;
+    // It is recorded as a pin's two steps. As a declared read, it could go back behind an earlier answer.
+    Answer second = first;
+    const std::size_t split = Portfolio::first_step(first.records.size(), false);
+    first.records.resize(split);
+    second.records.erase(second.records.begin(), second.records.begin() + static_cast<std::ptrdiff_t>(split));
+    for (const auto& [step, answer] : {std::pair(Step::kFirst, &first), std::pair(Step::kSecond, &second)}) {
+      Answered answered{.ask = ask, .step = step, .began = pinned_at, .at = now()};
+      add_records(answered, *answer);
+      record(answered, answer->stamp);
+    }
+    const std::chrono::duration<double> age = first.stamp.age;
+    std::cout << "a mark won, at an age of " << age.count() << " s" << std::endl;
+  };
+  const std::jthread at_mark([&] {
+    for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+      if (decided.stop_requested()) return;
+      try {
+        read_at_next_mark();
+      } catch (const Aborted&) {
+        continue;
+      } catch (const TerminalError&) {
+        return;
+      }
+    }
+  });
+  try {
+    const Answer answer = terminal_.read(holding.request, racing);
+    if (!decided.request_stop()) return;
+    Answered answered{.ask = ask, .began = began, .at = now()};
+    add_records(answered, answer);
+    record(answered, answer.stamp);
+  } catch (const TerminalError&) {
+    if (decided.request_stop()) throw;
+  }
 }
 
 void Asker::read_pinned(const Holding& holding, const Ask& ask, const Wait& wait) const {

@@ -25,6 +25,7 @@ class Asker {
 
  private:
   void read_current(const Holding& holding, const Ask& ask, const Wait& wait) const;
+  void race_a_mark(const Holding& holding, const Ask& ask, const Wait& wait) const;
   void read_pinned(const Holding& holding, const Ask& ask, const Wait& wait) const;
   void add_records(Answered& answered, const Answer& answer) const;
   void record(Answered& answered, const Stamp& stamp) const;
