@@ -20,6 +20,12 @@ class History {
   [[nodiscard]] bool wants_mark(FeedTime time) const;
   [[nodiscard]] std::vector<Mark> marks() const;
 
+  /// Appends a frame for each mark.
+  void write_beside(const Store& store, const Layout& layout, const PageFrame& aired,
+                    std::deque<Bytes>& out) const {
+    for (const Airing& airing : marks_) airing.history.write_beside(store, layout, aired, out.emplace_back());
+  }
+
   /// Writes the next frame, unless every mark has just finished a pass. Marks get equal air.
   bool write_next(const Store& store, std::size_t target_bytes, Bytes& out);
 

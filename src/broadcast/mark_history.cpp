@@ -125,6 +125,34 @@ void MarkHistory::add_range(const Page& page, PageNumber number, const KeyRange&
   }
 }
 
+void MarkHistory::write_beside(const Store& store, const Layout& layout, const PageFrame& aired,
+                               Bytes& out) const {
+  const Page& page = *store.peek(aired.page);
+  HistoryFrame frame{.mark = mark_.version, .version = store.version()};
+  Changes undo;
+  std::vector<Value> current;
+  if (aired.group == kKeyGroup) {
+    for (auto at = displaced_.lower_bound(page.range.lower);
+         at != displaced_.end() && page.range.contains(at->first); ++at)
+      frame.displaced.emplace_back(at->first, row_at_mark(at->second));
+  } else if (aired.page < pages_.size()) {
+    // The removals name the slots that the differences do not speak for.
+    for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
+      if (pages_[aired.page].displaced[slot]) undo.removals.push_back(record_id(aired.page, slot));
+    }
+    undo.edits = old_values(aired.page);
+    std::erase_if(undo.edits, [&](const Edit& edit) { return layout.group_of(edit.field) != aired.group; });
+    std::ranges::sort(undo.edits, {}, [](const Edit& edit) { return std::pair(edit.id, edit.field); });
+    for (const Edit& edit : undo.edits) current.push_back(page.columns[edit.field]->get(slot_of(edit.id)));
+  }
+  // A terminal must be able to tell which page this follows, should a block between them be lost.
+  Bytes bytes;
+  Writer(bytes).varint(std::uint64_t{aired.page} * layout.group_count() + aired.group);
+  Writer(bytes).raw(encode_changes(store.schema(), undo, current));
+  frame.undo = bytes;
+  write_frame(out, frame);
+}
+
 bool MarkHistory::write_next(const Store& store, std::size_t target_bytes, Bytes& out) {
   Draft draft{{.mark = mark_.version, .version = store.version(), .range = {cursor_, cursor_}}};
   std::optional<std::string>& end = draft.frame.range.upper;

@@ -21,6 +21,9 @@ class MarkHistory {
   /// Call with each version after the mark.
   void record(const Changes& changes, const Replaced& replaced);
 
+  /// Writes what airs straight after a page: its differences from the mark, in that page's group.
+  void write_beside(const Store& store, const Layout& layout, const PageFrame& aired, Bytes& out) const;
+
   /// Writes the next range of keys, of about `target_bytes`. Returns whether that ended a pass.
   bool write_next(const Store& store, std::size_t target_bytes, Bytes& out);
 

@@ -96,9 +96,9 @@ void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget&
   disks_.assign(now, room_for_pages(settings, budget), static_cast<double>(settings.terminal_cache_bytes));
 
   const auto used = [&](Use use) { return uses_[use].meter.per_second(); };
-  const double disk_air = budget.free - used(kModels) - used(kWindows) - history_air_;
+  const double disk_air = budget.free - used(kModels) - used(kWindows) - used(kHistory);
   plan_hot_records(now, settings, budget.whole, disk_air);
-  disks_.set_air(std::max(disk_air - used(kHot), budget.free / 2));
+  disks_.set_air(std::max(disk_air - used(kHot), budget.free / 4));
 }
 
 bool Schedule::next_frame(Instant now, std::size_t target_bytes, Bytes& frame) {
@@ -119,6 +119,7 @@ bool Schedule::next_frame(Instant now, std::size_t target_bytes, Bytes& frame) {
       next->meter.add(queued.size());
       next->bytes += queued.size();
     }
+    add_history();
   }
   frame = std::move(frames_.front());
   frames_.pop_front();
@@ -134,7 +135,7 @@ Duration Schedule::serve(Use use, Instant now, std::size_t target_bytes) {
     case kWindows:
       return write_window();
     case kHistory:
-      return write_history(target_bytes);
+      return 1s;
     case kKept:
       return disks_.step_kept(frames_);
     default:
@@ -187,14 +188,22 @@ Duration Schedule::write_window() {
                                                                 (free_air_ * kWindowsShare)));
 }
 
-Duration Schedule::write_history(std::size_t target_bytes) {
-  Bytes frame;
-  if (!history_.write_next(store_, target_bytes, frame)) return 100ms;
-  // Even a frame with nothing in it takes work to write.
-  const Duration pause =
-      std::max<Duration>(from_seconds(static_cast<double>(frame.size()) / history_air_), 5ms);
-  frames_.push_back(std::move(frame));
-  return pause;
+void Schedule::add_history() {
+  for (Bytes& queued : std::exchange(frames_, {})) {
+    Reader in(frames_.emplace_back(std::move(queued)));
+    const Frame frame = read_frame(in).value();
+    const auto* page = std::get_if<PageFrame>(&frame);
+    // The windows vouch for a page that has never changed.
+    if (page == nullptr ||
+        (page->group != kKeyGroup && store_.peek(page->page)->changed_at[page->group] == 0))
+      continue;
+    const std::size_t first = frames_.size();
+    history_.write_beside(store_, layout_, *page, frames_);
+    for (std::size_t at = first; at < frames_.size(); ++at) {
+      uses_[kHistory].meter.add(frames_[at].size());
+      uses_[kHistory].bytes += frames_[at].size();
+    }
+  }
 }
 
 void Schedule::describe(Instant now, BeaconFrame& beacon) const {

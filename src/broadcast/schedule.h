@@ -55,7 +55,7 @@ class Schedule {
   Duration write_models();
   Duration write_hot_records();
   Duration write_window();
-  Duration write_history(std::size_t target_bytes);
+  void add_history();
 
   const Store& store_;
   Layout layout_;

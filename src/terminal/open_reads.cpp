@@ -80,9 +80,15 @@ void OpenReads::committed(Replica& replica, bool answerable) {
   maintain(replica);
 }
 
-void OpenReads::take(Replica& replica, const HistoryFrame& frame) {
+void OpenReads::take(Replica& replica, const HistoryFrame& frame, const PageFrame& page) {
   for (auto& [id, read] : reads_) {
-    if (read.pinned() && !read.pinned()->complete()) read.pinned()->take(*replica.schema(), frame);
+    if (read.pinned() && !read.pinned()->complete()) read.pinned()->take(replica, frame, page);
+  }
+}
+
+void OpenReads::take(Replica& replica, const WindowFrame& frame) {
+  for (auto& [id, read] : reads_) {
+    if (read.pinned() && !read.pinned()->complete()) read.pinned()->take(replica.layout(), frame);
   }
 }
 

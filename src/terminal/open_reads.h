@@ -23,7 +23,8 @@ class OpenReads {
   void maintain(Replica& replica);
   /// `answerable` says whether a snapshot may be taken at this commit.
   void committed(Replica& replica, bool answerable);
-  void take(Replica& replica, const HistoryFrame& frame);
+  void take(Replica& replica, const HistoryFrame& frame, const PageFrame& page);
+  void take(Replica& replica, const WindowFrame& frame);
   void forget_replica();
 
   [[nodiscard]] std::size_t memory_bytes() const;

@@ -1,13 +1,12 @@
 // Works out what one pinned read's records were at its mark.
 #pragma once
 
-#include "terminal/tracked_records.h"
-#include "wire/frames.h"
+#include "terminal/replica.h"
 
 namespace kestrel {
 
-/// Each record is captured at some version since the mark. Any history frame from then or later names every
-/// field that may differ, with its value at the mark. So gaps between the two do no harm.
+/// Each group of a record comes from an airing of its page and the differences beside it, or from the cache
+/// if a window shows that the page has not changed since the mark.
 class PinnedRows {
  public:
   /// `entries` must outlive this.
@@ -16,7 +15,8 @@ class PinnedRows {
   /// Captures the records that are in hand at the terminal's `version`.
   void capture(GroupSet groups, Version version);
   /// Throws FormatError.
-  void take(const Schema& schema, const HistoryFrame& frame);
+  void take(Replica& replica, const HistoryFrame& frame, const PageFrame& page);
+  void take(const Layout& layout, const WindowFrame& frame);
 
   [[nodiscard]] std::size_t rows_settled() const { return settled_; }
   /// Null if the key was absent.
@@ -28,13 +28,22 @@ class PinnedRows {
   struct Pinned {
     const Tracked* source = nullptr;
     std::optional<PackedRow> values;
+    PackedRow at_capture;
     RecordId id = 0;
     Version captured = 0;  ///< Zero until it is.
+    Version located = 0;   ///< When `id` was learned. Zero until it is.
+    bool listed = false;
+    GroupSet undone = 0;
     bool settled = false;
   };
   void settle(Pinned& row);
 
+  void take_keys(const HistoryFrame& frame, const KeyRange& range);
+  void note_undone(Pinned& row, GroupIndex group);
+
   Version mark_;
+  GroupSet groups_ = 0;
+  std::multimap<PageNumber, Pinned*> by_page_;
   std::map<std::string_view, Pinned> rows_;
   std::size_t settled_ = 0;
   std::size_t bytes_ = 0;

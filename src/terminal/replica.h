@@ -55,6 +55,7 @@ class Replica {
   [[nodiscard]] TrackedRecords& tracked() { return tracked_; }
   [[nodiscard]] PageCache& pages() { return pages_; }
   [[nodiscard]] const PageCache& pages() const { return pages_; }
+  [[nodiscard]] PageReader& reader() { return reader_; }
   [[nodiscard]] const PageReader& reader() const { return reader_; }
   [[nodiscard]] std::uint64_t pages_loaded() const { return pages_loaded_; }
   [[nodiscard]] std::uint64_t pages_revalidated() const { return pages_revalidated_; }

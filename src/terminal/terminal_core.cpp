@@ -31,7 +31,10 @@ struct TerminalCore::Parts final : TunerListener {
 
   void on_reset() override { reads.forget_replica(); }
   void on_beacon(const BeaconFrame& beacon) override { reads.pins().hear(beacon); }
-  void on_history(const HistoryFrame& frame) override { reads.take(*tuner.replica(), frame); }
+  void on_history(const HistoryFrame& frame, const PageFrame& page) override {
+    reads.take(*tuner.replica(), frame, page);
+  }
+  void on_window(const WindowFrame& frame) override { reads.take(*tuner.replica(), frame); }
   void on_commit(const Commit& commit, bool after_skip) override {
     if (after_skip) reads.pins().resume(commit.time);
     reads.committed(*tuner.replica(), past_start(commit));

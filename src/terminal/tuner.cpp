@@ -89,10 +89,14 @@ void Tuner::take_frame(const Frame& frame, Instant arrival) {
     replica_->take(*model);
     retry_deferred(arrival, true);
   } else if (const auto* history = std::get_if<HistoryFrame>(&frame)) {
-    listener_.on_history(*history);
+    listener_.on_history(*history, last_page_);
   } else if (const auto* window = std::get_if<WindowFrame>(&frame)) {
     replica_->take(*window);
+    listener_.on_window(*window);
   } else if (const auto* page = std::get_if<PageFrame>(&frame)) {
+    last_coded_.assign(page->coded.begin(), page->coded.end());
+    last_page_ = *page;
+    last_page_.coded = last_coded_;
     // During a gap, a page that could only shorten a log is not worth the memory that waiting takes.
     const bool only_refreshes = page->version > replica_->head().version && replica_->holds(*page);
     if (!only_refreshes && !replica_->take(*page)) defer(frame, page->version, arrival);

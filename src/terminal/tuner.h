@@ -18,7 +18,9 @@ class TunerListener {
   virtual void on_beacon(const BeaconFrame& beacon) = 0;
   /// `after_skip` is true for the first commit of all, and for the first after versions were skipped.
   virtual void on_commit(const Commit& commit, bool after_skip) = 0;
-  virtual void on_history(const HistoryFrame& frame) = 0;
+  /// `page` is the last that was heard.
+  virtual void on_history(const HistoryFrame& frame, const PageFrame& page) = 0;
+  virtual void on_window(const WindowFrame& frame) = 0;
 };
 
 class Tuner {
@@ -70,6 +72,8 @@ class Tuner {
   std::size_t cache_bytes_;
   FeedClock& clock_;
   TunerListener& listener_;
+  PageFrame last_page_;
+  Bytes last_coded_;
   BlockReceiver receiver_;
   Lineage lineage_;
   BeaconFrame beacon_;
