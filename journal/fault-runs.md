@@ -1,0 +1,46 @@
+# What the fault runs found
+
+## The guess
+
+The expected dangers were the exotic ones: a rolled-back disk that votes, two broadcasters at once, a fork after a
+partition. None of those has shown. Both broken promises were in plain code, and both were found by accident, when other
+work had the 32 cores so oversubscribed that the machine itself became the fault.
+
+## An answer that left during a gap (P5)
+
+One answer in 4,578, in a full-size run with 100 terminals and about 110 runnable threads. The library took the values
+under the core's lock, spent some milliseconds turning them into its public types, and only then gave the answer. A gap
+that opened in between was announced, and the answer still left. The values were right for their version, so no
+comparison of values could have seen it, and the simulation has no threads. The last step now runs under the core's lock
+and checks that no gap has opened (2c1fdac).
+
+## An acknowledged batch that never aired (P1)
+
+Five of eight runs at `90624ed` broke P1, with 230 to 2,757 batches each. A mistake in the bench had started some hundreds
+of threads for each terminal, and the servers stalled for half a minute at a time. It was tempting to throw the runs
+away. The tap said otherwise: in one, versions 615 to 618 never aired, and batches in them were acknowledged 35 s later.
+
+A server gave up any report that was still unheard after 9 s, and rightly did not acknowledge its batches. But the
+publisher retried, as it must. The repeat was settled in a new version, that version was heard, and the first receipt
+went out. The values would have reached terminals with their pages, up to a cycle later.
+
+Twenty-one earlier runs with 649 faults had missed it, because no fault kept every server off the air for 9 s while
+a committed report was waiting. That fault now exists (`cut-all-from-air`), and on the old code a cut of 9.9 s gave 157
+violations on the first try. Reports are now kept by amount and replayed however old they are, and a repeat of anything
+that is still given up waits for the pages (d344682). The same seeds were then run again.
+
+## Slow, though right
+
+- **Takeover storms.** Five full-size runs on a machine with 120 to 150 runnable threads each had about 300 takeovers, of
+  which 11 to 18 followed a fault. They refused 12% to 24% of the updates, and most whole-record reads never finished.
+  One with 40 runnable threads had 11 takeovers. The timeouts now stretch on a machine that keeps stalling (2f08093).
+- **A broadcaster cut from the air alone** was the slowest single fault, at 1.2 to 2.1 s in the first runs, because
+  nobody can tell until the monitors' patience has run out. Once every terminal's cache was dropped with it.
+
+## What was learned about the method
+
+- The first eight runs checked no answer at all: with plain pages the cycle was over 300 s. They showed zero violations.
+  The script now fails a run that has no answers.
+- A standing portfolio that is read every 10 s is seldom read inside a one-second fault. The script reads it every 0.5 s.
+- One fault at a time, with the servers back before the next, is what the promises assume, but it is gentle. Starving the
+  machine found more than the planned faults did.
