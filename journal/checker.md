@@ -32,6 +32,8 @@ Each of these gave a plausible figure.
 - **The cycle of opaque records was the cycle of their keys.** The tap took rows from many pages for hot records. It
   cannot decode reports without borrowing the product's codec, so it now times the records that came round soonest.
   This is the one figure that leans on a property of the schedule.
+- **A false alarm on P5.** A terminal recorded two answers and was stopped 3 ms later, before its other thread had recorded
+  that the gap had closed. A gap that never closes now counts only as far as that thread has vouched for it.
 - **The peer lost 47% of its passes, then 85%.** The first guess was that the link dropped udpcast's bursts, and carrying
   them did not help. The causes were both the bench's, on a machine with four times as many runnable threads as cores:
   the forwarding socket overflowed, and nothing waited for the receivers to listen. Published as it stood, the peer's
@@ -39,7 +41,7 @@ Each of these gave a plausible figure.
 
 ## Can it fail?
 
-Sixteen tests plant one fault each in a run written by hand, and expect just that promise to be reported. An end-to-end
+Seventeen tests plant one fault each in a run written by hand, and expect just that promise to be reported. An end-to-end
 test judges a real recording against a workload with a tenth of its batches altered. And it has caught the product:
 see [fault-runs.md](fault-runs.md).
 

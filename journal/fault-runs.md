@@ -24,7 +24,7 @@ A server gave up any report that was still unheard after 9 s, and rightly did no
 publisher retried, as it must. The repeat was settled in a new version, that version was heard, and the first receipt
 went out. The values would have reached terminals with their pages, up to a cycle later.
 
-Twenty-one earlier runs with 649 faults had missed it, because no fault kept every server off the air for 9 s while
+Twenty-one earlier runs with 645 faults had missed it, because no fault kept every server off the air for 9 s while
 a committed report was waiting. That fault now exists (`cut-all-from-air`), and on the old code a cut of 9.9 s gave 157
 violations on the first try. Reports are now kept by amount and replayed however old they are, and a repeat of anything
 that is still given up waits for the pages (d344682). The same seeds were then run again.

@@ -94,6 +94,11 @@ Result run_bench(BenchSettings settings) {
     notes.push_back("the updates ran out before every read was due");
   }
   if (result["wait_s"]["all"]["count"] == 0) notes.push_back("no terminal was on for 60 s before a read");
+  if (result["publishing"]["sent_late_ms"]["p99"] > 1000) {
+    notes.push_back("the publisher fell behind, so the feed was offered less than the workload's rate");
+  }
+  if (result["air"]["missed_by_the_link"] != 0)
+    notes.push_back("the bench's link lost packets for want of time");
   result["notes"] = notes;
   return result;
 }

@@ -184,6 +184,19 @@ TEST_F(CheckTest, CatchesACachedAnswerWhileAGapIsOpen) {
   expect_only("P5");
 }
 
+TEST_F(CheckTest, CatchesACachedAnswerInAGapThatNeverCloses) {
+  terminal.emplace_back(GapOpened{at(42), at(42)});
+  answer_prices(42.5, 40);
+  terminal.emplace_back(StillInGap{at(43)});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, PassesAnAnswerWhoseTerminalWasStoppedBeforeItRecordedTheRepair) {
+  terminal.insert(terminal.end(), {GapOpened{at(42), at(42)}, StillInGap{at(43)}});
+  answer_prices(44.5, 44);
+  EXPECT_EQ(check()["violations"], 0);
+}
+
 TEST_F(CheckTest, CatchesACachedAnswerBeforeAnythingCouldRevalidateIt) {
   terminal.insert(terminal.end(), {GapOpened{at(45), at(45)}, GapClosed{at(46), false}});
   answer_prices(47.5, 47);

@@ -63,7 +63,7 @@ class Judge {
     const Time at = made_at(answer);
     const auto gap = std::ranges::upper_bound(life.gaps, at, {}, &Gap::told);
     const auto silence = std::ranges::upper_bound(life.silences, at - kLongestSilence, {}, &Spell::from);
-    if (gap != life.gaps.begin() && at < std::prev(gap)->open.to) {
+    if (gap != life.gaps.begin() && at < std::prev(gap)->open_until) {
       broke(Promise::kNothingAfterGap, answer, "a gap was open");
     } else if (silence != life.silences.begin() && at < std::prev(silence)->to) {
       broke(Promise::kNothingAfterGap, answer, "it had been given no packet for 2 s");
@@ -94,7 +94,7 @@ class Judge {
 
  private:
   bool revalidated(const Gap& gap, const Answered& answer) {
-    if (gap.repaired || answer.hints.empty() || cleared_ == &gap) return true;
+    if (gap.repaired || gap.open.to == Time::max() || answer.hints.empty() || cleared_ == &gap) return true;
     const Time from = gap.open.from - evidence_.link.delay - kLongestBlock;
     if (evidence_.air.could_revalidate(from, made_at(answer), losses_)) cleared_ = &gap;
     return cleared_ == &gap;

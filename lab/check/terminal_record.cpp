@@ -32,8 +32,11 @@ struct LogReader {
   void operator()(const GapClosed& gap) {
     after_gap = true;
     if (!in_gap()) life().gaps.push_back({{gap.at}, gap.at});
-    life().gaps.back().open.to = gap.at;
+    life().gaps.back().open.to = life().gaps.back().open_until = gap.at;
     life().gaps.back().repaired = gap.repaired;
+  }
+  void operator()(const StillInGap& still) const {
+    if (in_gap()) life().gaps.back().open_until = still.at;
   }
   void operator()(const EventsLost& /*lost*/) {
     after_gap = true;

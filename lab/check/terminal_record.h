@@ -15,6 +15,7 @@ struct Gap {
   Spell open;
   Time told;
   bool repaired = false;
+  Time open_until;  ///< For certain. A gap that was never seen to close may have closed unrecorded.
 };
 
 /// From one start of the process to the next. Everything is in the order recorded.

@@ -124,10 +124,15 @@ void Desk::read_repeats(const std::shared_ptr<const Holding>& holding) {
 
 void Desk::listen() {
   try {
+    bool in_gap = false;
     for (EventStream events = terminal_.events();;) {
-      for (const TerminalEvent& event : events.next(kLongestWait)) {
+      const Time asked = now();
+      const auto news = events.next(in_gap ? std::chrono::seconds(1) : kLongestWait);
+      if (news.empty() && in_gap) log_.write(StillInGap{asked});
+      for (const TerminalEvent& event : news) {
         log_.write(recorded(event));
-        if (event.kind == TerminalEvent::Kind::kGapOpened) start_probes();
+        in_gap = event.kind == TerminalEvent::Kind::kGapOpened;
+        if (in_gap) start_probes();
       }
     }
   } catch (const Cancelled&) {

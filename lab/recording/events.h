@@ -111,6 +111,11 @@ struct GapClosed {
   Time at;
   bool repaired = false;
 };
+/// Every event up to this time has been recorded. Written while a gap is open, because a process that is
+/// stopped may have recorded an answer and not yet the closing of the gap before it.
+struct StillInGap {
+  Time at;
+};
 struct EventsLost {};
 struct PacketsDropped {
   std::vector<Digest> packets;
@@ -208,6 +213,6 @@ using Event =
     std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started, Answered,
                  PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
                  SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
-                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired>;
+                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap>;
 
 }  // namespace kestrel::lab

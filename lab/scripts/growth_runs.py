@@ -69,6 +69,8 @@ def measure(out: Path, records: int, rate: int, seconds: int) -> bool:
     costs = [round(servers["rss_mb"]), servers["cpu_share"], servers["start_up_s"], checkpoint]
     outcome = [result["terminal_rss_mb"], result["refused_share"], result["violations"]]
     table_row(f"{records:,}", f"{rate:,}", cycle, *costs, *outcome)
+    for note in result["notes"]:
+        print(note, file=sys.stderr)
     return bool(result["violations"] == 0)
 
 
