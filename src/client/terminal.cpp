@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "client/crew.h"
 #include "client/function_transaction.h"
 #include "client/handles.h"
 #include "client/receiver.h"
@@ -67,11 +68,15 @@ class Running {
   }
 
   std::unique_ptr<TerminalCore> make_core(const TerminalConfig& config, bool trusts_clock) {
-    const CoreSettings settings{.feed = config.feed,
-                                .root_key = config.root_key,
-                                .cache_bytes = config.cache_bytes,
-                                .link_delay = config.link_delay,
-                                .clock_bound = config.clock_bound};
+    const CoreSettings settings{
+        .feed = config.feed,
+        .root_key = config.root_key,
+        .cache_bytes = config.cache_bytes,
+        .link_delay = config.link_delay,
+        .clock_bound = config.clock_bound,
+        .for_each = [crew = std::make_shared<client::Crew>()](std::size_t count, const auto& task) {
+          crew->for_each(count, task);
+        }};
     Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {

@@ -147,7 +147,7 @@ TEST(Terminal, NoAnswerLeavesDuringAGapThatOpensWhileItIsMade) {
   };
   for (int gap = 0; gap < 8; ++gap) {
     feed.deaf = true;
-    std::this_thread::sleep_for(80ms);
+    std::this_thread::sleep_for(250ms);
     feed.deaf = false;
     std::this_thread::sleep_for(80ms);
     std::ignore = watch.read(kPatience);

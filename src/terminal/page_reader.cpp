@@ -1,6 +1,25 @@
 #include "terminal/page_reader.h"
 
 namespace kestrel {
+namespace {
+
+// From this many wanted rows, decoding a page of keys once is cheaper than searching it for each.
+constexpr std::size_t kManyRows = 8;
+
+std::optional<std::size_t> slot_with(const Column& keys, std::string_view key) {
+  for (std::size_t slot = 0; slot < keys.size(); ++slot) {
+    if (keys.present[slot] != 0 && keys.text(slot) == key) return slot;
+  }
+  return std::nullopt;
+}
+
+std::size_t place_of(FieldIndex field, const std::vector<FieldIndex>& fields) {
+  const auto found = std::ranges::lower_bound(fields, field);
+  if (found == fields.end() || *found != field) throw FormatError("a log has another group's field");
+  return static_cast<std::size_t>(found - fields.begin());
+}
+
+}  // namespace
 
 bool PageReader::learn(const Schema& schema, const ModelFrame& frame) {
   if (frame.group >= layout_.group_count()) return false;
@@ -29,9 +48,8 @@ void PageReader::each_model(const std::function<void(const ModelFrame&)>& visit)
 }
 
 std::vector<Column>& PageReader::decode(GroupIndex group, ModelId model, ByteView coded, std::size_t rows,
-                                        std::size_t first) {
-  scratch_.resize(layout_.group_count());
-  std::vector<Column>& columns = scratch_[group];
+                                        std::size_t first) const {
+  thread_local std::vector<Column> columns;
   if (coded.empty()) {
     columns.clear();
     for (const FieldIndex field : layout_.fields(group)) columns.emplace_back(layout_.textual(field));
@@ -62,7 +80,7 @@ std::optional<std::size_t> PageReader::find(const HeldPage& page, std::string_vi
   return slot;
 }
 
-std::vector<Column>& PageReader::columns(GroupIndex group, const HeldPage& page) {
+std::vector<Column>& PageReader::columns(GroupIndex group, const HeldPage& page) const {
   std::vector<Column>& columns = decode(group, page.model(), page.coded());
   const std::vector<FieldIndex>& fields = layout_.fields(group);
   EditLogReader log(page.log().view(), page.log().basis(layout_, group), 0);
@@ -74,9 +92,7 @@ std::vector<Column>& PageReader::columns(GroupIndex group, const HeldPage& page)
       for (Column& column : columns) column.set(edit.id, {});
       continue;
     }
-    const auto field = std::ranges::lower_bound(fields, edit.field);
-    if (field == fields.end() || *field != edit.field) throw FormatError("a log has another group's field");
-    Column& column = columns[static_cast<std::size_t>(field - fields.begin())];
+    Column& column = columns[place_of(edit.field, fields)];
     Value value = edit.relative ? column.get(edit.id) : Value();
     edit.apply_to(value);
     column.set(edit.id, value);
@@ -99,17 +115,39 @@ void PageReader::take_row(GroupIndex group, const std::vector<Column>& columns, 
   for (std::size_t index = 0; index < fields.size(); ++index) row[fields[index]] = columns[index].get(at);
 }
 
-void PageReader::apply_log(GroupIndex group, const HeldPage& page, std::size_t slot, Row& row) const {
+std::vector<std::optional<std::size_t>> PageReader::slots_of(
+    const HeldPage& page, const std::vector<std::string_view>& keys) const {
+  const Column* all = keys.size() >= kManyRows ? &columns(kKeyGroup, page).front() : nullptr;
+  std::vector<std::optional<std::size_t>> slots;
+  slots.reserve(keys.size());
+  for (const std::string_view key : keys)
+    slots.push_back(all != nullptr ? slot_with(*all, key) : find(page, key));
+  return slots;
+}
+
+std::vector<Value> PageReader::items_at(GroupIndex group, const HeldPage& page,
+                                        const std::vector<std::size_t>& slots) const {
   const std::vector<FieldIndex>& fields = layout_.fields(group);
+  const std::vector<Column>& decoded =
+      decode(group, page.model(), page.coded(), slots.back() + 1, slots.front());
+  std::vector<Value> values;
+  values.reserve(slots.size() * fields.size());
+  for (const std::size_t slot : slots) {
+    for (const Column& column : decoded) values.push_back(column.get(slot));
+  }
   EditLogReader log(page.log().view(), page.log().basis(layout_, group), 0);
   for (Edit edit; log.next(edit);) {
-    if (edit.id != slot) continue;
-    if (edit.field != kEveryField) {
-      apply_edit(edit, row);
+    const auto slot = std::ranges::lower_bound(slots, edit.id);
+    if (slot == slots.end() || *slot != edit.id) continue;
+    const auto item = std::span(values).subspan(
+        static_cast<std::size_t>(slot - slots.begin()) * fields.size(), fields.size());
+    if (edit.field == kEveryField) {
+      std::ranges::fill(item, Value{});
     } else {
-      for (const FieldIndex field : fields) row[field] = {};
+      edit.apply_to(item[place_of(edit.field, fields)]);
     }
   }
+  return values;
 }
 
 }  // namespace kestrel

@@ -27,20 +27,25 @@ class PageReader {
   }
   [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
 
-  /// Decodes coded rows, without any log. The columns are good until the next call.
+  // These may run on several threads at once. Columns are good until the same thread's next call.
+
+  /// Decodes coded rows, without any log.
   std::vector<Column>& decode(GroupIndex group, ModelId model, ByteView coded,
-                              std::size_t rows = kSlotsPerPage, std::size_t first = 0);
-  /// The slot of a key in a page of keys, with its log applied.
-  std::optional<std::size_t> find(const HeldPage& page, std::string_view key) const;
-  /// Every row of a page, with its log applied. Good until the next call.
-  std::vector<Column>& columns(GroupIndex group, const HeldPage& page);
+                              std::size_t rows = kSlotsPerPage, std::size_t first = 0) const;
+  /// Every row of a page, with its log applied.
+  std::vector<Column>& columns(GroupIndex group, const HeldPage& page) const;
+  /// The slot of each key in a page of keys, or nothing where it is absent.
+  [[nodiscard]] std::vector<std::optional<std::size_t>> slots_of(
+      const HeldPage& page, const std::vector<std::string_view>& keys) const;
+  /// The group's values for each of some ascending slots, one item after another.
+  [[nodiscard]] std::vector<Value> items_at(GroupIndex group, const HeldPage& page,
+                                            const std::vector<std::size_t>& slots) const;
+
   /// The page with its log folded in. Nothing if its group has no model yet.
   std::optional<HeldPage> folded(GroupIndex group, const HeldPage& page);
 
   /// Copies a row of decoded columns into a record.
   void take_row(GroupIndex group, const std::vector<Column>& columns, std::size_t at, Row& row) const;
-  /// Applies what a page's log holds for one slot.
-  void apply_log(GroupIndex group, const HeldPage& page, std::size_t slot, Row& row) const;
 
  private:
   struct Model {
@@ -48,13 +53,13 @@ class PageReader {
     PageCodec codec;
   };
 
+  [[nodiscard]] std::optional<std::size_t> find(const HeldPage& page, std::string_view key) const;
   [[nodiscard]] const PageCodec& codec(GroupIndex group, ModelId model) const;
 
   const Layout& layout_;
   std::map<ModelId, Model> models_;
   std::map<GroupIndex, ModelId> newest_;
   std::size_t memory_bytes_ = 0;
-  std::vector<std::vector<Column>> scratch_;  ///< By group.
 };
 
 }  // namespace kestrel

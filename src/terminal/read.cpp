@@ -45,9 +45,9 @@ void Read::hold(Replica& replica, const std::vector<std::string>& keys) {
 }
 
 void Read::decode_slice(Replica& replica) {
-  // About a millisecond or two, so that a large read does not keep the receiver or a watch waiting.
+  // A few milliseconds, so that a large read does not keep the receiver or a watch waiting.
   const bool quick = (groups_ & ~(only(kKeyGroup) | only(kFirstGroup))) == 0;
-  const std::size_t rest = undecoded_.size() - std::min<std::size_t>(undecoded_.size(), quick ? 256 : 24);
+  const std::size_t rest = undecoded_.size() - std::min<std::size_t>(undecoded_.size(), quick ? 512 : 128);
   replica.complete(std::span(undecoded_).subspan(rest));
   undecoded_.resize(rest);
   if (rest == 0) undecoded_.shrink_to_fit();

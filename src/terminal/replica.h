@@ -5,6 +5,7 @@
 
 #include "terminal/page_cache.h"
 #include "terminal/recent_reports.h"
+#include "terminal/terminal_types.h"
 #include "terminal/tracked_records.h"
 
 namespace kestrel {
@@ -23,6 +24,7 @@ class Replica {
   [[nodiscard]] const Layout& layout() const { return layout_; }
   /// The last commit applied, without its changes. After a skip only its version means anything.
   [[nodiscard]] const Commit& head() const { return head_; }
+  void decode_with(ForEach for_each) { for_each_ = std::move(for_each); }
 
   void hear(const BeaconFrame& beacon);
   /// Takes the next version.
@@ -60,14 +62,24 @@ class Replica {
   [[nodiscard]] std::uint64_t pages_revalidated() const { return pages_revalidated_; }
 
  private:
+  /// A current page that reads can take from.
+  struct Source {
+    GroupIndex group = 0;
+    PageNumber number = 0;
+    const HeldPage* page = nullptr;
+  };
+
   [[nodiscard]] std::size_t unevictable_bytes() const;
   [[nodiscard]] bool scan_needs(const PageFrame& frame) const;
   [[nodiscard]] bool reads_need(GroupIndex group, PageNumber number, const KeyRange& range);
   /// Gives tracked records what they lack from a page that is current.
   void supply(GroupIndex group, PageNumber number, const HeldPage& page);
-  void supply_items(GroupIndex group, PageNumber number, const HeldPage& page);
+  void supply_items(const std::vector<Source>& sources);
   /// Returns the entries that it resolved.
-  std::vector<Entry*> supply_keys(PageNumber number, const HeldPage& page);
+  std::vector<Entry*> supply_keys(const std::vector<Source>& sources);
+  /// Lists a kept page if it is readable and not yet `seen`.
+  void add_source(GroupIndex group, PageNumber number, std::set<std::pair<GroupIndex, PageNumber>>& seen,
+                  std::vector<Source>& sources) const;
   void complete_items(std::span<Entry* const> entries);
   void complete_all();
   void take_row(RecordId id, Version version, GroupSet groups, Row& row);
@@ -75,6 +87,7 @@ class Replica {
   std::shared_ptr<const Schema> schema_;
   Layout layout_;
   std::vector<DiskPlan> disks_;
+  ForEach for_each_ = one_by_one;
   Commit head_;
   Version resumed_ = 0;  ///< The version after the latest gap.
   PageReader reader_{layout_};

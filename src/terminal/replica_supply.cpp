@@ -4,15 +4,8 @@
 namespace kestrel {
 namespace {
 
-// From this many wanted rows, applying a page's whole log once is cheaper than searching it for each.
-constexpr std::size_t kManyRows = 8;
-
-std::optional<std::size_t> slot_with(const Column& keys, std::string_view key) {
-  for (std::size_t slot = 0; slot < keys.size(); ++slot) {
-    if (keys.present[slot] != 0 && keys.text(slot) == key) return slot;
-  }
-  return std::nullopt;
-}
+// Bounds the decoded values that wait to be stored.
+constexpr std::size_t kRecordsAtOnce = 512;
 
 }  // namespace
 
@@ -27,59 +20,88 @@ bool Replica::reads_need(GroupIndex group, PageNumber number, const KeyRange& ra
 
 void Replica::supply(GroupIndex group, PageNumber number, const HeldPage& page) {
   if (group == kKeyGroup) {
-    complete_items(supply_keys(number, page));
+    complete_items(supply_keys({{group, number, &page}}));
   } else {
-    supply_items(group, number, page);
+    supply_items({{group, number, &page}});
   }
 }
 
-std::vector<Replica::Entry*> Replica::supply_keys(PageNumber number, const HeldPage& page) {
-  std::vector<Entry*> entries;
-  tracked_.unresolved(page.range(), entries);
-  const Column* keys = entries.size() >= kManyRows ? &reader_.columns(kKeyGroup, page).front() : nullptr;
-  for (Entry* entry : entries) {
-    const std::optional<std::size_t> slot =
-        keys != nullptr ? slot_with(*keys, entry->first) : reader_.find(page, entry->first);
-    tracked_.resolve(*entry, slot ? std::optional(record_id(number, *slot)) : std::nullopt);
+std::vector<Replica::Entry*> Replica::supply_keys(const std::vector<Source>& sources) {
+  std::vector<std::vector<Entry*>> entries(sources.size());
+  std::vector<std::vector<std::optional<std::size_t>>> slots(sources.size());
+  for_each_(sources.size(), [&](std::size_t at) {
+    tracked_.unresolved(sources[at].page->range(), entries[at]);
+    std::vector<std::string_view> keys;
+    for (const Entry* entry : entries[at]) keys.emplace_back(entry->first);
+    slots[at] = reader_.slots_of(*sources[at].page, keys);
+  });
+  std::vector<Entry*> resolved;
+  for (std::size_t at = 0; at < sources.size(); ++at) {
+    for (std::size_t key = 0; key < entries[at].size(); ++key) {
+      const std::optional<std::size_t> slot = slots[at][key];
+      tracked_.resolve(*entries[at][key],
+                       slot ? std::optional(record_id(sources[at].number, *slot)) : std::nullopt);
+      resolved.push_back(entries[at][key]);
+    }
   }
-  return entries;
+  return resolved;
 }
 
-void Replica::supply_items(GroupIndex group, PageNumber number, const HeldPage& page) {
-  tracked_.lacking(group, number, found_);
-  if (found_.empty()) return;
-  const bool many = found_.size() >= kManyRows;
-  const std::vector<Column>& columns =
-      many ? reader_.columns(group, page)
-           : reader_.decode(group, page.model(), page.coded(), slot_of(found_.back()->second.id) + 1,
-                            slot_of(found_.front()->second.id));
+void Replica::supply_items(const std::vector<Source>& sources) {
+  std::vector<std::vector<Entry*>> entries(sources.size());
+  std::vector<std::vector<Value>> items(sources.size());
+  for_each_(sources.size(), [&](std::size_t at) {
+    tracked_.lacking(sources[at].group, sources[at].number, entries[at]);
+    std::vector<std::size_t> slots;
+    for (const Entry* entry : entries[at]) slots.push_back(slot_of(entry->second.id));
+    if (!slots.empty()) items[at] = reader_.items_at(sources[at].group, *sources[at].page, slots);
+  });
   row_.resize(layout_.field_count());
-  for (Entry* entry : found_) {
-    const std::size_t slot = slot_of(entry->second.id);
-    reader_.take_row(group, columns, slot, row_);
-    if (!many) reader_.apply_log(group, page, slot, row_);
-    tracked_.fill(*entry, only(group), row_);
+  for (std::size_t at = 0; at < sources.size(); ++at) {
+    auto value = items[at].begin();
+    for (Entry* entry : entries[at]) {
+      for (const FieldIndex field : layout_.fields(sources[at].group)) row_[field] = std::move(*value++);
+      tracked_.fill(*entry, only(sources[at].group), row_);
+    }
   }
+}
+
+void Replica::add_source(GroupIndex group, PageNumber number,
+                         std::set<std::pair<GroupIndex, PageNumber>>& seen,
+                         std::vector<Source>& sources) const {
+  if (!seen.emplace(group, number).second) return;
+  if (const HeldPage* page = pages_.readable(group, number)) sources.push_back({group, number, page});
 }
 
 void Replica::complete_items(std::span<Entry* const> entries) {
+  std::set<std::pair<GroupIndex, PageNumber>> seen;
+  std::vector<Source> sources;
   for (const Entry* entry : entries) {
-    const PageNumber number = page_of(entry->second.id);
     for (GroupSet missing = entry->second.missing() & layout_.all_groups(); missing != 0;) {
-      const GroupIndex group = take_lowest(missing);
-      if (const HeldPage* page = pages_.readable(group, number)) supply_items(group, number, *page);
+      add_source(take_lowest(missing), page_of(entry->second.id), seen, sources);
     }
   }
+  supply_items(sources);
 }
 
 void Replica::complete(std::span<Entry* const> entries) {
-  for (const Entry* entry : entries) {
-    if (entry->second.state != Tracked::State::kUnknown) continue;
-    if (const std::optional<PageNumber> number = pages_.page_for(entry->first)) {
-      supply(kKeyGroup, *number, *pages_.readable(kKeyGroup, *number));
+  for (std::size_t first = 0; first < entries.size(); first += kRecordsAtOnce) {
+    const std::span<Entry* const> some =
+        entries.subspan(first, std::min(kRecordsAtOnce, entries.size() - first));
+    std::vector<std::optional<PageNumber>> numbers(some.size());
+    for_each_(some.size(), [&](std::size_t at) {
+      if (some[at]->second.state == Tracked::State::kUnknown) numbers[at] = pages_.page_for(some[at]->first);
+    });
+    std::set<std::pair<GroupIndex, PageNumber>> seen;
+    std::vector<Source> sources;
+    for (const std::optional<PageNumber> number : numbers) {
+      if (number) add_source(kKeyGroup, *number, seen, sources);
     }
+    // A page resolves every key that waits for it, so other reads' records may be among these.
+    std::vector<Entry*> located = supply_keys(sources);
+    located.insert(located.end(), some.begin(), some.end());
+    complete_items(located);
   }
-  complete_items(entries);
 }
 
 void Replica::complete_all() {

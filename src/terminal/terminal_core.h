@@ -30,7 +30,7 @@ class TerminalCore {
   /// Starts collecting what a query needs, and keeps it current until the read is closed.
   /// Throws InputError at once if its keys could not fit the cache.
   ReadId open(Query query);
-  /// Decodes a millisecond or two of what the cache holds for a read, and returns whether more is left.
+  /// Decodes a few milliseconds of what the cache holds for a read, and returns whether more is left.
   /// answer() does whatever remains, so this only lets a caller share the core with others meanwhile.
   bool prepare(ReadId read);
   /// The answer at the newest version, or why there is none yet. Cheap while there is none.

@@ -1,6 +1,7 @@
 // What goes into the terminal's core, and what comes out.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <variant>
 
@@ -9,12 +10,21 @@
 
 namespace kestrel {
 
+/// Calls a task with each index below a count, on any threads, and returns or throws once all calls have
+/// ended.
+using ForEach = std::function<void(std::size_t count, const std::function<void(std::size_t)>& task)>;
+
+inline void one_by_one(std::size_t count, const std::function<void(std::size_t)>& task) {
+  for (std::size_t index = 0; index < count; ++index) task(index);
+}
+
 struct CoreSettings {
   FeedId feed = 0;
   PublicKey root_key{};
   std::size_t cache_bytes = 64'000'000;
   Duration link_delay{};                           ///< The least time from the sender to here.
   Duration clock_bound = std::chrono::seconds(2);  ///< How wrong the corrected wall clock may be at start.
+  ForEach for_each = one_by_one;                   ///< Decodes the pages of a read.
 };
 
 /// What must survive a restart.

@@ -15,6 +15,7 @@ std::size_t most_waiting_bytes(std::size_t cache_bytes) {
 Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock,
              TunerListener& listener)
     : cache_bytes_(settings.cache_bytes),
+      for_each_(settings.for_each),
       clock_(clock),
       listener_(listener),
       receiver_(settings.feed, settings.root_key, remembered.key_serial),
@@ -24,6 +25,7 @@ Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClo
 void Tuner::resume(Lineage lineage, std::unique_ptr<Replica> replica) {
   lineage_ = lineage;
   replica_ = std::move(replica);
+  replica_->decode_with(for_each_);
   sequence_.resume_after(replica_->head().version);
 }
 
@@ -68,7 +70,10 @@ void Tuner::take_block(const Block& block) {
 }
 
 void Tuner::take_beacon(const BeaconFrame& beacon, Instant arrival) {
-  if (!replica_) replica_ = std::make_unique<Replica>(beacon.schema);
+  if (!replica_) {
+    replica_ = std::make_unique<Replica>(beacon.schema);
+    replica_->decode_with(for_each_);
+  }
   // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
   if (beacon.version != 0 && beacon.version < beacon_.version) return;
   beacon_ = beacon;

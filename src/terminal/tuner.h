@@ -68,6 +68,7 @@ class Tuner {
   [[nodiscard]] std::size_t buffer_bytes() const;
 
   std::size_t cache_bytes_;
+  ForEach for_each_;
   FeedClock& clock_;
   TunerListener& listener_;
   BlockReceiver receiver_;

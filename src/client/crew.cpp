@@ -1,0 +1,77 @@
+#include "client/crew.h"
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+#include "terminal/terminal_types.h"
+
+namespace kestrel::client {
+namespace {
+
+constexpr unsigned kMostHelpers = 5;
+constexpr std::size_t kTasksAtOnce = 4;
+// Fewer are done before a sleeping thread has woken.
+constexpr std::size_t kLeastShared = 32;
+
+}  // namespace
+
+struct Crew::Job {
+  Job(std::size_t tasks, const std::function<void(std::size_t)>& call)
+      : count(tasks), task(call), unfinished(tasks) {}
+
+  void work() {
+    for (std::size_t first = 0; (first = next.fetch_add(kTasksAtOnce)) < count;) {
+      const std::size_t end = std::min(first + kTasksAtOnce, count);
+      try {
+        for (std::size_t index = first; index < end; ++index) task(index);
+      } catch (...) {
+        if (!failed.exchange(true)) failure = std::current_exception();
+      }
+      if ((unfinished -= end - first) == 0) finished.set_value();
+    }
+  }
+
+  std::size_t count;
+  const std::function<void(std::size_t)>& task;  ///< Gone once the job has finished.
+  std::atomic<std::size_t> next = 0;
+  std::atomic<std::size_t> unfinished;
+  std::promise<void> finished;
+  std::atomic<bool> failed = false;
+  std::exception_ptr failure;
+};
+
+void Crew::for_each(std::size_t count, const std::function<void(std::size_t)>& task) {
+  if (count < kLeastShared) {
+    one_by_one(count, task);
+    return;
+  }
+  static const unsigned helpers =
+      std::min(kMostHelpers, std::max(1U, std::thread::hardware_concurrency()) - 1);
+  while (threads_.size() < helpers)
+    threads_.emplace_back([this](const std::stop_token& stop) { help(stop); });
+
+  const auto job = std::make_shared<Job>(count, task);
+  const std::future<void> finished = job->finished.get_future();
+  {
+    const std::lock_guard lock(mutex_);
+    job_ = job;
+  }
+  posted_.notify_all();
+  job->work();
+  finished.wait();
+  if (job->failure) std::rethrow_exception(job->failure);
+}
+
+void Crew::help(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-decode");
+  for (std::shared_ptr<Job> done;;) {
+    std::unique_lock lock(mutex_);
+    if (!posted_.wait(lock, stop, [&] { return job_ != done; })) return;
+    done = job_;
+    lock.unlock();
+    done->work();
+  }
+}
+
+}  // namespace kestrel::client
