@@ -251,11 +251,16 @@ std::size_t Broadcaster::report_room() const {
 }
 
 void Broadcaster::change_settings(AirSettings settings) {
+  const bool smaller_packets = settings.max_packet_bytes < parts_->settings.max_packet_bytes;
   parts_->settings = std::move(settings);
   const Instant refilled = parts_->pacer.refilled();
   parts_->pacer = Pacer(parts_->settings);
   parts_->pacer.empty(refilled);
   parts_->maker.configure(parts_->key, parts_->settings);
+  if (!smaller_packets) return;
+  // The payload that is being gathered may no longer fit one block.
+  parts_->bulk.clear();
+  parts_->bulk.set_rate(parts_->pacer.packets_per_second(), parts_->maker);
 }
 
 void Broadcaster::change_key(const SigningKey& key) {

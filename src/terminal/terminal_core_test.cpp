@@ -198,6 +198,15 @@ TEST(Terminal, NamesTheSkewOfAWrongClock) {
   }
 }
 
+TEST(Broadcaster, KeepsAiringWhenItsPacketsAreMadeSmaller) {
+  Rig rig(noisy_store(kRecords, 200), 1'000'000, 40'000'000);
+  for (const std::size_t packet_bytes : {1500, 576, 9000, 1500, 1400, 576}) {
+    rig.broadcaster.change_settings({.max_packet_bytes = packet_bytes, .terminal_cache_bytes = 1'000'000});
+    rig.run(1100ms);
+  }
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(50, kRecords)}, 30s));
+}
+
 TEST(Broadcaster, NeverPassesTheRateInAnySecond) {
   Rig rig(noisy_store(kRecords, 200), 1'000'000);
   tick_prices(rig, 100);
