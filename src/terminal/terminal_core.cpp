@@ -37,6 +37,9 @@ struct TerminalCore::Parts final : TunerListener {
     reads.committed(*tuner.replica(), past_start(commit));
   }
 
+  /// Null until a beacon has been heard, because a saved cache may lack fields that the feed has gained.
+  [[nodiscard]] Replica* heard_replica() const { return clock.heard() ? tuner.replica() : nullptr; }
+
   /// Whether a commit is later than anything that an earlier run can have returned.
   [[nodiscard]] bool past_start(const Commit& commit) const {
     return commit.time > clock.earliest_answer() &&
@@ -107,7 +110,7 @@ struct TerminalCore::Parts final : TunerListener {
   }
 
   Outcome answer(ReadId id, Instant now) {
-    Replica* replica = tuner.replica();
+    Replica* replica = heard_replica();
     Read& read = reads.refresh(id, replica);
     while (replica != nullptr && read.decoding()) reads.refresh(id, replica);
     if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
@@ -174,7 +177,7 @@ void TerminalCore::advance(Instant now) {
   parts.advanced = now;
   parts.signal.observe(parts.tuner.receiver().counters(), now);
   parts.resetting_on_bad_data(now, [&] {
-    if (Replica* replica = parts.tuner.replica()) parts.reads.maintain(*replica);
+    if (Replica* replica = parts.heard_replica()) parts.reads.maintain(*replica);
   });
   parts.tuner.advance(now, parts.reads.memory_bytes());
 }
@@ -182,7 +185,7 @@ void TerminalCore::advance(Instant now) {
 std::vector<CoreEvent> TerminalCore::take_events() { return parts_->tuner.take_events(); }
 
 std::shared_ptr<const Schema> TerminalCore::schema() const {
-  const Replica* replica = parts_->tuner.replica();
+  const Replica* replica = parts_->heard_replica();
   return replica != nullptr ? replica->schema() : nullptr;
 }
 
@@ -222,7 +225,7 @@ ReadId TerminalCore::open(Query query) {
 
 bool TerminalCore::prepare(ReadId read) {
   return parts_->resetting_on_bad_data(
-      parts_->advanced, [&] { return parts_->reads.refresh(read, parts_->tuner.replica()).decoding(); });
+      parts_->advanced, [&] { return parts_->reads.refresh(read, parts_->heard_replica()).decoding(); });
 }
 
 Outcome TerminalCore::answer(ReadId read, Instant now) {

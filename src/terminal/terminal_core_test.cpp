@@ -187,6 +187,22 @@ TEST(Terminal, RefusesAnUnknownFieldAndAReadThatCannotFit) {
   EXPECT_THROW(rig.terminal->open({.keys = rig.some_keys(100'000, kRecords)}), InputError);
 }
 
+TEST(Terminal, ReadsAFieldThatWasAddedAfterItsCacheWasSaved) {
+  Rig rig(loaded_store(100));
+  rig.run(5s);
+  std::vector<Bytes> pieces;
+  rig.terminal->save_cache([&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+  Schema later = rig.store.schema();
+  ++later.version;
+  later.fields.push_back({"volume", FieldType::kInt});
+  later.groups.push_back({4});
+  rig.store.extend_schema(later);
+  rig.black_out(5s);
+  rig.power_on();
+  for (const Bytes& piece : pieces) rig.terminal->restore_cache(piece);
+  EXPECT_TRUE(rig.read({.keys = {numbered_key(1)}, .fields = {{"volume"}}}, 30s)) << rig.pending.reason;
+}
+
 TEST(Terminal, NamesTheSkewOfAWrongClock) {
   for (const Duration error : {Duration(1h), Duration(-1h)}) {
     Rig rig(loaded_store(100));
