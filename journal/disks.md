@@ -48,7 +48,7 @@ place from any page that it overhears. Without that a takeover could double a wa
 | History | 220 | 110 | 10.6 to 10.1 s, but a pinned step took 45 s instead of 20 |
 | Page overheads | | 208 records a page instead of 160 | 10.6 to 10.2 s |
 
-The first is kept, and applies only while first reads wait more than a few seconds. The other two are not: one leaves
+The first is kept, and applies only while first reads wait more than 16 s. The other two are not: one leaves
 snapshots close to aborting, and the other makes every whole-record read decode 30% more and pages split sooner.
 
 ## Coded caching, not built

@@ -28,8 +28,8 @@ Full-size `market`, 213 KB of changes a second, with the second spacing above:
 | 25 ms | 490 KB/s | 10.65 | 10.9 s |
 | 40 ms | 392 KB/s | 10.54 | 10.6 s |
 
-The longer interval adds up to 27 ms of age. Both are in the product: it uses 25 ms while air is plentiful, and 40 ms while
-first reads wait more than 6 s.
+We first switched to 40 ms once first reads waited 6 s. On real processes that took the median age from 50 to 76 ms and the
+p99 to 127 ms, a missed target for 3% of a wait that was well within its own. It now switches only above 16 s.
 
 On a slow link the same arithmetic is far worse. At scale 0.02, parity for ten small blocks a second took 46% of the air.
 Our first rule held reports back by load, which missed this case. Now a block waits until its predecessor's parity has been

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReplanInterval = 250ms;
 constexpr Duration kShortestReportInterval = 25ms;
-/// While first reads wait long for the air, larger reports save a third of their parity.
+/// While first reads are close to their target, larger reports save a third of their parity, for some age.
 constexpr Duration kThriftyReportInterval = 40ms;
 constexpr Duration kLongestReportInterval = 100ms;
 constexpr double kPacketsPerReportInterval = 80;
@@ -79,11 +79,19 @@ struct Broadcaster::Parts {
         .changes = changes.per_second(),
         .waiting = repeats * seconds(repeat_delay())};
     schedule.replan(now, settings, budget, sending);
-    air_is_short = schedule.first_read_wait() > (air_is_short ? 4s : 6s);
+    air_is_short = schedule.first_read_wait() > (air_is_short ? 14s : 16s);
   }
 
   [[nodiscard]] Duration repeat_delay() const {
     return repeating ? kRepeatAfter + kInterleaveSpan + 200ms : Duration::zero();
+  }
+
+  [[nodiscard]] Duration replay_delay(Instant now) const {
+    const Duration unheard = heard ? reports.age_after(*heard, now) - backlog() : Duration::zero();
+    return unheard > kRepeatAfter ? unheard + kOnAirDeadline : Duration::zero();
+  }
+  [[nodiscard]] Duration backlog() const {
+    return from_seconds(static_cast<double>(reports.backlog_bytes()) / report_rate());
   }
 
   bool write_beacon(Instant now, Bytes& payload, Version sent) {
@@ -91,7 +99,7 @@ struct Broadcaster::Parts {
     BeaconFrame beacon{.version = sent,
                        .schema = store.schema(),
                        .report_interval = report_interval(),
-                       .repeat_delay = repeat_delay(),
+                       .repeat_delay = std::max(repeat_delay(), replay_delay(now)),
                        .page_count = store.page_count(),
                        .record_count = store.record_count(),
                        .latest = latest};
@@ -151,6 +159,7 @@ struct Broadcaster::Parts {
   ReportPace pace;
   Instant last_commit;
   FeedTime latest;
+  std::optional<Version> heard;
   Instant planned;
   Instant certify_until;
   Instant beacon_due;
@@ -234,6 +243,8 @@ Instant Broadcaster::next_poll() const {
   return parts_->sending ? parts_->pacer.next_batch() : parts_->planned + kReplanInterval;
 }
 
+void Broadcaster::heard(Version version) { parts_->heard = version; }
+
 void Broadcaster::left_at(Instant time) { parts_->pacer.left_at(time); }
 
 Duration Broadcaster::report_interval() const { return parts_->report_interval(); }
@@ -273,14 +284,13 @@ AirStatus Broadcaster::status() const {
   const Parts& parts = *parts_;
   BeaconFrame plan;
   parts.schedule.describe(parts.planned, plan);
-  AirStatus status{
-      .sending = parts.sending,
-      .cycle = plan.cycle,
-      .backlog = from_seconds(static_cast<double>(parts.reports.backlog_bytes()) / parts.report_rate()),
-      .disks = std::move(plan.disks),
-      .marks = std::move(plan.marks),
-      .second_chances = parts.repeating,
-      .bytes_sent = {{"reports", parts.report_bytes}, {"second_chances", parts.repeat_bytes}}};
+  AirStatus status{.sending = parts.sending,
+                   .cycle = plan.cycle,
+                   .backlog = parts.backlog(),
+                   .disks = std::move(plan.disks),
+                   .marks = std::move(plan.marks),
+                   .second_chances = parts.repeating,
+                   .bytes_sent = {{"reports", parts.report_bytes}, {"second_chances", parts.repeat_bytes}}};
   for (std::size_t use = 0; use < Schedule::kUseCount; ++use) {
     status.bytes_sent.emplace_back(Schedule::kUseNames[use],
                                    parts.schedule.bytes_sent(static_cast<Schedule::Use>(use)));

@@ -43,6 +43,9 @@ class Broadcaster {
   /// Starts sending, with the reports after `heard`, as far back as limits.h says that they are kept.
   void take_over(Epoch epoch, Version heard, Instant now);
   void stand_down();
+  /// Says up to where monitors have heard every report. If that falls far behind, a replay is to come, and
+  /// the beacon tells terminals to wait for it rather than give up their caches.
+  void heard(Version version);
 
   /// Appends the datagrams that are due. Call at next_poll() and after a commit, on standbys too. It sends
   /// nothing while its last commit is older than kTakeoverTimeout, and never makes up for lost time.

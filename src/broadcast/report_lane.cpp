@@ -1,5 +1,7 @@
 #include "broadcast/report_lane.h"
 
+#include <algorithm>
+
 #include "record/limits.h"
 #include "wire/frames.h"
 
@@ -41,6 +43,11 @@ std::size_t ReportLane::add(const Commit& commit, Instant now) {
     kept_.pop_front();
   }
   return bytes.size();
+}
+
+Duration ReportLane::age_after(Version version, Instant now) const {
+  const auto first = std::ranges::upper_bound(kept_, version, {}, &Piece::version);
+  return first == kept_.end() ? Duration::zero() : now - first->at;
 }
 
 void ReportLane::queue(const Piece& piece) {

@@ -45,6 +45,8 @@ class ReportLane {
   bool write_repeat(Instant now, Bytes& payload);
   void drop_repeats() { repeats_.clear(); }
 
+  /// How long ago the first kept report after `version` was committed. Zero if there is none.
+  [[nodiscard]] Duration age_after(Version version, Instant now) const;
   [[nodiscard]] std::size_t backlog_bytes() const { return backlog_bytes_; }
 
  private:

@@ -52,7 +52,9 @@ Entry Term::compose(bool leaving) {
   entry.successor = successor(pulses, leaving);
   refusing_ = reason_to_refuse(pulses);
   Admission admission{.closed = refusing_};
-  station_.transmitter.with_broadcaster([&](const Broadcaster& broadcaster) {
+  const Version heard = station_.monitor.view().hearing.heard;
+  station_.transmitter.with_broadcaster([&](Broadcaster& broadcaster) {
+    broadcaster.heard(heard);
     admission.largest = broadcaster.largest_report();
     admission.room = std::min(broadcaster.report_room(), admission.largest);
     interval_ = broadcaster.report_interval();

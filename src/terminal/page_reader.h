@@ -21,7 +21,6 @@ class PageReader {
   void each_model(const std::function<void(const ModelFrame&)>& visit) const;
 
   [[nodiscard]] bool knows(ModelId model) const { return models_.contains(model); }
-  [[nodiscard]] bool knows_every_group() const { return newest_.size() >= layout_.group_count(); }
   [[nodiscard]] bool can_read(const HeldPage& page) const {
     return knows(page.model()) || page.coded().empty();
   }

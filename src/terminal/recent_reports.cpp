@@ -32,7 +32,10 @@ void RecentReports::add(const Commit& commit, const Changes& changes, std::int64
 
 void RecentReports::expect(Version version) {
   const Version latest = base_ + reports_.size();
-  if (version < latest) lateness_ = std::max(lateness_, static_cast<double>(latest - version));
+  // Anything later than this is a replay, not a slow link.
+  constexpr Version kMostLateness = 600;
+  if (version < latest && latest - version <= kMostLateness)
+    lateness_ = std::max(lateness_, static_cast<double>(latest - version));
 }
 
 void RecentReports::trim(FeedTime time, std::size_t most_bytes) {

@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr Duration kShortestSilence = 600ms;
 /// How late a report may be without a second chance: reordering, or a second line that lags the first.
 constexpr Duration kLateness = 500ms;
+/// A replay is promised for as long as the monitors are deaf, but this terminal may have had a fade of its
+/// own.
+constexpr Duration kMostPatience = 12s;
 constexpr std::size_t kMostParts = 1024;
 constexpr std::size_t kBytesPerPart = 64;
 
@@ -36,6 +39,7 @@ void ReportSequence::offer(const ReportFrame& frame, Instant arrival) {
   ++report.parts_here;
   waiting_bytes_ += frame.bytes.size();
   if (frame.version > latest_known_) last_news_ = arrival;
+  if (missing() && frame.version == *applied_ + 1) mended_at_ = arrival;
   learn_of(frame.part + 1 == frame.parts ? frame.version : frame.version - 1, arrival);
   if (!applied_ && report.whole()) forget_through(frame.version - 1);
 }
@@ -43,6 +47,7 @@ void ReportSequence::offer(const ReportFrame& frame, Instant arrival) {
 void ReportSequence::hear(const BeaconFrame& beacon, Instant arrival) {
   report_interval_ = beacon.report_interval;
   repeat_delay_ = beacon.repeat_delay;
+  beacon_at_ = arrival;
   learn_of(beacon.version, arrival);
 }
 
@@ -76,7 +81,10 @@ bool ReportSequence::skip_lost(Instant now) {
   // The first missed version aired this long before the terminal heard again. Its second chance may be past.
   const double missed_seconds =
       static_cast<double>(noticed_at_version - first_missed) * seconds(report_interval_);
-  const bool hopeless = missed_seconds > seconds(patience) || now - noticed > patience;
+  // Only a beacon from after the gap can say so: one from before would not know of a replay.
+  const bool past = missed_seconds > seconds(patience) && beacon_at_ >= noticed && mended_at_ < noticed;
+  const Duration waited = now - std::max(noticed, mended_at_);
+  const bool hopeless = past || waited > std::min(patience, kMostPatience);
   if (!hopeless && waiting_bytes_ <= most_waiting_bytes_) return false;
   forget_through(resumes != waiting_.end() ? resumes->first - 1 : latest_known_);
   return true;

@@ -53,6 +53,8 @@ class ReportSequence {
   /// When each rise of `latest_known_` was heard, for those beyond what is applied.
   std::map<Version, Instant> known_since_;
   Instant last_news_;
+  Instant beacon_at_;
+  Instant mended_at_;  ///< When the first missing report last came.
   Duration report_interval_{};
   Duration repeat_delay_{};
 };

@@ -62,9 +62,25 @@ TEST_F(Sequence, WaitsForTheSecondChanceAndNoLonger) {
 
 TEST_F(Sequence, DoesNotWaitForASecondChanceThatHasPassed) {
   deliver(1);
+  now += 10s;
   deliver(400);
+  sequence.hear({.version = 400, .report_interval = 25ms, .repeat_delay = 2s}, now += 250ms);
   EXPECT_TRUE(sequence.skip_lost(now));
   EXPECT_EQ(sequence.applied(), 399U);
+}
+
+TEST_F(Sequence, WaitsForAReplayThatTheBeaconPromisesButNotForEver) {
+  deliver(1);
+  now += 10s;
+  deliver(400);
+  EXPECT_FALSE(sequence.skip_lost(now));
+  sequence.hear({.version = 400, .report_interval = 25ms, .repeat_delay = 20s}, now += 250ms);
+  EXPECT_FALSE(sequence.skip_lost(now += 8s));
+  deliver(2);
+  sequence.hear({.report_interval = 25ms, .repeat_delay = 2s}, now);
+  EXPECT_FALSE(sequence.skip_lost(now + 1s)) << "the replay has begun";
+  sequence.hear({.report_interval = 25ms, .repeat_delay = 60s}, now);
+  EXPECT_TRUE(sequence.skip_lost(now + 13s));
 }
 
 TEST_F(Sequence, StopsWaitingWhenItsMemoryIsFull) {

@@ -112,6 +112,19 @@ TEST(Terminal, RepairsAOneSecondGapWithoutReloading) {
   EXPECT_EQ(rig.terminal->status(rig.now).pages_loaded, loaded);
 }
 
+TEST(Terminal, KeepsItsCacheThroughAnOutageThatTheMonitorsSharedToo) {
+  Rig rig(loaded_store(kRecords));
+  tick_prices(rig);
+  rig.run(15s);
+  const Version heard = rig.store.version() - 2;
+  rig.broadcaster.heard(heard);
+  rig.black_out(12s);
+  rig.run(5s);
+  rig.broadcaster.take_over(2, heard, rig.now);
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 2s));
+  EXPECT_EQ(rig.terminal->status(rig.now).gaps_abandoned, 0U);
+}
+
 TEST(Terminal, RevalidatesWhatALongOutageLeftUnchanged) {
   Rig rig(noisy_store(kRecords, 100), 4'000'000, 1'000'000);
   tick_prices(rig, 3);

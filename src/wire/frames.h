@@ -87,7 +87,7 @@ struct BeaconFrame {
   Schema schema;
   Duration cycle{};
   Duration report_interval{};
-  Duration repeat_delay{};  ///< How long after a report its second chance has arrived. Zero if none airs.
+  Duration repeat_delay{};  ///< How long after a report it may still come again. Zero if it will not.
   PageNumber page_count = 0;
   std::uint64_t record_count = 0;
   std::vector<GroupIndex> keep_order;  ///< Terminals keep groups in this order, and low pages before high.
