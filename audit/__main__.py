@@ -21,7 +21,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--scale", type=float, default=1, help="of 2 million records, 20,000 updates a second"
     )
-    parser.add_argument("--seconds", type=float, default=180, help="how long faults go on")
+    parser.add_argument("--seconds", type=float, default=160, help="how long faults go on")
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
     parser.add_argument("--terminals", type=int, choices=range(2, 17), default=5, metavar="2..16")
     parser.add_argument("--workload", type=Path, help="a generated `market` folder, in place of --scale")

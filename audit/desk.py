@@ -24,8 +24,9 @@ class Desk:
         self._recorder = Recorder(plan.record)
         self._dice = random.Random(f"{plan.seed} desk {number}")
         self._closing = threading.Event()
+        self._steady = number == STEADY_TERMINAL
         # P1 is judged on the steady terminal's watch, so that holds a part of every batch.
-        self._watched = BUSY_KEYS + QUIET_KEYS[: None if number == STEADY_TERMINAL else 12] + NEVER_LISTED
+        self._watched = BUSY_KEYS + QUIET_KEYS[: None if self._steady else 12] + NEVER_LISTED
         place = plan, number, self._recorder
         self._terminal: HttpTerminal | LibraryTerminal = (
             HttpTerminal(*place) if number % 2 else LibraryTerminal(*place)
@@ -42,6 +43,8 @@ class Desk:
         self._repeat(1, lambda: terminal.scan(*self._some_prefix(), FIELDS, 90))
         self._repeat(0.1, lambda: terminal.watch(self._watched))
         self._repeat(1, terminal.note_cycle)
+        if self._steady:
+            self._start(self._announce_warmth)
         self._repeat(0, self._pin_with_the_other_desks)
         if isinstance(terminal, LibraryTerminal):
             transact = terminal.transact
@@ -53,6 +56,11 @@ class Desk:
                 break
         self._closing.set()
         terminal.close()
+
+    def _announce_warmth(self) -> None:
+        while not self._terminal.read("read", self._watched, FIELDS, 100):
+            pass
+        self._plan.announce("warm")
 
     def _some_keys(self) -> list[str]:
         sample = self._dice.sample

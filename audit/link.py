@@ -68,7 +68,7 @@ class Dish:
             self._held.clear()
         elif not self._spell and now >= self._next_spell:
             self._next_spell = float("inf")
-            if self._spells and not self._plan.reached("calm"):
+            if self._spells and not self._plan.reached("quiet"):
                 seconds, lag = self._spells.pop()
                 self._spell = Spell(self._terminal, now, now + seconds, lag)
 

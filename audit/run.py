@@ -16,7 +16,7 @@ from audit.servers import Servers, create_feed
 
 def generate_workload(plan: Plan) -> None:
     options = {"out": plan.workload, "scale": plan.scale, "seed": plan.seed, "terminals": 1}
-    options |= {"seconds": round(plan.seconds), "tail-seconds": 60}
+    options |= {"seconds": round(plan.seconds), "tail-seconds": 200}
     command = [f"{plan.kestrel}-lab", "generate", "market", *(f"--{k}={v}" for k, v in options.items())]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
@@ -36,13 +36,14 @@ def play(plan: Plan, servers: Servers, recorder: Recorder) -> None:
     writers = [spawn(publish, plan, number) for number in range(PUBLISHERS)]
     writers += [spawn(load_market, plan, share) for share in range(LOADERS)] + [spawn(doze, plan)]
     readers = [spawn(job, plan, s) for job in (read_server, list_new_keys) for s in range(plan.servers)]
-    time.sleep(min(20, plan.seconds / 4))
+    deadline = time.time() + 150
+    while not plan.reached("warm") and time.time() < deadline:  # P1 cannot be judged before that.
+        time.sleep(0.2)
     until = time.time() + plan.seconds
     with ThreadPoolExecutor() as threads:
         terminal_faults = threads.submit(desks.run_faults, until)
         ServerFaults(plan, servers, recorder).run(until)
         terminal_faults.result()
-    plan.announce("calm")
     plan.announce("quiet")
     await_all(writers, 60, recorder)
     plan.announce("final")
