@@ -29,6 +29,9 @@ a committed report was waiting. That fault now exists (`cut-all-from-air`), and 
 violations on the first try. Reports are now kept by amount and replayed however old they are, and a repeat of anything
 that is still given up waits for the pages (d344682). The same seeds were then run again.
 
+That fix gets the reports on air, which is all that the tap can see. A separate check, which asks a terminal, then found
+that after an outage of the uplink terminals had already abandoned the gap, and needed up to 51 s to reload.
+
 ## Slow, though right
 
 - **Takeover storms.** Five full-size runs on a machine with 120 to 150 runnable threads each had about 300 takeovers, of
@@ -36,6 +39,9 @@ that is still given up waits for the pages (d344682). The same seeds were then r
   One with 40 runnable threads had 11 takeovers. The timeouts now stretch on a machine that keeps stalling (2f08093).
 - **A broadcaster cut from the air alone** was the slowest single fault, at 1.2 to 2.1 s in the first runs, because
   nobody can tell until the monitors' patience has run out. Once every terminal's cache was dropped with it.
+- **Some starved runs answered almost nothing**, though they ended healthy: one answer in 240 s on ten terminals. The air
+  carried about 40% of its rate, takeovers came every 15 s, and waiting reads filled the small caches. Which of those kept
+  the prices from arriving was not found out.
 
 ## What was learned about the method
 
