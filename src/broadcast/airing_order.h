@@ -13,12 +13,12 @@ class AiringOrder {
  public:
   void aired(RecordId id, Instant now) {
     remove(id);
-    const Link link = id + 1;
-    if (link >= nodes_.size()) nodes_.resize(link + kSlotsPerPage);
-    nodes_[link] = {nodes_[kEnds].previous, kEnds, whole_seconds(now), true};
-    nodes_[nodes_[kEnds].previous].next = link;
-    nodes_[kEnds].previous = link;
-    ++size_;
+    insert(id, kEnds, whole_seconds(now));
+  }
+  /// For a record whose airing was cut short. It goes next.
+  void unaired(RecordId id) {
+    remove(id);
+    insert(id, nodes_[kEnds].next, nodes_[nodes_[kEnds].next].aired_at);
   }
 
   void remove(RecordId id) {
@@ -48,6 +48,15 @@ class AiringOrder {
   };
   static std::uint32_t whole_seconds(Instant time) {
     return static_cast<std::uint32_t>(time.time_since_epoch() / std::chrono::seconds(1));
+  }
+
+  void insert(RecordId id, Link before, std::uint32_t aired_at) {
+    const Link link = id + 1;
+    if (link >= nodes_.size()) nodes_.resize(link + kSlotsPerPage);
+    nodes_[link] = {nodes_[before].previous, before, aired_at, true};
+    nodes_[nodes_[before].previous].next = link;
+    nodes_[before].previous = link;
+    ++size_;
   }
 
   std::vector<Node> nodes_{1};

@@ -25,7 +25,7 @@ constexpr double kBeaconShare = 0.02;
 constexpr Duration kCertifyingSpan = 2s;
 
 /// Reports never take this share of the air, so the cycle turns under any load.
-constexpr double kBulkFloor = 0.06;
+constexpr double kBulkFloor = 0.045;
 /// The air time of reports that may be queued. The rest of the on-air deadline allows for a takeover, and for
 /// a new broadcaster that replays them all.
 constexpr Duration kMostBacklog = 3s;
@@ -214,7 +214,7 @@ void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
 }
 
 void Broadcaster::stand_down() {
-  parts_->sending = false;
+  if (std::exchange(parts_->sending, false)) parts_->schedule.interrupted();
   parts_->reports.close();
   parts_->bulk.clear();
 }

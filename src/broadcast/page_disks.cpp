@@ -6,6 +6,13 @@ namespace kestrel {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+// From writing a frame to the end of its block.
+constexpr Duration kInFlight = 1500ms;
+
+}  // namespace
+
 void PageDisks::committed(const Layout& layout, const Changes& changes, Instant now) {
   forecast_.committed(layout, changes);
   rewrites_.resize(layout.group_count(), Meter(2s));
@@ -42,6 +49,18 @@ void PageDisks::overheard(const RowsFrame& frame, Instant now) {
     const auto found = unpaged_.find(part.group);
     if (found == unpaged_.end()) continue;
     for (const RecordId id : frame.ids) found->second.aired(id, now);
+  }
+}
+
+void PageDisks::go_back() {
+  unkept_turn_.go_back(seconds(kInFlight) / periods_.unkept);
+  for (std::size_t group = 0; group < std::min(kept_turns_.size(), periods_.kept.size()); ++group) {
+    kept_turns_[group].turn.go_back(seconds(kInFlight) / periods_.kept[group]);
+  }
+  for (const AiredRows& rows : std::exchange(rows_in_flight_, {})) {
+    const auto order = unpaged_.find(rows.group);
+    for (std::size_t at = 0; order != unpaged_.end() && at < rows.ids.size(); ++at)
+      order->second.unaired(rows.ids[at]);
   }
 }
 
@@ -148,6 +167,8 @@ bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue&
   }
   std::ranges::sort(ids);
   writer_.write_rows(ids, only(group), out);
+  rows_in_flight_.push_back({now, group, ids});
+  while (now - rows_in_flight_.front().at > kInFlight) rows_in_flight_.pop_front();
   unpaged_credit_ -= row_bytes * static_cast<double>(ids.size()) * paged_share;
   return !ids.empty();
 }

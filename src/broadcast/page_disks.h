@@ -24,6 +24,9 @@ class PageDisks {
   void overheard(const RowsFrame& frame, Instant now);
   void overheard(const BeaconFrame& frame) { senders_plan_ = frame.disks; }
 
+  /// Goes back over what may still have been on its way when sending stopped.
+  void go_back();
+
   /// Moves pages between disks. `room` is what terminals have for pages, out of `cache_bytes`.
   void assign(Instant now, double room, double cache_bytes);
   /// `air` is in bytes a second.
@@ -66,6 +69,12 @@ class PageDisks {
 
   /// Groups that are rewritten whole so fast that they air as rows rather than pages.
   std::map<GroupIndex, AiringOrder> unpaged_;
+  struct AiredRows {
+    Instant at;
+    GroupIndex group = 0;
+    std::vector<RecordId> ids;
+  };
+  std::deque<AiredRows> rows_in_flight_;
   std::vector<Meter> rewrites_;
   double unpaged_credit_ = 0;  ///< Bytes that they are owed, against the unkept pages.
   Instant assigned_;

@@ -30,6 +30,8 @@ class Schedule {
   void overheard(const Frame& frame, Instant now);
   /// Begins with the models, which terminals need for all the rest.
   void start(Instant now);
+  /// Call when blocks that were on their way have been thrown out.
+  void interrupted() { disks_.go_back(); }
   void replan(Instant now, const AirSettings& settings, const AirBudget& budget, bool sending);
 
   /// Gives the next frame, of about `target_bytes` where there is a choice, or false if nothing is due.

@@ -33,6 +33,10 @@ class Turn {
     return pages;
   }
 
+  void go_back(double share) {
+    phase_ -= static_cast<std::uint32_t>(std::min(share, 0.5) * kWholeTurn);
+    lead_ = 0;
+  }
   void resume_after(PageNumber page) {
     phase_ = reversed(page);
     lead_ = 0;

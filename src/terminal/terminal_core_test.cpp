@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "terminal/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -73,6 +75,17 @@ TEST(Terminal, StaysWithinItsCacheAndCollectsTheRestFromTheAir) {
     EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 8s)) << "the schedule counts on the cache";
     EXPECT_LE(rig.terminal->status(rig.now).cache_bytes, 3'000'000U);
   }
+}
+
+TEST(Terminal, LosesNoTurnWhenTheSameServerTakesOverAgain) {
+  Rig rig(noisy_store(kRecords, 200), 3'000'000, 4'000'000);
+  rig.run(60s);
+  const ReadId read = rig.terminal->open({.keys = rig.some_keys(500, kRecords)});
+  ASSERT_FALSE(rig.await(read, 3s));
+  const std::vector<DiskPlan> disks = rig.broadcaster.status().disks;
+  const Duration turn = std::ranges::find(disks, DiskPlan::Kind::kUnkeptPages, &DiskPlan::kind)->period;
+  rig.broadcaster.take_over(2, rig.store.version() - 2, rig.now);
+  EXPECT_TRUE(rig.await(read, turn - 500ms));
 }
 
 TEST(Terminal, FollowsKeysThroughSplitsAndMerges) {
