@@ -26,6 +26,13 @@ AtomicFile::~AtomicFile() {
 }
 
 void AtomicFile::write(ByteView bytes) {
+  // A large file goes to the disk as it is written. One sync of it all would hold up the log's small ones.
+  constexpr std::size_t kMostUnsent = std::size_t{4} << 20U;
+  if ((unsent_ += bytes.size()) > kMostUnsent) {
+    if (sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0)
+      throw_errno("cannot write " + path_.string());
+    unsent_ = 0;
+  }
   while (!bytes.empty()) {
     const ssize_t written = ::write(file_.get(), bytes.data(), bytes.size());
     if (written < 0 && errno == EINTR) continue;

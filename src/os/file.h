@@ -28,6 +28,7 @@ class AtomicFile {
   std::filesystem::path path_;
   std::filesystem::path partial_;
   Descriptor file_;
+  std::size_t unsent_ = 0;
   bool renamed_ = false;
 };
 
