@@ -31,7 +31,10 @@ void run(const Options& options) {
   });
   for (const auto& [name, count] : total) fmt::print("{:>12} {}\n", count, name);
   fmt::print("{} of {} seeds failed\n", failures, options.count);
-  if (failures > 0) throw CLI::RuntimeError(1);
+  // A few loads outgrow the history's share. Many would be a wave of aborts.
+  const bool aborts = total[kPinsNeedLighterLoad] > 1 + options.count / 50;
+  if (aborts) fmt::print("pins kept aborting under load in more than 2% of the seeds\n");
+  if (failures > 0 || aborts) throw CLI::RuntimeError(1);
 }
 
 void add_commands(CLI::App& app) {

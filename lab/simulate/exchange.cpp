@@ -162,6 +162,8 @@ void Exchange::listen(const std::vector<Bytes>& air, Time now) {
   const bool excused = takeovers_.size() > 1 && takeovers_[takeovers_.size() - 2] > committed;
   require(now - (excused ? takeovers_.back() : committed) <= kOnAirDeadline,
           "P1: version {} is not on air after 10 s", heard_ + 1);
+  require(now - committed <= 3 * kOnAirDeadline, "P1: takeovers have kept version {} off the air for 30 s",
+          heard_ + 1);
 }
 
 void Exchange::check_rate(const std::vector<Bytes>& air, Time now) {

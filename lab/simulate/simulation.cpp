@@ -180,7 +180,7 @@ class Run {
   void demand_progress() {
     std::optional<Unfinished> left = await_answers();
     if (left && left->pinned) {
-      tell("runs whose pins finish only under a lighter load", left->description);
+      tell(kPinsNeedLighterLoad, left->description);
       updates_per_version_ = 2;
       run_chance_ = 0;
       left = await_answers();

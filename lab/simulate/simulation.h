@@ -5,6 +5,8 @@
 
 namespace kestrel::lab::simulate {
 
+inline constexpr const char* kPinsNeedLighterLoad = "runs whose pins finish only under a lighter load";
+
 struct RunResult {
   std::optional<std::string> failure;
   Tally tally;
