@@ -116,13 +116,17 @@ void Transmitter::run(const std::stop_token& stop) {
   Instant sent_at = local_now();
   while (!stop.stop_requested()) {
     Instant next = local_now() + kLongestSleep;
+    Instant polled_at;
     with_broadcaster([&](Broadcaster& broadcaster) {
       pass_on_overheard(broadcaster);
       broadcaster.left_at(sent_at);
-      broadcaster.poll(local_now(), datagrams);
+      polled_at = local_now();
+      broadcaster.poll(polled_at, datagrams);
       next = std::min(next, broadcaster.next_poll());
       report_interval_ = broadcaster.report_interval();
     });
+    // A server that was paused in the middle of a poll may have a successor on the air by now.
+    if (local_now() - polled_at > kTakeoverTimeout) datagrams.clear();
     if (!datagrams.empty() && !sender_.send(datagrams)) {
       failed_sends_ = sender_.counters().failed;
       warnings_.warn(sender_.counters().last_error);
