@@ -6,6 +6,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "os/clock.h"
+#include "record/limits.h"
 #include "server/popularity.h"
 #include "server_config/key_files.h"
 
