@@ -44,8 +44,8 @@ BURSTS_OF_EIGHT = {
 class Run:
     workload: str = "market"
     link: dict[str, Any] = field(default_factory=dict)  # Replaces these entries of link.json.
-    seconds: int = 180
-    terminals: int = 20
+    seconds: int = 130
+    terminals: int = 12
     options: tuple[str, ...] = ()
     large_batch: bool = False
 
@@ -71,8 +71,8 @@ RUNS = {
     "outage": Run(link=fades([600], 600, 100), seconds=600, terminals=10, options=NONE_LATE),
     **in_both_caches("clear", {}, options=("--late-share=0.3",)),
     **in_both_caches("bursty-loss", BURSTS_OF_EIGHT, options=("--late-share=0.3",)),
-    **in_both_caches("short-fades", fades([0.2, 0.5, 0.8, 1], 11, 180), options=NONE_LATE),
-    **in_both_caches("long-fades", fades([2, 3, 10, 30], 47, 170), options=NONE_LATE),
+    **in_both_caches("short-fades", fades([0.2, 0.5, 0.8, 1], 11, 125), options=NONE_LATE),
+    **in_both_caches("long-fades", fades([2, 3, 10, 30], 47, 125), options=NONE_LATE),
     "quarter": Run("quarter", QUARTER_CACHE, seconds=150, terminals=30, options=("--late-share=0.3",)),
     **{
         f"fades-every-{period}": Run(
@@ -84,17 +84,17 @@ RUNS = {
         )
         for period in (15, 30)
     },
-    **in_both_caches("pins", {}, seconds=150, options=("--pin-one-in=3", *NONE_LATE)),
     "large-batch": Run(seconds=100, terminals=10, options=NONE_LATE, large_batch=True),
-    "burst": Run("burst", seconds=200),
+    "burst": Run("burst", seconds=120, terminals=10, options=NONE_LATE),
     "sustained": Run("sustained", seconds=80, terminals=10),
     "overload": Run("overload", seconds=130, terminals=10),
-    "churn": Run("churn", seconds=160),
-    "dependent-40": Run("dependent", SMALL_CACHE, seconds=160),
+    "churn": Run("churn", seconds=110, terminals=10, options=NONE_LATE),
+    "dependent-40": Run("dependent", SMALL_CACHE, seconds=110, terminals=10, options=NONE_LATE),
     **{
         f"history-{share}": Run(
             "quarter",
             QUARTER_CACHE,
+            seconds=180,
             terminals=40,
             options=(f"--history-share={share}", "--pin-one-in=4", *NONE_LATE),
         )
