@@ -15,6 +15,7 @@ class Auditor {
   void started(const Remembered& remembered);
   /// Call with all that the terminal is given, and all that it tells.
   void received(ByteView datagram, Time arrival) { tap_.hear(datagram, arrival); }
+  void advance(Time now) { tap_.advance(now); }
   void told(const CoreEvent& event);
   void pinned(PinId pin, std::optional<FeedTime> time);
 

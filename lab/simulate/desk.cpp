@@ -22,6 +22,7 @@ void Desk::receive(ByteView datagram, Time arrival) {
 
 void Desk::advance(Time now) {
   core_->advance(local(now));
+  auditor_.advance(now);
   pass_on_events();
   if (writing_ && now >= writing_->first) {
     written_.push_back(writing_->second);

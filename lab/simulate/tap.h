@@ -17,6 +17,8 @@ class Tap {
       : receiver_(kFeed, public_key_of(kRootSeed), least_key_serial) {}
 
   std::optional<Block> hear(ByteView datagram, Time now);
+  /// For a tap beside a terminal, so that both give up old packets at the same moments.
+  void advance(Time now) { receiver_.expire(Instant(now)); }
 
   [[nodiscard]] Lineage lineage() const { return lineage_; }
   /// Whether every part of this version's report has come, in the highest lineage heard.
