@@ -68,6 +68,11 @@ On `hostile` the reports take 90% of the air, and a plain disk would turn in abo
 airing, so the disk only needs the records that have gone longest without one. A linked list by last airing gives
 exactly those. The model says 100 x ln(1 + 4.03 / 0.387) = 244 s, and the cores gave 244 s.
 
+Real processes gave a p99 of 395 s, with 6.5% of updates refused. Three servers synced 450 MB checkpoints to one disk at once,
+which stalled the log and caused takeovers, and a sender that stood down counted as aired the rows that were still on their way.
+Half of all reads need one of those rows. Sending files to the disk as they are written, going back over the last 1.5 s, and
+letting reports take 95.5% of the air instead of 94% gave 279 s with 0.8% refused.
+
 ## Failures
 
 - The search for the largest block ended at 255 data packets and no parity, because the parity function stops at the

@@ -31,6 +31,9 @@ that is still given up waits for the pages (d344682). The same seeds were then r
 
 That fix gets the reports on air, which is all that the tap can see. A separate check, which asks a terminal, then found
 that after an outage of the uplink terminals had already abandoned the gap, and needed up to 51 s to reload.
+The sender went on with its newest reports when the air returned, and the replay came only with the next handover. Holding
+the newest reports back would have left every terminal stale whenever the monitors alone were deaf. So the beacon now says
+that a replay is to come, and terminals wait up to 12 s for it (3f50fa4). The same seeds then kept the promise.
 
 ## Slow, though right
 
@@ -50,3 +53,22 @@ that after an outage of the uplink terminals had already abandoned the gap, and 
 - A standing portfolio that is read every 10 s is seldom read inside a one-second fault. The script reads it every 0.5 s.
 - One fault at a time, with the servers back before the next, is what the promises assume, but it is gentle. Starving the
   machine found more than the planned faults did.
+
+## Every batch before the last
+
+These ran on one oversubscribed 32-core machine. Load is the one-minute load average.
+
+| Commit | Size | Load | Runs | Faults | Answers checked | Outcome |
+|---|---|---|---|---|---|---|
+| ebd62d7 | 0.05 | 60 | 8 | 246 | 0 | No violation, but uncompressed pages were too slow for any read to finish. |
+| 152edd4 | 0.05 | 60 | 8 | 231 | 2,130 | No violation, all healthy. |
+| 9a7706a | Full | 120 to 150 | 5 | 168 | 21,870 | No violation, all healthy. |
+| 5ff79cf | Full | 40 | 1 | 17 | 257 | No violation, healthy. |
+| 5ff79cf | Full | 110 | 1 | 1 | 4,578 | **P5 broken once.** Fixed in 2c1fdac. |
+| 90624ed | 0.05 | 500 to 1,000 | 8 | 30 | 1,080 | **P1 broken in five.** Fixed in d344682. Seven were unhealthy. |
+| 429361a | 0.05 | 350 to 750 | 13 | 107 | 10,741 | No violation. In four, the servers were not all back within two minutes. Those and two more checked no answer. |
+| 429361a | 0.05 | 220 to 260 | 4 | 65 | 3,219 | Those four seeds again, with fewer runs at a time: no violation, all healthy. One checked only 3 answers. |
+| 429361a | Full | 350 to 750 | 2 | 10 | 767 | No violation, apart from a false alarm of the checker's that has been mended. In one, the servers were not all back within two minutes. |
+| da83623 | 0.05 | 130 | 1 | 19 | 1,878 | The seed with 3 answers, run alone: no violation, healthy. |
+
+The last batch had machines to itself, and all 35 runs ended healthy. So the unhealthy endings above look like starvation.

@@ -17,7 +17,7 @@ a second, and must pipeline for more.
 |---|---|
 | Spread each block evenly over 40 ms, so that two overlap | Good against bursts. But a block that needed its parity was overtaken by the next, and that is a gap: 0.85 a second on every terminal at 1% loss, which set the p99 of every warm read. |
 | Data and half the parity within 20 ms, the rest trailing over 30 ms (4240d59) | Almost no gaps under independent loss. Under bursts, with a report every 40 ms, two reports were lost in 65 s, and the terminal could answer 97.4% of the time. |
-| The same over four fifths of the interval, with parity for a burst of 17 ms | Twelve terminals could answer over 99.99% of 100 s of bursts. It costs 90 KB a second more at 25 ms, and 20 at 40 ms. Chosen. |
+| The same over four fifths of the interval, with parity for a burst of 17 ms | With the cores in simulated time, twelve terminals could answer over 99.99% of 100 s of bursts. On real processes, whose packets travel in batches, it was 99.7 to 99.8%, and 97.1% on a starved machine. It costs 90 KB a second more at 25 ms, and 20 at 40 ms. Chosen. |
 
 ## Interval against parity
 

@@ -66,3 +66,17 @@ never corrected.
 History grows with the mark's age while its air is fixed, so a pass that starts at age t ends at about 2.2 t. Two marks
 sharing that air would make it 5.7 t, which is why a busy feed has one mark at a time. A pin without a named time takes
 the first mark after its first read has its records, so that step needs no history at all.
+
+## What the real processes showed
+
+The replay figures above flattered us. A real terminal sleeps between ticks and shares the processor's cache, so nearly every
+touch is a miss: it took 5.8% of a core where the replay took 2.7%, and a first read of 500 prices took 18 ms against 5.
+
+| Step | Result on real processes |
+|---|---|
+| Pass freed log blocks straight to growing logs, and refill pages without a temporary copy | The heap fell from 23% of the profile to 20%. The total did not move beyond the noise. |
+| Decode a read's pages on up to six threads | On one 8-core machine, 500 whole records went from 135 / 149 ms (median / worst) to 37 / 49, and 500 prices from 18 / 29 to 9 / 16. It cost 2 MB. |
+
+The 2% target is missed. About 42% of the time is appending to logs, 12% the kernel, 10% signatures and hashing, and the rest is
+spread thin. The next thing to try is one log for a shelf of pages, staged in order of arrival and rebuilt about once a second, so
+that memory is touched in sequence. We estimate that it would save a quarter, which is still not enough by itself.
