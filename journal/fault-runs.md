@@ -33,7 +33,7 @@ That fix gets the reports on air, which is all that the tap can see. A separate 
 that after an outage of the uplink terminals had already abandoned the gap, and needed up to 51 s to reload.
 The sender went on with its newest reports when the air returned, and the replay came only with the next handover. Holding
 the newest reports back would have left every terminal stale whenever the monitors alone were deaf. So the beacon now says
-that a replay is to come, and terminals wait up to 12 s for it (3f50fa4). The same seeds then kept the promise.
+that a replay is to come, and terminals wait up to 12 s for it (141303b). The same seeds then kept the promise.
 
 ## Slow, though right
 
