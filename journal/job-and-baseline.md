@@ -53,3 +53,17 @@ all 26 pinned snapshots, in up to 46 s with the wait for their marks. Whole reco
 We had planned for 40 bytes a record and a wait of about 15 s, and did not expect to fit. A second synthetic schema
 takes 40 bytes and does not. So most of the later work was measured with `market` in a smaller cache, which stands
 in for a larger market. [disks.md](disks.md) has it.
+
+## Against the baseline, on a quiet machine
+
+The two commits were run alternately, three times each, with 60 terminals and a fresh seed. The later one is 429361a, from before
+reads were decoded on several threads.
+
+| | Baseline | 429361a |
+|---|---|---|
+| Whole records, p99 | 374.0, 380.5, 374.0 s | 0.225, 0.205, 0.193 s |
+| Prices, p99 | 373.9, 380.5, 374.0 s | 25, 57, 24 ms |
+| Age, p99 | 103, 142, 103 ms | 70, 71, 67 ms |
+| Busiest second | 40.11, 40.09, 40.20 Mbit/s | 39.86 each time |
+| Terminal | 92 to 94 MB, 7.4 to 7.9% | 76 MB, 6.3 to 6.7% |
+| Violations | 0 | 0 |

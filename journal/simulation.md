@@ -67,3 +67,12 @@ has to follow windows: without them it would reload every page after a long fade
 
 The guess was that gaps would be rare enough to keep one by one. At one a second for each terminal they were not, so
 they are counted by the millisecond.
+
+## The last 10,000 seeds
+
+Seed 1783 reported an answer given after a later report had been heard. A trace showed that only the checker's receiver had rebuilt
+that report. It gave up old packets when a block completed, and the terminal does so on every tick, so on a line 4.5 s late the checker
+still had packets that the terminal had dropped. Both now expire on each tick.
+
+We also guessed that the starved seeds lacked only memory for recent reports, and raised that bound from 512 KB to 4 MB. Four of
+the six that we tried still starved, so the bound was put back and the cause is not fully known.
