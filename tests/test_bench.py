@@ -93,6 +93,7 @@ def lab(*arguments):
 def run(workload, tmp_path_factory):
     folder = tmp_path_factory.mktemp("run")
     options = ["--terminals", 5, "--seconds", ASKING_S, "--late-share", 0.2, "--kill-broadcaster-at", 8]
+    options += ["--record-air", folder.with_suffix(".air")]
     return folder, *lab("bench", workload, *options, "--keep", folder, "--json")
 
 
@@ -124,6 +125,15 @@ def test_the_same_recording_fails_against_updates_that_were_never_published(run,
     code, result = lab("check", other, "--run", run[0], "--json")
     assert code == 2
     assert result["violations_by_promise"]["P1"] > 0 and result["violations_by_promise"]["P2"] > 0
+
+
+def test_the_crowds_model_has_the_gaps_that_the_processes_had(run, workload):
+    air = run[0].with_suffix(".air")
+    code, result = lab("crowd", air, workload, "--against", run[0], "--warm-up", 5, "--json")
+    assert code == 0
+    for column in ["processes", "model_same_packets", "model_own_draws"]:
+        assert result[column]["gaps_over_100_ms"] >= 1 and result[column]["unnoticed"] == 0
+        assert result[column]["terminals_that_cannot_answer"]["most"] >= 1
 
 
 def test_a_bad_workload_is_refused_by_file_and_line(workload, tmp_path):

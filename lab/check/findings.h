@@ -31,6 +31,9 @@ class Findings {
   }
 
   [[nodiscard]] std::uint64_t total() const { return total_; }
+  [[nodiscard]] std::uint64_t count(Promise promise) const {
+    return counts_.at(static_cast<std::size_t>(promise) - 1);
+  }
 
   void describe(Result& result) const {
     for (std::size_t index = 0; index < counts_.size(); ++index) {

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "inspect/recording.h"
+#include "lab/workload/digest.h"
+#include "wire/block_receiver.h"
 #include "wire/frames.h"
-#include "wire/packet.h"
 
 namespace kestrel::lab::crowd {
 
@@ -19,34 +21,45 @@ RecordedAir load_air(const std::filesystem::path& file, Duration longest);
 
 struct AirMap {
   struct Packet {
-    Duration at{};
     std::uint32_t block = 0;
     std::uint8_t index = 0;
   };
   struct Block {
-    AirPacket header;                                          ///< With no shard.
-    std::vector<std::variant<ReportFrame, BeaconFrame>> news;  ///< Reports have no bytes.
+    AirPacket header;  ///< With no shard.
+    std::vector<std::variant<ReportFrame, std::unique_ptr<const BeaconFrame>>>
+        news;             ///< Reports have no bytes.
+    Duration whole_at{};  ///< For a terminal that loses nothing.
   };
   /// A way to get a page's group: the page itself, or a window that clears a copy held since some version.
   struct Chance {
+    static constexpr Version kWholePage = UINT64_MAX;
     std::uint32_t block = 0;
     Version version = 0;
-    std::optional<Version> unchanged_since;
+    Version unchanged_since = kWholePage;
   };
-  using Item = std::pair<PageNumber, GroupIndex>;
 
+  /// Empty if the page never airs in this group.
+  [[nodiscard]] std::span<const Chance> chances_of(PageNumber page, GroupIndex group) const;
+  [[nodiscard]] const std::vector<DiskPlan>& disks_at(Duration at) const;
+
+  Lineage lineage = 0;
   std::vector<Packet> packets;
+  std::vector<Duration> arrivals;  ///< Of each packet.
+  std::vector<Digest> digests;     ///< Of each packet, as the bench's terminals name those that they drop.
   std::vector<Block> blocks;
-  std::map<Item, std::vector<Chance>> chances;  ///< In the order in which their blocks end.
-  std::map<Duration, Version> newest_aired;     ///< Each time that it rose.
+  std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of `whole_at`.
+  std::vector<std::pair<Duration, Version>> newest_aired;  ///< Each time that it rose.
+  std::map<Duration, std::vector<DiskPlan>> disks;         ///< From each beacon.
 
-  // As they stood at the end of the warm-up.
-  BeaconFrame beacon;
+  /// Only pages that last from the warm-up to the end. They stand in for neighbours that come and go.
   std::map<std::string, PageNumber> pages_by_lower_key;
+  BeaconFrame beacon;           ///< The last of the warm-up.
   FeedTime first_packets_time;  ///< Judged from the report that came soonest.
 };
 
-/// Throws InputError unless the air has one lineage, and a whole turn of keys within `warm_up`.
+/// Both throw InputError unless the air has one lineage, and a whole turn of keys within `warm_up`.
 AirMap map_air(const RecordedAir& air, Duration warm_up);
+/// Never holds the recording in memory.
+AirMap map_air(const std::filesystem::path& file, Duration warm_up);
 
 }  // namespace kestrel::lab::crowd

@@ -2,11 +2,11 @@
 #include "lab/command.h"
 
 #include <iostream>
-#include <nlohmann/json.hpp>
 #include <thread>
 
-#include "lab/crowd/crowd.h"
+#include "lab/crowd/comparison.h"
 #include "lab/workload/json_file.h"
+#include "os/file.h"
 
 namespace kestrel::lab::crowd {
 namespace {
@@ -17,6 +17,9 @@ struct Options {
   std::filesystem::path recording;
   std::filesystem::path workload;
   std::filesystem::path weather;
+  RunFolder against;
+  std::filesystem::path curves;
+  bool json = false;
   std::size_t terminals = 300'000;
   double warm_up = 60;
   double asking = 35;
@@ -35,17 +38,29 @@ std::vector<std::vector<std::string>> read_portfolios(const std::filesystem::pat
   return portfolios;
 }
 
-void run(const Options& options) {
+Outcome play_crowd(const Options& options) {
   CrowdSettings settings = options.settings;
   settings.link = read_link_profile(options.weather.empty() ? options.workload : options.weather);
   settings.link.terminals = options.terminals;
   settings.portfolios = read_portfolios(options.workload);
   settings.warm_up = from_seconds(options.warm_up);
   settings.asking = from_seconds(options.asking);
-  const auto figures = run_crowd(
-      load_air(options.recording, from_seconds(options.warm_up + 2 * options.asking)), std::move(settings));
-  std::cout << figures.dump(2) << '\n';
-  if (figures["unnoticed"] != 0) throw CLI::RuntimeError(2);
+  return run_crowd(load_air(options.recording, from_seconds(options.warm_up + 2 * options.asking)),
+                   std::move(settings));
+}
+
+void run(const Options& options) {
+  const bool comparing = !options.against.path.empty();
+  const auto [figures, curves] =
+      comparing ? compare_with_run(options.recording, options.against, read_link_profile(options.workload),
+                                   from_seconds(options.warm_up), options.settings.threads)
+                : play_crowd(options);
+  std::cout << (comparing && !options.json ? side_by_side(figures) : figures.dump(2) + '\n') << std::flush;
+  if (!options.curves.empty()) write_file(options.curves, as_bytes(curves.dump()));
+  const Figures every_figure = figures.flatten();
+  for (const auto& figure : every_figure.items()) {
+    if (figure.key().ends_with("/unnoticed") && figure.value() != 0) throw CLI::RuntimeError(2);
+  }
 }
 
 void add_commands(CLI::App& app) {
@@ -60,7 +75,7 @@ void add_commands(CLI::App& app) {
       ->capture_default_str();
   command->add_option("--sample", options->settings.sample, "How many also run as full terminals")
       ->capture_default_str();
-  command->add_option("--warm-up", options->warm_up, "Seconds without loss, in which caches fill")
+  command->add_option("--warm-up", options->warm_up, "Seconds in which caches fill, and nothing is counted")
       ->check(CLI::Range(5, 3600))
       ->capture_default_str();
   command
@@ -69,6 +84,14 @@ void add_commands(CLI::App& app) {
       ->check(CLI::Range(1, 3600))
       ->capture_default_str();
   command->add_option("--jobs", options->settings.threads, "Threads")->check(CLI::Range(1, 1024));
+  command->add_option("--curves", options->curves,
+                      "Write the data for lab/scripts/plot_crowd.py to this file");
+  auto* against = command
+                      ->add_option("--against", options->against.path,
+                                   "Model the terminals of this kept run of the bench instead, and show both")
+                      ->check(CLI::ExistingDirectory);
+  for (const char* name : {"--weather", "--terminals", "--sample", "--asking"}) against->excludes(name);
+  command->add_flag("--json", options->json, "Print the comparison as JSON")->needs(against);
   command->callback([options] { run(*options); });
 }
 

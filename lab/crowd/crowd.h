@@ -1,9 +1,10 @@
 // Hundreds of thousands of terminals on one recorded air. docs/simulation.md says what is real in it.
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
 
 #include "lab/crowd/full_terminal.h"
+#include "lab/crowd/tally.h"
 
 namespace kestrel::lab::crowd {
 
@@ -16,6 +17,11 @@ struct CrowdSettings {
   std::size_t threads = 1;
 };
 
-nlohmann::ordered_json run_crowd(const RecordedAir& air, CrowdSettings settings);
+struct Outcome {
+  Figures figures;
+  Figures curves;  ///< Under a name for each line of a plot.
+};
+
+Outcome run_crowd(const RecordedAir& air, CrowdSettings settings);
 
 }  // namespace kestrel::lab::crowd

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <nlohmann/json.hpp>
-
 #include "lab/simulate/story.h"
 
 namespace kestrel::lab::crowd {
@@ -24,12 +22,14 @@ TEST(Crowd, AgreesWithFullTerminalsThroughShortAndLongFades) {
                                        .warm_up = 10s,
                                        .asking = 10s,
                                        .sample = 16,
-                                       .threads = 2});
+                                       .threads = 2})
+                           .figures;
 
   EXPECT_EQ(figures["unnoticed"], 0);
   EXPECT_GE(figures["gaps"], 20);
   EXPECT_GE(figures["gaps_abandoned"], 10);
   EXPECT_EQ(figures["terminals_in_a_gap"]["most"], 20);
+  EXPECT_GT(figures["terminals_that_cannot_answer"]["mean"], figures["terminals_in_a_gap"]["mean"]);
   EXPECT_EQ(figures["wait_s"]["new_records"]["p50"], 0);
   EXPECT_GT(figures["wait_s"]["new_records"]["max"], 2);
   for (const auto& sample : figures["full_terminals"]) EXPECT_EQ(sample["same_gaps"], 8) << sample;

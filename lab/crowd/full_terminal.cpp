@@ -29,12 +29,13 @@ std::vector<std::string> price_fields(const Schema& schema) {
 }  // namespace
 
 Experience run_full_terminal(const RecordedAir& air, const AirMap& map, std::size_t cache_bytes,
-                             Weather weather, Duration warm_up, const Ask& ask) {
+                             const LostPackets& lost, Duration warm_up, const Asking& ask) {
   TerminalCore core({air.source.feed, air.source.root_key, cache_bytes}, {}, Instant{},
                     map.first_packets_time);
   TimedRead prices{{.keys = *ask.keys, .fields = price_fields(map.beacon.schema)}};
   TimedRead records{{.keys = *ask.keys}};
   CoreStatus warm;
+  auto next_lost = lost.begin();
   Duration next_tick{};
   for (const auto& [at, datagram] : air.packets) {
     for (; next_tick <= at; next_tick += kTick) {
@@ -45,7 +46,11 @@ Experience run_full_terminal(const RecordedAir& air, const AirMap& map, std::siz
       prices.pursue(core, ask.at, next_tick);
       records.pursue(core, ask.at, next_tick);
     }
-    if (at < warm_up || !weather.next(at).lost) core.receive(datagram, Instant(at));
+    if (next_lost != lost.end() && map.digests[*next_lost] == digest_text(as_text(datagram))) {
+      ++next_lost;
+    } else {
+      core.receive(datagram, Instant(at));
+    }
   }
   const CoreStatus last = core.status(Instant(next_tick));
   return {last.gaps - warm.gaps, last.gaps_abandoned - warm.gaps_abandoned, prices.wait, records.wait};

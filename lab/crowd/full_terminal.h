@@ -6,7 +6,7 @@
 namespace kestrel::lab::crowd {
 
 /// One portfolio, asked for at one moment: its prices, and its whole records.
-struct Ask {
+struct Asking {
   Duration at{};
   const std::vector<std::string>* keys = nullptr;
 };
@@ -19,6 +19,6 @@ struct Experience {
 };
 
 Experience run_full_terminal(const RecordedAir& air, const AirMap& map, std::size_t cache_bytes,
-                             Weather weather, Duration warm_up, const Ask& ask);
+                             const LostPackets& lost, Duration warm_up, const Asking& ask);
 
 }  // namespace kestrel::lab::crowd

@@ -1,7 +1,6 @@
 #include "lab/crowd/listener.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "record/limits.h"
@@ -24,19 +23,19 @@ class Listener {
     hearing_.completed.assign(air.blocks.size(), kNever);
   }
 
-  void receive(const AirMap::Packet& packet) {
+  void receive(AirMap::Packet packet, Duration at) {
     const AirMap::Block& block = air_.blocks[packet.block];
     AirPacket header = block.header;
     header.index = packet.index;
-    if (!collector_.add(header, Instant(packet.at))) return;
-    collector_.settle(header.block, Instant(packet.at));
-    hearing_.completed[packet.block] = packet.at;
-    note_gap(packet.at);
+    if (!collector_.add(header, Instant(at))) return;
+    collector_.settle(header.block, Instant(at));
+    hearing_.completed[packet.block] = at;
+    note_gap(at);
     for (const auto& news : block.news) {
-      std::visit([&](const auto& frame) { take(frame, packet.at); }, news);
-      apply_reports(packet.at);
+      std::visit([&](const auto& frame) { take(frame, at); }, news);
+      apply_reports(at);
     }
-    note_gap(packet.at);
+    note_gap(at);
   }
 
   void tick(Duration now) {
@@ -48,7 +47,11 @@ class Listener {
   Hearing finish() { return std::move(hearing_); }
 
  private:
-  void take(const BeaconFrame& beacon, Duration now) { sequence_.hear(beacon, Instant(now)); }
+  void take(const std::unique_ptr<const BeaconFrame>& beacon, Duration now) {
+    if (beacon->version != 0 && beacon->version < beacon_version_) return;
+    beacon_version_ = beacon->version;
+    sequence_.hear(*beacon, Instant(now));
+  }
 
   /// A report's bytes are its version, so that what comes out can be checked.
   void take(ReportFrame report, Duration now) {
@@ -68,17 +71,20 @@ class Listener {
       const Version from = std::exchange(applied_, sequence_.applied().value_or(0));
       if (now < warm_up_) continue;
       hearing_.skips.push_back({now, from, applied_});
-      if (!in_gap()) hearing_.gaps.push_back({now});
+      if (!in_gap()) hearing_.gaps.push_back({{now}});
+      hearing_.gaps.back() = {{hearing_.gaps.back().open.start, now}, true};
     }
   }
 
-  [[nodiscard]] bool in_gap() const { return !hearing_.gaps.empty() && hearing_.gaps.back().end == kNever; }
+  [[nodiscard]] bool in_gap() const {
+    return !hearing_.gaps.empty() && hearing_.gaps.back().open.end == kNever;
+  }
 
   void note_gap(Duration now) {
     if (now < warm_up_) return;
     const bool gap = sequence_.in_gap(Instant(now));
-    if (gap && !in_gap()) hearing_.gaps.push_back({now});
-    if (!gap && in_gap()) hearing_.gaps.back().end = now;
+    if (gap && !in_gap()) hearing_.gaps.push_back({{now}});
+    if (!gap && in_gap()) hearing_.gaps.back().open.end = now;
     for (; due_ != air_.newest_aired.end() && now - due_->first > kLongestUnnoticedSilence; ++due_) {
       must_reach_ = std::max(must_reach_, due_->second);
     }
@@ -90,21 +96,38 @@ class Listener {
   ShardCollector collector_;
   ReportSequence sequence_{2 * kMaxReportBytes};
   Version applied_ = 0;
-  Version must_reach_ =
-      0;  ///< It has heard this version's report, or had a second to notice that it has not.
-  std::map<Duration, Version>::const_iterator due_;
+  Version beacon_version_ = 0;
+  /// It has heard this version's report, or had a second to notice that it has not.
+  Version must_reach_ = 0;
+  std::vector<std::pair<Duration, Version>>::const_iterator due_;
   Hearing hearing_;
 };
 
+std::uint32_t first_packet_at(const AirMap& air, Duration at) {
+  return std::ranges::lower_bound(air.arrivals, at) - air.arrivals.begin();
+}
+
 }  // namespace
 
-Hearing listen(const AirMap& air, Weather weather, Duration warm_up) {
-  Listener listener(air, warm_up);
-  Duration next_tick = warm_up - kRunUp;
-  const auto first = std::ranges::lower_bound(air.packets, next_tick, {}, &AirMap::Packet::at);
-  for (const AirMap::Packet& packet : std::ranges::subrange(first, air.packets.end())) {
-    for (; next_tick <= packet.at; next_tick += kTick) listener.tick(next_tick);
-    if (packet.at < warm_up || !weather.next(packet.at).lost) listener.receive(packet);
+LostPackets draw_losses(const AirMap& air, Weather weather, Duration from, Duration zero) {
+  const std::uint32_t first = first_packet_at(air, from);
+  LostPackets lost = weather.losses_among(std::span(air.arrivals).subspan(first), zero);
+  for (std::uint32_t& place : lost) place += first;
+  return lost;
+}
+
+Hearing listen(const AirMap& air, const LostPackets& lost, Duration from) {
+  Listener listener(air, from);
+  Duration next_tick = from - kRunUp;
+  auto next_lost = std::ranges::lower_bound(lost, first_packet_at(air, from));
+  for (std::uint32_t place = first_packet_at(air, next_tick); place < air.packets.size(); ++place) {
+    const Duration at = air.arrivals[place];
+    for (; next_tick <= at; next_tick += kTick) listener.tick(next_tick);
+    if (next_lost != lost.end() && *next_lost == place) {
+      ++next_lost;
+    } else {
+      listener.receive(air.packets[place], at);
+    }
   }
   return listener.finish();
 }

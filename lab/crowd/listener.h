@@ -1,21 +1,23 @@
 // One terminal's repair and gap logic, as shipped, run on packets without their contents.
 #pragma once
 
+#include "lab/crowd/account.h"
 #include "lab/crowd/air_map.h"
 #include "lab/workload/weather.h"
 
 namespace kestrel::lab::crowd {
 
-inline constexpr Duration kNever = Duration::max();
 /// How often a terminal runs its timers.
-inline constexpr Duration kTick = std::chrono::milliseconds(20);
+inline constexpr Duration kTick = std::chrono::milliseconds(10);
 
-/// All that comes after the warm-up.
+/// Places in AirMap::packets, ascending.
+using LostPackets = std::vector<std::uint32_t>;
+
+/// Nothing is lost before `from`. The weather's own clock reads zero at `zero`.
+LostPackets draw_losses(const AirMap& air, Weather weather, Duration from, Duration zero = {});
+
+/// All that happens in the time watched.
 struct Hearing {
-  struct Gap {
-    Duration start{};
-    Duration end = kNever;
-  };
   struct Skip {
     Duration at{};
     Version from = 0;
@@ -29,7 +31,7 @@ struct Hearing {
   std::uint64_t unnoticed = 0;
 };
 
-/// Nothing is lost during the warm-up.
-Hearing listen(const AirMap& air, Weather weather, Duration warm_up);
+/// Starts with a few seconds without loss before `from`, and plays to the end of the air.
+Hearing listen(const AirMap& air, const LostPackets& lost, Duration from);
 
 }  // namespace kestrel::lab::crowd

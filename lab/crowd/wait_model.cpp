@@ -1,76 +1,95 @@
 #include "lab/crowd/wait_model.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
+
+#include "wire/shard_collector.h"
 
 namespace kestrel::lab::crowd {
 namespace {
 
-bool is_kept(const BeaconFrame& beacon, PageNumber page, GroupIndex group) {
-  return std::ranges::any_of(beacon.disks, [&](const DiskPlan& disk) {
-    return disk.kind == DiskPlan::Kind::kKeptPages && disk.group == group && page >= disk.first_page &&
-           page < disk.end_page;
+/// Gives the pages of a group that terminals keep.
+std::pair<PageNumber, PageNumber> kept_pages(const std::vector<DiskPlan>& disks, GroupIndex group) {
+  const auto disk = std::ranges::find_if(disks, [&](const DiskPlan& plan) {
+    return plan.kind == DiskPlan::Kind::kKeptPages && plan.group == group;
   });
-}
-
-/// The first chance from `since` on that is no older than `least`. A window serves only a copy that was
-/// current at the version `held`.
-Duration first_chance(std::span<const AirMap::Chance> chances, const Hearing& hearing, Duration since,
-                      Version least, std::optional<Version> held) {
-  for (const AirMap::Chance& chance : chances) {
-    if (chance.version < least || (chance.unchanged_since && (!held || *chance.unchanged_since > *held)))
-      continue;
-    const Duration at = hearing.completed[chance.block];
-    if (at != kNever && at >= since) return at;
-  }
-  return kNever;
+  return disk == disks.end() ? std::pair<PageNumber, PageNumber>()
+                             : std::pair(disk->first_page, disk->end_page);
 }
 
 Duration outside_gaps(const Hearing& hearing, Duration at) {
-  for (const Hearing::Gap& gap : hearing.gaps) {
-    if (at >= gap.start && at < gap.end) at = gap.end;
+  for (const Gap& gap : hearing.gaps) {
+    if (at >= gap.open.start && at < gap.open.end) at = gap.open.end;
   }
   return at;
 }
 
 }  // namespace
 
-Needs::Needs(const AirMap& air, const std::vector<std::string>& keys, GroupIndex last_group) {
+Needs::Needs(const AirMap& air, const std::vector<std::string>& keys, bool whole)
+    : air_(air), groups_(whole ? air.beacon.schema.groups.size() : kFirstGroup + 1) {
   std::set<PageNumber> pages;
   for (const std::string& key : keys)
     pages.insert(std::prev(air.pages_by_lower_key.upper_bound(key))->second);
-  for (const PageNumber page : pages) {
-    for (GroupIndex group = 0; group <= last_group; ++group) {
-      const auto found = air.chances.find({page, group});
-      if (found == air.chances.end()) throw InputError("the wait model needs every group to air as pages");
-      needs_.push_back({found->second, is_kept(air.beacon, page, group)});
-    }
+  pages_.assign(pages.begin(), pages.end());
+  for (GroupIndex group = 0; group < groups_; ++group) {
+    if (std::ranges::any_of(pages_, [&](PageNumber page) { return air.chances_of(page, group).empty(); }))
+      throw InputError("the wait model needs every group to air as pages");
   }
+}
+
+// The first chance from `since` on that is no older than `least`. A window serves only a copy that was
+// current at the version `held`.
+Duration Needs::first_chance(std::span<const AirMap::Chance> chances, const Hearing& hearing, Duration since,
+                             Version least, std::optional<Version> held) const {
+  const auto first = std::ranges::partition_point(chances, [&](const AirMap::Chance& chance) {
+    return air_.blocks[chance.block].whole_at < since - ShardCollector::kPatience;
+  });
+  for (const AirMap::Chance& chance : std::ranges::subrange(first, chances.end())) {
+    const bool serves =
+        chance.unchanged_since == AirMap::Chance::kWholePage || (held && chance.unchanged_since <= *held);
+    const Duration at = hearing.completed[chance.block];
+    if (serves && chance.version >= least && at != kNever && at >= since) return at;
+  }
+  return kNever;
 }
 
 Duration Needs::all_in_hand(const Hearing& hearing, Duration asked,
                             std::span<const Hearing::Skip> skips) const {
   Duration last = asked;
-  for (const Need& need : needs_) {
-    Duration in_hand = need.kept ? Duration{} : first_chance(need.chances, hearing, asked, 0, std::nullopt);
-    std::optional<Version> held;
-    for (const Hearing::Skip& skip : skips) {
-      if (in_hand <= skip.at) held = skip.from;
-      if (held || skip.at >= asked) in_hand = first_chance(need.chances, hearing, skip.at, skip.to, held);
+  for (GroupIndex group = 0; group < groups_; ++group) {
+    const auto [first_kept, end_kept] = kept_pages(air_.disks_at(asked), group);
+    for (const PageNumber page : pages_) {
+      const auto chances = air_.chances_of(page, group);
+      const bool kept = page >= first_kept && page < end_kept;
+      Duration in_hand = kept ? Duration{} : first_chance(chances, hearing, asked, 0, std::nullopt);
+      std::optional<Version> held;
+      for (const Hearing::Skip& skip : skips) {
+        if (in_hand <= skip.at) held = skip.from;
+        if (held || skip.at >= asked) in_hand = first_chance(chances, hearing, skip.at, skip.to, held);
+      }
+      last = std::max(last, in_hand);
     }
-    last = std::max(last, in_hand);
   }
   return last;
 }
 
 Duration Needs::wait(const Hearing& hearing, Duration asked) const {
   // Each skip before the answer makes every page suspect again.
-  for (std::size_t skips = 0;; ++skips) {
+  const auto later = std::ranges::upper_bound(hearing.skips, asked, {}, &Hearing::Skip::at);
+  for (std::size_t skips = later - hearing.skips.begin();; ++skips) {
     const Duration ready =
         outside_gaps(hearing, all_in_hand(hearing, asked, std::span(hearing.skips).first(skips)));
     if (skips == hearing.skips.size() || hearing.skips[skips].at > ready)
       return ready == kNever ? kNever : ready - asked;
   }
+}
+
+Stretch Needs::outage(const Hearing& hearing, const Gap& gap) const {
+  if (!gap.abandoned) return gap.open;
+  const Duration reload = wait(hearing, gap.open.end);
+  return {gap.open.start, reload == kNever ? kNever : gap.open.end + reload};
 }
 
 }  // namespace kestrel::lab::crowd

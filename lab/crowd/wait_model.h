@@ -5,25 +5,27 @@
 
 namespace kestrel::lab::crowd {
 
-/// The pages that some keys need, in the groups up to a last one.
+/// The pages that some keys need.
 class Needs {
  public:
-  Needs(const AirMap& air, const std::vector<std::string>& keys, GroupIndex last_group);
+  /// `air` must outlive it. Without `whole`, only the keys and the first group are needed.
+  Needs(const AirMap& air, const std::vector<std::string>& keys, bool whole);
 
-  /// kNever if the recording ends first. The model assumes that a terminal starts with exactly the pages that
+  /// kNever if the recording ends first. The model assumes that a terminal holds exactly the pages that
   /// the beacon tells it to keep, and that it gets no help from the hot disk.
   [[nodiscard]] Duration wait(const Hearing& hearing, Duration asked) const;
+  /// For a standing portfolio, which is in hand until a gap is abandoned.
+  [[nodiscard]] Stretch outage(const Hearing& hearing, const Gap& gap) const;
 
  private:
-  struct Need {
-    std::span<const AirMap::Chance> chances;
-    bool kept = false;
-  };
-
   [[nodiscard]] Duration all_in_hand(const Hearing& hearing, Duration asked,
                                      std::span<const Hearing::Skip> skips) const;
+  [[nodiscard]] Duration first_chance(std::span<const AirMap::Chance> chances, const Hearing& hearing,
+                                      Duration since, Version least, std::optional<Version> held) const;
 
-  std::vector<Need> needs_;
+  const AirMap& air_;
+  std::vector<PageNumber> pages_;  ///< Ascending.
+  std::size_t groups_;
 };
 
 }  // namespace kestrel::lab::crowd

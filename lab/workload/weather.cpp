@@ -41,6 +41,33 @@ double Weather::loss_at(Duration at) {
   return loss;
 }
 
+Duration Weather::next_change(Duration at) const {
+  Duration change = spell_end_;
+  for (const Fade& fade : link_.fades) {
+    for (const Duration edge : {fade.start, fade.start + fade.length}) {
+      if (edge > at) change = std::min(change, edge);
+    }
+  }
+  return change;
+}
+
+std::vector<std::uint32_t> Weather::losses_among(std::span<const Duration> arrivals, Duration zero) {
+  std::vector<std::uint32_t> lost;
+  const auto in_run = [zero](Duration arrival) { return arrival - zero; };
+  for (auto next = arrivals.begin(); next != arrivals.end();) {
+    const double loss = loss_at(in_run(*next));
+    const auto end = std::ranges::lower_bound(next, arrivals.end(), next_change(in_run(*next)), {}, in_run);
+    for (; loss > 0; ++next) {
+      const double spared = loss >= 1 ? 0 : std::floor(std::log1p(-uniform()) / std::log1p(-loss));
+      if (spared >= static_cast<double>(end - next)) break;
+      next += static_cast<std::ptrdiff_t>(spared);
+      lost.push_back(static_cast<std::uint32_t>(next - arrivals.begin()));
+    }
+    next = end;
+  }
+  return lost;
+}
+
 Fate Weather::next(Duration at) {
   if (happens(loss_at(at))) return {.lost = true};
   Fate fate{.duplicated = happens(link_.duplicate_share)};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <random>
+#include <span>
 
 #include "lab/workload/link_profile.h"
 
@@ -21,11 +22,17 @@ class Weather {
   /// For the packet that arrives `at` this long into the run. Call in order of arrival.
   Fate next(Duration at);
 
+  /// Instead of next(), where only loss matters: the places of the lost among packets that arrive at these
+  /// ascending times, of which `zero` is the run's start. It makes one draw for each loss, and not for each
+  /// packet.
+  std::vector<std::uint32_t> losses_among(std::span<const Duration> arrivals, Duration zero);
+
  private:
   double uniform() { return std::generate_canonical<double, 53>(random_); }
   bool happens(double chance) { return chance > 0 && uniform() < chance; }
   Duration spell_length();
   double loss_at(Duration at);
+  [[nodiscard]] Duration next_change(Duration at) const;
 
   LinkProfile link_;  ///< With only the fades that cover this terminal.
   LossClass loss_;

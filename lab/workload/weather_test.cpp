@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace kestrel::lab {
 namespace {
 
@@ -44,6 +46,20 @@ TEST(Weather, FadesOnlyTheirRegionAndTheirTime) {
   const LinkProfile link{.terminals = 4, .fades = {{2s, 1s, 0.25, 0.25, 1}}};
   EXPECT_DOUBLE_EQ(tally(link, 1, 0s, 4s).lost, 0.25);
   EXPECT_EQ(tally(link, 0, 0s, 4s).lost + tally(link, 2, 0s, 4s).lost, 0);
+}
+
+TEST(Weather, LosesAsManyWhenItDrawsOnlyTheLosses) {
+  const LinkProfile link{.terminals = 2,
+                         .loss = {{.share = 0.5, .loss_good = 0.01},
+                                  {.share = 0.5, .loss_bad = 1, .mean_good = 792ms, .mean_bad = 8ms}},
+                         .fades = {{100s, 100s, 0, 1, 0.2}, {150s, 10s, 0, 1, 1}}};
+  std::vector<Duration> arrivals;
+  for (Duration at = 7s; at < 1007s; at += 1ms) arrivals.push_back(at);
+  for (const std::size_t terminal : {0, 1}) {
+    const auto lost = Weather(link, terminal).losses_among(arrivals, 7s);
+    EXPECT_NEAR(static_cast<double>(lost.size()) / 1e6, tally(link, terminal, 0s, 1000s).lost, 0.002);
+    EXPECT_EQ(std::ranges::lower_bound(lost, 160'000U) - std::ranges::lower_bound(lost, 150'000U), 10'000);
+  }
 }
 
 TEST(Weather, JitterKeepsOrder) {

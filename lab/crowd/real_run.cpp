@@ -1,0 +1,119 @@
+#include "lab/crowd/real_run.h"
+
+#include <set>
+
+namespace kestrel::lab::crowd {
+namespace {
+
+Spell span_of(const RunFolder& run) {
+  Spell span;
+  read_events(
+      run.run_log(), [&](const RunStarted& started) { span.from = started.at; },
+      [&](const RunEnded& ended) { span.to = ended.at; });
+  if (span.to == Time::max()) throw InputError(run.run_log().string() + " records no finished run");
+  return span;
+}
+
+/// The recording has a clock of its own. No report reached it sooner than the link's delay after the tap.
+Time find_origin(const AirMap& air, const AirRecord& tapped, Duration delay) {
+  Time origin;
+  for (const auto& [at, version] : air.newest_aired) {
+    const Time aired = tapped.aired(version);
+    if (aired != Time::max()) origin = std::max(origin, aired + delay - at);
+  }
+  if (origin == Time() || tapped.lineage() != air.lineage)
+    throw InputError("the air was not recorded in this run");
+  return origin;
+}
+
+bool holds(const Stretch& stretch, Duration at) { return at >= stretch.start && at < stretch.end; }
+
+}  // namespace
+
+RealRun::RealRun(const RunFolder& run, const LinkProfile& link, const AirMap& air, Duration warm_up)
+    : run_(run),
+      air_(air),
+      warm_up_(warm_up),
+      tapped_(run.tap_log(), span_of(run).from, findings_),
+      publishing_(run.publisher_log(), tapped_, findings_),
+      evidence_{link, tapped_, publishing_, span_of(run)},
+      origin_(find_origin(air, tapped_, link.delay)) {
+  for (std::uint32_t place = 0; place < air.digests.size(); ++place)
+    places_.emplace(air.digests[place], place);
+  if (watched().end - watched().start < std::chrono::seconds(1))
+    throw InputError("the run ended before any terminal was tuned in");
+}
+
+Stretch RealRun::watched() const {
+  return {zero() + warm_up_, std::min(on_air(evidence_.run.to), air_.arrivals.back())};
+}
+
+LostPackets RealRun::find_packets(const std::vector<Digest>& digests) const {
+  std::set<std::uint32_t> lost;
+  for (const Digest digest : digests) {
+    if (const auto found = places_.find(digest); found != places_.end()) lost.insert(found->second);
+  }
+  return {lost.begin(), lost.end()};
+}
+
+void RealRun::add_first_reads(const Life& life, RealTerminal& terminal) const {
+  std::map<std::uint32_t, Duration> answered;
+  for (const Answered& answer : life.answers) {
+    if (answer.ask.purpose == Purpose::kWorkload) answered[answer.ask.id] = on_air(answer.at);
+  }
+  Portfolio latest;
+  const auto add_portfolio = [&](Portfolio& portfolio) {
+    if (portfolio.standing && !terminal.standing) terminal.standing = portfolio;
+    latest = std::move(portfolio);
+  };
+  const auto add_ask = [&](const Ask& ask) {
+    const Duration due = zero() + ask.due;
+    const bool modelled = !latest.standing && !latest.follows && (latest.whole || latest.prices);
+    if (ask.purpose != Purpose::kWorkload || ask.portfolio != latest.id || !modelled) return;
+    if (!holds(terminal.account.watched, due)) return;
+    const Duration wait = answered.contains(ask.id) ? answered[ask.id] - due : kNever;
+    terminal.account.reads.push_back({latest.prices ? kNewPrices : kNewRecords, due, wait});
+    terminal.asked_for.push_back(latest);
+  };
+  read_events(run_.terminal(terminal.number, "plan"), add_portfolio, add_ask);
+}
+
+// A terminal of the bench asks for its standing portfolio again whenever a gap opens.
+void RealRun::add_gaps(const TerminalRecord& record, RealTerminal& terminal) const {
+  const Life& life = record.lives.front();
+  std::set<Duration> answers;
+  for (const Answered& answer : life.answers) {
+    if (terminal.standing && answer.ask.portfolio == terminal.standing->id && answer.step == Step::kWhole)
+      answers.insert(on_air(made_at(answer)));
+  }
+  for (const lab::Gap& gap : life.gaps) {
+    const Stretch open{on_air(gap.open.from), on_air(gap.open.to)};
+    if (!holds(terminal.account.watched, open.start)) continue;
+    const bool abandoned = !gap.repaired && open.end != kNever;
+    terminal.account.gaps.push_back({open, abandoned});
+    const auto answer = answers.lower_bound(open.end);
+    const Duration back = answer == answers.end() ? kNever : *answer;
+    terminal.account.outages.push_back({open.start, terminal.standing ? back : open.end});
+  }
+}
+
+std::optional<RealTerminal> RealRun::terminal(std::size_t number) const {
+  const TerminalRecord record(run_, number, evidence_.run.to);
+  if (record.lives.empty()) return std::nullopt;
+  const Life& life = record.lives.front();
+  const Stretch tuned_in{on_air(life.on.from) + warm_up_, std::min(on_air(life.on.to), watched().end)};
+  if (tuned_in.end <= tuned_in.start) return std::nullopt;
+
+  Findings findings(evidence_.run.from);
+  judge_terminal(record, evidence_, findings);
+  RealTerminal terminal{
+      .number = number,
+      .account = {.watched = tuned_in, .unnoticed = findings.count(Promise::kNothingAfterGap)},
+      .lost = find_packets(record.dropped),
+      .kernel_drops = life.usage.kernel_drops};
+  add_first_reads(life, terminal);
+  add_gaps(record, terminal);
+  return terminal;
+}
+
+}  // namespace kestrel::lab::crowd

@@ -1,0 +1,49 @@
+// A kept run of the bench, in the crowd's terms and on its recorded air's clock.
+#pragma once
+
+#include "lab/check/terminal_promises.h"
+#include "lab/crowd/listener.h"
+
+namespace kestrel::lab::crowd {
+
+struct RealTerminal {
+  std::size_t number = 0;
+  Account account;
+  std::vector<Portfolio> asked_for;  ///< One for each of the account's reads.
+  std::optional<Portfolio> standing;
+  LostPackets lost;
+  std::uint64_t kernel_drops = 0;  ///< The model cannot know which packets these were.
+};
+
+class RealRun {
+ public:
+  /// `air` must outlive it. Throws InputError unless it was recorded in this run.
+  RealRun(const RunFolder& run, const LinkProfile& link, const AirMap& air, Duration warm_up);
+  RealRun(const RealRun&) = delete;
+  RealRun& operator=(const RealRun&) = delete;
+
+  /// The workload's time zero.
+  [[nodiscard]] Duration zero() const { return on_air(evidence_.run.from); }
+  /// From when the first terminals were tuned in, until the run or the recording ended.
+  [[nodiscard]] Stretch watched() const;
+  /// Nothing if it was never tuned in. A terminal that was restarted is followed until then.
+  [[nodiscard]] std::optional<RealTerminal> terminal(std::size_t number) const;
+
+ private:
+  [[nodiscard]] Duration on_air(Time time) const { return time == Time::max() ? kNever : time - origin_; }
+  [[nodiscard]] LostPackets find_packets(const std::vector<Digest>& digests) const;
+  void add_first_reads(const Life& life, RealTerminal& terminal) const;
+  void add_gaps(const TerminalRecord& record, RealTerminal& terminal) const;
+
+  RunFolder run_;
+  const AirMap& air_;
+  Duration warm_up_;
+  Findings findings_{Time()};
+  AirRecord tapped_;
+  PublishingRecord publishing_;
+  Evidence evidence_;
+  Time origin_;  ///< Of the recording's first packet.
+  absl::flat_hash_map<Digest, std::uint32_t> places_;
+};
+
+}  // namespace kestrel::lab::crowd
