@@ -80,6 +80,13 @@ struct Broadcaster::Parts {
         .waiting = repeats * seconds(repeat_delay())};
     schedule.replan(now, settings, budget, sending);
     air_is_short = schedule.first_read_wait() > (air_is_short ? 14s : 16s);
+    pace = report_pace();
+  }
+
+  /// Throws out the bulk blocks that are on their way, and has what they held aired again.
+  void abandon_bulk() {
+    if (sending) schedule.interrupted();
+    bulk.clear();
   }
 
   [[nodiscard]] Duration repeat_delay() const {
@@ -156,7 +163,6 @@ struct Broadcaster::Parts {
   bool repeating = true;
   bool air_is_short = false;
   bool stopped_by_rate = false;  ///< The last poll had more to send.
-  ReportPace pace;
   Instant last_commit;
   FeedTime latest;
   std::optional<Version> heard;
@@ -168,6 +174,7 @@ struct Broadcaster::Parts {
   Meter changes{1s};
   Meter report_air{1s};
   Meter unused_air{10s};
+  ReportPace pace = report_pace();
   std::uint64_t report_bytes = 0;
   std::uint64_t repeat_bytes = 0;
 };
@@ -179,11 +186,11 @@ Broadcaster::Broadcaster(FeedId feed, Lineage lineage, const SigningKey& key, Ai
 Broadcaster::~Broadcaster() = default;
 
 void Broadcaster::committed(const Commit& commit, const Changes& changes, const Replaced& replaced,
-                            Instant now) {
+                            Instant now, const ForEach& for_each) {
   parts_->last_commit = now;
   parts_->latest = commit.time;
   parts_->changes.add(parts_->reports.add(commit, now));
-  parts_->schedule.committed(commit, changes, replaced, now);
+  parts_->schedule.committed(commit, changes, replaced, now, for_each);
   if (std::exchange(parts_->schema_version, commit.schema_version) != commit.schema_version) {
     parts_->maker.set_schema_version(commit.schema_version);
     parts_->beacon_due = {};
@@ -214,9 +221,9 @@ void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
 }
 
 void Broadcaster::stand_down() {
-  if (std::exchange(parts_->sending, false)) parts_->schedule.interrupted();
+  parts_->abandon_bulk();
   parts_->reports.close();
-  parts_->bulk.clear();
+  parts_->sending = false;
 }
 
 void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
@@ -229,7 +236,6 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
   if (was_short)
     parts.unused_air.add(
         static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
-  parts.pace = parts.report_pace();
   while (parts.pacer.allows_packet()) {
     std::optional<Bytes> packet = parts.take_packet(now);
     if (!packet) break;
@@ -268,9 +274,10 @@ void Broadcaster::change_settings(AirSettings settings) {
   parts_->pacer = Pacer(parts_->settings);
   parts_->pacer.empty(refilled);
   parts_->maker.configure(parts_->key, parts_->settings);
+  parts_->pace = parts_->report_pace();
   if (!smaller_packets) return;
   // The payload that is being gathered may no longer fit one block.
-  parts_->bulk.clear();
+  parts_->abandon_bulk();
   parts_->bulk.set_rate(parts_->pacer.packets_per_second(), parts_->maker);
 }
 

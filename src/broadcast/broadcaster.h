@@ -34,7 +34,8 @@ class Broadcaster {
   ~Broadcaster();
 
   /// Call straight after each Store::apply, during replay too.
-  void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now);
+  void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
+                 const ForEach& for_each = nullptr);
 
   /// Call on a standby with each block that its monitor hears. It learns the sender's models and its place
   /// in the schedule, so that a takeover does not disturb the cycle.

@@ -13,8 +13,7 @@ constexpr Duration kInFlight = 1500ms;
 
 }  // namespace
 
-void PageDisks::committed(const Layout& layout, const Changes& changes, Instant now) {
-  forecast_.committed(layout, changes);
+void PageDisks::count_rewrites(const Layout& layout, const Changes& changes, Instant now) {
   rewrites_.resize(layout.group_count(), Meter(2s));
   for (auto& [group, order] : unpaged_) {
     for (const RecordId id : changes.removals) order.remove(id);

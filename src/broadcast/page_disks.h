@@ -18,7 +18,12 @@ class PageDisks {
         forecast_(store, models),
         coder_(store, models, std::move(executor)) {}
 
-  void committed(const Layout& layout, const Changes& changes, Instant now);
+  /// Call both with each version. They may run together.
+  void forecast_changes(const Layout& layout, const Changes& changes) {
+    forecast_.committed(layout, changes);
+  }
+  void count_rewrites(const Layout& layout, const Changes& changes, Instant now);
+
   /// Follows another server's disks.
   void overheard(const PageFrame& frame);
   void overheard(const RowsFrame& frame, Instant now);

@@ -28,12 +28,16 @@ constexpr double kHistoryShareUnderPressure = 0.08;
 
 }  // namespace
 
-void Schedule::committed(const Commit& commit, const Changes& changes, const Replaced& replaced,
-                         Instant now) {
+void Schedule::committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
+                         const ForEach& for_each) {
   if (layout_.field_count() != store_.schema().fields.size()) layout_ = Layout(store_.schema());
-  disks_.committed(layout_, changes, now);
-  hot_.count_changes(changes);
-  history_.committed(commit, changes, replaced);
+  // The longest come first.
+  const std::array<std::function<void()>, 4> accounts{[&] { disks_.forecast_changes(layout_, changes); },
+                                                      [&] { history_.committed(commit, changes, replaced); },
+                                                      [&] { disks_.count_rewrites(layout_, changes, now); },
+                                                      [&] { hot_.count_changes(changes); }};
+  share_out(for_each, changes.edits.size() / kUsualEditsInRecord, accounts.size(),
+            [&](std::size_t index) { accounts[index](); });
 }
 
 void Schedule::overheard(const Frame& frame, Instant now) {

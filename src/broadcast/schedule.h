@@ -26,7 +26,8 @@ class Schedule {
   Schedule(const Store& store, const Models::Executor& executor)
       : store_(store), models_(store, executor), disks_(store, models_, executor) {}
 
-  void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now);
+  void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
+                 const ForEach& for_each);
   void overheard(const Frame& frame, Instant now);
   /// Begins with the models, which terminals need for all the rest.
   void start(Instant now);

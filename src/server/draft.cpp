@@ -18,6 +18,14 @@ std::size_t bytes_in(const Row& row) {
   return bytes;
 }
 
+std::size_t reads_in(const Batch& batch) {
+  return std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
+}
+
+bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
+  return last ? sequence > *last && sequence - *last == 1 : sequence <= 1;
+}
+
 }  // namespace
 
 std::vector<Outcome> Draft::outcomes_at(Version version) && {
@@ -45,13 +53,44 @@ std::optional<Receipt> answer_to_repeat(const RetryTable& retries, const RetryKe
                                         std::to_string(*last));
 }
 
-void Drafter::add(const Submission& submission) {
+std::vector<const Batch*> Drafter::plain_writes(std::span<const Waiting> batches) const {
+  std::vector<const Batch*> writes;
+  std::map<std::string, std::uint64_t> latest;
+  for (const Waiting& waiting : batches) {
+    const Batch& batch = *waiting.submission.batch;
+    if (reads_in(batch) > 0) break;
+    if (const std::optional<RetryKey> key = retry_key_of(batch)) {
+      const auto [series, first] = latest.try_emplace(key->series);
+      if (!follows(key->sequence, first ? last_in(key->series) : series->second)) break;
+      series->second = key->sequence;
+    }
+    writes.push_back(&batch);
+  }
+  return writes;
+}
+
+std::size_t Drafter::add(std::span<const Waiting> batches) {
+  const std::vector<const Batch*> writes = plain_writes(batches);
+  std::vector<std::vector<CommandResult>> planned;
+  try {
+    if (writes.size() > 1) planned = planner_.add_together(writes);
+  } catch (const InputError&) {
+    // None has had any effect. Planning them one by one finds the bad ones.
+    planned.clear();
+  }
+  const std::size_t count = std::max<std::size_t>(writes.size(), 1);
+  for (std::size_t at = 0; at < count; ++at)
+    decide(batches[at].submission, planned.empty() ? nullptr : &planned[at]);
+  return count;
+}
+
+void Drafter::decide(const Submission& submission, std::vector<CommandResult>* planned) {
   Decision decision{.origin = submission.origin, .ticket = submission.ticket};
   const std::optional<RetryKey> key = retry_key_of(*submission.batch);
   if (std::optional<Receipt> answer = key ? out_of_turn(*key) : std::nullopt) {
     decision.receipt = std::move(*answer);
   } else {
-    decision.receipt = plan(*submission.batch);
+    decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(*submission.batch);
     if (key && decision.receipt.status == Status::kAcknowledged) {
       sequenced_[key->series][key->sequence] = decisions_.size();
       decision.remember = key;
@@ -61,32 +100,38 @@ void Drafter::add(const Submission& submission) {
   decisions_.push_back(std::move(decision));
 }
 
+std::optional<std::uint64_t> Drafter::last_in(const std::string& series) const {
+  const auto decided = sequenced_.find(series);
+  return decided != sequenced_.end() ? decided->second.rbegin()->first : retries_.last(series);
+}
+
 std::optional<Receipt> Drafter::out_of_turn(const RetryKey& key) const {
   if (std::optional<Receipt> first = answer_to_repeat(retries_, key)) return first;
-  std::optional<std::uint64_t> last = retries_.last(key.series);
   if (const auto series = sequenced_.find(key.series); series != sequenced_.end()) {
     const auto repeated = series->second.find(key.sequence);
     if (repeated != series->second.end()) return decisions_[repeated->second].receipt;
-    last = series->second.rbegin()->first;
   }
-  if (last ? key.sequence == *last + 1 : key.sequence <= 1) return std::nullopt;
+  const std::optional<std::uint64_t> last = last_in(key.series);
+  if (follows(key.sequence, last)) return std::nullopt;
   const std::string expected = last ? std::to_string(*last + 1) : "0 or 1";
   return refusal(Status::kRejected, "sequence " + std::to_string(key.sequence) +
                                         " comes after a hole: the next one is " + expected);
 }
 
 Receipt Drafter::plan(const Batch& batch) {
-  const auto reads = std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
-  if (static_cast<std::size_t>(reads) > kMostReadsInBatch) {
+  if (reads_in(batch) > kMostReadsInBatch) {
     return refusal(Status::kRejected,
                    "a batch may read at most " + std::to_string(kMostReadsInBatch) + " records");
   }
   try {
-    std::vector<CommandResult> results = planner_.add(batch);
-    return {.status = Status::kAcknowledged, .position = position_++, .results = std::move(results)};
+    return acknowledge(planner_.add(batch));
   } catch (const InputError& error) {
     return refusal(Status::kRejected, error.what());
   }
+}
+
+Receipt Drafter::acknowledge(std::vector<CommandResult> results) {
+  return {.status = Status::kAcknowledged, .position = position_++, .results = std::move(results)};
 }
 
 Draft Drafter::finish() && {

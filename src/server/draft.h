@@ -4,6 +4,7 @@
 #include <map>
 
 #include "server/retry_table.h"
+#include "server/waiting_room.h"
 #include "store/planner.h"
 
 namespace kestrel::server {
@@ -27,18 +28,26 @@ class Drafter {
  public:
   static constexpr std::size_t kMostReadsInBatch = 10'000;
 
-  Drafter(const Store& store, const RetryTable& retries)
-      : store_(store), retries_(retries), planner_(store) {}
+  Drafter(const Store& store, const RetryTable& retries, const ForEach& for_each)
+      : store_(store), retries_(retries), planner_(store, for_each) {}
 
-  void add(const Submission& submission);
+  /// Decides the first of `batches`, and as many after it as can be planned together. Returns how many.
+  std::size_t add(std::span<const Waiting> batches);
   /// Roughly what the rows read so far add to the entry.
   [[nodiscard]] std::size_t bytes_read() const { return bytes_read_; }
   [[nodiscard]] Draft finish() &&;
 
  private:
+  /// The first batches, for as long as each only writes, and is in turn if those before it commit.
+  [[nodiscard]] std::vector<const Batch*> plain_writes(std::span<const Waiting> batches) const;
+  /// `planned` holds the results, if the planner has taken the batch already.
+  void decide(const Submission& submission, std::vector<CommandResult>* planned);
+  /// The last that has committed, or is decided here.
+  [[nodiscard]] std::optional<std::uint64_t> last_in(const std::string& series) const;
   /// The answer to a batch that is not the next of its series.
   [[nodiscard]] std::optional<Receipt> out_of_turn(const RetryKey& key) const;
   Receipt plan(const Batch& batch);
+  Receipt acknowledge(std::vector<CommandResult> results);
 
   const Store& store_;
   const RetryTable& retries_;

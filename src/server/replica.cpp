@@ -41,8 +41,8 @@ void Replica::apply(const Entry& entry, Instant alive_at) {
     const std::scoped_lock lock(store_mutex_);
     transmitter_.with_broadcaster([&](Broadcaster& broadcaster) {
       if (entry.schema) state_->store.extend_schema(*entry.schema);
-      replaced = state_->store.apply(changes_);
-      broadcaster.committed(entry.commit, changes_, replaced, alive_at);
+      replaced = state_->store.apply(changes_, for_each_);
+      broadcaster.committed(entry.commit, changes_, replaced, alive_at, for_each_);
     });
   }
   transmitter_.wake();

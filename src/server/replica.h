@@ -12,7 +12,8 @@ namespace kestrel::server {
 /// One thread changes it and may use all of it. Other threads may call read() and schema() alone.
 class Replica {
  public:
-  explicit Replica(Transmitter& transmitter) : transmitter_(transmitter) {}
+  Replica(Transmitter& transmitter, ForEach for_each)
+      : transmitter_(transmitter), for_each_(std::move(for_each)) {}
   ~Replica() { clear(); }
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
@@ -42,6 +43,7 @@ class Replica {
   void publish_schema();
 
   Transmitter& transmitter_;
+  ForEach for_each_;
   mutable std::shared_mutex store_mutex_;
   std::unique_ptr<Checkpoint> state_;
   Version base_ = 0;

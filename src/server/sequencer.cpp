@@ -61,10 +61,9 @@ std::vector<Waiting> Sequencer::choose(std::size_t room) {
 Draft Sequencer::fit(std::vector<Waiting> batches, const Store& store, const RetryTable& retries,
                      const Admission& admission) {
   while (!batches.empty()) {
-    Drafter drafter(store, retries);
-    for (const Waiting& batch : batches) {
-      if (drafter.bytes_read() <= kMostBytesRead) drafter.add(batch.submission);
-    }
+    Drafter drafter(store, retries, for_each_);
+    for (std::span<const Waiting> rest = batches; !rest.empty() && drafter.bytes_read() <= kMostBytesRead;)
+      rest = rest.subspan(drafter.add(rest));
     const std::size_t bytes_read = drafter.bytes_read();
     Draft draft = std::move(drafter).finish();
     const std::size_t air = draft.changes.size();

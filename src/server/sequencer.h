@@ -18,6 +18,8 @@ class Sequencer {
   static constexpr std::size_t kMostWeightInVersion = std::size_t{1} << 20U;
   static constexpr std::size_t kMostBytesRead = std::size_t{4} << 20U;
 
+  explicit Sequencer(ForEach for_each = nullptr) : for_each_(std::move(for_each)) {}
+
   void add(Parcel parcel, Instant now) { waiting_.add(std::move(parcel), now); }
   [[nodiscard]] std::size_t waiting_weight() const { return waiting_.weight(); }
 
@@ -32,6 +34,7 @@ class Sequencer {
   Draft turn_away(Waiting batch, std::size_t air_bytes, std::size_t bytes_read, const Admission& admission);
   void refuse_overdue(Draft& draft, const RetryTable& retries, const Admission& admission, Instant now);
 
+  ForEach for_each_;
   WaitingRoom waiting_;
   double air_for_weight_ = 0.5;  ///< Learned from recent versions.
   bool short_of_room_ = false;

@@ -106,6 +106,17 @@ TEST_F(SequencerTest, ABadBatchDoesNotHarmItsNeighbours) {
   EXPECT_FALSE(store.find("A"));
 }
 
+TEST_F(SequencerTest, ABadBatchLeavesAHoleForThosePlannedWithIt) {
+  const Ticket before = submit_numbered(1, 10);
+  const Ticket bad = submit({"", {{"run", 2}}, {set_bid("A", 20), set_bid(std::string(500, 'x'), 1)}});
+  const Ticket after = submit_numbered(3, 30);
+  commit();
+  EXPECT_EQ(bid(), Value(10));
+  EXPECT_EQ(receipts.at(before).results.at(0).count, 1);
+  EXPECT_EQ(receipts.at(bad).status, Status::kRejected);
+  EXPECT_THAT(receipts.at(after).reason, HasSubstr("the next one is 2"));
+}
+
 TEST_F(SequencerTest, RejectsAtOnceWhatCanNeverFit) {
   admission = {0, 1000};
   const Ticket large = submit(noise("", 1000));

@@ -7,6 +7,8 @@
 namespace kestrel::server {
 namespace {
 
+constexpr unsigned kMostHelpers = 3;
+
 Monitor::Listeners listeners_for(Station& station) {
   const auto on_heard = [&station] {
     for (Bell& bell : station.pulse_bells) bell.ring();
@@ -23,8 +25,9 @@ Station::Station(const ServerConfig& settings, ReplicatedLog& replicated_log)
       log(replicated_log),
       pulse_bells(config.servers.size()),
       publishers(config.publishers, local_now()),
+      crew("kestrel-crew", kMostHelpers),
       transmitter(config, warnings),
-      replica(transmitter),
+      replica(transmitter, crew.as_for_each()),
       checkpoints(config, warnings),
       desk(config, intake, warnings),
       monitor(config, listeners_for(*this)) {}

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "log/replicated_log.h"
+#include "os/crew.h"
 #include "server/checkpoint_keeper.h"
 #include "server/desk.h"
 #include "server/monitor.h"
@@ -31,6 +32,7 @@ struct Station {
   std::vector<Bell> pulse_bells;  ///< One for each server, rung when there is news for it.
   PublisherWatch publishers;
   Intake intake;
+  Crew crew;  ///< Shares the work of a large version, or of loading a checkpoint.
   Transmitter transmitter;
   Replica replica;
   CheckpointKeeper checkpoints;

@@ -11,7 +11,7 @@ namespace kestrel::server {
 namespace {
 
 /// Heavier work is drafted on another thread, while empty entries show that the broadcaster is alive.
-constexpr std::size_t kHeavyWeight = std::size_t{256} << 10U;
+constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
 constexpr Duration kHeavyDraftWait = std::chrono::milliseconds(40);
 constexpr double kMostQuotaUsed = 0.5;
 
@@ -30,7 +30,8 @@ Term::Term(Station& station, Epoch epoch, FeedClock& clock, Audibility& audibili
       clock_(clock),
       audibility_(audibility),
       due_(local_now()),
-      first_version_(station.replica.version() + 1) {
+      first_version_(station.replica.version() + 1),
+      sequencer_(station.crew.as_for_each()) {
   station_.monitor.sending_in(epoch);
   station_.intake.open(epoch);
   const Version base = station_.replica.base();

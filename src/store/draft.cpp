@@ -76,11 +76,17 @@ Row Draft::row(const Schema& schema, std::string_view key) const {
   return values;
 }
 
-void Draft::append_edits(RecordId id, std::vector<Edit>& edits, std::vector<Value>& previous) const {
+std::size_t Draft::edit_count() const {
+  return std::ranges::count_if(written_, [](const Written& entry) { return entry.stored != entry.latest; });
+}
+
+void Draft::write_edits(RecordId id, Edit*& edits, Value*& previous) const {
   for (const auto& [field, stored, latest] : written_) {
     if (stored == latest) continue;
-    edits.push_back({id, field, false, latest});
-    previous.push_back(stored);
+    edits->id = id;
+    edits->field = field;
+    edits++->value = latest;
+    *previous++ = stored;
   }
 }
 

@@ -1,6 +1,8 @@
 // One record as the commands of the coming version have left it.
 #pragma once
 
+#include <memory_resource>
+
 #include "record/batch.h"
 #include "store/page.h"
 
@@ -11,17 +13,19 @@ class Draft {
  public:
   /// For a key that the store does not hold.
   Draft() = default;
-  /// For a stored record. The page must outlive the draft.
-  Draft(const Page& page, std::size_t slot) : page_(&page), slot_(slot), listed_(true) {}
+  /// For a stored record. The page and the memory must outlive the draft.
+  Draft(const Page& page, std::size_t slot, std::pmr::memory_resource& memory)
+      : page_(&page), slot_(slot), listed_(true), written_(&memory) {}
 
   /// Throws InputError, and is then fit only to be thrown away.
   CommandResult run(const Schema& schema, const Command& command);
 
   [[nodiscard]] bool listed() const { return listed_; }
-  [[nodiscard]] std::size_t fields_written() const { return written_.size(); }
   [[nodiscard]] Row row(const Schema& schema, std::string_view key) const;
-  /// Appends an edit for each field that differs from the stored record, and the value that it replaces.
-  void append_edits(RecordId id, std::vector<Edit>& edits, std::vector<Value>& previous) const;
+  /// How many fields differ from the stored record.
+  [[nodiscard]] std::size_t edit_count() const;
+  /// Writes an edit for each of those, and the value that it replaces, and moves both pointers on.
+  void write_edits(RecordId id, Edit*& edits, Value*& previous) const;
 
  private:
   struct Written {
@@ -39,7 +43,7 @@ class Draft {
   const Page* page_ = nullptr;
   std::size_t slot_ = 0;
   bool listed_ = false;
-  std::vector<Written> written_;  ///< By field.
+  std::pmr::vector<Written> written_;  ///< By field.
 };
 
 }  // namespace kestrel

@@ -2,9 +2,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
 #include <random>
 
 #include "codec/change_codec.h"
+#include "os/crew.h"
 #include "record/limits.h"
 #include "store/test_support.h"
 
@@ -94,7 +96,26 @@ class ModelTest : public testing::TestWithParam<unsigned> {
       EXPECT_THROW(planner.add(batch), InputError);
       return;
     }
-    const std::vector<CommandResult> results = planner.add(batch);
+    expect_as_on_model(batch, planner.add(batch));
+  }
+
+  /// Enough commands to be shared among threads. The first try has a bad batch among them.
+  void add_many_to_both(Planner& planner, bool shrinking) {
+    std::deque<Batch> batches;
+    std::vector<const Batch*> list;
+    for (std::size_t commands = 0; commands < 2 * kLeastSharedRecords;
+         commands += list.back()->commands.size())
+      list.push_back(&batches.emplace_back(random_batch(shrinking)));
+    const Batch bad{.commands = {{Command::Kind::kSet, numbered_key(below(4000)), {{kBid, "text"}}}}};
+    std::vector<const Batch*> spoiled = list;
+    spoiled.insert(spoiled.begin() + std::ssize(list) / 2, &bad);
+    EXPECT_THROW(planner.add_together(spoiled), InputError);
+    const auto results = planner.add_together(list);
+    for (std::size_t index = 0; index < batches.size(); ++index)
+      expect_as_on_model(batches[index], results[index]);
+  }
+
+  void expect_as_on_model(const Batch& batch, const std::vector<CommandResult>& results) {
     for (std::size_t index = 0; index < batch.commands.size(); ++index) {
       const CommandResult expected = run_on_model(model_, batch.commands[index]);
       ASSERT_EQ(results[index].count, expected.count);
@@ -104,6 +125,7 @@ class ModelTest : public testing::TestWithParam<unsigned> {
 
   std::mt19937 random_{GetParam()};
   Model model_;
+  Crew crew_{"crew", 3};
 };
 
 TEST_P(ModelTest, StoreEqualsAMapOfRowsAtEveryVersion) {
@@ -112,14 +134,15 @@ TEST_P(ModelTest, StoreEqualsAMapOfRowsAtEveryVersion) {
   for (int step = 0; step < 120 && !HasFailure(); ++step) {
     const Store snapshot = store;
     const Model model_before = model_;
-    Planner planner(store);
+    Planner planner(store, crew_.as_for_each());
+    if (step % 10 == 9) add_many_to_both(planner, step / 30 % 2 == 1);
     for (std::size_t left = below(4); left > 0; --left)
       add_to_both(planner, random_batch(step / 30 % 2 == 1));
     const Plan plan = planner.plan();
 
     Changes decoded;
     decode_changes(store.schema(), encode_changes(store.schema(), plan.changes, plan.previous), decoded);
-    const Replaced replaced = store.apply(decoded);
+    const Replaced replaced = store.apply(decoded, crew_.as_for_each());
 
     EXPECT_EQ(replaced.edited, plan.previous);
     for (std::size_t index = 0; const RecordId id : decoded.removals)
@@ -128,6 +151,27 @@ TEST_P(ModelTest, StoreEqualsAMapOfRowsAtEveryVersion) {
     EXPECT_TRUE(contents(snapshot) == model_before);
     expect_changes_are_stamped(snapshot, store);
   }
+}
+
+TEST(SharedWork, ThreadsMakeTheSameVersionAsOneDoes) {
+  constexpr std::size_t kRecords = 30'000;
+  Crew crew("crew", 3);
+  Store alone = loaded_store(kRecords);
+  Store shared = alone;
+  Batch batch;
+  for (std::size_t step = 0; step < kRecords; ++step)
+    batch.commands.push_back(
+        set_bid(numbered_key(step * step % kRecords + step % 2 * step / 2), -std::int64_t(step)));
+  const auto commit = [&](Store& store, const ForEach& for_each) {
+    Planner planner(store, for_each);
+    planner.add(batch);
+    const Changes changes = planner.plan().changes;
+    return std::pair(changes, store.apply(changes, for_each).edited);
+  };
+  const auto expected = commit(alone, nullptr);
+  ASSERT_GE(expected.first.edits.size(), kLeastSharedRecords * kUsualEditsInRecord);
+  EXPECT_TRUE(commit(shared, crew.as_for_each()) == expected);
+  EXPECT_TRUE(contents(shared) == contents(alone));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range(0U, 8U));

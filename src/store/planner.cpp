@@ -1,98 +1,113 @@
 #include "store/planner.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
-#include <deque>
-#include <utility>
 
-#include "store/draft.h"
-#include "store/placement.h"
-#include "store/prefetch.h"
+#include "store/part_plan.h"
 
 namespace kestrel {
+namespace {
+
+/// Several for each thread, since the market is busier in some places than in others.
+constexpr std::size_t kParts = 16;
+
+}  // namespace
 
 struct Planner::Parts {
-  struct Entry {
-    Draft draft;
-    std::size_t saved_in_batch = 0;
-  };
+  Parts(const Store& records, ForEach sharing) : store(records), for_each(std::move(sharing)) {}
 
-  Entry& entry_for(const std::string& key, PageNumber number) {
-    const Page& page = *store.peek(number);
-    const auto slot = page.find(key);
-    if (!slot) return unstored[key];
-    Entry*& entry = stored[record_id(number, *slot)];
-    if (entry == nullptr) entry = &stored_entries.emplace_back(Entry{Draft(page, *slot)});
-    return *entry;
+  [[nodiscard]] std::size_t part_of(PageNumber page) const { return page * kParts / store.page_count(); }
+
+  void locate(std::span<LocatedCommand> commands) const {
+    share_out(for_each, commands.size(), kParts, [&](std::size_t share) {
+      const std::size_t first = commands.size() * share / kParts;
+      locate_commands(store, commands.subspan(first, commands.size() * (share + 1) / kParts - first));
+    });
   }
 
-  void run(std::span<const Command> commands, std::vector<CommandResult>& results) {
-    const auto pages = prefetch_commands(store, commands);
-    for (std::size_t index = 0; index < std::min(pages.size(), commands.size()); ++index) {
-      Entry& entry = entry_for(commands[index].key, pages[index]);
-      if (std::exchange(entry.saved_in_batch, batch_count) != batch_count)
-        before_batch.emplace_back(&entry, entry.draft);
-      results.push_back(entry.draft.run(store.schema(), commands[index]));
+  void run(std::span<const LocatedCommand> commands) {
+    std::array<std::vector<const LocatedCommand*>, kParts> shares;
+    for (const LocatedCommand& command : commands) shares[part_of(command.page)].push_back(&command);
+    std::array<std::optional<PartPlan::Failure>, kParts> failures;
+    commands_run += commands.size();
+    share_out(for_each, commands.size(), kParts, [&](std::size_t part) {
+      if (shares[part].empty()) return;
+      if (!plans[part]) plans[part].emplace(store);
+      failures[part] = plans[part]->run(shares[part]);
+    });
+    std::optional<PartPlan::Failure> first;
+    for (const auto& failure : failures) {
+      if (failure && (!first || failure->first < first->first)) first = failure;
     }
+    if (!first) return;
+    for (std::size_t part = 0; part < kParts; ++part) {
+      if (!shares[part].empty()) plans[part]->undo();
+    }
+    throw InputError(first->second);
   }
 
-  /// The record at an id as the batches leave it, for a move to another page.
-  [[nodiscard]] Row latest_row(RecordId id) const {
-    const auto found = stored.find(id);
-    if (found == stored.end()) return store.row(id);
-    return found->second->draft.row(store.schema(), store.peek(page_of(id))->key(slot_of(id)));
+  void for_each_plan(const std::function<void(std::size_t part)>& task) {
+    share_out(for_each, commands_run, kParts, [&](std::size_t part) {
+      if (plans[part]) task(part);
+    });
+  }
+
+  Changes place() {
+    Placement placement(store, [this](RecordId id) {
+      const std::optional<PartPlan>& plan = plans[part_of(page_of(id))];
+      return plan ? plan->latest_row(id) : store.row(id);
+    });
+    for (const std::optional<PartPlan>& plan : plans) {
+      if (plan) plan->list_and_delist(placement);
+    }
+    return placement.finish();
   }
 
   const Store& store;
-  std::deque<Entry> stored_entries;
-  absl::flat_hash_map<RecordId, Entry*> stored;
-  std::map<std::string, Entry> unstored;
-  std::size_t batch_count = 0;
-  std::vector<std::pair<Entry*, Draft>> before_batch;
+  ForEach for_each;
+  std::array<std::optional<PartPlan>, kParts> plans;
+  std::size_t commands_run = 0;
 };
 
-Planner::Planner(const Store& store) : parts_(std::make_unique<Parts>(Parts{store})) {}
+Planner::Planner(const Store& store, ForEach for_each)
+    : parts_(std::make_unique<Parts>(store, std::move(for_each))) {}
 
-Planner::~Planner() = default;
+Planner::~Planner() {
+  parts_->for_each_plan([this](std::size_t part) { parts_->plans[part].reset(); });
+}
 
 std::vector<CommandResult> Planner::add(const Batch& batch) {
-  Parts& parts = *parts_;
-  parts.before_batch.clear();
-  ++parts.batch_count;
-  std::vector<CommandResult> results;
-  results.reserve(batch.commands.size());
-  try {
-    while (results.size() < batch.commands.size())
-      parts.run(std::span(batch.commands).subspan(results.size()), results);
-  } catch (...) {
-    for (auto& [entry, draft] : parts.before_batch) entry->draft = std::move(draft);
-    throw;
+  return std::move(add_together(std::array{&batch}).front());
+}
+
+std::vector<std::vector<CommandResult>> Planner::add_together(std::span<const Batch* const> batches) {
+  std::vector<std::vector<CommandResult>> results;
+  results.reserve(batches.size());
+  std::vector<LocatedCommand> commands;
+  for (const Batch* batch : batches) {
+    CommandResult* result = results.emplace_back(batch->commands.size()).data();
+    for (const Command& command : batch->commands) commands.push_back({&command, result++});
   }
+  parts_->locate(commands);
+  parts_->run(commands);
   return results;
 }
 
 Plan Planner::plan() const {
-  const Parts& parts = *parts_;
-  if (parts.stored.empty() && parts.unstored.empty()) return {};
-  Placement placement(parts.store, [&parts](RecordId id) { return parts.latest_row(id); });
-  std::vector<std::pair<RecordId, const Parts::Entry*>> stored(parts.stored.begin(), parts.stored.end());
-  std::ranges::sort(stored);
-  std::size_t most_edits = 0;
-  for (const auto& [id, entry] : stored) {
-    if (!entry->draft.listed()) placement.delist(id);
-    most_edits += entry->draft.fields_written();
+  Parts& parts = *parts_;
+  if (parts.commands_run == 0) return {};
+  parts.for_each_plan([&](std::size_t part) { parts.plans[part]->sort(); });
+  Plan plan{parts.place()};
+  std::array<std::size_t, kParts + 1> starts{};
+  for (std::size_t part = 0; part < kParts; ++part) {
+    if (parts.plans[part]) parts.plans[part]->leave_out(plan.changes.removals);
+    starts[part + 1] = starts[part] + (parts.plans[part] ? parts.plans[part]->edit_count() : 0);
   }
-  for (const auto& [key, entry] : parts.unstored) {
-    if (entry.draft.listed()) placement.list(entry.draft.row(parts.store.schema(), key));
-  }
-  Plan plan{placement.finish()};
-  plan.changes.edits.reserve(most_edits);
-  plan.previous.reserve(most_edits);
-  for (const auto& [id, entry] : stored) {
-    if (std::ranges::binary_search(plan.changes.removals, id)) continue;
-    entry->draft.append_edits(id, plan.changes.edits, plan.previous);
-  }
+  plan.changes.edits.resize(starts.back());
+  plan.previous.resize(starts.back());
+  parts.for_each_plan([&](std::size_t part) {
+    parts.plans[part]->write_edits(plan.changes.edits.data() + starts[part],
+                                   plan.previous.data() + starts[part]);
+  });
   return plan;
 }
 

@@ -34,7 +34,13 @@ struct Path {
   const Page* page = nullptr;
   std::size_t likely_slot = 0;
 
+  void fetch_command() const {
+    fetch(command->key.data());
+    for (const auto& field : command->fields) fetch(&field);
+  }
   void fetch_page() const {
+    fetch(&command->key);
+    fetch(&command->fields);
     for (std::size_t offset = 0; offset < sizeof(Page); offset += kCacheLineBytes) {
       fetch(reinterpret_cast<const char*>(page) + offset);
     }
@@ -59,21 +65,32 @@ struct Path {
 
 }  // namespace
 
-std::array<PageNumber, kCommandsFetchedTogether> prefetch_commands(const Store& store,
-                                                                   std::span<const Command> commands) {
-  std::array<PageNumber, kCommandsFetchedTogether> pages{};
+void locate_commands(const Store& store, std::span<LocatedCommand> commands) {
+  constexpr std::size_t kTogether = Directory::kKeysSoughtTogether;
+  for (; !commands.empty(); commands = commands.subspan(std::min(kTogether, commands.size()))) {
+    const std::size_t count = std::min(kTogether, commands.size());
+    std::array<std::string_view, kTogether> keys;
+    for (std::size_t index = 0; index < count; ++index) {
+      keys[index] = commands[index].command->key;
+      fetch(keys[index].data());
+    }
+    const auto pages = store.pages_for(std::span(keys).first(count));
+    for (std::size_t index = 0; index < count; ++index) commands[index].page = pages[index];
+  }
+}
+
+void prefetch_commands(const Store& store, std::span<const LocatedCommand* const> commands) {
   std::array<Path, kCommandsFetchedTogether> room;
   const auto paths = std::span(room).first(std::min(room.size(), commands.size()));
   for (std::size_t index = 0; index < paths.size(); ++index) {
-    pages[index] = store.page_for(commands[index].key);
-    paths[index] = {&commands[index], store.peek(pages[index])};
+    paths[index] = {commands[index]->command, store.peek(commands[index]->page)};
     paths[index].fetch_page();
   }
+  for (const Path& path : paths) path.fetch_command();
   for (const Path& path : paths) path.fetch_pointers();
   for (const Path& path : paths) path.fetch_columns();
   for (Path& path : paths) path.fetch_values();
   for (const Path& path : paths) path.fetch_key();
-  return pages;
 }
 
 void prefetch_edits(const Store& store, std::span<const Edit> edits) {

@@ -69,22 +69,36 @@ Row Store::row(RecordId id) const {
   return page == nullptr ? Row() : page->row(slot_of(id));
 }
 
-Replaced Store::apply(const Changes& changes) {
+Replaced Store::apply(const Changes& changes, const ForEach& for_each) {
   ++version_;
   Replaced replaced;
   replaced.removed.reserve(changes.removals.size());
-  replaced.edited.reserve(changes.edits.size());
+  replaced.edited.resize(changes.edits.size());
   if (!changes.rebounds.empty()) move_bounds(changes.rebounds);
   for (const RecordId id : changes.removals) replaced.removed.push_back(remove(id));
   for (const Rebound& rebound : changes.rebounds) {
     if (rebound.kind == Rebound::Kind::kClosed) close_page(rebound.page);
   }
   for (const Listing& listing : changes.listings) list(listing);
-  for (std::span<const Edit> edits = changes.edits; !edits.empty(); edits = edits.subspan(1)) {
-    prefetch_edits(*this, edits);
-    replaced.edited.push_back(edit(edits.front()));
-  }
+  edit_all(changes.edits, replaced.edited, for_each);
   return replaced;
+}
+
+void Store::edit_all(std::span<const Edit> edits, std::span<Value> replaced, const ForEach& for_each) {
+  constexpr std::size_t kEditsInShare = 2048;
+  const std::size_t shares = edits.size() / kEditsInShare + 1;
+  // Each share begins with a page, so that no two write to the same one.
+  const auto start_of = [&](std::size_t share) {
+    std::size_t at = edits.size() * share / shares;
+    while (at > 0 && at < edits.size() && page_of(edits[at].id) == page_of(edits[at - 1].id)) ++at;
+    return at;
+  };
+  share_out(for_each, edits.size() / kUsualEditsInRecord, shares, [&](std::size_t share) {
+    for (std::size_t at = start_of(share), end = start_of(share + 1); at < end; ++at) {
+      prefetch_edits(*this, edits.subspan(at, end - at));
+      replaced[at] = edit(edits[at]);
+    }
+  });
 }
 
 void Store::extend_schema(Schema schema) {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "record/for_each.h"
 #include "record/schema.h"
 #include "store/directory.h"
 
@@ -31,6 +32,9 @@ class Store {
   }
   /// The live page whose range holds `key`.
   [[nodiscard]] PageNumber page_for(std::string_view key) const;
+  [[nodiscard]] Directory::Found pages_for(std::span<const std::string_view> keys) const {
+    return directory_->pages_for(pages_, keys);
+  }
   /// The live page whose range holds the keys just below `key`, which must not be empty.
   [[nodiscard]] PageNumber page_below(std::string_view key) const;
 
@@ -39,7 +43,7 @@ class Store {
   [[nodiscard]] Row row(RecordId id) const;
 
   /// Moves to the next version. Changes that do not fit this one are a FormatError, and ruin the store.
-  Replaced apply(const Changes& changes);
+  Replaced apply(const Changes& changes, const ForEach& for_each = nullptr);
   /// Takes a later version of the schema. Its new groups count as changed at the next version.
   void extend_schema(Schema schema);
 
@@ -54,6 +58,7 @@ class Store {
   void check_bounds(std::size_t position) const;
   Row remove(RecordId id);
   void list(const Listing& listing);
+  void edit_all(std::span<const Edit> edits, std::span<Value> replaced, const ForEach& for_each);
   Value edit(const Edit& edit);
 
   std::shared_ptr<const Schema> schema_;
