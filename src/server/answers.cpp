@@ -15,14 +15,7 @@ void take_pulse(Station& station, Pulse pulse) {
   }
   const Instant now = local_now();
   station.learn(pulse.lineage, pulse.hearing);
-  // A pulse that a partition held up must not pass a publisher's old sign of life for a new one.
-  const std::optional<FeedTime> feed_time =
-      pulse.publishers.empty() ? std::nullopt : station.own_pulse().feed_time;
-  const Duration held_up = feed_time && pulse.feed_time
-                               ? std::max(*feed_time - *pulse.feed_time, Duration::zero())
-                               : Duration::zero();
-  for (const auto& [publisher, ago] : pulse.publishers)
-    station.publishers.heard_from(publisher, now - held_up - ago);
+  station.publishers.take(pulse, station.standing.get().feed_time(now), now);
   station.peers.receive(std::move(pulse), now);
 }
 

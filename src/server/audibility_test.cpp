@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "server/publisher_watch.h"
 #include "server/timing.h"
 
 namespace kestrel::server {
@@ -62,16 +61,6 @@ TEST(Audibility, GivesUpOnlyWhatIsBothOldAndCrowdedOut) {
   large.committed({.version = 1}, 0s, kStart);
   large.committed({.version = 2, .time = FeedTime(1h), .changes = Bytes(kReplayableBytes)}, 0s, kStart);
   EXPECT_EQ(large.too_old(FeedTime(1h)), 1);
-}
-
-TEST(PublisherWatch, ASilentPublisherStaysSoAcrossARestartUntilItSpeaks) {
-  using Names = std::vector<std::string>;
-  PublisherWatch watch({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 2s}, {"c"}},
-                       kStart);
-  EXPECT_EQ(watch.silent({"b"}, kStart + 1s), Names{"b"});
-  watch.heard_from("b", kStart + 2s);
-  watch.heard_from("b", kStart);
-  EXPECT_EQ(watch.silent({"b"}, kStart + 3s), Names{"a"});
 }
 
 }  // namespace

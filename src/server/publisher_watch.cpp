@@ -16,6 +16,14 @@ void PublisherWatch::heard_from(const std::string& name, Instant when) {
   if (found != watched_.end()) found->second.heard = std::max(found->second.heard.value_or(when), when);
 }
 
+void PublisherWatch::take(const Pulse& pulse, std::optional<FeedTime> feed_time, Instant now) {
+  // A pulse that a partition held up must not pass a publisher's old sign of life for a new one.
+  const Duration held_up = feed_time && pulse.feed_time
+                               ? std::max(*feed_time - *pulse.feed_time, Duration::zero())
+                               : Duration::zero();
+  for (const auto& [name, ago] : pulse.publishers) heard_from(name, now - held_up - ago);
+}
+
 std::map<std::string, Duration> PublisherWatch::ages(Instant now) const {
   const std::scoped_lock lock(mutex_);
   std::map<std::string, Duration> ages;

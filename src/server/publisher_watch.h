@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "server/pulse.h"
 #include "server_config/server_config.h"
 
 namespace kestrel::server {
@@ -15,6 +16,8 @@ class PublisherWatch {
 
   /// Ignores a name that has no deadline.
   void heard_from(const std::string& name, Instant when);
+  /// Takes in whom another server has heard from. `feed_time` is this server's, if it knows it.
+  void take(const Pulse& pulse, std::optional<FeedTime> feed_time, Instant now);
 
   /// For the other servers.
   [[nodiscard]] std::map<std::string, Duration> ages(Instant now) const;

@@ -5,7 +5,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
-#include "os/clock.h"
 #include "record/limits.h"
 #include "server/popularity.h"
 #include "server_config/key_files.h"
@@ -35,9 +34,10 @@ class Transmitter::SlowJobs : public boost::asio::thread_pool {
   SlowJobs() : thread_pool(2) {}  // One may train a model while the other codes pages.
 };
 
-Transmitter::Transmitter(const ServerConfig& config, FoldedLog& warnings)
+Transmitter::Transmitter(const ServerConfig& config, FoldedLog& warnings, std::function<Instant()> clock)
     : feed_(config.feed),
       warnings_(warnings),
+      clock_(std::move(clock)),
       sender_(sender_settings(config.air)),
       slow_jobs_(std::make_unique<SlowJobs>()) {
   reload(config);
@@ -109,32 +109,32 @@ void Transmitter::pass_on_overheard(Broadcaster& broadcaster) {
     blocks.swap(overheard_);
   }
   for (const Overheard& block : blocks)
-    broadcaster.overheard({block.label, block.payload, block.arrival}, local_now());
+    broadcaster.overheard({block.label, block.payload, block.arrival}, clock_());
 }
 
 void Transmitter::run(const std::stop_token& stop) {
   std::vector<Bytes> datagrams;
-  Instant sent_at = local_now();
+  Instant sent_at = clock_();
   while (!stop.stop_requested()) {
-    Instant next = local_now() + kLongestSleep;
+    Instant next = clock_() + kLongestSleep;
     Instant polled_at;
     with_broadcaster([&](Broadcaster& broadcaster) {
       pass_on_overheard(broadcaster);
       broadcaster.left_at(sent_at);
-      polled_at = local_now();
+      polled_at = clock_();
       broadcaster.poll(polled_at, datagrams);
       next = std::min(next, broadcaster.next_poll());
       report_interval_ = broadcaster.report_interval();
     });
     // A server that was paused in the middle of a poll may have a successor on the air by now.
-    if (local_now() - polled_at > kTakeoverTimeout) datagrams.clear();
+    if (clock_() - polled_at > kTakeoverTimeout) datagrams.clear();
     if (!datagrams.empty() && !sender_.send(datagrams)) {
       failed_sends_ = sender_.counters().failed;
       warnings_.warn(sender_.counters().last_error);
     }
-    sent_at = local_now();
+    sent_at = clock_();
     datagrams.clear();
-    bell_.wait(stop, std::max(next, Instant()) - local_now());
+    bell_.wait(stop, std::max(next, Instant()) - clock_());
   }
 }
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "broadcast/broadcaster.h"
+#include "os/clock.h"
 #include "os/udp_sender.h"
 #include "os/waits.h"
 #include "server/folded_log.h"
@@ -15,7 +16,7 @@ namespace kestrel::server {
 class Transmitter {
  public:
   /// Throws InputError if the interface, the signing key or the popularity file cannot be used.
-  Transmitter(const ServerConfig& config, FoldedLog& warnings);
+  Transmitter(const ServerConfig& config, FoldedLog& warnings, std::function<Instant()> clock = local_now);
   ~Transmitter();
 
   /// Starts a new Broadcaster on `store`, which must outlive it.
@@ -47,6 +48,7 @@ class Transmitter {
 
   FeedId feed_;
   FoldedLog& warnings_;
+  std::function<Instant()> clock_;
   UdpSender sender_;
   std::atomic<std::uint64_t> rate_ = 0;
   std::atomic<Duration> report_interval_{};

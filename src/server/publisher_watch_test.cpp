@@ -1,0 +1,35 @@
+#include "server/publisher_watch.h"
+
+#include <gmock/gmock.h>
+
+namespace kestrel::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Instant kStart{1h};
+
+TEST(PublisherWatch, ASilentPublisherStaysSoAcrossARestartUntilItSpeaks) {
+  using Names = std::vector<std::string>;
+  PublisherWatch watch({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 2s}, {"c"}},
+                       kStart);
+  EXPECT_EQ(watch.silent({"b"}, kStart + 1s), Names{"b"});
+  watch.heard_from("b", kStart + 2s);
+  watch.heard_from("b", kStart);
+  EXPECT_EQ(watch.silent({"b"}, kStart + 3s), Names{"a"});
+}
+
+TEST(PublisherWatch, APulseThatWasHeldUpDoesNotReviveASilentPublisher) {
+  const Instant now = kStart + 1min;
+  const FeedTime feed_time{100h};
+  PublisherWatch watch({{.name = "prices", .silence_deadline = 1s}}, kStart);
+
+  watch.take({.feed_time = feed_time - 5s, .publishers = {{"prices", 10ms}}}, feed_time, now);
+  EXPECT_THAT(watch.silent({"prices"}, now), testing::ElementsAre("prices"));
+
+  watch.take({.feed_time = feed_time - 5ms, .publishers = {{"prices", 10ms}}}, feed_time, now);
+  EXPECT_THAT(watch.silent({"prices"}, now), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::server

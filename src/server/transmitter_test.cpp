@@ -1,0 +1,89 @@
+#include "server/transmitter.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "os/scratch_folder.h"
+#include "os/udp_receiver.h"
+#include "record/limits.h"
+#include "server_config/key_files.h"
+#include "store/test_support.h"
+#include "wire/packet.h"
+
+namespace kestrel::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The transmitter's clock moves on by `step` each time that it is read.
+class TransmitterTest : public testing::Test {
+ protected:
+  [[nodiscard]] ServerConfig config() const {
+    ServerConfig settings{.feed = 1, .signing_key_file = folder.path() / "signing.key"};
+    std::ofstream(settings.signing_key_file) << signing_key_text(certify(random_seed(), 1, random_seed(), 1));
+    settings.air.destinations.push_back({"127.0.0.1", air.address().port});
+    return settings;
+  }
+
+  Instant read_clock() {
+    ++readings;
+    return time = time.load() + step.load();
+  }
+
+  /// Returns once the broadcaster has given out a report in that epoch.
+  void send_in(Epoch epoch) {
+    const std::uint64_t before = report_bytes();
+    transmitter.with_broadcaster([&](Broadcaster& broadcaster) {
+      const Replaced replaced = store.apply({});
+      broadcaster.committed({.version = store.version()}, {}, replaced, time.load() + 1h);
+      broadcaster.take_over(epoch, store.version() - 1, time);
+    });
+    while (report_bytes() == before) std::this_thread::sleep_for(1ms);
+  }
+
+  /// Returns once the last batch has been sent or dropped.
+  void stand_down() {
+    transmitter.with_broadcaster([](Broadcaster& broadcaster) { broadcaster.stand_down(); });
+    for (const int before = readings; readings < before + 10;) std::this_thread::sleep_for(1ms);
+  }
+
+  std::uint64_t report_bytes() {
+    std::uint64_t bytes = 0;
+    transmitter.with_broadcaster(
+        [&](const Broadcaster& broadcaster) { bytes = broadcaster.status().bytes_sent.at(0).second; });
+    return bytes;
+  }
+
+  Epoch first_epoch_on_air() {
+    std::vector<Epoch> epochs;
+    for (; epochs.empty(); air.wait(10ms)) {
+      air.drain([&](ByteView datagram, Instant) {
+        epochs.push_back(epoch_of(std::get<AirPacket>(read_packet(datagram)).block));
+      });
+    }
+    return epochs.front();
+  }
+
+  ScratchFolder folder;
+  UdpReceiver air{{UdpAddress::parse("127.0.0.1:0")}};
+  std::atomic<Instant> time{Instant(1h)};
+  std::atomic<Duration> step{1ms};
+  std::atomic<int> readings = 0;
+  FoldedLog warnings;
+  Store store = store_testing::loaded_store(10);
+  Transmitter transmitter{config(), warnings, [this] { return read_clock(); }};
+};
+
+TEST_F(TransmitterTest, DropsWhatItMadeBeforeALongPause) {
+  transmitter.attach(1, store);
+  step = 2 * kTakeoverTimeout;
+  send_in(1);
+  stand_down();
+  step = 1ms;
+  send_in(2);
+  EXPECT_EQ(first_epoch_on_air(), 2);
+}
+
+}  // namespace
+}  // namespace kestrel::server
