@@ -62,10 +62,10 @@ std::optional<CheckpointFile> describe(const std::filesystem::path& path) {
 
 }  // namespace
 
-void write_checkpoint(const std::filesystem::path& file, const Checkpoint& checkpoint) {
+void write_checkpoint(const std::filesystem::path& file, Checkpoint checkpoint) {
   CheckedFileWriter writer(file, kFormat, kPrivateFile);
   Compressor compress;
-  encode_checkpoint(checkpoint, [&](ByteView piece) { writer.write(compress(piece)); });
+  encode_checkpoint(std::move(checkpoint), [&](ByteView piece) { writer.write(compress(piece)); });
   writer.commit();
 }
 

@@ -16,7 +16,8 @@ struct Checkpoint {
 };
 
 /// Replaces `file` atomically and durably, or throws std::system_error and leaves it as it was.
-void write_checkpoint(const std::filesystem::path& file, const Checkpoint& checkpoint);
+/// It lets go of each page once that is written, so that a store which shares it need not copy it.
+void write_checkpoint(const std::filesystem::path& file, Checkpoint checkpoint);
 /// Throws FormatError if the file is damaged, and std::system_error if it cannot be read.
 Checkpoint read_checkpoint(const std::filesystem::path& file);
 

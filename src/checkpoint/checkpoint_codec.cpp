@@ -1,6 +1,7 @@
 #include "checkpoint/checkpoint_codec.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "record/limits.h"
 
@@ -96,7 +97,7 @@ std::shared_ptr<Page> read_page(Reader in, const Schema& schema, Version version
 
 }  // namespace
 
-void encode_checkpoint(const Checkpoint& checkpoint, const std::function<void(ByteView)>& write) {
+void encode_checkpoint(Checkpoint checkpoint, const std::function<void(ByteView)>& write) {
   const Store& store = checkpoint.store;
   Bytes piece;
   Writer out(piece);
@@ -108,9 +109,9 @@ void encode_checkpoint(const Checkpoint& checkpoint, const std::function<void(By
   write_schema(out, store.schema());
   write(piece);
   write(checkpoint.server_state);
-  for (PageNumber number = 0; number < store.page_count(); ++number) {
+  for (PagePointer& page : std::move(checkpoint.store).into_pages()) {
     piece.clear();
-    if (const Page* page = store.peek(number)) write_page(out, *page);
+    if (page) write_page(out, *std::exchange(page, nullptr));
     write(piece);
   }
 }

@@ -7,7 +7,7 @@
 
 namespace kestrel {
 
-void encode_checkpoint(const Checkpoint& checkpoint, const std::function<void(ByteView)>& write);
+void encode_checkpoint(Checkpoint checkpoint, const std::function<void(ByteView)>& write);
 /// `next` gives nothing after the last piece. Throws FormatError.
 Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next);
 

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "checkpoint/checkpoint_codec.h"
 #include "os/file.h"
 #include "os/scratch_folder.h"
 #include "store/test_support.h"
@@ -42,6 +43,16 @@ void expect_equal_pages(const Page& page, const Page& original) {
   for (std::size_t field = 0; field < original.columns.size(); ++field) {
     EXPECT_EQ(*page.columns[field], *original.columns[field]);
   }
+}
+
+TEST(Checkpoint, LetsGoOfEachPageOnceItIsWritten) {
+  Store store = loaded_store(800);
+  const std::weak_ptr<const Page> first = store.page(0);
+  const std::weak_ptr<const Page> last = store.page(store.page_count() - 1);
+  bool one_without_the_other = false;
+  encode_checkpoint({.store = std::move(store)},
+                    [&](ByteView) { one_without_the_other |= first.expired() && !last.expired(); });
+  EXPECT_TRUE(one_without_the_other);
 }
 
 TEST_F(CheckpointTest, GivesBackTheSameStore) {

@@ -83,14 +83,10 @@ void CheckpointKeeper::applied(const Replica& replica, std::size_t entry_bytes, 
   }
   if (!unheard_ || (!requested && heard < unheard_->store.version())) return;
   writing_ =
-      std::async(std::launch::async, [this, snapshot = *std::exchange(unheard_, std::nullopt)]() mutable {
-        // The future outlives the write, and must not keep the old pages alive.
-        const Checkpoint checkpoint = std::move(snapshot);
-        write(checkpoint);
-      });
+      std::async(std::launch::async, &CheckpointKeeper::write, this, *std::exchange(unheard_, std::nullopt));
 }
 
-void CheckpointKeeper::write(const Checkpoint& checkpoint) {
+void CheckpointKeeper::write(Checkpoint checkpoint) {
   const std::filesystem::path folder = config_.checkpoint_folder();
   const Version version = checkpoint.store.version();
   const CheckpointFile file{checkpoint.lineage, version,
@@ -103,7 +99,7 @@ void CheckpointKeeper::write(const Checkpoint& checkpoint) {
         std::filesystem::remove(old.path);
     }
     const Instant began = local_now();
-    write_checkpoint(file.path, checkpoint);
+    write_checkpoint(file.path, std::move(checkpoint));
     hold(file);
     spdlog::info("checkpoint at version {} took {:.0f} ms", version, 1000 * seconds(local_now() - began));
   } catch (const std::system_error& error) {

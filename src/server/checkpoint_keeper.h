@@ -35,7 +35,7 @@ class CheckpointKeeper {
 
  private:
   bool install(Replica& replica, const CheckpointFile& file);
-  void write(const Checkpoint& checkpoint);
+  void write(Checkpoint checkpoint);
   void hold(const CheckpointFile& file);
 
   const ServerConfig& config_;
