@@ -16,8 +16,9 @@ constexpr std::size_t kLeastChanges = 4;
 void HotRecords::count_changes(const Changes& changes) {
   for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
     const RecordId id = take_record(edits).front().id;
-    if (id >= changes_.size()) changes_.resize(record_id(page_of(id) + 1, 0));
-    if (changes_[id] < UINT8_MAX) ++changes_[id];
+    if (page_of(id) >= changes_.size()) changes_.resize(page_of(id) + 1);
+    std::uint8_t& count = changes_[page_of(id)][slot_of(id)];
+    if (count < UINT8_MAX && ++count == kLeastChanges) busy_.push_back(id);
   }
 }
 
@@ -28,19 +29,22 @@ void HotRecords::choose(const Store& store, const std::vector<std::string>& popu
   }
 
   std::array<std::size_t, UINT8_MAX + 1> records_with{};
-  for (const std::uint8_t count : changes_) {
-    if (count >= kLeastChanges) ++records_with[count];
-  }
+  for (const RecordId id : busy_) ++records_with[changes_of(id)];
   std::size_t least = records_with.size();
   for (std::size_t total = ids_.size(); least > kLeastChanges && total + records_with[least - 1] <= most;) {
     total += records_with[--least];
   }
-  for (std::size_t id = 0; id < changes_.size(); ++id) {
-    if (changes_[id] >= least) ids_.push_back(static_cast<RecordId>(id));
-    changes_[id] /= 2;
-  }
+  std::ranges::copy_if(busy_, std::back_inserter(ids_), [&](RecordId id) { return changes_of(id) >= least; });
+  halve_counts();
   std::ranges::sort(ids_);
   ids_.erase(std::unique(ids_.begin(), ids_.end()), ids_.end());
+}
+
+void HotRecords::halve_counts() {
+  for (auto& page : changes_) {
+    for (std::uint8_t& count : page) count /= 2;
+  }
+  std::erase_if(busy_, [&](RecordId id) { return changes_of(id) < kLeastChanges; });
 }
 
 }  // namespace kestrel

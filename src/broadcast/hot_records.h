@@ -17,7 +17,11 @@ class HotRecords {
   [[nodiscard]] const std::vector<RecordId>& ids() const { return ids_; }
 
  private:
-  std::vector<std::uint8_t> changes_;  ///< By id.
+  [[nodiscard]] std::size_t changes_of(RecordId id) const { return changes_[page_of(id)][slot_of(id)]; }
+  void halve_counts();
+
+  std::vector<std::array<std::uint8_t, kSlotsPerPage>> changes_;  ///< By page, then slot.
+  std::vector<RecordId> busy_;  ///< Those with enough changes to be chosen. A large market has few.
   std::vector<RecordId> ids_;
 };
 

@@ -30,7 +30,7 @@ struct MarkHistory::Draft {
 };
 
 MarkHistory::PageUndo& MarkHistory::undo_for(RecordId id) {
-  if (page_of(id) >= pages_.size()) pages_.resize(page_of(id) + 1);
+  while (page_of(id) >= pages_.size()) pages_.emplace_back(memory_.get());
   return pages_[page_of(id)];
 }
 
@@ -73,22 +73,28 @@ void MarkHistory::record(const Changes& changes, const Replaced& replaced) {
   }
   for (const auto& [id, row] : changes.listings) displace(std::get<std::string>(row[kKeyField]), id, {});
 
-  std::vector<Edit> old;
-  for (std::size_t at = 0; at < changes.edits.size();) {
-    const RecordId id = changes.edits[at].id;
-    PageUndo& undo = undo_for(id);
-    const std::size_t before = undo.log.size();
-    old.clear();
-    for (; at < changes.edits.size() && changes.edits[at].id == id; ++at) {
-      const FieldIndex field = changes.edits[at].field;
-      if (field >= undo.edited.size()) undo.edited.resize(field + 1);
-      if (undo.displaced[slot_of(id)] || undo.edited[field][slot_of(id)]) continue;
-      undo.edited[field].set(slot_of(id));
-      old.push_back({id, field, false, replaced.edited[at]});
-    }
-    append_edits(old, basis(), undo.log);
-    bytes_ += (undo.log.size() - before) * 3 / 4;
+  for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
+    const Value* previous = &replaced.edited[changes.edits.size() - edits.size()];
+    record_edits(take_record(edits), previous);
   }
+}
+
+void MarkHistory::record_edits(std::span<const Edit> edits, const Value* replaced) {
+  PageUndo& undo = undo_for(edits.front().id);
+  const std::size_t slot = slot_of(edits.front().id);
+  if (undo.displaced[slot]) return;
+  if (edits.back().field >= undo.edited.size()) undo.edited.resize(edits.back().field + 1);
+  old_.clear();
+  for (std::size_t at = 0; at < edits.size(); ++at) {
+    if (undo.edited[edits[at].field][slot]) continue;
+    undo.edited[edits[at].field].set(slot);
+    old_.push_back({edits[at].id, edits[at].field, false, replaced[at]});
+  }
+  if (old_.empty()) return;
+  coded_.clear();
+  append_edits(old_, basis(), coded_);
+  undo.log.insert(undo.log.end(), coded_.begin(), coded_.end());
+  bytes_ += coded_.size() * 3 / 4;
 }
 
 KeyRange MarkHistory::part_that_fits(const Page& page, PageNumber number, std::size_t target_bytes) const {

@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <map>
+#include <memory_resource>
 
 #include "codec/edit_log.h"
 #include "store/store.h"
@@ -26,9 +27,11 @@ class MarkHistory {
 
  private:
   struct PageUndo {
-    Bytes log;                                       ///< Each edited field's value at the mark, once.
-    std::vector<std::bitset<kSlotsPerPage>> edited;  ///< By field.
-    std::bitset<kSlotsPerPage> displaced;            ///< Slots whose record at the mark has left.
+    explicit PageUndo(std::pmr::memory_resource* memory) : log(memory), edited(memory) {}
+
+    std::pmr::vector<std::uint8_t> log;                   ///< Each edited field's value at the mark, once.
+    std::pmr::vector<std::bitset<kSlotsPerPage>> edited;  ///< By field.
+    std::bitset<kSlotsPerPage> displaced;                 ///< Slots whose record at the mark has left.
   };
   /// A key that has been listed, removed or moved since the mark.
   struct Displaced {
@@ -38,6 +41,8 @@ class MarkHistory {
   struct Draft;
 
   PageUndo& undo_for(RecordId id);
+  /// Logs what one record's edits replaced, where that is still its value at the mark.
+  void record_edits(std::span<const Edit> edits, const Value* replaced);
   [[nodiscard]] LogBasis basis() const { return {anchor_, 0}; }
   [[nodiscard]] std::vector<Edit> old_values(PageNumber page) const;
   void displace(const std::string& key, RecordId id, const Row& leaving);
@@ -46,7 +51,12 @@ class MarkHistory {
   void add_range(const Page& page, PageNumber number, const KeyRange& range, Draft& draft) const;
 
   Mark mark_;
+  /// Goes back in a few blocks. Freeing two for each page of a large market would stall the sender.
+  std::unique_ptr<std::pmr::memory_resource> memory_ =
+      std::make_unique<std::pmr::monotonic_buffer_resource>();
   std::vector<PageUndo> pages_;
+  std::vector<Edit> old_;  ///< These two only save allocations.
+  Bytes coded_;
   std::map<std::string, Displaced> displaced_;
   std::size_t bytes_ = 0;
   std::int64_t anchor_ = 0;  ///< Fixed from the first entry on.
