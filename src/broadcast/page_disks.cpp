@@ -10,6 +10,9 @@ namespace {
 
 // From writing a frame to the end of its block.
 constexpr Duration kInFlight = 1500ms;
+// Keys and prices leave the unkept disk once a turn of it takes the first, and return below the second.
+constexpr double kHurryAboveSeconds = 85;
+constexpr double kHurryDownToSeconds = 65;
 
 }  // namespace
 
@@ -35,7 +38,7 @@ void PageDisks::overheard(const PageFrame& frame) {
   for (const DiskPlan& disk : senders_plan_) {
     if (disk.kind == DiskPlan::Kind::kHotRecords || disk.group != frame.group) continue;
     if (frame.page < disk.first_page || frame.page >= disk.end_page) continue;
-    if (disk.kind == DiskPlan::Kind::kUnkeptPages) {
+    if (disk.kind == DiskPlan::Kind::kUnkeptPages && !hurried(frame.group)) {
       unkept_turn_.resume_after(frame.page);
     } else if (frame.group < kept_turns_.size()) {
       kept_turns_[frame.group].turn.resume_after(frame.page);
@@ -97,13 +100,32 @@ void PageDisks::assign(Instant now, double room, double cache_bytes) {
   assigned_ = now;
 }
 
+void PageDisks::set_air(double air) {
+  loads_ = forecast_.loads();
+  periods_ = choose_periods(loads_, air);
+  const bool slow = periods_.unkept > (hurried_ != 0 ? kHurryDownToSeconds : kHurryAboveSeconds);
+  hurried_ = slow ? (only(kKeyGroup) | only(kFirstGroup)) & ~unpaged() : 0;
+  if (!slow) return;
+  for (std::size_t group = 0; group < loads_.kept.size(); ++group) {
+    if (!hurried(static_cast<GroupIndex>(group))) continue;
+    const double bytes = forecast_.group_bytes(static_cast<GroupIndex>(group));
+    const double moved = bytes - std::exchange(loads_.kept[group].bytes, bytes);
+    loads_.unkept_bytes = std::max(0.0, loads_.unkept_bytes - moved);
+  }
+  periods_ = choose_periods(loads_, air);
+}
+
+PageNumber PageDisks::kept_turn_end(GroupIndex group) const {
+  return hurried(group) ? kMaxPages : forecast_.kept_end(group);
+}
+
 void PageDisks::add_places(PageNumber page, GroupSet groups, bool kept,
                            std::vector<PagePlace>& places) const {
   if (page >= store_.page_count() || store_.peek(page) == nullptr) return;
   for (groups &= ~unpaged(); groups != 0;) {
     const GroupIndex group = take_lowest(groups);
     if (group >= std::min(models_.count(), kept_turns_.size())) return;
-    if (kept == (page < forecast_.kept_end(group))) places.push_back({group, page});
+    if (kept == (page < kept_turn_end(group))) places.push_back({group, page});
   }
 }
 
@@ -130,14 +152,14 @@ Duration PageDisks::step_kept(FrameQueue& out) {
   const auto next = std::ranges::min_element(kept_turns_, {}, &KeptTurn::due);
   const auto group = static_cast<GroupIndex>(next - kept_turns_.begin());
   next->due +=
-      forecast_.kept_end(group) == 0 ? 250ms : step(next->turn, only(group), true, periods_.kept[group], out);
+      kept_turn_end(group) == 0 ? 250ms : step(next->turn, only(group), true, periods_.kept[group], out);
   const Duration pause = std::ranges::min_element(kept_turns_, {}, &KeptTurn::due)->due;
   for (KeptTurn& turn : kept_turns_) turn.due -= pause;
   return pause;
 }
 
 Duration PageDisks::step_unkept(FrameQueue& out) {
-  if (forecast_.loads().unkept_bytes == 0) return from_seconds(periods_.unkept);
+  if (loads_.unkept_bytes == 0) return from_seconds(periods_.unkept);
   return step(unkept_turn_, ~GroupSet{0}, false, periods_.unkept, out);
 }
 
@@ -148,7 +170,7 @@ bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue&
   auto& [group, order] = *oldest;
   double unpaged_bytes = 0;
   for (const auto& entry : unpaged_) unpaged_bytes += forecast_.group_bytes(entry.first);
-  const double paged_share = std::max(0.0, forecast_.loads().unkept_bytes / unpaged_bytes - 1);
+  const double paged_share = std::max(0.0, loads_.unkept_bytes / unpaged_bytes - 1);
   if (paged_share > 1e-6 && unpaged_credit_ < 0) return false;
 
   const double row_bytes = forecast_.group_bytes(group) / static_cast<double>(store_.record_count() + 1);
@@ -184,8 +206,8 @@ std::vector<DiskPlan> PageDisks::plan(Instant now) const {
     const PageNumber split = std::min(forecast_.kept_end(group), end);
     if (split > 0)
       disks.push_back({DiskPlan::Kind::kKeptPages, group, 0, split, from_seconds(periods_.kept[group])});
-    if (split < end)
-      disks.push_back({DiskPlan::Kind::kUnkeptPages, group, split, end, from_seconds(periods_.unkept)});
+    const double period = hurried(group) ? periods_.kept[group] : periods_.unkept;
+    if (split < end) disks.push_back({DiskPlan::Kind::kUnkeptPages, group, split, end, from_seconds(period)});
   }
   return disks;
 }

@@ -35,7 +35,7 @@ class PageDisks {
   /// Moves pages between disks. `room` is what terminals have for pages, out of `cache_bytes`.
   void assign(Instant now, double room, double cache_bytes);
   /// `air` is in bytes a second.
-  void set_air(double air) { periods_ = choose_periods(forecast_.loads(), air); }
+  void set_air(double air);
 
   /// Each takes one step of a turn, which may air nothing, and returns the time until the next is due.
   Duration step_kept(FrameQueue& out);
@@ -59,6 +59,9 @@ class PageDisks {
   Duration step(Turn& turn, GroupSet groups, bool kept, double period, FrameQueue& out);
   /// Lists the groups of a page that are on such a disk.
   void add_places(PageNumber page, GroupSet groups, bool kept, std::vector<PagePlace>& places) const;
+  /// A group's pages below this air on its kept disk's turn.
+  [[nodiscard]] PageNumber kept_turn_end(GroupIndex group) const;
+  [[nodiscard]] bool hurried(GroupIndex group) const { return (hurried_ & only(group)) != 0; }
   [[nodiscard]] GroupSet unpaged() const;
   void choose_unpaged(Instant now, double cache_bytes);
 
@@ -67,7 +70,10 @@ class PageDisks {
   CacheForecast forecast_;
   PageCoder coder_;
   PageWriter writer_{store_, models_};
+  DiskLoads loads_;
   Periods periods_;
+  /// Groups whose unkept pages air with their kept ones, since the unkept disk is too slow for them.
+  GroupSet hurried_ = 0;
   std::vector<KeptTurn> kept_turns_;  ///< By group.
   Turn unkept_turn_;
   std::vector<DiskPlan> senders_plan_;
