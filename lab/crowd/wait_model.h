@@ -25,7 +25,7 @@ class Needs {
 
   const AirMap& air_;
   std::vector<PageNumber> pages_;  ///< Ascending.
-  std::size_t groups_;
+  GroupIndex groups_;
 };
 
 }  // namespace kestrel::lab::crowd
