@@ -26,10 +26,16 @@ constexpr Duration kCertifyingSpan = 2s;
 
 /// Reports never take this share of the air, so the cycle turns under any load.
 constexpr double kBulkFloor = 0.045;
+/// On a slow link the disks may take up to this share, so that a page arrives while terminals still hold the
+/// reports that followed it.
+constexpr double kHighestBulkFloor = 0.25;
 /// The air time of reports that may be queued. The rest of the on-air deadline allows for a takeover, and for
 /// a new broadcaster that replays them all.
 constexpr Duration kMostBacklog = 3s;
 static_assert(2 * kMostBacklog + 2 * kLongestHold + 10 * kTakeoverTimeout < kOnAirDeadline);
+/// The share of that backlog which one report may fill.
+constexpr double kLargestReportShare = 0.75;
+static_assert(kLargestReportShare * (1 - kBulkFloor) < 1 - kHighestBulkFloor);
 /// Above this share of the air for changes, a second copy of each does not fit.
 constexpr double kMostLoadWithRepeats = 0.36;
 
@@ -47,6 +53,18 @@ struct Broadcaster::Parts {
 
   [[nodiscard]] double payload_rate() const { return pacer.rate() * maker.efficiency(); }
   [[nodiscard]] double report_rate() const { return payload_rate() * (1 - kBulkFloor); }
+  [[nodiscard]] double bulk_floor() const {
+    const double haste =
+        repeating ? 0 : bulk.haste(reports_queued - static_cast<double>(reports.backlog_bytes()));
+    return std::clamp(haste / (1 + haste), kBulkFloor, kHighestBulkFloor);
+  }
+  /// How many bytes of reports may overtake a page. A slow link is safe for any cache.
+  [[nodiscard]] double most_overtaking() const {
+    const auto kept = [](std::size_t cache_bytes) {
+      return 0.6 * static_cast<double>(most_recent_report_bytes(cache_bytes));
+    };
+    return std::clamp(2 * payload_rate(), kept(0), kept(settings.terminal_cache_bytes));
+  }
   [[nodiscard]] double load() const { return changes.per_second() / payload_rate(); }
 
   [[nodiscard]] Duration report_interval() const {
@@ -119,12 +137,13 @@ struct Broadcaster::Parts {
   }
 
   std::optional<Bytes> take_bulk_packet(Instant now) {
-    return bulk.take_packet(maker, [&](Bytes& frame) {
+    const auto next_frame = [&](Bytes& frame) {
       if (!repeating) reports.drop_repeats();
       if (!reports.write_repeat(now, frame)) return schedule.next_frame(now, frame_target(), frame);
       repeat_bytes += frame.size();
       return true;
-    });
+    };
+    return bulk.take_packet(maker, next_frame, reports_queued + most_overtaking());
   }
 
   [[nodiscard]] std::size_t frame_target() const {
@@ -140,7 +159,8 @@ struct Broadcaster::Parts {
         const std::size_t bytes = packet->size() + kIpAndUdpHeaderBytes;
         report_air.add(bytes);
         report_bytes += bytes;
-        bulk_owed += static_cast<double>(bytes) * kBulkFloor / (1 - kBulkFloor);
+        const double floor = bulk_floor();
+        bulk_owed += static_cast<double>(bytes) * floor / (1 - floor);
         return packet;
       }
     }
@@ -171,6 +191,7 @@ struct Broadcaster::Parts {
   Instant beacon_due;
   std::uint32_t schema_version = 0;
   double bulk_owed = 0;
+  double reports_queued = 0;  ///< Bytes, since the start.
   Meter changes{1s};
   Meter report_air{1s};
   Meter unused_air{10s};
@@ -189,7 +210,9 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
                             Instant now, const ForEach& for_each) {
   parts_->last_commit = now;
   parts_->latest = commit.time;
-  parts_->changes.add(parts_->reports.add(commit, now));
+  const std::size_t bytes = parts_->reports.add(commit, now);
+  parts_->changes.add(bytes);
+  parts_->reports_queued += static_cast<double>(bytes);
   parts_->schedule.committed(commit, changes, replaced, now, for_each);
   if (std::exchange(parts_->schema_version, commit.schema_version) != commit.schema_version) {
     parts_->maker.set_schema_version(commit.schema_version);
@@ -258,12 +281,13 @@ Duration Broadcaster::report_interval() const { return parts_->report_interval()
 bool Broadcaster::wants_mark(FeedTime time) const { return parts_->schedule.history().wants_mark(time); }
 
 std::size_t Broadcaster::largest_report() const {
-  return std::min(kMaxReportBytes,
-                  static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog) * 0.75));
+  return std::min(kMaxReportBytes, static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog) *
+                                                            kLargestReportShare));
 }
 
 std::size_t Broadcaster::report_room() const {
-  const auto most = static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog));
+  const auto most =
+      static_cast<std::size_t>(parts_->payload_rate() * (1 - parts_->bulk_floor()) * seconds(kMostBacklog));
   return std::min(largest_report(), most - std::min(most, parts_->reports.backlog_bytes()));
 }
 

@@ -17,10 +17,10 @@ void BulkLane::set_rate(double packets_per_second, const BlockMaker& maker) {
   capacity_ = maker.capacity(Lane::kBulk, packets);
 }
 
-std::optional<Bytes> BulkLane::take_packet(BlockMaker& maker, const FrameSource& source) {
+std::optional<Bytes> BulkLane::take_packet(BlockMaker& maker, const FrameSource& source, double deadline) {
   // Blocks start evenly staggered, which halves what a terminal buffers.
   const bool staggered = blocks_.empty() || blocks_.back().sent * depth_ >= blocks_.back().packets.size();
-  if (blocks_.size() < depth_ && staggered) start_block(maker, source);
+  if (blocks_.size() < depth_ && staggered) start_block(maker, source, deadline);
   if (blocks_.empty()) return std::nullopt;
 
   turn_ %= blocks_.size();
@@ -36,23 +36,44 @@ std::optional<Bytes> BulkLane::take_packet(BlockMaker& maker, const FrameSource&
   sent_since_start_ += packet.size();
   const std::size_t pace = depth_ == 1 ? 2 : 1;
   if (pace * sent_since_start_ > (pace - 1) * capacity_)
-    fill(pace * sent_since_start_ - (pace - 1) * capacity_, source);
+    fill(pace * sent_since_start_ - (pace - 1) * capacity_, source, deadline);
   return packet;
 }
 
-void BulkLane::fill(std::size_t bytes, const FrameSource& source) {
+double BulkLane::haste(double reports_sent) const {
+  if (depth_ > 1) return 0;
+  double ahead = 0;
+  double most = 0;
+  const auto wait_for = [&](std::size_t bytes, double deadline) {
+    ahead += static_cast<double>(bytes);
+    if (bytes > 0) most = std::max(most, ahead / std::max(deadline - reports_sent, 1.0));
+  };
+  for (const Sending& block : blocks_)
+    wait_for((block.packets.size() - block.sent) * block.packets.back().size(), block.deadline);
+  // Parity adds up to a third to blocks this small, and the next block will probably be filled.
+  if (!payload_.empty())
+    wait_for(std::max(payload_.size(), left_over_.empty() ? capacity_ : 0) / 3 * 4, payload_deadline_);
+  wait_for(left_over_.size() / 3 * 4, left_over_deadline_);
+  return most;
+}
+
+void BulkLane::fill(std::size_t bytes, const FrameSource& source, double deadline) {
   while (payload_.size() < bytes) {
-    if (left_over_.empty() && !source(left_over_)) return;
+    if (left_over_.empty()) {
+      if (!source(left_over_)) return;
+      left_over_deadline_ = deadline;
+    }
     if (!payload_.empty() && payload_.size() + left_over_.size() > capacity_) return;
+    if (payload_.empty()) payload_deadline_ = left_over_deadline_;
     Writer(payload_).raw(left_over_);
     left_over_.clear();
   }
 }
 
-void BulkLane::start_block(BlockMaker& maker, const FrameSource& source) {
-  fill(capacity_, source);
+void BulkLane::start_block(BlockMaker& maker, const FrameSource& source, double deadline) {
+  fill(capacity_, source, deadline);
   if (payload_.empty()) return;
-  blocks_.push_back({maker.seal(Lane::kBulk, payload_, true)});
+  blocks_.push_back({maker.seal(Lane::kBulk, payload_, true), payload_deadline_});
   payload_.clear();
   sent_since_start_ = 0;
 }

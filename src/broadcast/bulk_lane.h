@@ -20,18 +20,23 @@ class BulkLane {
   void set_rate(double packets_per_second, const BlockMaker& maker);
   [[nodiscard]] std::size_t capacity() const { return capacity_; }
 
-  std::optional<Bytes> take_packet(BlockMaker& maker, const FrameSource& source);
+  /// A frame that is written now should be wholly on air before `deadline` bytes of reports are.
+  std::optional<Bytes> take_packet(BlockMaker& maker, const FrameSource& source, double deadline);
+  /// The bytes that the lane must send for each byte of reports to meet its deadlines. Zero while blocks are
+  /// interleaved, since they are then quick.
+  [[nodiscard]] double haste(double reports_sent) const;
   void clear();
 
  private:
   struct Sending {
     std::vector<Bytes> packets;
+    double deadline = 0;
     std::size_t sent = 0;
   };
 
   /// Adds frames to the next block until it has `bytes` or is full.
-  void fill(std::size_t bytes, const FrameSource& source);
-  void start_block(BlockMaker& maker, const FrameSource& source);
+  void fill(std::size_t bytes, const FrameSource& source, double deadline);
+  void start_block(BlockMaker& maker, const FrameSource& source, double deadline);
 
   std::size_t depth_ = 1;
   std::size_t capacity_ = 0;
@@ -39,6 +44,8 @@ class BulkLane {
   std::size_t turn_ = 0;
   Bytes payload_;
   Bytes left_over_;  ///< A frame that did not fit `payload_`.
+  double payload_deadline_ = 0;
+  double left_over_deadline_ = 0;
   std::size_t sent_since_start_ = 0;
 };
 

@@ -7,11 +7,21 @@ namespace {
 
 // Larger pages are mostly noise, which is quick to code and costly to keep.
 constexpr std::size_t kMostRememberedBytes = 8192;
-// Terminals keep the reports since a page was coded, so it must not wait long to air.
-constexpr Version kMostVersionsAhead = 10;
 constexpr std::size_t kMostJobs = 64;
 
 }  // namespace
+
+CodedPage blank_page(const Store& store, const Models& models, PagePlace place) {
+  return {store.version(),
+          models.of(place.group).id,
+          {},
+          place.group == kKeyGroup ? store.peek(place.page)->range : KeyRange{}};
+}
+
+Bytes code_page(const Store& store, const Models& models, PagePlace place) {
+  return models.of(place.group)
+      .codec.encode(columns_of(*store.peek(place.page), store.schema().groups[place.group]));
+}
 
 struct PageCoder::Job {
   struct Item {
@@ -42,13 +52,6 @@ bool PageCoder::can_reuse(PagePlace place) {
          store_.peek(place.page)->changed_at[place.group] <= last.version;
 }
 
-CodedPage PageCoder::blank(PagePlace place) const {
-  return {store_.version(),
-          models_.of(place.group).id,
-          {},
-          place.group == kKeyGroup ? store_.peek(place.page)->range : KeyRange{}};
-}
-
 void PageCoder::code_ahead(const std::vector<PagePlace>& places) {
   auto job = std::make_shared<Job>();
   job->version = store_.version();
@@ -56,8 +59,8 @@ void PageCoder::code_ahead(const std::vector<PagePlace>& places) {
     if (can_reuse(place)) continue;
     PagePointer page = store_.page(place.page);
     ColumnRefs columns = columns_of(*page, store_.schema().groups[place.group]);
-    job->items.emplace(
-        place, Job::Item{std::move(page), std::move(columns), models_.of(place.group).codec, blank(place)});
+    job->items.emplace(place, Job::Item{std::move(page), std::move(columns), models_.of(place.group).codec,
+                                        blank_page(store_, models_, place)});
   }
   if (job->items.empty()) return;
   if (jobs_.size() == kMostJobs) jobs_.pop_front();
@@ -86,11 +89,8 @@ CodedPage PageCoder::code(PagePlace place) {
   std::optional<CodedPage> coded = take_finished(place);
   const Page& page = *store_.peek(place.page);
   if (!coded) {
-    coded = blank(place);
-    coded->bytes =
-        can_reuse(place)
-            ? last.bytes
-            : models_.of(place.group).codec.encode(columns_of(page, store_.schema().groups[place.group]));
+    coded = blank_page(store_, models_, place);
+    coded->bytes = can_reuse(place) ? last.bytes : code_page(store_, models_, place);
   }
   const bool steady =
       page.changed_at[place.group] <= last.version && coded->bytes.size() <= kMostRememberedBytes;

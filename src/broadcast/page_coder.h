@@ -21,6 +21,13 @@ struct CodedPage {
   KeyRange range;  ///< For the key group alone.
 };
 
+/// Terminals keep the reports since a page was coded, so it must not wait long to air.
+inline constexpr Version kMostVersionsAhead = 10;
+
+/// A live page as it is now, apart from its bytes.
+CodedPage blank_page(const Store& store, const Models& models, PagePlace place);
+Bytes code_page(const Store& store, const Models& models, PagePlace place);
+
 class PageCoder {
  public:
   PageCoder(const Store& store, const Models& models, Models::Executor executor)
@@ -43,7 +50,6 @@ class PageCoder {
 
   Remembered& remembered(PagePlace place);
   [[nodiscard]] bool can_reuse(PagePlace place);
-  [[nodiscard]] CodedPage blank(PagePlace place) const;
   std::optional<CodedPage> take_finished(PagePlace place);
 
   const Store& store_;

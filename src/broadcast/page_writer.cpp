@@ -65,6 +65,32 @@ void PageWriter::write_rows(std::span<const RecordId> ids, GroupSet groups, Fram
   }
 }
 
+void PageWriter::refresh_first(FrameQueue& frames) const {
+  Reader in(frames.front());
+  Frame frame = read_frame(in).value();
+  const auto is_stale = [&](const auto* values) {
+    return values != nullptr && store_.version() - values->version > kMostVersionsAhead;
+  };
+  FrameQueue fresh;
+  if (const auto* page = std::get_if<PageFrame>(&frame); is_stale(page)) {
+    const PagePlace place{page->group, page->page};
+    if (is_live(place.page)) {
+      CodedPage coded = blank_page(store_, models_, place);
+      coded.bytes = code_page(store_, models_, place);
+      write_page(place, coded, fresh);
+    }
+  } else if (auto* rows = std::get_if<RowsFrame>(&frame); is_stale(rows)) {
+    GroupSet groups = 0;
+    for (const RowsFrame::Part& part : rows->parts) groups |= only(part.group);
+    std::erase_if(rows->ids, [&](RecordId id) { return !is_live(page_of(id)); });
+    write_rows(rows->ids, groups, fresh);
+  } else {
+    return;
+  }
+  frames.pop_front();
+  std::move(fresh.rbegin(), fresh.rend(), std::front_inserter(frames));
+}
+
 void PageWriter::write_window(GroupIndex group, PageNumber first, PageNumber end, FrameQueue& out) const {
   WindowFrame frame{store_.version(), group, first, span_starts(store_.version())};
   for (PageNumber number = first; number < end; ++number) {

@@ -19,10 +19,16 @@ class PageWriter {
   void write_page(PagePlace place, const CodedPage& coded, FrameQueue& out) const;
   /// `ids` are ascending, in live pages, and at most kSlotsPerPage.
   void write_rows(std::span<const RecordId> ids, GroupSet groups, FrameQueue& out) const;
+  /// Codes the first frame again if it holds values that have waited for long. It may become several, or
+  /// none.
+  void refresh_first(FrameQueue& frames) const;
   /// Says how long each page of a run has gone unchanged.
   void write_window(GroupIndex group, PageNumber first, PageNumber end, FrameQueue& out) const;
 
  private:
+  [[nodiscard]] bool is_live(PageNumber page) const {
+    return page < store_.page_count() && store_.peek(page) != nullptr;
+  }
   [[nodiscard]] Bytes code_rows(std::span<const RecordId> ids, GroupIndex group) const;
 
   const Store& store_;

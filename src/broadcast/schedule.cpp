@@ -106,6 +106,8 @@ void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget&
 }
 
 bool Schedule::next_frame(Instant now, std::size_t target_bytes, Bytes& frame) {
+  // On a slow link, the frames of one step can take many seconds to leave.
+  if (!frames_.empty()) PageWriter(store_, models_).refresh_first(frames_);
   while (frames_.empty()) {
     auto* next = std::ranges::min_element(uses_, {}, &Account::due);
     const bool spare_air = next->due > now;

@@ -1,6 +1,8 @@
 // The product's stated limits, and the relations between them.
 #pragma once
 
+#include <algorithm>
+
 #include "record/basics.h"
 
 namespace kestrel {
@@ -24,6 +26,11 @@ inline constexpr std::size_t kMaxReportBytes = 4 * 1024 * 1024;
 /// Reports stay ready for a replay while they are within both of these, or younger than kOnAirDeadline.
 inline constexpr Version kReplayableVersions = 16'384;
 inline constexpr std::size_t kReplayableBytes = 32 * 1024 * 1024;
+
+/// The most that a terminal spends on past reports, to bring forward the pages that were coded before them.
+constexpr std::size_t most_recent_report_bytes(std::size_t cache_bytes) {
+  return std::max(cache_bytes / 4, kMaxReportBytes / 8);
+}
 
 inline constexpr Duration kOnAirDeadline = std::chrono::seconds(10);
 inline constexpr Duration kTakeoverTimeout = std::chrono::milliseconds(300);
