@@ -10,8 +10,7 @@
 namespace kestrel::server {
 namespace {
 
-/// Bounds the replay at a restart, however fast the publishers are.
-constexpr std::size_t kMostLogBetweenCheckpoints = std::size_t{48} << 20U;
+constexpr std::uintmax_t kLeastLogForEarlyCheckpoint = std::uintmax_t{48} << 20U;
 constexpr std::uintmax_t kSpaceForLog = std::uintmax_t{256} << 20U;
 
 }  // namespace
@@ -74,7 +73,7 @@ void CheckpointKeeper::applied(const Replica& replica, std::size_t entry_bytes, 
   if (writing_.valid() && writing_.wait_for(Duration::zero()) != std::future_status::ready) return;
   const Instant now = local_now();
   const bool due =
-      now - last_started_ >= config_.checkpoint_interval || bytes_since_ >= kMostLogBetweenCheckpoints;
+      now - last_started_ >= config_.checkpoint_interval || bytes_since_ >= log_worth_a_checkpoint();
   const bool requested = requested_.exchange(false);
   if (requested || (due && !unheard_)) {
     last_started_ = now;
@@ -84,6 +83,11 @@ void CheckpointKeeper::applied(const Replica& replica, std::size_t entry_bytes, 
   if (!unheard_ || (!requested && heard < unheard_->store.version())) return;
   writing_ =
       std::async(std::launch::async, &CheckpointKeeper::write, this, *std::exchange(unheard_, std::nullopt));
+}
+
+std::uintmax_t CheckpointKeeper::log_worth_a_checkpoint() const {
+  const std::scoped_lock lock(mutex_);
+  return std::max(kLeastLogForEarlyCheckpoint, held_bytes_ / 2);
 }
 
 void CheckpointKeeper::write(Checkpoint checkpoint) {

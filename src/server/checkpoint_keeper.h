@@ -35,6 +35,9 @@ class CheckpointKeeper {
 
  private:
   bool install(Replica& replica, const CheckpointFile& file);
+  /// Bounds the replay at a restart, however fast the publishers are. It grows with the checkpoint, so that
+  /// what is written to the log's disk stays in proportion to what is published.
+  [[nodiscard]] std::uintmax_t log_worth_a_checkpoint() const;
   void write(Checkpoint checkpoint);
   void hold(const CheckpointFile& file);
 
