@@ -24,8 +24,14 @@ void History::committed(const Commit& commit, const Changes& changes, const Repl
   }
   while (!marks_.empty() &&
          (marks_.size() > kMostMarks || latest_ - marks_.front().history.mark().time > kMaxSnapshotAge)) {
-    marks_.pop_front();
+    drop_oldest();
   }
+}
+
+void History::drop_oldest() {
+  // Giving back hundreds of megabytes takes longer than the sender can pause.
+  executor_([dropped = std::make_shared<Airing>(std::move(marks_.front()))] {});
+  marks_.pop_front();
 }
 
 void History::adapt(Duration cycle, double air_rate, double change_rate) {
@@ -48,7 +54,7 @@ void History::adapt(Duration cycle, double air_rate, double change_rate) {
     const bool crowding =
         marks_.size() > 1 && age > std::min(cycle, life / 2) && bytes_on_air() > 1.5 * budget;
     if (age <= life && !crowding) break;
-    marks_.pop_front();
+    drop_oldest();
   }
 }
 

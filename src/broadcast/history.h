@@ -4,12 +4,15 @@
 #include <deque>
 
 #include "broadcast/mark_history.h"
+#include "broadcast/models.h"
 #include "record/commit.h"
 
 namespace kestrel {
 
 class History {
  public:
+  explicit History(Models::Executor executor) : executor_(std::move(executor)) {}
+
   void committed(const Commit& commit, const Changes& changes, const Replaced& replaced);
 
   /// Spaces the marks, and drops old ones, so that a pass over their history stays well within a cycle.
@@ -31,6 +34,9 @@ class History {
     bool between_passes = true;
   };
 
+  void drop_oldest();
+
+  Models::Executor executor_;
   std::deque<Airing> marks_;  ///< Oldest first.
   Duration interval_ = std::chrono::minutes(1);
   FeedTime latest_;

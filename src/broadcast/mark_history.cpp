@@ -34,10 +34,18 @@ MarkHistory::PageUndo& MarkHistory::undo_for(RecordId id) {
   return pages_[page_of(id)];
 }
 
+Bytes MarkHistory::log_of(PageNumber page) const {
+  Bytes log;
+  for (const Piece* piece = pages_[page].log; piece != nullptr; piece = piece->earlier)
+    Writer(log).raw(piece->bytes);
+  return log;
+}
+
 std::vector<Edit> MarkHistory::old_values(PageNumber page) const {
   std::vector<Edit> edits;
   if (page >= pages_.size()) return edits;
-  EditLogReader log(pages_[page].log, basis(), page);
+  const Bytes bytes = log_of(page);
+  EditLogReader log(bytes, basis(), page);
   for (Edit edit; log.next(edit);) {
     if (!pages_[page].displaced[slot_of(edit.id)]) edits.push_back(edit);
   }
@@ -58,7 +66,8 @@ Row MarkHistory::row_at_mark(const Displaced& displaced) const {
   for (Reader in(displaced.row); !in.done();) row.push_back(read_value(in));
   if (row.empty()) return row;
   // The slot's log ends where it was displaced.
-  EditLogReader log(pages_[page_of(displaced.id)].log, basis(), page_of(displaced.id));
+  const Bytes bytes = log_of(page_of(displaced.id));
+  EditLogReader log(bytes, basis(), page_of(displaced.id));
   for (Edit edit; log.next(edit);) {
     if (edit.id == displaced.id) apply_edit(edit, row);
   }
@@ -93,7 +102,10 @@ void MarkHistory::record_edits(std::span<const Edit> edits, const Value* replace
   if (old_.empty()) return;
   coded_.clear();
   append_edits(old_, basis(), coded_);
-  undo.log.insert(undo.log.end(), coded_.begin(), coded_.end());
+  std::pmr::polymorphic_allocator<std::uint8_t> allocator(memory_.get());
+  const std::span kept(allocator.allocate(coded_.size()), coded_.size());
+  std::ranges::copy(coded_, kept.begin());
+  undo.log = allocator.new_object<Piece>(Piece{undo.log, kept});
   bytes_ += coded_.size() * 3 / 4;
 }
 

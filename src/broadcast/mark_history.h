@@ -26,10 +26,15 @@ class MarkHistory {
   bool write_next(const Store& store, std::size_t target_bytes, Bytes& out);
 
  private:
+  /// One record's part of a log. It never moves, so a log takes no room to grow into.
+  struct Piece {
+    const Piece* earlier = nullptr;
+    ByteView bytes;
+  };
   struct PageUndo {
-    explicit PageUndo(std::pmr::memory_resource* memory) : log(memory), edited(memory) {}
+    explicit PageUndo(std::pmr::memory_resource* memory) : edited(memory) {}
 
-    std::pmr::vector<std::uint8_t> log;                   ///< Each edited field's value at the mark, once.
+    const Piece* log = nullptr;                           ///< Each edited field's value at the mark, once.
     std::pmr::vector<std::bitset<kSlotsPerPage>> edited;  ///< By field.
     std::bitset<kSlotsPerPage> displaced;                 ///< Slots whose record at the mark has left.
   };
@@ -44,6 +49,7 @@ class MarkHistory {
   /// Logs what one record's edits replaced, where that is still its value at the mark.
   void record_edits(std::span<const Edit> edits, const Value* replaced);
   [[nodiscard]] LogBasis basis() const { return {anchor_, 0}; }
+  [[nodiscard]] Bytes log_of(PageNumber page) const;
   [[nodiscard]] std::vector<Edit> old_values(PageNumber page) const;
   void displace(const std::string& key, RecordId id, const Row& leaving);
   [[nodiscard]] Row row_at_mark(const Displaced& displaced) const;

@@ -24,7 +24,7 @@ class Schedule {
                                                                 "history", "kept_pages",  "unkept_pages"};
 
   Schedule(const Store& store, const Models::Executor& executor)
-      : store_(store), models_(store, executor), disks_(store, models_, executor) {}
+      : store_(store), models_(store, executor), disks_(store, models_, executor), history_(executor) {}
 
   void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
                  const ForEach& for_each);
