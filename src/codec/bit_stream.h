@@ -65,6 +65,11 @@ class BitWriter {
     }
   }
 
+  void append(const BitWriter& other) {
+    raw(as_text(other.bytes().first(other.position_ / 8)));
+    few_bits(other.pending_, other.position_ % 8);
+  }
+
   [[nodiscard]] std::size_t bit_count() const { return position_; }
   [[nodiscard]] ByteView bytes() const { return ByteView(bytes_).first((position_ + 7) / 8); }
 

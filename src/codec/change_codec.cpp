@@ -148,26 +148,40 @@ void read_listings(BitReader& in, const Schema& schema, Allowance& allowance,
   }
 }
 
+/// Gives the lane of the records whose gaps are, or are not, below the divide.
+codec::LaneWriter gather_lane(const Schema& schema, const std::vector<Edit>& edits,
+                              std::span<const Value> previous, const IdGaps& ids, bool close) {
+  const std::int64_t divide = ids.lane_divide();
+  codec::LaneWriter lane(schema);
+  std::size_t at = 0;
+  for (const std::int64_t gap : ids.gaps) {
+    const bool belongs = (gap < divide) == close;
+    if (belongs) lane.begin_record();
+    for (const RecordId id = edits[at].id; at < edits.size() && edits[at].id == id; ++at) {
+      if (!belongs) continue;
+      lane.add(edits[at].field, edits[at].value, edits[at].relative,
+               at < previous.size() ? &previous[at] : nullptr);
+    }
+  }
+  return lane;
+}
+
 std::size_t write_edits(BitWriter& out, const Schema& schema, const std::vector<Edit>& edits,
-                        std::span<const Value> previous) {
-  const auto starts_record = [&](std::size_t at) { return at == 0 || edits[at].id != edits[at - 1].id; };
+                        std::span<const Value> previous, const ForEach& for_each) {
   IdGaps ids;
   for (std::size_t at = 0; at < edits.size(); ++at) {
-    if (starts_record(at)) ids.add(edits[at].id);
+    if (at == 0 || edits[at].id != edits[at - 1].id) ids.add(edits[at].id);
   }
-  std::size_t cells = ids.write(out);
-  const std::int64_t divide = ids.lane_divide();
-  std::array lanes = {codec::LaneWriter(schema), codec::LaneWriter(schema)};
-  codec::LaneWriter* lane = lanes.data();
-  for (std::size_t at = 0, record = 0; at < edits.size(); ++at) {
-    if (starts_record(at)) {
-      lane = &lanes[ids.gaps[record++] < divide ? 1 : 0];
-      lane->begin_record();
+  std::size_t cells = 0;
+  std::array<std::optional<codec::LaneWriter>, 2> lanes;
+  share_out(for_each, ids.gaps.size(), lanes.size() + 1, [&](std::size_t task) {
+    if (task == lanes.size()) {
+      cells = ids.write(out);
+    } else {
+      lanes[task].emplace(gather_lane(schema, edits, previous, ids, task == 1));
     }
-    lane->add(edits[at].field, edits[at].value, edits[at].relative,
-              at < previous.size() ? &previous[at] : nullptr);
-  }
-  for (codec::LaneWriter& full_lane : lanes) cells += full_lane.write(out);
+  });
+  for (std::optional<codec::LaneWriter>& lane : lanes) cells += lane->write(out, for_each);
   return cells;
 }
 
@@ -195,14 +209,15 @@ void read_edits(BitReader& in, const Schema& schema, Allowance& allowance, std::
 
 }  // namespace
 
-Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<const Value> previous) {
+Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<const Value> previous,
+                     const ForEach& for_each) {
   if (changes == Changes()) return {};
   BitWriter out;
   out.golomb(kFormatVersion);
   std::size_t cells = write_rebounds(out, changes.rebounds);
   cells += write_removals(out, changes.removals);
   cells += write_listings(out, schema, changes.listings);
-  cells += write_edits(out, schema, changes.edits, previous);
+  cells += write_edits(out, schema, changes.edits, previous, for_each);
   Bytes bytes(out.bytes().begin(), out.bytes().end());
   bytes.resize(std::max(bytes.size(), Allowance::bytes_for(cells)));
   return bytes;

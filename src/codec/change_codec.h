@@ -2,13 +2,15 @@
 #pragma once
 
 #include "record/changes.h"
+#include "record/for_each.h"
 #include "record/schema.h"
 
 namespace kestrel {
 
 /// Codes absolute edits. Given `previous`, one value for each edit, it may turn some into differences.
 /// No changes give no bytes.
-Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<const Value> previous = {});
+Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<const Value> previous = {},
+                     const ForEach& for_each = nullptr);
 
 /// Replaces `changes`, reusing its storage. `schema` may be later than the one that coded them.
 /// What comes back is sorted, within the limits and true to the schema's types, or FormatError is thrown.

@@ -24,13 +24,6 @@ std::size_t roughness(const Series& numbers) {
 
 }  // namespace
 
-/// What a column sends, and what is taken from each number first.
-struct LaneWriter::Coding {
-  const Series* sent = nullptr;
-  /// 0: nothing. 1: the column's own last number. More: the latest that the column `reference` - 1 back sent.
-  std::size_t reference = 0;
-};
-
 void LaneWriter::add(FieldIndex field, const Value& value, bool relative, const Value* previous) {
   const auto* number = std::get_if<std::int64_t>(&value);
   const auto* text = std::get_if<std::string>(&value);
@@ -51,7 +44,7 @@ void LaneWriter::add(FieldIndex field, const Value& value, bool relative, const 
   cells_ += 1 + (text != nullptr ? text->size() / Allowance::kTextBytesPerCell : 0);
 }
 
-std::size_t LaneWriter::write(BitWriter& out) {
+std::size_t LaneWriter::write(BitWriter& out, const ForEach& for_each) {
   if (records_ == 0) return 0;
   for (LaneColumn& column : columns_) {
     if (!column.records.empty()) used_.push_back(&column);
@@ -63,12 +56,14 @@ std::size_t LaneWriter::write(BitWriter& out) {
     out.golomb(index / kCellKinds - std::exchange(last_field, index / kCellKinds), 1);
     out.bits(index % kCellKinds == static_cast<std::size_t>(CellKind::kCleared) ? 1 : 0, 1);
   }
-  write_masks(out);
-  for (std::size_t place = 0; place < used_.size(); ++place) {
-    const LaneColumn& column = *used_[place];
-    if (!column.texts.empty()) write_texts(out, column.texts);
-    if (!column.values.empty() || !column.differences.empty()) write_numbers(out, place);
-  }
+  for (std::size_t place = 0; place < used_.size(); ++place) used_[place]->coding = choose_coding(place);
+  std::vector<BitWriter> sections(1 + used_.size());
+  share_out(for_each, records_, sections.size(), [&](std::size_t index) {
+    BitWriter section;  // Neighbours in the vector would share a cache line.
+    index == 0 ? write_masks(section) : write_column(section, index - 1);
+    sections[index] = std::move(section);
+  });
+  for (const BitWriter& section : sections) out.append(section);
   return cells_ + records_ * (used_.size() / kColumnsPerMask);
 }
 
@@ -82,10 +77,11 @@ void LaneWriter::write_masks(BitWriter& out) const {
   }
 }
 
-void LaneWriter::write_numbers(BitWriter& out, std::size_t place) {
-  LaneColumn& column = *used_[place];
-  const Coding coding = choose_coding(place);
-  column.sent = coding.sent;
+void LaneWriter::write_column(BitWriter& out, std::size_t place) const {
+  const LaneColumn& column = *used_[place];
+  const Coding& coding = column.coding;
+  if (!column.texts.empty()) write_texts(out, column.texts);
+  if (coding.sent == nullptr) return;
   out.bits(coding.sent == &column.differences ? 1 : 0, 1);
   out.golomb(coding.reference);
   write_series(out, residuals(place, coding, 1));
@@ -103,7 +99,7 @@ LaneWriter::Coding LaneWriter::choose_coding(std::size_t place) const {
   for (const Series* sent : {&column.values, &column.differences}) {
     for (std::size_t reference = 0, tried = 0;
          !sent->empty() && reference < place + 2 && tried < kReferencesTried; ++reference) {
-      if (reference >= 2 && used_[place + 1 - reference]->sent == nullptr) continue;
+      if (reference >= 2 && used_[place + 1 - reference]->coding.sent == nullptr) continue;
       Series sample = residuals(place, {sent, reference}, stride);
       const std::size_t rough = roughness(sample);
       trials.push_back({{sent, reference}, std::move(sample), rough});
@@ -131,7 +127,7 @@ Series LaneWriter::residuals(std::size_t place, const Coding& coding, std::size_
     std::int64_t base = coding.reference == 1 && at > 0 ? sent[at - 1] : 0;
     if (other != nullptr) {
       while (passed < other->records.size() && other->records[passed] <= used_[place]->records[at]) ++passed;
-      base = passed == 0 ? 0 : (*other->sent)[passed - 1];
+      base = passed == 0 ? 0 : (*other->coding.sent)[passed - 1];
     }
     result.push_back(wrapping_subtract(sent[at], base));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "codec/lane.h"
+#include "record/for_each.h"
 #include "record/schema.h"
 
 namespace kestrel::codec {
@@ -16,20 +17,26 @@ class LaneWriter {
   void add(FieldIndex field, const Value& value, bool relative, const Value* previous);
 
   /// Returns how much of an Allowance the reader will spend.
-  std::size_t write(BitWriter& out);
+  std::size_t write(BitWriter& out, const ForEach& for_each = nullptr);
 
  private:
+  /// What a column of numbers sends, and what is taken from each number first.
+  struct Coding {
+    const Series* sent = nullptr;  ///< Its values or its differences.
+    /// 0: nothing. 1: the column's own last number. More: the latest that the column `reference` - 1 back
+    /// sent.
+    std::size_t reference = 0;
+  };
   struct LaneColumn {
     std::vector<std::uint32_t> records;  ///< Those that have a cell here.
     std::vector<std::string_view> texts;
     Series values;
     Series differences;
-    const Series* sent = nullptr;  ///< Which of those two was chosen.
+    Coding coding;
   };
-  struct Coding;
 
   void write_masks(BitWriter& out) const;
-  void write_numbers(BitWriter& out, std::size_t place);
+  void write_column(BitWriter& out, std::size_t place) const;
   [[nodiscard]] Coding choose_coding(std::size_t place) const;
   [[nodiscard]] Series residuals(std::size_t place, const Coding& coding, std::size_t stride) const;
 

@@ -136,7 +136,8 @@ Receipt Drafter::acknowledge(std::vector<CommandResult> results) {
 
 Draft Drafter::finish() && {
   const Plan planned = planner_.plan();
-  return {encode_changes(store_.schema(), planned.changes, planned.previous), std::move(decisions_)};
+  return {encode_changes(store_.schema(), planned.changes, planned.previous, for_each_),
+          std::move(decisions_)};
 }
 
 }  // namespace kestrel::server

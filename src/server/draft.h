@@ -29,7 +29,7 @@ class Drafter {
   static constexpr std::size_t kMostReadsInBatch = 10'000;
 
   Drafter(const Store& store, const RetryTable& retries, const ForEach& for_each)
-      : store_(store), retries_(retries), planner_(store, for_each) {}
+      : store_(store), retries_(retries), for_each_(for_each), planner_(store, for_each) {}
 
   /// Decides the first of `batches`, and as many after it as can be planned together. Returns how many.
   std::size_t add(std::span<const Waiting> batches);
@@ -51,6 +51,7 @@ class Drafter {
 
   const Store& store_;
   const RetryTable& retries_;
+  ForEach for_each_;
   Planner planner_;
   std::vector<Decision> decisions_;
   std::map<std::string, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.

@@ -165,11 +165,12 @@ TEST(SharedWork, ThreadsMakeTheSameVersionAsOneDoes) {
   const auto commit = [&](Store& store, const ForEach& for_each) {
     Planner planner(store, for_each);
     planner.add(batch);
-    const Changes changes = planner.plan().changes;
-    return std::pair(changes, store.apply(changes, for_each).edited);
+    const Plan plan = planner.plan();
+    const Bytes coded = encode_changes(store.schema(), plan.changes, plan.previous, for_each);
+    return std::pair(coded, store.apply(plan.changes, for_each).edited);
   };
   const auto expected = commit(alone, nullptr);
-  ASSERT_GE(expected.first.edits.size(), kLeastSharedRecords * kUsualEditsInRecord);
+  ASSERT_GE(expected.second.size(), kLeastSharedRecords * kUsualEditsInRecord);
   EXPECT_TRUE(commit(shared, crew.as_for_each()) == expected);
   EXPECT_TRUE(contents(shared) == contents(alone));
 }
