@@ -1,6 +1,7 @@
 // What happened to one terminal, whether it was modelled or a real process.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -34,12 +35,20 @@ struct Waited {
 };
 
 struct Account {
-  Stretch watched;  ///< Only what begins in this time is counted.
+  Stretch watched;  ///< Nothing outside this time is counted.
   std::vector<Gap> gaps;
   /// From each gap's opening until a standing portfolio could be answered again. They may overlap.
   std::vector<Stretch> outages;
   std::vector<Waited> reads;
   std::uint64_t unnoticed = 0;
+
+  /// Takes whatever part of a gap and its outage lies in the time watched. Call in order.
+  void add(Gap gap, Duration outage_end) {
+    gap.open.start = std::max(gap.open.start, watched.start);
+    if (gap.open.start >= watched.end || outage_end <= watched.start) return;
+    if (gap.open.end > watched.start) gaps.push_back(gap);
+    outages.push_back({gap.open.start, outage_end});
+  }
 };
 
 }  // namespace kestrel::lab::crowd

@@ -25,14 +25,11 @@ class Twin {
   }
 
   [[nodiscard]] Account play(const LostPackets& lost) const {
-    const Stretch watched = real_.account.watched;
-    const Hearing hearing = listen(air_, lost, watched.start);
-    Account account{.watched = watched, .reads = real_.account.reads, .unnoticed = hearing.unnoticed};
-    for (const Gap& gap : hearing.gaps) {
-      if (gap.open.start >= watched.end) break;
-      account.gaps.push_back(gap);
-      account.outages.push_back(standing_ ? standing_->outage(hearing, gap) : gap.open);
-    }
+    const Hearing hearing = listen(air_, lost, real_.in_step);
+    Account account{
+        .watched = real_.account.watched, .reads = real_.account.reads, .unnoticed = hearing.unnoticed};
+    for (const Gap& gap : hearing.gaps)
+      account.add(gap, standing_ ? standing_->outage_end(hearing, gap) : gap.open.end);
     for (std::size_t read = 0; read < needs_.size(); ++read)
       account.reads[read].wait = needs_[read].wait(hearing, account.reads[read].asked);
     return account;
@@ -119,7 +116,7 @@ Outcome compare_with_run(const std::filesystem::path& recording, const RunFolder
     const Weather weather(link, real->number);
     tallies[0].add(real->account);
     tallies[1].add(same_packets);
-    tallies[2].add(twin.play(draw_losses(air, weather, real->account.watched.start, real_run.zero())));
+    tallies[2].add(twin.play(draw_losses(air, weather, real->in_step, real_run.zero())));
     agreement.add(*real, same_packets);
   });
   Outcome outcome;

@@ -84,10 +84,10 @@ class Crowd {
     members_[number] = {{asked, &settings_.portfolios[portfolio]}, modelled};
     Account account{
         .watched = watched_,
-        .gaps = hearing.gaps,
+
         .reads = {{kNewPrices, asked, modelled.prices_wait}, {kNewRecords, asked, modelled.records_wait}},
         .unnoticed = hearing.unnoticed};
-    for (const Gap& gap : hearing.gaps) account.outages.push_back(prices.outage(hearing, gap));
+    for (const Gap& gap : hearing.gaps) account.add(gap, prices.outage_end(hearing, gap));
     tally_.add(account);
   }
 

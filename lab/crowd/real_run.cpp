@@ -5,6 +5,8 @@
 namespace kestrel::lab::crowd {
 namespace {
 
+constexpr Duration kTimeToFallInStep = std::chrono::seconds(4);
+
 Spell span_of(const RunFolder& run) {
   Spell span;
   read_events(
@@ -88,12 +90,9 @@ void RealRun::add_gaps(const TerminalRecord& record, RealTerminal& terminal) con
   }
   for (const lab::Gap& gap : life.gaps) {
     const Stretch open{on_air(gap.open.from), on_air(gap.open.to)};
-    if (!holds(terminal.account.watched, open.start)) continue;
-    const bool abandoned = !gap.repaired && open.end != kNever;
-    terminal.account.gaps.push_back({open, abandoned});
     const auto answer = answers.lower_bound(open.end);
     const Duration back = answer == answers.end() ? kNever : *answer;
-    terminal.account.outages.push_back({open.start, terminal.standing ? back : open.end});
+    terminal.account.add({open, !gap.repaired && open.end != kNever}, terminal.standing ? back : open.end);
   }
 }
 
@@ -108,6 +107,7 @@ std::optional<RealTerminal> RealRun::terminal(std::size_t number) const {
   judge_terminal(record, evidence_, findings);
   RealTerminal terminal{
       .number = number,
+      .in_step = std::max(on_air(life.on.from), Duration::zero()) + kTimeToFallInStep,
       .account = {.watched = tuned_in, .unnoticed = findings.count(Promise::kNothingAfterGap)},
       .lost = find_packets(record.dropped),
       .kernel_drops = life.usage.kernel_drops};

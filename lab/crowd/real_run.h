@@ -8,6 +8,7 @@ namespace kestrel::lab::crowd {
 
 struct RealTerminal {
   std::size_t number = 0;
+  Duration in_step{};  ///< By when it had started and found the reports.
   Account account;
   std::vector<Portfolio> asked_for;  ///< One for each of the account's reads.
   std::optional<Portfolio> standing;

@@ -86,10 +86,10 @@ Duration Needs::wait(const Hearing& hearing, Duration asked) const {
   }
 }
 
-Stretch Needs::outage(const Hearing& hearing, const Gap& gap) const {
-  if (!gap.abandoned) return gap.open;
+Duration Needs::outage_end(const Hearing& hearing, const Gap& gap) const {
+  if (!gap.abandoned) return gap.open.end;
   const Duration reload = wait(hearing, gap.open.end);
-  return {gap.open.start, reload == kNever ? kNever : gap.open.end + reload};
+  return reload == kNever ? kNever : gap.open.end + reload;
 }
 
 }  // namespace kestrel::lab::crowd

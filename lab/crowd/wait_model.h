@@ -15,7 +15,7 @@ class Needs {
   /// the beacon tells it to keep, and that it gets no help from the hot disk.
   [[nodiscard]] Duration wait(const Hearing& hearing, Duration asked) const;
   /// For a standing portfolio, which is in hand until a gap is abandoned.
-  [[nodiscard]] Stretch outage(const Hearing& hearing, const Gap& gap) const;
+  [[nodiscard]] Duration outage_end(const Hearing& hearing, const Gap& gap) const;
 
  private:
   [[nodiscard]] Duration all_in_hand(const Hearing& hearing, Duration asked,

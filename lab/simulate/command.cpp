@@ -32,8 +32,8 @@ void run(const Options& options) {
   for (const auto& [name, count] : total) fmt::print("{:>12} {}\n", count, name);
   fmt::print("{} of {} seeds failed\n", failures, options.count);
   // A few loads outgrow the history's share. Many would be a wave of aborts.
-  const bool aborts = total[kPinsNeedLighterLoad] > 1 + options.count / 50;
-  if (aborts) fmt::print("pins kept aborting under load in more than 2% of the seeds\n");
+  const bool aborts = total[kPinsNeedLighterLoad] > 1 + options.count / 100;
+  if (aborts) fmt::print("pins kept aborting under load in more than 1% of the seeds\n");
   if (failures > 0 || aborts) throw CLI::RuntimeError(1);
 }
 
