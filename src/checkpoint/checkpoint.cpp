@@ -33,22 +33,16 @@ class Compressor {
   Bytes buffer_;
 };
 
-class Expander {
- public:
-  ByteView operator()(ByteView piece) {
-    const auto size = ZSTD_getFrameContentSize(piece.data(), piece.size());
-    if (size > kMaxPieceBytes) throw FormatError("a piece of the checkpoint has no valid size");
-    buffer_.resize(size);
-    if (ZSTD_decompressDCtx(context_.get(), buffer_.data(), size, piece.data(), piece.size()) != size) {
-      throw FormatError("a piece of the checkpoint cannot be expanded");
-    }
-    return buffer_;
+Bytes expand(ByteView piece) {
+  thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const auto size = ZSTD_getFrameContentSize(piece.data(), piece.size());
+  if (size > kMaxPieceBytes) throw FormatError("a piece of the checkpoint has no valid size");
+  Bytes expanded(size);
+  if (ZSTD_decompressDCtx(context.get(), expanded.data(), size, piece.data(), piece.size()) != size) {
+    throw FormatError("a piece of the checkpoint cannot be expanded");
   }
-
- private:
-  std::shared_ptr<ZSTD_DCtx> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
-  Bytes buffer_;
-};
+  return expanded;
+}
 
 std::optional<CheckpointFile> describe(const std::filesystem::path& path) {
   const std::string name = path.filename();
@@ -69,13 +63,9 @@ void write_checkpoint(const std::filesystem::path& file, Checkpoint checkpoint) 
   writer.commit();
 }
 
-Checkpoint read_checkpoint(const std::filesystem::path& file) {
+Checkpoint read_checkpoint(const std::filesystem::path& file, const ForEach& for_each) {
   CheckedFileReader reader(file, kFormat);
-  Expander expand;
-  return decode_checkpoint([&] {
-    const auto piece = reader.next();
-    return piece ? expand(*piece) : piece;
-  });
+  return decode_checkpoint([&] { return reader.next(); }, expand, for_each);
 }
 
 std::filesystem::path checkpoint_path(const std::filesystem::path& folder, Lineage lineage, Version version) {

@@ -19,7 +19,7 @@ struct Checkpoint {
 /// It lets go of each page once that is written, so that a store which shares it need not copy it.
 void write_checkpoint(const std::filesystem::path& file, Checkpoint checkpoint);
 /// Throws FormatError if the file is damaged, and std::system_error if it cannot be read.
-Checkpoint read_checkpoint(const std::filesystem::path& file);
+Checkpoint read_checkpoint(const std::filesystem::path& file, const ForEach& for_each = nullptr);
 
 /// A checkpoint in a server's folder, as its name describes it.
 struct CheckpointFile {

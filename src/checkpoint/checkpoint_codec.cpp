@@ -8,6 +8,8 @@
 namespace kestrel {
 namespace {
 
+constexpr std::size_t kBytesReadTogether = std::size_t{4} << 20U;
+
 enum Presence : std::uint8_t { kNoRow, kEveryRow, kBitmap };
 
 void write_presence(Writer& out, const std::vector<std::uint8_t>& present) {
@@ -116,13 +118,16 @@ void encode_checkpoint(Checkpoint checkpoint, const std::function<void(ByteView)
   }
 }
 
-Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next) {
-  const auto required = [&next] {
+Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next, const Expand& expand,
+                             const ForEach& for_each) {
+  const auto stored = [&next] {
     const auto piece = next();
     if (!piece) throw FormatError("the checkpoint ends early");
-    return *piece;
+    return Bytes(piece->begin(), piece->end());
   };
-  Reader heading(required());
+  const auto expanded = [&expand](const Bytes& piece) { return expand ? expand(piece) : piece; };
+  const Bytes first = expanded(stored());
+  Reader heading(first);
   const auto feed = heading.fixed<FeedId>();
   const Lineage lineage = heading.varint();
   const Version version = heading.varint();
@@ -130,12 +135,17 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
   const std::size_t page_count = heading.bounded(kMaxPages);
   Schema schema = read_schema(heading);
 
-  Bytes server_state;
-  Writer(server_state).raw(required());
+  Bytes server_state = expanded(stored());
   std::vector<std::shared_ptr<Page>> pages;
   while (pages.size() < page_count) {
-    const ByteView piece = required();
-    pages.push_back(piece.empty() ? nullptr : read_page(Reader(piece), schema, version));
+    std::vector<Bytes> pieces;
+    for (std::size_t bytes = 0; bytes < kBytesReadTogether && pages.size() < page_count; pages.emplace_back())
+      bytes += pieces.emplace_back(stored()).size();
+    const auto fresh = std::span(pages).last(pieces.size());
+    share_out(for_each, pieces.size() * kLoadedSlotsPerPage, pieces.size(), [&](std::size_t index) {
+      const Bytes piece = expanded(pieces[index]);
+      if (!piece.empty()) fresh[index] = read_page(Reader(piece), schema, version);
+    });
   }
   if (next()) throw FormatError("the checkpoint goes on past its last page");
   return {feed, lineage, time, Store(std::move(schema), version, std::move(pages)), std::move(server_state)};

@@ -8,7 +8,11 @@
 namespace kestrel {
 
 void encode_checkpoint(Checkpoint checkpoint, const std::function<void(ByteView)>& write);
+
+/// Turns a piece as it is stored into the piece that was written. Calls may overlap.
+using Expand = std::function<Bytes(ByteView)>;
 /// `next` gives nothing after the last piece. Throws FormatError.
-Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next);
+Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next,
+                             const Expand& expand = nullptr, const ForEach& for_each = nullptr);
 
 }  // namespace kestrel

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "checkpoint/checkpoint_codec.h"
+#include "os/crew.h"
 #include "os/file.h"
 #include "os/scratch_folder.h"
 #include "store/test_support.h"
@@ -56,9 +57,9 @@ TEST(Checkpoint, LetsGoOfEachPageOnceItIsWritten) {
 }
 
 TEST_F(CheckpointTest, GivesBackTheSameStore) {
-  for (const Store& store : {worn_store(), Store(quote_schema())}) {
+  for (const Store& store : {worn_store(), Store(quote_schema()), loaded_store(20 * kLeastSharedRecords)}) {
     write_checkpoint(file_, {7, 3, FeedTime(Duration(99)), store, {1, 2, 3}});
-    const Checkpoint read = read_checkpoint(file_);
+    const Checkpoint read = read_checkpoint(file_, Crew("crew", 3).as_for_each());
     EXPECT_EQ(std::tuple(read.feed, read.lineage, read.time, read.server_state),
               std::tuple(7, 3, FeedTime(Duration(99)), Bytes{1, 2, 3}));
     EXPECT_EQ(read.store.schema(), store.schema());

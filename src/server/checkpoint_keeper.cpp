@@ -15,8 +15,8 @@ constexpr std::uintmax_t kSpaceForLog = std::uintmax_t{256} << 20U;
 
 }  // namespace
 
-CheckpointKeeper::CheckpointKeeper(const ServerConfig& config, FoldedLog& warnings)
-    : config_(config), warnings_(warnings), last_started_(local_now()) {
+CheckpointKeeper::CheckpointKeeper(const ServerConfig& config, FoldedLog& warnings, ForEach for_each)
+    : config_(config), warnings_(warnings), for_each_(std::move(for_each)), last_started_(local_now()) {
   make_folder(config_.checkpoint_folder());
   for (const auto& file : std::filesystem::directory_iterator(config_.checkpoint_folder())) {
     if (file.path().extension() == ".partial") std::filesystem::remove(file.path());
@@ -53,7 +53,7 @@ bool CheckpointKeeper::install(Replica& replica, const CheckpointFile& file) {
   unheard_.reset();
   replica.clear();  // Two stores at once would double the memory.
   try {
-    Checkpoint checkpoint = read_checkpoint(file.path);
+    Checkpoint checkpoint = read_checkpoint(file.path, for_each_);
     if (checkpoint.feed != config_.feed) throw FormatError("it belongs to another feed");
     if (checkpoint.lineage != file.lineage || checkpoint.store.version() != file.version) {
       throw FormatError("its name does not match its contents");

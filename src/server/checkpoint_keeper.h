@@ -13,7 +13,7 @@ namespace kestrel::server {
 /// The thread that changes the replica makes the calls that take it. The rest are safe from any thread.
 class CheckpointKeeper {
  public:
-  CheckpointKeeper(const ServerConfig& config, FoldedLog& warnings);
+  CheckpointKeeper(const ServerConfig& config, FoldedLog& warnings, ForEach for_each);
 
   /// Installs the newest whole checkpoint on disk, of `lineage` if one is given. Says whether there was one.
   bool load(Replica& replica, std::optional<Lineage> lineage);
@@ -43,6 +43,7 @@ class CheckpointKeeper {
 
   const ServerConfig& config_;
   FoldedLog& warnings_;
+  ForEach for_each_;
   Instant last_started_;
   std::size_t bytes_since_ = 0;
   std::optional<Checkpoint> unheard_;

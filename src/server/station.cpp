@@ -28,7 +28,7 @@ Station::Station(const ServerConfig& settings, ReplicatedLog& replicated_log)
       crew("kestrel-crew", kMostHelpers),
       transmitter(config, warnings),
       replica(transmitter, crew.as_for_each()),
-      checkpoints(config, warnings),
+      checkpoints(config, warnings, crew.as_for_each()),
       desk(config, intake, warnings),
       monitor(config, listeners_for(*this)) {}
 

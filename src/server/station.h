@@ -32,7 +32,7 @@ struct Station {
   std::vector<Bell> pulse_bells;  ///< One for each server, rung when there is news for it.
   PublisherWatch publishers;
   Intake intake;
-  Crew crew;  ///< Shares the work of a large version.
+  Crew crew;  ///< Shares the work of a large version, or of loading a checkpoint.
   Transmitter transmitter;
   Replica replica;
   CheckpointKeeper checkpoints;
