@@ -78,8 +78,7 @@ work shared it throughout, so they show where the time goes and not what a quiet
 
 In the last row the committing thread had no time to spare. Planning and coding took about 60% of it, applying 27% and
 etcd 13%. The guess beforehand had been that etcd would be the limit. Huge pages and jemalloc were each tried, but the
-machine's load swung too much to tell anything, so neither is used. The next step would be to plan one version while the
-last commits, against a second copy of the store.
+machine's load swung too much to tell anything, so neither is used. [growth.md](growth.md) has what came next.
 
 At 20,000 updates a second the median acknowledgement took 46 and 47 ms in two runs. Their p99 was 2.2 and 1.1 s, at a load
 average near 600. The second run's logs were kept, and show etcd taking 0.25 to 0.7 s over four commits.
