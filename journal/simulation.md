@@ -13,16 +13,13 @@ No seed has produced a wrong value or a step back. Seeds change meaning with the
 
 | Finding | How often | Outcome |
 |---|---|---|
-| Under overload on a slow link, pages arrived 10 to 50 s behind the reports. Terminals kept 1.5 s of reports, so no page could be brought forward and reads never finished. | 4 in 4,500 seeds | Terminals now keep reports for as long as pages are late, up to a bound. Some cases remain: see below. |
+| Under overload on a slow link, pages arrived 10 to 50 s behind the reports. Terminals kept 1.5 s of reports, so no page could be brought forward and reads never finished. | 4 in 4,500 seeds | Terminals now keep reports for as long as pages are late, up to a bound. The rest is under "Starved seeds". |
 | A terminal that started while reports were queued for over 2 s blamed its own clock for as long as the overload lasted. | 2 in 4,500 | The beacon carries the last commit's time. |
 | Pinned answers were up to 7 ms older than two cycles, because measured age errs low by the least delay. | 4 in 4,500 | The limit allows for that doubt. |
 | A block without the certificate overtook the one with it, so a listener that lacked the key lost a version. | 1 in 4,500 | Fixed in the sender. |
 | Changing the rate refilled the token bucket, and that second passed the rate by up to 1.5%. | 10 in 800 | The bucket starts from the last poll. |
 | Old versions that named a new field, heard before its beacon, made a terminal drop its whole cache. | 1 in 4,600 | They are skipped. |
 | The crowd showed 0.85 gaps a second in every terminal at 1% loss, nearly all under 100 ms: a report that needed its parity was overtaken by the next. | Always | Each report now finishes before the next begins. Ten real terminals went from 1,380 gaps in 177 s to 9 in 136 s. |
-
-The first finding is not wholly fixed. Raising the bound on kept reports from 0.5 MB to 4 MB cured one seed of
-three, so it was dropped. The likely cure is to air large pages in smaller pieces, each coded when its turn comes.
 
 ## Can it fail?
 
@@ -74,5 +71,59 @@ Seed 1783 reported an answer given after a later report had been heard. A trace 
 that report. It gave up old packets when a block completed, and the terminal does so on every tick, so on a line 4.5 s late the checker
 still had packets that the terminal had dropped. Both now expire on each tick.
 
-We also guessed that the starved seeds lacked only memory for recent reports, and raised that bound from 512 KB to 4 MB. Four of
-the six that we tried still starved, so the bound was put back and the cause is not fully known.
+## Starved seeds
+
+Seven of 10,002 seeds never finished their reads. We first guessed that terminals lacked only memory for recent reports, and
+raised that bound from 512 KB to 4 MB. Four of the six that we tried still starved, so it was put back.
+
+A trace of each page's fate showed three causes. All seven have a link under 0.8 Mbit/s that updates overload, so the disks get
+4.5% of it, and 21 bytes of reports overtake each byte of a page. That ratio does not depend on the rate.
+
+| Cause | Cure |
+|---|---|
+| One step of a disk codes every group of a page at once, and a large page as several frames of rows. The last waited up to 55 s in the queue. | A frame that has waited ten versions is coded again as it leaves. |
+| A block has at least 24 packets and a frame up to 64 KB. One block's flight alone lets 0.75 to 1.7 MB of reports by. | Each frame gets a deadline, in bytes of reports. The disks take up to 25% of the air when they would miss it, and admission allows for that. |
+| The terminal's estimate of how late pages come halved every 700 versions. The latest page came round every 600, so its reports were always just gone, with 400 KB of room unused. | The estimate decays only while pages are heard. |
+
+The third is why more memory had not helped. We ran the 153 seeds with a link under 1 Mbit/s and the heaviest updates, which include the seven:
+
+| | Reads never finish | Pins need a light load |
+|---|---|---|
+| Before | 7 | 8 |
+| The terminal's cure alone | 7 | 10 |
+| The sender's two alone | 1 | 13 |
+| All three | 0 | 15 |
+
+The last column rises because a seed that starves never gets as far as its pins. In the seven, pages now arrive at most 12 s behind.
+Three other designs were not built. Smaller blocks would be half parity, and a page of keys cannot be cut, since it proves keys
+absent. Sending a block in one burst would hold reports past the terminals' deadline for silence. A fixed floor of 25% would
+refuse loads that slow links carry today.
+
+## The crowd against real processes
+
+Comparing totals would have shown little: under 1% loss 40 processes had three gaps between them. But the bench's terminals
+already record each packet that they drop, so each can have a twin that loses the same ones, and every gap and read can be
+compared. The recording is put on the run's clock by the report that came soonest after the link's delay.
+
+The gaps agreed at once. The waits did not:
+
+| Disagreement | Cause | Outcome |
+|---|---|---|
+| On a small feed, the model waited for ever | It still looked for a page that had been merged away | It uses only pages that last |
+| With half the cache, 56 s against a real 15 s | A page moved to a slow kept disk during the read, and real terminals already held it | It follows every beacon |
+| With half the cache, 23 s against a real 34 s | The sender had stalled for 2 s, and pages that came 4.4 s late were of no use to real terminals | It ignores pages over 2.5 s late. That figure was chosen on this run. Reads within 1 s went from 264 to 284 of 286. |
+| One gap more or fewer | A twin began in the middle of a fade | It begins when its process did |
+| Up to 26 s too slow after a long fade | In all seven such reads, the records that the model lacked were among the 10,000 hottest | Left. The hot disk names its keys only inside coded columns. |
+| Three reads of 463 at 0 s against a real 12 to 17 s | The processes were loading pages with no gap open, so we take it that a nearly full cache had evicted them | Left |
+| Two gaps in processes alone | They had been starved of the processor for over 0.6 s | Left |
+
+A terminal took 13 ms of a core. A quarter of that drew a random number for each packet. Drawing the distance to the next loss,
+and keeping the versions in a vector, made it 10 ms. Half of what is left is the shipped code that gathers packets. Counting the
+bulk blocks' losses instead would save most of that, but running the shipped code is the point.
+
+## Two bounds on the checks
+
+| Bound | Verdict of a second reading |
+|---|---|
+| After two takeovers, P1's 10 s count from the last, up to 30 s in all | Sound. P1 covers acknowledged updates, and none is acknowledged before it is heard. One fault makes at most one takeover, so a single fault is never excused. But the acknowledgement itself is not simulated. |
+| At most 2% of the seeds may need a light load for their pins | Sound as a tripwire, but loose: 0.2 to 0.3% do. It is now 1%. It cannot fire on a single seed, and does not check that old versions had really outgrown their share. |

@@ -1,9 +1,14 @@
 #include "lab/crowd/air_map.h"
 
+#include <algorithm>
+
 #include "record/commit.h"
 
 namespace kestrel::lab::crowd {
 namespace {
+
+/// A page that a stalled sender has held up for this long finds the reports that followed it gone.
+constexpr Duration kLatestUsablePage = std::chrono::milliseconds(2500);
 
 /// Files one frame in the map.
 struct Filing {
@@ -33,7 +38,10 @@ struct Filing {
     if (warming) map.beacon = beacon;
   }
   void operator()(const PageFrame& page) const {
-    add(page.page, page.group, {block, page.version});
+    const auto aired =
+        std::ranges::lower_bound(map.newest_aired, page.version, {}, &std::pair<Duration, Version>::second);
+    if (aired == map.newest_aired.end() || at - aired->first < kLatestUsablePage)
+      add(page.page, page.group, {block, page.version});
     if (page.group != kKeyGroup) return;
     auto& pages = map.pages_by_lower_key;
     if (warming || pages.contains(page.range.lower)) pages[page.range.lower] = page.page;

@@ -9,13 +9,25 @@
 namespace kestrel::lab::crowd {
 namespace {
 
-/// Gives the pages of a group that terminals keep.
-std::pair<PageNumber, PageNumber> kept_pages(const std::vector<DiskPlan>& disks, GroupIndex group) {
+/// Terminals keep the pages of a group that are below this.
+PageNumber kept_end(const std::vector<DiskPlan>& disks, GroupIndex group) {
   const auto disk = std::ranges::find_if(disks, [&](const DiskPlan& plan) {
     return plan.kind == DiskPlan::Kind::kKeptPages && plan.group == group;
   });
-  return disk == disks.end() ? std::pair<PageNumber, PageNumber>()
-                             : std::pair(disk->first_page, disk->end_page);
+  return disk == disks.end() ? 0 : disk->end_page;
+}
+
+/// For each end of the kept pages that the beacons reach from `asked` on, when they first do. The schedule
+/// moves a page to a kept disk only once terminals have had time to take it.
+std::map<PageNumber, Duration> kept_ends(const AirMap& air, GroupIndex group, Duration asked,
+                                         PageNumber last) {
+  std::map<PageNumber, Duration> ends{{kept_end(air.disks_at(asked), group), Duration{}}};
+  for (auto beacon = air.disks.upper_bound(asked); beacon != air.disks.end() && ends.rbegin()->first <= last;
+       ++beacon) {
+    const PageNumber end = kept_end(beacon->second, group);
+    if (end > ends.rbegin()->first) ends.emplace(end, beacon->first);
+  }
+  return ends;
 }
 
 Duration outside_gaps(const Hearing& hearing, Duration at) {
@@ -59,11 +71,13 @@ Duration Needs::all_in_hand(const Hearing& hearing, Duration asked,
                             std::span<const Hearing::Skip> skips) const {
   Duration last = asked;
   for (GroupIndex group = 0; group < groups_; ++group) {
-    const auto [first_kept, end_kept] = kept_pages(air_.disks_at(asked), group);
+    const auto ends = kept_ends(air_, group, asked, pages_.empty() ? 0 : pages_.back());
     for (const PageNumber page : pages_) {
       const auto chances = air_.chances_of(page, group);
-      const bool kept = page >= first_kept && page < end_kept;
-      Duration in_hand = kept ? Duration{} : first_chance(chances, hearing, asked, 0, std::nullopt);
+      const auto kept = ends.upper_bound(page);
+      Duration in_hand = kept == ends.end() ? kNever : kept->second;
+      if (in_hand > asked)
+        in_hand = std::min(in_hand, first_chance(chances, hearing, asked, 0, std::nullopt));
       std::optional<Version> held;
       for (const Hearing::Skip& skip : skips) {
         if (in_hand <= skip.at) held = skip.from;
