@@ -1,1 +1,1 @@
-kestrel_part(broadcast LINKS kestrel_store kestrel_codec kestrel_wire)
+kestrel_part(broadcast LINKS kestrel_store kestrel_page_logs kestrel_wire)

@@ -14,22 +14,34 @@ void CacheForecast::match_store() {
     order_.push_back(static_cast<GroupIndex>(groups_.size()));
     groups_.emplace_back();
   }
-  for (Group& group : groups_) group.pages.resize(store_.page_count());
+  if (layout_.field_count() != store_.schema().fields.size()) layout_ = Layout(store_.schema());
+  for (const GroupIndex group : order_) {
+    std::vector<PageLoad>& pages = groups_[group].pages;
+    for (auto page = static_cast<PageNumber>(pages.size()); page < store_.page_count(); ++page)
+      logs_.shelves(group).start(page, version_);
+    pages.resize(store_.page_count());
+  }
 }
 
-void CacheForecast::committed(const Layout& layout, const Changes& changes) {
+void CacheForecast::committed(const Changes& changes) {
+  constexpr Version kVersionsBetweenSettling = 32;
   match_store();
-  anchor_ = anchor_for(changes, anchor_);
-  for (PageEdits page(changes); page.next() && page.page() < store_.page_count();) {
-    for (GroupSet touched = layout.touched_by(page.edits()); touched != 0;) {
-      const GroupIndex group = take_lowest(touched);
-      PageLoad& load = groups_[group].pages[page.page()];
-      const std::size_t before = load.log.view().size();
-      load.log.append(layout, group, page.edits(), anchor_);
-      groups_[group].log_meter.add(load.log.view().size() - std::min(before, load.log.view().size()));
-      if (load.log.outweighs(load.coded)) load.log = {};
-    }
+  recent_meter_.add(logs_.add(++version_, changes));
+  // The groups take turns, so that no commit waits for them all.
+  for (const GroupIndex group : order_) {
+    if ((version_ + std::size_t{group} * 7) % kVersionsBetweenSettling == 0) settle(group);
   }
+}
+
+void CacheForecast::settle(GroupIndex group) {
+  const std::vector<PageLoad>& pages = groups_[group].pages;
+  std::vector<PageNumber> folded;
+  const auto merged = [&](PageNumber page, std::size_t size) {
+    if (outweighs(size, pages[page].coded)) folded.push_back(page);
+  };
+  const auto exists = [&](PageNumber page) { return page < pages.size(); };
+  groups_[group].log_meter.add(logs_.settle(group, version_, {exists, merged}));
+  for (const PageNumber page : folded) logs_.shelves(group).start(page, version_);
 }
 
 void CacheForecast::aired(GroupIndex group, PageNumber page, std::size_t coded) {
@@ -38,7 +50,8 @@ void CacheForecast::aired(GroupIndex group, PageNumber page, std::size_t coded) 
   load.coded = static_cast<std::uint32_t>(std::max<std::size_t>(coded, 1));
   load.heap = static_cast<std::uint32_t>(
       PageBody::heap_after(load.heap, static_cast<std::size_t>(coded_bytes(group, page)) + 2));
-  if (load.log.worth_dropping()) load.log = {};
+  LogShelves& logs = logs_.shelves(group);
+  if (worth_dropping(logs.size(page))) logs.start(page, version_);
 }
 
 double CacheForecast::coded_bytes(GroupIndex group, PageNumber page) const {
@@ -53,10 +66,11 @@ double CacheForecast::total_bytes() const {
   return bytes;
 }
 
-double CacheForecast::log_rate() const {
-  double rate = 0;
-  for (const Group& group : groups_) rate += group.log_meter.per_second();
-  return rate;
+double CacheForecast::recent_bytes(std::size_t cache_bytes) const {
+  const double rate = recent_meter_.per_second();
+  const double waiting = std::min(rate * seconds(kSettlingInterval), static_cast<double>(settling_bytes(cache_bytes)));
+  // Late pages stretch the span by a fifth or so.
+  return 1.2 * rate * seconds(kRecentReportSpan) + waiting + static_cast<double>(logs_.index_bytes());
 }
 
 void CacheForecast::reorder(Instant now, GroupSet unpaged) {
@@ -81,7 +95,7 @@ CacheForecast::Boundary CacheForecast::boundary_for(double room, GroupSet unpage
     for (PageNumber page = 0; page < groups_[group].pages.size(); ++page) {
       const PageLoad& load = groups_[group].pages[page];
       room -= (load.heap != 0 ? load.heap : coded_bytes(group, page)) +
-              static_cast<double>(kCacheEntryBytes + load.log.heap());
+              static_cast<double>(kCacheEntryBytes + logs_.shelves(group).size(page));
       if (room < 0) return {rank, page};
     }
   }
@@ -112,6 +126,7 @@ void CacheForecast::adopt(Boundary boundary) {
 void CacheForecast::update(Instant now, double room, GroupSet unpaged, Duration settle) {
   match_store();
   for (Group& group : groups_) group.log_meter.settle(now - updated_);
+  recent_meter_.settle(now - updated_);
   updated_ = now;
   unpaged_ = unpaged;
   reorder(now, unpaged);

@@ -6,15 +6,18 @@
 #include "broadcast/meter.h"
 #include "broadcast/models.h"
 #include "broadcast/periods.h"
-#include "codec/cache_contract.h"
+#include "page_logs/cache_contract.h"
 
 namespace kestrel {
 
 class CacheForecast {
  public:
   explicit CacheForecast(const Store& store, const Models& models) : store_(store), models_(models) {}
+  CacheForecast(const CacheForecast&) = delete;
+  CacheForecast& operator=(const CacheForecast&) = delete;
+  ~CacheForecast() = default;
 
-  void committed(const Layout& layout, const Changes& changes);
+  void committed(const Changes& changes);
   /// A terminal replaces a page, and drops its log, each time that it airs.
   void aired(GroupIndex group, PageNumber page, std::size_t coded);
 
@@ -28,14 +31,13 @@ class CacheForecast {
   [[nodiscard]] const DiskLoads& loads() const { return loads_; }
   [[nodiscard]] double total_bytes() const;
   [[nodiscard]] double group_bytes(GroupIndex group) const { return groups_[group].bytes; }
-  /// Bytes a second that changes take in a terminal's logs, over all groups.
-  [[nodiscard]] double log_rate() const;
+  /// What a terminal has in the edits that it has not yet settled, at their most.
+  [[nodiscard]] double recent_bytes(std::size_t cache_bytes) const;
 
  private:
   struct PageLoad {
     std::uint32_t coded = 0;  ///< Zero until it has aired.
     std::uint32_t heap = 0;
-    PageLog log;
   };
   struct Group {
     std::vector<PageLoad> pages;
@@ -47,6 +49,7 @@ class CacheForecast {
   using Boundary = std::pair<std::size_t, PageNumber>;
 
   void match_store();
+  void settle(GroupIndex group);
   [[nodiscard]] double coded_bytes(GroupIndex group, PageNumber page) const;
   void reorder(Instant now, GroupSet unpaged);
   [[nodiscard]] Boundary boundary_for(double room, GroupSet unpaged) const;
@@ -60,7 +63,10 @@ class CacheForecast {
   DiskLoads loads_;
   GroupSet unpaged_ = 0;
   Instant updated_;
-  std::int64_t anchor_ = 0;
+  Layout layout_;
+  PageLogs logs_{layout_};
+  Version version_ = 0;  ///< A count of its own.
+  Meter recent_meter_{std::chrono::seconds(5)};
 };
 
 }  // namespace kestrel

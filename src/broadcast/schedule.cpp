@@ -62,8 +62,7 @@ double Schedule::room_for_pages(const AirSettings& settings, const AirBudget& bu
   const double blocks =
       0.6 * in_flight +
       1.7 * std::min(in_flight, static_cast<double>(kMaxBlockPackets * settings.max_packet_bytes));
-  // Recent changes are held twice: among the reports, and in the logs of pages still on their way.
-  const double recent = disks_.forecast().log_rate() * seconds(kRecentReportSpan) * 2.3;
+  const double recent = disks_.forecast().recent_bytes(settings.terminal_cache_bytes);
   const auto reads = static_cast<double>(read_allowance(settings.terminal_cache_bytes));
   return static_cast<double>(settings.terminal_cache_bytes) - models - blocks - recent - budget.waiting -
          reads;

@@ -20,113 +20,62 @@ Kind kind_of(const Edit& edit, std::int64_t nearby) {
   return zigzag(wrapping_subtract(*number, nearby)) < zigzag(*number) ? kNearbyNumber : kNumber;
 }
 
-/// Writes into room that has been made beforehand. Terminals do this for every edit of the feed.
-class LogWriter {
- public:
-  static std::size_t most_bytes(const Edit& edit) {
-    const auto* text = std::get_if<std::string>(&edit.value);
-    return 14 + (text != nullptr ? text->size() : 0);
-  }
-
-  LogWriter(std::uint8_t* out, LogBasis basis) : out_(out), basis_(basis) {}
-  [[nodiscard]] std::uint8_t* end() const { return out_; }
-
-  void append(const Edit& edit) {
-    const bool new_slot = slot_of(edit.id) != slot_ || edit.field < next_field_;
-    if (new_slot) {
-      slot_ = slot_of(edit.id);
-      next_field_ = basis_.first_field;
-      nearby_ = basis_.anchor;
-    }
-    const Kind kind = kind_of(edit, nearby_);
-    const std::uint64_t skipped = kind == kEmptySlot ? 0 : edit.field - next_field_;
-    varint(skipped << kSkipShift | static_cast<unsigned>(kind) << kKindShift | (new_slot ? 1U : 0U));
-    if (new_slot) *out_++ = static_cast<std::uint8_t>(slot_);
-    if (kind != kEmptySlot) next_field_ = edit.field + 1;
-
-    if (kind == kText) {
-      varint(std::get<std::string>(edit.value).size());
-      out_ = std::ranges::copy(as_bytes(std::get<std::string>(edit.value)), out_).out;
-    } else if (kind == kNearbyNumber) {
-      const std::int64_t number = std::get<std::int64_t>(edit.value);
-      varint(zigzag(wrapping_subtract(number, std::exchange(nearby_, number))));
-    } else if (kind == kNumber || kind == kDifference) {
-      varint(zigzag(std::get<std::int64_t>(edit.value)));
-    }
-  }
-
- private:
-  void varint(std::uint64_t number) {
-    for (; number >= 0x80; number >>= 7U) *out_++ = static_cast<std::uint8_t>(number | 0x80U);
-    *out_++ = static_cast<std::uint8_t>(number);
-  }
-
-  std::uint8_t* out_;
-  LogBasis basis_;
-  std::size_t slot_ = kSlotsPerPage;
-  FieldIndex next_field_ = 0;
-  std::int64_t nearby_ = 0;
-};
-
-template <typename Filter>
-void append_chosen(std::span<const Edit> edits, LogBasis basis, Bytes& log, Filter chosen) {
-  std::size_t room = 0;
-  for (const Edit& edit : edits) room += LogWriter::most_bytes(edit);
-  log.resize(log.size() + room);
-  LogWriter out(log.data() + log.size() - room, basis);
-  for (const Edit& edit : edits) {
-    if (chosen(edit)) out.append(edit);
-  }
-  log.resize(static_cast<std::size_t>(out.end() - log.data()));
-}
-
-/// Adds an edit to the merged edits of its slot: an emptying first, if there is one, and then by field.
-void merge_edit(Edit edit, std::vector<Edit>& slot) {
-  if (edit.field == kEveryField) slot.clear();
-  const auto place = std::ranges::find_if(
-      slot, [&](const Edit& earlier) { return earlier.field != kEveryField && earlier.field >= edit.field; });
-  if (place == slot.end() || place->field != edit.field) {
-    slot.insert(place, std::move(edit));
-  } else {
-    edit.apply_to(place->value);
-    place->relative = place->relative && edit.relative;
-  }
+std::uint8_t* put_varint(std::uint8_t* out, std::uint64_t number) {
+  for (; number >= 0x80; number >>= 7U) *out++ = static_cast<std::uint8_t>(number | 0x80U);
+  *out = static_cast<std::uint8_t>(number);
+  return out + 1;
 }
 
 }  // namespace
 
-void append_edits(std::span<const Edit> edits, LogBasis basis, Bytes& log) {
-  append_chosen(edits, basis, log, [](const Edit&) { return true; });
-}
+void EditLogWriter::append(const Edit& edit) {
+  constexpr std::size_t kMostBytesBesidesText = 14;
+  const auto* text = std::get_if<std::string>(&edit.value);
+  const std::size_t most = size_ + kMostBytesBesidesText + (text != nullptr ? text->size() : 0);
+  if (most > room_.size()) room_.resize(most * 3 / 2);
 
-void append_group(const Layout& layout, GroupIndex group, std::span<const Edit> edits, std::int64_t anchor,
-                  Bytes& log) {
-  append_chosen(edits, {anchor, layout.fields(group).front()}, log, [&](const Edit& edit) {
-    return edit.field == kEveryField || layout.group_of(edit.field) == group;
-  });
-}
-
-Bytes merge_log(ByteView log, LogBasis basis) {
-  thread_local std::array<std::vector<Edit>, kSlotsPerPage> slots;
-  for (std::vector<Edit>& slot : slots) slot.clear();
-  EditLogReader in(log, basis, 0);
-  for (Edit edit; in.next(edit);) merge_edit(edit, slots[edit.id]);
-  Bytes merged;
-  merged.reserve(log.size() * 2);
-  for (const std::vector<Edit>& slot : slots) {
-    if (!slot.empty()) append_edits(slot, basis, merged);
+  const bool new_slot = slot_of(edit.id) != slot_ || edit.field < next_field_;
+  if (new_slot) {
+    slot_ = slot_of(edit.id);
+    next_field_ = basis_.first_field;
+    nearby_ = basis_.anchor;
   }
-  return merged;
+  const Kind kind = kind_of(edit, nearby_);
+  const std::uint64_t skipped = kind == kEmptySlot ? 0 : edit.field - next_field_;
+  if (kind != kEmptySlot) next_field_ = edit.field + 1;
+  std::uint8_t* out = put_varint(room_.data() + size_, skipped << kSkipShift | static_cast<unsigned>(kind) << kKindShift | (new_slot ? 1U : 0U));
+  if (new_slot) *out++ = static_cast<std::uint8_t>(slot_of(edit.id));
+
+  if (kind == kText) {
+    out = std::ranges::copy(as_bytes(*text), put_varint(out, text->size())).out;
+  } else if (kind == kNearbyNumber) {
+    const std::int64_t number = std::get<std::int64_t>(edit.value);
+    out = put_varint(out, zigzag(wrapping_subtract(number, std::exchange(nearby_, number))));
+  } else if (kind == kNumber || kind == kDifference) {
+    out = put_varint(out, zigzag(std::get<std::int64_t>(edit.value)));
+  }
+  size_ = static_cast<std::size_t>(out - room_.data());
+}
+
+void append_edits(std::span<const Edit> edits, LogBasis basis, Bytes& log) {
+  thread_local EditLogWriter out;
+  out.clear();
+  out.begin(basis);
+  for (const Edit& edit : edits) out.append(edit);
+  Writer(log).raw(out.bytes());
 }
 
 std::int64_t anchor_for(const Changes& changes, std::int64_t previous) {
   constexpr std::size_t kLookedAt = 64;
-  constexpr std::uint64_t kLarge = std::uint64_t{1} << 40U;
+  constexpr std::uint64_t kNear = std::uint64_t{1} << 42U;
+  std::int64_t anchor = previous;
   for (const Edit& edit : std::span(changes.edits).first(std::min(kLookedAt, changes.edits.size()))) {
     const auto* number = std::get_if<std::int64_t>(&edit.value);
-    if (number != nullptr && !edit.relative && zigzag(*number) > kLarge) return *number;
+    if (number == nullptr || edit.relative || zigzag(*number) < kNear) continue;
+    if (zigzag(wrapping_subtract(*number, previous)) < kNear) return previous;
+    anchor = *number;
   }
-  return previous;
+  return anchor;
 }
 
 bool EditLogReader::next(Edit& edit) {

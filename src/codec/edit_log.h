@@ -17,15 +17,36 @@ struct LogBasis {
   FieldIndex first_field = 0;  ///< No edit has a lower field.
 };
 
+/// Terminals write every edit of the feed with this.
+class EditLogWriter {
+ public:
+  /// Starts a run of one page's edits, which can follow any other run that has the same basis.
+  void begin(LogBasis basis) {
+    basis_ = basis;
+    slot_ = kSlotsPerPage;
+  }
+  void append(const Edit& edit);
+
+  [[nodiscard]] ByteView bytes() const { return ByteView(room_).first(size_); }
+  void clear() {
+    size_ = 0;
+    if (room_.size() > kMaxFrameBytes) room_ = Bytes();
+  }
+
+ private:
+  Bytes room_;
+  std::size_t size_ = 0;
+  LogBasis basis_;
+  std::size_t slot_ = kSlotsPerPage;
+  FieldIndex next_field_ = 0;
+  std::int64_t nearby_ = 0;
+};
+
 /// Appends edits of one page.
 void append_edits(std::span<const Edit> edits, LogBasis basis, Bytes& log);
-/// Appends to a group's log those of one page's edits that concern the group.
-void append_group(const Layout& layout, GroupIndex group, std::span<const Edit> edits, std::int64_t anchor,
-                  Bytes& log);
-/// A log with the same effect, and at most one edit for each field of each slot. Throws FormatError.
-Bytes merge_log(ByteView log, LogBasis basis);
 
-/// An anchor that suits these changes: one of their large numbers, or `previous` if none is at hand.
+/// An anchor that suits these changes: `previous` if it is near one of their large numbers or they have none
+/// at hand, and otherwise one of those.
 std::int64_t anchor_for(const Changes& changes, std::int64_t previous);
 
 class EditLogReader {

@@ -35,20 +35,6 @@ TEST(EditLog, GivesBackEveryKindOfEditAcrossWriters) {
   }
 }
 
-TEST(EditLog, MergesToOneEditForEachField) {
-  const auto number = [](RecordId id, FieldIndex field, bool relative, std::int64_t value) {
-    return Edit{id, field, relative, value};
-  };
-  Bytes log;
-  append_edits(std::vector{number(1, 3, true, 2), number(0, 1, false, 10), number(1, 2, true, 1),
-                           number(2, 1, true, 4), number(1, 3, true, 5), number(0, 1, true, -1),
-                           number(1, 2, false, 8), Edit{2, kEveryField}, number(2, 2, false, 6)},
-               {}, log);
-  const std::vector expected{number(0, 1, false, 9), number(1, 2, false, 8), number(1, 3, true, 7),
-                             Edit{2, kEveryField}, number(2, 2, false, 6)};
-  EXPECT_EQ(read_all(merge_log(log, {}), {}, 0), expected);
-}
-
 TEST(EditLog, SpellsRemovalsAndListingsBeforeEditsPageByPage) {
   const Changes changes{.removals = {record_id(1, 4)},
                         .listings = {{record_id(1, 4), {std::string("NEW"), Value(), std::int64_t{7}}}},

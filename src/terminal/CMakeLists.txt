@@ -1,1 +1,1 @@
-kestrel_part(terminal LINKS kestrel_codec kestrel_wire TEST_LINKS kestrel_broadcast)
+kestrel_part(terminal LINKS kestrel_page_logs kestrel_wire TEST_LINKS kestrel_broadcast)

@@ -8,21 +8,19 @@ HeldPage::HeldPage(ModelId model, const KeyRange* range, ByteView coded) : model
   set_body(range, coded);
 }
 
-void HeldPage::refill(ModelId model, const KeyRange* range, ByteView coded, PageLog log) {
+void HeldPage::refill(ModelId model, const KeyRange* range, ByteView coded) {
   set_body(range, coded);
-  log_ = std::move(log);
   model_ = model;
   gap_ = 0;
 }
 
 void HeldPage::set_body(const KeyRange* range, ByteView coded) {
-  thread_local Bytes body;
-  body.clear();
-  Writer out(body);
+  thread_local Bytes bounds;
+  bounds.clear();
+  Writer out(bounds);
   out.text(range != nullptr ? range->lower : "");
   write_value(out, range != nullptr && range->upper ? Value(*range->upper) : Value());
-  out.raw(coded);
-  body_.splice(0, body);
+  body_.assign(bounds, coded);
 }
 
 ByteView HeldPage::coded() const {
@@ -40,19 +38,17 @@ KeyRange HeldPage::range() const {
   return range;
 }
 
-void HeldPage::set_range(const KeyRange& range) { set_body(&range, coded()); }
+void HeldPage::set_range(const KeyRange& range) { body_ = std::move(HeldPage(model_, &range, coded()).body_); }
 
 void HeldPage::save(Writer& out) const {
   out.fixed(model_);
   out.sized(body_.view());
-  log_.save(out);
 }
 
 HeldPage HeldPage::restore(Reader& in) {
   HeldPage page;
   page.model_ = in.fixed<ModelId>();
-  page.body_.splice(0, in.sized());
-  page.log_ = PageLog::restore(in);
+  page.body_.assign(in.sized());
   std::ignore = page.coded();  // Checks the bounds that precede it.
   return page;
 }

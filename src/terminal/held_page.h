@@ -1,7 +1,7 @@
-// One group of one page as a terminal holds it: the bytes that aired, and a log of what has changed since.
+// One group of one page as a terminal holds it: the bytes that aired.
 #pragma once
 
-#include "codec/cache_contract.h"
+#include "page_logs/cache_contract.h"
 #include "wire/frames.h"
 
 namespace kestrel {
@@ -12,8 +12,8 @@ class HeldPage {
   /// A current page. Only a page of keys has a `range`. No `coded` bytes stand for no rows.
   HeldPage(ModelId model, const KeyRange* range, ByteView coded);
 
-  /// Becomes such a page with this log, but stays where it is in memory if it can.
-  void refill(ModelId model, const KeyRange* range, ByteView coded, PageLog log);
+  /// Becomes such a page, but stays where it is in memory if it can.
+  void refill(ModelId model, const KeyRange* range, ByteView coded);
 
   [[nodiscard]] bool held() const { return body_.size() != 0; }
   [[nodiscard]] bool current() const { return held() && gap_ == 0; }
@@ -23,30 +23,26 @@ class HeldPage {
 
   [[nodiscard]] ModelId model() const { return model_; }
   [[nodiscard]] ByteView coded() const;
-  [[nodiscard]] std::size_t body_size() const { return body_.size(); }
+  [[nodiscard]] ByteView body() const { return body_.view(); }
   [[nodiscard]] std::string_view lower() const { return Reader(body_.view()).text(); }
   [[nodiscard]] KeyRange range() const;
   void set_range(const KeyRange& range);
 
-  [[nodiscard]] const PageLog& log() const { return log_; }
-  [[nodiscard]] PageLog& log() { return log_; }
-
   /// Beyond its entry in the table.
-  [[nodiscard]] std::size_t heap() const { return body_.heap() + log_.heap(); }
+  [[nodiscard]] std::size_t heap() const { return body_.heap(); }
 
-  /// These two leave out the gap.
+  /// These two leave out the gap and the log.
   void save(Writer& out) const;
   static HeldPage restore(Reader& in);
 
  private:
   void set_body(const KeyRange* range, ByteView coded);
 
-  PageLog log_;
   PageBody body_;  ///< The range's bounds, then the coded rows.
   ModelId model_ = 0;
   std::uint32_t gap_ = 0;
 };
 
-static_assert(sizeof(HeldPage) <= kCacheEntryBytes);
+static_assert(sizeof(HeldPage) + LogShelves::kBytesPerPage <= kCacheEntryBytes);
 
 }  // namespace kestrel

@@ -69,10 +69,12 @@ HeldPage& PageCache::vacate(GroupIndex group, PageNumber number) {
 void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
   vacate(group, number) = std::move(page);
   register_page(group, number);
+  logs_.shelves(group).start(number, latest_);
 }
 
-const HeldPage& PageCache::put(const PageFrame& frame, const KeyRange* range, PageLog log) {
-  vacate(frame.group, frame.page).refill(frame.model, range, frame.coded, std::move(log));
+const HeldPage& PageCache::put(const PageFrame& frame, const KeyRange* range) {
+  vacate(frame.group, frame.page).refill(frame.model, range, frame.coded);
+  logs_.shelves(frame.group).start(frame.page, frame.version);
   register_page(frame.group, frame.page);
   return groups_[frame.group][frame.page];
 }
@@ -82,13 +84,18 @@ void PageCache::drop(GroupIndex group, PageNumber number) {
   if (number >= pages.size()) return;
   unregister(group, number);
   pages[number] = {};
+  logs_.shelves(group).stop(number);
   for (; !pages.empty() && !pages.back().held(); pages.pop_back()) bytes_ -= kCacheEntryBytes;
 }
 
 void PageCache::fit(std::size_t bytes) {
   budget_ = bytes;
-  for (auto group = order_.rbegin(); group != order_.rend() && bytes_ > budget_; ++group) {
-    for (std::size_t end = groups_[*group].size(); end > 0 && bytes_ > budget_;) {
+  const auto too_large = [this] {
+    logs_.tidy();
+    return memory_bytes() > budget_;
+  };
+  for (auto group = order_.rbegin(); too_large() && group != order_.rend(); ++group) {
+    for (std::size_t end = groups_[*group].size(); end > 0 && too_large();) {
       const auto last = static_cast<PageNumber>(end - 1);
       if (*group != kKeyGroup || !protected_.contains(last)) drop(*group, last);
       end = std::min<std::size_t>(last, groups_[*group].size());
@@ -106,11 +113,17 @@ std::optional<std::size_t> PageCache::spare_bytes(const std::vector<DiskPlan>& d
       if (pages.size() < disk.end_page - disk.end_page / 32) return std::nullopt;
       continue;
     }
-    for (std::size_t number = disk.first_page; number < pages.size() && bytes < most; ++number) {
-      bytes += kCacheEntryBytes + pages[number].heap();
+    for (PageNumber number = disk.first_page; number < pages.size() && bytes < most; ++number) {
+      bytes += kCacheEntryBytes + pages[number].heap() + logs_.shelves(disk.group).size(number);
     }
   }
   return bytes;
+}
+
+bool PageCache::fold(GroupIndex group, PageNumber number) {
+  std::optional<HeldPage> fresh = reader_.folded(group, {groups_[group][number], logs_.of(group, number)});
+  if (fresh) put(group, number, std::move(*fresh));
+  return fresh.has_value();
 }
 
 void PageCache::fold_some() {
@@ -122,8 +135,8 @@ void PageCache::fold_some() {
     if (groups_[group].empty()) continue;
     const auto number = static_cast<PageNumber>(fold_cursor_ / groups_.size() % groups_[group].size());
     const HeldPage& page = groups_[group][number];
-    if (!page.current() || page.log().heap() < std::max(kShortestLog, page.body_size() / 8)) continue;
-    if (std::optional<HeldPage> fresh = reader_.folded(group, page)) put(group, number, std::move(*fresh));
+    if (!page.current() || logs_.shelves(group).size(number) < std::max(kShortestLog, page.body().size() / 8)) continue;
+    fold(group, number);
     ++folded;
   }
 }
@@ -131,15 +144,29 @@ void PageCache::fold_some() {
 bool PageCache::has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const {
   const std::size_t held = groups_[group].size();
   if (page < held) return true;
-  if (bytes_ + (page - held) * kCacheEntryBytes + kCacheEntryBytes + coded_bytes <= budget_) return true;
+  if (memory_bytes() + (page - held) * kCacheEntryBytes + kCacheEntryBytes + coded_bytes <= budget_) return true;
   const auto later = std::ranges::find(order_, group) + 1;
   return std::any_of(later, order_.end(), [&](GroupIndex other) { return !groups_[other].empty(); });
 }
 
+// Pages air in order, and all that they land on is cold.
+void PageCache::prefetch_after(GroupIndex group, PageNumber number) const {
+  constexpr PageNumber kEntriesAhead = 8;
+  constexpr std::size_t kLine = 64;
+  const std::vector<HeldPage>& pages = groups_[group];
+  if (number + kEntriesAhead >= pages.size()) return;
+  __builtin_prefetch(&pages[number + kEntriesAhead]);
+  logs_.shelves(group).prefetch(number + kEntriesAhead);
+  if (!worth_dropping(logs_.shelves(group).size(number + 2))) return;
+  const ByteView body = pages[number + 2].body();
+  for (std::size_t at = 0; at < body.size(); at += kLine) __builtin_prefetch(&body[at], 1);
+}
+
 bool PageCache::wants(const PageFrame& frame) const {
+  prefetch_after(frame.group, frame.page);
   const HeldPage* held = find(frame.group, frame.page);
   if (held == nullptr || !held->current()) return has_room_for(frame.group, frame.page, frame.coded.size());
-  if (held->model() == frame.model) return held->log().worth_dropping();
+  if (held->model() == frame.model) return worth_dropping(logs_.shelves(frame.group).size(frame.page));
   return reader_.knows(frame.model) || !reader_.can_read(*held);
 }
 
@@ -152,8 +179,9 @@ void PageCache::apply_rebounds(const std::vector<Rebound>& rebounds) {
         unregister(kKeyGroup, rebound.page);
         key_pages.emplace_back(rebound.page, std::exchange(groups_[kKeyGroup][rebound.page], {}));
         key_pages.back().second.set_range(rebound.range);
+      } else {
+        drop(kKeyGroup, rebound.page);
       }
-      drop(kKeyGroup, rebound.page);
       continue;
     }
     for (const GroupIndex group : order_) {
@@ -161,56 +189,42 @@ void PageCache::apply_rebounds(const std::vector<Rebound>& rebounds) {
       if (rebound.kind == Rebound::Kind::kClosed || !has_room_for(group, rebound.page, 0)) continue;
       if (group == kKeyGroup) {
         key_pages.emplace_back(rebound.page, HeldPage(0, &rebound.range, {}));
+        logs_.shelves(group).start(rebound.page, latest_);
       } else {
         put(group, rebound.page, HeldPage(0, nullptr, {}));
       }
     }
   }
-  for (auto& [number, page] : key_pages) put(kKeyGroup, number, std::move(page));
-}
-
-void PageCache::append(GroupIndex group, PageNumber number, std::span<const Edit> edits,
-                       std::int64_t anchor) {
-  if (find(group, number) == nullptr) return;
-  HeldPage& page = groups_[group][number];
-  if (!page.current()) {
-    drop(group, number);  // No window will clear it now.
-    return;
-  }
-  bytes_ -= page.log().heap();
-  page.log().append(layout_, group, edits, anchor);
-  bytes_ += page.log().heap();
-  if (!page.log().outweighs(page.body_size())) return;
-  if (std::optional<HeldPage> folded = reader_.folded(group, page)) {
-    put(group, number, std::move(*folded));
-  } else if (page.log().outweighs(kMaxFrameBytes)) {
-    drop(group, number);
+  for (auto& [number, page] : key_pages) {
+    vacate(kKeyGroup, number) = std::move(page);
+    register_page(kKeyGroup, number);
   }
 }
 
-void PageCache::prefetch(std::span<const Edit> edits) const {
-  // Each change lands on a cold entry and a cold log. Asking for them all at once overlaps the misses.
-  const auto each_entry = [&](auto touch) {
-    GroupSet done = 0;
-    for (const Edit* edit = edits.data(); edit != edits.data() + edits.size(); ++edit) {
-      if (edit != edits.data() && page_of(edit->id) != page_of((edit - 1)->id)) done = 0;
-      const GroupIndex group = layout_.group_of(edit->field);
-      if ((done & only(group)) != 0 || page_of(edit->id) >= groups_[group].size()) continue;
-      done |= only(group);
-      touch(groups_[group][page_of(edit->id)]);
-    }
-  };
-  each_entry([](const HeldPage& page) { __builtin_prefetch(&page); });
-  each_entry([](const HeldPage& page) { page.log().prefetch(); });
-}
-
-void PageCache::apply(const Changes& changes, std::int64_t anchor) {
+std::size_t PageCache::apply(Version version, const Changes& changes) {
+  latest_ = version - 1;
   apply_rebounds(changes.rebounds);
-  prefetch(changes.edits);
-  for (PageEdits page(changes); page.next();) {
-    for (GroupSet touched = layout_.touched_by(page.edits()); touched != 0;) {
-      append(take_lowest(touched), page.page(), page.edits(), anchor);
+  latest_ = version;
+  return logs_.add(version, changes);
+}
+
+void PageCache::settle(Version version) {
+  for (const GroupIndex group : order_) {
+    const std::vector<HeldPage>& pages = groups_[group];
+    std::vector<PageNumber> spoiled;
+    std::vector<std::pair<PageNumber, std::size_t>> merged;
+    const auto admits = [&](PageNumber number) {
+      // No window will clear a suspect page that has changed.
+      const bool admitted = suspect_ == 0 || pages[number].current();
+      if (!admitted) spoiled.push_back(number);
+      return admitted;
+    };
+    logs_.settle(group, version, {admits, [&](PageNumber number, std::size_t size) { merged.emplace_back(number, size); }});
+    for (const auto& [number, size] : merged) {
+      if (outweighs(size, pages[number].body().size()) && !fold(group, number) && outweighs(size, kMaxFrameBytes))
+        spoiled.push_back(number);
     }
+    for (const PageNumber number : spoiled) drop(group, number);
   }
 }
 
@@ -221,13 +235,15 @@ std::uint32_t PageCache::gap_after(Version version) {
   return static_cast<std::uint32_t>(found - before_gap_.begin() + 1);
 }
 
-void PageCache::put_suspect(GroupIndex group, PageNumber number, HeldPage page, Version good_until) {
+void PageCache::put_suspect(GroupIndex group, PageNumber number, HeldPage page, LogPiece log, Version good_until) {
   page.set_gap(gap_after(good_until));
   put(group, number, std::move(page));
+  logs_.shelves(group).restore(number, log);
 }
 
 void PageCache::suspect_all(Version version) {
   constexpr std::size_t kMostGaps = 256;
+  settle(version);
   const bool too_many = before_gap_.size() >= kMostGaps;
   for (std::size_t group = 0; too_many && group < groups_.size(); ++group) {
     for (PageNumber number = 0; number < groups_[group].size(); ++number) {
@@ -262,12 +278,15 @@ std::vector<PageNumber> PageCache::revalidate(const WindowFrame& window) {
 
 void PageCache::each_page(
     Version version,
-    const std::function<void(GroupIndex, PageNumber, const HeldPage&, Version)>& visit) const {
+    const std::function<void(GroupIndex, PageNumber, const LoggedPage&, Version)>& visit) const {
   for (const GroupIndex group : order_) {
     for (PageNumber number = 0; number < groups_[group].size(); ++number) {
       const HeldPage* page = find(group, number);
-      if (page != nullptr)
-        visit(group, number, *page, page->current() ? version : before_gap_[page->gap() - 1]);
+      if (page == nullptr) continue;
+      PageLog log = logs_.of(group, number);
+      // A suspect page's log stops at its gap.
+      if (!page->current()) log.pieces = {logs_.shelves(group).piece(number)};
+      visit(group, number, {*page, std::move(log)}, page->current() ? version : before_gap_[page->gap() - 1]);
     }
   }
 }

@@ -11,7 +11,7 @@ namespace kestrel {
 class PageCache {
  public:
   /// Both must outlive the cache.
-  PageCache(const Layout& layout, PageReader& reader) : layout_(layout), reader_(reader) {}
+  PageCache(const Layout& layout, PageReader& reader) : layout_(layout), reader_(reader), logs_(layout) {}
 
   /// Groups are kept in this order, and low pages before high. Any that it leaves out come last.
   void set_keep_order(const std::vector<GroupIndex>& order);
@@ -28,15 +28,19 @@ class PageCache {
 
   /// Null unless the page is current and can be decoded.
   [[nodiscard]] const HeldPage* readable(GroupIndex group, PageNumber page) const;
+  [[nodiscard]] const PageLogs& logs() const { return logs_; }
   /// The current page of keys whose range holds `key`.
   [[nodiscard]] std::optional<PageNumber> page_for(std::string_view key) const;
 
   /// Whether an airing of the page would add to the cache, or shorten a log.
   [[nodiscard]] bool wants(const PageFrame& frame) const;
-  /// Keeps an airing, with the log and the range that bring it up to date.
-  const HeldPage& put(const PageFrame& frame, const KeyRange* range, PageLog log);
+  /// Keeps an airing, with its latest range. No edit after its version may have been settled.
+  const HeldPage& put(const PageFrame& frame, const KeyRange* range);
 
-  void apply(const Changes& changes, std::int64_t anchor);
+  /// Returns the memory that the version's edits take until they are settled.
+  std::size_t apply(Version version, const Changes& changes);
+  /// Sorts the edits up to `version` into their pages' logs.
+  void settle(Version version);
   /// After a gap. Every page was right at `version`, and is not served again until a window or an airing.
   void suspect_all(Version version);
   /// Returns the pages that the window clears. It must cover the latest gap.
@@ -45,10 +49,11 @@ class PageCache {
   /// Visits each page with the last version at which it is known to have been right, which is `version` if it
   /// is current.
   void each_page(Version version,
-                 const std::function<void(GroupIndex, PageNumber, const HeldPage&, Version)>& visit) const;
-  void put_suspect(GroupIndex group, PageNumber number, HeldPage page, Version good_until);
+                 const std::function<void(GroupIndex, PageNumber, const LoggedPage&, Version)>& visit) const;
+  void put_suspect(GroupIndex group, PageNumber number, HeldPage page, LogPiece log, Version good_until);
   [[nodiscard]] bool uses(GroupIndex group, ModelId model) const;
-  [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
+  /// Without the edits that are not yet settled.
+  [[nodiscard]] std::size_t memory_bytes() const { return bytes_ + logs_.shelved_bytes(); }
   [[nodiscard]] std::size_t pages_current() const { return current_; }
   [[nodiscard]] std::size_t pages_suspect() const { return suspect_; }
 
@@ -60,16 +65,20 @@ class PageCache {
   void register_page(GroupIndex group, PageNumber number);
   /// Makes sure of an entry, and unregisters it.
   HeldPage& vacate(GroupIndex group, PageNumber number);
+  /// Its log starts afresh, after the latest version.
   void put(GroupIndex group, PageNumber number, HeldPage page);
+  /// Codes a page afresh with its log. False if its group has no model yet.
+  bool fold(GroupIndex group, PageNumber number);
   void drop(GroupIndex group, PageNumber number);
   std::uint32_t gap_after(Version version);
   void apply_rebounds(const std::vector<Rebound>& rebounds);
-  void prefetch(std::span<const Edit> edits) const;
-  void append(GroupIndex group, PageNumber number, std::span<const Edit> edits, std::int64_t anchor);
+  void prefetch_after(GroupIndex group, PageNumber number) const;
   [[nodiscard]] KeyIndex::LowerOf lower_of() const;
 
   const Layout& layout_;
   PageReader& reader_;
+  PageLogs logs_;
+  Version latest_ = 0;
   std::vector<std::vector<HeldPage>> groups_;  ///< Each ends with a page that is held.
   std::vector<GroupIndex> order_;
   KeyIndex key_index_;  ///< The current pages of keys.

@@ -65,47 +65,45 @@ const PageCodec& PageReader::codec(GroupIndex group, ModelId model) const {
   return found.codec;
 }
 
-std::optional<std::size_t> PageReader::find(const HeldPage& page, std::string_view key) const {
+std::optional<std::size_t> PageReader::find(const LoggedPage& page, std::string_view key) const {
   std::optional<std::size_t> slot;
-  if (!page.coded().empty()) slot = codec(kKeyGroup, page.model()).find(page.coded(), key);
-  EditLogReader log(page.log().view(), page.log().basis(layout_, kKeyGroup), 0);
-  for (Edit edit; log.next(edit);) {
+  if (!page.held.coded().empty()) slot = codec(kKeyGroup, page.held.model()).find(page.held.coded(), key);
+  page.log.each_edit([&](const Edit& edit) {
     const auto* text = std::get_if<std::string>(&edit.value);
     if (text != nullptr && *text == key) {
       slot = edit.id;
     } else if (slot == edit.id) {
       slot.reset();
     }
-  }
+  });
   return slot;
 }
 
-std::vector<Column>& PageReader::columns(GroupIndex group, const HeldPage& page) const {
-  std::vector<Column>& columns = decode(group, page.model(), page.coded());
+std::vector<Column>& PageReader::columns(GroupIndex group, const LoggedPage& page) const {
+  std::vector<Column>& columns = decode(group, page.held.model(), page.held.coded());
   const std::vector<FieldIndex>& fields = layout_.fields(group);
-  EditLogReader log(page.log().view(), page.log().basis(layout_, group), 0);
-  for (Edit edit; log.next(edit);) {
+  page.log.each_edit([&](const Edit& edit) {
     if (edit.id >= columns.front().size()) {
       for (Column& column : columns) column.grow(edit.id + 1);
     }
     if (edit.field == kEveryField) {
       for (Column& column : columns) column.set(edit.id, {});
-      continue;
+      return;
     }
     Column& column = columns[place_of(edit.field, fields)];
     Value value = edit.relative ? column.get(edit.id) : Value();
     edit.apply_to(value);
     column.set(edit.id, value);
-  }
+  });
   return columns;
 }
 
-std::optional<HeldPage> PageReader::folded(GroupIndex group, const HeldPage& page) {
+std::optional<HeldPage> PageReader::folded(GroupIndex group, const LoggedPage& page) {
   const auto newest = newest_.find(group);
-  if (newest == newest_.end() || !can_read(page)) return std::nullopt;
+  if (newest == newest_.end() || !can_read(page.held)) return std::nullopt;
   ColumnRefs refs;
   for (const Column& column : columns(group, page)) refs.push_back(&column);
-  const KeyRange range = page.range();
+  const KeyRange range = page.held.range();
   return HeldPage(newest->second, &range, models_.at(newest->second).codec.encode(refs));
 }
 
@@ -116,7 +114,7 @@ void PageReader::take_row(GroupIndex group, const std::vector<Column>& columns, 
 }
 
 std::vector<std::optional<std::size_t>> PageReader::slots_of(
-    const HeldPage& page, const std::vector<std::string_view>& keys) const {
+    const LoggedPage& page, const std::vector<std::string_view>& keys) const {
   const Column* all = keys.size() >= kManyRows ? &columns(kKeyGroup, page).front() : nullptr;
   std::vector<std::optional<std::size_t>> slots;
   slots.reserve(keys.size());
@@ -125,20 +123,19 @@ std::vector<std::optional<std::size_t>> PageReader::slots_of(
   return slots;
 }
 
-std::vector<Value> PageReader::items_at(GroupIndex group, const HeldPage& page,
+std::vector<Value> PageReader::items_at(GroupIndex group, const LoggedPage& page,
                                         const std::vector<std::size_t>& slots) const {
   const std::vector<FieldIndex>& fields = layout_.fields(group);
   const std::vector<Column>& decoded =
-      decode(group, page.model(), page.coded(), slots.back() + 1, slots.front());
+      decode(group, page.held.model(), page.held.coded(), slots.back() + 1, slots.front());
   std::vector<Value> values;
   values.reserve(slots.size() * fields.size());
   for (const std::size_t slot : slots) {
     for (const Column& column : decoded) values.push_back(column.get(slot));
   }
-  EditLogReader log(page.log().view(), page.log().basis(layout_, group), 0);
-  for (Edit edit; log.next(edit);) {
+  page.log.each_edit([&](const Edit& edit) {
     const auto slot = std::ranges::lower_bound(slots, edit.id);
-    if (slot == slots.end() || *slot != edit.id) continue;
+    if (slot == slots.end() || *slot != edit.id) return;
     const auto item = std::span(values).subspan(
         static_cast<std::size_t>(slot - slots.begin()) * fields.size(), fields.size());
     if (edit.field == kEveryField) {
@@ -146,7 +143,7 @@ std::vector<Value> PageReader::items_at(GroupIndex group, const HeldPage& page,
     } else {
       edit.apply_to(item[place_of(edit.field, fields)]);
     }
-  }
+  });
   return values;
 }
 

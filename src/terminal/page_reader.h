@@ -9,6 +9,12 @@
 
 namespace kestrel {
 
+/// A page, and what has changed in it since it was coded.
+struct LoggedPage {
+  const HeldPage& held;
+  PageLog log;
+};
+
 class PageReader {
  public:
   /// `layout` must outlive the reader, and may grow.
@@ -32,16 +38,16 @@ class PageReader {
   std::vector<Column>& decode(GroupIndex group, ModelId model, ByteView coded,
                               std::size_t rows = kSlotsPerPage, std::size_t first = 0) const;
   /// Every row of a page, with its log applied.
-  std::vector<Column>& columns(GroupIndex group, const HeldPage& page) const;
+  std::vector<Column>& columns(GroupIndex group, const LoggedPage& page) const;
   /// The slot of each key in a page of keys, or nothing where it is absent.
   [[nodiscard]] std::vector<std::optional<std::size_t>> slots_of(
-      const HeldPage& page, const std::vector<std::string_view>& keys) const;
+      const LoggedPage& page, const std::vector<std::string_view>& keys) const;
   /// The group's values for each of some ascending slots, one item after another.
-  [[nodiscard]] std::vector<Value> items_at(GroupIndex group, const HeldPage& page,
+  [[nodiscard]] std::vector<Value> items_at(GroupIndex group, const LoggedPage& page,
                                             const std::vector<std::size_t>& slots) const;
 
   /// The page with its log folded in. Nothing if its group has no model yet.
-  std::optional<HeldPage> folded(GroupIndex group, const HeldPage& page);
+  std::optional<HeldPage> folded(GroupIndex group, const LoggedPage& page);
 
   /// Copies a row of decoded columns into a record.
   void take_row(GroupIndex group, const std::vector<Column>& columns, std::size_t at, Row& row) const;
@@ -52,7 +58,7 @@ class PageReader {
     PageCodec codec;
   };
 
-  [[nodiscard]] std::optional<std::size_t> find(const HeldPage& page, std::string_view key) const;
+  [[nodiscard]] std::optional<std::size_t> find(const LoggedPage& page, std::string_view key) const;
   [[nodiscard]] const PageCodec& codec(GroupIndex group, ModelId model) const;
 
   const Layout& layout_;

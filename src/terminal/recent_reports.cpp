@@ -1,33 +1,20 @@
 #include "terminal/recent_reports.h"
 
+#include "page_logs/cache_contract.h"
+
 namespace kestrel {
 
 void RecentReports::restart(Version version) {
   base_ = version;
   reports_.clear();
   rebounds_.clear();
-  memory_bytes_ = 0;
 }
 
-void RecentReports::add(const Commit& commit, const Changes& changes, std::int64_t anchor) {
+void RecentReports::add(const Commit& commit, const Changes& changes, std::size_t bytes) {
   lateness_ *= 0.999;
   for (const Rebound& rebound : changes.rebounds) rebounds_.emplace_back(commit.version, rebound);
-  const Position oldest = reports_.empty() ? end_ : reports_.front().start;
-  draft_.clear();
-  Writer out(draft_);
-  for (PageEdits page(changes); page.next();) {
-    if (page.page() >= latest_.size()) latest_.resize(page.page() + 1);
-    const Position here = end_ + draft_.size();
-    const Position previous = std::exchange(latest_[page.page()], here);
-    out.varint(previous >= oldest ? here - previous : 0);
-    page_draft_.clear();
-    append_edits(page.edits(), {anchor, 0}, page_draft_);
-    out.sized(page_draft_);
-  }
-  reports_.push_back({commit.time, anchor, end_, draft_});
-  end_ += draft_.size();
-  memory_bytes_ += sizeof(Report) + draft_.size();
-  if (draft_.size() > kMaxFrameBytes * 4) draft_ = page_draft_ = Bytes();
+  reports_.push_back({commit.time, bytes_});
+  bytes_ += bytes;
 }
 
 void RecentReports::expect(Version version) {
@@ -38,36 +25,28 @@ void RecentReports::expect(Version version) {
     lateness_ = std::max(lateness_, static_cast<double>(latest - version));
 }
 
-void RecentReports::trim(FeedTime time, std::size_t most_bytes) {
-  const auto spare = [&] {
-    return reports_.front().time<time&& static_cast<double>(reports_.size())> 1.2 * lateness_ + 2;
-  };
-  while (!reports_.empty() && (spare() || memory_bytes_ > most_bytes)) {
-    memory_bytes_ -= sizeof(Report) + reports_.front().log.size();
-    reports_.pop_front();
-    ++base_;
-  }
-  while (!rebounds_.empty() && rebounds_.front().first <= base_) rebounds_.pop_front();
+std::size_t RecentReports::bytes_in(std::size_t count) const {
+  if (count == 0) return 0;
+  return (count < reports_.size() ? reports_[count].bytes_before : bytes_) - reports_.front().bytes_before;
 }
 
-std::span<const Edit> RecentReports::edits_after(Version version, PageNumber page) {
-  edits_.clear();
-  if (version - base_ >= reports_.size() || page >= latest_.size()) return edits_;
-  const auto first = reports_.begin() + static_cast<std::ptrdiff_t>(version - base_);
-  entries_.clear();
-  for (Position at = latest_[page]; at >= first->start;) {
-    const Report& report =
-        *std::prev(std::ranges::upper_bound(first, reports_.end(), at, {}, &Report::start));
-    Reader in(ByteView(report.log).subspan(at - report.start));
-    const Position back = in.varint();
-    entries_.push_back({in.sized(), report.anchor});
-    at = back == 0 ? 0 : at - back;
+std::optional<Version> RecentReports::trim(FeedTime time, std::size_t cache_bytes) {
+  const auto expected = std::min(reports_.size(), static_cast<std::size_t>(1.2 * lateness_ + 2));
+  const auto end = reports_.end() - static_cast<std::ptrdiff_t>(expected);
+  auto spare = static_cast<std::size_t>(std::ranges::lower_bound(reports_.begin(), end, time, {}, &Report::time) -
+                                        reports_.begin());
+  const std::size_t all = bytes_in(reports_.size());
+  const std::size_t most = std::max(cache_bytes / 4, kMaxReportBytes / 8);
+  if (all > most) {
+    while (all - bytes_in(spare) > most - settling_bytes(cache_bytes)) ++spare;
+  } else if (spare == 0 || (reports_[spare - 1].time - reports_.front().time < kSettlingInterval &&
+                            bytes_in(spare) < settling_bytes(cache_bytes))) {
+    return std::nullopt;
   }
-  for (; !entries_.empty(); entries_.pop_back()) {
-    EditLogReader log(entries_.back().edits, {entries_.back().anchor, 0}, page);
-    for (Edit edit; log.next(edit);) edits_.push_back(std::move(edit));
-  }
-  return edits_;
+  reports_.erase(reports_.begin(), reports_.begin() + static_cast<std::ptrdiff_t>(spare));
+  base_ += spare;
+  while (!rebounds_.empty() && rebounds_.front().first <= base_) rebounds_.pop_front();
+  return base_;
 }
 
 const Rebound* RecentReports::rebound_after(Version version, PageNumber page) const {

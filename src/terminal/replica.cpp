@@ -38,10 +38,8 @@ void Replica::hear(const BeaconFrame& beacon) {
 
 void Replica::apply(Commit commit) {
   decode_changes(*schema_, commit.changes, changes_);
-  anchor_ = anchor_for(changes_, anchor_);
-  pages_.apply(changes_, anchor_);
+  recent_.add(commit, changes_, pages_.apply(commit.version, changes_));
   tracked_.apply(changes_);
-  recent_.add(commit, changes_, anchor_);
   // A split or a merge can bring a key that was waiting for its page into one that is held.
   const bool rebounded = !changes_.rebounds.empty();
   if (changes_.edits.capacity() + changes_.listings.capacity() > kMostEditsKept * 4) changes_ = {};
@@ -75,16 +73,14 @@ bool Replica::take(const PageFrame& frame) {
   if (rebound != nullptr && rebound->kind == Rebound::Kind::kClosed) return true;
   const KeyRange* latest_range = rebound != nullptr ? &rebound->range : &frame.range;
   const KeyRange* range = frame.group == kKeyGroup ? latest_range : nullptr;
-  PageLog log;
-  log.append(layout_, frame.group, recent_.edits_after(frame.version, frame.page), anchor_);
   if (!kept) {
-    passing_.refill(frame.model, range, frame.coded, std::move(log));
-    supply(frame.group, frame.page, passing_);
+    passing_.refill(frame.model, range, frame.coded);
+    supply({frame.group, frame.page, &passing_, frame.version});
     return true;
   }
   if (!holds(frame)) ++pages_loaded_;
-  const HeldPage& page = pages_.put(frame, range, std::move(log));
-  if (needed && reader_.can_read(page)) supply(frame.group, frame.page, page);
+  const HeldPage& page = pages_.put(frame, range);
+  if (needed && reader_.can_read(page)) supply({frame.group, frame.page, &page});
   if (for_scan) {
     scanned_pages_.insert(frame.page);
     pages_.protect(scanned_pages_);
@@ -97,7 +93,7 @@ void Replica::take(const WindowFrame& frame) {
   for (const PageNumber number : pages_.revalidate(frame)) {
     ++pages_revalidated_;
     const HeldPage* page = pages_.readable(frame.group, number);
-    if (page != nullptr && reads_need(frame.group, number, page->range())) supply(frame.group, number, *page);
+    if (page != nullptr && reads_need(frame.group, number, page->range())) supply({frame.group, number, page});
   }
 }
 
@@ -106,14 +102,14 @@ void Replica::take(const ModelFrame& frame) {
 }
 
 std::size_t Replica::unevictable_bytes() const {
-  return reader_.memory_bytes() + recent_.memory_bytes() + tracked_.memory_bytes();
+  return reader_.memory_bytes() + pages_.logs().recent_bytes() + tracked_.memory_bytes();
 }
 
 void Replica::fit(std::size_t bytes, std::size_t cache_bytes) {
   // While the cache has room to spare, reports stay longer, for rows that wait for their models.
   const bool cold = pages_.memory_bytes() < bytes / 2;
-  recent_.trim(head_.time - (cold ? kColdReportSpan : kRecentReportSpan),
-               std::max(cache_bytes / 4, kMaxReportBytes / 8));
+  const FeedTime recent = head_.time - (cold ? kColdReportSpan : kRecentReportSpan);
+  if (const std::optional<Version> old = recent_.trim(recent, cache_bytes)) pages_.settle(*old);
   tracked_.shed(read_allowance(cache_bytes) / 2);
   // Losing a page that the schedule counts on makes reads wait for a slow disk, so logs give way before that.
   const std::size_t headroom = read_allowance(cache_bytes) / 3;

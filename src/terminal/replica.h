@@ -67,13 +67,15 @@ class Replica {
     GroupIndex group = 0;
     PageNumber number = 0;
     const HeldPage* page = nullptr;
+    std::optional<Version> passing;  ///< The version of one that the cache does not keep.
   };
 
   [[nodiscard]] std::size_t unevictable_bytes() const;
   [[nodiscard]] bool scan_needs(const PageFrame& frame) const;
   [[nodiscard]] bool reads_need(GroupIndex group, PageNumber number, const KeyRange& range);
   /// Gives tracked records what they lack from a page that is current.
-  void supply(GroupIndex group, PageNumber number, const HeldPage& page);
+  void supply(const Source& source);
+  [[nodiscard]] LoggedPage logged(const Source& source) const;
   void supply_items(const std::vector<Source>& sources);
   /// Returns the entries that it resolved.
   std::vector<Entry*> supply_keys(const std::vector<Source>& sources);
@@ -102,7 +104,6 @@ class Replica {
   Changes changes_;
   std::vector<Entry*> found_;
   Row row_;
-  std::int64_t anchor_ = 0;
 };
 
 }  // namespace kestrel

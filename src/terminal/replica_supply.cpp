@@ -18,11 +18,17 @@ bool Replica::reads_need(GroupIndex group, PageNumber number, const KeyRange& ra
   return !found_.empty();
 }
 
-void Replica::supply(GroupIndex group, PageNumber number, const HeldPage& page) {
-  if (group == kKeyGroup) {
-    complete_items(supply_keys({{group, number, &page}}));
+LoggedPage Replica::logged(const Source& source) const {
+  const PageLogs& logs = pages_.logs();
+  return {*source.page, source.passing ? logs.after(source.group, source.number, *source.passing)
+                                       : logs.of(source.group, source.number)};
+}
+
+void Replica::supply(const Source& source) {
+  if (source.group == kKeyGroup) {
+    complete_items(supply_keys({source}));
   } else {
-    supply_items({{group, number, &page}});
+    supply_items({source});
   }
 }
 
@@ -33,7 +39,7 @@ std::vector<Replica::Entry*> Replica::supply_keys(const std::vector<Source>& sou
     tracked_.unresolved(sources[at].page->range(), entries[at]);
     std::vector<std::string_view> keys;
     for (const Entry* entry : entries[at]) keys.emplace_back(entry->first);
-    slots[at] = reader_.slots_of(*sources[at].page, keys);
+    slots[at] = reader_.slots_of(logged(sources[at]), keys);
   });
   std::vector<Entry*> resolved;
   for (std::size_t at = 0; at < sources.size(); ++at) {
@@ -54,7 +60,7 @@ void Replica::supply_items(const std::vector<Source>& sources) {
     tracked_.lacking(sources[at].group, sources[at].number, entries[at]);
     std::vector<std::size_t> slots;
     for (const Entry* entry : entries[at]) slots.push_back(slot_of(entry->second.id));
-    if (!slots.empty()) items[at] = reader_.items_at(sources[at].group, *sources[at].page, slots);
+    if (!slots.empty()) items[at] = reader_.items_at(sources[at].group, logged(sources[at]), slots);
   });
   row_.resize(layout_.field_count());
   for (std::size_t at = 0; at < sources.size(); ++at) {
@@ -121,10 +127,13 @@ void Replica::take_row(RecordId id, Version version, GroupSet groups, Row& row) 
   };
   const Entry* before = owner();
   if (before == nullptr || before->second.has(before->second.wanted)) return;
-  for (const Edit& edit : recent_.edits_after(version, page_of(id))) {
-    if (edit.id == id && (edit.field == kEveryField || (groups & only(layout_.group_of(edit.field))) != 0)) {
-      apply_edit(edit, row);
-    }
+  for (GroupSet left = groups; left != 0;) {
+    const GroupIndex group = take_lowest(left);
+    pages_.logs().after(group, page_of(id), version).each_edit([&](const Edit& edit) {
+      if (edit.id != slot_of(id)) return;
+      if (edit.field != kEveryField) return apply_edit(edit, row);
+      for (const FieldIndex field : layout_.fields(group)) row[field] = Value();
+    });
   }
   Entry* entry = owner();
   if (entry == nullptr) return;
@@ -173,7 +182,7 @@ std::optional<std::vector<std::string>> Replica::scan(const std::string& prefix,
     }
     pages.insert(*number);
     const HeldPage& page = *pages_.readable(kKeyGroup, *number);
-    const Column& column = reader_.columns(kKeyGroup, page).front();
+    const Column& column = reader_.columns(kKeyGroup, logged({kKeyGroup, *number, &page})).front();
     for (std::size_t slot = 0; slot < column.size(); ++slot) {
       if (column.present[slot] != 0 && column.text(slot).starts_with(prefix))
         keys.emplace_back(column.text(slot));

@@ -12,6 +12,7 @@ enum Part : std::uint8_t { kModel, kPage };
 void save_replica(FeedId feed, Lineage lineage, const Replica& replica,
                   const std::function<void(ByteView)>& write) {
   Bytes piece;
+  Bytes log;
   Writer out(piece);
   const auto flush = [&] {
     write(piece);
@@ -29,12 +30,17 @@ void save_replica(FeedId feed, Lineage lineage, const Replica& replica,
     out.sized(model.model);
   });
   replica.pages().each_page(replica.head().version, [&](GroupIndex group, PageNumber number,
-                                                        const HeldPage& page, Version good_until) {
+                                                        const LoggedPage& page, Version good_until) {
     out.varint(kPage);
     out.varint(group);
     out.varint(number);
     out.varint(good_until);
-    page.save(out);
+    page.held.save(out);
+    const Anchor anchor = page.log.pieces.empty() ? 0 : page.log.pieces.back().anchor;
+    log.clear();
+    page.log.join(anchor, log);
+    out.fixed(anchor);
+    out.sized(log);
     if (piece.size() >= kPieceBytes) flush();
   });
   if (!piece.empty()) flush();
@@ -61,7 +67,9 @@ void restore_piece(ByteView piece, Replica& replica) {
     }
     const auto number = in.bounded<PageNumber>(kMaxPages - 1);
     const auto good_until = in.bounded<Version>(replica.head().version);
-    replica.pages().put_suspect(group, number, HeldPage::restore(in), good_until);
+    HeldPage page = HeldPage::restore(in);
+    const auto anchor = in.fixed<Anchor>();
+    replica.pages().put_suspect(group, number, std::move(page), {in.sized(), anchor}, good_until);
   }
 }
 

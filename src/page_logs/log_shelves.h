@@ -1,0 +1,68 @@
+// One group's older edits, by page. A shelf of neighbouring pages shares one buffer, which is written whole.
+#pragma once
+
+#include <functional>
+
+#include "page_logs/recent_edits.h"
+
+namespace kestrel {
+
+class LogShelves {
+ public:
+  struct Hooks {
+    /// Asked before a page's log grows. One that may not is stopped.
+    std::function<bool(PageNumber)> admits;
+    /// Told the size of a log that has just been merged.
+    std::function<void(PageNumber, std::size_t)> merged;
+  };
+
+  /// Empties a page's log. From now on it takes the edits of versions after `since`.
+  void start(PageNumber page, Version since);
+  /// Empties it, and it takes no more.
+  void stop(PageNumber page);
+  /// Gives a log that has just been started its first edits.
+  void restore(PageNumber page, LogPiece piece);
+
+  /// Takes the edits up to `version`, and returns how many bytes the logs grew by. Throws FormatError.
+  std::size_t take(const RecentEdits& recent, Version version, FieldIndex first_field, const Hooks& hooks);
+  /// Gives back the memory of the logs that have been emptied.
+  void tidy();
+
+  [[nodiscard]] Version since(PageNumber page) const { return page < slots_.size() ? slots_[page].since : kNever; }
+  [[nodiscard]] LogPiece piece(PageNumber page) const;
+  [[nodiscard]] std::size_t size(PageNumber page) const { return page < slots_.size() ? slots_[page].size : 0; }
+  void prefetch(PageNumber page) const {
+    if (page < slots_.size()) __builtin_prefetch(&slots_[page]);
+  }
+  /// Without kBytesPerPage for each page.
+  [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
+
+  static constexpr std::size_t kBytesPerPage = 24;
+
+ private:
+  static constexpr Version kNever = UINT64_MAX;
+  static constexpr PageNumber kPagesPerShelf = 64;
+
+  struct Slot {
+    Version since = kNever;
+    std::uint32_t start = 0;  ///< In its shelf.
+    std::uint32_t size = 0;
+    std::uint32_t merged_size = 0;  ///< Its size when it was last merged.
+    Anchor anchor = 0;
+  };
+  static_assert(sizeof(Slot) == kBytesPerPage);
+
+  /// Appends a page's log and its additions to the shelf that is being written.
+  void extend(PageNumber page, PageLog& log, const Hooks& hooks);
+  /// Writes a shelf afresh. `rewrite` is given each page, and returns whether it has written that page's log.
+  template <typename Rewrite>
+  void rebuild(std::size_t shelf, const Rewrite& rewrite);
+
+  std::vector<Slot> slots_;
+  std::vector<Bytes> shelves_;
+  std::vector<std::size_t> untidy_;
+  std::size_t bytes_ = 0;
+  Bytes draft_;
+};
+
+}  // namespace kestrel

@@ -1,0 +1,41 @@
+// The changes to one group of one page, as runs of bytes that lie in several places.
+#pragma once
+
+#include "codec/edit_log.h"
+
+namespace kestrel {
+
+/// Anchors are whole multiples of two to this power, so that one takes four bytes.
+inline constexpr unsigned kAnchorShift = 32;
+using Anchor = std::int32_t;
+
+struct LogPiece {
+  ByteView edits;
+  Anchor anchor = 0;
+};
+
+/// It points into the logs that gave it, and is good until they change.
+struct PageLog {
+  [[nodiscard]] LogBasis basis(Anchor anchor) const {
+    return {std::int64_t{anchor} << kAnchorShift, first_field};
+  }
+
+  /// Visits each edit in order, with its slot as its id. Throws FormatError.
+  template <typename Visit>
+  void each_edit(const Visit& visit) const {
+    Edit edit;
+    for (const LogPiece& piece : pieces) {
+      for (EditLogReader in(piece.edits, basis(piece.anchor), 0); in.next(edit);) visit(edit);
+    }
+  }
+
+  /// These two append the whole log to `out`, under one anchor. Merging leaves at most one edit for each
+  /// field of each slot. Throws FormatError.
+  void join(Anchor anchor, Bytes& out) const;
+  void merge(Anchor anchor, Bytes& out) const;
+
+  FieldIndex first_field = 0;
+  std::vector<LogPiece> pieces;
+};
+
+}  // namespace kestrel
