@@ -23,7 +23,7 @@ class PacketSource {
  public:
   virtual ~PacketSource() = default;
 
-  /// Hands over what has arrived, without blocking. Called about every 10 ms. A source that holds a packet
+  /// Hands over what has arrived, without blocking. Called every 10 to 30 ms. A source that holds a packet
   /// back copies it, and gives it later with the time at which it should have arrived.
   virtual void drain(const PacketSink& sink) = 0;
 

@@ -35,7 +35,7 @@ void History::drop_oldest() {
 }
 
 void History::adapt(Duration cycle, double air_rate, double change_rate) {
-  const Duration life = std::min(2 * cycle, kMaxSnapshotAge);
+  const Duration life = oldest_snapshot(cycle);
   const double budget = air_rate * seconds(cycle) / 3;
   // With marks every `interval`, life / interval of them are on air, and on average half a life old.
   const auto fits = [&](Duration interval) {

@@ -1,7 +1,6 @@
 #include "client/clearance.h"
 
 #include "client/translate.h"
-#include "record/limits.h"
 
 namespace kestrel::client {
 
@@ -14,7 +13,7 @@ std::optional<Progress> clear_to_leave(Station& station, Stamp& stamp, const Tak
       return Progress{Readiness::kStale, Cause::kGap, "a gap came while the answer was being made"};
     }
     stamp.age += now - taken.at;
-    if (stamp.age > std::min(2 * std::max(status.cycle, kMinCycle), kMaxSnapshotAge)) {
+    if (stamp.age > status.oldest_allowed) {
       return Progress{Readiness::kStale, Cause::kTooOld, "the answer grew too old while it was being made"};
     }
     if (!pinned && !station.order.admit(stamp)) return contended();

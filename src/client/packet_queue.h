@@ -11,7 +11,7 @@ namespace kestrel::client {
 
 class PacketQueue {
  public:
-  /// Enough for a full socket buffer. Normally it holds 10 ms of the link.
+  /// Enough for a full socket buffer. Normally it holds 25 ms of the link.
   static constexpr std::size_t kMaxBytes = std::size_t{8} << 20U;
 
   void push(const Packet& packet) {

@@ -5,6 +5,10 @@ namespace {
 
 /// Waking for each packet would cost several times the CPU, and the sender would pay for each wake-up too.
 constexpr Duration kTick = std::chrono::milliseconds(10);
+/// While versions keep their pace, it wakes once for each, a little after it is due.
+constexpr Duration kLeeway = std::chrono::milliseconds(3);
+/// The kernel's default socket buffer holds this much of a 40 Mbit/s link.
+constexpr Duration kLongestTick = std::chrono::milliseconds(28);
 constexpr std::uint64_t kTicksBetweenCounts = 20;
 
 TerminalEvent::Kind to_public(CoreEvent::Kind kind) {
@@ -39,16 +43,21 @@ Receiver::Receiver(Station& station, FloorKeeper& floor_keeper, std::unique_ptr<
 void Receiver::run(const std::stop_token& stop) {
   try {
     for (std::uint64_t ticks = 0; !stop.stop_requested(); ++ticks) {
-      const Instant next = local_now() + kTick;
+      const Instant began = local_now();
       tick();
       if (ticks % kTicksBetweenCounts == 0) overflows_ = source_->overflows() + queue_.overflows();
-      sleep_until(next);
+      sleep_until(next_tick(began));
     }
   } catch (const std::exception& error) {
     // A core that was interrupted halfway through a version must never answer again.
     station_.core.close(std::string("the terminal's receiver failed: ") + error.what());
     station_.bulletin.post();
   }
+}
+
+Instant Receiver::next_tick(Instant began) const {
+  const Instant due = next_version_due_ + kLeeway;
+  return due > began ? std::min(due, began + kLongestTick) : began + kTick;
 }
 
 void Receiver::tick() {
@@ -81,6 +90,7 @@ void Receiver::announce(TerminalCore& core, Instant now) {
     events_.push_back({TerminalEvent::Kind::kReadable, to_boot_time(now), status.lineage, status.version});
   }
   has_news_ = changed || !events_.empty();
+  next_version_due_ = status.next_version_due;
   position_ = position;
   condition_ = status.condition;
 }

@@ -22,6 +22,7 @@ class Receiver {
 
  private:
   void run(const std::stop_token& stop);
+  [[nodiscard]] Instant next_tick(Instant began) const;
   void tick();
   void step(TerminalCore& core);
   void announce(TerminalCore& core, Instant now);
@@ -33,6 +34,7 @@ class Receiver {
   std::atomic<std::uint64_t> overflows_ = 0;
   Position position_;
   Condition condition_ = Condition::kTuningIn;
+  Instant next_version_due_;
   bool has_news_ = false;
   std::vector<TerminalEvent> events_;
   std::jthread thread_;

@@ -83,6 +83,7 @@ std::vector<Reading> readings_of(const CoreStatus& status) {
       {"pages_revalidated", "Suspect pages cleared without a reload", true, status.pages_revalidated},
       {"gaps", "Times that a version was missed or the air fell silent", true, status.gaps},
       {"gaps_abandoned", "Gaps that could not be repaired", true, status.gaps_abandoned},
+      {"contradictions", "Times that signed data made no sense, and the cache was dropped", true, status.contradictions},
       {"datagrams", "Datagrams received", true, heard.datagrams},
       {"datagrams_damaged", "Datagrams cut short or with a bad checksum", true, heard.damaged},
       {"datagrams_other_feed", "Datagrams of another feed", true, heard.other_feed},

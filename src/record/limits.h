@@ -36,6 +36,10 @@ inline constexpr Duration kOnAirDeadline = std::chrono::seconds(10);
 inline constexpr Duration kTakeoverTimeout = std::chrono::milliseconds(300);
 inline constexpr Duration kMinCycle = std::chrono::seconds(5);
 inline constexpr Duration kMaxSnapshotAge = std::chrono::seconds(160);
+/// No answer is older than two cycles.
+constexpr Duration oldest_snapshot(Duration cycle) {
+  return std::min(2 * std::max(cycle, kMinCycle), kMaxSnapshotAge);
+}
 
 static_assert(kLoadedSlotsPerPage <= kSlotsPerPage);
 static_assert(kMaxPages * kSlotsPerPage <= UINT32_MAX, "every record id fits 32 bits");

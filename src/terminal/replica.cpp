@@ -15,8 +15,8 @@ constexpr Version kVersionsBetweenSweeps = 1024;
 
 }  // namespace
 
-Replica::Replica(Schema schema)
-    : schema_(std::make_shared<const Schema>(std::move(schema))), layout_(*schema_) {
+Replica::Replica(Schema schema, ForEach for_each)
+    : schema_(std::make_shared<const Schema>(std::move(schema))), layout_(*schema_), for_each_(std::move(for_each)) {
   pages_.set_keep_order({});
 }
 

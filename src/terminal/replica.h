@@ -15,7 +15,7 @@ class Replica {
  public:
   using Entry = TrackedRecords::Entry;
 
-  explicit Replica(Schema schema);
+  Replica(Schema schema, ForEach for_each);
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
   ~Replica() = default;
@@ -24,7 +24,6 @@ class Replica {
   [[nodiscard]] const Layout& layout() const { return layout_; }
   /// The last commit applied, without its changes. After a skip only its version means anything.
   [[nodiscard]] const Commit& head() const { return head_; }
-  void decode_with(ForEach for_each) { for_each_ = std::move(for_each); }
 
   void hear(const BeaconFrame& beacon);
   /// Takes the next version.
@@ -89,7 +88,7 @@ class Replica {
   std::shared_ptr<const Schema> schema_;
   Layout layout_;
   std::vector<DiskPlan> disks_;
-  ForEach for_each_ = one_by_one;
+  ForEach for_each_;
   Commit head_;
   Version resumed_ = 0;  ///< The version after the latest gap.
   PageReader reader_{layout_};

@@ -46,13 +46,13 @@ void save_replica(FeedId feed, Lineage lineage, const Replica& replica,
   if (!piece.empty()) flush();
 }
 
-std::unique_ptr<Replica> begin_replica(FeedId feed, ByteView piece, Lineage& lineage) {
+std::unique_ptr<Replica> begin_replica(const CoreSettings& settings, ByteView piece, Lineage& lineage) {
   Reader in(piece);
   if (in.varint() != kFormatVersion) throw FormatError("the saved cache is from a later release");
-  if (in.fixed<FeedId>() != feed) return nullptr;
+  if (in.fixed<FeedId>() != settings.feed) return nullptr;
   lineage = in.varint();
   const Version version = in.bounded<Version>(INT64_MAX);
-  auto replica = std::make_unique<Replica>(read_schema(in));
+  auto replica = std::make_unique<Replica>(read_schema(in), settings.for_each);
   replica->skip_to(version);
   return replica;
 }

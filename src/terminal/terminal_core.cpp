@@ -47,7 +47,7 @@ struct TerminalCore::Parts final : TunerListener {
   }
 
   [[nodiscard]] Duration oldest_allowed(Instant now) const {
-    const Duration promised = std::min(2 * std::max(tuner.beacon().cycle, kMinCycle), kMaxSnapshotAge);
+    const Duration promised = oldest_snapshot(tuner.beacon().cycle);
     return promised - std::min(clock.doubt(now), promised / 2);
   }
 
@@ -146,7 +146,7 @@ struct TerminalCore::Parts final : TunerListener {
     try {
       return call();
     } catch (const FormatError&) {
-      tuner.reset(now);
+      tuner.start_again(now);
       return call();
     }
   }
@@ -195,12 +195,15 @@ CoreStatus TerminalCore::status(Instant now) const {
   CoreStatus status{.condition = hindrance.condition,
                     .reason = hindrance.reason,
                     .lineage = tuner.lineage(),
+                    .oldest_allowed = parts_->oldest_allowed(now),
+                    .next_version_due = tuner.next_version_due(),
                     .cycle = tuner.beacon().cycle,
                     .clock_skew = parts_->clock.skew(now),
                     .record_count = tuner.beacon().record_count,
                     .cache_bytes = tuner.memory_bytes() + parts_->reads.memory_bytes(),
                     .gaps = tuner.gaps(),
                     .gaps_abandoned = tuner.gaps_abandoned(),
+                    .contradictions = tuner.contradictions(),
                     .receiver = tuner.receiver().counters()};
   const Replica* replica = tuner.replica();
   if (replica == nullptr) return status;
@@ -263,7 +266,7 @@ void TerminalCore::restore_cache(ByteView piece) {
   if (stage == Parts::Restore::kIgnoring) return;
   if (stage == Parts::Restore::kNotBegun) {
     Lineage lineage = 0;
-    std::unique_ptr<Replica> replica = begin_replica(parts.settings.feed, piece, lineage);
+    std::unique_ptr<Replica> replica = begin_replica(parts.settings, piece, lineage);
     if (!replica || lineage < parts.tuner.lineage()) return;
     parts.tuner.resume(lineage, std::move(replica));
   } else {

@@ -109,6 +109,8 @@ struct CoreStatus {
   Version version = 0;
   FeedTime time;
   Duration age{};
+  Duration oldest_allowed{};  ///< No answer may be older.
+  Instant next_version_due;   ///< When it should arrive, if the feed keeps its pace.
   Duration cycle{};
   Duration clock_skew{};
   std::uint64_t record_count = 0;  ///< In the feed.
@@ -118,6 +120,7 @@ struct CoreStatus {
   std::size_t cache_bytes = 0;
   std::uint64_t gaps = 0;
   std::uint64_t gaps_abandoned = 0;
+  std::uint64_t contradictions = 0;  ///< Times that signed data made no sense, and the cache was dropped.
   std::uint64_t pages_revalidated = 0;
   std::uint64_t pages_loaded = 0;  ///< Those that were missing or suspect.
   ReceiverCounters receiver;

@@ -25,7 +25,6 @@ Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClo
 void Tuner::resume(Lineage lineage, std::unique_ptr<Replica> replica) {
   lineage_ = lineage;
   replica_ = std::move(replica);
-  replica_->decode_with(for_each_);
   sequence_.resume_after(replica_->head().version);
 }
 
@@ -42,6 +41,11 @@ void Tuner::reset(Instant now) {
   if (had_replica) note(CoreEvent::Kind::kNewLineage, now);
 }
 
+void Tuner::start_again(Instant now) {
+  ++contradictions_;
+  reset(now);
+}
+
 void Tuner::receive(ByteView datagram, Instant arrival) {
   const std::optional<Block> block = receiver_.receive(datagram, arrival);
   if (!block || block->label.lineage < lineage_) return;
@@ -53,7 +57,7 @@ void Tuner::receive(ByteView datagram, Instant arrival) {
     take_block(*block);
   } catch (const FormatError&) {
     // The block is signed, so the sender is at fault, and a frame may have been half applied.
-    reset(arrival);
+    start_again(arrival);
   }
 }
 
@@ -70,10 +74,7 @@ void Tuner::take_block(const Block& block) {
 }
 
 void Tuner::take_beacon(const BeaconFrame& beacon, Instant arrival) {
-  if (!replica_) {
-    replica_ = std::make_unique<Replica>(beacon.schema);
-    replica_->decode_with(for_each_);
-  }
+  if (!replica_) replica_ = std::make_unique<Replica>(beacon.schema, for_each_);
   // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
   if (beacon.version != 0 && beacon.version < beacon_.version) return;
   beacon_ = beacon;
@@ -146,6 +147,7 @@ void Tuner::apply_reports(Instant now) {
 
     replica_->apply(std::move(commit));
     sequence_.advance();
+    last_report_ = now;
     listener_.on_commit(replica_->head(), !std::exchange(at_commit_, true));
   }
   if (sequence_.skip_lost(now)) {
@@ -167,7 +169,7 @@ void Tuner::advance(Instant now, std::size_t other_bytes) {
     if (sequence_.missing()) apply_reports(now);
     fit(now, other_bytes);
   } catch (const FormatError&) {
-    reset(now);
+    start_again(now);
   }
 }
 

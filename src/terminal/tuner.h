@@ -32,7 +32,7 @@ class Tuner {
   /// Carries on from a saved replica. Its lineage must not be below lineage().
   void resume(Lineage lineage, std::unique_ptr<Replica> replica);
   /// Drops everything, for when what is held turns out not to be consistent.
-  void reset(Instant now);
+  void start_again(Instant now);
 
   /// Null until a beacon has been heard.
   [[nodiscard]] Replica* replica() const { return replica_.get(); }
@@ -40,6 +40,7 @@ class Tuner {
   [[nodiscard]] Lineage lineage() const { return lineage_; }
   /// Whether the replica is at a commit that has been applied, rather than skipped to or restored.
   [[nodiscard]] bool at_commit() const { return at_commit_; }
+  [[nodiscard]] Instant next_version_due() const { return last_report_ + beacon_.report_interval; }
   [[nodiscard]] const ReportSequence& sequence() const { return sequence_; }
   [[nodiscard]] const BlockReceiver& receiver() const { return receiver_; }
   [[nodiscard]] std::size_t memory_bytes() const;
@@ -49,6 +50,7 @@ class Tuner {
   std::vector<CoreEvent> take_events();
   [[nodiscard]] std::uint64_t gaps() const { return gaps_; }
   [[nodiscard]] std::uint64_t gaps_abandoned() const { return gaps_abandoned_; }
+  [[nodiscard]] std::uint64_t contradictions() const { return contradictions_; }
 
  private:
   struct Deferred {
@@ -57,6 +59,7 @@ class Tuner {
     Instant arrival;
   };
 
+  void reset(Instant now);
   void take_block(const Block& block);
   void take_frame(const Frame& frame, Instant arrival);
   void take_beacon(const BeaconFrame& beacon, Instant arrival);
@@ -76,6 +79,7 @@ class Tuner {
   BeaconFrame beacon_;
   ReportSequence sequence_;
   std::unique_ptr<Replica> replica_;
+  Instant last_report_;  ///< When the latest version came.
   bool at_commit_ = false;
   bool in_gap_ = false;
   std::deque<Deferred> deferred_;
@@ -83,6 +87,7 @@ class Tuner {
   std::deque<CoreEvent> events_;
   std::uint64_t gaps_ = 0;
   std::uint64_t gaps_abandoned_ = 0;
+  std::uint64_t contradictions_ = 0;
 };
 
 }  // namespace kestrel

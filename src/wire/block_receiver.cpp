@@ -19,7 +19,7 @@ std::optional<Block> BlockReceiver::receive(ByteView datagram, Instant arrival) 
   }
   const auto shards = collector_.add(packet, arrival);
   counters_.blocks_lost = collector_.blocks_lost();
-  return shards ? open(packet.block, *shards, arrival) : std::nullopt;
+  return shards ? open(packet.block, shards->shards(), arrival) : std::nullopt;
 }
 
 void BlockReceiver::expire(Instant now) {

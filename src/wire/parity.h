@@ -7,7 +7,7 @@ namespace kestrel {
 
 struct Shard {
   std::uint8_t index = 0;
-  Bytes bytes;
+  ByteView bytes;
 };
 
 /// The parity shards, joined, of data that is a whole number of shards.

@@ -7,11 +7,10 @@ namespace {
 
 constexpr Duration kSettledFor = std::chrono::seconds(10);
 constexpr std::size_t kMaxSettledBlocks = 8192;
-constexpr std::size_t kAllocationBytes = 16;  // What the heap adds to each.
 
 }  // namespace
 
-std::optional<std::vector<Shard>> ShardCollector::add(const AirPacket& packet, Instant arrival) {
+std::optional<ShardSet> ShardCollector::add(const AirPacket& packet, Instant arrival) {
   if (settled_.contains(packet.block)) return std::nullopt;
   const auto block = find_or_open(packet);
   if (block->present[packet.index]) return std::nullopt;
@@ -19,9 +18,10 @@ std::optional<std::vector<Shard>> ShardCollector::add(const AirPacket& packet, I
   block->last_arrival = arrival;
   block->parity_packets = packet.parity_packets;
   block->packets_passed = std::max<std::size_t>(block->packets_passed, packet.index + 1U);
-  block->shards.push_back({packet.index, Bytes(packet.shard.begin(), packet.shard.end())});
-  ++held_shards_;
-  held_bytes_ += block->shard_bytes;
+  const std::size_t room = block->shards.room();
+  block->shards.add(packet.index, packet.shard);
+  held_shards_ += block->shards.room() - room;
+  held_bytes_ += (block->shards.room() - room) * block->shard_bytes;
   if (block->shards.size() == block->data_packets) return close(block);
   make_room();
   return std::nullopt;
@@ -60,8 +60,8 @@ void ShardCollector::shed(std::size_t bytes, Instant now) {
 
 std::size_t ShardCollector::memory_bytes() const {
   constexpr std::size_t kBytesPerSettled = 56;
-  std::size_t bytes = held_bytes_ + held_shards_ * kAllocationBytes + settled_.size() * kBytesPerSettled;
-  for (const OpenBlock& block : open_) bytes += block.shards.capacity() * sizeof(Shard);
+  std::size_t bytes = held_bytes_ + settled_.size() * kBytesPerSettled;
+  for (const OpenBlock& block : open_) bytes += block.data_packets * sizeof(Shard);
   return bytes + open_.capacity() * sizeof(OpenBlock);
 }
 
@@ -73,23 +73,23 @@ ShardCollector::OpenBlocks::iterator ShardCollector::find_or_open(const AirPacke
   });
   if (found != open_.rend()) return std::prev(found.base());
   open_.push_back(
-      {.id = packet.block, .data_packets = packet.data_packets, .shard_bytes = packet.shard.size()});
-  open_.back().shards.reserve(packet.data_packets);
+      {.id = packet.block, .data_packets = packet.data_packets, .shard_bytes = packet.shard.size(), .shards = ShardSet(packet.data_packets)});
   return std::prev(open_.end());
 }
 
-std::vector<Shard> ShardCollector::close(OpenBlocks::iterator block) {
-  std::vector<Shard> shards = std::move(block->shards);
-  held_shards_ -= shards.size();
-  held_bytes_ -= shards.size() * block->shard_bytes;
+ShardSet ShardCollector::close(OpenBlocks::iterator block) {
+  ShardSet shards = std::move(block->shards);
+  held_shards_ -= shards.room();
+  held_bytes_ -= shards.room() * block->shard_bytes;
   open_.erase(block);
   return shards;
 }
 
 void ShardCollector::make_room() {
-  if (held_shards_ <= kMaxHeldShards && open_.size() <= kMaxOpenBlocks) return;
-  close(std::ranges::min_element(open_, {}, &OpenBlock::last_arrival));
-  ++blocks_lost_;
+  while (held_shards_ > kMaxHeldShards || open_.size() > kMaxOpenBlocks) {
+    close(std::ranges::min_element(open_, {}, &OpenBlock::last_arrival));
+    ++blocks_lost_;
+  }
 }
 
 void ShardCollector::forget_oldest_settled() {

@@ -7,7 +7,7 @@
 #include <unordered_set>
 
 #include "wire/packet.h"
-#include "wire/parity.h"
+#include "wire/shard_set.h"
 
 namespace kestrel {
 
@@ -22,7 +22,7 @@ class ShardCollector {
   static constexpr Duration kPatience = std::chrono::seconds(4);
 
   /// Gives up the block's shards when this packet makes them enough.
-  std::optional<std::vector<Shard>> add(const AirPacket& packet, Instant arrival);
+  std::optional<ShardSet> add(const AirPacket& packet, Instant arrival);
 
   /// Ignores this block's packets for a while: its spare parity, and its copy on another line.
   void settle(BlockId block, Instant now);
@@ -45,12 +45,12 @@ class ShardCollector {
     std::size_t packets_passed = 0;  ///< One more than the highest index seen.
     Instant last_arrival;
     std::bitset<kMaxBlockPackets> present;
-    std::vector<Shard> shards;
+    ShardSet shards;
   };
   using OpenBlocks = std::vector<OpenBlock>;
 
   OpenBlocks::iterator find_or_open(const AirPacket& packet);
-  std::vector<Shard> close(OpenBlocks::iterator block);
+  ShardSet close(OpenBlocks::iterator block);
   void make_room();
   void forget_oldest_settled();
 
