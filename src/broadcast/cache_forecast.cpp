@@ -68,7 +68,8 @@ double CacheForecast::total_bytes() const {
 
 double CacheForecast::recent_bytes(std::size_t cache_bytes) const {
   const double rate = recent_meter_.per_second();
-  const double waiting = std::min(rate * seconds(kSettlingInterval), static_cast<double>(settling_bytes(cache_bytes)));
+  const double waiting =
+      std::min(rate * seconds(kSettlingInterval), static_cast<double>(settling_bytes(cache_bytes)));
   // Late pages stretch the span by a fifth or so.
   return 1.2 * rate * seconds(kRecentReportSpan) + waiting + static_cast<double>(logs_.index_bytes());
 }

@@ -19,9 +19,7 @@ class PageDisks {
         coder_(store, models, std::move(executor)) {}
 
   /// Call both with each version. They may run together.
-  void forecast_changes(const Layout& layout, const Changes& changes) {
-    forecast_.committed(layout, changes);
-  }
+  void forecast_changes(const Changes& changes) { forecast_.committed(changes); }
   void count_rewrites(const Layout& layout, const Changes& changes, Instant now);
 
   /// Follows another server's disks.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <set>
 
 #include "broadcast/turn.h"
@@ -57,6 +58,33 @@ TEST(Turn, VisitsEveryPageOnceATurnEvenAsPagesAreAdded) {
     share += step;
   }
   for (PageNumber page = 0; page < 100; ++page) EXPECT_EQ(visited.count(page), 1U) << page;
+}
+
+TEST(Turn, NamesEachPageOfALargeMarketAheadOfItsStepAndKeepsNeighboursTogether) {
+  constexpr PageNumber kPages = 20'001;
+  Turn turn;
+  std::deque<PageNumber> named;
+  std::vector<PageNumber> visited;
+  for (double share = 0; share < 1;) {
+    std::ranges::copy(turn.look_ahead(kPages, 0.01), std::back_inserter(named));
+    const auto [page, step] = turn.step(kPages);
+    ASSERT_EQ(named.at(0), page);
+    named.pop_front();
+    if (page < kPages) visited.push_back(page);
+    share += step;
+  }
+  std::size_t jumps = 0;
+  for (std::size_t at = 1; at < visited.size(); ++at) {
+    if (visited[at] != visited[at - 1] + 1) ++jumps;
+    Turn successor;
+    successor.resume_after(visited[at - 1]);
+    PageNumber next = kPages;
+    while (next >= kPages) next = successor.step(kPages).first;
+    ASSERT_EQ(next, visited[at]);
+  }
+  EXPECT_LT(jumps, kPages / 16);
+  EXPECT_EQ(visited.size(), kPages);
+  EXPECT_EQ(std::set(visited.begin(), visited.end()).size(), kPages);
 }
 
 }  // namespace

@@ -32,10 +32,9 @@ void Schedule::committed(const Commit& commit, const Changes& changes, const Rep
                          const ForEach& for_each) {
   if (layout_.field_count() != store_.schema().fields.size()) layout_ = Layout(store_.schema());
   // The longest come first.
-  const std::array<std::function<void()>, 4> accounts{[&] { disks_.forecast_changes(layout_, changes); },
-                                                      [&] { history_.committed(commit, changes, replaced); },
-                                                      [&] { disks_.count_rewrites(layout_, changes, now); },
-                                                      [&] { hot_.count_changes(changes); }};
+  const std::array<std::function<void()>, 4> accounts{
+      [&] { disks_.forecast_changes(changes); }, [&] { history_.committed(commit, changes, replaced); },
+      [&] { disks_.count_rewrites(layout_, changes, now); }, [&] { hot_.count_changes(changes); }};
   share_out(for_each, changes.edits.size() / kUsualEditsInRecord, accounts.size(),
             [&](std::size_t index) { accounts[index](); });
 }

@@ -3,12 +3,12 @@
 
 #include <fmt/format.h>
 
-#include "client/crew.h"
 #include "client/function_transaction.h"
 #include "client/handles.h"
 #include "client/receiver.h"
 #include "client/socket_source.h"
 #include "config/terminal_config.h"
+#include "os/crew.h"
 
 namespace kestrel {
 namespace {
@@ -68,15 +68,17 @@ class Running {
   }
 
   std::unique_ptr<TerminalCore> make_core(const TerminalConfig& config, bool trusts_clock) {
-    const CoreSettings settings{
-        .feed = config.feed,
-        .root_key = config.root_key,
-        .cache_bytes = config.cache_bytes,
-        .link_delay = config.link_delay,
-        .clock_bound = config.clock_bound,
-        .for_each = [crew = std::make_shared<client::Crew>()](std::size_t count, const auto& task) {
-          crew->for_each(count, task);
-        }};
+    const CoreSettings settings{.feed = config.feed,
+                                .root_key = config.root_key,
+                                .cache_bytes = config.cache_bytes,
+                                .link_delay = config.link_delay,
+                                .clock_bound = config.clock_bound,
+                                .for_each = [crew = std::make_shared<Crew>("kestrel-decode", 5)](
+                                                std::size_t count, const auto& task) {
+                                  // Fewer are done before a sleeping thread has woken.
+                                  if (count < 32) return one_by_one(count, task);
+                                  crew->for_each(count, task);
+                                }};
     Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {

@@ -43,7 +43,9 @@ void EditLogWriter::append(const Edit& edit) {
   const Kind kind = kind_of(edit, nearby_);
   const std::uint64_t skipped = kind == kEmptySlot ? 0 : edit.field - next_field_;
   if (kind != kEmptySlot) next_field_ = edit.field + 1;
-  std::uint8_t* out = put_varint(room_.data() + size_, skipped << kSkipShift | static_cast<unsigned>(kind) << kKindShift | (new_slot ? 1U : 0U));
+  std::uint8_t* out =
+      put_varint(room_.data() + size_,
+                 skipped << kSkipShift | static_cast<unsigned>(kind) << kKindShift | (new_slot ? 1U : 0U));
   if (new_slot) *out++ = static_cast<std::uint8_t>(slot_of(edit.id));
 
   if (kind == kText) {

@@ -6,7 +6,8 @@ void LogShelves::start(PageNumber page, Version since) {
   if (page >= slots_.size()) {
     shelves_.resize(page / kPagesPerShelf + 1);
     // Room that is reserved and never touched takes no memory.
-    if (page >= slots_.capacity()) slots_.reserve(std::max<std::size_t>(2 * shelves_.size(), 256) * kPagesPerShelf);
+    if (page >= slots_.capacity())
+      slots_.reserve(std::max<std::size_t>(2 * shelves_.size(), 256) * kPagesPerShelf);
     slots_.resize(shelves_.size() * kPagesPerShelf);
   }
   const std::size_t shelf = page / kPagesPerShelf;

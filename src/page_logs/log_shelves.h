@@ -28,9 +28,13 @@ class LogShelves {
   /// Gives back the memory of the logs that have been emptied.
   void tidy();
 
-  [[nodiscard]] Version since(PageNumber page) const { return page < slots_.size() ? slots_[page].since : kNever; }
+  [[nodiscard]] Version since(PageNumber page) const {
+    return page < slots_.size() ? slots_[page].since : kNever;
+  }
   [[nodiscard]] LogPiece piece(PageNumber page) const;
-  [[nodiscard]] std::size_t size(PageNumber page) const { return page < slots_.size() ? slots_[page].size : 0; }
+  [[nodiscard]] std::size_t size(PageNumber page) const {
+    return page < slots_.size() ? slots_[page].size : 0;
+  }
   void prefetch(PageNumber page) const {
     if (page < slots_.size()) __builtin_prefetch(&slots_[page]);
   }

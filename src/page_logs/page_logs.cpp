@@ -16,7 +16,8 @@ const PageLogs::Group& PageLogs::at(GroupIndex group) const {
 void PageLogs::choose_anchor(Version version, const Changes& changes) {
   constexpr Version kLeastStay = 1024;
   if (version < anchor_stays_until_) return;
-  const auto best = static_cast<Anchor>(anchor_for(changes, std::int64_t{anchor_} << kAnchorShift) >> kAnchorShift);
+  const auto best =
+      static_cast<Anchor>(anchor_for(changes, std::int64_t{anchor_} << kAnchorShift) >> kAnchorShift);
   if (std::exchange(anchor_, best) != best) anchor_stays_until_ = version + kLeastStay;
 }
 

@@ -17,7 +17,8 @@ void RecentEdits::Cursor::next() {
 void RecentEdits::begin_page(PageNumber page, LogBasis basis) {
   constexpr std::size_t kPagesAtOnce = 1024;
   if (page >= latest_.size()) {
-    const std::size_t size = page + std::max<std::size_t>(page / 16, std::min<std::size_t>(page + 1, kPagesAtOnce));
+    const std::size_t size =
+        page + std::max<std::size_t>(page / 16, std::min<std::size_t>(page + 1, kPagesAtOnce));
     latest_.reserve(size);
     latest_.resize(size);
   }
@@ -40,7 +41,8 @@ std::size_t RecentEdits::finish(Version version, Anchor anchor) {
     const Position previous = std::exchange(latest_[page], here);
     out.varint(page - std::exchange(before, page));
     out.varint(previous >= oldest ? here - previous : 0);
-    out.sized(edits.subspan(start, (at + 1 < drafted_.size() ? drafted_[at + 1].start : edits.size()) - start));
+    out.sized(
+        edits.subspan(start, (at + 1 < drafted_.size() ? drafted_[at + 1].start : edits.size()) - start));
   }
   const std::size_t size = entries.size();
   batches_.push_back({version, anchor, end_, size > kMaxFrameBytes ? std::move(entries) : entries});

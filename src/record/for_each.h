@@ -9,6 +9,10 @@ namespace kestrel {
 /// ended.
 using ForEach = std::function<void(std::size_t count, const std::function<void(std::size_t)>& task)>;
 
+inline void one_by_one(std::size_t count, const std::function<void(std::size_t)>& task) {
+  for (std::size_t index = 0; index < count; ++index) task(index);
+}
+
 /// Updates to fewer records than this are done before a sleeping thread would be of use.
 inline constexpr std::size_t kLeastSharedRecords = 1500;
 inline constexpr std::size_t kUsualEditsInRecord = 4;
@@ -17,7 +21,7 @@ inline constexpr std::size_t kUsualEditsInRecord = 4;
 inline void share_out(const ForEach& for_each, std::size_t records, std::size_t count,
                       const std::function<void(std::size_t)>& task) {
   if (for_each && records >= kLeastSharedRecords) return for_each(count, task);
-  for (std::size_t index = 0; index < count; ++index) task(index);
+  one_by_one(count, task);
 }
 
 }  // namespace kestrel

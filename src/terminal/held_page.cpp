@@ -38,7 +38,9 @@ KeyRange HeldPage::range() const {
   return range;
 }
 
-void HeldPage::set_range(const KeyRange& range) { body_ = std::move(HeldPage(model_, &range, coded()).body_); }
+void HeldPage::set_range(const KeyRange& range) {
+  body_ = std::move(HeldPage(model_, &range, coded()).body_);
+}
 
 void HeldPage::save(Writer& out) const {
   out.fixed(model_);

@@ -135,7 +135,8 @@ void PageCache::fold_some() {
     if (groups_[group].empty()) continue;
     const auto number = static_cast<PageNumber>(fold_cursor_ / groups_.size() % groups_[group].size());
     const HeldPage& page = groups_[group][number];
-    if (!page.current() || logs_.shelves(group).size(number) < std::max(kShortestLog, page.body().size() / 8)) continue;
+    if (!page.current() || logs_.shelves(group).size(number) < std::max(kShortestLog, page.body().size() / 8))
+      continue;
     fold(group, number);
     ++folded;
   }
@@ -144,7 +145,8 @@ void PageCache::fold_some() {
 bool PageCache::has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const {
   const std::size_t held = groups_[group].size();
   if (page < held) return true;
-  if (memory_bytes() + (page - held) * kCacheEntryBytes + kCacheEntryBytes + coded_bytes <= budget_) return true;
+  if (memory_bytes() + (page - held) * kCacheEntryBytes + kCacheEntryBytes + coded_bytes <= budget_)
+    return true;
   const auto later = std::ranges::find(order_, group) + 1;
   return std::any_of(later, order_.end(), [&](GroupIndex other) { return !groups_[other].empty(); });
 }
@@ -219,9 +221,11 @@ void PageCache::settle(Version version) {
       if (!admitted) spoiled.push_back(number);
       return admitted;
     };
-    logs_.settle(group, version, {admits, [&](PageNumber number, std::size_t size) { merged.emplace_back(number, size); }});
+    logs_.settle(group, version,
+                 {admits, [&](PageNumber number, std::size_t size) { merged.emplace_back(number, size); }});
     for (const auto& [number, size] : merged) {
-      if (outweighs(size, pages[number].body().size()) && !fold(group, number) && outweighs(size, kMaxFrameBytes))
+      if (outweighs(size, pages[number].body().size()) && !fold(group, number) &&
+          outweighs(size, kMaxFrameBytes))
         spoiled.push_back(number);
     }
     for (const PageNumber number : spoiled) drop(group, number);
@@ -235,7 +239,8 @@ std::uint32_t PageCache::gap_after(Version version) {
   return static_cast<std::uint32_t>(found - before_gap_.begin() + 1);
 }
 
-void PageCache::put_suspect(GroupIndex group, PageNumber number, HeldPage page, LogPiece log, Version good_until) {
+void PageCache::put_suspect(GroupIndex group, PageNumber number, HeldPage page, LogPiece log,
+                            Version good_until) {
   page.set_gap(gap_after(good_until));
   put(group, number, std::move(page));
   logs_.shelves(group).restore(number, log);

@@ -33,8 +33,8 @@ std::size_t RecentReports::bytes_in(std::size_t count) const {
 std::optional<Version> RecentReports::trim(FeedTime time, std::size_t cache_bytes) {
   const auto expected = std::min(reports_.size(), static_cast<std::size_t>(1.2 * lateness_ + 2));
   const auto end = reports_.end() - static_cast<std::ptrdiff_t>(expected);
-  auto spare = static_cast<std::size_t>(std::ranges::lower_bound(reports_.begin(), end, time, {}, &Report::time) -
-                                        reports_.begin());
+  auto spare = static_cast<std::size_t>(
+      std::ranges::lower_bound(reports_.begin(), end, time, {}, &Report::time) - reports_.begin());
   const std::size_t all = bytes_in(reports_.size());
   const std::size_t most = std::max(cache_bytes / 4, kMaxReportBytes / 8);
   if (all > most) {

@@ -16,7 +16,9 @@ constexpr Version kVersionsBetweenSweeps = 1024;
 }  // namespace
 
 Replica::Replica(Schema schema, ForEach for_each)
-    : schema_(std::make_shared<const Schema>(std::move(schema))), layout_(*schema_), for_each_(std::move(for_each)) {
+    : schema_(std::make_shared<const Schema>(std::move(schema))),
+      layout_(*schema_),
+      for_each_(std::move(for_each)) {
   pages_.set_keep_order({});
 }
 
@@ -93,7 +95,8 @@ void Replica::take(const WindowFrame& frame) {
   for (const PageNumber number : pages_.revalidate(frame)) {
     ++pages_revalidated_;
     const HeldPage* page = pages_.readable(frame.group, number);
-    if (page != nullptr && reads_need(frame.group, number, page->range())) supply({frame.group, number, page});
+    if (page != nullptr && reads_need(frame.group, number, page->range()))
+      supply({frame.group, number, page});
   }
 }
 

@@ -10,11 +10,8 @@ constexpr std::size_t kRecordsAtOnce = 512;
 }  // namespace
 
 bool Replica::reads_need(GroupIndex group, PageNumber number, const KeyRange& range) {
-  if (group == kKeyGroup) {
-    tracked_.unresolved(range, found_);
-  } else {
-    tracked_.lacking(group, number, found_);
-  }
+  if (group != kKeyGroup) return tracked_.any_lacking(group, number);
+  tracked_.unresolved(range, found_);
   return !found_.empty();
 }
 

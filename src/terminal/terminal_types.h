@@ -5,18 +5,11 @@
 #include <memory>
 #include <variant>
 
+#include "record/for_each.h"
 #include "record/schema.h"
 #include "wire/block_receiver.h"
 
 namespace kestrel {
-
-/// Calls a task with each index below a count, on any threads, and returns or throws once all calls have
-/// ended.
-using ForEach = std::function<void(std::size_t count, const std::function<void(std::size_t)>& task)>;
-
-inline void one_by_one(std::size_t count, const std::function<void(std::size_t)>& task) {
-  for (std::size_t index = 0; index < count; ++index) task(index);
-}
 
 struct CoreSettings {
   FeedId feed = 0;

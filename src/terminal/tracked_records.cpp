@@ -35,6 +35,7 @@ TrackedRecords::Entry& TrackedRecords::acquire(const std::string& key, GroupSet 
   }
   ++entry->second.readers;
   entry->second.wanted |= groups;
+  if (entry->second.missing() != 0) may_lack_[page_of(entry->second.id)] = true;
   return *entry;
 }
 
@@ -89,6 +90,8 @@ void TrackedRecords::resolve(Entry& entry, std::optional<RecordId> id) {
   entry.second.id = *id;
   entry.second.valid = only(kKeyGroup);
   if (page_of(*id) >= on_page_.size()) on_page_.resize(page_of(*id) + 1);
+  may_lack_.resize(on_page_.size());
+  may_lack_[page_of(*id)] = true;
   on_page_[page_of(*id)] |= slot_bit(*id);
 }
 
@@ -157,15 +160,29 @@ TrackedRecords::Entry* TrackedRecords::find(RecordId id) const {
   return found == by_id_.end() ? nullptr : found->second;
 }
 
-void TrackedRecords::lacking(GroupIndex group, PageNumber page, std::vector<Entry*>& found) const {
-  found.clear();
+template <typename Visit>
+void TrackedRecords::each_on_page(PageNumber page, const Visit& visit) const {
   if (page >= on_page_.size()) return;
   for (RecordId first = record_id(page, 0); on_page_[page] != 0 && page_of(first) == page; first += 64) {
     for (std::uint64_t bits = on_page_[page]; bits != 0; bits &= bits - 1) {
-      Entry* entry = find(first + static_cast<RecordId>(std::countr_zero(bits)));
-      if (entry != nullptr && (entry->second.missing() & only(group)) != 0) found.push_back(entry);
+      if (Entry* entry = find(first + static_cast<RecordId>(std::countr_zero(bits)))) visit(*entry);
     }
   }
+}
+
+void TrackedRecords::lacking(GroupIndex group, PageNumber page, std::vector<Entry*>& found) const {
+  found.clear();
+  each_on_page(page, [&](Entry& entry) {
+    if ((entry.second.missing() & only(group)) != 0) found.push_back(&entry);
+  });
+}
+
+bool TrackedRecords::any_lacking(GroupIndex group, PageNumber page) {
+  if (page >= may_lack_.size() || !may_lack_[page]) return false;
+  GroupSet missing = 0;
+  each_on_page(page, [&](const Entry& entry) { missing |= entry.second.missing(); });
+  may_lack_[page] = missing != 0;
+  return (missing & only(group)) != 0;
 }
 
 void TrackedRecords::unresolved(const KeyRange& range, std::vector<Entry*>& found) {

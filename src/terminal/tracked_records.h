@@ -63,6 +63,8 @@ class TrackedRecords {
 
   /// Lists the records of a page that lack `group`, by slot.
   void lacking(GroupIndex group, PageNumber page, std::vector<Entry*>& found) const;
+  /// Whether there are any. Every page that airs asks this.
+  [[nodiscard]] bool any_lacking(GroupIndex group, PageNumber page);
   /// Lists the keys in a range whose ids are not known.
   void unresolved(const KeyRange& range, std::vector<Entry*>& found);
   [[nodiscard]] Entry* find(std::string_view key);
@@ -77,6 +79,8 @@ class TrackedRecords {
 
  private:
   void unresolve(Entry& entry);
+  template <typename Visit>
+  void each_on_page(PageNumber page, const Visit& visit) const;
   void store(Tracked& record, const Row& row);
   void apply_edits(Entry& entry, std::span<const Edit> edits);
 
@@ -85,6 +89,7 @@ class TrackedRecords {
   std::unordered_map<RecordId, Entry*> by_id_;
   /// By page: a bit for each slot in `by_id_`, modulo 64. It spares most changes a search.
   std::vector<std::uint64_t> on_page_;
+  std::vector<bool> may_lack_;  ///< By page: false only if none of its records lacks a group.
   std::size_t resolved_ = 0;
   std::size_t released_ = 0;
   std::size_t bytes_ = 0;

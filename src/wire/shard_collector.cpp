@@ -72,8 +72,10 @@ ShardCollector::OpenBlocks::iterator ShardCollector::find_or_open(const AirPacke
            block.shard_bytes == packet.shard.size();
   });
   if (found != open_.rend()) return std::prev(found.base());
-  open_.push_back(
-      {.id = packet.block, .data_packets = packet.data_packets, .shard_bytes = packet.shard.size(), .shards = ShardSet(packet.data_packets)});
+  open_.push_back({.id = packet.block,
+                   .data_packets = packet.data_packets,
+                   .shard_bytes = packet.shard.size(),
+                   .shards = ShardSet(packet.data_packets)});
   return std::prev(open_.end());
 }
 
