@@ -43,14 +43,25 @@ void WeatherSource::receive(const Packet& packet, BootTime drained, const Packet
     if (fate.held == Duration::zero() || (!fate.reordered && due <= drained)) {
       deliver({packet.bytes, due, packet.line}, sink);
     } else {
-      held_.emplace(due, std::pair(Bytes(packet.bytes.begin(), packet.bytes.end()), packet.line));
+      hold(packet, due);
     }
   }
 }
 
+void WeatherSource::hold(const Packet& packet, BootTime due) {
+  if (spares_.empty()) spares_.push_back(held_.extract(held_.emplace(due, Held::mapped_type())));
+  Held::node_type& node = spares_.back();
+  node.key() = due;
+  node.mapped().first.assign(packet.bytes.begin(), packet.bytes.end());
+  node.mapped().second = packet.line;
+  held_.insert(std::move(node));
+  spares_.pop_back();
+}
+
 void WeatherSource::release(BootTime until, const PacketSink& sink) {
-  for (auto next = held_.begin(); next != held_.end() && next->first <= until; next = held_.erase(next)) {
-    deliver({next->second.first, next->first, next->second.second}, sink);
+  while (!held_.empty() && held_.begin()->first <= until) {
+    const Held::node_type& node = spares_.emplace_back(held_.extract(held_.begin()));
+    deliver({node.mapped().first, node.key(), node.mapped().second}, sink);
   }
 }
 

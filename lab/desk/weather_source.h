@@ -28,6 +28,7 @@ class WeatherSource : public PacketSource {
 
  private:
   void receive(const Packet& packet, BootTime drained, const PacketSink& sink);
+  void hold(const Packet& packet, BootTime due);
   void release(BootTime until, const PacketSink& sink);
   void deliver(const Packet& packet, const PacketSink& sink);
   void notice_silence(Time at);
@@ -37,7 +38,9 @@ class WeatherSource : public PacketSource {
   Time start_;
   EventWriter& log_;
   PacketCounts& counts_;
-  std::multimap<BootTime, std::pair<Bytes, std::uint8_t>> held_;  ///< Bounded by the longest hold.
+  using Held = std::multimap<BootTime, std::pair<Bytes, std::uint8_t>>;
+  Held held_;  ///< Bounded by the longest hold.
+  std::vector<Held::node_type> spares_;
   PacketsDropped dropped_;
   Time last_delivered_ = now();
   Time next_count_;

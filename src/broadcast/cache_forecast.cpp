@@ -26,7 +26,8 @@ void CacheForecast::match_store() {
 void CacheForecast::committed(const Changes& changes) {
   constexpr Version kVersionsBetweenSettling = 32;
   match_store();
-  recent_meter_.add(logs_.add(++version_, changes));
+  logs_.add(++version_, changes);
+  recent_meter_.add(logs_.finish());
   // The groups take turns, so that no commit waits for them all.
   for (const GroupIndex group : order_) {
     if ((version_ + std::size_t{group} * 7) % kVersionsBetweenSettling == 0) settle(group);

@@ -26,6 +26,8 @@ constexpr std::size_t kFewestForALane = 12;
 /// Ascending ids as the gaps between them.
 class IdGaps {
  public:
+  explicit IdGaps(std::pmr::memory_resource* memory = std::pmr::get_default_resource()) : gaps(memory) {}
+
   void add(std::uint32_t id) { gaps.push_back(id - std::exchange(next_, std::int64_t{id} + 1)); }
 
   /// Returns how much of an Allowance the reader will spend.
@@ -36,9 +38,10 @@ class IdGaps {
   }
 
   /// Reads the gaps, and returns the ids. Throws FormatError.
-  std::vector<std::uint32_t> read(BitReader& in, Allowance& allowance) {
-    gaps = codec::read_series(in, allowance.spend(in.golomb()));
-    std::vector<std::uint32_t> ids;
+  std::pmr::vector<std::uint32_t> read(BitReader& in, Allowance& allowance) {
+    gaps.resize(allowance.spend(in.golomb()));
+    codec::read_series(in, gaps);
+    std::pmr::vector<std::uint32_t> ids(gaps.get_allocator());
     ids.reserve(gaps.size());
     for (const std::int64_t gap : gaps) {
       if (static_cast<std::uint64_t>(gap) >= kIdLimit - next_) throw FormatError("an id is out of range");
@@ -54,7 +57,7 @@ class IdGaps {
     return close >= kFewestForALane && gaps.size() - close >= kFewestForALane ? kCloseGap : 0;
   }
 
-  Series gaps;
+  std::pmr::vector<std::int64_t> gaps;
 
  private:
   std::int64_t next_ = 0;
@@ -135,9 +138,9 @@ void check_listing(const Schema& schema, const Row& row) {
 void read_listings(BitReader& in, const Schema& schema, Allowance& allowance,
                    std::vector<Listing>& listings) {
   listings.clear();
-  const std::vector<RecordId> ids = IdGaps().read(in, allowance);
+  const auto ids = IdGaps().read(in, allowance);
   const Series lengths = codec::read_series(in, ids.size());
-  codec::LaneReader lane(in, schema, ids.size(), allowance);
+  codec::LaneReader lane(in, schema, ids.size(), allowance, *std::pmr::get_default_resource());
   for (std::size_t at = 0; at < ids.size(); ++at) {
     listings.push_back({ids[at], Row(allowance.spend(lengths[at]))});
     lane.read_record([&row = listings.back().row](FieldIndex field, bool relative) -> Value& {
@@ -185,25 +188,55 @@ std::size_t write_edits(BitWriter& out, const Schema& schema, const std::vector<
   return cells;
 }
 
-void read_edits(BitReader& in, const Schema& schema, Allowance& allowance, std::vector<Edit>& edits) {
-  IdGaps gaps;
-  const std::vector<RecordId> ids = gaps.read(in, allowance);
+/// Gives `edits` to `flush`, if there is one, whenever it has a few, and leaves the last of them there.
+void read_edits(BitReader& in, const Schema& schema, Allowance& allowance, std::vector<Edit>& edits,
+                const std::function<void()>& flush) {
+  constexpr std::size_t kEditsInPart = 96;
+  std::array<std::byte, 64 * 1024> usual_room;  // NOLINT(*-member-init): only what is used may be touched
+  std::pmr::monotonic_buffer_resource memory(usual_room.data(), usual_room.size());
+  IdGaps gaps(&memory);
+  const auto ids = gaps.read(in, allowance);
   const std::int64_t divide = gaps.lane_divide();
   const std::size_t close = std::ranges::count_if(gaps.gaps, [&](std::int64_t gap) { return gap < divide; });
-  std::array lanes = {codec::LaneReader(in, schema, ids.size() - close, allowance),
-                      codec::LaneReader(in, schema, close, allowance)};
-  edits.resize(lanes[0].cells() + lanes[1].cells());
-  Edit* edit = edits.data();
+  std::array lanes = {codec::LaneReader(in, schema, ids.size() - close, allowance, memory),
+                      codec::LaneReader(in, schema, close, allowance, memory)};
+  if (!flush) edits.reserve(lanes[0].cells() + lanes[1].cells());
   for (std::size_t record = 0; record < ids.size(); ++record) {
+    if (flush && edits.size() >= kEditsInPart) flush();
     FieldIndex last_field = kKeyField;
     lanes[gaps.gaps[record] < divide ? 1 : 0].read_record([&](FieldIndex field, bool relative) -> Value& {
       if (field <= std::exchange(last_field, field))
         throw FormatError("an edit repeats a field or changes a key");
-      edit->id = ids[record];
-      edit->field = field;
-      edit->relative = relative;
-      return edit++->value;
+      Edit& edit = edits.emplace_back();
+      edit.id = ids[record];
+      edit.field = field;
+      edit.relative = relative;
+      return edit.value;
     });
+  }
+}
+
+void clear(Changes& changes) {
+  changes.rebounds.clear();
+  changes.removals.clear();
+  changes.listings.clear();
+  changes.edits.clear();
+}
+
+/// Calls `flush`, if there is one, before the edits and among them.
+void read_changes(const Schema& schema, ByteView bytes, Changes& changes, const std::function<void()>& flush) {
+  clear(changes);
+  if (bytes.empty()) return;
+  BitReader in(bytes);
+  if (in.golomb() != kFormatVersion) throw FormatError("the changes have an unknown format version");
+  Allowance allowance(bytes.size());
+  read_rebounds(in, allowance, changes.rebounds);
+  std::ranges::copy(IdGaps().read(in, allowance), std::back_inserter(changes.removals));
+  read_listings(in, schema, allowance, changes.listings);
+  if (flush) flush();
+  read_edits(in, schema, allowance, changes.edits, flush);
+  while (in.bits_left() > 0) {
+    if (in.flag()) throw FormatError("bytes follow the changes");
   }
 }
 
@@ -224,23 +257,16 @@ Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<con
 }
 
 void decode_changes(const Schema& schema, ByteView bytes, Changes& changes) {
-  if (bytes.empty()) {
-    changes.rebounds.clear();
-    changes.removals.clear();
-    changes.listings.clear();
-    changes.edits.clear();
-    return;
-  }
-  BitReader in(bytes);
-  if (in.golomb() != kFormatVersion) throw FormatError("the changes have an unknown format version");
-  Allowance allowance(bytes.size());
-  read_rebounds(in, allowance, changes.rebounds);
-  changes.removals = IdGaps().read(in, allowance);
-  read_listings(in, schema, allowance, changes.listings);
-  read_edits(in, schema, allowance, changes.edits);
-  while (in.bits_left() > 0) {
-    if (in.flag()) throw FormatError("bytes follow the changes");
-  }
+  read_changes(schema, bytes, changes, nullptr);
+}
+
+void decode_changes_in_parts(const Schema& schema, ByteView bytes, Changes& part,
+                             const std::function<void(const Changes&)>& take) {
+  read_changes(schema, bytes, part, [&] {
+    take(part);
+    clear(part);
+  });
+  take(part);
 }
 
 }  // namespace kestrel

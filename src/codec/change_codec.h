@@ -16,4 +16,9 @@ Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<con
 /// What comes back is sorted, within the limits and true to the schema's types, or FormatError is thrown.
 void decode_changes(const Schema& schema, ByteView bytes, Changes& changes);
 
+/// The same in small parts, which apply one after another: all but the edits, and then those, a few whole
+/// records at a time. `part` is storage to reuse. Parts may have been taken before FormatError is thrown.
+void decode_changes_in_parts(const Schema& schema, ByteView bytes, Changes& part,
+                             const std::function<void(const Changes&)>& take);
+
 }  // namespace kestrel

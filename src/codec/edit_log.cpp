@@ -20,12 +20,6 @@ Kind kind_of(const Edit& edit, std::int64_t nearby) {
   return zigzag(wrapping_subtract(*number, nearby)) < zigzag(*number) ? kNearbyNumber : kNumber;
 }
 
-std::uint8_t* put_varint(std::uint8_t* out, std::uint64_t number) {
-  for (; number >= 0x80; number >>= 7U) *out++ = static_cast<std::uint8_t>(number | 0x80U);
-  *out = static_cast<std::uint8_t>(number);
-  return out + 1;
-}
-
 }  // namespace
 
 void EditLogWriter::append(const Edit& edit) {
@@ -108,31 +102,6 @@ bool EditLogReader::next(Edit& edit) {
     edit.value = std::int64_t{1};
   } else {
     edit.value = std::monostate{};
-  }
-  return true;
-}
-
-bool PageEdits::next() {
-  if (removals_.empty() && listings_.empty() && edits_.empty()) return false;
-  page_ = page_of(std::min({removals_.empty() ? UINT32_MAX : removals_.front(),
-                            listings_.empty() ? UINT32_MAX : listings_.front().id,
-                            edits_.empty() ? UINT32_MAX : edits_.front().id}));
-  spelled_.clear();
-  for (; !removals_.empty() && page_of(removals_.front()) == page_; removals_ = removals_.subspan(1)) {
-    spelled_.push_back({.id = removals_.front(), .field = kEveryField});
-  }
-  for (; !listings_.empty() && page_of(listings_.front().id) == page_; listings_ = listings_.subspan(1)) {
-    const auto& [id, row] = listings_.front();
-    for (std::size_t field = 0; field < row.size(); ++field) {
-      if (has_value(row[field])) spelled_.push_back({id, static_cast<FieldIndex>(field), false, row[field]});
-    }
-  }
-  const auto end = std::ranges::find_if(edits_, [&](const Edit& edit) { return page_of(edit.id) != page_; });
-  current_ = {edits_.begin(), end};
-  edits_ = edits_.subspan(current_.size());
-  if (!spelled_.empty()) {
-    spelled_.insert(spelled_.end(), current_.begin(), current_.end());
-    current_ = spelled_;
   }
   return true;
 }

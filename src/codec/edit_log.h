@@ -64,27 +64,6 @@ class EditLogReader {
   std::int64_t nearby_ = 0;
 };
 
-/// Walks a version's changes a page at a time, with removals and listings spelled as edits.
-class PageEdits {
- public:
-  explicit PageEdits(const Changes& changes)
-      : removals_(changes.removals), listings_(changes.listings), edits_(changes.edits) {}
-
-  /// Moves to the next page that changed. False at the end.
-  bool next();
-  [[nodiscard]] PageNumber page() const { return page_; }
-  /// In the order in which they apply.
-  [[nodiscard]] std::span<const Edit> edits() const { return current_; }
-
- private:
-  std::span<const RecordId> removals_;
-  std::span<const Listing> listings_;
-  std::span<const Edit> edits_;
-  PageNumber page_ = 0;
-  std::span<const Edit> current_;
-  std::vector<Edit> spelled_;
-};
-
 /// Takes the leading edits that belong to one record.
 inline std::span<const Edit> take_record(std::span<const Edit>& edits) {
   const auto end = std::ranges::find_if(edits, [&](const Edit& edit) { return edit.id != edits.front().id; });

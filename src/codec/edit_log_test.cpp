@@ -35,21 +35,5 @@ TEST(EditLog, GivesBackEveryKindOfEditAcrossWriters) {
   }
 }
 
-TEST(EditLog, SpellsRemovalsAndListingsBeforeEditsPageByPage) {
-  const Changes changes{.removals = {record_id(1, 4)},
-                        .listings = {{record_id(1, 4), {std::string("NEW"), Value(), std::int64_t{7}}}},
-                        .edits = {{record_id(0, 1), 1}, {record_id(1, 2), 1}}};
-  PageEdits page(changes);
-  ASSERT_TRUE(page.next());
-  EXPECT_EQ(page.edits().size(), 1U);
-  ASSERT_TRUE(page.next());
-  const std::vector<Edit> expected{{record_id(1, 4), kEveryField},
-                                   {record_id(1, 4), 0, false, std::string("NEW")},
-                                   {record_id(1, 4), 2, false, std::int64_t{7}},
-                                   {record_id(1, 2), 1}};
-  EXPECT_TRUE(std::ranges::equal(page.edits(), expected));
-  EXPECT_FALSE(page.next());
-}
-
 }  // namespace
 }  // namespace kestrel

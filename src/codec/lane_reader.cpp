@@ -4,10 +4,11 @@
 
 namespace kestrel::codec {
 
-LaneReader::LaneReader(BitReader& in, const Schema& schema, std::size_t records, Allowance& allowance) {
+LaneReader::LaneReader(BitReader& in, const Schema& schema, std::size_t records, Allowance& allowance, std::pmr::memory_resource& memory) : columns_(&memory), masks_(&memory), residuals_(&memory) {
   if (records == 0) return;
   read_columns(in, schema);
   read_masks(in, records, allowance);
+  residuals_.reserve(columns_.size());
   for (std::size_t place = 0; place < columns_.size(); ++place) {
     LaneColumn& column = columns_[place];
     cells_ += allowance.spend(column.count);
@@ -34,8 +35,9 @@ void LaneReader::read_masks(BitReader& in, std::size_t records, Allowance& allow
   allowance.spend(records * (columns_.size() / kColumnsPerMask));
   for (std::size_t first = 0; first < columns_.size(); first += kColumnsPerMask) {
     const std::int64_t all = (1 << std::min(kColumnsPerMask, columns_.size() - first)) - 1;
-    for (const std::int64_t mask :
-         masks_.emplace_back(records == 1 ? Series{all} : read_series(in, records))) {
+    std::pmr::vector<std::int64_t>& masks = masks_.emplace_back(records, all);
+    if (records > 1) read_series(in, masks);
+    for (const std::int64_t mask : masks) {
       if ((mask & ~all) != 0) throw FormatError("a record has a column that does not exist");
       for (auto rest = static_cast<std::uint64_t>(mask); rest != 0; rest &= rest - 1) {
         ++columns_[first + std::countr_zero(rest)].count;
@@ -50,7 +52,8 @@ void LaneReader::read_numbers(BitReader& in, std::size_t place) {
   if (const std::size_t reference = in.bounded(place + 1); reference != 0) {
     column.base = &columns_[place + 1 - reference].latest;
   }
-  column.residuals = read_series(in, column.count);
+  read_series(in, residuals_.emplace_back(column.count));
+  column.residuals = residuals_.back();
 }
 
 }  // namespace kestrel::codec

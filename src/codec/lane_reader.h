@@ -1,6 +1,8 @@
 // Reads a lane's columns, and hands them out a record at a time.
 #pragma once
 
+#include <memory_resource>
+
 #include "codec/allowance.h"
 #include "codec/lane.h"
 #include "record/schema.h"
@@ -9,8 +11,8 @@ namespace kestrel::codec {
 
 class LaneReader {
  public:
-  /// Throws FormatError.
-  LaneReader(BitReader& in, const Schema& schema, std::size_t records, Allowance& allowance);
+  /// `memory` must outlive it. Throws FormatError.
+  LaneReader(BitReader& in, const Schema& schema, std::size_t records, Allowance& allowance, std::pmr::memory_resource& memory);
 
   [[nodiscard]] std::size_t cells() const { return cells_; }
 
@@ -45,7 +47,7 @@ class LaneReader {
     std::size_t next = 0;
     std::int64_t latest = 0;
     const std::int64_t* base = &kNoBase;
-    Series residuals;
+    std::span<const std::int64_t> residuals;
     std::vector<std::string> texts;
   };
 
@@ -53,8 +55,9 @@ class LaneReader {
   void read_masks(BitReader& in, std::size_t records, Allowance& allowance);
   void read_numbers(BitReader& in, std::size_t place);
 
-  std::vector<LaneColumn> columns_;
-  std::vector<Series> masks_;
+  std::pmr::vector<LaneColumn> columns_;
+  std::pmr::vector<std::pmr::vector<std::int64_t>> masks_;
+  std::pmr::vector<std::pmr::vector<std::int64_t>> residuals_;
   std::size_t cells_ = 0;
   std::size_t record_ = 0;
 };

@@ -146,8 +146,13 @@ void write_series(BitWriter& out, std::span<const std::int64_t> numbers) {
 
 Series read_series(BitReader& in, std::size_t count) {
   Series numbers(count);
-  if (count == 1) numbers[0] = unzigzag(read_wide(in));
-  if (count <= 1) return numbers;
+  read_series(in, numbers);
+  return numbers;
+}
+
+void read_series(BitReader& in, std::span<std::int64_t> numbers) {
+  if (numbers.size() == 1) numbers[0] = unzigzag(read_wide(in));
+  if (numbers.size() <= 1) return;
   const std::uint64_t fine = in.golomb() + 1;
   const std::uint64_t coarse = kCoarseGrids[in.bounded(kCoarseGrids.size() - 1)].step();
   std::array<ScaledBin, PrefixCode::kMaxSymbols> bins;
@@ -160,7 +165,6 @@ Series read_series(BitReader& in, std::size_t count) {
     number = static_cast<std::int64_t>((bin.lowest + bits.up_to(bin.reach)) * bin.grid);
   }
   in = bits;
-  return numbers;
 }
 
 double series_bits(std::span<const std::int64_t> numbers) {

@@ -7,11 +7,11 @@ void LogShelves::start(PageNumber page, Version since) {
     shelves_.resize(page / kPagesPerShelf + 1);
     // Room that is reserved and never touched takes no memory.
     if (page >= slots_.capacity())
-      slots_.reserve(std::max<std::size_t>(2 * shelves_.size(), 256) * kPagesPerShelf);
+      slots_.reserve(std::max<std::size_t>(2 * shelves_.size(), 64) * kPagesPerShelf);
     slots_.resize(shelves_.size() * kPagesPerShelf);
   }
-  const std::size_t shelf = page / kPagesPerShelf;
-  if (slots_[page].size != 0 && (untidy_.empty() || untidy_.back() != shelf)) untidy_.push_back(shelf);
+  shelves_[page / kPagesPerShelf].untidy_bytes += slots_[page].size;
+  untidy_bytes_ += slots_[page].size;
   slots_[page] = {.since = since};
 }
 
@@ -22,7 +22,7 @@ void LogShelves::stop(PageNumber page) {
 LogPiece LogShelves::piece(PageNumber page) const {
   if (size(page) == 0) return {};
   const Slot& slot = slots_[page];
-  return {ByteView(shelves_[page / kPagesPerShelf]).subspan(slot.start, slot.size), slot.anchor};
+  return {ByteView(shelves_[page / kPagesPerShelf].logs).subspan(slot.start, slot.size), slot.anchor};
 }
 
 template <typename Rewrite>
@@ -34,28 +34,32 @@ void LogShelves::rebuild(std::size_t shelf, const Rewrite& rewrite) {
     slots_[page].start = static_cast<std::uint32_t>(start);
     slots_[page].size = static_cast<std::uint32_t>(draft_.size() - start);
   }
-  bytes_ += draft_.size() - shelves_[shelf].size();
+  Bytes& logs = shelves_[shelf].logs;
+  untidy_bytes_ -= std::exchange(shelves_[shelf].untidy_bytes, 0);
+  bytes_ += draft_.size() - logs.size();
   // Freed first, so that the heap can give back the same place while the processor still has it cached.
-  shelves_[shelf] = Bytes();
-  shelves_[shelf] = draft_;
+  logs = Bytes();
+  logs = draft_;
   if (draft_.capacity() > 4 * kMaxFrameBytes) draft_ = Bytes();
 }
 
 void LogShelves::restore(PageNumber page, LogPiece piece) {
-  if (piece.edits.empty()) return;
+  Bytes& logs = shelves_[page / kPagesPerShelf].logs;
+  slots_[page].start = static_cast<std::uint32_t>(logs.size());
+  slots_[page].size = static_cast<std::uint32_t>(piece.edits.size());
   slots_[page].anchor = piece.anchor;
-  rebuild(page / kPagesPerShelf, [&](PageNumber other) {
-    if (other == page) Writer(draft_).raw(piece.edits);
-    return other == page;
-  });
+  logs.reserve(logs.size() + piece.edits.size());
+  Writer(logs).raw(piece.edits);
+  bytes_ += piece.edits.size();
 }
 
 void LogShelves::tidy() {
-  for (const std::size_t shelf : untidy_) rebuild(shelf, [](PageNumber) { return false; });
-  untidy_.clear();
+  for (std::size_t shelf = 0; untidy_bytes_ != 0; ++shelf) {
+    if (shelves_[shelf].untidy_bytes != 0) rebuild(shelf, [](PageNumber) { return false; });
+  }
 }
 
-void LogShelves::extend(PageNumber page, PageLog& log, const Hooks& hooks) {
+void LogShelves::extend(PageNumber page, const PageLog& log, const Hooks& hooks) {
   constexpr std::size_t kGrowthBetweenMerges = 1024;
   Slot& slot = slots_[page];
   std::size_t size = 0;
@@ -73,35 +77,38 @@ void LogShelves::extend(PageNumber page, PageLog& log, const Hooks& hooks) {
 
 std::size_t LogShelves::take(const RecentEdits& recent, Version version, FieldIndex first_field,
                              const Hooks& hooks) {
-  tidy();
-  const std::size_t before = bytes_;
+  const std::size_t before = bytes_ - untidy_bytes_;
   auto cursors = recent.cursors_up_to(version);
-  std::array<PageLog, kPagesPerShelf> logs;
-  logs.fill({first_field});
+  PageLog log{first_field};
   for (std::size_t shelf = 0; shelf < shelves_.size() && !cursors.empty(); ++shelf) {
-    bool grows = false;
+    std::array<Chain, kPagesPerShelf> chains{};
+    arrivals_.resize(1);
     for (auto& [made, cursor] : cursors) {
       for (; cursor.page() / kPagesPerShelf == shelf; cursor.next()) {
         if (made <= slots_[cursor.page()].since) continue;
-        std::vector<LogPiece>& pieces = logs[cursor.page() % kPagesPerShelf].pieces;
-        if (pieces.empty() && size(cursor.page()) != 0) pieces.push_back(piece(cursor.page()));
-        pieces.push_back(cursor.piece());
-        grows = true;
+        Chain& chain = chains[cursor.page() % kPagesPerShelf];
+        const auto place = static_cast<std::uint32_t>(arrivals_.size());
+        arrivals_.push_back({cursor.piece()});
+        (chain.first == 0 ? chain.first : arrivals_[chain.last].next) = place;
+        chain.last = place;
       }
     }
-    if (!grows) continue;
+    if (arrivals_.size() == 1) continue;
     rebuild(shelf, [&](PageNumber page) {
-      PageLog& log = logs[page % kPagesPerShelf];
-      if (log.pieces.empty()) return false;
+      std::uint32_t place = chains[page % kPagesPerShelf].first;
+      if (place == 0) return false;
+      log.pieces.clear();
+      if (size(page) != 0) log.pieces.push_back(piece(page));
+      for (; place != 0; place = arrivals_[place].next) log.pieces.push_back(arrivals_[place].piece);
       if (hooks.admits(page)) {
         extend(page, log, hooks);
       } else {
         slots_[page] = {};
       }
-      log.pieces.clear();
       return true;
     });
   }
+  tidy();
   return bytes_ - std::min(before, bytes_);
 }
 

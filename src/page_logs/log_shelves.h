@@ -35,17 +35,16 @@ class LogShelves {
   [[nodiscard]] std::size_t size(PageNumber page) const {
     return page < slots_.size() ? slots_[page].size : 0;
   }
-  void prefetch(PageNumber page) const {
-    if (page < slots_.size()) __builtin_prefetch(&slots_[page]);
-  }
   /// Without kBytesPerPage for each page.
   [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
+
+  [[nodiscard]] std::size_t untidy_bytes() const { return untidy_bytes_; }
 
   static constexpr std::size_t kBytesPerPage = 24;
 
  private:
   static constexpr Version kNever = UINT64_MAX;
-  static constexpr PageNumber kPagesPerShelf = 64;
+  static constexpr PageNumber kPagesPerShelf = 256;
 
   struct Slot {
     Version since = kNever;
@@ -54,19 +53,34 @@ class LogShelves {
     std::uint32_t merged_size = 0;  ///< Its size when it was last merged.
     Anchor anchor = 0;
   };
+  struct Shelf {
+    Bytes logs;
+    std::size_t untidy_bytes = 0;  ///< Of logs that have been emptied.
+  };
   static_assert(sizeof(Slot) == kBytesPerPage);
 
-  /// Appends a page's log and its additions to the shelf that is being written.
-  void extend(PageNumber page, PageLog& log, const Hooks& hooks);
+  /// A piece that is on its way to a page's log, chained to the next for the same page.
+  struct Arrival {
+    LogPiece piece;
+    std::uint32_t next = 0;  ///< Zero is none.
+  };
+  struct Chain {
+    std::uint32_t first = 0;
+    std::uint32_t last = 0;
+  };
+
+  /// Appends a page's whole log to the shelf that is being written.
+  void extend(PageNumber page, const PageLog& log, const Hooks& hooks);
   /// Writes a shelf afresh. `rewrite` is given each page, and returns whether it has written that page's log.
   template <typename Rewrite>
   void rebuild(std::size_t shelf, const Rewrite& rewrite);
 
   std::vector<Slot> slots_;
-  std::vector<Bytes> shelves_;
-  std::vector<std::size_t> untidy_;
+  std::vector<Shelf> shelves_;
+  std::size_t untidy_bytes_ = 0;
   std::size_t bytes_ = 0;
   Bytes draft_;
+  std::vector<Arrival> arrivals_;
 };
 
 }  // namespace kestrel

@@ -64,7 +64,7 @@ void PageLog::merge(Anchor anchor, Bytes& out) const {
   each_edit([](const Edit& edit) { net.add(edit); });
   thread_local EditLogWriter merged;
   merged.clear();
-  merged.begin(basis(anchor));
+  merged.begin(log_basis(anchor, first_field));
   net.write(merged);
   Writer(out).raw(merged.bytes());
 }

@@ -9,6 +9,10 @@ namespace kestrel {
 inline constexpr unsigned kAnchorShift = 32;
 using Anchor = std::int32_t;
 
+constexpr LogBasis log_basis(Anchor anchor, FieldIndex first_field) {
+  return {std::int64_t{anchor} << kAnchorShift, first_field};
+}
+
 struct LogPiece {
   ByteView edits;
   Anchor anchor = 0;
@@ -16,16 +20,12 @@ struct LogPiece {
 
 /// It points into the logs that gave it, and is good until they change.
 struct PageLog {
-  [[nodiscard]] LogBasis basis(Anchor anchor) const {
-    return {std::int64_t{anchor} << kAnchorShift, first_field};
-  }
-
   /// Visits each edit in order, with its slot as its id. Throws FormatError.
   template <typename Visit>
   void each_edit(const Visit& visit) const {
     Edit edit;
     for (const LogPiece& piece : pieces) {
-      for (EditLogReader in(piece.edits, basis(piece.anchor), 0); in.next(edit);) visit(edit);
+      for (EditLogReader in(piece.edits, log_basis(piece.anchor, first_field), 0); in.next(edit);) visit(edit);
     }
   }
 

@@ -21,24 +21,38 @@ void PageLogs::choose_anchor(Version version, const Changes& changes) {
   if (std::exchange(anchor_, best) != best) anchor_stays_until_ = version + kLeastStay;
 }
 
-std::size_t PageLogs::add(Version version, const Changes& changes) {
-  choose_anchor(version, changes);
+void PageLogs::write(const Edit& edit) {
+  const GroupIndex group = layout_.group_of(edit.field);
+  groups_[group].recent.add(edit);
+}
+
+void PageLogs::end_batch() {
+  for (Group& group : groups_) version_bytes_ += group.recent.finish(version_);
+}
+
+void PageLogs::add(Version version, const Changes& changes) {
   groups_.resize(layout_.group_count());
-  const auto add_to = [&](GroupIndex group, const Edit& edit) {
-    groups_[group].recent.add(edit, {std::int64_t{anchor_} << kAnchorShift, layout_.fields(group).front()});
-  };
-  for (PageEdits page(changes); page.next();) {
-    for (const Edit& edit : page.edits()) {
-      if (edit.field != kEveryField) {
-        add_to(layout_.group_of(edit.field), edit);
-        continue;
-      }
-      for (GroupSet all = layout_.all_groups(); all != 0;) add_to(take_lowest(all), edit);
+  // The anchor cannot move within a batch.
+  if (!changes.edits.empty() && !std::exchange(anchored_, true)) choose_anchor(version, changes);
+  version_ = version;
+  for (GroupIndex group = 0; Group & each : groups_) each.recent.use(anchor_, layout_.fields(group++).front());
+  for (const RecordId id : changes.removals) {
+    for (Group& group : groups_) group.recent.add({id, kEveryField});
+  }
+  if (!changes.removals.empty()) end_batch();
+  for (const auto& [id, row] : changes.listings) {
+    for (FieldIndex field = 0; field < row.size(); ++field) {
+      if (has_value(row[field])) write({id, field, false, row[field]});
     }
   }
-  std::size_t bytes = 0;
-  for (Group& group : groups_) bytes += group.recent.finish(version, anchor_);
-  return bytes;
+  if (!changes.listings.empty()) end_batch();
+  for (const Edit& edit : changes.edits) write(edit);
+}
+
+std::size_t PageLogs::finish() {
+  end_batch();
+  anchored_ = false;
+  return std::exchange(version_bytes_, 0);
 }
 
 std::size_t PageLogs::settle(GroupIndex group, Version version, const LogShelves::Hooks& hooks) {
@@ -72,6 +86,10 @@ std::size_t PageLogs::recent_bytes() const {
 
 std::size_t PageLogs::index_bytes() const {
   return sum([](const Group& group) { return group.recent.index_bytes(); });
+}
+
+std::size_t PageLogs::untidy_bytes() const {
+  return sum([](const Group& group) { return group.shelves.untidy_bytes(); });
 }
 
 std::size_t PageLogs::shelved_bytes() const {

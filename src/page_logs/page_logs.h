@@ -11,8 +11,10 @@ class PageLogs {
   /// `layout` must outlive it, and may grow.
   explicit PageLogs(const Layout& layout) : layout_(layout) {}
 
-  /// Takes the next version, and returns the memory that it takes while it is recent.
-  std::size_t add(Version version, const Changes& changes);
+  /// Takes the next version's changes, or the next part of them.
+  void add(Version version, const Changes& changes);
+  /// Ends the version, and returns the memory that it takes while it is recent.
+  std::size_t finish();
   /// Moves a group's edits up to `version` to the shelves, and returns how many bytes those grew by. No page
   /// can then start before `version`. Throws FormatError.
   std::size_t settle(GroupIndex group, Version version, const LogShelves::Hooks& hooks);
@@ -30,6 +32,8 @@ class PageLogs {
   /// The part of recent_bytes() that does not depend on the rate of change.
   [[nodiscard]] std::size_t index_bytes() const;
   [[nodiscard]] std::size_t shelved_bytes() const;
+  /// The part of shelved_bytes() that tidy() would give back.
+  [[nodiscard]] std::size_t untidy_bytes() const;
 
  private:
   struct Group {
@@ -45,10 +49,15 @@ class PageLogs {
     for (const Group& group : groups_) total += measure(group);
     return total;
   }
+  void write(const Edit& edit);
+  void end_batch();
   void choose_anchor(Version version, const Changes& changes);
 
   const Layout& layout_;
   std::vector<Group> groups_;
+  Version version_ = 0;
+  std::size_t version_bytes_ = 0;
+  bool anchored_ = false;  ///< Whether the version in hand has its anchor.
   Anchor anchor_ = 0;
   Version anchor_stays_until_ = 0;
 };

@@ -8,7 +8,7 @@
 namespace kestrel {
 namespace {
 
-constexpr PageNumber kPages = 150;
+constexpr PageNumber kPages = 600;
 constexpr std::size_t kSlots = 6;
 
 const Schema& schema() {
@@ -81,6 +81,7 @@ class PageLogsAndModel : public testing::Test {
     for (std::size_t at = random() % 3; at < market.size(); at += 1 + random() % (at < kSlots ? 3 : 300))
       change(record_id(static_cast<PageNumber>(at / kSlots), at % kSlots), market[at], changes);
     logs.add(++version, changes);
+    logs.finish();
   }
 
   void check(GroupIndex group, PageNumber page) {

@@ -14,7 +14,7 @@ void RecentEdits::Cursor::next() {
   __builtin_prefetch(piece_.edits.data() + std::min(kAhead, in_.remaining()));
 }
 
-void RecentEdits::begin_page(PageNumber page, LogBasis basis) {
+void RecentEdits::begin_page(PageNumber page) {
   constexpr std::size_t kPagesAtOnce = 1024;
   if (page >= latest_.size()) {
     const std::size_t size =
@@ -24,33 +24,31 @@ void RecentEdits::begin_page(PageNumber page, LogBasis basis) {
   }
   __builtin_prefetch(&latest_[page]);
   drafted_.push_back({page, static_cast<std::uint32_t>(draft_.bytes().size())});
-  draft_.begin(basis);
+  draft_.begin(log_basis(anchor_, first_field_));
 }
 
-std::size_t RecentEdits::finish(Version version, Anchor anchor) {
+std::size_t RecentEdits::finish(Version version) {
+  constexpr std::size_t kMostHeadingBytes = 18;
   if (drafted_.empty()) return 0;
-  const Position oldest = batches_.empty() ? end_ : batches_.front().start;
   const ByteView edits = draft_.bytes();
-  thread_local Bytes entries;
-  entries.clear();
-  Writer out(entries);
+  const std::size_t held = entries_.size();
+  batches_.push_back({version, first_ + held, anchor_});
+  entries_.resize(held + edits.size() + drafted_.size() * kMostHeadingBytes);
+  std::uint8_t* out = entries_.data() + held;
   PageNumber before = 0;
   for (std::size_t at = 0; at < drafted_.size(); ++at) {
     const auto [page, start] = drafted_[at];
-    const Position here = end_ + entries.size();
+    const std::size_t size = (at + 1 < drafted_.size() ? drafted_[at + 1].start : edits.size()) - start;
+    const Position here = first_ + static_cast<Position>(out - entries_.data());
     const Position previous = std::exchange(latest_[page], here);
-    out.varint(page - std::exchange(before, page));
-    out.varint(previous >= oldest ? here - previous : 0);
-    out.sized(
-        edits.subspan(start, (at + 1 < drafted_.size() ? drafted_[at + 1].start : edits.size()) - start));
+    out = put_varint(out, page - std::exchange(before, page));
+    out = put_varint(out, previous >= first_ ? here - previous : 0);
+    out = std::copy_n(edits.data() + start, size, put_varint(out, size));
   }
-  const std::size_t size = entries.size();
-  batches_.push_back({version, anchor, end_, size > kMaxFrameBytes ? std::move(entries) : entries});
-  end_ += size;
-  bytes_ += sizeof(Batch) + size;
+  entries_.resize(static_cast<std::size_t>(out - entries_.data()));
   draft_.clear();
   drafted_.clear();
-  return sizeof(Batch) + size;
+  return sizeof(Batch) + entries_.size() - held;
 }
 
 void RecentEdits::collect(PageNumber page, Version version, PageLog& log) const {
@@ -59,7 +57,7 @@ void RecentEdits::collect(PageNumber page, Version version, PageLog& log) const 
   const auto held = std::ssize(log.pieces);
   for (Position at = latest_[page]; at >= first->start;) {
     const Batch& batch = *std::prev(std::ranges::upper_bound(first, batches_.end(), at, {}, &Batch::start));
-    Reader in(ByteView(batch.entries).subspan(at - batch.start));
+    Reader in(ByteView(entries_).subspan(at - first_));
     in.varint();
     const Position back = in.varint();
     log.pieces.push_back({in.sized(), batch.anchor});
@@ -70,14 +68,20 @@ void RecentEdits::collect(PageNumber page, Version version, PageLog& log) const 
 
 std::vector<std::pair<Version, RecentEdits::Cursor>> RecentEdits::cursors_up_to(Version version) const {
   std::vector<std::pair<Version, Cursor>> cursors;
-  for (auto batch = batches_.begin(); batch != batches_.end() && batch->version <= version; ++batch)
-    cursors.emplace_back(batch->version, Cursor(*batch));
+  for (auto batch = batches_.begin(); batch != batches_.end() && batch->version <= version; ++batch) {
+    const std::size_t end = batch + 1 != batches_.end() ? (batch + 1)->start - first_ : entries_.size();
+    cursors.emplace_back(batch->version, Cursor(ByteView(entries_).first(end).subspan(batch->start - first_), batch->anchor));
+  }
   return cursors;
 }
 
 void RecentEdits::forget_up_to(Version version) {
-  for (; !batches_.empty() && batches_.front().version <= version; batches_.pop_front())
-    bytes_ -= sizeof(Batch) + batches_.front().entries.size();
+  while (!batches_.empty() && batches_.front().version <= version) batches_.pop_front();
+  const bool oversized = entries_.capacity() > 3 * entries_.size() + kMaxFrameBytes;
+  const std::size_t gone = batches_.empty() ? entries_.size() : batches_.front().start - first_;
+  entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(gone));
+  first_ += gone;
+  if (oversized) entries_.shrink_to_fit();
 }
 
 }  // namespace kestrel

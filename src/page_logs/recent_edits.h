@@ -10,19 +10,19 @@ namespace kestrel {
 class RecentEdits {
   /// A place in all the versions' entries, laid end to end. Zero is none.
   using Position = std::uint64_t;
+  /// Edits of one version, by page: the step from the page before, how far back the page's last entry is or
+  /// zero, and its sized edits.
   struct Batch {
     Version version = 0;
-    Anchor anchor = 0;
     Position start = 0;
-    /// By page: the step from the page before, how far back its last entry is or zero, and its sized edits.
-    Bytes entries;
+    Anchor anchor = 0;
   };
 
  public:
-  /// Walks one version's pages in ascending order.
+  /// Walks one batch's pages in ascending order.
   class Cursor {
    public:
-    explicit Cursor(const Batch& batch) : in_(batch.entries), piece_{.anchor = batch.anchor} { next(); }
+    Cursor(ByteView entries, Anchor anchor) : in_(entries), piece_{.anchor = anchor} { next(); }
     /// kMaxPages at the end.
     [[nodiscard]] PageNumber page() const { return page_; }
     [[nodiscard]] const LogPiece& piece() const { return piece_; }
@@ -34,22 +34,27 @@ class RecentEdits {
     LogPiece piece_;
   };
 
-  /// Takes the next edit of the version in hand. Pages must ascend.
-  void add(const Edit& edit, LogBasis basis) {
+  /// For the batch in hand.
+  void use(Anchor anchor, FieldIndex first_field) {
+    anchor_ = anchor;
+    first_field_ = first_field;
+  }
+  /// Takes its next edit. Pages must ascend.
+  void add(const Edit& edit) {
     const PageNumber page = page_of(edit.id);
-    if (drafted_.empty() || drafted_.back().page != page) begin_page(page, basis);
+    if (drafted_.empty() || drafted_.back().page != page) begin_page(page);
     draft_.append(edit);
   }
-  /// Ends the version in hand, and returns the memory that it takes.
-  std::size_t finish(Version version, Anchor anchor);
+  /// Ends it, and returns the memory that it takes.
+  std::size_t finish(Version version);
 
   /// Adds a page's edits after `version` to a log.
   void collect(PageNumber page, Version version, PageLog& log) const;
-  /// One for each version up to `version` that has edits, oldest first.
+  /// One for each batch up to `version`, oldest first.
   [[nodiscard]] std::vector<std::pair<Version, Cursor>> cursors_up_to(Version version) const;
   void forget_up_to(Version version);
 
-  [[nodiscard]] std::size_t edit_bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t edit_bytes() const { return entries_.size() + batches_.size() * sizeof(Batch); }
   [[nodiscard]] std::size_t index_bytes() const { return latest_.capacity() * sizeof(Position); }
 
  private:
@@ -58,12 +63,14 @@ class RecentEdits {
     std::uint32_t start = 0;
   };
 
-  void begin_page(PageNumber page, LogBasis basis);
+  void begin_page(PageNumber page);
 
   std::deque<Batch> batches_;
   std::vector<Position> latest_;  ///< By page.
-  Position end_ = 1;
-  std::size_t bytes_ = 0;
+  Bytes entries_;
+  Position first_ = 1;  ///< Of entries_.
+  Anchor anchor_ = 0;
+  FieldIndex first_field_ = 0;
   EditLogWriter draft_;
   std::vector<Drafted> drafted_;
 };

@@ -32,6 +32,13 @@ constexpr std::int64_t unzigzag(std::uint64_t code) {
   return static_cast<std::int64_t>((code >> 1U) ^ (0 - (code & 1U)));
 }
 
+/// Writes into room that has been made beforehand, and returns the end.
+inline std::uint8_t* put_varint(std::uint8_t* out, std::uint64_t number) {
+  for (; number >= 0x80; number >>= 7U) *out++ = static_cast<std::uint8_t>(number | 0x80U);
+  *out = static_cast<std::uint8_t>(number);
+  return out + 1;
+}
+
 /// Appends to a buffer that outlives it.
 class Writer {
  public:
@@ -73,6 +80,7 @@ class Reader {
     return number;
   }
   std::uint64_t varint() {
+    if (!rest_.empty() && rest_.front() < 0x80) return fixed<std::uint8_t>();
     std::uint64_t number = 0;
     for (unsigned shift = 0; shift < 64; shift += 7) {
       const auto byte = fixed<std::uint8_t>();

@@ -25,6 +25,8 @@ class OpenReads {
   void committed(Replica& replica, bool answerable);
   void take(Replica& replica, const HistoryFrame& frame);
   void forget_replica();
+  /// Whether a pin is held, or a read lacks a record.
+  [[nodiscard]] bool need_air(Replica& replica);
 
   [[nodiscard]] std::size_t memory_bytes() const;
 

@@ -90,10 +90,8 @@ void PageCache::drop(GroupIndex group, PageNumber number) {
 
 void PageCache::fit(std::size_t bytes) {
   budget_ = bytes;
-  const auto too_large = [this] {
-    logs_.tidy();
-    return memory_bytes() > budget_;
-  };
+  if (memory_bytes() <= budget_) return;
+  const auto too_large = [this] { return memory_bytes() - logs_.untidy_bytes() > budget_; };
   for (auto group = order_.rbegin(); too_large() && group != order_.rend(); ++group) {
     for (std::size_t end = groups_[*group].size(); end > 0 && too_large();) {
       const auto last = static_cast<PageNumber>(end - 1);
@@ -101,6 +99,7 @@ void PageCache::fit(std::size_t bytes) {
       end = std::min<std::size_t>(last, groups_[*group].size());
     }
   }
+  logs_.tidy();
 }
 
 std::optional<std::size_t> PageCache::spare_bytes(const std::vector<DiskPlan>& disks,
@@ -145,20 +144,17 @@ void PageCache::fold_some() {
 bool PageCache::has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const {
   const std::size_t held = groups_[group].size();
   if (page < held) return true;
-  if (memory_bytes() + (page - held) * kCacheEntryBytes + kCacheEntryBytes + coded_bytes <= budget_)
+  if (memory_bytes() - logs_.untidy_bytes() + (page - held) * kCacheEntryBytes + kCacheEntryBytes + coded_bytes <= budget_)
     return true;
   const auto later = std::ranges::find(order_, group) + 1;
   return std::any_of(later, order_.end(), [&](GroupIndex other) { return !groups_[other].empty(); });
 }
 
-// Pages air in order, and all that they land on is cold.
+// Neighbours air in order, and the memory that they land on is cold.
 void PageCache::prefetch_after(GroupIndex group, PageNumber number) const {
-  constexpr PageNumber kEntriesAhead = 8;
   constexpr std::size_t kLine = 64;
   const std::vector<HeldPage>& pages = groups_[group];
-  if (number + kEntriesAhead >= pages.size()) return;
-  __builtin_prefetch(&pages[number + kEntriesAhead]);
-  logs_.shelves(group).prefetch(number + kEntriesAhead);
+  if (number + 2 >= pages.size()) return;
   if (!worth_dropping(logs_.shelves(group).size(number + 2))) return;
   const ByteView body = pages[number + 2].body();
   for (std::size_t at = 0; at < body.size(); at += kLine) __builtin_prefetch(&body[at], 1);
@@ -203,11 +199,15 @@ void PageCache::apply_rebounds(const std::vector<Rebound>& rebounds) {
   }
 }
 
-std::size_t PageCache::apply(Version version, const Changes& changes) {
+void PageCache::apply(Version version, const Changes& changes) {
   latest_ = version - 1;
-  apply_rebounds(changes.rebounds);
+  if (!changes.rebounds.empty()) apply_rebounds(changes.rebounds);
+  logs_.add(version, changes);
+}
+
+std::size_t PageCache::finish(Version version) {
   latest_ = version;
-  return logs_.add(version, changes);
+  return logs_.finish();
 }
 
 void PageCache::settle(Version version) {

@@ -37,8 +37,10 @@ class PageCache {
   /// Keeps an airing, with its latest range. No edit after its version may have been settled.
   const HeldPage& put(const PageFrame& frame, const KeyRange* range);
 
-  /// Returns the memory that the version's edits take until they are settled.
-  std::size_t apply(Version version, const Changes& changes);
+  /// Takes a version's changes, or the next part of them.
+  void apply(Version version, const Changes& changes);
+  /// Ends the version, and returns the memory that its edits take until they are settled.
+  std::size_t finish(Version version);
   /// Sorts the edits up to `version` into their pages' logs.
   void settle(Version version);
   /// After a gap. Every page was right at `version`, and is not served again until a window or an airing.

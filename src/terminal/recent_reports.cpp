@@ -10,9 +10,8 @@ void RecentReports::restart(Version version) {
   rebounds_.clear();
 }
 
-void RecentReports::add(const Commit& commit, const Changes& changes, std::size_t bytes) {
+void RecentReports::add(const Commit& commit, std::size_t bytes) {
   lateness_ *= 0.999;
-  for (const Rebound& rebound : changes.rebounds) rebounds_.emplace_back(commit.version, rebound);
   reports_.push_back({commit.time, bytes_});
   bytes_ += bytes;
 }

@@ -12,8 +12,9 @@ class RecentReports {
  public:
   /// Forgets everything. The next report will be the one after `version`.
   void restart(Version version);
+  void add(Version version, const Rebound& rebound) { rebounds_.emplace_back(version, rebound); }
   /// Its edits take `bytes` while they are recent.
-  void add(const Commit& commit, const Changes& changes, std::size_t bytes);
+  void add(const Commit& commit, std::size_t bytes);
   /// Notes the version of a page that has just come, so that enough is kept for others as late as that.
   void expect(Version version);
   /// Once there are enough of them, forgets the reports before `time` that no page is expected to need. It

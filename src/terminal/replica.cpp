@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 // A cold terminal holds rows until their models come, and has the memory to keep reports for that long.
 constexpr Duration kColdReportSpan = 6s;
-constexpr std::size_t kMostEditsKept = 16'384;
+constexpr std::size_t kMostListingsKept = 4096;
 constexpr Version kVersionsBetweenSweeps = 1024;
 
 }  // namespace
@@ -39,12 +39,16 @@ void Replica::hear(const BeaconFrame& beacon) {
 }
 
 void Replica::apply(Commit commit) {
-  decode_changes(*schema_, commit.changes, changes_);
-  recent_.add(commit, changes_, pages_.apply(commit.version, changes_));
-  tracked_.apply(changes_);
   // A split or a merge can bring a key that was waiting for its page into one that is held.
-  const bool rebounded = !changes_.rebounds.empty();
-  if (changes_.edits.capacity() + changes_.listings.capacity() > kMostEditsKept * 4) changes_ = {};
+  bool rebounded = false;
+  decode_changes_in_parts(*schema_, commit.changes, changes_, [&](const Changes& part) {
+    pages_.apply(commit.version, part);
+    tracked_.apply(part);
+    for (const Rebound& rebound : part.rebounds) recent_.add(commit.version, rebound);
+    rebounded = rebounded || !part.rebounds.empty();
+  });
+  recent_.add(commit, pages_.finish(commit.version));
+  if (changes_.listings.capacity() > kMostListingsKept) changes_ = {};
   head_ = std::move(commit);
   head_.changes = Bytes();
   if (rebounded) complete_all();

@@ -18,13 +18,19 @@ std::optional<ShardSet> ShardCollector::add(const AirPacket& packet, Instant arr
   block->last_arrival = arrival;
   block->parity_packets = packet.parity_packets;
   block->packets_passed = std::max<std::size_t>(block->packets_passed, packet.index + 1U);
-  const std::size_t room = block->shards.room();
-  block->shards.add(packet.index, packet.shard);
-  held_shards_ += block->shards.room() - room;
-  held_bytes_ += (block->shards.room() - room) * block->shard_bytes;
+  held_shards_ -= block->shards.room();
+  held_bytes_ -= block->shards.memory_bytes();
+  block->shards.add(packet.index, packet.shard, spares_);
+  held_bytes_ += block->shards.memory_bytes();
+  held_shards_ += block->shards.room();
   if (block->shards.size() == block->data_packets) return close(block);
   make_room();
   return std::nullopt;
+}
+
+bool ShardCollector::knows(BlockId block) const {
+  return std::any_of(open_.rbegin(), open_.rend(), [&](const OpenBlock& open) { return open.id == block; }) ||
+         settled_.contains(block);
 }
 
 void ShardCollector::settle(BlockId block, Instant now) {
@@ -38,6 +44,7 @@ void ShardCollector::expire(Instant now) {
     close(open_.begin() + static_cast<std::ptrdiff_t>(index));
     ++blocks_lost_;
   }
+  if (open_.empty()) spares_.clear();
   while (!settled_in_order_.empty() && now - settled_in_order_.front().first > kSettledFor)
     forget_oldest_settled();
 }
@@ -62,6 +69,7 @@ std::size_t ShardCollector::memory_bytes() const {
   constexpr std::size_t kBytesPerSettled = 56;
   std::size_t bytes = held_bytes_ + settled_.size() * kBytesPerSettled;
   for (const OpenBlock& block : open_) bytes += block.data_packets * sizeof(Shard);
+  for (const Bytes& spare : spares_) bytes += spare.capacity();
   return bytes + open_.capacity() * sizeof(OpenBlock);
 }
 
@@ -82,7 +90,7 @@ ShardCollector::OpenBlocks::iterator ShardCollector::find_or_open(const AirPacke
 ShardSet ShardCollector::close(OpenBlocks::iterator block) {
   ShardSet shards = std::move(block->shards);
   held_shards_ -= shards.room();
-  held_bytes_ -= shards.room() * block->shard_bytes;
+  held_bytes_ -= shards.memory_bytes();
   open_.erase(block);
   return shards;
 }

@@ -16,7 +16,7 @@ namespace kestrel {
 class ShardCollector {
  public:
   /// Eight of the largest blocks at once, and half as much again for blocks that wait for a slower line.
-  static constexpr std::size_t kMaxHeldShards = 12 * kMaxBlockPackets;
+  static constexpr std::size_t kMaxHeldShards = 12 * (kMaxBlockPackets + 1);
   static constexpr std::size_t kMaxOpenBlocks = 256;
   /// How long a block is kept without a new shard.
   static constexpr Duration kPatience = std::chrono::seconds(4);
@@ -24,6 +24,11 @@ class ShardCollector {
   /// Gives up the block's shards when this packet makes them enough.
   std::optional<ShardSet> add(const AirPacket& packet, Instant arrival);
 
+  /// Takes back the memory of shards that have been used.
+  void recycle(ShardSet shards) { std::move(shards).retire(spares_); }
+
+  /// Whether the block is being gathered or ignored.
+  [[nodiscard]] bool knows(BlockId block) const;
   /// Ignores this block's packets for a while: its spare parity, and its copy on another line.
   void settle(BlockId block, Instant now);
 
@@ -55,6 +60,7 @@ class ShardCollector {
   void forget_oldest_settled();
 
   OpenBlocks open_;
+  std::vector<Bytes> spares_;
   std::size_t held_shards_ = 0;
   std::size_t held_bytes_ = 0;
   std::unordered_set<BlockId> settled_;
