@@ -11,12 +11,13 @@ void RecentReports::restart(Version version) {
 }
 
 void RecentReports::add(const Commit& commit, std::size_t bytes) {
-  lateness_ *= 0.999;
+  if (std::exchange(heard_page_, false)) lateness_ *= 0.996;
   reports_.push_back({commit.time, bytes_});
   bytes_ += bytes;
 }
 
 void RecentReports::expect(Version version) {
+  heard_page_ = true;
   const Version latest = base_ + reports_.size();
   // Anything later than this is a replay, not a slow link.
   constexpr Version kMostLateness = 600;
@@ -35,7 +36,7 @@ std::optional<Version> RecentReports::trim(FeedTime time, std::size_t cache_byte
   auto spare = static_cast<std::size_t>(
       std::ranges::lower_bound(reports_.begin(), end, time, {}, &Report::time) - reports_.begin());
   const std::size_t all = bytes_in(reports_.size());
-  const std::size_t most = std::max(cache_bytes / 4, kMaxReportBytes / 8);
+  const std::size_t most = most_recent_report_bytes(cache_bytes);
   if (all > most) {
     while (all - bytes_in(spare) > most - settling_bytes(cache_bytes)) ++spare;
   } else if (spare == 0 || (reports_[spare - 1].time - reports_.front().time < kSettlingInterval &&

@@ -40,6 +40,7 @@ class RecentReports {
   std::deque<std::pair<Version, Rebound>> rebounds_;
   std::uint64_t bytes_ = 0;
   double lateness_ = 0;  ///< In versions: the most seen lately.
+  bool heard_page_ = false;
 };
 
 }  // namespace kestrel
