@@ -125,10 +125,15 @@ class BitReader {
     return number;
   }
 
+  /// A number up to `most` has this many low bits, and then a top bit if it could be set.
+  static unsigned low_width(std::uint64_t most) { return width_of(most | 1U) - 1; }
+  static unsigned top_bits(std::uint64_t low, unsigned width, std::uint64_t most) {
+    return low + (std::uint64_t{1} << width) <= most ? 1 : 0;
+  }
   std::uint64_t up_to(std::uint64_t most) {
-    const unsigned count = width_of(most | 1U) - 1;
+    const unsigned count = low_width(most);
     const std::uint64_t low = bits(count);
-    return low | few_bits(low + (std::uint64_t{1} << count) <= most ? 1 : 0) << count;
+    return low | few_bits(top_bits(low, count, most)) << count;
   }
 
   /// The next few bits, with zeros past the end. skip() takes them.

@@ -224,7 +224,8 @@ void clear(Changes& changes) {
 }
 
 /// Calls `flush`, if there is one, before the edits and among them.
-void read_changes(const Schema& schema, ByteView bytes, Changes& changes, const std::function<void()>& flush) {
+void read_changes(const Schema& schema, ByteView bytes, Changes& changes,
+                  const std::function<void()>& flush) {
   clear(changes);
   if (bytes.empty()) return;
   BitReader in(bytes);

@@ -4,7 +4,9 @@
 
 namespace kestrel::codec {
 
-LaneReader::LaneReader(BitReader& in, const Schema& schema, std::size_t records, Allowance& allowance, std::pmr::memory_resource& memory) : columns_(&memory), masks_(&memory), residuals_(&memory) {
+LaneReader::LaneReader(BitReader& in, const Schema& schema, std::size_t records, Allowance& allowance,
+                       std::pmr::memory_resource& memory)
+    : columns_(&memory), masks_(&memory), residuals_(&memory) {
   if (records == 0) return;
   read_columns(in, schema);
   read_masks(in, records, allowance);

@@ -12,7 +12,8 @@ namespace kestrel::codec {
 class LaneReader {
  public:
   /// `memory` must outlive it. Throws FormatError.
-  LaneReader(BitReader& in, const Schema& schema, std::size_t records, Allowance& allowance, std::pmr::memory_resource& memory);
+  LaneReader(BitReader& in, const Schema& schema, std::size_t records, Allowance& allowance,
+             std::pmr::memory_resource& memory);
 
   [[nodiscard]] std::size_t cells() const { return cells_; }
 

@@ -19,15 +19,15 @@ class PrefixCode {
 
   void put(BitWriter& out, std::size_t symbol) const { out.bits(codes_[symbol], lengths_[symbol]); }
 
-  std::size_t get(BitReader& in) const {
-    const std::size_t symbol = symbols_by_bits_[in.preview(longest_)];
-    in.skip(lengths_[symbol]);
-    return symbol;
+  /// The symbol whose code starts these bits.
+  [[nodiscard]] std::size_t symbol_in(std::uint64_t bits) const {
+    return symbols_by_bits_[low_bits(bits, longest_)];
   }
+  [[nodiscard]] unsigned length_of(std::size_t symbol) const { return lengths_[symbol]; }
 
- private:
   static constexpr unsigned kLongestCode = 8;
 
+ private:
   void assign_codes();
 
   std::size_t symbols_;

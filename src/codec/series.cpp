@@ -106,6 +106,7 @@ struct ScaledBin {
   std::uint64_t lowest;
   std::uint64_t reach;
   std::uint64_t grid;
+  unsigned low_width;
 };
 
 std::size_t read_bins(BitReader& in, std::uint64_t grid, std::span<ScaledBin> bins) {
@@ -113,7 +114,8 @@ std::size_t read_bins(BitReader& in, std::uint64_t grid, std::span<ScaledBin> bi
   std::uint64_t next = 0;
   for (std::size_t at = 0; at < count; ++at) {
     const std::uint64_t lowest = at == 0 ? unzigzag(read_wide(in)) : next + read_wide(in);
-    bins[at] = {lowest, read_wide(in), grid};
+    const std::uint64_t reach = read_wide(in);
+    bins[at] = {lowest, reach, grid, BitReader::low_width(reach)};
     next = lowest + bins[at].reach + 1;
   }
   return count;
@@ -161,8 +163,22 @@ void read_series(BitReader& in, std::span<std::int64_t> numbers) {
   const PrefixCode code(in, bin_count);
   BitReader bits = in;  // A local copy stays in registers.
   for (std::int64_t& number : numbers) {
-    const ScaledBin& bin = bins[code.get(bits)];
-    number = static_cast<std::int64_t>((bin.lowest + bits.up_to(bin.reach)) * bin.grid);
+    const std::uint64_t word = bits.preview(kBitsAtOnce);
+    const std::size_t symbol = code.symbol_in(word);
+    const ScaledBin& bin = bins[symbol];
+    const unsigned length = code.length_of(symbol);
+    std::uint64_t offset = 0;
+    if (bin.low_width < kBitsAtOnce - PrefixCode::kLongestCode) [[likely]] {
+      // As up_to(), from the word that is already in hand.
+      const std::uint64_t low = low_bits(word >> length, bin.low_width);
+      const unsigned width = bin.low_width + BitReader::top_bits(low, bin.low_width, bin.reach);
+      offset = low_bits(word >> length, width);
+      bits.skip(length + width);
+    } else {
+      bits.skip(length);
+      offset = bits.up_to(bin.reach);
+    }
+    number = static_cast<std::int64_t>((bin.lowest + offset) * bin.grid);
   }
   in = bits;
 }

@@ -75,8 +75,8 @@ void LogShelves::extend(PageNumber page, const PageLog& log, const Hooks& hooks)
   hooks.merged(page, slot.merged_size);
 }
 
-std::size_t LogShelves::take(const RecentEdits& recent, Version version, FieldIndex first_field,
-                             const Hooks& hooks) {
+[[gnu::flatten]] std::size_t LogShelves::take(const RecentEdits& recent, Version version,
+                                              FieldIndex first_field, const Hooks& hooks) {
   const std::size_t before = bytes_ - untidy_bytes_;
   auto cursors = recent.cursors_up_to(version);
   PageLog log{first_field};

@@ -47,7 +47,8 @@ class PageBody {
       delete[] data();
       pointer_ = std::bit_cast<Pointer>(fresh);
     }
-    std::ranges::copy(second, std::ranges::copy(first, data()).out);
+    // GCC 12 compiles ranges::copy of constant bytes to a loop over each.
+    std::copy_n(second.data(), second.size(), std::copy_n(first.data(), first.size(), data()));
     sizes_ =
         room == 0 ? 0 : static_cast<std::uint32_t>(total << kSpareBits | (room - kHeapHeaderBytes - total));
   }

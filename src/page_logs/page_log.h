@@ -25,7 +25,8 @@ struct PageLog {
   void each_edit(const Visit& visit) const {
     Edit edit;
     for (const LogPiece& piece : pieces) {
-      for (EditLogReader in(piece.edits, log_basis(piece.anchor, first_field), 0); in.next(edit);) visit(edit);
+      for (EditLogReader in(piece.edits, log_basis(piece.anchor, first_field), 0); in.next(edit);)
+        visit(edit);
     }
   }
 

@@ -35,7 +35,8 @@ void PageLogs::add(Version version, const Changes& changes) {
   // The anchor cannot move within a batch.
   if (!changes.edits.empty() && !std::exchange(anchored_, true)) choose_anchor(version, changes);
   version_ = version;
-  for (GroupIndex group = 0; Group & each : groups_) each.recent.use(anchor_, layout_.fields(group++).front());
+  for (GroupIndex group = 0; Group & each : groups_)
+    each.recent.use(anchor_, layout_.fields(group++).front());
   for (const RecordId id : changes.removals) {
     for (Group& group : groups_) group.recent.add({id, kEveryField});
   }

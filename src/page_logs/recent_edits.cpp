@@ -2,18 +2,6 @@
 
 namespace kestrel {
 
-void RecentEdits::Cursor::next() {
-  constexpr std::size_t kAhead = 128;
-  if (in_.done()) {
-    page_ = kMaxPages;
-    return;
-  }
-  page_ += static_cast<PageNumber>(in_.varint());
-  in_.varint();
-  piece_.edits = in_.sized();
-  __builtin_prefetch(piece_.edits.data() + std::min(kAhead, in_.remaining()));
-}
-
 void RecentEdits::begin_page(PageNumber page) {
   constexpr std::size_t kPagesAtOnce = 1024;
   if (page >= latest_.size()) {
@@ -70,7 +58,8 @@ std::vector<std::pair<Version, RecentEdits::Cursor>> RecentEdits::cursors_up_to(
   std::vector<std::pair<Version, Cursor>> cursors;
   for (auto batch = batches_.begin(); batch != batches_.end() && batch->version <= version; ++batch) {
     const std::size_t end = batch + 1 != batches_.end() ? (batch + 1)->start - first_ : entries_.size();
-    cursors.emplace_back(batch->version, Cursor(ByteView(entries_).first(end).subspan(batch->start - first_), batch->anchor));
+    cursors.emplace_back(batch->version,
+                         Cursor(ByteView(entries_).first(end).subspan(batch->start - first_), batch->anchor));
   }
   return cursors;
 }

@@ -75,4 +75,16 @@ class RecentEdits {
   std::vector<Drafted> drafted_;
 };
 
+inline void RecentEdits::Cursor::next() {
+  constexpr std::size_t kAhead = 128;
+  if (in_.done()) {
+    page_ = kMaxPages;
+    return;
+  }
+  page_ += static_cast<PageNumber>(in_.varint());
+  in_.varint();
+  piece_.edits = in_.sized();
+  __builtin_prefetch(piece_.edits.data() + std::min(kAhead, in_.remaining()));
+}
+
 }  // namespace kestrel

@@ -80,25 +80,25 @@ class Reader {
     return number;
   }
   std::uint64_t varint() {
-    if (!rest_.empty() && rest_.front() < 0x80) return fixed<std::uint8_t>();
     std::uint64_t number = 0;
-    for (unsigned shift = 0; shift < 64; shift += 7) {
-      const auto byte = fixed<std::uint8_t>();
-      number |= static_cast<std::uint64_t>(byte & 0x7FU) << shift;
-      if (byte < 0x80) return number;
+    for (std::size_t at = 0; at < kMostVarintBytes && at < rest_.size(); ++at) {
+      number |= static_cast<std::uint64_t>(rest_[at] & 0x7FU) << (7 * at);
+      if (rest_[at] >= 0x80) continue;
+      rest_ = rest_.subspan(at + 1);
+      return number;
     }
-    throw FormatError("a number is longer than 64 bits");
+    fail(rest_.size() < kMostVarintBytes ? "the data ends early" : "a number is longer than 64 bits");
   }
   /// A varint that must not exceed `most`.
   template <std::unsigned_integral Number = std::size_t>
   Number bounded(std::uint64_t most = std::numeric_limits<Number>::max()) {
     const std::uint64_t number = varint();
-    if (number > most) throw FormatError("a number is out of range");
+    if (number > most) fail("a number is out of range");
     return static_cast<Number>(number);
   }
   std::int64_t signed_varint() { return unzigzag(varint()); }
   ByteView raw(std::size_t count) {
-    if (count > rest_.size()) throw FormatError("the data ends early");
+    if (count > rest_.size()) fail("the data ends early");
     const ByteView bytes = rest_.first(count);
     rest_ = rest_.subspan(count);
     return bytes;
@@ -108,6 +108,10 @@ class Reader {
   ByteView rest() { return raw(rest_.size()); }
 
  private:
+  static constexpr std::size_t kMostVarintBytes = 10;
+  /// Out of line, so that the readers are small enough to inline.
+  [[noreturn, gnu::noinline]] static void fail(const char* why) { throw FormatError(why); }
+
   ByteView rest_;
 };
 

@@ -93,8 +93,9 @@ void OpenReads::forget_replica() {
 
 bool OpenReads::need_air(Replica& replica) {
   return pins_.any() || std::ranges::any_of(reads_, [&](auto& entry) {
-    return entry.second.refusal().empty() && !entry.second.decoding() && !entry.second.in_hand(replica);
-  });
+           return entry.second.refusal().empty() && !entry.second.decoding() &&
+                  !entry.second.in_hand(replica);
+         });
 }
 
 std::size_t OpenReads::memory_bytes() const {

@@ -144,7 +144,9 @@ void PageCache::fold_some() {
 bool PageCache::has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const {
   const std::size_t held = groups_[group].size();
   if (page < held) return true;
-  if (memory_bytes() - logs_.untidy_bytes() + (page - held) * kCacheEntryBytes + kCacheEntryBytes + coded_bytes <= budget_)
+  if (memory_bytes() - logs_.untidy_bytes() + (page - held) * kCacheEntryBytes + kCacheEntryBytes +
+          coded_bytes <=
+      budget_)
     return true;
   const auto later = std::ranges::find(order_, group) + 1;
   return std::any_of(later, order_.end(), [&](GroupIndex other) { return !groups_[other].empty(); });
