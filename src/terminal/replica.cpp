@@ -59,6 +59,7 @@ void Replica::apply(Commit commit) {
 
 void Replica::skip_to(Version version) {
   pages_.suspect_all(head_.version);
+  tracked_.shed(0);  // Nobody is waiting for those that no read holds.
   tracked_.forget_values();
   recent_.restart(version);
   head_ = {.version = version};
@@ -99,7 +100,9 @@ void Replica::take(const WindowFrame& frame) {
   for (const PageNumber number : pages_.revalidate(frame)) {
     ++pages_revalidated_;
     const HeldPage* page = pages_.readable(frame.group, number);
-    if (page != nullptr && reads_need(frame.group, number, page->range()))
+    if (page == nullptr) continue;
+    const bool ranged = frame.group == kKeyGroup && tracked_.any_unresolved();
+    if (reads_need(frame.group, number, ranged ? page->range() : KeyRange{}))
       supply({frame.group, number, page});
   }
 }
@@ -112,7 +115,7 @@ std::size_t Replica::unevictable_bytes() const {
   return reader_.memory_bytes() + pages_.logs().recent_bytes() + tracked_.memory_bytes();
 }
 
-void Replica::fit(std::size_t bytes, std::size_t cache_bytes) {
+void Replica::fit(std::size_t bytes, std::size_t cache_bytes, bool has_time) {
   // While the cache has room to spare, reports stay longer, for rows that wait for their models.
   const bool cold = pages_.memory_bytes() < bytes / 2;
   const FeedTime recent = head_.time - (cold ? kColdReportSpan : kRecentReportSpan);
@@ -120,7 +123,7 @@ void Replica::fit(std::size_t bytes, std::size_t cache_bytes) {
   tracked_.shed(read_allowance(cache_bytes) / 2);
   // Losing a page that the schedule counts on makes reads wait for a slow disk, so logs give way before that.
   const std::size_t headroom = read_allowance(cache_bytes) / 3;
-  if (memory_bytes() + headroom > bytes) {
+  if (has_time && memory_bytes() + headroom > bytes) {
     const std::size_t short_by = memory_bytes() + headroom - bytes;
     if (pages_.spare_bytes(disks_, short_by).value_or(short_by) < short_by) pages_.fold_some();
   }

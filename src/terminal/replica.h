@@ -49,8 +49,9 @@ class Replica {
   /// Keeps these pages of keys, and any that holds one of `needed`, whatever else must go.
   void protect(std::set<PageNumber> pages, std::vector<std::string> needed);
 
-  /// Evicts until the replica takes at most `bytes`, of a cache of `cache_bytes`.
-  void fit(std::size_t bytes, std::size_t cache_bytes);
+  /// Evicts until the replica takes at most `bytes`, of a cache of `cache_bytes`. `has_time` lets it
+  /// code pages afresh instead.
+  void fit(std::size_t bytes, std::size_t cache_bytes, bool has_time);
   [[nodiscard]] std::size_t memory_bytes() const { return pages_.memory_bytes() + unevictable_bytes(); }
 
   [[nodiscard]] TrackedRecords& tracked() { return tracked_; }
@@ -83,6 +84,10 @@ class Replica {
                   std::vector<Source>& sources) const;
   void complete_items(std::span<Entry* const> entries);
   void complete_all();
+  /// The record that a row of a frame may complete, if any. `key` is null if the frame has none.
+  [[nodiscard]] Entry* owner_of(RecordId id, const Value* key);
+  /// The places of the rows that may complete a record. `groups` gains those that the records want.
+  std::vector<std::size_t> rows_needed(const RowsFrame& frame, GroupSet& groups);
   void take_row(RecordId id, Version version, GroupSet groups, Row& row);
 
   std::shared_ptr<const Schema> schema_;

@@ -115,15 +115,27 @@ void Replica::complete_all() {
   complete(entries);
 }
 
+Replica::Entry* Replica::owner_of(RecordId id, const Value* key) {
+  if (key == nullptr) return tracked_.find(id);
+  const auto* text = std::get_if<std::string>(key);
+  return text != nullptr ? tracked_.find(*text) : nullptr;
+}
+
+std::vector<std::size_t> Replica::rows_needed(const RowsFrame& frame, GroupSet& groups) {
+  const auto part = std::ranges::find(frame.parts, kKeyGroup, &RowsFrame::Part::group);
+  const Column* keys = part != frame.parts.end() ? &reader_.decode(kKeyGroup, part->model, part->coded).front() : nullptr;
+  std::vector<std::size_t> places;
+  for (std::size_t at = 0; at < frame.ids.size(); ++at) {
+    const Value key = keys != nullptr ? keys->get(at) : Value();
+    const Entry* entry = owner_of(frame.ids[at], keys != nullptr ? &key : nullptr);
+    if (entry == nullptr || entry->second.has(entry->second.wanted)) continue;
+    places.push_back(at);
+    groups |= entry->second.wanted;
+  }
+  return places;
+}
+
 void Replica::take_row(RecordId id, Version version, GroupSet groups, Row& row) {
-  const bool keyed = (groups & only(kKeyGroup)) != 0;
-  const auto owner = [&]() -> Entry* {
-    const auto* key = std::get_if<std::string>(&row[kKeyField]);
-    if (keyed) return key != nullptr ? tracked_.find(*key) : nullptr;
-    return tracked_.find(id);
-  };
-  const Entry* before = owner();
-  if (before == nullptr || before->second.has(before->second.wanted)) return;
   for (GroupSet left = groups; left != 0;) {
     const GroupIndex group = take_lowest(left);
     pages_.logs().after(group, page_of(id), version).each_edit([&](const Edit& edit) {
@@ -132,7 +144,7 @@ void Replica::take_row(RecordId id, Version version, GroupSet groups, Row& row) 
       for (const FieldIndex field : layout_.fields(group)) row[field] = Value();
     });
   }
-  Entry* entry = owner();
+  Entry* entry = owner_of(id, (groups & only(kKeyGroup)) != 0 ? &row[kKeyField] : nullptr);
   if (entry == nullptr) return;
   if (entry->second.state == Tracked::State::kUnknown) tracked_.resolve(*entry, id);
   if (entry->second.state != Tracked::State::kListed || entry->second.id != id) {
@@ -159,12 +171,16 @@ bool Replica::take(const RowsFrame& frame) {
   if (frame.version > head_.version || !std::ranges::all_of(frame.parts, decodable)) return false;
   if (!recent_.reaches(frame.version)) return true;
 
-  std::vector<Row> rows(frame.ids.size(), Row(layout_.field_count()));
+  GroupSet wanted = 0;
+  const std::vector<std::size_t> places = rows_needed(frame, wanted);
+  if (places.empty()) return true;
+  std::vector<Row> rows(places.size(), Row(layout_.field_count()));
   for (const RowsFrame::Part& part : frame.parts) {
-    const std::vector<Column>& columns = reader_.decode(part.group, part.model, part.coded);
-    for (std::size_t at = 0; at < rows.size(); ++at) reader_.take_row(part.group, columns, at, rows[at]);
+    if ((wanted & only(part.group)) == 0) continue;
+    const std::vector<Column>& columns = reader_.decode(part.group, part.model, part.coded, places.back() + 1, places.front());
+    for (std::size_t at = 0; at < rows.size(); ++at) reader_.take_row(part.group, columns, places[at], rows[at]);
   }
-  for (std::size_t at = 0; at < rows.size(); ++at) take_row(frame.ids[at], frame.version, groups, rows[at]);
+  for (std::size_t at = 0; at < rows.size(); ++at) take_row(frame.ids[places[at]], frame.version, groups & wanted, rows[at]);
   return true;
 }
 

@@ -48,6 +48,7 @@ void Tuner::start_again(Instant now) {
 }
 
 void Tuner::receive(ByteView datagram, Instant arrival) {
+  if (!first_arrival_) first_arrival_ = arrival;
   const std::optional<Block> block = receiver_.receive(datagram, arrival);
   if (!block || block->label.lineage < lineage_) return;
   if (block->label.lineage > lineage_) {
@@ -164,7 +165,8 @@ void Tuner::apply_reports(Instant now) {
 
 void Tuner::advance(Instant now, std::size_t other_bytes) {
   receiver_.expire(now);
-  receiver_.set_bulk_share(1);
+  if (first_arrival_) bulk_share_.waited(now - *std::exchange(first_arrival_, std::nullopt));
+  receiver_.set_bulk_share(bulk_share_.affordable());
   if (!replica_) return;
   try {
     check_gap(now);
@@ -178,7 +180,7 @@ void Tuner::advance(Instant now, std::size_t other_bytes) {
 void Tuner::listen_less(Instant now, std::size_t other_bytes) {
   if (!at_commit_ || in_gap_) return;
   const std::size_t spare = cache_bytes_ - std::min(cache_bytes_, memory_bytes() + other_bytes);
-  receiver_.set_bulk_share(bulk_share_.choose(*replica_, beacon_, spare, cache_bytes_, now));
+  receiver_.set_bulk_share(std::min(bulk_share_.affordable(), bulk_share_.needed(*replica_, beacon_, spare, cache_bytes_, now)));
 }
 
 void Tuner::fit(Instant now, std::size_t other_bytes) {
@@ -187,7 +189,7 @@ void Tuner::fit(Instant now, std::size_t other_bytes) {
   };
   // Evicting a page that the schedule counts on costs a slow disk's turn, so broken blocks go first.
   receiver_.shed(room(memory_bytes() - receiver_.memory_bytes()), now);
-  replica_->fit(room(buffer_bytes()), cache_bytes_);
+  replica_->fit(room(buffer_bytes()), cache_bytes_, bulk_share_.affordable() == 1);
 }
 
 std::size_t Tuner::buffer_bytes() const {
