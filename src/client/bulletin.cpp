@@ -2,14 +2,16 @@
 
 namespace kestrel::client {
 
-void Bulletin::post(std::span<const TerminalEvent> events) {
+void Bulletin::post(std::span<const TerminalEvent> events, News news) {
   {
     const std::lock_guard lock(mutex_);
     ++edition_;
+    if (news == News::kOther) other_edition_ = edition_;
     events_.insert(events_.end(), events.begin(), events.end());
     for (; events_.size() > kEventsKept; ++first_event_) events_.pop_front();
   }
   posted_.notify_all();
+  if (news == News::kOther) posted_other_.notify_all();
 }
 
 std::uint64_t Bulletin::edition() const {
@@ -17,9 +19,14 @@ std::uint64_t Bulletin::edition() const {
   return edition_;
 }
 
-void Bulletin::wait(std::uint64_t edition, Wait::Clock::time_point until, const std::stop_token& stop) {
+void Bulletin::wait(std::uint64_t edition, News news, Wait::Clock::time_point until,
+                    const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  posted_.wait_until(lock, stop, until, [&] { return edition_ != edition; });
+  if (news == News::kOther) {
+    posted_other_.wait_until(lock, stop, until, [&] { return other_edition_ > edition; });
+  } else {
+    posted_.wait_until(lock, stop, until, [&] { return edition_ != edition; });
+  }
 }
 
 std::uint64_t Bulletin::first_event() const {

@@ -13,13 +13,16 @@ class Bulletin {
  public:
   static constexpr std::size_t kEventsKept = 1000;
 
-  /// Wakes everybody who waits, with or without events.
-  void post(std::span<const TerminalEvent> events = {});
+  /// Most posts are only of a new version, which is nothing to a read that still lacks records.
+  enum class News : std::uint8_t { kVersion, kOther };
+
+  /// Wakes everybody who waits for such news, with or without events.
+  void post(std::span<const TerminalEvent> events = {}, News news = News::kOther);
 
   /// Rises with every post. Read it before looking for what you wait for.
   [[nodiscard]] std::uint64_t edition() const;
-  /// Returns at a later edition, at `until` or on a stop.
-  void wait(std::uint64_t edition, Wait::Clock::time_point until, const std::stop_token& stop);
+  /// Returns at a later edition with at least that `news`, at `until` or on a stop.
+  void wait(std::uint64_t edition, News news, Wait::Clock::time_point until, const std::stop_token& stop);
 
   /// The count of events that are no longer kept.
   [[nodiscard]] std::uint64_t first_event() const;
@@ -29,7 +32,9 @@ class Bulletin {
  private:
   mutable std::mutex mutex_;
   std::condition_variable_any posted_;
+  std::condition_variable_any posted_other_;
   std::uint64_t edition_ = 0;
+  std::uint64_t other_edition_ = 0;
   std::uint64_t first_event_ = 0;
   std::deque<TerminalEvent> events_;
 };

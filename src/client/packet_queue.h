@@ -31,9 +31,11 @@ class PacketQueue {
     if (std::exchange(several_lines_, false)) std::ranges::stable_sort(entries_, {}, &Entry::arrival);
     for (const Entry& entry : entries_)
       take(ByteView(bytes_).subspan(entry.offset, entry.size), entry.arrival);
+    // A terminal that is behind has no time to grow the queue afresh for each batch.
+    const bool oversized = bytes_.capacity() > kKeptBytes && bytes_.size() < kKeptBytes / 2;
     entries_.clear();
     bytes_.clear();
-    if (bytes_.capacity() <= kKeptBytes) return;
+    if (!oversized) return;
     entries_.shrink_to_fit();
     bytes_.shrink_to_fit();
   }

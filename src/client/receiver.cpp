@@ -67,7 +67,7 @@ void Receiver::tick() {
   };
   drain();
   station_.core.use([this](TerminalCore& core) { step(core); }, kTick, drain);
-  if (std::exchange(has_news_, false)) station_.bulletin.post(events_);
+  if (const auto news = std::exchange(news_, std::nullopt)) station_.bulletin.post(events_, *news);
   events_.clear();
 }
 
@@ -86,10 +86,12 @@ void Receiver::announce(TerminalCore& core, Instant now) {
   }
   const Position position(status.lineage, status.version);
   const bool changed = position != position_ || status.condition != condition_;
+  if (changed) news_ = Bulletin::News::kVersion;
+  const bool completed = std::exchange(reads_completed_, status.reads_completed) != status.reads_completed;
+  if (completed || !events_.empty() || status.condition != condition_) news_ = Bulletin::News::kOther;
   if (changed && status.condition == Condition::kLive) {
     events_.push_back({TerminalEvent::Kind::kReadable, to_boot_time(now), status.lineage, status.version});
   }
-  has_news_ = changed || !events_.empty();
   next_version_due_ = status.next_version_due;
   position_ = position;
   condition_ = status.condition;

@@ -35,7 +35,8 @@ class Receiver {
   Position position_;
   Condition condition_ = Condition::kTuningIn;
   Instant next_version_due_;
-  bool has_news_ = false;
+  std::uint64_t reads_completed_ = 0;
+  std::optional<Bulletin::News> news_;
   std::vector<TerminalEvent> events_;
   std::jthread thread_;
 };

@@ -28,8 +28,8 @@ void Waiter::give_up_if_late(const Progress& progress) const {
   if (expired()) throw Unavailable(progress);
 }
 
-void Waiter::pause() {
-  bulletin_.wait(edition_, std::min(wait_.deadline, Wait::Clock::now() + kGlance), wait_.stop);
+void Waiter::pause(Bulletin::News news) {
+  bulletin_.wait(edition_, news, std::min(wait_.deadline, Wait::Clock::now() + kGlance), wait_.stop);
   edition_ = bulletin_.edition();
   throw_if_stopped();
 }

@@ -20,8 +20,10 @@ class Waiter {
     for (;;) {
       auto outcome = attempt();
       if (outcome.index() == 0) return std::get<0>(std::move(outcome));
-      report(std::get<Progress>(outcome));
-      pause();
+      const Progress& progress = std::get<Progress>(outcome);
+      report(progress);
+      const bool lacks_records = progress.records_held < progress.records_wanted;
+      pause(lacks_records ? Bulletin::News::kOther : Bulletin::News::kVersion);
     }
   }
 
@@ -40,7 +42,7 @@ class Waiter {
   /// Throws Unavailable past the deadline, and Cancelled after a stop.
   void give_up_if_late(const Progress& progress) const;
   /// Sleeps until there is news, or briefly. Throws Cancelled.
-  void pause();
+  void pause(Bulletin::News news = Bulletin::News::kVersion);
 
  private:
   [[nodiscard]] bool expired() const { return Wait::Clock::now() >= wait_.deadline; }

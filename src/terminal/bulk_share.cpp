@@ -10,14 +10,16 @@ constexpr double kLeastShare = 0.125;
 
 void BulkShare::waited(Duration wait) {
   // One long pause is not enough to lower the share.
-  usual_wait_ += 0.2 * (std::min(seconds(wait), 1.0) - usual_wait_);
+  usual_wait_ += 0.125 * (std::min(seconds(wait), 1.0) - usual_wait_);
 }
 
 double BulkShare::affordable() const {
-  constexpr double kHarmlessWait = 0.3;
-  constexpr double kLongestWait = 0.8;
+  constexpr double kHarmlessWait = 0.2;
+  constexpr double kLongestWait = 0.5;
   return std::clamp((kLongestWait - usual_wait_) / (kLongestWait - kHarmlessWait), kLeastShare, 1.0);
 }
+
+double BulkShare::in_gap() const { return affordable() > kLeastShare ? 1 : kLeastShare; }
 
 bool BulkShare::holds_everything(const Replica& replica, const BeaconFrame& beacon, Instant now) {
   const std::pair progress(replica.pages_loaded(), replica.pages().pages_suspect());

@@ -12,6 +12,9 @@ class BulkShare {
   /// What the processor has time for. A terminal that fell further behind would lose reports, and reloading
   /// after those costs more than anything that it saves here.
   [[nodiscard]] double affordable() const;
+  /// Second chances and windows are bulk. A terminal that is far behind made its own gap, and must catch up.
+  [[nodiscard]] double in_gap() const;
+  [[nodiscard]] bool behind() const { return usual_wait_ > kUsualWaitWhenBehind; }
 
   /// Once a terminal holds the whole market, a page only shortens a log. `spare_bytes` of the cache's
   /// `cache_bytes` are not in use.
@@ -19,6 +22,8 @@ class BulkShare {
                 std::size_t cache_bytes, Instant now);
 
  private:
+  static constexpr double kUsualWaitWhenBehind = 0.15;
+
   [[nodiscard]] bool holds_everything(const Replica& replica, const BeaconFrame& beacon, Instant now);
 
   double usual_wait_ = 0;  ///< In seconds.

@@ -25,6 +25,8 @@ class OpenReads {
   void committed(Replica& replica, bool answerable);
   void take(Replica& replica, const HistoryFrame& frame);
   void forget_replica();
+  /// How many times maintain() has found that a read has all its records at last.
+  [[nodiscard]] std::uint64_t completions() const { return completions_; }
   /// Whether a pin is held, or a read lacks a record.
   [[nodiscard]] bool need_air(Replica& replica);
 
@@ -37,6 +39,7 @@ class OpenReads {
   std::size_t most_bytes_;
   std::map<ReadId, Read> reads_;
   ReadId last_id_ = 0;
+  std::uint64_t completions_ = 0;
   Pins pins_;
 };
 

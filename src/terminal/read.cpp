@@ -34,7 +34,11 @@ void Read::hold(Replica& replica, const std::vector<std::string>& keys) {
   held.reserve(keys.size());
   for (const std::string& key : keys) held.push_back(&replica.tracked().acquire(key, groups_));
   for (Replica::Entry* entry : std::exchange(entries_, std::move(held))) replica.tracked().release(*entry);
-  counted_at_ = 0;
+  in_hand_at_ = 0;
+  decode_again();
+}
+
+void Read::decode_again() {
   undecoded_.clear();
   std::ranges::copy_if(entries_, std::back_inserter(undecoded_),
                        [&](const Replica::Entry* entry) { return !entry->second.has(groups_); });
@@ -45,9 +49,11 @@ void Read::hold(Replica& replica, const std::vector<std::string>& keys) {
 }
 
 void Read::decode_slice(Replica& replica) {
+  if (undecoded_.empty() || !replica.take_turn_to_decode()) return;
   // A few milliseconds, so that a large read does not keep the receiver or a watch waiting.
   const bool quick = (groups_ & ~(only(kKeyGroup) | only(kFirstGroup))) == 0;
-  const std::size_t rest = undecoded_.size() - std::min<std::size_t>(undecoded_.size(), quick ? 512 : 128);
+  const std::size_t slice = (quick ? 512 : 128) / (replica.behind() ? 4 : 1);
+  const std::size_t rest = undecoded_.size() - std::min(undecoded_.size(), slice);
   replica.complete(std::span(undecoded_).subspan(rest));
   undecoded_.resize(rest);
   if (rest == 0) undecoded_.shrink_to_fit();
@@ -92,12 +98,17 @@ void Read::forget_replica() {
 
 bool Read::in_hand(Replica& replica) {
   if (!schema_ || scan_needs_) return false;
-  if (std::exchange(counted_at_, replica.tracked().generation()) != replica.tracked().generation()) {
-    in_hand_ = static_cast<std::size_t>(std::ranges::count_if(
-        entries_, [&](const Replica::Entry* entry) { return entry->second.has(groups_); }));
+  if (in_hand_at_ == replica.tracked().generation()) return true;
+  // This is asked at every version, and the record that was lacking last time usually still is.
+  for (std::size_t left = entries_.size(); left > 0; --left, ++lacking_) {
+    if (lacking_ >= entries_.size()) lacking_ = 0;
+    if (!entries_[lacking_]->second.has(groups_)) return false;
   }
-  return in_hand_ == entries_.size();
+  in_hand_at_ = replica.tracked().generation();
+  return true;
 }
+
+bool Read::newly_in_hand(Replica& replica) { return std::exchange(awaited_, !in_hand(replica)) && !awaited_; }
 
 void Read::capture(Replica& replica) {
   if (pinned_ &&
@@ -107,9 +118,11 @@ void Read::capture(Replica& replica) {
 }
 
 Pending Read::progress(const Replica& replica, const BeaconFrame& beacon) const {
+  const auto held = static_cast<std::size_t>(std::ranges::count_if(
+      entries_, [&](const Replica::Entry* entry) { return entry->second.has(groups_); }));
   Pending pending{
       .reason = pinned_ ? "collecting old versions from the air" : "collecting records from the air",
-      .records_held = pinned_ ? pinned_->rows_settled() : in_hand_,
+      .records_held = pinned_ ? pinned_->rows_settled() : held,
       .records_wanted = entries_.size()};
   // What is still missing may be anywhere on its disk, and a few records stand for all.
   constexpr std::size_t kSample = 32;
@@ -133,8 +146,8 @@ Pending Read::progress(const Replica& replica, const BeaconFrame& beacon) const 
   } else {
     // Of n records spread over a turn, the last comes after about the share of them that is still missing.
     const auto wanted = static_cast<double>(entries_.size());
-    pending.expected_wait = from_seconds(seconds(pending.expected_wait) *
-                                         (wanted - static_cast<double>(in_hand_)) / (wanted + 1));
+    pending.expected_wait =
+        from_seconds(seconds(pending.expected_wait) * (wanted - static_cast<double>(held)) / (wanted + 1));
   }
   return pending;
 }

@@ -24,10 +24,14 @@ class Read {
 
   /// Takes the next few records from the kept pages, until it has tried for all.
   void decode_slice(Replica& replica);
+  /// Tries the kept pages again for the records that it lacks.
+  void decode_again();
   [[nodiscard]] bool decoding() const { return !undecoded_.empty(); }
 
   /// Whether every record is in hand at the replica's version.
   [[nodiscard]] bool in_hand(Replica& replica);
+  /// Whether it has come to be in hand since the last call.
+  bool newly_in_hand(Replica& replica);
   void pin_to(Version mark) { pinned_.emplace(mark, entries_); }
   [[nodiscard]] std::optional<PinnedRows>& pinned() { return pinned_; }
   void capture(Replica& replica);
@@ -53,9 +57,10 @@ class Read {
   GroupSet groups_ = 0;
   std::vector<Replica::Entry*> entries_;
   std::vector<Replica::Entry*>
-      undecoded_;  ///< Those that the kept pages have not been asked for, last key first.
-  std::size_t in_hand_ = 0;
-  std::uint64_t counted_at_ = 0;   ///< The tracked records' generation.
+      undecoded_;            ///< Those that the kept pages have not been asked for, last key first.
+  std::size_t lacking_ = 0;  ///< The place of the last entry that was found lacking.
+  bool awaited_ = true;
+  std::uint64_t in_hand_at_ = 0;   ///< The tracked records' generation.
   std::uint64_t captured_at_ = 0;  ///< Likewise.
   std::optional<PinnedRows> pinned_;
   std::set<PageNumber> scanned_pages_;

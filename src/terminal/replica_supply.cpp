@@ -107,7 +107,13 @@ void Replica::complete(std::span<Entry* const> entries) {
   }
 }
 
+bool Replica::postpone() {
+  postponed_ = postponed_ || behind_;
+  return behind_;
+}
+
 void Replica::complete_all() {
+  if (postpone()) return;
   std::vector<Entry*> entries;
   for (Entry& entry : tracked_) {
     if (!entry.second.has(entry.second.wanted)) entries.push_back(&entry);
@@ -123,7 +129,8 @@ Replica::Entry* Replica::owner_of(RecordId id, const Value* key) {
 
 std::vector<std::size_t> Replica::rows_needed(const RowsFrame& frame, GroupSet& groups) {
   const auto part = std::ranges::find(frame.parts, kKeyGroup, &RowsFrame::Part::group);
-  const Column* keys = part != frame.parts.end() ? &reader_.decode(kKeyGroup, part->model, part->coded).front() : nullptr;
+  const Column* keys =
+      part != frame.parts.end() ? &reader_.decode(kKeyGroup, part->model, part->coded).front() : nullptr;
   std::vector<std::size_t> places;
   for (std::size_t at = 0; at < frame.ids.size(); ++at) {
     const Value key = keys != nullptr ? keys->get(at) : Value();
@@ -161,6 +168,8 @@ bool Replica::take(const RowsFrame& frame) {
     if (part.group >= layout_.group_count()) return true;
     groups |= only(part.group);
   }
+  // Hot records are only a shortcut, and a costly one.
+  if (behind_ && (groups & only(kKeyGroup)) != 0 && groups != only(kKeyGroup)) return true;
   const bool may_name_keys = (groups & only(kKeyGroup)) != 0 && tracked_.any_unresolved();
   const bool needed = may_name_keys || std::ranges::any_of(frame.ids, [&](RecordId id) {
                         const Entry* entry = tracked_.find(id);
@@ -177,10 +186,13 @@ bool Replica::take(const RowsFrame& frame) {
   std::vector<Row> rows(places.size(), Row(layout_.field_count()));
   for (const RowsFrame::Part& part : frame.parts) {
     if ((wanted & only(part.group)) == 0) continue;
-    const std::vector<Column>& columns = reader_.decode(part.group, part.model, part.coded, places.back() + 1, places.front());
-    for (std::size_t at = 0; at < rows.size(); ++at) reader_.take_row(part.group, columns, places[at], rows[at]);
+    const std::vector<Column>& columns =
+        reader_.decode(part.group, part.model, part.coded, places.back() + 1, places.front());
+    for (std::size_t at = 0; at < rows.size(); ++at)
+      reader_.take_row(part.group, columns, places[at], rows[at]);
   }
-  for (std::size_t at = 0; at < rows.size(); ++at) take_row(frame.ids[places[at]], frame.version, groups & wanted, rows[at]);
+  for (std::size_t at = 0; at < rows.size(); ++at)
+    take_row(frame.ids[places[at]], frame.version, groups & wanted, rows[at]);
   return true;
 }
 

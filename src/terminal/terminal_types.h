@@ -115,7 +115,8 @@ struct CoreStatus {
   std::uint64_t gaps_abandoned = 0;
   std::uint64_t contradictions = 0;  ///< Times that signed data made no sense, and the cache was dropped.
   std::uint64_t pages_revalidated = 0;
-  std::uint64_t pages_loaded = 0;  ///< Those that were missing or suspect.
+  std::uint64_t pages_loaded = 0;     ///< Those that were missing or suspect.
+  std::uint64_t reads_completed = 0;  ///< Rises when an open read gains its last record.
   ReceiverCounters receiver;
 };
 

@@ -168,6 +168,7 @@ void Tuner::advance(Instant now, std::size_t other_bytes) {
   if (first_arrival_) bulk_share_.waited(now - *std::exchange(first_arrival_, std::nullopt));
   receiver_.set_bulk_share(bulk_share_.affordable());
   if (!replica_) return;
+  replica_->set_behind(bulk_share_.behind());
   try {
     check_gap(now);
     if (sequence_.missing()) apply_reports(now);
@@ -180,7 +181,8 @@ void Tuner::advance(Instant now, std::size_t other_bytes) {
 void Tuner::listen_less(Instant now, std::size_t other_bytes) {
   if (!at_commit_ || in_gap_) return;
   const std::size_t spare = cache_bytes_ - std::min(cache_bytes_, memory_bytes() + other_bytes);
-  receiver_.set_bulk_share(std::min(bulk_share_.affordable(), bulk_share_.needed(*replica_, beacon_, spare, cache_bytes_, now)));
+  receiver_.set_bulk_share(
+      std::min(bulk_share_.affordable(), bulk_share_.needed(*replica_, beacon_, spare, cache_bytes_, now)));
 }
 
 void Tuner::fit(Instant now, std::size_t other_bytes) {
@@ -189,7 +191,7 @@ void Tuner::fit(Instant now, std::size_t other_bytes) {
   };
   // Evicting a page that the schedule counts on costs a slow disk's turn, so broken blocks go first.
   receiver_.shed(room(memory_bytes() - receiver_.memory_bytes()), now);
-  replica_->fit(room(buffer_bytes()), cache_bytes_, bulk_share_.affordable() == 1);
+  replica_->fit(room(buffer_bytes()), cache_bytes_);
 }
 
 std::size_t Tuner::buffer_bytes() const {
@@ -200,7 +202,7 @@ std::size_t Tuner::memory_bytes() const { return buffer_bytes() + (replica_ ? re
 
 bool Tuner::check_gap(Instant now) {
   const bool gap = sequence_.in_gap(now);
-  if (gap) receiver_.set_bulk_share(1);  // Second chances and windows come that way.
+  if (gap) receiver_.set_bulk_share(bulk_share_.in_gap());
   if (std::exchange(in_gap_, gap) != gap)
     note(gap ? CoreEvent::Kind::kGapOpened : CoreEvent::Kind::kGapRepaired, now);
   return gap;
