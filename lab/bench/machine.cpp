@@ -29,7 +29,7 @@ std::size_t Machine::terminals_that_fit(const LinkProfile& link, std::uint64_t r
                                         std::size_t servers) const {
   constexpr std::uint64_t kServerBaseBytes = 300'000'000;
   constexpr std::uint64_t kTerminalBaseBytes = 20'000'000;
-  constexpr double kTerminalsPerCoreAtFullRate = 32;
+  constexpr double kTerminalsPerCoreAtFullRate = 20;
   const std::uint64_t for_servers = servers * (kServerBaseBytes + 2 * records_file_bytes);
   const std::uint64_t for_terminal = kTerminalBaseBytes + link.terminal_cache_bytes;
   if (for_servers + for_terminal > free_bytes) {

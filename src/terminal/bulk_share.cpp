@@ -2,25 +2,6 @@
 
 namespace kestrel {
 
-namespace {
-
-constexpr double kLeastShare = 0.125;
-
-}  // namespace
-
-void BulkShare::waited(Duration wait) {
-  // One long pause is not enough to lower the share.
-  usual_wait_ += 0.125 * (std::min(seconds(wait), 1.0) - usual_wait_);
-}
-
-double BulkShare::affordable() const {
-  constexpr double kHarmlessWait = 0.2;
-  constexpr double kLongestWait = 0.5;
-  return std::clamp((kLongestWait - usual_wait_) / (kLongestWait - kHarmlessWait), kLeastShare, 1.0);
-}
-
-double BulkShare::in_gap() const { return affordable() > kLeastShare ? 1 : kLeastShare; }
-
 bool BulkShare::holds_everything(const Replica& replica, const BeaconFrame& beacon, Instant now) {
   const std::pair progress(replica.pages_loaded(), replica.pages().pages_suspect());
   if (std::exchange(progress_, progress) != progress || progress.first == 0) progressed_ = now;
@@ -35,6 +16,7 @@ bool BulkShare::holds_everything(const Replica& replica, const BeaconFrame& beac
 
 double BulkShare::needed(const Replica& replica, const BeaconFrame& beacon, std::size_t spare_bytes,
                          std::size_t cache_bytes, Instant now) {
+  constexpr double kLeastShare = 0.125;
   if (!holds_everything(replica, beacon, now)) return 1;
   // Logs grow as the share falls. They may take about half of the room that nothing else needs.
   const auto logs = static_cast<double>(replica.pages().logs().shelved_bytes());

@@ -58,10 +58,6 @@ void OpenReads::maintain(Replica& replica) {
     if (!read.query().prefix) refresh(id, &replica);
     if (read.newly_in_hand(replica)) ++completions_;
   }
-  const auto decoding = [](const auto& entry) { return entry.second.decoding(); };
-  if (std::ranges::none_of(reads_, decoding) && replica.take_postponed()) {
-    for (auto& [id, read] : reads_) read.decode_again();
-  }
   for (auto read = reads_.end(); read != reads_.begin();) {
     if (replica.tracked().memory_bytes() + memory_bytes() <= most_bytes_) return;
     replica.tracked().shed(0);

@@ -35,10 +35,6 @@ void Read::hold(Replica& replica, const std::vector<std::string>& keys) {
   for (const std::string& key : keys) held.push_back(&replica.tracked().acquire(key, groups_));
   for (Replica::Entry* entry : std::exchange(entries_, std::move(held))) replica.tracked().release(*entry);
   in_hand_at_ = 0;
-  decode_again();
-}
-
-void Read::decode_again() {
   undecoded_.clear();
   std::ranges::copy_if(entries_, std::back_inserter(undecoded_),
                        [&](const Replica::Entry* entry) { return !entry->second.has(groups_); });
@@ -49,10 +45,10 @@ void Read::decode_again() {
 }
 
 void Read::decode_slice(Replica& replica) {
-  if (undecoded_.empty() || !replica.take_turn_to_decode()) return;
+  if (undecoded_.empty()) return;
   // A few milliseconds, so that a large read does not keep the receiver or a watch waiting.
   const bool quick = (groups_ & ~(only(kKeyGroup) | only(kFirstGroup))) == 0;
-  const std::size_t slice = (quick ? 512 : 128) / (replica.behind() ? 4 : 1);
+  const std::size_t slice = quick ? 512 : 128;
   const std::size_t rest = undecoded_.size() - std::min(undecoded_.size(), slice);
   replica.complete(std::span(undecoded_).subspan(rest));
   undecoded_.resize(rest);

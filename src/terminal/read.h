@@ -24,8 +24,6 @@ class Read {
 
   /// Takes the next few records from the kept pages, until it has tried for all.
   void decode_slice(Replica& replica);
-  /// Tries the kept pages again for the records that it lacks.
-  void decode_again();
   [[nodiscard]] bool decoding() const { return !undecoded_.empty(); }
 
   /// Whether every record is in hand at the replica's version.

@@ -87,7 +87,7 @@ bool Replica::take(const PageFrame& frame) {
   }
   if (!holds(frame)) ++pages_loaded_;
   const HeldPage& page = pages_.put(frame, range);
-  if (needed && reader_.can_read(page) && !postpone()) supply({frame.group, frame.page, &page});
+  if (needed && reader_.can_read(page)) supply({frame.group, frame.page, &page});
   if (for_scan) {
     scanned_pages_.insert(frame.page);
     pages_.protect(scanned_pages_);
@@ -100,7 +100,7 @@ void Replica::take(const WindowFrame& frame) {
   for (const PageNumber number : pages_.revalidate(frame)) {
     ++pages_revalidated_;
     const HeldPage* page = pages_.readable(frame.group, number);
-    if (page == nullptr || postpone()) continue;
+    if (page == nullptr) continue;
     const bool ranged = frame.group == kKeyGroup && tracked_.any_unresolved();
     if (reads_need(frame.group, number, ranged ? page->range() : KeyRange{}))
       supply({frame.group, number, page});
@@ -123,7 +123,7 @@ void Replica::fit(std::size_t bytes, std::size_t cache_bytes) {
   tracked_.shed(read_allowance(cache_bytes) / 2);
   // Losing a page that the schedule counts on makes reads wait for a slow disk, so logs give way before that.
   const std::size_t headroom = read_allowance(cache_bytes) / 3;
-  if (!behind_ && memory_bytes() + headroom > bytes) {
+  if (memory_bytes() + headroom > bytes) {
     const std::size_t short_by = memory_bytes() + headroom - bytes;
     if (pages_.spare_bytes(disks_, short_by).value_or(short_by) < short_by) pages_.fold_some();
   }

@@ -40,17 +40,6 @@ class Replica {
   void take(const WindowFrame& frame);
   void take(const ModelFrame& frame);
 
-  /// Call with each batch of packets. A terminal that is behind spends its time on reports: it folds no logs,
-  /// decodes no kept page as it comes, and gives reads one small turn a batch.
-  void set_behind(bool behind) {
-    behind_ = behind;
-    has_turn_ = true;
-  }
-  [[nodiscard]] bool behind() const { return behind_; }
-  bool take_turn_to_decode() { return !behind_ || std::exchange(has_turn_, false); }
-  /// Whether pages that reads need have been kept without being decoded, since the last call.
-  bool take_postponed() { return std::exchange(postponed_, false); }
-
   /// Gives records whatever the kept pages can supply.
   void complete(std::span<Entry* const> entries);
   /// The listed keys that start with `prefix`, in order. Otherwise nothing, and `needed` is the first key
@@ -94,8 +83,6 @@ class Replica {
                   std::vector<Source>& sources) const;
   void complete_items(std::span<Entry* const> entries);
   void complete_all();
-  /// Whether decoding from kept pages must wait. If so, it is noted.
-  bool postpone();
   /// The record that a row of a frame may complete, if any. `key` is null if the frame has none.
   [[nodiscard]] Entry* owner_of(RecordId id, const Value* key);
   /// The places of the rows that may complete a record. `groups` gains those that the records want.
@@ -116,9 +103,6 @@ class Replica {
   std::vector<std::string> scan_needs_;
   std::uint64_t pages_loaded_ = 0;
   std::uint64_t pages_revalidated_ = 0;
-  bool behind_ = false;
-  bool has_turn_ = true;
-  bool postponed_ = false;
   HeldPage passing_;  ///< A page that reads need and the cache does not keep.
   Changes changes_;
   std::vector<Entry*> found_;

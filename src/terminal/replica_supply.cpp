@@ -107,13 +107,7 @@ void Replica::complete(std::span<Entry* const> entries) {
   }
 }
 
-bool Replica::postpone() {
-  postponed_ = postponed_ || behind_;
-  return behind_;
-}
-
 void Replica::complete_all() {
-  if (postpone()) return;
   std::vector<Entry*> entries;
   for (Entry& entry : tracked_) {
     if (!entry.second.has(entry.second.wanted)) entries.push_back(&entry);
@@ -168,8 +162,6 @@ bool Replica::take(const RowsFrame& frame) {
     if (part.group >= layout_.group_count()) return true;
     groups |= only(part.group);
   }
-  // Hot records are only a shortcut, and a costly one.
-  if (behind_ && (groups & only(kKeyGroup)) != 0 && groups != only(kKeyGroup)) return true;
   const bool may_name_keys = (groups & only(kKeyGroup)) != 0 && tracked_.any_unresolved();
   const bool needed = may_name_keys || std::ranges::any_of(frame.ids, [&](RecordId id) {
                         const Entry* entry = tracked_.find(id);

@@ -112,7 +112,7 @@ struct TerminalCore::Parts final : TunerListener {
   Outcome answer(ReadId id, Instant now) {
     Replica* replica = heard_replica();
     Read& read = reads.refresh(id, replica);
-    while (replica != nullptr && !replica->behind() && read.decoding()) reads.refresh(id, replica);
+    while (replica != nullptr && read.decoding()) reads.refresh(id, replica);
     if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
     const Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
     if (std::optional<Pending> doomed = read.query().pin ? doom(read, pin, now) : std::nullopt)
@@ -231,10 +231,8 @@ ReadId TerminalCore::open(Query query) {
 }
 
 bool TerminalCore::prepare(ReadId read) {
-  return parts_->resetting_on_bad_data(parts_->advanced, [&] {
-    Replica* replica = parts_->heard_replica();
-    return parts_->reads.refresh(read, replica).decoding() && !replica->behind();
-  });
+  return parts_->resetting_on_bad_data(
+      parts_->advanced, [&] { return parts_->reads.refresh(read, parts_->heard_replica()).decoding(); });
 }
 
 Outcome TerminalCore::answer(ReadId read, Instant now) {

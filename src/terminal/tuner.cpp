@@ -48,7 +48,6 @@ void Tuner::start_again(Instant now) {
 }
 
 void Tuner::receive(ByteView datagram, Instant arrival) {
-  if (!first_arrival_) first_arrival_ = arrival;
   const std::optional<Block> block = receiver_.receive(datagram, arrival);
   if (!block || block->label.lineage < lineage_) return;
   if (block->label.lineage > lineage_) {
@@ -165,10 +164,8 @@ void Tuner::apply_reports(Instant now) {
 
 void Tuner::advance(Instant now, std::size_t other_bytes) {
   receiver_.expire(now);
-  if (first_arrival_) bulk_share_.waited(now - *std::exchange(first_arrival_, std::nullopt));
-  receiver_.set_bulk_share(bulk_share_.affordable());
+  receiver_.set_bulk_share(1);
   if (!replica_) return;
-  replica_->set_behind(bulk_share_.behind());
   try {
     check_gap(now);
     if (sequence_.missing()) apply_reports(now);
@@ -181,8 +178,7 @@ void Tuner::advance(Instant now, std::size_t other_bytes) {
 void Tuner::listen_less(Instant now, std::size_t other_bytes) {
   if (!at_commit_ || in_gap_) return;
   const std::size_t spare = cache_bytes_ - std::min(cache_bytes_, memory_bytes() + other_bytes);
-  receiver_.set_bulk_share(
-      std::min(bulk_share_.affordable(), bulk_share_.needed(*replica_, beacon_, spare, cache_bytes_, now)));
+  receiver_.set_bulk_share(bulk_share_.needed(*replica_, beacon_, spare, cache_bytes_, now));
 }
 
 void Tuner::fit(Instant now, std::size_t other_bytes) {
@@ -202,7 +198,7 @@ std::size_t Tuner::memory_bytes() const { return buffer_bytes() + (replica_ ? re
 
 bool Tuner::check_gap(Instant now) {
   const bool gap = sequence_.in_gap(now);
-  if (gap) receiver_.set_bulk_share(bulk_share_.in_gap());
+  if (gap) receiver_.set_bulk_share(1);  // Second chances and windows come that way.
   if (std::exchange(in_gap_, gap) != gap)
     note(gap ? CoreEvent::Kind::kGapOpened : CoreEvent::Kind::kGapRepaired, now);
   return gap;

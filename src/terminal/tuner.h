@@ -79,7 +79,6 @@ class Tuner {
   TunerListener& listener_;
   BlockReceiver receiver_;
   BulkShare bulk_share_;
-  std::optional<Instant> first_arrival_;  ///< Since the last advance().
   Lineage lineage_;
   BeaconFrame beacon_;
   ReportSequence sequence_;
