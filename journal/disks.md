@@ -36,7 +36,8 @@ the main number. But a terminal is not at full speed until it has heard every ke
 every read waited for that disk. The cap is now 56 s.
 
 Pages air in bit-reversed order. A page then keeps its place in the turn as pages come and go, and a standby finds its
-place from any page that it overhears. Without that a takeover could double a wait.
+place from any page that it overhears. Without that a takeover could double a wait. The order is now over runs of
+neighbours, not single pages, for the terminal's sake: see [page-logs.md](page-logs.md).
 
 ## What the air is spent on
 

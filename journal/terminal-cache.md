@@ -77,6 +77,5 @@ touch is a miss: it took 5.8% of a core where the replay took 2.7%, and a first 
 | Pass freed log blocks straight to growing logs, and refill pages without a temporary copy | The heap fell from 23% of the profile to 20%. The total did not move beyond the noise. |
 | Decode a read's pages on up to six threads | On one 8-core machine, 500 whole records went from 135 / 149 ms (median / worst) to 37 / 49, and 500 prices from 18 / 29 to 9 / 16. It cost 2 MB. Run alternately on 32 quiet cores, the worst whole read was 239, 238 and 214 ms before (429361a) and 72, 82 and 60 ms after (96d97dc). |
 
-The 2% target is missed. About 42% of the time is appending to logs, 12% the kernel, 10% signatures and hashing, and the rest is
-spread thin. The next thing to try is one log for a shelf of pages, staged in order of arrival and rebuilt about once a second, so
-that memory is touched in sequence. We estimate that it would save a quarter, which is still not enough by itself.
+About 42% of the time was then appending to logs. We guessed that one log for a shelf of pages would save a quarter.
+[page-logs.md](page-logs.md) has what came of that.

@@ -1,7 +1,7 @@
 #include "lab/bench/desks.h"
 
 #include <fmt/format.h>
-#include <sched.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <csignal>
@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kTimeToStop = std::chrono::seconds(30);
 // A crowd of terminals yields to the servers and the link, which in service have machines of their own.
 constexpr std::size_t kCrowdPerCore = 8;
+constexpr int kCrowdNiceness = 19;
 constexpr std::size_t kMostSavedCaches = 50;  // More could fill the disk.
 
 void await_end(Process& process, Time deadline) {
@@ -52,9 +53,7 @@ void Desks::launch(std::size_t terminal, bool again) {
   if (count_ <= kMostSavedCaches) command.emplace_back("--save-cache");
   if (again) command.emplace_back("--restarted");
   processes_[terminal] = std::make_unique<Process>(command, run_.terminal(terminal, "out"));
-  // Niceness is too little: thirty terminals to a core at 10 outweigh a server's thread three to one.
-  const sched_param none{};
-  if (crowded_) sched_setscheduler(processes_[terminal]->id(), SCHED_IDLE, &none);
+  if (crowded_) setpriority(PRIO_PROCESS, processes_[terminal]->id(), kCrowdNiceness);
 }
 
 std::vector<std::size_t> Desks::running() const {
