@@ -17,8 +17,8 @@ is the share of a core over 30 s, nearly all of it the core's own work at the lo
 since they are measured from the kernel's stamp.
 
 Later the receiver was set to wake once for each version, 3 ms after it is due, and every 10 ms only when one is late. The kernel's
-share of a terminal, with 190 running, fell from about 1.0% of a core to 0.3%. The median age did not move beyond the noise (56 to
-60 ms in both), because a wake-up that is timed for the report wastes less than a blind one.
+share of a terminal, with 190 running, fell from about 1.0% of a core to 0.3%. The median age was 56 ms in one run before, and 56 to
+70 ms in five after.
 
 A read that lacks records used to wake for every version too, and count them. It now sleeps until the receiver sees some read gain
 its last record, or for 100 ms.

@@ -99,6 +99,10 @@ Result run_bench(BenchSettings settings) {
   }
   if (result["air"]["missed_by_the_link"] != 0)
     notes.push_back("the bench's link lost packets for want of time");
+  if (const auto& drops = result["terminals"]["kernel_drops"]; drops != 0)
+    notes.push_back(fmt::format(
+        "terminals fell behind or were paused, and the kernel dropped {} of their datagrams", drops.dump()));
+  if (result["wait_s"]["all"]["max"] >= 1e9) notes.push_back("some reads were never answered");
   result["notes"] = notes;
   return result;
 }
