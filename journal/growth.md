@@ -57,20 +57,19 @@ that to be chance. Marks fall on whole minutes and are dropped 80 s later, and t
 | 0.16 s | Probably the choice of hot records, which looked at 32 million counters twice | A list of the few that changed often (182dc82) |
 | 0.23 s, as a checkpoint ended | Probably the freeing of every page copied during its 15 s | Each page is let go as it is written (bdae6f2) |
 
-The last two were put down to their causes by their timing, and went with the cures. The third also took a server's peak from 8.8 to
-7.9 GB. Work in proportion to the data is harmless only if it is spread out: the takeover timeout does not grow with the market.
+The last two were put down to their causes by their timing, and went with the cures. A server's peak was 8.8 GB before, and 7.8 to
+8.7 GB in three runs after. Work in proportion to the data is harmless only if it is spread out: the takeover timeout does not grow with the market.
 
 **Start-up** took 14 s here, and 29 s on an 8-core machine before any replay. Pages are now expanded and parsed on the same few
-threads, which took 2 million records from 1.5 s to 0.95 s. Setting `MALLOC_TOP_PAD_` to 64 MB gave 0.2 s more, but it
+threads, which took that machine to 13 s, and 2 million records here from 1.5 s to 0.95 s. Setting `MALLOC_TOP_PAD_` to 64 MB gave 0.2 s more, but it
 turns off the allocator's own thresholds, and was left out.
 
 **Prices waited as long as whole records.** The cache holds the keys and 57% of the prices. Those aired every 56 s, and the rest with
 the unkept disk, every 180 s. A read waits for its slowest page, so the quick turn bought a warm terminal nothing. All prices now
 turn together once the unkept disk takes over 85 s (f1eb25d). They take 65 s, and the cycle went from 180 s announced to 189 s measured.
 
-**Pins cannot finish** where a turn takes longer than a snapshot may live. The whole records are 24 bytes each and the disks have
-3.3 MB a second, so no schedule that also carries prices faster would bring the turn under 160 s with time to spare. Declared
-reads are not affected, since they roll forward.
+**Pins cannot finish** where a turn takes longer than a snapshot may live. Records take about 24 bytes each and the disks have about
+3.3 MB a second, so even one flat disk would take nearly 160 s. Declared reads are not affected, since they roll forward.
 
 ## Checkpoints on `hostile`
 
@@ -80,3 +79,13 @@ replay, still within one `checkpoint_interval_s`.
 
 The arena for marks had a cost there too: a mark holds hundreds of megabytes, and a version stalled for 0.18 s as one was given back.
 That now happens on another thread (670b3d7).
+
+That ended the refusals, but not the late answers. Two runs of 530 and 318 s at 7a4b3d1, on an 8-core machine with 12 terminals, refused
+nothing. Their answers were 1.0 and 1.7 s old at p99, and they had two takeovers and one. The second run's logs show two stalls that remain:
+
+| Stall | When | Likely cause |
+|---|---|---|
+| 0.26 to 0.42 s to commit, and the takeover | Once a minute, in the second in which the log is trimmed | etcd deletes 240 MB in one request |
+| 0.2 to 0.4 s to apply, for four versions | Just after each of the first two snapshots | An update copies its 32 KB column, into memory that was never touched |
+
+With reports at nine tenths of the link, each such stall leaves a backlog ten times as long.
