@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 
@@ -29,12 +30,14 @@ def test_a_trial_survives_the_loss_of_its_broadcaster(tmp_path):
         return output
 
     hosts = "--servers 127.0.0.2 127.0.0.3 127.0.0.4 --uplink 127.0.0.5 --sites 127.0.0.6".split()
-    finish(begin("prepare", trial, *hosts, "--seconds=20", "--terminals=2"))
+    finish(begin("prepare", trial, *hosts, "--relays=127.0.0.7", "--seconds=20", "--terminals=2"))
     feed = Feed(trial / "feed")
     times = [f"--start-ms={int(time.time() + 5) * 1000}", f"--seconds={SECONDS}"]
+    air = tmp_path / "air"
     parts = [
         begin("uplink", trial, "--run", tmp_path / "uplink", *times),
-        begin("site", trial, "--run", tmp_path / "site", "--host=127.0.0.6", *times),
+        begin("site", trial, "--run", tmp_path / "relay", "--host=127.0.0.7", *times),
+        begin("site", trial, "--run", tmp_path / "site", "--host=127.0.0.6", "--record-air", air, *times),
     ]
     try:
         feed.start()
@@ -49,3 +52,6 @@ def test_a_trial_survives_the_loss_of_its_broadcaster(tmp_path):
     table = finish(begin("check", tmp_path / "uplink", tmp_path / "site", "--result", result)).splitlines()
     assert json.loads(result.read_text())["answers_checked"] > 0
     assert len(table) > 2, "a takeover is listed between the heading and the verdict"
+    runs = [tmp_path / "uplink", tmp_path / "site"]
+    comparison = finish(begin("compare", *runs, "--air", air, "--warm-up=20"))
+    assert re.search(r"terminals_with_the_same_gaps +\d of 2\n", comparison), comparison

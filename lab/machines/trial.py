@@ -4,6 +4,7 @@
 import argparse
 import asyncio
 import contextlib
+import itertools
 import json
 import re
 import shutil
@@ -70,18 +71,30 @@ def create_feed(options: Options, link: dict[str, int]) -> None:
     set_line(feed / "terminal.toml", "link_delay_ms", link["delay_ms"])
 
 
+def lay_out(options: Options) -> dict[str, Any]:
+    """Says to whom each machine repeats the air."""
+    onward = {options.uplink: options.relays or options.sites}
+    for place, relay in enumerate(options.relays):
+        onward[relay] = options.sites[place :: len(options.relays)]
+    return {"uplink": options.uplink, "onward": onward}
+
+
+def fed_by(host: str, layout: dict[str, Any]) -> list[str]:
+    return [f"{listener}:{RELAY_PORT}" for listener in layout["onward"].get(host, [])]
+
+
 def prepare(options: Options) -> None:
     """Makes the feed, and deals the terminals' plans among the sites."""
     create_feed(options, read_json(options.workload / "link.json"))
     plans = options.trial / "plans"
     sizes = ["--terminals", options.terminals, "--seconds", options.seconds]
     run("kestrel-lab", "plan", options.workload, "--run", plans, *sizes)
-    for place, plan in enumerate(sorted(plans.iterdir())):
-        site = plans / options.sites[place % len(options.sites)]
-        site.mkdir(exist_ok=True)
-        plan.rename(site / plan.name)
-    layout = {"uplink": options.uplink, "sites": options.sites}
-    (options.trial / "layout.json").write_text(json.dumps(layout))
+    written = sorted(plans.iterdir())
+    for host in options.relays + options.sites:
+        (plans / host).mkdir()
+    for plan, host in zip(written, itertools.cycle(options.sites)):
+        plan.rename(plans / host / plan.name)
+    (options.trial / "layout.json").write_text(json.dumps(lay_out(options)))
 
 
 async def publish(options: Options, servers: list[dict[str, Any]]) -> None:
@@ -108,7 +121,7 @@ def uplink(options: Options) -> None:
     addresses = {
         "listen": f"{layout['uplink']}:{LINK_PORT}",
         "monitors": ",".join(f"{server['host']}:{MONITOR_PORT}" for server in servers),
-        "terminals": ",".join(f"{site}:{RELAY_PORT}" for site in layout["sites"]),
+        "terminals": ",".join(fed_by(layout["uplink"], layout)),
     }
     flags = [f"--{name}={value}" for name, value in addresses.items()]
     with tempfile.TemporaryDirectory() as folder:
@@ -118,22 +131,35 @@ def uplink(options: Options) -> None:
 
 
 def site(options: Options) -> None:
-    """Runs a relay, and this site's terminals behind it."""
+    """Runs a relay, and behind it this machine's terminals or the sites that it feeds."""
     shutil.copytree(options.trial / "plans" / options.host, options.run)
     rate = read_json(options.workload / "link.json")["rate_bits_per_s"]
-    route = ["--listen", f"{options.host}:{RELAY_PORT}", "--to", SITE_GROUP, "--interface", "lo"]
-    files = [options.workload, "--run", options.run, "--terminal-file", options.trial / "feed/terminal.toml"]
+    onward = fed_by(options.host, read_json(options.trial / "layout.json")) or [SITE_GROUP]
+    route = ["--listen", f"{options.host}:{RELAY_PORT}", "--interface=lo", *(f"--to={to}" for to in onward)]
+    terminal_file = options.trial / "feed/terminal.toml"
+    files = [options.workload, "--run", options.run, "--terminal-file", terminal_file]
     times = ["--start-ms", options.start_ms, "--seconds", options.seconds + LINGER_S]
-    with running("kestrel", "relay", *route, "--rate", rate):
+    with contextlib.ExitStack() as programs:
+        programs.enter_context(running("kestrel", "relay", *route, "--rate", rate))
+        if options.record_air:
+            recording = ["--config", terminal_file, "--seconds=86400", "--record", options.record_air]
+            programs.enter_context(running("kestrel", "inspect", *recording))
         run("kestrel-lab", "desks", *files, *times)
+
+
+@contextlib.contextmanager
+def merging(runs: list[Path]) -> Iterator[str]:
+    """Gives one folder that holds every machine's recording."""
+    with tempfile.TemporaryDirectory() as merged:
+        for file in (file for folder in runs for file in folder.iterdir()):
+            if file.suffix in (".log", ".plan"):
+                Path(merged, file.name).symlink_to(file.resolve())
+        yield merged
 
 
 def check(options: Options) -> None:
     """Holds every answer against what publishers were acknowledged."""
-    with tempfile.TemporaryDirectory() as merged:
-        for file in (file for folder in options.runs for file in folder.iterdir()):
-            if file.suffix in (".log", ".plan"):
-                Path(merged, file.name).symlink_to(file.resolve())
+    with merging(options.runs) as merged:
         options.result.write_bytes(
             subprocess.check_output(["kestrel-lab", "check", options.workload, "--run", merged, "--json"])
         )
@@ -147,11 +173,18 @@ def check(options: Options) -> None:
     sys.exit(0 if result["violations"] == 0 and result["healthy"] and result["answers_checked"] > 0 else 1)
 
 
+def compare(options: Options) -> None:
+    """Holds the crowd's model against this trial's terminals."""
+    with merging(options.runs) as merged:
+        against = ["--against", merged, "--warm-up", options.warm_up]
+        run("kestrel-lab", "crowd", options.air, options.workload, *against)
+
+
 def parse() -> Options:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
     steps = {}
-    for step in (prepare, uplink, site, check):
+    for step in (prepare, uplink, site, check, compare):
         steps[step] = commands.add_parser(step.__name__, help=step.__doc__)
         steps[step].set_defaults(step=step)
         steps[step].add_argument("workload", type=Path)
@@ -163,14 +196,19 @@ def parse() -> Options:
         steps[step].add_argument(
             "--start-ms", type=int, required=True, help="time zero, in Unix milliseconds"
         )
+    for step in (check, compare):
+        steps[step].add_argument("runs", type=Path, nargs="+", help="the uplink's recording and every site's")
     steps[prepare].add_argument("--servers", nargs="+", required=True)
     steps[prepare].add_argument("--uplink", required=True)
     steps[prepare].add_argument("--sites", nargs="+", required=True)
+    steps[prepare].add_argument("--relays", nargs="+", default=[], help="between the uplink and the sites")
     steps[prepare].add_argument("--terminals", type=int, default=20)
     steps[uplink].add_argument("--real-delay", action="store_true", help="the network has link.json's delay")
-    steps[site].add_argument("--host", required=True, help="this site, as `prepare` was told it")
-    steps[check].add_argument("runs", type=Path, nargs="+", help="the uplink's recording, and every site's")
+    steps[site].add_argument("--host", required=True, help="this site or relay, as `prepare` was told it")
+    steps[site].add_argument("--record-air", type=Path, help="a file for the air as this site hears it")
     steps[check].add_argument("--result", type=Path, required=True, help="a file for every figure, as JSON")
+    steps[compare].add_argument("--air", type=Path, required=True, help="from a site's --record-air")
+    steps[compare].add_argument("--warm-up", type=int, default=60, help="seconds before a terminal counts")
     return parser.parse_args()
 
 
