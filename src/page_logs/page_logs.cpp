@@ -42,8 +42,9 @@ void PageLogs::add(Version version, const Changes& changes) {
   }
   if (!changes.removals.empty()) end_batch();
   for (const auto& [id, row] : changes.listings) {
-    for (FieldIndex field = 0; field < row.size(); ++field) {
-      if (has_value(row[field])) write({id, field, false, row[field]});
+    for (FieldIndex field = 0; const Value& value : row) {
+      if (has_value(value)) write({id, field, false, value});
+      ++field;
     }
   }
   if (!changes.listings.empty()) end_batch();
