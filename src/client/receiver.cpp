@@ -7,8 +7,9 @@ namespace {
 constexpr Duration kTick = std::chrono::milliseconds(10);
 /// While versions keep their pace, it wakes once for each, a little after it is due.
 constexpr Duration kLeeway = std::chrono::milliseconds(3);
-/// The kernel's default socket buffer holds this much of a 40 Mbit/s link.
 constexpr Duration kLongestTick = std::chrono::milliseconds(28);
+/// On a fast link it wakes sooner. The kernel's default socket buffer holds half as many again.
+constexpr std::size_t kMostPacketsInTick = 120;
 constexpr std::uint64_t kTicksBetweenCounts = 20;
 
 TerminalEvent::Kind to_public(CoreEvent::Kind kind) {
@@ -55,9 +56,12 @@ void Receiver::run(const std::stop_token& stop) {
   }
 }
 
-Instant Receiver::next_tick(Instant began) const {
+Instant Receiver::next_tick(Instant began) {
+  const Duration since = began - std::exchange(last_tick_, began);
+  const std::size_t packets = std::max<std::size_t>(std::exchange(packets_, 0), 1);
+  const auto filling = from_seconds(seconds(since) * kMostPacketsInTick / static_cast<double>(packets));
   const Instant due = next_version_due_ + kLeeway;
-  return due > began ? std::min(due, began + kLongestTick) : began + kTick;
+  return due > began ? std::min(due, began + std::clamp(filling, kTick, kLongestTick)) : began + kTick;
 }
 
 void Receiver::tick() {
@@ -72,7 +76,10 @@ void Receiver::tick() {
 }
 
 void Receiver::step(TerminalCore& core) {
-  queue_.empty_into([&](ByteView datagram, Instant arrival) { core.receive(datagram, arrival); });
+  queue_.empty_into([&](ByteView datagram, Instant arrival) {
+    core.receive(datagram, arrival);
+    ++packets_;
+  });
   const Instant now = local_now();
   core.advance(now);
   if (const std::optional<Remembered> floor = core.to_remember(now, wall_now())) floor_keeper_.offer(*floor);

@@ -22,7 +22,7 @@ class Receiver {
 
  private:
   void run(const std::stop_token& stop);
-  [[nodiscard]] Instant next_tick(Instant began) const;
+  Instant next_tick(Instant began);
   void tick();
   void step(TerminalCore& core);
   void announce(TerminalCore& core, Instant now);
@@ -35,6 +35,8 @@ class Receiver {
   Position position_;
   Condition condition_ = Condition::kTuningIn;
   Instant next_version_due_;
+  Instant last_tick_;
+  std::size_t packets_ = 0;  ///< Since then.
   std::uint64_t reads_completed_ = 0;
   std::optional<Bulletin::News> news_;
   std::vector<TerminalEvent> events_;

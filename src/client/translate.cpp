@@ -91,7 +91,6 @@ std::vector<Reading> readings_of(const CoreStatus& status) {
       {"datagrams_unknown_format", "Datagrams in an unknown format", true, heard.unknown_format},
       {"blocks", "Blocks received and verified", true, heard.blocks},
       {"blocks_repaired", "Blocks that needed their parity", true, heard.blocks_repaired},
-      {"blocks_passed_over", "Bulk blocks that a whole cache did not need", true, heard.blocks_passed_over},
       {"blocks_lost", "Blocks that lost more than their parity could repair", true, heard.blocks_lost},
       {"blocks_bad_signature", "Blocks under a wrong, unknown or retired key", true, heard.bad_signature},
   };

@@ -40,6 +40,20 @@ TEST(PageLog, MergesToOneEditForEachField) {
   EXPECT_EQ(edits_of({.pieces = {{merged, 7}}}), expected);
 }
 
+TEST(PageLogs, KeepTheEditsOfFarPagesApartInLittleMemory) {
+  const Layout layout(schema());
+  PageLogs logs(layout);
+  const PageNumber far = kMaxPages - 1;
+  const PageNumber near = far % 1024 + 15 * 1024;
+  for (Version version = 1; version <= 2; ++version) {
+    logs.add(version, {.edits = {{record_id(near, version), 1}, {record_id(far, 9), 3}}});
+    logs.finish();
+  }
+  EXPECT_EQ(edits_of(logs.after(1, near, 0)), (std::vector<Edit>{{1, 1}, {2, 1}}));
+  EXPECT_EQ(edits_of(logs.after(1, far, 1)), (std::vector<Edit>{{9, 3}}));
+  EXPECT_LT(logs.recent_bytes(), 140'000U);
+}
+
 /// Logs beside a plain model. Pages start afresh from recent versions, as they do when they air.
 class PageLogsAndModel : public testing::Test {
  protected:

@@ -3,14 +3,13 @@
 namespace kestrel {
 
 void RecentEdits::begin_page(PageNumber page) {
-  constexpr std::size_t kPagesAtOnce = 1024;
-  if (page >= latest_.size()) {
-    const std::size_t size =
-        page + std::max<std::size_t>(page / 16, std::min<std::size_t>(page + 1, kPagesAtOnce));
+  const std::size_t chain = page % kMostChains;
+  if (chain >= latest_.size()) {
+    const std::size_t size = std::min(chain + chain / 8 + 1, kMostChains);
     latest_.reserve(size);
     latest_.resize(size);
   }
-  __builtin_prefetch(&latest_[page]);
+  __builtin_prefetch(&latest_[chain]);
   drafted_.push_back({page, static_cast<std::uint32_t>(draft_.bytes().size())});
   draft_.begin(log_basis(anchor_, first_field_));
 }
@@ -23,13 +22,12 @@ std::size_t RecentEdits::finish(Version version) {
   batches_.push_back({version, first_ + held, anchor_});
   entries_.resize(held + edits.size() + drafted_.size() * kMostHeadingBytes);
   std::uint8_t* out = entries_.data() + held;
-  PageNumber before = 0;
   for (std::size_t at = 0; at < drafted_.size(); ++at) {
     const auto [page, start] = drafted_[at];
     const std::size_t size = (at + 1 < drafted_.size() ? drafted_[at + 1].start : edits.size()) - start;
     const Position here = first_ + static_cast<Position>(out - entries_.data());
-    const Position previous = std::exchange(latest_[page], here);
-    out = put_varint(out, page - std::exchange(before, page));
+    const Position previous = std::exchange(latest_[page % kMostChains], here);
+    out = put_varint(out, page);
     out = put_varint(out, previous >= first_ ? here - previous : 0);
     out = std::copy_n(edits.data() + start, size, put_varint(out, size));
   }
@@ -41,14 +39,14 @@ std::size_t RecentEdits::finish(Version version) {
 
 void RecentEdits::collect(PageNumber page, Version version, PageLog& log) const {
   const auto first = std::ranges::upper_bound(batches_, version, {}, &Batch::version);
-  if (first == batches_.end() || page >= latest_.size()) return;
+  if (first == batches_.end() || page % kMostChains >= latest_.size()) return;
   const auto held = std::ssize(log.pieces);
-  for (Position at = latest_[page]; at >= first->start;) {
+  for (Position at = latest_[page % kMostChains]; at >= first->start;) {
     const Batch& batch = *std::prev(std::ranges::upper_bound(first, batches_.end(), at, {}, &Batch::start));
     Reader in(ByteView(entries_).subspan(at - first_));
-    in.varint();
+    const bool ours = in.varint() == page;
     const Position back = in.varint();
-    log.pieces.push_back({in.sized(), batch.anchor});
+    if (ours) log.pieces.push_back({in.sized(), batch.anchor});
     at = back == 0 ? 0 : at - back;
   }
   std::reverse(log.pieces.begin() + held, log.pieces.end());

@@ -10,8 +10,8 @@ namespace kestrel {
 class RecentEdits {
   /// A place in all the versions' entries, laid end to end. Zero is none.
   using Position = std::uint64_t;
-  /// Edits of one version, by page: the step from the page before, how far back the page's last entry is or
-  /// zero, and its sized edits.
+  /// Edits of one version, by page: the page, how far back its chain's last entry is or zero, and its sized
+  /// edits.
   struct Batch {
     Version version = 0;
     Position start = 0;
@@ -58,6 +58,8 @@ class RecentEdits {
   [[nodiscard]] std::size_t index_bytes() const { return latest_.capacity() * sizeof(Position); }
 
  private:
+  /// In a large market, pages share chains, so that the table of them stays small.
+  static constexpr std::size_t kMostChains = 16'384;
   struct Drafted {
     PageNumber page = 0;
     std::uint32_t start = 0;
@@ -66,7 +68,7 @@ class RecentEdits {
   void begin_page(PageNumber page);
 
   std::deque<Batch> batches_;
-  std::vector<Position> latest_;  ///< By page.
+  std::vector<Position> latest_;  ///< By chain.
   Bytes entries_;
   Position first_ = 1;  ///< Of entries_.
   Anchor anchor_ = 0;
@@ -81,7 +83,7 @@ inline void RecentEdits::Cursor::next() {
     page_ = kMaxPages;
     return;
   }
-  page_ += static_cast<PageNumber>(in_.varint());
+  page_ = static_cast<PageNumber>(in_.varint());
   in_.varint();
   piece_.edits = in_.sized();
   __builtin_prefetch(piece_.edits.data() + std::min(kAhead, in_.remaining()));

@@ -92,13 +92,6 @@ void OpenReads::forget_replica() {
   pins_.abort_marked("the feed has started a new lineage");
 }
 
-bool OpenReads::need_air(Replica& replica) {
-  return pins_.any() || std::ranges::any_of(reads_, [&](auto& entry) {
-           return entry.second.refusal().empty() && !entry.second.decoding() &&
-                  !entry.second.in_hand(replica);
-         });
-}
-
 std::size_t OpenReads::memory_bytes() const {
   std::size_t bytes = 0;
   for (const auto& [id, read] : reads_) bytes += read.memory_bytes();

@@ -27,9 +27,6 @@ class OpenReads {
   void forget_replica();
   /// How many times maintain() has found that a read has all its records at last.
   [[nodiscard]] std::uint64_t completions() const { return completions_; }
-  /// Whether a pin is held, or a read lacks a record.
-  [[nodiscard]] bool need_air(Replica& replica);
-
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:

@@ -20,7 +20,6 @@ class Pins {
  public:
   PinId add(std::optional<FeedTime> named_time);
   void remove(PinId id) { pins_.erase(id); }
-  [[nodiscard]] bool any() const { return !pins_.empty(); }
   /// Null if there is no such pin.
   [[nodiscard]] const Pin* find(PinId id) const;
 

@@ -179,10 +179,7 @@ void TerminalCore::advance(Instant now) {
   parts.resetting_on_bad_data(now, [&] {
     if (Replica* replica = parts.heard_replica()) parts.reads.maintain(*replica);
   });
-  const std::size_t read_bytes = parts.reads.memory_bytes();
-  parts.tuner.advance(now, read_bytes);
-  if (Replica* replica = parts.heard_replica(); replica != nullptr && !parts.reads.need_air(*replica))
-    parts.tuner.listen_less(now, read_bytes);
+  parts.tuner.advance(now, parts.reads.memory_bytes());
 }
 
 std::vector<CoreEvent> TerminalCore::take_events() { return parts_->tuner.take_events(); }

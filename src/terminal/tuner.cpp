@@ -33,7 +33,6 @@ void Tuner::reset(Instant now) {
   listener_.on_reset();
   replica_.reset();
   beacon_ = {};
-  bulk_share_ = {};
   sequence_ = ReportSequence(most_waiting_bytes(cache_bytes_));
   deferred_.clear();
   deferred_bytes_ = 0;
@@ -164,7 +163,6 @@ void Tuner::apply_reports(Instant now) {
 
 void Tuner::advance(Instant now, std::size_t other_bytes) {
   receiver_.expire(now);
-  receiver_.set_bulk_share(1);
   if (!replica_) return;
   try {
     check_gap(now);
@@ -173,12 +171,6 @@ void Tuner::advance(Instant now, std::size_t other_bytes) {
   } catch (const FormatError&) {
     start_again(now);
   }
-}
-
-void Tuner::listen_less(Instant now, std::size_t other_bytes) {
-  if (!at_commit_ || in_gap_) return;
-  const std::size_t spare = cache_bytes_ - std::min(cache_bytes_, memory_bytes() + other_bytes);
-  receiver_.set_bulk_share(bulk_share_.needed(*replica_, beacon_, spare, cache_bytes_, now));
 }
 
 void Tuner::fit(Instant now, std::size_t other_bytes) {
@@ -198,7 +190,6 @@ std::size_t Tuner::memory_bytes() const { return buffer_bytes() + (replica_ ? re
 
 bool Tuner::check_gap(Instant now) {
   const bool gap = sequence_.in_gap(now);
-  if (gap) receiver_.set_bulk_share(1);  // Second chances and windows come that way.
   if (std::exchange(in_gap_, gap) != gap)
     note(gap ? CoreEvent::Kind::kGapOpened : CoreEvent::Kind::kGapRepaired, now);
   return gap;

@@ -3,7 +3,6 @@
 
 #include <deque>
 
-#include "terminal/bulk_share.h"
 #include "terminal/feed_clock.h"
 #include "terminal/replica.h"
 #include "terminal/report_sequence.h"
@@ -30,8 +29,6 @@ class Tuner {
   void receive(ByteView datagram, Instant arrival);
   /// `other_bytes` is what the reads take of the cache.
   void advance(Instant now, std::size_t other_bytes);
-  /// Call after advance(), if no read is waiting for the air. It holds until the next advance() or gap.
-  void listen_less(Instant now, std::size_t other_bytes);
   /// Carries on from a saved replica. Its lineage must not be below lineage().
   void resume(Lineage lineage, std::unique_ptr<Replica> replica);
   /// Drops everything, for when what is held turns out not to be consistent.
@@ -78,7 +75,6 @@ class Tuner {
   FeedClock& clock_;
   TunerListener& listener_;
   BlockReceiver receiver_;
-  BulkShare bulk_share_;
   Lineage lineage_;
   BeaconFrame beacon_;
   ReportSequence sequence_;

@@ -1,7 +1,5 @@
 #include "wire/block_receiver.h"
 
-#include <cmath>
-
 namespace kestrel {
 
 BlockReceiver::BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial)
@@ -19,25 +17,12 @@ std::optional<Block> BlockReceiver::receive(ByteView datagram, Instant arrival) 
     ++counters_.other_feed;
     return std::nullopt;
   }
-  if (passes_over(packet.block)) {
-    collector_.settle(packet.block, arrival);
-    ++counters_.blocks_passed_over;
-  }
   std::optional<ShardSet> shards = collector_.add(packet, arrival);
   counters_.blocks_lost = collector_.blocks_lost();
   if (!shards) return std::nullopt;
   const std::optional<Block> block = open(packet.block, shards->shards(), arrival);
   collector_.recycle(std::move(*shards));
   return block;
-}
-
-bool BlockReceiver::passes_over(BlockId id) const {
-  if (bulk_share_ >= 1 || lane_of(id) != Lane::kBulk) return false;
-  // A regular choice could miss the same pages at every turn of a disk.
-  constexpr std::uint64_t kMixer = 0x9E37'79B9'7F4A'7C15;
-  const std::uint64_t mixed = (id ^ id >> 32U) * kMixer;
-  const double draw = std::ldexp(static_cast<double>((mixed ^ mixed >> 32U) * kMixer), -64);
-  return draw >= bulk_share_ && !collector_.knows(id);
 }
 
 void BlockReceiver::expire(Instant now) {

@@ -24,7 +24,6 @@ struct ReceiverCounters {
   std::uint64_t blocks = 0;
   std::uint64_t blocks_repaired = 0;
   std::uint64_t blocks_lost = 0;
-  std::uint64_t blocks_passed_over = 0;
 };
 
 class BlockReceiver {
@@ -34,9 +33,6 @@ class BlockReceiver {
 
   /// Gives the block that this datagram completes, once, and only if its signature holds.
   std::optional<Block> receive(ByteView datagram, Instant arrival);
-
-  /// From now on gathers only this share of the bulk blocks that begin, as if chosen at random.
-  void set_bulk_share(double share) { bulk_share_ = share; }
 
   /// Gives up blocks that can no longer complete.
   void expire(Instant now);
@@ -49,7 +45,6 @@ class BlockReceiver {
 
  private:
   std::optional<Block> open(BlockId id, std::span<const Shard> shards, Instant arrival);
-  [[nodiscard]] bool passes_over(BlockId id) const;
   bool verify(BlockId id, const SealedBlock& block);
 
   FeedId feed_;
@@ -57,7 +52,6 @@ class BlockReceiver {
   std::uint32_t key_serial_;
   std::optional<PublicKey> key_;
   ShardCollector collector_;
-  double bulk_share_ = 1;
   Bytes joined_;
   ReceiverCounters counters_;
 };

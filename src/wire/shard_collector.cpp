@@ -28,11 +28,6 @@ std::optional<ShardSet> ShardCollector::add(const AirPacket& packet, Instant arr
   return std::nullopt;
 }
 
-bool ShardCollector::knows(BlockId block) const {
-  return std::any_of(open_.rbegin(), open_.rend(), [&](const OpenBlock& open) { return open.id == block; }) ||
-         settled_.contains(block);
-}
-
 void ShardCollector::settle(BlockId block, Instant now) {
   if (settled_.insert(block).second) settled_in_order_.emplace_back(now, block);
   if (settled_.size() > kMaxSettledBlocks) forget_oldest_settled();

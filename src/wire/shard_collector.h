@@ -27,8 +27,6 @@ class ShardCollector {
   /// Takes back the memory of shards that have been used.
   void recycle(ShardSet shards) { std::move(shards).retire(spares_); }
 
-  /// Whether the block is being gathered or ignored.
-  [[nodiscard]] bool knows(BlockId block) const;
   /// Ignores this block's packets for a while: its spare parity, and its copy on another line.
   void settle(BlockId block, Instant now);
 
