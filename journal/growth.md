@@ -89,3 +89,6 @@ nothing. Their answers were 1.0 and 1.7 s old at p99, and they had two takeovers
 | 0.2 to 0.4 s to apply, for four versions | Just after each of the first two snapshots | An update copies its 32 KB column, into memory that was never touched |
 
 With reports at nine tenths of the link, each such stall leaves a backlog ten times as long.
+
+Trimming in up to 40 steps over 7 s was tried for the first, and left out. In one run of 310 s on the 32-core machine there was no takeover,
+but commits still took up to 0.31 s at the first trim, and 0.49 s during a checkpoint. So the size of the request may not be the cause.
