@@ -72,7 +72,8 @@ class Listener {
       if (now < warm_up_) continue;
       hearing_.skips.push_back({now, from, applied_});
       if (!in_gap()) hearing_.gaps.push_back({{now}});
-      hearing_.gaps.back() = {{hearing_.gaps.back().open.start, now}, true};
+      hearing_.gaps.back().open.end = now;
+      hearing_.gaps.back().abandoned = true;
     }
   }
 
@@ -83,7 +84,7 @@ class Listener {
   void note_gap(Duration now) {
     if (now < warm_up_) return;
     const bool gap = sequence_.in_gap(Instant(now));
-    if (gap && !in_gap()) hearing_.gaps.push_back({{now}});
+    if (gap && !in_gap()) hearing_.gaps.push_back({{now}, false, applied_});
     if (!gap && in_gap()) hearing_.gaps.back().open.end = now;
     for (; due_ != air_.newest_aired.end() && now - due_->first > kLongestUnnoticedSilence; ++due_) {
       must_reach_ = std::max(must_reach_, due_->second);

@@ -30,6 +30,15 @@ std::map<PageNumber, Duration> kept_ends(const AirMap& air, GroupIndex group, Du
   return ends;
 }
 
+/// A page that is ahead of a terminal in a gap must wait, and there is room for only a moment's worth.
+bool is_crowded_out(const Hearing& hearing, const AirMap::Chance& chance) {
+  constexpr Duration kRoom = std::chrono::seconds(1);  // With the blocks that were already on their way.
+  const Duration at = hearing.completed[chance.block];
+  const auto gap =
+      std::ranges::upper_bound(hearing.gaps, at, {}, [](const Gap& each) { return each.open.end; });
+  return gap != hearing.gaps.end() && at - gap->open.start > kRoom && chance.version > gap->stuck_at;
+}
+
 Duration outside_gaps(const Hearing& hearing, Duration at) {
   for (const Gap& gap : hearing.gaps) {
     if (at >= gap.open.start && at < gap.open.end) at = gap.open.end;
@@ -59,8 +68,9 @@ Duration Needs::first_chance(std::span<const AirMap::Chance> chances, const Hear
     return air_.blocks[chance.block].whole_at < since - ShardCollector::kPatience;
   });
   for (const AirMap::Chance& chance : std::ranges::subrange(first, chances.end())) {
-    const bool serves =
-        chance.unchanged_since == AirMap::Chance::kWholePage || (held && chance.unchanged_since <= *held);
+    const bool serves = chance.unchanged_since == AirMap::Chance::kWholePage
+                            ? !is_crowded_out(hearing, chance)
+                            : (held && chance.unchanged_since <= *held);
     const Duration at = hearing.completed[chance.block];
     if (serves && chance.version >= least && at != kNever && at >= since) return at;
   }
