@@ -73,7 +73,8 @@ still had packets that the terminal had dropped. Both now expire on each tick.
 
 ## Starved seeds
 
-Seven of 10,002 seeds never finished their reads. We first guessed that terminals lacked only memory for recent reports, and
+At commit ef52524, seeds 1 to 10,002 broke no promise, but seven never finished their reads: 800, 1090, 3101, 3353, 4789, 6037 and 6788.
+We first guessed that terminals lacked only memory for recent reports, and
 raised that bound from 512 KB to 4 MB. Four of the six that we tried still starved, so it was put back.
 
 A trace of each page's fate showed three causes. All seven have a link under 0.8 Mbit/s that updates overload, so the disks get
@@ -112,9 +113,10 @@ The gaps agreed at once. The waits did not:
 | On a small feed, the model waited for ever | It still looked for a page that had been merged away | It uses only pages that last |
 | With half the cache, 56 s against a real 15 s | A page moved to a slow kept disk during the read, and real terminals already held it | It follows every beacon |
 | With half the cache, 23 s against a real 34 s | The sender had stalled for 2 s, and pages that came 4.4 s late were of no use to real terminals | It ignores pages over 2.5 s late. That figure was chosen on this run. Reads within 1 s went from 264 to 284 of 286. |
+| On a second run of the same fades, a turn too quick in many reads | A takeover or a short fade fell during a reload, and a terminal can defer only 1 MB of pages in a gap | It ignores pages that come over 1 s into a gap. Reads within 1 s went from 409 of 463 to 433 with 0.3 s, and 443 with 1 s, so that too was chosen on the run. The p99 for prices went from 3.5 s too low to 16 s too high. The first run had given 457. |
 | One gap more or fewer | A twin began in the middle of a fade | It begins when its process did |
 | Up to 26 s too slow after a long fade | In all seven such reads, the records that the model lacked were among the 10,000 hottest | Left. The hot disk names its keys only inside coded columns. |
-| Three reads of 463 at 0 s against a real 12 to 17 s | The processes were loading pages with no gap open, so we take it that a nearly full cache had evicted them | Left |
+| In that first run, three reads at 0 s against a real 12 to 17 s | The processes were loading pages with no gap open, so we take it that a nearly full cache had evicted them | Left |
 | Two gaps in processes alone | They had been starved of the processor for over 0.6 s | Left |
 
 A terminal took 13 ms of a core. A quarter of that drew a random number for each packet. Drawing the distance to the next loss,
