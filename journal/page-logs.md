@@ -37,7 +37,7 @@ copy of the recent reports. Now the unsorted edits are that copy. The page notes
   and the process 102 MB against 79. We did not check how many huge pages it got. No allocator of our own was built.
 - **That a whole cache could ignore most of the air.** We took the logs for 1 MB, and they are 3.1, with 2.5 MB to spare. So on
   `market` in 64 MB a terminal passes over only one bulk block in forty. Replaying one recording, the core took 1.68% in 64 MB and
-  1.42 to 1.55% in 96 MB, where it passed over about 40%. Then two seeds of the simulation failed (20049 and 20204): on a line that
+  1.42 to 1.55% in 96 MB, where it passed over about 40%. Then four seeds of the simulation failed (20049, 20204, 20395 and 20443): on a line that
   lagged, the first news of a missed version was a second chance in a block that was passed over, so the gap was noticed late. The values
   were right, and a mend was found, but a tenth of the time on small markets was not worth a second way of listening. It is in 1689d7f to 75037cc.
 

@@ -61,7 +61,7 @@ class PageLogsAndModel : public testing::Test {
 
   PageLogsAndModel() {
     for (PageNumber page = 0; page < kPages; ++page) {
-      for (const GroupIndex group : {1, 2}) start(group, page, 0);
+      for (const GroupIndex group : {0, 1, 2}) start(group, page, 0);
     }
   }
 
@@ -73,7 +73,7 @@ class PageLogsAndModel : public testing::Test {
 
   void change(RecordId id, Row& row, Changes& changes) {
     if (random() % 20 == 0) {
-      row = {std::string("key"), std::int64_t{5}, Value(), Value()};
+      row = {std::to_string(version), std::int64_t{5}, Value(), Value()};
       changes.removals.push_back(id);
       changes.listings.push_back({id, row});
       return;
@@ -122,7 +122,7 @@ TEST_F(PageLogsAndModel, BringEveryPageToTheLatestVersion) {
   const LogShelves::Hooks hooks{[](PageNumber) { return true; }, [&](PageNumber, std::size_t) { ++merges; }};
   for (Version settled = 0; version < 2500 && !HasFailure();) {
     add_version();
-    const auto group = static_cast<GroupIndex>(1 + random() % 2);
+    const auto group = static_cast<GroupIndex>(random() % 3);
     start(group, random() % kPages, settled + random() % (version - settled + 1));
     if (random() % 3 == 0) logs.tidy();
     if (random() % 10 == 0) {
