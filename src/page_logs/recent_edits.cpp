@@ -18,23 +18,27 @@ std::size_t RecentEdits::finish(Version version) {
   constexpr std::size_t kMostHeadingBytes = 18;
   if (drafted_.empty()) return 0;
   const ByteView edits = draft_.bytes();
-  const std::size_t held = entries_.size();
-  batches_.push_back({version, first_ + held, anchor_});
-  entries_.resize(held + edits.size() + drafted_.size() * kMostHeadingBytes);
-  std::uint8_t* out = entries_.data() + held;
+  const Position oldest = batches_.empty() ? end_ : batches_.front().start;
+  thread_local Bytes room;
+  room.resize(std::max(room.size(), edits.size() + drafted_.size() * kMostHeadingBytes));
+  std::uint8_t* out = room.data();
   for (std::size_t at = 0; at < drafted_.size(); ++at) {
     const auto [page, start] = drafted_[at];
-    const std::size_t size = (at + 1 < drafted_.size() ? drafted_[at + 1].start : edits.size()) - start;
-    const Position here = first_ + static_cast<Position>(out - entries_.data());
+    const std::size_t length = (at + 1 < drafted_.size() ? drafted_[at + 1].start : edits.size()) - start;
+    const Position here = end_ + static_cast<Position>(out - room.data());
     const Position previous = std::exchange(latest_[page % kMostChains], here);
     out = put_varint(out, page);
-    out = put_varint(out, previous >= first_ ? here - previous : 0);
-    out = std::copy_n(edits.data() + start, size, put_varint(out, size));
+    out = put_varint(out, previous >= oldest ? here - previous : 0);
+    out = std::copy_n(edits.data() + start, length, put_varint(out, length));
   }
-  entries_.resize(static_cast<std::size_t>(out - entries_.data()));
+  const auto size = static_cast<std::size_t>(out - room.data());
+  batches_.push_back({version, end_, anchor_, Bytes(room.data(), out)});
+  end_ += size;
+  bytes_ += sizeof(Batch) + size;
+  if (room.size() > 4 * kMaxFrameBytes) room = Bytes();
   draft_.clear();
   drafted_.clear();
-  return sizeof(Batch) + entries_.size() - held;
+  return sizeof(Batch) + size;
 }
 
 void RecentEdits::collect(PageNumber page, Version version, PageLog& log) const {
@@ -43,7 +47,7 @@ void RecentEdits::collect(PageNumber page, Version version, PageLog& log) const 
   const auto held = std::ssize(log.pieces);
   for (Position at = latest_[page % kMostChains]; at >= first->start;) {
     const Batch& batch = *std::prev(std::ranges::upper_bound(first, batches_.end(), at, {}, &Batch::start));
-    Reader in(ByteView(entries_).subspan(at - first_));
+    Reader in(ByteView(batch.entries).subspan(at - batch.start));
     const bool ours = in.varint() == page;
     const Position back = in.varint();
     if (ours) log.pieces.push_back({in.sized(), batch.anchor});
@@ -54,21 +58,14 @@ void RecentEdits::collect(PageNumber page, Version version, PageLog& log) const 
 
 std::vector<std::pair<Version, RecentEdits::Cursor>> RecentEdits::cursors_up_to(Version version) const {
   std::vector<std::pair<Version, Cursor>> cursors;
-  for (auto batch = batches_.begin(); batch != batches_.end() && batch->version <= version; ++batch) {
-    const std::size_t end = batch + 1 != batches_.end() ? (batch + 1)->start - first_ : entries_.size();
-    cursors.emplace_back(batch->version,
-                         Cursor(ByteView(entries_).first(end).subspan(batch->start - first_), batch->anchor));
-  }
+  for (auto batch = batches_.begin(); batch != batches_.end() && batch->version <= version; ++batch)
+    cursors.emplace_back(batch->version, Cursor(batch->entries, batch->anchor));
   return cursors;
 }
 
 void RecentEdits::forget_up_to(Version version) {
-  while (!batches_.empty() && batches_.front().version <= version) batches_.pop_front();
-  const bool oversized = entries_.capacity() > 3 * entries_.size() + kMaxFrameBytes;
-  const std::size_t gone = batches_.empty() ? entries_.size() : batches_.front().start - first_;
-  entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(gone));
-  first_ += gone;
-  if (oversized) entries_.shrink_to_fit();
+  for (; !batches_.empty() && batches_.front().version <= version; batches_.pop_front())
+    bytes_ -= sizeof(Batch) + batches_.front().entries.size();
 }
 
 }  // namespace kestrel

@@ -16,6 +16,7 @@ class RecentEdits {
     Version version = 0;
     Position start = 0;
     Anchor anchor = 0;
+    Bytes entries;
   };
 
  public:
@@ -54,7 +55,7 @@ class RecentEdits {
   [[nodiscard]] std::vector<std::pair<Version, Cursor>> cursors_up_to(Version version) const;
   void forget_up_to(Version version);
 
-  [[nodiscard]] std::size_t edit_bytes() const { return entries_.size() + batches_.size() * sizeof(Batch); }
+  [[nodiscard]] std::size_t edit_bytes() const { return bytes_; }
   [[nodiscard]] std::size_t index_bytes() const { return latest_.capacity() * sizeof(Position); }
 
  private:
@@ -69,8 +70,8 @@ class RecentEdits {
 
   std::deque<Batch> batches_;
   std::vector<Position> latest_;  ///< By chain.
-  Bytes entries_;
-  Position first_ = 1;  ///< Of entries_.
+  Position end_ = 1;
+  std::size_t bytes_ = 0;
   Anchor anchor_ = 0;
   FieldIndex first_field_ = 0;
   EditLogWriter draft_;
