@@ -22,34 +22,43 @@ void LogShelves::stop(PageNumber page) {
 LogPiece LogShelves::piece(PageNumber page) const {
   if (size(page) == 0) return {};
   const Slot& slot = slots_[page];
-  return {ByteView(shelves_[page / kPagesPerShelf].logs).subspan(slot.start, slot.size), slot.anchor};
+  return {ByteView(shelves_[page / kPagesPerShelf].blocks[slot.block]).subspan(slot.start, slot.size), slot.anchor};
 }
 
 template <typename Rewrite>
 void LogShelves::rebuild(std::size_t shelf, const Rewrite& rewrite) {
   draft_.clear();
+  block_ends_.assign(1, 0);
   for (auto page = static_cast<PageNumber>(shelf * kPagesPerShelf); page / kPagesPerShelf == shelf; ++page) {
     const std::size_t start = draft_.size();
     if (!rewrite(page)) Writer(draft_).raw(piece(page).edits);
-    slots_[page].start = static_cast<std::uint32_t>(start);
+    if (start - block_ends_.back() >= kBlockBytes) block_ends_.push_back(start);
+    slots_[page].block = static_cast<std::uint16_t>(block_ends_.size() - 1);
+    slots_[page].start = static_cast<std::uint16_t>(start - block_ends_.back());
     slots_[page].size = static_cast<std::uint32_t>(draft_.size() - start);
   }
-  Bytes& logs = shelves_[shelf].logs;
-  untidy_bytes_ -= std::exchange(shelves_[shelf].untidy_bytes, 0);
-  bytes_ += draft_.size() - logs.size();
+  block_ends_.push_back(draft_.size());
+  auto& [blocks, bytes, untidy_bytes] = shelves_[shelf];
+  untidy_bytes_ -= std::exchange(untidy_bytes, 0);
+  bytes_ += draft_.size() - std::exchange(bytes, draft_.size());
   // Freed first, so that the heap can give back the same place while the processor still has it cached.
-  logs = Bytes();
-  logs = draft_;
-  if (draft_.capacity() > 4 * kMaxFrameBytes) draft_ = Bytes();
+  blocks.clear();
+  for (std::size_t block = 1; block < block_ends_.size(); ++block)
+    blocks.emplace_back(draft_.data() + block_ends_[block - 1], draft_.data() + block_ends_[block]);
+  if (draft_.capacity() > 16 * kMaxFrameBytes) draft_ = Bytes();
 }
 
 void LogShelves::restore(PageNumber page, LogPiece piece) {
-  Bytes& logs = shelves_[page / kPagesPerShelf].logs;
-  slots_[page].start = static_cast<std::uint32_t>(logs.size());
+  Shelf& shelf = shelves_[page / kPagesPerShelf];
+  if (shelf.blocks.empty() || shelf.blocks.back().size() >= kBlockBytes) shelf.blocks.emplace_back();
+  Bytes& block = shelf.blocks.back();
+  slots_[page].block = static_cast<std::uint16_t>(shelf.blocks.size() - 1);
+  slots_[page].start = static_cast<std::uint16_t>(block.size());
   slots_[page].size = static_cast<std::uint32_t>(piece.edits.size());
   slots_[page].anchor = piece.anchor;
-  logs.reserve(logs.size() + piece.edits.size());
-  Writer(logs).raw(piece.edits);
+  block.reserve(block.size() + piece.edits.size());
+  Writer(block).raw(piece.edits);
+  shelf.bytes += piece.edits.size();
   bytes_ += piece.edits.size();
 }
 

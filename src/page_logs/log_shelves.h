@@ -1,4 +1,4 @@
-// One group's older edits, by page. A shelf of neighbouring pages shares one buffer, which is written whole.
+// One group's older edits, by page. A shelf of neighbouring pages is always written whole, in sequence.
 #pragma once
 
 #include <functional>
@@ -45,16 +45,20 @@ class LogShelves {
  private:
   static constexpr Version kNever = UINT64_MAX;
   static constexpr PageNumber kPagesPerShelf = 256;
+  /// A block ends with the log that takes it past this. Larger ones leave holes in the heap that none can reuse.
+  static constexpr std::size_t kBlockBytes = 8192;
 
   struct Slot {
     Version since = kNever;
-    std::uint32_t start = 0;  ///< In its shelf.
+    std::uint16_t block = 0;  ///< Of its shelf.
+    std::uint16_t start = 0;
     std::uint32_t size = 0;
     std::uint32_t merged_size = 0;  ///< Its size when it was last merged.
     Anchor anchor = 0;
   };
   struct Shelf {
-    Bytes logs;
+    std::vector<Bytes> blocks;
+    std::size_t bytes = 0;
     std::size_t untidy_bytes = 0;  ///< Of logs that have been emptied.
   };
   static_assert(sizeof(Slot) == kBytesPerPage);
@@ -80,6 +84,7 @@ class LogShelves {
   std::size_t untidy_bytes_ = 0;
   std::size_t bytes_ = 0;
   Bytes draft_;
+  std::vector<std::size_t> block_ends_;  ///< In the draft.
   std::vector<Arrival> arrivals_;
 };
 
