@@ -67,3 +67,9 @@ about what it allows. So it was taken out again (75037cc), apart from the hot ro
 
 The first trial also starved the servers, which aired under half the rate: thirty terminals to a core at niceness 10 outweigh a server's
 thread three to one.
+
+## Holes in the heap
+
+At 200,000 updates a second the first shelves took a terminal to 177 MB, against 98 before. We blamed the buffer of recent edits, which
+doubled as it grew, and changing that did nothing. A replay showed 63 MB in use and 93 MB free. Each shelf was one block of up to half
+a megabyte that grew at every rewrite, and pages nibbled the hole that it left until no shelf fitted. Cut into blocks of 8 KB, the same replay has 17 MB free.
