@@ -22,7 +22,8 @@ void LogShelves::stop(PageNumber page) {
 LogPiece LogShelves::piece(PageNumber page) const {
   if (size(page) == 0) return {};
   const Slot& slot = slots_[page];
-  return {ByteView(shelves_[page / kPagesPerShelf].blocks[slot.block]).subspan(slot.start, slot.size), slot.anchor};
+  return {ByteView(shelves_[page / kPagesPerShelf].blocks[slot.block]).subspan(slot.start, slot.size),
+          slot.anchor};
 }
 
 template <typename Rewrite>

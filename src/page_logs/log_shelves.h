@@ -45,7 +45,8 @@ class LogShelves {
  private:
   static constexpr Version kNever = UINT64_MAX;
   static constexpr PageNumber kPagesPerShelf = 256;
-  /// A block ends with the log that takes it past this. Larger ones leave holes in the heap that none can reuse.
+  /// A block ends with the log that takes it past this. Larger ones leave holes in the heap that none can
+  /// reuse.
   static constexpr std::size_t kBlockBytes = 8192;
 
   struct Slot {

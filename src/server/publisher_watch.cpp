@@ -4,7 +4,8 @@
 
 namespace kestrel::server {
 
-PublisherWatch::PublisherWatch(const std::vector<PublisherConfig>& publishers, Instant now) : started_(now) {
+PublisherWatch::PublisherWatch(const std::vector<PublisherConfig>& publishers, Instant now)
+    : unheard_since_(now) {
   for (const PublisherConfig& publisher : publishers) {
     if (publisher.silence_deadline) watched_[publisher.name].deadline = *publisher.silence_deadline;
   }
@@ -24,6 +25,11 @@ void PublisherWatch::take(const Pulse& pulse, std::optional<FeedTime> feed_time,
   for (const auto& [name, ago] : pulse.publishers) heard_from(name, now - held_up - ago);
 }
 
+void PublisherWatch::last_version_at(Instant when) {
+  const std::scoped_lock lock(mutex_);
+  unheard_since_ = std::min(unheard_since_, when);
+}
+
 std::map<std::string, Duration> PublisherWatch::ages(Instant now) const {
   const std::scoped_lock lock(mutex_);
   std::map<std::string, Duration> ages;
@@ -37,7 +43,7 @@ std::vector<std::string> PublisherWatch::silent(const std::vector<std::string>& 
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> names;
   for (const auto& [name, watched] : watched_) {
-    const bool overdue = now - watched.heard.value_or(started_) > watched.deadline;
+    const bool overdue = now - watched.heard.value_or(unheard_since_) > watched.deadline;
     const bool was_silent = std::ranges::find(before, name) != before.end();
     if (overdue || (was_silent && !watched.heard)) names.push_back(name);
   }

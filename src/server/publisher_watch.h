@@ -19,6 +19,10 @@ class PublisherWatch {
   /// Takes in whom another server has heard from. `feed_time` is this server's, if it knows it.
   void take(const Pulse& pulse, std::optional<FeedTime> feed_time, Instant now);
 
+  /// Notes when the latest version was made. If that was before this server started, a publisher that nobody
+  /// has heard since has been silent from then.
+  void last_version_at(Instant when);
+
   /// For the other servers.
   [[nodiscard]] std::map<std::string, Duration> ages(Instant now) const;
   /// One that was silent at the last version stays so until it is heard from.
@@ -32,7 +36,7 @@ class PublisherWatch {
 
   mutable std::mutex mutex_;
   std::map<std::string, Watched> watched_;
-  Instant started_;
+  Instant unheard_since_;  ///< For those that have not been heard.
 };
 
 }  // namespace kestrel::server

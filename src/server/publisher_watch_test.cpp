@@ -19,6 +19,16 @@ TEST(PublisherWatch, ASilentPublisherStaysSoAcrossARestartUntilItSpeaks) {
   EXPECT_EQ(watch.silent({"b"}, kStart + 3s), Names{"a"});
 }
 
+TEST(PublisherWatch, ARestartOfEveryServerDoesNotRenewADeadline) {
+  PublisherWatch watch({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 5s}},
+                       kStart);
+  watch.last_version_at(kStart - 3s);
+  EXPECT_THAT(watch.silent({}, kStart + 1s), testing::ElementsAre("a"));
+  watch.last_version_at(kStart + 1s);
+  watch.heard_from("a", kStart + 2s);
+  EXPECT_THAT(watch.silent({"a"}, kStart + 3s), testing::ElementsAre("b"));
+}
+
 TEST(PublisherWatch, APulseThatWasHeldUpDoesNotReviveASilentPublisher) {
   const Instant now = kStart + 1min;
   const FeedTime feed_time{100h};

@@ -71,6 +71,8 @@ Entry Term::compose(bool leaving) {
   const Instant now = local_now();
   entry.commit.time = clock_.stamp(walls_of(station_.pulses()), replica.time(), now);
   entry.commit.schema_version = entry.schema ? entry.schema->version : replica.store().schema().version;
+  if (replica.time() != FeedTime{})
+    station_.publishers.last_version_at(now - (entry.commit.time - replica.time()));
   entry.commit.silent_publishers = station_.publishers.silent(replica.silent_publishers(), now);
   station_.transmitter.with_broadcaster(
       [&](const Broadcaster& broadcaster) { entry.commit.mark = broadcaster.wants_mark(entry.commit.time); });
