@@ -109,10 +109,19 @@ struct TerminalCore::Parts final : TunerListener {
     return std::nullopt;
   }
 
+  /// A read takes its memory between two batches of packets, so it makes its own room.
+  Read& refresh(ReadId id, Instant now) {
+    Read& read = reads.refresh(id, heard_replica());
+    const std::size_t read_bytes = reads.memory_bytes();
+    if (tuner.replica() != nullptr && tuner.memory_bytes() + read_bytes > settings.cache_bytes)
+      tuner.fit(now, read_bytes);
+    return read;
+  }
+
   Outcome answer(ReadId id, Instant now) {
     Replica* replica = heard_replica();
-    Read& read = reads.refresh(id, replica);
-    while (replica != nullptr && read.decoding()) reads.refresh(id, replica);
+    Read& read = refresh(id, now);
+    while (replica != nullptr && read.decoding()) refresh(id, now);
     if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
     const Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
     if (std::optional<Pending> doomed = read.query().pin ? doom(read, pin, now) : std::nullopt)
@@ -228,8 +237,8 @@ ReadId TerminalCore::open(Query query) {
 }
 
 bool TerminalCore::prepare(ReadId read) {
-  return parts_->resetting_on_bad_data(
-      parts_->advanced, [&] { return parts_->reads.refresh(read, parts_->heard_replica()).decoding(); });
+  return parts_->resetting_on_bad_data(parts_->advanced,
+                                       [&] { return parts_->refresh(read, parts_->advanced).decoding(); });
 }
 
 Outcome TerminalCore::answer(ReadId read, Instant now) {

@@ -77,6 +77,17 @@ TEST(Terminal, StaysWithinItsCacheAndCollectsTheRestFromTheAir) {
   }
 }
 
+TEST(Terminal, MakesRoomForAReadAsSoonAsItIsOpened) {
+  Rig rig(noisy_store(kRecords, 200), 3'000'000, 40'000'000);
+  rig.run(10s);
+  ASSERT_GT(rig.terminal->status(rig.now).cache_bytes, 2'700'000U);
+  const ReadId read = rig.terminal->open({.keys = rig.some_keys(3000, kRecords)});
+  do {
+    EXPECT_LE(rig.terminal->status(rig.now).cache_bytes, 3'000'000U);
+  } while (rig.terminal->prepare(read));
+  EXPECT_TRUE(rig.await(read, 30s));
+}
+
 TEST(Terminal, LosesNoTurnWhenTheSameServerTakesOverAgain) {
   Rig rig(noisy_store(kRecords, 200), 3'000'000, 4'000'000);
   rig.run(60s);

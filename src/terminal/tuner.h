@@ -29,6 +29,8 @@ class Tuner {
   void receive(ByteView datagram, Instant arrival);
   /// `other_bytes` is what the reads take of the cache.
   void advance(Instant now, std::size_t other_bytes);
+  /// Evicts until all fits the cache. advance() does this too. Throws FormatError.
+  void fit(Instant now, std::size_t other_bytes);
   /// Carries on from a saved replica. Its lineage must not be below lineage().
   void resume(Lineage lineage, std::unique_ptr<Replica> replica);
   /// Drops everything, for when what is held turns out not to be consistent.
@@ -66,7 +68,6 @@ class Tuner {
   void defer(const Frame& frame, Version version, Instant arrival);
   void retry_deferred(Instant now, bool new_model);
   void apply_reports(Instant now);
-  void fit(Instant now, std::size_t other_bytes);
   void note(CoreEvent::Kind kind, Instant now);
   [[nodiscard]] std::size_t buffer_bytes() const;
 
