@@ -18,8 +18,8 @@ void fit_to_machine(BenchSettings& settings, Result& notes) {
   const LinkProfile link = read_link_profile(settings.workload);
   const Machine machine = Machine::measure();
   const std::size_t asked = settings.plan.terminals == 0 ? link.terminals : settings.plan.terminals;
-  const std::size_t fit =
-      machine.terminals_that_fit(link, file_size(settings.workload / "records.csv"), settings.servers);
+  const std::size_t fit = machine.terminals_that_fit(link, file_size(settings.workload / "records.csv"),
+                                                     settings.servers, settings.terminals_per_core);
   settings.plan.terminals = std::min({asked, link.terminals, fit});
   if (settings.plan.terminals == asked) return;
   const std::string note = fmt::format(

@@ -10,6 +10,7 @@ struct BenchSettings {
   std::filesystem::path workload;
   PlanSettings plan;
   std::size_t servers = 3;
+  std::size_t terminals_per_core = 20;  ///< The most that are played at 40 Mbit/s.
   std::optional<double> history_share;  ///< Nothing leaves the servers their default.
   std::optional<std::uint64_t> fault_seed;
   std::vector<std::string> fault_kinds;

@@ -21,6 +21,8 @@ void add_bench(CLI::App& app) {
   add_workload(command, settings->workload);
   add_plan_options(command, settings->plan);
   command.add_option("--servers", settings->servers, "How many servers")->check(CLI::IsMember({3, 5}));
+  command.add_option("--per-core", settings->terminals_per_core, "The most terminals to a core at 40 Mbit/s")
+      ->check(CLI::Range(1, 1000));
   command.add_option("--history-share", settings->history_share, "The share of the air for old versions")
       ->check(CLI::Range(0.0, 0.5));
   auto* faults =

@@ -26,10 +26,9 @@ Machine Machine::measure() {
 }
 
 std::size_t Machine::terminals_that_fit(const LinkProfile& link, std::uint64_t records_file_bytes,
-                                        std::size_t servers) const {
+                                        std::size_t servers, std::size_t per_core) const {
   constexpr std::uint64_t kServerBaseBytes = 300'000'000;
   constexpr std::uint64_t kTerminalBaseBytes = 20'000'000;
-  constexpr double kTerminalsPerCoreAtFullRate = 20;
   const std::uint64_t for_servers = servers * (kServerBaseBytes + 2 * records_file_bytes);
   const std::uint64_t for_terminal = kTerminalBaseBytes + link.terminal_cache_bytes;
   if (for_servers + for_terminal > free_bytes) {
@@ -37,8 +36,7 @@ std::size_t Machine::terminals_that_fit(const LinkProfile& link, std::uint64_t r
                                  for_servers / 1'000'000, free_bytes / 1'000'000));
   }
   const double load = 0.2 + 0.8 * static_cast<double>(link.rate_bits_per_second) / 40e6;
-  const auto by_cores =
-      static_cast<std::size_t>(static_cast<double>(cores) * kTerminalsPerCoreAtFullRate / load);
+  const auto by_cores = static_cast<std::size_t>(static_cast<double>(cores * per_core) / load);
   return std::clamp<std::size_t>(by_cores, 1, (free_bytes - for_servers) / for_terminal);
 }
 

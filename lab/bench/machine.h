@@ -14,7 +14,7 @@ struct Machine {
 
   /// Beside the servers. Throws InputError if there is no room for those.
   [[nodiscard]] std::size_t terminals_that_fit(const LinkProfile& link, std::uint64_t records_file_bytes,
-                                               std::size_t servers) const;
+                                               std::size_t servers, std::size_t per_core) const;
 };
 
 }  // namespace kestrel::lab
