@@ -88,6 +88,22 @@ TEST(Terminal, MakesRoomForAReadAsSoonAsItIsOpened) {
   EXPECT_TRUE(rig.await(read, 30s));
 }
 
+TEST(Terminal, NeverEndsAGapBeforeItBeganWhenPacketsWaitedInTheSocket) {
+  Rig rig(loaded_store(1000));
+  rig.run(5s);
+  rig.terminal->take_events();
+  std::vector<std::pair<Bytes, Instant>> waiting;
+  rig.tap = [&](ByteView datagram) {
+    waiting.emplace_back(Bytes(datagram.begin(), datagram.end()), rig.now);
+  };
+  rig.black_out(1s);
+  for (const auto& [datagram, arrival] : waiting) rig.terminal->receive(datagram, arrival);
+  const std::vector<CoreEvent> events = rig.terminal->take_events();
+  ASSERT_GE(events.size(), 2U);
+  EXPECT_EQ(events.back().kind, CoreEvent::Kind::kGapRepaired);
+  EXPECT_TRUE(std::ranges::is_sorted(events, {}, &CoreEvent::at));
+}
+
 TEST(Terminal, LosesNoTurnWhenTheSameServerTakesOverAgain) {
   Rig rig(noisy_store(kRecords, 200), 3'000'000, 4'000'000);
   rig.run(60s);

@@ -199,7 +199,9 @@ void Tuner::note(CoreEvent::Kind kind, Instant now) {
   if (kind == CoreEvent::Kind::kGapOpened) ++gaps_;
   if (kind == CoreEvent::Kind::kGapAbandoned) ++gaps_abandoned_;
   if (events_.size() == kMostEvents) events_.pop_front();
-  events_.push_back({kind, now, replica_ ? replica_->head().version : 0});
+  // Packets that waited in the socket arrived before the clock that opened the gap.
+  last_event_ = std::max(last_event_, now);
+  events_.push_back({kind, last_event_, replica_ ? replica_->head().version : 0});
 }
 
 std::vector<CoreEvent> Tuner::take_events() {

@@ -86,6 +86,7 @@ class Tuner {
   std::deque<Deferred> deferred_;
   std::size_t deferred_bytes_ = 0;
   std::deque<CoreEvent> events_;
+  Instant last_event_;
   std::uint64_t gaps_ = 0;
   std::uint64_t gaps_abandoned_ = 0;
   std::uint64_t contradictions_ = 0;
