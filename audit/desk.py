@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from audit.http_terminal import HttpTerminal
 from audit.library_terminal import LibraryTerminal
+from audit.market import Market
 from audit.plan import STEADY_TERMINAL, Plan
 from audit.record import Recorder, Trouble
 from audit.values import ALL_KEYS, BUSY_KEYS, FIELDS, LISTING_KEYS, LISTING_PREFIX, NEVER_LISTED
@@ -42,7 +43,8 @@ class Desk:
         self._repeat(0.3, lambda: terminal.scan(*self._some_prefix(), PRICE_FIELDS, 30))
         self._repeat(1, lambda: terminal.scan(*self._some_prefix(), FIELDS, 90))
         self._repeat(0.1, lambda: terminal.watch(self._watched))
-        self._repeat(1, terminal.note_cycle)
+        self._repeat(1, terminal.note_status)
+        self._read_the_market()
         if self._steady:
             self._start(self._announce_warmth)
         self._repeat(0, self._pin_with_the_other_desks)
@@ -61,6 +63,17 @@ class Desk:
         while not self._terminal.read("read", self._watched, FIELDS, 100):
             pass
         self._plan.announce("warm")
+
+    def _read_the_market(self) -> None:
+        market = Market(self._plan)
+        sample = market.sample()
+        unread, count = itertools.cycle(self._dice.sample(sample, len(sample))), max(2, len(sample) // 1000)
+
+        def read(fields: list[str]) -> None:
+            self._terminal.read("first", list(itertools.islice(unread, count)), fields, 90, market.digests_of)
+
+        self._repeat(0.5, lambda: read(["bid", "ask", "last"]))
+        self._repeat(0.5, lambda: read(market.fields))
 
     def _some_keys(self) -> list[str]:
         sample = self._dice.sample

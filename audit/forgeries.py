@@ -5,7 +5,18 @@ from typing import Any
 
 from audit.history import History
 from audit.plan import STEADY_TERMINAL
-from audit.record import AirSecond, Answer, Event, Record, Rows, ServerRead, Spell, Trouble
+from audit.record import (
+    AirSecond,
+    Answer,
+    Event,
+    Pipeline,
+    Readings,
+    Record,
+    Rows,
+    ServerRead,
+    Spell,
+    Trouble,
+)
 from audit.terminal_checks import of_kind
 from audit.values import BUSY_KEYS
 
@@ -103,6 +114,21 @@ def pin_at_another_mark(history: History) -> Record:
     return adding(history, replace(last, version=last.version + 200, time_ns=last.time_ns + 5 * 10**9))
 
 
+def first_read_of_wrong_values(history: History) -> Record:
+    """Some records are not judged, so each has one value changed."""
+
+    def spoiled(answer: Answer) -> Answer:
+        return replace(
+            answer, rows={key: row and [*row[:-1], row[-1] - 1] for key, row in answer.rows.items()}
+        )
+
+    return adding(history, *map(spoiled, of_kind(history, "first")))
+
+
+def read_overtakes_write(history: History) -> Record:
+    return adding(history, Pipeline(0, 0, [["HSET", "acknowledged", "1"], ["HGET", "acknowledged", None]]))
+
+
 def refused_but_applied(history: History) -> Record:
     last = history.batches[-1]
     refused = replace(last, outcome="try_again", tag=10**9)
@@ -121,6 +147,16 @@ def nobody_silent(history: History) -> Record:
 def one_bit_too_many(history: History) -> Record:
     second = history.record.all(AirSecond)[0]
     return adding(history, replace(second, bits=second.allowed_bits + 1))
+
+
+def one_byte_too_many(history: History) -> Record:
+    last = history.record.all(Readings)[-1]
+    return adding(history, replace(last, values=last.values | {"cache_bytes": last.allowed_cache_bytes + 1}))
+
+
+def contradiction(history: History) -> Record:
+    last = history.record.all(Readings)[-1]
+    return adding(history, replace(last, values=last.values | {"contradictions": 1}))
 
 
 def crash(history: History) -> Record:

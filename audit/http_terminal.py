@@ -8,20 +8,21 @@ from contextlib import closing
 from typing import Any
 
 from audit.plan import HOST, Plan
-from audit.record import Answer, Cycle, NoAnswer, Recorder, Rows, Trouble
-from audit.values import FIELDS, tags_of
+from audit.record import Answer, Cycle, NoAnswer, Readings, Recorder, Rows, Trouble
+from audit.values import FIELDS, Naming, tags_of
 
 
 class HttpTerminal:
     def __init__(self, plan: Plan, number: int, recorder: Recorder) -> None:
         self._number, self._recorder, self._port = number, recorder, 7800 + number
+        self._cache_bytes = plan.cache_bytes
         settings = str(plan.feed / f"terminal-{number}.toml")
         with (plan.logs / f"terminal-{number}.log").open("a") as log:
             command = [plan.kestrel, "terminal", "--config", settings, "--listen", f"{HOST}:{self._port}"]
             self._daemon = subprocess.Popen(command, stdout=log, stderr=log)
         while self._daemon.poll() is None:
             try:
-                return self.note_cycle()
+                return self.note_status()
             except ConnectionError:
                 time.sleep(0.05)
         raise RuntimeError(f"terminal {number} did not start")
@@ -31,14 +32,18 @@ class HttpTerminal:
         if self._daemon.wait() != 0:
             self._recorder.add(Trouble(f"terminal {self._number} exited with {self._daemon.returncode}"))
 
-    def note_cycle(self) -> None:
+    def note_status(self) -> None:
         with closing(http.client.HTTPConnection(HOST, self._port)) as connection:
             connection.request("GET", "/v1/status")
-            self._recorder.add(Cycle(time.time(), json.load(connection.getresponse())["cycle_ms"] / 1000))
+            status = json.load(connection.getresponse())
+        self._recorder.add(Cycle(time.time(), status["cycle_ms"] / 1000))
+        self._recorder.add(Readings(self._number, time.time(), status["readings"], self._cache_bytes))
 
-    def read(self, kind: str, keys: list[str], fields: list[str], timeout: float) -> bool:
+    def read(
+        self, kind: str, keys: list[str], fields: list[str], timeout: float, naming: Naming = tags_of
+    ) -> bool:
         request = {"keys": keys} if kind == "final" else {"keys": keys, "fields": fields}
-        return self._ask(kind, request, fields, timeout, asked=keys)
+        return self._ask(kind, request, fields, timeout, naming=naming, asked=keys)
 
     def scan(self, prefix: str, limit: int, fields: list[str], timeout: float) -> None:
         request = {"prefix": prefix, "limit": limit, "fields": fields}
@@ -70,7 +75,15 @@ class HttpTerminal:
         with self._post("/v1/read", request | {"timeout_ms": round(timeout * 1000)}) as connection:
             return self._note(kind, started, json.load(connection.getresponse()), fields, **more)
 
-    def _note(self, kind: str, started: float, reply: dict[str, Any], fields: list[str], **more: Any) -> bool:
+    def _note(
+        self,
+        kind: str,
+        started: float,
+        reply: dict[str, Any],
+        fields: list[str],
+        naming: Naming = tags_of,
+        **more: Any,
+    ) -> bool:
         ended, state = time.time(), reply["state"]
         if state not in ("live", "waiting", "stale", "aborted"):
             raise RuntimeError(f"terminal {self._number} said {reply}")
@@ -81,7 +94,7 @@ class HttpTerminal:
         rows: Rows = {}
         for record in reply["records"]:
             key, values = record["key"], record["values"]
-            rows[key] = None if values is None else tags_of(key, fields, [values[field] for field in fields])
+            rows[key] = None if values is None else naming(key, fields, [values[field] for field in fields])
         stamp = reply["lineage"], reply["version"], int(reply["time_ns"]), reply["age_ms"] / 1000
         silent = reply["silent_publishers"]
         self._recorder.add(Answer(self._number, kind, started, ended, *stamp, silent, fields, rows, **more))

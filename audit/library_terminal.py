@@ -8,13 +8,13 @@ from datetime import datetime, timezone
 from typing import Any
 
 from audit.plan import Plan
-from audit.record import Answer, Cycle, NoAnswer, Recorder, Rows
-from audit.values import BUSY_KEYS, FIELDS, QUIET_KEYS, tags_of
+from audit.record import Answer, Cycle, NoAnswer, Readings, Recorder, Rows
+from audit.values import BUSY_KEYS, FIELDS, QUIET_KEYS, Naming, tags_of
 
 
-def rows_of(answer: Any, fields: list[str]) -> Rows:
+def rows_of(answer: Any, fields: list[str], naming: Naming = tags_of) -> Rows:
     return {
-        key: None if row is None else tags_of(key, fields, [row[field] for field in fields])
+        key: None if row is None else naming(key, fields, [row[field] for field in fields])
         for key, row in answer.items()
     }
 
@@ -24,18 +24,23 @@ class LibraryTerminal:
         sys.path.insert(0, str(plan.build / "python"))
         self._package = importlib.import_module("kestrel")
         self._number, self._recorder = number, recorder
+        self._cache_bytes = plan.cache_bytes
         self._terminal = self._package.Terminal(str(plan.feed / f"terminal-{number}.toml"))
 
     def close(self) -> None:
         self._terminal.close()
 
-    def note_cycle(self) -> None:
-        self._recorder.add(Cycle(time.time(), self._terminal.status().cycle))
+    def note_status(self) -> None:
+        status = self._terminal.status()
+        self._recorder.add(Cycle(time.time(), status.cycle))
+        self._recorder.add(Readings(self._number, time.time(), status.readings, self._cache_bytes))
 
-    def read(self, kind: str, keys: list[str], fields: list[str], timeout: float) -> bool:
+    def read(
+        self, kind: str, keys: list[str], fields: list[str], timeout: float, naming: Naming = tags_of
+    ) -> bool:
         with self._call(kind) as started:
             answer = self._terminal.read(keys, None if kind == "final" else fields, timeout=timeout)
-            self._note(kind, started, answer.stamp, fields, rows_of(answer, fields), asked=keys)
+            self._note(kind, started, answer.stamp, fields, rows_of(answer, fields, naming), asked=keys)
             return True
         return False
 

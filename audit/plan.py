@@ -1,4 +1,5 @@
 """What every process of one run agrees on: folders, ports, times and signals."""
+import json
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -50,6 +51,10 @@ class Plan:
     @property
     def feed(self) -> Path:
         return self.scratch / "feed"
+
+    @property
+    def cache_bytes(self) -> int:
+        return int(json.loads((self.workload / "link.json").read_text())["terminal_cache_bytes"])
 
     def state(self, terminal: int) -> Path:
         return self.scratch / f"state-{terminal}"

@@ -7,6 +7,8 @@ from typing import Any, TypeVar
 
 # A key and the tags of its values, or None if it is absent.
 Rows = dict[str, list[int] | None]
+# A key and the digests of the values that it is given, or None if it is deleted.
+MarketChange = tuple[str, dict[str, int] | None]
 
 
 @dataclass
@@ -38,6 +40,23 @@ class PlainWrite:
 
 
 @dataclass
+class Pipeline:
+    """Plain commands on one new key, sent together. A step is [verb, outcome, the value written or read]."""
+
+    server: int
+    started: float
+    steps: list[list[Any]]
+
+
+@dataclass
+class MarketBatch:
+    started: float
+    receipt: list[int]  # Empty if it was given up.
+    updates: int
+    changes: list[MarketChange]  # Those to the sample.
+
+
+@dataclass
 class ServerRead:
     kind: str  # "batch", "final", "scan" or "plain"
     server: int
@@ -51,7 +70,7 @@ class Answer:
     """What a terminal returned at some instant between `started` and `ended`."""
 
     terminal: int
-    kind: str  # "read", "final", "scan", "transaction", "watch" or "pin"
+    kind: str  # "read", "first", "final", "scan", "transaction", "watch" or "pin"
     started: float
     ended: float
     lineage: int
@@ -83,6 +102,16 @@ class NoAnswer:
 class Cycle:
     at: float
     seconds: float
+
+
+@dataclass
+class Readings:
+    """A terminal's own counters."""
+
+    terminal: int
+    at: float
+    values: dict[str, int]
+    allowed_cache_bytes: int
 
 
 @dataclass
@@ -126,7 +155,8 @@ class Trouble:
     text: str
 
 
-Event = Try | PlainWrite | ServerRead | Answer | NoAnswer | Cycle | Spell | Fault | AirSecond | Load | Trouble
+Call = Try | PlainWrite | Pipeline | MarketBatch | ServerRead | Answer | NoAnswer
+Event = Call | Cycle | Readings | Spell | Fault | AirSecond | Load | Trouble
 Kind = TypeVar("Kind")
 
 

@@ -7,10 +7,11 @@ from multiprocessing.process import BaseProcess
 
 from audit.faults import Desks, ServerFaults, spawn
 from audit.link import carry_air
+from audit.market import Market
 from audit.plan import Plan
 from audit.publishers import PUBLISHERS, publish
 from audit.record import Recorder, Trouble
-from audit.server_clients import LOADERS, doze, list_new_keys, load_market, read_server
+from audit.server_clients import LOADERS, doze, list_new_keys, load_market, pipeline_plainly, read_server
 from audit.servers import Servers, create_feed
 
 
@@ -35,6 +36,7 @@ def play(plan: Plan, servers: Servers, recorder: Recorder) -> None:
     link, desks = spawn(carry_air, plan), Desks(plan, recorder)
     writers = [spawn(publish, plan, number) for number in range(PUBLISHERS)]
     writers += [spawn(load_market, plan, share) for share in range(LOADERS)] + [spawn(doze, plan)]
+    writers.append(spawn(pipeline_plainly, plan))
     readers = [spawn(job, plan, s) for job in (read_server, list_new_keys) for s in range(plan.servers)]
     deadline = time.time() + 150
     while not plan.reached("warm") and time.time() < deadline:  # P1 cannot be judged before that.
@@ -59,6 +61,7 @@ def make_record(plan: Plan) -> None:
             generate_workload(plan)
         create_feed(plan)
         recorder = Recorder(plan.record)
+        Market(plan).draw_sample(recorder)
         servers = Servers(plan, recorder)
         for server in range(plan.servers):
             servers.start(server)

@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from audit.history import History
 from audit.plan import PATIENCE_S
-from audit.record import AirSecond, Fault, Load, PlainWrite, ServerRead, Trouble, Try
+from audit.record import AirSecond, Fault, Load, Pipeline, PlainWrite, ServerRead, Trouble, Try
 from audit.values import LISTING_KEYS
 
 Cases = Iterator[str]
@@ -57,6 +57,16 @@ def saved(history: History) -> Cases:
 
 def reads_see_writes(history: History) -> Cases:
     return read_at_one_point(history, "batch")
+
+
+def pipelines_keep_order(history: History) -> Cases:
+    for pipeline in history.record.all(Pipeline):
+        held = None
+        for verb, outcome, value in pipeline.steps:
+            if outcome == "acknowledged" and verb == "HGET":
+                yield unless(value == held, str(pipeline))
+            elif outcome == "acknowledged":
+                held = value
 
 
 def scans_are_complete(history: History) -> Cases:

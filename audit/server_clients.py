@@ -1,12 +1,24 @@
 """The servers' other clients: readers, plain writers, a publisher that falls silent, and the market."""
+import contextlib
 import itertools
 import json
 import random
 import time
 from collections.abc import Iterator
 
+from audit.market import Market, is_sampled
 from audit.plan import PATIENCE_S, SLEEPER, Plan
-from audit.record import Load, PlainWrite, Recorder, Rows, ServerRead, Trouble
+from audit.record import (
+    Load,
+    MarketBatch,
+    MarketChange,
+    Pipeline,
+    PlainWrite,
+    Recorder,
+    Rows,
+    ServerRead,
+    Trouble,
+)
 from audit.resp import Command, Lost, Session, atomic, outcome_of
 from audit.values import ALL_KEYS, BUSY_KEYS, FIELDS, LISTING_PREFIX, QUIET_KEYS, tags_of
 
@@ -83,6 +95,35 @@ def list_new_keys(plan: Plan, server: int) -> None:
         time.sleep(0.1)
 
 
+def pipeline_plainly(plan: Plan) -> None:
+    """Sends writes and reads of a new key together, outside `MULTI`, to each server in turn."""
+    recorder, session = Recorder(plan.record), Session(0, plan.servers, 3)
+    while not plan.reached("quiet"):
+        started = time.time()
+        key = f"P~pipeline{started}"
+        read: Command = ["HGET", key, "volume"]
+        commands = [
+            ["HSET", key, "volume", "1"],
+            read,
+            ["HSET", key, "volume", "2"],
+            read,
+            ["DEL", key],
+            read,
+        ]
+        with contextlib.suppress(Lost):
+            replies = session.call(commands)
+            steps = [pipeline_step(command, reply) for command, reply in zip(commands, replies)]
+            recorder.add(Pipeline(session.server, started, steps))
+        session.move_on()
+        time.sleep(0.3)
+
+
+def pipeline_step(command: Command, reply: object) -> list[object]:
+    if isinstance(reply, Exception):
+        return [command[0], outcome_of(reply), None]
+    return [command[0], "acknowledged", {"HGET": reply, "HSET": command[-1], "DEL": None}[str(command[0])]]
+
+
 def doze(plan: Plan) -> None:
     """Writes for a while and is silent for a while, in turn."""
     recorder, session = Recorder(plan.record), Session(0, plan.servers, 1.5, SLEEPER)
@@ -105,14 +146,15 @@ def market_updates(plan: Plan, share: int) -> Iterator[tuple[float, list[Command
 
 def load_market(plan: Plan, share: int) -> None:
     """Plays a share of the workload's updates on time. What a fault holds up is sent late, or given up."""
-    recorder, session = Recorder(plan.record), Session(share, plan.servers, 3)
+    recorder = Recorder(plan.record)
+    sender = MarketSender(plan, share, recorder)
     began, load = time.time(), Load(0, 0)
     waiting: list[Command] = []
     for due, commands in market_updates(plan, share):
         if waiting and (began + due > time.time() or len(waiting) > 2000):
             if plan.reached("quiet"):
                 break
-            load.acknowledged += len(waiting) * any(send_market(session, waiting) for _ in range(10))
+            load.acknowledged += len(waiting) * sender.send(waiting)
             load.due += len(waiting)
             waiting = []
             time.sleep(max(0, began + due - time.time()))
@@ -124,12 +166,31 @@ def load_market(plan: Plan, share: int) -> None:
     recorder.add(load)
 
 
-def send_market(session: Session, commands: list[Command]) -> bool:
-    try:
-        if outcome_of(session.call(atomic(commands))[-1]) == "acknowledged":
-            return True
-    except Lost:
-        pass
-    session.move_on()
-    time.sleep(0.2)
-    return False
+class MarketSender:
+    """Numbers the batches for the sake of their receipts. After giving one up, it starts a new series."""
+
+    def __init__(self, plan: Plan, share: int, recorder: Recorder) -> None:
+        self._market, self._recorder = Market(plan), recorder
+        self._session = Session(share, plan.servers, 3)
+        self._names = (f"market-{share}-{number}" for number in itertools.count())
+        self._name, self._sequence = next(self._names), 1
+
+    def send(self, commands: list[Command]) -> bool:
+        started, batch = time.time(), atomic([["KESTREL.BATCH", self._name, self._sequence], *commands])
+        receipt: list[int] = next(filter(None, (self._try(batch) for _ in range(10))), [])
+        changes = [self._change(command) for command in commands if is_sampled(str(command[1]))]
+        self._recorder.add(MarketBatch(started, receipt, len(commands), changes))
+        self._name, self._sequence = (self._name, self._sequence + 1) if receipt else (next(self._names), 1)
+        return bool(receipt)
+
+    def _try(self, batch: list[Command]) -> list[int]:
+        with contextlib.suppress(Lost):
+            if outcome_of(reply := self._session.call(batch)[-1]) == "acknowledged":
+                return list(reply[0])
+        self._session.move_on()
+        time.sleep(0.2)
+        return []
+
+    def _change(self, command: Command) -> MarketChange:
+        verb, key, *pairs = map(str, command)
+        return (key, None) if verb == "DEL" else self._market.change(key, dict(zip(pairs[::2], pairs[1::2])))

@@ -4,7 +4,7 @@ from itertools import islice, pairwise
 
 from audit.history import Highest, History
 from audit.plan import SILENCE_DEADLINE_S, SLEEPER, STEADY_TERMINAL
-from audit.record import Answer, Cycle, Fault, NoAnswer, PlainWrite, Spell
+from audit.record import Answer, Cycle, Fault, NoAnswer, PlainWrite, Readings, Spell
 from audit.server_checks import Cases, unless
 from audit.values import LISTING_KEYS
 
@@ -68,7 +68,7 @@ def absent_keys(history: History) -> Cases:
     for answer in history.answers:
         point = history.point_of(answer.version)
         absent = [key for key, tags in answer.rows.items() if tags is None]
-        if absent:
+        if absent and answer.kind != "first":  # The market has a model of its own.
             listed = [key for key in absent if history.tags(key, point) is not None]
             yield unless(not listed, f"{name(answer)} calls {listed[:3]} absent")
 
@@ -168,6 +168,16 @@ def pins_agree(history: History) -> Cases:
     for answer in timed:
         first = min((version for time_ns, version in marks if time_ns >= answer.at_ns), default=None)
         yield unless(answer.version == first, f"{name(answer)} for {answer.at_ns}, but {first} is a mark")
+
+
+def no_contradictions(history: History) -> Cases:
+    return (unless(not r.values["contradictions"], str(r)) for r in history.record.all(Readings))
+
+
+def within_the_cache(history: History) -> Cases:
+    for readings in history.record.all(Readings):
+        excess = readings.values["cache_bytes"] - readings.allowed_cache_bytes
+        yield unless(excess <= 0, f"terminal {readings.terminal}, {readings.at:.3f}: {excess} bytes over")
 
 
 def silent_publishers(history: History) -> Cases:

@@ -1,13 +1,15 @@
 """The audit's own keys and values. Each value names the try that wrote it and the key that it belongs to."""
 import string
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from decimal import Decimal
 
 FIELDS = ["bid", "multiplier", "sequence", "exchange_time", "open_interest", "name"]
 PRICE_FIELDS = FIELDS[:2]
 NO_VALUE = 0
 GARBLED = -1
+# Gives the numbers that stand in the record for a key's values of some fields.
+Naming = Callable[[str, Sequence[str], Sequence[object]], list[int]]
 
 
 def _scattered(kind: str, count: int) -> list[str]:

@@ -7,7 +7,8 @@ from audit import forgeries as forge
 from audit import server_checks as servers
 from audit import terminal_checks as terminals
 from audit.history import History
-from audit.record import AirSecond, Fault, Load, NoAnswer, PlainWrite, Record, Spell
+from audit.market_checks import first_reads
+from audit.record import AirSecond, Fault, Load, MarketBatch, NoAnswer, PlainWrite, Record, Spell
 
 PROMISES: list[tuple[str, Callable[[History], servers.Cases], forge.Forgery]] = [
     ("P1 saved", servers.saved, forge.outdated("final")),
@@ -23,7 +24,9 @@ PROMISES: list[tuple[str, Callable[[History], servers.Cases], forge.Forgery]] = 
     ("EXEC is never nil", servers.never_nil, forge.resent(outcome="nil")),
     ("Answered or closed", servers.answered_or_closed, forge.held_too_long),
     ("Reads see writes", servers.reads_see_writes, forge.outdated("batch")),
+    ("Pipelines keep order", servers.pipelines_keep_order, forge.read_overtakes_write),
     ("SCAN is complete", servers.scans_are_complete, forge.server_scan_finds_nothing),
+    ("First reads", first_reads, forge.first_read_of_wrong_values),
     ("Absent keys", terminals.absent_keys, forge.listed_key_absent),
     ("Prefix scans", terminals.scans, forge.scan_skips_a_key),
     ("Function transactions", terminals.transactions, forge.mixed("transaction")),
@@ -32,6 +35,8 @@ PROMISES: list[tuple[str, Callable[[History], servers.Cases], forge.Forgery]] = 
     ("Pins agree", terminals.pins_agree, forge.pin_at_another_mark),
     ("Truthful ages", terminals.truthful_ages, forge.kept_for(2)),
     ("Silent publishers", terminals.silent_publishers, forge.nobody_silent),
+    ("No contradictions", terminals.no_contradictions, forge.contradiction),
+    ("The cache's limit", terminals.within_the_cache, forge.one_byte_too_many),
     ("The rate", servers.within_the_rate, forge.one_bit_too_many),
     ("Heals unaided", servers.heals, forge.crash),
 ]
@@ -68,6 +73,14 @@ def tally(words: Iterable[str]) -> str:
     return ", ".join(f"{count} {word}" for word, count in sorted(Counter(words).items())) or "none"
 
 
+def updates_by_version(record: Record) -> Iterable[int]:
+    updates: Counter[int] = Counter()
+    for batch in record.all(MarketBatch):
+        if batch.receipt:
+            updates[batch.receipt[0]] += batch.updates
+    return updates.values()
+
+
 def print_coverage(history: History) -> None:
     record = history.record
     faults, loads, air = record.all(Fault), record.all(Load), record.all(AirSecond)
@@ -81,6 +94,7 @@ def print_coverage(history: History) -> None:
     print("No answer:", tally(f"{call.kind} {call.state}" for call in record.all(NoAnswer)))
     print(f"Oldest answer: {max((answer.age for answer in history.answers), default=0):.1f} s")
     print(f"Market updates: {sum(x.acknowledged for x in loads)} acknowledged of {sum(x.due for x in loads)}")
+    print("Versions of over 1,500 market updates:", sum(n > 1500 for n in updates_by_version(record)))
     print(f"Busiest second: {max((second.bits for second in air), default=0) / 1e6:.3f} Mbit\n")
 
 

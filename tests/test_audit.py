@@ -17,7 +17,7 @@ def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(tmp_path):
     run = audit("--scale", 0.02, "--seconds", 45, "--terminals", 3, "--keep", folder)
     output = run.stdout + run.stderr
     rows = re.findall(r"(?m)^(\S.*?) +(kept|BROKEN|UNPROVEN) +(\d+) +\d+ ", run.stdout)
-    assert len(rows) == 24, output
+    assert len(rows) == 28, output
     for promise, verdict, cases in rows:
         # So short a run may meet no case of a lesser promise. "kept" includes catching a forgery.
         assert verdict == "kept" or (cases == "0" and not re.match(r"P\d", promise)), output
