@@ -5,7 +5,9 @@ one thing: appending each change to its own page's log.
 
 All figures are shares of one core for each terminal, from 190 real processes on 16 cores of an AMD EPYC virtual machine, with
 `market` at full size. Other work ran on the other 16 cores. It moved every figure by up to a third, so the profile's rows say
-more than the totals. [performance.md](../docs/performance.md) has the alternating runs.
+more than the totals. Run alternately on 32 quiet cores, with 20 terminals, 7b550ff took 6.0, 5.8 and 5.7%, and 75037cc took 3.7, 3.7
+and 3.9%. A little of that is the bench's own loss model, which stopped calling the heap too. The waits did not move. Memory rose from 78 to 81 MB,
+and came back to 79 with the last two changes below.
 
 ## Why the appends were so slow
 
