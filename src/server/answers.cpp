@@ -8,6 +8,14 @@
 namespace kestrel::server {
 namespace {
 
+bool take_parcel(Station& station, const Parcel& parcel) {
+  if (!station.intake.offer(parcel)) return false;
+  // The pulse that tells of a batch can come later than the batch's acknowledgement.
+  for (const Submission& submission : parcel.submissions)
+    station.publishers.heard_from(submission.batch->publisher, local_now());
+  return true;
+}
+
 void take_pulse(Station& station, Pulse pulse) {
   const std::vector<std::string> others = servers_after(station.config, station.config.name);
   if (std::ranges::find(others, pulse.name) == others.end()) {
@@ -73,7 +81,7 @@ PeerServer::Handlers answers_of(Station& station, std::function<std::string()> s
         take_pulse(station, decode_pulse(arguments));
         return {};
       case Question::kParcel:
-        return {static_cast<std::uint8_t>(station.intake.offer(decode_parcel(arguments)))};
+        return {static_cast<std::uint8_t>(take_parcel(station, decode_parcel(arguments)))};
       case Question::kStatus: {
         const std::string text = status();
         return {text.begin(), text.end()};
