@@ -68,7 +68,8 @@ it costs the receiver a whole round of the scheduler. With 700 processes, whole 
 about what it allows. So it was taken out again (75037cc), apart from the hot rows and the sleeping. No run gave a wrong answer.
 
 The first trial also starved the servers, which aired under half the rate: thirty terminals to a core at niceness 10 outweigh a server's
-thread three to one.
+thread three to one. The idle scheduling class cured that, but with 700 processes it left a tenth of the machine idle while
+updates were 0.58 s late at p99. The bench now uses niceness 19. We did not compare the two on one run.
 
 ## Holes in the heap
 

@@ -118,7 +118,7 @@ The gaps agreed at once. The waits did not:
 | Up to 26 s too slow after a long fade | In all seven such reads, the records that the model lacked were among the 10,000 hottest | Left. The hot disk names its keys only inside coded columns. |
 | In that first run, three reads at 0 s against a real 12 to 17 s | The processes were loading pages with no gap open, so we take it that a nearly full cache had evicted them | Left |
 | Two gaps in processes alone | They had been starved of the processor for over 0.6 s | Left |
-| With 600 processes, 68 gaps against 37 | Listing the gaps showed 31 that closed 0.57 to 1.16 s before they opened. A terminal that is behind opens a gap by the clock, and closes it by the packet's arrival. | Left. Such a gap looks empty to the lab, so it is not among those over 100 ms. |
+| With 600 processes, 68 gaps against 37 | Listing the gaps showed 31 that closed 0.57 to 1.16 s before they opened. A terminal that is behind opens a gap by the clock, and closes it by the packet's arrival. | The times of events no longer go back (a7de51f). Such a gap still looks empty to the lab, so it is not among those over 100 ms. |
 
 A terminal took 13 ms of a core. A quarter of that drew a random number for each packet. Drawing the distance to the next loss,
 and keeping the versions in a vector, made it 10 ms. Half of what is left is the shipped code that gathers packets. Counting the
