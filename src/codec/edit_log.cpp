@@ -43,7 +43,7 @@ void EditLogWriter::append(const Edit& edit) {
   if (new_slot) *out++ = static_cast<std::uint8_t>(slot_of(edit.id));
 
   if (kind == kText) {
-    out = std::ranges::copy(as_bytes(*text), put_varint(out, text->size())).out;
+    out = std::copy_n(as_bytes(*text).data(), text->size(), put_varint(out, text->size()));
   } else if (kind == kNearbyNumber) {
     const std::int64_t number = std::get<std::int64_t>(edit.value);
     out = put_varint(out, zigzag(wrapping_subtract(number, std::exchange(nearby_, number))));

@@ -91,9 +91,8 @@ void PageCache::drop(GroupIndex group, PageNumber number) {
 void PageCache::fit(std::size_t bytes) {
   budget_ = bytes;
   if (memory_bytes() <= budget_) return;
-  const auto too_large = [this] { return memory_bytes() - logs_.untidy_bytes() > budget_; };
-  for (auto group = order_.rbegin(); too_large() && group != order_.rend(); ++group) {
-    for (std::size_t end = groups_[*group].size(); end > 0 && too_large();) {
+  for (auto group = order_.rbegin(); live_bytes() > budget_ && group != order_.rend(); ++group) {
+    for (std::size_t end = groups_[*group].size(); end > 0 && live_bytes() > budget_;) {
       const auto last = static_cast<PageNumber>(end - 1);
       if (*group != kKeyGroup || !protected_.contains(last)) drop(*group, last);
       end = std::min<std::size_t>(last, groups_[*group].size());
@@ -144,9 +143,7 @@ void PageCache::fold_some() {
 bool PageCache::has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const {
   const std::size_t held = groups_[group].size();
   if (page < held) return true;
-  if (memory_bytes() - logs_.untidy_bytes() + (page - held) * kCacheEntryBytes + kCacheEntryBytes +
-          coded_bytes <=
-      budget_)
+  if (live_bytes() + (page - held) * kCacheEntryBytes + kCacheEntryBytes + coded_bytes <= budget_)
     return true;
   const auto later = std::ranges::find(order_, group) + 1;
   return std::any_of(later, order_.end(), [&](GroupIndex other) { return !groups_[other].empty(); });
@@ -290,10 +287,13 @@ void PageCache::each_page(
     for (PageNumber number = 0; number < groups_[group].size(); ++number) {
       const HeldPage* page = find(group, number);
       if (page == nullptr) continue;
-      PageLog log = logs_.of(group, number);
+      if (page->current()) {
+        visit(group, number, {*page, logs_.of(group, number)}, version);
+        continue;
+      }
       // A suspect page's log stops at its gap.
-      if (!page->current()) log.pieces = {logs_.shelves(group).piece(number)};
-      visit(group, number, {*page, std::move(log)}, page->current() ? version : before_gap_[page->gap() - 1]);
+      const PageLog log{layout_.fields(group).front(), {logs_.shelves(group).piece(number)}};
+      visit(group, number, {*page, log}, before_gap_[page->gap() - 1]);
     }
   }
 }

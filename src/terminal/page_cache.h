@@ -61,6 +61,8 @@ class PageCache {
 
  private:
   [[nodiscard]] const HeldPage* find(GroupIndex group, PageNumber page) const;
+  /// What the cache would take once its logs were tidied.
+  [[nodiscard]] std::size_t live_bytes() const { return memory_bytes() - logs_.untidy_bytes(); }
   [[nodiscard]] bool has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const;
   /// Every change to an entry's state or range happens between these two.
   void unregister(GroupIndex group, PageNumber number);
