@@ -68,6 +68,13 @@ class Lines {
   std::uint64_t count_ = 0;
 };
 
+std::string_view without_formula(std::string_view cell) {
+  if (cell.empty() || (cell.front() != '=' && cell.front() != ' ')) return cell;
+  const std::string_view formula = trimmed(cell);
+  const bool is_text = formula.starts_with("=\"") && formula.find('"', 2) == formula.size() - 1;
+  return is_text ? formula.substr(2, formula.size() - 3) : cell;
+}
+
 /// How many rows have the commonest number of cells above one, and that number.
 std::pair<std::size_t, std::size_t> evenness(std::string_view sample, char separator) {
   std::map<std::size_t, std::size_t> rows_by_width;
@@ -105,7 +112,8 @@ class RowReader::Parser {
   [[nodiscard]] char separator() const { return separator_; }
 
   const TableRow* next() {
-    while (read_row()) {
+    for (row_.after_blank = false; read_row(); row_.after_blank = true) {
+      std::ranges::transform(row_.cells, row_.cells.begin(), without_formula);
       const auto blank = [](std::string_view cell) { return trimmed(cell).empty(); };
       if (row_.misquoted || !std::all_of(row_.cells.begin(), row_.cells.end(), blank)) return &row_;
     }
@@ -129,7 +137,7 @@ class RowReader::Parser {
     if (line.size() <= kMaxRowBytes && !has_quoted_cell(line)) {
       split(line.substr(0, line.find_last_not_of("\r\n") + 1));
     } else {
-      parse_quoted(line);
+      parse_quoted(without_formula_signs(line));
     }
     return true;
   }
@@ -150,6 +158,19 @@ class RowReader::Parser {
       line.remove_prefix(end + 1);
     }
     row_.cells.push_back(line);
+  }
+
+  /// Turns each cell such as ="000001" into an ordinary quoted one.
+  std::string_view without_formula_signs(std::string_view line) {
+    if (line.find("=\"") == std::string::npos) return line;
+    rewritten_line_.clear();
+    bool quoted = false;
+    for (std::size_t at = 0; at < line.size(); ++at) {
+      const bool starts_cell = !quoted && (at == 0 || line[at - 1] == separator_);
+      if (!starts_cell || !line.substr(at).starts_with("=\"")) rewritten_line_ += line[at];
+      quoted = quoted != (line[at] == '"');
+    }
+    return rewritten_line_;
   }
 
   void parse_quoted(std::string_view line) {
@@ -191,6 +212,7 @@ class RowReader::Parser {
   char separator_ = ',';
   csv_parser csv_{};
   TableRow row_;
+  std::string rewritten_line_;
   std::string characters_;
   std::vector<std::size_t> ends_;
   bool complete_ = false;

@@ -14,11 +14,13 @@ inline constexpr std::size_t kMaxRowBytes = 1 << 20;
 struct TableRow {
   std::uint64_t line = 0;  ///< Where it starts, from 1.
   std::vector<std::string_view>
-      cells;               ///< Without their quotes, and otherwise as written. Not checked as UTF-8.
-  bool misquoted = false;  ///< Its quotes break RFC 4180, so its cells are not to be trusted.
+      cells;                 ///< Without their quotes, and otherwise as written. Not checked as UTF-8.
+  bool misquoted = false;    ///< Its quotes break RFC 4180, so its cells are not to be trusted.
+  bool after_blank = false;  ///< A row with nothing in it came just before.
 };
 
 /// Passes over a byte order mark, a spreadsheet's "sep=;" line, and rows with nothing in any cell.
+/// A cell that keeps its zeros from a spreadsheet by being written ="000001" is read as 000001.
 class RowReader {
  public:
   /// Without a `separator` it takes the one of , ; tab | that gives the first rows the most even shape.

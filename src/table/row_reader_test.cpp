@@ -33,6 +33,12 @@ TEST(RowReader, KeepsCellsAsWrittenAndCountsLines) {
               ElementsAre("1 a~b", "4 x,\"\r\ny~ z ", "6 5\" disk~", "7 q~"));
 }
 
+TEST(RowReader, UnwrapsTextThatIsWrittenAsAFormula) {
+  const std::string rows = R"(="000001","=""0,2""","a,=""b",="",=A1
+="000003",="a"&"b",=")";
+  EXPECT_THAT(rows_of(rows), ElementsAre(R"(1 000001~0,2~a,="b~~=A1)", R"(2 000003~="a"&"b"~=")"));
+}
+
 TEST(RowReader, FindsTheSeparator) {
   EXPECT_THAT(rows_of("a;b\n1,5;2,5\n"), ElementsAre("1 a~b", "2 1,5~2,5"));
   EXPECT_THAT(rows_of("a,b\nx|y|z,1\n"), ElementsAre("1 a~b", "2 x|y|z~1"));
