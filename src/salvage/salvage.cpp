@@ -4,7 +4,7 @@
 
 #include "cluster/log_folder.h"
 #include "codec/change_codec.h"
-#include "server/entry.h"
+#include "server/server_state.h"
 #include "setup/backup.h"
 
 namespace kestrel {
@@ -29,15 +29,21 @@ void apply_log(const StoredLog& log, Checkpoint& state, std::vector<std::string>
     return;
   }
   Changes changes;
+  server::ServerState server_state = server::decode_server_state(state.server_state);
   for (Version next = state.store.version() + 1; next <= log.position.head; ++next) {
     const std::optional<Bytes> bytes = log.entry(next);
-    if (!bytes) return problems.push_back(fmt::format("the log no longer holds version {}", next));
+    if (!bytes) {
+      problems.push_back(fmt::format("the log no longer holds version {}", next));
+      break;
+    }
     const server::Entry entry = server::decode_entry(*bytes);
     if (entry.schema) state.store.extend_schema(*entry.schema);
     decode_changes(state.store.schema(), entry.commit.changes, changes);
     state.store.apply(changes);
     state.time = entry.commit.time;
+    server_state.apply(entry);
   }
+  state.server_state = server::encode_server_state(server_state);
 }
 
 }  // namespace

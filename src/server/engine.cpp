@@ -165,7 +165,7 @@ bool Engine::clock_runs() {
   for (const Pulse& pulse : pulses) {
     if (pulse.feed_time) clock_.keep_up_with(*pulse.feed_time, local_now());
   }
-  return clock_.start(walls_of(pulses), station_.replica.time(), local_now());
+  return clock_.start(walls_of(pulses), station_.replica.time_floor(), local_now());
 }
 
 void Engine::try_takeover() {

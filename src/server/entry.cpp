@@ -5,7 +5,7 @@
 namespace kestrel::server {
 namespace {
 
-constexpr std::uint8_t kEntryFormat = 1;
+constexpr std::uint8_t kEntryFormat = 2;
 constexpr std::uint64_t kNewOrigin = 1;
 constexpr std::uint64_t kRemembered = 2;
 
@@ -73,14 +73,17 @@ Bytes encode_entry(const Entry& entry) {
   if (entry.schema) write_schema(out, *entry.schema);
   write_commit(out, entry.commit);
   write_outcomes(out, entry.outcomes);
+  out.varint(entry.controls ? 1 : 0);
+  if (entry.controls) write_controls(out, *entry.controls);
   return bytes;
 }
 
 Entry decode_entry(ByteView bytes) {
   Reader in(bytes);
-  if (const auto format = in.fixed<std::uint8_t>(); format != kEntryFormat) {
+  const auto format = in.fixed<std::uint8_t>();
+  if (format == 0 || format > kEntryFormat) {
     throw FormatError("a log entry has format " + std::to_string(format) +
-                      ", and this release reads format " + std::to_string(kEntryFormat));
+                      ", and this release reads formats up to " + std::to_string(kEntryFormat));
   }
   Entry entry;
   entry.lineage = in.varint();
@@ -91,6 +94,7 @@ Entry decode_entry(ByteView bytes) {
   if (in.bounded(1) == 1) entry.schema = read_schema(in);
   entry.commit = read_commit(in);
   entry.outcomes = read_outcomes(in);
+  if (format >= 2 && in.bounded(1) == 1) entry.controls = read_controls(in);
   if (!in.done()) throw FormatError("a log entry has bytes after its end");
   return entry;
 }

@@ -3,6 +3,7 @@
 
 #include "publish/feed_service.h"
 #include "record/commit.h"
+#include "server/controls.h"
 #include "server/hearing.h"
 #include "server/submission.h"
 
@@ -35,6 +36,7 @@ struct Entry {
   std::optional<Schema> schema;  ///< A later schema, which takes effect before this version's changes.
   Commit commit;
   std::vector<Outcome> outcomes;
+  std::optional<Controls> controls;  ///< All of them, if any has changed.
 
   bool operator==(const Entry&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "server/pulse.h"
+#include "server/server_state.h"
 #include "store/test_support.h"
 
 namespace kestrel::server {
@@ -25,7 +26,8 @@ Entry sample_entry() {
           .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}},
           .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
                        {11, 20, {}, encode_receipt(refusal(Receipt::Status::kTryAgain, "busy"))},
-                       {UINT64_MAX, 1, {}, encode_receipt(read)}}};
+                       {UINT64_MAX, 1, {}, encode_receipt(read)}},
+          .controls = Controls{.key_serial = 4}};
 }
 
 TEST(Entry, ComesBackAsItWasWritten) {
@@ -43,8 +45,34 @@ TEST(Entry, IsRefusedWhenCutShortOrOfAnotherFormat) {
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_THROW(decode_entry(ByteView(bytes).first(size)), FormatError) << size;
   }
-  bytes[0] = 2;
+  bytes[0] = 3;
   EXPECT_THROW(decode_entry(bytes), FormatError);
+}
+
+TEST(Entry, OfFormatOneChangesNoControl) {
+  Entry entry = sample_entry();
+  entry.controls.reset();
+  Bytes bytes = encode_entry(entry);
+  bytes.front() = 1;
+  bytes.pop_back();
+  EXPECT_EQ(decode_entry(bytes), entry);
+}
+
+TEST(Controls, OfALaterReleaseAreRefused) {
+  const Bytes bytes{100, 1, 0};
+  Reader in(bytes);
+  EXPECT_THROW(read_controls(in), FormatError);
+}
+
+TEST(ServerState, KeepsItsControlsUntilAnEntryChangesThem) {
+  ServerState state = decode_server_state({});
+  EXPECT_TRUE(decode_server_state(encode_server_state(state)).starts_lineage);
+  state.apply({.controls = Controls{.key_serial = 4}});
+  state.apply({.commit = {.silent_publishers = {"pricer"}}});
+  const ServerState read = decode_server_state(encode_server_state(state));
+  EXPECT_EQ(read.controls.key_serial, 4);
+  EXPECT_EQ(read.silent_publishers, std::vector<std::string>{"pricer"});
+  EXPECT_FALSE(read.starts_lineage);
 }
 
 TEST(Parcel, ComesBackAsItWasWritten) {

@@ -3,11 +3,6 @@
 #include "codec/change_codec.h"
 
 namespace kestrel::server {
-namespace {
-
-constexpr std::uint8_t kServerStateFormat = 1;
-
-}  // namespace
 
 void Replica::clear() {
   transmitter_.detach();
@@ -17,13 +12,7 @@ void Replica::clear() {
 
 void Replica::install(Checkpoint checkpoint) {
   clear();
-  retries_ = {};
-  silent_publishers_.clear();
-  if (Reader in(checkpoint.server_state); !in.done()) {
-    if (in.fixed<std::uint8_t>() != kServerStateFormat) throw FormatError("a later release wrote it");
-    retries_ = RetryTable::read(in);
-    for (auto left = in.bounded(in.remaining()); left > 0; --left) silent_publishers_.emplace_back(in.text());
-  }
+  server_state_ = decode_server_state(checkpoint.server_state);
   checkpoint.server_state = Bytes();
   {
     const std::scoped_lock lock(store_mutex_);
@@ -48,19 +37,12 @@ void Replica::apply(const Entry& entry, Instant alive_at) {
   transmitter_.wake();
   if (entry.schema) publish_schema();
   state_->time = entry.commit.time;
-  silent_publishers_ = entry.commit.silent_publishers;
-  for (const Outcome& outcome : entry.outcomes) {
-    if (outcome.remember) retries_.remember(*outcome.remember, outcome.receipt);
-  }
+  server_state_.apply(entry);
 }
 
 Checkpoint Replica::snapshot() const {
   Checkpoint checkpoint = *state_;
-  Writer out(checkpoint.server_state);
-  out.fixed(kServerStateFormat);
-  retries_.write(out);
-  out.varint(silent_publishers_.size());
-  for (const std::string& name : silent_publishers_) out.text(name);
+  checkpoint.server_state = encode_server_state(server_state_);
   return checkpoint;
 }
 

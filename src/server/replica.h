@@ -4,7 +4,7 @@
 #include <shared_mutex>
 
 #include "checkpoint/checkpoint.h"
-#include "server/retry_table.h"
+#include "server/server_state.h"
 #include "server/transmitter.h"
 
 namespace kestrel::server {
@@ -29,11 +29,18 @@ class Replica {
   [[nodiscard]] Lineage lineage() const { return state_->lineage; }
   [[nodiscard]] Version version() const { return state_->store.version(); }
   [[nodiscard]] FeedTime time() const { return state_->time; }
+  /// Whether it is still at the checkpoint from which its lineage begins.
+  [[nodiscard]] bool starts_lineage() const { return server_state_.starts_lineage; }
+  /// What the next stamp must pass. A new lineage starts time afresh, whatever the old one's last stamp was.
+  [[nodiscard]] FeedTime time_floor() const { return starts_lineage() ? FeedTime() : time(); }
   /// The version of the checkpoint that was installed. Its report and earlier ones cannot be replayed.
   [[nodiscard]] Version base() const { return base_; }
   [[nodiscard]] const Store& store() const { return state_->store; }
-  [[nodiscard]] const RetryTable& retries() const { return retries_; }
-  [[nodiscard]] const std::vector<std::string>& silent_publishers() const { return silent_publishers_; }
+  [[nodiscard]] const RetryTable& retries() const { return server_state_.retries; }
+  [[nodiscard]] const Controls& controls() const { return server_state_.controls; }
+  [[nodiscard]] const std::vector<std::string>& silent_publishers() const {
+    return server_state_.silent_publishers;
+  }
 
   /// Gives null if nothing is loaded.
   void read(const std::function<void(const Store*)>& reader) const;
@@ -47,8 +54,7 @@ class Replica {
   mutable std::shared_mutex store_mutex_;
   std::unique_ptr<Checkpoint> state_;
   Version base_ = 0;
-  RetryTable retries_;
-  std::vector<std::string> silent_publishers_;
+  ServerState server_state_;
   Changes changes_;
 
   mutable std::mutex schema_mutex_;

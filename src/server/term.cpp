@@ -69,17 +69,24 @@ Entry Term::compose(bool leaving) {
   }
 
   const Instant now = local_now();
-  entry.commit.time = clock_.stamp(walls_of(station_.pulses()), replica.time(), now);
+  entry.commit.time = clock_.stamp(walls_of(station_.pulses()), replica.time_floor(), now);
   entry.commit.schema_version = entry.schema ? entry.schema->version : replica.store().schema().version;
   if (replica.time() != FeedTime{})
-    station_.publishers.last_version_at(now - (entry.commit.time - replica.time()));
+    station_.publishers.last_version_at(now - std::max(entry.commit.time - replica.time(), Duration::zero()));
   entry.commit.silent_publishers = station_.publishers.silent(replica.silent_publishers(), now);
   station_.transmitter.with_broadcaster(
       [&](const Broadcaster& broadcaster) { entry.commit.mark = broadcaster.wants_mark(entry.commit.time); });
+  if (Controls wanted = wanted_controls(); wanted != replica.controls()) entry.controls = std::move(wanted);
   give_up_old_reports(entry.commit.time);
   entry.hearing = station_.monitor.view().hearing;
   due_ = std::max(due_ + interval_, now);
   return entry;
+}
+
+Controls Term::wanted_controls() const {
+  Controls controls = station_.replica.controls();
+  controls.key_serial = std::max(controls.key_serial, station_.transmitter.key_serial());
+  return controls;
 }
 
 std::optional<Draft> Term::draft(const Admission& admission) {

@@ -27,6 +27,8 @@ class Term {
   void committed(Instant began);
 
  private:
+  /// The committed controls, with whatever this server would change in them.
+  [[nodiscard]] Controls wanted_controls() const;
   /// Gives nothing while a heavy draft is still being made on another thread.
   std::optional<Draft> draft(const Admission& admission);
   [[nodiscard]] std::string reason_to_refuse(const std::vector<Pulse>& pulses) const;

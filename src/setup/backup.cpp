@@ -7,6 +7,7 @@
 #include "os/file.h"
 #include "os/scratch_folder.h"
 #include "server/peer_calls.h"
+#include "server/server_state.h"
 #include "setup/create_feed.h"
 
 namespace kestrel {
@@ -60,8 +61,11 @@ Lineage restore(const ServerConfig& server, Checkpoint backup, Lineage least_lin
   for (const CheckpointFile& file : list_checkpoints(server.checkpoint_folder()))
     known = std::max(known, file.lineage);
   backup.lineage = std::max(known + 1, least_lineage);
+  server::ServerState state = server::decode_server_state(backup.server_state);
+  state.starts_lineage = true;
   // Receipts from the old history must not answer retries in the new one.
-  backup.server_state.clear();
+  state.retries = {};
+  backup.server_state = server::encode_server_state(state);
   start_lineage(server, backup);
   return backup.lineage;
 }

@@ -1,0 +1,33 @@
+#include "server/controls.h"
+
+namespace kestrel::server {
+namespace {
+
+enum Tag : std::uint8_t { kEnd, kKeySerial };
+
+}  // namespace
+
+void write_controls(Writer& out, const Controls& controls) {
+  if (controls.key_serial != 0) {
+    out.varint(kKeySerial);
+    out.varint(controls.key_serial);
+  }
+  out.varint(kEnd);
+}
+
+Controls read_controls(Reader& in) {
+  Controls controls;
+  while (true) {
+    switch (in.varint()) {
+      case kEnd:
+        return controls;
+      case kKeySerial:
+        controls.key_serial = in.bounded<std::uint32_t>();
+        break;
+      default:
+        throw FormatError("it holds a control that only a later release knows");
+    }
+  }
+}
+
+}  // namespace kestrel::server
