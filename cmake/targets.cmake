@@ -42,6 +42,15 @@ if(NOT KESTREL_TERMINAL_ONLY)
   add_custom_target(tests)
 endif()
 
+# Gives ctest a command to run, with a timeout that allows for the sanitizers on two cores.
+function(kestrel_test name)
+  add_test(NAME ${name} COMMAND ${ARGN})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 1200)
+  if("$ENV{CI}" STREQUAL "true")
+    set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION "\\[  SKIPPED \\];YOU HAVE [0-9]+ DISABLED")
+  endif()
+endfunction()
+
 # Builds the current folder as the library kestrel_<name>, and its *_test.cpp files as the test <name>_test.
 # LINKS names CMake targets, PACKAGES names pkg-config modules, and TEST_LINKS what the tests alone need.
 function(kestrel_part name)
@@ -68,7 +77,7 @@ function(kestrel_part name)
   if(tests AND NOT KESTREL_TERMINAL_ONLY)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test kestrel_${name} ${part_TEST_LINKS} GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    kestrel_test(${name} ${name}_test)
     add_dependencies(tests ${name}_test)
   endif()
 endfunction()

@@ -1,54 +1,72 @@
 """Fixtures for end-to-end tests. Every test runs in a network namespace that has only loopback."""
 
 import contextlib
-import ctypes
 import itertools
 import json
 import os
 import shutil
 import signal
-import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from harness import BUILD, RECORDS, SCHEMA, SHARED_DATA, Feed, kestrel
-
-CLONE_NEWUSER = 0x10000000
-CLONE_NEWNET = 0x40000000
+from harness import BUILD, RECORDS, SCHEMA, SHARED_DATA, Feed
+from rig.network import become_root, enter_network_namespace
 
 sys.path.append(str(BUILD / "python"))
-os.environ["PATH"] += ":/usr/sbin:/sbin"
 _feed_numbers = itertools.count()
-
-
-def _unshare(flags):
-    if ctypes.CDLL(None, use_errno=True).unshare(flags) != 0:
-        raise OSError(ctypes.get_errno(), "the tests need a network namespace of their own")
 
 
 def pytest_configure():
     # A shell's background job ignores Ctrl-C, and would hand that on to the programs under test.
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    _become_root()
+    become_root()
 
 
-def _become_root():
-    """A user who is not root becomes root of a user namespace, which may make network namespaces."""
-    user, group = os.geteuid(), os.getegid()
-    if user != 0:
-        _unshare(CLONE_NEWUSER)
-        Path("/proc/self/setgroups").write_text("deny")
-        Path("/proc/self/uid_map").write_text(f"0 {user} 1")
-        Path("/proc/self/gid_map").write_text(f"0 {group} 1")
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    _refuse_skip_in_ci((yield).get_result())
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_make_collect_report():
+    _refuse_skip_in_ci((yield).get_result())
+
+
+def _refuse_skip_in_ci(report):
+    if report.skipped and os.environ.get("CI") == "true":
+        report.outcome = "failed"
+        report.longrepr = f"in CI a skipped test is a failure: {report.longrepr}"
+        vars(report).pop("wasxfail", None)
 
 
 @pytest.fixture(scope="session", autouse=True)
 def network_namespace():
-    """Moves this thread, and all that it starts, so that no test can reach the machine's network."""
-    _unshare(CLONE_NEWNET)
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    enter_network_namespace()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def sanitizer_reports(tmp_path_factory):
+    """The folder where every sanitized program reports, since a test may ignore its output and its status."""
+    folder = tmp_path_factory.mktemp("sanitizers")
+    # Otherwise the allocator reads the clock, and libfaketime's clock allocates.
+    os.environ["ASAN_OPTIONS"] = f"log_path={folder}/report:allocator_release_to_os_interval_ms=-1"
+    os.environ["UBSAN_OPTIONS"] = f"log_path={folder}/report:print_stacktrace=1"
+    yield folder
+    _fail_on_reports(folder)
+
+
+@pytest.fixture(autouse=True)
+def no_sanitizer_report(sanitizer_reports):
+    yield
+    _fail_on_reports(sanitizer_reports)
+
+
+def _fail_on_reports(folder):
+    reports = [file.rename(folder / f"seen-{file.name}") for file in list(folder.glob("report.*"))]
+    if reports:
+        pytest.fail("\n".join(file.read_text(errors="replace") for file in reports), pytrace=False)
 
 
 @pytest.fixture(autouse=True)
@@ -84,8 +102,7 @@ def _feed_maker(tmp_path_factory):
         if "--config" not in options:
             arguments += ["--servers", servers, "--rate", rate, "--port", 10_000 + 50 * number]
             arguments += ["--group", f"239.255.77.1:{7700 + number}"]
-        kestrel("create", place / "feed", *arguments, *options)
-        feeds.append(Feed(place / "feed"))
+        feeds.append(Feed.create(place / "feed", *arguments, *options))
         return feeds[-1].start() if start else feeds[-1]
 
     try:
@@ -96,9 +113,7 @@ def _feed_maker(tmp_path_factory):
             for server in feed.servers:
                 shutil.rmtree(server.data, ignore_errors=True)  # etcd takes 128 MB however little it holds.
         for server in (server for feed in feeds for server in feed.servers if server.log.exists()):
-            log = server.log.read_text(errors="replace")
-            print(f"--- {server.log}\n{log[-4000:]}")
-            assert "Sanitizer" not in log and "runtime error:" not in log
+            print(f"--- {server.log}\n{server.log.read_text(errors='replace')[-4000:]}")
 
 
 @pytest.fixture

@@ -12,8 +12,8 @@ from decimal import Decimal
 
 import pytest
 
-import harness
 from harness import BUILD, DEADLINE_S, ROOT, kestrel
+from rig import programs
 
 PACKAGES = BUILD / "packages"
 
@@ -33,7 +33,7 @@ def installed(tmp_path, monkeypatch):
         run("dpkg-deb", "--extract", package, root)
     offline = ["--no-index", "--no-cache-dir", "--target", root / "python"]
     run(sys.executable, "-m", "pip", "install", *offline, *PACKAGES.glob("*.whl"))
-    monkeypatch.setattr(harness, "KESTREL", root / "usr/bin/kestrel")
+    monkeypatch.setattr(programs, "KESTREL", root / "usr/bin/kestrel")
     return root
 
 

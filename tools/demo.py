@@ -4,69 +4,28 @@ import argparse
 import contextlib
 import csv
 import itertools
-import json
-import os
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
-BUILD = Path(os.environ.get("KESTREL_BUILD", Path(__file__).resolve().parent.parent / "build"))
-KESTREL = BUILD / "kestrel"
-LAB = BUILD / "kestrel-lab"
+from rig.feed import Feed
+from rig.network import enter_network_namespace
+from rig.programs import KESTREL, KESTREL_LAB, Failure, run, running
+from rig.workload import air_options, record_options
+
 SERVERS = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420"
 INSTRUMENTS = 500
 MARKET_SECONDS = 900
 
-Word = str | int | float | Path
 
-
-def enter_network_namespace() -> None:
-    """Starts this program again where only loopback exists, so that no packet leaves the machine."""
-    if "--inside" not in sys.argv:
-        as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
-        os.execvp("unshare", ["unshare", "--net", *as_root, sys.executable, *sys.argv, "--inside"])
-    os.environ["PATH"] += ":/usr/sbin:/sbin"
-    run("ip", "link", "set", "lo", "up")
-
-
-def run(*command: Word, check: bool = True) -> bool:
-    done = subprocess.run([str(word) for word in command], capture_output=True, text=True)
-    if check and done.returncode != 0:
-        sys.exit(f"{command[0]} failed: {done.stderr}")
-    return done.returncode == 0
-
-
-@contextlib.contextmanager
-def running(log: Path | None, *command: Word) -> Iterator["subprocess.Popen[bytes]"]:
-    """Without a log, the program writes to our screen. It ends with the block, or if we are killed."""
-    with contextlib.ExitStack() as files:
-        output = files.enter_context(log.open("ab")) if log else None
-        words = ["setpriv", "--pdeathsig", "TERM", *map(str, command)]
-        process = subprocess.Popen(words, stdout=output, stderr=output, start_new_session=True)
-    try:
-        yield process
-    finally:
-        process.terminate()
-        process.wait()
-
-
-def create_feed(market: Path, feed: Path, scale: float) -> None:
+def create_feed(market: Path, folder: Path, scale: float) -> Feed:
     print("Generating a market...", flush=True)
-    length: list[Word] = ["--seconds", 1, "--tail-seconds", MARKET_SECONDS, "--terminals", 1]
-    run(LAB, "generate", "market", "--out", market, "--scale", scale, *length)
-    link = json.loads((market / "link.json").read_text())
-    options: dict[str, Word] = {
-        "--schema": market / "schema.json",
-        "--records": market / "records.csv",
-        "--popularity": market / "popularity.csv",
-        "--rate": link["rate_bits_per_s"],
-        "--cache-bytes": link["terminal_cache_bytes"],
-    }
-    run(KESTREL, "create", feed, *itertools.chain(*options.items()))
+    length = ["--seconds", 1, "--tail-seconds", MARKET_SECONDS, "--terminals", 1]
+    run(KESTREL_LAB, "generate", "market", "--out", market, "--scale", scale, *length)
+    return Feed.create(folder, *record_options(market), *air_options(market))
 
 
 def write_portfolio(market: Path, portfolio: Path) -> None:
@@ -78,26 +37,24 @@ def write_portfolio(market: Path, portfolio: Path) -> None:
 
 
 def show(folder: Path, scale: float) -> None:
-    market, feed, portfolio, log = (folder / name for name in ("market", "feed", "portfolio.csv", "log"))
-    create_feed(market, feed, scale)
+    market, portfolio, log = (folder / name for name in ("market", "portfolio.csv", "log"))
+    feed = create_feed(market, folder / "feed", scale)
     write_portfolio(market, portfolio)
     with contextlib.ExitStack() as programs:
 
-        def start(*command: Word, on_screen: bool = False) -> "subprocess.Popen[bytes]":
-            return programs.enter_context(running(None if on_screen else log, *command))
+        def start(*command: object, on_screen: bool = False) -> "subprocess.Popen[bytes]":
+            return programs.enter_context(running(*command, log=None if on_screen else log))
 
-        def terminal(number: int) -> list[Word]:
-            return ["--config", feed / "terminal.toml", "--state", folder / f"terminal-{number}"]
+        def terminal(number: int) -> list[object]:
+            return ["--config", feed.terminal_config, "--state", folder / f"terminal-{number}"]
 
         print(f"Starting three servers and three terminals. Their log is {log}", flush=True)
-        started = [start(KESTREL, "local", feed)]
-        while not run(KESTREL, "status", "--config", feed / "s1" / "server.toml", check=False):
-            pause_unless_ended(started, log)
+        started = [programs.enter_context(feed.running_locally(log))]
         for number in (1, 2):
             started.append(
                 start(KESTREL, "terminal", *terminal(number), "--listen", f"127.0.0.1:780{number}")
             )
-        player = start(LAB, "play", market, "--to", SERVERS)
+        player = start(KESTREL_LAB, "play", market, "--to", SERVERS)
         started.append(start(KESTREL, "value", portfolio, "--watch", *terminal(3), on_screen=True))
         while player.poll() != 0:
             pause_unless_ended([*started, player], log)
@@ -119,7 +76,6 @@ def stop(*_: object) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=float, default=0.05, help="1 is 2 million records at 40 Mbit/s")
-    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     enter_network_namespace()
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
@@ -129,4 +85,7 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    try:
+        main()
+    except Failure as failure:
+        sys.exit(str(failure))

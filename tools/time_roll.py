@@ -1,25 +1,27 @@
 #!/usr/bin/python3
 """Times an overnight roll of the market workload while a terminal reads, and checks every answer.
 
-Usage: unshare -n tools/time_roll.py WORKLOAD [options for kestrel load]
+Usage: tools/time_roll.py WORKLOAD [options for kestrel load]
 """
 
 import contextlib
 import csv
 import json
 import random
-import socket
 import subprocess
 import sys
 import tempfile
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
 
-KESTREL = Path(__file__).resolve().parent.parent / "build" / "kestrel"
+from rig.feed import Feed
+from rig.network import enter_network_namespace
+from rig.programs import KESTREL, running
+from rig.workload import record_options
+
 TERMINAL = "127.0.0.1:7800"
 CHECKED = ["bid", "ask"]
 DAY_NS = 86_400 * 10**9
@@ -69,15 +71,6 @@ def read(keys: list[str]) -> tuple[dict[str, Quote], float]:
         time.sleep(0.2)
 
 
-@contextlib.contextmanager
-def running(*arguments: str | Path) -> Iterator["subprocess.Popen[bytes]"]:
-    with subprocess.Popen([KESTREL, *arguments]) as process:
-        try:
-            yield process
-        finally:
-            process.terminate()
-
-
 def watch(load: "subprocess.Popen[bytes]", sample: dict[str, tuple[Quote, Quote]]) -> None:
     keys, waits, ages = list(sample), [], []
     while load.poll() is None:
@@ -99,19 +92,15 @@ def watch(load: "subprocess.Popen[bytes]", sample: dict[str, tuple[Quote, Quote]
 
 
 def main(workload: Path, scratch: Path, options: list[str]) -> None:
-    if [name for _, name in socket.if_nameindex()] != ["lo"]:
-        sys.exit(__doc__)
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    enter_network_namespace()
     random.seed(1)
     sample = write_next_day(workload / "records.csv", scratch / "next.csv")
-    feed = scratch / "feed"
-    files: list[str | Path] = ["--schema", workload / "schema.json", "--records", workload / "records.csv"]
-    subprocess.run([KESTREL, "create", feed, *files], check=True)
-    terminal: list[str | Path] = ["--config", feed / "terminal.toml", "--state", scratch / "state"]
-    with running("local", feed), running("terminal", *terminal, "--listen", TERMINAL):
+    feed = Feed.create(scratch / "feed", *record_options(workload))
+    terminal = ["--config", feed.terminal_config, "--state", scratch / "state", "--listen", TERMINAL]
+    roll = [scratch / "next.csv", "--config", feed.servers[0].config, "--replace", *options]
+    with feed.running_locally(), running(KESTREL, "terminal", *terminal):
         read(list(sample)[::5])
-        server = feed / "s1" / "server.toml"
-        with running("load", scratch / "next.csv", "--config", server, "--replace", *options) as load:
+        with running(KESTREL, "load", *roll) as load:
             watch(load, sample)
 
 

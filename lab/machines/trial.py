@@ -4,11 +4,11 @@
 import argparse
 import asyncio
 import contextlib
+import functools
 import itertools
 import json
 import re
 import shutil
-import subprocess
 import sys
 import tempfile
 import tomllib
@@ -17,6 +17,12 @@ from pathlib import Path
 from typing import Any
 
 from tls_front import open_front
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tools"))
+
+from rig import programs  # noqa: E402
+from rig.programs import Failure, running  # noqa: E402
+from rig.workload import air_options, record_options  # noqa: E402
 
 PUBLISHER = "lab"
 MONITOR_PORT = 7700
@@ -27,19 +33,7 @@ SITE_GROUP = "239.255.77.2:7703"
 LINGER_S = 15
 
 Options = argparse.Namespace
-
-
-def run(*command: object) -> None:
-    subprocess.run([str(word) for word in command], check=True)
-
-
-@contextlib.contextmanager
-def running(*command: object) -> Iterator[None]:
-    with subprocess.Popen([str(word) for word in command]) as process:
-        try:
-            yield
-        finally:
-            process.terminate()
+run = functools.partial(programs.run, capture_output=False)
 
 
 def set_line(file: Path, key: str, value: object) -> None:
@@ -52,18 +46,9 @@ def read_json(file: Path) -> Any:
 
 def create_feed(options: Options, link: dict[str, int]) -> None:
     feed, workload = options.trial / "feed", options.workload
-    settings = {
-        "schema": workload / "schema.json",
-        "records": workload / "records.csv",
-        "popularity": workload / "popularity.csv",
-        "hosts": ",".join(options.servers),
-        "publisher": PUBLISHER,
-        "send-to": f"{options.uplink}:{LINK_PORT}",
-        "rate": link["rate_bits_per_s"],
-        "max-packet-bytes": link["max_packet_bytes"],
-        "cache-bytes": link["terminal_cache_bytes"],
-    }
-    run("kestrel", "create", feed, "--tls", *(f"--{name}={value}" for name, value in settings.items()))
+    machines = [f"--hosts={','.join(options.servers)}", f"--send-to={options.uplink}:{LINK_PORT}"]
+    access = ["--tls", f"--publisher={PUBLISHER}"]
+    run("kestrel", "create", feed, *record_options(workload), *air_options(workload), *machines, *access)
     for number, host in enumerate(options.servers, start=1):
         set_line(feed / f"s{number}/server.toml", "monitor", f'{{ address = "{host}:{MONITOR_PORT}" }}')
     set_line(feed / "terminal.toml", "address", f'"{SITE_GROUP}"')
@@ -139,11 +124,11 @@ def site(options: Options) -> None:
     terminal_file = options.trial / "feed/terminal.toml"
     files = [options.workload, "--run", options.run, "--terminal-file", terminal_file]
     times = ["--start-ms", options.start_ms, "--seconds", options.seconds + LINGER_S]
-    with contextlib.ExitStack() as programs:
-        programs.enter_context(running("kestrel", "relay", *route, "--rate", rate))
+    with contextlib.ExitStack() as started:
+        started.enter_context(running("kestrel", "relay", *route, "--rate", rate))
         if options.record_air:
             recording = ["--config", terminal_file, "--seconds=86400", "--record", options.record_air]
-            programs.enter_context(running("kestrel", "inspect", *recording))
+            started.enter_context(running("kestrel", "inspect", *recording))
         run("kestrel-lab", "desks", *files, *times)
 
 
@@ -160,9 +145,8 @@ def merging(runs: list[Path]) -> Iterator[str]:
 def check(options: Options) -> None:
     """Holds every answer against what publishers were acknowledged."""
     with merging(options.runs) as merged:
-        options.result.write_bytes(
-            subprocess.check_output(["kestrel-lab", "check", options.workload, "--run", merged, "--json"])
-        )
+        figures = programs.run("kestrel-lab", "check", options.workload, "--run", merged, "--json")
+        options.result.write_text(figures.stdout)
         run("kestrel-lab", "takeovers", "--run", merged)
     result = read_json(options.result)
     print(
@@ -216,5 +200,5 @@ if __name__ == "__main__":
     chosen = parse()
     try:
         chosen.step(chosen)
-    except (OSError, subprocess.CalledProcessError) as error:
+    except (OSError, Failure) as error:
         sys.exit(f"trial.py: {error}")

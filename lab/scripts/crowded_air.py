@@ -1,14 +1,12 @@
 #!/usr/bin/python3
 """Shows how a full link is shared among publishers, and how soon a batch that is too large is refused.
 
-Usage: unshare -n lab/scripts/crowded_air.py WORKLOAD, where WORKLOAD is a full-size `hostile` or `overload`
+Usage: lab/scripts/crowded_air.py WORKLOAD, where WORKLOAD is a full-size `hostile` or `overload`
 """
 
 import collections
 import os
 import random
-import socket
-import subprocess
 import sys
 import tempfile
 import time
@@ -17,9 +15,12 @@ from pathlib import Path
 
 import redis  # type: ignore[import]
 
-from runs import BUILD, table_head, table_row
+from runs import table_head, table_row  # This also puts the rig on the path.
 
-KESTREL = BUILD / "kestrel"
+from rig.feed import Feed
+from rig.network import enter_network_namespace
+from rig.workload import record_options
+
 PORT = 7400
 RECORDS = 2_000_000
 SECONDS = 40
@@ -65,24 +66,12 @@ def time_refusal(count: int) -> None:
 
 
 def main(workload: Path, feed: Path) -> None:
-    if [name for _, name in socket.if_nameindex()] != ["lo"]:
-        sys.exit(__doc__)
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    files: list[str | Path] = ["--schema", workload / "schema.json", "--records", workload / "records.csv"]
-    subprocess.run([KESTREL, "create", feed, *files], check=True, stdout=subprocess.DEVNULL)
-    status: list[str | Path] = [KESTREL, "status", "--config", feed / "s1" / "server.toml"]
-    with subprocess.Popen([KESTREL, "local", feed]) as servers:
-        try:
-            while subprocess.run(status, capture_output=True).returncode != 0:
-                if servers.poll() is not None:
-                    sys.exit("the servers did not start")
-                time.sleep(1)
-            for count in (25_000, 100_000):
-                time_refusal(count)
-            with ProcessPoolExecutor(len(PUBLISHERS)) as pool:
-                rows = list(pool.map(publish, *zip(*PUBLISHERS)))
-        finally:
-            servers.terminate()
+    enter_network_namespace()
+    with Feed.create(feed, *record_options(workload)).running_locally():
+        for count in (25_000, 100_000):
+            time_refusal(count)
+        with ProcessPoolExecutor(len(PUBLISHERS)) as pool:
+            rows = list(pool.map(publish, *zip(*PUBLISHERS)))
     table_head("Writes at once", "Accepted a second", "Refused", "Longest round, s", "Reasons")
     for row in rows:
         table_row(*row)

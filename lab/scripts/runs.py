@@ -1,26 +1,26 @@
 """What the scripts that repeat benches share."""
 
 import json
-import os
-import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
-Result = dict[str, Any]
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tools"))
 
-BUILD = Path(os.environ.get("KESTREL_BUILD", Path(__file__).resolve().parents[2] / "build"))
-LAB = str(BUILD / "kestrel-lab")
+from rig.programs import KESTREL_LAB, run  # noqa: E402
+
+Result = dict[str, Any]
 
 
 def generate(name: str, folder: Path, **options: float) -> Path:
     flags = [f"--{option.replace('_', '-')}={value}" for option, value in options.items()]
-    subprocess.run([LAB, "generate", name, f"--out={folder}", *flags], check=True, stdout=subprocess.DEVNULL)
+    run(KESTREL_LAB, "generate", name, f"--out={folder}", *flags)
     return folder
 
 
 def bench(workload: Path, *options: str) -> Result:
     """Gives the bench's result, or {"error": ...} if it had none."""
-    done = subprocess.run([LAB, "bench", str(workload), *options, "--json"], capture_output=True, text=True)
+    done = run(KESTREL_LAB, "bench", workload, *options, "--json", check=False)
     if not done.stdout:
         return {"error": done.stderr.strip().rpartition("\n")[2] or f"exit code {done.returncode}"}
     result: Result = json.loads(done.stdout)

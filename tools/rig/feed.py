@@ -1,0 +1,124 @@
+"""Creates a feed on this machine, and starts, stops and watches its servers."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import tomllib
+import urllib.request
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import redis  # type: ignore[import]
+
+from rig import programs
+from rig.programs import DEADLINE_S, Failure, kestrel, wait_until
+
+
+class Server:
+    """One `kestrel serve`, in a process group with its etcd member."""
+
+    def __init__(self, bundle: Path) -> None:
+        self.bundle = bundle
+        self.name = bundle.name
+        self.config = bundle / "server.toml"
+        self.data = bundle / "data"
+        self.log = bundle.parent.parent / f"{self.name}.log"
+        servers = tomllib.loads(self.config.read_text())["servers"]
+        own = next(server for server in servers if server["name"] == self.name)
+        self.host, self.port, self.status_port = own["host"], own["port"], own["port"] + 1
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def start(self, *wrapper: str | Path) -> None:
+        with self.log.open("a") as log:
+            command: list[str | Path] = [*wrapper, programs.KESTREL, "serve", "--config", self.config]
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, process_group=0)
+
+    def running(self) -> bool:
+        return self.process is not None and self.process.poll() is None
+
+    def signal(self, number: int) -> None:
+        """Signals the server and its etcd member."""
+        assert self.process
+        os.killpg(self.process.pid, number)
+
+    def kill(self) -> None:
+        if self.process and self.running():
+            self.signal(signal.SIGKILL)
+            self.process.wait()
+
+    def stop(self) -> int:
+        """Stops it in good order, and gives its exit status."""
+        assert self.process
+        self.process.terminate()
+        return self.process.wait(DEADLINE_S)
+
+    def status(self) -> dict[str, Any]:
+        """Its status object, or an empty one if it does not answer."""
+        url = f"http://{self.host}:{self.status_port}/status.json"
+        try:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=2) as reply:
+                return dict(json.load(reply))
+        except OSError:
+            return {}
+
+    def redis(self, **options: Any) -> Any:
+        return redis.Redis(self.host, self.port, decode_responses=True, socket_timeout=DEADLINE_S, **options)
+
+
+class Feed:
+    """A feed's folder, as `kestrel create` filled it."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.terminal_config = folder / "terminal.toml"
+        self.servers = [Server(file.parent) for file in sorted(folder.glob("*/server.toml"))]
+
+    @classmethod
+    def create(cls, folder: Path, *options: object) -> "Feed":
+        kestrel("create", folder, *options, timeout=None)
+        return cls(folder)
+
+    def start(self) -> "Feed":
+        """Starts each server that is not running, as a process that can be killed or paused by itself."""
+        for server in self.servers:
+            if not server.running():
+                server.start()
+        self.wait_until_healthy()
+        return self
+
+    @contextlib.contextmanager
+    def running_locally(self, log: Path | None = None) -> Iterator["subprocess.Popen[bytes]"]:
+        """Runs all the servers under `kestrel local` for the length of the block."""
+        with programs.running(programs.KESTREL, "local", self.folder, log=log) as local:
+            wait_until(lambda: local.poll() is not None or self.healthy(), "a healthy feed")
+            if local.poll() is not None:
+                raise Failure(f"the servers did not start\n{log.read_text() if log else ''}")
+            yield local
+
+    def healthy(self) -> bool:
+        return kestrel("status", "--config", self.servers[0].config, check=False).returncode == 0
+
+    def wait_until_healthy(self) -> None:
+        def probe() -> bool:
+            for server in self.servers:
+                if not server.running():
+                    raise Failure(f"{server.name} has ended:\n{server.log.read_text()}")
+            return self.healthy()
+
+        wait_until(probe, "a healthy feed")
+
+    def broadcaster(self) -> Server:
+        def find() -> Server | None:
+            return next((s for s in self.servers if s.status().get("role") == "broadcaster"), None)
+
+        return wait_until(find, "a broadcaster")
+
+    def redis(self, **options: Any) -> Any:
+        return self.broadcaster().redis(**options)
+
+    def kill(self) -> None:
+        for server in self.servers:
+            server.kill()
