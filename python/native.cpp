@@ -98,7 +98,7 @@ void define(py::module_& module) {
       .def("cancel", [](std::stop_source& source) { source.request_stop(); });
   py::class_<Wait>(module, "Wait").def(py::init(&make_wait));
   py::class_<Request>(module, "Request")
-      .def(py::init<Names, std::optional<Names>, std::optional<std::string>, std::size_t>());
+      .def(py::init<Names, std::optional<Names>, std::optional<std::string>, std::size_t, std::string>());
   py::class_<TransactionHandle>(module, "Transaction").def("read", &TransactionHandle::read);
   py::class_<Snapshot>(module, "Snapshot").def("read", blocking<Snapshot, Request, Wait>(&Snapshot::read));
   py::class_<Watch>(module, "Watch")
@@ -109,8 +109,9 @@ void define(py::module_& module) {
       .def("read", blocking<Terminal, Request, Wait>(&Terminal::read))
       .def("transact", &transact)
       .def("watch",
-           [](Terminal& terminal, const Request& request) {
-             return without_gil([&] { return terminal.watch(request); });
+           [](Terminal& terminal, const Request& request, bool changes) {
+             return without_gil(
+                 [&] { return terminal.watch(request, changes ? Delivery::kChanges : Delivery::kWhole); });
            })
       .def("pin", &pin)
       .def("with_snapshot", &with_snapshot)

@@ -21,6 +21,14 @@ py::object to_python(const Cell& cell, const py::object& decimal_class) {
   return py::none();
 }
 
+py::list to_python(const std::vector<FieldInfo>& fields) {
+  const py::object field_class = class_named("Field");
+  py::list list;
+  for (const FieldInfo& field : fields)
+    list.append(field_class(field.name, name_of(field.type), field.scale, field.group));
+  return list;
+}
+
 void raise(const char* name, const py::object& argument) {
   const py::object type = class_named(name);
   PyErr_SetObject(type.ptr(), type(argument).ptr());
@@ -48,7 +56,7 @@ py::object to_python(const Answer& answer) {
     }
     records[lenient_text(record.key)] = values;
   }
-  return class_named("Answer")(to_python(answer.stamp), records);
+  return class_named("Answer")(to_python(answer.stamp), records, to_python(answer.fields), answer.more);
 }
 
 py::object to_python(const Progress& progress) {
@@ -62,15 +70,11 @@ py::object to_python(const Progress& progress) {
 py::object to_python(const std::optional<WatchUpdate>& update) {
   if (!update) return py::none();
   return class_named("Update")(to_python(update->progress),
-                               update->answer ? to_python(*update->answer) : py::none());
+                               update->answer ? to_python(*update->answer) : py::none(),
+                               update->changes_only);
 }
 
-py::list to_python(const FeedInfo& feed) {
-  py::list fields;
-  for (const FieldInfo& field : feed.fields)
-    fields.append(class_named("Field")(field.name, name_of(field.type), field.scale, field.group));
-  return fields;
-}
+py::list to_python(const FeedInfo& feed) { return to_python(feed.fields); }
 
 py::object to_python(const TerminalStatus& status) {
   const py::dict readings;

@@ -10,6 +10,7 @@ from datetime import datetime
 from decimal import Decimal
 
 import kestrel
+import pandas
 import pytest
 
 from harness import BUILD, DEADLINE_S, wait_until
@@ -60,6 +61,41 @@ def test_every_type_is_exact_and_absent_is_none(terminal):
     assert dict(answer) == {"A1": record | {"link": "é", "blob": b"\0\xff"}, "nothing": None}
     assert terminal.scan("A", ["price", "size"])["A2"] == {"price": Decimal("1e-9"), "size": None}
     assert terminal.fields()[1].scale == 9 and terminal.status().stamp.version >= answer.stamp.version
+
+
+def test_a_scan_says_that_there_is_more_and_goes_on(terminal):
+    first = terminal.scan("A", limit=1)
+    rest = terminal.scan("A", limit=1, after="A1")
+    assert (list(first), first.more, list(rest), rest.more) == (["A1"], True, ["A2"], False)
+    assert terminal.transact(lambda reads: list(reads.scan("A", after="A1")))[0] == ["A2"]
+
+
+def test_columns_reach_pandas_exactly_beside_missing_values(terminal, feed):
+    feed.redis().hset("big", "size", 2**62 + 1)
+    wait_until(lambda: terminal.read(["big"])["big"])
+    answer = terminal.read(["A1", "big", "nothing"])
+    frame = pandas.DataFrame(answer.columns(), index=list(answer))
+    assert frame["time"]["A1"].value == 1700000000123456789
+    assert list(frame["time"].isna()) == [False, True, True]
+    assert list(frame["size"]) == [-5, 2**62 + 1, None]
+    assert list(frame["price"]) == [Decimal("-9223372036.854775807"), None, None]
+    assert frame["blob"]["A1"] == b"\0\xff"
+    assert terminal.read(["A1", "big"], ["size"]).columns()["size"].dtype == "int64"
+    assert list(terminal.scan("nothing", ["time"]).columns()) == ["time"]
+
+
+def test_a_watch_of_changes_is_whole_again_when_a_prefix_gains_a_key(terminal, feed):
+    def next_with(key, size):
+        feed.redis().hset(key, "size", size)
+        return next(update for update in watch if update.answer and update.answer.get(key) == {"size": size})
+
+    feed.redis().hset("W1", "size", 1)
+    with terminal.watch(prefix="W", fields=["size"], limit=2, changes=True) as watch:
+        assert list(next_with("W2", 1).answer) == ["W1", "W2"]
+        changed = next_with("W2", 2)
+        assert (changed.changes_only, list(changed.answer)) == (True, ["W2"])
+        pushed = next_with("W0", 3)
+        assert (pushed.changes_only, list(pushed.answer), pushed.answer.more) == (False, ["W0", "W1"], True)
 
 
 def test_mistakes_are_refused(terminal, tmp_path):

@@ -43,6 +43,8 @@ struct FieldInfo {
   std::uint8_t scale = 0;  ///< A decimal's digits after the point.
   std::uint8_t group =
       0;  ///< 0 is the key. Group 1 airs most often and is the first to be kept in the cache.
+
+  bool operator==(const FieldInfo&) const = default;
 };
 
 struct FeedInfo {
@@ -57,6 +59,7 @@ struct Request {
   std::optional<std::vector<std::string>> fields;  ///< By name. Nothing means whole records, key first.
   std::optional<std::string> prefix;               ///< Instead of `keys`. Gives keys in byte order.
   std::size_t limit = 1000;                        ///< The most keys that a prefix gives.
+  std::string after;                               ///< A prefix gives only later keys than this.
 
   bool operator==(const Request&) const = default;
 };
@@ -83,6 +86,7 @@ struct Answer {
   Stamp stamp;
   std::vector<FieldInfo> fields;  ///< In the order asked.
   std::vector<Record> records;    ///< One for each key asked, in the order asked.
+  bool more = false;  ///< The prefix has keys past the limit. To go on, ask with `after` set to the last key.
 
   /// Where a field stands in each record's cells. Throws Refused if it was not read.
   [[nodiscard]] std::size_t column(std::string_view field) const;

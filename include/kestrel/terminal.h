@@ -57,6 +57,17 @@ class Snapshot {
 struct WatchUpdate {
   Progress progress;
   std::optional<Answer> answer;
+  /// The answer has only the records that differ from the update before. Otherwise it replaces all of them.
+  bool changes_only = false;
+};
+
+/// What Watch::next delivers.
+enum class Delivery : std::uint8_t {
+  kWhole,  ///< Every record, at each later version.
+  /// Every record at first, after any update without an answer, and when the lineage, the fields or a
+  /// prefix's keys change. Otherwise only the records that have changed, and nothing for a version that
+  /// changes none.
+  kChanges,
 };
 
 /// A standing request, whose records are kept in hand until the last copy is destroyed. Nothing is queued,
@@ -121,7 +132,7 @@ class Terminal {
   Stamp transact(const std::function<void(Transaction&)>& function, const Wait& wait);
 
   /// Throws Refused at once if the keys cannot fit the cache.
-  [[nodiscard]] Watch watch(const Request& request);
+  [[nodiscard]] Watch watch(const Request& request, Delivery delivery = Delivery::kWhole);
 
   /// Pins the first mark at or after `time`, which is the same for every terminal, or else the next mark.
   [[nodiscard]] Snapshot pin(std::optional<Timestamp> time = {});

@@ -31,9 +31,13 @@ def _listed(names: Names) -> list[str]:
 
 
 def _request(
-    keys: Names, fields: Optional[Names], prefix: Optional[str] = None, limit: int = DEFAULT_LIMIT
+    keys: Names,
+    fields: Optional[Names],
+    prefix: Optional[str] = None,
+    limit: int = DEFAULT_LIMIT,
+    after: str = "",
 ) -> _native.Request:
-    return _native.Request(_listed(keys), None if fields is None else _listed(fields), prefix, limit)
+    return _native.Request(_listed(keys), None if fields is None else _listed(fields), prefix, limit, after)
 
 
 class Transaction:
@@ -45,8 +49,10 @@ class Transaction:
     def read(self, keys: Names, fields: Optional[Names] = None) -> Answer:
         return self._native.read(_request(keys, fields))
 
-    def scan(self, prefix: str, fields: Optional[Names] = None, *, limit: int = DEFAULT_LIMIT) -> Answer:
-        return self._native.read(_request([], fields, prefix, limit))
+    def scan(
+        self, prefix: str, fields: Optional[Names] = None, *, limit: int = DEFAULT_LIMIT, after: str = ""
+    ) -> Answer:
+        return self._native.read(_request([], fields, prefix, limit, after))
 
 
 class Snapshot:
@@ -157,13 +163,17 @@ class Terminal:
         fields: Optional[Names] = None,
         *,
         limit: int = DEFAULT_LIMIT,
+        after: str = "",
         timeout: float = DEFAULT_TIMEOUT,
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> Answer:
-        """Reads the first `limit` keys that start with a prefix, in byte order."""
+        """Reads the first `limit` keys that start with a prefix and follow `after`, in byte order.
+
+        If the answer's `more` is true, ask again with `after` set to its last key.
+        """
         return self._native.read(
-            _request([], fields, prefix, limit), _native.Wait(timeout, cancel, on_progress)
+            _request([], fields, prefix, limit, after), _native.Wait(timeout, cancel, on_progress)
         )
 
     def transact(
@@ -185,9 +195,14 @@ class Terminal:
         *,
         prefix: Optional[str] = None,
         limit: int = DEFAULT_LIMIT,
+        after: str = "",
+        changes: bool = False,
     ) -> Watch:
-        """Raises Refused at once if the keys cannot fit the cache."""
-        return Watch(self._native.watch(_request(keys, fields, prefix, limit)))
+        """Raises Refused at once if the keys cannot fit the cache.
+
+        With `changes`, an update after the first has only the records that have changed: see Update.
+        """
+        return Watch(self._native.watch(_request(keys, fields, prefix, limit, after), changes))
 
     def pin(self, at: Union[None, int, datetime] = None) -> Snapshot:
         """Pins the first mark from a time on, which is the same for every terminal, or else the next mark."""

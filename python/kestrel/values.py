@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
-from typing import Literal, Optional, Union
+from typing import TYPE_CHECKING, Any, Literal, Optional, Union
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
 
 Value = Union[None, int, Decimal, str, bytes]
 """One field. A timestamp is an int of nanoseconds since 1970, which a datetime could not hold."""
@@ -34,12 +37,35 @@ class Field:
     group: int
 
 
+def _column(of: Field, values: list[Value]) -> NDArray[Any]:
+    import numpy
+
+    if of.type == "timestamp":
+        return numpy.array(values, dtype="datetime64[ns]")
+    # pandas would turn a list of ints with a None in it into floats, and round them.
+    return numpy.array(values, dtype="int64" if of.type == "int" and None not in values else object)
+
+
 @dataclass(frozen=True, eq=False)
 class Answer(Mapping[str, Optional[Record]]):
     """Each key's record, in the order asked. None means that the key is certainly absent at this version."""
 
     stamp: Stamp
     records: dict[str, Optional[Record]]
+    fields: list[Field] = field(default_factory=list)
+    more: bool = False
+    """The prefix has keys past the limit."""
+
+    def columns(self) -> dict[str, NDArray[Any]]:
+        """Each field as a NumPy array, with a row for each key and no digit lost. Needs NumPy.
+
+        For pandas: `DataFrame(answer.columns(), index=list(answer))`.
+        """
+        records = self.records.values()
+        return {
+            each.name: _column(each, [record[each.name] if record else None for record in records])
+            for each in self.fields
+        }
 
     def __getitem__(self, key: str) -> Optional[Record]:
         return self.records[key]
@@ -70,6 +96,8 @@ class Update:
 
     progress: Progress
     answer: Optional[Answer]
+    changes_only: bool = False
+    """The answer has only the records that differ from the update before. Otherwise it replaces them all."""
 
 
 @dataclass(frozen=True)

@@ -128,7 +128,9 @@ std::string describe(const Answer& answer) {
     for (std::size_t column = first; column < record.cells.size(); ++column)
       row.push_back(to_text(record.cells[column]));
   }
-  return describe(answer.stamp) + table(std::move(rows), alignment);
+  return describe(answer.stamp) +
+         (answer.more ? ", MORE KEYS FOLLOW (go on with --after and the last key)" : "") +
+         table(std::move(rows), alignment);
 }
 
 std::string summarise(const Valuation& valuation, std::string_view separator) {

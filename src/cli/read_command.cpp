@@ -8,6 +8,8 @@
 namespace kestrel {
 namespace {
 
+constexpr int kAnyNumber = CLI::detail::expected_max_vector_size;
+
 struct Read {
   TerminalFlags terminal_flags;
   AnswerFlags flags;
@@ -15,8 +17,16 @@ struct Read {
   std::vector<std::string> fields;
 
   void declare(CLI::App& app) {
-    auto* keys = app.add_option("keys", request.keys, "The keys to read");
-    app.add_option("--prefix", request.prefix, "Read the keys that start with this instead")->excludes(keys);
+    // As an ordinary list, CLI11 would take the key "[A,B]" for two keys, and refuse a key after "--".
+    auto* keys = app.add_option("keys", request.keys, "The keys to read")
+                     ->expected(kAnyNumber, kAnyNumber)
+                     ->allow_extra_args(false)
+                     ->take_all();
+    app.add_option_function<std::string>(
+           "--prefix", [this](const std::string& text) { request.prefix = text; },
+           "Read the keys that start with this instead")
+        ->excludes(keys);
+    app.add_option("--after", request.after, "Go on with a prefix's keys after this one");
     app.add_option("--limit", request.limit, "The most keys that a prefix gives")->capture_default_str();
     app.add_option("--fields", fields, "Field names, split by commas. Otherwise whole records")
         ->delimiter(',')

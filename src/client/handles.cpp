@@ -1,5 +1,7 @@
 #include "client/handles.h"
 
+#include <algorithm>
+
 namespace kestrel {
 namespace {
 
@@ -8,6 +10,26 @@ bool still_live_at(client::Station& station, client::Position position) {
   const CoreStatus status =
       station.core.use([](TerminalCore& core, Instant now) { return core.status(now); });
   return status.condition == Condition::kLive && client::Position(status.lineage, status.version) == position;
+}
+
+/// Whether `later` can be told as changes to the records of `earlier`.
+bool same_shape(const Answer& earlier, const Answer& later) {
+  return earlier.stamp.lineage == later.stamp.lineage && earlier.fields == later.fields &&
+         earlier.more == later.more &&
+         std::ranges::equal(earlier.records, later.records, {}, &Record::key, &Record::key);
+}
+
+/// Moves `told` on to the answer, and gives the difference if there is any.
+std::optional<WatchUpdate> changes_in(Answer answer, std::optional<Answer>& told, const Progress& progress) {
+  const std::optional<Answer> earlier = std::exchange(told, std::move(answer));
+  if (!earlier || !same_shape(*earlier, *told)) return WatchUpdate{progress, told};
+  Answer changes{.stamp = told->stamp, .fields = told->fields, .more = told->more};
+  for (std::size_t row = 0; row < told->records.size(); ++row) {
+    if (told->records[row] != earlier->records[row]) changes.records.push_back(told->records[row]);
+  }
+  if (changes.records.empty() && changes.stamp.silent_publishers == earlier->stamp.silent_publishers)
+    return {};
+  return WatchUpdate{progress, std::move(changes), true};
 }
 
 std::optional<WatchUpdate> news_of(Watch::Inner& watch) {
@@ -19,6 +41,8 @@ std::optional<WatchUpdate> news_of(Watch::Inner& watch) {
     if (was_live && client::position_of(answer->stamp) == watch.told_position) return {};
     watch.told = Progress{.records_held = answer->records.size(), .records_wanted = answer->records.size()};
     watch.told_position = client::position_of(answer->stamp);
+    if (watch.delivery == Delivery::kChanges)
+      return changes_in(std::move(*answer), watch.told_answer, *watch.told);
     return WatchUpdate{*watch.told, std::move(*answer)};
   }
   const Progress& progress = std::get<Progress>(outcome);
@@ -26,6 +50,7 @@ std::optional<WatchUpdate> news_of(Watch::Inner& watch) {
   if (watch.told && watch.told->cause == progress.cause && watch.told->records_held == progress.records_held)
     return {};
   watch.told = progress;
+  watch.told_answer.reset();
   return WatchUpdate{progress};
 }
 

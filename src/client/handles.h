@@ -6,14 +6,16 @@
 namespace kestrel {
 
 struct Watch::Inner {
-  Inner(std::shared_ptr<client::Station> shared, const Request& request)
-      : station(std::move(shared)), read(*station, request) {}
+  Inner(std::shared_ptr<client::Station> shared, const Request& request, Delivery wanted)
+      : station(std::move(shared)), read(*station, request), delivery(wanted) {}
 
   std::shared_ptr<client::Station> station;
   client::OpenRead read;
+  Delivery delivery;
   // What next() last delivered. The order's lock guards them.
   std::optional<Progress> told;
   client::Position told_position;
+  std::optional<Answer> told_answer;  ///< Whole. Kept only to deliver changes, and only while live.
 };
 
 struct Snapshot::Inner {

@@ -131,8 +131,8 @@ Stamp Terminal::transact(const std::function<void(Transaction&)>& function, cons
   return client::FunctionTransaction(*inner_->station).run(function, wait);
 }
 
-Watch Terminal::watch(const Request& request) {
-  return Watch(std::make_shared<Watch::Inner>(inner_->station, request));
+Watch Terminal::watch(const Request& request, Delivery delivery) {
+  return Watch(std::make_shared<Watch::Inner>(inner_->station, request, delivery));
 }
 
 Snapshot Terminal::pin(std::optional<Timestamp> time) {

@@ -32,6 +32,48 @@ TEST(Terminal, ReadsScansAndTellsAbsenceFromNoValue) {
   EXPECT_THROW(Terminal(feed.file(), feed.options()), Refused) << "the state folder is taken";
 }
 
+TEST(Terminal, AScanSaysWhetherThereIsMoreAndGoesOnAcrossPages) {
+  TestFeed feed;
+  Terminal terminal(feed.file(), feed.options());
+  for (const std::size_t limit : {kRecords, kRecords - 1, kRecords / 2, std::size_t{256}}) {
+    Request request{.fields = std::vector<std::string>{}, .prefix = "K", .limit = limit};
+    std::size_t seen = 0;
+    while (seen < kRecords) {
+      const Answer answer = terminal.read(request, kPatience);
+      ASSERT_EQ(answer.records.size(), std::min(limit, kRecords - seen));
+      for (const Record& record : answer.records) ASSERT_EQ(record.key, numbered_key(seen++));
+      EXPECT_EQ(answer.more, seen < kRecords);
+      request.after = answer.records.back().key;
+    }
+  }
+  EXPECT_TRUE(terminal.read({.prefix = "K", .after = "L"}, kPatience).records.empty());
+  EXPECT_EQ(terminal.read({.prefix = "K0000012", .after = "A"}, kPatience).records.size(), 10);
+  EXPECT_THROW(std::ignore = terminal.read({.keys = {"A"}, .after = "A"}, kPatience), Refused);
+}
+
+TEST(Terminal, AWatchOfChangesIsWholeOnlyAtFirstAndAfterGoingStale) {
+  TestFeed feed;
+  Terminal terminal(feed.file(), feed.options());
+  const Watch watch =
+      terminal.watch(bids({numbered_key(1), numbered_key(100), "nothing"}), Delivery::kChanges);
+  bool follows_answer = false;
+  for (int changes = 0; changes < 10;) {
+    const WatchUpdate update = watch.next(kPatience).value();
+    ASSERT_EQ(update.changes_only, follows_answer && update.answer);
+    follows_answer = update.answer.has_value();
+    if (!update.changes_only) continue;
+    ASSERT_EQ(update.answer.value().records.size(), 1);
+    expect_bids_at(update.answer.value(), update.answer.value().stamp.version);
+    ++changes;
+  }
+  feed.deaf = true;
+  next_with(watch, Readiness::kStale);
+  feed.deaf = false;
+  const WatchUpdate recovered = next_with(watch, Readiness::kLive);
+  EXPECT_FALSE(recovered.changes_only);
+  EXPECT_EQ(recovered.answer.value().records.size(), 3);
+}
+
 TEST(Terminal, SaysWhyAtTheDeadlineAndStopsWhenAsked) {
   TestFeed feed;
   feed.deaf = true;

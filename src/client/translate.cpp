@@ -100,10 +100,12 @@ std::vector<Reading> readings_of(const CoreStatus& status) {
 
 Query to_query(const Request& request, std::optional<PinId> pin) {
   if (request.prefix && !request.keys.empty()) throw Refused("a request takes keys or a prefix, not both");
+  if (!request.prefix && !request.after.empty()) throw Refused("`after` continues a prefix, so it needs one");
   if (request.prefix && pin) throw Refused("a pinned snapshot reads keys, not a prefix");
   return {.keys = request.keys,
           .prefix = request.prefix,
           .limit = request.limit,
+          .after = request.after,
           .fields = request.fields,
           .pin = pin};
 }
@@ -113,6 +115,7 @@ Answer to_answer(CoreAnswer&& answer) {
   out.stamp = {answer.lineage, answer.version, answer.time, answer.age, std::move(answer.silent_publishers)};
   const std::vector<GroupIndex> groups = answer.schema->group_by_field();
   for (const FieldIndex field : answer.fields) out.fields.push_back(describe(*answer.schema, groups, field));
+  out.more = answer.more;
   out.records.resize(answer.keys.size());
   for (std::size_t row = 0; row < out.records.size(); ++row) {
     Record& record = out.records[row];

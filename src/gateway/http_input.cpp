@@ -41,6 +41,8 @@ bool set_timing(Timing& timing, const std::string& name, const std::string& text
 void set_option(ReadCall& call, const std::string& name, const std::string& text) {
   if (name == "prefix") {
     call.request.prefix = text;
+  } else if (name == "after") {
+    call.request.after = text;
   } else if (name == "limit") {
     call.request.limit = static_cast<std::size_t>(whole_number(name, text, kMaxKeys));
   } else if (!set_timing(call.timing, name, text)) {

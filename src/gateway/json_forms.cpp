@@ -108,6 +108,7 @@ std::string with_list(const Json& object, std::string_view name, const std::vect
 
 std::string to_json(const Answer& answer) {
   Json json = stamped(answer.stamp);
+  json["more"] = answer.more;
   json["fields"] = describe(answer.fields);
   std::vector<std::string> labels;
   labels.reserve(answer.fields.size());

@@ -60,10 +60,13 @@ void Read::rescan(Replica& replica) {
   scanned_at_ = replica.head().version;
   scanned_pages_.clear();
   std::string needed;
-  const std::optional<std::vector<std::string>> keys =
-      replica.scan(*query_.prefix, query_.limit, needed, scanned_pages_);
+  std::optional<std::vector<std::string>> keys =
+      replica.scan(*query_.prefix, query_.after, query_.limit + 1, needed, scanned_pages_);
   scan_needs_ = keys ? std::nullopt : std::optional(needed);
-  if (keys) hold(replica, *keys);
+  if (!keys) return;
+  more_ = keys->size() > query_.limit;
+  if (more_) keys->pop_back();
+  hold(replica, *keys);
 }
 
 void Read::attach(Replica& replica) {
@@ -151,6 +154,7 @@ Pending Read::progress(const Replica& replica, const BeaconFrame& beacon) const 
 void Read::write_records(const Replica& replica, CoreAnswer& answer) const {
   answer.schema = schema_;
   answer.fields = fields_;
+  answer.more = more_;
   answer.keys.reserve(entries_.size());
   answer.records.reserve(entries_.size());
   Row row;

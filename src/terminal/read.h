@@ -64,6 +64,7 @@ class Read {
   std::set<PageNumber> scanned_pages_;
   std::optional<std::string> scan_needs_;
   std::optional<Version> scanned_at_;
+  bool more_ = false;  ///< The scan found keys past its limit.
 };
 
 }  // namespace kestrel

@@ -42,10 +42,11 @@ class Replica {
 
   /// Gives records whatever the kept pages can supply.
   void complete(std::span<Entry* const> entries);
-  /// The listed keys that start with `prefix`, in order. Otherwise nothing, and `needed` is the first key
-  /// whose page is not here. `pages` gains the pages that were read.
-  std::optional<std::vector<std::string>> scan(const std::string& prefix, std::size_t limit,
-                                               std::string& needed, std::set<PageNumber>& pages);
+  /// The listed keys that start with `prefix` and follow `after`, in order. Otherwise nothing, and `needed`
+  /// is the first key whose page is not here. `pages` gains the pages that were read.
+  std::optional<std::vector<std::string>> scan(const std::string& prefix, const std::string& after,
+                                               std::size_t limit, std::string& needed,
+                                               std::set<PageNumber>& pages);
   /// Keeps these pages of keys, and any that holds one of `needed`, whatever else must go.
   void protect(std::set<PageNumber> pages, std::vector<std::string> needed);
 

@@ -188,10 +188,12 @@ bool Replica::take(const RowsFrame& frame) {
   return true;
 }
 
-std::optional<std::vector<std::string>> Replica::scan(const std::string& prefix, std::size_t limit,
-                                                      std::string& needed, std::set<PageNumber>& pages) {
+std::optional<std::vector<std::string>> Replica::scan(const std::string& prefix, const std::string& after,
+                                                      std::size_t limit, std::string& needed,
+                                                      std::set<PageNumber>& pages) {
   std::vector<std::string> keys;
-  for (std::optional<std::string> from = prefix; from && from->starts_with(prefix) && keys.size() < limit;) {
+  for (std::optional<std::string> from = std::max(prefix, after);
+       from && from->starts_with(prefix) && keys.size() < limit;) {
     const std::optional<PageNumber> number = pages_.page_for(*from);
     if (!number) {
       needed = *from;
@@ -201,7 +203,7 @@ std::optional<std::vector<std::string>> Replica::scan(const std::string& prefix,
     const HeldPage& page = *pages_.readable(kKeyGroup, *number);
     const Column& column = reader_.columns(kKeyGroup, logged({kKeyGroup, *number, &page})).front();
     for (std::size_t slot = 0; slot < column.size(); ++slot) {
-      if (column.present[slot] != 0 && column.text(slot).starts_with(prefix))
+      if (column.present[slot] != 0 && column.text(slot).starts_with(prefix) && column.text(slot) > after)
         keys.emplace_back(column.text(slot));
     }
     from = page.range().upper;

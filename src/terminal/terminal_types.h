@@ -35,6 +35,7 @@ struct Query {
   std::vector<std::string> keys;
   std::optional<std::string> prefix;  ///< Reads the keys that start with this, instead of `keys`.
   std::size_t limit = 1000;           ///< The most keys that a prefix gives.
+  std::string after;                  ///< A prefix gives only later keys than this.
   /// By name. Nothing means whole records.
   std::optional<std::vector<std::string>> fields;
   std::optional<PinId> pin;  ///< Not with a prefix.
@@ -51,6 +52,7 @@ struct CoreAnswer {
   std::vector<std::string> keys;   ///< As asked, or in order for a prefix.
   /// For each key: one value for each of `fields`, or nothing if the key is absent at this version.
   std::vector<std::optional<std::vector<Value>>> records;
+  bool more = false;  ///< The prefix has keys past the limit.
 };
 
 enum class Condition : std::uint8_t {
