@@ -4,8 +4,12 @@ export JOBS
 # A test with a cluster keeps about four cores busy.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
+PYTEST := $(PYTHON) -m pytest -q -rs -n $(TEST_JOBS) --dist loadfile --durations 5
+PLANTED_BUGS := env -C tools $(PYTHON) -m planted_bugs
+# These test the lab, the packages and other programs than `kestrel`, so the sanitizers would add only time.
+UNSANITIZED := audit bench demo library_use machines_trial packages python_package supervisor_model traders_page
 
-.PHONY: all setup everything test lint tidy unit end-to-end sanitize demo package clean
+.PHONY: all setup everything test lint tidy unit ioredis end-to-end sanitize planted-bugs demo package clean
 .NOTPARALLEL:
 
 all: setup
@@ -22,6 +26,7 @@ test: lint unit end-to-end sanitize tidy
 
 lint: setup
 	tools/lint
+	$(PLANTED_BUGS) --check
 
 tidy: everything
 	tools/tidy
@@ -30,15 +35,22 @@ unit: everything
 	ctest --test-dir build -j$(JOBS) --output-on-failure
 
 # Debian has no ioredis. Without npm, the tests of that client are skipped.
-end-to-end: package
+ioredis:
 	-! command -v npm || test -d tests/ioredis/node_modules || npm install --prefix tests/ioredis --no-package-lock --no-audit
-	$(PYTHON) -m pytest tests -q -rs -n $(TEST_JOBS) --dist loadfile --durations 5
 
-# The unit tests again, and the fuzzers, under AddressSanitizer and UndefinedBehaviorSanitizer.
-sanitize: setup
+end-to-end: package ioredis
+	$(PYTEST) tests
+
+# The unit tests, the fuzzers and the end-to-end tests, under AddressSanitizer and UndefinedBehaviorSanitizer.
+sanitize: everything ioredis
 	CC=clang-16 CXX=clang++-16 cmake -S . -B build/sanitize -G Ninja --log-level=WARNING -DKESTREL_SANITIZE=ON
-	ninja -C build/sanitize -j$(JOBS) tests fuzzers
+	ninja -C build/sanitize -j$(JOBS) tests fuzzers kestrel
 	ctest --test-dir build/sanitize -j$(JOBS) --output-on-failure
+	KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(PYTEST) tests $(UNSANITIZED:%=--ignore tests/test_%.py)
+
+# `make planted-bugs ONLY=P5` plants those whose promise or name matches.
+planted-bugs: setup
+	$(PLANTED_BUGS) --jobs $(JOBS) '$(ONLY)'
 
 demo: all
 	@$(PYTHON) tools/demo.py

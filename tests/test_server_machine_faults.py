@@ -8,14 +8,12 @@ from pathlib import Path
 import pytest
 import redis
 
-from harness import KESTREL, kestrel, wait_until
+from harness import kestrel, wait_until
 from server_rig import Publisher, edit_settings
 
 
 def with_wall_clock(offset_file):
     """Runs a program with its wall clock off by what the file says, and its other clocks true."""
-    if b"__asan_init" in KESTREL.read_bytes():
-        pytest.skip("libfaketime and AddressSanitizer call into each other before main()")
     (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
     settings = (f"FAKETIME_TIMESTAMP_FILE={offset_file}", "FAKETIME_CACHE_DURATION=1")
     return "env", f"LD_PRELOAD={library}", "FAKETIME_DONT_FAKE_MONOTONIC=1", *settings

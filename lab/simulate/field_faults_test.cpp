@@ -235,6 +235,16 @@ TEST_F(WarmTerminal, NeverMixesHistoriesAcrossARestore) {
   EXPECT_EQ(await_answer(15s).lineage, 2);
 }
 
+TEST_F(WarmTerminal, APinnedSnapshotEndsWithItsLineage) {
+  query.pin = desk.pin(std::nullopt);
+  reopen();
+  await_answer(15s);
+  exchange.restore(now + 1s);
+  while (desk.status(now).lineage == 1) run(kStep);
+  ASSERT_EQ(run(kStep), 0);
+  EXPECT_EQ(std::get<Pending>(outcome).condition, Condition::kAborted);
+}
+
 TEST_F(WarmTerminal, KeepsItsCacheWhenOldVersionsNameAFieldThatItHasNotHeardOf) {
   updates_per_version = 0;
   const std::string key = query.keys[listed_key()];

@@ -1,0 +1,74 @@
+"""Shows that each planted bug is caught: its test passes without it, and fails with it."""
+
+import argparse
+import collections
+import re
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from planted_bugs.catalogue import Bug, complaints, read_bugs
+from planted_bugs.scratch_tree import ScratchTree
+from rig.programs import Failure
+
+JOBS_FOR_A_TREE = 3
+
+
+def catches(tree: ScratchTree, bug: Bug) -> bool:
+    try:
+        with tree.planted(bug):
+            caught = tree.run_test(bug).returncode != 0
+    except Failure as failure:
+        print(f"BROKEN    {bug}: {failure}", flush=True)
+        return False
+    print(f"{'caught  ' if caught else 'SURVIVED'}  {bug}: {bug.test}", flush=True)
+    return caught
+
+
+def count_caught(tree: ScratchTree, bugs: list[Bug]) -> int:
+    """The bugs share one test, which proves nothing unless it passes without them."""
+    clean = tree.run_test(bugs[0])
+    if clean.returncode != 0:
+        print(f"BROKEN    {bugs[0].test} fails with no bug planted\n{clean.stdout[-3000:]}", flush=True)
+        return 0
+    return sum(catches(tree, bug) for bug in bugs)
+
+
+def plant_all(bugs: list[Bug], jobs: int) -> int:
+    """Gives how many were caught."""
+    by_test = collections.defaultdict(list)
+    for bug in sorted(bugs, key=lambda bug: not bug.end_to_end):  # The slowest go first.
+        by_test[bug.test].append(bug)
+    waiting = iter(by_test.values())
+
+    def work(_: int) -> int:
+        with tempfile.TemporaryDirectory(prefix="bugs-") as folder:
+            tree = ScratchTree(Path(folder).resolve(), min(jobs, JOBS_FOR_A_TREE))
+            return sum(count_caught(tree, group) for group in waiting)
+
+    trees = max(1, min(len(by_test), jobs // JOBS_FOR_A_TREE))
+    with ThreadPoolExecutor(trees) as pool:
+        return sum(pool.map(work, range(trees)))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="planted_bugs", description=__doc__)
+    parser.add_argument("only", nargs="?", default="", help="a pattern for a bug's promise and name")
+    parser.add_argument("--check", action="store_true", help="only check that each text and test exists")
+    parser.add_argument("--jobs", type=int, default=JOBS_FOR_A_TREE, help="how many cores to keep busy")
+    options = parser.parse_args()
+    bugs = [bug for bug in read_bugs() if re.search(options.only, str(bug))]
+    if not bugs:
+        sys.exit(f"no planted bug matches {options.only!r}")
+    if outdated := complaints(bugs):
+        sys.exit("\n".join([*outdated, "Point these bugs at today's code: see docs/testing.md"]))
+    if options.check:
+        return
+    caught = plant_all(bugs, options.jobs)
+    print(f"{caught} of {len(bugs)} planted bugs were caught")
+    sys.exit(0 if caught == len(bugs) else 1)
+
+
+if __name__ == "__main__":
+    main()
