@@ -1,48 +1,14 @@
 """Backup, restore as a new lineage, and rotation of the signing key, as terminals see them."""
 
-import contextlib
-import json
 import shutil
 import signal
-import subprocess
 
-from harness import KESTREL, kestrel, wait_until
+import pytest
+import redis
 
-
-def read_bid(feed, state):
-    """Switches a terminal on, reads one price, and switches it off."""
-    done = kestrel(
-        "read", "K0001", "--fields", "bid", "--json", "--config", feed.terminal_config, "--state", state
-    )
-    return json.loads(done.stdout)
-
-
-def bid_of(answer):
-    return answer["records"][0]["values"]["bid"]
-
-
-@contextlib.contextmanager
-def watching(feed, folder):
-    """Gives a function that lists a listening terminal's answers so far."""
-    output = folder / "answers"
-    command = [
-        KESTREL,
-        "read",
-        "K0001",
-        "--fields",
-        "bid",
-        "--json",
-        "--watch",
-        "--config",
-        feed.terminal_config,
-    ]
-    with output.open("w") as file, subprocess.Popen(
-        [*command, "--state", folder / "listening"], stdout=file
-    ) as watch:
-        try:
-            yield lambda: [a for a in map(json.loads, output.read_text().split("\n")[:-1]) if "records" in a]
-        finally:
-            watch.terminate()
+from harness import kestrel, wait_until
+from one_price import bid_of, read_bid, watching
+from server_rig import standbys
 
 
 def test_a_restore_takes_terminals_back_to_the_backup_under_a_higher_lineage(make_feed, tmp_path):
@@ -113,4 +79,140 @@ def test_terminals_follow_a_new_signing_key_whether_listening_or_asleep(make_fee
         )
         feed.redis().hset("K0001", "bid", "4.00")
         wait_until(lambda: bid_of(answers()[-1]) == "4.00", "the update")
+    assert bid_of(read_bid(feed, tmp_path / "sleeping")) == "4.00"
+
+
+def rotate(feed, file):
+    kestrel("rotate-key", "--root", feed.folder / "root.key", "--out", file)
+    return file
+
+
+def install(key, server):
+    shutil.copy(key, server.bundle / "signing.key")
+    if server.running():
+        server.process.send_signal(signal.SIGHUP)
+
+
+def restart(server):
+    server.stop()
+    server.start()
+    wait_until(lambda: server.status().get("role") in ("standby", "broadcaster"), "the restart")
+
+
+def test_a_new_key_on_one_server_of_three_stays_off_the_air(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    early, *others = feed.servers
+    with watching(feed, tmp_path) as answers:
+        wait_until(answers, "a first answer")
+        early.stop()
+        install(rotate(feed, tmp_path / "new.key"), early)
+        feed.start()
+        for _ in feed.servers:
+            kestrel("handover", "--config", early.config)
+        assert early.status()["takeovers"] == 0
+        restart(early)
+        feed.broadcaster().kill()
+        survivor = wait_until(lambda: next((s for s in others if s.running()), None))
+        feed.start()
+        survivor.redis().hset("K0001", "bid", "4.00")
+        wait_until(lambda: bid_of(answers()[-1]) == "4.00", "the update")
+
+
+def test_a_server_with_a_retired_key_neither_sends_nor_vouches(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    key, (first, second, late) = rotate(feed, tmp_path / "new.key"), feed.servers
+    with watching(feed, tmp_path) as answers:
+        wait_until(answers, "a first answer")
+        feed.kill()
+        for server in (first, second):
+            install(key, server)
+        for server in feed.servers:
+            server.start()
+        wait_until(lambda: "key 1 is retired" in late.status().get("refusing", ""), "the refusal")
+        feed.redis().hset("K0001", "bid", "4.00")
+        wait_until(lambda: bid_of(answers()[-1]) == "4.00", "the update")
+
+        # Even once it has forgotten what it heard, the log tells it.
+        late.stop()
+        (late.data / "highest-air").unlink()
+        late.start()
+        wait_until(lambda: late.status().get("role") == "standby", "the restart")
+        status = kestrel("status", "--config", first.config, check=False)
+        assert status.returncode == 1 and "refused by s3: signing key 1 is retired" in status.stdout
+        with pytest.raises(redis.ResponseError, match="retired"):
+            late.redis().hset("K0001", "bid", "5.00")
+
+        sender = feed.broadcaster()
+        next(server for server in standbys(feed) if server is not late).kill()
+        wait_until(lambda: "no monitor hears" in sender.status()["refusing"], "the air to go unheard")
+        assert late.status()["takeovers"] == 0
+
+        install(key, late)
+        feed.start()
+        late.redis().hset("K0001", "bid", "6.00")
+        wait_until(lambda: bid_of(answers()[-1]) == "6.00", "the update")
+
+
+def test_a_lone_server_remembers_that_its_key_is_retired(make_feed, tmp_path):
+    feed = make_feed()
+    server = feed.servers[0]
+    old_key = shutil.copy(server.bundle / "signing.key", tmp_path / "old.key")
+    install(rotate(feed, tmp_path / "new.key"), server)
+    wait_until(lambda: server.status()["air"]["key_serial"] == 2, "the new key")
+    server.stop()
+    install(old_key, server)
+    (server.data / "highest-air").unlink(missing_ok=True)
+    server.start()
+    wait_until(lambda: server.status().get("role") == "standby", "the restart")
+    assert "key 1 is retired" in server.status()["refusing"] and server.status()["takeovers"] == 0
+    install(tmp_path / "new.key", server)
+    feed.wait_until_healthy()
+
+
+def test_another_feeds_key_is_refused_before_it_can_retire_the_true_one(make_feed, tmp_path):
+    feed, other = make_feed(), make_feed(start=False)
+    server = feed.servers[0]
+    install(rotate(other, tmp_path / "foreign.key"), server)
+    wait_until(lambda: "is not certified by" in server.log.read_text(), "the refusal")
+    server.redis().hset("K0001", "bid", "4.00")
+    assert server.status()["air"]["key_serial"] == 1
+
+
+def test_a_restore_on_offline_bundles_establishes_the_current_key(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, backup, key = feed.servers[0], tmp_path / "backup", rotate(feed, tmp_path / "new.key")
+    old_key = shutil.copy(first.bundle / "signing.key", tmp_path / "old.key")
+    root = shutil.move(feed.folder / "root.key", tmp_path / "root.key")
+    kestrel("backup", "--config", first.config, backup)
+    for server in feed.servers:
+        install(key, server)
+    wait_until(lambda: all(s.status()["air"]["key_serial"] == 2 for s in feed.servers), "the new key")
+    kestrel("backup", "--config", first.config, tmp_path / "later")
+    read_bid(feed, tmp_path / "sleeping")
+    feed.kill()
+    for server in feed.servers:
+        shutil.rmtree(server.data)
+        install(old_key, server)
+
+    for arguments, message in [
+        ([backup], "Give the feed's root.key"),
+        ([backup, "--root", root], "which key 2 has retired"),
+        ([backup, "--key-serial", 2], "which key 2 has retired"),
+        ([tmp_path / "later", "--key-serial", 1], "which key 2 has retired"),
+    ]:
+        assert message in kestrel("restore", "--config", first.config, *arguments, check=False).stderr
+        assert not first.data.exists()
+
+    install(key, first)
+    kestrel("restore", "--config", first.config, backup, "--root", root)
+    for server in feed.servers:
+        server.start()
+    for server in feed.servers[1:]:
+        wait_until(lambda s=server: "key 1 is retired" in s.status().get("refusing", ""), "the refusal")
+    assert kestrel("status", "--config", first.config, check=False).returncode == 1
+    for server in feed.servers[1:]:
+        assert server.status()["takeovers"] == 0
+        install(key, server)
+    feed.wait_until_healthy()
+    feed.redis().hset("K0001", "bid", "4.00")
     assert bid_of(read_bid(feed, tmp_path / "sleeping")) == "4.00"

@@ -2,9 +2,9 @@
 #include <fmt/chrono.h>
 #include <fmt/core.h>
 
+#include "cli/lineage_flags.h"
 #include "cli/subcommand.h"
 #include "cluster/roster.h"
-#include "os/clock.h"
 #include "salvage/salvage.h"
 #include "server/part_settings.h"
 #include "setup/backup.h"
@@ -40,12 +40,14 @@ void describe(const ServerConfig& config, const Salvage& found) {
 struct Recover {
   std::filesystem::path file;
   std::optional<Version> accepted;
+  LineageFlags flags;
 
   void declare(CLI::App& app) {
     app.add_option("config,--config", file, "The server.toml of the survivor, which must be stopped")
         ->required();
     app.add_option("--accept-loss-after", accepted,
                    "Go ahead, from the version that a run without this names");
+    flags.declare(app);
   }
 
   [[nodiscard]] int run() const {
@@ -63,7 +65,7 @@ struct Recover {
       fmt::print("Nothing has been changed. To go ahead, add --accept-loss-after {}\n", version);
       return 1;
     }
-    const Lineage lineage = restore(config, std::move(found.state), lineage_at(wall_now()));
+    const Lineage lineage = restore(config, std::move(found.state), flags.heard(config, file));
     fmt::print(
         "{} will start lineage {}. Start every server, with an empty `data` folder where it is lost.\n",
         config.name, lineage);

@@ -1,8 +1,8 @@
 // `kestrel restore`: starts a feed again from a backup, as a new lineage.
 #include <fmt/core.h>
 
+#include "cli/lineage_flags.h"
 #include "cli/subcommand.h"
-#include "os/clock.h"
 #include "setup/backup.h"
 
 namespace kestrel {
@@ -11,20 +11,27 @@ namespace {
 struct Restore {
   std::string config_file;
   std::string backup_file;
-  Lineage above = 0;
+  LineageFlags flags;
+  bool rehearsal = false;
 
   void declare(CLI::App& app) {
     app.add_option("--config", config_file, "The server.toml of a stopped server")->required();
     app.add_option("backup", backup_file, "A file that `kestrel backup` wrote")->required();
-    app.add_option("--above-lineage", above,
-                   "A lineage that terminals have heard, if this machine's clock is behind it")
-        ->check(CLI::Range(Lineage{0}, Lineage{1} << 62U));
+    flags.declare(app);
+    app.add_flag("--rehearsal", rehearsal, "Restore another feed's backup, under this feed's id and keys");
   }
 
   [[nodiscard]] int run() const {
     const ServerConfig config = load_server_config(config_file);
-    const Checkpoint backup = read_backup(backup_file, config.feed);
-    const Lineage lineage = restore(config, backup, std::max(above + 1, lineage_at(wall_now())));
+    const Checkpoint backup = (rehearsal ? read_backup_for_rehearsal : read_backup)(backup_file, config.feed);
+    const server::AirRank heard = flags.heard(config, config_file);
+    if (heard.key_serial == 0) {
+      throw InputError(
+          "a backup cannot know whether the signing key has changed since. Give the feed's root.key as "
+          "--root, or "
+          "its `last_serial` as --key-serial");
+    }
+    const Lineage lineage = restore(config, backup, heard);
     fmt::print("Restored {} records at version {} to {}, as lineage {}\n", backup.store.record_count(),
                backup.store.version(), config.name, lineage);
     fmt::print(

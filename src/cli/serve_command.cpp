@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cli/subcommand.h"
+#include "salvage/lone_start.h"
 #include "server/server.h"
 
 namespace kestrel {
@@ -29,7 +30,9 @@ struct Serve {
 
   [[nodiscard]] int run() const {
     const sigset_t signals = block_signals();
-    server::Server running(load_server_config(file));
+    const ServerConfig config = load_server_config(file);
+    renew_lone_lineage(config);
+    server::Server running(config);
     for (int signal = 0; signal != SIGTERM && signal != SIGINT;) {
       running.check();
       const timespec wait{.tv_sec = 0, .tv_nsec = 50'000'000};

@@ -27,8 +27,6 @@ void print_broadcaster(const Json& server) {
              server["records"].dump(), server["lineage"].dump(), server["epoch"].dump(),
              air["cycle_s"].get<double>(), air["backlog_s"].get<double>());
   if (server["on_air"] == false) fmt::print("No monitor hears the air.\n");
-  const auto refusing = server["refusing"].get<std::string>();
-  if (!refusing.empty()) fmt::print("Publishing is refused: {}.\n", refusing);
   const auto silent = server["silent_publishers"].get<std::vector<std::string>>();
   if (!silent.empty()) fmt::print("Silent publishers: {}.\n", fmt::join(silent, ", "));
 }
@@ -41,6 +39,11 @@ void print_feed(const Json& feed) {
     if (server["name"] == feed["broadcaster"]) print_broadcaster(server);
   }
   if (feed["broadcaster"].is_null()) fmt::print("\nNo server is broadcasting.\n");
+  for (const Json& server : feed["servers"]) {
+    const std::string refusing = server.value("refusing", "");
+    if (!refusing.empty())
+      fmt::print("Publishing is refused by {}: {}.\n", server["name"].get<std::string>(), refusing);
+  }
   fmt::print("The feed is {}.\n", feed["healthy"] == true ? "healthy" : "NOT healthy");
 }
 

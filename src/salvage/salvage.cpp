@@ -11,10 +11,12 @@ namespace kestrel {
 
 namespace {
 
-Checkpoint newest_checkpoint(const ServerConfig& server, std::vector<std::string>& problems) {
+Salvage newest_checkpoint(const ServerConfig& server, std::optional<Lineage> lineage) {
+  std::vector<std::string> problems;
   for (const CheckpointFile& file : list_checkpoints(server.checkpoint_folder())) {
+    if (file.lineage != lineage.value_or(file.lineage)) continue;
     try {
-      return read_backup(file.path, server.feed);
+      return {.state = read_backup(file.path, server.feed), .source = file.path, .problems = problems};
     } catch (const std::runtime_error& error) {
       problems.push_back(fmt::format("{} cannot be used: {}", file.path.string(), error.what()));
     }
@@ -50,15 +52,19 @@ void apply_log(const StoredLog& log, Checkpoint& state, std::vector<std::string>
 
 Salvage salvage(const ServerConfig& server) {
   const LogFolder folder(server.log_folder());
-  std::vector<std::string> problems;
-  Checkpoint state = newest_checkpoint(server, problems);
-  const std::optional<StoredLog> log = folder.best_log(LogFolder::Accept::kDamagedToo);
+  return replay(server, folder.best_log(LogFolder::Accept::kDamagedToo), std::nullopt);
+}
+
+Salvage replay(const ServerConfig& server, const std::optional<StoredLog>& log,
+               std::optional<Lineage> lineage) {
+  Salvage found = newest_checkpoint(server, lineage);
   if (log) {
-    apply_log(*log, state, problems);
+    found.log = log->position;
+    apply_log(*log, found.state, found.problems);
   } else {
-    problems.emplace_back("there is no log");
+    found.problems.emplace_back("there is no log");
   }
-  return {std::move(state), log ? std::optional(log->position) : std::nullopt, std::move(problems)};
+  return found;
 }
 
 }  // namespace kestrel

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "checkpoint/checkpoint.h"
-#include "cluster/standing.h"
+#include "cluster/stored_log.h"
 #include "server_config/server_config.h"
 
 namespace kestrel {
 
 struct Salvage {
   Checkpoint state;
+  std::filesystem::path source;       ///< The checkpoint that it started from.
   std::optional<LogPosition> log;     ///< Empty if the disk holds none.
   std::vector<std::string> problems;  ///< What kept it from going further.
 };
@@ -16,5 +17,9 @@ struct Salvage {
 /// Applies the log, as far as it is sound, to the newest sound checkpoint. Changes nothing.
 /// Throws InputError if the server is running, or has no sound checkpoint.
 Salvage salvage(const ServerConfig& server);
+/// The same for a log that the caller has locked and read. With `lineage`, checkpoints of any other are
+/// passed over.
+Salvage replay(const ServerConfig& server, const std::optional<StoredLog>& log,
+               std::optional<Lineage> lineage);
 
 }  // namespace kestrel

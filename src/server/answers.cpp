@@ -22,6 +22,7 @@ void take_pulse(Station& station, Pulse pulse) {
     throw InputError("it knows no other server named " + in_quotes(pulse.name));
   }
   const Instant now = local_now();
+  station.highest_air.raise(pulse.highest_air);
   station.learn(pulse.lineage, pulse.hearing);
   station.publishers.take(pulse, station.standing.get().feed_time(now), now);
   station.peers.receive(std::move(pulse), now);

@@ -35,19 +35,6 @@ void trim_log(Station& station, const std::stop_token& stop) {
   }
 }
 
-/// Terminals refuse a key once they have heard a later one, so nobody uses a new key until all hold it.
-void follow_signing_key(Station& station) {
-  const std::uint32_t offered = station.transmitter.offered_key_serial();
-  const std::uint32_t on_air = station.monitor.view().key_serial;
-  if (on_air > offered) station.warnings.warn("the air has a later signing key than this server: install it");
-  if (offered <= station.transmitter.key_serial()) return;
-  const std::vector<Pulse> pulses = station.pulses();
-  const bool all_hold_it =
-      pulses.size() == station.config.servers.size() &&
-      std::ranges::all_of(pulses, [&](const Pulse& at) { return at.key_serial >= offered; });
-  if (all_hold_it || on_air >= offered) station.transmitter.use_offered_key();
-}
-
 }  // namespace
 
 Chores::Chores(Station& station) {
@@ -61,7 +48,7 @@ Chores::Chores(Station& station) {
   }
   threads_.emplace_back([&station](const std::stop_token& stop) { trim_log(station, stop); });
   threads_.emplace_back([&station](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); pause(stop, kPulseInterval)) follow_signing_key(station);
+    for (; !stop.stop_requested(); pause(stop, kPulseLifetime)) station.highest_air.save();
   });
 }
 

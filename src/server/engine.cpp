@@ -30,6 +30,7 @@ void Engine::run(const std::stop_token& stop) {
   try {
     while (!stop.stop_requested()) {
       inbox_ ? step() : join(stop);
+      review_rank();
       publish_standing();
     }
   } catch (const std::exception&) {
@@ -42,7 +43,7 @@ void Engine::run(const std::stop_token& stop) {
 void Engine::join(const std::stop_token& stop) {
   Replica& replica = station_.replica;
   if (!replica.loaded() && station_.checkpoints.load(replica, std::nullopt)) {
-    station_.monitor.listen_for(replica.lineage());
+    enter_lineage();
     left_behind_ = false;
   }
   const std::optional<LogHead> marker = station_.log.write_marker(std::chrono::milliseconds(500));
@@ -63,7 +64,7 @@ void Engine::join(const std::stop_token& stop) {
         fmt::format("the checkpoint is at version {}, but the log of its lineage ends at {}",
                     replica.version(), marker->version));
   }
-  station_.monitor.listen_for(replica.lineage());
+  enter_lineage();
   audibility_ = Audibility(station_.config.air.link_delay);
   head_ = *marker;
   marker_ = marker->version;
@@ -82,11 +83,21 @@ void Engine::part_from_log(const std::string& reason) {
   publish_standing();
 }
 
+void Engine::enter_lineage() {
+  if (station_.monitor.view().lineage == station_.replica.lineage()) return;
+  // The old lineage's time must not pass into the new one, through this clock or through a pulse.
+  clock_ = FeedClock(station_.config.servers.size());
+  standing_.feed_offset.reset();
+  publish_standing();
+  station_.monitor.listen_for(station_.replica.lineage());
+}
+
 void Engine::step() {
-  if (standing_.role == Role::kCatchingUp && station_.replica.version() >= marker_) {
+  if (standing_.role == Role::kCatchingUp && station_.replica.version() >= marker_ &&
+      station_.monitor.view().has_listened) {
     spdlog::info("caught up at version {}", station_.replica.version());
     standing_.role = Role::kStandby;
-    if (!leaving_) station_.desk.open();
+    open_or_bar_desk();
   }
   const Instant due = term_ ? term_->next_entry_due() : takeover_due();
   const Duration wait = std::min(due - local_now(), kRetryPause);
@@ -94,6 +105,41 @@ void Engine::step() {
   audibility_.heard(station_.monitor.view().hearing, local_now());
   if (event) return std::visit([this](const auto& news) { handle(news); }, *event);
   if (local_now() >= due) term_ ? append_entry() : try_takeover();
+}
+
+void Engine::review_rank() {
+  if (!station_.replica.loaded()) return;
+  const AirRank heard = station_.highest_air.get();
+  const AirRank committed{station_.replica.controls().key_serial, station_.replica.lineage()};
+  const std::uint32_t current = std::max(committed.key_serial, heard.key_serial);
+  follow_key(current);
+  const std::uint32_t key = station_.transmitter.key_serial();
+  // Sending under a later key retires the current one, and those left must still make a majority.
+  standing_.holding_back =
+      key > current && station_.holders_of_key(key) <= station_.config.servers.size() / 2;
+  const std::string barred = why_ignored(key, committed, heard);
+  station_.monitor.vouch(barred.empty());
+  if (!barred.empty()) term_.reset();
+  if (std::exchange(standing_.barred, barred) != barred && standing_.role >= Role::kStandby)
+    open_or_bar_desk();
+}
+
+void Engine::follow_key(std::uint32_t current) {
+  const std::uint32_t key = station_.transmitter.key_serial();
+  const std::uint32_t offered = station_.transmitter.offered_key_serial();
+  if (key == current || offered == key || offered < current) return;
+  // A key is committed before it signs anything, as a term's first entry sees to.
+  if (offered != station_.replica.controls().key_serial) term_.reset();
+  station_.transmitter.use_offered_key(offered);
+}
+
+void Engine::open_or_bar_desk() {
+  if (!standing_.barred.empty()) {
+    spdlog::error("neither sending nor answering: {}", standing_.barred);
+    station_.desk.abandon(standing_.barred);
+  } else if (!leaving_) {
+    station_.desk.open();
+  }
 }
 
 void Engine::handle(const LogInbox::Delivered& delivered) {
@@ -113,7 +159,8 @@ void Engine::handle(const LogHead& head) {
   term_.reset();
   head_ = head;
   successor_.clear();
-  if (head.epoch == claimed_ && head.holder == station_.config.name) begin_term(head.epoch);
+  if (head.epoch == claimed_ && head.holder == station_.config.name && standing_.may_send())
+    begin_term(head.epoch);
 }
 
 void Engine::handle(LogInbox::Trimmed /*trimmed*/) {
@@ -152,7 +199,7 @@ void Engine::apply(Entry entry, std::size_t entry_bytes, Instant alive_at) {
 }
 
 Instant Engine::takeover_due() const {
-  if (leaving_ || standing_.role < Role::kStandby) return local_now() + kRetryPause;
+  if (!standing_.may_send()) return local_now() + kRetryPause;
   if (successor_ == station_.config.name) return last_sign_of_life_;
   const std::vector<std::string> order = servers_after(station_.config, head_.holder);
   const auto turn = std::ranges::find(order, station_.config.name) - order.begin();
@@ -169,7 +216,7 @@ bool Engine::clock_runs() {
 }
 
 void Engine::try_takeover() {
-  if (leaving_ || standing_.role < Role::kStandby) return;
+  if (leaving_ || !standing_.may_send()) return;
   LogResult result = LogResult::kRefused;
   if (clock_runs()) {
     claimed_ = head_.epoch + 1;
@@ -231,12 +278,13 @@ void Engine::publish_standing() {
   standing_.leaving = leaving_;
   standing_.lineage = replica.loaded() ? replica.lineage() : 0;
   standing_.version = replica.loaded() ? replica.version() : 0;
+  standing_.base = replica.base();
   standing_.records = replica.loaded() ? replica.store().record_count() : 0;
   if (const auto time = clock_.read(now))
     standing_.feed_offset = time->time_since_epoch() - now.time_since_epoch();
   standing_.unheard_for = audibility_.unheard_for(now);
   standing_.takeover_timeout = stalls_.timeout(kTakeoverTimeout);
-  standing_.refusing = term_ ? term_->refusing() : "";
+  standing_.refusing = term_ ? term_->refusing() : standing_.barred;
   station_.standing.set(standing_);
 }
 

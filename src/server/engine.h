@@ -21,7 +21,13 @@ class Engine {
   /// Gets a state from which the log can be followed. It may take several calls.
   void join(const std::stop_token& stop);
   void part_from_log(const std::string& reason);
+  /// Call whenever the replica may be of another lineage than before.
+  void enter_lineage();
   void step();
+  /// Takes up the current signing key, and judges whether terminals would follow this server.
+  void review_rank();
+  void follow_key(std::uint32_t current);
+  void open_or_bar_desk();
 
   void handle(const LogInbox::Delivered& delivered);
   void handle(const LogHead& head);

@@ -3,14 +3,24 @@
 #include <spdlog/spdlog.h>
 
 #include "os/clock.h"
+#include "server/timing.h"
 
 namespace kestrel::server {
+namespace {
 
-Monitor::Monitor(const ServerConfig& config, Listeners listeners)
+bool listened_enough(Duration span, const ReceiverCounters& heard) {
+  const bool awaits_certificate = heard.blocks == 0 && heard.before_key > 0;
+  return span >= (awaits_certificate ? kMostFirstListen : kLeastFirstListen);
+}
+
+}  // namespace
+
+Monitor::Monitor(const ServerConfig& config, HighestAir& highest, Listeners listeners)
     : alone_(config.servers.size() == 1),
+      highest_(highest),
       listeners_(std::move(listeners)),
       socket_({UdpAddress::parse(config.air.monitor.address.to_string()), config.air.monitor.interface}),
-      blocks_(config.feed, config.root_key, 0) {
+      blocks_(config.feed, config.root_key, highest.get().key_serial) {
   if (const auto& warning = socket_.buffer_warning()) spdlog::warn("{}", *warning);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -35,23 +45,26 @@ void Monitor::merge(Lineage lineage, const Hearing& hearing) {
 
 Monitor::View Monitor::view() const {
   const std::scoped_lock lock(mutex_);
-  return {lineage_, tally_.hearing(), tally_.newest(), key_serial_, counters_};
+  return {lineage_, tally_.hearing(), tally_.newest(), has_listened_, counters_};
 }
 
 void Monitor::run(const std::stop_token& stop) {
+  const Instant started = local_now();
   while (!stop.stop_requested()) {
     socket_.wait(std::chrono::milliseconds(50));
+    const Duration listened = local_now() - started;
     socket_.drain([&](ByteView datagram, Instant arrival) {
       if (const std::optional<Block> block = blocks_.receive(datagram, arrival)) take(*block);
     });
     blocks_.expire(local_now());
     const std::scoped_lock lock(mutex_);
     counters_ = blocks_.counters();
-    key_serial_ = blocks_.key_serial();
+    has_listened_ = has_listened_ || listened_enough(listened, counters_);
   }
 }
 
 void Monitor::take(const Block& block) {
+  highest_.raise({blocks_.key_serial(), block.label.lineage});
   if (!counts(block.label)) return;
   if (block.label.lane == Lane::kReport && count(block)) listeners_.on_heard();
   if (!alone_) listeners_.on_block(block);
@@ -59,7 +72,7 @@ void Monitor::take(const Block& block) {
 
 bool Monitor::counts(const BlockLabel& label) const {
   const std::scoped_lock lock(mutex_);
-  return label.lineage == lineage_ && label.epoch > own_epoch_;
+  return vouching_ && label.lineage == lineage_ && label.epoch > own_epoch_;
 }
 
 bool Monitor::count(const Block& block) {

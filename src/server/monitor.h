@@ -6,6 +6,7 @@
 
 #include "os/udp_receiver.h"
 #include "server/hearing.h"
+#include "server/highest_air.h"
 #include "server_config/server_config.h"
 #include "wire/block_receiver.h"
 
@@ -21,7 +22,11 @@ class Monitor {
         on_block;  ///< Each block of this lineage from a later epoch than its own.
   };
 
-  Monitor(const ServerConfig& config, Listeners listeners);
+  /// It raises `highest`, which must outlive it, with every block of the feed that it hears.
+  Monitor(const ServerConfig& config, HighestAir& highest, Listeners listeners);
+
+  /// It counts no report until this is set.
+  void vouch(bool allowed) { vouching_ = allowed; }
 
   /// Forgets what it knew, unless it was of this lineage.
   void listen_for(Lineage lineage);
@@ -33,7 +38,7 @@ class Monitor {
     Lineage lineage = 0;
     Hearing hearing;
     Version newest = 0;
-    std::uint32_t key_serial = 0;  ///< The highest that has signed the air.
+    bool has_listened = false;  ///< For long enough to have heard another site, if one was sending.
     ReceiverCounters counters;
   };
   [[nodiscard]] View view() const;
@@ -46,6 +51,8 @@ class Monitor {
   bool count(const Block& block);
 
   bool alone_;
+  HighestAir& highest_;
+  std::atomic<bool> vouching_ = false;
   Listeners listeners_;
   UdpReceiver socket_;
   BlockReceiver blocks_;
@@ -54,7 +61,7 @@ class Monitor {
   Lineage lineage_ = 0;
   Epoch own_epoch_ = 0;
   ReportTally tally_;
-  std::uint32_t key_serial_ = 0;
+  bool has_listened_ = false;
   ReceiverCounters counters_;
 
   std::jthread thread_;

@@ -23,6 +23,7 @@ Bytes encode_pulse(const Pulse& pulse) {
   out.varint(pulse.newest_heard);
   out.varint(pulse.checkpoint ? *pulse.checkpoint + 1 : 0);
   out.varint(pulse.key_serial);
+  write_air_rank(out, pulse.highest_air);
   write_time(out, pulse.wall);
   out.varint(pulse.feed_time ? 1 : 0);
   if (pulse.feed_time) write_time(out, *pulse.feed_time);
@@ -45,6 +46,7 @@ Pulse decode_pulse(ByteView bytes) {
   pulse.newest_heard = in.varint();
   if (const Version after = in.varint(); after > 0) pulse.checkpoint = after - 1;
   pulse.key_serial = in.bounded<std::uint32_t>();
+  pulse.highest_air = read_air_rank(in);
   pulse.wall = read_time(in);
   if (in.bounded(1) == 1) pulse.feed_time = read_time(in);
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {

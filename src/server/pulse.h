@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "server/air_rank.h"
 #include "server/hearing.h"
 
 namespace kestrel::server {
@@ -16,6 +17,7 @@ struct Pulse {
   Version newest_heard = 0;
   std::optional<Version> checkpoint;  ///< The newest that this process has written or read back whole.
   std::uint32_t key_serial = 0;       ///< Of the newest signing key that it holds.
+  AirRank highest_air;
   FeedTime wall;
   std::optional<FeedTime> feed_time;
   std::map<std::string, Duration> publishers;  ///< How long ago it heard from each one with a deadline.

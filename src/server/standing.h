@@ -23,22 +23,27 @@ struct StageTimes {
 struct Standing {
   Role role = Role::kStarting;
   bool leaving = false;
+  std::string
+      barred;  ///< Why terminals would ignore this server. It then neither sends, vouches nor answers.
+  bool holding_back = false;  ///< Its key is later than the current one, and no majority holds it yet.
   Lineage lineage = 0;
   Epoch epoch = 0;
   std::string broadcaster;  ///< Of the last entry applied.
   Version version = 0;
+  Version base = 0;  ///< The version of the checkpoint that it started from.
   Instant applied_at;
   std::size_t records = 0;
   std::vector<std::string> silent_publishers;
   std::optional<Duration> feed_offset;  ///< Feed time less local time, once that is known.
   Duration unheard_for{};
   Duration takeover_timeout{};
-  std::string refusing;  ///< Why the broadcaster commits no batch, if it is this server.
+  std::string refusing;  ///< Why this server is barred, or as the broadcaster commits no batch.
   std::uint64_t takeovers = 0;
   std::uint64_t log_bytes = 0;
   StageTimes busy;  ///< In all, as the broadcaster.
 
-  [[nodiscard]] bool ready() const { return role >= Role::kStandby && !leaving; }
+  [[nodiscard]] bool ready() const { return role >= Role::kStandby && !leaving && barred.empty(); }
+  [[nodiscard]] bool may_send() const { return ready() && !holding_back; }
   [[nodiscard]] std::optional<FeedTime> feed_time(Instant now) const {
     if (!feed_offset) return std::nullopt;
     return FeedTime(now.time_since_epoch() + *feed_offset);

@@ -30,7 +30,8 @@ Station::Station(const ServerConfig& settings, ReplicatedLog& replicated_log)
       replica(transmitter, crew.as_for_each()),
       checkpoints(config, warnings, crew.as_for_each()),
       desk(config, intake, warnings),
-      monitor(config, listeners_for(*this)) {}
+      highest_air(config, warnings),
+      monitor(config, highest_air, listeners_for(*this)) {}
 
 void Station::learn(Lineage lineage, const Hearing& hearing) {
   monitor.merge(lineage, hearing);
@@ -40,7 +41,7 @@ void Station::learn(Lineage lineage, const Hearing& hearing) {
 
 bool Station::catch_up() const {
   constexpr Duration kTimeout = std::chrono::seconds(2);
-  if (standing.role() < Role::kStandby) return false;
+  if (const Standing now = standing.get(); now.role < Role::kStandby || !now.barred.empty()) return false;
   const std::optional<LogHead> head = log.write_marker(kTimeout);
   return head && standing.wait_for(kTimeout, [&](const Standing& now) {
     return now.lineage == head->lineage && now.version >= head->version;
@@ -54,12 +55,13 @@ Pulse Station::own_pulse() const {
   const Instant now = local_now();
   return {.name = config.name,
           .lineage = air.lineage,
-          .ready = now_standing.ready(),
+          .ready = now_standing.may_send(),
           .disk_full = checkpoints.disk_full(),
           .hearing = air.hearing,
           .newest_heard = air.newest,
           .checkpoint = held && held->lineage == air.lineage ? std::optional(held->version) : std::nullopt,
           .key_serial = transmitter.offered_key_serial(),
+          .highest_air = highest_air.get(),
           .wall = wall_now(),
           .feed_time = now_standing.feed_time(now),
           .publishers = publishers.ages(now)};
@@ -71,6 +73,10 @@ std::vector<Pulse> Station::pulses() const {
   std::erase_if(all, [&](const Pulse& pulse) { return pulse.lineage != own.lineage; });
   all.push_back(std::move(own));
   return all;
+}
+
+std::size_t Station::holders_of_key(std::uint32_t serial) const {
+  return std::ranges::count_if(pulses(), [&](const Pulse& pulse) { return pulse.key_serial >= serial; });
 }
 
 std::vector<std::string> servers_after(const ServerConfig& config, const std::string& name) {

@@ -22,6 +22,8 @@ struct Station {
   [[nodiscard]] Pulse own_pulse() const;
   /// The recent pulses of this server's lineage, with its own last.
   [[nodiscard]] std::vector<Pulse> pulses() const;
+  /// How many of those servers hold that signing key, or a later one.
+  [[nodiscard]] std::size_t holders_of_key(std::uint32_t serial) const;
 
   const ServerConfig& config;
   ReplicatedLog& log;
@@ -37,6 +39,7 @@ struct Station {
   Replica replica;
   CheckpointKeeper checkpoints;
   Desk desk;
+  HighestAir highest_air;
   Monitor monitor;
 };
 

@@ -81,14 +81,15 @@ std::string status_json(Station& station, const std::string& member, const RespC
   const Pulse pulse = station.own_pulse();
   const Duration commit_age = local_now() - standing.applied_at;
   const bool live = standing.epoch > 0 && commit_age < kPulseLifetime;
-  const bool heard = pulse.hearing.heard > pulse.hearing.given_up && standing.unheard_for < kUnheardLimit / 2;
+  const bool heard = pulse.hearing.heard > std::max(pulse.hearing.given_up, standing.base) &&
+                     standing.unheard_for < kUnheardLimit / 2;
   const Json json{
       {"name", station.config.name},
       {"reachable", true},
       {"ready", standing.ready()},
       {"role", kRoleNames.at(static_cast<std::size_t>(standing.role))},
       {"broadcaster", live ? Json(standing.broadcaster) : Json()},
-      {"on_air", live && heard},
+      {"on_air", live && heard && standing.barred.empty()},
       {"lineage", standing.lineage},
       {"epoch", standing.epoch},
       {"version", standing.version},

@@ -35,7 +35,10 @@ Term::Term(Station& station, Epoch epoch, FeedClock& clock, Audibility& audibili
   station_.monitor.sending_in(epoch);
   station_.intake.open(epoch);
   const Version base = station_.replica.base();
-  if (station_.monitor.view().hearing.heard < base) station_.learn(station_.replica.lineage(), {base, base});
+  // Reports up to the checkpoint cannot be replayed. No terminal waits for any from before its lineage.
+  const Version given_up = station_.replica.starts_lineage() ? 0 : base;
+  if (station_.monitor.view().hearing.heard < base)
+    station_.learn(station_.replica.lineage(), {base, given_up});
 }
 
 Term::~Term() {
@@ -86,6 +89,10 @@ Entry Term::compose(bool leaving) {
 Controls Term::wanted_controls() const {
   Controls controls = station_.replica.controls();
   controls.key_serial = std::max(controls.key_serial, station_.transmitter.key_serial());
+  // A later key retires every server that lacks it, so one that still has a choice waits until all hold it.
+  const std::uint32_t offered = station_.transmitter.offered_key_serial();
+  if (offered > controls.key_serial && station_.holders_of_key(offered) == station_.config.servers.size())
+    controls.key_serial = offered;
   return controls;
 }
 

@@ -29,6 +29,11 @@ inline constexpr Duration kGivenUpQuarantine = kMaxSnapshotAge;
 /// A new broadcaster replays this many reports that were heard already, for terminals that fared worse.
 inline constexpr Version kReplayMargin = 4;
 
+/// A starting server listens this long for another site before it sends, and for up to the second span while
+/// it hears its feed's packets but has no certificate for them yet.
+inline constexpr Duration kLeastFirstListen = 2 * kTakeoverTimeout;
+inline constexpr Duration kMostFirstListen = std::chrono::seconds(4);
+
 inline constexpr Duration kPulseInterval = std::chrono::milliseconds(100);
 /// What a peer said of itself counts for this long.
 inline constexpr Duration kPulseLifetime = std::chrono::seconds(1);

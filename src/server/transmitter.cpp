@@ -67,7 +67,7 @@ void Transmitter::with_broadcaster(const std::function<void(Broadcaster&)>& acti
 }
 
 void Transmitter::reload(const ServerConfig& config) {
-  const SigningKey key = read_signing_key(config.signing_key_file);
+  const SigningKey key = read_signing_key(config);
   AirSettings settings = config.air.settings;
   if (config.popularity_file) {
     settings.popular_keys = read_popular_keys(*config.popularity_file, 2 * settings.hot_records);
@@ -89,8 +89,9 @@ std::uint32_t Transmitter::key_serial() const {
   return key_.serial;
 }
 
-void Transmitter::use_offered_key() {
+void Transmitter::use_offered_key(std::uint32_t serial) {
   const std::scoped_lock lock(mutex_, key_mutex_);
+  if (offered_key_.serial != serial) return;
   key_ = offered_key_;
   if (broadcaster_) broadcaster_->change_key(key_);
   spdlog::info("signing with key {}", key_.serial);

@@ -34,7 +34,8 @@ class Transmitter {
   void reload(const ServerConfig& config);
   [[nodiscard]] std::uint32_t offered_key_serial() const;
   [[nodiscard]] std::uint32_t key_serial() const;
-  void use_offered_key();
+  /// Does nothing if another has been offered since `serial` was.
+  void use_offered_key(std::uint32_t serial);
 
   [[nodiscard]] std::uint64_t rate_bits_per_second() const { return rate_; }
   [[nodiscard]] Duration report_interval() const { return report_interval_; }

@@ -20,8 +20,10 @@ using namespace std::chrono_literals;
 class TransmitterTest : public testing::Test {
  protected:
   [[nodiscard]] ServerConfig config() const {
-    ServerConfig settings{.feed = 1, .signing_key_file = folder.path() / "signing.key"};
-    std::ofstream(settings.signing_key_file) << signing_key_text(certify(random_seed(), 1, random_seed(), 1));
+    const KeySeed root = random_seed();
+    ServerConfig settings{
+        .feed = 1, .root_key = public_key_of(root), .signing_key_file = folder.path() / "signing.key"};
+    std::ofstream(settings.signing_key_file) << signing_key_text(certify(root, 1, random_seed(), 1));
     settings.air.destinations.push_back({"127.0.0.1", air.address().port});
     return settings;
   }

@@ -10,14 +10,16 @@ namespace {
 constexpr std::int64_t kKeyFileFormat = 1;
 }  // namespace
 
-SigningKey read_signing_key(const std::filesystem::path& file) {
-  const auto table = SettingsTable::load(file);
+SigningKey read_signing_key(const ServerConfig& server) {
+  const auto table = SettingsTable::load(server.signing_key_file);
   table.require_format(kKeyFileFormat);
   table.allow_only({"format", "serial", "seed", "certificate"});
   SigningKey key;
   key.serial = static_cast<std::uint32_t>(table.integer("serial", 1, UINT32_MAX));
   table.hex("seed", key.seed);
   table.hex("certificate", key.certificate);
+  if (!is_certified_by(server.root_key, server.feed, public_key_of(key.seed), key.serial, key.certificate))
+    throw InputError(server.signing_key_file.string() + " is not certified by this feed's root key");
   return key;
 }
 
@@ -41,7 +43,7 @@ RootKey read_root_key(const std::filesystem::path& file) {
 
 std::string root_key_text(const RootKey& key) {
   return fmt::format(
-      "# The feed's secret root key. Keep it offline: only `kestrel rotate-key` needs it.\n"
+      "# The feed's secret root key. Keep it offline: no server needs it.\n"
       "format = {}\nfeed_id = \"{}\"\nlast_serial = {}\nroot_seed = \"{}\"\n",
       kKeyFileFormat, feed_id_text(key.feed), key.last_serial, to_hex(as_text(key.seed)));
 }

@@ -4,18 +4,19 @@
 #include <filesystem>
 #include <string>
 
-#include "wire/keys.h"
+#include "server_config/server_config.h"
 
 namespace kestrel {
 
-/// Kept offline. It is needed only to certify a new signing key.
+/// Kept offline. It certifies new signing keys, and tells a restore which one is current.
 struct RootKey {
   FeedId feed = 0;
   KeySeed seed{};
   std::uint32_t last_serial = 1;  ///< Of the newest signing key that it has certified.
 };
 
-SigningKey read_signing_key(const std::filesystem::path& file);
+/// Refuses one that the feed's root has not certified, whose serial would retire the true key.
+SigningKey read_signing_key(const ServerConfig& server);
 std::string signing_key_text(const SigningKey& key);
 
 RootKey read_root_key(const std::filesystem::path& file);

@@ -2,13 +2,13 @@
 
 #include <fmt/core.h>
 
-#include "cluster/log_folder.h"
 #include "config/settings_table.h"
 #include "os/file.h"
 #include "os/scratch_folder.h"
+#include "server/highest_air.h"
 #include "server/peer_calls.h"
-#include "server/server_state.h"
-#include "setup/create_feed.h"
+#include "server_config/key_files.h"
+#include "setup/lineage.h"
 
 namespace kestrel {
 namespace {
@@ -33,6 +33,16 @@ std::filesystem::path fetch_fresh_checkpoint(const ServerConfig& config,
   throw InputError("no server could give a backup:" + reasons);
 }
 
+void require_current_key(const ServerConfig& server, std::uint32_t current) {
+  const std::uint32_t held = read_signing_key(server).serial;
+  if (held >= current) return;
+  throw InputError(
+      fmt::format("{} holds key {}, which key {} has retired, so terminals would refuse it. Put that key, or "
+                  "a new one from "
+                  "`kestrel rotate-key`, in every server's bundle, and run this again",
+                  server.signing_key_file.string(), held, current));
+}
+
 }  // namespace
 
 Checkpoint take_backup(const ServerConfig& config, const std::filesystem::path& file) {
@@ -55,19 +65,28 @@ Checkpoint read_backup(const std::filesystem::path& file, FeedId feed) {
   return backup;
 }
 
-Lineage restore(const ServerConfig& server, Checkpoint backup, Lineage least_lineage) {
-  const LogFolder locked(server.log_folder());
-  Lineage known = std::max(backup.lineage, locked.permitted_lineage());
-  for (const CheckpointFile& file : list_checkpoints(server.checkpoint_folder()))
-    known = std::max(known, file.lineage);
-  backup.lineage = std::max(known + 1, least_lineage);
+Checkpoint read_backup_for_rehearsal(const std::filesystem::path& file, FeedId feed) {
+  Checkpoint backup = read_checkpoint(file);
+  if (std::exchange(backup.feed, feed) == feed) {
+    throw InputError(
+        "a rehearsal under the backup's own feed id would take its terminals over: use a feed that `kestrel "
+        "create` has made for it");
+  }
   server::ServerState state = server::decode_server_state(backup.server_state);
-  state.starts_lineage = true;
+  state.controls.key_serial = 0;
+  backup.server_state = server::encode_server_state(state);
+  return backup;
+}
+
+Lineage restore(const ServerConfig& server, Checkpoint backup, const server::AirRank& heard) {
+  server::ServerState state = server::decode_server_state(backup.server_state);
+  state.controls.key_serial =
+      std::max({state.controls.key_serial, heard.key_serial, server::read_highest_air(server).key_serial});
+  require_current_key(server, state.controls.key_serial);
   // Receipts from the old history must not answer retries in the new one.
   state.retries = {};
-  backup.server_state = server::encode_server_state(state);
-  start_lineage(server, backup);
-  return backup.lineage;
+  return begin_lineage(server, LogFolder(server.log_folder()), std::move(backup), std::move(state),
+                       heard.lineage);
 }
 
 }  // namespace kestrel

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkpoint/checkpoint.h"
+#include "server/air_rank.h"
 #include "server_config/server_config.h"
 
 namespace kestrel {
@@ -12,13 +13,13 @@ Checkpoint take_backup(const ServerConfig& config, const std::filesystem::path& 
 /// Reads a backup or a checkpoint whole. Throws InputError if it is damaged or belongs to another feed.
 Checkpoint read_backup(const std::filesystem::path& file, FeedId feed);
 
-/// The disks may remember no earlier restore, so the clock orders a new lineage above them.
-inline Lineage lineage_at(FeedTime time) {
-  return std::chrono::floor<std::chrono::milliseconds>(time.time_since_epoch()).count();
-}
+/// Reads a backup of another feed as if it were of `feed`, whose keys it then goes by.
+/// Throws InputError if it is of that very feed.
+Checkpoint read_backup_for_rehearsal(const std::filesystem::path& file, FeedId feed);
 
-/// Gives a stopped server the backup, under a lineage above any that its disk knows, and `least_lineage` at
-/// least. Gives that lineage. Throws InputError if the server is running.
-Lineage restore(const ServerConfig& server, Checkpoint backup, Lineage least_lineage);
+/// Gives a stopped server the backup, under a new lineage, and gives that lineage. `heard` is what terminals
+/// may have heard though neither the backup nor the disk knows of it. Throws InputError if the server is
+/// running, or if its signing key is retired.
+Lineage restore(const ServerConfig& server, Checkpoint backup, const server::AirRank& heard);
 
 }  // namespace kestrel

@@ -1,0 +1,60 @@
+#include "server/highest_air.h"
+
+#include <spdlog/spdlog.h>
+
+#include "os/checked_file.h"
+
+namespace kestrel::server {
+namespace {
+
+constexpr FileFormat kFormat{"highest air", 1};
+
+std::filesystem::path file_of(const ServerConfig& config) { return config.data_folder / "highest-air"; }
+
+}  // namespace
+
+AirRank read_highest_air(const ServerConfig& config) {
+  if (!exists(file_of(config))) return {};
+  try {
+    const Bytes bytes = read_checked_file(file_of(config), kFormat);
+    Reader in(bytes);
+    return read_air_rank(in);
+  } catch (const FormatError& error) {
+    spdlog::warn("ignoring {}: {}", file_of(config).string(), error.what());
+    return {};
+  }
+}
+
+HighestAir::HighestAir(const ServerConfig& config, FoldedLog& warnings)
+    : config_(config), warnings_(warnings), highest_(read_highest_air(config)), saved_(highest_) {}
+
+AirRank HighestAir::get() const {
+  const std::scoped_lock lock(mutex_);
+  return highest_;
+}
+
+void HighestAir::raise(AirRank heard) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (heard <= highest_) return;
+    highest_ = heard;
+  }
+  save();
+}
+
+void HighestAir::save() {
+  const std::scoped_lock lock(saving_);
+  const AirRank highest = get();
+  if (highest == saved_) return;
+  Bytes bytes;
+  Writer out(bytes);
+  write_air_rank(out, highest);
+  try {
+    write_checked_file(file_of(config_), kFormat, bytes);
+    saved_ = highest;
+  } catch (const std::system_error& error) {
+    warnings_.warn("cannot write " + file_of(config_).string() + ": " + error.code().message());
+  }
+}
+
+}  // namespace kestrel::server
