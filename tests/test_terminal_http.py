@@ -1,12 +1,17 @@
 """`kestrel terminal`, as another program on the machine uses it."""
 
 import contextlib
+import http.client
+import itertools
+import json
+import resource
 import socket
 import time
+from urllib.parse import urlencode
 
 import pytest
 
-from harness import kestrel, wait_until
+from harness import DEADLINE_S, kestrel, wait_until
 from terminal_daemon import Daemon, next_update
 
 
@@ -37,6 +42,50 @@ def test_any_text_survives_json(daemon, feed):
     )
 
 
+def keys_of(daemon, query):
+    return [record["key"] for record in daemon.call(f"/v1/read?{query}")[1]["records"]]
+
+
+def test_any_key_survives_a_url(daemon, feed):
+    feed.redis().pipeline().hset("F", "last", 1).hset("GC=F", "last", 2).execute()
+    wanted = [{"key": "GC=F", "values": {"last": "2.00"}}]
+    wait_until(
+        lambda: daemon.call("/v1/read", {"keys": ["GC=F"], "fields": ["last"]})[1]["records"] == wanted
+    )
+    assert daemon.call("/v1/read?key=GC=F&field=last")[1]["records"] == wanted
+    assert keys_of(daemon, "prefix=GC=") == ["GC=F"]
+    typed = ["EURUSD=X", "=", "A==", "^GSPC", "BRK/B", "A?B", "A;B", "A|B", "[A]", '"A"', "A#", "F", "F"]
+    assert keys_of(daemon, "&".join(f"key={key}" for key in typed)) == typed
+    escaped = [f"{chr(code)}A{chr(code)}" for code in range(256)] + ["%41", "%u0041", "😀"]
+    assert keys_of(daemon, urlencode({"key": escaped}, doseq=True)) == escaped
+
+
+def test_a_url_holds_thousands_of_keys(daemon):
+    keys = [f"K{number:04}" for number in range(5000)]
+    assert keys_of(daemon, urlencode({"key": keys}, doseq=True)) == keys
+
+
+def test_a_scan_says_that_there_is_more_and_goes_on(daemon):
+    _, first = daemon.call("/v1/read?prefix=K&limit=999")
+    _, rest = daemon.call("/v1/read", {"prefix": "K", "after": first["records"][-1]["key"]})
+    assert (first["more"], rest["more"], [each["key"] for each in rest["records"]]) == (
+        True,
+        False,
+        ["K1000"],
+    )
+
+
+def test_a_watch_can_leave_out_what_has_not_changed(daemon, feed):
+    with daemon.open("/v1/watch", {"keys": ["K0901", "K0902"], "fields": ["bid"], "changes": True}) as lines:
+        first = next_update(lines, lambda update: update["state"] == "live")
+        assert len(first["records"]) == 2 and "changes_only" not in first
+        for bid in itertools.count(1):  # Any pause in the air makes the next answer whole.
+            feed.redis().hset("K0902", "bid", bid)
+            if "changes_only" in (update := next_update(lines, lambda update: update["state"] == "live")):
+                break
+    assert [record["key"] for record in update["records"]] == ["K0902"]
+
+
 def test_a_watch_streams_changes(daemon, feed):
     with daemon.open("/v1/watch?key=K0900&field=bid") as lines:
         first = next_update(lines, lambda update: update["state"] == "live")
@@ -57,6 +106,15 @@ def test_values_a_file_and_pins_a_time(daemon):
     assert valuation["totals"] == [{"currency": "USD", "value": "19.25", "positions": 2}]
 
 
+def test_a_form_is_taken_only_whole(daemon):
+    part = '--cut\r\nContent-Disposition: form-data; name="%s"; filename="a.csv"\r\n\r\n%s\r\n'
+    form = part % ("aliases", "two,K0002") + part % ("holdings", "symbol,quantity\r\ntwo,100") + "--cut--\r\n"
+    headers = {"Content-Type": "multipart/form-data; boundary=cut"}
+    assert daemon.call("/v1/value", form, headers)[1]["totals"][0]["value"] == "225.00"
+    for broken in (form[:-12], form.replace("Content-", ""), part % ("holdings", "") * 5 + "--cut--"):
+        assert daemon.call("/v1/value", broken, headers)[0] == 400
+
+
 @pytest.mark.parametrize(
     "path, body, status, words",
     [
@@ -70,6 +128,11 @@ def test_values_a_file_and_pins_a_time(daemon):
         ("/v1/read", {"keys": ["A"] * 100_001}, 413, "100000 keys"),
         ("/v1/read", " " * (17 << 20), 413, "at most"),
         ("/v1/value", 'symbol,quantity\nA,"1,234"\n', 400, "could be 1234 or 1.234"),
+        ("/v1/read?key=5%", None, 400, "%25"),
+        ("/v1/read?key=M&M", None, 400, "'M'"),
+        ("/v1/read?key=A&after=A", None, 400, "needs one"),
+        ("/v1/read?key=A&changes=1", None, 400, "only a watch"),
+        ("/v1/read?key=" + "A" * 66_000, None, 414, "POST"),
         ("/v1/nothing", None, 404, "no such path"),
     ],
     ids=lambda value: str(value)[:20],
@@ -93,7 +156,7 @@ def test_other_origins_are_refused(daemon, headers):
 
 
 @pytest.mark.parametrize(
-    "path, status", [(b"/v1/read", 403), (b"/" + b"x" * 9000, 414)], ids=["origin", "long"]
+    "path, status", [(b"/v1/read", 403), (b"/" + b"x" * 66_000, 414)], ids=["origin", "long"]
 )
 def test_a_refused_body_is_not_taken_for_a_request(daemon, path, status):
     inner = b"GET /v1/status HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
@@ -108,17 +171,75 @@ def test_a_refused_body_is_not_taken_for_a_request(daemon, path, status):
     assert replies.startswith(b"HTTP/1.1 %d" % status) and replies.count(b"HTTP/1.1") == 1
 
 
-def test_too_many_watches_are_refused_and_closed_ones_make_room(daemon):
-    def metrics():
-        with daemon.open("/metrics") as response:
-            return response.read().decode()
+def open_calls(daemon):
+    with daemon.open("/metrics") as response:
+        lines = response.read().decode().splitlines()
+    assert "# TYPE kestrel_terminal_gaps_total counter" in lines
+    return next(float(line.split()[1]) for line in lines if line.startswith("kestrel_terminal_open_calls"))
 
-    wait_until(lambda: "kestrel_terminal_open_calls 0" in metrics())
-    with contextlib.ExitStack() as watches:
-        statuses = [watches.enter_context(daemon.open("/v1/watch?key=K0001")).status for _ in range(50)]
-        assert statuses == [200] * 48 + [429] * 2
-        assert "# TYPE kestrel_terminal_gaps_total counter" in metrics()
-    wait_until(lambda: daemon.call("/v1/read?key=K0001")[0] == 200)
+
+@pytest.fixture
+def connect():
+    """Opens connections that close with the test."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    with contextlib.ExitStack() as connections:
+
+        def open_one(daemon):
+            connection = http.client.HTTPConnection("127.0.0.1", daemon.port, timeout=DEADLINE_S)
+            connections.callback(connection.close)
+            connection.connect()
+            return connection
+
+        yield open_one
+
+
+def test_it_holds_a_thousand_connections_beside_two_hundred_watches(daemon, feed, connect):
+    watchers = [connect(daemon) for _ in range(200)]
+    for watcher in watchers:
+        watcher.request("GET", "/v1/watch?key=K0903&field=bid&changes=1")
+    streams = [watcher.getresponse() for watcher in watchers]
+    assert {stream.status for stream in streams} == {200}
+    pollers = [connect(daemon) for _ in range(1000)]
+    for poller in pollers * 2:
+        poller.request("GET", "/v1/read?key=K0001&field=last")
+        assert json.load(poller.getresponse())["records"][0]["values"] == {"last": "1.25"}
+    feed.redis().hset("K0903", "bid", "0.03")
+    for stream in streams:
+        next_update(
+            stream, lambda update: {"key": "K0903", "values": {"bid": "0.03"}} in update.get("records", [])
+        )
+
+
+def test_too_many_calls_are_refused_and_those_of_clients_that_left_are_cancelled(
+    make_feed, tmp_path, connect
+):
+    with Daemon(make_feed(start=False), tmp_path) as deaf:
+        callers = [connect(deaf) for _ in range(1000)]
+        for number, caller in enumerate(callers):
+            caller.request("GET", f"/v1/{'read' if number % 10 else 'watch'}?key=A&timeout_ms=600000")
+        wait_until(lambda: open_calls(deaf) == 1000)
+        assert [deaf.call(f"/v1/{path}?key=A")[0] for path in ("read", "watch")] == [429, 429]
+        for caller in callers[:-1]:
+            caller.close()
+        wait_until(lambda: open_calls(deaf) == 1)
+    assert json.load(callers[-1].getresponse())["state"] == "cancelled"
+
+
+def test_too_many_connections_or_large_bodies_are_refused(feed, tmp_path, connect):
+    with Daemon(feed, tmp_path) as daemon:
+        senders = [connect(daemon) for _ in range(16)]
+        for sender in senders:
+            sender.request("POST", "/v1/read", headers={"Content-Length": 16 << 20, "Expect": "100-continue"})
+            assert sender.sock.recv(100).startswith(b"HTTP/1.1 100")
+        assert daemon.call("/v1/read", {"keys": ["A"]})[0] == 429
+        senders[0].close()
+        wait_until(lambda: daemon.call("/v1/read", {"keys": ["A"]})[0] == 200)
+        idle = [connect(daemon) for _ in range(2000)]
+        assert daemon.call("/v1/status")[0] == 429
+        for connection in idle:
+            connection.close()
+        wait_until(lambda: daemon.call("/v1/status")[0] == 200)
 
 
 def test_it_listens_only_on_loopback_and_never_shares_a_port(daemon, feed):

@@ -1,6 +1,7 @@
 // `kestrel terminal`: one cache for all the programs and browsers on a machine.
 #include <malloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include "cli/answer_text.h"
 #include "cli/subcommand.h"
@@ -39,6 +40,14 @@ void attend_until_stopped(const Terminal& terminal) {
   }
 }
 
+/// The usual soft limit of 1,024 is less than the connections that the gateway holds.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 struct RunTerminal {
   TerminalFlags terminal_flags;
   std::string listen = "127.0.0.1:7800";
@@ -50,8 +59,9 @@ struct RunTerminal {
 
   [[nodiscard]] int run() const {
     const HostPort address = HostPort::parse(listen);
+    raise_descriptor_limit();
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
-    const Gateway gateway(*terminal, address);
+    const Gateway gateway(*terminal, terminal_flags.settings().feed, address);
     spdlog::info("Serving http://{}/", gateway.address().to_string());
     attend_until_stopped(*terminal);
     return 0;

@@ -53,6 +53,12 @@ void TerminalFlags::declare(CLI::App& app) {
   app.add_flag("--trust-clock", trust_clock, "Drop the saved correction, after setting this machine's clock");
 }
 
+TerminalConfig TerminalFlags::settings() const {
+  TerminalConfig loaded = load_terminal_config(config);
+  if (!state.empty()) loaded.state_folder = state;
+  return loaded;
+}
+
 std::unique_ptr<Terminal> TerminalFlags::open() const {
   // Otherwise each thread that has made a large answer keeps a heap of that size.
   mallopt(M_ARENA_MAX, 2);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "config/terminal_config.h"
 #include "kestrel/terminal.h"
 
 namespace kestrel {
@@ -15,6 +16,7 @@ struct TerminalFlags {
   bool trust_clock = false;
 
   void declare(CLI::App& app);
+  [[nodiscard]] TerminalConfig settings() const;
   /// Also logs its warnings, and makes Ctrl-C a request to stop, so that the cache gets saved.
   [[nodiscard]] std::unique_ptr<Terminal> open() const;
 };

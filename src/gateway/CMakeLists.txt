@@ -1,4 +1,6 @@
-kestrel_part(gateway LINKS kestrel_valuation PACKAGES cpp-httplib prometheus-cpp-core)
+find_package(Boost 1.81 REQUIRED CONFIG COMPONENTS url)
+find_package(Poco REQUIRED COMPONENTS Net)
+kestrel_part(gateway LINKS kestrel_valuation Boost::url Poco::Net PACKAGES cpp-httplib prometheus-cpp-core)
 
 # The traders' page is compiled in, so that the program needs no files beside it.
 foreach(name page.html page.css page.js)

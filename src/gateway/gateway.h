@@ -1,26 +1,23 @@
 // Lets the programs and browsers on one machine share a terminal, over HTTP and JSON.
 #pragma once
 
-#include "config/address.h"
-#include "kestrel/terminal.h"
+#include "gateway/http_server.h"
+#include "gateway/routes.h"
 
 namespace kestrel {
 
+/// Its destructor cancels the calls and watches under way.
 class Gateway {
  public:
   /// Starts serving. Port 0 takes any free port. The terminal outlives it.
   /// Throws InputError if the address is not loopback or is in use.
-  Gateway(Terminal& terminal, const HostPort& address);
-  Gateway(const Gateway&) = delete;
-  Gateway& operator=(const Gateway&) = delete;
-  /// Cancels the calls and watches under way.
-  ~Gateway();
+  Gateway(Terminal& terminal, FeedId feed, const HostPort& address);
 
-  [[nodiscard]] HostPort address() const;
+  [[nodiscard]] HostPort address() const { return server_.address(); }
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  gateway::Routes routes_;
+  gateway::HttpServer server_;
 };
 
 }  // namespace kestrel

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/address.h"
+#include "gateway/form_data.h"
 #include "record/text.h"
 
 namespace kestrel::gateway {
@@ -13,7 +14,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::size_t kMaxFormParts = 4;
 constexpr int kMaxJsonDepth = 2;
 
 std::int64_t whole_number(std::string_view name, std::string_view text, std::int64_t most) {
@@ -24,12 +24,20 @@ std::int64_t whole_number(std::string_view name, std::string_view text, std::int
       fmt::format("{} must be a whole number from 0 to {}, not {}", name, most, in_quotes(text)));
 }
 
+bool flag(std::string_view name, std::string_view text) {
+  return text == "true" || (text != "false" && whole_number(name, text, 1) == 1);
+}
+
+HttpRefusal too_many_keys() { return {413, fmt::format("a request takes at most {} keys", kMaxKeys)}; }
+
 /// Whether the option is one of those that every call takes.
 bool set_timing(Timing& timing, const std::string& name, const std::string& text) {
   using std::chrono::milliseconds;
   if (name == "timeout_ms" || name == "interval_ms") {
     (name == "timeout_ms" ? timing.timeout : timing.interval) =
         milliseconds(whole_number(name, text, kMaxTimeout / milliseconds(1)));
+  } else if (name == "progress") {
+    timing.progress = flag(name, text);
   } else if (name == "at_ns") {
     timing.at = Timestamp(Duration(whole_number(name, text, INT64_MAX)));
   } else {
@@ -43,6 +51,8 @@ void set_option(ReadCall& call, const std::string& name, const std::string& text
     call.request.prefix = text;
   } else if (name == "after") {
     call.request.after = text;
+  } else if (name == "changes") {
+    call.delivery = flag(name, text) ? Delivery::kChanges : Delivery::kWhole;
   } else if (name == "limit") {
     call.request.limit = static_cast<std::size_t>(whole_number(name, text, kMaxKeys));
   } else if (!set_timing(call.timing, name, text)) {
@@ -65,19 +75,12 @@ Json parse_within_limits(const std::string& body) {
   try {
     return Json::parse(body, [&](int depth, Json::parse_event_t, const Json&) {
       if (depth > kMaxJsonDepth) throw InputError("the JSON is nested more deeply than any request");
-      if (++values > kMaxKeys + 1000)
-        throw TooLarge(fmt::format("a request takes at most {} keys", kMaxKeys));
+      if (++values > kMaxKeys + 1000) throw too_many_keys();
       return true;
     });
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("the body is not JSON: {}", error.what()));
   }
-}
-
-ReadCall checked(ReadCall call) {
-  if (call.request.keys.size() > kMaxKeys)
-    throw TooLarge(fmt::format("a request takes at most {} keys", kMaxKeys));
-  return call;
 }
 
 void set_option(ValueCall& call, HoldingsOptions& file, const std::string& name, const std::string& text) {
@@ -91,55 +94,27 @@ void set_option(ValueCall& call, HoldingsOptions& file, const std::string& name,
   } else if (name == "price") {
     call.options.prices.push_back(text);
   } else if (name == "names") {
-    call.options.names = whole_number(name, text, 1) == 1;
+    call.options.names = flag(name, text);
   } else if (!set_timing(call.timing, name, text)) {
     throw InputError("a valuation has no option " + in_quotes(name));
   }
 }
 
-}  // namespace
-
-std::optional<std::string> foreign_origin(const httplib::Request& request) {
-  // A site can point its own name at 127.0.0.1, but its requests then still carry that name.
-  const std::string host = request.get_header_value("Host");
-
-  if (!is_loopback(host.substr(0, host.find(':'))))
-    return "the Host header must name this machine's loopback address";
-  const std::string site = request.get_header_value("Sec-Fetch-Site");
-  const bool opens_page = request.path == "/" && request.get_header_value("Sec-Fetch-Mode") == "navigate";
-  if ((request.has_header("Origin") && request.get_header_value("Origin") != "http://" + host) ||
-      (!opens_page && !site.empty() && site != "same-origin" && site != "none")) {
-    return "pages from other origins may not use this terminal";
+void add_query(ReadCall& call, const Parameters& query) {
+  std::vector<std::string> fields;
+  for (const auto& [name, text] : query) {
+    if (name == "key" || name == "field") {
+      (name == "key" ? call.request.keys : fields).push_back(text);
+    } else {
+      set_option(call, name, text);
+    }
   }
-  return {};
+  if (!fields.empty()) call.request.fields = std::move(fields);
 }
 
-Body read_body(const httplib::Request& request, const httplib::ContentReader& reader) {
-  Body body;
-  std::string* part = nullptr;
-  std::size_t total =
-      request.get_header_value<std::uint64_t>("Content-Length") > kMaxBodyBytes ? kMaxBodyBytes + 1 : 0;
-  const auto append = [&](const char* data, std::size_t size) {
-    total += size;
-    if (total <= kMaxBodyBytes && part != nullptr) part->append(data, size);
-    return total <= kMaxBodyBytes;
-  };
-  const auto begin_part = [&](const httplib::MultipartFormData& header) {
-    part = &body[header.name];
-    return body.size() <= kMaxFormParts;
-  };
-  if (!request.is_multipart_form_data()) part = &body[""];
-  const bool whole = part != nullptr ? reader(append) : reader(begin_part, append);
-  if (total > kMaxBodyBytes)
-    throw TooLarge(fmt::format("a request's body takes at most {} bytes", kMaxBodyBytes));
-  if (!whole) throw InputError("the request's body is cut short or malformed");
-  return body;
-}
-
-ReadCall read_call_from_json(const std::string& body, const httplib::Params& query) {
+void add_json(ReadCall& call, const std::string& body) {
   Json json = parse_within_limits(body);
   if (!json.is_object()) throw InputError(R"(the body must be an object, such as {"keys": ["A"]})");
-  ReadCall call = read_call_from_query(query);
   for (const auto& [name, value] : json.items()) {
     if (value.is_null()) continue;
     if (name == "keys") {
@@ -150,28 +125,44 @@ ReadCall read_call_from_json(const std::string& body, const httplib::Params& que
       set_option(call, name, value.is_string() ? value.get<std::string>() : value.dump());
     }
   }
-  return checked(std::move(call));
 }
 
-ReadCall read_call_from_query(const httplib::Params& query) {
-  ReadCall call;
-  std::vector<std::string> fields;
-  for (const auto& [name, text] : query) {
-    if (name == "key" || name == "field") {
-      (name == "key" ? call.request.keys : fields).push_back(text);
-    } else {
-      set_option(call, name, text);
-    }
+}  // namespace
+
+void refuse_foreign_origin(const HttpRequest& request) {
+  // A site can point its own name at 127.0.0.1, but its requests then still carry that name.
+  const std::string host = request.header("host");
+  if (!is_loopback(host.substr(0, host.find(':'))))
+    throw HttpRefusal(403, "the Host header must name this machine's loopback address");
+  const std::string site = request.header("sec-fetch-site");
+  const bool opens_page = request.path == "/" && request.header("sec-fetch-mode") == "navigate";
+  if ((request.headers.contains("origin") && request.header("origin") != "http://" + host) ||
+      (!opens_page && !site.empty() && site != "same-origin" && site != "none")) {
+    throw HttpRefusal(403, "pages from other origins may not use this terminal");
   }
-  if (!fields.empty()) call.request.fields = std::move(fields);
-  return checked(std::move(call));
 }
 
-ValueCall value_call(Body body, const httplib::Params& query) {
+void refuse_other_feed(const HttpRequest& request, FeedId feed) {
+  const std::string wanted = request.header("kestrel-feed");
+  if (!wanted.empty() && wanted != fmt::format("{:016x}", feed))
+    throw InputError(
+        fmt::format("this terminal listens to the feed {:016x}, not {}", feed, in_quotes(wanted)));
+}
+
+ReadCall read_call(const HttpRequest& request) {
+  ReadCall call;
+  add_query(call, request.query);
+  if (request.method == "POST") add_json(call, request.body);
+  if (call.request.keys.size() > kMaxKeys) throw too_many_keys();
+  return call;
+}
+
+ValueCall value_call(HttpRequest request) {
   ValueCall call;
   HoldingsOptions file;
-  for (const auto& [name, text] : query) set_option(call, file, name, text);
+  for (const auto& [name, text] : request.query) set_option(call, file, name, text);
   call.options.at = call.timing.at;
+  Form body = parse_form(request.header("content-type"), std::move(request.body));
   const Aliases aliases = read_aliases(whole_text(std::move(body["aliases"])));
   call.portfolio =
       read_holdings(whole_text(std::move(body[body.contains("") ? "" : "holdings"])), file, aliases);

@@ -1,38 +1,29 @@
 // What the gateway accepts from a request, and its limits.
 #pragma once
 
-#include <httplib.h>
-
-#include "record/basics.h"
+#include "gateway/http_message.h"
 #include "valuation/valuer.h"
 
 namespace kestrel::gateway {
 
-inline constexpr std::size_t kMaxBodyBytes = std::size_t{16} << 20U;
-inline constexpr std::size_t kMaxKeys = 100'000;
 inline constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
-inline constexpr Duration kMaxTimeout = std::chrono::minutes(10);
+inline constexpr Duration kMaxTimeout = std::chrono::days(365);
 
-class TooLarge : public InputError {
- public:
-  using InputError::InputError;
-};
-
-/// Why the request may have come from another site's page, if it may.
-std::optional<std::string> foreign_origin(const httplib::Request& request);
-
-/// A form's parts by name. A plain body is the one part, named "".
-using Body = std::map<std::string, std::string>;
-Body read_body(const httplib::Request& request, const httplib::ContentReader& reader);
+/// Throws HttpRefusal if the request may have come from another site's page.
+void refuse_foreign_origin(const HttpRequest& request);
+/// Throws InputError if the request names a feed, and it is not this one.
+void refuse_other_feed(const HttpRequest& request, FeedId feed);
 
 struct Timing {
   Duration timeout = kDefaultTimeout;
   Duration interval{};  ///< The least time between a watch's updates.
   std::optional<Timestamp> at;
+  bool progress = false;  ///< Whether lines of progress go before a single answer.
 };
 
 struct ReadCall {
   Request request;
+  Delivery delivery = Delivery::kWhole;
   Timing timing;
 };
 
@@ -43,8 +34,7 @@ struct ValueCall {
 };
 
 /// These throw InputError.
-ReadCall read_call_from_json(const std::string& body, const httplib::Params& query);
-ReadCall read_call_from_query(const httplib::Params& query);
-ValueCall value_call(Body body, const httplib::Params& query);
+ReadCall read_call(const HttpRequest& request);
+ValueCall value_call(HttpRequest request);
 
 }  // namespace kestrel::gateway

@@ -3,7 +3,6 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
-#include "gateway/http_input.h"
 #include "os/clock.h"
 #include "os/waits.h"
 
@@ -11,31 +10,6 @@ namespace kestrel::gateway {
 namespace {
 
 constexpr Duration kHeartbeat = std::chrono::seconds(1);
-
-std::pair<int, std::string> describe(const std::exception_ptr& failure) {
-  try {
-    std::rethrow_exception(failure);
-  } catch (const Unavailable& error) {
-    return {503, to_json(error.progress())};
-  } catch (const Cancelled& error) {
-    return {503, failure_json("cancelled", error.what())};
-  } catch (const Aborted& error) {
-    return {409, failure_json("aborted", error.what())};
-  } catch (const TooLarge& error) {
-    return {413, failure_json("refused", error.what())};
-  } catch (const Refused& error) {
-    return {400, failure_json("refused", error.what())};
-  } catch (const InputError& error) {
-    return {400, failure_json("refused", error.what())};
-  } catch (const std::exception& error) {
-    return {500, failure_json("failed", error.what())};
-  }
-}
-
-bool write_line(httplib::DataSink& sink, std::string line) {
-  line += '\n';
-  return sink.write(line.data(), line.size());
-}
 
 prometheus::MetricFamily metric(std::string_view name, std::string_view help, double value,
                                 bool cumulative = false) {
@@ -50,35 +24,36 @@ prometheus::MetricFamily metric(std::string_view name, std::string_view help, do
 
 }  // namespace
 
-void reply(httplib::Response& response, int status, std::string json) {
-  response.status = status;
-  response.body = std::move(json);
-  // With the charset, httplib does not compress it, which on loopback would only cost time.
-  response.set_header("Content-Type", "application/json; charset=utf-8");
+Reply reply_to_failure(const std::exception_ptr& failure) {
+  try {
+    std::rethrow_exception(failure);
+  } catch (const Unavailable& error) {
+    return {to_json(error.progress()), 503};
+  } catch (const Cancelled& error) {
+    return {failure_json("cancelled", error.what()), 503};
+  } catch (const Aborted& error) {
+    return {failure_json("aborted", error.what()), 409};
+  } catch (const HttpRefusal& error) {
+    return {failure_json("refused", error.what()), error.status()};
+  } catch (const Refused& error) {
+    return {failure_json("refused", error.what()), 400};
+  } catch (const InputError& error) {
+    return {failure_json("refused", error.what()), 400};
+  } catch (const std::exception& error) {
+    return {failure_json("failed", error.what()), 500};
+  }
 }
 
-void reply_to_failure(httplib::Response& response, const std::exception_ptr& failure) {
-  auto [status, json] = describe(failure);
-  reply(response, status, std::move(json));
-}
-
-void stream(httplib::Response& response, NextUpdate next, Duration interval, const std::stop_token& stop) {
-  auto provide = [next = std::move(next), interval, stop, due = Instant()](std::size_t,
-                                                                           httplib::DataSink& sink) mutable {
-    try {
-      const Duration rest = due - local_now();
-      if (rest > Duration{} && stopped_during(std::min(rest, kHeartbeat), stop)) return false;
-      const std::optional<std::string> update =
-          rest > kHeartbeat ? std::nullopt : next(Wait(kHeartbeat, stop));
-      if (update) due = local_now() + interval;
-      return write_line(sink, update.value_or(""));
-    } catch (const std::exception&) {
-      write_line(sink, describe(std::current_exception()).second);
-      sink.done();
-      return true;
-    }
-  };
-  response.set_chunked_content_provider("application/x-ndjson", std::move(provide));
+void stream(Caller& caller, Duration interval, const NextUpdate& next) {
+  const std::stop_token stop = caller.stop_token();
+  for (Instant due;;) {
+    const Duration rest = std::max(due - local_now(), Duration{});
+    if (stopped_during(std::min(rest, kHeartbeat), stop)) throw Cancelled("the call was cancelled");
+    std::optional<std::string> update =
+        rest > kHeartbeat ? std::nullopt : next(Wait(kHeartbeat - rest, stop));
+    if (update) due = local_now() + interval;
+    caller.send_line(std::move(update).value_or(""));
+  }
 }
 
 std::string metrics_text(const TerminalStatus& status, std::size_t open_calls) {

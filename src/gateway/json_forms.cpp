@@ -106,9 +106,10 @@ std::string with_list(const Json& object, std::string_view name, const std::vect
 
 }  // namespace
 
-std::string to_json(const Answer& answer) {
+std::string to_json(const Answer& answer, bool changes_only) {
   Json json = stamped(answer.stamp);
   json["more"] = answer.more;
+  if (changes_only) json["changes_only"] = true;
   json["fields"] = describe(answer.fields);
   std::vector<std::string> labels;
   labels.reserve(answer.fields.size());

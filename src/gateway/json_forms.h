@@ -6,7 +6,7 @@
 namespace kestrel {
 
 /// Each is one object on one line. Field values are strings, since JSON's numbers are not exact.
-std::string to_json(const Answer& answer);
+std::string to_json(const Answer& answer, bool changes_only = false);
 std::string to_json(const Progress& progress);
 std::string to_json(const Valuation& valuation, const Portfolio& portfolio);
 std::string to_json(const FeedInfo& feed);

@@ -7,9 +7,6 @@
 namespace kestrel::gateway {
 namespace {
 
-using httplib::Params;
-using httplib::Response;
-
 constexpr const char* kPage =
 #include "page.html.inc"
     ;
@@ -20,101 +17,82 @@ constexpr const char* kScript =
 #include "page.js.inc"
     ;
 
-void serve_file(httplib::Server& server, const std::string& path, const char* text, const char* type) {
-  server.Get(path,
-             [text, type](const httplib::Request&, Response& response) { response.set_content(text, type); });
+std::optional<Reply> page_file(const std::string& path) {
+  if (path == "/") return Reply{kPage, 200, "text/html; charset=utf-8"};
+  if (path == "/page.css") return Reply{kStyle, 200, "text/css; charset=utf-8"};
+  if (path == "/page.js") return Reply{kScript, 200, "text/javascript; charset=utf-8"};
+  return {};
 }
 
 void refuse_pin(const Timing& timing) {
   if (timing.at) throw InputError("a watch follows the newest version, so it takes no at_ns");
 }
 
+Wait wait_for(const Timing& timing, Caller& caller) {
+  Wait wait(timing.timeout, caller.stop_token());
+  if (timing.progress)
+    wait.on_progress = [&](const Progress& progress) { caller.send_line(to_json(progress)); };
+  return wait;
+}
+
 }  // namespace
 
-Routes::Routes(httplib::Server& server, Terminal& terminal, std::stop_token stop)
-    : terminal_(terminal), stop_(std::move(stop)) {
-  serve_file(server, "/", kPage, "text/html; charset=utf-8");
-  serve_file(server, "/page.css", kStyle, "text/css; charset=utf-8");
-  serve_file(server, "/page.js", kScript, "text/javascript; charset=utf-8");
-  server.Get("/metrics", [this](const httplib::Request&, Response& response) {
-    response.set_content(metrics_text(terminal_.status(), open_calls_), "text/plain; version=0.0.4");
-  });
-  server.Get("/v1/status", [this](const httplib::Request&, Response& response) {
-    reply(response, 200, to_json(terminal_.status()));
-  });
-  server.Get("/v1/feed", [this](const httplib::Request&, Response& response) {
-    reply(response, 200, to_json(terminal_.feed(Duration{})));
-  });
-  server.Get("/v1/read", [this](const httplib::Request& request, Response& response) {
-    if (const Slot slot = take_slot(response)) read(read_call_from_query(request.params), response);
-  });
-  server.Get("/v1/watch", [this](const httplib::Request& request, Response& response) {
-    if (const Slot slot = take_slot(response)) watch(read_call_from_query(request.params), response, slot);
-  });
-  post(server, "/v1/read", [this](Body body, const Params& query, Response& response, const Slot&) {
-    read(read_call_from_json(body[""], query), response);
-  });
-  post(server, "/v1/watch", [this](Body body, const Params& query, Response& response, const Slot& slot) {
-    watch(read_call_from_json(body[""], query), response, slot);
-  });
-  post(server, "/v1/value", [this](Body body, const Params& query, Response& response, const Slot&) {
-    value(value_call(std::move(body), query), response);
-  });
-  post(server, "/v1/value/watch",
-       [this](Body body, const Params& query, Response& response, const Slot& slot) {
-         watch_value(value_call(std::move(body), query), response, slot);
-       });
+Reply Routes::handle(HttpRequest request, Caller& caller) {
+  refuse_other_feed(request, feed_);
+  const std::string path = request.path;
+  const bool get = request.method == "GET";
+  const bool post = request.method == "POST";
+  if (std::optional<Reply> file = page_file(path); get && file) return std::move(*file);
+  if (get && path == "/metrics")
+    return {metrics_text(terminal_.status(), open_calls_), 200, "text/plain; version=0.0.4"};
+  if (get && path == "/v1/status") return {to_json(terminal_.status())};
+  if (get && path == "/v1/feed") return {to_json(terminal_.feed(Duration{}))};
+
+  const auto slot = take_slot();
+  if ((get || post) && path == "/v1/read") return read(read_call(request), caller);
+  if ((get || post) && path == "/v1/watch") watch(read_call(request), caller);
+  if (post && path == "/v1/value") return value(value_call(std::move(request)), caller);
+  if (post && path == "/v1/value/watch") watch_value(value_call(std::move(request)), caller);
+  throw HttpRefusal(404, "no such path, or not with this method");
 }
 
-void Routes::post(httplib::Server& server, const std::string& path, Action action) {
-  server.Post(path, [this, action = std::move(action)](const httplib::Request& request, Response& response,
-                                                       const httplib::ContentReader& reader) {
-    Body body = read_body(request, reader);
-    if (const Slot slot = take_slot(response)) action(std::move(body), request.params, response, slot);
-  });
-}
-
-Routes::Slot Routes::take_slot(Response& response) {
+std::shared_ptr<void> Routes::take_slot() {
   const std::size_t open = ++open_calls_;
-  Slot slot(this, [](Routes* routes) { --routes->open_calls_; });
+  std::shared_ptr<void> slot(this, [](Routes* routes) { --routes->open_calls_; });
   if (open <= kMaxOpenCalls) return slot;
-  reply(response, 429,
-        failure_json("refused", fmt::format("{} reads and watches are under way already", kMaxOpenCalls)));
-  return nullptr;
+  throw HttpRefusal(429, fmt::format("{} reads and watches are under way already", kMaxOpenCalls));
 }
 
-void Routes::read(const ReadCall& call, Response& response) {
-  const Wait wait(call.timing.timeout, stop_);
-  const Answer answer = call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
-                                       : terminal_.read(call.request, wait);
-  reply(response, 200, to_json(answer));
+Reply Routes::read(const ReadCall& call, Caller& caller) {
+  if (call.delivery == Delivery::kChanges) throw InputError("only a watch can deliver changes");
+  const Wait wait = wait_for(call.timing, caller);
+  return {to_json(call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
+                                 : terminal_.read(call.request, wait))};
 }
 
-void Routes::watch(const ReadCall& call, Response& response, const Slot& slot) {
+void Routes::watch(const ReadCall& call, Caller& caller) {
   refuse_pin(call.timing);
-  const auto next = [slot,
-                     watch = terminal_.watch(call.request)](const Wait& wait) -> std::optional<std::string> {
+  const Watch watch = terminal_.watch(call.request, call.delivery);
+  stream(caller, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
     const std::optional<WatchUpdate> update = watch.next(wait);
     if (!update) return {};
-    return update->answer ? to_json(*update->answer) : to_json(update->progress);
-  };
-  stream(response, next, call.timing.interval, stop_);
+    return update->answer ? to_json(*update->answer, update->changes_only) : to_json(update->progress);
+  });
 }
 
-void Routes::value(ValueCall call, Response& response) {
+Reply Routes::value(ValueCall call, Caller& caller) {
   Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
-  reply(response, 200, to_json(valuer.value(Wait(call.timing.timeout, stop_)), valuer.portfolio()));
+  return {to_json(valuer.value(wait_for(call.timing, caller)), valuer.portfolio())};
 }
 
-void Routes::watch_value(ValueCall call, Response& response, const Slot& slot) {
+void Routes::watch_value(ValueCall call, Caller& caller) {
   refuse_pin(call.timing);
-  const auto valuer = std::make_shared<Valuer>(terminal_, std::move(call.portfolio), std::move(call.options));
-  const auto next = [slot, valuer](const Wait& wait) -> std::optional<std::string> {
-    const std::optional<ValuationUpdate> update = valuer->next(wait);
+  Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
+  stream(caller, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
+    const std::optional<ValuationUpdate> update = valuer.next(wait);
     if (!update) return {};
-    return update->valuation ? to_json(*update->valuation, valuer->portfolio()) : to_json(update->progress);
-  };
-  stream(response, next, call.timing.interval, stop_);
+    return update->valuation ? to_json(*update->valuation, valuer.portfolio()) : to_json(update->progress);
+  });
 }
 
 }  // namespace kestrel::gateway
