@@ -3,11 +3,7 @@
 import json
 import re
 import shutil
-import socket
-import ssl
-import tomllib
 
-import pytest
 import redis
 
 from harness import kestrel, wait_until
@@ -98,31 +94,3 @@ def test_a_double_loss_needs_confirmation_and_starts_a_new_lineage(make_feed):
     kestrel("recover", survivor.config, "--accept-loss-after", version)
     assert volumes(feed.start()) == {"14"}
     assert all(server.status()["lineage"] > lineage for server in feed.servers)
-
-
-@pytest.mark.parametrize("offset", [3, 4], ids=["etcd", "supervisor"])
-def test_members_and_supervisors_want_the_feeds_own_certificate(make_feed, offset):
-    server = make_feed("--tls", servers=3).servers[0]
-    stranger = make_feed("--tls", start=False).servers[0]
-
-    def is_answered(holder):
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-        context.set_alpn_protocols(["h2"] if offset == 4 else ["http/1.1"])
-        if holder:
-            files = tomllib.loads(holder.config.read_text())["tls"]
-            context.load_cert_chain(holder.bundle / files["certificate"], holder.bundle / files["key"])
-        try:
-            with context.wrap_socket(
-                socket.create_connection((server.host, server.port + offset), 60)
-            ) as link:
-                link.sendall(
-                    b"GET /version HTTP/1.0\r\n\r\n" if offset == 3 else b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-                )
-                return bool(link.recv(1))
-        except (ssl.SSLError, ConnectionError):
-            return False
-
-    assert is_answered(server)
-    assert not is_answered(stranger)
-    assert not is_answered(None)

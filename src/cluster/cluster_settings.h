@@ -2,10 +2,10 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
+#include "cluster/certificates.h"
 #include "record/basics.h"
 
 namespace kestrel {
@@ -17,20 +17,13 @@ struct MemberAddress {
   std::uint16_t supervisor_port = 0;  ///< The other supervisors, and the operator's commands.
 };
 
-/// PEM files. The certificate names this server's host, and is good for both ends of a connection.
-struct ClusterCertificates {
-  std::filesystem::path authority;
-  std::filesystem::path certificate;
-  std::filesystem::path key;
-};
-
 struct ClusterSettings {
   FeedId feed = 0;
   std::vector<MemberAddress> members;  ///< One, three or five, in the same order on every server.
   std::size_t self = 0;                ///< This server's place among them.
   std::string listen_host;             ///< Empty listens on this server's own host.
   std::filesystem::path folder;        ///< For the log alone.
-  std::optional<ClusterCertificates> certificates;
+  PeerCertificates certificates;
 };
 
 }  // namespace kestrel

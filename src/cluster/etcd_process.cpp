@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "log/etcd_log.h"
+#include "os/file.h"
 #include "os/udp_address.h"
 
 namespace kestrel {
@@ -18,37 +19,32 @@ namespace {
 constexpr off_t kMostOutputBytes = 8'000'000;
 constexpr int kLockDescriptor = 3;
 
-std::string_view scheme(const ClusterSettings& settings) { return settings.certificates ? "https" : "http"; }
-
-void add_certificates(std::vector<std::string>& command, const ClusterCertificates& files) {
-  command.insert(
-      command.end(),
-      {"--peer-client-cert-auth", "--peer-trusted-ca-file=" + absolute(files.authority).string(),
-       "--peer-cert-file=" + absolute(files.certificate).string(),
-       "--peer-key-file=" + absolute(files.key).string(),
-       // The authority is the feed's own. A peer may call from an address that it does not listen on.
-       "--experimental-peer-skip-client-san-verification"});
+/// etcd reads its certificates from files in its working folder.
+void write_certificates(const std::filesystem::path& folder, const PeerCertificates& certificates) {
+  write_file(folder / "authority.pem", as_bytes(certificates.authority), kPrivateFile);
+  write_file(folder / "own.pem", as_bytes(certificates.own.certificate + certificates.own.key), kPrivateFile);
 }
 
 std::vector<std::string> command_line(const ClusterSettings& settings, const EtcdLaunch& launch) {
   const MemberAddress& self = settings.members[settings.self];
-  std::vector<std::string> command{
-      find_etcd(), "--name=" + self.name, "--data-dir=" + launch.folder.string(),
-      fmt::format("--listen-client-urls=unix://{}", kEtcdSocketName),
-      fmt::format("--advertise-client-urls=unix://{}", kEtcdSocketName), "--enable-grpc-gateway=false",
-      fmt::format("--listen-peer-urls={}://{}", scheme(settings), listen_address(settings, self.member_port)),
-      "--initial-advertise-peer-urls=" + peer_url(settings, settings.self),
-      "--initial-cluster=" + launch.members,
-      fmt::format("--initial-cluster-state={}", launch.seeds ? "new" : "existing"),
-      fmt::format("--initial-cluster-token={:x}", unique_number()),
-      // etcd's own check refuses a learner while any voter is down, and for 5 s after any start.
-      "--strict-reconfig-check=false", "--heartbeat-interval=20", "--election-timeout=200", "--pre-vote",
-      // etcd keeps this many entries in memory, and 5,000 more.
-      "--snapshot-count=1000", "--max-wals=2", fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
-      "--experimental-backend-bbolt-freelist-type=map", "--logger=zap", "--log-level=warn",
-      "--log-outputs=stderr"};
-  if (settings.certificates) add_certificates(command, *settings.certificates);
-  return command;
+  return {find_etcd(), "--name=" + self.name, "--data-dir=" + launch.folder.string(),
+          fmt::format("--listen-client-urls=unix://{}", kEtcdSocketName),
+          fmt::format("--advertise-client-urls=unix://{}", kEtcdSocketName), "--enable-grpc-gateway=false",
+          "--listen-peer-urls=https://" + listen_address(settings, self.member_port),
+          "--peer-client-cert-auth", "--peer-trusted-ca-file=authority.pem", "--peer-cert-file=own.pem",
+          "--peer-key-file=own.pem",
+          // The authority is the feed's own. A peer may call from an address that it does not listen on.
+          "--experimental-peer-skip-client-san-verification",
+          "--initial-advertise-peer-urls=" + peer_url(settings, settings.self),
+          "--initial-cluster=" + launch.members,
+          fmt::format("--initial-cluster-state={}", launch.seeds ? "new" : "existing"),
+          fmt::format("--initial-cluster-token={:x}", unique_number()),
+          // etcd's own check refuses a learner while any voter is down, and for 5 s after any start.
+          "--strict-reconfig-check=false", "--heartbeat-interval=20", "--election-timeout=200", "--pre-vote",
+          // etcd keeps this many entries in memory, and 5,000 more.
+          "--snapshot-count=1000", "--max-wals=2", fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
+          "--experimental-backend-bbolt-freelist-type=map", "--logger=zap", "--log-level=warn",
+          "--log-outputs=stderr"};
 }
 
 struct ChildSetUp {
@@ -90,6 +86,7 @@ struct ChildSetUp {
 EtcdProcess::EtcdProcess(const ClusterSettings& settings, const LogFolder& home, const EtcdLaunch& launch)
     : output_(open((home.path() / "etcd.log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
               "cannot open etcd.log in " + home.path().string()) {
+  write_certificates(launch.folder, settings.certificates);
   std::vector<std::string> command = command_line(settings, launch);
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
@@ -123,7 +120,7 @@ std::filesystem::path find_etcd() {
 
 std::string peer_url(const ClusterSettings& settings, std::size_t server) {
   const MemberAddress& member = settings.members[server];
-  return fmt::format("{}://{}:{}", scheme(settings), member.host, member.member_port);
+  return fmt::format("https://{}:{}", member.host, member.member_port);
 }
 
 std::string listen_address(const ClusterSettings& settings, std::uint16_t port) {

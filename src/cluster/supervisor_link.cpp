@@ -5,7 +5,6 @@
 #include <future>
 
 #include "log/rpc.h"
-#include "os/file.h"
 
 namespace kestrel {
 
@@ -14,8 +13,6 @@ namespace {
 constexpr Duration kAskTimeout = std::chrono::seconds(1);
 constexpr Duration kChangeTimeout = kMembershipTimeout + kAskTimeout;
 constexpr int kKeepAliveMilliseconds = 2000;
-
-std::string read_pem(const std::filesystem::path& file) { return std::string(as_text(read_file(file))); }
 
 std::optional<Standing> read_standing(const supervision::Standing& message) {
   if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
@@ -56,17 +53,15 @@ supervision::Standing write_standing(const Standing& standing) {
 }
 
 std::shared_ptr<grpc::ChannelCredentials> client_credentials(const ClusterSettings& settings) {
-  if (!settings.certificates) return grpc::InsecureChannelCredentials();
-  const ClusterCertificates& files = *settings.certificates;
-  return grpc::SslCredentials({read_pem(files.authority), read_pem(files.key), read_pem(files.certificate)});
+  const auto& [authority, own] = settings.certificates;
+  return grpc::SslCredentials({authority, own.key, own.certificate});
 }
 
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSettings& settings) {
-  if (!settings.certificates) return grpc::InsecureServerCredentials();
-  const ClusterCertificates& files = *settings.certificates;
+  const auto& [authority, own] = settings.certificates;
   grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  options.pem_root_certs = read_pem(files.authority);
-  options.pem_key_cert_pairs.push_back({read_pem(files.key), read_pem(files.certificate)});
+  options.pem_root_certs = authority;
+  options.pem_key_cert_pairs.push_back({own.key, own.certificate});
   return grpc::SslServerCredentials(options);
 }
 

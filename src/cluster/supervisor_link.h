@@ -1,4 +1,4 @@
-// Calls to the supervisors of a feed, with mutual TLS if the settings have certificates.
+// Calls to the supervisors of a feed, with mutual TLS.
 #pragma once
 
 #include <grpcpp/security/credentials.h>

@@ -89,6 +89,7 @@ class TestCluster {
   explicit TestCluster(std::size_t servers) : supervisors_(servers) {
     const std::string host =
         inet_ntoa({htonl((127U << 24U) | (1U << 23U) | getpid())});  // NOLINT(*-mt-unsafe)
+    base_.certificates = certify_by_secret(as_bytes("a test's secret"), host);
     for (std::size_t server = 0; server < servers; ++server) {
       const auto port = static_cast<std::uint16_t>(17000 + 2 * server);
       base_.members.push_back({std::string(1, static_cast<char>('a' + server)), host, port,
@@ -115,7 +116,6 @@ class TestCluster {
     settings.folder = folder(server);
     return settings;
   }
-  void use_certificates(const ClusterCertificates& files) { base_.certificates = files; }
 
   ReplicatedLog& log(std::size_t server) { return supervisors_[server]->log(); }
   void start(std::size_t server) { supervisors_[server] = std::make_unique<Supervisor>(settings(server)); }

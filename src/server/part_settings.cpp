@@ -1,6 +1,18 @@
 #include "server/part_settings.h"
 
+#include "os/file.h"
+#include "server_config/peer_key.h"
+
 namespace kestrel::server {
+namespace {
+
+PeerCertificates certificates_of(const ServerConfig& config) {
+  if (!config.tls) return certify_by_secret(read_peer_key(config), config.self().host);
+  const auto text = [](const std::filesystem::path& file) { return std::string(as_text(read_file(file))); };
+  return {text(config.tls->authority), {text(config.tls->certificate), text(config.tls->key)}};
+}
+
+}  // namespace
 
 ClusterSettings cluster_settings_of(const ServerConfig& config) {
   ClusterSettings settings{
@@ -9,7 +21,7 @@ ClusterSettings cluster_settings_of(const ServerConfig& config) {
     if (server.name == config.name) settings.self = settings.members.size();
     settings.members.push_back({server.name, server.host, server.etcd_peer_port, server.supervisor_port});
   }
-  if (config.tls) settings.certificates = {config.tls->authority, config.tls->certificate, config.tls->key};
+  settings.certificates = certificates_of(config);
   return settings;
 }
 

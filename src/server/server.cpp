@@ -12,6 +12,7 @@
 #include "server/service.h"
 #include "server/status.h"
 #include "server/status_server.h"
+#include "server_config/peer_key.h"
 
 namespace kestrel::server {
 namespace {
@@ -26,7 +27,7 @@ Descriptor claim_folder(const std::filesystem::path& folder) {
 }  // namespace
 
 struct Server::Parts {
-  explicit Parts(ServerConfig settings) : config(std::move(settings)) {}
+  explicit Parts(ServerConfig settings) : config(std::move(settings)) { save_peer_key(config); }
 
   std::function<std::string()> status_source() {
     return [this] { return status_json(station, supervisor.describe(), front_door.counters()); };

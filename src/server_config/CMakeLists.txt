@@ -1,1 +1,1 @@
-kestrel_part(server_config LINKS kestrel_config)
+kestrel_part(server_config LINKS kestrel_config kestrel_os kestrel_wire PACKAGES spdlog)

@@ -160,13 +160,15 @@ ServerConfig read_shared_settings(const SettingsTable& root) {
 ServerConfig read_server_config(const SettingsTable& root) {
   root.require_format(kSettingsFormat);
   root.allow_only({"format", "name", "listen_host", "feed_id", "root_key", "data_folder", "signing_key_file",
-                   "popularity_file", "checkpoint_interval_s", "servers", "air", "publishers", "tls"});
+                   "peer_key_file", "popularity_file", "checkpoint_interval_s", "servers", "air",
+                   "publishers", "tls"});
   ServerConfig config = read_shared_settings(root);
   config.name = root.text("name");
   config.feed = root.feed_id("feed_id");
   root.hex("root_key", config.root_key);
   config.data_folder = root.path("data_folder", "data");
   config.signing_key_file = root.path("signing_key_file", "signing.key");
+  config.peer_key_file = root.path("peer_key_file", "peer.key");
   if (root.has("popularity_file")) config.popularity_file = root.path("popularity_file");
   if (root.has("tls")) config.tls = read_tls(root.table("tls"));
   if (std::ranges::count(config.servers, config.name, &ServerAddress::name) == 0) {

@@ -55,6 +55,7 @@ struct ServerConfig {
   PublicKey root_key{};
   std::filesystem::path data_folder;
   std::filesystem::path signing_key_file;
+  std::filesystem::path peer_key_file;  ///< Used only without `tls`.
   std::optional<std::filesystem::path> popularity_file;
   Duration checkpoint_interval = std::chrono::minutes(1);  ///< Sooner when publishers write a great deal.
   std::vector<ServerAddress> servers;                      ///< 1, 3 or 5, in the same order on every server.

@@ -1,3 +1,2 @@
 kestrel_part(setup
-  LINKS kestrel_checkpoint kestrel_cluster kestrel_import kestrel_server kestrel_server_config kestrel_wire
-  PACKAGES libcrypto)
+  LINKS kestrel_checkpoint kestrel_cluster kestrel_import kestrel_server kestrel_server_config kestrel_wire)

@@ -9,6 +9,7 @@
 #include "os/file.h"
 #include "record/text.h"
 #include "server_config/key_files.h"
+#include "server_config/peer_key.h"
 #include "setup/settings_text.h"
 
 namespace kestrel {
@@ -75,6 +76,7 @@ class FeedWriter {
 
     config = load_server_config(bundle / kServerFile);
     write_file(config.signing_key_file, as_bytes(signing_key_text(signing_key_)), kPrivateFile);
+    if (!config.tls) write_peer_key(config.peer_key_file, peer_key_);
     start_lineage(config, {root_.feed, kFirstLineage, {}, feed_.store});
   }
 
@@ -82,6 +84,7 @@ class FeedWriter {
   NewFeed feed_;
   RootKey root_;
   SigningKey signing_key_;
+  KeySeed peer_key_ = random_seed();
   std::optional<CertifiedKey> authority_;
 };
 

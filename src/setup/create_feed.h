@@ -2,8 +2,8 @@
 #pragma once
 
 #include "checkpoint/checkpoint.h"
+#include "cluster/certificates.h"
 #include "server_config/server_config.h"
-#include "setup/certificates.h"
 
 namespace kestrel {
 

@@ -3,6 +3,8 @@
 
 #include <string>
 
+#include "record/bytes.h"
+
 namespace kestrel {
 
 /// PEM text.
@@ -11,8 +13,16 @@ struct CertifiedKey {
   std::string key;
 };
 
+/// What a server needs for mutual TLS with the others.
+struct PeerCertificates {
+  std::string authority;  ///< PEM text.
+  CertifiedKey own;
+};
+
 CertifiedKey make_authority(const std::string& name);
 /// Good for both ends of a connection, at this IPv4 address or host name.
 CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host);
+/// Whoever knows the secret is the same authority, so its holders accept each other and nobody else.
+PeerCertificates certify_by_secret(ByteView secret, const std::string& host);
 
 }  // namespace kestrel
