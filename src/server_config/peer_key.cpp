@@ -15,7 +15,7 @@ constexpr std::int64_t kPeerKeyFormat = 1;
 
 KeySeed read_peer_key(const ServerConfig& config) {
   if (!exists(config.peer_key_file)) {
-    return digest_of({as_bytes("Kestrel Feed peer key"), read_signing_key(config.signing_key_file).seed});
+    return digest_of({as_bytes("Kestrel Feed peer key"), read_signing_key(config).seed});
   }
   const auto table = SettingsTable::load(config.peer_key_file);
   table.require_format(kPeerKeyFormat);
