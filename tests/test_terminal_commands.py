@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import re
 import signal
 import subprocess
 from datetime import datetime, timedelta, timezone
@@ -11,7 +12,7 @@ from decimal import Decimal
 import pytest
 
 from harness import DEADLINE_S, KESTREL, SCHEMA, kestrel
-from terminal_daemon import next_update
+from terminal_daemon import Daemon, next_update
 
 
 def test_read_shows_absence_and_keeps_control_characters_off_the_screen(feed):
@@ -26,6 +27,107 @@ def test_read_shows_absence_and_keeps_control_characters_off_the_screen(feed):
         ["odd", "\\x1b[2Jgone"],
         ["nothing", "(absent)"],
     ]
+
+
+@pytest.fixture(scope="module")
+def daemon(feed, tmp_path_factory):
+    state = tmp_path_factory.mktemp("state")
+    with Daemon(feed, state) as running:
+        running.found_by = ["--config", feed.terminal_config, "--state", state]
+        yield running
+
+
+def rows_of(done):
+    return list(csv.reader(io.StringIO(done.stdout)))
+
+
+def test_any_key_survives_the_command_line_and_csv(daemon, feed):
+    keys = [
+        "[K0001]",
+        "[A,B]",
+        "[]",
+        "{}",
+        "%%",
+        "GC=F",
+        "status",
+        'a "b",\nc',
+        " é ",
+        "-5",
+        "--json",
+        "++",
+        "--",
+    ]
+    done = kestrel("read", *daemon.found_by, "--csv", "--fields", "last", "K0001", "--", *keys)
+    wanted = [["key", "last", "present"], ["K0001", "1.25", "1"]] + [[key, "", "0"] for key in keys]
+    assert rows_of(done) == wanted and "version" in done.stderr
+
+
+def test_a_prefix_says_that_there_is_more_and_goes_on(daemon):
+    scan = ["read", *daemon.found_by, "--prefix", "K", "--limit", 999, "--fields", "last"]
+    first = kestrel(*scan).stdout.splitlines()
+    rest = kestrel(*scan, "--after", first[-1].split()[0]).stdout
+    assert "MORE KEYS" in first[0] and "MORE KEYS" not in rest
+    assert rest.splitlines()[2:] == ["K1000  1000.25"]
+    assert "MORE KEYS" in kestrel("read", *daemon.found_by, "--prefix", "", "--limit", 1, "--csv").stderr
+
+
+def test_a_valuation_as_csv_has_every_line(daemon, tmp_path):
+    (tmp_path / "holdings.csv").write_text("symbol,quantity\nK1000,1000.001\nnothing,5\n")
+    done = kestrel("value", tmp_path / "holdings.csv", *daemon.found_by, "--csv", check=False)
+    rows = [(row["key"], row["value"], row["problem"]) for row in csv.DictReader(io.StringIO(done.stdout))]
+    assert rows == [("K1000", "1000251.00025", ""), ("nothing", "", "not in the feed")]
+    assert done.returncode == 4 and "PARTIAL total" in done.stderr
+
+
+@pytest.mark.parametrize("command", ["read", "value"])
+def test_a_daemon_gives_what_a_terminal_of_its_own_would(daemon, feed, tmp_path, command):
+    def shown(*options):
+        done = kestrel(command, *arguments, *options, check=False)
+        return done.returncode, re.sub(r"version \d+, \d+ ms", "", done.stdout)
+
+    holdings = "Stück;Was\r\n1,5;two\r\n3;K0003\r\n5;nothing\r\n"
+    (tmp_path / "holdings.csv").write_text(holdings, encoding="latin-1")
+    (tmp_path / "aliases.csv").write_text("two,K0002\n")
+    arguments = ["K0002", "nothing"]
+    if command == "value":
+        arguments = [tmp_path / "holdings.csv", "--aliases", tmp_path / "aliases.csv", "--price", "bid,ask"]
+        arguments += ["--encoding", "latin1", "--key-column", 2, "--quantity-column", "Stück"]
+        arguments += ["--decimal-mark", ",", "--currency", "EUR"]
+    alone = shown("--config", feed.terminal_config)
+    assert "2.00" in alone[1] and shown(*daemon.found_by) == alone
+
+
+def test_a_daemon_can_be_named_but_must_be_of_the_same_feed(daemon, feed, make_feed):
+    def read(config, *options):
+        return kestrel(
+            "read", "--config", config, "--daemon", f"127.0.0.1:{daemon.port}", *options, check=False
+        )
+
+    at = (datetime.now(timezone.utc) + timedelta(seconds=10)).isoformat(timespec="seconds")
+    pinned = json.loads(read(feed.terminal_config, "K0003", "--json", "--at", at).stdout)
+    assert int(pinned["time_ns"]) >= datetime.fromisoformat(at).timestamp() * 1e9
+    for done, words in (
+        (read(feed.terminal_config, "K0003", "--fields", "colour"), "no field 'colour'"),
+        (read(make_feed(start=False).terminal_config, "K0003"), "listens to the feed"),
+    ):
+        assert (done.returncode, done.stdout) == (1, "") and words in done.stderr
+
+
+def test_commands_report_a_daemon_that_is_stale_or_ends_and_then_do_without_it(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    read = ["read", "--config", feed.terminal_config, "--state", tmp_path, "K0003", "--json"]
+    with Daemon(feed, tmp_path):
+        done = kestrel(*read, "--timeout", 0.3, check=False)
+        assert done.returncode == 3 and json.loads(done.stdout)["records_wanted"] == 1
+        feed.start()
+        watches = [subprocess.Popen([KESTREL, *read, "--watch"], stdout=subprocess.PIPE) for _ in range(2)]
+        for watch in watches:
+            next_update(watch.stdout, lambda update: update["state"] == "live")
+        watches[0].send_signal(signal.SIGINT)
+        watches[0].communicate(timeout=DEADLINE_S)
+    watches[1].communicate(timeout=DEADLINE_S)
+    assert [watch.returncode for watch in watches] == [0, 1]
+    assert "3.25" in kestrel(*read).stdout
 
 
 def test_no_answer_has_a_status_of_its_own(make_feed):

@@ -13,8 +13,6 @@
 namespace kestrel {
 namespace {
 
-using TextRow = std::vector<std::string>;
-
 constexpr std::size_t kWidestColumn = 40;
 
 std::string printable(std::string_view text) {
@@ -59,6 +57,11 @@ std::string table(std::vector<TextRow> rows, std::string_view alignment) {
     text.erase(text.find_last_not_of(' ') + 1);
   }
   return text;
+}
+
+/// Whole records start with the key, which has a column anyway.
+std::size_t first_value(const Answer& answer) {
+  return !answer.fields.empty() && answer.fields.front().group == 0 ? 1 : 0;
 }
 
 std::string describe(const Stamp& stamp) {
@@ -112,25 +115,32 @@ std::string describe(const Progress& progress) {
   return text;
 }
 
-std::string describe(const Answer& answer) {
-  // Whole records start with the key, which has a column anyway.
-  const std::size_t first = !answer.fields.empty() && answer.fields.front().group == 0 ? 1 : 0;
+std::vector<TextRow> rows_of(const Answer& answer) {
+  const std::size_t first = first_value(answer);
   std::vector<TextRow> rows = {{first == 1 ? answer.fields.front().name : "key"}};
-  std::string alignment = "<";
-  for (const FieldInfo& field : std::span(answer.fields).subspan(first)) {
-    rows.front().push_back(field.name);
-    alignment += field.type == FieldInfo::Type::kText || field.type == FieldInfo::Type::kBytes ? '<' : '>';
-  }
-  alignment += '<';
+  for (const FieldInfo& field : std::span(answer.fields).subspan(first)) rows.front().push_back(field.name);
   for (const Record& record : answer.records) {
     TextRow& row = rows.emplace_back(TextRow{record.key});
-    if (!record.present) row.emplace_back("(absent)");
     for (std::size_t column = first; column < record.cells.size(); ++column)
       row.push_back(to_text(record.cells[column]));
   }
+  return rows;
+}
+
+std::string summarise(const Answer& answer) {
   return describe(answer.stamp) +
-         (answer.more ? ", MORE KEYS FOLLOW (go on with --after and the last key)" : "") +
-         table(std::move(rows), alignment);
+         (answer.more ? ", MORE KEYS FOLLOW (go on with --after and the last key)" : "");
+}
+
+std::string describe(const Answer& answer) {
+  std::string alignment = "<";
+  for (const FieldInfo& field : std::span(answer.fields).subspan(first_value(answer)))
+    alignment += field.type == FieldInfo::Type::kText || field.type == FieldInfo::Type::kBytes ? '<' : '>';
+  std::vector<TextRow> rows = rows_of(answer);
+  for (std::size_t row = 0; row < answer.records.size(); ++row) {
+    if (!answer.records[row].present) rows[row + 1].emplace_back("(absent)");
+  }
+  return summarise(answer) + table(std::move(rows), alignment + '<');
 }
 
 std::string summarise(const Valuation& valuation, std::string_view separator) {

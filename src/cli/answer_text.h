@@ -6,8 +6,16 @@
 
 namespace kestrel {
 
+using TextRow = std::vector<std::string>;
+
+/// A header, then each record's key and values as they are. An absent record has only its key.
+std::vector<TextRow> rows_of(const Answer& answer);
+
 /// None of these ends in a newline.
 std::string describe(const Progress& progress);
+/// The version, and whether more keys follow.
+std::string summarise(const Answer& answer);
+/// That, then the records.
 std::string describe(const Answer& answer);
 /// The totals, then their version.
 std::string summarise(const Valuation& valuation, std::string_view separator = ": ");

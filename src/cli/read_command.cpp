@@ -1,5 +1,9 @@
 // `kestrel read`: records from the air, by key or by prefix.
+#include <nlohmann/json.hpp>
+
+#include "cli/answer_csv.h"
 #include "cli/answer_text.h"
+#include "cli/daemon_replies.h"
 #include "cli/subcommand.h"
 #include "cli/terminal_flags.h"
 #include "gateway/json_forms.h"
@@ -35,14 +39,29 @@ struct Read {
     flags.declare(app);
   }
 
-  template <class Subject>
-  [[nodiscard]] std::string text_of(const Subject& subject) const {
-    return flags.json ? to_json(subject) : describe(subject);
+  [[nodiscard]] std::string text_of(const Answer& answer) const {
+    if (!flags.csv) return flags.json ? to_json(answer) : describe(answer);
+    std::cerr << summarise(answer) << '\n';
+    return to_csv(answer);
+  }
+
+  [[nodiscard]] int ask(const DaemonClient& daemon) const {
+    nlohmann::json body = {{"keys", request.keys}, {"limit", request.limit}, {"after", request.after}};
+    if (request.fields) body["fields"] = *request.fields;
+    if (request.prefix) body["prefix"] = *request.prefix;
+    const DaemonCall call{flags.watch ? "/v1/watch" : "/v1/read", {}, "application/json", body.dump()};
+    const auto format = [&](const std::string& json) {
+      return flags.json ? json : text_of(answer_from_json(json));
+    };
+    if (flags.watch) return flags.until_stopped(daemon, call, format);
+    return flags.once(
+        [&](const Wait& wait) { return std::pair(format(daemon.ask(call, wait, flags.pinned_time())), 0); });
   }
 
   int run() {
     if (request.keys.empty() && !request.prefix) throw InputError("name some keys, or give --prefix");
     if (!fields.empty()) request.fields = fields;
+    if (const auto daemon = flags.find_daemon(terminal_flags)) return ask(*daemon);
     const std::optional<Timestamp> at = flags.pinned_time();
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
     if (!flags.watch) {
@@ -55,7 +74,7 @@ struct Read {
         [&, watch = terminal->watch(request)](const Wait& wait) -> std::optional<std::string> {
           const std::optional<WatchUpdate> update = watch.next(wait);
           if (!update) return {};
-          return update->answer ? text_of(*update->answer) : text_of(update->progress);
+          return update->answer ? text_of(*update->answer) : flags.text_of(update->progress);
         });
   }
 };

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "cli/answer_text.h"
+#include "cli/daemon_address.h"
 #include "cli/subcommand.h"
 #include "cli/terminal_flags.h"
 #include "gateway/gateway.h"
@@ -61,7 +62,14 @@ struct RunTerminal {
     const HostPort address = HostPort::parse(listen);
     raise_descriptor_limit();
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
-    const Gateway gateway(*terminal, terminal_flags.settings().feed, address);
+    const TerminalConfig settings = terminal_flags.settings();
+    const Gateway gateway(*terminal, settings.feed, address);
+    Descriptor announcement;
+    try {
+      announcement = announce_daemon(settings, gateway.address());
+    } catch (const std::system_error& error) {  // A full disk must not keep a terminal from starting.
+      spdlog::warn("`read` and `value` will need --daemon: {}", error.what());
+    }
     spdlog::info("Serving http://{}/", gateway.address().to_string());
     attend_until_stopped(*terminal);
     return 0;

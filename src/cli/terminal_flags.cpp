@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "cli/answer_text.h"
+#include "cli/daemon_address.h"
 #include "gateway/json_forms.h"
 #include "os/clock.h"
 #include "os/resident_memory.h"
@@ -72,8 +73,11 @@ std::unique_ptr<Terminal> TerminalFlags::open() const {
 }
 
 void AnswerFlags::declare(CLI::App& app) {
-  app.add_flag("--json", json, "Print JSON, one line for each answer");
+  auto* as_json = app.add_flag("--json", json, "Print JSON, one line for each answer");
   auto* watching = app.add_flag("--watch", watch, "Keep answering until Ctrl-C");
+  app.add_flag("--csv", csv, "Print CSV, and the version on standard error")->excludes(as_json, watching);
+  app.add_option("--daemon", daemon, "The address of a `kestrel terminal` with another state folder, to ask")
+      ->envname("KESTREL_DAEMON");
   app.add_option("--interval", interval_seconds, "Seconds between a watch's answers")
       ->check(CLI::Range(0.0, 3600.0))
       ->capture_default_str();
@@ -95,6 +99,15 @@ std::optional<Timestamp> AnswerFlags::pinned_time() const {
   }
   const long offset = parts.tm_gmtoff;
   return Timestamp(std::chrono::seconds(timegm(&parts) - offset));
+}
+
+std::optional<DaemonClient> AnswerFlags::find_daemon(const TerminalFlags& terminal) const {
+  if (terminal.trust_clock) return {};  // That is about how a terminal starts.
+  const TerminalConfig settings = terminal.settings();
+  const std::optional<HostPort> address =
+      daemon.empty() ? announced_daemon(settings) : HostPort::parse(daemon);
+  if (!address) return {};
+  return DaemonClient(*address, settings.feed);
 }
 
 int AnswerFlags::once(const std::function<std::pair<std::string, int>(const Wait&)>& answer) const {
@@ -128,11 +141,33 @@ int AnswerFlags::until_stopped(const std::function<std::optional<std::string>(co
     std::optional<std::string> text = update(Wait(kGlance));
     if (!text || *text == shown) continue;
     shown = std::move(*text);
-    print(fills_screen() ? as_screen(shown) : shown);
+    show(shown);
     const Instant due = local_now() + from_seconds(interval_seconds);
     while (!stop_requested() && local_now() < due) sleep_until(std::min(due, local_now() + kGlance));
   }
   return 0;
+}
+
+int AnswerFlags::until_stopped(const DaemonClient& client, DaemonCall call,
+                               const std::function<std::string(const std::string&)>& format) const {
+  try {
+    client.follow(std::move(call), from_seconds(interval_seconds), [&](const DaemonUpdate& update) {
+      show(update.progress.readiness == Readiness::kLive ? format(update.json) : text_of(update.progress));
+    });
+  } catch (const InputError& error) {
+    // The last numbers must not be left on the screen as if they were live.
+    if (fills_screen()) show(text_of({Readiness::kStale, Cause::kNoSignal, error.what()}));
+    throw;
+  }
+  return 0;
+}
+
+std::string AnswerFlags::text_of(const Progress& progress) const {
+  return json ? to_json(progress) : describe(progress);
+}
+
+void AnswerFlags::show(const std::string& update) const {
+  print(fills_screen() ? as_screen(update) : update);
 }
 
 bool AnswerFlags::fills_screen() const { return watch && !json && isatty(STDOUT_FILENO) == 1; }

@@ -1,7 +1,10 @@
 // `kestrel value`: what a holdings file is worth, at one version.
+#include "cli/answer_csv.h"
 #include "cli/answer_text.h"
+#include "cli/daemon_replies.h"
 #include "cli/subcommand.h"
 #include "cli/terminal_flags.h"
+#include "gateway/form_data.h"
 #include "gateway/json_forms.h"
 #include "record/basics.h"
 
@@ -11,11 +14,15 @@ namespace {
 constexpr int kPartialStatus = 4;
 constexpr std::size_t kMostScreenRows = 200;
 
-/// Puts the file's name before whatever is wrong with it.
+/// Puts the file's name before whatever is wrong with it. Keeps a copy of its text, since it may be a pipe.
 template <class Parse>
-auto from_file(const std::string& file, const Parse& parse) {
+auto from_file(const std::string& file, std::string& copy, const Parse& parse) {
   try {
-    return parse(unpacked_file(file));
+    return parse([&copy, source = unpacked_file(file)] {
+      const std::string_view piece = source();
+      copy += piece;
+      return piece;
+    });
   } catch (const InputError& error) {
     throw InputError(file + ": " + error.what());
   }
@@ -28,6 +35,7 @@ struct ValuePortfolio {
   std::string alias_file;
   HoldingsOptions file_options;
   ValuerOptions options;
+  gateway::Form texts;  ///< Of the files, for a daemon.
 
   void declare(CLI::App& app) {
     app.add_option("file", file, "The holdings: a CSV file with symbols and quantities")->required();
@@ -47,23 +55,53 @@ struct ValuePortfolio {
     app.add_flag("!--no-names", options.names, "Do not collect the instruments' names");
   }
 
-  [[nodiscard]] Portfolio load() const {
-    const Aliases aliases = alias_file.empty() ? Aliases() : from_file(alias_file, read_aliases);
-    return from_file(file,
+  [[nodiscard]] Portfolio load() {
+    const Aliases aliases =
+        alias_file.empty() ? Aliases() : from_file(alias_file, texts["aliases"], read_aliases);
+    return from_file(file, texts["holdings"],
                      [&](TextSource text) { return read_holdings(std::move(text), file_options, aliases); });
   }
 
   [[nodiscard]] std::string text_of(const ValuationUpdate& update, const Portfolio& portfolio) const {
-    if (!update.valuation) return flags.json ? to_json(update.progress) : describe(update.progress);
+    if (!update.valuation) return flags.text_of(update.progress);
     if (flags.json) return to_json(*update.valuation, portfolio);
+    if (flags.csv) {
+      std::cerr << summarise(*update.valuation) << '\n';
+      return to_csv(*update.valuation);
+    }
     if (!flags.watch) return describe(*update.valuation, portfolio);
     return flags.fills_screen() ? describe(*update.valuation, portfolio, kMostScreenRows)
                                 : summarise(*update.valuation);
   }
 
+  [[nodiscard]] DaemonCall daemon_call() const {
+    DaemonCall call{flags.watch ? "/v1/value/watch" : "/v1/value",
+                    {{"key_column", file_options.key_column},
+                     {"quantity_column", file_options.quantity_column},
+                     {"decimal_mark", file_options.decimal_mark},
+                     {"encoding", file_options.encoding},
+                     {"currency", options.currency},
+                     {"names", options.names ? "1" : "0"}}};
+    for (const std::string& price : options.prices) call.query.emplace_back("price", price);
+    std::tie(call.content_type, call.body) = gateway::encode_form(texts);
+    return call;
+  }
+
+  [[nodiscard]] int ask(const DaemonClient& daemon, const Portfolio& portfolio) const {
+    const auto format = [&](const std::string& json) {
+      return flags.json ? json : text_of({.valuation = valuation_from_json(json, portfolio)}, portfolio);
+    };
+    if (flags.watch) return flags.until_stopped(daemon, daemon_call(), format);
+    return flags.once([&](const Wait& wait) {
+      const std::string json = daemon.ask(daemon_call(), wait, options.at);
+      return std::pair(format(json), valuation_from_json(json, portfolio).unvalued > 0 ? kPartialStatus : 0);
+    });
+  }
+
   int run() {
     options.at = flags.pinned_time();
     Portfolio portfolio = load();
+    if (const auto daemon = flags.find_daemon(terminal_flags)) return ask(*daemon, portfolio);
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
     Valuer valuer(*terminal, std::move(portfolio), options);
     if (!flags.watch) {
