@@ -153,6 +153,9 @@ def test_bad_requests_are_refused_with_a_reason(daemon, path, body, status, word
 )
 def test_other_origins_are_refused(daemon, headers):
     assert daemon.call("/v1/read", {"keys": ["K0001"]}, headers)[0] == 403
+    upgrade = {"Connection": "Upgrade", "Upgrade": "websocket", "Sec-WebSocket-Version": "13"}
+    upgrade["Sec-WebSocket-Key"] = "A" * 22 + "=="
+    assert daemon.call("/v1/watch", None, upgrade | headers)[0] == 403
 
 
 @pytest.mark.parametrize(

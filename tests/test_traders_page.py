@@ -103,3 +103,27 @@ def test_stale_hides_every_number_until_recovery(page, feed, daemon, stopped):
     finally:
         send(signal.SIGCONT)
     page.wait_for("777.25")
+
+
+def test_more_tabs_than_a_browser_has_connections_are_all_live(page, feed, daemon):
+    browser, first = page.browser, page.browser.current_window_handle
+    try:
+        for _ in range(8):
+            browser.switch_to.new_window("window")
+            browser.get(daemon.url)
+            page.choose("#holdings", "K0888,1\n")
+            page.wait_for("888.25")
+        feed.redis().hset("K0888", "last", "888.75")
+        for window in set(browser.window_handles) - {first}:
+            browser.switch_to.window(window)
+            page.wait_for("888.75")
+    finally:
+        for window in set(browser.window_handles) - {first}:
+            browser.switch_to.window(window)
+            browser.close()
+        browser.switch_to.window(first)
+
+
+def test_a_file_past_the_limit_is_refused(page):
+    page.choose("#holdings", "K0001,1\n" * (17 << 17))
+    page.wait_for("too large")

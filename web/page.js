@@ -3,6 +3,7 @@
 const INTERVAL_MS = 250;
 const SILENCE_MS = 3000; // The terminal sends a line at least once a second.
 const RETRY_MS = 1000;
+const MESSAGE_TOO_BIG = 1009; // A WebSocket's close code.
 const MOST_ROWS = 600;
 
 const element = (id) => document.getElementById(id);
@@ -135,26 +136,29 @@ function show(update) {
   else showStale(update.reason);
 }
 
-/** Shows the newest whole line of each piece that arrives, until the stream ends. */
-async function follow(response, heard) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  let rest = "";
-  for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
-    heard();
-    const lines = (rest + piece.value).split("\n");
-    rest = lines.pop();
-    const newest = lines.findLast((line) => line);
-    if (newest) show(JSON.parse(newest));
-  }
-}
-
-function request(signal) {
+/**
+ * Shows each update until the terminal or `signal` ends the watch. A browser would give all tabs together only six
+ * streams over plain HTTP. The terminal sends a line only once the last is acknowledged, so none can queue up here.
+ */
+async function follow(signal, heard) {
   const query = new URLSearchParams([...new FormData(element("option-form"))].filter(([, value]) => value));
   query.set("interval_ms", INTERVAL_MS);
-  const body = new FormData();
-  body.set("holdings", holdings, "holdings");
-  if (element("aliases").files.length) body.set("aliases", element("aliases").files[0], "aliases");
-  return fetch(`v1/value/watch?${query}`, { method: "POST", body, signal });
+  const form = new FormData();
+  form.set("holdings", holdings, "holdings");
+  if (element("aliases").files.length) form.set("aliases", element("aliases").files[0], "aliases");
+  const encoded = new Response(form);
+  const request = [encoded.headers.get("Content-Type"), await encoded.blob()];
+  signal.throwIfAborted();
+  const socket = new WebSocket(`ws://${location.host}/v1/value/watch?${query}`);
+  socket.onopen = () => request.forEach((part) => socket.send(part));
+  socket.onmessage = ({ data }) => {
+    heard();
+    if (data) show(JSON.parse(data));
+    socket.send("");
+  };
+  const { code } = await new Promise((ended) => (socket.onclose = signal.onabort = ended));
+  socket.close();
+  if (code === MESSAGE_TOO_BIG) show({ state: "refused", reason: "The file is too large." });
 }
 
 async function connect() {
@@ -167,9 +171,7 @@ async function connect() {
   };
   try {
     heard();
-    const response = await request(mine.signal);
-    if (response.ok) await follow(response, heard);
-    else show(await response.json());
+    await follow(mine.signal, heard);
   } catch (error) {
     console.debug(error);
   }

@@ -15,8 +15,6 @@ namespace {
 using boost::system::error_code;
 
 constexpr auto kIdleTimeout = std::chrono::minutes(2);
-constexpr auto kBodyTimeout = std::chrono::seconds(30);
-constexpr auto kWriteTimeout = std::chrono::seconds(5);
 constexpr auto kHangUpInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMostIdleWorkers = 8;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
@@ -107,28 +105,39 @@ asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
   parser.header_limit(kMaxHeadBytes);
   parser.body_limit(kMaxBodyBytes);
   stream_.expires_after(kIdleTimeout);
-  error_code error = std::get<0>(co_await http::async_read_header(stream_, buffer_, parser, with_error()));
+  const error_code error =
+      std::get<0>(co_await http::async_read_header(stream_, buffer_, parser, with_error()));
   refuse_if_malformed(error);
   if (error) co_return std::nullopt;
   HttpRequest request = without_body(parser.get());
   refuse_foreign_origin(request);
 
-  set_aside(parser.chunked() ? kMaxBodyBytes : parser.content_length().value_or(0));
-  buffer_.reserve(
-      std::min(body_bytes_, kMaxHeadBytes));  // Beast reads no more at once than there is room for.
-  stream_.expires_after(kBodyTimeout);
-  if (boost::beast::iequals(request.header("expect"), "100-continue"))
-    co_await asio::async_write(stream_, asio::buffer(kContinue), asio::use_awaitable);
-  error = std::get<0>(co_await http::async_read(stream_, buffer_, parser, with_error()));
-  refuse_if_malformed(error);
-  if (error) co_return std::nullopt;
-  buffer_.shrink_to_fit();
-
-  request.body = std::move(parser.get().body());
-  response_.version(parser.get().version());
-  // The refusal of another method has a body, which a client that sent HEAD would take for its next reply.
-  response_.keep_alive(parser.keep_alive() && request.method != "HEAD");
+  if (WebSocket::requested(parser.get())) {
+    set_aside(kMaxBodyBytes);
+    request = co_await web_socket_.emplace(stream_).accept(parser.release(), std::move(request));
+  } else {
+    const bool whole = co_await read_body(&parser);
+    if (!whole) co_return std::nullopt;
+    request.body = std::move(parser.get().body());
+    response_.version(parser.get().version());
+    // The refusal of another method has a body, which a client that sent HEAD would take for its next reply.
+    response_.keep_alive(parser.keep_alive() && request.method != "HEAD");
+  }
+  set_aside(request.body.size());
   co_return request;
+}
+
+asio::awaitable<bool> HttpConnection::read_body(Parser* parser) {
+  set_aside(parser->chunked() ? kMaxBodyBytes : parser->content_length().value_or(0));
+  // Beast reads no more at once than there is room for.
+  buffer_.reserve(std::min(body_bytes_, kMaxHeadBytes));
+  stream_.expires_after(kBodyTimeout);
+  if (boost::beast::iequals(parser->get()[http::field::expect], "100-continue"))
+    co_await asio::async_write(stream_, asio::buffer(kContinue), asio::use_awaitable);
+  const error_code error = std::get<0>(co_await http::async_read(stream_, buffer_, *parser, with_error()));
+  refuse_if_malformed(error);
+  buffer_.shrink_to_fit();
+  co_return !error;
 }
 
 void HttpConnection::set_aside(std::size_t body_bytes) {
@@ -175,6 +184,7 @@ void HttpConnection::begin_reply(int status, const char* type) {
 }
 
 asio::awaitable<void> HttpConnection::write_reply(Reply reply) {
+  if (web_socket_) co_return co_await web_socket_->send_last(std::move(reply.body));
   if (serializer_) {
     reply.body += '\n';
   } else {
@@ -185,11 +195,12 @@ asio::awaitable<void> HttpConnection::write_reply(Reply reply) {
 }
 
 void HttpConnection::send_line(std::string line) {
-  line += '\n';
   asio::co_spawn(stream_.get_executor(), write_line(std::move(line)), asio::use_future).get();
 }
 
 asio::awaitable<void> HttpConnection::write_line(std::string line) {
+  if (web_socket_) co_return co_await web_socket_->send(std::move(line));
+  line += '\n';
   if (!serializer_) {
     const bool has_chunks = response_.version() > 10;  // Otherwise only closing can end the stream.
     response_.chunked(has_chunks);

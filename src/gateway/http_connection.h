@@ -2,21 +2,11 @@
 #pragma once
 
 #include <set>
-#include <utility>  // Asio 1.81 uses it without including it.
-
-// clang-format off
-#include <boost/asio.hpp>
-#include <boost/beast/core.hpp>
-#include <boost/beast/http.hpp>
-// clang-format on
 
 #include "gateway/http_server.h"
+#include "gateway/web_socket.h"
 
 namespace kestrel::gateway {
-
-namespace asio = boost::asio;
-namespace http = boost::beast::http;
-using Tcp = asio::ip::tcp;
 
 class HttpConnection;
 
@@ -51,6 +41,8 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   asio::awaitable<void> serve();
   /// Gives nothing if the client has gone or fallen silent. Throws InputError.
   asio::awaitable<std::optional<HttpRequest>> read_request();
+  /// Whether it came whole.
+  asio::awaitable<bool> read_body(Parser* parser);
   void set_aside(std::size_t body_bytes);
   asio::awaitable<Reply> handle(HttpRequest request);
   void watch_for_hang_up();
@@ -71,6 +63,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   bool answering_ = false;  ///< From a whole request until the end of its reply.
   http::response<http::buffer_body> response_;
   std::optional<http::response_serializer<http::buffer_body>> serializer_;  ///< Once the reply has begun.
+  std::optional<WebSocket> web_socket_;  ///< If the client has asked for one. It then carries the reply.
 };
 
 }  // namespace kestrel::gateway
