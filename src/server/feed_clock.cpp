@@ -15,7 +15,7 @@ Duration parts_per_million(Duration span, std::int64_t parts) {
 }  // namespace
 
 void FeedClock::observe(FeedTime time, Instant arrival) {
-  guessed_ = false;
+  behind_since_.reset();
   const std::optional<FeedTime> reading = read(arrival);
   if (reading) time = std::max(time, *reading - parts_per_million(arrival - adjusted_, kMostDrift));
   set(time, arrival);
@@ -34,14 +34,15 @@ bool FeedClock::start(std::vector<FeedTime> walls, FeedTime last_stamp, Instant 
   if (read(now)) return true;
   if (walls.size() < majority()) return false;
   std::ranges::sort(walls);
-  guessed_ = false;
-  if (!majority_agrees(walls) && walls.size() < servers_) {
+  if (!agreed_time(walls) && walls.size() < servers_) {
     if (!disagreed_since_) disagreed_since_ = now;
     if (now - *disagreed_since_ < kAgreementWait) return false;
-    guessed_ = true;
   }
   // The latest time that a majority has reached. Erring early can be mended, and erring late cannot.
-  set(std::max(walls[walls.size() - majority()], last_stamp), now);
+  const FeedTime reached = walls[walls.size() - majority()];
+  set(std::max(reached, last_stamp), now);
+  started_ = now;
+  began_slow_ = reached < last_stamp;
   tentative_ = true;
   return true;
 }
@@ -50,22 +51,33 @@ FeedTime FeedClock::stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Inst
   std::ranges::sort(walls);
   tentative_ = false;
   FeedTime time = read(now).value_or(last_stamp);
-  const Duration wanted = error(walls, time);
+  time += step(walls, time, now);
   // A long pause earns no more slew than a short one.
   const Duration most = parts_per_million(std::min<Duration>(now - adjusted_, kAgreement), kMostSlew);
-  const bool may_step = guessed_ && majority_agrees(walls);
-  if (may_step) guessed_ = false;
-  time += std::clamp(wanted, -most, may_step ? Duration::max() : most);
+  time += std::clamp(error(walls, time), -most, most);
   time = std::max(time, last_stamp + Duration(1));
   set(time, now);
   return time;
 }
 
-bool FeedClock::majority_agrees(const std::vector<FeedTime>& sorted) const {
-  for (std::size_t last = majority() - 1; last < sorted.size(); ++last) {
-    if (sorted[last] - sorted[last + 1 - majority()] <= kAgreement) return true;
+std::optional<FeedTime> FeedClock::agreed_time(const std::vector<FeedTime>& sorted) const {
+  for (std::size_t end = sorted.size(); end >= majority(); --end) {
+    const FeedTime earliest = sorted[end - majority()];
+    if (sorted[end - 1] - earliest <= kAgreement) return earliest;
   }
-  return false;
+  return std::nullopt;
+}
+
+Duration FeedClock::step(const std::vector<FeedTime>& sorted, FeedTime time, Instant now) {
+  const Duration behind = agreed_time(sorted).value_or(time) - time;
+  const bool trusted = servers_ > 1 || (now - started_ <= kLoneCorrection && (began_slow_ || behind <= kLoneCorrection));
+  if (behind <= kAgreement || !trusted) {
+    behind_since_.reset();
+    return {};
+  }
+  if (!behind_since_) behind_since_ = now;
+  // A step cannot be taken back, so it waits out a reading that is wrong for a moment.
+  return now - *behind_since_ >= kStepWait ? behind : Duration::zero();
 }
 
 Duration FeedClock::error(const std::vector<FeedTime>& sorted, FeedTime time) const {

@@ -1,4 +1,5 @@
-// Feed time: it runs on the local monotonic clock, and is steered gently by the servers' wall clocks.
+// Feed time: it runs on the local monotonic clock, and is steered by the servers' wall clocks.
+// It slews either way, and steps only forward.
 #pragma once
 
 #include <optional>
@@ -16,6 +17,11 @@ class FeedClock {
   static constexpr Duration kAgreement = std::chrono::milliseconds(250);
   /// How long a start waits for agreeing clocks, once it has a majority that disagree.
   static constexpr Duration kAgreementWait = std::chrono::seconds(5);
+  /// How long a majority of agreeing wall clocks must be ahead before feed time steps to them.
+  static constexpr Duration kStepWait = std::chrono::seconds(1);
+  /// A lone server has no second opinion. It steps only this soon after its start, when clocks get corrected,
+  /// and no further than this, unless its clock began behind the last stamp.
+  static constexpr Duration kLoneCorrection = std::chrono::minutes(10);
 
   explicit FeedClock(std::size_t servers) : servers_(servers) {}
 
@@ -35,7 +41,10 @@ class FeedClock {
 
  private:
   [[nodiscard]] std::size_t majority() const { return servers_ / 2 + 1; }
-  [[nodiscard]] bool majority_agrees(const std::vector<FeedTime>& sorted) const;
+  /// The latest time that a majority of agreeing clocks have all reached, if any agree.
+  [[nodiscard]] std::optional<FeedTime> agreed_time(const std::vector<FeedTime>& sorted) const;
+  /// How far `time` should step forward now.
+  Duration step(const std::vector<FeedTime>& sorted, FeedTime time, Instant now);
   /// How far `time` must move to have no majority on either side of it.
   [[nodiscard]] Duration error(const std::vector<FeedTime>& sorted, FeedTime time) const;
   void set(FeedTime time, Instant now);
@@ -43,9 +52,11 @@ class FeedClock {
   std::size_t servers_;
   std::optional<Duration> offset_;  ///< Feed time less local time.
   Instant adjusted_;
+  Instant started_;
+  std::optional<Instant> behind_since_;
   std::optional<Instant> disagreed_since_;
   bool tentative_ = false;  ///< Started but not yet used, so it yields to whichever server takes over.
-  bool guessed_ = false;    ///< Started without agreement, so it may step forward once there is some.
+  bool began_slow_ = false;  ///< The wall clocks were behind the last stamp at the start.
 };
 
 }  // namespace kestrel::server

@@ -48,6 +48,43 @@ TEST(FeedClock, ALoneServerDoesNotFollowAStepOfItsClock) {
   EXPECT_EQ(run(clock, {1h}, 0s, 10s), 1ms);
 }
 
+TEST(FeedClock, StepsForwardOnceAMajorityOfSlowClocksHasBeenCorrected) {
+  for (const std::vector<Duration>& corrected : std::vector<std::vector<Duration>>{
+           {0s, 0s, 0s}, {0s, -12s, 100ms}, {0s, 1h, 0s}, {0s, -12s, 0s, 1h, 0s}, {0s}}) {
+    FeedClock clock(corrected.size());
+    ASSERT_TRUE(clock.start(std::vector(corrected.size(), kTrue - 12s), {}, kStart));
+    EXPECT_EQ(run(clock, std::vector<Duration>(corrected.size(), -12s), 0s, 2s), -12s);
+    EXPECT_EQ(run(clock, corrected, 2s, 4s), 0s);
+  }
+}
+
+TEST(FeedClock, AServerThatTookOverASlowFeedStepsItToo) {
+  FeedClock clock(3);
+  clock.observe(kTrue - 12s, kStart);
+  EXPECT_EQ(run(clock, {0s, 0s}, 0s, 2s), 0s);
+}
+
+TEST(FeedClock, NeverStepsBackOrToClocksThatDisagreeOrAgreeForAMoment) {
+  FeedClock clock(3);
+  clock.observe(kTrue, kStart);
+  EXPECT_EQ(run(clock, {-1h, -1h, -1h}, 0s, 10s), -1ms);
+  EXPECT_EQ(run(clock, {0s, 1h, 2h}, 10s, 20s), 0ms);
+  EXPECT_LT(run(clock, {1h, 1h, 1h}, 20s, 20'500ms), 1ms);
+  EXPECT_EQ(run(clock, {0s, 0s, 0s}, 20'500ms, 30s), 0ms);
+  EXPECT_LT(run(clock, {1h, 1h, 1h}, 30s, 30'500ms), 1ms);
+}
+
+TEST(FeedClock, ALoneServerStepsOnlySoonAfterItsStartAndFarOnlyIfItKnewItsClockWasSlow) {
+  FeedClock settled(1);
+  ASSERT_TRUE(settled.start({kTrue}, {}, kStart));
+  EXPECT_EQ(run(settled, {0s}, 0s, 11min), 0s);
+  EXPECT_EQ(run(settled, {12s}, 11min, 11min + 10s), 1ms);
+
+  FeedClock slow(1);
+  ASSERT_TRUE(slow.start({kTrue - 1000h}, kTrue - 8h, kStart));
+  EXPECT_EQ(run(slow, {0s}, 0s, 2s), 0s);
+}
+
 TEST(FeedClock, AStandbyIgnoresEntriesThatArriveLate) {
   FeedClock clock(3);
   clock.observe(kTrue, kStart + 2ms);
