@@ -30,6 +30,7 @@ enum class Cause : std::uint8_t {
   kGap,
   kTooOld,
   kClockSkew,
+  kOldLineage,  ///< Only a history that a restore has replaced is on air.
 };
 
 /// Stable lower-case names, such as "waiting" and "no_signal".

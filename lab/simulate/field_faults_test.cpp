@@ -201,11 +201,9 @@ TEST_F(ColdTerminal, TellsSilenceAnUnknownFormatAWrongKeyAndAnotherFeedApart) {
   EXPECT_EQ(condition_after([&] { return other_feed.encode({}, {}, 0); }), Condition::kOtherFeed);
 }
 
-class DriftingTerminal : public testing::TestWithParam<double>, public Story {};
-
 // To keep the test short, the whole world sleeps between visits. The clocks do not.
-TEST_P(DriftingTerminal, IsNeitherStaleNorFooledAfterNinetyDays) {
-  desk.clocks.drift = GetParam();
+TEST_F(ColdTerminal, WithASlowClockIsNeitherStaleNorFooledAfterNinetyDays) {
+  desk.clocks.drift = -1e-4;
   while (now < 90 * 24h) {
     ASSERT_LT(await_answer(15s).age, 1s) << "on day " << now / 24h;
     run(2s);
@@ -221,7 +219,19 @@ TEST_P(DriftingTerminal, IsNeitherStaleNorFooledAfterNinetyDays) {
   EXPECT_EQ(run(40s), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(AHundredPartsPerMillion, DriftingTerminal, testing::Values(1e-4, -1e-4));
+// A clock that has gained in a silence looks exactly like a link that has become late.
+TEST_F(WarmTerminal, WithAFastClockAnswersAfterASleepOnlyWhileAgeAndDoubtFitTwoCycles) {
+  desk.clocks.drift = 1e-4;
+  const auto sleep = [&](Duration span) {
+    run_until_heard(head());
+    now += span;
+  };
+  sleep(14h);
+  EXPECT_NEAR(seconds(await_answer(15s).age), 5, 0.5);
+  sleep(72h);
+  EXPECT_EQ(run(40s), 0);
+  EXPECT_EQ(condition(), Condition::kTooOld);
+}
 
 TEST_F(WarmTerminal, NeverMixesHistoriesAcrossARestore) {
   run(20s);

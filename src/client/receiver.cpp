@@ -76,13 +76,16 @@ void Receiver::tick() {
 }
 
 void Receiver::step(TerminalCore& core) {
+  const WallClockReading clock = read_wall_clock();
+  core.observe_wall_clock(clock.local, clock.wall, clock.error);
   queue_.empty_into([&](ByteView datagram, Instant arrival) {
     core.receive(datagram, arrival);
     ++packets_;
   });
   const Instant now = local_now();
   core.advance(now);
-  if (const std::optional<Remembered> floor = core.to_remember(now, wall_now())) floor_keeper_.offer(*floor);
+  if (const std::optional<Remembered> floor = core.to_remember(clock.local, clock.wall))
+    floor_keeper_.offer(*floor);
   announce(core, now);
 }
 

@@ -5,7 +5,7 @@
 namespace kestrel::client {
 namespace {
 
-constexpr FileFormat kFloorFormat{"version floor", 1};
+constexpr FileFormat kFloorFormat{"version floor", 2};
 constexpr FileFormat kCacheFormat{"saved cache", 1};
 
 Bytes encode(const Remembered& remembered) {
@@ -15,15 +15,23 @@ Bytes encode(const Remembered& remembered) {
   out.fixed(remembered.floor.time_since_epoch().count());
   out.fixed(remembered.clock_correction.count());
   out.fixed(remembered.key_serial);
+  out.fixed(remembered.drift_allowance.count());
   return bytes;
 }
 
-Remembered decode(ByteView bytes) {
+Remembered read_floor(const std::filesystem::path& path) {
+  const Bytes bytes = read_checked_file(path, kFloorFormat);
   Reader in(bytes);
-  return {.lineage = in.fixed<Lineage>(),
-          .floor = FeedTime(Duration(in.fixed<std::int64_t>())),
-          .clock_correction = Duration(in.fixed<std::int64_t>()),
-          .key_serial = in.fixed<std::uint32_t>()};
+  Remembered remembered{.lineage = in.fixed<Lineage>(),
+                        .floor = FeedTime(Duration(in.fixed<std::int64_t>())),
+                        .clock_correction = Duration(in.fixed<std::int64_t>()),
+                        .key_serial = in.fixed<std::uint32_t>()};
+  if (CheckedFileReader(path, kFloorFormat).version() == 1) {
+    remembered.clock_correction = {};  // In that format it may hold the delay of a late link.
+  } else {
+    remembered.drift_allowance = Duration(in.fixed<std::int64_t>());
+  }
+  return remembered;
 }
 
 }  // namespace
@@ -43,7 +51,7 @@ StateFolder::StateFolder(const std::filesystem::path& folder, FeedId feed)
 Remembered StateFolder::load_floor() {
   Remembered remembered;
   attempt("started without the saved floor", [&] {
-    if (exists(floor_file_)) remembered = decode(read_checked_file(floor_file_, kFloorFormat));
+    if (exists(floor_file_)) remembered = read_floor(floor_file_);
   });
   return remembered;
 }

@@ -82,7 +82,8 @@ class Running {
     Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {
-      return std::make_unique<TerminalCore>(settings, remembered, local_now(), wall_now());
+      const WallClockReading clock = read_wall_clock();
+      return std::make_unique<TerminalCore>(settings, remembered, clock.local, clock.wall);
     };
     std::unique_ptr<TerminalCore> core = cold();
     if (saves_cache_ && !folder_.restore_cache(*core)) return cold();

@@ -266,25 +266,6 @@ TEST(Terminal, HoldsAnswersBackWhileTheFloorCannotBeSaved) {
   EXPECT_TRUE(held_back);
 }
 
-TEST(Terminal, DropsAnOutdatedClockCorrectionOnlyWhenTold) {
-  TestFeed feed;
-  client::StateFolder(feed.state("floor").parent_path(), TestFeed::kFeed)
-      .save_floor({.clock_correction = 1h});
-  TerminalOptions options = feed.options();
-  {
-    Terminal skewed(feed.file(), options);
-    const Watch watch = skewed.watch(moving_bids());
-    for (Cause cause = Cause::kNone; cause != Cause::kClockSkew;) {
-      const WatchUpdate update = watch.next(kPatience).value();
-      ASSERT_FALSE(update.answer);
-      cause = update.progress.cause;
-    }
-  }
-  options.trusts_clock = true;
-  const Answer answer = Terminal(feed.file(), options).read(moving_bids(), kPatience);
-  expect_bids_at(answer, answer.stamp.version);
-}
-
 TEST(Terminal, RestartsFromACurrentOrDamagedStateFolder) {
   TestFeed feed;
   std::uint64_t last = 0;

@@ -63,6 +63,8 @@ std::pair<Readiness, Cause> classify(const Pending& pending) {
       return {Readiness::kStale, Cause::kTooOld};
     case Condition::kClockSkew:
       return {Readiness::kStale, Cause::kClockSkew};
+    case Condition::kOldLineage:
+      return {Readiness::kStale, Cause::kOldLineage};
     case Condition::kAborted:
       throw Aborted(pending.reason);
     case Condition::kRefused:

@@ -31,8 +31,8 @@ TEST(ReleasedAir, GivesATerminalOfThisReleaseTheRightRecords) {
       core.advance(arrival);
       if (const auto floor = core.to_remember(arrival, FeedTime())) core.saved(*floor);
     });
-    const Outcome outcome =
-        core.answer(core.open({{"K0002", "K0003", "K1000", "NEW"}, {}, 0, {{"bid", "name"}}}), now);
+    const Outcome outcome = core.answer(
+        core.open({.keys = {"K0002", "K0003", "K1000", "NEW"}, .fields = {{"bid", "name"}}}), now);
     ASSERT_TRUE(std::holds_alternative<CoreAnswer>(outcome)) << std::get<Pending>(outcome).reason;
     const std::vector<std::optional<Row>> expected{std::nullopt, Row{975, "Company 3"},
                                                    Row{100'000, "Company 1000"},

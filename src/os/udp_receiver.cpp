@@ -31,7 +31,8 @@ struct alignas(cmsghdr) Control {
 /// A timer that never fires, and whose reads fail with ECANCELED once after each step of the wall clock.
 Descriptor open_step_alarm() {
   Descriptor alarm(timerfd_create(CLOCK_REALTIME, TFD_NONBLOCK | TFD_CLOEXEC), "cannot create a timer");
-  const itimerspec never{.it_value = {.tv_sec = std::numeric_limits<time_t>::max()}};
+  // The year 2242. The greatest time would overflow in a library that shifts the clock.
+  const itimerspec never{.it_value = {.tv_sec = time_t{1} << 33U}};
   if (timerfd_settime(alarm.get(), TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &never, nullptr) != 0) {
     throw_errno("cannot watch the wall clock");
   }

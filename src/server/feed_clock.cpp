@@ -70,7 +70,8 @@ std::optional<FeedTime> FeedClock::agreed_time(const std::vector<FeedTime>& sort
 
 Duration FeedClock::step(const std::vector<FeedTime>& sorted, FeedTime time, Instant now) {
   const Duration behind = agreed_time(sorted).value_or(time) - time;
-  const bool trusted = servers_ > 1 || (now - started_ <= kLoneCorrection && (began_slow_ || behind <= kLoneCorrection));
+  const bool trusted =
+      servers_ > 1 || (now - started_ <= kLoneCorrection && (began_slow_ || behind <= kLoneCorrection));
   if (behind <= kAgreement || !trusted) {
     behind_since_.reset();
     return {};

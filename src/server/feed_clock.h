@@ -55,7 +55,7 @@ class FeedClock {
   Instant started_;
   std::optional<Instant> behind_since_;
   std::optional<Instant> disagreed_since_;
-  bool tentative_ = false;  ///< Started but not yet used, so it yields to whichever server takes over.
+  bool tentative_ = false;   ///< Started but not yet used, so it yields to whichever server takes over.
   bool began_slow_ = false;  ///< The wall clocks were behind the last stamp at the start.
 };
 

@@ -1,70 +1,71 @@
 // Tells how old a version is, on a terminal that cannot ask anybody the time.
 #pragma once
 
-#include <algorithm>
-
 #include "terminal/terminal_types.h"
 
 namespace kestrel {
 
-/// Keeps the smallest offset seen between the local clock and feed time. A packet can only be late, so delay
-/// in a socket or a relay shows as age. The wall clock vouches for the first offset, and for nothing else.
+/// The air can only prove that feed time has reached a stamp, since any packet may be late. That it is no
+/// later rests on the terminal's own clock. So the estimate is the later of the two, and a late link shows as
+/// age. Lateness is put down to drift only as far as drift can explain it, gradually, and while listening.
+/// A synchronised clock does not drift. docs/promises.md says what this assumes.
 class FeedClock {
  public:
-  /// `wall` is the corrected wall clock at `now`.
-  FeedClock(const CoreSettings& settings, Instant now, FeedTime wall)
-      : link_delay_(settings.link_delay),
-        bound_(settings.clock_bound),
-        started_(now),
-        wall_offset_(now.time_since_epoch() - wall.time_since_epoch()),
-        earliest_answer_(wall + bound_) {}
+  /// `wall` is the wall clock at `now`.
+  FeedClock(const CoreSettings& settings, const Remembered& remembered, Instant now, FeedTime wall);
 
-  void observe(FeedTime stamped, Instant arrival) {
-    const Duration offset = arrival.time_since_epoch() - link_delay_ - stamped.time_since_epoch();
-    if (!heard_ || offset < offset_at(arrival)) {
-      offset_ = offset;
-      observed_ = arrival;
-    }
-    heard_ = true;
-    if (!agreed_) agreed_ = std::chrono::abs(skew(arrival)) <= bound_ + drift(arrival - started_);
-  }
+  /// `error` is the kernel's bound on the wall clock's error, if it says that the clock is synchronised.
+  void observe_wall(Instant now, FeedTime wall, std::optional<Duration> error);
+  /// Takes a signed stamp. `oldest` is the greatest age that an answer may have.
+  void observe_air(FeedTime stamped, Instant arrival, Duration oldest);
+  /// Forgets what the air has proved, which says nothing of another lineage's stamps.
+  void begin_lineage();
 
-  /// Whether the feed and the wall clock have agreed within the bound. Until then ages mean nothing.
+  /// Whether this lineage has given a stamp.
+  [[nodiscard]] bool heard() const { return proved_.has_value(); }
+  /// Whether this lineage's time has been near the terminal's own. Until then nothing may be answered.
   [[nodiscard]] bool agreed() const { return agreed_; }
-  [[nodiscard]] bool heard() const { return heard_; }
-  /// How far the wall clock was ahead of the feed at start.
-  [[nodiscard]] Duration skew(Instant now) const {
-    return heard_ ? offset_at(now) - wall_offset_ : Duration::zero();
-  }
-  /// The estimate of feed time. It errs on the early side by the least delay that has been seen.
-  [[nodiscard]] FeedTime feed_time(Instant now) const {
-    return FeedTime(now.time_since_epoch() - offset_at(now));
-  }
-  [[nodiscard]] Duration age(FeedTime stamped, Instant now) const {
-    // Allows for a local clock that has run slow since the offset was seen.
-    return std::max(Duration::zero(),
-                    FeedTime(now.time_since_epoch() - offset_) + drift(now - observed_) - stamped);
-  }
-  /// How much older a version may be than age() says, if even the quickest beacon was delayed.
-  [[nodiscard]] Duration doubt(Instant now) const {
-    return std::clamp(skew(now) + bound_, Duration::zero(), 2 * bound_);
-  }
+  [[nodiscard]] bool synchronised() const { return error_.has_value(); }
+  /// How far the terminal's own clock is ahead of the quickest stamp.
+  [[nodiscard]] Duration skew() const { return own_ - proved_.value_or(own_); }
+
+  [[nodiscard]] Duration age(FeedTime stamped, Instant now) const;
+  /// How much older a version may be than age() says.
+  [[nodiscard]] Duration doubt() const;
   /// An old state folder cannot be recognised, so nothing stamped before this may be an answer.
-  [[nodiscard]] FeedTime earliest_answer() const { return earliest_answer_; }
+  [[nodiscard]] FeedTime earliest_answer() const { return feed_time(started_) + doubt(); }
+
+  /// Fills in what the next start needs to know of the clock.
+  void remember(Remembered& remembered, Instant now, FeedTime wall) const;
 
  private:
-  /// The feed slews by up to 100 ppm, and a terminal's clock may be off by twice that.
-  static Duration drift(Duration elapsed) { return std::max(elapsed, Duration::zero()) / 1'000'000 * 300; }
-  [[nodiscard]] Duration offset_at(Instant now) const { return offset_ + drift(now - observed_); }
+  /// About a minute of stamps. The quickest of them shows the link's delay without its jitter.
+  struct Sample {
+    Instant began;
+    Duration listened{};
+    std::optional<Duration> quickest;
+  };
+
+  [[nodiscard]] Duration offset() const { return std::max(own_, proved_.value_or(own_)); }
+  [[nodiscard]] FeedTime feed_time(Instant now) const { return FeedTime(now.time_since_epoch() + offset()); }
+  void follow_step(Duration wall);
+  void note_silence(Instant arrival);
+  void compare_with_air(Duration oldest);
+  void follow_drift(Duration lateness, Instant now, Duration oldest);
+  void shift(Duration change);
 
   Duration link_delay_;
   Duration bound_;
   Instant started_;
-  Duration wall_offset_;
-  FeedTime earliest_answer_;
-  Duration offset_{};
-  Instant observed_;
-  bool heard_ = false;
+  Instant last_heard_;
+  std::optional<Duration> error_;
+  // These three are offsets: a time less the local clock, which never steps.
+  Duration wall_;                   ///< The wall clock, without any step that has been ignored.
+  Duration own_;                    ///< The wall clock, corrected for its drift.
+  std::optional<Duration> proved_;  ///< The quickest stamp, corrected likewise.
+  Duration allowance_;              ///< How much of a disagreement with the air may be drift.
+  Duration lateness_{};             ///< Of the last sample.
+  Sample sample_;
   bool agreed_ = false;
 };
 

@@ -7,16 +7,19 @@ namespace kestrel {
 
 class SignalWatch {
  public:
-  void observe(const ReceiverCounters& counters, Instant now) {
+  /// `old_lineage` counts those of the verified blocks that were of a lower lineage.
+  void observe(const ReceiverCounters& counters, std::uint64_t old_lineage, Instant now) {
     const auto note = [&](Instant& when, std::uint64_t count, std::uint64_t before) {
       if (count > before) when = now;
     };
     note(datagram_, counters.datagrams, seen_.datagrams);
-    note(block_, counters.blocks, seen_.blocks);
+    note(block_, counters.blocks - old_lineage, seen_.blocks - seen_old_lineage_);
+    note(old_lineage_, old_lineage, seen_old_lineage_);
     note(other_feed_, counters.other_feed, seen_.other_feed);
     note(unknown_format_, counters.unknown_format, seen_.unknown_format);
     note(wrong_key_, counters.bad_signature - counters.before_key, seen_.bad_signature - seen_.before_key);
     seen_ = counters;
+    seen_old_lineage_ = old_lineage;
   }
 
   /// Nothing if the line seems sound.
@@ -25,6 +28,11 @@ class SignalWatch {
       return when != Instant() && now - when < std::chrono::seconds(3);
     };
     if (lately(block_)) return std::nullopt;
+    if (lately(old_lineage_)) {
+      return Pending{
+          Condition::kOldLineage,
+          "only an earlier lineage is on air: the servers on this line have been replaced by a restore"};
+    }
     if (lately(wrong_key_)) {
       return Pending{Condition::kWrongKey,
                      "the air is not signed under this terminal's root key, or under a retired key"};
@@ -40,7 +48,9 @@ class SignalWatch {
 
  private:
   ReceiverCounters seen_;
+  std::uint64_t seen_old_lineage_ = 0;
   Instant datagram_;
+  Instant old_lineage_;
   Instant block_;
   Instant other_feed_;
   Instant unknown_format_;

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 // The floor on disk runs this far ahead, and is renewed when half of that is left. A restart waits it out.
 constexpr Duration kFloorLead = 4s;
+/// The first floor is saved this long before the first answer, which then need not wait for the disk.
+constexpr Duration kFloorHeadStart = 500ms;
 /// How long a terminal that has just started calls silence "tuning in".
 constexpr Duration kPatienceAtStart = 2s;
 
@@ -25,59 +27,84 @@ struct TerminalCore::Parts final : TunerListener {
         at_start(remembered),
         on_disk(remembered),
         started(now),
-        clock(settings, now, wall + remembered.clock_correction),
+        clock(settings, remembered, now, wall),
         tuner(settings, remembered, clock, *this),
         reads(std::max<std::size_t>(settings.cache_bytes / 4 * 3, read_allowance(0))) {}
 
-  void on_reset() override { reads.forget_replica(); }
+  void on_reset() override {
+    reads.forget_replica();
+    last_stamp = {};
+  }
   void on_beacon(const BeaconFrame& beacon) override { reads.pins().hear(beacon); }
   void on_history(const HistoryFrame& frame) override { reads.take(*tuner.replica(), frame); }
   void on_commit(const Commit& commit, bool after_skip) override {
+    last_stamp = commit.time;
     if (after_skip) reads.pins().resume(commit.time);
-    reads.committed(*tuner.replica(), past_start(commit));
+    reads.committed(*tuner.replica(), past_start(commit.time));
   }
 
   /// Null until a beacon has been heard, because a saved cache may lack fields that the feed has gained.
   [[nodiscard]] Replica* heard_replica() const { return clock.heard() ? tuner.replica() : nullptr; }
 
-  /// Whether a commit is later than anything that an earlier run can have returned.
-  [[nodiscard]] bool past_start(const Commit& commit) const {
-    return commit.time > clock.earliest_answer() &&
-           (tuner.lineage() > at_start.lineage || commit.time > at_start.floor);
+  /// Whether a stamp is later than anything that an earlier run can have returned.
+  [[nodiscard]] bool past_start(FeedTime time) const {
+    return time > clock.earliest_answer() && (tuner.lineage() > at_start.lineage || time > at_start.floor);
   }
 
-  [[nodiscard]] Duration oldest_allowed(Instant now) const {
-    const Duration promised = oldest_snapshot(tuner.beacon().cycle);
-    return promised - std::min(clock.doubt(now), promised / 2);
+  [[nodiscard]] Duration oldest_allowed() const {
+    return oldest_snapshot(tuner.beacon().cycle) - clock.doubt();
+  }
+
+  /// Why the terminal is not at the newest version on air.
+  [[nodiscard]] Pending reception_trouble(Instant now) const {
+    const std::optional<Pending> trouble = signal.trouble(now);
+    if (trouble && (trouble->condition != Condition::kNoSignal || now - started > kPatienceAtStart))
+      return *trouble;
+    if (clock.heard() && tuner.sequence().silent(now))
+      return {Condition::kNoSignal, "no new version has come for too long"};
+    // What aired before a terminal began to listen was not missed.
+    if (!clock.heard() || last_stamp <= clock.earliest_answer()) return {Condition::kTuningIn, "tuning in"};
+    return {Condition::kGap, "a version was missed: waiting for its second chance"};
+  }
+
+  /// Why a version with this stamp cannot be vouched for as fresh, if so.
+  [[nodiscard]] std::optional<Pending> clock_trouble(FeedTime time, Instant now) const {
+    const double age = seconds(clock.age(time, now));
+    const double skew = seconds(clock.skew());
+    if (oldest_allowed() <= Duration::zero()) {
+      return Pending{
+          Condition::kClockSkew,
+          fmt::format("clock_bound_ms lets this machine's clock be {:.1f} s slow, and no answer may be older "
+                      "than {:.1f} s: set the clock and lower the bound",
+                      seconds(clock.doubt()), seconds(oldest_snapshot(tuner.beacon().cycle)))};
+    }
+    if (clock.agreed() && age <= seconds(oldest_allowed())) return std::nullopt;
+    const char* cure = clock.synchronised()
+                           ? "This clock is synchronised, so check the servers' clocks"
+                           : "If this clock is wrong, set it. If it has been set, restart with --trust-clock";
+    if (!clock.agreed() && skew < 0) {
+      return Pending{Condition::kClockSkew,
+                     fmt::format("this machine's clock is {:.1f} s behind the feed. {}", -skew, cure)};
+    }
+    if (!clock.agreed() && !clock.synchronised()) {
+      return Pending{
+          Condition::kClockSkew,
+          fmt::format("this machine's clock is {:.1f} s ahead of the feed, or the link is that late. {}",
+                      skew, cure)};
+    }
+    return Pending{
+        Condition::kTooOld,
+        fmt::format(
+            "the newest version heard is {:.0f} s old by this machine's clock, so the link may be late. {}",
+            age, cure)};
   }
 
   /// Why nothing can be served now, if so.
   [[nodiscard]] std::optional<Pending> hindrance(Instant now) const {
-    const bool gap = tuner.sequence().in_gap(now);
-    if (gap || !tuner.at_commit() || !clock.heard()) {
-      std::optional<Pending> trouble = signal.trouble(now);
-      if (trouble && (trouble->condition != Condition::kNoSignal || now - started > kPatienceAtStart))
-        return trouble;
-      if (!clock.heard()) return Pending{Condition::kTuningIn, "tuning in"};
-      if (tuner.sequence().silent(now))
-        return Pending{Condition::kNoSignal, "no new version has come for too long"};
-      return Pending{Condition::kGap, "a version was missed: waiting for its second chance"};
-    }
+    if (tuner.sequence().in_gap(now) || !tuner.at_commit() || !clock.heard()) return reception_trouble(now);
     const Commit& head = tuner.replica()->head();
-    if (!clock.agreed()) {
-      const double skew = seconds(clock.skew(now));
-      return Pending{
-          Condition::kClockSkew,
-          fmt::format(
-              "this machine's clock is {:.1f} s {} the feed, and may differ by {:.1f} s at most: set the "
-              "clock and restart the terminal with --trust-clock",
-              std::abs(skew), skew > 0 ? "ahead of" : "behind", seconds(settings.clock_bound))};
-    }
-    if (clock.age(head.time, now) > oldest_allowed(now)) {
-      return Pending{Condition::kTooOld, fmt::format("the newest version heard is {:.0f} s old",
-                                                     seconds(clock.age(head.time, now)))};
-    }
-    if (!past_start(head))
+    if (std::optional<Pending> trouble = clock_trouble(head.time, now)) return trouble;
+    if (!past_start(head.time))
       return Pending{Condition::kTuningIn, "waiting for a version later than this terminal's start"};
     if (std::pair(tuner.lineage(), head.version) < returned) {
       return Pending{Condition::kTooOld, "the air is behind a version that this terminal has returned"};
@@ -101,10 +128,10 @@ struct TerminalCore::Parts final : TunerListener {
     if (!pin->aborted.empty() && !(read.pinned() && read.pinned()->complete()))
       return Pending{Condition::kAborted, pin->aborted};
     if (!pin->mark) return std::nullopt;
-    if (clock.age(pin->mark->time, now) > oldest_allowed(now)) {
+    if (clock.age(pin->mark->time, now) > oldest_allowed()) {
       return Pending{Condition::kAborted, "the snapshot is older than two cycles"};
     }
-    if (!past_start(*pin->mark))
+    if (!past_start(pin->mark->time))
       return Pending{Condition::kAborted, "the snapshot names a time before this terminal's start"};
     return std::nullopt;
   }
@@ -165,6 +192,7 @@ struct TerminalCore::Parts final : TunerListener {
   Remembered on_disk;
   Instant started;
   Instant advanced = started;
+  FeedTime last_stamp;  ///< Of the last commit that was applied since the cache was dropped or restored.
   FeedClock clock;
   Tuner tuner;
   SignalWatch signal;
@@ -179,12 +207,16 @@ TerminalCore::TerminalCore(const CoreSettings& settings, const Remembered& remem
 
 TerminalCore::~TerminalCore() = default;
 
+void TerminalCore::observe_wall_clock(Instant now, FeedTime wall, std::optional<Duration> error) {
+  parts_->clock.observe_wall(now, wall, error);
+}
+
 void TerminalCore::receive(ByteView datagram, Instant arrival) { parts_->tuner.receive(datagram, arrival); }
 
 void TerminalCore::advance(Instant now) {
   Parts& parts = *parts_;
   parts.advanced = now;
-  parts.signal.observe(parts.tuner.receiver().counters(), now);
+  parts.signal.observe(parts.tuner.receiver().counters(), parts.tuner.old_lineage_blocks(), now);
   parts.resetting_on_bad_data(now, [&] {
     if (Replica* replica = parts.heard_replica()) parts.reads.maintain(*replica);
   });
@@ -204,10 +236,10 @@ CoreStatus TerminalCore::status(Instant now) const {
   CoreStatus status{.condition = hindrance.condition,
                     .reason = hindrance.reason,
                     .lineage = tuner.lineage(),
-                    .oldest_allowed = parts_->oldest_allowed(now),
+                    .oldest_allowed = parts_->oldest_allowed(),
                     .next_version_due = tuner.next_version_due(),
                     .cycle = tuner.beacon().cycle,
-                    .clock_skew = parts_->clock.skew(now),
+                    .clock_skew = parts_->clock.skew(),
                     .record_count = tuner.beacon().record_count,
                     .cache_bytes = tuner.memory_bytes() + parts_->reads.memory_bytes(),
                     .gaps = tuner.gaps(),
@@ -256,11 +288,14 @@ std::optional<Remembered> TerminalCore::to_remember(Instant now, FeedTime wall) 
   if (!parts.tuner.at_commit() || !parts.clock.agreed()) return std::nullopt;
   const FeedTime time = parts.tuner.replica()->head().time;
   // Until the old floor is passed nothing is answered, and saving would only push it further off.
-  if (!parts.past_start(parts.tuner.replica()->head())) return std::nullopt;
+  if (!parts.past_start(time + kFloorHeadStart)) return std::nullopt;
   if (parts.on_disk.lineage == parts.tuner.lineage() && parts.on_disk.floor > time + kFloorLead / 2)
     return std::nullopt;
-  return Remembered{parts.tuner.lineage(), time + kFloorLead, parts.clock.feed_time(now) - wall,
-                    parts.tuner.receiver().key_serial()};
+  Remembered remembered{.lineage = parts.tuner.lineage(),
+                        .floor = time + kFloorLead,
+                        .key_serial = parts.tuner.receiver().key_serial()};
+  parts.clock.remember(remembered, now, wall);
+  return remembered;
 }
 
 void TerminalCore::saved(const Remembered& remembered) { parts_->on_disk = remembered; }

@@ -12,10 +12,13 @@ namespace kestrel {
 /// Calls must not overlap.
 class TerminalCore {
  public:
-  /// `wall` is the wall clock at `now`. It is never consulted again.
+  /// `wall` is the wall clock at `now`.
   TerminalCore(const CoreSettings& settings, const Remembered& remembered, Instant now, FeedTime wall);
   ~TerminalCore();
 
+  /// Call often, so that a clock that is set or synchronised takes effect. `error` is the kernel's bound on
+  /// the wall clock's error, if it says that the clock is synchronised.
+  void observe_wall_clock(Instant now, FeedTime wall, std::optional<Duration> error);
   /// Takes one datagram from either line. `arrival` is when the kernel received it.
   void receive(ByteView datagram, Instant arrival);
   /// Runs timers. Call after each batch of datagrams, and at least every 50 ms.

@@ -259,8 +259,7 @@ TEST(Terminal, ReadsAFieldThatWasAddedAfterItsCacheWasSaved) {
 TEST(Terminal, NamesTheSkewOfAWrongClock) {
   for (const Duration error : {Duration(1h), Duration(-1h)}) {
     Rig rig(loaded_store(100));
-    rig.remembered.clock_correction = error;
-    rig.power_on();
+    rig.terminal = std::make_unique<TerminalCore>(rig.settings, rig.remembered, rig.now, rig.wall() + error);
     EXPECT_FALSE(rig.read({.keys = {numbered_key(1)}}, 10s));
     EXPECT_EQ(rig.pending.condition, Condition::kClockSkew);
     EXPECT_NE(rig.pending.reason.find("3600"), std::string::npos) << rig.pending.reason;

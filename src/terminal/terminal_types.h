@@ -16,7 +16,7 @@ struct CoreSettings {
   PublicKey root_key{};
   std::size_t cache_bytes = 64'000'000;
   Duration link_delay{};                           ///< The least time from the sender to here.
-  Duration clock_bound = std::chrono::seconds(2);  ///< How wrong the corrected wall clock may be at start.
+  Duration clock_bound = std::chrono::seconds(2);  ///< How slow the corrected wall clock may be.
   ForEach for_each = one_by_one;                   ///< Decodes the pages of a read.
 };
 
@@ -26,6 +26,7 @@ struct Remembered {
   FeedTime floor;               ///< Written a little ahead, so that answers need not wait for the disk.
   Duration clock_correction{};  ///< Feed time less the wall clock.
   std::uint32_t key_serial = 0;
+  Duration drift_allowance{};  ///< How much of the air's lateness may be drift, and is still to be forgiven.
 };
 
 using ReadId = std::uint64_t;
@@ -68,8 +69,9 @@ enum class Condition : std::uint8_t {
   kWrongKey,
   kOtherFeed,
   kGap,
-  kTooOld,     ///< The newest version is older than two cycles, or than one already returned.
-  kClockSkew,  ///< The wall clock and the feed disagree by more than the bound.
+  kTooOld,      ///< The newest version is older than two cycles, or than one already returned.
+  kClockSkew,   ///< The wall clock and the feed disagree by more than two cycles, or the bound exceeds them.
+  kOldLineage,  ///< Only a lineage below the terminal's is on air.
   // Final for this read.
   kAborted,  ///< The pin's mark has left the air, grown too old or been missed, or the lineage changed.
   kRefused,  ///< An unknown field, or more than the cache can hold.

@@ -1,5 +1,7 @@
 #include "terminal/tuner.h"
 
+#include "record/limits.h"
+
 namespace kestrel {
 namespace {
 
@@ -48,10 +50,15 @@ void Tuner::start_again(Instant now) {
 
 void Tuner::receive(ByteView datagram, Instant arrival) {
   const std::optional<Block> block = receiver_.receive(datagram, arrival);
-  if (!block || block->label.lineage < lineage_) return;
+  if (!block) return;
+  if (block->label.lineage < lineage_) {
+    ++old_lineage_blocks_;
+    return;
+  }
   if (block->label.lineage > lineage_) {
     reset(arrival);
     lineage_ = block->label.lineage;
+    clock_.begin_lineage();
   }
   try {
     take_block(*block);
@@ -78,7 +85,7 @@ void Tuner::take_beacon(const BeaconFrame& beacon, Instant arrival) {
   // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
   if (beacon.version != 0 && beacon.version < beacon_.version) return;
   beacon_ = beacon;
-  clock_.observe(beacon.latest, arrival);
+  clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon.cycle));
   replica_->hear(beacon);
   sequence_.hear(beacon, arrival);
   listener_.on_beacon(beacon);

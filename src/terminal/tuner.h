@@ -53,6 +53,7 @@ class Tuner {
   [[nodiscard]] std::uint64_t gaps() const { return gaps_; }
   [[nodiscard]] std::uint64_t gaps_abandoned() const { return gaps_abandoned_; }
   [[nodiscard]] std::uint64_t contradictions() const { return contradictions_; }
+  [[nodiscard]] std::uint64_t old_lineage_blocks() const { return old_lineage_blocks_; }
 
  private:
   struct Deferred {
@@ -90,6 +91,7 @@ class Tuner {
   std::uint64_t gaps_ = 0;
   std::uint64_t gaps_abandoned_ = 0;
   std::uint64_t contradictions_ = 0;
+  std::uint64_t old_lineage_blocks_ = 0;
 };
 
 }  // namespace kestrel

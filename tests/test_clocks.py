@@ -1,0 +1,68 @@
+"""Wrong clocks and replaced lineages, as a terminal sees them."""
+
+import json
+import shutil
+import subprocess
+import time
+
+from harness import DEADLINE_S, KESTREL, kestrel, wait_until
+from terminal_daemon import Daemon
+from test_server_machine_faults import with_wall_clock
+
+READ = {"keys": ["K0001"], "timeout_ms": 60_000}
+
+
+def age_of(answer):
+    return time.time() - int(answer["time_ns"]) / 1e9
+
+
+def test_feed_time_steps_forward_when_slow_servers_are_corrected(make_feed, tmp_path):
+    feed, offset = make_feed(servers=3, start=False), tmp_path / "offset"
+    offset.write_text("-60\n")
+    for server in feed.servers:
+        server.start(*with_wall_clock(offset))
+    with Daemon(feed, tmp_path / "daemon") as daemon:
+        wait_until(lambda: daemon.call("/v1/status")[1].get("cause") in ("clock_skew", "too_old"))
+        offset.write_text("+0\n")
+        status, answer = daemon.call("/v1/read", READ)
+        assert status == 200, answer
+        assert 0 < age_of(answer) < 30
+
+
+def test_a_terminal_whose_slow_clock_is_corrected_answers(feed, tmp_path):
+    offset = tmp_path / "offset"
+    offset.write_text("-60\n")
+    command = [KESTREL, "read", "K0001", "--json", "--timeout", "60", "--config", feed.terminal_config]
+    with subprocess.Popen(
+        [*with_wall_clock(offset), *command], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as reader:
+        assert reader.stderr.readline(), "its first word of progress shows that it has read its clock"
+        offset.write_text("+0\n")
+        output, progress = reader.communicate(timeout=DEADLINE_S)
+    assert reader.returncode == 0, progress
+    assert 0 < age_of(json.loads(output)) < 30
+
+
+def test_a_terminal_that_hears_only_a_replaced_lineage_says_so(make_feed, tmp_path):
+    import kestrel as package
+
+    feed, state = make_feed(), tmp_path / "terminal"
+    (server,) = feed.servers
+    read = ("read", "K0001", "--config", feed.terminal_config, "--state", state)
+    kestrel("backup", "--config", server.config, tmp_path / "backup")
+    server.stop()
+    server.data.rename(tmp_path / "old disk")
+    kestrel("restore", "--config", server.config, tmp_path / "backup", "--above-lineage", 2**52)
+    feed.start()
+    kestrel(*read)
+    server.stop()
+    shutil.rmtree(server.data)
+    (tmp_path / "old disk").rename(server.data)
+    feed.start()
+
+    with Daemon(feed, state) as daemon:
+        wait_until(lambda: daemon.call("/v1/status")[1].get("cause") == "old_lineage")
+        assert daemon.call("/v1/status")[1]["state"] == "stale"
+    with package.Terminal(feed.terminal_config, state_folder=state) as terminal:
+        wait_until(lambda: terminal.status().progress.cause == "old_lineage")
+    wait_until(lambda: "STALE: only an earlier lineage" in kestrel(*read, "--timeout", 3, check=False).stderr)
