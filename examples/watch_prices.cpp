@@ -22,7 +22,7 @@ int main(int count, char** arguments) try {
     for (const kestrel::Record& record : update->answer->records) {
       std::cout << ' ' << record.key << '=' << kestrel::to_text(record.cells[0]);
     }
-    std::cout << std::endl;
+    std::cout << (update->answer->more ? " and more" : "") << std::endl;
     --left;
   }
 } catch (const std::exception& error) {

@@ -39,7 +39,9 @@ decoding only a segment brought the median to 9 to 13 ms at load averages of 40 
 
 ## What cpp-httplib does by default
 
-| Default | Consequence | Now |
+The first daemon ran on it. [daemon.md](daemon.md) says why the present one does not.
+
+| Default | Consequence | In 0.1.0 |
 |---|---|---|
 | A connection stays open after a refusal whose body was not read | The body is read as the next request, with no `Origin`. We had closed it after our own origin check, but an overlong URL is refused before that check, and a test got a second reply that way. | Every such refusal closes the connection. |
 | `SO_REUSEPORT` | A second daemon would silently take half the requests. | It is refused. |

@@ -1,0 +1,43 @@
+# The daemon's HTTP
+
+## The problem
+
+0.1.0 ran on cpp-httplib, which gives each connection one of a fixed number of threads for as long as it is open. We had
+96. A hundred clients that polled once a second starved four of themselves and `/metrics`. Nothing noticed that a client
+had gone, so one that retried during an outage filled all 48 places for calls. Its query parser also kept only what
+followed the last `=`, so `key=GC=F` returned the record `F`.
+
+## Threads
+
+Beast does the I/O of every connection on one thread. What runs a call?
+
+| Option | Verdict |
+|---|---|
+| Poll each open call with a zero deadline, on a few threads | Not built. A pinned read and a valuation keep their progress only inside a blocking call, so the library would need a second, resumable form of each. |
+| A fixed pool | Not built. In an outage every call waits, and the pool is the old limit again. |
+| A thread for each request while it is handled | Chosen. An idle connection costs none, the library stays as it is, and its stop token does the cancelling. |
+
+A hang-up is found by asking for `POLLRDHUP` ten times a second during a call. Waiting for the socket to be readable
+would miss a client that sends its next request and then goes.
+
+## URLs and forms
+
+Boost.URL's parser refuses `key=^GSPC`, which curl and browsers send as it is and 0.1.0 took. We first escaped the target
+with `encode`, keeping `%`, and hit an assertion: that function allows no `%` in its character set. `set_encoded_query`
+escapes what is illegal and keeps what is escaped already. `+` stays a space, because stock clients write a space so.
+
+Beast has no reader for forms. We read mimetic's, and left it: it recurses on nested parts without a limit, and grows a
+header 128 bytes at a time. Poco's is used, behind a check for the closing boundary: a form that is cut short must not be
+valued as a smaller portfolio.
+
+## The seventh tab
+
+A browser opens six connections to a site, and each tab kept one for its stream. Closing the streams of hidden tabs would
+not help seven windows. Polling would parse the holdings four times a second, and six waiting polls would block the rest.
+WebSockets are counted apart, but a page cannot slow one down, so a busy tab would show queued lines as live. The page
+therefore acknowledges each line before the next is made.
+
+## Finding the daemon
+
+`read` and `value` could have tried port 7800. But any user may listen there while the daemon is down, and HTTP answers
+carry no signature. They trust an address only from their own state folder, while its file is locked, or from `--daemon`.
