@@ -5,6 +5,8 @@
 #include "cli/subcommand.h"
 #include "config/settings_table.h"
 #include "import/read_records.h"
+#include "import/saved_options.h"
+#include "load/key_ledger.h"
 #include "os/file.h"
 #include "record/grouping.h"
 #include "server/popularity.h"
@@ -62,13 +64,22 @@ struct Create {
             add_list("--publisher", options.publishers, "Make a credential for a publisher of this name")};
   }
 
-  [[nodiscard]] Store initial_store() const {
+  /// Also fills in the keys of the records.
+  [[nodiscard]] Store initial_store(KeySet& keys) const {
     const std::string json(as_text(read_file(schema_file)));
-    const Schema schema = schema_from_json(json);
-    if (records_file.empty()) return StoreBuilder(schema).finish();
-    const ImportedFile imported = read_records(records_file, schema, import_options);
-    print_notes(imported.notes);
-    StoreBuilder builder(schema_from_json(json, grouping_sample(imported.records)));
+    Schema schema = schema_from_json(json);
+    ImportedFile imported;
+    if (records_file.empty()) {
+      imported.options = options_to_json(schema, import_options);
+    } else {
+      imported = read_records(records_file, schema, import_options);
+      print_notes(imported.notes);
+      schema = schema_from_json(json, grouping_sample(imported.records));
+    }
+    schema.import = imported.options;
+    check_schema(schema);
+    keys = KeySet(imported.records);
+    StoreBuilder builder(schema);
     for (std::size_t index = 0; index < imported.records.size(); ++index)
       builder.add(imported.records.row(index));
     return builder.finish();
@@ -91,10 +102,15 @@ struct Create {
     check_unused(folder);
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) server::read_popular_keys(popularity_file, 1);
-    NewFeed feed{text, settings, initial_store(), std::nullopt, tls || !settings.on_loopback()};
+    KeySet keys;
+    NewFeed feed{text, settings, initial_store(keys), std::nullopt, tls || !settings.on_loopback()};
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     const std::size_t records = feed.store.record_count();
     const FeedId id = create_feed(folder, feed);
+    for (const ServerAddress& server : settings.servers) {
+      KeyLedger::update(KeyLedger::path_in(std::filesystem::path(folder) / server.name),
+                        [&](KeyLedger& ledger) { ledger.add_roll(keys); });
+    }
     fmt::print("Created feed {} with {} records in {}\n", feed_id_text(id), records, folder);
     describe_files(feed);
     return 0;

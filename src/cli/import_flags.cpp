@@ -6,7 +6,6 @@ namespace kestrel {
 namespace {
 
 constexpr const char* kGroup = "How the file is written";
-constexpr std::size_t kMostFooterRows = 1000;
 
 void add_choices(CLI::App& app, ImportOptions& options) {
   const auto add = [&app](const char* name, const std::function<void(const std::string&)>& take,
@@ -24,7 +23,8 @@ void add_choices(CLI::App& app, ImportOptions& options) {
     options.repeated_keys = text == "first" ? RepeatedKeys::kKeepFirst : RepeatedKeys::kKeepLast;
   };
   add("--separator", take_separator, "Between cells. By default whichever of , ; | and tab fits");
-  add("--decimal-mark", take_mark, "Also admits thousands separators")->check(CLI::IsMember({".", ","}));
+  add("--decimal-mark", take_mark, "Also admits thousands separators and currency signs")
+      ->check(CLI::IsMember({".", ","}));
   add("--repeated-keys", take_rule, "Which row to keep. By default the file is refused")
       ->check(CLI::IsMember({"first", "last"}));
 }
@@ -37,8 +37,8 @@ void add_import_options(CLI::App& app, ImportOptions& options) {
   };
   add("--key", options.key_columns, "The column or columns that make the key, with commas between")
       ->delimiter(',');
-  add("--key-joiner", options.key_joiner, "Between the parts of a key")->capture_default_str();
-  add("--columns", options.column_names, "The columns of a file that has no header")->delimiter(',');
+  add("--key-joiner", options.key_joiner, "Between the parts of a key. By default a colon");
+  add("--columns", options.column_names, "Names for the columns, in place of any header")->delimiter(',');
   add("--ignore-columns", options.ignored_columns, "Columns to leave out")->delimiter(',');
   add("--footer-rows", options.footer_rows, "Rows at the end that are not records")
       ->check(CLI::Range(std::size_t{0}, kMostFooterRows));
@@ -51,6 +51,13 @@ void add_import_options(CLI::App& app, ImportOptions& options) {
   add("--max-bad-rows", options.max_bad_rows, "Leave out up to this many bad rows")
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--trim", options.trim, "Remove the spaces at the ends of text")->group(kGroup);
+  app.add_flag("--all-rows", options.all_rows, "Take no row for a remark, a total or another table")
+      ->group(kGroup);
+  app.add_flag("--apostrophe-thousands", options.apostrophe_thousands,
+               "110'165 is a whole number, and not ticks")
+      ->group(kGroup);
+  app.add_flag("--only-these-options", options.alone, "Do without the options that the schema remembers")
+      ->group(kGroup);
   add_choices(app, options);
 }
 

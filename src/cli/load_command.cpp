@@ -25,6 +25,7 @@ void print_plan(const LoadSummary& summary) {
   print_keys("to list", summary.listed);
   print_keys("to change", summary.changed);
   print_keys("to delete", summary.deleted);
+  if (summary.kept.count > 0) print_keys("kept, as not from this file's earlier loads", summary.kept);
   fmt::print("{:>9} unchanged\nThat takes about {:.0f} s of air at this pace\n", summary.unchanged,
              seconds(summary.air_time));
   std::ignore = std::fflush(stdout);
@@ -42,7 +43,11 @@ struct Load {
 
   void declare(CLI::App& app) {
     app.add_option("file", file, "CSV or the like: plain, gzip or zip. - is standard input")->required();
-    auto* replace = app.add_flag("--replace", options.replace, "Also delete the keys that the file lacks");
+    auto* replace = app.add_flag("--replace", options.replace,
+                                 "Also delete the keys that earlier such files listed, and this one lacks");
+    app.add_flag("--delete-others", options.delete_others,
+                 "Delete every key that the file lacks, whoever listed it")
+        ->needs(replace);
     app.add_option("--prefix", options.prefixes, "Delete only keys that start with this. May be repeated")
         ->allow_extra_args(false)
         ->needs(replace);
@@ -97,6 +102,18 @@ struct Load {
     return chosen;
   }
 
+  [[nodiscard]] LoadOptions chosen_options() const {
+    LoadOptions chosen = options;
+    if (config_file.empty()) return chosen;
+    chosen.ledger = KeyLedger::path_in(std::filesystem::absolute(config_file).parent_path());
+    for (const PublisherConfig& publisher : load_server_config(config_file).publishers) {
+      auto& prefixes =
+          publisher.name == access.publisher ? chosen.rights.own_prefixes : chosen.rights.others_prefixes;
+      prefixes.insert(prefixes.end(), publisher.key_prefixes.begin(), publisher.key_prefixes.end());
+    }
+    return chosen;
+  }
+
   [[nodiscard]] int run() const {
     const Instant start = local_now();
     Instant next_report = start + kProgressInterval;
@@ -110,7 +127,7 @@ struct Load {
       next_report = local_now() + kProgressInterval;
       on_note(fmt::format("{} of {} done", done, total));
     };
-    load_file(file, spelling, chosen_access(), options, {on_note, on_plan, on_progress});
+    load_file(file, spelling, chosen_access(), chosen_options(), {on_note, on_plan, on_progress});
     fmt::print("{}\n", options.dry_run ? "Dry run: nothing was changed"
                                        : fmt::format("Loaded in {:.1f} s", seconds(local_now() - start)));
     return 0;

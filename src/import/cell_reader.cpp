@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "import/number_cell.h"
 #include "record/text.h"
-#include "table/plain_number.h"
 
 namespace kestrel {
 namespace {
@@ -23,8 +23,16 @@ std::string_view advice_for(const Field& field, std::string_view cell) {
   if (cell.find_first_not_of("+-.0123456789eE") == std::string::npos && std::ranges::count(cell, '.') <= 1) {
     return R"(: change the field's scale, or set its "round" to true)";
   }
-  const bool is_number = plain_number(cell, '.') || plain_number(cell, ',');
+  const bool is_number = plain_amount(cell, '.') || plain_amount(cell, ',');
   return is_number ? ": name the --decimal-mark, which also admits thousands separators" : "";
+}
+
+/// A spreadsheet saves 0.00 again as 0.
+std::string_view without_trailing_zeros(std::string_view cell) {
+  const std::size_t mark = cell.find('.');
+  if (mark == std::string::npos || !std::ranges::all_of(cell.substr(mark + 1), is_digit)) return cell;
+  const std::size_t last = cell.find_last_not_of('0');
+  return cell.substr(0, last == mark ? mark : last + 1);
 }
 
 Value parse_with_advice(const Field& field, std::string_view cell) {
@@ -37,17 +45,30 @@ Value parse_with_advice(const Field& field, std::string_view cell) {
 
 }  // namespace
 
-CellReader::CellReader(const TableFile& table, std::size_t column, const ImportOptions& options)
+CellReader::CellReader(const TableFile& table, std::size_t column)
     : column_(column),
       trims_(table.padded()),
-      decimal_mark_(options.decimal_mark),
-      no_value_(table.entries_for(column, options.no_value)),
-      times_(table.entries_for(column, options.date_formats), options.utc_offset) {}
+      decimal_mark_(table.options().decimal_mark),
+      no_value_(table.entries_for(column, table.options().no_value)),
+      times_(table.entries_for(column, table.options().date_formats),
+             table.options().utc_offset.empty() ? "Z" : table.options().utc_offset) {
+  std::vector<std::string> own = table.options().no_value;
+  std::erase_if(own, [](const std::string& entry) { return column_of_entry(entry).empty(); });
+  for (const std::string& mark : table.entries_for(column, own)) {
+    // The mark may have been given for a file with the other decimal mark.
+    std::optional<std::string> plain = plain_amount(mark, decimal_mark_.value_or('.'));
+    if (!plain) plain = plain_amount(mark, decimal_mark_ == ',' ? '.' : ',');
+    if (plain) no_value_numbers_.emplace_back(without_trailing_zeros(*plain));
+  }
+}
 
 std::string_view CellReader::text(const TableRow& row) const {
   const std::string_view cell = written(row);
-  if (!no_value_.empty() && std::ranges::find(no_value_, trimmed(cell)) != no_value_.end()) return {};
-  return cell;
+  if (no_value_.empty()) return cell;
+  if (std::ranges::count(no_value_, trimmed(cell)) > 0) return {};
+  if (no_value_numbers_.empty()) return cell;
+  const std::optional<std::string> plain = plain_amount(trimmed(cell), decimal_mark_.value_or('.'));
+  return plain && std::ranges::count(no_value_numbers_, without_trailing_zeros(*plain)) > 0 ? "" : cell;
 }
 
 Value CellReader::value(const TableRow& row, const Field& field) const {
@@ -62,7 +83,7 @@ Value CellReader::number(std::string_view cell, const Field& field) const {
     refuse(field, cell, "has been shortened by a spreadsheet, which loses digits: export the column as text");
   }
   if (!decimal_mark_ || std::ranges::none_of(cell, is_digit)) return parse_with_advice(field, cell);
-  const std::optional<std::string> plain = plain_number(cell, *decimal_mark_);
+  const std::optional<std::string> plain = plain_amount(cell, *decimal_mark_);
   if (!plain) refuse(field, cell, fmt::format("is not a number with the decimal mark '{}'", *decimal_mark_));
   return parse_with_advice(field, *plain);
 }
@@ -76,10 +97,9 @@ Value CellReader::timestamp(std::string_view cell, const Field& field) const {
                               : "is neither integer nanoseconds nor ISO 8601: give its --date-format");
 }
 
-KeyReader::KeyReader(const TableFile& table, const std::vector<std::string>& columns,
-                     const ImportOptions& options)
-    : joiner_(options.key_joiner) {
-  for (const std::string& name : columns) parts_.emplace_back(table, table.column(name), options);
+KeyReader::KeyReader(const TableFile& table, const std::vector<std::string>& columns)
+    : joiner_(table.options().key_joiner.value_or(":")) {
+  for (const std::string& name : columns) parts_.emplace_back(table, table.column(name));
 }
 
 bool KeyReader::uses(std::size_t column) const {

@@ -9,7 +9,7 @@ namespace kestrel {
 
 class CellReader {
  public:
-  CellReader(const TableFile& table, std::size_t column, const ImportOptions& options);
+  CellReader(const TableFile& table, std::size_t column);
 
   [[nodiscard]] std::size_t column() const { return column_; }
   [[nodiscard]] const TimeSpelling& times() const { return times_; }
@@ -29,13 +29,14 @@ class CellReader {
   bool trims_;
   std::optional<char> decimal_mark_;
   std::vector<std::string> no_value_;
+  std::vector<std::string> no_value_numbers_;  ///< Those given for this column alone, without trailing zeros.
   TimeSpelling times_;
 };
 
 /// Makes each row's key from one column or several.
 class KeyReader {
  public:
-  KeyReader(const TableFile& table, const std::vector<std::string>& columns, const ImportOptions& options);
+  KeyReader(const TableFile& table, const std::vector<std::string>& columns);
 
   [[nodiscard]] bool uses(std::size_t column) const;
   /// Throws InputError.

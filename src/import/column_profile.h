@@ -1,35 +1,50 @@
 // What a column's cells say about its type.
 #pragma once
 
+#include <set>
+
 #include "import/cell_reader.h"
+#include "import/digit_tally.h"
+#include "import/number_cell.h"
 
 namespace kestrel {
 
 class ColumnProfile {
  public:
-  ColumnProfile(std::string name, CellReader reader, std::optional<char> decimal_mark);
+  ColumnProfile(const TableFile& table, std::size_t column);
 
   void add(const TableRow& row);
 
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] bool is_empty() const { return filled_ == 0; }
+  [[nodiscard]] const NumberMarks& marks() const { return marks_; }
+  /// Whether it holds numbers under this decimal mark. Without one, they must be written plainly.
+  [[nodiscard]] bool is_numeric(std::optional<char> decimal_mark) const;
+  /// Cells such as N/A. They stand for no value if the column is not text.
+  [[nodiscard]] const std::set<std::string>& placeholders() const { return placeholders_; }
+
   /// The narrowest type that holds every cell without loss. Adds to `notes` where a person should look.
-  [[nodiscard]] Field field(std::vector<std::string>& notes) const;
+  [[nodiscard]] Field field(std::optional<char> decimal_mark, std::vector<std::string>& notes) const;
 
  private:
-  bool add_number(std::string_view cell);
-  [[nodiscard]] Field number_field(std::vector<std::string>& notes) const;
-  [[nodiscard]] std::string doubt() const;
+  [[nodiscard]] const DigitTally& tally(std::optional<char> decimal_mark) const;
+  void add_number(std::string_view cell, std::uint64_t line);
+  [[nodiscard]] std::string doubt(std::optional<char> decimal_mark) const;
 
   std::string name_;
   CellReader reader_;
-  std::optional<char> decimal_mark_;
-  std::size_t filled_ = 0;
-  std::size_t numbers_ = 0;
+  bool apostrophe_thousands_;
+  std::size_t filled_ = 0;  ///< Placeholders apart.
   std::size_t times_ = 0;
+  std::size_t figures_ = 0;  ///< Cells that a person would read as a number or a date.
   std::size_t longest_ = 0;
-  std::int64_t whole_digits_ = 0;
-  std::int64_t fraction_digits_ = 0;
-  std::string odd_cell_;  ///< The first that is neither a number nor a time.
-  std::uint64_t odd_line_ = 0;
+  DigitTally plain_;
+  DigitTally with_point_;
+  DigitTally with_comma_;
+  NumberMarks marks_;
+  std::set<std::string> placeholders_;
+  std::optional<CellAt> odd_figure_;  ///< The first that is neither a plain number nor a time.
+  std::optional<CellAt> first_word_;  ///< The first that is no figure.
 };
 
 }  // namespace kestrel

@@ -13,8 +13,9 @@ struct DraftedSchema {
   std::vector<std::string> notes;  ///< The guesses that a person should check.
 };
 
-/// Reads every row, so the file loads under the draft with the same options. Without key columns, the key is
-/// the first column that tells all rows apart, and one of text for choice. Throws InputError.
+/// Reads every row, and the draft remembers the options, so the file loads under it. Without key columns, the
+/// key is a column that tells all rows apart: one of symbols for choice, or else the first of text. Throws
+/// InputError.
 DraftedSchema draft_schema(const std::filesystem::path& file, const ImportOptions& options);
 
 }  // namespace kestrel

@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "import/cell_reader.h"
+#include "import/number_checks.h"
 #include "import/plausibility.h"
 #include "import/problem_list.h"
 #include "import/row_walk.h"
+#include "import/saved_options.h"
 #include "record/text.h"
 #include "store/record_checks.h"
 
@@ -26,12 +28,12 @@ std::vector<FieldIndex> fields_by_column(const Schema& schema, const TableFile& 
 /// Which column fills which field.
 class RecordReader {
  public:
-  RecordReader(const TableFile& table, const Schema& schema, const ImportOptions& options)
+  RecordReader(const TableFile& table, const Schema& schema)
       : schema_(schema),
-        keys_(table,
-              options.key_columns.empty() ? std::vector{schema.fields[kKeyField].name} : options.key_columns,
-              options),
-        values_(schema.fields.size()) {
+        keys_(table, table.options().key_columns.empty() ? std::vector{schema.fields[kKeyField].name}
+                                                         : table.options().key_columns),
+        values_(schema.fields.size()),
+        numbers_(schema) {
     const std::vector<FieldIndex> by_column = fields_by_column(schema, table);
     std::vector<std::string> strays;
     for (std::size_t column = 0; column < table.columns().size(); ++column) {
@@ -39,8 +41,8 @@ class RecordReader {
       const FieldIndex field = by_column[column];
       if (field != kKeyField) {
         fields_.push_back(field);
-        cells_.emplace_back(table, column, options);
-      } else if (!keys_.uses(column)) {
+        cells_.emplace_back(table, column);
+      } else if (!keys_.uses(column) && !table.is_unnamed(column)) {
         strays.push_back(in_quotes(table.columns()[column]));
       }
     }
@@ -51,6 +53,7 @@ class RecordReader {
   }
 
   [[nodiscard]] const std::vector<FieldIndex>& fields() const { return fields_; }
+  [[nodiscard]] const NumberChecks& numbers() const { return numbers_; }
 
   [[nodiscard]] std::vector<FieldIndex> counted_times() const {
     std::vector<FieldIndex> counted;
@@ -64,7 +67,9 @@ class RecordReader {
   const Row& read(const TableRow& row) {
     values_[kKeyField] = keys_.key(row);
     for (std::size_t at = 0; at < fields_.size(); ++at) {
-      values_[fields_[at]] = cells_[at].value(row, schema_.fields[fields_[at]]);
+      const FieldIndex field = fields_[at];
+      values_[field] = cells_[at].value(row, schema_.fields[field]);
+      numbers_.add(field, cells_[at].written(row), values_[field], row.line);
     }
     check_record_size(values_);
     return values_;
@@ -76,6 +81,7 @@ class RecordReader {
   std::vector<FieldIndex> fields_;
   std::vector<CellReader> cells_;
   Row values_;
+  NumberChecks numbers_;
 };
 
 void settle_repeats(ImportedFile& imported, RepeatedKeys rule) {
@@ -113,19 +119,20 @@ void note_oddities(ImportedFile& imported, const Schema& schema) {
   imported.notes.push_back("Kept the spaces around these keys, which --trim would remove:" + padded.lines());
 }
 
-ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
-                        const ImportOptions& options) {
-  std::vector<std::string> known_names = options.key_columns;
-  for (const Field& field : schema.fields) known_names.push_back(field.name);
-  TableFile table(file, options, known_names);
-  RecordReader reader(table, schema, options);
-  ImportedFile imported{.fields = reader.fields()};
+ImportedFile read_table(const std::filesystem::path& file, const Schema& schema, const ImportOptions& given) {
+  ImportedFile imported;
+  const std::unique_ptr<TableFile> table = open_table(file, schema, given, imported.notes);
+  const ImportOptions& options = table->options();
+  RecordReader reader(*table, schema);
+  imported.fields = reader.fields();
+  imported.options = options_to_json(options, table->columns());
   Plausibility plausibility(schema, reader.counted_times());
-  imported.bad_rows = walk_rows(table, options.max_bad_rows, imported.notes, [&](const TableRow& row) {
+  imported.bad_rows = walk_rows(*table, options.max_bad_rows, imported.notes, [&](const TableRow& row) {
     const Row& values = reader.read(row);
     imported.records.add(values, row.line);
     plausibility.add(values);
   });
+  reader.numbers().check(*table, imported.notes);
   if (const std::size_t count = imported.records.size(); count > 0) {
     plausibility.check(imported.records.row(count - 1), imported.records.line(count - 1));
   }

@@ -18,7 +18,7 @@ std::size_t walk_rows(TableFile& table, std::size_t max_bad_rows, std::vector<st
   bool any_good = false;
   while (const TableRow* row = table.next()) {
     try {
-      table.check_shape(*row);
+      table.check_row(*row);
       take(*row);
       bad_in_a_run = 0;
       any_good = true;

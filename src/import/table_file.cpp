@@ -7,48 +7,64 @@
 
 #include "record/basics.h"
 #include "record/text.h"
+#include "table/column_name.h"
 
 namespace kestrel {
 namespace {
 
-constexpr std::size_t kRowsSearchedForHeader = 50;
 constexpr std::size_t kMostColumns = 4096;
 constexpr std::size_t kMostNotes = 20;
 
-TextSource text_of(const std::filesystem::path& file, const std::string& encoding) {
-  return encoding.empty() ? unpacked_file(file) : decoded(unpacked_file(file), encoding);
+std::string without_spaces(std::string name) {
+  std::erase(name, ' ');
+  return name;
 }
 
-bool is_filled(std::string_view cell) { return !trimmed(cell).empty(); }
+std::string loosened(std::string_view name) { return without_spaces(folded_name(name)); }
+std::string undecorated(std::string_view name) { return without_spaces(bare_name(name)); }
 
-std::string loosened(std::string_view name) {
-  std::string loose;
-  for (const unsigned char character : trimmed(name)) {
-    if (character != ' ' && character != '_' && character != '-')
-      loose += static_cast<char>(std::tolower(character));
-  }
-  return loose;
-}
-
-std::ptrdiff_t count_known(const std::vector<std::string>& cells, const std::vector<std::string>& names) {
+std::size_t count_known(const StoredRow& row, const std::vector<std::string>& names) {
   std::set<std::string> present;
-  for (const std::string& cell : cells) present.insert(loosened(cell));
-  return std::ranges::count_if(names,
-                               [&](const std::string& name) { return present.contains(loosened(name)); });
+  for (const std::string& cell : row.cells) present.insert({loosened(cell), undecorated(cell)});
+  return static_cast<std::size_t>(std::ranges::count_if(
+      names, [&](const std::string& name) { return present.contains(loosened(name)); }));
+}
+
+std::string shown(const TableRow& row) {
+  const auto first = std::ranges::find_if(row.cells, is_filled);
+  return in_quotes(first == row.cells.end() ? "" : *first);
 }
 
 }  // namespace
 
-TableFile::TableFile(const std::filesystem::path& file, const ImportOptions& options,
-                     const std::vector<std::string>& known_names)
-    : reader_(text_of(file, options.encoding), options.separator),
-      footer_rows_(options.footer_rows),
-      padded_(options.trim),
-      columns_(options.column_names) {
-  if (columns_.empty()) take_header(known_names);
-  check_columns();
-  for (const std::string& name : columns_) ignored_.push_back(name.empty());
-  for (const std::string& name : options.ignored_columns) ignored_[column(name)] = true;
+std::string_view column_of_entry(std::string_view entry) {
+  const std::size_t sign = entry.find('=');
+  return sign == std::string::npos ? "" : entry.substr(0, sign);
+}
+
+TableFile::TableFile(TextSource source, ImportOptions options, const std::vector<std::string>& known_names)
+    : options_(std::move(options)),
+      reader_(options_.encoding.empty() ? std::move(source) : decoded(std::move(source), options_.encoding),
+              options_.separator),
+      padded_(options_.trim) {
+  hold(kRowsSearchedForHeader);
+  if (held_.empty() && options_.column_names.empty()) throw InputError("the file is empty");
+  const TableStart start = find_start(known_names);
+  if (start.header) take_header(held_[*start.header]);
+  if (start.first_row > (start.header ? 1 : 0))
+    note(fmt::format("Passed over the rows above line {}",
+                     held_[start.header.value_or(start.first_row)].line));
+  held_.erase(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(start.first_row));
+  name_columns();
+  ignored_.resize(columns_.size());
+  for (const std::string& name : options_.ignored_columns) ignored_[column(name)] = true;
+  body_ = TableBody(has_header() ? header_ : options_.column_names);
+  TableBody ahead = body_;
+  for (const StoredRow& row : held_) {
+    const RowKind kind = ahead.classify(row.view());
+    if (kind == RowKind::kOtherHeader) break;
+    if (kind == RowKind::kBody) remarks_.preview(row.view());
+  }
 }
 
 void TableFile::hold(std::size_t rows) {
@@ -58,106 +74,205 @@ void TableFile::hold(std::size_t rows) {
     if (row->cells.size() > kMostColumns) {
       throw InputError(fmt::format("line {} has more than {} columns", row->line, kMostColumns));
     }
-    held_.push_back({row->line, {row->cells.begin(), row->cells.end()}, row->misquoted});
+    held_.push_back(StoredRow::copy_of(*row));
   }
 }
 
-void TableFile::take_header(const std::vector<std::string>& known_names) {
-  hold(kRowsSearchedForHeader);
-  if (held_.empty()) throw InputError("the file is empty");
-  const auto known = [&](const HeldRow& row) { return count_known(row.cells, known_names); };
-  const auto filled = [](const HeldRow& row) { return std::ranges::count_if(row.cells, is_filled); };
-  auto header = std::ranges::max_element(held_, {}, known);
-  if (known(*header) == 0) {
-    // An exported index leaves one column without a name.
-    const std::ptrdiff_t most = filled(*std::ranges::max_element(held_, {}, filled));
-    header = std::ranges::find_if(
-        held_, [&](const HeldRow& row) { return filled(row) > std::max(most - 2, most / 2); });
-    if (header == held_.end()) header = held_.begin();
-  }
-  if (header->misquoted)
-    throw InputError(fmt::format("line {}: a quote in the header is out of place", header->line));
-  if (header != held_.begin()) {
-    notes_.push_back(
-        fmt::format("Took line {} as the header, and passed over the rows above it", header->line));
-  }
-  for (const std::string& cell : header->cells) columns_.emplace_back(trimmed(cell));
+TableStart TableFile::find_start(const std::vector<std::string>& known_names) const {
+  const std::vector<StoredRow> rows(held_.begin(), held_.end());
+  const std::vector<std::string>& given = options_.column_names;
+  if (given.empty())
+    return find_table(rows, [&](const StoredRow& row) { return count_known(row, known_names); });
+  // The names given replace the file's own, if it surely has any.
+  const TableStart start = find_table(rows);
+  if (!start.header) return {};
+  const StoredRow& header = rows[*start.header];
+  const bool has_marks = std::ranges::any_of(options_.no_value, [&](const std::string& entry) {
+    return std::ranges::count(header.cells, entry.substr(entry.find('=') + 1), trimmed) > 0;
+  });
+  const bool is_sure = 2 * count_known(header, given) > given.size() ||
+                       (!has_marks && names_above_values(rows, *start.header) > 0);
+  return is_sure ? start : TableStart();
+}
+
+void TableFile::take_header(const StoredRow& header) {
+  if (header.misquoted)
+    throw InputError(fmt::format("line {}: a quote in the header is out of place", header.line));
+  for (const std::string& cell : header.cells) header_.emplace_back(trimmed(cell));
   const auto is_padded = [](std::string_view cell) { return trimmed(cell) != cell; };
-  padded_ = padded_ || 2 * std::ranges::count_if(header->cells, is_padded) >= std::ssize(columns_);
-  while (!columns_.empty() && columns_.back().empty()) columns_.pop_back();
-  held_.erase(held_.begin(), header + 1);
+  padded_ = padded_ || 2 * std::ranges::count_if(header.cells, is_padded) >= std::ssize(header_);
+  while (!header_.empty() && header_.back().empty()) header_.pop_back();
+  if (!options_.column_names.empty())
+    note(fmt::format("Passed over line {}, the file's own header, which starts {}", header.line,
+                     shown(header.view())));
 }
 
-void TableFile::check_columns() const {
-  std::set<std::string_view> names;
-  for (const std::string& name : columns_) {
+void TableFile::name_columns() {
+  columns_ = options_.column_names.empty() ? header_ : options_.column_names;
+  if (columns_.empty() && !held_.empty()) {
+    columns_.resize(held_.front().cells.size());
+    note(fmt::format("Line {} reads like a record, so the file has no header. --columns names the columns",
+                     held_.front().line));
+  }
+  const std::vector<std::string> written = columns_;
+  for (std::size_t column = 0; column < columns_.size(); ++column) {
+    std::string& name = columns_[column];
     if (!is_utf8(name) || name.find('\0') != std::string::npos) {
       throw InputError(
           fmt::format("the column name {} is not UTF-8 text: name the file's --encoding", in_quotes(name)));
     }
-    if (!name.empty() && !names.insert(name).second) {
-      throw InputError(fmt::format("two columns are named {}. If the file has no header, give --columns",
-                                   in_quotes(name)));
-    }
+    if (name.empty()) name = fmt::format("column_{}", column + 1);
   }
+  columns_ = distinct_names(columns_);
+  std::vector<std::string> renamed;
+  for (std::size_t column = 0; column < columns_.size(); ++column) {
+    if (!written[column].empty() && written[column] != columns_[column])
+      renamed.push_back(in_quotes(columns_[column]));
+  }
+  if (!renamed.empty())
+    note(fmt::format("Numbered the columns whose names repeat: {}. --columns gives other names",
+                     fmt::join(renamed, ", ")));
+}
+
+void TableFile::note(std::string text) {
+  if (notes_.size() < kMostNotes) notes_.push_back(std::move(text));
+  if (notes_.size() == kMostNotes) notes_.emplace_back("Any more rows that were passed over are not listed");
+}
+
+bool TableFile::fits_columns() const {
+  return options_.column_names.empty() || held_.empty() ||
+         std::ranges::any_of(held_, [&](const StoredRow& row) { return has_width(row.view()); });
+}
+
+bool TableFile::is_unnamed(std::size_t column) const {
+  const std::vector<std::string>& names = options_.column_names.empty() ? header_ : options_.column_names;
+  return column < names.size() && names[column].empty();
+}
+
+bool TableFile::is_repeated(std::size_t column) const {
+  return options_.column_names.empty() && has_header() && std::ranges::count(header_, header_[column]) > 1;
 }
 
 std::optional<std::size_t> TableFile::find_column(std::string_view name) const {
+  const std::string loose = loosened(name);
   auto found = std::ranges::find(columns_, name);
-  if (found == columns_.end()) found = std::ranges::find(columns_, loosened(name), loosened);
+  if (found == columns_.end()) found = std::ranges::find(columns_, loose, loosened);
+  if (found == columns_.end() && std::ranges::count(columns_, loose, undecorated) == 1)
+    found = std::ranges::find(columns_, loose, undecorated);
   if (found == columns_.end()) return std::nullopt;
   return static_cast<std::size_t>(found - columns_.begin());
 }
 
 std::size_t TableFile::column(std::string_view name) const {
   if (const std::optional<std::size_t> found = find_column(name)) return *found;
-  std::vector<std::string> shown;
-  std::ranges::transform(columns_, std::back_inserter(shown), in_quotes);
+  if (!has_header() && options_.column_names.empty())
+    throw InputError(
+        fmt::format("the file has no header, and so no column {}: give --columns", in_quotes(name)));
+  std::vector<std::string> names;
+  std::ranges::transform(columns_, std::back_inserter(names), in_quotes);
   throw InputError(
       fmt::format("the file has no column {}. Its header reads {}. See --key, --columns and --separator",
-                  in_quotes(name), fmt::join(shown, ", ")));
+                  in_quotes(name), fmt::join(names, ", ")));
 }
 
 std::vector<std::string> TableFile::entries_for(std::size_t column,
                                                 const std::vector<std::string>& list) const {
   std::vector<std::string> entries;
   for (const std::string& entry : list) {
-    const std::size_t sign = entry.find('=');
-    if (sign == std::string::npos || sign == 0 || this->column(entry.substr(0, sign)) == column) {
-      entries.push_back(sign == std::string::npos ? entry : entry.substr(sign + 1));
-    }
+    const std::string_view name = column_of_entry(entry);
+    if (name.empty() || this->column(name) == column) entries.push_back(entry.substr(entry.find('=') + 1));
   }
   return entries;
 }
 
 const TableRow* TableFile::next() {
-  const auto is_name = [](std::string_view cell, const std::string& name) { return trimmed(cell) == name; };
-  const TableRow* row = next_before_footer();
-  for (; row != nullptr && std::ranges::equal(row->cells, columns_, is_name); row = next_before_footer()) {
-    if (notes_.size() < kMostNotes)
-      notes_.push_back(fmt::format("Passed over line {}, which repeats the header", row->line));
+  while (const TableRow* row = next_before_footer()) {
+    doubt_ = {};
+    const RowKind kind = body_.classify(*row);
+    if (kind == RowKind::kRepeatedHeader) {
+      note(fmt::format("Passed over line {}, which repeats the header", row->line));
+      continue;
+    }
+    if (options_.all_rows) return row;
+    if (kind == RowKind::kOtherHeader) return ends_table(*row, false) ? nullptr : row;
+    const RowSense sense = remarks_.judge(*row);
+    if (titles_other_table(row, sense)) return nullptr;
+    if (sense == RowSense::kDoubtful) doubt_ = "a heading or a trailer";
+    if (sense != RowSense::kRemark) return row;
+    note(fmt::format("Passed over line {}, which is a remark or a total: {}", row->line, shown(*row)));
   }
-  return row;
+  return nullptr;
+}
+
+/// Looks one row ahead, which moves `row`.
+bool TableFile::titles_other_table(const TableRow*& row, RowSense sense) {
+  const bool may_be_title = sense != RowSense::kRecord || row->after_blank || row->cells.size() == 1;
+  if (!may_be_title || std::ranges::count_if(row->cells, is_filled) != 1) return false;
+  given_ = StoredRow::copy_of(*row);
+  view_ = given_.view();
+  row = &view_;
+  hold(1);
+  if (held_.empty() || TableBody(body_).classify(held_.front().view()) != RowKind::kOtherHeader) return false;
+  return ends_table(held_.front().view(), true);
+}
+
+bool TableFile::ends_table(const TableRow& header, bool titled) {
+  const std::size_t shared = count_known(StoredRow::copy_of(header), columns_);
+  if ((!titled && !header.after_blank) || shared == columns_.size()) {
+    if (!titled && shared > 0) doubt_ = "another table's header";
+    return false;
+  }
+  notes_.push_back(
+      fmt::format("Passed over the rest of the file from line {}, where another table starts with {}",
+                  header.line, shown(header)));
+  return true;
 }
 
 const TableRow* TableFile::next_before_footer() {
-  if (held_.empty() && footer_rows_ == 0) return reader_.next();
-  hold(footer_rows_ + 1);
-  if (held_.size() <= footer_rows_) return nullptr;
+  const std::size_t footer_rows = options_.footer_rows.value_or(0);
+  if (held_.empty() && footer_rows == 0) return reader_.next();
+  hold(footer_rows + 1);
+  if (held_.size() <= footer_rows) {
+    check_footer();
+    return nullptr;
+  }
   given_ = std::move(held_.front());
   held_.pop_front();
-  view_ = {given_.line, {given_.cells.begin(), given_.cells.end()}, given_.misquoted};
+  view_ = given_.view();
   return &view_;
 }
 
-void TableFile::check_shape(const TableRow& row) const {
-  if (row.misquoted) throw InputError("a quote is out of place or never closed");
-  if (row.cells.size() >= columns_.size() &&
-      std::none_of(row.cells.begin() + std::ssize(columns_), row.cells.end(), is_filled)) {
-    return;
+/// Another file had a footer. This one may not.
+void TableFile::check_footer() {
+  if (!options_.footer_is_remembered) return;
+  const auto filled = [](const StoredRow& row) { return std::ranges::count_if(row.cells, is_filled); };
+  for (const StoredRow& row : held_) {
+    const TableRow cells = row.view();
+    const bool is_record = has_width(cells) && 2 * filled(row) > filled(given_) && !is_label(row.cell(0)) &&
+                           remarks_.judge(cells) == RowSense::kRecord;
+    if (is_record) {
+      throw InputError(
+          fmt::format("line {} reads like a record, where the feed's files have a footer: give --footer-rows "
+                      "with this file's number of them, or 0",
+                      row.line));
+    }
+    note(fmt::format("Passed over line {}, the footer: {}", row.line, shown(cells)));
   }
-  throw InputError(fmt::format("the row that starts {} has {} cells, and the header has {}",
-                               in_quotes(row.cells[0]), row.cells.size(), columns_.size()));
+}
+
+bool TableFile::has_width(const TableRow& row) const {
+  return row.cells.size() >= columns_.size() &&
+         std::none_of(row.cells.begin() + std::ssize(columns_), row.cells.end(), is_filled);
+}
+
+void TableFile::check_row(const TableRow& row) const {
+  if (row.misquoted) throw InputError("a quote is out of place or never closed");
+  if (!has_width(row)) {
+    throw InputError(fmt::format("the row that starts {} has {} cells, and the header has {}",
+                                 in_quotes(row.cells[0]), row.cells.size(), columns_.size()));
+  }
+  if (!doubt_.empty())
+    throw InputError(fmt::format("{} looks like {}. If it is a record, give --all-rows", shown(row), doubt_));
 }
 
 }  // namespace kestrel

@@ -1,60 +1,76 @@
-// Finds a file's header and its rows of data, among titles and footers.
+// A file's columns and its rows of data, among titles, remarks and footers.
 #pragma once
 
 #include <deque>
 
 #include "import/import_options.h"
-#include "table/row_reader.h"
+#include "import/remarks.h"
+#include "table/header.h"
 
 namespace kestrel {
 
+/// The COLUMN of an option's COLUMN=VALUE, or nothing if it holds for all.
+std::string_view column_of_entry(std::string_view entry);
+
 class TableFile {
  public:
-  /// The header is the early row with most of `known_names`, or else the first full one. Throws InputError.
-  TableFile(const std::filesystem::path& file, const ImportOptions& options,
-            const std::vector<std::string>& known_names);
+  /// The header is the early row with most of `known_names`, or else the first full one. A repeated name is
+  /// numbered, as in Bid_2, and a missing one is column_1 or the like. Throws InputError.
+  TableFile(TextSource source, ImportOptions options, const std::vector<std::string>& known_names);
 
+  [[nodiscard]] const ImportOptions& options() const { return options_; }
+  [[nodiscard]] char separator() const { return reader_.separator(); }
+  [[nodiscard]] bool has_header() const { return !header_.empty(); }
   [[nodiscard]] const std::vector<std::string>& columns() const { return columns_; }
-  /// By exact name, or else without regard to case, spaces, dashes and underscores.
+  /// False if the options name columns that the file's first rows do not have.
+  [[nodiscard]] bool fits_columns() const;
+  /// By exact name, or else without regard to case, spaces, dashes, underscores and decoration.
   [[nodiscard]] std::optional<std::size_t> find_column(std::string_view name) const;
   /// Throws InputError, which lists the columns.
   [[nodiscard]] std::size_t column(std::string_view name) const;
   /// The entries of an option's list that hold for this column.
   [[nodiscard]] std::vector<std::string> entries_for(std::size_t column,
                                                      const std::vector<std::string>& list) const;
-  /// Unnamed, or named in the options.
   [[nodiscard]] bool ignores(std::size_t column) const { return ignored_[column]; }
+  /// The header leaves this column's name empty.
+  [[nodiscard]] bool is_unnamed(std::size_t column) const;
+  /// The header gives this column's name to another as well.
+  [[nodiscard]] bool is_repeated(std::size_t column) const;
   /// Text is to lose the spaces at its ends: the options say so, or the header is padded too.
   [[nodiscard]] bool padded() const { return padded_; }
   /// What has been passed over so far.
   [[nodiscard]] const std::vector<std::string>& notes() const { return notes_; }
 
-  /// Null at the end. The row is good until the next call.
+  /// Null at the end. The row is good until the next call. Throws InputError.
   const TableRow* next();
-  /// Throws InputError unless the row has a cell for each column, and nothing beyond.
-  void check_shape(const TableRow& row) const;
+  /// Throws InputError if the row last given may be no record, lacks a cell for a column, or has more.
+  void check_row(const TableRow& row) const;
 
  private:
-  struct HeldRow {
-    std::uint64_t line = 0;
-    std::vector<std::string> cells;
-    bool misquoted = false;
-  };
-
   void hold(std::size_t rows);
-  void take_header(const std::vector<std::string>& known_names);
-  void check_columns() const;
+  [[nodiscard]] TableStart find_start(const std::vector<std::string>& known_names) const;
+  void take_header(const StoredRow& header);
+  void name_columns();
+  void note(std::string text);
   const TableRow* next_before_footer();
+  void check_footer();
+  [[nodiscard]] bool has_width(const TableRow& row) const;
+  bool titles_other_table(const TableRow*& row, RowSense sense);
+  bool ends_table(const TableRow& header, bool titled);
 
+  ImportOptions options_;
   RowReader reader_;
-  std::size_t footer_rows_;
   bool padded_;
+  std::vector<std::string> header_;  ///< As the file has it.
   std::vector<std::string> columns_;
   std::vector<bool> ignored_;
   std::vector<std::string> notes_;
-  std::deque<HeldRow> held_;
-  HeldRow given_;
+  TableBody body_{{}};
+  RemarkFinder remarks_;
+  std::deque<StoredRow> held_;
+  StoredRow given_;
   TableRow view_;
+  std::string_view doubt_;  ///< About the row last given.
 };
 
 }  // namespace kestrel

@@ -108,7 +108,7 @@ void send_differences(FeedLink& link, const Schema& schema, const ImportedFile& 
   };
   const auto read = [&](ReplyReader& replies) {
     constexpr std::size_t kFramingCommands = 3;
-    replies.skip(unanswered_sizes.front() + kFramingCommands);
+    for (std::size_t left = unanswered_sizes.front() + kFramingCommands; left > 0; --left) replies.next();
     acknowledged += unanswered_sizes.front();
     unanswered_sizes.pop_front();
     on_progress(acknowledged);

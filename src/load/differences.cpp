@@ -52,7 +52,7 @@ class Comparison {
     while (!writes_.empty() && writes_.back().index >= compared_)
       writes_.pop_back();  // From a try cut short.
     const std::size_t end = end_of_request(compared_);
-    for (std::size_t index = compared_; index < end; ++index) compare(index, replies);
+    for (std::size_t index = compared_; index < end; ++index) compare(index, replies.next());
     compared_ = end;
   }
 
@@ -63,14 +63,13 @@ class Comparison {
     return std::min(start + keys_in_request_, file_.records.size());
   }
 
-  void compare(std::size_t index, ReplyReader& replies) {
-    if (replies.array() != 1 + file_.fields.size())
-      throw FormatError("the server gave the wrong number of fields");
+  void compare(std::size_t index, const Reply& values) {
     const Row row = file_.records.row(index);
-    RecordToWrite write{.index = index, .is_new = !replies.bulk()};
+    RecordToWrite write{.index = index, .is_new = !values[0].text()};
     if (write.is_new) write.air_bytes = air_bytes_for({}, row[kKeyField]);
-    for (const FieldIndex field : file_.fields) {
-      const Value live = parse_value(schema_.fields[field], replies.bulk().value_or(""));
+    for (std::size_t at = 0; at < file_.fields.size(); ++at) {
+      const FieldIndex field = file_.fields[at];
+      const Value live = parse_value(schema_.fields[field], values[1 + at].text().value_or(""));
       if (live != row[field]) write.air_bytes += air_bytes_for(live, row[field]);
     }
     if (write.air_bytes == 0) return;
@@ -101,11 +100,10 @@ void scan_keys(FeedLink& link, std::string_view prefix, std::vector<std::string>
   do {
     link.ask({"SCAN", cursor, "MATCH", pattern_for(prefix), "COUNT", std::to_string(kMaxScanCount)},
              [&](ReplyReader& replies) {
-               replies.array();
-               const std::string next(replies.bulk().value_or("0"));
-               for (std::size_t left = replies.array(); left > 0; --left)
-                 keys.emplace_back(replies.bulk().value_or(""));
-               cursor = next;
+               const Reply page = replies.next();
+               for (std::size_t at = 0; at < page[1].size(); ++at)
+                 keys.emplace_back(page[1][at].text().value_or(""));
+               cursor = page[0].text().value_or("0");
              });
   } while (cursor != "0");
 }

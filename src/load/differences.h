@@ -15,7 +15,8 @@ struct RecordToWrite {
 struct Differences {
   std::vector<RecordToWrite> writes;
   std::vector<std::string> deletes;
-  std::size_t live_keys = 0;  ///< Those that were looked at for deletion.
+  std::vector<std::string> kept;  ///< The file lacks them too, but they are not its own.
+  std::size_t live_keys = 0;      ///< Those that were looked at for deletion.
 };
 
 /// The file's records that are new, or that differ in a field for which the file has a column.

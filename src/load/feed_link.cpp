@@ -46,7 +46,7 @@ FeedLink::Open& FeedLink::connection() {
     append_request(login,
                    {"AUTH", access_.publisher.empty() ? "default" : access_.publisher, access_.credential});
     open_->channel.send(login);
-    open_->replies.skip();
+    open_->replies.next();
   }
   return *open_;
 }

@@ -2,16 +2,19 @@
 #pragma once
 
 #include "import/import_options.h"
-#include "load/feed_link.h"
+#include "load/ownership.h"
 
 namespace kestrel {
 
 struct LoadOptions {
-  bool replace = false;               ///< Also delete the keys that the file lacks.
+  bool replace = false;               ///< Also delete the keys that the file has dropped.
+  bool delete_others = false;         ///< And every other key that it lacks.
   std::vector<std::string> prefixes;  ///< Those of the keys that may be deleted. Empty means all.
   double max_delete_percent = 20;
   double air_percent = 25;  ///< Of the link's rate.
   bool dry_run = false;
+  std::filesystem::path ledger;  ///< See KeyLedger. Empty to go without.
+  KeyRights rights;
 };
 
 struct LoadSummary {
@@ -22,6 +25,7 @@ struct LoadSummary {
   Keys listed;
   Keys changed;
   Keys deleted;
+  Keys kept;
   std::size_t unchanged = 0;
   Duration air_time{};  ///< How long the changes take at the pace asked for.
 };

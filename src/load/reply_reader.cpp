@@ -1,66 +1,65 @@
 #include "load/reply_reader.h"
 
-#include <utility>
+#include <hiredis/hiredis.h>
+
+#include <span>
 
 #include "load/channel.h"
-#include "publish/request_parser.h"
-#include "record/text.h"
 
 namespace kestrel {
 namespace {
 
-constexpr std::string_view kLineEnd = "\r\n";
+/// Far more than any reply to what a load asks.
+constexpr std::size_t kMostReplyBytes = 64 << 20;
 
-std::size_t length_in(std::string_view header, char marker) {
-  if (!header.starts_with(marker))
-    throw FormatError("the server gave the unexpected reply " + in_quotes(header));
-  const std::size_t length = parse_count(header.substr(1), "a reply's length");
-  if (length > kMaxRequestBytes) throw FormatError("the server's reply is too long");
-  return length;
+std::string_view text_of(const redisReply& reply) { return {reply.str, reply.len}; }
+
+void throw_any_error(const redisReply& reply) {
+  for (const redisReply* element : std::span(reply.element, reply.elements)) throw_any_error(*element);
+  if (reply.type != REDIS_REPLY_ERROR) return;
+  const std::string text(text_of(reply));
+  if (text.starts_with("TRYAGAIN") || text.starts_with("ERR max number of clients")) throw PassingError(text);
+  throw InputError("the server refused: " + text);
 }
 
 }  // namespace
 
-void ReplyReader::receive() {
-  buffer_.erase(0, std::exchange(start_, 0));
-  receive_(buffer_);
+std::size_t Reply::size() const {
+  if (reply_->type != REDIS_REPLY_ARRAY) throw FormatError("the server's reply is not an array");
+  return reply_->elements;
 }
 
-std::string_view ReplyReader::line() {
-  std::size_t end = buffer_.find(kLineEnd, start_);
-  for (; end == std::string::npos; end = buffer_.find(kLineEnd)) {
-    if (buffer_.size() - start_ > kMaxInlineBytes) throw FormatError("the server does not speak RESP");
-    receive();
-  }
-  const std::string_view text = std::string_view(buffer_).substr(start_, end - start_);
-  start_ = end + kLineEnd.size();
-  if (!text.starts_with('-')) return text;
-  if (text.starts_with("-TRYAGAIN") || text.starts_with("-ERR max number of clients")) {
-    throw PassingError(std::string(text.substr(1)));
-  }
-  throw InputError("the server refused: " + std::string(text.substr(1)));
+Reply Reply::operator[](std::size_t index) const {
+  if (index >= size()) throw FormatError("the server's reply is too short");
+  return Reply({reply_, reply_->element[index]});
 }
 
-std::optional<std::string_view> ReplyReader::body(std::string_view header) {
-  if (header == "$-1") return std::nullopt;
-  const std::size_t size = length_in(header, '$');
-  while (buffer_.size() - start_ < size + kLineEnd.size()) receive();
-  return std::string_view(buffer_).substr(std::exchange(start_, start_ + size + kLineEnd.size()), size);
+std::optional<std::string_view> Reply::text() const {
+  if (reply_->type == REDIS_REPLY_NIL) return std::nullopt;
+  if (reply_->type != REDIS_REPLY_STRING) throw FormatError("the server's reply is not a string");
+  return text_of(*reply_);
 }
 
-std::size_t ReplyReader::array() { return length_in(line(), '*'); }
+ReplyReader::ReplyReader(std::function<void(std::string&)> receive)
+    : receive_(std::move(receive)), reader_(redisReaderCreate(), redisReaderFree) {
+  if (!reader_) throw std::bad_alloc();
+}
 
-std::optional<std::string_view> ReplyReader::bulk() { return body(line()); }
-
-void ReplyReader::skip(std::size_t count) {
-  for (; count > 0; --count) {
-    const std::string_view header = line();
-    if (header.starts_with('*')) {
-      count += length_in(header, '*');
-    } else if (!header.starts_with('+') && !header.starts_with(':')) {
-      body(header);
+Reply ReplyReader::next() {
+  void* parsed = nullptr;
+  for (std::size_t received = 0; redisReaderGetReply(reader_.get(), &parsed) == REDIS_OK;) {
+    if (parsed != nullptr) {
+      const std::shared_ptr<const redisReply> reply(static_cast<redisReply*>(parsed), freeReplyObject);
+      throw_any_error(*reply);
+      return Reply(reply);
     }
+    if (received > kMostReplyBytes) throw FormatError("the server's reply is too long");
+    std::string bytes;
+    receive_(bytes);
+    received += bytes.size();
+    redisReaderFeed(reader_.get(), bytes.data(), bytes.size());
   }
+  throw FormatError(std::string("the server does not speak RESP: ") + reader_->errstr);
 }
 
 }  // namespace kestrel

@@ -1,34 +1,43 @@
-// Reads RESP 2 replies piece by piece, in the shape that the caller expects.
+// Reads a server's RESP 2 replies, with hiredis.
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
+struct redisReader;
+struct redisReply;
+
 namespace kestrel {
 
-/// A TRYAGAIN is thrown as PassingError, any other error reply as InputError, and another shape as
-/// FormatError.
+/// A reply or one of its elements. Asking for a shape that it does not have throws FormatError.
+class Reply {
+ public:
+  explicit Reply(std::shared_ptr<const redisReply> reply) : reply_(std::move(reply)) {}
+
+  /// Of an array.
+  [[nodiscard]] std::size_t size() const;
+  [[nodiscard]] Reply operator[](std::size_t index) const;
+  /// None for a null. Good while the whole reply lives.
+  [[nodiscard]] std::optional<std::string_view> text() const;
+
+ private:
+  std::shared_ptr<const redisReply> reply_;
+};
+
 class ReplyReader {
  public:
   /// `receive` appends at least one byte to its argument, or throws.
-  explicit ReplyReader(std::function<void(std::string&)> receive) : receive_(std::move(receive)) {}
+  explicit ReplyReader(std::function<void(std::string&)> receive);
 
-  /// The number of elements, which come next.
-  std::size_t array();
-  /// None for a null. Good until the next call.
-  std::optional<std::string_view> bulk();
-  /// Passes over whole replies of any shape.
-  void skip(std::size_t count = 1);
+  /// A TRYAGAIN anywhere in the reply is thrown as PassingError, any other error as InputError, and what is
+  /// not RESP as FormatError.
+  Reply next();
 
  private:
-  std::string_view line();
-  std::optional<std::string_view> body(std::string_view header);
-  void receive();
-
   std::function<void(std::string&)> receive_;
-  std::string buffer_;
-  std::size_t start_ = 0;
+  std::unique_ptr<redisReader, void (*)(redisReader*)> reader_;
 };
 
 }  // namespace kestrel

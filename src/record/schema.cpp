@@ -11,7 +11,10 @@
 namespace kestrel {
 namespace {
 
-constexpr std::uint64_t kSchemaFormat = 1;
+constexpr std::uint64_t kPlainFormat = 1;
+constexpr std::uint64_t kFormatWithImport = 2;
+/// The schema airs in one frame.
+constexpr std::size_t kMaxImportBytes = kMaxFrameBytes / 4;
 
 void check_field(const Field& field) {
   if (field.name.empty() || field.name.size() > kMaxFieldNameBytes || !is_utf8(field.name)) {
@@ -90,10 +93,12 @@ void check_fields(const std::vector<Field>& fields) {
 void check_schema(const Schema& schema) {
   check_fields(schema.fields);
   check_groups(schema);
+  if (schema.import.size() > kMaxImportBytes)
+    throw InputError(fmt::format("the options for reading files take more than {} bytes", kMaxImportBytes));
 }
 
 void write_schema(Writer& out, const Schema& schema) {
-  out.varint(kSchemaFormat);
+  out.varint(schema.import.empty() ? kPlainFormat : kFormatWithImport);
   out.varint(schema.version);
   out.varint(schema.fields.size());
   for (const Field& field : schema.fields) {
@@ -109,10 +114,13 @@ void write_schema(Writer& out, const Schema& schema) {
     for (const FieldIndex index : group) out.varint(index);
   }
   out.text(schema.valuation);
+  if (!schema.import.empty()) out.text(schema.import);
 }
 
 Schema read_schema(Reader& in) {
-  if (in.varint() != kSchemaFormat) throw FormatError("the schema is in an unknown format");
+  const std::uint64_t format = in.varint();
+  if (format != kPlainFormat && format != kFormatWithImport)
+    throw FormatError("the schema is in an unknown format");
   Schema schema;
   schema.version = in.bounded<std::uint32_t>();
   schema.fields.resize(in.bounded(kMaxFields));
@@ -123,6 +131,7 @@ Schema read_schema(Reader& in) {
     for (FieldIndex& index : group) index = in.bounded<FieldIndex>();
   }
   schema.valuation = in.text();
+  if (format == kFormatWithImport) schema.import = in.text();
   try {
     check_schema(schema);
   } catch (const InputError& error) {

@@ -37,6 +37,7 @@ struct Schema {
   /// Every field once, each group in ascending order: the key alone, then the others, most wanted first.
   std::vector<std::vector<FieldIndex>> groups;
   std::string valuation;  ///< How a portfolio is valued, as JSON. Empty if the feed does not say.
+  std::string import;     ///< How the feed's files are read, as JSON. Empty if they need no options.
 
   [[nodiscard]] std::optional<FieldIndex> find(std::string_view name) const;
   [[nodiscard]] std::vector<Field> fields_of(GroupIndex group) const;

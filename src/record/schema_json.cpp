@@ -40,6 +40,14 @@ std::string text_of(const Json& json, std::string_view what) {
   return json.get<std::string>();
 }
 
+/// Empty if the member is missing.
+std::string object_text(const Json& object, const char* name) {
+  const Json json = member(object, name);
+  if (json.is_null()) return {};
+  if (!json.is_object()) throw InputError(fmt::format(R"("{}" must be an object)", name));
+  return json.dump();
+}
+
 std::uint32_t count_of(const Json& json, std::string_view what, std::uint32_t most) {
   if (!json.is_number_unsigned() || json.get<std::uint64_t>() > most) {
     throw InputError(fmt::format("{} must be a whole number from 0 to {}", what, most));
@@ -145,13 +153,10 @@ Schema schema_from_json(std::string_view json, std::span<const Row> sample) {
     schema.version = count_of(version, "the schema's version", UINT32_MAX);
   }
   schema.fields = fields_from(object);
-  const Json valuation = member(object, "valuation");
-  if (!valuation.is_null()) {
-    if (!valuation.is_object()) throw InputError(R"("valuation" must be an object)");
-    schema.valuation = valuation.dump();
-  }
+  schema.valuation = object_text(object, "valuation");
+  schema.import = object_text(object, "import");
   schema.groups = group_fields(schema.fields, wanted_groups(member(object, "groups"), schema),
-                               valued_fields(valuation, schema), sample);
+                               valued_fields(member(object, "valuation"), schema), sample);
   check_schema(schema);
   return schema;
 }
@@ -164,6 +169,7 @@ std::string schema_to_json(const Schema& schema) {
     for (const FieldIndex index : schema.groups[group]) names.push_back(schema.fields[index].name);
   }
   if (!schema.valuation.empty()) json["valuation"] = parse_object(schema.valuation);
+  if (!schema.import.empty()) json["import"] = parse_object(schema.import);
   return json.dump(2);
 }
 

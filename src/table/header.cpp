@@ -29,8 +29,7 @@ bool is_name(std::string_view cell) {
 
 template <typename Cells>
 std::size_t count_filled(const Cells& cells) {
-  return static_cast<std::size_t>(
-      std::ranges::count_if(cells, [](std::string_view cell) { return !trimmed(cell).empty(); }));
+  return static_cast<std::size_t>(std::ranges::count_if(cells, is_filled));
 }
 
 template <typename Cells>
@@ -81,7 +80,7 @@ std::size_t first_full_row(std::span<const StoredRow> rows) {
 /// The rows of a table without a header may start with some that have empty cells.
 std::size_t first_record(std::span<const StoredRow> rows, std::size_t full) {
   while (full > 0 && !rows[full].after_blank && rows[full - 1].cells.size() == rows[full].cells.size() &&
-         count_filled(rows[full - 1].cells) > 1) {
+         (count_filled(rows[full - 1].cells) > 1 || rows[full - 1].cell(0).empty())) {
     --full;
   }
   return full;

@@ -40,5 +40,6 @@ class RowReader {
 
 /// Without the spaces, tabs and no-break spaces at either end.
 std::string_view trimmed(std::string_view text);
+inline bool is_filled(std::string_view cell) { return !trimmed(cell).empty(); }
 
 }  // namespace kestrel
