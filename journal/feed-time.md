@@ -35,8 +35,17 @@ to the first entry.
 ## A cold start with two clocks that disagree
 
 Nothing tells which is right. Too early can be mended by a step forward, and too late cannot be mended at all. So the
-start waits 5 s for the third, takes the earlier, and allows itself one forward step when a majority agrees. A lone
-server has no such defence.
+start waits 5 s for the third, takes the earlier, and steps forward when a majority agrees.
+
+## Stepping forward
+
+At first only that one step was allowed. But three servers that boot 12 s slow agree with each other, and when NTP
+corrected them feed time stayed behind: 12 s at 100 ppm is 33 hours. Now any agreeing majority that stays ahead for a
+second moves it. That is safe for terminals, since a later stamp makes everything before it look older.
+
+A step cannot be taken back, and a lone server is its own majority. Following every step would let one mistaken `date`
+stop its terminals, and following none keeps the fault. So it follows only the kind that a boot brings: soon after the
+start, and small, or from a clock that was provably slow.
 
 ## What the test found
 

@@ -69,7 +69,7 @@ root_key = "{root}"
 cache_bytes = {cache}
 # The least time from the sender to this terminal.
 link_delay_ms = {delay}
-# How wrong this machine's clock may be when the terminal starts.
+# How slow this machine's clock may be. It counts against the two cycles that an answer may be old.
 # clock_bound_ms = 2000
 # Where the version floor and the saved cache are kept. By default, under ~/.local/state/kestrel.
 # state_folder = "/var/lib/kestrel-terminal"
