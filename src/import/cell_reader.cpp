@@ -27,6 +27,12 @@ std::string_view advice_for(const Field& field, std::string_view cell) {
   return is_number ? ": name the --decimal-mark, which also admits thousands separators" : "";
 }
 
+/// A spreadsheet shows a number of 12 digits or more as 1.23457E+11, and saves what it shows.
+bool is_shortened(std::string_view cell) {
+  const std::size_t sign = cell.find("E+");
+  return sign != std::string::npos && cell.size() >= sign + 4 && cell.substr(sign + 2) >= "11";
+}
+
 /// A spreadsheet saves 0.00 again as 0.
 std::string_view without_trailing_zeros(std::string_view cell) {
   const std::size_t mark = cell.find('.');
@@ -79,7 +85,7 @@ Value CellReader::value(const TableRow& row, const Field& field) const {
 }
 
 Value CellReader::number(std::string_view cell, const Field& field) const {
-  if (field.type == FieldType::kInt && cell.find("E+") != std::string::npos) {
+  if (field.type == FieldType::kInt && is_shortened(cell)) {
     refuse(field, cell, "has been shortened by a spreadsheet, which loses digits: export the column as text");
   }
   if (!decimal_mark_ || std::ranges::none_of(cell, is_digit)) return parse_with_advice(field, cell);

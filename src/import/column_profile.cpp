@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <regex>
 
+#include "import/plausibility.h"
 #include "record/text.h"
 
 namespace kestrel {
@@ -27,20 +29,29 @@ bool is_figure(std::string_view cell) {
   const std::size_t first = cell.find_first_of(kDigits);
   if (first == std::string::npos || cell.size() > kLongestNumber) return false;
   const bool follows_letter = first > 0 && is_letter(cell[first - 1]);
-  return std::ranges::count_if(cell, is_letter) <= 3 &&
-         (!follows_letter || cell.find_first_of(".,") != std::string::npos);
+  if (follows_letter && cell.find_first_of(".,") == std::string::npos) return false;
+  const std::size_t last_space = cell.rfind(' ');
+  const bool ends_in_unit = last_space != std::string::npos && last_space > first;
+  return std::ranges::count_if(ends_in_unit && first < 2 ? cell.substr(0, last_space) : cell, is_letter) <= 3;
 }
 
-std::string advice_for(const std::string& figure) {
-  if (std::regex_search(figure,
-                        std::regex(R"(^(\d{1,4}([-/. ])\w{1,9}\2\d{2,4}( |$)|[A-Za-z]{3} \d\d?,? \d{4}))")))
-    return ". If that is a date, give its --date-format";
-  if (figure.find_first_not_of(kDigits) == std::string::npos)
+bool looks_like_date(const CellAt& cell) {
+  const std::regex date(R"(^(\d{1,4}([-/. ])\w{1,9}\2\d{2,4}( |$)|([A-Za-z]{3,9},? ){1,2}\d\d?,? \d{4}))");
+  return cell.text.size() <= kLongestNumber && !plain_amount(cell.text, ',') &&
+         std::regex_search(cell.text, date);
+}
+
+bool is_amount(const CellAt& cell) { return plain_amount(cell.text, '.') || plain_amount(cell.text, ','); }
+
+std::string advice_for(const CellAt& cell) {
+  const auto has = [&](char character) { return cell.text.find(character) != std::string::npos; };
+  if (looks_like_date(cell)) return ". If that is a date, give its --date-format";
+  if (cell.text.find_first_of(kDigits) == std::string::npos)
+    return ". If that means no value, give it to --no-value";
+  if (cell.text.find_first_not_of(kDigits) == std::string::npos)
     return ", whose leading zero a number would lose";
-  if (figure.find('%') != std::string::npos)
-    return ", a percentage. To have a number, save the column without the sign";
-  if (plain_amount(figure, '.') || plain_amount(figure, ','))
-    return ", and no one --decimal-mark reads every cell as a number";
+  if (has('%')) return ", a percentage. To have a number, save the column without the sign";
+  if (is_amount(cell) && !has('\'')) return ", and no one --decimal-mark reads every cell as a number";
   return ". To have a number, save the column as plain decimals, without units, fractions or ticks";
 }
 
@@ -65,11 +76,12 @@ void ColumnProfile::add(const TableRow& row) {
   const bool is_time =
       times_ == filled_ &&
       ((looks_like_nanoseconds(cell) && !reader_.times().has_formats()) || reader_.times().read(cell));
-  ++filled_;
+  if (filled_++ == 0) first_ = {row.line, std::string(cell)};
   times_ += is_time ? 1 : 0;
   if (with_point_.holds() || with_comma_.holds()) add_number(cell, row.line);
   const bool figure = is_plain || is_time || is_figure(cell);
   figures_ += figure ? 1 : 0;
+  repeats_of_word_ += first_word_ && first_word_->text == cell ? 1 : 0;
   std::optional<CellAt>& example = figure ? odd_figure_ : first_word_;
   if (!is_plain && !is_time && !example) example = {row.line, std::string(cell)};
 }
@@ -104,12 +116,24 @@ Field ColumnProfile::field(std::optional<char> decimal_mark, std::vector<std::st
       notes.push_back(fmt::format("Drafted {} to round to {} decimals: the file has up to {}",
                                   in_quotes(name_), number->scale, digits.written_scale()));
     }
+    if (number->type == FieldType::kInt) note_if_dates(notes);
     return *number;
   }
   if (const std::string reason = doubt(decimal_mark); !reason.empty()) {
     notes.push_back(fmt::format("Drafted {} as text: {}", in_quotes(name_), reason));
   }
   return {.name = name_, .type = FieldType::kText, .width = static_cast<std::uint32_t>(longest_)};
+}
+
+void ColumnProfile::note_if_dates(std::vector<std::string>& notes) const {
+  std::int64_t count = 0;
+  std::from_chars(first_.text.data(), first_.text.data() + first_.text.size(), count);
+  const std::string_view unit = other_time_unit(count, count);
+  if (unit.empty() ||
+      !std::regex_search(name_, std::regex("dat(e|um)|dt$|day|time|expir|matur", std::regex::icase)))
+    return;
+  notes.push_back(fmt::format("Drafted {} as whole numbers: {}. They may be {}", in_quotes(name_),
+                              first_.describe(), unit));
 }
 
 std::string ColumnProfile::doubt(std::optional<char> decimal_mark) const {
@@ -119,9 +143,13 @@ std::string ColumnProfile::doubt(std::optional<char> decimal_mark) const {
   if (with_point_.holds() || with_comma_.holds()) {
     if (std::string objection = marks_.objection(apostrophe_thousands_); !objection.empty()) return objection;
   }
-  if (2 * figures_ < filled_ && times_ == 0) return {};
-  if (odd_figure_) return odd_figure_->describe() + advice_for(odd_figure_->text);
-  if (first_word_) return first_word_->describe() + ". If that means no value, give it to --no-value";
+  // One word, however often, may be a mark such as "halted".
+  const bool mostly_figures = figures_ > 0 && 2 * figures_ >= filled_ - repeats_of_word_;
+  if (!mostly_figures && times_ == 0 && !(first_word_ && looks_like_date(*first_word_))) return {};
+  const bool blames_word =
+      first_word_ && (!odd_figure_ || (is_amount(*odd_figure_) && odd_figure_->text[0] != '0'));
+  if (const std::optional<CellAt>& cell = blames_word ? first_word_ : odd_figure_)
+    return cell->describe() + advice_for(*cell);
   return "its cells are not all times, nor all numbers under one --decimal-mark";
 }
 

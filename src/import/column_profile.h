@@ -29,6 +29,7 @@ class ColumnProfile {
  private:
   [[nodiscard]] const DigitTally& tally(std::optional<char> decimal_mark) const;
   void add_number(std::string_view cell, std::uint64_t line);
+  void note_if_dates(std::vector<std::string>& notes) const;
   [[nodiscard]] std::string doubt(std::optional<char> decimal_mark) const;
 
   std::string name_;
@@ -37,12 +38,14 @@ class ColumnProfile {
   std::size_t filled_ = 0;  ///< Placeholders apart.
   std::size_t times_ = 0;
   std::size_t figures_ = 0;  ///< Cells that a person would read as a number or a date.
+  std::size_t repeats_of_word_ = 0;
   std::size_t longest_ = 0;
   DigitTally plain_;
   DigitTally with_point_;
   DigitTally with_comma_;
   NumberMarks marks_;
   std::set<std::string> placeholders_;
+  CellAt first_;
   std::optional<CellAt> odd_figure_;  ///< The first that is neither a plain number nor a time.
   std::optional<CellAt> first_word_;  ///< The first that is no figure.
 };

@@ -79,6 +79,8 @@ TEST_F(Draft, ReadsAnOptionChain) {
 TEST_F(Draft, ReadsHeadersThatAreMissingOrDecorated) {
   EXPECT_EQ(drafted("AAA,10\nBBB,5\n"), "AAA 10 / BBB 5");
   EXPECT_EQ(drafted(",bid\nAAA,10\nBBB,5\n"), "AAA 10 / BBB 5");
+  EXPECT_EQ(drafted("symbol,bid\n-,USD\nAAA,10\nBBB,5\n"), "AAA 10 / BBB 5");
+  EXPECT_EQ(drafted("symbol|bid\n------|---\nAAA|10\nBBB|5\n"), "AAA 10 / BBB 5");
   EXPECT_EQ(drafted(",symbol,bid\n0,AAA,10\n1,BBB,5\n"), "AAA 10 / BBB 5");
   EXPECT_EQ(read("Symbol*,Bid (USD)\n=\"000001\",7\n"), "000001 7");
   EXPECT_THAT(read("symbol,Bid (USD),Bid (EUR)\nAAA,7,6\n"), HasSubstr("no field for the columns"));
@@ -87,7 +89,7 @@ TEST_F(Draft, ReadsHeadersThatAreMissingOrDecorated) {
 TEST_F(Draft, LeavesOutWhatFollowsTheRecords) {
   for (const char* end :
        {"File Creation Time: 1111202012:13,,", "File Creation Time:,2024-01-02,", "Total,,15", "End of file",
-        "Records,2,", "All prices are delayed by some minutes,,", "# exported by hand",
+        "Records,2,", "All prices are delayed by some minutes,,", "# exported by hand", "Prepared by:,Desk,",
         "\nDate,Symbol,Side,Size\n2024-01-02,AAA,Buy,1", "\nTrades,,\nDay,Symbol,Side\n2024-01-02,AAA,Buy"}) {
     EXPECT_EQ(drafted(fmt::format("symbol,bid,size\nAAA,1,10\nBBB,2,5\n{}\n", end)), "AAA 1 10 / BBB 2 5")
         << end;
@@ -97,7 +99,8 @@ TEST_F(Draft, LeavesOutWhatFollowsTheRecords) {
 
 TEST_F(Draft, AsksAboutARowThatMayBeNoRecord) {
   const std::string start = "symbol,bid\nAAA,1\nBBB,2\n";
-  for (const char* end : {"Equities,\nCCC,3", "EOF,", "TRAILER,2", "Note 2030,99", "bid,symbol\n3,CCC"})
+  for (const char* end : {"Equities,\nCCC,3", "EOF,", "2024-01-02,", "AVERAGE,1.5", "TRAILER,2",
+                          "Note 2030,99", "bid,symbol\n3,CCC"})
     EXPECT_THAT(drafted(start + end), AllOf(HasSubstr("line 4"), HasSubstr("--all-rows"))) << end;
   EXPECT_EQ(drafted(start + "EOF,", {.all_rows = true}), "AAA 1 / BBB 2 / EOF ");
   EXPECT_EQ(drafted(start + "CCC,\nSUM,7"), "AAA 1 / BBB 2 / CCC  / SUM 7");
@@ -134,13 +137,20 @@ TEST_F(Draft, ReadsFormattedNumbersOrSaysWhyNot) {
             "A 1234.50 / B -5.00 / C  / D -2.00");
   EXPECT_EQ(drafted("symbol;x\nA;1.234,50 €\nB;-\n"), "A 1234.50 / B ");
   EXPECT_EQ(drafted("symbol,x\nA,1'234.50\nB,110'165\n"), "A 1234.50 / B 110165.00");
-  for (const char* cell : {"12.5%", "1.2M", "USD 5", "99 1/2", "110-165", "110'165", "110'16", "€5"}) {
+  for (const char* cell :
+       {"12.5%", "1.2M", "1.5 million", "halted", "USD 5", "99 1/2", "110-165", "110'165", "110'16", "€5"}) {
     EXPECT_THAT(drafted(fmt::format("symbol,x\nA,$7\nB,{}\n", cell)), HasSubstr(fmt::format("B '{}'", cell)));
     EXPECT_THAT(notes, HasSubstr("Drafted 'x' as text")) << cell;
   }
   declare(R"("type": "int")");
   EXPECT_THAT(read("symbol,x\nA,110'165\n", {.decimal_mark = '.'}), HasSubstr("ticks"));
   EXPECT_EQ(read("symbol,x\nA,110'165\n", {.decimal_mark = '.', .apostrophe_thousands = true}), "A 110165");
+}
+
+TEST_F(Draft, PointsOutWhatASpreadsheetMayHaveChanged) {
+  EXPECT_EQ(drafted("symbol,expiry,size,ccy\nA,45323,1.25E+04, USD\n"), "A 45323 12500 ' USD'");
+  EXPECT_THAT(notes, AllOf(HasSubstr("day numbers"), HasSubstr("--trim")));
+  EXPECT_THAT(drafted("symbol,id\nA,1.23457E+11\n"), HasSubstr("shortened"));
 }
 
 TEST_F(Draft, ProposesValuationRulesFromNames) {

@@ -26,6 +26,13 @@ constexpr std::array<OtherUnit, 5> kOtherUnits = {{
 
 }  // namespace
 
+std::string_view other_time_unit(std::int64_t least, std::int64_t most) {
+  for (const OtherUnit& unit : kOtherUnits) {
+    if (least <= most && least >= unit.least && most <= unit.most) return unit.advice;
+  }
+  return {};
+}
+
 Plausibility::Plausibility(const Schema& schema, std::vector<FieldIndex> counted_times)
     : schema_(schema), counted_times_(std::move(counted_times)), tallies_(schema.fields.size()) {}
 
@@ -59,13 +66,12 @@ void Plausibility::check(const Row& last_row, std::uint64_t last_line) const {
   }
   for (const FieldIndex field : counted_times_) {
     const Tally& tally = tallies_[field];
-    for (const OtherUnit& unit : kOtherUnits) {
-      if (tally.least > tally.most || tally.least < unit.least || tally.most > unit.most) continue;
-      throw InputError(
-          fmt::format("field {} holds values such as {}, which look like {}. If they are nanoseconds, "
-                      "give --date-format nanoseconds",
-                      in_quotes(schema_.fields[field].name), tally.least, unit.advice));
-    }
+    const std::string_view unit = other_time_unit(tally.least, tally.most);
+    if (unit.empty()) continue;
+    throw InputError(
+        fmt::format("field {} holds values such as {}, which look like {}. If they are nanoseconds, "
+                    "give --date-format nanoseconds",
+                    in_quotes(schema_.fields[field].name), tally.least, unit));
   }
 }
 

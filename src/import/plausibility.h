@@ -5,6 +5,9 @@
 
 namespace kestrel {
 
+/// What times in this range would be counted in, if not nanoseconds, and how to read them. Otherwise empty.
+std::string_view other_time_unit(std::int64_t least, std::int64_t most);
+
 class Plausibility {
  public:
   /// `counted_times` are the timestamp fields whose unit the options leave unstated.

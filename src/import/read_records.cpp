@@ -54,6 +54,8 @@ class RecordReader {
 
   [[nodiscard]] const std::vector<FieldIndex>& fields() const { return fields_; }
   [[nodiscard]] const NumberChecks& numbers() const { return numbers_; }
+  /// The first text with a space at an end.
+  [[nodiscard]] const std::optional<CellAt>& padded() const { return padded_; }
 
   [[nodiscard]] std::vector<FieldIndex> counted_times() const {
     std::vector<FieldIndex> counted;
@@ -70,6 +72,10 @@ class RecordReader {
       const FieldIndex field = fields_[at];
       values_[field] = cells_[at].value(row, schema_.fields[field]);
       numbers_.add(field, cells_[at].written(row), values_[field], row.line);
+      const auto* text = std::get_if<std::string>(&values_[field]);
+      if (text != nullptr && !padded_ && schema_.fields[field].type == FieldType::kText &&
+          trimmed(*text) != *text)
+        padded_ = {row.line, *text};
     }
     check_record_size(values_);
     return values_;
@@ -82,6 +88,7 @@ class RecordReader {
   std::vector<CellReader> cells_;
   Row values_;
   NumberChecks numbers_;
+  std::optional<CellAt> padded_;
 };
 
 void settle_repeats(ImportedFile& imported, RepeatedKeys rule) {
@@ -133,6 +140,8 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
     plausibility.add(values);
   });
   reader.numbers().check(*table, imported.notes);
+  if (const std::optional<CellAt>& cell = reader.padded())
+    imported.notes.push_back("Kept the spaces around text, which --trim would remove: " + cell->describe());
   if (const std::size_t count = imported.records.size(); count > 0) {
     plausibility.check(imported.records.row(count - 1), imported.records.line(count - 1));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <iterator>
+#include <regex>
 #include <span>
 #include <sstream>
 
@@ -13,6 +14,7 @@ namespace {
 
 /// A lone cell with this many more words than any other in its column is a sentence.
 constexpr std::size_t kWordsOfASentence = 3;
+constexpr std::size_t kLongestTicker = 6;
 constexpr std::size_t kLongestLabel = 40;
 
 constexpr auto kLabelWords = std::to_array<std::string_view>(
@@ -27,10 +29,6 @@ std::size_t first_filled(const TableRow& row) {
   return static_cast<std::size_t>(std::ranges::find_if(row.cells, is_filled) - row.cells.begin());
 }
 
-bool is_lone(const TableRow& row, std::size_t first) {
-  return std::ranges::none_of(std::span(row.cells).subspan(first + 1), is_filled);
-}
-
 bool is_sparse(const TableRow& row) { return std::ranges::count_if(row.cells, is_filled) <= 2; }
 
 bool has_label_mark(std::string_view cell) {
@@ -41,7 +39,7 @@ bool has_label_mark(std::string_view cell) {
 
 bool is_suspect(const TableRow& row, std::size_t first) {
   const std::string_view cell = trimmed(row.cells[first]);
-  return is_lone(row, first) || is_label(cell) ||
+  return is_lone(row) || cell.ends_with(':') || is_label(cell) ||
          (row.cells.size() > 3 && has_label_mark(cell) && is_sparse(row));
 }
 
@@ -58,6 +56,16 @@ bool is_label(std::string_view cell) {
   if (!is_known(std::string_view(bare).substr(0, bare.find(' ')))) return false;
   std::istringstream words(bare);
   return std::all_of(std::istream_iterator<std::string>(words), {}, is_known);
+}
+
+bool is_lone(const TableRow& row) {
+  const std::size_t first = first_filled(row);
+  return first < row.cells.size() && std::ranges::none_of(std::span(row.cells).subspan(first + 1), is_filled);
+}
+
+bool may_be_trailer(const TableRow& row) {
+  const std::string start(trimmed(row.cells[first_filled(row)]).substr(0, kLongestLabel));
+  return std::regex_search(start, std::regex(R"(\S +\S+ +\S|^\d{1,4}([-/.])\w{1,3}\1\d{2,4})"));
 }
 
 RemarkFinder::Style RemarkFinder::Style::of(std::string_view cell) {
@@ -99,7 +107,7 @@ RowSense RemarkFinder::judge_suspect(const TableRow& row, std::size_t column) co
   const std::string_view cell = trimmed(row.cells[column]);
   const Style& usual = styles_[column];
   const Style style = Style::of(cell);
-  const bool lone = is_lone(row, column);
+  const bool lone = is_lone(row);
   const bool labelled = is_label(cell);
   const bool unusual = style.words > usual.words || (style.lower_case && !usual.lower_case);
   const bool counts_rows =
@@ -111,7 +119,10 @@ RowSense RemarkFinder::judge_suspect(const TableRow& row, std::size_t column) co
                           (has_gaps || counts_rows || folded_name(cell).find("total") != std::string::npos);
   if ((style.label && !usual.label) || is_summary || (lone && style.words >= usual.words + kWordsOfASentence))
     return RowSense::kRemark;
-  if (counts_rows || (lone && labelled) || (unusual && (lone || labelled))) return RowSense::kDoubtful;
+  const bool is_no_ticker =
+      labelled && cell.size() > kLongestTicker && cell.find_first_of("0123456789") == std::string::npos;
+  if (counts_rows || is_no_ticker || (lone && labelled) || (unusual && (lone || labelled)))
+    return RowSense::kDoubtful;
   return RowSense::kRecord;
 }
 

@@ -8,6 +8,11 @@ namespace kestrel {
 /// Its words, up to any colon or number, are all those of trailers and totals.
 bool is_label(std::string_view cell);
 
+/// Only one of its cells is filled.
+bool is_lone(const TableRow& row);
+/// For a file's last row, if it is lone: it holds a phrase, or a date.
+bool may_be_trailer(const TableRow& row);
+
 enum class RowSense : std::uint8_t {
   kRecord,
   kRemark,    ///< Such as "File Creation Time: 12:13", or "Total" below a column of tickers.

@@ -59,6 +59,7 @@ TableFile::TableFile(TextSource source, ImportOptions options, const std::vector
   ignored_.resize(columns_.size());
   for (const std::string& name : options_.ignored_columns) ignored_[column(name)] = true;
   body_ = TableBody(has_header() ? header_ : options_.column_names);
+  pass_units();
   TableBody ahead = body_;
   for (const StoredRow& row : held_) {
     const RowKind kind = ahead.classify(row.view());
@@ -105,6 +106,21 @@ void TableFile::take_header(const StoredRow& header) {
   if (!options_.column_names.empty())
     note(fmt::format("Passed over line {}, the file's own header, which starts {}", header.line,
                      shown(header.view())));
+}
+
+/// A header's second line, such as "-,USD,shares", or a rule of dashes.
+void TableFile::pass_units() {
+  if (!has_header() || held_.empty() || options_.all_rows) return;
+  std::vector<StoredRow> rows(held_.begin(), held_.end());
+  for (std::string& cell : rows[0].cells) {
+    if (cell.find_first_not_of("-= ") == std::string::npos) cell.clear();
+  }
+  const std::string_view first = rows[0].cell(0);
+  if (!first.empty() && !first.starts_with('(') && !first.starts_with('[')) return;
+  if (std::ranges::any_of(rows[0].cells, is_filled) && names_above_values(rows, 0) == 0) return;
+  note(fmt::format("Passed over line {}, which goes on with the header: {}", rows[0].line,
+                   shown(held_[0].view())));
+  held_.pop_front();
 }
 
 void TableFile::name_columns() {
@@ -195,8 +211,14 @@ const TableRow* TableFile::next() {
     }
     if (options_.all_rows) return row;
     if (kind == RowKind::kOtherHeader) return ends_table(*row, false) ? nullptr : row;
-    const RowSense sense = remarks_.judge(*row);
-    if (titles_other_table(row, sense)) return nullptr;
+    RowSense sense = remarks_.judge(*row);
+    if (is_lone(*row)) {
+      const StoredRow* following = look_ahead(row);
+      const bool may_be_title = sense != RowSense::kRecord || row->after_blank || row->cells.size() == 1;
+      if (following != nullptr && may_be_title && starts_other_table(*following)) return nullptr;
+      if (following == nullptr && sense == RowSense::kRecord && may_be_trailer(*row))
+        sense = RowSense::kDoubtful;
+    }
     if (sense == RowSense::kDoubtful) doubt_ = "a heading or a trailer";
     if (sense != RowSense::kRemark) return row;
     note(fmt::format("Passed over line {}, which is a remark or a total: {}", row->line, shown(*row)));
@@ -204,16 +226,18 @@ const TableRow* TableFile::next() {
   return nullptr;
 }
 
-/// Looks one row ahead, which moves `row`.
-bool TableFile::titles_other_table(const TableRow*& row, RowSense sense) {
-  const bool may_be_title = sense != RowSense::kRecord || row->after_blank || row->cells.size() == 1;
-  if (!may_be_title || std::ranges::count_if(row->cells, is_filled) != 1) return false;
+/// Null at the end. It moves `row`.
+const StoredRow* TableFile::look_ahead(const TableRow*& row) {
   given_ = StoredRow::copy_of(*row);
   view_ = given_.view();
   row = &view_;
   hold(1);
-  if (held_.empty() || TableBody(body_).classify(held_.front().view()) != RowKind::kOtherHeader) return false;
-  return ends_table(held_.front().view(), true);
+  return held_.empty() ? nullptr : &held_.front();
+}
+
+bool TableFile::starts_other_table(const StoredRow& below_title) {
+  const TableRow row = below_title.view();
+  return TableBody(body_).classify(row) == RowKind::kOtherHeader && ends_table(row, true);
 }
 
 bool TableFile::ends_table(const TableRow& header, bool titled) {

@@ -50,12 +50,14 @@ class TableFile {
   void hold(std::size_t rows);
   [[nodiscard]] TableStart find_start(const std::vector<std::string>& known_names) const;
   void take_header(const StoredRow& header);
+  void pass_units();
   void name_columns();
   void note(std::string text);
   const TableRow* next_before_footer();
   void check_footer();
   [[nodiscard]] bool has_width(const TableRow& row) const;
-  bool titles_other_table(const TableRow*& row, RowSense sense);
+  const StoredRow* look_ahead(const TableRow*& row);
+  bool starts_other_table(const StoredRow& below_title);
   bool ends_table(const TableRow& header, bool titled);
 
   ImportOptions options_;
