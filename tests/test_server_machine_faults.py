@@ -45,6 +45,32 @@ def test_one_clock_an_hour_ahead_does_not_move_feed_time(make_feed, tmp_path):
     publisher.check(wrong)
 
 
+@pytest.mark.parametrize("cure", ["restore", "recover", "restart"])
+def test_a_new_lineage_starts_feed_time_afresh(make_feed, tmp_path, cure):
+    """Through a restore the last server keeps running, with its wrong clock and the old lineage's time."""
+    feed = make_feed(servers=1 if cure == "restart" else 3, start=False)
+    first, offset = feed.servers[0], tmp_path / "offset"
+    offset.write_text("+1h\n")
+    for server in feed.servers:
+        server.start(*with_wall_clock(offset))
+    # The feed is not healthy yet: a monitor drops packets whose kernel stamps belie its faked clock.
+    wait_until(lambda: all(server.status().get("epoch") for server in feed.servers), "stamps an hour ahead")
+    kestrel("backup", "--config", first.config, tmp_path / "backup")
+    for server in feed.servers[:2]:
+        server.kill()
+    if cure == "restore":
+        kestrel("restore", "--config", first.config, tmp_path / "backup")
+    if cure == "recover":
+        feed.kill()
+        plan = kestrel("recover", first.config, check=False).stdout
+        kestrel("recover", first.config, "--accept-loss-after", plan.split()[-1])
+    feed.start()
+    if cure == "restore":
+        kestrel("handover", first.config, "--to", feed.servers[-1].name)
+    answer = json.loads(kestrel("read", "K0001", "--json", "--config", feed.terminal_config).stdout)
+    assert -60 < int(answer["time_ns"]) / 1e9 - time.time() < 0.1
+
+
 def test_a_nearly_full_disk_refuses_writes_until_space_is_freed(make_feed):
     def write(volume):
         try:
