@@ -46,3 +46,25 @@ The wrong guess was that a delete is cheap because it is small on air. The secon
 the takeover. Deletes alone did not reproduce it. A profile of the roll's last seconds did: deleting a record that has
 just changed made the broadcaster rebuild its old row once for every mark. The last row of the table also had a
 quieter machine, so it does not isolate the change. No update was lost in any run.
+
+## Whose keys a roll may delete
+
+**The problem.** `--replace` deleted every key that the file lacked, so the documented roll planned to delete what
+other publishers had listed. Most feeds name no publishers, so rights alone do not tell.
+
+| | |
+|---|---|
+| An owner for each key, in the committed state | Exact from any machine, but it changes the log, checkpoints and the store for one command's sake. |
+| A field that names the file | Every terminal would carry it, and feeds that exist lack it. |
+| Judge by the record: does it look like a row? | No state, but blind to a publisher that fills the same fields. Kept for loads that have no ledger. |
+| **A ledger of the keys that files listed, in the bundle** | Chosen. When it is behind, keys are kept and reported. It takes 16 MB for 2 million keys. |
+
+Files are grouped by the keys that they share, and not by header or publisher, because two exchanges' files can have
+the same header and the same anonymous publisher.
+
+## Remembering a file's options
+
+A feed created with `--no-value LastPric=0.00` forgot it, and the next night's roll published "no trade" as 0.00. The
+options now live in the schema, which is already committed, backed up and served to `load`. Applying all of them to
+every file would be a new misread: a remembered footer drops a correction's last row, and a remembered comma turns its
+1.250 into 1250. So those about layout hold only for a file with the same columns.

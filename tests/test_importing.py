@@ -27,7 +27,7 @@ FILES = {
     ),
     "upstox-complete-2024-09.csv.gz": ([], (78715, "NSE_INDEX|Nifty 50", {"last_price": "25198.7000"})),
     "nasdaqtraded-2020-11-11.txt": (
-        ["--key", "Symbol", "--footer-rows", "1", "--trim"],
+        ["--trim"],
         (9277, "AA", {"Security Name": "Alcoa Corporation Common Stock", "Market Category": None}),
     ),
     "ivolatility-spx-sample.csv": (
@@ -40,10 +40,10 @@ FILES = {
         (160, "KR4201F32705", {"captured": "1297814429942798000"}),
     ),
     "ishares-IVV-2023-04-06.csv": (
-        ["--decimal-mark", ".", "--footer-rows", "1", "--no-value", "-"],
+        ["--no-value", "-"],
         (507, "AAPL", {"Shares": "132089986.00", "Accrual Date": None}),
     ),
-    "ishares-de-SXR8-2022-03-01.csv": (["--decimal-mark", ","], (513, "AAPL", {"Nominale": "24071001.00"})),
+    "ishares-de-SXR8-2022-03-01.csv": ([], (513, "AAPL", {"Nominale": "24071001.00"})),
 }
 
 
@@ -76,8 +76,10 @@ def test_every_real_file_loads(name, shared_data, make_feed):
 
 def test_the_overnight_roll_between_two_real_days(shared_data, make_feed):
     first, second = sorted(shared_data.glob("nse-fo-bhavcopy-*.zip"))
-    feed = make_feed(schema=json.loads(kestrel("draft", first).stdout), records=first, rate=40_000_000)
+    schema = json.loads(kestrel("draft", first).stdout)
+    feed = make_feed("--no-value", "LastPric=0.00", schema=schema, records=first, rate=40_000_000)
     load(feed, second, "--replace")
+    assert feed.redis().hget("ABCAPITAL25MAR125PE", "LastPric") is None
     with zipfile.ZipFile(second) as archive:
         rows = csv.DictReader(io.StringIO(archive.read(archive.namelist()[0]).decode()))
     fields = ["FinInstrmId", "ClsPric", "TtlTrfVal"]

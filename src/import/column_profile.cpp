@@ -26,10 +26,12 @@ bool is_letter(char character) { return (character | ' ') >= 'a' && (character |
 
 /// Such as 12.5%, 1.2M, USD 5, 99 1/2 or 1 Feb 2024, and not a code such as US0378331005.
 bool is_figure(std::string_view cell) {
-  const std::size_t first = cell.find_first_of(kDigits);
-  if (first == std::string::npos || cell.size() > kLongestNumber) return false;
+  const auto first = static_cast<std::size_t>(
+      std::ranges::find_if(cell, [](char it) { return it >= '0' && it <= '9'; }) - cell.begin());
+  if (first == cell.size() || cell.size() > kLongestNumber) return false;
   const bool follows_letter = first > 0 && is_letter(cell[first - 1]);
-  if (follows_letter && cell.find_first_of(".,") == std::string::npos) return false;
+  if (follows_letter && std::ranges::none_of(cell, [](char it) { return it == '.' || it == ','; }))
+    return false;
   const std::size_t last_space = cell.rfind(' ');
   const bool ends_in_unit = last_space != std::string::npos && last_space > first;
   return std::ranges::count_if(ends_in_unit && first < 2 ? cell.substr(0, last_space) : cell, is_letter) <= 3;
@@ -90,12 +92,14 @@ void ColumnProfile::add_number(std::string_view cell, std::uint64_t line) {
   if (cell.size() > kLongestNumber) cell = "too long";
   plain_.add(cell);
   marks_.add(cell, line);
-  const bool has_only_digits = std::ranges::all_of(cell, [](char it) { return it >= '0' && it <= '9'; });
-  const auto add_with = [&](DigitTally& tally, char mark, bool as_written) {
-    if (tally.holds()) tally.add(as_written ? std::string(cell) : plain_amount(cell, mark).value_or(""));
+  // Until a cell has a mark or an ornament, the readings agree.
+  has_marks_ = has_marks_ || !plain_.holds() || cell.find('.') != std::string::npos;
+  const auto add_with = [&](DigitTally& tally, char mark, bool agrees) {
+    if (agrees) tally = plain_;
+    if (!agrees && tally.holds()) tally.add(plain_amount(cell, mark).value_or(""));
   };
   add_with(with_point_, '.', plain_.holds());
-  add_with(with_comma_, ',', has_only_digits);
+  add_with(with_comma_, ',', !has_marks_);
 }
 
 const DigitTally& ColumnProfile::tally(std::optional<char> decimal_mark) const {

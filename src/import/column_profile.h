@@ -40,6 +40,7 @@ class ColumnProfile {
   std::size_t figures_ = 0;  ///< Cells that a person would read as a number or a date.
   std::size_t repeats_of_word_ = 0;
   std::size_t longest_ = 0;
+  bool has_marks_ = false;
   DigitTally plain_;
   DigitTally with_point_;
   DigitTally with_comma_;

@@ -63,6 +63,7 @@ void DigitTally::add(std::string_view text) {
   if (!numeral) return;
   const std::int64_t scale = std::ssize(numeral->fraction) - numeral->exponent;
   written_scale_ = std::max(written_scale_, scale);
+  if (numeral->exponent == 0 && scale <= least_scale_ && std::ssize(numeral->whole) <= whole_digits_) return;
   std::string digits = std::string(numeral->whole).append(numeral->fraction);
   digits.erase(0, digits.find_first_not_of('0'));
   if (digits.empty()) return;

@@ -6,12 +6,12 @@
 
 #include <algorithm>
 
-#include "os/file.h"
+#include "os/checked_file.h"
 
 namespace kestrel {
 namespace {
 
-constexpr std::uint64_t kLedgerFormat = 1;
+constexpr FileFormat kLedgerFormat{"key ledger", 1};
 
 std::uint64_t hash_of(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
@@ -66,13 +66,9 @@ std::filesystem::path KeyLedger::path_in(const std::filesystem::path& bundle) {
 
 std::optional<KeyLedger> KeyLedger::read(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) return std::nullopt;
-  const Bytes bytes = read_file(path);
   try {
-    Reader file(bytes);
-    if (file.varint() != kLedgerFormat) throw FormatError("it is in an unknown format");
-    const ByteView body = file.sized();
-    if (file.fixed<std::uint64_t>() != hash_of(as_text(body))) throw FormatError("its checksum is wrong");
-    Reader in(body);
+    const Bytes bytes = read_checked_file(path, kLedgerFormat);
+    Reader in(bytes);
     KeyLedger ledger;
     for (std::uint64_t left = in.varint(); left > 0; --left) ledger.series_.push_back(KeySet::read(in));
     return ledger;
@@ -90,16 +86,11 @@ void KeyLedger::update(const std::filesystem::path& path, const std::function<vo
   KeyLedger ledger = read(path).value_or(KeyLedger());
   change(ledger);
   std::erase_if(ledger.series_, [](const KeySet& keys) { return keys.size() == 0; });
-  Bytes body;
-  Writer body_out(body);
-  body_out.varint(ledger.series_.size());
-  for (const KeySet& keys : ledger.series_) keys.write(body_out);
   Bytes bytes;
   Writer out(bytes);
-  out.varint(kLedgerFormat);
-  out.sized(body);
-  out.fixed(hash_of(as_text(body)));
-  write_file(path, bytes);
+  out.varint(ledger.series_.size());
+  for (const KeySet& keys : ledger.series_) keys.write(out);
+  write_checked_file(path, kLedgerFormat, bytes);
 }
 
 /// The number of series, if the file shares no key with any.
