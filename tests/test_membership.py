@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 
+import pytest
 import redis
 
 from harness import kestrel, wait_until
@@ -68,6 +69,57 @@ def test_one_gone_and_one_restarted_waits_for_confirmation(make_feed):
     assert restarted.redis().hget("K0001", "volume") == "12"
     publish(restarted, 13)
     assert volumes(feed.start()) == {"13"}
+
+
+def lose_two_of_five(make_feed):
+    feed = make_feed(servers=5)
+    kept, lost = feed.servers[:3], feed.servers[3:]
+    publish(kept[0], 15)
+    for server in lost:
+        server.kill()
+        shutil.rmtree(server.data)
+    publish(kept[0], 16)
+    return feed, kept, kept[0].status()["lineage"]
+
+
+def restart(servers):
+    for server in servers:
+        server.kill()
+    for server in servers:
+        server.start()
+
+
+def check_goes_on(servers, lineage, volume):
+    for server in servers:
+        wait_until(lambda: server.status().get("ready") and members(server)["quorum"], server.name)
+        assert server.status()["lineage"] == lineage
+    assert servers[0].redis().hget("K0001", "volume") == str(volume)
+    publish(servers[0], volume + 1)
+
+
+def test_three_of_five_restart_by_themselves_once_the_lost_two_are_replaced(make_feed):
+    feed, kept, lineage = lose_two_of_five(make_feed)
+    kestrel("replace", "--config", kept[0].config, "s4", "s5", "--confirm-off")
+    for volume, count in enumerate((1, 3, 2), 16):
+        restart(kept[:count])
+        check_goes_on(kept, lineage, volume)
+    check_goes_on(feed.start().servers, lineage, 19)
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_three_of_five_that_restart_first_go_on_when_the_lost_two_are_replaced(make_feed, count):
+    _, kept, lineage = lose_two_of_five(make_feed)
+    restart(kept[:count])
+    wait_for_words(kept[0], "waiting for s4, s5 to answer")
+    wait_until(lambda: not members(kept[0])["quorum"], "the loss of the quorum")
+    kestrel("replace", "--config", kept[0].config, "s4", "s5", "--confirm-off")
+    check_goes_on(kept, lineage, 16)
+
+
+def test_five_start_with_two_empty_disks(make_feed):
+    feed, _, lineage = lose_two_of_five(make_feed)
+    feed.kill()
+    check_goes_on(feed.start().servers, lineage, 16)
 
 
 def test_a_double_loss_needs_confirmation_and_starts_a_new_lineage(make_feed):

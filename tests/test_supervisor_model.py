@@ -8,26 +8,34 @@ import pytest
 
 from harness import ROOT
 
-MODEL = ROOT / "src/cluster/model/supervisors.pml"
+MODELS = ROOT / "src/cluster/model"
 LOST_WRITE = "(acknowledged& ~(best))==0"
 REUSED_GENERATION = "voters[target[self]]==0"
 SEED_BESIDE_A_LIVE_CLUSTER = "running["
 STUCK = "phase[0]=="
 
 
-def search(folder, *macros):
+def search(folder, model, *macros):
     def run(*command):
         return subprocess.run(command, cwd=folder, check=True, capture_output=True, text=True).stdout
 
-    shutil.copy(MODEL, folder)
-    run("spin", "-a", *(f"-D{macro}" for macro in macros), MODEL.name)
+    shutil.copy(MODELS / model, folder)
+    run("spin", "-a", *(f"-D{macro}" for macro in macros), model)
     run("cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c")
     return run("./pan", "-n", "-w24")
 
 
-@pytest.mark.parametrize("servers", [1, 3])
-def test_no_story_loses_a_write_or_gets_stuck(tmp_path, servers):
-    report = search(tmp_path, f"SERVERS={servers}")
+@pytest.mark.parametrize(
+    "model",
+    [
+        "supervisors.pml SERVERS=1",
+        "supervisors.pml SERVERS=3",
+        "voters.pml STEPS=2",
+        "voters.pml STEPS=3 REPLACED",
+    ],
+)
+def test_no_story_loses_a_write_or_gets_stuck(tmp_path, model):
+    report = search(tmp_path, *model.split())
     assert "errors: 0" in report, report
     assert "not completed" not in report and "too small" not in report
 
@@ -44,5 +52,22 @@ def test_no_story_loses_a_write_or_gets_stuck(tmp_path, servers):
     ],
 )
 def test_each_part_of_the_rule_is_needed(tmp_path, flaw, failures):
-    violated = re.search(r"assertion violated (.*)", search(tmp_path, flaw))
+    violated = re.search(r"assertion violated (.*)", search(tmp_path, "supervisors.pml", flaw))
     assert violated and any(failure in violated[1] for failure in failures)
+
+
+@pytest.mark.parametrize(
+    "macros, failure",
+    [
+        ("ONE_LOSS_ONLY STEPS=0", "voters!=31"),
+        ("ANY_TWO STEPS=1 REPLACED", "acknowledged"),
+        ("TRUST_PROMOTION STEPS=2 REPLACED", "acknowledged"),
+        ("TRUST_REMOVAL STEPS=2 REPLACED", "leader.generation"),
+        ("SPARE_FOR_FEW STEPS=3 REPLACED", "leader."),
+        ("SPARE_PENDING STEPS=3 REPLACED", "leader."),
+        ("SPARE_PROMISED STEPS=3 REPLACED", "leader."),
+    ],
+)
+def test_each_part_of_the_rule_for_five_is_needed(tmp_path, macros, failure):
+    violated = re.search(r"assertion violated (.*)", search(tmp_path, "voters.pml", *macros.split()))
+    assert violated and failure in violated[1]

@@ -18,6 +18,8 @@ Json describe(const Roster::Row& row) {
           {"reachable", row.standing.has_value()},
           {"seat", row.seat},
           {"writes", standing.writes},
+          {"leads", standing.writes && !standing.follows},
+          {"etcd", standing.etcd_minor != 0 ? Json(fmt::format("3.{}", standing.etcd_minor)) : Json()},
           {"version_on_disk", standing.position ? Json(standing.position->head) : Json()},
           {"state", standing.description}};
 }

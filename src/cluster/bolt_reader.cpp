@@ -109,6 +109,9 @@ AppliedPairs read_database(const std::filesystem::path& file) {
   bolt.visit_bucket("meta", [&](std::string_view key, ByteView value) {
     if (key == "consistent_index") applied.index = __builtin_bswap64(number_at<std::uint64_t>(value, 0));
   });
+  bolt.visit_bucket("members", [&](std::string_view /*id*/, ByteView value) {
+    applied.members.emplace_back(as_text(value));
+  });
   bolt.visit_bucket("key", [&](std::string_view revision, ByteView value) {
     etcdserverpb::KeyValue pair;
     if (!pair.ParseFromArray(value.data(), static_cast<int>(value.size()))) {

@@ -10,6 +10,7 @@ namespace kestrel {
 struct AppliedPairs {
   std::uint64_t index = 0;  ///< Raft entries after this one have not changed the pairs.
   KeyValues pairs;
+  std::vector<std::string> members;  ///< As JSON.
 };
 
 /// Throws FormatError if the file is damaged.

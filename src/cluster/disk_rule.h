@@ -1,5 +1,5 @@
 // The rule for old and empty disks, without I/O: what one supervisor does next, given what all have said.
-// model/supervisors.pml checks the same rule, and docs/replicated-log.md explains it.
+// model/ checks the same rule, and docs/replicated-log.md explains it.
 #pragma once
 
 #include "cluster/standing.h"
@@ -19,6 +19,7 @@ struct Decision {
   std::string reason;  ///< For the operator.
   std::size_t sponsor = 0;
   Promise promise;
+  bool holds_on = false;  ///< For its standing.
 };
 
 class DiskRule {
@@ -41,12 +42,13 @@ class DiskRule {
   enum class Trouble : std::uint8_t { kNone, kOutage, kLagging, kNotOurTurn, kClogged };
 
   Decision decide_voting(const Standings& standings, Instant now);
-  Decision decide_joining(const Standings& standings, std::size_t sponsor, Instant now);
+  Decision decide_joining(const Standings& standings, Instant now);
+  Decision decide_outage(const Standings& standings, Instant now);
   [[nodiscard]] Decision decide_seeding(const Standings& standings) const;
   /// How long this trouble has been seen in every decision.
   Duration endure(Trouble trouble, Instant now);
-  template <typename Test>
-  [[nodiscard]] std::vector<std::string> names_where(const Standings& standings, Test test) const;
+  [[nodiscard]] std::string names_of(ServerSet servers, std::string_view separator = ", ") const;
+  [[nodiscard]] Decision wait_for(ServerSet servers, std::string_view what) const;
 
   std::vector<std::string> names_;
   std::size_t self_;

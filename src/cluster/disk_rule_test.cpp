@@ -16,6 +16,7 @@ constexpr Instant kMuchLater = kStart + std::chrono::hours(1);
 constexpr std::nullopt_t kSilent = std::nullopt;
 
 Standing writing() { return {.phase = Phase::kVoting, .writes = true, .lineage = 1}; }
+Standing following() { return {.phase = Phase::kVoting, .writes = true, .lineage = 1, .follows = true}; }
 Standing failing() { return {.phase = Phase::kVoting, .lineage = 1}; }
 Standing stopped() { return {}; }
 Standing emptied() { return {.phase = Phase::kSurveyed}; }
@@ -23,6 +24,12 @@ Standing holding(Generation generation, std::uint64_t term, std::uint64_t index,
   return {.phase = Phase::kSurveyed, .position = LogPosition{lineage, generation, term, index}};
 }
 Standing permitted(Lineage lineage = 1) { return holding(0, 0, 0, lineage); }
+/// Server a is the lowest bit.
+Standing among(ServerSet voters, ServerSet promoted = {}) {
+  Standing standing = holding(1, 2, 3);
+  standing.voters = {voters, voters & ~promoted};
+  return standing;
+}
 
 DiskRule rule_for(std::size_t self) { return {{"a", "b", "c", "d", "e"}, self}; }
 Decision at_once(const Standings& standings, std::size_t self = 0) {
@@ -104,6 +111,54 @@ TEST(DiskRule, OneLostLogIsAllowedForAndTwoAreNot) {
   EXPECT_EQ(at_once({holding(1, 2, 3), holding(1, 2, 3), emptied()}).action, kSeed);
   EXPECT_THAT(at_once({holding(1, 2, 3), emptied(), emptied()}).reason, HasSubstr("recover` on a"));
   EXPECT_EQ(at_once({holding(1, 2, 3), permitted(), permitted()}).action, kWait) << "bundles copied again";
+}
+
+TEST(DiskRule, TwoOfFiveMayBeLostUnlessTheyWereAQuorum) {
+  const auto decide = [](const Standing& kept) {
+    return at_once({kept, kept, kept, emptied(), emptied()}).action;
+  };
+  for (const ServerSet voters : {0b11111, 0b11011, 0b00111, 0b01011, 0b01001, 0b00001})
+    EXPECT_EQ(decide(among(voters)), kSeed) << voters;
+  EXPECT_EQ(decide(among(0b11001)), kWait);
+  EXPECT_EQ(decide(among(0b11011, 0b00010)), kWait) << "the leader may not have counted b yet";
+  Standing removing = among(0b01001);
+  removing.voters.earlier = 0b11001;
+  EXPECT_EQ(decide(removing), kWait) << "e may still have voted";
+  EXPECT_EQ(decide(holding(1, 2, 3)), kWait) << "the voters are unknown";
+  EXPECT_EQ(at_once({among(0b00011), among(0b00011), emptied(), emptied(), emptied()}).action, kWait);
+}
+
+TEST(DiskRule, ThreeVotersNeedNotWaitForServersThatWereTakenOff) {
+  const auto decide = [](const Standing& first, const Standing& others) {
+    return in_the_end({first, others, others, kSilent, kSilent}).action;
+  };
+  EXPECT_EQ(decide(among(0b00111), among(0b00111)), kSeed);
+  EXPECT_EQ(decide(among(0b01111), among(0b01111)), kWait);
+  EXPECT_EQ(decide(among(0b00011), among(0b00011)), kWait);
+  EXPECT_EQ(decide(among(0b00111), emptied()), kWait);
+  Standing promised = among(0b00111);
+  promised.promise.generation = 2;
+  EXPECT_EQ(decide(among(0b00111), promised), kWait) << "a's disk may have forgotten that generation";
+  Standing unsure = among(0b00111);
+  unsure.voters.pending = true;
+  EXPECT_EQ(decide(unsure, unsure), kWait);
+  Standing running = failing();
+  running.voters.latest = 0b00111;
+  EXPECT_EQ(decide(running, stopped()), kStop);
+}
+
+TEST(DiskRule, AServerThatCannotReachTheLeaderChangesNothing) {
+  EXPECT_EQ(in_the_end({failing(), following(), kSilent}).action, kWait);
+  EXPECT_EQ(in_the_end({stopped(), following(), kSilent}).action, kWait);
+  EXPECT_EQ(at_once({stopped(), following(), writing()}).sponsor, 2);
+}
+
+TEST(DiskRule, AMemberRunsOnWhileAnotherDoes) {
+  Standing other = failing();
+  other.holds_on = in_the_end({failing(), failing(), kSilent}).holds_on;
+  EXPECT_EQ(in_the_end({failing(), other, stopped()}).action, kWait);
+  other.holds_on = in_the_end({failing(), other, stopped()}).holds_on;
+  EXPECT_EQ(in_the_end({failing(), other, stopped()}).action, kStop);
 }
 
 TEST(DiskRule, ServersThatNeverVotedHaveLostNothing) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -11,6 +12,7 @@
 #include "log/etcd_log.h"
 #include "os/file.h"
 #include "os/udp_address.h"
+#include "record/text.h"
 
 namespace kestrel {
 
@@ -18,6 +20,8 @@ namespace {
 
 constexpr off_t kMostOutputBytes = 8'000'000;
 constexpr int kLockDescriptor = 3;
+constexpr std::uint32_t kOldestMinor = 4;
+constexpr std::uint32_t kNewestMinor = 5;
 
 /// etcd reads its certificates from files in its working folder.
 void write_certificates(const std::filesystem::path& folder, const PeerCertificates& certificates) {
@@ -27,24 +31,24 @@ void write_certificates(const std::filesystem::path& folder, const PeerCertifica
 
 std::vector<std::string> command_line(const ClusterSettings& settings, const EtcdLaunch& launch) {
   const MemberAddress& self = settings.members[settings.self];
-  return {find_etcd(), "--name=" + self.name, "--data-dir=" + launch.folder.string(),
-          fmt::format("--listen-client-urls=unix://{}", kEtcdSocketName),
-          fmt::format("--advertise-client-urls=unix://{}", kEtcdSocketName), "--enable-grpc-gateway=false",
-          "--listen-peer-urls=https://" + listen_address(settings, self.member_port),
-          "--peer-client-cert-auth", "--peer-trusted-ca-file=authority.pem", "--peer-cert-file=own.pem",
-          "--peer-key-file=own.pem",
-          // The authority is the feed's own. A peer may call from an address that it does not listen on.
-          "--experimental-peer-skip-client-san-verification",
-          "--initial-advertise-peer-urls=" + peer_url(settings, settings.self),
-          "--initial-cluster=" + launch.members,
-          fmt::format("--initial-cluster-state={}", launch.seeds ? "new" : "existing"),
-          fmt::format("--initial-cluster-token={:x}", unique_number()),
-          // etcd's own check refuses a learner while any voter is down, and for 5 s after any start.
-          "--strict-reconfig-check=false", "--heartbeat-interval=20", "--election-timeout=200", "--pre-vote",
-          // etcd keeps this many entries in memory, and 5,000 more.
-          "--snapshot-count=1000", "--max-wals=2", fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
-          "--experimental-backend-bbolt-freelist-type=map", "--logger=zap", "--log-level=warn",
-          "--log-outputs=stderr"};
+  return {
+      launch.program.path, "--name=" + self.name, "--data-dir=" + launch.folder.string(),
+      fmt::format("--listen-client-urls=unix://{}", kEtcdSocketName),
+      fmt::format("--advertise-client-urls=unix://{}", kEtcdSocketName), "--enable-grpc-gateway=false",
+      "--listen-peer-urls=https://" + listen_address(settings, self.member_port), "--peer-client-cert-auth",
+      "--peer-trusted-ca-file=authority.pem", "--peer-cert-file=own.pem", "--peer-key-file=own.pem",
+      // The authority is the feed's own. A peer may call from an address that it does not listen on.
+      "--experimental-peer-skip-client-san-verification",
+      "--initial-advertise-peer-urls=" + peer_url(settings, settings.self),
+      "--initial-cluster=" + launch.members,
+      fmt::format("--initial-cluster-state={}", launch.seeds ? "new" : "existing"),
+      fmt::format("--initial-cluster-token={:x}", unique_number()),
+      // etcd's own check refuses a learner while any voter is down, and for 5 s after any start.
+      "--strict-reconfig-check=false", "--heartbeat-interval=20", "--election-timeout=200", "--pre-vote",
+      // etcd keeps this many entries in memory, and 5,000 more.
+      "--snapshot-count=1000", "--max-wals=2", fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
+      fmt::format("--{}backend-bbolt-freelist-type=map", launch.program.minor == 4 ? "experimental-" : ""),
+      "--logger=zap", "--log-level=warn", "--log-outputs=stderr"};
 }
 
 struct ChildSetUp {
@@ -81,23 +85,49 @@ struct ChildSetUp {
   return child;
 }
 
+pid_t spawn(std::vector<std::string> command, const std::filesystem::path& folder, const Descriptor& output,
+            const Descriptor& lock) {
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  return spawn({getpid(), folder.c_str(), output.get(), lock.get(), arguments.data()});
+}
+
+void await_end(pid_t child) {
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+std::filesystem::path search_path() {
+  const char* const path = secure_getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : "/usr/bin");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const auto program = std::filesystem::path(folder) / "etcd";
+    if (access(program.c_str(), X_OK) == 0) return absolute(program);
+  }
+  throw InputError("etcd is not on the PATH: install the package etcd-server");
+}
+
+std::string first_line_of_version(const std::filesystem::path& program) {
+  const Descriptor output(memfd_create("etcd version", MFD_CLOEXEC), "cannot ask etcd for its version");
+  await_end(spawn({program, "--version"}, "/", output, output));
+  std::string text(200, '\0');
+  text.resize(std::max<ssize_t>(pread(output.get(), text.data(), text.size(), 0), 0));
+  return text.substr(0, text.find('\n'));
+}
+
 }  // namespace
 
 EtcdProcess::EtcdProcess(const ClusterSettings& settings, const LogFolder& home, const EtcdLaunch& launch)
     : output_(open((home.path() / "etcd.log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
               "cannot open etcd.log in " + home.path().string()) {
   write_certificates(launch.folder, settings.certificates);
-  std::vector<std::string> command = command_line(settings, launch);
-  std::vector<char*> arguments(command.size() + 1);
-  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
-  id_ = spawn({getpid(), launch.folder.c_str(), output_.get(), home.lock().get(), arguments.data()});
+  id_ = spawn(command_line(settings, launch), launch.folder, output_, home.lock());
 }
 
 EtcdProcess::~EtcdProcess() {
   if (id_ == 0) return;
   kill(id_, SIGKILL);
-  while (waitpid(id_, nullptr, 0) < 0 && errno == EINTR) {
-  }
+  await_end(id_);
 }
 
 bool EtcdProcess::is_running() {
@@ -108,14 +138,16 @@ bool EtcdProcess::is_running() {
   return id_ != 0;
 }
 
-std::filesystem::path find_etcd() {
-  const char* const path = secure_getenv("PATH");
-  std::istringstream folders(path != nullptr ? path : "/usr/bin");
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    const auto program = std::filesystem::path(folder) / "etcd";
-    if (access(program.c_str(), X_OK) == 0) return absolute(program);
+EtcdProgram find_etcd() {
+  EtcdProgram program{search_path()};
+  const std::string heading = first_line_of_version(program.path);
+  for (program.minor = kOldestMinor; program.minor <= kNewestMinor; ++program.minor) {
+    if (heading.starts_with(fmt::format("etcd Version: 3.{}.", program.minor))) return program;
   }
-  throw InputError("etcd is not on the PATH: install the package etcd-server");
+  throw InputError(
+      fmt::format("{} --version says {}. A server reads etcd's files, and knows only those of 3.{} and 3.{}: "
+                  "put one of these first on the PATH",
+                  program.path.string(), in_quotes(heading), kOldestMinor, kNewestMinor));
 }
 
 std::string peer_url(const ClusterSettings& settings, std::size_t server) {

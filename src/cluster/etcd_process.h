@@ -8,7 +8,13 @@
 
 namespace kestrel {
 
+struct EtcdProgram {
+  std::filesystem::path path;
+  std::uint32_t minor = 0;  ///< Of its version, 3.x.
+};
+
 struct EtcdLaunch {
+  EtcdProgram program;
   std::filesystem::path folder;  ///< New and empty.
   std::string members;           ///< As name=url,name=url, this member included.
   bool seeds = false;            ///< It starts a cluster rather than join one.
@@ -30,8 +36,9 @@ class EtcdProcess {
   pid_t id_ = 0;
 };
 
-/// Searches PATH. Throws InputError.
-std::filesystem::path find_etcd();
+/// Searches PATH, and asks for the version, which may change while a server runs. Throws InputError unless it
+/// is one whose files we can read.
+EtcdProgram find_etcd();
 std::string peer_url(const ClusterSettings& settings, std::size_t server);
 /// The IPv4 address on which this server listens. Throws InputError.
 std::string listen_address(const ClusterSettings& settings, std::uint16_t port);

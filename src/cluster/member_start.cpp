@@ -26,6 +26,16 @@ void require(bool done, std::string_view failure) {
   if (!done) throw std::runtime_error(std::string(failure));
 }
 
+/// An etcd cluster takes up a new version once all its members run it, and then refuses older ones.
+void require_current(const EtcdProgram& program, const Standings& standings) {
+  const auto is_no_newer = [&](const std::optional<Standing>& each) {
+    return each && each->phase == Phase::kVoting && each->etcd_minor <= program.minor;
+  };
+  require(std::ranges::any_of(standings, is_no_newer),
+          fmt::format("every voter runs a newer etcd than this server's 3.{}: upgrade it here too",
+                      program.minor));
+}
+
 }  // namespace
 
 bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std::size_t server) {
@@ -45,10 +55,24 @@ std::size_t count_voters(const etcd::MemberListResponse& members) {
   return std::ranges::count(members.members(), false, &etcd::Member::is_learner);
 }
 
+Voters voters_of(const StoredMembers& members, const ClusterSettings& settings) {
+  Voters voters{.pending = members.pending};
+  for (std::size_t server = 0; server < settings.members.size(); ++server) {
+    for (const etcd::Member& member : members.list.members()) {
+      if (member.is_learner() || !belongs_to(member, settings, server)) continue;
+      voters.latest[server] = voters.latest[server] || member.id() != members.leaving;
+      voters.earlier[server] = voters.earlier[server] || member.id() != members.promoted;
+    }
+  }
+  return (voters.latest | voters.earlier).count() == count_voters(members.list) ? voters : Voters();
+}
+
 std::unique_ptr<RunningMember> MemberStarter::seed(const Standings& standings, const Promise& promise) {
+  const EtcdProgram program = find_etcd();
   // If all are still in the stops that they reported, there was an instant at which no member ran.
   for (std::size_t server = 0; server < standings.size(); ++server) {
-    require(standings[server]->excused || links_.obtain_promise(server, standings[server]->stop, promise),
+    if (!standings[server] || standings[server]->excused) continue;
+    require(links_.obtain_promise(server, standings[server]->stop, promise),
             settings_.members[server].name + " did not agree to a new generation");
   }
   require(standing_.begin_seeding(promise.generation), "another server is starting a later generation");
@@ -57,8 +81,8 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const Standings& standings, c
           "the log on this disk has changed since it was read");
   const std::string alone =
       settings_.members[settings_.self].name + "=" + peer_url(settings_, settings_.self);
-  auto member = std::make_unique<RunningMember>(settings_, folder_,
-                                                EtcdLaunch{folder_.make_member_folder(), alone, true});
+  auto member = std::make_unique<RunningMember>(
+      settings_, folder_, EtcdLaunch{program, folder_.make_member_folder(), alone, true});
   await(*member, "elect itself", {}, [](const etcd::StatusResponse& status) { return status.leader() != 0; });
   copy_log(*member, std::move(log->pairs), promise.generation);
   standing_.prepare_to_vote();
@@ -85,14 +109,16 @@ void MemberStarter::copy_log(RunningMember& member, KeyValues pairs, Generation 
   send(EtcdTransaction().put(kGenerationKey, spell_number(generation)));
 }
 
-std::unique_ptr<RunningMember> MemberStarter::join(std::size_t sponsor) {
+std::unique_ptr<RunningMember> MemberStarter::join(const Standings& standings, std::size_t sponsor) {
+  const EtcdProgram program = find_etcd();
+  require_current(program, standings);
   standing_.begin_joining();
   remove_dead_members(sponsor);
   const std::filesystem::path folder = folder_.make_member_folder();
   const auto enrolment = links_.add_learner(sponsor, peer_url(settings_, settings_.self));
   require(enrolment.has_value(), "the cluster did not take a new learner");
-  auto member = std::make_unique<RunningMember>(settings_, folder_,
-                                                EtcdLaunch{folder, list_for_launch(enrolment->added())});
+  auto member = std::make_unique<RunningMember>(
+      settings_, folder_, EtcdLaunch{program, folder, list_for_launch(enrolment->added())});
   // etcd's own test would promote a learner that lacks a tenth of the log.
   await(*member, "catch up", sponsor, [&](const etcd::StatusResponse& status) {
     return status.applied_index() >= enrolment->committed_index();

@@ -12,10 +12,12 @@ namespace kestrel {
 struct RunningMember {
   RunningMember(const ClusterSettings& settings, const LogFolder& home, const EtcdLaunch& launch)
       : folder(launch.folder),
+        etcd_minor(launch.program.minor),
         process(settings, home, launch),
         client(std::make_shared<EtcdClient>(folder)) {}
 
   std::filesystem::path folder;
+  std::uint32_t etcd_minor;
   EtcdProcess process;
   std::shared_ptr<EtcdClient> client;
 };
@@ -28,7 +30,7 @@ class MemberStarter {
       : settings_(settings), folder_(folder), links_(links), standing_(standing), stop_(std::move(stop)) {}
 
   std::unique_ptr<RunningMember> seed(const Standings& standings, const Promise& promise);
-  std::unique_ptr<RunningMember> join(std::size_t sponsor);
+  std::unique_ptr<RunningMember> join(const Standings& standings, std::size_t sponsor);
 
  private:
   void copy_log(RunningMember& member, KeyValues pairs, Generation generation);
@@ -54,6 +56,7 @@ bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std
 const etcd::Member* find_member(const etcd::MemberListResponse& members, const ClusterSettings& settings,
                                 std::size_t server);
 std::size_t count_voters(const etcd::MemberListResponse& members);
+Voters voters_of(const StoredMembers& members, const ClusterSettings& settings);
 /// A member that may be alive is removed only if this many vote, so that no voter is ever left alone.
 inline constexpr std::ptrdiff_t kVotersToSpareOne = 3;
 

@@ -36,10 +36,11 @@ void OwnStanding::stopped() {
   standing_.lineage = folder_.permitted_lineage();
 }
 
-void OwnStanding::surveyed(const std::optional<LogPosition>& position) {
+void OwnStanding::surveyed(const std::optional<LogPosition>& position, const Voters& voters) {
   const std::scoped_lock lock(mutex_);
   standing_.phase = Phase::kSurveyed;
   standing_.position = position;
+  standing_.voters = voters;
 }
 
 bool OwnStanding::promise(std::uint64_t stop, const Promise& promise) {
@@ -67,17 +68,31 @@ void OwnStanding::prepare_to_vote() {
   if (standing_.promise.founding != 0) store({standing_.promise.generation, 0});
 }
 
-void OwnStanding::voting(std::shared_ptr<EtcdClient> member, Lineage lineage) {
+void OwnStanding::voting(std::shared_ptr<EtcdClient> member, Lineage lineage, std::uint32_t etcd_minor) {
   const std::scoped_lock lock(mutex_);
   voter_ = std::move(member);
   standing_.phase = Phase::kVoting;
   standing_.lineage = lineage;
   standing_.position.reset();
+  standing_.holds_on = true;
+  standing_.etcd_minor = etcd_minor;
 }
 
-void OwnStanding::wrote(bool committed) {
+void OwnStanding::wrote(bool follows) {
   const std::scoped_lock lock(mutex_);
-  standing_.writes = committed;
+  standing_.writes = true;
+  standing_.follows = follows;
+}
+
+void OwnStanding::failed_to_write(const Voters& voters) {
+  const std::scoped_lock lock(mutex_);
+  standing_.writes = false;
+  standing_.voters = voters;
+}
+
+void OwnStanding::hold_on(bool holds_on) {
+  const std::scoped_lock lock(mutex_);
+  standing_.holds_on = holds_on;
 }
 
 void OwnStanding::excuse(std::size_t server, Instant now) {

@@ -20,7 +20,7 @@ class OwnStanding {
   /// Logs each change.
   void describe(const std::string& description);
   void stopped();
-  void surveyed(const std::optional<LogPosition>& position);
+  void surveyed(const std::optional<LogPosition>& position, const Voters& voters = {});
   /// Agrees, on disk, if it has been stopped ever since it reported `stop` and the number is new.
   bool promise(std::uint64_t stop, const Promise& promise);
   /// Refuses if another seeder has obtained a later promise.
@@ -28,8 +28,10 @@ class OwnStanding {
   void begin_joining();
   /// From here on its disk may hold acknowledged entries, so losing it is a loss.
   void prepare_to_vote();
-  void voting(std::shared_ptr<EtcdClient> member, Lineage lineage);
-  void wrote(bool committed);
+  void voting(std::shared_ptr<EtcdClient> member, Lineage lineage, std::uint32_t etcd_minor);
+  void wrote(bool follows);
+  void failed_to_write(const Voters& voters);
+  void hold_on(bool holds_on);
 
   /// Holds for half a minute, or until that server is heard.
   void excuse(std::size_t server, Instant now);

@@ -1,6 +1,7 @@
 // What a supervisor tells the others about itself.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -22,6 +23,16 @@ struct LogPosition {
   Version head = 0;         ///< Only for people to read.
 
   [[nodiscard]] auto rank() const { return std::tuple(lineage, generation, term, index); }
+};
+
+/// By each server's place in the settings.
+using ServerSet = std::bitset<5>;
+
+/// Empty if unknown.
+struct Voters {
+  ServerSet latest;
+  ServerSet earlier;     ///< Before the last change, unless that is known to have taken effect.
+  bool pending = false;  ///< That change is not known to be committed.
 };
 
 enum class Phase : std::uint8_t {
@@ -46,6 +57,11 @@ struct Standing {
   std::optional<LogPosition> position;  ///< Once surveyed: the best on its disk.
   std::string description;
   bool clogged = false;  ///< Removing a member now could freeze this one: see clogged_links.h.
+  bool follows = false;  ///< Another member is etcd's leader.
+  /// It votes, and has not yet found that every server answers and none can write.
+  bool holds_on = false;
+  Voters voters;                 ///< Once surveyed, by that log. While its writes fail, by its member.
+  std::uint32_t etcd_minor = 0;  ///< Its member runs this etcd 3.x.
   bool excused =
       false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
 };

@@ -53,7 +53,8 @@ StoredLog read_stored_log(const std::filesystem::path& member_folder) {
   const LogState state = read_state(applied.pairs);
   StoredLog log{{state.head.lineage, state.generation, wal.last_term, applied.index},
                 std::move(applied.pairs),
-                wal.damage};
+                wal.damage,
+                read_members(applied.members, wal)};
   check_entries(log, state);
   return log;
 }

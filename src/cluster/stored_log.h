@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "cluster/standing.h"
+#include "cluster/stored_members.h"
 #include "log/log_layout.h"
 
 namespace kestrel {
@@ -13,6 +14,7 @@ struct StoredLog {
   LogPosition position;
   KeyValues pairs;
   std::string damage;  ///< If set, the log is sound as far as `position.head`, but may have gone further.
+  StoredMembers members;
 
   /// Gives nothing if the entry is not kept.
   [[nodiscard]] std::optional<Bytes> entry(Version version) const;

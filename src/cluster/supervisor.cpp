@@ -15,7 +15,7 @@ constexpr Duration kCalmInterval = std::chrono::milliseconds(250);
 constexpr Duration kBusyInterval = std::chrono::milliseconds(50);
 constexpr Duration kPauseAfterFailure = std::chrono::milliseconds(300);
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
-constexpr Duration kHandOverTimeout = std::chrono::milliseconds(500);
+constexpr Duration kCallTimeout = std::chrono::milliseconds(500);
 
 std::vector<std::string> names_of(const ClusterSettings& settings) {
   std::vector<std::string> names;
@@ -65,6 +65,7 @@ class Supervisor::Parts {
     Standings standings = standing_.get().writes ? Standings(settings_.members.size()) : links_.ask_all();
     standing_.complete(standings, settings_.self, local_now());
     const Decision decision = rule_.decide(standings, local_now());
+    standing_.hold_on(decision.holds_on);
     const bool gathering = standings[settings_.self]->writes && !open_;
     standing_.describe(gathering ? "waiting for a majority to join" : decision.reason);
     switch (decision.action) {
@@ -75,7 +76,7 @@ class Supervisor::Parts {
       case Decision::Action::kSurvey:
         return survey();
       case Decision::Action::kJoin:
-        return adopt(starter.join(decision.sponsor));
+        return adopt(starter.join(standings, decision.sponsor));
       case Decision::Action::kSeed:
         return adopt(starter.seed(standings, decision.promise));
     }
@@ -83,14 +84,15 @@ class Supervisor::Parts {
 
   void survey() {
     const std::optional<StoredLog> best = folder_.best_log();
-    standing_.surveyed(best ? std::optional(best->position) : std::nullopt);
+    if (!best) return standing_.surveyed({});
+    standing_.surveyed(best->position, voters_of(best->members, settings_));
   }
 
   void adopt(std::unique_ptr<RunningMember> member) {
     member_ = std::move(member);
     auto state = member_->client->transact(EtcdTransaction().read(state_keys()).request(), kProbeTimeout);
     if (!state) throw std::runtime_error("the new member does not answer");
-    standing_.voting(member_->client, read_state(take_pairs(*state)).head.lineage);
+    standing_.voting(member_->client, read_state(take_pairs(*state)).head.lineage, member_->etcd_minor);
     check_member();
   }
 
@@ -99,11 +101,13 @@ class Supervisor::Parts {
     if (slot_.holds_damage()) throw std::runtime_error("the member holds a damaged entry");
     int copies = 0;
     const auto probe = EtcdTransaction().put(kMarkerKey, "");
-    const bool wrote = member_->client->commit(probe.request(), kProbeTimeout, copies).has_value();
-    standing_.wrote(wrote);
-    if (!wrote) return;
-    if (const auto status = member_->client->status(kProbeTimeout))
-      log_.note_bytes_in_use(status->bytes_in_use());
+    if (!member_->client->commit(probe.request(), kProbeTimeout, copies)) {
+      const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
+      return standing_.failed_to_write(voters_of({members}, settings_));
+    }
+    const auto status = member_->client->status(kProbeTimeout);
+    standing_.wrote(!status || status->leader() != status->header().member_id());
+    if (status) log_.note_bytes_in_use(status->bytes_in_use());
     if (!open_) open_if_replicated();
   }
 
@@ -124,12 +128,12 @@ class Supervisor::Parts {
   }
 
   void hand_over_leadership() {
-    const auto status = member_->client->status(kHandOverTimeout);
+    const auto status = member_->client->status(kCallTimeout);
     if (!status || status->leader() != status->header().member_id()) return;
-    const auto members = member_->client->members(kHandOverTimeout).value_or(etcd::MemberListResponse());
+    const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
     for (const etcd::Member& other : members.members()) {
       if (other.is_learner() || other.id() == status->leader()) continue;
-      if (votes_now(other) && member_->client->move_leader(other.id(), kHandOverTimeout)) return;
+      if (votes_now(other) && member_->client->move_leader(other.id(), kCallTimeout)) return;
     }
   }
 

@@ -3,6 +3,7 @@
 #include "cluster/clogged_links.h"
 #include "cluster/etcd_process.h"
 #include "cluster/supervisor_link.h"
+#include "log/log_layout.h"
 #include "log/rpc.h"
 #include "os/clock.h"
 
@@ -14,6 +15,7 @@ using grpc::ServerContext;
 using grpc::Status;
 using supervision::Request;
 
+constexpr Duration kMarkerTimeout = std::chrono::milliseconds(500);
 constexpr int kMostThreads = 32;
 constexpr int kMostRequestBytes = 4096;
 
@@ -59,8 +61,12 @@ class Service final : public supervision::Supervision::Service {
   }
 
   Status RemoveMember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
-    return forward(*request,
-                   [&](EtcdClient& member) { return member.remove(request->member(), kMembershipTimeout); });
+    return forward(*request, [&](EtcdClient& member) {
+      if (!member.remove(request->member(), kMembershipTimeout)) return false;
+      // A disk learns that an entry is committed along with the next one.
+      member.transact(EtcdTransaction().put(kMarkerKey, "").request(), kMarkerTimeout);
+      return true;
+    });
   }
 
   Status AddLearner(ServerContext* /*context*/, const Request* request,

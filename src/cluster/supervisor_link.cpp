@@ -22,7 +22,11 @@ std::optional<Standing> read_standing(const supervision::Standing& message) {
                     .stop = message.stop(),
                     .promise = {message.promised(), message.founding()},
                     .description = message.description(),
-                    .clogged = message.clogged()};
+                    .clogged = message.clogged(),
+                    .follows = message.follows(),
+                    .holds_on = message.holds_on(),
+                    .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
+                    .etcd_minor = message.etcd_minor()};
   if (const auto& at = message.position(); message.has_position()) {
     standing.position = {at.lineage(), at.generation(), at.term(), at.index(), at.head()};
   }
@@ -40,6 +44,12 @@ supervision::Standing write_standing(const Standing& standing) {
   message.set_promised(standing.promise.generation);
   message.set_founding(standing.promise.founding);
   message.set_clogged(standing.clogged);
+  message.set_follows(standing.follows);
+  message.set_holds_on(standing.holds_on);
+  message.set_latest_voters(standing.voters.latest.to_ulong());
+  message.set_earlier_voters(standing.voters.earlier.to_ulong());
+  message.set_change_pending(standing.voters.pending);
+  message.set_etcd_minor(standing.etcd_minor);
   message.set_description(standing.description);
   if (standing.position) {
     auto& at = *message.mutable_position();

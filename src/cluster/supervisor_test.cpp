@@ -146,6 +146,23 @@ TEST(Supervisor, RemovingTwoLostServersOfFiveGivesBackSlack) {
   EXPECT_FALSE(Roster(cluster.settings(kA)).remove_voter("c"));
 }
 
+TEST(Supervisor, TwoLostDisksOfFiveWaitForTheOperatorIfTheyWereAQuorum) {
+  TestCluster cluster(5);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.crash(3);
+  cluster.crash(4);
+  for (const char* name : {"d", "e"}) {
+    ASSERT_TRUE(eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name); }));
+  }
+  cluster.crash(kC);
+  cluster.append(kA, 1, 10);
+  cluster.crash_all();
+  cluster.empty_disk(kA);
+  cluster.empty_disk(kB);
+  cluster.start_all();
+  EXPECT_TRUE(cluster.says(kC, "a and b have lost their logs"));
+}
+
 TEST(Supervisor, RefusesAFolderThatIsInUse) {
   TestCluster cluster(1);
   cluster.start(kA);

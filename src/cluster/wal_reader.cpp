@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "cluster/etcd_disk.pb.h"
 #include "cluster/mapped_file.h"
@@ -69,13 +70,17 @@ class WalReader {
                              ~*checksum_);
     if (checksum_ != record.checksum()) throw FormatError("a record fails its checksum");
     if (record.type() == disk::WalRecord::ENTRY) accept_entry(parse<disk::RaftEntry>(data));
+    if (record.type() == disk::WalRecord::STATE)
+      contents_.committed_index = parse<disk::RaftState>(data).committed_index();
     if (record.type() == disk::WalRecord::SNAPSHOT) accept_snapshot(parse<disk::WalSnapshot>(data));
   }
 
   void accept_entry(disk::RaftEntry entry) {
     auto& entries = contents_.entries;
     while (!entries.empty() && entries.back().index >= entry.index()) entries.pop_back();
-    if (entry.changes_membership()) entry.clear_data();
+    auto& changes = contents_.membership_changes;
+    changes.erase(changes.lower_bound(entry.index()), changes.end());
+    if (entry.changes_membership()) changes[entry.index()] = std::exchange(*entry.mutable_data(), {});
     if (entry.index() > after_) entries.push_back({entry.index(), std::move(*entry.mutable_data())});
     contents_.last_term = entry.term();
     contents_.last_index = entry.index();
@@ -86,6 +91,7 @@ class WalReader {
     contents_.snapshot_index = std::max(contents_.snapshot_index, snapshot.index());
     if (snapshot.term() <= contents_.last_term && snapshot.index() <= contents_.last_index) return;
     contents_.entries.clear();
+    contents_.membership_changes.clear();
     contents_.last_term = snapshot.term();
     contents_.last_index = snapshot.index();
   }

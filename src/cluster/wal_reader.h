@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,10 +15,12 @@ struct WalContents {
   };
 
   std::vector<Entry> entries;  ///< In rising order, without those that a later leader overwrote.
+  std::map<std::uint64_t, std::string> membership_changes;  ///< By index, however early.
   std::uint64_t last_term = 0;
   std::uint64_t last_index = 0;
-  std::uint64_t snapshot_index = 0;  ///< Of the newest snapshot, whether taken here or sent by a leader.
-  std::string damage;                ///< Why reading ended early. A torn last write is not damage.
+  std::uint64_t committed_index = 0;  ///< As far as the member knew.
+  std::uint64_t snapshot_index = 0;   ///< Of the newest snapshot, whether taken here or sent by a leader.
+  std::string damage;                 ///< Why reading ended early. A torn last write is not damage.
 };
 
 /// Checks every record, and keeps the entries after index `after`.
