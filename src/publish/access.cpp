@@ -52,7 +52,7 @@ const PublisherAccount* authenticate(const std::vector<PublisherAccount>& accoun
   return found;
 }
 
-void check_rights(const PublisherAccount& account, const Schema& schema, const Command& command) {
+void apply_rights(const PublisherAccount& account, const Schema& schema, Command& command) {
   if (command.kind == Command::Kind::kRead) return;
   const auto starts_key = [&](const std::string& prefix) { return command.key.starts_with(prefix); };
   if (!account.key_prefixes.empty() && std::ranges::none_of(account.key_prefixes, starts_key)) {
@@ -67,6 +67,8 @@ void check_rights(const PublisherAccount& account, const Schema& schema, const C
       refuse(account, "change the field " + in_quotes(name));
     }
   }
+  command.keeps_listing =
+      std::ranges::none_of(command.fields, [](const auto& field) { return has_value(field.second); });
 }
 
 }  // namespace kestrel

@@ -16,7 +16,8 @@ void check_accounts(const std::vector<PublisherAccount>& accounts);
 const PublisherAccount* authenticate(const std::vector<PublisherAccount>& accounts,
                                      std::optional<std::string_view> name, std::string_view credential);
 
-/// Throws a NOPERM error. Every publisher may read everything.
-void check_rights(const PublisherAccount& account, const Schema& schema, const Command& command);
+/// Throws a NOPERM error, or confines the command's effect to what the account owns. Every publisher may read
+/// everything.
+void apply_rights(const PublisherAccount& account, const Schema& schema, Command& command);
 
 }  // namespace kestrel

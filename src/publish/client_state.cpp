@@ -35,15 +35,36 @@ std::string schema_text(const FeedService& feed) {
 
 }  // namespace
 
-ClientState::ClientState(Door& door)
-    : door_(door), account_(door.accounts.empty() ? anybody() : nullptr), id_(++door.accepted_connections) {}
+ClientState::ClientState(Door& door, std::string host)
+    : door_(door),
+      host_(std::move(host)),
+      accounts_(door.accounts.current()),
+      account_(accounts_ ? nullptr : anybody()),
+      id_(++door.accepted_connections) {}
+
+bool ClientState::refresh_account() {
+  const Accounts::List before = std::exchange(accounts_, door_.accounts.current());
+  if (before == accounts_ || account_ == nullptr) return false;
+  const PublisherAccount* renewed = authenticate(*accounts_, account_->name, account_->credential);
+  if (renewed == nullptr) {
+    door_.warn(fmt::format("disconnected {}, which may no longer publish", describe()));
+    leaving_ = true;
+  }
+  account_ = renewed;
+  return true;
+}
+
+std::string ClientState::describe() const {
+  if (account_ == nullptr || account_ == anybody()) return "a client at " + host_;
+  return fmt::format("publisher {} at {}", in_quotes(account_->name), host_);
+}
 
 std::string ClientState::answer(Verb verb, Words words) {
   if (verb == Verb::kHello) negotiate(words);
   if (verb == Verb::kAuth && words.size() > 3) refuse_arity("auth");
   if (verb == Verb::kAuth) log_in(words.size() == 3 ? std::optional(words[1]) : std::nullopt, words.back());
   if (verb == Verb::kSelect && words[1] != "0") throw InputError("DB index is out of range");
-  quit_ = verb == Verb::kQuit;
+  leaving_ = verb == Verb::kQuit;
   std::string text;
   RespWriter out(text, protocol_);
   switch (verb) {
@@ -75,20 +96,26 @@ std::string ClientState::answer(Verb verb, Words words) {
 }
 
 void ClientState::log_in(std::optional<std::string_view> name, std::string_view credential) {
-  if (door_.accounts.empty() && name == "default") return;
-  if (door_.accounts.empty()) {  // ioredis carries on if it finds these words.
+  if (!accounts_ && name == "default") return;
+  if (!accounts_) {  // ioredis carries on if it finds these words.
     throw InputError(
         "AUTH called without any password configured for the default user: this feed names no publishers");
   }
   // Clients that were given only a password send it for the user "default".
   const PublisherAccount* account =
-      authenticate(door_.accounts, name == "default" ? std::nullopt : name, credential);
-  if (account == nullptr) {
-    ++failed_logins_;
-    ++door_.failed_logins;
-    throw CodedError("WRONGPASS invalid username-password pair");
-  }
+      authenticate(*accounts_, name == "default" ? std::nullopt : name, credential);
+  if (account == nullptr) refuse_login(name);
   account_ = account;
+}
+
+void ClientState::refuse_login(std::optional<std::string_view> name) {
+  ++failed_logins_;
+  ++door_.failed_logins;
+  // Any other name stays out of the log, since it may be a credential given in the wrong place.
+  const bool known = name && std::ranges::count(*accounts_, *name, &PublisherAccount::name) > 0;
+  door_.warn(fmt::format("a client at {} failed to log in as {}", host_,
+                         known ? "publisher " + in_quotes(*name) : "an unknown publisher"));
+  throw CodedError("WRONGPASS invalid username-password pair");
 }
 
 void ClientState::negotiate(Words words) {
@@ -134,16 +161,23 @@ void ClientState::client(Words words, RespWriter& out) {
     return words.size() == size && is_named(words[1], name);
   };
   if (is("setname", 3)) name_ = checked_name(words[2]);
+  if (is("setinfo", 4)) resend_risk_.describe_library(words[2], words[3]);
   if (is("setname", 3) || is("setinfo", 4)) return out.status("OK");
   if (is("getname", 2)) return name_.empty() ? out.null() : out.bulk(name_);
   if (is("id", 2)) return out.integer(id_);
-  if (is("info", 2) || is("list", 2)) {
-    return out.bulk(fmt::format("id={} name={} db=0 resp={}\n", id_, name_, static_cast<int>(protocol_)));
-  }
+  if (is("info", 2) || is("list", 2)) return out.bulk(client_info());
   throw InputError(
       fmt::format("unknown subcommand or wrong number of arguments for {}: use ID, INFO, LIST, "
                   "GETNAME, SETNAME or SETINFO",
                   in_quotes(words[1])));
+}
+
+/// The zeros are Redis's own measures, which some clients cannot parse the line without.
+std::string ClientState::client_info() const {
+  return fmt::format(
+      "id={} name={} age=0 idle=0 flags=N db=0 sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 "
+      "oll=0 omem=0 tot-mem=0 user={} resp={}\n",
+      id_, name_, account_ == anybody() ? "default" : account_->name, static_cast<int>(protocol_));
 }
 
 std::string ClientState::info() const {

@@ -19,6 +19,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"hmset", Verb::kHmset, kWrite, -4, 1, "Set fields of a record"},
     {"hdel", Verb::kHdel, kWrite, -3, 1, "Clear fields of a record"},
     {"del", Verb::kDel, kWrite, -2, -1, "Delist keys"},
+    {"unlink", Verb::kDel, kWrite, -2, -1, "Delist keys, as DEL does"},
     {"hget", Verb::kHget, kRead, 3, 1, "Read one field"},
     {"hmget", Verb::kHmget, kRead, -3, 1, "Read some fields"},
     {"hgetall", Verb::kHgetall, kRead, 2, 1, "Read every field that has a value"},

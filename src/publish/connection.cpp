@@ -29,23 +29,30 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection& operator=(const Connection&) = delete;
 
   void start(const std::shared_ptr<WakeGate>& gate) {
-    session_ = std::make_unique<Session>(door_, [gate, this, weak = weak_from_this(), &context = context()] {
+    const auto wake = [gate, this, weak = weak_from_this(), &context = context()] {
       const std::shared_lock lock(gate->mutex);
       if (!gate->open) return;
       asio::post(context, [this, weak] {
         if (const auto alive = weak.lock()) pump();
       });
-    });
+    };
+    Error ignored;
+    session_ = std::make_unique<Session>(door_, wake, socket_.remote_endpoint(ignored).address().to_string());
     watch();
-    if (!tls_) return pump();
+    if (!tls_) return begin();
     tls_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](const Error& error) {
-      error ? self->close() : self->pump();
+      error ? self->close() : self->begin();
     });
   }
 
  private:
   asio::io_context& context() {
     return static_cast<asio::io_context&>(asio::query(socket_.get_executor(), asio::execution::context));
+  }
+
+  void begin() {
+    begun_ = true;
+    pump();
   }
 
   void pump() {
@@ -112,7 +119,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     timer_.expires_after(kWatchInterval);
     timer_.async_wait([self = shared_from_this()](const Error& error) {
       if (error || !self->socket_.is_open()) return;
-      self->overdue() ? self->close() : self->watch();
+      if (self->overdue()) return self->close();
+      self->watch();
+      self->session_->tick();
+      if (self->begun_) self->pump();  // An idle connection must notice a revocation too.
     });
   }
 
@@ -137,6 +147,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::array<char, kReadBytes> received_{};
   std::string sending_;
   std::size_t sent_ = 0;
+  bool begun_ = false;  ///< Any TLS handshake is over.
   bool reading_ = false;
   bool input_ended_ = false;
   Clock::time_point opened_ = Clock::now();

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "publish/accounts.h"
 #include "publish/feed_service.h"
 #include "publish/resp_settings.h"
 #include "publish/scanner.h"
@@ -12,7 +13,9 @@ namespace kestrel {
 
 struct Door {
   FeedService& feed;
-  std::vector<PublisherAccount> accounts;
+  Accounts accounts;
+  /// Tells the operator what a publisher cannot. Called from any thread, and perhaps very often.
+  std::function<void(const std::string&)> warn = [](const std::string& /*message*/) {};
   std::size_t max_buffered_bytes = kMaxBufferedBytes;
   std::shared_ptr<Scanner> scanner = std::make_shared<Scanner>();
 

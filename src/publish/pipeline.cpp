@@ -35,6 +35,7 @@ struct Pipeline::Entry {
   Receipt receipt;        ///< The feed's thread fills this and `surveyed`, and then sets `done`.
   std::string surveyed;
   std::atomic<bool> done = false;
+  std::string denial;  ///< If not empty, the error that stands in for the work's reply.
 
   void read(const Store* store) {
     if (store != nullptr) {
@@ -68,6 +69,19 @@ void Pipeline::add_reply(std::string_view spelled) {
   }
 }
 
+void Pipeline::review_unsent(const std::function<void(Work&)>& check) {
+  for (std::size_t index = started_; index < entries_.size(); ++index) {
+    Entry& entry = *entries_[index];
+    try {
+      if (entry.work.writes) check(entry.work);
+    } catch (const CodedError& error) {
+      entry.denial = error.what();
+      entry.work.writes = false;
+      entry.work.batch = {};
+    }
+  }
+}
+
 void Pipeline::advance(std::size_t most_output) {
   bell_->rung = false;
   collect(most_output);
@@ -77,12 +91,17 @@ void Pipeline::advance(std::size_t most_output) {
 void Pipeline::collect(std::size_t most_output) {
   for (; started_ > 0 && entries_.front()->done && output_.size() < most_output; --started_) {
     Entry& entry = *entries_.front();
+    if (entry.receipt.status == Receipt::Status::kTryAgain && entry.work.writes && entry.work.may_be_resent) {
+      withheld_refusal_ = entry.receipt.reason;
+      entry.receipt.status = Receipt::Status::kUnknown;
+    }
     if (entry.receipt.status == Receipt::Status::kUnknown) {
       broken_ = entry.work.writes;
       if (broken_) return;
       entry.receipt = {Receipt::Status::kTryAgain, "this server cannot vouch for the latest state just now"};
     }
-    write_reply(entry.work, entry.receipt, output_);
+    entry.denial.empty() ? write_reply(entry.work, entry.receipt, output_)
+                         : RespWriter(output_).error(entry.denial);
     output_.append(entry.surveyed).append(entry.following);
     waiting_bytes_ -= entry.work.bytes + entry.following.size();
     entries_.pop_front();
@@ -94,7 +113,7 @@ void Pipeline::start_next() {
     const std::shared_ptr<Entry>& next = entries_[started_];
     if (started_ == 0) reading_store_ = !next->work.writes;
     if (started_ == 0 && reading_store_) return read_store();
-    if (reading_store_ || next->survey) return;
+    if (reading_store_ || next->survey || !next->denial.empty()) return;
     ++started_;
     submit(next);
   }

@@ -22,6 +22,9 @@ class Pipeline {
   void add(Work work, Survey survey = nullptr);
   void add_reply(std::string_view spelled);
 
+  /// Shows `check` each write that the feed does not have yet. If it throws CodedError, that is the reply.
+  void review_unsent(const std::function<void(Work&)>& check);
+
   /// Collects the replies that are ready, and sends on what may start. Collecting stops at `most_output`
   /// bytes.
   void advance(std::size_t most_output);
@@ -30,6 +33,8 @@ class Pipeline {
   [[nodiscard]] bool idle() const { return entries_.empty(); }
   /// A write's outcome is unknown, so no reply can follow the output so far.
   [[nodiscard]] bool broken() const { return broken_; }
+  /// The refusal that broke it, for a write that may have been resent. Given once.
+  std::string take_withheld_refusal() { return std::exchange(withheld_refusal_, {}); }
   [[nodiscard]] std::size_t waiting_bytes() const { return waiting_bytes_; }
   [[nodiscard]] std::size_t output_bytes() const { return output_.size(); }
 
@@ -51,6 +56,7 @@ class Pipeline {
   bool broken_ = false;
   std::size_t waiting_bytes_ = 0;
   std::string output_;
+  std::string withheld_refusal_;
 };
 
 }  // namespace kestrel

@@ -56,7 +56,7 @@ std::unique_ptr<asio::ssl::context> tls_context(const RespSettings& settings) {
 class RespServer::Listener {
  public:
   Listener(const RespSettings& settings, FeedService& feed)
-      : door_{.feed = feed, .accounts = settings.publishers},
+      : door_{.feed = feed, .accounts = Accounts(settings.publishers), .warn = settings.warn},
         max_connections_(settings.max_connections),
         tls_(tls_context(settings)) {
     check_accounts(settings.publishers);
@@ -84,7 +84,7 @@ class RespServer::Listener {
   Listener& operator=(const Listener&) = delete;
 
   [[nodiscard]] std::uint16_t port() const { return port_; }
-  [[nodiscard]] const Door& door() const { return door_; }
+  [[nodiscard]] Door& door() { return door_; }
 
  private:
   void run(asio::io_context& context) {
@@ -134,6 +134,11 @@ class RespServer::Listener {
 RespServer::RespServer(const RespSettings& settings, FeedService& feed)
     : listener_(std::make_unique<Listener>(settings, feed)) {}
 RespServer::~RespServer() = default;
+
+void RespServer::change_publishers(std::vector<PublisherAccount> publishers) {
+  check_accounts(publishers);
+  listener_->door().accounts.replace(std::move(publishers));
+}
 
 std::uint16_t RespServer::port() const { return listener_->port(); }
 

@@ -25,6 +25,9 @@ class RespServer {
   RespServer(const RespServer&) = delete;
   RespServer& operator=(const RespServer&) = delete;
 
+  /// Takes effect on open connections too. With none, nobody may publish. Throws InputError.
+  void change_publishers(std::vector<PublisherAccount> publishers);
+
   [[nodiscard]] std::uint16_t port() const;
   [[nodiscard]] RespCounters counters() const;
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -12,7 +13,9 @@ struct PublisherAccount {
   std::string name;
   std::string credential;
   std::vector<std::string> key_prefixes;  ///< Of the keys that it may change. Empty allows every key.
-  std::vector<std::string> fields;        ///< Empty allows every field. Only then may it use DEL.
+  std::vector<std::string> fields;        ///< Empty allows every field. Only then may it delist keys.
+
+  bool operator==(const PublisherAccount&) const = default;
 };
 
 struct RespSettings {
@@ -22,6 +25,8 @@ struct RespSettings {
   std::filesystem::path tls_key;
   std::vector<PublisherAccount> publishers;  ///< With none, every connection may write everything.
   std::size_t max_connections = 512;
+  /// Takes failed logins and the like, from any thread.
+  std::function<void(const std::string&)> warn = [](const std::string& /*message*/) {};
 };
 
 }  // namespace kestrel

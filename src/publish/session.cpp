@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "publish/access.h"
+
 namespace kestrel {
 namespace {
 
@@ -28,19 +30,23 @@ Pipeline::Survey survey_for(Verb verb, Words words, const std::shared_ptr<Scanne
 
 }  // namespace
 
-Session::Session(Door& door, std::function<void()> wake)
-    : door_(door), client_(door), pipeline_(door.feed, std::move(wake)) {}
+Session::Session(Door& door, std::function<void()> wake, std::string host)
+    : door_(door), client_(door, std::move(host)), pipeline_(door.feed, std::move(wake)) {}
 
 Session::~Session() { charge(0, 0); }
 
 void Session::receive(std::string_view bytes) {
+  if (pipeline_.idle() && !transaction_ && parser_.held_bytes() == 0) client_.resend_risk().came_to_rest();
   parser_.append(bytes);
   starved_ = false;
 }
 
 void Session::advance(std::size_t unsent) {
   const auto output_room = [&] { return room() - std::min(room(), unsent); };
+  if (client_.refresh_account()) review_rights();
   pipeline_.advance(output_room());
+  if (const std::string refusal = pipeline_.take_withheld_refusal(); !refusal.empty())
+    warn_of_withheld("TRYAGAIN " + refusal);
   if (!starved_ && !pipeline_.broken()) {
     schema_ = door_.feed.schema();
     try {
@@ -59,6 +65,22 @@ std::size_t Session::room() const {
   return door_.short_of_memory() || !logged_in() ? kAssuredBytes : kPipelineBytes;
 }
 
+void Session::review_rights() {
+  const auto check = [account = client_.account()](Work& work) {
+    if (account == nullptr) throw CodedError("NOPERM this credential has been revoked");
+    // A connection may log in again under another name while its earlier writes wait.
+    if (work.batch.publisher != account->name) throw CodedError("NOPERM the publishers' rights have changed");
+    for (Command& command : work.batch.commands) apply_rights(*account, *work.schema, command);
+  };
+  pipeline_.review_unsent(check);
+  if (client_.must_leave()) return hang_up({});
+  try {
+    if (transaction_) check(transaction_->work);
+  } catch (const CodedError& error) {
+    transaction_->denied = error.what();
+  }
+}
+
 void Session::run_commands(std::size_t unsent) {
   const std::size_t most = room();
   const std::size_t window = std::min(most, door_.window());
@@ -72,7 +94,10 @@ void Session::run_commands(std::size_t unsent) {
     if (client_.must_leave()) hang_up({});
   }
   door_.commands += count;
-  if (starved_ && parser_.held_bytes() > kAssuredBytes && door_.short_of_memory()) hang_up(kNoMemory);
+  if (starved_ && parser_.held_bytes() > kAssuredBytes && door_.short_of_memory()) {
+    postpone(kNoMemory);
+    hang_up({});
+  }
 }
 
 void Session::hang_up(std::string_view error) {
@@ -108,13 +133,16 @@ void Session::run(Words words) {
 }
 
 void Session::run_alone(const CommandSpec& spec, Words words) {
-  if (!schema_) return reply_error(kStarting);
+  const auto refuse = [&](std::string_view error) {
+    spec.role == Role::kWrite ? postpone(error) : reply_error(error);
+  };
+  if (!schema_) return refuse(kStarting);
   Work work = new_work(false);
   if (spec.role == Role::kSurvey)
     return pipeline_.add(std::move(work), survey_for(spec.verb, words, door_.scanner));
   add_command(work, spec, words, *client_.account());
-  if (work.bytes > kAssuredBytes && door_.short_of_memory()) return reply_error(kNoMemory);
-  pipeline_.add(std::move(work));
+  if (work.bytes > kAssuredBytes && door_.short_of_memory()) return refuse(kNoMemory);
+  add(std::move(work));
 }
 
 void Session::queue(const CommandSpec& spec, Words words) {
@@ -146,8 +174,26 @@ void Session::control_transaction(Verb verb) {
   transaction_.reset();
   if (verb == Verb::kDiscard) return pipeline_.add_reply(kOk);
   if (closed.aborted) return reply_error("EXECABORT Transaction discarded because of previous errors.");
-  if (!closed.postponed.empty()) return reply_error(closed.postponed);
-  pipeline_.add(std::move(closed.work));
+  if (!closed.denied.empty()) return reply_error(closed.denied);
+  if (!closed.postponed.empty()) return postpone(closed.postponed);
+  add(std::move(closed.work));
+}
+
+void Session::add(Work work) {
+  work.may_be_resent = client_.resend_risk().present();
+  if (work.writes) client_.resend_risk().wrote();
+  pipeline_.add(std::move(work));
+}
+
+void Session::postpone(std::string_view error) {
+  if (!client_.resend_risk().present()) return reply_error(error);
+  warn_of_withheld(error);
+  hang_up({});
+}
+
+void Session::warn_of_withheld(std::string_view refusal) {
+  door_.warn(fmt::format("disconnected {}, whose library may have sent the write before, in place of: {}",
+                         client_.describe(), refusal));
 }
 
 Work Session::new_work(bool transaction) const {

@@ -126,7 +126,7 @@ TEST_F(Publishing, AHoarderCannotStopSmallBatches) {
 
 TEST(Publishers, WriteOnlyWhatTheyOwn) {
   ManualFeed feed;
-  Door door{.feed = feed, .accounts = {{"quotes", "one", {"US:"}, {"bid"}}, {"admin", "two"}}};
+  Door door{.feed = feed, .accounts = Accounts({{"quotes", "one", {"US:"}, {"bid"}}, {"admin", "two"}})};
   Session session(door, [] {});
   const auto say = [&](std::string_view input) { return converse(feed, session, input); };
   for (const char* early : {"HGET a bid\n", "PING\n", "MULTI\n", "HELLO 3\n"}) {

@@ -20,6 +20,7 @@ struct Work {
   Protocol protocol = Protocol::kResp2;
   bool transaction = false;
   bool writes = false;
+  bool may_be_resent = false;  ///< An earlier try may have committed, unknown to the publisher.
   Batch batch;
   std::vector<ReplyShape> shapes;
   std::size_t bytes = 0;  ///< The memory that it and its results may come to hold.

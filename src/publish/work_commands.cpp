@@ -102,9 +102,8 @@ void add_command(Work& work, const CommandSpec& spec, Words words, const Publish
   if (spec.verb == Verb::kBatch) number_batch(work, words);
   if (spec.role == CommandSpec::Role::kRead) choose_fields(work, shape, arguments);
   for (const std::string_view key : keys) {
-    const Command& command =
-        work.batch.commands.emplace_back(command_for(*work.schema, spec.verb, key, arguments));
-    check_rights(account, *work.schema, command);
+    Command& command = work.batch.commands.emplace_back(command_for(*work.schema, spec.verb, key, arguments));
+    apply_rights(account, *work.schema, command);
     work.bytes += bytes_held_by(command);
   }
   work.writes = work.writes || spec.role == CommandSpec::Role::kWrite;

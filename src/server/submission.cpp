@@ -5,6 +5,9 @@
 namespace kestrel::server {
 namespace {
 
+constexpr std::uint64_t kKeepsListing = 4;  ///< Added to a command's kind.
+static_assert(static_cast<std::uint64_t>(Command::Kind::kRead) == kKeepsListing - 1);
+
 void write_batch(Writer& out, const Batch& batch) {
   out.text(batch.publisher);
   out.varint(batch.sequence ? 1 : 0);
@@ -14,7 +17,7 @@ void write_batch(Writer& out, const Batch& batch) {
   }
   out.varint(batch.commands.size());
   for (const Command& command : batch.commands) {
-    out.varint(static_cast<std::uint64_t>(command.kind));
+    out.varint(static_cast<std::uint64_t>(command.kind) + (command.keeps_listing ? kKeepsListing : 0));
     out.text(command.key);
     out.varint(command.fields.size());
     for (const auto& [field, value] : command.fields) {
@@ -26,7 +29,9 @@ void write_batch(Writer& out, const Batch& batch) {
 
 Command read_command(Reader& in) {
   Command command;
-  command.kind = static_cast<Command::Kind>(in.bounded(static_cast<std::uint64_t>(Command::Kind::kRead)));
+  const std::uint64_t code = in.bounded(2 * kKeepsListing - 1);
+  command.kind = static_cast<Command::Kind>(code % kKeepsListing);
+  command.keeps_listing = code >= kKeepsListing;
   command.key = in.text();
   const std::size_t count = in.bounded(in.remaining());
   command.fields.reserve(std::min(count, kMaxFields));

@@ -22,6 +22,7 @@ CommandResult Draft::run(const Schema& schema, const Command& command) {
 }
 
 std::uint32_t Draft::set(const Schema& schema, const Command& command) {
+  if (!listed_ && command.keeps_listing) return 0;
   if (!listed_) check_key(command.key);
   bool grew = false;
   std::uint32_t gained = 0;
@@ -49,7 +50,8 @@ std::uint32_t Draft::clear(const Schema& schema, const Command& command) {
     if (field == kKeyField) throw InputError("the key field cannot be cleared. Delete the key instead");
     cleared += has_value(std::exchange(written(field), {})) ? 1 : 0;
   }
-  if (cleared > 0 && std::ranges::count_if(row(schema, command.key), has_value) == 1) delist();
+  const bool may_delist = cleared > 0 && !command.keeps_listing;
+  if (may_delist && std::ranges::count_if(row(schema, command.key), has_value) == 1) delist();
   return cleared;
 }
 
