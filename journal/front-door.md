@@ -51,6 +51,23 @@ It can miss keys only if the slot is refilled by a key with the same 28 bits. Re
 `redis-cli --scan` 4,000 keys a second, because each call passes through the log. That was the worst gap in the
 timings. At 1,000 it gives 330,000.
 
+## A refusal that no client misreports
+
+go-redis reported `TRYAGAIN` for a write that had committed. Its source shows two ways. It resends a command after a
+lost connection or a timeout, on any connection of its pool. And when a pipeline's first reply is `TRYAGAIN`, it resends
+the whole pipeline, with the commands that committed. ioredis, Lettuce and redis-py 6 have the first way only, on a new
+connection. Jedis resends nothing by default.
+
+| Option | Why not |
+|---|---|
+| Spell the refusal so that go-redis does not know it | Ends the second way only. The first misreports any refusal, whatever its code. |
+| Remember the writes that may have committed, by their contents | The usual resend follows a crash, which loses that memory, or goes to another server. |
+| A new error code for these libraries | The first choice, dropped: a program that retries on `TRYAGAIN` and on a closed connection would stop at it. |
+| **Close the connection wherever the write may be a resend** | Chosen. The outcome is unknown, and that is how the server already says so. The publisher loses the cause, so the log has it. |
+
+It rests on `CLIENT SETINFO`, which old releases do not send, and on a library's resends arriving with no pause that
+finds all earlier ones answered more than a second after the first.
+
 ## What the clients' sources showed
 
 - ioredis carries on after a needless `AUTH` only if the error holds certain words, so ours does.

@@ -1,5 +1,6 @@
 """Stock Redis clients against a real server."""
 
+import contextlib
 import socket
 import ssl
 import subprocess
@@ -9,6 +10,7 @@ import pytest
 import redis
 
 from harness import DEADLINE_S, kestrel, wait_until
+from server_rig import Uplink
 
 IOREDIS = Path(__file__).parent / "ioredis"
 
@@ -140,3 +142,25 @@ def test_tls_and_credentials(make_feed, tmp_path):
     )
     stranger = make_feed("--tls", start=False).folder / "authority.pem"
     assert "does not vouch" in kestrel(*load, stranger, check=False).stderr
+
+
+@pytest.mark.parametrize("module", ["ioredis5", "ioredis6"])
+def test_a_library_that_resends_never_reports_tryagain_for_a_write_that_committed(make_feed, module):
+    feed = make_feed(start=False)
+    server = feed.servers[0]
+    with contextlib.closing(Uplink(feed)) as uplink:
+        feed.start()
+        uplink.cut.add(server.name)
+        command = ["node", IOREDIS / "resend.js", module, str(server.port)]
+        writer = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        try:
+            wait_until(lambda: writer.poll() is not None or "in place of: TRYAGAIN" in server.log.read_text())
+            uplink.cut.clear()
+            assert writer.communicate(timeout=DEADLINE_S)[0] == "acknowledged\n"
+        finally:
+            writer.kill()
+
+
+def test_client_info_has_the_numbers_that_redis_py_looks_for(feed):
+    info = feed.redis(client_name="desk").client_info()
+    assert (info["name"], info["db"], info["multi"]) == ("desk", 0, -1)

@@ -1,8 +1,9 @@
 // `kestrel restore`: starts a feed again from a backup, as a new lineage.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/lineage_flags.h"
 #include "cli/subcommand.h"
+#include "salvage/restored_credentials.h"
 #include "setup/backup.h"
 
 namespace kestrel {
@@ -13,17 +14,23 @@ struct Restore {
   std::string backup_file;
   LineageFlags flags;
   bool rehearsal = false;
+  std::optional<std::vector<std::string>> publishers;
 
   void declare(CLI::App& app) {
     app.add_option("--config", config_file, "The server.toml of a stopped server")->required();
     app.add_option("backup", backup_file, "A file that `kestrel backup` wrote")->required();
     flags.declare(app);
+    app.add_option_function<std::vector<std::string>>(
+           "--publishers", [this](const std::vector<std::string>& names) { publishers = names; },
+           "Those whose credentials in these settings are still good. The others' are revoked")
+        ->delimiter(',')
+        ->allow_extra_args(false);
     app.add_flag("--rehearsal", rehearsal, "Restore another feed's backup, under this feed's id and keys");
   }
 
   [[nodiscard]] int run() const {
     const ServerConfig config = load_server_config(config_file);
-    const Checkpoint backup = (rehearsal ? read_backup_for_rehearsal : read_backup)(backup_file, config.feed);
+    Checkpoint backup = (rehearsal ? read_backup_for_rehearsal : read_backup)(backup_file, config.feed);
     const server::AirRank heard = flags.heard(config, config_file);
     if (heard.key_serial == 0) {
       throw InputError(
@@ -31,9 +38,13 @@ struct Restore {
           "--root, or "
           "its `last_serial` as --key-serial");
     }
+    const std::vector<std::string> accepted =
+        rehearsal ? std::vector<std::string>() : settle_credentials(config, backup, publishers);
     const Lineage lineage = restore(config, backup, heard);
     fmt::print("Restored {} records at version {} to {}, as lineage {}\n", backup.store.record_count(),
                backup.store.version(), config.name, lineage);
+    if (!accepted.empty())
+      fmt::print("These publishers' credentials in the settings stay good: {}\n", fmt::join(accepted, ", "));
     fmt::print(
         "Stop any server that still runs, then start them all. Updates after that version will be gone\n");
     return 0;

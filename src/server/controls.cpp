@@ -3,7 +3,7 @@
 namespace kestrel::server {
 namespace {
 
-enum Tag : std::uint8_t { kEnd, kKeySerial };
+enum Tag : std::uint8_t { kEnd, kKeySerial, kPublishers };
 
 }  // namespace
 
@@ -11,6 +11,10 @@ void write_controls(Writer& out, const Controls& controls) {
   if (controls.key_serial != 0) {
     out.varint(kKeySerial);
     out.varint(controls.key_serial);
+  }
+  if (!controls.publishers.empty()) {
+    out.varint(kPublishers);
+    write_roster(out, controls.publishers);
   }
   out.varint(kEnd);
 }
@@ -23,6 +27,9 @@ Controls read_controls(Reader& in) {
         return controls;
       case kKeySerial:
         controls.key_serial = in.bounded<std::uint32_t>();
+        break;
+      case kPublishers:
+        controls.publishers = read_roster(in);
         break;
       default:
         throw FormatError("it holds a control that only a later release knows");

@@ -1,13 +1,14 @@
 // What a feed commits besides its records. Checkpoints and backups carry it, and it outlasts a restore.
 #pragma once
 
-#include "record/bytes.h"
+#include "server/publisher_roster.h"
 
 namespace kestrel::server {
 
 /// Each member is stored under a tag of its own, and left out while it has its default.
 struct Controls {
   std::uint32_t key_serial = 0;  ///< Signing keys below this are retired.
+  PublisherRoster publishers;
 
   bool operator==(const Controls&) const = default;
 };

@@ -274,6 +274,7 @@ void Engine::account(const StageTimes& took) {
 void Engine::publish_standing() {
   const Replica& replica = station_.replica;
   const Instant now = local_now();
+  if (replica.loaded()) station_.access.committed(replica.controls().publishers);
   if (standing_.role >= Role::kStandby) standing_.role = term_ ? Role::kBroadcaster : Role::kStandby;
   standing_.leaving = leaving_;
   standing_.lineage = replica.loaded() ? replica.lineage() : 0;

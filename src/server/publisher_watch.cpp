@@ -11,10 +11,33 @@ PublisherWatch::PublisherWatch(const std::vector<PublisherConfig>& publishers, I
   }
 }
 
+void PublisherWatch::reload(const std::vector<PublisherConfig>& publishers, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  const auto before = std::exchange(watched_, {});
+  for (const PublisherConfig& publisher : publishers) {
+    if (!publisher.silence_deadline) continue;
+    const auto known = before.find(publisher.name);
+    Watched& watched = watched_[publisher.name];
+    watched = known == before.end() ? Watched{.added = now} : known->second;
+    watched.deadline = *publisher.silence_deadline;
+  }
+}
+
 void PublisherWatch::heard_from(const std::string& name, Instant when) {
   const std::scoped_lock lock(mutex_);
   const auto found = watched_.find(name);
   if (found != watched_.end()) found->second.heard = std::max(found->second.heard.value_or(when), when);
+}
+
+void PublisherWatch::count_writes(const Batch& batch) {
+  const std::size_t reads = std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
+  const std::scoped_lock lock(mutex_);
+  writes_[batch.publisher] += batch.commands.size() - reads;
+}
+
+std::map<std::string, std::uint64_t> PublisherWatch::writes() const {
+  const std::scoped_lock lock(mutex_);
+  return writes_;
 }
 
 void PublisherWatch::take(const Pulse& pulse, std::optional<FeedTime> feed_time, Instant now) {
@@ -39,15 +62,17 @@ std::map<std::string, Duration> PublisherWatch::ages(Instant now) const {
   return ages;
 }
 
-std::vector<std::string> PublisherWatch::silent(const std::vector<std::string>& before, Instant now) const {
+std::vector<std::string> PublisherWatch::silent(const std::vector<std::string>& before, Instant now,
+                                                std::set<std::string> removed) const {
   const std::scoped_lock lock(mutex_);
-  std::vector<std::string> names;
+  std::set<std::string> names = std::move(removed);
   for (const auto& [name, watched] : watched_) {
-    const bool overdue = now - watched.heard.value_or(unheard_since_) > watched.deadline;
+    const bool overdue =
+        now - watched.heard.value_or(watched.added.value_or(unheard_since_)) > watched.deadline;
     const bool was_silent = std::ranges::find(before, name) != before.end();
-    if (overdue || (was_silent && !watched.heard)) names.push_back(name);
+    if (overdue || (was_silent && !watched.heard)) names.insert(name);
   }
-  return names;
+  return {names.begin(), names.end()};
 }
 
 }  // namespace kestrel::server

@@ -3,7 +3,9 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
+#include "record/batch.h"
 #include "server/pulse.h"
 #include "server_config/server_config.h"
 
@@ -14,8 +16,13 @@ class PublisherWatch {
  public:
   PublisherWatch(const std::vector<PublisherConfig>& publishers, Instant now);
 
+  /// Takes the deadlines afresh. One that is new counts from `now`.
+  void reload(const std::vector<PublisherConfig>& publishers, Instant now);
+
   /// Ignores a name that has no deadline.
   void heard_from(const std::string& name, Instant when);
+  /// Counts the commands of a batch that are not reads.
+  void count_writes(const Batch& batch);
   /// Takes in whom another server has heard from. `feed_time` is this server's, if it knows it.
   void take(const Pulse& pulse, std::optional<FeedTime> feed_time, Instant now);
 
@@ -23,19 +30,24 @@ class PublisherWatch {
   /// has heard since has been silent from then.
   void last_version_at(Instant when);
 
+  /// By publisher, since this server started. A feed without credentials has none.
+  [[nodiscard]] std::map<std::string, std::uint64_t> writes() const;
   /// For the other servers.
   [[nodiscard]] std::map<std::string, Duration> ages(Instant now) const;
-  /// One that was silent at the last version stays so until it is heard from.
-  [[nodiscard]] std::vector<std::string> silent(const std::vector<std::string>& before, Instant now) const;
+  /// One that was silent at the last version stays so until it is heard from. The `removed` are silent too.
+  [[nodiscard]] std::vector<std::string> silent(const std::vector<std::string>& before, Instant now,
+                                                std::set<std::string> removed = {}) const;
 
  private:
   struct Watched {
     Duration deadline{};
     std::optional<Instant> heard;
+    std::optional<Instant> added;  ///< If not at the start.
   };
 
   mutable std::mutex mutex_;
   std::map<std::string, Watched> watched_;
+  std::map<std::string, std::uint64_t> writes_;
   Instant unheard_since_;  ///< For those that have not been heard.
 };
 

@@ -19,6 +19,13 @@ TEST(PublisherWatch, ASilentPublisherStaysSoAcrossARestartUntilItSpeaks) {
   EXPECT_EQ(watch.silent({"b"}, kStart + 3s), Names{"a"});
 }
 
+TEST(PublisherWatch, AReloadRenewsNoDeadlineAndStartsANewOne) {
+  PublisherWatch watch({{.name = "a", .silence_deadline = 9s}}, kStart);
+  watch.reload({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 2s}}, kStart + 5s);
+  EXPECT_THAT(watch.silent({}, kStart + 6s), testing::ElementsAre("a"));
+  EXPECT_THAT(watch.silent({}, kStart + 8s), testing::ElementsAre("a", "b"));
+}
+
 TEST(PublisherWatch, ARestartOfEveryServerDoesNotRenewADeadline) {
   PublisherWatch watch({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 5s}},
                        kStart);

@@ -32,6 +32,11 @@ Bytes encode_pulse(const Pulse& pulse) {
     out.text(name);
     out.signed_varint(ago.count());
   }
+  out.varint(pulse.credentials.size());
+  for (const auto& [credential, put_back] : pulse.credentials) {
+    out.fixed(credential);
+    out.varint(put_back ? 1 : 0);
+  }
   return bytes;
 }
 
@@ -52,6 +57,10 @@ Pulse decode_pulse(ByteView bytes) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::string name(in.text());
     pulse.publishers[name] = Duration(in.signed_varint());
+  }
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const auto credential = in.fixed<Fingerprint>();
+    pulse.credentials[credential] = in.bounded(1) == 1;
   }
   return pulse;
 }

@@ -5,6 +5,7 @@
 
 #include "server/air_rank.h"
 #include "server/hearing.h"
+#include "server/publisher_roster.h"
 
 namespace kestrel::server {
 
@@ -21,6 +22,7 @@ struct Pulse {
   FeedTime wall;
   std::optional<FeedTime> feed_time;
   std::map<std::string, Duration> publishers;  ///< How long ago it heard from each one with a deadline.
+  ListedCredentials credentials;
 
   bool operator==(const Pulse&) const = default;
 };

@@ -16,8 +16,9 @@ class Server {
 
   /// Throws whatever has made it unfit to go on, if anything has.
   void check() const;
-  /// Takes the air's settings, the popularity file and the signing key afresh. Throws InputError.
-  void reload(const ServerConfig& config);
+  /// Takes the publishers, the air's shares, the popularity file and the signing key afresh. Gives the names
+  /// of the other settings that differ from those in use. Throws InputError, and then changes nothing.
+  [[nodiscard]] std::vector<std::string> reload(const ServerConfig& config);
   /// Hands over the air and answers the batches that it has taken, so that it can stop without a gap.
   void leave();
 

@@ -11,7 +11,10 @@ class Stream final : public PublishStream {
   Stream(Station& station, std::uint64_t number) : station_(station), number_(number) {}
 
   void submit(Batch batch, std::function<void(Receipt)> done) override {
-    if (!batch.publisher.empty()) station_.publishers.heard_from(batch.publisher, local_now());
+    if (!batch.publisher.empty()) {
+      station_.publishers.heard_from(batch.publisher, local_now());
+      station_.publishers.count_writes(batch);
+    }
     station_.desk.submit(number_, std::move(batch), std::move(done));
   }
 

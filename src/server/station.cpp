@@ -24,6 +24,7 @@ Station::Station(const ServerConfig& settings, ReplicatedLog& replicated_log)
     : config(settings),
       log(replicated_log),
       pulse_bells(config.servers.size()),
+      access(config),
       publishers(config.publishers, local_now()),
       crew("kestrel-crew", kMostHelpers),
       transmitter(config, warnings),
@@ -64,7 +65,8 @@ Pulse Station::own_pulse() const {
           .highest_air = highest_air.get(),
           .wall = wall_now(),
           .feed_time = now_standing.feed_time(now),
-          .publishers = publishers.ages(now)};
+          .publishers = publishers.ages(now),
+          .credentials = access.listed()};
 }
 
 std::vector<Pulse> Station::pulses() const {

@@ -6,6 +6,7 @@
 #include "server/checkpoint_keeper.h"
 #include "server/desk.h"
 #include "server/monitor.h"
+#include "server/publisher_access.h"
 #include "server/publisher_watch.h"
 #include "server/standing.h"
 
@@ -32,6 +33,7 @@ struct Station {
   std::atomic<Version> trimmed = 0;  ///< How far this server has trimmed the log.
   Peers peers;
   std::vector<Bell> pulse_bells;  ///< One for each server, rung when there is news for it.
+  PublisherAccess access;
   PublisherWatch publishers;
   Intake intake;
   Crew crew;  ///< Shares the work of a large version, or of loading a checkpoint.

@@ -51,7 +51,8 @@ Json monitor_json(const ReceiverCounters& counters) {
           {"blocks_lost", counters.blocks_lost}};
 }
 
-Json publishing_json(const Desk::Counters& desk, const RespCounters& front_door) {
+Json publishing_json(const Station& station, const RespCounters& front_door) {
+  const Desk::Counters desk = station.desk.counters();
   const auto count = [&](Receipt::Status status) {
     return desk.receipts.at(static_cast<std::size_t>(status));
   };
@@ -59,6 +60,7 @@ Json publishing_json(const Desk::Counters& desk, const RespCounters& front_door)
           {"refused_connections", front_door.refused_connections},
           {"failed_logins", front_door.failed_logins},
           {"unanswered", desk.unanswered},
+          {"writes", station.publishers.writes()},
           {"batches",
            {{"acknowledged", count(Receipt::Status::kAcknowledged)},
             {"try_again", count(Receipt::Status::kTryAgain)},
@@ -115,7 +117,7 @@ std::string status_json(Station& station, const std::string& member, const RespC
         {"quota_used", station.log.quota_used()},
         {"bytes", standing.log_bytes},
         {"trimmed", station.trimmed.load()}}},
-      {"publishing", publishing_json(station.desk.counters(), front_door)},
+      {"publishing", publishing_json(station, front_door)},
       {"air", air_json(station.transmitter)},
       {"monitor", monitor_json(station.monitor.view().counters)},
       {"warnings", station.warnings.counts()}};

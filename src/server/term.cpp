@@ -76,7 +76,8 @@ Entry Term::compose(bool leaving) {
   entry.commit.schema_version = entry.schema ? entry.schema->version : replica.store().schema().version;
   if (replica.time() != FeedTime{})
     station_.publishers.last_version_at(now - std::max(entry.commit.time - replica.time(), Duration::zero()));
-  entry.commit.silent_publishers = station_.publishers.silent(replica.silent_publishers(), now);
+  entry.commit.silent_publishers =
+      station_.publishers.silent(replica.silent_publishers(), now, station_.access.removed());
   station_.transmitter.with_broadcaster(
       [&](const Broadcaster& broadcaster) { entry.commit.mark = broadcaster.wants_mark(entry.commit.time); });
   if (Controls wanted = wanted_controls(); wanted != replica.controls()) entry.controls = std::move(wanted);
@@ -93,6 +94,9 @@ Controls Term::wanted_controls() const {
   const std::uint32_t offered = station_.transmitter.offered_key_serial();
   if (offered > controls.key_serial && station_.holders_of_key(offered) == station_.config.servers.size())
     controls.key_serial = offered;
+  std::vector<ListedCredentials> listed;
+  for (Pulse& pulse : station_.pulses()) listed.push_back(std::move(pulse.credentials));
+  station_.access.update(controls.publishers, listed);
   return controls;
 }
 

@@ -154,6 +154,7 @@ ServerConfig read_shared_settings(const SettingsTable& root) {
   config.servers = read_servers(root);
   config.air = read_air(root.table("air"));
   config.publishers = read_publishers(root);
+  config.forgotten_publishers = root.texts("forgotten_publishers");
   return config;
 }
 
@@ -161,7 +162,7 @@ ServerConfig read_server_config(const SettingsTable& root) {
   root.require_format(kSettingsFormat);
   root.allow_only({"format", "name", "listen_host", "feed_id", "root_key", "data_folder", "signing_key_file",
                    "peer_key_file", "popularity_file", "checkpoint_interval_s", "servers", "air",
-                   "publishers", "tls"});
+                   "publishers", "forgotten_publishers", "tls"});
   ServerConfig config = read_shared_settings(root);
   config.name = root.text("name");
   config.feed = root.feed_id("feed_id");
@@ -197,7 +198,7 @@ ServerConfig load_server_config(const std::filesystem::path& file) {
 
 ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file) {
   const auto root = SettingsTable::parse(text, file);
-  root.allow_only({"checkpoint_interval_s", "servers", "air", "publishers"});
+  root.allow_only({"checkpoint_interval_s", "servers", "air", "publishers", "forgotten_publishers"});
   ServerConfig config = read_shared_settings(root);
   config.listen_host = config.servers.front().host;
   require_credentials(root, config);

@@ -60,8 +60,9 @@ struct ServerConfig {
   Duration checkpoint_interval = std::chrono::minutes(1);  ///< Sooner when publishers write a great deal.
   std::vector<ServerAddress> servers;                      ///< 1, 3 or 5, in the same order on every server.
   AirConfig air;
-  std::vector<PublisherConfig> publishers;  ///< With none, anybody may publish. That needs loopback.
-  std::optional<TlsFiles> tls;              ///< Always present if any server is off loopback.
+  std::vector<PublisherConfig> publishers;        ///< With none, anybody may publish. That needs loopback.
+  std::vector<std::string> forgotten_publishers;  ///< Removed ones, of whose values none remain.
+  std::optional<TlsFiles> tls;                    ///< Always present if any server is off loopback.
 
   [[nodiscard]] const ServerAddress& self() const;
   [[nodiscard]] bool on_loopback() const;

@@ -74,6 +74,7 @@ Checkpoint read_backup_for_rehearsal(const std::filesystem::path& file, FeedId f
   }
   server::ServerState state = server::decode_server_state(backup.server_state);
   state.controls.key_serial = 0;
+  state.controls.publishers.clear();
   backup.server_state = server::encode_server_state(state);
   return backup;
 }

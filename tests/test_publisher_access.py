@@ -1,0 +1,136 @@
+"""Credentials and rights that change while a feed runs, and what a restore makes of them."""
+
+import json
+import re
+import shutil
+import signal
+import socket
+
+import pytest
+import redis
+
+from harness import DEADLINE_S, kestrel, wait_until
+from server_rig import edit_settings, standbys
+
+TWO_PUBLISHERS = ("--publisher", "kept", "--publisher", "gone")
+
+
+def credential(feed, name):
+    return (feed.folder / f"{name}.credential").read_text().strip()
+
+
+def client(feed, server, name):
+    return server.redis(username=name, password=credential(feed, name))
+
+
+def admits(feed, server, name):
+    try:
+        return client(feed, server, name).ping()
+    except redis.RedisError as error:
+        assert re.search("WRONGPASS|invalid username-password", str(error))
+        return False
+
+
+def reload(server):
+    before = server.log.read_text().count("reread")
+    server.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: server.log.read_text().count("reread") > before, "the settings to be reread")
+
+
+def remove(servers, name):
+    for server in servers:
+        edit_settings(server, rf'^\[\[publishers\]\]\nname = "{name}"\ncredential = .*\n', "")
+        reload(server)
+
+
+def silent_on_air(feed):
+    answer = kestrel("read", "K0001", "--json", "--config", feed.terminal_config).stdout
+    return json.loads(answer)["silent_publishers"]
+
+
+def test_a_removed_publisher_is_cut_off_and_named_until_it_is_forgotten(make_feed):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3)
+    away, other = standbys(feed)
+    present = [feed.broadcaster(), other]
+    kept = client(feed, other, "kept")
+    kept_id = kept.client_id()
+    with socket.create_connection((other.host, other.port), DEADLINE_S) as connection:
+        connection.sendall(f"AUTH {credential(feed, 'gone')}\r\nHSET K0001 bid 5\r\n".encode())
+        replies = connection.makefile("rb")
+        assert (replies.readline(), replies.readline()) == (b"+OK\r\n", b":0\r\n")
+        away.kill()
+        remove(present, "gone")
+        assert replies.read() == b""
+    assert not admits(feed, other, "gone")
+    assert "127.0.0.1 failed to log in" in other.log.read_text()
+    assert kept.client_id() == kept_id
+    wait_until(lambda: silent_on_air(feed) == ["gone"], "answers to name it")
+
+    feed.start()
+    assert not admits(feed, away, "gone")
+    assert "revoked the credential of publisher gone" in away.log.read_text()
+    for server in feed.servers:
+        edit_settings(server, r"^name =", 'forgotten_publishers = ["gone"]\nname =')
+        reload(server)
+    wait_until(lambda: silent_on_air(feed) == [], "answers to stop naming it")
+    assert not admits(feed, away, "gone")
+
+
+def test_rights_change_on_an_open_connection_to_a_standby(make_feed):
+    feed = make_feed(*TWO_PUBLISHERS, servers=3)
+    server = standbys(feed)[0]
+    writer = client(feed, server, "kept")
+    before = writer.client_id()
+    assert writer.hset("new", "bid", 1) == 1
+    edit_settings(server, r'^name = "kept"', 'name = "kept"\nfields = ["bid"]')
+    reload(server)
+    with pytest.raises(redis.ResponseError, match="may not change the field"):
+        writer.hset("new", "ask", 1)
+    assert (writer.hdel("new", "bid"), writer.exists("new")) == (1, 1)
+    assert writer.client_id() == before
+    assert server.status()["publishing"]["writes"] == {"kept": 2}
+
+
+def test_removing_the_last_publisher_lets_nobody_in_and_fixed_settings_are_named(make_feed):
+    feed = make_feed("--publisher", "gone")
+    server = feed.servers[0]
+    edit_settings(server, r"^name =", "checkpoint_interval_s = 7\nname =")
+    edit_settings(server, r"^rate_bits_per_s = .*", "rate_bits_per_s = 3000000")
+    remove(feed.servers, "gone")
+    with pytest.raises(redis.AuthenticationError):
+        server.redis().hset("K0001", "bid", 1)
+    assert re.findall(r"(\S+) has changed, but needs a restart", server.log.read_text()) == [
+        "checkpoint_interval_s"
+    ]
+
+
+@pytest.mark.parametrize("backup_is_older", [True, False])
+@pytest.mark.parametrize("disk_is_older", [True, False])
+def test_a_restore_with_old_settings_revives_no_credential(
+    make_feed, tmp_path, backup_is_older, disk_is_older
+):
+    feed = make_feed(*TWO_PUBLISHERS, start=False)
+    server, offline, backup = feed.servers[0], tmp_path / "offline", tmp_path / "feed.backup"
+    shutil.copytree(server.bundle, offline)
+    feed.start()
+    kestrel("backup", "--config", server.config, backup)
+    remove(feed.servers, "gone")
+    wait_until(lambda: server.status()["silent_publishers"] == ["gone"], "the revocation")
+    client(feed, server, "kept").hset("K0001", "bid", 1)
+    if not backup_is_older:
+        backup.unlink()
+        kestrel("backup", "--config", server.config, backup)
+    server.stop()
+
+    shutil.copy(offline / "server.toml", server.config)
+    restore = ["restore", "--config", server.config, backup]
+    if disk_is_older:
+        shutil.rmtree(server.bundle)
+        shutil.copytree(offline, server.bundle)
+        refusal = kestrel(*restore, check=False)
+        assert refusal.returncode != 0 and "--publishers" in refusal.stderr
+        restore += ["--publishers", "kept" if backup_is_older else "kept,gone"]
+    assert "stay good: kept\n" in kestrel(*restore).stdout
+    feed.start()
+    assert (admits(feed, server, "kept"), admits(feed, server, "gone")) == (True, False)
+    assert server.status()["silent_publishers"] == ["gone"]
