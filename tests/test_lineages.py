@@ -99,6 +99,8 @@ def test_a_running_site_gives_way_to_a_mistaken_restore_and_recovers_its_own_dat
     )
     mistake.start()
     check_that_it_refuses(feed)
+    for server in feed.servers:  # The broadcaster stops at once, and not only when it goes unheard.
+        assert "handing over" not in server.log.read_text().split("neither sending nor answering")[1]
     assert bid_of(read_bid(feed, tmp_path / "terminal")) == "1.00"
 
     mistake.kill()

@@ -4,6 +4,7 @@
 
 #include "os/clock.h"
 #include "record/text.h"
+#include "server/timing.h"
 
 namespace kestrel::server {
 namespace {
@@ -28,11 +29,21 @@ void take_pulse(Station& station, Pulse pulse) {
   station.peers.receive(std::move(pulse), now);
 }
 
-void hand_over(Station& station, const std::string& successor) {
-  const bool possible = std::ranges::any_of(station.pulses(), [&](const Pulse& pulse) {
+/// A server that has only just become ready has yet to say so in a pulse, so this waits for a few.
+bool becomes_ready(const Station& station, const std::string& successor) {
+  const auto suits = [&](const Pulse& pulse) {
     return pulse.ready && (successor.empty() ? pulse.name != station.config.name : pulse.name == successor);
-  });
-  if (!possible) {
+  };
+  const Instant deadline = local_now() + kPulseLifetime / 2;
+  while (std::ranges::none_of(station.pulses(), suits)) {
+    if (local_now() > deadline) return false;
+    sleep_until(local_now() + kPulseInterval / 10);
+  }
+  return true;
+}
+
+void hand_over(Station& station, const std::string& successor) {
+  if (!becomes_ready(station, successor)) {
     throw InputError(successor.empty() ? "no other server is ready"
                                        : "no server named " + in_quotes(successor) + " is ready");
   }

@@ -35,13 +35,14 @@ Json gather(const ServerConfig& config) {
   }
   Json feed{{"broadcaster", nullptr}, {"epoch", 0}, {"healthy", false}, {"servers", Json::array()}};
   for (std::future<Json>& call : calls) feed["servers"].push_back(call.get());
-  const bool all_ready =
-      std::ranges::all_of(feed["servers"], [](const Json& at) { return at["ready"] == true; });
   for (const Json& server : feed["servers"]) {
     if (server["role"] != "broadcaster" || server["broadcaster"] != server["name"]) continue;
     if (server["epoch"] < feed["epoch"]) continue;
     feed["broadcaster"] = server["name"];
     feed["epoch"] = server["epoch"];
+    const bool all_ready = std::ranges::all_of(feed["servers"], [&](const Json& at) {
+      return at["ready"] == true && at["lineage"] == server["lineage"];
+    });
     feed["healthy"] = all_ready && server["on_air"] == true && server["refusing"].get<std::string>().empty();
   }
   return feed;
