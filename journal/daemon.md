@@ -20,6 +20,29 @@ Beast does the I/O of every connection on one thread. What runs a call?
 A hang-up is found by asking for `POLLRDHUP` ten times a second during a call. Waiting for the socket to be readable
 would miss a client that sends its next request and then goes.
 
+## Under load
+
+1,000 connections each read one key a second, beside 200 watches of three prices at `interval_ms=250`. The feed was `market`
+at scale 0.1 with a 64 MB cache. Each row is one run of 10 s, on 32 shared cores at a load average of 27 to 53.
+
+| Daemon | Watches | Pollers served | Watches held | A poll's p50 | p99 | Resident |
+|---|---|---|---|---|---|---|
+| 0.1.0 | none | 96 | | 0.6 ms | 2.2 ms | 27 MB |
+| 0.1.0 | 500 keys each | 0 | 48 | | | 40 MB |
+| Beast | none | 1,000 | | 1.6 ms | 21 ms | 30 MB |
+| Beast | 50 keys each | 1,000 | 200 | 3.4 ms | 111 ms | 85 MB |
+| Beast | 500 keys each | 1,000 | 200 | 582 ms | 1,610 ms | 116 MB |
+| Beast | 500 keys each, changes only | 1,000 | 200 | 269 ms | 892 ms | 112 MB |
+
+Changes only took the streams from 12.4 MB/s, short of the 34 that was asked for, to 0.12 MB/s. It saves the terminal little, since
+each answer is still made whole and then compared.
+
+The first runs with 500 keys were far worse: a p50 of 1.2 to 4.8 s. We suspected the threads, and then the walk over open
+reads in each status. A profile showed neither. Once watches alone passed the allowance for tracked records, every closed
+read caused a search of all of them for idle ones. Waiting until a thirty-second are idle took the p50 from 1,946 to 469 ms
+in two runs alike. Those runs also refused polls at a limit of 1,000 calls, which is now 1,500. The daemon still levels off
+at about one core, with every answer made under one lock.
+
 ## URLs and forms
 
 Boost.URL's parser refuses `key=^GSPC`, which curl and browsers send as it is and 0.1.0 took. We first escaped the target
@@ -41,3 +64,5 @@ therefore acknowledges each line before the next is made.
 
 `read` and `value` could have tried port 7800. But any user may listen there while the daemon is down, and HTTP answers
 carry no signature. They trust an address only from their own state folder, while its file is locked, or from `--daemon`.
+On the same feed, reading 500 keys took 0.03 to 0.10 s through the daemon and 2.1 to 4.0 s without. One read took 2.4 s
+through a daemon that was still working off the first overload above.

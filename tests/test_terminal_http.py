@@ -218,10 +218,10 @@ def test_too_many_calls_are_refused_and_those_of_clients_that_left_are_cancelled
     make_feed, tmp_path, connect
 ):
     with Daemon(make_feed(start=False), tmp_path) as deaf:
-        callers = [connect(deaf) for _ in range(1000)]
+        callers = [connect(deaf) for _ in range(1500)]
         for number, caller in enumerate(callers):
             caller.request("GET", f"/v1/{'read' if number % 10 else 'watch'}?key=A&timeout_ms=600000")
-        wait_until(lambda: open_calls(deaf) == 1000)
+        wait_until(lambda: open_calls(deaf) == 1500)
         assert [deaf.call(f"/v1/{path}?key=A")[0] for path in ("read", "watch")] == [429, 429]
         for caller in callers[:-1]:
             caller.close()

@@ -10,7 +10,7 @@
 namespace kestrel::gateway {
 
 inline constexpr std::size_t kMaxConnections = 2000;
-inline constexpr std::size_t kMaxOpenCalls = 1000;
+inline constexpr std::size_t kMaxOpenCalls = 1500;
 inline constexpr std::size_t kMaxKeys = 100'000;
 /// The URL and the headers together. Beast cannot hold a header of 64 KiB.
 inline constexpr std::size_t kMaxHeadBytes = 65'000;

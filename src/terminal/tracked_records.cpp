@@ -47,6 +47,8 @@ void TrackedRecords::release(Entry& entry) {
 
 void TrackedRecords::shed(std::size_t bytes) {
   if (bytes_ <= bytes || released_ == 0) return;
+  // When watches alone pass `bytes`, each short read would otherwise cost a search through all their records.
+  if (bytes > 0 && released_ < by_key_.size() / 32) return;
   std::vector<Entry*> idle;
   for (Entry& entry : by_key_) {
     if (entry.second.readers == 0) idle.push_back(&entry);

@@ -51,6 +51,7 @@ class TrackedRecords {
   /// A record that no read holds is still kept current, until shed().
   void release(Entry& entry);
   /// Forgets the longest-released records until those left take at most `bytes` in all, or none is released.
+  /// Unless `bytes` is zero, it leaves them while they are under a thirty-second of all records.
   void shed(std::size_t bytes);
 
   void apply(const Changes& changes);
