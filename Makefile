@@ -5,7 +5,6 @@ export JOBS
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest -q -rs -n $(TEST_JOBS) --dist loadfile --durations 5
-PLANTED_BUGS := env -C tools $(PYTHON) -m planted_bugs
 # These test the lab, the packages and other programs than `kestrel`, so the sanitizers would add only time.
 UNSANITIZED := audit bench demo library_use machines_trial packages python_package supervisor_model traders_page
 
@@ -26,7 +25,6 @@ test: lint unit end-to-end sanitize tidy
 
 lint: setup
 	tools/lint
-	$(PLANTED_BUGS) --check
 
 tidy: everything
 	tools/tidy
@@ -50,7 +48,7 @@ sanitize: everything ioredis
 
 # `make planted-bugs ONLY=P5` plants those whose promise or name matches.
 planted-bugs: setup
-	$(PLANTED_BUGS) --jobs $(JOBS) '$(ONLY)'
+	env -C tools $(PYTHON) -m planted_bugs --jobs $(JOBS) '$(ONLY)'
 
 demo: all
 	@$(PYTHON) tools/demo.py

@@ -76,7 +76,7 @@ TEST_F(UnappliedEntries, AFlippedByteIsDamageAndStartsNothing) {
   const fs::path wal = wal_file(member());
   overwrite(wal, find_entry(wal, entry(5)), "?!");
   const StoredLog log = read_stored_log(member());
-  EXPECT_THAT(log.damage, testing::HasSubstr("fails its checksum"));
+  EXPECT_THAT(log.damage, testing::HasSubstr("a record fails its checksum"));
   EXPECT_EQ(log.position.head, 4);
   cluster().start(0);
   EXPECT_TRUE(cluster().says(0, "no server has a log"));

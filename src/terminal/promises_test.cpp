@@ -135,6 +135,37 @@ TEST(PinnedSnapshot, ExpiresAfterTwoCyclesEvenWithItsRecordsInHand) {
   EXPECT_FALSE(rig.await(read, 0s));
 }
 
+Store incompressible_store(std::size_t records) {
+  StoreBuilder builder(quote_schema());
+  std::mt19937_64 random(2);  // NOLINT(cert-*): tests must repeat
+  for (std::size_t number = 0; number < records; ++number) {
+    std::string name(100, ' ');
+    for (char& character : name) character = static_cast<char>(random());
+    builder.add({numbered_key(number), Value(), Value(), name});
+  }
+  return builder.finish();
+}
+
+TEST(HotRecords, AreBroughtUpToTheVersionOfTheAnswer) {
+  Rig rig(incompressible_store(20'000), 4'000'000, 1'000'000);
+  Query hot{.fields = {{"name"}}};
+  for (std::size_t number = 0; number < 200; ++number) hot.keys.push_back(numbered_key(100 * number));
+  rig.broadcaster.change_settings(
+      {.rate_bits_per_second = 1'000'000, .terminal_cache_bytes = 4'000'000, .popular_keys = hot.keys});
+  // The records take turns, so that a later change does not hide a missed one.
+  rig.traffic = [&] {
+    const Version version = rig.store.version();
+    const std::string& key = hot.keys[version % hot.keys.size()];
+    return std::vector<Command>{{Command::Kind::kSet, key, {{kName, std::to_string(version)}}}};
+  };
+  rig.run(60s);
+  for (int round = 0; round < 10; ++round) {
+    rig.remembered = {};
+    rig.power_on();
+    ASSERT_TRUE(rig.read(hot, 10s)) << "their pages take 20 s to air";
+  }
+}
+
 /// A warm terminal on a slow link, where a window comes long before a page airs again.
 class SuspectPages : public testing::Test {
  public:
@@ -142,17 +173,6 @@ class SuspectPages : public testing::Test {
   static constexpr std::size_t kKeysApart = 300;  ///< More than a page holds.
 
   SuspectPages() { rig.run(90s); }
-
-  static Store store() {
-    StoreBuilder builder(quote_schema());
-    std::mt19937_64 random(2);  // NOLINT(cert-*): tests must repeat
-    for (std::size_t number = 0; number < (kPages + 1) * kKeysApart; ++number) {
-      std::string name(100, ' ');
-      for (char& character : name) character = static_cast<char>(random());
-      builder.add({numbered_key(number), Value(), Value(), name});
-    }
-    return builder.finish();
-  }
 
   static Query name_on(std::size_t page) {
     return {.keys = {numbered_key(page * kKeysApart)}, .fields = {{"name"}}};
@@ -182,7 +202,7 @@ class SuspectPages : public testing::Test {
   }
 
   const std::string kNewName = "Renamed";
-  Rig rig{store(), 8'000'000, 1'000'000};
+  Rig rig{incompressible_store((kPages + 1) * kKeysApart), 8'000'000, 1'000'000};
 };
 
 // Windows start their spans at a few versions only, so one cache is saved at each of many in a row.
