@@ -45,7 +45,7 @@ second moves it. That is safe for terminals, since a later stamp makes everythin
 
 A step cannot be taken back, and a lone server is its own majority. Following every step would let one mistaken `date`
 stop its terminals, and following none keeps the fault. So it follows only the kind that a boot brings: soon after the
-start, and small, or from a clock that was provably slow.
+start, and small. A clock that the kernel calls synchronised has a second opinion, and is always followed.
 
 ## What the test found
 

@@ -42,16 +42,15 @@ bool FeedClock::start(std::vector<FeedTime> walls, FeedTime last_stamp, Instant 
   const FeedTime reached = walls[walls.size() - majority()];
   set(std::max(reached, last_stamp), now);
   started_ = now;
-  began_slow_ = reached < last_stamp;
   tentative_ = true;
   return true;
 }
 
-FeedTime FeedClock::stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now) {
+FeedTime FeedClock::stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now, bool synchronised) {
   std::ranges::sort(walls);
   tentative_ = false;
   FeedTime time = read(now).value_or(last_stamp);
-  time += step(walls, time, now);
+  time += step(walls, time, now, synchronised);
   // A long pause earns no more slew than a short one.
   const Duration most = parts_per_million(std::min<Duration>(now - adjusted_, kAgreement), kMostSlew);
   time += std::clamp(error(walls, time), -most, most);
@@ -68,10 +67,9 @@ std::optional<FeedTime> FeedClock::agreed_time(const std::vector<FeedTime>& sort
   return std::nullopt;
 }
 
-Duration FeedClock::step(const std::vector<FeedTime>& sorted, FeedTime time, Instant now) {
+Duration FeedClock::step(const std::vector<FeedTime>& sorted, FeedTime time, Instant now, bool synchronised) {
   const Duration behind = agreed_time(sorted).value_or(time) - time;
-  const bool trusted =
-      servers_ > 1 || (now - started_ <= kLoneCorrection && (began_slow_ || behind <= kLoneCorrection));
+  const bool trusted = servers_ > 1 || synchronised || std::max(now - started_, behind) <= kLoneCorrection;
   if (behind <= kAgreement || !trusted) {
     behind_since_.reset();
     return {};

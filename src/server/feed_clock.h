@@ -19,8 +19,8 @@ class FeedClock {
   static constexpr Duration kAgreementWait = std::chrono::seconds(5);
   /// How long a majority of agreeing wall clocks must be ahead before feed time steps to them.
   static constexpr Duration kStepWait = std::chrono::seconds(1);
-  /// A lone server has no second opinion. It steps only this soon after its start, when clocks get corrected,
-  /// and no further than this, unless its clock began behind the last stamp.
+  /// Unless its clock is synchronised, a lone server has no second opinion. It then steps only this soon
+  /// after its start, when clocks get corrected, and no further than this.
   static constexpr Duration kLoneCorrection = std::chrono::minutes(10);
 
   explicit FeedClock(std::size_t servers) : servers_(servers) {}
@@ -36,15 +36,16 @@ class FeedClock {
   /// `walls` holds the present reading of each server that is in touch, this one included.
   bool start(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now);
 
-  /// The time for the next entry. The clock must be running.
-  FeedTime stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now);
+  /// The time for the next entry. The clock must be running. `synchronised` is the kernel's word on this
+  /// server's wall clock.
+  FeedTime stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now, bool synchronised = false);
 
  private:
   [[nodiscard]] std::size_t majority() const { return servers_ / 2 + 1; }
   /// The latest time that a majority of agreeing clocks have all reached, if any agree.
   [[nodiscard]] std::optional<FeedTime> agreed_time(const std::vector<FeedTime>& sorted) const;
   /// How far `time` should step forward now.
-  Duration step(const std::vector<FeedTime>& sorted, FeedTime time, Instant now);
+  Duration step(const std::vector<FeedTime>& sorted, FeedTime time, Instant now, bool synchronised);
   /// How far `time` must move to have no majority on either side of it.
   [[nodiscard]] Duration error(const std::vector<FeedTime>& sorted, FeedTime time) const;
   void set(FeedTime time, Instant now);
@@ -55,8 +56,7 @@ class FeedClock {
   Instant started_;
   std::optional<Instant> behind_since_;
   std::optional<Instant> disagreed_since_;
-  bool tentative_ = false;   ///< Started but not yet used, so it yields to whichever server takes over.
-  bool began_slow_ = false;  ///< The wall clocks were behind the last stamp at the start.
+  bool tentative_ = false;  ///< Started but not yet used, so it yields to whichever server takes over.
 };
 
 }  // namespace kestrel::server

@@ -74,15 +74,16 @@ TEST(FeedClock, NeverStepsBackOrToClocksThatDisagreeOrAgreeForAMoment) {
   EXPECT_LT(run(clock, {1h, 1h, 1h}, 30s, 30'500ms), 1ms);
 }
 
-TEST(FeedClock, ALoneServerStepsOnlySoonAfterItsStartAndFarOnlyIfItKnewItsClockWasSlow) {
+TEST(FeedClock, ALoneServerStepsOnlySoonAfterItsStartUnlessItsClockIsSynchronised) {
   FeedClock settled(1);
   ASSERT_TRUE(settled.start({kTrue}, {}, kStart));
   EXPECT_EQ(run(settled, {0s}, 0s, 11min), 0s);
   EXPECT_EQ(run(settled, {12s}, 11min, 11min + 10s), 1ms);
 
   FeedClock slow(1);
-  ASSERT_TRUE(slow.start({kTrue - 1000h}, kTrue - 8h, kStart));
-  EXPECT_EQ(run(slow, {0s}, 0s, 2s), 0s);
+  ASSERT_TRUE(slow.start({kTrue - 1000h}, {}, kStart));
+  slow.stamp({kTrue + 1h}, {}, kStart + 1h, true);
+  EXPECT_EQ(slow.stamp({kTrue + 2h}, {}, kStart + 2h, true), kTrue + 2h);
 }
 
 TEST(FeedClock, AStandbyIgnoresEntriesThatArriveLate) {

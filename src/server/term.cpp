@@ -72,7 +72,8 @@ Entry Term::compose(bool leaving) {
   }
 
   const Instant now = local_now();
-  entry.commit.time = clock_.stamp(walls_of(station_.pulses()), replica.time_floor(), now);
+  entry.commit.time = clock_.stamp(walls_of(station_.pulses()), replica.time_floor(), now,
+                                   read_wall_clock().error.has_value());
   entry.commit.schema_version = entry.schema ? entry.schema->version : replica.store().schema().version;
   if (replica.time() != FeedTime{})
     station_.publishers.last_version_at(now - std::max(entry.commit.time - replica.time(), Duration::zero()));
