@@ -1,6 +1,7 @@
 #include "server/retry_table.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace kestrel::server {
 namespace {
@@ -8,6 +9,27 @@ namespace {
 std::size_t cost_of(ByteView receipt) {
   constexpr std::size_t kBookkeepingBytes = 48;
   return receipt.size() + kBookkeepingBytes;
+}
+
+/// A series' name starts with its publisher's, whose length takes one byte.
+std::string_view publisher_in(std::string_view series) {
+  const std::size_t size = series.empty() ? 0 : static_cast<std::uint8_t>(series.front());
+  return size < series.size() ? series.substr(1, size) : "";
+}
+
+/// The series of the publisher that holds the most, as `measure` counts each.
+auto greediest(auto& all_series, const auto& measure) {
+  std::ranges::subrange most(all_series.begin(), all_series.begin());
+  std::size_t most_held = 0;
+  for (auto next = all_series.begin(); next != all_series.end();) {
+    const auto first = next;
+    std::size_t held = 0;
+    for (; next != all_series.end() && publisher_in(next->first) == publisher_in(first->first); ++next)
+      held += measure(next->second);
+    if (held > most_held) most = {first, next};
+    most_held = std::max(most_held, held);
+  }
+  return most;
 }
 
 }  // namespace
@@ -36,6 +58,8 @@ const Bytes* RetryTable::receipt(const RetryKey& key) const {
 
 void RetryTable::remember(const RetryKey& key, const Bytes& receipt) {
   Series& series = series_[key.series];
+  // An entry of format 1 may start afresh a series that its writer had forgotten, and this table has not.
+  while (!series.receipts.empty() && key.sequence != series.last + 1) drop_oldest(series);
   series.last = key.sequence;
   series.used_at = ++uses_;
   add(series, receipt);
@@ -57,14 +81,16 @@ void RetryTable::drop_oldest(Series& series) {
 }
 
 void RetryTable::forget_idlest_series() {
-  const auto idlest = std::ranges::min_element(series_, {}, [](const auto& at) { return at.second.used_at; });
+  const auto owned = greediest(series_, [](const Series& /*series*/) { return std::size_t{1}; });
+  const auto idlest = std::ranges::min_element(owned, {}, [](const auto& at) { return at.second.used_at; });
   bytes_ -= idlest->second.bytes;
   series_.erase(idlest);
 }
 
 void RetryTable::halve_largest_series() {
+  const auto owned = greediest(series_, std::mem_fn(&Series::bytes));
   Series& largest =
-      std::ranges::max_element(series_, {}, [](const auto& at) { return at.second.bytes; })->second;
+      std::ranges::max_element(owned, {}, [](const auto& at) { return at.second.bytes; })->second;
   for (const std::size_t half = largest.bytes / 2; largest.bytes > half;) drop_oldest(largest);
 }
 

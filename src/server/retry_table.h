@@ -11,6 +11,7 @@ namespace kestrel::server {
 /// Keeps two publishers apart even if they give the same name.
 std::string series_of(const Batch& batch);
 
+/// At a limit, the publisher that holds the most gives way, so that none can push another's receipts out.
 /// Changing a limit, or what is dropped at one, changes the log's format.
 class RetryTable {
  public:
@@ -24,7 +25,7 @@ class RetryTable {
   [[nodiscard]] const Bytes* receipt(const RetryKey& key) const;
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
 
-  /// `key` must be the next of its series.
+  /// A `key` that is not the next of its series starts it afresh.
   void remember(const RetryKey& key, const Bytes& receipt);
 
   void write(Writer& out) const;
