@@ -55,10 +55,47 @@ evicted only while three vote.
 
 - Three servers stop when one is down and another restarts, until the third returns or the operator vouches that it
   is off. Bare etcd would carry on, and would usually be right.
-- Five servers need an operator when two logs are missing at a full restart, although three logs would usually be
-  enough. While servers rejoin, the voters can be as few as three, and then a write is on only two disks.
+- With five servers, two missing logs and a third disk put back from a copy can lose a write without notice.
 - A member is stopped only when every supervisor answers. Stopping sooner is just as safe, but would turn a short
   partition into a full restart.
+
+## Two of five
+
+The first rule seeded with one log missing and never with two, since the voters can shrink to three and a write is then on
+only two disks. So five servers that lost two and restarted a third demanded a new lineage, although a majority had kept their disks.
+
+| Option | Verdict |
+|---|---|
+| Allow any two | Loses a write: take d and e off, write on a and b, lose a and b |
+| Never let fewer than four vote | Not built. `replace` could no longer give three servers slack for one more loss |
+| Record the voters in keys of our own | Not built. The key and etcd's change are two entries, and old disks lack it |
+| Read etcd's own membership from the best log | Chosen. The first commit that this log lacks needed a quorum of those voters |
+
+The same knowledge lets three voters restart while the two that were taken off stay silent. We reasoned that part out, wrote
+it, and were wrong three times. The five-server model found each within seconds, where the tests on real members had passed.
+Each time a change of membership was in one log but not committed, the operator excused two servers, and the generation that
+followed was later hidden by two silent servers and an emptied disk. So the rule now weighs the voters both before and after the
+last change, and spares nobody while that change is pending.
+
+We did not run five servers in the model of the messages, which has 7.2 million states for three. The second model makes
+a seed one step, and explores only one of the choices that differ by swapping servers.
+
+| Search, five servers | States | Time | Result |
+|---|---|---|---|
+| Three steps from five voters | 466,000 | 21 s | no error |
+| Three steps from three voters (in the tests) | 557,000 | 24 s | no error |
+
+## One cut link
+
+Cut the link between etcd's leader and one follower. That follower could not write, so after 5 s it replaced its member through
+the third server, as a learner that the leader could never feed. That left two voters. Publishing stalled, and in our
+reproduction did not resume in 120 s. We read the cause from the code, not from a trace: the joiner could not hear that the leader had a clogged
+connection, so the removal froze it. The third server then heard everybody and no writer, and stopped for a seed, which the
+leader, hearing only one, would never agree to.
+
+Now only the leader sponsors a join, and no member stops for a seed until every running member hears every server. In four
+runs with a 22 s cut, from the leader or between the followers and with or without a restart, the longest wait for an
+acknowledgement was 0.2 s, polled every 50 ms.
 
 ## What only separate machines showed
 

@@ -60,3 +60,18 @@ peaked at 244 MB in use in both runs without any defragmenting.
   socket twice. A 4 MB entry commits in 73 ms.
 - etcd's `--strict-reconfig-check` is off. It refuses a learner for 5 s after any start, and for as long as any
   voter is down, so one of five could not rejoin while another was away. The disk rule makes its own checks.
+
+## Keeping other local users out
+
+A loopback feed had no certificates, and etcd's peer port takes raft messages from anybody. The supervisor's port and the
+servers' own calls were as open. Settings already written had to open unchanged, so the cure could need no new file.
+
+| Option | Verdict |
+|---|---|
+| Unix sockets between the servers | Not built. Bundles do not know each other's folders, and may have different owners |
+| Ask the kernel which user holds the other end | Not built. etcd would need a proxy |
+| Certificates from the signing key | It is the one secret that old bundles share, but it differs between them during a rotation |
+| The same, saved in `peer.key` at the first start | Chosen. New feeds get a random one. Every feed now takes the same path, with TLS |
+
+Each server derives the authority's key from the secret and certifies itself. The certificates are good for all time, since a
+loopback feed never before depended on its clock to form a quorum.

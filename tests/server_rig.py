@@ -1,5 +1,6 @@
 """What the tests of the servers share: a link that can be cut, and a publisher that checks itself."""
 
+import json
 import re
 import select
 import socket
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import redis
 
-from harness import wait_until
+from harness import kestrel, wait_until
 
 SO_TIMESTAMPNS = 35
 UPLINK_HOST = "127.0.0.9"
@@ -32,6 +33,11 @@ def etcd_of(server):
     """The process id of the server's etcd member."""
     tasks = Path(f"/proc/{server.process.pid}/task").glob("*/children")
     return int("".join(task.read_text() for task in tasks))
+
+
+def members(server):
+    """What `kestrel members` says with this server's settings."""
+    return json.loads(kestrel("members", server.config, "--json", check=False).stdout)
 
 
 def standbys(feed):

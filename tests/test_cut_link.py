@@ -1,7 +1,6 @@
 """Two of three servers cannot reach each other, and both reach the third."""
 
 import functools
-import json
 import os
 import subprocess
 import threading
@@ -11,7 +10,7 @@ import pytest
 import redis
 
 from harness import kestrel, wait_until
-from server_rig import Publisher, etcd_of
+from server_rig import Publisher, etcd_of, members
 
 HOSTS = [f"10.77.0.{number}" for number in (1, 2, 3)]
 # Well past the 5 s after which a member that cannot write is replaced.
@@ -55,10 +54,6 @@ def machines():
     ip("link delete switch")
 
 
-def members(server):
-    return json.loads(kestrel("members", server.config, "--json", check=False).stdout)["members"]
-
-
 def start_feed(make_feed, machines):
     feed = make_feed("--hosts", ",".join(HOSTS), "--interface", "eth0", servers=3, start=False)
     access = {"ssl": True, "ssl_ca_certs": feed.folder / "authority.pem"}
@@ -82,7 +77,7 @@ def write_bulk(server, stopping):
 def test_the_two_that_can_write_go_on_undisturbed(make_feed, machines, restarts):
     feed = start_feed(make_feed, machines)
     name = wait_until(
-        lambda: next((each["name"] for each in members(feed.servers[0]) if each["leads"]), None)
+        lambda: next((each["name"] for each in members(feed.servers[0])["members"] if each["leads"]), None)
     )
     leader, third, cut_off = sorted(feed.servers, key=lambda server: server.name != name)
     kestrel("handover", leader.config, "--to", leader.name)
@@ -99,13 +94,13 @@ def test_the_two_that_can_write_go_on_undisturbed(make_feed, machines, restarts)
         while time.monotonic() < repair_at:
             publisher.advance()
             assert "learner" not in [
-                each["seat"] for each in members(third)
+                each["seat"] for each in members(third)["members"]
             ], "a learner that nobody can feed"
     finally:
         stopping.set()
     for machine in machines.values():
         machine.repair()
-    wait_until(lambda: all(each["writes"] for each in members(third)), "three voters")
+    wait_until(lambda: all(each["writes"] for each in members(third)["members"]), "three voters")
     publisher.advance()
     assert majority == {server: etcd_of(server) for server in majority}
     publisher.check(feed.start().servers[feed.servers.index(cut_off)])

@@ -4,14 +4,13 @@ Debian 12 has only 3.4, so a script stands in for the rest: it gives another ver
 options. Set KESTREL_ETCD_3_5 to the real program to try that instead.
 """
 
-import json
 import os
 import shutil
 
 import pytest
 
-from harness import kestrel, wait_until
-from server_rig import Publisher
+from harness import wait_until
+from server_rig import Publisher, members
 
 STAND_IN = """#!/bin/bash
 [[ $1 == --version ]] && {{ echo "etcd Version: {version}"; exit; }}
@@ -33,10 +32,6 @@ def start(server):
     server.start("env", f"PATH={server.bundle / 'bin'}:{os.environ['PATH']}")
 
 
-def members(server):
-    return json.loads(kestrel("members", server.config, "--json", check=False).stdout)["members"]
-
-
 def test_etcd_is_upgraded_under_a_running_feed(make_feed):
     feed = make_feed(servers=3, start=False)
     for server in feed.servers:
@@ -49,15 +44,16 @@ def test_etcd_is_upgraded_under_a_running_feed(make_feed):
         start(server)
         feed.wait_until_healthy()
         publisher.advance()
-    assert [each["etcd"] for each in members(first)] == ["3.5", "3.5", "3.4"]
+    assert [each["etcd"] for each in members(first)["members"]] == ["3.5", "3.5", "3.4"]
 
     last.stop()
     start(last)
-    wait_until(lambda: "upgrade it here too" in members(first)[2]["state"], "the cause")
+    wait_until(lambda: "upgrade it here too" in members(first)["members"][2]["state"], "the cause")
     publisher.advance()
     install(last.bundle / "bin", "3.5.16")
     wait_until(
-        lambda: [each["etcd"] for each in members(first)] == ["3.5"] * 3, "the new etcd to be taken up"
+        lambda: [each["etcd"] for each in members(first)["members"]] == ["3.5"] * 3,
+        "the new etcd to be taken up",
     )
 
     feed.kill()

@@ -1,6 +1,5 @@
 """The operator's commands for the log's members, on real servers."""
 
-import json
 import re
 import shutil
 
@@ -8,10 +7,7 @@ import pytest
 import redis
 
 from harness import kestrel, wait_until
-
-
-def members(server):
-    return json.loads(kestrel("members", "--config", server.config, "--json", check=False).stdout)
+from server_rig import members
 
 
 def wait_for_words(server, words):
