@@ -84,6 +84,8 @@ a seed one step, and explores only one of the choices that differ by swapping se
 |---|---|---|---|
 | Three steps from five voters | 466,000 | 21 s | no error |
 | Three steps from three voters (in the tests) | 557,000 | 24 s | no error |
+| Four steps from five voters | 12.6 million | 515 s | no error |
+| Four steps from three voters | 13.6 million | 561 s | no error |
 
 ## One cut link
 
