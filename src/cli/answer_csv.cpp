@@ -45,9 +45,9 @@ std::string to_csv(const Valuation& valuation) {
     const Holding& holding = *position.holding;
     add_row(out, {std::to_string(holding.line), holding.symbol,
                   holding.kind == Holding::Kind::kInstrument ? holding.key : "", holding.name,
-                  position.matched_name, holding.quantity.text(), exactly(position.price, 2),
-                  exactly(position.multiplier, 0), position.currency, exactly(position.value, 2),
-                  position.problem});
+                  position.matched_name, holding.has_quantity ? holding.quantity.text() : "",
+                  exactly(position.price, 2), exactly(position.multiplier, 0), position.currency,
+                  exactly(position.value, 2), position.problem});
   }
   return out;
 }

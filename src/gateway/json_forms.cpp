@@ -39,6 +39,16 @@ Json describe(const std::vector<FieldInfo>& fields) {
   return list;
 }
 
+Json describe(const std::vector<Total>& totals) {
+  Json list = Json::array();
+  for (const Total& total : totals) {
+    list.push_back({{"currency", or_null(total.currency)},
+                    {"value", total.value.text(2)},
+                    {"positions", total.positions}});
+  }
+  return list;
+}
+
 // Records and positions are written straight into the text. As a tree they cost more than reading them.
 
 void write_string(std::string& out, std::string_view text) {
@@ -79,7 +89,7 @@ void write_position(std::string& out, const Position& position) {
   member("key", holding.kind == Holding::Kind::kInstrument ? holding.key : "");
   member("name", holding.name);
   member("matched_name", position.matched_name);
-  member("quantity", holding.quantity.text());
+  member("quantity", holding.has_quantity ? holding.quantity.text() : "");
   member("price", position.price ? position.price->text(2) : "");
   member("price_field", position.price_field);
   member("multiplier", position.multiplier ? position.multiplier->text() : "");
@@ -135,12 +145,9 @@ std::string to_json(const Valuation& valuation, const Portfolio& portfolio) {
   json["partial"] = valuation.unvalued > 0;
   json["unvalued"] = valuation.unvalued;
   json["skipped_lines"] = portfolio.skipped_lines;
-  for (const char* list : {"totals", "conversions"}) json[list] = Json::array();
-  for (const Total& total : valuation.totals) {
-    json["totals"].push_back({{"currency", or_null(total.currency)},
-                              {"value", total.value.text(2)},
-                              {"positions", total.positions}});
-  }
+  json["totals"] = describe(valuation.totals);
+  json["subtotals"] = describe(valuation.subtotals);
+  json["conversions"] = Json::array();
   for (const Conversion& conversion : valuation.conversions) {
     json["conversions"].push_back(
         {{"from", or_null(conversion.from)}, {"to", conversion.to}, {"rate", or_null(conversion.rate)}});
@@ -168,8 +175,10 @@ std::string to_json(const TerminalStatus& status) {
   return one_line(json);
 }
 
-std::string failure_json(std::string_view state, std::string_view reason) {
-  return one_line({{"state", state}, {"reason", reason}});
+std::string failure_json(std::string_view state, std::string_view reason, bool retry) {
+  Json json = {{"state", state}, {"reason", reason}};
+  if (retry) json["retry"] = true;
+  return one_line(json);
 }
 
 }  // namespace kestrel

@@ -11,7 +11,7 @@ std::string to_json(const Progress& progress);
 std::string to_json(const Valuation& valuation, const Portfolio& portfolio);
 std::string to_json(const FeedInfo& feed);
 std::string to_json(const TerminalStatus& status);
-/// `state` is "refused", "aborted" or "cancelled".
-std::string failure_json(std::string_view state, std::string_view reason);
+/// `state` is "refused", "aborted" or "cancelled". `retry` says that the same request may succeed later.
+std::string failure_json(std::string_view state, std::string_view reason, bool retry = false);
 
 }  // namespace kestrel

@@ -1,6 +1,7 @@
 #include "valuation/amount.h"
 
 #include <charconv>
+#include <cmath>
 
 namespace kestrel {
 namespace {
@@ -60,6 +61,14 @@ Amount& Amount::operator*=(const Amount& other) {
   scale_ += other.scale_;
   return *this;
 }
+
+Amount Amount::operator-() const {
+  Amount negated = *this;
+  negated.digits_ = -digits_;
+  return negated;
+}
+
+double Amount::approximate() const { return digits_.convert_to<double>() / std::pow(10.0, scale_); }
 
 bool Amount::operator==(const Amount& other) const {
   const unsigned scale = std::max(scale_, other.scale_);

@@ -19,9 +19,13 @@ class Amount {
 
   Amount& operator+=(const Amount& other);
   Amount& operator*=(const Amount& other);
+  Amount operator-() const;
   /// By value: 1.0 equals 1.
   bool operator==(const Amount& other) const;
   [[nodiscard]] bool positive() const { return digits_ > 0; }
+  [[nodiscard]] int sign() const { return digits_.sign(); }
+  /// For judging sizes. Never for a total.
+  [[nodiscard]] double approximate() const;
 
   /// Every digit that matters, and at least `least_places` after the point.
   [[nodiscard]] std::string text(unsigned least_places = 0) const;

@@ -3,134 +3,47 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <span>
 #include <unordered_map>
 
+#include "record/basics.h"
 #include "record/limits.h"
 #include "record/text.h"
-#include "table/plain_number.h"
-#include "valuation/sheet.h"
+#include "table/column_name.h"
+#include "valuation/reconcile.h"
+#include "valuation/wording.h"
 
 namespace kestrel {
 namespace {
 
-using Rows = std::vector<const SheetRow*>;
+using namespace holdings_file;
 
 constexpr std::string_view kCashAlias = "cash:";
+constexpr std::string_view kStrayCash = "cash outside the table of holdings";
 
-bool is_one_of(std::string_view text, std::initializer_list<std::string_view> choices) {
-  return std::ranges::find(choices, text) != choices.end();
-}
-
-/// A total, the header again, or a line with neither a quantity nor what could be a symbol.
-bool is_note(const SheetRow& row, const Sheet& sheet, const Layout& layout) {
-  const std::string_view quantity = row.cell(layout.quantity);
-  if (layout.first_row > 0 && row.cells == sheet[layout.first_row - 1].cells) return true;
-  const std::string_view label = row.cell(layout.key).empty() ? row.cell(0) : row.cell(layout.key);
-  // In capitals, TOTAL is a ticker.
-  if (is_one_of(label, {"Total", "Totals", "Total:", "Grand Total", "Subtotal", "Summe", "Gesamt"}))
-    return true;
-  if (!quantity.empty()) return false;
-  // A symbol such as "AAPL US Equity" has a few words too.
-  const std::string_view symbol = row.cell(layout.key);
-  return symbol.empty() || symbol.starts_with('#') || std::ranges::count(symbol, ' ') >= 3 ||
-         symbol.find(": ") != std::string_view::npos;
-}
-
-Rows holding_rows(const Sheet& sheet, const Layout& layout, std::vector<std::uint64_t>& skipped) {
-  Rows rows;
-  for (const SheetRow& row : std::span(sheet).subspan(layout.first_row)) {
-    if (is_note(row, sheet, layout)) {
-      skipped.push_back(row.line);
-    } else if (row.cells.size() > layout.width) {
-      throw InputError(
-          fmt::format("line {}: {} cells under a header of {}. Does a number or name need quotes?", row.line,
-                      row.cells.size(), layout.width));
-    } else if (!is_number(row.cell(layout.quantity))) {
-      throw InputError(fmt::format("line {}: the quantity of {} is {}, which is not a number", row.line,
-                                   in_quotes(row.cell(layout.key)), in_quotes(row.cell(layout.quantity))));
-    } else {
-      rows.push_back(&row);
-    }
+std::vector<Entry> reconciled_entries(const std::vector<Table>& tables, const Figures& figures) {
+  std::vector<Entry> entries;
+  for (const Table& table : tables) {
+    if (table.kind == Table::Kind::kHoldings) read_entries(table, figures, entries);
   }
-  if (rows.empty()) throw InputError("the file has no holdings below its header");
-  if (rows.size() > kMaxHoldings) throw InputError(fmt::format("the file passes {} holdings", kMaxHoldings));
-  return rows;
+  settle_repeats(entries);
+  settle_totals(entries);
+  return entries;
 }
 
-/// The one mark under which every quantity is a number, or either if it makes no difference.
-char decimal_mark(const Rows& rows, std::size_t column, const std::string& option) {
-  if (is_one_of(option, {".", ","})) return option.front();
-  if (!option.empty()) throw InputError("the decimal mark is '.' or ',', not " + in_quotes(option));
-  const SheetRow* needs_point = nullptr;
-  const SheetRow* needs_comma = nullptr;
-  const SheetRow* either = nullptr;
-  for (const SheetRow* row : rows) {
-    const auto with_point = plain_number(row->cell(column), '.');
-    const auto with_comma = plain_number(row->cell(column), ',');
-    if (with_point == with_comma) continue;
-    const SheetRow*& witness = !with_comma ? needs_point : (with_point ? either : needs_comma);
-    if (witness == nullptr) witness = row;
-  }
-  if (needs_point != nullptr && needs_comma != nullptr) {
-    throw InputError(fmt::format("line {} has a decimal point in {}, but line {} has a decimal comma in {}",
-                                 needs_point->line, in_quotes(needs_point->cell(column)), needs_comma->line,
-                                 in_quotes(needs_comma->cell(column))));
-  }
-  if (needs_comma != nullptr) return ',';
-  if (needs_point != nullptr || either == nullptr) return '.';
-  const std::string_view text = either->cell(column);
-  throw InputError(fmt::format(
-      "line {}: the quantity {} could be {} or {}. Say which with --decimal-mark . or --decimal-mark ,",
-      either->line, in_quotes(text), plain_number(text, '.').value_or(""),
-      plain_number(text, ',').value_or("")));
-}
-
-Amount quantity_of(const SheetRow& row, std::size_t column, char mark) {
-  if (auto quantity = Amount::parse(plain_number(row.cell(column), mark).value_or("")))
-    return std::move(*quantity);
-  throw InputError(
-      fmt::format("line {}: the quantity {} is too long, or no number with '{}' as the decimal mark",
-                  row.line, in_quotes(row.cell(column)), mark));
-}
-
-void settle(Holding& holding, Holding::Kind kind, std::string_view detail) {
-  holding.kind = kind;
-  (kind == Holding::Kind::kUnclear ? holding.doubt : holding.key) = detail;
-}
-
-bool is_currency_code(std::string_view text) {
-  return text.size() == 3 &&
-         std::ranges::all_of(text, [](char letter) { return letter >= 'A' && letter <= 'Z'; });
-}
-
-/// Decides by the file alone whether a line is cash, an instrument or unclear.
-void classify(Holding& holding, std::string_view asset_class, std::string_view currency) {
-  const std::string_view symbol = holding.symbol;
-  const bool named_cash = is_currency_code(symbol) && folded(holding.name) == folded(symbol) + " cash";
-  const bool common_currency =
-      is_one_of(symbol, {"USD", "EUR", "GBP", "JPY", "CHF", "CAD", "AUD", "NZD", "CNY", "HKD", "SGD", "INR",
-                         "KRW", "MXN", "BRL", "SEK", "NOK", "DKK", "ZAR"});
-  if (named_cash || is_one_of(folded(asset_class),
-                              {"cash", "cash collateral and margins", "geldmarkt", "bargeld", "currency"})) {
-    const std::string_view code = named_cash || common_currency ? symbol : currency;
-    settle(holding, code.empty() ? Holding::Kind::kUnclear : Holding::Kind::kCash,
-           code.empty() ? "cash in no stated currency" : code);
-  } else if (asset_class.empty() && (common_currency || folded(symbol) == "cash")) {
-    settle(holding, Holding::Kind::kUnclear, "cash or a ticker? Give an alias");
-  } else if (symbol.empty() || symbol.size() > kMaxKeyBytes) {
-    settle(holding, Holding::Kind::kUnclear, symbol.empty() ? "no symbol" : "the symbol is too long");
-  } else {
-    settle(holding, Holding::Kind::kInstrument, symbol);
-  }
-}
-
-void apply_alias(Holding& holding, std::string_view target) {
-  const bool cash = target.starts_with(kCashAlias);
+void apply_alias(Entry& entry, const Aliases& aliases) {
+  Holding& holding = entry.holding;
+  auto alias = aliases.find(holding.name);
+  const bool by_name = alias != aliases.end();
+  if (!by_name && entry.takes_alias_by_symbol) alias = aliases.find(holding.symbol);
+  if (alias == aliases.end() || !entry.takes_alias) return;
+  const bool cash = alias->second.starts_with(kCashAlias);
+  if (holding.kind == Holding::Kind::kCash && !by_name && holding.key != "$") return;
+  // An amount taken from the value column is no count of shares.
+  if (!cash && !is_number(entry.cell(entry.layout->quantity))) return;
   holding.doubt.clear();
-  holding.market_currency.clear();
-  settle(holding, cash ? Holding::Kind::kCash : Holding::Kind::kInstrument,
-         target.substr(cash ? kCashAlias.size() : 0));
+  holding.stated.currency.clear();
+  holding.kind = cash ? Holding::Kind::kCash : Holding::Kind::kInstrument;
+  holding.key = cash ? currency_code(alias->second.substr(kCashAlias.size())) : alias->second;
 }
 
 /// Companies on different exchanges share tickers, and one key cannot be both. An alias by name settles it.
@@ -142,12 +55,71 @@ void doubt_shared_symbols(std::vector<Holding>& holdings, const Aliases& aliases
   std::unordered_map<std::string_view, std::optional<std::string>> sole_name;
   for (const Holding& holding : holdings) {
     if (!by_symbol(holding)) continue;
-    auto& name = sole_name.try_emplace(holding.symbol, folded(holding.name)).first->second;
-    if (name != folded(holding.name)) name.reset();
+    auto& name = sole_name.try_emplace(holding.symbol, folded_name(holding.name)).first->second;
+    if (name != folded_name(holding.name)) name.reset();
   }
   for (Holding& holding : holdings) {
-    if (by_symbol(holding) && !sole_name[holding.symbol])
-      settle(holding, Holding::Kind::kUnclear, "one symbol, two names: give an alias by name");
+    if (!by_symbol(holding) || sole_name[holding.symbol]) continue;
+    holding.kind = Holding::Kind::kUnclear;
+    holding.doubt = "one symbol, two names: give an alias by name";
+  }
+}
+
+bool has_amount(const StoredRow& row) {
+  return std::ranges::any_of(row.cells, [](std::string_view cell) {
+    return is_money(cell) && cell.find_first_of("123456789") != std::string_view::npos;
+  });
+}
+
+/// Why a row outside the tables of holdings may be part of the portfolio. Empty if it is not.
+std::string_view stray_doubt(const StoredRow& row, const Table& table, const ColumnMap& layout,
+                             bool lists_cash) {
+  if (table.kind == Table::Kind::kUnknown)
+    return has_amount(row) ? "in another table, which may add to the holdings or repeat them" : "";
+  if (!lists_cash && row.cells.size() <= 2 && states_cash(text_of(row))) return kStrayCash;
+  const bool ends_ledger = table.header != nullptr && &row == &table.rows.back() &&
+                           heading_of(table.header->cells.back()) == "balance";
+  if (!lists_cash && ends_ledger && has_amount(row)) return kStrayCash;
+  if (table.kind != Table::Kind::kTitles) return "";
+  const auto is_cash_label = [](const std::string& cell) {
+    return labels_cash(cell) && words_of(cell).size() <= 3;
+  };
+  const bool about_cash =
+      std::ranges::any_of(row.cells, is_cash_label) ||
+      (table.header != nullptr && std::ranges::any_of(table.header->cells, [&](auto& cell) {
+         return is_one_of(heading_of(cell), {"cash", "cashbalance"});
+       }));
+  if (!lists_cash && about_cash && has_amount(row)) return kStrayCash;
+  const bool fits = is_number(row.cell(layout.quantity)) || layout.headings.empty();
+  return table.header == nullptr && fits && looks_like_ticker(row.cell(layout.key))
+             ? "above the table of holdings"
+             : "";
+}
+
+/// Accounts for the headers and titles, and for the rows of the tables that do not list holdings.
+void add_other_rows(const std::vector<Table>& tables, Portfolio& portfolio) {
+  const Table& first = *std::ranges::find(tables, Table::Kind::kHoldings, &Table::kind);
+  const bool lists_cash = std::ranges::any_of(portfolio.holdings, [](const Holding& holding) {
+    return holding.kind == Holding::Kind::kCash ||
+           (holding.kind == Holding::Kind::kUnclear && labels_cash(holding.doubt));
+  });
+  for (const Table& table : tables) {
+    const auto skip = [&](const StoredRow* row) {
+      if (row != nullptr && &table > &first) portfolio.skipped_lines.push_back(row->line);
+    };
+    skip(table.title);
+    skip(table.header);
+    if (table.kind == Table::Kind::kHoldings) continue;
+    for (const StoredRow& row : table.rows) {
+      const std::string_view reason = stray_doubt(row, table, first.layout, lists_cash);
+      if (reason.empty()) {
+        skip(&row);
+        continue;
+      }
+      Entry stray{.row = &row, .holding = {.line = row.line}};
+      stray.doubt(reason);
+      portfolio.holdings.push_back(std::move(stray.holding));
+    }
   }
 }
 
@@ -156,28 +128,32 @@ void doubt_shared_symbols(std::vector<Holding>& holdings, const Aliases& aliases
 Portfolio read_holdings(TextSource source, const HoldingsOptions& options, const Aliases& aliases) {
   const Sheet sheet =
       read_sheet(options.encoding.empty() ? std::move(source) : decoded(std::move(source), options.encoding));
-  const Layout layout = find_layout(sheet, options);
+  const std::vector<Table> tables = find_tables(sheet, options);
   Portfolio portfolio;
-  const Rows rows = holding_rows(sheet, layout, portfolio.skipped_lines);
-  const char mark = decimal_mark(rows, layout.quantity, options.decimal_mark);
-  portfolio.holdings.reserve(rows.size());
-  for (const SheetRow* row : rows) {
-    Holding holding{row->line, std::string(row->cell(layout.key)), std::string(row->cell(layout.name)),
-                    quantity_of(*row, layout.quantity, mark)};
-    holding.market_currency = row->cell(layout.market_currency);
-    classify(holding, row->cell(layout.asset_class), row->cell(layout.currency));
-    auto alias = aliases.find(holding.name);
-    if (alias == aliases.end() && holding.kind != Holding::Kind::kCash) alias = aliases.find(holding.symbol);
-    if (alias != aliases.end()) apply_alias(holding, alias->second);
-    portfolio.holdings.push_back(std::move(holding));
+  for (Entry& entry : reconciled_entries(tables, Figures(tables, options.decimal_mark))) {
+    if (entry.role == Entry::Role::kHolding) {
+      apply_alias(entry, aliases);
+      entry.holding.has_quantity = entry.quantity.has_value();
+      entry.holding.quantity = entry.quantity.value_or(Amount());
+      portfolio.holdings.push_back(std::move(entry.holding));
+    } else {
+      portfolio.skipped_lines.push_back(entry.holding.line);
+    }
   }
+  if (portfolio.holdings.empty()) throw InputError("the file has no holdings below its header");
+  add_other_rows(tables, portfolio);
+  if (portfolio.holdings.size() > kMaxHoldings)
+    throw InputError(fmt::format("the file passes {} holdings", kMaxHoldings));
+  if (!std::ranges::is_sorted(portfolio.holdings, {}, &Holding::line))
+    std::ranges::sort(portfolio.holdings, {}, &Holding::line);
+  std::ranges::sort(portfolio.skipped_lines);
   doubt_shared_symbols(portfolio.holdings, aliases);
   return portfolio;
 }
 
 Aliases read_aliases(TextSource source) {
   Aliases aliases;
-  for (const SheetRow& row : read_sheet(std::move(source))) {
+  for (const StoredRow& row : read_sheet(std::move(source))) {
     if (row.cell(0).starts_with('#')) continue;
     if (row.cells.size() != 2 || row.cells[0].empty() || row.cells[1] == kCashAlias ||
         row.cells[1].size() > kMaxKeyBytes) {

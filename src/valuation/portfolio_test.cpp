@@ -18,7 +18,8 @@ std::vector<std::string> load(const std::string& text, const HoldingsOptions& op
        read_holdings(whole_text(text), options, read_aliases(whole_text(aliases))).holdings) {
     const bool unclear = holding.kind == Holding::Kind::kUnclear;
     const std::string what = holding.kind == Holding::Kind::kCash ? "cash " + holding.key : holding.key;
-    lines.push_back((unclear ? "?" + holding.symbol : what) + " " + holding.quantity.text());
+    lines.push_back((unclear ? "?" + holding.symbol : what) + " " +
+                    (holding.has_quantity ? holding.quantity.text() : "none"));
   }
   return lines;
 }
@@ -56,8 +57,9 @@ TEST(Holdings, NeverGuessesADecimalMark) {
 }
 
 TEST(Holdings, NeverDropsALineThatMayBeAHolding) {
-  EXPECT_THAT(refusal("symbol,quantity\nA,1\nB\n"), HasSubstr("line 3: the quantity of 'B'"));
-  EXPECT_THAT(refusal("symbol,quantity\nA,1\nAAPL US Equity\nC,3\n"), HasSubstr("line 3"));
+  EXPECT_THAT(load("symbol,quantity\nA,1\nB\n"), ElementsAre("A 1", "?B none"));
+  EXPECT_THAT(load("symbol,quantity\nA,1\nAAPL US Equity\nC,3\n"),
+              ElementsAre("A 1", "?AAPL US Equity none", "C 3"));
   EXPECT_THAT(refusal("symbol,quantity\nA,1\n\"B and co,2\nC,3\n"), HasSubstr("line 3: a quote"));
   EXPECT_THAT(load("symbol,quantity\nA,1\n,2\n"), ElementsAre("A 1", "? 2"));
 }

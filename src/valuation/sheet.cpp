@@ -6,19 +6,19 @@
 
 #include "record/basics.h"
 #include "record/text.h"
-#include "table/plain_number.h"
-#include "table/row_reader.h"
+#include "valuation/portfolio.h"
+#include "valuation/wording.h"
 
-namespace kestrel {
+namespace kestrel::holdings_file {
 namespace {
 
 constexpr std::size_t kMaxRows = kMaxHoldings + 1000;
 constexpr std::size_t kMaxCells = 40 * kMaxHoldings;
 
-SheetRow copy_of(const TableRow& row) {
+StoredRow copy_of(const TableRow& row) {
   if (row.misquoted)
     throw InputError(fmt::format("line {}: a quote is out of place or never closed", row.line));
-  SheetRow copy{row.line};
+  StoredRow copy{.line = row.line, .after_blank = row.after_blank};
   const auto last =
       std::find_if(row.cells.rbegin(), row.cells.rend(), [](auto cell) { return !trimmed(cell).empty(); });
   copy.cells.reserve(static_cast<std::size_t>(last.base() - row.cells.begin()));
@@ -38,6 +38,8 @@ SheetRow copy_of(const TableRow& row) {
 Sheet read_sheet(TextSource source) {
   RowReader reader([source = std::move(source), total = std::size_t{0}]() mutable {
     const std::string_view piece = source();
+    if (total == 0 && piece.starts_with("PK\x03\x04"))
+      throw InputError("this is a zip file or an Excel workbook: unpack it, or save the sheet as CSV");
     total += piece.size();
     if (total > kMaxHoldingsBytes)
       throw InputError(fmt::format("the file passes {} bytes", kMaxHoldingsBytes));
@@ -54,21 +56,12 @@ Sheet read_sheet(TextSource source) {
   return sheet;
 }
 
-std::string folded(std::string_view text) {
-  std::string result;
-  for (const char character : text) {
-    if (character == ' ' || character == '_' || character == '\n' || character == '\r') {
-      if (!result.ends_with(' ')) result += ' ';
-    } else {
-      const auto byte = static_cast<unsigned char>(character);
-      const bool accented_capital = result.ends_with('\xC3') && byte >= 0x80 && byte <= 0x9E;
-      result +=
-          static_cast<char>(accented_capital || (byte >= 'A' && byte <= 'Z') ? byte + ('a' - 'A') : byte);
-    }
+std::string text_of(const StoredRow& row) {
+  std::string text;
+  for (const std::string& cell : row.cells) {
+    if (!is_blank(cell)) text.append(text.empty() ? "" : ", ").append(cell);
   }
-  return result;
+  return text;
 }
 
-bool is_number(std::string_view text) { return plain_number(text, '.') || plain_number(text, ','); }
-
-}  // namespace kestrel
+}  // namespace kestrel::holdings_file

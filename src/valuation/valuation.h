@@ -31,7 +31,8 @@ struct Conversion {
 
 struct Valuation {
   Stamp stamp;
-  std::vector<Total> totals;  ///< The one with the most positions first.
+  std::vector<Total> totals;     ///< The currency that was asked for first, and then by size.
+  std::vector<Total> subtotals;  ///< Before any conversion.
   std::vector<Conversion> conversions;
   std::vector<Position> positions;  ///< In the file's order.
   std::size_t unvalued = 0;         ///< If there are any, the totals are partial.

@@ -90,6 +90,13 @@ TEST_F(Valuing, ConvertsOnlyCurrenciesWithARate) {
   EXPECT_THAT(totals(value(holdings, records, "USD")), ElementsAre("16.375 USD", "2.5 JPY"));
 }
 
+TEST_F(Valuing, PutsTheLargestTotalFirst) {
+  const Valuation valuation =
+      value("A,1\nB,1\nC,9\n",
+            {quote("A", 1, {}, "EUR", 1), quote("B", 1, {}, "EUR", 1), quote("C", 1, {}, "USD", 1)});
+  EXPECT_THAT(totals(valuation), ElementsAre("9 USD", "2 EUR"));
+}
+
 TEST(PricingRules, RefusesRulesThatDoNotFitTheFeed) {
   for (const char* rules :
        {"", "[]", R"({"price": "currency"})", R"({"price": "mid"})", R"({"price": 3})",

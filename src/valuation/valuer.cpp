@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "valuation/wording.h"
+
 namespace kestrel {
 namespace {
 
@@ -20,6 +22,7 @@ std::vector<std::string> instrument_keys(const Portfolio& portfolio) {
 
 Valuer::Valuer(Terminal& terminal, Portfolio portfolio, ValuerOptions options)
     : terminal_(terminal), portfolio_(std::move(portfolio)), options_(std::move(options)) {
+  options_.currency = holdings_file::currency_code(options_.currency);
   if (options_.at) snapshot_ = terminal_.pin(options_.at);
 }
 

@@ -1,0 +1,44 @@
+// What the words in a holdings file's cells mean. Nothing here knows one broker from another.
+#pragma once
+
+#include <initializer_list>
+#include <string>
+#include <vector>
+
+namespace kestrel::holdings_file {
+
+using Choices = std::initializer_list<std::string_view>;
+
+bool is_one_of(std::string_view text, Choices choices);
+/// Runs of letters and digits, in lower case.
+std::vector<std::string> words_of(std::string_view text);
+/// The words with nothing between them, so that "Long/Short" and "LongShort" are alike.
+std::string squeezed(std::string_view text);
+bool mentions(std::string_view text, Choices words);
+
+/// Empty, or a placeholder such as "--".
+bool is_blank(std::string_view cell);
+bool has_digit(std::string_view text);
+/// One word with no small letters.
+bool looks_like_ticker(std::string_view text);
+
+/// Starts or ends with a word such as "total".
+bool labels_total(std::string_view text);
+bool labels_cash(std::string_view text);
+/// Gives an amount of cash in a few words, as "Cash balance: 500" does.
+bool states_cash(std::string_view text);
+/// Names a kind of asset or account, as the title of a group of rows does.
+bool labels_section(std::string_view text);
+/// Reads as a sentence, a comment or a footer, and not as the name of a security.
+bool is_remark(std::string_view text);
+
+/// Whether it is the code of a widely traded currency, in capitals.
+bool is_common_currency(std::string_view text);
+/// In capitals. Pence, written GBp, become GBX.
+std::string currency_code(std::string_view text);
+/// The one currency that the text names by code or sign, "$" for unnamed dollars, or else nothing.
+std::string currency_in(std::string_view text);
+/// The text without a currency's code or sign.
+std::string without_currency(std::string_view text);
+
+}  // namespace kestrel::holdings_file

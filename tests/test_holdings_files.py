@@ -1,0 +1,42 @@
+"""A broker's export, valued by the command."""
+
+import json
+
+from harness import kestrel
+
+EXPORT = """\
+"Positions for account Joint ...123 as of 04:15 PM ET"
+
+Symbol,Description,Side,Qty (Quantity),Price,Mkt Val (Market Value),Type
+K0010,Ten,Long,"1,000",$10.00,"$10,000.00",Cash
+K0020,Twenty,Short,5,$20.00,($100.00),Margin
+Cash & Cash Investments,--,--,--,--,$500.00,--
+{more}Account Total,--,--,--,--,"${total}",--
+
+Trade Date,Transaction Type,Symbol,Quantity,Net Amount
+01/02/2024,Buy,K0010,4,-40.00
+
+"Prices are delayed, and may be wrong."
+"""
+
+
+def test_a_total_is_complete_only_when_every_row_is_accounted_for(make_feed, tmp_path):
+    feed, file = make_feed(), tmp_path / "positions.csv"
+
+    def value(text, *options):
+        file.write_text(text)
+        return kestrel("value", file, "--config", feed.terminal_config, "--no-names", *options, check=False)
+
+    whole = value(EXPORT.format(more="", total="10,400.00"))
+    assert whole.returncode == 0 and whole.stdout.startswith("Total 10,648.75 USD")
+
+    pending = value(EXPORT.format(more="Pending Activity,,,,,$12.00,\n", total="10,412.00"), "--json")
+    last = json.loads(pending.stdout)["positions"][-1]
+    assert pending.returncode == 4 and last["quantity"] is None
+    assert last["problem"] == "no quantity: 'Pending Activity, $12.00'"
+
+    cut_short = value(EXPORT.format(more="", total="15,400.00"))
+    assert cut_short.returncode == 4 and "do not add up to this total" in cut_short.stdout
+
+    unnamed = value("Code,Held\nK0010,1\n")
+    assert unnamed.returncode == 1 and "--quantity-column" in unnamed.stderr
