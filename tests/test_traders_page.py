@@ -1,13 +1,17 @@
 """The traders' page, in headless Chromium."""
 
+import contextlib
 import os
+import resource
 import shutil
 import signal
+import socket
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 from harness import SCHEMA, wait_until
@@ -35,6 +39,15 @@ class Page:
         file = self.folder / f"{selector[1:]}.csv"
         file.write_text(text)
         self.find(selector).send_keys(str(file))
+
+    def run(self, script):
+        return self.browser.execute_script(script)
+
+    def symbols(self):
+        """Of the rows that are drawn, from the top."""
+        return self.run(
+            "return [...document.querySelectorAll('#rows .row')].map(r => r.firstChild.textContent)"
+        )
 
     def wait_for(self, words):
         """Gives all the text that can be seen once it has these words."""
@@ -67,7 +80,12 @@ def browser(tmp_path_factory):
 
 @pytest.fixture
 def page(browser, daemon, tmp_path):
+    browser.get("about:blank")
+    browser.execute_cdp_cmd("Storage.clearDataForOrigin", {"origin": daemon.url[:-1], "storageTypes": "all"})
+    browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
     browser.get(daemon.url)
+    browser.execute_script("sessionStorage.clear()")
+    browser.refresh()
     return Page(browser, tmp_path)
 
 
@@ -84,7 +102,7 @@ def test_the_value_follows_the_feed_and_record_text_stays_text(page, feed):
 
 def test_an_unclear_file_is_settled_by_options_and_aliases(page):
     page.choose("#holdings", 'symbol,quantity\nfour,"1,000"\n')
-    page.wait_for("could be 1000 or 1.000")
+    assert "“Decimal mark” under Options" in page.wait_for("could be 1000 or 1.000")
     page.find("summary").click()
     Select(page.find("[name=decimal_mark]")).select_by_value(".")
     page.choose("#aliases", "four,K0004\n")
@@ -127,3 +145,117 @@ def test_more_tabs_than_a_browser_has_connections_are_all_live(page, feed, daemo
 def test_a_file_past_the_limit_is_refused(page):
     page.choose("#holdings", "K0001,1\n" * (17 << 17))
     page.wait_for("too large")
+
+
+def test_one_files_options_do_not_apply_to_the_next(page):
+    page.choose("#holdings", 'symbol,quantity\nK0010,"1,500"\n')
+    page.wait_for("could be 1500")
+    page.find("summary").click()
+    Select(page.find("[name=decimal_mark]")).select_by_value(",")
+    page.wait_for("15.38")
+    page.choose("#holdings", 'symbol,quantity\nK0010,"1,200"\n')
+    page.wait_for("could be 1200")
+
+
+def test_options_and_aliases_last_until_they_are_removed(page):
+    page.choose("#holdings", "code,held\nten,2\n")
+    page.wait_for("“Symbol column” under Options")
+    page.find("summary").click()
+    page.find("[name=key_column]").send_keys("code", Keys.TAB, "held", Keys.TAB)
+    page.choose("#aliases", "this is no alias file\n")
+    page.wait_for("of the aliases")
+    page.find("summary").click()
+    page.find("#remove-aliases").click()
+    page.wait_for("not in the feed")
+    page.choose("#aliases", "ten,K0010\n")
+    page.wait_for("20.50")
+    page.browser.get("about:blank")
+    page.browser.back()
+    page.wait_for("20.50")
+    page.browser.refresh()
+    page.wait_for("20.50")
+    page.find("#close").click()
+    page.browser.refresh()
+    page.wait_for("Open a portfolio")
+
+
+def test_a_converted_total_shows_its_parts_and_stays_selected(make_feed, browser, tmp_path):
+    schema = SCHEMA | {"valuation": SCHEMA["valuation"] | {"rate_key": "{from}{to}"}}
+    feed = make_feed(schema=schema, records="symbol,last,currency\nA,8,EUR\nB,1,USD\nEURUSD,1.25,USD\n")
+    with Daemon(feed, tmp_path / "state") as daemon:
+        browser.get(daemon.url)
+        page = Page(browser, tmp_path)
+        page.find("summary").click()
+        page.find("[name=currency]").send_keys("usd", Keys.TAB)
+        page.choose("#holdings", "A,3\nB,5\n")
+        assert "35.00" in page.wait_for("5.00 USD + 24.00 EUR at 1.25")
+        page.find("#totals span").click()
+        feed.redis().hset("B", "last", "2")
+        wait_until(lambda: page.run("return String(getSelection())") == "40.00")
+
+
+def test_a_busy_terminal_is_tried_again(page, daemon):
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    watch = f"GET /v1/watch?key=K0001&interval_ms=10000 HTTP/1.1\r\nHost: 127.0.0.1:{daemon.port}\r\n\r\n"
+    with contextlib.ExitStack() as callers:
+        for _ in range(1010):  # A few more than the limit, since the probe below takes a place too.
+            callers.enter_context(socket.create_connection(("127.0.0.1", daemon.port))).sendall(
+                watch.encode()
+            )
+        wait_until(lambda: daemon.call("/v1/read?key=K0001")[0] == 429, "a full terminal")
+        page.choose("#holdings", "K0666,1\n")
+        page.wait_for("The terminal is busy")
+    page.wait_for("666.25")
+
+
+CUT_OFF = """
+    return [...document.querySelectorAll('#badge, #totals p, #cautions li, #rows .row > :nth-child(n+4)')]
+        .filter(cell => cell.scrollWidth > cell.clientWidth + 1
+            || cell.getBoundingClientRect().right > document.documentElement.clientWidth)
+        .map(cell => cell.textContent);
+"""
+
+
+@pytest.mark.parametrize("width", [390, 900, 1280])
+def test_a_large_portfolio_is_sorted_searched_and_kept(page, feed, daemon, tmp_path, width):
+    screen = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+    page.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    lines = [f"K{100 + n % 500:04},{n + 1}" for n in range(1997)] + [
+        "K0700,-9000000",
+        "K07,1",
+        "BBB 21 JUN 24 190 C,",
+    ]
+    page.choose("#holdings", "\n".join(["symbol,quantity", *lines]))
+    assert "no quantity: 'BBB 21 JUN 24 190 C'" in page.wait_for("1998 of 2000")
+    wait_until(lambda: page.symbols()[:1] == ["K0700"], "the largest position")
+    page.wait_for("−6,302,250,000.00 USD")
+    assert page.run(CUT_OFF) == []
+    page.browser.save_screenshot(str(tmp_path / "page.png"))
+
+    page.find("#filter").send_keys("k07")
+    wait_until(lambda: page.symbols() == ["K07", "K0700"], "the exact symbol first")
+    page.find("[name=symbol]").click()
+    page.find("#filter").send_keys(Keys.BACKSPACE * 2)
+    page.run("document.getElementById('table').scrollTop = 30000")
+    rows = wait_until(lambda: "K0100" not in (symbols := page.symbols()) and symbols)
+
+    feed.servers[0].signal(signal.SIGSTOP)
+    try:
+        page.wait_for("The numbers are hidden")
+        page.browser.save_screenshot(str(tmp_path / "stale.png"))
+    finally:
+        feed.servers[0].signal(signal.SIGCONT)
+    page.wait_for("1998 of 2000")
+    daemon.__exit__()
+    try:
+        page.wait_for("not answering")
+    finally:
+        daemon.__enter__()
+    wait_until(lambda: page.symbols() == rows, "the same rows")
+    assert page.run(
+        "return [document.activeElement.id, document.getElementById('table').scrollTop, scrollY]"
+    ) == ["filter", 30000, 0]
+
+    page.browser.refresh()
+    wait_until(lambda: page.symbols()[:2] == ["K07", "K0100"], "the same order")

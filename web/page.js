@@ -1,53 +1,34 @@
-// The traders' page. The terminal does all the arithmetic, and its text is only ever set as text.
+// The traders' page. The terminal does all the arithmetic.
 
-const INTERVAL_MS = 250;
-const SILENCE_MS = 3000; // The terminal sends a line at least once a second.
-const RETRY_MS = 1000;
-const MESSAGE_TOO_BIG = 1009; // A WebSocket's close code.
-const MOST_ROWS = 600;
+import { forgetPositions, hidePositions, showPositions } from "./positions.js";
+import { forget, load, save } from "./saved.js";
+import { Stream } from "./stream.js";
+import { children, element, grouped, money, setText } from "./text.js";
 
-const element = (id) => document.getElementById(id);
-let holdings = null;
-let connection = null;
-let valuation = null;
-const moves = new Map(); // By line: the last price, and which way it last moved.
+const MOST_REASONS = 200;
+const BADGES = { empty: "No portfolio", waiting: "Waiting", stale: "Stale", refused: "Not loaded", live: "Live" };
+const WELCOME = [element("notice-title").textContent, element("notice-text").textContent];
+const form = element("option-form");
 
-function make(tag, text) {
-  const node = document.createElement(tag);
-  node.textContent = text;
-  return node;
-}
+let portfolio = { options: {} }; // With a file, also its `name` and its bytes as `holdings`.
+let stream = null;
+let unsaved = false;
 
-/** Groups thousands, and rounds half away from zero if `places` is given. Never goes through a float. */
-function grouped(decimal, places) {
-  let [whole, fraction = ""] = decimal.replace("-", "").split(".");
-  if (fraction.length > places) {
-    const digits = String((BigInt(whole + fraction.slice(0, places + 1)) + 5n) / 10n).padStart(places + 1, "0");
-    [whole, fraction] = [digits.slice(0, -places), digits.slice(-places)];
-  }
-  const sign = decimal.startsWith("-") && /[1-9]/.test(whole + fraction) ? "−" : "";
-  return sign + whole.replace(/\B(?=(\d{3})+$)/g, ",") + (fraction ? "." + fraction : "");
-}
-
-function setState(state, badge) {
+function setState(state) {
   document.body.dataset.state = state;
-  if (element("badge").textContent !== badge) element("badge").textContent = badge;
-  document.title = `${badge} · Kestrel Feed`;
+  setText(element("badge"), BADGES[state]);
+  document.title = `${BADGES[state]} · Kestrel Feed`;
 }
 
 /** Anything but a live valuation takes the numbers out of the page. */
 function showNotice(state, title, text, detail = "") {
-  valuation = null;
-  for (const id of ["totals", "rows", "cautions"]) element(id).replaceChildren();
-  setState(state, { waiting: "Waiting", stale: "Stale", refused: "Not loaded" }[state]);
-  element("notice-title").textContent = title;
-  element("notice-text").textContent = text.charAt(0).toUpperCase() + text.slice(1);
-  element("notice-detail").textContent = detail;
+  for (const id of ["totals", "conversions", "cautions"]) element(id).replaceChildren();
+  hidePositions();
+  setState(state);
+  setText(element("notice-title"), title);
+  setText(element("notice-text"), text.charAt(0).toUpperCase() + text.slice(1));
+  setText(element("notice-detail"), detail);
   element("progress").hidden = state !== "waiting";
-}
-
-function showStale(reason) {
-  showNotice("stale", "STALE", reason, "The numbers are hidden until they can be trusted again.");
 }
 
 function showProgress(update) {
@@ -59,150 +40,124 @@ function showProgress(update) {
   else element("progress").removeAttribute("value");
 }
 
-function cautions() {
-  const { unvalued, positions, silent_publishers: silent, conversions, skipped_lines: skipped } = valuation;
+/** The terminal names a choice by its command-line flag. Here it has a label. */
+function inPageTerms(reason) {
+  return reason.replace("--decimal-mark . or --decimal-mark ,", "--decimal-mark").replace(/--([a-z-]+)/g, (flag, name) => {
+    const label = form.elements.namedItem(name.replaceAll("-", "_"))?.labels[0].firstChild.textContent.trim();
+    return label ? `“${label}” under Options` : flag;
+  });
+}
+
+function cautions({ unvalued, positions, silent_publishers: silent, conversions, skipped_lines: skipped }) {
   const list = [];
-  if (unvalued) list.push(`Partial: ${unvalued} of ${positions.length} positions could not be valued. They are listed first.`);
   if (silent.length) list.push(`Prices may be frozen. Silent publishers: ${silent.join(", ")}.`);
   for (const { from, to, rate } of conversions) {
     if (rate === null) list.push(`The feed has no rate from ${from ?? "its unnamed currency"} to ${to}, so it is totalled apart.`);
   }
-  if (skipped.length) list.push(`Skipped as notes or totals: line ${skipped.slice(0, 10).join(", ")}${skipped.length > 10 ? " and more" : ""}.`);
+  if (unvalued) list.push(`Partial: ${unvalued} of ${positions.length} positions could not be valued.`);
+  for (const { line, symbol, problem } of positions.filter((position) => position.problem).slice(0, MOST_REASONS))
+    list.push(`Line ${line}${symbol ? `, ${symbol}` : ""}: ${problem}`);
+  if (unvalued > MOST_REASONS) list.push(`The other ${unvalued - MOST_REASONS} are in the table.`);
+  if (skipped.length) list.push(`Not holdings: line ${skipped.slice(0, 10).join(", ")}${skipped.length > 10 ? " and more" : ""}.`);
+  if (unsaved) list.push("This browser could not save the portfolio, so a reload will lose it.");
   return list;
 }
 
-function direction(position) {
-  const price = Number(position.price);
-  const last = moves.get(position.line) ?? { price, way: "" };
-  if (price !== last.price) last.way = price > last.price ? "up" : "down";
-  moves.set(position.line, { price, way: last.way });
-  return last.way;
-}
-
-function fillRow(row, position) {
-  const multiplier = position.multiplier && position.multiplier !== "1" ? ` × ${grouped(position.multiplier)}` : "";
-  const texts = [
-    position.key && position.key !== position.symbol ? `${position.symbol ?? ""} → ${position.key}` : position.symbol ?? "",
-    position.cash ? "Cash" : position.matched_name ?? "",
-    position.name ?? "",
-    grouped(position.quantity) + multiplier,
-    position.price ? grouped(position.price) : "",
-    position.value ? grouped(position.value, 2) : position.problem,
-    position.value ? position.currency ?? "" : "",
-  ];
-  texts.forEach((text, column) => {
-    const cell = row.cells[column] ?? row.insertCell();
-    if (cell.textContent !== text) cell.textContent = cell.title = text;
+function showTotals({ totals, subtotals, conversions, partial }) {
+  const create = () => {
+    const line = document.createElement("p");
+    line.append(document.createElement("span"), document.createElement("small"));
+    return line;
+  };
+  children(element("totals"), Math.max(totals.length, 1), create).forEach((line, index) => {
+    setText(line.firstChild, totals[index] ? grouped(totals[index].value, 2) : "Nothing valued");
+    setText(line.lastChild, totals[index]?.currency ?? "");
   });
-  row.className = position.problem ? "unvalued" : direction(position);
-}
-
-function showPositions() {
-  if (!valuation) return;
-  const filter = element("filter").value.toLowerCase();
-  const matching = valuation.positions
-    .filter((p) => !filter || [p.symbol, p.key, p.name, p.matched_name].some((text) => text?.toLowerCase().includes(filter)))
-    .sort((left, right) => Number(!left.problem) - Number(!right.problem));
-  const shown = matching.slice(0, MOST_ROWS);
-  const rows = element("rows");
-  while (rows.rows.length > shown.length) rows.deleteRow(-1);
-  shown.forEach((position, index) => fillRow(rows.rows[index] ?? rows.insertRow(), position));
-  element("positions").classList.toggle("named", valuation.positions.some((position) => position.name));
-  element("shown").textContent = shown.length < valuation.positions.length ? `${shown.length} of ${valuation.positions.length} shown` : "";
+  element("totals").classList.toggle("partial", partial);
+  const rates = new Map(conversions.map(({ from, rate }) => [from, rate]));
+  const parts = subtotals
+    .filter(({ currency }) => rates.get(currency) !== null)
+    .map(({ value, currency }) => money(value, currency) + (rates.has(currency) ? ` at ${rates.get(currency)}` : ""));
+  setText(element("conversions"), conversions.some(({ rate }) => rate) ? parts.join(" + ") : "");
 }
 
 function showValuation(update) {
-  valuation = update;
-  setState("live", "Live");
-  const totals = update.totals.map((total) => {
-    const line = make("p", grouped(total.value, 2));
-    line.append(make("small", total.currency ?? ""));
-    return line;
-  });
-  element("totals").replaceChildren(...(totals.length ? totals : [make("p", "Nothing valued")]));
-  element("totals").classList.toggle("partial", update.partial);
-  element("version").textContent = grouped(String(update.version));
-  element("age").textContent = update.age_ms < 1000 ? `${Math.round(update.age_ms)} ms` : `${(update.age_ms / 1000).toFixed(1)} s`;
-  element("time").textContent = new Date(Number(BigInt(update.time_ns) / 1000000n)).toISOString().slice(11, 23);
-  element("count").textContent = `${update.positions.length - update.unvalued} of ${update.positions.length}`;
-  element("cautions").replaceChildren(...cautions().map((text) => make("li", text)));
-  showPositions();
+  setState("live");
+  showTotals(update);
+  setText(element("version"), grouped(String(update.version)));
+  setText(element("age"), update.age_ms < 1000 ? `${Math.round(update.age_ms)} ms` : `${(update.age_ms / 1000).toFixed(1)} s`);
+  setText(element("time"), new Date(Number(BigInt(update.time_ns) / 1000000n)).toISOString().slice(11, 23));
+  setText(element("count"), `${update.positions.length - update.unvalued} of ${update.positions.length}`);
+  const texts = cautions(update);
+  children(element("cautions"), texts.length, () => document.createElement("li")).forEach((item, index) => setText(item, texts[index]));
+  showPositions(update);
 }
 
 function show(update) {
   if (update.state === "live") showValuation(update);
   else if (update.state === "waiting") showProgress(update);
-  else if (update.state === "refused") showNotice("refused", "This portfolio cannot be valued", update.reason, "Choices that the message names are under Options.");
-  else showStale(update.reason);
-}
-
-/**
- * Shows each update until the terminal or `signal` ends the watch. A browser would give all tabs together only six
- * streams over plain HTTP. The terminal sends a line only once the last is acknowledged, so none can queue up here.
- */
-async function follow(signal, heard) {
-  const query = new URLSearchParams([...new FormData(element("option-form"))].filter(([, value]) => value));
-  query.set("interval_ms", INTERVAL_MS);
-  const form = new FormData();
-  form.set("holdings", holdings, "holdings");
-  if (element("aliases").files.length) form.set("aliases", element("aliases").files[0], "aliases");
-  const encoded = new Response(form);
-  const request = [encoded.headers.get("Content-Type"), await encoded.blob()];
-  signal.throwIfAborted();
-  const socket = new WebSocket(`ws://${location.host}/v1/value/watch?${query}`);
-  socket.onopen = () => request.forEach((part) => socket.send(part));
-  socket.onmessage = ({ data }) => {
-    heard();
-    if (data) show(JSON.parse(data));
-    socket.send("");
-  };
-  const { code } = await new Promise((ended) => (socket.onclose = signal.onabort = ended));
-  socket.close();
-  if (code === MESSAGE_TOO_BIG) show({ state: "refused", reason: "The file is too large." });
-}
-
-async function connect() {
-  connection?.abort();
-  const mine = (connection = new AbortController());
-  let watchdog;
-  const heard = () => {
-    clearTimeout(watchdog);
-    watchdog = setTimeout(() => mine.abort(), SILENCE_MS);
-  };
-  try {
-    heard();
-    await follow(mine.signal, heard);
-  } catch (error) {
-    console.debug(error);
-  }
-  clearTimeout(watchdog);
-  if (connection !== mine || document.body.dataset.state === "refused") return;
-  showStale("The terminal on this machine is not answering.");
-  setTimeout(() => connection === mine && connect(), RETRY_MS);
+  else if (update.state === "refused") showNotice("refused", "This portfolio cannot be valued", inPageTerms(update.reason));
+  else showNotice("stale", "STALE", update.reason, "The numbers are hidden until they can be trusted again.");
 }
 
 function restart() {
-  if (!holdings) return;
-  moves.clear();
+  stream?.stop();
+  const chosen = Object.keys(portfolio.options).length;
+  setText(element("options").firstElementChild, chosen ? `Options (${chosen})` : "Options");
+  setText(element("file-name"), portfolio.name ?? "");
+  setText(element("remove-aliases"), `✕ Aliases: ${portfolio.aliases?.name}`);
+  element("remove-aliases").hidden = !portfolio.aliases;
+  element("close").hidden = !portfolio.holdings;
+  if (!portfolio.holdings) return showNotice("empty", ...WELCOME);
   showProgress({ reason: "Reading the portfolio." });
-  connect();
+  stream = new Stream(portfolio, show);
 }
 
-async function open(file) {
-  if (!file) return;
-  holdings = new Blob([await file.arrayBuffer()]); // A copy, so that editing the file does not break a retry.
-  element("file-name").textContent = file.name;
-  element("holdings").value = "";
+function change(parts) {
+  portfolio = { ...portfolio, ...parts };
   restart();
+  if (portfolio.holdings) save(portfolio).then(() => (unsaved = false), () => (unsaved = true));
 }
 
-element("holdings").addEventListener("change", (event) => open(event.target.files[0]));
-element("option-form").addEventListener("change", restart);
-element("filter").addEventListener("input", showPositions);
-// After a sleep, lines that queued up meanwhile must not be shown as live.
+/** Takes a copy of the bytes, so that moving or editing the file breaks nothing. */
+async function takeFile(file, use) {
+  if (file) use(file.name, await file.arrayBuffer());
+  element("holdings").value = element("aliases").value = "";
+}
+
+/** Options answer one file's questions, so the next starts without them. */
+function openHoldings(name, holdings) {
+  const options = portfolio.holdings ? {} : portfolio.options;
+  if (portfolio.holdings) form.reset();
+  forgetPositions();
+  change({ name, holdings, options });
+}
+
+element("holdings").addEventListener("change", (event) => takeFile(event.target.files[0], openHoldings));
+form.addEventListener("change", ({ target }) => {
+  if (target.id === "aliases") takeFile(target.files[0], (name, bytes) => change({ aliases: { name, bytes } }));
+  else change({ options: Object.fromEntries([...new FormData(form)].filter(([, value]) => value)) });
+});
+element("remove-aliases").addEventListener("click", () => change({ aliases: null }));
+element("close").addEventListener("click", () => {
+  forget(portfolio.name);
+  form.reset();
+  forgetPositions();
+  change({ name: null, holdings: null, aliases: null, options: {} });
+});
+// After a sleep or Back, what the page last heard must not be shown as live.
 document.addEventListener("resume", restart);
+addEventListener("pageshow", (event) => event.persisted && restart());
+addEventListener("pagehide", () => stream?.stop());
 document.addEventListener("dragover", (event) => event.preventDefault());
 document.addEventListener("drop", (event) => {
   event.preventDefault();
-  open(event.dataTransfer.files[0]);
+  takeFile(event.dataTransfer.files[0], openHoldings);
 });
+
+const saved = await load().catch(console.debug);
+if (saved && !portfolio.holdings) {
+  portfolio = saved;
+  for (const [name, value] of Object.entries(saved.options)) form.elements.namedItem(name).value = value;
+  restart();
+}

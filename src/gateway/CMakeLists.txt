@@ -3,10 +3,11 @@ find_package(Poco REQUIRED COMPONENTS Net)
 kestrel_part(gateway LINKS kestrel_valuation Boost::url Poco::Net PACKAGES cpp-httplib prometheus-cpp-core)
 
 # The traders' page is compiled in, so that the program needs no files beside it.
-foreach(name page.html page.css page.js)
+foreach(name page.html page.css page.js positions.js saved.js stream.js text.js)
   set(path ${PROJECT_SOURCE_DIR}/web/${name})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
   file(READ ${path} text)
-  file(CONFIGURE OUTPUT ${name}.inc CONTENT "R\"embedded(@text@)embedded\"" @ONLY)
+  string(APPEND web_files "{\"/${name}\", R\"embedded(${text})embedded\"},\n")
 endforeach()
+file(CONFIGURE OUTPUT web_files.inc CONTENT "@web_files@" @ONLY)
 target_include_directories(kestrel_gateway PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -34,7 +34,7 @@ Reply reply_to_failure(const std::exception_ptr& failure) {
   } catch (const Aborted& error) {
     return {failure_json("aborted", error.what()), 409};
   } catch (const HttpRefusal& error) {
-    return {failure_json("refused", error.what()), error.status()};
+    return {failure_json("refused", error.what(), error.status() == 429), error.status()};
   } catch (const Refused& error) {
     return {failure_json("refused", error.what()), 400};
   } catch (const InputError& error) {

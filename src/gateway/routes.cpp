@@ -2,26 +2,22 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "gateway/http_output.h"
 
 namespace kestrel::gateway {
 namespace {
 
-constexpr const char* kPage =
-#include "page.html.inc"
-    ;
-constexpr const char* kStyle =
-#include "page.css.inc"
-    ;
-constexpr const char* kScript =
-#include "page.js.inc"
-    ;
-
 std::optional<Reply> page_file(const std::string& path) {
-  if (path == "/") return Reply{kPage, 200, "text/html; charset=utf-8"};
-  if (path == "/page.css") return Reply{kStyle, 200, "text/css; charset=utf-8"};
-  if (path == "/page.js") return Reply{kScript, 200, "text/javascript; charset=utf-8"};
-  return {};
+  static const std::map<std::string_view, const char*> kFiles = {
+#include "web_files.inc"
+  };
+  const auto file = kFiles.find(path == "/" ? std::string_view("/page.html") : path);
+  if (file == kFiles.end()) return {};
+  if (path.ends_with(".css")) return Reply{file->second, 200, "text/css; charset=utf-8"};
+  if (path.ends_with(".js")) return Reply{file->second, 200, "text/javascript; charset=utf-8"};
+  return Reply{file->second, 200, "text/html; charset=utf-8"};
 }
 
 void refuse_pin(const Timing& timing) {

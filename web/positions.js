@@ -1,0 +1,143 @@
+// The table of positions: sorted, filtered, and drawn only where it is in view.
+// Floats order and weigh the rows. The amounts shown are the terminal's exact ones.
+
+import { children, element, grouped, money, setText } from "./text.js";
+
+const SPARE_ROWS = 10;
+const TEXT_COLUMNS = ["symbol", "matched_name", "name"];
+const collator = new Intl.Collator(undefined, { numeric: true });
+
+let positions = null; // Null while there is nothing to be trusted.
+let listed = [];
+let view = { column: "weight", descending: true, filter: "", ...JSON.parse(sessionStorage.view ?? "{}") };
+const moves = new Map(); // By line: the last price, and which way it last moved.
+
+/** A weight is a share of the longs and shorts together, within the total that the position counts in. */
+function weigh({ positions, conversions }) {
+  const rates = new Map(conversions.filter(({ rate }) => rate).map((conversion) => [conversion.from, conversion]));
+  const total = (position) => rates.get(position.currency)?.to ?? position.currency;
+  const gross = new Map();
+  const valued = positions.filter((position) => position.value);
+  for (const position of valued) {
+    position.worth = position.value * (rates.get(position.currency)?.rate ?? 1);
+    gross.set(total(position), (gross.get(total(position)) ?? 0) + Math.abs(position.worth));
+  }
+  for (const position of valued) position.weight = position.worth / (gross.get(total(position)) || 1);
+}
+
+function sortKey(position) {
+  if (TEXT_COLUMNS.includes(view.column)) return position[view.column];
+  if (view.column === "value") return position.worth ?? null;
+  if (view.column === "weight") return position.value ? Math.abs(position.worth) : null;
+  return position[view.column] && Number(position[view.column]);
+}
+
+/** Lower is better: the symbol itself, the start of one, and then any part of a symbol or a name. */
+function closeness(position, filter) {
+  if (!filter) return 0;
+  const symbols = [position.symbol, position.key].map((text) => text?.toLowerCase() ?? "");
+  if (symbols.includes(filter)) return 0;
+  if (symbols.some((symbol) => symbol.startsWith(filter))) return 1;
+  const texts = [...symbols, position.name, position.matched_name];
+  return texts.some((text) => text?.toLowerCase().includes(filter)) ? 2 : Infinity;
+}
+
+function compareKeys(left, right) {
+  if (left === null || right === null) return (left === null) - (right === null);
+  return (typeof left === "string" ? collator.compare(left, right) : left - right) * (view.descending ? -1 : 1);
+}
+
+function direction(position) {
+  const price = Number(position.price);
+  const last = moves.get(position.line) ?? { price, way: "" };
+  if (price !== last.price) last.way = price > last.price ? "up" : "down";
+  moves.set(position.line, { price, way: last.way });
+  return last.way;
+}
+
+function box(role) {
+  const node = document.createElement("div");
+  node.setAttribute("role", role);
+  return node;
+}
+
+function fillRow(row, position) {
+  const multiplier = position.multiplier && position.multiplier !== "1" ? ` × ${grouped(position.multiplier)}` : "";
+  const symbol = position.symbol ?? `Line ${position.line}`;
+  const texts = [
+    position.key && position.key !== symbol ? `${symbol} → ${position.key}` : symbol,
+    position.cash ? "Cash" : position.matched_name ?? "",
+    position.name ?? "",
+    position.quantity ? grouped(position.quantity) + multiplier : "",
+    position.price ? grouped(position.price) : "",
+    position.value ? money(position.value, position.currency) : "Not valued",
+    position.value ? `${(100 * position.weight).toFixed(2).replace("-", "−")}%` : "",
+  ];
+  children(row, texts.length, () => box("cell")).forEach((cell, column) => {
+    setText(cell, texts[column]);
+    cell.title = position.problem ?? texts[column];
+  });
+  row.className = `row ${position.problem ? "unvalued" : direction(position)}`;
+}
+
+function draw() {
+  if (!positions) return;
+  const [table, rows] = [element("table"), element("rows")];
+  const height = element("headings").offsetHeight;
+  rows.style.height = `${listed.length * height}px`;
+  const first = Math.min(Math.max(Math.floor(table.scrollTop / height) - SPARE_ROWS, 0), listed.length);
+  const shown = listed.slice(first, first + Math.ceil(table.clientHeight / height) + 2 * SPARE_ROWS);
+  rows.style.paddingTop = `${first * height}px`;
+  children(rows, shown.length, () => box("row")).forEach((row, index) => fillRow(row, shown[index]));
+}
+
+function list() {
+  for (const button of element("headings").querySelectorAll("button"))
+    button.parentNode.ariaSort = button.name === view.column ? (view.descending ? "descending" : "ascending") : null;
+  if (!positions) return;
+  const filter = view.filter.trim().toLowerCase();
+  listed = positions
+    .map((position) => ({ position, rank: closeness(position, filter), key: sortKey(position) }))
+    .filter(({ rank }) => rank < Infinity)
+    .sort((left, right) => left.rank - right.rank || compareKeys(left.key, right.key))
+    .map(({ position }) => position);
+  setText(element("shown"), filter ? `${listed.length} of ${positions.length}` : "");
+  draw();
+}
+
+function changeView(change) {
+  view = { ...view, ...change };
+  sessionStorage.view = JSON.stringify(view);
+  element("table").scrollTop = 0;
+  list();
+}
+
+export function showPositions(valuation) {
+  weigh(valuation);
+  positions = valuation.positions;
+  element("positions").hidden = false;
+  element("table").classList.toggle("named", positions.some((position) => position.name));
+  list();
+}
+
+/** Takes the numbers away. The table keeps its height, so the scroll and the focus stay where they are. */
+export function hidePositions() {
+  positions = null;
+  element("rows").replaceChildren();
+}
+
+export function forgetPositions() {
+  hidePositions();
+  moves.clear();
+  element("filter").value = "";
+  changeView({ filter: "" });
+  element("positions").hidden = true;
+}
+
+element("filter").value = view.filter;
+element("filter").addEventListener("input", (event) => changeView({ filter: event.target.value }));
+element("headings").addEventListener("click", ({ target: { name: column } }) => {
+  if (column) changeView({ column, descending: column === view.column ? !view.descending : !TEXT_COLUMNS.includes(column) });
+});
+element("table").addEventListener("scroll", draw);
+addEventListener("resize", draw);

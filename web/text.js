@@ -1,0 +1,34 @@
+// Puts text and numbers on the page. What comes from a file or the feed is only ever set as text.
+
+export const element = (id) => document.getElementById(id);
+
+/** Groups thousands, and rounds half away from zero if `places` is given. Never goes through a float. */
+export function grouped(decimal, places) {
+  let [whole, fraction = ""] = decimal.replace("-", "").split(".");
+  if (fraction.length > places) {
+    const digits = String((BigInt(whole + fraction.slice(0, places + 1)) + 5n) / 10n).padStart(places + 1, "0");
+    [whole, fraction] = [digits.slice(0, -places), digits.slice(-places)];
+  }
+  const sign = decimal.startsWith("-") && /[1-9]/.test(whole + fraction) ? "−" : "";
+  return sign + whole.replace(/\B(?=(\d{3})+$)/g, ",") + (fraction ? "." + fraction : "");
+}
+
+export function money(value, currency) {
+  return `${grouped(value, 2)} ${currency ?? ""}`.trim();
+}
+
+/** Leaves unchanged text alone, and keeps changed text selected, so that a moving number can be copied. */
+export function setText(node, text) {
+  if (node.textContent === text) return;
+  const selection = getSelection();
+  const selected = selection.type === "Range" && node.firstChild && selection.containsNode(node.firstChild, true);
+  node.textContent = text;
+  if (selected) selection.selectAllChildren(node);
+}
+
+/** Gives the parent this many children, and keeps those that it has. */
+export function children(parent, count, create) {
+  while (parent.children.length > count) parent.lastChild.remove();
+  while (parent.children.length < count) parent.append(create());
+  return [...parent.children];
+}
