@@ -86,10 +86,11 @@ def test_an_old_site_gives_way_until_the_feed_is_moved_back(make_feed, second_si
     check_that_it_refuses(new)
 
 
+@pytest.mark.parametrize("servers", [1, 3])
 def test_a_running_site_gives_way_to_a_mistaken_restore_and_recovers_its_own_data(
-    make_feed, second_site, tmp_path
+    make_feed, second_site, tmp_path, servers
 ):
-    feed = make_feed(servers=3)
+    feed = make_feed(servers=servers)
     mistake, first = second_site(feed), feed.servers[0]
     kestrel("backup", "--config", first.config, tmp_path / "backup")
     feed.redis().hset("K0001", "bid", "2.00")
