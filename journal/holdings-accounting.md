@@ -26,7 +26,14 @@ and price gives the multiplier that the broker used, which catches a bond quoted
 - The reader's `Layout` shared its name with the records' `Layout`. Unit tests passed, and the whole program crashed on the first
   refusal, in the other class's destructor. The reader has its own namespace now.
 
+A second round of 67 small files, written after the first tests passed, found about twenty more complete but wrong totals: sides and
+currencies under unknown headers, rows for all accounts, dated snapshots, and names in small letters taken for remarks. So columns
+are also judged by their cells, and a remark needs a full stop, twelve words or the words of a disclaimer.
+
+Reading 99,500 rows of 15 columns took 1.4 s on a busy machine, against 0.4 s in 0.1.0.
+
 ## What it cannot see
 
 Rows of one symbol that nothing tells apart are added up, even if the first is the sum of the others. A side written in words
-that we do not know is missed if its header is unknown too, unless the file's values or totals give it away.
+that we do not know is missed if its header is unknown too, unless the file's values or totals give it away. A bond or an
+option is valued by the feed's multiplier alone if the file has no values or multipliers.

@@ -119,8 +119,7 @@ TEST(Accounting, ValuesCashThatHasOnlyAValue) {
         "Symbol,Qty (Quantity),Mkt Val (Market Value) / AAA,10,$100.00 / Cash & Cash Investments,--,$500.00",
         "Symbol,Description,Quantity,Value $ / MMF**,HELD IN MONEY MARKET,,500 / AAA,Alpha,10,100",
         "Product,Symbol,Quantity,Value in USD / CASH (EUR),,,500 / Alpha,AAA,10,100",
-        "Product,Symbol/ISIN,Amount,Closing,Local value,,Value in EUR / CASH,,,,USD,500,450 / "
-        "A,AAA,10,10,USD,100,90"}) {
+        "Product,Symbol/ISIN,Amount,Closing,Local value, / CASH,,,,USD,500 / A,AAA,10,10,USD,100"}) {
     EXPECT_EQ(worth(text), "600 USD") << text;
   }
   const std::string bare = "Symbol,Quantity,Value / AAA,10,100 / CASH,,500";
@@ -205,6 +204,32 @@ TEST(Accounting, ReadsSeveralTables) {
        {" / Symbol,Quantity,Cost / AAA,4,9", " / Currency,Balance / USD,500", " / Fonds,Teile / BBB,5"})
     EXPECT_THAT(worth(first + other), starts("100 USD; line 5: in another table")) << other;
   EXPECT_THAT(worth("Date,Action,Symbol,Quantity / 2024-01-02,Buy,AAA,4"), HasSubstr("seems to list trades"));
+}
+
+TEST(Accounting, DoubtsWhatTheCellsGiveAwayUnderAnUnknownHeader) {
+  for (const char* text :
+       {"Symbol,Qty,Pos / AAA,10,L / BBB,5,S", "Symbol,Qty,Side / AAA,10,+ / BBB,5,-",
+        "Symbol,Qty,Short / AAA,10,0 / BBB,0,5", "Symbol,Qty,Money / AAA,10,USD / BBB,5,CAD",
+        "Symbol,Qty,Price / AAA,10,$10 / BBB,5,C$26", "Symbol,Qty,Unit / AAA,10,shares / BBB,5,lots",
+        "Level,Symbol,Qty / Position,AAA,10 / Tranche,AAA,10", "Symbol,Lot ID,Qty / AAA,,10 / AAA,1,10",
+        "Symbol,Name,Qty / AAA,Alpha,10 / BBB,BBB JAN 24 190 CALL,1",
+        "Symbol,Qty / AAA,10 / Gold bars in the vault,",
+        "Symbol,Name,Qty / AAA,Alpha,10 / TOTAL,All holdings,10",
+        "Symbol,Qty,Value / AAA,10,$100 / Total Cash,,$100", "Symbol,Qty / AAA,10 / #N/A,",
+        "Symbol,Qty / AAA,10 / Trades / BBB,5"}) {
+    EXPECT_THAT(worth(text), starts("100 USD; line 3: ")) << text;
+  }
+  EXPECT_THAT(worth("Symbol,Qty,Exchange / AAA,10,NYSE / AAA,10,TSX"), starts("line 2: one symbol on two"));
+  EXPECT_THAT(worth("Date,Symbol,Qty / 2024-01-31,AAA,10 / 2024-02-29,AAA,10"),
+              starts("line 2: the file has"));
+}
+
+TEST(Accounting, CountsAccountsAndTheirSumOnce) {
+  const std::string rows = "Account,Symbol,Quantity / X,AAA,4 / Y,AAA,6 / ";
+  EXPECT_EQ(worth(rows + "All Accounts,AAA,10"), "100 USD");
+  EXPECT_EQ(worth(rows + "Y Total,AAA,6"), "100 USD");
+  EXPECT_EQ(worth(rows + "Total Return,BBB,10"), "300 USD");
+  EXPECT_THAT(worth(rows + ",AAA,10"), starts("100 USD; line 4: it may be the sum"));
 }
 
 TEST(Accounting, ReadsAStatementInSections) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "record/basics.h"
 #include "record/text.h"
@@ -171,19 +172,54 @@ void find_descriptions(const Header& names, ColumnMap& layout) {
                                 "accountname", "portfolio", "konto", "depot"});
   layout.date = names.first({"asof", "asofdate", "reportdate", "cobdate", "positiondate", "valuationdate",
                              "statementdate", "snapshotdate", "stichtag"});
-  layout.side = names.first({"side", "longshort", "ls", "direction", "positionside", "buysell", "bs",
-                             "action", "transactiontype", "transcode"});
+  layout.side = names.first({"side", "longshort", "ls", "longorshort", "direction", "richtung",
+                             "positionside", "buysell", "bs", "action", "transactiontype", "transcode"});
+  // A plain date is that of a purchase if the row says what was paid.
+  const auto says_cost = [](std::string_view heading) {
+    return heading.find("cost") != std::string_view::npos || heading.find("price") != std::string_view::npos;
+  };
+  if (!layout.date && std::ranges::none_of(layout.headings, says_cost) && !layout.side)
+    layout.date = names.first({"date"});
   layout.asset_class = names.first({"assetclass", "anlageklasse", "assettype", "assetcategory",
                                     "securitytype", "sectype", "instrumenttype", "producttype"});
+  layout.exchange = names.first({"exchange", "listingexchange", "exch", "börse"});
   layout.type = names.first({"type", "positiontype"});
-  layout.market_currency = names.first({"marketcurrency", "marktwährung", "localcurrency", "localccy",
-                                        "tradingcurrency", "pricecurrency", "instrumentcurrency"});
-  layout.currency = names.first({"currency", "währung", "ccy", "curr", "cur", "currencycode",
+  layout.market_currency =
+      names.first({"marketcurrency", "marktwährung", "localcurrency", "localccy", "tradingcurrency",
+                   "pricecurrency", "listingcurrency", "quotecurrency", "instrumentcurrency"});
+  layout.currency = names.first({"currency", "währung", "ccy", "crncy", "curr", "cur", "currencycode",
                                  "currencyprimary", "valuta", "devise", "divisa", "moneda"});
   layout.multiplier = names.first({"multiplier", "mult", "contractsize", "contractmultiplier"});
   layout.contract =
       names.all({"expiry", "expirydate", "expiration", "expirationdate", "exp", "maturity", "maturitydate",
                  "strike", "strikeprice", "putcall", "callput", "callorput", "right", "optiontype"});
+}
+
+/// The first column, besides the symbols, that has only `allowed` words and more than one of them.
+Column column_of_words(const ColumnMap& layout, Rows rows,
+                       const std::function<bool(std::string_view)>& allowed) {
+  for (std::size_t column = 0;
+       !rows.empty() && column < std::max(layout.headings.size(), rows[0].cells.size()); ++column) {
+    std::set<std::string_view> words;
+    const bool fits = column != layout.key && std::ranges::all_of(rows, [&](const StoredRow& row) {
+                        if (is_blank(row.cell(column)) || !has_digit(row.cell(layout.quantity))) return true;
+                        words.insert(row.cell(column));
+                        return allowed(row.cell(column));
+                      });
+    if (fits && words.size() > 1) return column;
+  }
+  return {};
+}
+
+/// Finds what a column's cells give away, whatever its header says.
+void find_by_cells(Rows rows, ColumnMap& layout) {
+  if (!layout.currency && !layout.market_currency && !layout.value_currency_column)
+    layout.currency = column_of_words(layout, rows, is_common_currency);
+  if (!layout.side) {
+    layout.possible_side = column_of_words(layout, rows, [](std::string_view cell) {
+      return is_one_of(squeezed(cell), {"l", "b", "s", "dr", "cr"});
+    });
+  }
 }
 
 }  // namespace
@@ -237,6 +273,7 @@ ColumnMap layout_of(const StoredRow* header, Rows rows, const HoldingsOptions& o
     if (layout.value == layout.quantity) layout.value.reset();
     if (layout.value) layout.width = std::max(layout.width, *layout.value + 1);
   }
+  find_by_cells(rows, layout);
   if (layout.key == layout.quantity)
     throw InputError("the symbol and the quantity cannot be in the same column");
   return layout;

@@ -14,7 +14,8 @@ struct ColumnMap {
   std::vector<std::string> headings;  ///< As heading_of() gives them.
   std::size_t key = 0;
   std::size_t quantity = 1;
-  Column name, account, date, side;
+  Column name, account, date, exchange, side;
+  Column possible_side;  ///< Its header does not say so, but it has only letters such as L and S.
   Column asset_class;
   Column type;             ///< Of the asset in some files, and of the account in others.
   Column currency;         ///< Perhaps only the one that the file reports in.

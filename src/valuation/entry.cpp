@@ -30,7 +30,7 @@ bool has_figures(const Entry& entry) {
 bool is_note(const Entry& entry) {
   const std::string& symbol = entry.holding.symbol;
   if (symbol.starts_with('#') && !entry.quantity) return true;
-  if (has_figures(entry)) return false;
+  if (has_figures(entry) || entry.row->cell(entry.layout->key).starts_with('#')) return false;
   const std::string text = text_of(*entry.row);
   if (states_cash(text)) return false;
   if (looks_like_ticker(symbol)) return is_remark(symbol);
@@ -47,14 +47,18 @@ Role role_of(const Entry& entry) {
     // In capitals, TOTAL and SUM are tickers too.
     const bool is_one_word = words_of(holding.symbol).size() == 1;
     if (looks_like_ticker(holding.symbol) ? entry.quantity.has_value() : priced && !is_one_word)
-      return holding.name.empty() ? Role::kPerhapsTotal : Role::kHolding;
+      return Role::kPerhapsTotal;
     if (has_figures(entry) || words_of(holding.symbol).size() <= 2) return Role::kTotal;
   }
+  const std::string_view account = entry.cell(layout.account);
+  if (labels_total(account) ||
+      is_one_of(squeezed(account), {"all", "allaccounts", "combined", "consolidated"}))
+    return Role::kTotal;
   bool labelled = false;
   for (std::size_t column = 0; column < entry.row->cells.size(); ++column) {
     const std::string_view cell = entry.cell(column);
-    if (column == layout.key || cell.empty() || is_number(cell)) continue;
-    labelled = labelled || !is_money(cell);
+    if (column == layout.key || cell.empty() || is_money(cell)) continue;
+    labelled = true;
     if (!labels_total(cell)) continue;
     if (holding.symbol.empty() && !priced && (has_figures(entry) || words_of(cell).size() <= 2))
       return Role::kTotal;
@@ -97,6 +101,9 @@ Entry read_cells(const StoredRow& row, const ColumnMap& layout, const Figures& f
   for (const Column column : {layout.market_currency, layout.currency, layout.value_currency_column}) {
     if (holding.stated.currency.empty()) holding.stated.currency = currency_code(entry.cell(column));
   }
+  if (const std::string quoted = currency_in(entry.cell(layout.price));
+      holding.stated.currency.empty() && quoted != "$")
+    holding.stated.currency = quoted;
   return entry;
 }
 
@@ -146,6 +153,20 @@ void discount_converted_values(std::span<Entry> entries) {
   }
 }
 
+/// A row cannot be the total of a symbol that no other row has, whatever its account is called.
+void keep_sole_rows(std::span<Entry> entries) {
+  std::set<std::string_view> held;
+  for (const Entry& entry : entries) {
+    if (entry.role == Role::kHolding) held.insert(entry.holding.symbol);
+  }
+  for (Entry& entry : entries) {
+    const std::string& symbol = entry.holding.symbol;
+    if (entry.role == Role::kTotal && entry.quantity && !symbol.empty() && !labels_total(symbol) &&
+        !held.contains(symbol))
+      entry.role = Role::kHolding;
+  }
+}
+
 }  // namespace
 
 void Entry::doubt(std::string_view reason) {
@@ -163,14 +184,19 @@ void read_entries(const Table& table, const Figures& figures, std::vector<Entry>
     state_figures(entry, figures);
   }
   const auto added = std::span(entries).subspan(first);
+  keep_sole_rows(added);
   discount_converted_values(added);
   const Identifier identifier(table, figures);
   std::string_view section = table.title != nullptr ? table.title->cell(0) : "";
+  bool among_trades = false;
   for (Entry& entry : added) {
+    if (entry.row->cells.size() == 1 && words_of(entry.row->cell(0)).size() <= 3)
+      among_trades = labels_activity(entry.row->cell(0));
     if (entry.role == Role::kNote && labels_section(text_of(*entry.row))) section = entry.row->cells.back();
     if (entry.role != Role::kHolding && entry.role != Role::kPerhapsTotal) continue;
     identifier.identify(entry, section);
     if (entry.quantity) apply_side(entry, section);
+    if (entry.quantity && among_trades) entry.doubt("it may be a trade");
   }
 }
 

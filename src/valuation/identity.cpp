@@ -43,8 +43,8 @@ bool is_named_cash(const Holding& holding) {
 
 /// Money that could be spent or borrowed is not money held.
 bool is_allowance(std::string_view label) {
-  return mentions(label,
-                  {"available", "power", "withdraw", "withdrawal", "withdrawable", "dividend", "flow"});
+  return mentions(
+      label, {"available", "settled", "power", "withdraw", "withdrawal", "withdrawable", "dividend", "flow"});
 }
 
 /// The terms of an option, a future or a bond whose symbol is only that of the share beneath it.
@@ -57,6 +57,10 @@ std::string contract_terms(const Entry& entry, std::string_view section) {
       terms.append(" ").append(entry.cell(column));
   }
   if (is_number(entry.holding.symbol)) return terms;
+  const std::string& name = entry.holding.name;
+  if (has_digit(name) && mentions(name, {"call", "put"}) &&
+      !mentions(name, {"etf", "fund", "covered", "write", "income"}))
+    terms.append(" ").append(name);
   for (const std::string_view kind : {entry.cell(layout.asset_class), entry.cell(layout.type), section}) {
     if (is_one_of(squeezed(kind), {"option", "options", "opt", "equityoption", "equityandindexoptions",
                                    "call", "put", "future", "futures", "fut"})) {

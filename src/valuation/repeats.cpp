@@ -17,9 +17,10 @@ bool is_counted(const Entry& entry) {
 bool is_labelled_lot(const Entry& entry) {
   for (std::size_t column = 0; column < entry.row->cells.size(); ++column) {
     const std::string_view cell = entry.cell(column);
-    if (cell.size() > 10 || is_number(cell) || (column == entry.layout->key && looks_like_ticker(cell)))
+    if (cell.empty() || cell.size() > 12 || (column == entry.layout->key && looks_like_ticker(cell)))
       continue;
-    if (is_one_of(squeezed(cell), {"lot", "taxlot", "openlot", "detail"})) return true;
+    const std::string word = squeezed(cell.substr(0, cell.find_last_not_of("0123456789") + 1));
+    if (is_one_of(word, {"lot", "taxlot", "openlot", "detail"})) return true;
   }
   return false;
 }
@@ -80,12 +81,23 @@ bool is_labelled_summary(const Entry& entry) {
   });
 }
 
+/// Two rows of one size are usually two purchases, unless one is the position or lacks what the other has.
+bool heads_one_lot(const Entry& whole, const Entry& part) {
+  for (std::size_t column = 0; column < part.row->cells.size(); ++column) {
+    const std::string own = squeezed(whole.cell(column));
+    const bool identifies = has_digit(part.cell(column)) && own.empty();
+    if (identifies || (own == "position" && part.cell(column) != whole.cell(column))) return true;
+  }
+  return false;
+}
+
 void settle_unlabelled(const Group& group) {
   const std::span all(group);
   for (const auto& [whole, parts] :
        {std::pair(all.front(), all.subspan(1)), {all.back(), all.first(all.size() - 1)}}) {
     const bool summary = is_labelled_summary(*whole);
-    if ((parts.size() < 2 && !summary) || whole->quantity != sum_of(parts) || !stands_apart(*whole, parts))
+    if ((parts.size() < 2 && !summary && !heads_one_lot(*whole, *parts[0])) ||
+        whole->quantity != sum_of(parts) || !stands_apart(*whole, parts))
       continue;
     for (Entry* part : parts) {
       if (summary) {
@@ -119,15 +131,47 @@ void settle_position(const Group& group) {
   }
 }
 
+/// A row with no account may add up the same symbol's rows in the named accounts.
+void doubt_sums_over_accounts(std::span<Entry> entries) {
+  std::map<std::string_view, Group> named;
+  for (Entry& entry : entries) {
+    if (is_counted(entry) && !entry.cell(entry.layout->account).empty())
+      named[entry.holding.symbol].push_back(&entry);
+  }
+  std::map<std::string_view, Amount> sums;
+  for (const auto& [symbol, group] : named) {
+    if (group.size() > 1) sums[symbol] = sum_of(group);
+  }
+  for (Entry& entry : entries) {
+    const auto sum = sums.find(entry.holding.symbol);
+    if (sum != sums.end() && is_counted(entry) && entry.cell(entry.layout->account).empty() &&
+        entry.quantity == sum->second)
+      entry.doubt("it may be the sum of the accounts' positions");
+  }
+}
+
+bool differ(const Group& group, Column column) {
+  return std::ranges::any_of(group, [&](const Entry* entry) {
+    return !entry->cell(column).empty() && !group[0]->cell(column).empty() &&
+           entry->cell(column) != group[0]->cell(column);
+  });
+}
+
 }  // namespace
 
 void settle_repeats(std::span<Entry> entries) {
+  doubt_sums_over_accounts(entries);
   for (const Group& group : positions_of(entries)) {
     if (group.size() < 2) continue;
     settle_position(group);
-    const auto date_of = [](const Entry* entry) { return entry->cell(entry->layout->date); };
-    if (std::ranges::count(group, date_of(group.front()), date_of) == std::ssize(group)) continue;
-    for (Entry* entry : group) entry->doubt("the file has this position as of several dates");
+    const ColumnMap& layout = *group[0]->layout;
+    const bool two_dates = differ(group, layout.date);
+    const bool two_listings =
+        !layout.name && group[0]->holding.stated.currency.empty() && differ(group, layout.exchange);
+    for (Entry* entry : group) {
+      if (two_dates) entry->doubt("the file has this position as of several dates");
+      if (two_listings) entry->doubt("one symbol on two exchanges: add a column of currencies or names");
+    }
   }
 }
 

@@ -61,7 +61,7 @@ std::string text_of(const StoredRow& row) {
   for (const std::string& cell : row.cells) {
     if (!is_blank(cell)) text.append(text.empty() ? "" : ", ").append(cell);
   }
-  return text;
+  return text.empty() ? fmt::to_string(fmt::join(row.cells, ", ")) : text;
 }
 
 }  // namespace kestrel::holdings_file

@@ -7,8 +7,8 @@ namespace kestrel::holdings_file {
 namespace {
 
 bool says_short(std::string_view word) {
-  return is_one_of(word,
-                   {"short", "sell", "sold", "sellshort", "shortsell", "shortsale", "written", "verkauf"});
+  return is_one_of(word, {"short", "sell", "sold", "sellshort", "shortsell", "shortsale", "written",
+                          "verkauf", "leerverkauf", "shortstock", "shortposition", "shortcall", "shortput"});
 }
 
 /// Columns where Short and Sell are about tax or advice, or are names.
@@ -22,7 +22,7 @@ bool is_no_side(const ColumnMap& layout, std::size_t column) {
 
 void read_side_column(Entry& entry) {
   const std::string_view cell = entry.row->cell(entry.layout->side);
-  const std::string side = cell == "-" ? "" : squeezed(entry.cell(entry.layout->side));
+  const std::string side = cell == "-" ? "-" : squeezed(entry.cell(entry.layout->side));
   Amount& quantity = *entry.quantity;
   if (says_short(side) || side == "s" || cell == "-1") {
     if (quantity.positive()) quantity = -quantity;
@@ -39,16 +39,23 @@ void read_other_columns(Entry& entry) {
   for (std::size_t column = 0; column < entry.row->cells.size(); ++column) {
     const std::string_view cell = entry.cell(column);
     const std::string_view heading = layout.heading(column);
-    if (cell.empty() || column == layout.quantity || is_no_side(layout, column)) continue;
-    const std::string word = is_number(cell) ? "" : squeezed(cell);
+    if (cell.empty() || column == layout.quantity) continue;
+    const std::string word = has_digit(cell) ? "" : squeezed(cell);
     const bool flagged = is_one_of(heading, {"short", "isshort", "shortquantity", "shortqty"}) &&
                          cell.find_first_not_of("0.,") != std::string_view::npos &&
                          !is_one_of(word, {"no", "n", "false"});
-    if (is_one_of(word, {"closed", "expired", "cancelled", "canceled"}) && quantity.sign() != 0) {
+    const bool hints_short =
+        says_short(word) || (column == layout.possible_side && is_one_of(word, {"s", "cr"}));
+    if ((hints_short || word == "closed") && is_no_side(layout, column)) continue;
+    if (is_one_of(heading, {"unit", "uom", "quantitytype"}) &&
+        is_one_of(word, {"lot", "lots", "thousands"})) {
+      entry.doubt("the quantity is not in single units");
+    } else if (is_one_of(word, {"closed", "expired", "cancelled", "canceled"}) && quantity.sign() != 0) {
       entry.doubt("it may no longer be held");
-    } else if (quantity.positive() && word == "short" && (column == layout.type || heading == "position")) {
+    } else if (quantity.positive() && hints_short && word.starts_with("short") &&
+               (column == layout.type || heading == "position")) {
       quantity = -quantity;
-    } else if (quantity.positive() && (says_short(word) || flagged)) {
+    } else if ((quantity.positive() && hints_short) || (flagged && quantity.sign() >= 0)) {
       entry.doubt("it may be short: write its quantity with a minus, or head the column Side");
     }
   }

@@ -38,17 +38,13 @@ bool heads_other_table(Rows sheet, std::size_t index) {
          (row.after_blank && names_above_values(sheet, index) > 0);
 }
 
-bool labels_activity(std::string_view text) {
-  return mentions(
-      text, {"trades", "transactions", "orders", "executions", "fills", "activity", "dividends", "umsätze"});
-}
-
 /// Of the lone cell above a header. It could also be the last holding of the table before, with no quantity.
 bool is_title(const StoredRow& row, bool follows_rows) {
   const std::string_view text = row.cell(0);
   if (row.cells.size() != 1 || states_cash(text)) return false;
-  return !follows_rows || row.after_blank || labels_section(text) || labels_activity(text) ||
-         is_remark(text) || mentions(text, {"account", "portfolio"});
+  const bool may_be_ticker = looks_like_ticker(text) && text.size() <= 5;
+  return !follows_rows || (row.after_blank && !may_be_ticker) || labels_section(text) ||
+         labels_activity(text) || is_remark(text) || mentions(text, {"account", "portfolio"});
 }
 
 void start_table(std::vector<Table>& tables, Rows sheet, std::size_t header) {
@@ -112,13 +108,12 @@ class LaterTables {
   }
 
   void judge(Table& table) {
-    if (lists_activity(table) && !lists_activity(first_)) {
+    const bool repeats = first_.header != nullptr && repeats_first(table);
+    if ((lists_activity(table) && !lists_activity(first_)) || (!repeats && is_dated_dealing(table))) {
       table.kind = Kind::kUnrelated;
-    } else if (first_.header != nullptr && repeats_first(table)) {
+    } else if (repeats) {
       table.layout = first_.layout;
       table.kind = is_set_aside(table) ? Kind::kUnknown : Kind::kHoldings;
-    } else if (is_dated_dealing(table)) {
-      table.kind = Kind::kUnrelated;
     } else if (heads_holdings(*table.header, {})) {
       table.kind = adds_holdings(table) ? Kind::kHoldings : Kind::kUnknown;
     } else {
@@ -139,9 +134,12 @@ class LaterTables {
                                            "lots", "summary", "combined", "consolidated", "total", "all"});
   }
 
+  static bool is_dated(const Table& table) {
+    return has_heading(table, {"date", "tradedate", "datetime", "time", "settledate"});
+  }
+
   static bool is_dated_dealing(const Table& table) {
-    return has_heading(table, {"date", "tradedate", "datetime", "time", "settledate"}) &&
-           has_heading(table, {"side", "buysell", "bs", "type", "commission", "amount"}) &&
+    return is_dated(table) && has_heading(table, {"side", "buysell", "bs", "type", "commission", "amount"}) &&
            !has_heading(table, {"marketvalue", "value", "currentvalue"}) &&
            std::ranges::none_of(table.rows, [](auto& row) {
              return mentions(text_of(row), {"long", "short", "balance"});
@@ -151,7 +149,8 @@ class LaterTables {
   /// Options or bonds may have other columns than shares. A table that names the same symbols again may be
   /// their lots or their trades.
   bool adds_holdings(Table& table) const {
-    if (is_set_aside(table) || !options_.key_column.empty() || !options_.quantity_column.empty())
+    if (is_set_aside(table) || is_dated(table) || !options_.key_column.empty() ||
+        !options_.quantity_column.empty())
       return false;
     table.layout = layout_of(table.header, table.rows, {});
     const bool titled = table.title != nullptr && labels_section(table.title->cell(0));

@@ -138,26 +138,43 @@ bool is_plainly_total(const Entry& entry) {
   });
 }
 
-}  // namespace
-
-void settle_totals(std::span<Entry> entries) {
-  const auto may_be_total = [](const Entry& entry) {
-    return entry.role == Role::kTotal || entry.role == Role::kPerhapsTotal;
-  };
-  if (std::ranges::none_of(entries, may_be_total)) return;
+void settle_possible_totals(std::span<Entry> entries) {
   const Ledger ledger(entries);
   for (std::size_t index = 0; index < entries.size(); ++index) {
     Entry& entry = entries[index];
-    if (!may_be_total(entry)) continue;
-    const std::optional<bool> confirmed = ledger.confirms(index, entry);
-    if (entry.role == Role::kPerhapsTotal) {
-      const bool sums_several = ledger.holdings() > 1 || !entry.holding.symbol.empty() || entry.value;
-      entry.role = confirmed == true && sums_several ? Role::kTotal : Role::kHolding;
-    } else if (confirmed == false || (!confirmed && !is_plainly_total(entry))) {
-      entry.role = Role::kHolding;
-      entry.doubt(confirmed ? "the file's lines do not add up to this total" : "a total or a holding");
-    }
+    if (entry.role != Role::kPerhapsTotal) continue;
+    const bool sums_several = ledger.holdings() > 1 || !entry.holding.symbol.empty() || entry.value;
+    const bool adds_up = sums_several && ledger.confirms(index, entry) == true;
+    entry.role = adds_up && entry.holding.name.empty() ? Role::kNote : Role::kHolding;
+    if (adds_up) entry.doubt("a total or a holding");
   }
+}
+
+void check_labelled_totals(std::span<Entry> entries) {
+  const Ledger ledger(entries);
+  const bool lists_cash = std::ranges::any_of(entries, [](const Entry& entry) {
+    return entry.role == Role::kHolding && labels_cash(text_of(*entry.row));
+  });
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    Entry& entry = entries[index];
+    if (entry.role != Role::kTotal) continue;
+    const std::optional<bool> confirmed = ledger.confirms(index, entry);
+    if (!lists_cash && entry.value && states_cash(text_of(*entry.row))) {
+      entry.doubt("a total of cash that no line lists");
+    } else if (confirmed == false) {
+      entry.doubt("the file's lines do not add up to this total");
+    } else if (!confirmed && !is_plainly_total(entry)) {
+      entry.doubt("a total or a holding");
+    }
+    if (!entry.holding.doubt.empty()) entry.role = Role::kHolding;
+  }
+}
+
+}  // namespace
+
+void settle_totals(std::span<Entry> entries) {
+  if (std::ranges::count(entries, Role::kPerhapsTotal, &Entry::role) > 0) settle_possible_totals(entries);
+  if (std::ranges::count(entries, Role::kTotal, &Entry::role) > 0) check_labelled_totals(entries);
 }
 
 }  // namespace kestrel::holdings_file

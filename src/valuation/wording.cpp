@@ -1,7 +1,5 @@
 #include "valuation/wording.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
 
@@ -14,6 +12,11 @@ namespace {
 bool is_small(char character) { return character >= 'a' && character <= 'z'; }
 bool is_capital(char character) { return character >= 'A' && character <= 'Z'; }
 bool is_letter(char character) { return is_small(character) || is_capital(character); }
+
+bool is_part_of_word(char character) {
+  return is_letter(character) || (character >= '0' && character <= '9') ||
+         static_cast<unsigned char>(character) > 0x7F;
+}
 
 struct CurrencyMark {
   std::size_t at = 0;
@@ -67,8 +70,10 @@ bool is_sentence(std::string_view text) {
     small_words += is_small(text[at]) ? 1 : 0;
   }
   if (words >= 12) return true;
-  const bool names_contract = mentions(text, {"call", "put", "option", "future", "bond", "fund", "shares"});
-  return words >= 4 && small_words >= 2 && (text.ends_with('.') || (!has_digit(text) && !names_contract));
+  return words >= 4 && small_words >= 2 &&
+         (text.ends_with('.') ||
+          mentions(text, {"is", "are", "not", "please", "subject", "results", "prices", "data", "information",
+                          "purposes", "provided", "delayed", "this", "sind", "ist", "ohne"}));
 }
 
 }  // namespace
@@ -81,8 +86,7 @@ std::vector<std::string> words_of(std::string_view text) {
   std::vector<std::string> words;
   bool within = false;
   for (const char character : folded_name(text)) {
-    const bool part =
-        is_small(character) || has_digit({&character, 1}) || static_cast<unsigned char>(character) > 0x7F;
+    const bool part = is_part_of_word(character);
     if (part && !within) words.emplace_back();
     if (part) words.back() += character;
     within = part;
@@ -90,7 +94,11 @@ std::vector<std::string> words_of(std::string_view text) {
   return words;
 }
 
-std::string squeezed(std::string_view text) { return fmt::to_string(fmt::join(words_of(text), "")); }
+std::string squeezed(std::string_view text) {
+  std::string letters = folded_name(text);
+  std::erase_if(letters, [](char character) { return !is_part_of_word(character); });
+  return letters;
+}
 
 bool mentions(std::string_view text, Choices words) {
   return std::ranges::any_of(words_of(text), [&](const std::string& word) { return is_one_of(word, words); });
@@ -137,6 +145,11 @@ bool labels_section(std::string_view text) {
   });
 }
 
+bool labels_activity(std::string_view text) {
+  return mentions(text, {"trades", "transaction", "transactions", "orders", "executions", "fills", "activity",
+                         "history", "dividends", "umsätze"});
+}
+
 bool is_remark(std::string_view text) {
   const std::vector<std::string> words = words_of(text);
   if (words.empty() || text.starts_with('#') || text.starts_with("©") || is_sentence(text)) return true;
@@ -175,6 +188,7 @@ std::string currency_in(std::string_view text) {
 
 std::string without_currency(std::string_view text) {
   std::string rest(text);
+  if (text.find_first_not_of("0123456789.,-") == std::string_view::npos) return rest;
   if (const std::optional<CurrencyMark> mark = find_currency(text)) {
     const std::size_t end = std::min(rest.find_first_not_of(' ', mark->at + mark->size), rest.size());
     rest.erase(mark->at, end - mark->at);

@@ -29,6 +29,8 @@ bool labels_cash(std::string_view text);
 bool states_cash(std::string_view text);
 /// Names a kind of asset or account, as the title of a group of rows does.
 bool labels_section(std::string_view text);
+/// Names trades, orders or payments.
+bool labels_activity(std::string_view text);
 /// Reads as a sentence, a comment or a footer, and not as the name of a security.
 bool is_remark(std::string_view text);
 
