@@ -1,11 +1,11 @@
 """The traders' page, in headless Chromium."""
 
 import contextlib
+import http.client
 import os
 import resource
 import shutil
 import signal
-import socket
 
 import pytest
 from selenium import webdriver
@@ -194,19 +194,23 @@ def test_a_converted_total_shows_its_parts_and_stays_selected(make_feed, browser
         wait_until(lambda: page.run("return String(getSelection())") == "40.00")
 
 
-def test_a_busy_terminal_is_tried_again(page, daemon):
+def test_a_busy_terminal_is_tried_again(browser, feed, tmp_path):
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    watch = f"GET /v1/watch?key=K0001&interval_ms=10000 HTTP/1.1\r\nHost: 127.0.0.1:{daemon.port}\r\n\r\n"
-    with contextlib.ExitStack() as callers:
-        for _ in range(1010):  # A few more than the limit, since the probe below takes a place too.
-            callers.enter_context(socket.create_connection(("127.0.0.1", daemon.port))).sendall(
-                watch.encode()
-            )
-        wait_until(lambda: daemon.call("/v1/read?key=K0001")[0] == 429, "a full terminal")
+    with Daemon(feed, tmp_path / "state") as daemon, contextlib.ExitStack() as watches:
+        browser.get(daemon.url)
+        page = Page(browser, tmp_path)
+        statuses = set()
+        while 429 not in statuses:
+            connections = [http.client.HTTPConnection("127.0.0.1", daemon.port) for _ in range(100)]
+            for connection in connections:
+                watches.callback(connection.close)
+                connection.request("GET", "/v1/watch?key=K0001&interval_ms=10000")
+            statuses = {watches.enter_context(connection.getresponse()).status for connection in connections}
         page.choose("#holdings", "K0666,1\n")
         page.wait_for("The terminal is busy")
-    page.wait_for("666.25")
+        watches.close()
+        page.wait_for("666.25")
 
 
 CUT_OFF = """

@@ -9,6 +9,7 @@ const FILE_BYTES_PER_MS = 1000;
 const RETRY_MS = 1000;
 const MESSAGE_TOO_BIG = 1009; // A WebSocket's close code.
 const NOT_ANSWERING = { state: "stale", reason: "The terminal on this machine is not answering." };
+const BUSY = { state: "stale", reason: "The terminal is busy. Trying again." };
 
 /** The messages that ask for a valuation: a form's type, and the form. */
 async function request({ holdings, aliases }) {
@@ -39,8 +40,9 @@ export class Stream {
     const query = new URLSearchParams({ ...portfolio.options, interval_ms: INTERVAL_MS });
     const messages = await request(portfolio);
     while (!this.#stopped) {
-      const { code } = await this.#follow(query, messages);
-      this.#deliver(code === MESSAGE_TOO_BIG ? { state: "refused", reason: "The file is too large." } : NOT_ANSWERING);
+      const { code, busy } = await this.#follow(query, messages);
+      if (code === MESSAGE_TOO_BIG) this.#deliver({ state: "refused", reason: "The file is too large." });
+      else this.#deliver(busy ? BUSY : NOT_ANSWERING);
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
   }
@@ -48,11 +50,10 @@ export class Stream {
   #deliver(update) {
     clearTimeout(this.#hung);
     if (this.#stopped) return;
-    const busy = update.state === "refused" && update.retry;
-    this.#show(busy ? { state: "stale", reason: "The terminal is busy. Trying again." } : update);
+    this.#show(update);
     if (update.state === "live")
       this.#hung = setTimeout(() => this.#deliver(NOT_ANSWERING), HUNG_MS + update.positions.length / POSITIONS_PER_MS);
-    if (update.state === "refused" && !busy) this.stop();
+    if (update.state === "refused") this.stop();
   }
 
   /** The terminal sends a line only once the last is acknowledged, so none can queue up here. */
@@ -66,7 +67,9 @@ export class Stream {
     socket.onmessage = ({ data }) => {
       clearTimeout(silence);
       silence = setTimeout(giveUp, patience);
-      if (data) this.#deliver(JSON.parse(data));
+      const update = data && JSON.parse(data);
+      if (update.retry) return this.#end({ busy: true });
+      if (update) this.#deliver(update);
       socket.send("");
     };
     const ending = await ended;
