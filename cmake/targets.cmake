@@ -36,6 +36,8 @@ if(KESTREL_SANITIZE)
   endif()
 endif()
 
+include(${CMAKE_CURRENT_LIST_DIR}/layers.cmake)
+
 # Every part under src/, for the program that holds them all.
 add_library(kestrel_parts INTERFACE)
 if(NOT KESTREL_TERMINAL_ONLY)
@@ -69,7 +71,7 @@ function(kestrel_part name)
     pkg_check_modules(${name}_packages REQUIRED IMPORTED_TARGET GLOBAL ${part_PACKAGES})
     list(APPEND part_LINKS PkgConfig::${name}_packages)
   endif()
-  target_include_directories(kestrel_${name} ${scope} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  kestrel_layer(${name} ${scope} "${part_LINKS}")
   target_link_libraries(kestrel_${name} ${scope} ${part_LINKS} Threads::Threads)
   if(CMAKE_CURRENT_SOURCE_DIR MATCHES "^${PROJECT_SOURCE_DIR}/src/")
     target_link_libraries(kestrel_parts INTERFACE kestrel_${name})

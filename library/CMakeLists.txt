@@ -2,9 +2,9 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-add_library(kestrel_library SHARED $<TARGET_OBJECTS:kestrel_client>)
+add_library(kestrel_library SHARED $<TARGET_OBJECTS:kestrel_runtime>)
 add_library(kestrel::kestrel ALIAS kestrel_library)
-target_link_libraries(kestrel_library PRIVATE kestrel_client)
+target_link_libraries(kestrel_library PRIVATE kestrel_runtime)
 target_link_options(kestrel_library PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_compile_features(kestrel_library PUBLIC cxx_std_20)
 target_include_directories(kestrel_library PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

@@ -20,7 +20,7 @@ def test_a_trial_survives_the_loss_of_its_broadcaster(tmp_path):
     (workload / "link.json").write_text(json.dumps(link | {"rate_bits_per_s": 8_000_000}))
 
     def begin(step, *arguments):
-        command = [str(word) for word in (ROOT / "lab/machines/trial.py", step, workload, *arguments)]
+        command = [str(word) for word in (ROOT / "lab/measure/machines/trial.py", step, workload, *arguments)]
         environment = os.environ | {"PATH": f"{BUILD}:{os.environ['PATH']}"}
         return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True)
 

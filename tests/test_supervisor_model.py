@@ -8,7 +8,7 @@ import pytest
 
 from harness import ROOT
 
-MODELS = ROOT / "src/cluster/model"
+MODELS = ROOT / "src/server/cluster/model"
 LOST_WRITE = "(acknowledged& ~(best))==0"
 REUSED_GENERATION = "voters[target[self]]==0"
 SEED_BESIDE_A_LIVE_CLUSTER = "running["

@@ -1,1 +1,1 @@
-kestrel_part(crowd LINKS kestrel_check kestrel_inspect kestrel_terminal kestrel_workload TEST_LINKS kestrel_simulate)
+kestrel_part(crowd LINKS kestrel_check kestrel_simulate kestrel_inspect)

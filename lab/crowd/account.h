@@ -5,7 +5,7 @@
 #include <array>
 #include <vector>
 
-#include "record/basics.h"
+#include "base/record/basics.h"
 
 namespace kestrel::lab::crowd {
 

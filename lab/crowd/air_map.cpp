@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "record/commit.h"
+#include "base/record/commit.h"
 
 namespace kestrel::lab::crowd {
 namespace {
@@ -23,8 +23,8 @@ struct Filing {
     map.chances[group][page].push_back(chance);
   }
 
-  void operator()(const ReportFrame& report) const {
-    map.blocks[block].news.emplace_back(ReportFrame{report.version, report.part, report.parts});
+  void operator()(const wire::ReportFrame& report) const {
+    map.blocks[block].news.emplace_back(wire::ReportFrame{report.version, report.part, report.parts});
     const Version newest = map.newest_aired.empty() ? 0 : map.newest_aired.back().second;
     if (report.part + 1 == report.parts && report.version > newest)
       map.newest_aired.emplace_back(at, report.version);
@@ -32,12 +32,12 @@ struct Filing {
     Reader in(report.bytes);
     map.first_packets_time = std::max(map.first_packets_time, read_commit(in).time - at);
   }
-  void operator()(const BeaconFrame& beacon) const {
-    map.blocks[block].news.emplace_back(std::make_unique<const BeaconFrame>(beacon));
+  void operator()(const wire::BeaconFrame& beacon) const {
+    map.blocks[block].news.emplace_back(std::make_unique<const wire::BeaconFrame>(beacon));
     map.disks[at] = beacon.disks;
     if (warming) map.beacon = beacon;
   }
-  void operator()(const PageFrame& page) const {
+  void operator()(const wire::PageFrame& page) const {
     const auto aired =
         std::ranges::lower_bound(map.newest_aired, page.version, {}, &std::pair<Duration, Version>::second);
     if (aired == map.newest_aired.end() || at - aired->first < kLatestUsablePage)
@@ -48,7 +48,7 @@ struct Filing {
     pages.erase(pages.upper_bound(page.range.lower),
                 page.range.upper ? pages.lower_bound(*page.range.upper) : pages.end());
   }
-  void operator()(const WindowFrame& window) const {
+  void operator()(const wire::WindowFrame& window) const {
     for (PageNumber page = window.first_page; const std::uint8_t span : window.spans)
       add(page++, window.group, {block, window.version, window.span_starts.at(span)});
   }
@@ -57,19 +57,19 @@ struct Filing {
 
 class Mapper {
  public:
-  Mapper(const AirSource& source, Duration warm_up)
+  Mapper(const inspect::AirSource& source, Duration warm_up)
       : feed_(source.feed), warm_up_(warm_up), receiver_(source.feed, source.root_key, 0) {}
 
   void add(Duration at, ByteView datagram) {
-    auto parsed = read_packet(datagram);
-    auto* packet = std::get_if<AirPacket>(&parsed);
-    if (packet == nullptr || packet->feed_tag != feed_tag(feed_)) return;
+    auto parsed = wire::read_packet(datagram);
+    auto* packet = std::get_if<wire::AirPacket>(&parsed);
+    if (packet == nullptr || packet->feed_tag != wire::feed_tag(feed_)) return;
     packet->shard = {};
     const auto [place, is_new] = places_.try_emplace(packet->block, map_.blocks.size());
     if (is_new) map_.blocks.push_back({*packet});
     map_.packets.push_back({place->second, packet->index});
     map_.arrivals.push_back(at);
-    map_.digests.push_back(digest_text(as_text(datagram)));
+    map_.digests.push_back(workload::digest_text(as_text(datagram)));
     if (const auto block = receiver_.receive(datagram, Instant(at))) file(*block, place->second, at);
   }
 
@@ -81,24 +81,26 @@ class Mapper {
   }
 
  private:
-  void file(const Block& block, std::uint32_t place, Duration at) {
+  void file(const wire::Block& block, std::uint32_t place, Duration at) {
     if (map_.lineage != 0 && map_.lineage != block.label.lineage)
       throw InputError("the recording has two lineages");
     map_.lineage = block.label.lineage;
     map_.blocks[place].whole_at = at;
     for (Reader payload(block.payload); !payload.done();) {
-      if (const auto frame = read_frame(payload)) std::visit(Filing{map_, place, at, at < warm_up_}, *frame);
+      if (const auto frame = wire::read_frame(payload))
+        std::visit(Filing{map_, place, at, at < warm_up_}, *frame);
     }
   }
 
   FeedId feed_;
   Duration warm_up_;
-  BlockReceiver receiver_;
-  std::map<BlockId, std::uint32_t> places_;
+  wire::BlockReceiver receiver_;
+  std::map<wire::BlockId, std::uint32_t> places_;
   AirMap map_;
 };
 
-void play_from_zero(RecordingReader& recording, const std::function<void(Duration, ByteView)>& handler) {
+void play_from_zero(inspect::RecordingReader& recording,
+                    const std::function<void(Duration, ByteView)>& handler) {
   std::optional<Instant> start;
   recording.play([&](ByteView datagram, Instant arrival) {
     if (!start) start = arrival;
@@ -113,13 +115,13 @@ std::span<const AirMap::Chance> AirMap::chances_of(PageNumber page, GroupIndex g
   return chances[group][page];
 }
 
-const std::vector<DiskPlan>& AirMap::disks_at(Duration at) const {
+const std::vector<wire::DiskPlan>& AirMap::disks_at(Duration at) const {
   const auto later = disks.upper_bound(at);
   return (later == disks.begin() ? later : std::prev(later))->second;
 }
 
 RecordedAir load_air(const std::filesystem::path& file, Duration longest) {
-  RecordingReader recording(file);
+  inspect::RecordingReader recording(file);
   RecordedAir air{recording.source()};
   play_from_zero(recording, [&](Duration at, ByteView datagram) {
     if (at <= longest) air.packets.emplace_back(at, Bytes(datagram.begin(), datagram.end()));
@@ -134,7 +136,7 @@ AirMap map_air(const RecordedAir& air, Duration warm_up) {
 }
 
 AirMap map_air(const std::filesystem::path& file, Duration warm_up) {
-  RecordingReader recording(file);
+  inspect::RecordingReader recording(file);
   Mapper mapper(recording.source(), warm_up);
   play_from_zero(recording, [&](Duration at, ByteView datagram) { mapper.add(at, datagram); });
   return mapper.finish();

@@ -4,16 +4,16 @@
 #include <map>
 #include <memory>
 
-#include "inspect/recording.h"
+#include "format/wire/block_receiver.h"
+#include "format/wire/frames.h"
 #include "lab/workload/digest.h"
-#include "wire/block_receiver.h"
-#include "wire/frames.h"
+#include "tools/inspect/recording.h"
 
 namespace kestrel::lab::crowd {
 
 /// Times count from the first packet.
 struct RecordedAir {
-  AirSource source;
+  inspect::AirSource source;
   std::vector<std::pair<Duration, Bytes>> packets;
 };
 
@@ -25,8 +25,8 @@ struct AirMap {
     std::uint8_t index = 0;
   };
   struct Block {
-    AirPacket header;  ///< With no shard.
-    std::vector<std::variant<ReportFrame, std::unique_ptr<const BeaconFrame>>>
+    wire::AirPacket header;  ///< With no shard.
+    std::vector<std::variant<wire::ReportFrame, std::unique_ptr<const wire::BeaconFrame>>>
         news;             ///< Reports have no bytes.
     Duration whole_at{};  ///< For a terminal that loses nothing.
   };
@@ -40,20 +40,21 @@ struct AirMap {
 
   /// Empty if the page never airs in this group.
   [[nodiscard]] std::span<const Chance> chances_of(PageNumber page, GroupIndex group) const;
-  [[nodiscard]] const std::vector<DiskPlan>& disks_at(Duration at) const;
+  [[nodiscard]] const std::vector<wire::DiskPlan>& disks_at(Duration at) const;
 
   Lineage lineage = 0;
   std::vector<Packet> packets;
   std::vector<Duration> arrivals;  ///< Of each packet.
-  std::vector<Digest> digests;     ///< Of each packet, as the bench's terminals name those that they drop.
+  std::vector<workload::Digest>
+      digests;  ///< Of each packet, as the bench's terminals name those that they drop.
   std::vector<Block> blocks;
   std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of `whole_at`.
   std::vector<std::pair<Duration, Version>> newest_aired;  ///< Each time that it rose.
-  std::map<Duration, std::vector<DiskPlan>> disks;         ///< From each beacon.
+  std::map<Duration, std::vector<wire::DiskPlan>> disks;   ///< From each beacon.
 
   /// Only pages that last from the warm-up to the end. They stand in for neighbours that come and go.
   std::map<std::string, PageNumber> pages_by_lower_key;
-  BeaconFrame beacon;           ///< The last of the warm-up.
+  wire::BeaconFrame beacon;     ///< The last of the warm-up.
   FeedTime first_packets_time;  ///< Judged from the report that came soonest.
 };
 

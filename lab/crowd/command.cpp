@@ -4,9 +4,9 @@
 #include <iostream>
 #include <thread>
 
+#include "base/os/file.h"
 #include "lab/crowd/comparison.h"
 #include "lab/workload/json_file.h"
-#include "os/file.h"
 
 namespace kestrel::lab::crowd {
 namespace {
@@ -17,7 +17,7 @@ struct Options {
   std::filesystem::path recording;
   std::filesystem::path workload;
   std::filesystem::path weather;
-  RunFolder against;
+  recording::RunFolder against;
   std::filesystem::path curves;
   bool json = false;
   std::size_t terminals = 300'000;
@@ -28,11 +28,12 @@ struct Options {
 
 std::vector<std::vector<std::string>> read_portfolios(const std::filesystem::path& workload) {
   std::vector<std::vector<std::string>> portfolios;
-  const auto take = [&](Json read) {
+  const auto take = [&](workload::Json read) {
     auto& keys = portfolios.emplace_back();
-    for (const Json symbol : list_at(read, "symbols")) keys.emplace_back(std::string_view(symbol));
+    for (const workload::Json symbol : workload::list_at(read, "symbols"))
+      keys.emplace_back(std::string_view(symbol));
   };
-  JsonLines lines(workload / "reads.jsonl");
+  workload::JsonLines lines(workload / "reads.jsonl");
   while (portfolios.size() < kPortfolios && lines.next(take)) {
   }
   return portfolios;
@@ -40,7 +41,7 @@ std::vector<std::vector<std::string>> read_portfolios(const std::filesystem::pat
 
 Outcome play_crowd(const Options& options) {
   CrowdSettings settings = options.settings;
-  settings.link = read_link_profile(options.weather.empty() ? options.workload : options.weather);
+  settings.link = workload::read_link_profile(options.weather.empty() ? options.workload : options.weather);
   settings.link.terminals = options.terminals;
   settings.portfolios = read_portfolios(options.workload);
   settings.warm_up = from_seconds(options.warm_up);
@@ -52,11 +53,12 @@ Outcome play_crowd(const Options& options) {
 void run(const Options& options) {
   const bool comparing = !options.against.path.empty();
   const auto [figures, curves] =
-      comparing ? compare_with_run(options.recording, options.against, read_link_profile(options.workload),
+      comparing ? compare_with_run(options.recording, options.against,
+                                   workload::read_link_profile(options.workload),
                                    from_seconds(options.warm_up), options.settings.threads)
                 : play_crowd(options);
   std::cout << (comparing && !options.json ? side_by_side(figures) : figures.dump(2) + '\n') << std::flush;
-  if (!options.curves.empty()) write_file(options.curves, as_bytes(curves.dump()));
+  if (!options.curves.empty()) os::write_file(options.curves, as_bytes(curves.dump()));
   const Figures every_figure = figures.flatten();
   for (const auto& figure : every_figure.items()) {
     if (figure.key().ends_with("/unnoticed") && figure.value() != 0) throw CLI::RuntimeError(2);
@@ -85,7 +87,7 @@ void add_commands(CLI::App& app) {
       ->capture_default_str();
   command->add_option("--jobs", options->settings.threads, "Threads")->check(CLI::Range(1, 1024));
   command->add_option("--curves", options->curves,
-                      "Write the data for lab/scripts/plot_crowd.py to this file");
+                      "Write the data for lab/measure/scripts/plot_crowd.py to this file");
   auto* against = command
                       ->add_option("--against", options->against.path,
                                    "Model the terminals of this kept run of the bench instead, and show both")

@@ -19,7 +19,7 @@ constexpr std::size_t kExamples = 10;
 class Twin {
  public:
   Twin(const AirMap& air, const RealTerminal& real) : air_(air), real_(real) {
-    for (const Portfolio& portfolio : real.asked_for)
+    for (const recording::Portfolio& portfolio : real.asked_for)
       needs_.emplace_back(air, portfolio.keys, !portfolio.prices);
     if (real.standing) standing_.emplace(air, real.standing->keys, !real.standing->prices);
   }
@@ -100,8 +100,8 @@ std::string cell(const Figures& figure) {
 
 }  // namespace
 
-Outcome compare_with_run(const std::filesystem::path& recording, const RunFolder& run,
-                         const LinkProfile& link, Duration warm_up, std::size_t threads) {
+Outcome compare_with_run(const std::filesystem::path& recording, const recording::RunFolder& run,
+                         const workload::LinkProfile& link, Duration warm_up, std::size_t threads) {
   const AirMap air = map_air(recording, warm_up);
   const RealRun real_run(run, link, air, warm_up);
   const Stretch watched = real_run.watched();
@@ -113,7 +113,7 @@ Outcome compare_with_run(const std::filesystem::path& recording, const RunFolder
     if (!real) return;
     const Twin twin(air, *real);
     const Account same_packets = twin.play(real->lost);
-    const Weather weather(link, real->number);
+    const workload::Weather weather(link, real->number);
     tallies[0].add(real->account);
     tallies[1].add(same_packets);
     tallies[2].add(twin.play(draw_losses(air, weather, real->in_step, real_run.zero())));

@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "lab/crowd/wait_model.h"
-#include "lab/generate/random.h"
 #include "lab/simulate/parallel.h"
+#include "lab/workload/generate/random.h"
 
 namespace kestrel::lab::crowd {
 namespace {
@@ -70,7 +70,7 @@ class Crowd {
   }
 
   [[nodiscard]] LostPackets losses_of(std::size_t number) const {
-    return draw_losses(map_, Weather(settings_.link, number), watched_.start);
+    return draw_losses(map_, workload::Weather(settings_.link, number), watched_.start);
   }
 
   void model(std::size_t number) {

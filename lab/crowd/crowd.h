@@ -9,7 +9,7 @@
 namespace kestrel::lab::crowd {
 
 struct CrowdSettings {
-  LinkProfile link;  ///< Its losses and fades, its count of terminals and their cache.
+  workload::LinkProfile link;  ///< Its losses and fades, its count of terminals and their cache.
   std::vector<std::vector<std::string>> portfolios;
   Duration warm_up = std::chrono::seconds(60);
   Duration asking = std::chrono::seconds(35);  ///< Each terminal asks once, within this time of the warm-up.

@@ -12,11 +12,11 @@ using namespace std::chrono_literals;
 TEST(Crowd, AgreesWithFullTerminalsThroughShortAndLongFades) {
   simulate::Story story;
   story.run(35s);
-  const RecordedAir air{{simulate::kFeed, public_key_of(simulate::kRootSeed)}, story.aired};
-  const LinkProfile link{.terminals = 40,
-                         .terminal_cache_bytes = simulate::Story::kCacheBytes,
-                         .loss = {{.loss_good = 0.01}},
-                         .fades = {{12s, 400ms, 0, 0.25}, {12s, 5s, 0.25, 0.25}}};
+  const RecordedAir air{{simulate::kFeed, wire::public_key_of(simulate::kRootSeed)}, story.aired};
+  const workload::LinkProfile link{.terminals = 40,
+                                   .terminal_cache_bytes = simulate::Story::kCacheBytes,
+                                   .loss = {{.loss_good = 0.01}},
+                                   .fades = {{12s, 400ms, 0, 0.25}, {12s, 5s, 0.25, 0.25}}};
   const auto figures = run_crowd(air, {.link = link,
                                        .portfolios = {story.query.keys},
                                        .warm_up = 10s,

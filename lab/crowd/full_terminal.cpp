@@ -1,20 +1,20 @@
 #include "lab/crowd/full_terminal.h"
 
-#include "terminal/terminal_core.h"
+#include "terminal/core/terminal_core.h"
 
 namespace kestrel::lab::crowd {
 namespace {
 
 /// Opens a read when it is due, and notes when it is first answered.
 struct TimedRead {
-  Query query;
-  std::optional<ReadId> id;
+  core::Query query;
+  std::optional<core::ReadId> id;
   Duration wait = kNever;
 
-  void pursue(TerminalCore& core, Duration asked, Duration now) {
+  void pursue(core::TerminalCore& core, Duration asked, Duration now) {
     if (now < asked || wait != kNever) return;
     if (!id) id = core.open(query);
-    if (!std::holds_alternative<CoreAnswer>(core.answer(*id, Instant(now)))) return;
+    if (!std::holds_alternative<core::CoreAnswer>(core.answer(*id, Instant(now)))) return;
     wait = now - asked;
     core.close(*id);
   }
@@ -30,11 +30,11 @@ std::vector<std::string> price_fields(const Schema& schema) {
 
 Experience run_full_terminal(const RecordedAir& air, const AirMap& map, std::size_t cache_bytes,
                              const LostPackets& lost, Duration warm_up, const Asking& ask) {
-  TerminalCore core({air.source.feed, air.source.root_key, cache_bytes}, {}, Instant{},
-                    map.first_packets_time);
+  core::TerminalCore core({air.source.feed, air.source.root_key, cache_bytes}, {}, Instant{},
+                          map.first_packets_time);
   TimedRead prices{{.keys = *ask.keys, .fields = price_fields(map.beacon.schema)}};
   TimedRead records{{.keys = *ask.keys}};
-  CoreStatus warm;
+  core::CoreStatus warm;
   auto next_lost = lost.begin();
   Duration next_tick{};
   for (const auto& [at, datagram] : air.packets) {
@@ -46,13 +46,13 @@ Experience run_full_terminal(const RecordedAir& air, const AirMap& map, std::siz
       prices.pursue(core, ask.at, next_tick);
       records.pursue(core, ask.at, next_tick);
     }
-    if (next_lost != lost.end() && map.digests[*next_lost] == digest_text(as_text(datagram))) {
+    if (next_lost != lost.end() && map.digests[*next_lost] == workload::digest_text(as_text(datagram))) {
       ++next_lost;
     } else {
       core.receive(datagram, Instant(at));
     }
   }
-  const CoreStatus last = core.status(Instant(next_tick));
+  const core::CoreStatus last = core.status(Instant(next_tick));
   return {last.gaps - warm.gaps, last.gaps_abandoned - warm.gaps_abandoned, prices.wait, records.wait};
 }
 

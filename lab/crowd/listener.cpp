@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "record/limits.h"
-#include "terminal/report_sequence.h"
-#include "wire/shard_collector.h"
+#include "base/record/limits.h"
+#include "format/wire/shard_collector.h"
+#include "terminal/core/report_sequence.h"
 
 namespace kestrel::lab::crowd {
 namespace {
@@ -25,7 +25,7 @@ class Listener {
 
   void receive(AirMap::Packet packet, Duration at) {
     const AirMap::Block& block = air_.blocks[packet.block];
-    AirPacket header = block.header;
+    wire::AirPacket header = block.header;
     header.index = packet.index;
     if (!collector_.add(header, Instant(at))) return;
     collector_.settle(header.block, Instant(at));
@@ -47,14 +47,14 @@ class Listener {
   Hearing finish() { return std::move(hearing_); }
 
  private:
-  void take(const std::unique_ptr<const BeaconFrame>& beacon, Duration now) {
+  void take(const std::unique_ptr<const wire::BeaconFrame>& beacon, Duration now) {
     if (beacon->version != 0 && beacon->version < beacon_version_) return;
     beacon_version_ = beacon->version;
     sequence_.hear(*beacon, Instant(now));
   }
 
   /// A report's bytes are its version, so that what comes out can be checked.
-  void take(ReportFrame report, Duration now) {
+  void take(wire::ReportFrame report, Duration now) {
     report.bytes = {reinterpret_cast<const std::uint8_t*>(&report.version), sizeof report.version};
     sequence_.offer(report, Instant(now));
     if (report.part + 1 == report.parts) must_reach_ = std::max(must_reach_, report.version);
@@ -94,8 +94,8 @@ class Listener {
 
   const AirMap& air_;
   Duration warm_up_;
-  ShardCollector collector_;
-  ReportSequence sequence_{2 * kMaxReportBytes};
+  wire::ShardCollector collector_;
+  core::ReportSequence sequence_{2 * kMaxReportBytes};
   Version applied_ = 0;
   Version beacon_version_ = 0;
   /// It has heard this version's report, or had a second to notice that it has not.
@@ -110,7 +110,7 @@ std::uint32_t first_packet_at(const AirMap& air, Duration at) {
 
 }  // namespace
 
-LostPackets draw_losses(const AirMap& air, Weather weather, Duration from, Duration zero) {
+LostPackets draw_losses(const AirMap& air, workload::Weather weather, Duration from, Duration zero) {
   const std::uint32_t first = first_packet_at(air, from);
   LostPackets lost = weather.losses_among(std::span(air.arrivals).subspan(first), zero);
   for (std::uint32_t& place : lost) place += first;

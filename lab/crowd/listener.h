@@ -14,7 +14,7 @@ inline constexpr Duration kTick = std::chrono::milliseconds(10);
 using LostPackets = std::vector<std::uint32_t>;
 
 /// Nothing is lost before `from`. The weather's own clock reads zero at `zero`.
-LostPackets draw_losses(const AirMap& air, Weather weather, Duration from, Duration zero = {});
+LostPackets draw_losses(const AirMap& air, workload::Weather weather, Duration from, Duration zero = {});
 
 /// All that happens in the time watched.
 struct Hearing {

@@ -7,23 +7,24 @@ namespace {
 
 constexpr Duration kTimeToFallInStep = std::chrono::seconds(4);
 
-Spell span_of(const RunFolder& run) {
-  Spell span;
-  read_events(
-      run.run_log(), [&](const RunStarted& started) { span.from = started.at; },
-      [&](const RunEnded& ended) { span.to = ended.at; });
-  if (span.to == Time::max()) throw InputError(run.run_log().string() + " records no finished run");
+check::Spell span_of(const recording::RunFolder& run) {
+  check::Spell span;
+  recording::read_events(
+      run.run_log(), [&](const recording::RunStarted& started) { span.from = started.at; },
+      [&](const recording::RunEnded& ended) { span.to = ended.at; });
+  if (span.to == recording::Time::max())
+    throw InputError(run.run_log().string() + " records no finished run");
   return span;
 }
 
 /// The recording has a clock of its own. No report reached it sooner than the link's delay after the tap.
-Time find_origin(const AirMap& air, const AirRecord& tapped, Duration delay) {
-  Time origin;
+recording::Time find_origin(const AirMap& air, const check::AirRecord& tapped, Duration delay) {
+  recording::Time origin;
   for (const auto& [at, version] : air.newest_aired) {
-    const Time aired = tapped.aired(version);
-    if (aired != Time::max()) origin = std::max(origin, aired + delay - at);
+    const recording::Time aired = tapped.aired(version);
+    if (aired != recording::Time::max()) origin = std::max(origin, aired + delay - at);
   }
-  if (origin == Time() || tapped.lineage() != air.lineage)
+  if (origin == recording::Time() || tapped.lineage() != air.lineage)
     throw InputError("the air was not recorded in this run");
   return origin;
 }
@@ -32,7 +33,8 @@ bool holds(const Stretch& stretch, Duration at) { return at >= stretch.start && 
 
 }  // namespace
 
-RealRun::RealRun(const RunFolder& run, const LinkProfile& link, const AirMap& air, Duration warm_up)
+RealRun::RealRun(const recording::RunFolder& run, const workload::LinkProfile& link, const AirMap& air,
+                 Duration warm_up)
     : run_(run),
       air_(air),
       warm_up_(warm_up),
@@ -50,45 +52,46 @@ Stretch RealRun::watched() const {
   return {zero() + warm_up_, std::min(on_air(evidence_.run.to), air_.arrivals.back())};
 }
 
-LostPackets RealRun::find_packets(const std::vector<Digest>& digests) const {
+LostPackets RealRun::find_packets(const std::vector<workload::Digest>& digests) const {
   std::set<std::uint32_t> lost;
-  for (const Digest digest : digests) {
+  for (const workload::Digest digest : digests) {
     if (const auto found = places_.find(digest); found != places_.end()) lost.insert(found->second);
   }
   return {lost.begin(), lost.end()};
 }
 
-void RealRun::add_first_reads(const Life& life, RealTerminal& terminal) const {
+void RealRun::add_first_reads(const check::Life& life, RealTerminal& terminal) const {
   std::map<std::uint32_t, Duration> answered;
-  for (const Answered& answer : life.answers) {
-    if (answer.ask.purpose == Purpose::kWorkload) answered[answer.ask.id] = on_air(answer.at);
+  for (const recording::Answered& answer : life.answers) {
+    if (answer.ask.purpose == recording::Purpose::kWorkload) answered[answer.ask.id] = on_air(answer.at);
   }
-  Portfolio latest;
-  const auto add_portfolio = [&](Portfolio& portfolio) {
+  recording::Portfolio latest;
+  const auto add_portfolio = [&](recording::Portfolio& portfolio) {
     if (portfolio.standing && !terminal.standing) terminal.standing = portfolio;
     latest = std::move(portfolio);
   };
-  const auto add_ask = [&](const Ask& ask) {
+  const auto add_ask = [&](const recording::Ask& ask) {
     const Duration due = zero() + ask.due;
     const bool modelled = !latest.standing && !latest.follows && (latest.whole || latest.prices);
-    if (ask.purpose != Purpose::kWorkload || ask.portfolio != latest.id || !modelled) return;
+    if (ask.purpose != recording::Purpose::kWorkload || ask.portfolio != latest.id || !modelled) return;
     if (!holds(terminal.account.watched, due)) return;
     const Duration wait = answered.contains(ask.id) ? answered[ask.id] - due : kNever;
     terminal.account.reads.push_back({latest.prices ? kNewPrices : kNewRecords, due, wait});
     terminal.asked_for.push_back(latest);
   };
-  read_events(run_.terminal(terminal.number, "plan"), add_portfolio, add_ask);
+  recording::read_events(run_.terminal(terminal.number, "plan"), add_portfolio, add_ask);
 }
 
 // A terminal of the bench asks for its standing portfolio again whenever a gap opens.
-void RealRun::add_gaps(const TerminalRecord& record, RealTerminal& terminal) const {
-  const Life& life = record.lives.front();
+void RealRun::add_gaps(const check::TerminalRecord& record, RealTerminal& terminal) const {
+  const check::Life& life = record.lives.front();
   std::set<Duration> answers;
-  for (const Answered& answer : life.answers) {
-    if (terminal.standing && answer.ask.portfolio == terminal.standing->id && answer.step == Step::kWhole)
-      answers.insert(on_air(made_at(answer)));
+  for (const recording::Answered& answer : life.answers) {
+    if (terminal.standing && answer.ask.portfolio == terminal.standing->id &&
+        answer.step == recording::Step::kWhole)
+      answers.insert(on_air(check::made_at(answer)));
   }
-  for (const lab::Gap& gap : life.gaps) {
+  for (const check::Gap& gap : life.gaps) {
     const Stretch open{on_air(gap.open.from), on_air(gap.open.to)};
     const auto answer = answers.lower_bound(open.end);
     const Duration back = answer == answers.end() ? kNever : *answer;
@@ -97,18 +100,18 @@ void RealRun::add_gaps(const TerminalRecord& record, RealTerminal& terminal) con
 }
 
 std::optional<RealTerminal> RealRun::terminal(std::size_t number) const {
-  const TerminalRecord record(run_, number, evidence_.run.to);
+  const check::TerminalRecord record(run_, number, evidence_.run.to);
   if (record.lives.empty()) return std::nullopt;
-  const Life& life = record.lives.front();
+  const check::Life& life = record.lives.front();
   const Stretch tuned_in{on_air(life.on.from) + warm_up_, std::min(on_air(life.on.to), watched().end)};
   if (tuned_in.end <= tuned_in.start) return std::nullopt;
 
-  Findings findings(evidence_.run.from);
-  judge_terminal(record, evidence_, findings);
+  check::Findings findings(evidence_.run.from);
+  check::judge_terminal(record, evidence_, findings);
   RealTerminal terminal{
       .number = number,
       .in_step = std::max(on_air(life.on.from), Duration::zero()) + kTimeToFallInStep,
-      .account = {.watched = tuned_in, .unnoticed = findings.count(Promise::kNothingAfterGap)},
+      .account = {.watched = tuned_in, .unnoticed = findings.count(check::Promise::kNothingAfterGap)},
       .lost = find_packets(record.dropped),
       .kernel_drops = life.usage.kernel_drops};
   add_first_reads(life, terminal);

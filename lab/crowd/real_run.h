@@ -1,7 +1,7 @@
 // A kept run of the bench, in the crowd's terms and on its recorded air's clock.
 #pragma once
 
-#include "lab/check/terminal_promises.h"
+#include "lab/bench/check/terminal_promises.h"
 #include "lab/crowd/listener.h"
 
 namespace kestrel::lab::crowd {
@@ -10,8 +10,8 @@ struct RealTerminal {
   std::size_t number = 0;
   Duration in_step{};  ///< By when it had started and found the reports.
   Account account;
-  std::vector<Portfolio> asked_for;  ///< One for each of the account's reads.
-  std::optional<Portfolio> standing;
+  std::vector<recording::Portfolio> asked_for;  ///< One for each of the account's reads.
+  std::optional<recording::Portfolio> standing;
   LostPackets lost;
   std::uint64_t kernel_drops = 0;  ///< The model cannot know which packets these were.
 };
@@ -19,7 +19,8 @@ struct RealTerminal {
 class RealRun {
  public:
   /// `air` must outlive it. Throws InputError unless it was recorded in this run.
-  RealRun(const RunFolder& run, const LinkProfile& link, const AirMap& air, Duration warm_up);
+  RealRun(const recording::RunFolder& run, const workload::LinkProfile& link, const AirMap& air,
+          Duration warm_up);
   RealRun(const RealRun&) = delete;
   RealRun& operator=(const RealRun&) = delete;
 
@@ -31,20 +32,22 @@ class RealRun {
   [[nodiscard]] std::optional<RealTerminal> terminal(std::size_t number) const;
 
  private:
-  [[nodiscard]] Duration on_air(Time time) const { return time == Time::max() ? kNever : time - origin_; }
-  [[nodiscard]] LostPackets find_packets(const std::vector<Digest>& digests) const;
-  void add_first_reads(const Life& life, RealTerminal& terminal) const;
-  void add_gaps(const TerminalRecord& record, RealTerminal& terminal) const;
+  [[nodiscard]] Duration on_air(recording::Time time) const {
+    return time == recording::Time::max() ? kNever : time - origin_;
+  }
+  [[nodiscard]] LostPackets find_packets(const std::vector<workload::Digest>& digests) const;
+  void add_first_reads(const check::Life& life, RealTerminal& terminal) const;
+  void add_gaps(const check::TerminalRecord& record, RealTerminal& terminal) const;
 
-  RunFolder run_;
+  recording::RunFolder run_;
   const AirMap& air_;
   Duration warm_up_;
-  Findings findings_{Time()};
-  AirRecord tapped_;
-  PublishingRecord publishing_;
-  Evidence evidence_;
-  Time origin_;  ///< Of the recording's first packet.
-  absl::flat_hash_map<Digest, std::uint32_t> places_;
+  check::Findings findings_{recording::Time()};
+  check::AirRecord tapped_;
+  check::PublishingRecord publishing_;
+  check::Evidence evidence_;
+  recording::Time origin_;  ///< Of the recording's first packet.
+  absl::flat_hash_map<workload::Digest, std::uint32_t> places_;
 };
 
 }  // namespace kestrel::lab::crowd

@@ -4,15 +4,15 @@
 #include <ranges>
 #include <set>
 
-#include "wire/shard_collector.h"
+#include "format/wire/shard_collector.h"
 
 namespace kestrel::lab::crowd {
 namespace {
 
 /// Terminals keep the pages of a group that are below this.
-PageNumber kept_end(const std::vector<DiskPlan>& disks, GroupIndex group) {
-  const auto disk = std::ranges::find_if(disks, [&](const DiskPlan& plan) {
-    return plan.kind == DiskPlan::Kind::kKeptPages && plan.group == group;
+PageNumber kept_end(const std::vector<wire::DiskPlan>& disks, GroupIndex group) {
+  const auto disk = std::ranges::find_if(disks, [&](const wire::DiskPlan& plan) {
+    return plan.kind == wire::DiskPlan::Kind::kKeptPages && plan.group == group;
   });
   return disk == disks.end() ? 0 : disk->end_page;
 }
@@ -65,7 +65,7 @@ Needs::Needs(const AirMap& air, const std::vector<std::string>& keys, bool whole
 Duration Needs::first_chance(std::span<const AirMap::Chance> chances, const Hearing& hearing, Duration since,
                              Version least, std::optional<Version> held) const {
   const auto first = std::ranges::partition_point(chances, [&](const AirMap::Chance& chance) {
-    return air_.blocks[chance.block].whole_at < since - ShardCollector::kPatience;
+    return air_.blocks[chance.block].whole_at < since - wire::ShardCollector::kPatience;
   });
   for (const AirMap::Chance& chance : std::ranges::subrange(first, chances.end())) {
     const bool serves = chance.unchanged_since == AirMap::Chance::kWholePage

@@ -1,1 +1,1 @@
-kestrel_part(simulate LINKS kestrel_broadcast kestrel_terminal kestrel_store kestrel_codec kestrel_wire)
+kestrel_part(simulate LINKS kestrel_generate kestrel_broadcast kestrel_core)

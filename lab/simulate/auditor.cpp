@@ -2,14 +2,14 @@
 
 #include <utility>
 
-#include "record/limits.h"
+#include "base/record/limits.h"
 
 namespace kestrel::lab::simulate {
 namespace {
 
 constexpr Duration kLongestUnnoticedSilence = 1s;
 
-void check_shape(const Query& query, const CoreAnswer& answer, const Chronicle& chronicle) {
+void check_shape(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle) {
   const std::vector<Field>& fields = answer.schema->fields;
   require(fields.size() <= chronicle.schema().fields.size() &&
               std::equal(fields.begin(), fields.end(), chronicle.schema().fields.begin()),
@@ -26,7 +26,7 @@ void check_shape(const Query& query, const CoreAnswer& answer, const Chronicle& 
           keys.size());
 }
 
-void check_values(const Query& query, const CoreAnswer& answer, const Chronicle& chronicle) {
+void check_values(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle) {
   for (std::size_t index = 0; index < answer.keys.size(); ++index) {
     const std::string& key = answer.keys[index];
     Row row = chronicle.row(key, answer.version);
@@ -48,26 +48,26 @@ void check_values(const Query& query, const CoreAnswer& answer, const Chronicle&
 
 }  // namespace
 
-void Auditor::started(const Remembered& remembered) {
+void Auditor::started(const core::Remembered& remembered) {
   tap_ = Tap(remembered.key_serial);
   pins_.clear();
   settled_lineage_ = 1;
   gap_open_ = false;
 }
 
-void Auditor::told(const CoreEvent& event) {
-  gap_open_ = event.kind == CoreEvent::Kind::kGapOpened;
-  if (event.kind != CoreEvent::Kind::kNewLineage) return;
+void Auditor::told(const core::CoreEvent& event) {
+  gap_open_ = event.kind == core::CoreEvent::Kind::kGapOpened;
+  if (event.kind != core::CoreEvent::Kind::kNewLineage) return;
   // A terminal also starts afresh when signed data contradicts itself, which would hide a bug at either end.
   require(std::exchange(settled_lineage_, settled_lineage_ + 1) < tap_.lineage(),
           "the cache was dropped without a new lineage");
 }
 
-void Auditor::pinned(PinId pin, std::optional<FeedTime> time) {
+void Auditor::pinned(core::PinId pin, std::optional<FeedTime> time) {
   pins_[pin] = {floor_, time.value_or(FeedTime{})};
 }
 
-void Auditor::check(const Query& query, const CoreAnswer& answer, Time now) {
+void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Time now) {
   const auto found = truth_.find(answer.lineage);
   require(found != truth_.end() && answer.version <= found->second.head() &&
               answer.time == found->second.moment(answer.version).time,
@@ -82,7 +82,8 @@ void Auditor::check(const Query& query, const CoreAnswer& answer, Time now) {
   settled_lineage_ = answer.lineage;
 }
 
-void Auditor::check_order(const Query& query, const CoreAnswer& answer, const Chronicle& chronicle) {
+void Auditor::check_order(const core::Query& query, const core::CoreAnswer& answer,
+                          const Chronicle& chronicle) {
   const Position position{answer.lineage, answer.version};
   if (!query.pin) {
     require(position >= floor_, "P3: version {} after version {}", answer.version, floor_.second);
@@ -97,7 +98,7 @@ void Auditor::check_order(const Query& query, const CoreAnswer& answer, const Ch
   floor_ = std::max(floor_, position);
 }
 
-void Auditor::check_age(const CoreAnswer& answer, Time now) const {
+void Auditor::check_age(const core::CoreAnswer& answer, Time now) const {
   const Duration age = kBeginning + now - answer.time;
   require(age <= std::min(2 * tap_.cycle(), kMaxSnapshotAge),
           "P4: an answer {:.3f} s old (said to be {:.3f}), with a cycle of {:.3f} s", seconds(age),
@@ -106,7 +107,7 @@ void Auditor::check_age(const CoreAnswer& answer, Time now) const {
           "P4: an answer {:.3f} s old is said to be {:.3f} s old", seconds(age), seconds(answer.age));
 }
 
-void Auditor::check_gap(const CoreAnswer& answer, Time now) const {
+void Auditor::check_gap(const core::CoreAnswer& answer, Time now) const {
   require(!gap_open_, "P5: an answer during a gap that the terminal announced");
   require(answer.version >= tap_.newest_report(), "P5: an answer at version {} after report {} was heard",
           answer.version, tap_.newest_report());

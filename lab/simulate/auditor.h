@@ -3,23 +3,23 @@
 
 #include "lab/simulate/tap.h"
 #include "lab/simulate/truth.h"
-#include "terminal/terminal_types.h"
+#include "terminal/core/terminal_types.h"
 
 namespace kestrel::lab::simulate {
 
 class Auditor {
  public:
-  Auditor(const Truth& truth, const CoreSettings& settings) : truth_(truth), settings_(settings) {}
+  Auditor(const Truth& truth, const core::CoreSettings& settings) : truth_(truth), settings_(settings) {}
 
   /// The terminal has started afresh.
-  void started(const Remembered& remembered);
+  void started(const core::Remembered& remembered);
   /// Call with all that the terminal is given, and all that it tells.
   void received(ByteView datagram, Time arrival) { tap_.hear(datagram, arrival); }
   void advance(Time now) { tap_.advance(now); }
-  void told(const CoreEvent& event);
-  void pinned(PinId pin, std::optional<FeedTime> time);
+  void told(const core::CoreEvent& event);
+  void pinned(core::PinId pin, std::optional<FeedTime> time);
 
-  void check(const Query& query, const CoreAnswer& answer, Time now);
+  void check(const core::Query& query, const core::CoreAnswer& answer, Time now);
 
  private:
   using Position = std::pair<Lineage, Version>;
@@ -29,15 +29,15 @@ class Auditor {
     std::optional<Position> mark;
   };
 
-  void check_order(const Query& query, const CoreAnswer& answer, const Chronicle& chronicle);
-  void check_age(const CoreAnswer& answer, Time now) const;
-  void check_gap(const CoreAnswer& answer, Time now) const;
+  void check_order(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle);
+  void check_age(const core::CoreAnswer& answer, Time now) const;
+  void check_gap(const core::CoreAnswer& answer, Time now) const;
 
   const Truth& truth_;
-  CoreSettings settings_;
+  core::CoreSettings settings_;
   Tap tap_;
   Position floor_;
-  std::map<PinId, Pin> pins_;
+  std::map<core::PinId, Pin> pins_;
   Lineage settled_lineage_ = 1;  ///< The least that the cache can belong to.
   bool gap_open_ = false;
 };

@@ -1,9 +1,9 @@
 #include "lab/simulate/exchange.h"
 
-#include "codec/change_codec.h"
-#include "record/limits.h"
-#include "store/planner.h"
-#include "store/store_builder.h"
+#include "base/record/limits.h"
+#include "format/report_codec/change_codec.h"
+#include "server/store/planner.h"
+#include "server/store/store_builder.h"
 
 namespace kestrel::lab::simulate {
 namespace {
@@ -13,18 +13,19 @@ constexpr Duration kUnheardTimeout = 1s;
 
 }  // namespace
 
-Exchange::Exchange(Dice dice, AirSettings settings, const Schema& schema, const std::vector<Row>& rows,
-                   Publishers publishers)
+Exchange::Exchange(Dice dice, broadcast::AirSettings settings, const Schema& schema,
+                   const std::vector<Row>& rows, Publishers publishers)
     : dice_(dice), settings_(std::move(settings)), publishers_(std::move(publishers)), key_(signing_key(1)) {
   truth_.emplace(1, Chronicle(schema, rows));
-  StoreBuilder builder(schema);
+  store::StoreBuilder builder(schema);
   for (const Row& row : rows) builder.add(row);
   checkpoints_.push_back(builder.finish());
   for (auto& station : stations_) station = start_station({});
 }
 
-std::unique_ptr<Station> Exchange::start_station(Time at) {
-  auto station = std::make_unique<Station>(dice_.fork(), lineage(), key_, settings_, checkpoints_.front());
+std::unique_ptr<SimulatedServer> Exchange::start_station(Time at) {
+  auto station =
+      std::make_unique<SimulatedServer>(dice_.fork(), lineage(), key_, settings_, checkpoints_.front());
   station->troubles.paused_until = at;
   return station;
 }
@@ -35,7 +36,7 @@ void Exchange::restart(bool sender, Time back_at) {
 
 void Exchange::restore(Time back_at) {
   checkpoints_.erase(checkpoints_.begin() + 1, checkpoints_.end());
-  const Store& backup = checkpoints_.front();
+  const store::Store& backup = checkpoints_.front();
   Chronicle fork = chronicle();
   fork.rewind(backup.version(), backup.schema());
   truth_.emplace(lineage() + 1, std::move(fork));
@@ -63,7 +64,7 @@ std::vector<Bytes> Exchange::step(Time now) {
   const std::size_t first = dice_.below(stations_.size());
   for (std::size_t turn = 0; turn < stations_.size(); ++turn) {
     const std::size_t index = (first + turn) % stations_.size();
-    Station& station = *stations_[index];
+    SimulatedServer& station = *stations_[index];
     if (now < station.troubles.paused_until) continue;
     transmit(station, now, air);  // First, so that a deposed sender wakes before it learns the news.
     if (now >= std::max(station.troubles.paused_until, station.troubles.cut_from_log_until))
@@ -78,7 +79,7 @@ std::vector<Bytes> Exchange::step(Time now) {
 }
 
 void Exchange::follow_log(std::size_t index, Time now) {
-  Station& station = *stations_[index];
+  SimulatedServer& station = *stations_[index];
   const bool unheard = packets_went_missing_ && now - last_hearing_ > kUnheardTimeout;
   if (station.epoch != 0 && (station.epoch != epoch_ || unheard)) {
     station.broadcaster().stand_down();
@@ -93,7 +94,7 @@ void Exchange::follow_log(std::size_t index, Time now) {
 }
 
 void Exchange::take_over(std::size_t index, Time now) {
-  Station& station = *stations_[index];
+  SimulatedServer& station = *stations_[index];
   sender_ = index;
   station.epoch = ++epoch_;
   takeovers_.push_back(now);
@@ -104,16 +105,16 @@ void Exchange::take_over(std::size_t index, Time now) {
                                   station.clock(now));
 }
 
-void Exchange::commit(Station& station, Time now) {
+void Exchange::commit(SimulatedServer& station, Time now) {
   Chronicle& history = truth_.rbegin()->second;
   LogEntry entry{.commit = {.version = history.head() + 1, .time = kBeginning + now + 1ns},
                  .schema = std::exchange(next_schema_, std::nullopt)};
   entry.commit.mark = station.broadcaster().wants_mark(entry.commit.time);
   Batch batch = publishers_(history);
-  Planner planner(station.store());
+  store::Planner planner(station.store());
   planner.add(batch);
-  const Plan plan = planner.plan();
-  entry.commit.changes = encode_changes(history.schema(), plan.changes, plan.previous);
+  const store::Plan plan = planner.plan();
+  entry.commit.changes = report_codec::encode_changes(history.schema(), plan.changes, plan.previous);
   if (entry.commit.changes.size() > station.broadcaster().report_room()) {
     entry.commit.changes.clear();
     batch = {};
@@ -130,7 +131,7 @@ void Exchange::commit(Station& station, Time now) {
   if (checkpoints_.size() > 2) checkpoints_.pop_front();
 }
 
-void Exchange::transmit(Station& station, Time now, std::vector<Bytes>& air) {
+void Exchange::transmit(SimulatedServer& station, Time now, std::vector<Bytes>& air) {
   std::vector<Bytes> datagrams;
   station.poll(now, datagrams);
   if (datagrams.empty()) return;
@@ -168,8 +169,9 @@ void Exchange::listen(const std::vector<Bytes>& air, Time now) {
 
 void Exchange::check_rate(const std::vector<Bytes>& air, Time now) {
   for (const Bytes& datagram : air) {
-    require(air_bytes(datagram) <= settings_.max_packet_bytes, "a packet has {} bytes", air_bytes(datagram));
-    last_second_.add(Instant(now), air_bytes(datagram));
+    require(wire::air_bytes(datagram) <= settings_.max_packet_bytes, "a packet has {} bytes",
+            wire::air_bytes(datagram));
+    last_second_.add(Instant(now), wire::air_bytes(datagram));
   }
   const std::size_t bits = 8 * last_second_.bytes(Instant(now));
   const std::uint64_t rate =

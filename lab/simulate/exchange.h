@@ -1,10 +1,10 @@
 // The sending side: shipped cores on three stations, around a model of the log and of takeover.
 #pragma once
 
-#include "lab/simulate/station.h"
+#include "format/wire/last_second.h"
+#include "lab/simulate/simulated_server.h"
 #include "lab/simulate/tap.h"
 #include "lab/simulate/truth.h"
-#include "wire/last_second.h"
 
 namespace kestrel::lab::simulate {
 
@@ -13,7 +13,7 @@ class Exchange {
   /// Asked once for each version. A batch that the air has no room for is refused whole.
   using Publishers = std::function<Batch(const Chronicle&)>;
 
-  Exchange(Dice dice, AirSettings settings, const Schema& schema, const std::vector<Row>& rows,
+  Exchange(Dice dice, broadcast::AirSettings settings, const Schema& schema, const std::vector<Row>& rows,
            Publishers publishers);
 
   /// Gives what goes on air at `now`. Throws Violation if that passes the rate, or a report is overdue.
@@ -38,23 +38,23 @@ class Exchange {
   [[nodiscard]] std::uint64_t takeovers() const { return takeovers_.size(); }
 
  private:
-  std::unique_ptr<Station> start_station(Time at);
+  std::unique_ptr<SimulatedServer> start_station(Time at);
   void follow_log(std::size_t index, Time now);
   void take_over(std::size_t index, Time now);
-  void commit(Station& station, Time now);
-  void transmit(Station& station, Time now, std::vector<Bytes>& air);
+  void commit(SimulatedServer& station, Time now);
+  void transmit(SimulatedServer& station, Time now, std::vector<Bytes>& air);
   void listen(const std::vector<Bytes>& air, Time now);
   void check_rate(const std::vector<Bytes>& air, Time now);
 
   Dice dice_;
-  AirSettings settings_;
+  broadcast::AirSettings settings_;
   Publishers publishers_;
   Truth truth_;
-  SigningKey key_;
+  wire::SigningKey key_;
   std::optional<Schema> next_schema_;
 
   std::map<Version, LogEntry> log_;
-  std::deque<Store> checkpoints_;  ///< The last two.
+  std::deque<store::Store> checkpoints_;  ///< The last two.
   Epoch epoch_ = 0;
   Time last_sign_of_life_ = -1s;
   Time next_commit_{};
@@ -62,14 +62,14 @@ class Exchange {
   bool packets_went_missing_ = false;
   std::vector<Time> takeovers_;
 
-  std::array<std::unique_ptr<Station>, 3> stations_;
+  std::array<std::unique_ptr<SimulatedServer>, 3> stations_;
   std::size_t sender_ = 0;
   Duration midway_pause_{};
   std::multimap<Time, Bytes> held_;
 
   Tap tap_;
   Version heard_ = 0;
-  LastSecond last_second_;
+  wire::LastSecond last_second_;
   std::uint64_t former_rate_ = 0;
   Time former_rate_until_{};
 };

@@ -11,8 +11,8 @@ namespace {
 constexpr std::optional<Duration> kLost;
 constexpr std::optional<Duration> kOnTime = 0s;
 
-Version report_version(const Frame& frame) {
-  const auto* report = std::get_if<ReportFrame>(&frame);
+Version report_version(const wire::Frame& frame) {
+  const auto* report = std::get_if<wire::ReportFrame>(&frame);
   return report != nullptr ? report->version : 0;
 }
 
@@ -26,7 +26,7 @@ class WarmTerminal : public testing::Test, public Story {
 
   /// The place in the standing read of a key that is listed now.
   std::size_t listed_key() {
-    const CoreAnswer answer = await_answer(1s);
+    const core::CoreAnswer answer = await_answer(1s);
     return std::ranges::find_if(answer.records, [](const auto& record) { return record.has_value(); }) -
            answer.records.begin();
   }
@@ -38,13 +38,13 @@ class WarmTerminal : public testing::Test, public Story {
 
 TEST_F(WarmTerminal, ServesNothingUntilEveryMissedVersionIsCovered) {
   const Version base = head();
-  fate = [&](const Frame& frame) -> std::optional<Duration> {
+  fate = [&](const wire::Frame& frame) -> std::optional<Duration> {
     if (report_version(frame) == base + 4) return 800ms;
     return report_version(frame) == base + 3 ? 300ms : 0ms;
   };
   run_until_heard(base + 5);
   EXPECT_EQ(run(600ms), 0);
-  EXPECT_EQ(condition(), Condition::kGap);
+  EXPECT_EQ(condition(), core::Condition::kGap);
   EXPECT_GT(await_answer(300ms).version, base + 5);
   EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
 }
@@ -54,13 +54,14 @@ TEST_F(ColdTerminal, JoinsAtEveryPacketOffsetOfACycle) {
   std::size_t joins = 0;
   for (std::size_t offset = 0; aired[offset].first < 7s; ++offset) {
     if (aired[offset].first < 2s) continue;
-    Desk joiner({offset, 0}, exchange.truth(), desk_settings(kCacheBytes, {}), {}, aired[offset].first);
-    const ReadId its_read = joiner.open(query);
+    SimulatedTerminal joiner({offset, 0}, exchange.truth(), desk_settings(kCacheBytes, {}), {},
+                             aired[offset].first);
+    const core::ReadId its_read = joiner.open(query);
     EXPECT_TRUE(std::ranges::any_of(std::span(aired).subspan(offset),
                                     [&](const auto& packet) {
                                       joiner.receive(packet.second, packet.first);
                                       joiner.advance(packet.first);
-                                      return std::holds_alternative<CoreAnswer>(
+                                      return std::holds_alternative<core::CoreAnswer>(
                                           joiner.ask(its_read, packet.first));
                                     }))
         << "joining at packet " << offset;
@@ -71,9 +72,10 @@ TEST_F(ColdTerminal, JoinsAtEveryPacketOffsetOfACycle) {
 
 TEST_F(ColdTerminal, TakesChangesBeforeTheirPagesAndPagesBeforeTheirChanges) {
   for (const auto& [pages_late, reports_late] : {std::pair{300ms, 0ms}, {0ms, 900ms}}) {
-    fate = [pages = pages_late, reports = reports_late](const Frame& frame) -> std::optional<Duration> {
-      return std::holds_alternative<PageFrame>(frame) || std::holds_alternative<RowsFrame>(frame) ? pages
-                                                                                                  : reports;
+    fate = [pages = pages_late, reports = reports_late](const wire::Frame& frame) -> std::optional<Duration> {
+      return std::holds_alternative<wire::PageFrame>(frame) || std::holds_alternative<wire::RowsFrame>(frame)
+                 ? pages
+                 : reports;
     };
     desk.restart(Disk::kEmpty, now);
     reopen();
@@ -82,8 +84,8 @@ TEST_F(ColdTerminal, TakesChangesBeforeTheirPagesAndPagesBeforeTheirChanges) {
 }
 
 TEST_F(WarmTerminal, IgnoresOldPagesAfterNewerChanges) {
-  fate = [](const Frame& frame) -> std::optional<Duration> {
-    return std::holds_alternative<PageFrame>(frame) ? 8s : 0s;
+  fate = [](const wire::Frame& frame) -> std::optional<Duration> {
+    return std::holds_alternative<wire::PageFrame>(frame) ? 8s : 0s;
   };
   run(10s);
   EXPECT_EQ(run(10s), 10s / kStep);
@@ -107,9 +109,9 @@ TEST_F(WarmTerminal, NoticesTheLossOfTheLastUpdateBeforeAQuietSpell) {
   const std::size_t place = listed_key();
   const Version last = head() + 1;
   next_batch.commands.push_back({Command::Kind::kDelete, query.keys[place]});
-  fate = [&](const Frame& frame) { return report_version(frame) == last ? kLost : kOnTime; };
+  fate = [&](const wire::Frame& frame) { return report_version(frame) == last ? kLost : kOnTime; };
   run_until_heard(last + 1);
-  EXPECT_EQ(condition(), Condition::kGap);
+  EXPECT_EQ(condition(), core::Condition::kGap);
   EXPECT_FALSE(await_answer(15s).records[place]);
 }
 
@@ -119,9 +121,9 @@ TEST_F(WarmTerminal, CarriesOnWhenAPausedOldSenderWakes) {
   EXPECT_EQ(run(5s), 5s / kStep);
   EXPECT_EQ(exchange.takeovers(), 2);
   EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
-  std::map<std::pair<BlockId, int>, Bytes> by_id;
+  std::map<std::pair<wire::BlockId, int>, Bytes> by_id;
   for (const auto& [time, datagram] : aired) {
-    const auto packet = std::get<AirPacket>(read_packet(datagram));
+    const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
     EXPECT_EQ(by_id.try_emplace({packet.block, packet.index}, datagram).first->second, datagram);
   }
 }
@@ -133,13 +135,13 @@ TEST_F(WarmTerminal, SendersStayWithinTheRateThroughPausesAndCuts) {
   exchange.senders_troubles().cut_from_log_until = now + 5s;
   EXPECT_NO_THROW(run(7s));
   EXPECT_EQ(exchange.takeovers(), 2);
-  EXPECT_EQ(condition(), Condition::kLive);
+  EXPECT_EQ(condition(), core::Condition::kLive);
 }
 
 TEST_F(WarmTerminal, IgnoresAndReportsAnotherFeedWithHigherVersions) {
   Bytes payload;
-  write_frame(payload, ReportFrame{.version = 1'000'000});
-  BlockEncoder other(kFeed + 1, signing_key(1), 1500);
+  wire::write_frame(payload, wire::ReportFrame{.version = 1'000'000});
+  wire::BlockEncoder other(kFeed + 1, signing_key(1), 1500);
   in_flight.emplace(now, other.encode({.lineage = 9, .with_certificate = true}, payload, 0).front());
   EXPECT_EQ(run(1s), 1s / kStep);
   EXPECT_EQ(desk.status(now).receiver.other_feed, 1);
@@ -152,7 +154,7 @@ TEST_F(WarmTerminal, PacketsQueuedThroughThreeCyclesDoNotPassAsFresh) {
   for (const auto& [arrival, datagram] : std::exchange(in_flight, {})) {
     if (arrival > paused_at + 2s) break;  // The socket overflowed.
     desk.receive(datagram, arrival);
-    EXPECT_TRUE(std::holds_alternative<Pending>(desk.ask(read, now)));
+    EXPECT_TRUE(std::holds_alternative<core::Pending>(desk.ask(read, now)));
   }
   paused = false;
   EXPECT_LT(await_answer(15s).age, 1s);
@@ -162,14 +164,14 @@ TEST_F(WarmTerminal, RecoversUnaidedFromABlackoutLongerThanAllHistory) {
   deaf = true;
   run(1s);
   EXPECT_EQ(run(200s), 0);
-  EXPECT_EQ(condition(), Condition::kNoSignal);
+  EXPECT_EQ(condition(), core::Condition::kNoSignal);
   deaf = false;
   EXPECT_LT(await_answer(15s).age, 1s);
 }
 
 TEST_F(ColdTerminal, LosingEachKindOfFrameCostsABoundedWait) {
-  for (std::size_t kind = 0; kind < std::variant_size_v<Frame>; ++kind) {
-    fate = [&, until = now + 6s](const Frame& frame) {
+  for (std::size_t kind = 0; kind < std::variant_size_v<wire::Frame>; ++kind) {
+    fate = [&, until = now + 6s](const wire::Frame& frame) {
       return frame.index() == kind && now < until ? kLost : kOnTime;
     };
     desk.restart(Disk::kEmpty, now);
@@ -189,16 +191,16 @@ TEST_F(ColdTerminal, TellsSilenceAnUnknownFormatAWrongKeyAndAnotherFeedApart) {
     return condition();
   };
   deaf = true;
-  BlockEncoder wrong_key(kFeed, certify(KeySeed{9}, kFeed, KeySeed{8}, 1), 1500);
-  BlockEncoder other_feed(kFeed + 1, signing_key(1), 1500);
-  Bytes future(100, kAirFormat + 1);
+  wire::BlockEncoder wrong_key(kFeed, wire::certify(wire::KeySeed{9}, kFeed, wire::KeySeed{8}, 1), 1500);
+  wire::BlockEncoder other_feed(kFeed + 1, signing_key(1), 1500);
+  Bytes future(100, wire::kAirFormat + 1);
   const std::uint32_t checksum = ~crc32_iscsi(future.data() + 4, 96, ~0U);
   std::memcpy(future.data(), &checksum, sizeof checksum);
-  EXPECT_EQ(condition_after([] { return std::vector<Bytes>{}; }), Condition::kNoSignal);
-  EXPECT_EQ(condition_after([&] { return std::vector<Bytes>{future}; }), Condition::kUnknownFormat);
+  EXPECT_EQ(condition_after([] { return std::vector<Bytes>{}; }), core::Condition::kNoSignal);
+  EXPECT_EQ(condition_after([&] { return std::vector<Bytes>{future}; }), core::Condition::kUnknownFormat);
   EXPECT_EQ(condition_after([&] { return wrong_key.encode({.with_certificate = true}, {}, 0); }),
-            Condition::kWrongKey);
-  EXPECT_EQ(condition_after([&] { return other_feed.encode({}, {}, 0); }), Condition::kOtherFeed);
+            core::Condition::kWrongKey);
+  EXPECT_EQ(condition_after([&] { return other_feed.encode({}, {}, 0); }), core::Condition::kOtherFeed);
 }
 
 // To keep the test short, the whole world sleeps between visits. The clocks do not.
@@ -214,7 +216,7 @@ TEST_F(ColdTerminal, WithASlowClockIsNeitherStaleNorFooledAfterNinetyDays) {
   desk.restart(Disk::kCurrent, now);  // The wall clock is now 13 minutes out.
   reopen();
   EXPECT_LT(await_answer(15s).age, 1s);
-  fate = [](const Frame&) { return 30s; };
+  fate = [](const wire::Frame&) { return 30s; };
   run(1s);
   EXPECT_EQ(run(40s), 0);
 }
@@ -230,7 +232,7 @@ TEST_F(WarmTerminal, WithAFastClockAnswersAfterASleepOnlyWhileAgeAndDoubtFitTwoC
   EXPECT_NEAR(seconds(await_answer(15s).age), 5, 0.5);
   sleep(72h);
   EXPECT_EQ(run(40s), 0);
-  EXPECT_EQ(condition(), Condition::kTooOld);
+  EXPECT_EQ(condition(), core::Condition::kTooOld);
 }
 
 TEST_F(WarmTerminal, NeverMixesHistoriesAcrossARestore) {
@@ -252,7 +254,7 @@ TEST_F(WarmTerminal, APinnedSnapshotEndsWithItsLineage) {
   exchange.restore(now + 1s);
   while (desk.status(now).lineage == 1) run(kStep);
   ASSERT_EQ(run(kStep), 0);
-  EXPECT_EQ(std::get<Pending>(outcome).condition, Condition::kAborted);
+  EXPECT_EQ(std::get<core::Pending>(outcome).condition, core::Condition::kAborted);
 }
 
 TEST_F(WarmTerminal, KeepsItsCacheWhenOldVersionsNameAFieldThatItHasNotHeardOf) {
@@ -262,9 +264,9 @@ TEST_F(WarmTerminal, KeepsItsCacheWhenOldVersionsNameAFieldThatItHasNotHeardOf) 
   reopen();
   const Version mark = await_answer(15s).version;
   const Time history_returns = now + 1500ms;
-  fate = [&](const Frame& frame) {
-    const bool withheld = std::holds_alternative<HistoryFrame>(frame) && now < history_returns;
-    return withheld || std::holds_alternative<BeaconFrame>(frame) ? kLost : kOnTime;
+  fate = [&](const wire::Frame& frame) {
+    const bool withheld = std::holds_alternative<wire::HistoryFrame>(frame) && now < history_returns;
+    return withheld || std::holds_alternative<wire::BeaconFrame>(frame) ? kLost : kOnTime;
   };
   run(300ms);
   reopen();  // This step needs old versions.
@@ -279,10 +281,10 @@ TEST_F(WarmTerminal, KeepsItsCacheWhenOldVersionsNameAFieldThatItHasNotHeardOf) 
 }
 
 TEST_F(ColdTerminal, ShowsItsProgressAndTheExpectedWait) {
-  fate = [](const Frame& frame) { return frame.index() == 1 || frame.index() == 2 ? kLost : kOnTime; };
+  fate = [](const wire::Frame& frame) { return frame.index() == 1 || frame.index() == 2 ? kLost : kOnTime; };
   run(5s);
-  const Pending pending = std::get<Pending>(outcome);
-  EXPECT_EQ(pending.condition, Condition::kCollecting);
+  const core::Pending pending = std::get<core::Pending>(outcome);
+  EXPECT_EQ(pending.condition, core::Condition::kCollecting);
   EXPECT_EQ(pending.records_held, 0);
   EXPECT_EQ(pending.records_wanted, query.keys.size());
   EXPECT_GT(pending.expected_wait, 0s);

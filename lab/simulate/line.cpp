@@ -1,6 +1,6 @@
 #include "lab/simulate/line.h"
 
-#include "wire/packet.h"
+#include "format/wire/packet.h"
 
 namespace kestrel::lab::simulate {
 
@@ -52,12 +52,12 @@ bool AirLine::loses(Time now) {
 Bytes AirLine::maltreated(Bytes datagram) {
   const auto flip_a_bit = [&](Bytes& bytes) { bytes[dice_.below(bytes.size())] ^= 1U << dice_.below(8); };
   if (dice_.chance(weather_.forged)) {
-    AirPacket packet = std::get<AirPacket>(read_packet(datagram));
+    wire::AirPacket packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
     Bytes shard(packet.shard.begin(), packet.shard.end());
     flip_a_bit(shard);
     packet.shard = shard;
-    if (dice_.chance(0.3)) packet.block ^= BlockId{1} << dice_.below(57);
-    return write_packet(packet);
+    if (dice_.chance(0.3)) packet.block ^= wire::BlockId{1} << dice_.below(57);
+    return wire::write_packet(packet);
   }
   if (dice_.chance(weather_.corrupted / 2)) flip_a_bit(datagram);
   if (dice_.chance(weather_.corrupted / 2)) datagram.resize(dice_.below(datagram.size()));

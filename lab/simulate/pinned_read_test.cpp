@@ -11,8 +11,8 @@ TEST_F(PinnedRead, WaitsForHistoryAsNewAsItsOwnRecords) {
   updates_per_version = 0;
   query.pin = desk.pin(std::nullopt);
   reopen();
-  const CoreAnswer at_mark = await_answer(30s);
-  fate = [](const Frame& frame) { return std::holds_alternative<HistoryFrame>(frame) ? 3s : 0s; };
+  const core::CoreAnswer at_mark = await_answer(30s);
+  fate = [](const wire::Frame& frame) { return std::holds_alternative<wire::HistoryFrame>(frame) ? 3s : 0s; };
   run(3s);
   for (const std::string& key : query.keys) next_batch.commands.push_back({Command::Kind::kDelete, key});
   run(500ms);

@@ -9,9 +9,9 @@ namespace {
 std::size_t draw_records(Dice& dice) { return dice.chance(0.05) ? dice.below(3) : dice.count(30, 12'000); }
 
 /// The link is sized to the data, so that a cycle takes from a few seconds to about a minute.
-AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records) {
+broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records) {
   const std::size_t data_bytes = records * traffic.record_bytes();
-  AirSettings air{
+  broadcast::AirSettings air{
       .rate_bits_per_second = static_cast<std::uint64_t>(
           std::max(dice.spread(4e5, 2e6), static_cast<double>(data_bytes) * 8 / dice.spread(4, 15))),
       .max_packet_bytes = dice.pick<std::size_t>({576, 1200, 1500, 1500, 1500, 9000}),
@@ -80,7 +80,8 @@ class Run {
     acting_ = "the servers";
     const std::vector<Bytes> air = exchange_.step(now_);
     for (const Bytes& datagram : air)
-      result_.air_digest = digest_of({result_.air_digest, ByteView(datagram).first(kPacketHeaderBytes)});
+      result_.air_digest =
+          wire::digest_of({result_.air_digest, ByteView(datagram).first(wire::kPacketHeaderBytes)});
     for (std::size_t index = 0; index < sites_.size(); ++index) {
       acting_ = index == 0 ? "terminal 0" : "terminal 1";
       sites_[index]->step(air, now_);
@@ -189,7 +190,7 @@ class Run {
     if (left) throw Violation(left->description);
   }
 
-  void count(const CoreStatus& status) {
+  void count(const core::CoreStatus& status) {
     result_.tally["gaps"] += status.gaps;
     result_.tally["gaps abandoned"] += status.gaps_abandoned;
     result_.tally["pages revalidated"] += status.pages_revalidated;
@@ -207,7 +208,7 @@ class Run {
                                    exchange_.chronicle().head(), exchange_.tap().newest_report(),
                                    exchange_.tap().page_lag(), seconds(exchange_.tap().cycle()));
     for (const auto& site : sites_) {
-      const CoreStatus status = site->status(now_);
+      const core::CoreStatus status = site->status(now_);
       line += fmt::format(" | at {}, {}+{} of {} pages, {} bytes {}", status.version, status.pages_held,
                           status.pages_suspect, status.pages_on_air, status.cache_bytes,
                           status.reason.substr(0, 30));
@@ -220,7 +221,7 @@ class Run {
   Dice dice_;
   std::size_t records_;
   Traffic traffic_;
-  AirSettings air_;
+  broadcast::AirSettings air_;
   std::size_t updates_per_version_;
   double run_chance_;
   Duration between_faults_;

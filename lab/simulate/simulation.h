@@ -10,7 +10,7 @@ inline constexpr const char* kPinsNeedLighterLoad = "runs whose pins finish only
 struct RunResult {
   std::optional<std::string> failure;
   Tally tally;
-  Digest air_digest{};  ///< Of every datagram sent.
+  wire::Digest air_digest{};  ///< Of every datagram sent.
 
   bool operator==(const RunResult&) const = default;
 };

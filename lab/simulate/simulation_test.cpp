@@ -30,16 +30,16 @@ class Audit : public testing::Test {
           {.commands = {{.key = "A", .fields = {{1, version}}}, {.key = "B", .fields = {{1, version}}}}},
           {kBeginning + version * 100ms});
     }
-    hear(BeaconFrame{.schema = *schema, .cycle = 5s});
+    hear(wire::BeaconFrame{.schema = *schema, .cycle = 5s});
   }
 
-  void hear(const Frame& frame) {
+  void hear(const wire::Frame& frame) {
     Bytes payload;
-    write_frame(payload, frame);
+    wire::write_frame(payload, frame);
     auditor.received(encoder.encode({.lineage = 1, .with_certificate = true}, payload, 0).front(), 300ms);
   }
 
-  CoreAnswer answer_at(std::int64_t version) const {
+  core::CoreAnswer answer_at(std::int64_t version) const {
     return {.lineage = 1,
             .version = static_cast<Version>(version),
             .time = kBeginning + version * 100ms,
@@ -49,20 +49,20 @@ class Audit : public testing::Test {
             .records = {Row{version}, Row{version}}};
   }
 
-  void expect_caught(const CoreAnswer& answer, Time now, const std::string& promise) {
+  void expect_caught(const core::CoreAnswer& answer, Time now, const std::string& promise) {
     EXPECT_THAT([&] { auditor.check(query, answer, now); }, ThrowsMessage<Violation>(HasSubstr(promise)));
   }
 
   std::shared_ptr<const Schema> schema = std::make_shared<Schema>(
       Schema{.fields = {{.name = "key"}, {.name = "bid", .type = FieldType::kInt}}, .groups = {{0}, {1}}});
-  Query query{.keys = {"A", "B"}, .fields = std::vector<std::string>{"bid"}};
+  core::Query query{.keys = {"A", "B"}, .fields = std::vector<std::string>{"bid"}};
   Truth truth;
-  BlockEncoder encoder{kFeed, signing_key(1), 1500};
+  wire::BlockEncoder encoder{kFeed, signing_key(1), 1500};
   Auditor auditor{truth, desk_settings(1'000'000, {})};
 };
 
 TEST_F(Audit, CatchesAMixedSnapshotAndAFalseAbsence) {
-  CoreAnswer answer = answer_at(2);
+  core::CoreAnswer answer = answer_at(2);
   answer.records[1] = answer_at(1).records[1];
   expect_caught(answer, 300ms, "P2");
   answer.records[1].reset();
@@ -79,7 +79,7 @@ TEST_F(Audit, CatchesAStaleAnswer) { expect_caught(answer_at(3), 11s, "P4"); }
 
 TEST_F(Audit, CatchesAnAnswerInAGap) {
   expect_caught(answer_at(1), 2s, "P5");
-  hear(ReportFrame{.version = 3});
+  hear(wire::ReportFrame{.version = 3});
   expect_caught(answer_at(1), 300ms, "P5");
 }
 

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kRecentAir = 4s;
 
-DeskClocks draw_clocks(Dice& dice) {
+TerminalClocks draw_clocks(Dice& dice) {
   return {.drift = dice.pick({0.0, 1e-4, -1e-4}), .wall_error = dice.up_to(3s) - 1500ms};
 }
 
@@ -115,7 +115,7 @@ void Site::switch_off(Time until, const Narrator& tell) {
 }
 
 void Site::restart(Time now) {
-  const CoreStatus last = desk_.status(now);
+  const core::CoreStatus last = desk_.status(now);
   tally_["gaps"] += last.gaps;
   tally_["gaps abandoned"] += last.gaps_abandoned;
   tally_["pages revalidated"] += last.pages_revalidated;

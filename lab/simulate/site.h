@@ -22,7 +22,7 @@ class Site {
   void heal(double loss, Time now);
 
   Trader& trader() { return trader_; }
-  [[nodiscard]] CoreStatus status(Time now) const { return desk_.status(now); }
+  [[nodiscard]] core::CoreStatus status(Time now) const { return desk_.status(now); }
 
  private:
   void start_mishap(Time now, const Narrator& tell);
@@ -33,7 +33,7 @@ class Site {
 
   Dice dice_;
   Tally& tally_;
-  Desk desk_;
+  SimulatedTerminal desk_;
   Trader trader_;
   std::vector<AirLine> lines_;
   Duration between_mishaps_;

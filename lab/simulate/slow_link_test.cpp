@@ -1,8 +1,8 @@
 // A slow link that updates overload, with pages that take many seconds of the air that is left.
 #include <gtest/gtest.h>
 
-#include "lab/simulate/desk.h"
 #include "lab/simulate/exchange.h"
+#include "lab/simulate/simulated_terminal.h"
 
 namespace kestrel::lab::simulate {
 namespace {
@@ -36,15 +36,15 @@ TEST(SlowLink, ASmallCacheGetsEveryRecordThroughAnOverload) {
   };
   Exchange exchange(dice.fork(), {.rate_bits_per_second = 400'000, .terminal_cache_bytes = kCacheBytes},
                     schema, rows, publish);
-  Desk desk(dice.fork(), exchange.truth(), desk_settings(kCacheBytes, {}), {}, {});
+  SimulatedTerminal desk(dice.fork(), exchange.truth(), desk_settings(kCacheBytes, {}), {}, {});
 
-  std::optional<ReadId> read;
+  std::optional<core::ReadId> read;
   for (Time now{}; now < 300s; now += 5ms) {
     for (const Bytes& datagram : exchange.step(now)) desk.receive(datagram, now);
     desk.advance(now);
     if (!read && now > 30s)
       read = desk.open({.keys = {key_of(0), key_of(kRecords / 2), key_of(kRecords - 1)}});
-    if (read && std::holds_alternative<CoreAnswer>(desk.ask(*read, now))) return;
+    if (read && std::holds_alternative<core::CoreAnswer>(desk.ask(*read, now))) return;
   }
   FAIL() << "the read never finished";
 }

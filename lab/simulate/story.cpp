@@ -20,16 +20,17 @@ std::size_t Story::run(Duration length) {
   std::size_t answers = 0;
   for (const Time end = now + length; now < end;) {
     step();
-    if (!paused && std::holds_alternative<CoreAnswer>(outcome)) ++answers;
+    if (!paused && std::holds_alternative<core::CoreAnswer>(outcome)) ++answers;
   }
   return answers;
 }
 
-CoreAnswer Story::await_answer(Duration patience) {
+core::CoreAnswer Story::await_answer(Duration patience) {
   for (const Time end = now + patience; run(kStep) == 0;) {
-    require(now < end, "no answer after {} s: {}", seconds(patience), std::get<Pending>(outcome).reason);
+    require(now < end, "no answer after {} s: {}", seconds(patience),
+            std::get<core::Pending>(outcome).reason);
   }
-  return std::get<CoreAnswer>(outcome);
+  return std::get<core::CoreAnswer>(outcome);
 }
 
 void Story::step() {
@@ -52,14 +53,14 @@ void Story::carry(const Bytes& datagram) {
   if (deaf) return;
   if (!fate) in_flight.emplace(now, datagram);
   if (!fate || !block) return;
-  BlockLabel label = block->label;
+  wire::BlockLabel label = block->label;
   label.epoch += 1000;  // Keeps these blocks' ids apart from the sender's own.
   for (Reader payload(block->payload); !payload.done();) {
-    const auto frame = read_frame(payload);
+    const auto frame = wire::read_frame(payload);
     const auto delay = frame ? fate(*frame) : std::nullopt;
     if (!frame || !delay) continue;
     Bytes alone;
-    write_frame(alone, *frame);
+    wire::write_frame(alone, *frame);
     for (Bytes& packet : encoder_.encode(label, alone, 0)) in_flight.emplace(now + *delay, std::move(packet));
   }
 }

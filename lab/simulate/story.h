@@ -1,9 +1,9 @@
 // A small feed and one audited terminal, for tests that script a fault frame by frame.
 #pragma once
 
-#include "lab/simulate/desk.h"
 #include "lab/simulate/exchange.h"
 #include "lab/simulate/line.h"
+#include "lab/simulate/simulated_terminal.h"
 #include "lab/simulate/traffic.h"
 
 namespace kestrel::lab::simulate {
@@ -14,27 +14,27 @@ class Story {
   static constexpr std::size_t kCacheBytes = 8'000'000;
   static constexpr Duration kStep = 5ms;
   /// How late a frame reaches the terminal, or nothing if it never does.
-  using Fate = std::function<std::optional<Duration>(const Frame&)>;
+  using Fate = std::function<std::optional<Duration>(const wire::Frame&)>;
 
   Story();
 
   /// Asks for the standing read at every step, and gives how many answers came.
   std::size_t run(Duration length);
   /// Throws Violation if no answer comes in time.
-  CoreAnswer await_answer(Duration patience);
+  core::CoreAnswer await_answer(Duration patience);
   /// Opens the standing read again, as is needed after a restart.
   void reopen() { read = desk.open(query); }
-  [[nodiscard]] Condition condition() const { return desk.status(now).condition; }
+  [[nodiscard]] core::Condition condition() const { return desk.status(now).condition; }
 
   Time now{};
   std::size_t updates_per_version = 4;
   Batch next_batch;
   Traffic traffic;
   Exchange exchange;
-  Desk desk;
-  Query query;
-  ReadId read = 0;
-  Outcome outcome = Pending{};
+  SimulatedTerminal desk;
+  core::Query query;
+  core::ReadId read = 0;
+  core::Outcome outcome = core::Pending{};
 
   /// If set, the air is taken apart and each frame travels in a block of its own.
   Fate fate;
@@ -48,7 +48,7 @@ class Story {
   void carry(const Bytes& datagram);
 
   Tap tap_;
-  BlockEncoder encoder_{kFeed, signing_key(1), 1500};
+  wire::BlockEncoder encoder_{kFeed, signing_key(1), 1500};
 };
 
 }  // namespace kestrel::lab::simulate

@@ -5,18 +5,18 @@
 #include <map>
 #include <set>
 
+#include "format/wire/block_receiver.h"
+#include "format/wire/frames.h"
 #include "lab/simulate/world.h"
-#include "wire/block_receiver.h"
-#include "wire/frames.h"
 
 namespace kestrel::lab::simulate {
 
 class Tap {
  public:
   explicit Tap(std::uint32_t least_key_serial = 0)
-      : receiver_(kFeed, public_key_of(kRootSeed), least_key_serial) {}
+      : receiver_(kFeed, wire::public_key_of(kRootSeed), least_key_serial) {}
 
-  std::optional<Block> hear(ByteView datagram, Time now);
+  std::optional<wire::Block> hear(ByteView datagram, Time now);
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
   void advance(Time now) { receiver_.expire(Instant(now)); }
 
@@ -33,9 +33,9 @@ class Tap {
   [[nodiscard]] std::int64_t page_lag() const { return page_lag_; }
 
  private:
-  void note(const Frame& frame);
+  void note(const wire::Frame& frame);
 
-  BlockReceiver receiver_;
+  wire::BlockReceiver receiver_;
   Lineage lineage_ = 0;
   std::map<Version, std::set<std::uint32_t>> parts_;
   std::set<Version> whole_;

@@ -32,11 +32,11 @@ Trader::Errand Trader::plan(Kind kind, const Schema& schema, Time now) {
   return errand;
 }
 
-Query Trader::draw_query(Kind kind, const Schema& schema) {
+core::Query Trader::draw_query(Kind kind, const Schema& schema) {
   // Small enough that no cache may refuse all the errands together.
   const std::size_t most =
       std::clamp<std::size_t>(desk_.settings().cache_bytes / 40 / (traffic_.record_bytes() + 600), 1, 300);
-  Query query{.limit = dice_.count(1, most)};
+  core::Query query{.limit = dice_.count(1, most)};
   const std::size_t first = traffic_.any_number(dice_);
   if (kind == Kind::kPrefix) {
     query.prefix = traffic_.key(first).substr(0, dice_.below(9));
@@ -69,9 +69,10 @@ void Trader::follow_up(Time now) {
 
 bool Trader::pursue(Errand& errand, Time now) {
   if (!errand.read) errand.read = desk_.open(errand.query);
-  const Outcome outcome = desk_.ask(*errand.read, now);
+  const core::Outcome outcome = desk_.ask(*errand.read, now);
   errand.next_ask = now + dice_.span(5ms, 500ms);
-  if (const auto* pending = std::get_if<Pending>(&outcome)) return !accept_failure(errand, *pending, now);
+  if (const auto* pending = std::get_if<core::Pending>(&outcome))
+    return !accept_failure(errand, *pending, now);
   ++tally_[kAnswerNames.at(static_cast<std::size_t>(errand.kind))];
   if (errand.kind == Kind::kPinned && dice_.chance(0.8)) {
     desk_.close(*std::exchange(errand.read, std::nullopt));
@@ -83,14 +84,14 @@ bool Trader::pursue(Errand& errand, Time now) {
   return --errand.steps > 0;
 }
 
-bool Trader::accept_failure(const Errand& errand, const Pending& pending, Time now) {
-  if (pending.condition == Condition::kRefused) {
+bool Trader::accept_failure(const Errand& errand, const core::Pending& pending, Time now) {
+  if (pending.condition == core::Condition::kRefused) {
     const auto is_added = [&](const std::string& name) { return !traffic_.first_schema().find(name); };
     require(errand.query.fields && std::ranges::any_of(*errand.query.fields, is_added),
             "a fair read was refused: {}", pending.reason);
     return true;
   }
-  if (pending.condition != Condition::kAborted) return false;
+  if (pending.condition != core::Condition::kAborted) return false;
   require(errand.kind == Kind::kPinned, "a read without a pin aborted: {}", pending.reason);
   ++tally_["pins aborted"];
   if (insisting_) {
@@ -112,8 +113,9 @@ void Trader::insist(Time now) {
 std::optional<Unfinished> Trader::unfinished(Time now) {
   if (errands_.empty()) return std::nullopt;
   const Errand& errand = *std::ranges::min_element(errands_, {}, &Errand::kind);
-  const Outcome outcome = errand.read ? desk_.ask(*errand.read, now) : Pending{.reason = "not yet opened"};
-  const auto* pending = std::get_if<Pending>(&outcome);
+  const core::Outcome outcome =
+      errand.read ? desk_.ask(*errand.read, now) : core::Pending{.reason = "not yet opened"};
+  const auto* pending = std::get_if<core::Pending>(&outcome);
   return Unfinished{
       errand.kind == Kind::kPinned,
       fmt::format("still waiting for {}: {}", kAnswerNames.at(static_cast<std::size_t>(errand.kind)),

@@ -4,7 +4,7 @@
 #include <list>
 #include <utility>
 
-#include "lab/simulate/desk.h"
+#include "lab/simulate/simulated_terminal.h"
 #include "lab/simulate/traffic.h"
 
 namespace kestrel::lab::simulate {
@@ -21,7 +21,7 @@ struct Unfinished {
 
 class Trader {
  public:
-  Trader(Dice dice, Desk& desk, const Traffic& traffic, Tally& tally)
+  Trader(Dice dice, SimulatedTerminal& desk, const Traffic& traffic, Tally& tally)
       : dice_(dice), desk_(desk), traffic_(traffic), tally_(tally) {}
 
   /// Perhaps starts an errand. `schema` is the feed's present one.
@@ -42,20 +42,20 @@ class Trader {
   enum class Kind : std::uint8_t { kDeclared, kPrefix, kPinned };
   struct Errand {
     Kind kind = Kind::kDeclared;
-    Query query;
-    std::optional<ReadId> read;
+    core::Query query;
+    std::optional<core::ReadId> read;
     std::size_t steps = 1;  ///< Still to go: answers to the same read, or for a pin, to new ones.
     Time next_ask{};
   };
 
   Errand plan(Kind kind, const Schema& schema, Time now);
-  Query draw_query(Kind kind, const Schema& schema);
+  core::Query draw_query(Kind kind, const Schema& schema);
   /// Gives whether the errand goes on.
   bool pursue(Errand& errand, Time now);
-  bool accept_failure(const Errand& errand, const Pending& pending, Time now);
+  bool accept_failure(const Errand& errand, const core::Pending& pending, Time now);
 
   Dice dice_;
-  Desk& desk_;
+  SimulatedTerminal& desk_;
   const Traffic& traffic_;
   Tally& tally_;
   std::list<Errand> errands_;

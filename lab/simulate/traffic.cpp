@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "record/limits.h"
+#include "base/record/limits.h"
 
 namespace kestrel::lab::simulate {
 namespace {

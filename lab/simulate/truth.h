@@ -3,9 +3,9 @@
 
 #include <map>
 
+#include "base/record/batch.h"
+#include "base/record/schema.h"
 #include "lab/simulate/world.h"
-#include "record/batch.h"
-#include "record/schema.h"
 
 namespace kestrel::lab::simulate {
 

@@ -3,8 +3,8 @@
 
 #include <fmt/format.h>
 
-#include "lab/generate/random.h"
-#include "wire/keys.h"
+#include "format/wire/keys.h"
+#include "lab/workload/generate/random.h"
 
 namespace kestrel::lab::simulate {
 
@@ -15,10 +15,10 @@ using Time = Duration;
 
 inline constexpr FeedTime kBeginning(1'800'000'000s);
 inline constexpr FeedId kFeed = 0x4B45'5354'5245'4C31;
-inline constexpr KeySeed kRootSeed{1};
+inline constexpr wire::KeySeed kRootSeed{1};
 
-inline SigningKey signing_key(std::uint32_t serial) {
-  return certify(kRootSeed, kFeed, KeySeed{2, static_cast<std::uint8_t>(serial)}, serial);
+inline wire::SigningKey signing_key(std::uint32_t serial) {
+  return wire::certify(kRootSeed, kFeed, wire::KeySeed{2, static_cast<std::uint8_t>(serial)}, serial);
 }
 
 class Dice : public generate::Random {

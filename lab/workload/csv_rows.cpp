@@ -8,9 +8,9 @@
 #include <memory>
 #include <utility>
 
-#include "record/basics.h"
+#include "base/record/basics.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 namespace {
 
 /// Collects cells from libcsv's callbacks. An exception is carried around its C frames.
@@ -75,4 +75,4 @@ std::vector<std::string> popular_keys(const std::filesystem::path& workload, std
   return keys;
 }
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

@@ -5,7 +5,7 @@
 #include <functional>
 #include <span>
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 using CsvRow = std::span<const std::string>;
 
@@ -15,4 +15,4 @@ void read_csv(const std::filesystem::path& file, const std::function<void(CsvRow
 /// The keys of popularity.csv, most read first. None if the workload has no such file.
 std::vector<std::string> popular_keys(const std::filesystem::path& workload, std::size_t most);
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <utility>
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 using Digest = std::uint64_t;
 inline constexpr Digest kNoValue = 0;
@@ -28,4 +28,4 @@ inline Digest digest_field(std::size_t field, Digest value) {
   return value == kNoValue ? 0 : combine(value, field);
 }
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 void read_json(const std::filesystem::path& file, const JsonReader& reader) {
   try {
@@ -56,4 +56,4 @@ std::vector<Json> list_at(Json object, std::string_view name) {
   return items;
 }
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

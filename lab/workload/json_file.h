@@ -7,9 +7,9 @@
 #include <fstream>
 #include <functional>
 
-#include "record/basics.h"
+#include "base/record/basics.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 using Json = simdjson::dom::element;
 using JsonReader = std::function<void(Json)>;
@@ -38,4 +38,4 @@ double number_or(Json object, std::string_view name, double fallback);
 Duration milliseconds_at(Json object, std::string_view name);
 std::vector<Json> list_at(Json object, std::string_view name);
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

@@ -8,7 +8,7 @@
 
 #include "lab/workload/json_file.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 namespace {
 
 std::optional<std::int64_t> whole_number(std::string_view text) {
@@ -87,4 +87,4 @@ Digest Layout::digest(std::size_t field, std::string_view spelling) const {
   return digest_text(bytes);
 }
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

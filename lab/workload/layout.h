@@ -7,7 +7,7 @@
 
 #include "lab/workload/digest.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 class Layout {
  public:
@@ -39,4 +39,4 @@ class Layout {
   std::size_t key_field_ = 0;
 };
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

@@ -2,7 +2,7 @@
 
 #include "lab/workload/json_file.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 namespace {
 
 LossClass read_loss_class(Json json) {
@@ -53,4 +53,4 @@ LinkProfile read_link_profile(const std::filesystem::path& workload) {
   return link;
 }
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

@@ -4,9 +4,9 @@
 #include <filesystem>
 #include <vector>
 
-#include "record/basics.h"
+#include "base/record/basics.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 /// A Gilbert-Elliott channel. Independent loss is one that never leaves its good state.
 struct LossClass {
@@ -43,4 +43,4 @@ struct LinkProfile {
 /// Throws InputError.
 LinkProfile read_link_profile(const std::filesystem::path& workload);
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

@@ -1,6 +1,6 @@
 #include "lab/workload/updates.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 const UpdateBatch* UpdateStream::next() {
   const bool found = lines_.next([this](Json line) {
@@ -20,4 +20,4 @@ const UpdateBatch* UpdateStream::next() {
   return found ? &batch_ : nullptr;
 }
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

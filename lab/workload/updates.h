@@ -3,7 +3,7 @@
 
 #include "lab/workload/json_file.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 /// One atomic batch. Its deletions apply after its sets.
 struct UpdateBatch {
@@ -30,4 +30,4 @@ class UpdateStream {
   UpdateBatch batch_;
 };
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

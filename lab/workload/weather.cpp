@@ -4,7 +4,7 @@
 
 #include "lab/workload/digest.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 Weather::Weather(const LinkProfile& link, std::size_t terminal)
     : link_(link), random_(combine(link.seed, terminal)) {
@@ -80,4 +80,4 @@ Fate Weather::next(Duration at) {
   return fate;
 }
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

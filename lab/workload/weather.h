@@ -6,7 +6,7 @@
 
 #include "lab/workload/link_profile.h"
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 
 struct Fate {
   bool lost = false;
@@ -42,4 +42,4 @@ class Weather {
   Duration last_in_order_ = Duration::min();
 };
 
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

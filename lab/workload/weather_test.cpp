@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace kestrel::lab {
+namespace kestrel::lab::workload {
 namespace {
 
 using namespace std::chrono_literals;
@@ -75,4 +75,4 @@ TEST(Weather, JitterKeepsOrder) {
 }
 
 }  // namespace
-}  // namespace kestrel::lab
+}  // namespace kestrel::lab::workload

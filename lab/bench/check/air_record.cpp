@@ -1,0 +1,145 @@
+#include "lab/bench/check/air_record.h"
+
+#include <numeric>
+
+#include "lab/bench/check/cycle_meter.h"
+
+namespace kestrel::lab::check {
+namespace {
+
+constexpr Duration kShortestCycle = std::chrono::seconds(5);
+constexpr Duration kOldestSnapshot = std::chrono::seconds(160);
+
+}  // namespace
+
+AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start, Findings& findings) {
+  CycleMeter meter(start);
+  recording::BlockAired carrier;
+  const auto add_block = [&](const recording::BlockAired& aired) {
+    if (lineage_ != 0 && aired.lineage != lineage_) {
+      findings.broke(Promise::kNoRewind, aired.at,
+                     fmt::format("the air changed to lineage {}", aired.lineage));
+    }
+    lineage_ = aired.lineage;
+    if (aired.at >= start && aired.epoch > epoch_ && epoch_ != 0) ++takeovers_;
+    epoch_ = std::max(epoch_, aired.epoch);
+    block(aired.block).aired = carrier = aired;
+  };
+  const auto add_packet = [this](const recording::PacketAired& aired) {
+    Packet& packet = packets_.try_emplace(aired.packet, Packet{aired.block}).first->second;
+    if (packet.airings++ == 0) ++block(aired.block).packets;
+  };
+  recording::read_events(
+      tap_log, add_block, add_packet,
+      [&](const recording::ReportAired& report) { add_report(report, carrier, findings); },
+      [&](const recording::PageAired& page) { meter.aired(page, carrier.at); },
+      [&](const recording::RowsAired& rows) { meter.aired(rows, carrier.at); },
+      [&](const recording::BeaconAired& beacon) {
+        announced_cycle_ = std::max(announced_cycle_, beacon.cycle);
+      },
+      [&](const recording::AirTotals& totals) { totals_ = totals; });
+  cycle_complete_ = meter.complete();
+  cycle_ = meter.longest();
+  if (!cycle_complete_) cycle_ = std::max(cycle_, carrier.at - start);
+}
+
+AirRecord::Block& AirRecord::block(std::uint32_t number) {
+  if (number >= blocks_.size()) blocks_.resize(number + 1);
+  return blocks_[number];
+}
+
+void AirRecord::add_report(const recording::ReportAired& report, const recording::BlockAired& carrier,
+                           Findings& findings) {
+  std::vector<Part>& parts = reports_.try_emplace(report.version, report.parts).first->second;
+  const bool cut_alike = parts.size() == report.parts && report.part < report.parts;
+  if (!cut_alike || (!parts[report.part].blocks.empty() && parts[report.part].bytes != report.bytes)) {
+    findings.broke(Promise::kNoRewind, carrier.at,
+                   fmt::format("version {} aired in two forms", report.version));
+    return;
+  }
+  parts[report.part].bytes = report.bytes;
+  parts[report.part].blocks.push_back(carrier.block);
+  if (newest_.empty() || report.version > newest_.back().version) {
+    newest_.push_back({report.version, carrier.at, report.stamp});
+  }
+}
+
+recording::Time AirRecord::aired(std::uint64_t version) const { return receivable(version, {}); }
+
+recording::Time AirRecord::first_seen(std::uint64_t version) const {
+  const auto found = std::ranges::lower_bound(newest_, version, {}, &Sighting::version);
+  return found == newest_.end() ? recording::Time::max() : found->at;
+}
+
+// Stamps are placed on the bench's clock by the least time that any took to air. Without a stamp, a version
+// counts as old. The margin covers a commit that was under way.
+std::uint64_t AirRecord::first_made_after(recording::Time time) const {
+  constexpr Duration kMargin = std::chrono::milliseconds(50);
+  Duration offset = Duration::max();
+  for (const Sighting& sighting : newest_) {
+    if (sighting.at < time) offset = std::min(offset, sighting.at - sighting.stamp);
+    if (sighting.at >= time && sighting.stamp - time > kMargin - offset) return sighting.version;
+  }
+  return UINT64_MAX;
+}
+
+Losses AirRecord::losses(const std::vector<workload::Digest>& dropped) const {
+  absl::flat_hash_map<workload::Digest, std::uint32_t> drops;
+  Losses losses;
+  for (const workload::Digest digest : dropped) {
+    const auto packet = packets_.find(digest);
+    if (packet != packets_.end() && ++drops[digest] == packet->second.airings) ++losses[packet->second.block];
+  }
+  return losses;
+}
+
+bool AirRecord::survives(const Block& block, const Losses& losses) {
+  const auto lost = losses.find(block.aired.block);
+  return lost == losses.end() || block.packets >= block.aired.packets_needed + lost->second;
+}
+
+recording::Time AirRecord::receivable(std::uint64_t version, const Losses& losses) const {
+  const auto report = reports_.find(version);
+  if (report == reports_.end()) return recording::Time::max();
+  recording::Time whole;
+  for (const Part& part : report->second) {
+    const auto first = std::ranges::find_if(
+        part.blocks, [&](std::uint32_t number) { return survives(blocks_[number], losses); });
+    if (first == part.blocks.end()) return recording::Time::max();
+    whole = std::max(whole, blocks_[*first].aired.at);
+  }
+  return whole;
+}
+
+bool AirRecord::could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const {
+  return std::ranges::any_of(blocks_, [&](const Block& block) {
+    return block.aired.revalidates && block.aired.at >= from && block.aired.at <= to &&
+           survives(block, losses);
+  });
+}
+
+Duration AirRecord::oldest_allowed() const {
+  const Duration measured = std::max(cycle_, kShortestCycle);
+  const Duration cycle = std::clamp(announced_cycle_, measured, measured * 5 / 4);
+  return std::min(2 * cycle, kOldestSnapshot);
+}
+
+void AirRecord::describe(Result& result) const {
+  result["cycle_s"] = seconds(cycle_);
+  result["air_mbit_s"] = static_cast<double>(totals_.busiest_second_bytes) * 8 / 1e6;
+  Result& air = result["air"];
+  air = {{"cycle_seen_whole", cycle_complete_},
+         {"announced_cycle_s", seconds(announced_cycle_)},
+         {"takeovers", takeovers_},
+         {"packets", totals_.packets},
+         {"dropped_over_rate", totals_.over_rate},
+         {"dropped_oversize", totals_.oversize},
+         {"unreadable", totals_.unreadable},
+         {"missed_by_the_link", totals_.missed}};
+  const auto all = std::reduce(totals_.bytes_by_use.begin(), totals_.bytes_by_use.end());
+  for (std::size_t use = 0; use < totals_.uses.size(); ++use) {
+    air["shares"][totals_.uses[use]] = std::round(share(totals_.bytes_by_use[use], all) * 1e4) / 1e4;
+  }
+}
+
+}  // namespace kestrel::lab::check

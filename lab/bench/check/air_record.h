@@ -1,0 +1,77 @@
+// What the tap heard: when each version aired, in which packets, and how long the cycle took.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "lab/bench/check/findings.h"
+#include "lab/bench/recording/event_log.h"
+
+namespace kestrel::lab::check {
+
+/// For each block that one terminal lost packets of, how many.
+using Losses = absl::flat_hash_map<std::uint32_t, std::uint32_t>;
+
+class AirRecord {
+ public:
+  /// Finds forks in the versions on air. The cycle is measured from `start`.
+  AirRecord(const std::filesystem::path& tap_log, recording::Time start, Findings& findings);
+
+  [[nodiscard]] std::uint64_t lineage() const { return lineage_; }
+  /// When the whole of a version's report had aired, or Time::max().
+  [[nodiscard]] recording::Time aired(std::uint64_t version) const;
+  /// When any of it, or of a later one, first aired. It had been committed by then. Or Time::max().
+  [[nodiscard]] recording::Time first_seen(std::uint64_t version) const;
+  /// The first version that neither aired before `time` nor, by its stamp, was waiting to.
+  [[nodiscard]] std::uint64_t first_made_after(recording::Time time) const;
+
+  /// `dropped` holds a packet once for each time that it was dropped.
+  [[nodiscard]] Losses losses(const std::vector<workload::Digest>& dropped) const;
+  /// The earliest that a terminal with these losses could have had the whole report, or Time::max().
+  [[nodiscard]] recording::Time receivable(std::uint64_t version, const Losses& losses) const;
+  /// Whether it could rebuild anything in this span that can clear a suspect item.
+  [[nodiscard]] bool could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const;
+
+  /// Twice the cycle. The announced cycle counts only as far as the measured one bears it out.
+  [[nodiscard]] Duration oldest_allowed() const;
+  void describe(Result& result) const;
+
+ private:
+  struct Block {
+    recording::BlockAired aired{.at = recording::Time::max()};
+    std::uint32_t packets = 0;  ///< Distinct ones.
+  };
+  struct Packet {
+    std::uint32_t block = 0;
+    std::uint32_t airings = 0;
+  };
+  struct Sighting {
+    std::uint64_t version = 0;
+    recording::Time at;
+    recording::Time stamp;
+  };
+  struct Part {
+    workload::Digest bytes = 0;
+    std::vector<std::uint32_t> blocks;
+  };
+
+  Block& block(std::uint32_t number);
+  void add_report(const recording::ReportAired& report, const recording::BlockAired& carrier,
+                  Findings& findings);
+  [[nodiscard]] static bool survives(const Block& block, const Losses& losses);
+
+  std::uint64_t lineage_ = 0;
+  std::vector<Block> blocks_;
+  absl::flat_hash_map<workload::Digest, Packet> packets_;
+  std::map<std::uint64_t, std::vector<Part>> reports_;
+  std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
+  std::uint32_t epoch_ = 0;
+  std::uint64_t takeovers_ = 0;
+  Duration cycle_{};
+  bool cycle_complete_ = false;
+  Duration announced_cycle_{};
+  recording::AirTotals totals_;
+};
+
+}  // namespace kestrel::lab::check

@@ -1,0 +1,15 @@
+// Judges a recorded run. docs/lab.md defines every figure.
+#pragma once
+
+#include "lab/bench/check/histogram.h"
+#include "lab/bench/recording/event_log.h"
+
+namespace kestrel::lab::check {
+
+/// Throws InputError if the recording is incomplete.
+Result check_run(const std::filesystem::path& workload, const recording::RunFolder& run);
+
+/// As JSON, or as one figure a line.
+void print_result(const Result& result, bool as_json);
+
+}  // namespace kestrel::lab::check

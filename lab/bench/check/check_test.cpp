@@ -1,0 +1,270 @@
+// A small run is written out by hand. It passes as it is, and each test plants one fault in it.
+#include "lab/bench/check/check.h"
+
+#include <gtest/gtest.h>
+
+#include "base/os/scratch_folder.h"
+
+namespace kestrel::lab::check {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr recording::Time kStart(1'800'000'000s);
+constexpr std::uint64_t kVersions = 200;  // One a second. Version v airs at v seconds, in packet v.
+constexpr std::size_t kBid = 1;
+constexpr std::size_t kParent = 2;
+
+recording::Time at(double second) { return kStart + from_seconds(second); }
+
+workload::Digest quote(std::string_view key, std::int64_t cents) {
+  return workload::digest_listed(workload::digest_text(key)) +
+         workload::digest_field(kBid, workload::digest_number(cents, 2));
+}
+
+workload::Digest whole(std::string_view key, std::int64_t cents, std::string_view parent = "") {
+  return quote(key, cents) + workload::digest_field(0, workload::digest_text(key)) +
+         workload::digest_field(kParent, parent.empty() ? workload::kNoValue : workload::digest_text(parent));
+}
+
+/// A and B stand at 1.00 and 2.00. Version 70 makes them 1.10 and 2.10, and version 80 deletes B.
+class CheckTest : public testing::Test {
+ protected:
+  CheckTest() {
+    write("schema.json",
+          R"({"key": "symbol", "groups": [["bid"]], "fields": [{"name": "symbol", "type": "text"},
+        {"name": "bid", "type": "decimal", "scale": 2}, {"name": "parent", "type": "text"}]})");
+    write("records.csv", "symbol,bid,parent\nA,1,B\nB,2.00,\n");
+    write("updates.jsonl", R"({"at_ms": 69900, "set": {"A": {"bid": "1.1"}, "B": {"bid": "21e-1"}}}
+                              {"at_ms": 79900, "delete": ["B"]})");
+    write("link.json", R"({"rate_bits_per_s": 8e5, "max_packet_bytes": 1500, "terminals": 1,
+                           "terminal_cache_bytes": 1e6})");
+    for (std::uint64_t version = 1; version <= kVersions; ++version) air(version, version);
+    publisher = {acknowledgement(0, 70), acknowledgement(1, 80),
+                 recording::ReadBack{0, "A", whole("A", 110, "B")},
+                 recording::ReadBack{0, "B", workload::digest_absent(workload::digest_text("B"))}};
+    plan = {recording::PowerOn{},
+            recording::Portfolio{.id = 0, .keys = {"A", "B"}, .fields = {kBid}, .prices = true},
+            recording::Portfolio{1, {"A"}, {0, kBid, kParent}, true, false, true, true, kParent}};
+    terminal = {recording::Started{kStart}};
+  }
+
+  void write(const char* name, const char* text) const { std::ofstream(folder.path() / name) << text; }
+
+  void air(std::uint64_t version, workload::Digest bytes) {
+    const auto block = static_cast<std::uint32_t>(version);
+    tap.insert(tap.end(), {recording::PacketAired{version, block},
+                           recording::BlockAired{block, at(block), 1, 1, 1, version % 10 == 0},
+                           recording::ReportAired{version, 0, 1, bytes}});
+    if (version % 10 == 0) tap.emplace_back(recording::PageAired{0, 0, true});
+  }
+
+  static recording::BatchEnded acknowledgement(std::uint64_t line, std::uint32_t version) {
+    return {line,
+            2,
+            recording::BatchEnded::Outcome::kAcknowledged,
+            "",
+            at(version - 0.1),
+            at(version - 0.1),
+            at(version + 0.1),
+            version};
+  }
+
+  recording::Ask ask(double due, std::uint32_t portfolio = 0,
+                     recording::Purpose purpose = recording::Purpose::kWorkload) {
+    return std::get<recording::Ask>(
+        plan.emplace_back(recording::Ask{asks++, portfolio, from_seconds(due), purpose}));
+  }
+
+  void answer(const recording::Ask& asked, double second, std::uint64_t version,
+              const std::vector<workload::Digest>& records, recording::Step step = recording::Step::kWhole) {
+    recording::Answered answered{asked, step, kStart + asked.due, at(second), at(second), 1, version};
+    for (const workload::Digest record : records) answered.add(record);
+    terminal.emplace_back(answered);
+  }
+
+  void answer_prices(double second, std::uint64_t version) {
+    const std::int64_t rise = version < 70 ? 0 : 10;
+    answer(ask(second - 0.25), second, version, {quote("A", 100 + rise), quote("B", 200 + rise)});
+  }
+
+  Result check() {
+    const recording::RunFolder run{folder.path()};
+    const auto save = [](const std::filesystem::path& file, const std::vector<recording::Event>& events) {
+      recording::EventWriter log(file);
+      for (const recording::Event& event : events) log.write(event);
+    };
+    save(run.run_log(), {recording::RunStarted{kStart}, recording::RunEnded{at(kVersions)}});
+    save(run.tap_log(), tap);
+    save(run.publisher_log(), publisher);
+    save(run.terminal(0, "plan"), plan);
+    save(run.terminal(0, "log"), terminal);
+    return check_run(folder.path(), run);
+  }
+
+  void expect_only(const char* promise) {
+    const Result result = check();
+    EXPECT_GE(result["violations"], 1) << result;
+    EXPECT_EQ(result["violations_by_promise"][promise], result["violations"]) << result["violation_examples"];
+  }
+
+  os::ScratchFolder folder;
+  std::vector<recording::Event> tap, publisher, plan, terminal;
+  std::uint32_t asks = 0;
+};
+
+TEST_F(CheckTest, PassesARightRunAndSortsItsWaits) {
+  answer(ask(0, 0, recording::Purpose::kPowerOn), 4, 3, {quote("A", 100), quote("B", 200)});
+  answer(ask(10, 1), 12, 11, {whole("A", 100, "B"), whole("B", 200)});
+  terminal.insert(terminal.end(), {recording::Readable{at(69.01), 69}, recording::Readable{at(70.05), 70}});
+  answer(ask(85, 1), 85.5, 85, {whole("A", 110, "B"), workload::digest_absent(workload::digest_text("B"))});
+  ask(190);
+  Result result = check();
+  EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+  EXPECT_EQ(result["answers_checked"], 3);
+  EXPECT_EQ(result["wait_s"]["power_on_prices"]["max"], 4.0);
+  EXPECT_EQ(result["wait_s"]["watched"]["max"], 0.5);
+  EXPECT_EQ(result["wait_s"]["new_prices"]["p99"], 1e9);
+  EXPECT_EQ(result["wait_s"]["all"]["count"], 2);
+  EXPECT_NEAR(result["age_ms"]["p50"].get<double>(), 150, 1);
+  EXPECT_NEAR(result["ack_ms"]["p50"].get<double>(), 200, 1);
+  EXPECT_EQ(result["cycle_s"], 10.0);
+}
+
+TEST_F(CheckTest, CatchesAMixedSnapshot) {
+  answer(ask(71), 71.5, 71, {quote("A", 110), quote("B", 200)});
+  expect_only("P2");
+}
+
+TEST_F(CheckTest, CatchesADeletedRecordThatIsStillServed) {
+  answer_prices(81.5, 81);
+  expect_only("P2");
+}
+
+TEST_F(CheckTest, CatchesAFollowedKeyThatWasLeftOut) {
+  answer(ask(10, 1), 12, 11, {whole("A", 100, "B")});
+  expect_only("P2");
+}
+
+TEST_F(CheckTest, CatchesAPinThatMoves) {
+  const recording::Ask pinned = ask(60, 0, recording::Purpose::kPinned);
+  answer(pinned, 65, 65, {quote("A", 100)}, recording::Step::kFirst);
+  answer(pinned, 75, 75, {quote("B", 210)}, recording::Step::kSecond);
+  expect_only("P2");
+}
+
+TEST_F(CheckTest, LetsAPinStayBehindLaterAnswers) {
+  const recording::Ask pinned = ask(60, 0, recording::Purpose::kPinned);
+  answer_prices(72.5, 72);
+  answer(pinned, 73, 65, {quote("A", 100)}, recording::Step::kFirst);
+  answer(pinned, 75, 65, {quote("B", 200)}, recording::Step::kSecond);
+  Result result = check();
+  EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+  EXPECT_EQ(result["wait_s"]["pinned"]["max"], 15.0);
+}
+
+TEST_F(CheckTest, CatchesAPinThatStartsBelowTheFloor) {
+  answer_prices(72.5, 72);
+  answer(ask(73, 0, recording::Purpose::kPinned), 74, 65, {quote("A", 100)}, recording::Step::kFirst);
+  expect_only("P3");
+}
+
+TEST_F(CheckTest, CatchesARewindAcrossARestart) {
+  answer_prices(71.5, 71);
+  terminal.emplace_back(recording::Started{at(72)});
+  answer_prices(73, 69);
+  expect_only("P3");
+}
+
+TEST_F(CheckTest, CatchesAStaleAnswerWhateverCycleIsAnnounced) {
+  tap.emplace_back(recording::BeaconAired{80s});
+  answer_prices(60, 30);
+  expect_only("P4");
+}
+
+TEST_F(CheckTest, CatchesACachedAnswerWhileAGapIsOpen) {
+  terminal.emplace_back(recording::GapOpened{at(42), at(42)});
+  answer_prices(42.5, 40);
+  terminal.emplace_back(recording::GapClosed{at(43), true});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, CatchesACachedAnswerInAGapThatNeverCloses) {
+  terminal.emplace_back(recording::GapOpened{at(42), at(42)});
+  answer_prices(42.5, 40);
+  terminal.emplace_back(recording::StillInGap{at(43)});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, PassesAnAnswerWhoseTerminalWasStoppedBeforeItRecordedTheRepair) {
+  terminal.insert(terminal.end(), {recording::GapOpened{at(42), at(42)}, recording::StillInGap{at(43)}});
+  answer_prices(44.5, 44);
+  EXPECT_EQ(check()["violations"], 0);
+}
+
+TEST_F(CheckTest, CatchesACachedAnswerBeforeAnythingCouldRevalidateIt) {
+  terminal.insert(terminal.end(),
+                  {recording::GapOpened{at(45), at(45)}, recording::GapClosed{at(46), false}});
+  answer_prices(47.5, 47);
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, CatchesACachedAnswerInASilenceThatTheTerminalIgnored) {
+  terminal.emplace_back(recording::SilenceBegan{at(40)});
+  answer_prices(43, 40);
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, CatchesAGapThatTheTerminalNeverAdmitted) {
+  terminal.insert(terminal.end(), {recording::Readable{at(40), 40}, recording::PacketsDropped{{41}},
+                                   recording::Readable{at(42), 42}});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, PassesAGapThatWasAdmittedAndRevalidated) {
+  terminal.insert(terminal.end(), {recording::Readable{at(40), 40}, recording::PacketsDropped{{41}},
+                                   recording::GapOpened{at(42), at(42)}, recording::GapClosed{at(44), false},
+                                   recording::Readable{at(44), 44}});
+  answer_prices(50.5, 50);
+  EXPECT_EQ(check()["violations"], 0);
+}
+
+TEST_F(CheckTest, CatchesAnUpdateThatAServerLost) {
+  publisher.emplace_back(recording::ReadBack{1, "A", whole("A", 100, "B")});
+  expect_only("P1");
+}
+
+TEST_F(CheckTest, CatchesAnUpdateThatNeverAired) {
+  publisher[1] = acknowledgement(1, kVersions + 1);
+  expect_only("P1");
+}
+
+TEST_F(CheckTest, CatchesARefusedUpdateThatWasApplied) {
+  std::get<recording::BatchEnded>(publisher[0]).outcome = recording::BatchEnded::Outcome::kGivenUp;
+  publisher.resize(2);
+  answer_prices(71.5, 71);
+  expect_only("P2");
+}
+
+TEST_F(CheckTest, CatchesAVersionThatAirsInTwoForms) {
+  air(kVersions, 1);
+  expect_only("P6");
+}
+
+TEST_F(CheckTest, CatchesAcknowledgementsThatGoBack) {
+  publisher[1] = acknowledgement(1, 60);
+  expect_only("P6");
+}
+
+TEST(Histogram, GivesNearestRanksToAThousandth) {
+  Histogram samples;
+  for (int millisecond = 1; millisecond <= 999; ++millisecond) samples.add(millisecond * 1ms);
+  samples.add_endless();
+  Result summary = samples.summary(1ms);
+  EXPECT_NEAR(summary["p50"].get<double>(), 500, 0.5);
+  EXPECT_NEAR(summary["p99"].get<double>(), 990, 1);
+  EXPECT_EQ(summary["max"], 1e9);
+}
+
+}  // namespace
+}  // namespace kestrel::lab::check

@@ -1,0 +1,49 @@
+// What the publisher sent and was told.
+#pragma once
+
+#include "lab/bench/check/air_record.h"
+
+namespace kestrel::lab::check {
+
+class PublishingRecord {
+ public:
+  struct Receipt {
+    std::uint64_t line = 0;
+    std::uint64_t version = 0;
+    std::uint32_t records = 0;
+    recording::Time sent;
+    recording::Time acknowledged;
+  };
+
+  /// Holds each acknowledgement against P1 and P6.
+  PublishingRecord(const std::filesystem::path& publisher_log, const AirRecord& air, Findings& findings);
+
+  /// In the order sent.
+  [[nodiscard]] const std::vector<Receipt>& receipts() const { return receipts_; }
+  [[nodiscard]] const std::vector<recording::ReadBack>& read_backs() const { return read_backs_; }
+  /// Whether every batch that this version could hold has a known outcome.
+  [[nodiscard]] bool accounts_for(std::uint64_t version) const;
+  [[nodiscard]] bool all_known() const { return unknown_ == 0; }
+  /// The latest that a version can have been committed, or Time::max().
+  [[nodiscard]] recording::Time committed_by(std::uint64_t version) const;
+
+  void describe(Result& result) const;
+
+ private:
+  void add(const recording::BatchEnded& batch, Findings& findings);
+
+  const AirRecord& air_;
+  std::vector<Receipt> receipts_;
+  std::pair<std::uint64_t, std::uint64_t> last_place_;
+  std::vector<recording::ReadBack> read_backs_;
+  Histogram acknowledgement_;
+  Histogram lateness_;
+  Histogram time_to_air_;
+  std::uint64_t updates_ = 0;
+  std::uint64_t refused_ = 0;
+  std::uint64_t given_up_ = 0;
+  std::uint64_t unknown_ = 0;
+  std::map<std::string, std::uint64_t> refusals_;
+};
+
+}  // namespace kestrel::lab::check

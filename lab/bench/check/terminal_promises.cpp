@@ -1,0 +1,135 @@
+#include "lab/bench/check/terminal_promises.h"
+
+namespace kestrel::lab::check {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Any silence this long is a gap, whatever deadline the terminal keeps.
+constexpr Duration kLongestSilence = 2s;
+/// A report this far behind a later one cannot have been taken in with it.
+constexpr Duration kOneDrain = 250ms;
+/// Blocks are spread over time, and may be completed this long after the tap could read them.
+constexpr Duration kLongestBlock = 4s;
+
+class Judge {
+ public:
+  Judge(const TerminalRecord& terminal, const Evidence& evidence, Findings& findings)
+      : terminal_(terminal),
+        evidence_(evidence),
+        findings_(findings),
+        losses_(evidence.air.losses(terminal.dropped)) {}
+
+  void order() {
+    std::vector<std::pair<recording::Time, std::uint64_t>>
+        floors;  // Raised by each answer that is not pinned.
+    std::vector<const recording::Answered*> answers;
+    for (const Life& life : terminal_.lives) {
+      for (const recording::Answered& answer : life.answers) answers.push_back(&answer);
+    }
+    std::ranges::sort(answers, {}, [](const recording::Answered* answer) {
+      return std::pair(made_at(*answer), answer->version);
+    });
+    std::map<std::uint32_t, std::uint64_t> marks;
+    for (const recording::Answered* answer : answers) {
+      if (answer->step == recording::Step::kSecond) {
+        if (marks[answer->ask.id] != answer->version) broke(Promise::kOneVersion, *answer, "its pin moved");
+        continue;
+      }
+      const recording::Time from = answer->step == recording::Step::kWhole ? made_at(*answer) : answer->began;
+      const auto later =
+          std::ranges::upper_bound(floors, from, {}, &std::pair<recording::Time, std::uint64_t>::first);
+      const std::uint64_t floor = later == floors.begin() ? 0 : std::prev(later)->second;
+      if (answer->version < floor) {
+        broke(Promise::kNeverBackwards, *answer, fmt::format("it had already answered from {}", floor));
+      } else if (answer->step == recording::Step::kWhole) {
+        floors.emplace_back(from, answer->version);
+      }
+      if (answer->step == recording::Step::kFirst) marks[answer->ask.id] = answer->version;
+    }
+  }
+
+  void age(const recording::Answered& answer) {
+    const recording::Time committed = evidence_.publishing.committed_by(answer.version);
+    if (answer.lineage != evidence_.air.lineage() || committed > answer.at + 1s) {
+      broke(Promise::kOneVersion, answer, "no such version had aired");
+    } else if (const Duration age = made_at(answer) - committed; age > evidence_.air.oldest_allowed()) {
+      broke(Promise::kFresh, answer,
+            fmt::format("it was {:.1f} s old, and {:.1f} s is allowed", seconds(age),
+                        seconds(evidence_.air.oldest_allowed())));
+    }
+  }
+
+  /// A pinned snapshot is exempt: no later version, missed or not, bears on its mark.
+  void gaps(const Life& life, const recording::Answered& answer) {
+    if (answer.step != recording::Step::kWhole) return;
+    const recording::Time at = made_at(answer);
+    const auto gap = std::ranges::upper_bound(life.gaps, at, {}, &Gap::told);
+    const auto silence = std::ranges::upper_bound(life.silences, at - kLongestSilence, {}, &Spell::from);
+    if (gap != life.gaps.begin() && at < std::prev(gap)->open_until) {
+      broke(Promise::kNothingAfterGap, answer, "a gap was open");
+    } else if (silence != life.silences.begin() && at < std::prev(silence)->to) {
+      broke(Promise::kNothingAfterGap, answer, "it had been given no packet for 2 s");
+    } else if (gap != life.gaps.begin() && !revalidated(*std::prev(gap), answer)) {
+      broke(Promise::kNothingAfterGap, answer, "nothing had come to revalidate its cache after a gap");
+    }
+  }
+
+  /// Looks for versions that the bench kept from the terminal, and that it passed over without a word.
+  void unnoticed_gaps(const Life& life) {
+    for (std::size_t index = 1; index < life.steps.size(); ++index) {
+      const auto& [step, after_gap] = life.steps[index];
+      if (after_gap) continue;
+      recording::Time later_heard = recording::Time::max();
+      for (auto version = step.version; version > life.steps[index - 1].readable.version; --version) {
+        const recording::Time heard = evidence_.air.receivable(version, losses_);
+        const Duration slack = evidence_.link.jitter + evidence_.link.reorder_delay + kOneDrain;
+        if (heard == recording::Time::max() || heard - slack > later_heard) {
+          findings_.broke(
+              Promise::kNothingAfterGap, step.at,
+              fmt::format("terminal {} missed version {} and opened no gap", terminal_.number, version));
+          break;
+        }
+        later_heard = std::min(later_heard, heard);
+      }
+    }
+  }
+
+ private:
+  bool revalidated(const Gap& gap, const recording::Answered& answer) {
+    if (gap.repaired || gap.open.to == recording::Time::max() || answer.hints.empty() || cleared_ == &gap)
+      return true;
+    const recording::Time from = gap.open.from - evidence_.link.delay - kLongestBlock;
+    if (evidence_.air.could_revalidate(from, made_at(answer), losses_)) cleared_ = &gap;
+    return cleared_ == &gap;
+  }
+
+  void broke(Promise promise, const recording::Answered& answer, std::string_view why) {
+    findings_.broke(
+        promise, answer.at,
+        fmt::format("terminal {} answered{} from version {}, but {}", terminal_.number,
+                    answer.step == recording::Step::kWhole ? "" : " a pinned read", answer.version, why));
+  }
+
+  const TerminalRecord& terminal_;
+  const Evidence& evidence_;
+  Findings& findings_;
+  Losses losses_;
+  const Gap* cleared_ = nullptr;
+};
+
+}  // namespace
+
+void judge_terminal(const TerminalRecord& terminal, const Evidence& evidence, Findings& findings) {
+  Judge judge(terminal, evidence, findings);
+  judge.order();
+  for (const Life& life : terminal.lives) {
+    judge.unnoticed_gaps(life);
+    for (const recording::Answered& answer : life.answers) {
+      judge.age(answer);
+      judge.gaps(life, answer);
+    }
+  }
+}
+
+}  // namespace kestrel::lab::check

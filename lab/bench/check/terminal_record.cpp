@@ -1,0 +1,74 @@
+#include "lab/bench/check/terminal_record.h"
+
+#include <algorithm>
+
+namespace kestrel::lab::check {
+namespace {
+
+/// Applies one terminal's events to its record.
+struct LogReader {
+  TerminalRecord* record = nullptr;
+  recording::Time end;
+  bool after_gap = false;
+
+  [[nodiscard]] Life& life() const { return record->lives.back(); }
+  [[nodiscard]] bool in_gap() const {
+    return !life().gaps.empty() && life().gaps.back().open.to == recording::Time::max();
+  }
+
+  void operator()(const recording::Started& started) const {
+    // A process that was stopped is known to have lived only until its last report.
+    if (!record->lives.empty()) life().on.to = std::max(life().on.from, life().usage.at);
+    record->lives.push_back({.on = {started.at, end}});
+  }
+  void operator()(const recording::Answered& answer) const { life().answers.push_back(answer); }
+  void operator()(const recording::Readable& readable) {
+    life().steps.push_back({readable, std::exchange(after_gap, false)});
+  }
+  void operator()(const recording::GapOpened& gap) {
+    after_gap = true;
+    if (!in_gap()) life().gaps.push_back({{gap.at}, gap.told});
+  }
+  void operator()(const recording::GapClosed& gap) {
+    after_gap = true;
+    if (!in_gap()) life().gaps.push_back({{gap.at}, gap.at});
+    life().gaps.back().open.to = life().gaps.back().open_until = gap.at;
+    life().gaps.back().repaired = gap.repaired;
+  }
+  void operator()(const recording::StillInGap& still) const {
+    if (in_gap()) life().gaps.back().open_until = still.at;
+  }
+  void operator()(const recording::EventsLost& /*lost*/) {
+    after_gap = true;
+    if (in_gap()) life().gaps.back().open.to = life().gaps.back().told;
+  }
+  void operator()(const recording::SilenceBegan& silence) const { life().silences.push_back({silence.at}); }
+  void operator()(const recording::SilenceEnded& silence) const { life().silences.back().to = silence.at; }
+  void operator()(const recording::PacketsDropped& drops) const {
+    record->dropped.insert(record->dropped.end(), drops.packets.begin(), drops.packets.end());
+  }
+  void operator()(const recording::PinAborted& abort) const {
+    record->pins_aborted += abort.at <= end ? 1 : 0;
+  }
+  void operator()(const recording::ReadRefused& refusal) const { record->refusals.push_back(refusal); }
+  void operator()(const recording::Usage& usage) const { life().usage = usage; }
+};
+
+}  // namespace
+
+TerminalRecord::TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end)
+    : number(terminal) {
+  const auto add_portfolio = [this](recording::Portfolio& portfolio) {
+    PlannedPortfolio& planned = portfolios.emplace_back();
+    std::ranges::transform(std::exchange(portfolio.keys, {}), std::back_inserter(planned.keys),
+                           workload::digest_text);
+    planned.shape = std::move(portfolio);
+  };
+  recording::read_events(
+      run.terminal(terminal, "plan"), add_portfolio,
+      [this](const recording::PowerOn& planned) { power_on = planned.at; },
+      [this](const recording::Ask& ask) { asks.push_back(ask); });
+  recording::read_events(run.terminal(terminal, "log"), LogReader{this, end});
+}
+
+}  // namespace kestrel::lab::check

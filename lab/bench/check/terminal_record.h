@@ -1,0 +1,55 @@
+// One terminal's plan and log, in memory.
+#pragma once
+
+#include "lab/bench/recording/event_log.h"
+
+namespace kestrel::lab::check {
+
+/// From `from` until just before `to`.
+struct Spell {
+  recording::Time from;
+  recording::Time to = recording::Time::max();
+};
+
+struct Gap {
+  Spell open;
+  recording::Time told;
+  bool repaired = false;
+  recording::Time
+      open_until;  ///< For certain. A gap that was never seen to close may have closed unrecorded.
+};
+
+/// From one start of the process to the next. Everything is in the order recorded.
+struct Life {
+  struct Step {
+    recording::Readable readable;
+    bool after_gap = false;  ///< Since the step before.
+  };
+  Spell on;
+  std::vector<Step> steps;
+  std::vector<Gap> gaps;
+  std::vector<Spell> silences;
+  std::vector<recording::Answered> answers;
+  recording::Usage usage;
+};
+
+struct PlannedPortfolio {
+  recording::Portfolio shape;  ///< Without its keys.
+  std::vector<workload::Digest> keys;
+};
+
+struct TerminalRecord {
+  /// `end` is when the run ended.
+  TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end);
+
+  std::size_t number;
+  Duration power_on{};
+  std::vector<PlannedPortfolio> portfolios;  ///< By id.
+  std::vector<recording::Ask> asks;          ///< By id.
+  std::vector<Life> lives;
+  std::vector<workload::Digest> dropped;
+  std::size_t pins_aborted = 0;
+  std::vector<recording::ReadRefused> refusals;
+};
+
+}  // namespace kestrel::lab::check

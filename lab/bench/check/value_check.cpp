@@ -1,0 +1,117 @@
+#include "lab/bench/check/value_check.h"
+
+#include <numeric>
+
+#include "lab/bench/check/model.h"
+
+namespace kestrel::lab::check {
+namespace {
+
+/// The model, moving forward through the versions.
+class Replay {
+ public:
+  Replay(const std::filesystem::path& workload, const workload::Layout& layout,
+         std::set<std::size_t> followed, std::span<const PublishingRecord::Receipt> receipts)
+      : model_(workload, layout, std::move(followed)), updates_(workload), receipts_(receipts) {}
+
+  const Model& at(std::uint64_t version) {
+    for (; !receipts_.empty() && receipts_.front().version <= version; receipts_ = receipts_.subspan(1)) {
+      const workload::UpdateBatch* batch = nullptr;
+      for (; line_ <= receipts_.front().line; ++line_) batch = updates_.next();
+      if (batch == nullptr) throw InputError("the recording does not belong to this workload");
+      model_.apply(*batch);
+    }
+    return model_;
+  }
+
+ private:
+  Model model_;
+  workload::UpdateStream updates_;
+  std::span<const PublishingRecord::Receipt> receipts_;
+  std::uint64_t line_ = 0;
+};
+
+recording::Answered right_answer(const Model& model, const PlannedPortfolio& portfolio,
+                                 recording::Step step) {
+  std::vector<workload::Digest> keys = portfolio.keys;
+  const std::size_t split = recording::Portfolio::first_step(keys.size(), portfolio.shape.follows);
+  std::set<workload::Digest> followed = {workload::kNoValue};
+  for (std::size_t index = 0; portfolio.shape.follows && index < split; ++index) {
+    const workload::Digest key = model.follow(keys[index], portfolio.shape.followed_field);
+    if (followed.insert(key).second) keys.push_back(key);
+  }
+  std::span<const workload::Digest> read = keys;
+  if (step != recording::Step::kWhole)
+    read = step == recording::Step::kFirst ? read.first(split) : read.subspan(split);
+  recording::Answered right;
+  for (const workload::Digest key : read) right.add(model.record(key, portfolio.shape.fields));
+  return right;
+}
+
+std::string describe_difference(std::size_t terminal, const recording::Answered& given,
+                                const recording::Answered& right) {
+  std::vector<std::size_t> wrong;
+  for (std::size_t index = 0; index < std::min(given.hints.size(), right.hints.size()); ++index) {
+    if (given.hints[index] != right.hints[index]) wrong.push_back(index);
+  }
+  return fmt::format(
+      "terminal {} answered {}portfolio {} from version {} with {} records of {}, and at least {} are wrong "
+      "(at positions {})",
+      terminal, given.step == recording::Step::kWhole ? "" : "a step of pinned ", given.ask.portfolio,
+      given.version, given.hints.size(), right.hints.size(), std::max<std::size_t>(wrong.size(), 1),
+      fmt::join(std::span(wrong).first(std::min<std::size_t>(wrong.size(), 5)), ", "));
+}
+
+void check_read_backs(const Model& model, const workload::Layout& layout, const PublishingRecord& publishing,
+                      Findings& findings) {
+  std::vector<std::uint32_t> fields(layout.field_count());
+  std::iota(fields.begin(), fields.end(), 0);
+  const recording::Time end =
+      publishing.receipts().empty() ? recording::Time() : publishing.receipts().back().acknowledged;
+  for (const recording::ReadBack& read : publishing.read_backs()) {
+    if (model.record(workload::digest_text(read.key), fields) == read.record) continue;
+    findings.broke(
+        Promise::kSavedAndAired, end,
+        fmt::format("server {} does not hold '{}' as it was acknowledged", read.server + 1, read.key));
+  }
+}
+
+}  // namespace
+
+void ValueCheck::add(TerminalRecord& terminal) {
+  portfolios_[terminal.number] = std::move(terminal.portfolios);
+  for (Life& life : terminal.lives) {
+    for (recording::Answered& answer : life.answers) claims_.push_back({terminal.number, std::move(answer)});
+  }
+}
+
+void ValueCheck::run(const std::filesystem::path& workload, const PublishingRecord& publishing,
+                     Findings& findings) {
+  std::set<std::size_t> followed;
+  for (const auto& [terminal, portfolios] : portfolios_) {
+    for (const PlannedPortfolio& portfolio : portfolios) {
+      if (portfolio.shape.follows) followed.insert(portfolio.shape.followed_field);
+    }
+  }
+  const workload::Layout layout(workload);
+  Replay replay(workload, layout, followed, publishing.receipts());
+  std::ranges::sort(claims_, {}, [](const Claim& claim) { return claim.answer.version; });
+  for (const auto& [terminal, answer] : claims_) {
+    if (!publishing.accounts_for(answer.version)) break;
+    const PlannedPortfolio& portfolio = portfolios_[terminal].at(answer.ask.portfolio);
+    const recording::Answered right = right_answer(replay.at(answer.version), portfolio, answer.step);
+    ++answers_checked_;
+    records_checked_ += right.hints.size();
+    if (right.digest == answer.digest) continue;
+    findings.broke(Promise::kOneVersion, answer.at, describe_difference(terminal, answer, right));
+  }
+  if (publishing.all_known()) check_read_backs(replay.at(UINT64_MAX), layout, publishing, findings);
+}
+
+void ValueCheck::describe(Result& result) const {
+  result["answers_checked"] = answers_checked_;
+  result["records_checked"] = records_checked_;
+  result["answers_unchecked"] = claims_.size() - answers_checked_;
+}
+
+}  // namespace kestrel::lab::check

@@ -1,0 +1,143 @@
+#include "lab/bench/desk/asker.h"
+
+#include <set>
+#include <thread>
+
+namespace kestrel::lab::desk {
+namespace {
+
+struct CellDigest {
+  workload::Digest operator()(std::monostate /*none*/) const { return workload::kNoValue; }
+  workload::Digest operator()(std::int64_t number) const { return workload::digest_number(number, 0); }
+  workload::Digest operator()(Decimal number) const {
+    return workload::digest_number(number.digits, number.scale);
+  }
+  workload::Digest operator()(Timestamp time) const {
+    return workload::digest_number(time.time_since_epoch().count(), 0);
+  }
+  workload::Digest operator()(const std::string& text) const { return workload::digest_text(text); }
+  workload::Digest operator()(const Blob& bytes) const { return workload::digest_text(as_text(bytes)); }
+};
+
+}  // namespace
+
+std::shared_ptr<const Holding> Asker::hold(recording::Portfolio portfolio) const {
+  auto holding = std::make_shared<Holding>();
+  holding->request.keys = std::exchange(portfolio.keys, {});
+  if (!portfolio.whole) {
+    auto& names = holding->request.fields.emplace();
+    for (const std::size_t field : portfolio.fields) names.push_back(layout_.name_of(field));
+  }
+  try {
+    if (portfolio.standing) holding->watch = terminal_.watch(holding->request);
+  } catch (const Refused& refusal) {
+    log_.write(recording::ReadRefused{recording::now(), refusal.what()});
+  }
+  holding->portfolio = std::move(portfolio);
+  return holding;
+}
+
+// A terminal refuses a read while its other reads fill the cache, so that one is asked again.
+void Asker::ask(const Holding& holding, const recording::Ask& ask, recording::Time deadline) const {
+  for (bool first = true; recording::now() < deadline; first = false) {
+    try {
+      const Wait wait(deadline - recording::now());
+      return ask.purpose == recording::Purpose::kPinned ? read_pinned(holding, ask, wait)
+                                                        : read_current(holding, ask, wait);
+    } catch (const Refused& refusal) {
+      if (first) log_.write(recording::ReadRefused{recording::now(), refusal.what()});
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+    } catch (const TerminalError&) {
+      return;  // The checker sees a read without an answer.
+    }
+  }
+}
+
+void Asker::read_current(const Holding& holding, const recording::Ask& ask, const Wait& wait) const {
+  recording::Answered answered{.ask = ask, .began = recording::now()};
+  if (!holding.portfolio.follows) {
+    const Answer answer = holding.watch ? holding.watch->read(wait) : terminal_.read(holding.request, wait);
+    answered.at = recording::now();
+    add_records(answered, answer);
+    record(answered, answer.stamp);
+    return;
+  }
+  const auto read_and_follow = [&](Transaction& transaction) {
+    answered = {.ask = ask, .began = answered.began};
+    const Answer& first = transaction.read(holding.request);
+    const Request more = followers(holding, first);
+    const Answer* second = more.keys.empty() ? nullptr : &transaction.read(more);
+    add_records(answered, first);
+    if (second != nullptr) add_records(answered, *second);
+  };
+  const Stamp stamp = terminal_.transact(read_and_follow, wait);
+  answered.at = recording::now();
+  record(answered, stamp);
+}
+
+void Asker::read_pinned(const Holding& holding, const recording::Ask& ask, const Wait& wait) const {
+  recording::Time began = recording::now();
+  const auto read_step = [&](const Snapshot& snapshot, const Request& request, recording::Step step) {
+    Answer answer = snapshot.read(request, wait);
+    recording::Answered answered{.ask = ask, .step = step, .began = began, .at = recording::now()};
+    began = answered.at;
+    add_records(answered, answer);
+    record(answered, answer.stamp);
+    return answer;
+  };
+  const auto& keys = holding.request.keys;
+  const bool follows = holding.portfolio.follows;
+  const auto middle =
+      keys.begin() + static_cast<std::ptrdiff_t>(recording::Portfolio::first_step(keys.size(), follows));
+  const auto read_both = [&](const Snapshot& snapshot) {
+    try {
+      Request request{{keys.begin(), middle}, holding.request.fields};
+      const Answer first = read_step(snapshot, request, recording::Step::kFirst);
+      request.keys.assign(middle, keys.end());
+      read_step(snapshot, follows ? followers(holding, first) : request, recording::Step::kSecond);
+    } catch (const Aborted&) {
+      began = recording::now();
+      log_.write(recording::PinAborted{began});
+      throw;
+    }
+  };
+  terminal_.with_snapshot(read_both, wait);
+}
+
+Request Asker::followers(const Holding& holding, const Answer& answer) const {
+  const std::size_t column = answer.column(layout_.name_of(holding.portfolio.followed_field));
+  Request request{.fields = holding.request.fields};
+  std::set<std::string> seen;
+  for (const Record& record : answer.records) {
+    if (!record.present) continue;
+    std::string key = to_text(record.cells[column]);
+    if (!key.empty() && seen.insert(key).second) request.keys.push_back(std::move(key));
+  }
+  return request;
+}
+
+void Asker::add_records(recording::Answered& answered, const Answer& answer) const {
+  std::vector<std::size_t> fields;
+  for (const FieldInfo& field : answer.fields) fields.push_back(layout_.index_of(field.name));
+  for (const Record& record : answer.records) {
+    const workload::Digest key = workload::digest_text(record.key);
+    workload::Digest digest = record.present ? workload::digest_listed(key) : workload::digest_absent(key);
+    for (std::size_t column = 0; column < record.cells.size(); ++column) {
+      const Cell& cell = record.cells[column];
+      const bool is_key = fields.at(column) == layout_.key_field();
+      digest += workload::digest_field(
+          fields[column], is_key ? workload::digest_text(to_text(cell)) : visit(CellDigest{}, cell));
+    }
+    answered.add(digest);
+  }
+}
+
+void Asker::record(recording::Answered& answered, const Stamp& stamp) const {
+  answered.given = recording::run_time(stamp.given.time_since_epoch());
+  answered.lineage = stamp.lineage;
+  answered.version = stamp.version;
+  log_.write(std::move(answered));
+  log_.flush();
+}
+
+}  // namespace kestrel::lab::desk

@@ -1,0 +1,38 @@
+// Puts one planned read to the terminal library, and records the answer. May be used from many threads.
+#pragma once
+
+#include "kestrel/terminal.h"
+#include "lab/bench/recording/event_log.h"
+#include "lab/workload/layout.h"
+
+namespace kestrel::lab::desk {
+
+/// A portfolio, as the library is asked for it.
+struct Holding {
+  recording::Portfolio portfolio;  ///< Its keys have moved to the request.
+  Request request;
+  std::optional<Watch> watch;
+};
+
+class Asker {
+ public:
+  Asker(Terminal& terminal, const workload::Layout& layout, recording::EventWriter& log)
+      : terminal_(terminal), layout_(layout), log_(log) {}
+
+  [[nodiscard]] std::shared_ptr<const Holding> hold(recording::Portfolio portfolio) const;
+  /// Returns once the read has been answered or cancelled, or at the deadline.
+  void ask(const Holding& holding, const recording::Ask& ask, recording::Time deadline) const;
+
+ private:
+  void read_current(const Holding& holding, const recording::Ask& ask, const Wait& wait) const;
+  void read_pinned(const Holding& holding, const recording::Ask& ask, const Wait& wait) const;
+  void add_records(recording::Answered& answered, const Answer& answer) const;
+  void record(recording::Answered& answered, const Stamp& stamp) const;
+  [[nodiscard]] Request followers(const Holding& holding, const Answer& answer) const;
+
+  Terminal& terminal_;
+  const workload::Layout& layout_;
+  recording::EventWriter& log_;
+};
+
+}  // namespace kestrel::lab::desk

@@ -1,0 +1,166 @@
+#include "lab/bench/desk/desk.h"
+
+#include "lab/bench/recording/process_usage.h"
+
+namespace kestrel::lab::desk {
+namespace {
+
+constexpr Duration kLongestWait = std::chrono::seconds(600);
+
+/// Gives false if it was stopped first.
+bool wait_until(recording::Time time, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any never;
+  while (recording::now() < time && !stop.stop_requested())
+    never.wait_for(lock, stop, time - recording::now(), [] { return false; });
+  return !stop.stop_requested();
+}
+
+recording::Event recorded(const TerminalEvent& event) {
+  const recording::Time at = recording::run_time(event.at.time_since_epoch());
+  switch (event.kind) {
+    case TerminalEvent::Kind::kReadable:
+      return recording::Readable{at, event.version};
+    case TerminalEvent::Kind::kGapOpened:
+      return recording::GapOpened{at, recording::now()};
+    case TerminalEvent::Kind::kEventsLost:
+      return recording::EventsLost{};
+    default:
+      return recording::GapClosed{at, event.kind == TerminalEvent::Kind::kGapRepaired};
+  }
+}
+
+}  // namespace
+
+Desk::Desk(DeskSettings settings, recording::Time power_on)
+    : settings_(std::move(settings)),
+      power_on_(power_on),
+      layout_(settings_.workload),
+      log_(settings_.run.terminal(settings_.terminal, "log")),
+      terminal_(settings_.terminal_file, options()),
+      asker_(terminal_, layout_, log_),
+      listener_([this] { listen(); }),
+      planner_([this](const std::stop_token& stop) { follow_plan(stop); }) {}
+
+Desk::~Desk() {
+  planner_ = {};
+  terminal_.close();
+}
+
+TerminalOptions Desk::options() {
+  log_.write(recording::Started{power_on_});
+  const workload::LinkProfile link = workload::read_link_profile(settings_.workload);
+  return {.state_folder = settings_.run.terminal(settings_.terminal, "state"),
+          .cache_bytes = link.terminal_cache_bytes,
+          .saves_cache = settings_.saves_cache,
+          .wrap_source = [this, link](std::unique_ptr<PacketSource> sockets) {
+            return std::make_unique<WeatherSource>(std::move(sockets),
+                                                   workload::Weather(link, settings_.terminal),
+                                                   settings_.start, log_, counts_);
+          }};
+}
+
+void Desk::report() {
+  const recording::ProcessUsage usage = recording::usage_of(getpid());
+  const TerminalStatus status = terminal_.status();
+  log_.write(recording::Usage{recording::now(), usage.processor, usage.peak_resident_bytes, counts_.packets,
+                              counts_.dropped, counts_.kernel_drops, status.reading("pages_loaded"),
+                              status.reading("pages_revalidated")});
+  log_.flush();
+  if (unfinished_ == 0) std::ofstream(settings_.run.terminal(settings_.terminal, "done")).put('\n');
+}
+
+void Desk::follow_plan(const std::stop_token& stop) {
+  std::map<std::uint32_t, recording::Portfolio> unasked;
+  std::map<std::uint32_t, std::shared_ptr<const Holding>> held;
+  recording::EventReader plan(settings_.run.terminal(settings_.terminal, "plan"));
+  while (auto event = plan.next()) {
+    if (auto* portfolio = std::get_if<recording::Portfolio>(&*event)) {
+      std::erase_if(unasked, [](const auto& entry) { return !entry.second.standing; });
+      std::erase_if(held, [](const auto& entry) { return !entry.second->portfolio.standing; });
+      unasked[portfolio->id] = std::move(*portfolio);
+    }
+    const auto* ask = std::get_if<recording::Ask>(&*event);
+    if (ask == nullptr || settings_.start + ask->due < power_on_) continue;
+    if (!wait_until(settings_.start + ask->due, stop)) return;
+    if (auto first = unasked.extract(ask->portfolio))
+      held[first.key()] = asker_.hold(std::move(first.mapped()));
+    start_read(held.at(ask->portfolio), *ask);
+  }
+  --unfinished_;
+  while (wait_until(recording::now() + kLongestWait, stop)) continue;  // The watches stand until the end.
+}
+
+void Desk::start_read(const std::shared_ptr<const Holding>& holding, const recording::Ask& ask) {
+  ++unfinished_;
+  if (!holding->portfolio.standing || ask.purpose == recording::Purpose::kPinned) {
+    workers_.run([this, holding, ask] { read(holding, ask); });
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  std::deque<recording::Ask>& repeats = repeats_[ask.portfolio];
+  repeats.push_back(ask);
+  if (repeats.size() == 1) workers_.run([this, holding] { read_repeats(holding); });
+}
+
+void Desk::read(const std::shared_ptr<const Holding>& holding, const recording::Ask& ask) {
+  asker_.ask(*holding, ask, settings_.start + ask.due + kLongestWait);
+  --unfinished_;
+  const recording::Portfolio& portfolio = holding->portfolio;
+  const std::scoped_lock lock(mutex_);
+  Probe& probe = probes_.at(portfolio.standing ? 1 : 0);
+  if (!probe.holding && (portfolio.standing || portfolio.prices)) probe.holding = holding;
+}
+
+void Desk::read_repeats(const std::shared_ptr<const Holding>& holding) {
+  std::unique_lock lock(mutex_);
+  for (std::deque<recording::Ask>& repeats = repeats_[holding->portfolio.id]; !repeats.empty();
+       repeats.pop_front()) {
+    const recording::Ask ask = repeats.front();
+    lock.unlock();
+    read(holding, ask);
+    lock.lock();
+  }
+}
+
+void Desk::listen() {
+  try {
+    bool in_gap = false;
+    for (EventStream events = terminal_.events();;) {
+      const recording::Time asked = recording::now();
+      const auto news = events.next(in_gap ? std::chrono::seconds(1) : kLongestWait);
+      if (news.empty() && in_gap) log_.write(recording::StillInGap{asked});
+      for (const TerminalEvent& event : news) {
+        log_.write(recorded(event));
+        in_gap = event.kind == TerminalEvent::Kind::kGapOpened;
+        if (in_gap) start_probes();
+      }
+    }
+  } catch (const Cancelled&) {
+    log_.flush();
+  }
+}
+
+void Desk::start_probes() {
+  const std::scoped_lock lock(mutex_);
+  for (Probe& probe : probes_) {
+    if (!probe.holding) continue;
+    probe.wanted = true;
+    if (!std::exchange(probe.running, true)) workers_.run([this, &probe] { run_probe(probe); });
+  }
+}
+
+void Desk::run_probe(Probe& probe) {
+  std::unique_lock lock(mutex_);
+  while (std::exchange(probe.wanted, false)) {
+    lock.unlock();
+    const recording::Ask ask{0, probe.holding->portfolio.id, recording::now() - settings_.start,
+                             recording::Purpose::kAfterGap};
+    asker_.ask(*probe.holding, ask, recording::now() + std::chrono::hours(24));
+    lock.lock();
+  }
+  probe.running = false;
+}
+
+}  // namespace kestrel::lab::desk

@@ -1,0 +1,82 @@
+#include "lab/bench/desk/weather_source.h"
+
+namespace kestrel::lab::desk {
+namespace {
+
+constexpr Duration kShortestSilence = std::chrono::milliseconds(100);
+
+}  // namespace
+
+WeatherSource::WeatherSource(std::unique_ptr<PacketSource> sockets, workload::Weather weather,
+                             recording::Time start, recording::EventWriter& log, PacketCounts& counts)
+    : sockets_(std::move(sockets)), weather_(std::move(weather)), start_(start), log_(log), counts_(counts) {}
+
+void WeatherSource::drain(const PacketSink& sink) {
+  const BootTime began = BootClock::now();
+  const std::uint64_t before = counts_.packets;
+  sockets_->drain([&](const Packet& packet) { receive(packet, began, sink); });
+  release(began, sink);
+  const recording::Time time = recording::run_time(began.time_since_epoch());
+  // After a pause, one drain may not empty the socket.
+  if (counts_.packets - before == dropped_.packets.size()) notice_silence(time);
+  if (!dropped_.packets.empty()) {
+    counts_.dropped += dropped_.packets.size();
+    log_.write(std::exchange(dropped_, {}));
+  }
+  if (time < next_count_) return;
+  next_count_ = time + std::chrono::seconds(1);
+  counts_.kernel_drops = overflows();
+}
+
+std::uint64_t WeatherSource::overflows() const { return sockets_->overflows(); }
+
+void WeatherSource::receive(const Packet& packet, BootTime drained, const PacketSink& sink) {
+  ++counts_.packets;
+  const workload::Fate fate = weather_.next(recording::run_time(packet.arrival.time_since_epoch()) - start_);
+  if (fate.lost) {
+    dropped_.packets.push_back(workload::digest_text(as_text(packet.bytes)));
+    return;
+  }
+  const BootTime due = packet.arrival + fate.held;
+  release(fate.reordered ? packet.arrival : std::min(due, drained), sink);
+  for (int copies = fate.duplicated ? 2 : 1; copies > 0; --copies) {
+    if (fate.held == Duration::zero() || (!fate.reordered && due <= drained)) {
+      deliver({packet.bytes, due, packet.line}, sink);
+    } else {
+      hold(packet, due);
+    }
+  }
+}
+
+void WeatherSource::hold(const Packet& packet, BootTime due) {
+  if (spares_.empty()) spares_.push_back(held_.extract(held_.emplace(due, Held::mapped_type())));
+  Held::node_type& node = spares_.back();
+  node.key() = due;
+  node.mapped().first.assign(packet.bytes.begin(), packet.bytes.end());
+  node.mapped().second = packet.line;
+  held_.insert(std::move(node));
+  spares_.pop_back();
+}
+
+void WeatherSource::release(BootTime until, const PacketSink& sink) {
+  while (!held_.empty() && held_.begin()->first <= until) {
+    const Held::node_type& node = spares_.emplace_back(held_.extract(held_.begin()));
+    deliver({node.mapped().first, node.key(), node.mapped().second}, sink);
+  }
+}
+
+void WeatherSource::deliver(const Packet& packet, const PacketSink& sink) {
+  const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
+  notice_silence(arrival);
+  if (std::exchange(silent_, false)) log_.write(recording::SilenceEnded{arrival});
+  last_delivered_ = std::max(last_delivered_, arrival);
+  sink(packet);
+}
+
+void WeatherSource::notice_silence(recording::Time at) {
+  if (silent_ || at - last_delivered_ < kShortestSilence) return;
+  silent_ = true;
+  log_.write(recording::SilenceBegan{last_delivered_});
+}
+
+}  // namespace kestrel::lab::desk

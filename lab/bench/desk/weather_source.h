@@ -1,0 +1,50 @@
+// Puts one terminal's weather between its sockets and the library, and records what that cost it.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+
+#include "kestrel/packet_source.h"
+#include "lab/bench/recording/event_log.h"
+#include "lab/workload/weather.h"
+
+namespace kestrel::lab::desk {
+
+struct PacketCounts {
+  std::atomic<std::uint64_t> packets = 0;
+  std::atomic<std::uint64_t> dropped = 0;
+  std::atomic<std::uint64_t> kernel_drops = 0;
+};
+
+class WeatherSource : public PacketSource {
+ public:
+  /// `log` and `counts` must outlive it.
+  WeatherSource(std::unique_ptr<PacketSource> sockets, workload::Weather weather, recording::Time start,
+                recording::EventWriter& log, PacketCounts& counts);
+
+  void drain(const PacketSink& sink) override;
+  [[nodiscard]] std::uint64_t overflows() const override;
+
+ private:
+  void receive(const Packet& packet, BootTime drained, const PacketSink& sink);
+  void hold(const Packet& packet, BootTime due);
+  void release(BootTime until, const PacketSink& sink);
+  void deliver(const Packet& packet, const PacketSink& sink);
+  void notice_silence(recording::Time at);
+
+  std::unique_ptr<PacketSource> sockets_;
+  workload::Weather weather_;
+  recording::Time start_;
+  recording::EventWriter& log_;
+  PacketCounts& counts_;
+  using Held = std::multimap<BootTime, std::pair<Bytes, std::uint8_t>>;
+  Held held_;  ///< Bounded by the longest hold.
+  std::vector<Held::node_type> spares_;
+  recording::PacketsDropped dropped_;
+  recording::Time last_delivered_ = recording::now();
+  recording::Time next_count_;
+  bool silent_ = false;
+};
+
+}  // namespace kestrel::lab::desk

@@ -1,0 +1,74 @@
+#include "lab/bench/link/link.h"
+
+#include <poll.h>
+
+namespace kestrel::lab::link {
+
+Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os::UdpSender to_terminals,
+           Duration tick, const std::filesystem::path& tap_file)
+    : max_packet_bytes_(profile.max_packet_bytes),
+      limit_(profile.rate_bits_per_second, profile.max_packet_bytes),
+      uplinks_(std::move(uplinks)),
+      to_terminals_(std::move(to_terminals)),
+      tap_(tap_file) {
+  terminal_line_.emplace(profile.delay, tick, [this](auto packets, auto) { to_terminals_.send(packets); });
+  tap_line_.emplace(Duration::zero(), std::chrono::milliseconds(50), [this](auto packets, auto arrivals) {
+    for (std::size_t index = 0; index < packets.size(); ++index) {
+      tap_.hear(as_text(packets[index]), arrivals[index]);
+    }
+  });
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    std::vector<pollfd> sockets;
+    for (const Uplink& uplink : uplinks_) sockets.push_back({uplink.from_servers.descriptor(), POLLIN});
+    while (!stop.stop_requested()) {
+      poll(sockets.data(), sockets.size(), 50);
+      carry_waiting_packets();
+    }
+  });
+}
+
+Link::~Link() {
+  thread_ = {};
+  terminal_line_.reset();
+  tap_line_.reset();
+  totals_.busiest_second_bytes = limit_.busiest_second_bytes();
+  totals_.missed += to_terminals_.counters().failed;
+  for (const Uplink& uplink : uplinks_) totals_.missed += uplink.from_servers.counters().kernel_drops;
+  tap_.finish(totals_);
+}
+
+void Link::cut(unsigned unheard, unsigned deaf) {
+  unheard_ = unheard;
+  deaf_ = deaf;
+}
+
+void Link::carry_waiting_packets() {
+  std::vector<Bytes> carried;
+  for (std::size_t sender = 0; sender < uplinks_.size(); ++sender) {
+    uplinks_[sender].from_servers.drain([&](ByteView packet, Instant arrival) {
+      const recording::Time at = recording::run_time(arrival.time_since_epoch());
+      if ((unheard_ >> sender & 1U) != 0 || !admit(packet, at)) return;
+      last_sender_ = sender;
+      last_carried_ = at;
+      const Bytes& copy = carried.emplace_back(packet.begin(), packet.end());
+      if (!tap_line_->push(copy, at) || !terminal_line_->push(copy, at)) ++totals_.missed;
+    });
+  }
+  for (std::size_t listener = 0; listener < uplinks_.size(); ++listener) {
+    if ((deaf_ >> listener & 1U) == 0) uplinks_[listener].to_monitors.send(carried);
+  }
+}
+
+bool Link::admit(ByteView packet, recording::Time at) {
+  const std::size_t bytes = packet.size() + kIpAndUdpBytes;
+  ++totals_.packets;
+  if (bytes > max_packet_bytes_) {
+    ++totals_.oversize;
+    return false;
+  }
+  if (limit_.admit(at, bytes)) return true;
+  ++totals_.over_rate;
+  return false;
+}
+
+}  // namespace kestrel::lab::link

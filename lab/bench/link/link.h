@@ -1,0 +1,53 @@
+// Stands in for the satellite: it takes what servers send, holds it to the rate, taps it and repeats it.
+#pragma once
+
+#include "base/os/udp_receiver.h"
+#include "base/os/udp_sender.h"
+#include "lab/bench/link/delay_line.h"
+#include "lab/bench/link/rate_limit.h"
+#include "lab/bench/link/tap.h"
+#include "lab/workload/link_profile.h"
+
+namespace kestrel::lab::link {
+
+/// A place where servers stand. Their monitors hear the air without the link's delay.
+struct Uplink {
+  os::UdpReceiver from_servers;
+  os::UdpSender to_monitors;
+};
+
+class Link {
+ public:
+  /// Packets for terminals leave once in each `tick`. Runs on threads of its own until it is destroyed.
+  Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os::UdpSender to_terminals,
+       Duration tick, const std::filesystem::path& tap_file);
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  ~Link();
+
+  /// Each is a set of uplinks, one bit for each: those whose packets are lost, and those that hear nothing.
+  void cut(unsigned unheard, unsigned deaf);
+  /// The uplink whose packet was carried last, and when.
+  [[nodiscard]] std::size_t last_sender() const { return last_sender_; }
+  [[nodiscard]] recording::Time last_carried() const { return last_carried_; }
+
+ private:
+  void carry_waiting_packets();
+  bool admit(ByteView packet, recording::Time at);
+
+  std::size_t max_packet_bytes_;
+  RateLimit limit_;
+  std::vector<Uplink> uplinks_;
+  os::UdpSender to_terminals_;
+  Tap tap_;
+  recording::AirTotals totals_;
+  std::atomic<unsigned> unheard_ = 0;
+  std::atomic<unsigned> deaf_ = 0;
+  std::atomic<std::size_t> last_sender_ = 0;
+  std::atomic<recording::Time> last_carried_{};
+  std::optional<DelayLine> terminal_line_;
+  std::optional<DelayLine> tap_line_;
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::lab::link

@@ -1,0 +1,208 @@
+#include "lab/bench/link/tap.h"
+
+#include <isa-l/erasure_code.h>
+
+namespace kestrel::lab::link {
+namespace {
+
+constexpr std::size_t kPacketHeader = 20;
+constexpr Duration kBlockLife = std::chrono::seconds(10);
+
+/// Throws std::out_of_range at the end of its bytes.
+class Cursor {
+ public:
+  explicit Cursor(std::string_view bytes) : rest_(bytes) {}
+
+  [[nodiscard]] bool more() const { return !rest_.empty(); }
+  std::string_view take(std::size_t count) {
+    const std::string_view after = rest_.substr(count);
+    return std::exchange(rest_, after).substr(0, count);
+  }
+  std::uint64_t little_endian(std::size_t width) {
+    std::uint64_t number = 0;
+    std::memcpy(&number, take(width).data(), width);
+    return number;
+  }
+  std::uint64_t varint() {
+    std::uint64_t number = 0;
+    for (std::uint64_t weight = 1, byte = 128; byte >= 128; weight *= 128) {
+      byte = little_endian(1);
+      number += byte % 128 * weight;
+    }
+    return number;
+  }
+  std::uint32_t count() { return static_cast<std::uint32_t>(varint()); }
+  std::string_view sized() { return take(varint()); }
+
+ private:
+  std::string_view rest_;
+};
+
+/// The data shards, joined, from any `shards` that are as many.
+std::string rebuild(std::map<std::size_t, std::string>& shards) {
+  const std::size_t count = shards.size();
+  const std::size_t size = shards.begin()->second.size();
+  std::string block;
+  if (shards.rbegin()->first < count) {
+    for (const auto& shard : shards) block += shard.second;
+    return block;
+  }
+  std::vector<std::uint8_t> mixture;
+  std::vector<std::uint8_t*> sources;
+  std::vector<std::uint8_t*> targets;
+  block.resize(count * size);
+  for (auto& [index, shard] : shards) {
+    for (std::size_t data = 0; data < count; ++data) {
+      mixture.push_back(index < count ? static_cast<std::uint8_t>(index == data) : gf_inv(index ^ data));
+    }
+    targets.push_back(reinterpret_cast<std::uint8_t*>(&block[targets.size() * size]));
+    sources.push_back(reinterpret_cast<std::uint8_t*>(shard.data()));
+  }
+  const int rows = static_cast<int>(count);
+  std::vector<std::uint8_t> inverse(mixture.size());
+  std::vector<std::uint8_t> tables(32 * mixture.size());
+  gf_invert_matrix(mixture.data(), inverse.data(), rows);
+  ec_init_tables(rows, rows, inverse.data(), tables.data());
+  ec_encode_data(static_cast<int>(size), rows, rows, tables.data(), sources.data(), targets.data());
+  return block;
+}
+
+recording::ReportAired read_report(Cursor body) {
+  recording::ReportAired report{body.varint(), body.count(), body.count()};
+  const std::string_view bytes = body.sized();
+  report.bytes = workload::digest_text(bytes);
+  if (report.part > 0) return report;
+  Cursor commit(bytes);
+  commit.varint();
+  report.stamp = recording::Time(Duration(commit.little_endian(8)));
+  return report;
+}
+
+std::string read_page(Cursor body, std::vector<recording::Event>& events) {
+  body.varint();
+  recording::PageAired page{.page = body.count(), .group = static_cast<std::uint32_t>(body.little_endian(1))};
+  body.take(4);
+  if (page.group == 0) {
+    page.has_range = true;
+    page.lower = body.sized();
+    if (body.varint() == 1) page.upper = body.sized();
+  }
+  events.emplace_back(page);
+  return "group_" + std::to_string(page.group);
+}
+
+/// Hot records air with their keys, and besides their turn on a disk.
+std::string read_rows(Cursor body, std::vector<recording::Event>& events) {
+  body.varint();
+  recording::RowsAired rows;
+  for (std::uint32_t left = body.count(), id = 0; left > 0; --left) rows.ids.push_back(id += body.count());
+  const std::uint64_t parts = body.varint();
+  rows.group = static_cast<std::uint32_t>(body.little_endian(1));
+  if (parts != 1 || rows.group == 0) return "hot_records";
+  events.emplace_back(rows);
+  return "group_" + std::to_string(rows.group);
+}
+
+/// Gives the frame's use of the air.
+std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::Event>& events) {
+  enum : std::uint8_t { kReport = 1, kPage, kRows, kModel, kWindow, kHistory, kBeacon };
+  switch (kind) {
+    case kReport:
+      events.emplace_back(read_report(body));
+      return "reports";
+    case kPage:
+      return read_page(body, events);
+    case kRows:
+      return read_rows(body, events);
+    case kModel:
+      return "models";
+    case kWindow:
+      return "windows";
+    case kHistory:
+      return "history";
+    case kBeacon:
+      body.varint();
+      body.sized();
+      events.emplace_back(recording::BeaconAired{Duration(body.varint())});
+      return "beacon";
+    default:
+      return "other";
+  }
+}
+
+}  // namespace
+
+void Tap::hear(std::string_view packet, recording::Time at) {
+  all_bytes_ += packet.size() + kIpAndUdpBytes;
+  try {
+    take_packet(packet, at);
+  } catch (const std::out_of_range&) {
+    ++unreadable_;
+  }
+  if (at < next_sweep_) return;
+  next_sweep_ = at + std::chrono::seconds(1);
+  std::erase_if(blocks_, [at](const auto& entry) { return at - entry.second.last_heard > kBlockLife; });
+}
+
+void Tap::take_packet(std::string_view packet, recording::Time at) {
+  Cursor header(packet);
+  header.take(4);
+  if (header.little_endian(1) != 1) throw std::out_of_range("another format");
+  header.take(4);
+  const auto epoch = static_cast<std::uint32_t>(header.little_endian(4));
+  header.take(4);
+  const auto needed = static_cast<std::uint32_t>(header.little_endian(1));
+  header.take(1);
+  const std::size_t index = header.little_endian(1);
+  if (index >= needed) parity_bytes_ += packet.size() + kIpAndUdpBytes;
+
+  const std::string identity = std::string(packet.substr(5, 13)) + std::to_string(packet.size());
+  const auto [entry, is_new] = blocks_.try_emplace(identity);
+  OpenBlock& block = entry->second;
+  if (is_new) block.number = block_count_++;
+  block.last_heard = at;
+  log_.write(recording::PacketAired{workload::digest_text(packet), block.number});
+  if (block.read) return;
+  block.shards.emplace(index, packet.substr(kPacketHeader));
+  if (block.shards.size() < needed) return;
+  const std::string bytes = rebuild(block.shards);
+  block.read = true;
+  block.shards.clear();
+  read_block({.block = block.number, .at = at, .packets_needed = needed, .epoch = epoch}, bytes);
+}
+
+void Tap::read_block(recording::BlockAired block, std::string_view bytes) {
+  Cursor seal(bytes);
+  seal.take(64);
+  block.lineage = seal.little_endian(8);
+  seal.take(8);
+  const std::size_t length = seal.little_endian(4);
+  if (seal.little_endian(1) == 1) seal.take(96);
+  std::vector<recording::Event> frames;
+  for (Cursor payload(seal.take(length)); payload.more();) {
+    const std::uint64_t kind = payload.little_endian(1);
+    const std::string_view body = payload.sized();
+    const std::string use = read_frame(kind, Cursor(body), frames);
+    frame_bytes_[use] += body.size();
+    block.revalidates = block.revalidates || (use != "reports" && use != "beacon" && use != "models");
+  }
+  log_.write(block);
+  for (const recording::Event& frame : frames) log_.write(frame);
+}
+
+void Tap::finish(recording::AirTotals totals) {
+  totals.unreadable = unreadable_;
+  auto uses = frame_bytes_;
+  uses["parity"] = parity_bytes_;
+  std::uint64_t rest = all_bytes_;
+  for (const auto& use : uses) rest -= std::min(rest, use.second);
+  uses["headers_and_padding"] = rest;
+  for (const auto& [use, bytes] : uses) {
+    totals.uses.push_back(use);
+    totals.bytes_by_use.push_back(bytes);
+  }
+  log_.write(totals);
+  log_.flush();
+}
+
+}  // namespace kestrel::lab::link

@@ -1,0 +1,218 @@
+// Everything that a run records. The checker needs only these and the workload.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "lab/bench/recording/run_clock.h"
+#include "lab/workload/digest.h"
+
+namespace kestrel::lab::recording {
+
+// ---- run.log: written by whoever conducts the run.
+
+struct RunStarted {
+  Time at;  ///< The workload's time zero.
+};
+/// Reads still open at this time never got an answer.
+struct RunEnded {
+  Time at;
+};
+struct FaultMade {
+  Time at;
+  std::string description;
+  bool lost_broadcaster = false;  ///< And left a majority to take over.
+  bool lost_all = false;
+};
+/// Every server answers reads again.
+struct ServersBack {
+  Time at;
+  std::string fault_kind;
+  Duration took{};  ///< From the undoing of the fault.
+};
+/// Something that should not have happened, and that is not an answer: a crash, or a server that stays down.
+struct Trouble {
+  Time at;
+  std::string description;
+};
+
+// ---- terminal-N.plan: what one terminal is to do. A portfolio comes before its first ask.
+
+struct PowerOn {
+  Duration at{};
+};
+struct Portfolio {
+  std::uint32_t id = 0;
+  std::vector<std::string> keys;
+  std::vector<std::uint32_t> fields;  ///< As schema.json numbers them, with the followed one.
+  bool whole = false;                 ///< Asked for as whole records. `fields` lists them all.
+  bool prices = false;                ///< All of `fields` are in the first group.
+  bool standing = false;
+  bool follows = false;
+  std::uint32_t followed_field = 0;
+
+  /// How many keys the first step of a pinned snapshot reads. The second reads the rest, or those followed.
+  [[nodiscard]] static std::size_t first_step(std::size_t keys, bool follows) {
+    return follows ? keys : (keys + 1) / 2;
+  }
+};
+enum class Purpose : std::uint8_t {
+  kWorkload,
+  kPowerOn,           ///< The workload's, and asked at start-up.
+  kPowerOnWatchlist,  ///< The lab's own: popular records, asked at start-up.
+  kPinned,
+  kAfterGap,  ///< The lab's own, asked whenever a gap opens. It is in no plan.
+};
+struct Ask {
+  std::uint32_t id = 0;
+  std::uint32_t portfolio = 0;
+  Duration due{};
+  Purpose purpose = Purpose::kWorkload;
+};
+
+// ---- terminal-N.log: what it did. A restarted terminal appends.
+
+struct Started {
+  Time at;
+};
+enum class Step : std::uint8_t { kWhole, kFirst, kSecond };
+struct Answered {
+  Ask ask;
+  Step step = Step::kWhole;
+  Time began;  ///< The answer was made between this and `at`. For a first step: before it was pinned.
+  Time at;
+  Time given;  ///< When the library says that it was made.
+  std::uint64_t lineage = 0;
+  std::uint64_t version = 0;
+  workload::Digest digest = 0;  ///< Of every record's digest, in order.
+  std::string hints;            ///< One byte of each record's digest, to name the keys that are wrong.
+
+  void add(workload::Digest record) {
+    digest = workload::combine(record, digest);
+    hints.push_back(static_cast<char>(record));
+  }
+};
+struct PinAborted {
+  Time at;
+};
+struct ReadRefused {
+  Time at;
+  std::string reason;
+};
+struct Readable {
+  Time at;
+  std::uint64_t version = 0;
+};
+struct GapOpened {
+  Time at;
+  Time told;  ///< When the program had the event in hand.
+};
+struct GapClosed {
+  Time at;
+  bool repaired = false;
+};
+/// Every event up to this time has been recorded. Written while a gap is open, because a process that is
+/// stopped may have recorded an answer and not yet the closing of the gap before it.
+struct StillInGap {
+  Time at;
+};
+struct EventsLost {};
+struct PacketsDropped {
+  std::vector<workload::Digest> packets;
+};
+/// The terminal has been given no packet since this time.
+struct SilenceBegan {
+  Time at;
+};
+struct SilenceEnded {
+  Time at;
+};
+/// Totals for this process so far.
+struct Usage {
+  Time at;
+  Duration processor{};
+  std::uint64_t peak_resident_bytes = 0;
+  std::uint64_t packets = 0;
+  std::uint64_t packets_dropped = 0;
+  std::uint64_t kernel_drops = 0;
+  std::uint64_t pages_loaded = 0;
+  std::uint64_t pages_revalidated = 0;
+};
+
+// ---- publisher.log
+
+/// One for each line of updates.jsonl that fell due, in no particular order.
+struct BatchEnded {
+  enum class Outcome : std::uint8_t { kAcknowledged, kGivenUp, kUnknown };
+  std::uint64_t line = 0;
+  std::uint32_t records = 0;
+  Outcome outcome = Outcome::kUnknown;
+  std::string refusal;  ///< The first that it met, if any.
+  Time due;
+  Time sent;  ///< For the first time.
+  Time at;
+  std::uint64_t version = 0;
+  std::uint64_t position = 0;
+};
+/// A record as one server gave it back, after the last batch had ended.
+struct ReadBack {
+  std::uint32_t server = 0;
+  std::string key;
+  workload::Digest record = 0;
+};
+
+// ---- tap.log. Blocks are numbered by the tap.
+
+struct PacketAired {
+  workload::Digest packet = 0;
+  std::uint32_t block = 0;
+};
+struct BlockAired {
+  std::uint32_t block = 0;
+  Time at;  ///< When enough of its packets had passed to rebuild it.
+  std::uint32_t packets_needed = 0;
+  std::uint64_t lineage = 0;
+  std::uint32_t epoch = 0;
+  bool revalidates = false;  ///< It carries pages, rows, windows or history.
+};
+// These four are the frames of the last block.
+struct ReportAired {
+  std::uint64_t version = 0;
+  std::uint32_t part = 0;
+  std::uint32_t parts = 1;
+  workload::Digest bytes = 0;
+  Time stamp;  ///< The feed's own time for the version. Only in the first part.
+};
+struct PageAired {
+  std::uint32_t page = 0;
+  std::uint32_t group = 0;
+  bool has_range = false;
+  std::string lower;
+  std::string upper;  ///< Empty for no end.
+};
+struct RowsAired {
+  std::uint32_t group = 0;
+  std::vector<std::uint32_t> ids;  ///< Ascending.
+};
+struct BeaconAired {
+  Duration cycle{};
+};
+struct AirTotals {
+  std::uint64_t busiest_second_bytes = 0;  ///< Of all that was sent, before the link dropped any.
+  std::uint64_t packets = 0;
+  std::uint64_t over_rate = 0;
+  std::uint64_t oversize = 0;
+  std::uint64_t unreadable = 0;
+  std::uint64_t missed = 0;  ///< By the link itself, for want of time. The tap was then not lossless.
+  std::vector<std::string> uses;
+  std::vector<std::uint64_t> bytes_by_use;
+};
+
+/// A kind's position is its number on disk, so add new kinds at the end.
+using Event =
+    std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started, Answered,
+                 PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
+                 SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
+                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap>;
+
+}  // namespace kestrel::lab::recording

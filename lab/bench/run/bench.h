@@ -1,0 +1,25 @@
+// Plays a workload on real processes, and judges what was recorded.
+#pragma once
+
+#include "lab/bench/check/check.h"
+#include "lab/bench/recording/plan.h"
+
+namespace kestrel::lab::bench {
+
+struct BenchSettings {
+  std::filesystem::path workload;
+  recording::PlanSettings plan;
+  std::size_t servers = 3;
+  std::size_t terminals_per_core = 20;  ///< The most that are played at 40 Mbit/s.
+  std::optional<double> history_share;  ///< Nothing leaves the servers their default.
+  std::optional<std::uint64_t> fault_seed;
+  std::vector<std::string> fault_kinds;
+  std::optional<Duration> kill_broadcaster_at;
+  std::filesystem::path air_file;  ///< Where `kestrel inspect` records the air, if anywhere.
+  std::filesystem::path keep;      ///< A new folder for the recording and the logs. Empty keeps nothing.
+};
+
+/// Call before any thread has started. The process stays in the bench's network namespace.
+check::Result run_bench(BenchSettings settings);
+
+}  // namespace kestrel::lab::bench

@@ -1,0 +1,57 @@
+// kestrel-lab bench and check.
+#include "lab/command.h"
+
+#include "lab/bench/run/bench.h"
+#include "lab/bench/run/faults.h"
+#include "lab/bench/run/options.h"
+
+namespace kestrel::lab::bench {
+namespace {
+
+/// A broken promise shows in the exit code too.
+void report(const check::Result& result, bool as_json) {
+  check::print_result(result, as_json);
+  if (result["violations"] != 0) throw CLI::RuntimeError(2);
+}
+
+void add_bench(CLI::App& app) {
+  auto settings = std::make_shared<BenchSettings>();
+  CLI::App& command =
+      *app.add_subcommand("bench", "Play a workload on real processes, and check every answer");
+  add_workload(command, settings->workload);
+  add_plan_options(command, settings->plan);
+  command.add_option("--servers", settings->servers, "How many servers")->check(CLI::IsMember({3, 5}));
+  command.add_option("--per-core", settings->terminals_per_core, "The most terminals to a core at 40 Mbit/s")
+      ->check(CLI::Range(1, 1000));
+  command.add_option("--history-share", settings->history_share, "The share of the air for old versions")
+      ->check(CLI::Range(0.0, 0.5));
+  auto* faults =
+      command.add_option("--faults", settings->fault_seed, "Add kills, pauses, cuts and disk rollbacks");
+  faults->type_name("SEED");
+  command.add_option("--only", settings->fault_kinds, "Make only these kinds of fault")
+      ->check(CLI::IsMember(Faults::names()))
+      ->delimiter(',')
+      ->needs(faults);
+  add_seconds(command, "--kill-broadcaster-at", settings->kill_broadcaster_at, "Make just this one fault")
+      ->excludes(faults);
+  command.add_option("--record-air", settings->air_file, "Also record the air in this file");
+  command.add_option("--keep", settings->keep, "Keep the recording and the logs in this new folder");
+  const auto* json = command.add_flag("--json")->description("Print the result as JSON");
+  command.callback([settings, json] { report(run_bench(*settings), json->count() > 0); });
+}
+
+void add_check(CLI::App& app) {
+  auto workload = std::make_shared<std::filesystem::path>();
+  auto run = std::make_shared<recording::RunFolder>();
+  CLI::App& command = *app.add_subcommand("check", "Judge a recorded run");
+  add_workload(command, *workload);
+  add_run(command, *run)->check(CLI::ExistingDirectory);
+  const auto* json = command.add_flag("--json")->description("Print the result as JSON");
+  command.callback([workload, run, json] { report(check::check_run(*workload, *run), json->count() > 0); });
+}
+
+const Registration kBench(add_bench);
+const Registration kCheck(add_check);
+
+}  // namespace
+}  // namespace kestrel::lab::bench

@@ -1,0 +1,119 @@
+#include "lab/bench/run/servers.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include "lab/bench/recording/process_usage.h"
+
+namespace kestrel::lab::bench {
+namespace {
+
+constexpr std::uint16_t kFirstPort = 7400;
+constexpr std::uint16_t kPortsPerServer = 10;
+constexpr const char* kLinkAddress = "127.0.0.1:7701";
+constexpr const char* kMonitorGroup = "239.255.77.1:7700";
+constexpr const char* kTerminalGroup = "239.255.77.2:7702";
+
+/// Terminals hear the air after the link's delay, and so on another group than the monitors.
+void point_terminals_at_downlink(const std::filesystem::path& file, Duration delay) {
+  toml::table settings = toml::parse_file(file.string());
+  settings.insert_or_assign("lines",
+                            toml::array{toml::table{{"address", kTerminalGroup}, {"interface", "lo"}}});
+  settings.insert_or_assign("link_delay_ms", delay / std::chrono::milliseconds(1));
+  std::ofstream(file) << settings << '\n';
+}
+
+os::UdpSender multicast_to(const char* group) {
+  return os::UdpSender({{os::UdpAddress::parse(group)}, "lo"});
+}
+
+}  // namespace
+
+Servers::Servers(const std::filesystem::path& workload, const workload::LinkProfile& link,
+                 const Network& network, std::filesystem::path folder)
+    : network_(network), folder_(std::move(folder)), processes_(network.size()) {
+  std::vector<std::string> hosts;
+  for (std::size_t server = 0; server < size(); ++server) hosts.push_back(network.address(server));
+  CommandLine command = {sibling_program("kestrel"), "create", folder_};
+  const auto option = [&command](const char* name, const auto& value) {
+    command.insert(command.end(), {name, fmt::to_string(value)});
+  };
+  option("--schema", (workload / "schema.json").string());
+  option("--records", (workload / "records.csv").string());
+  if (exists(workload / "popularity.csv")) option("--popularity", (workload / "popularity.csv").string());
+  option("--date-format", "nanoseconds");
+  option("--servers", size());
+  option("--hosts", fmt::format("{}", fmt::join(hosts, ",")));
+  option("--port", kFirstPort);
+  option("--group", kMonitorGroup);
+  option("--interface", "lo");
+  option("--send-to", kLinkAddress);
+  option("--rate", link.rate_bits_per_second);
+  option("--max-packet-bytes", link.max_packet_bytes);
+  option("--cache-bytes", link.terminal_cache_bytes);
+  run_to_end(command, folder_.parent_path() / "create.out");
+  point_terminals_at_downlink(terminal_file(), link.delay);
+}
+
+std::filesystem::path Servers::bundle(std::size_t server) const {
+  return folder_ / fmt::format("s{}", server + 1);
+}
+
+std::vector<os::UdpAddress> Servers::addresses() const {
+  std::vector<os::UdpAddress> addresses;
+  for (std::size_t server = 0; server < size(); ++server) {
+    addresses.push_back(os::UdpAddress::parse(
+        fmt::format("{}:{}", network_.address(server), kFirstPort + kPortsPerServer * server)));
+  }
+  return addresses;
+}
+
+std::vector<link::Uplink> Servers::open_uplinks() const {
+  std::vector<link::Uplink> uplinks;
+  for (std::size_t host = 0; host < (network_.separate() ? size() : 1); ++host) {
+    network_.on_host(host, [&uplinks] {
+      uplinks.push_back(
+          {os::UdpReceiver({os::UdpAddress::parse(kLinkAddress)}), multicast_to(kMonitorGroup)});
+    });
+  }
+  return uplinks;
+}
+
+os::UdpSender Servers::open_downlink() { return multicast_to(kTerminalGroup); }
+
+void Servers::set_history_share(double share) {
+  for (std::size_t server = 0; server < size(); ++server) {
+    const std::filesystem::path file = bundle(server) / "server.toml";
+    toml::table settings = toml::parse_file(file.string());
+    settings["air"].ref<toml::table>().insert_or_assign("history_share", share);
+    std::ofstream(file) << settings << '\n';
+  }
+}
+
+void Servers::start(std::size_t server) {
+  kill(server);
+  network_.on_host(server, [&] {
+    processes_[server] = std::make_unique<Process>(
+        CommandLine{sibling_program("kestrel"), "serve", "--config", bundle(server) / "server.toml"},
+        folder_.parent_path() / fmt::format("server-{}.out", server + 1));
+  });
+}
+
+void Servers::kill(std::size_t server) { processes_[server].reset(); }
+
+std::vector<std::string> Servers::supervise() {
+  std::vector<std::string> endings;
+  for (std::size_t server = 0; server < size(); ++server) {
+    Process* running = process(server);
+    if (running == nullptr) continue;
+    const recording::ProcessUsage usage = recording::usage_of(running->id());
+    peak_resident_bytes_ = std::max(peak_resident_bytes_, usage.peak_resident_bytes);
+    processor_time_ = std::max(processor_time_, usage.processor);
+    if (!running->exit_status()) continue;
+    endings.push_back(fmt::format("server {}: {}", server + 1, running->obituary()));
+    start(server);
+  }
+  return endings;
+}
+
+}  // namespace kestrel::lab::bench

@@ -1,1 +1,0 @@
-kestrel_part(codecs LINKS kestrel_codec kestrel_import kestrel_os kestrel_store kestrel_workload)

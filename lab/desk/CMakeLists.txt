@@ -1,5 +1,0 @@
-# A program of its own, so that its memory and processor time are the terminal library's and not the lab's.
-kestrel_part(desk LINKS kestrel_recording kestrel_client)
-add_executable(kestrel-lab-desk main.cpp)
-target_link_libraries(kestrel-lab-desk kestrel_desk)
-add_dependencies(kestrel-lab kestrel-lab-desk)

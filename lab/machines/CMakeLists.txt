@@ -1,1 +1,0 @@
-kestrel_part(machines LINKS kestrel_check kestrel_recording)

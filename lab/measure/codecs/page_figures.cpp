@@ -1,0 +1,135 @@
+#include "lab/measure/codecs/page_figures.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+#include <optional>
+#include <random>
+
+#include "format/page_codec/page_codec.h"
+#include "format/page_training/page_trainer.h"
+#include "lab/measure/codecs/stopwatch.h"
+
+namespace kestrel::lab::codecs {
+namespace {
+
+constexpr std::size_t kTrainingPages = 300;
+constexpr std::size_t kItemizedPages = 1000;
+constexpr std::size_t kTimedDecodes = 5000;
+
+struct GroupPages {
+  std::vector<ColumnRefs> training;
+  std::vector<ColumnRefs> held_out;
+  double held_out_rows = 0;
+};
+
+double rows_of(const store::Page& page) {
+  return static_cast<double>(std::ranges::count(page.columns[kKeyField]->present, 1));
+}
+
+GroupPages divide_pages(const store::Store& store, GroupIndex group) {
+  GroupPages pages;
+  const std::size_t stride = std::max<std::size_t>(2, store.page_count() / kTrainingPages + 1);
+  for (PageNumber number = 0; number < store.page_count(); ++number) {
+    const store::Page* page = store.peek(number);
+    if (page == nullptr) continue;
+    const bool trains = number % stride == 1;
+    ColumnRefs& columns = (trains ? pages.training : pages.held_out).emplace_back();
+    for (const FieldIndex field : store.schema().groups[group]) columns.push_back(page->columns[field].get());
+    if (!trains) pages.held_out_rows += rows_of(*page);
+  }
+  return pages;
+}
+
+void check_round_trips(const page_codec::PageCodec& codec, const std::vector<ColumnRefs>& pages,
+                       const std::vector<Bytes>& coded) {
+  std::vector<Column> decoded;
+  for (std::size_t at = 0; at < pages.size(); ++at) {
+    codec.decode(coded[at], decoded);
+    if (!std::ranges::equal(decoded, pages[at], {}, {},
+                            [](const Column* column) -> const Column& { return *column; })) {
+      throw std::runtime_error("a page did not come back as it went in");
+    }
+  }
+}
+
+enum class Access : std::uint8_t { kWhole, kByRow, kByKey };
+
+/// Microseconds for a page picked at random, whole or for one of its rows.
+double decode_time(const page_codec::PageCodec& codec, const std::vector<ColumnRefs>& pages,
+                   const std::vector<Bytes>& coded, Access access) {
+  std::minstd_rand random;
+  std::vector<Column> decoded;
+  return 1e6 / kTimedDecodes * seconds_taken([&] {
+           for (std::size_t count = 0; count < kTimedDecodes; ++count) {
+             const std::size_t at = random() % coded.size();
+             const Column& first = *pages[at].front();
+             const std::size_t row = random() % std::max<std::size_t>(first.size(), 1);
+             if (access == Access::kByKey && row < first.size()) {
+               std::ignore = codec.find(coded[at], first.text(row));
+             } else {
+               codec.decode(coded[at], decoded, access == Access::kWhole ? kSlotsPerPage : row + 1,
+                            access == Access::kWhole ? 0 : row);
+             }
+           }
+         });
+}
+
+void print_columns(const page_codec::PageCodec& codec, const std::vector<Field>& fields,
+                   const std::vector<ColumnRefs>& pages, double rows_per_page) {
+  std::vector<double> bits(fields.size());
+  double rows = 0;
+  for (std::size_t at = 0; at < pages.size(); at += pages.size() / kItemizedPages + 1) {
+    std::ranges::transform(bits, codec.bits_by_column(pages[at]), bits.begin(), std::plus());
+    rows += rows_per_page;
+  }
+  for (std::size_t at = 0; at < fields.size(); ++at)
+    fmt::print("  {:<24}{:>8.2f}\n", fields[at].name, bits[at] / 8 / rows);
+}
+
+/// Returns the bytes a row.
+double print_group(const store::Store& store, const store::Store& learned_from, GroupIndex group,
+                   std::size_t max_model_bytes) {
+  GroupPages pages = divide_pages(store, group);
+  pages.training = divide_pages(learned_from, group).training;
+  const std::vector<Field> fields = store.schema().fields_of(group);
+  const page_training::DecodeBudget budget =
+      group <= kFirstGroup ? page_training::DecodeBudget::kInstant : page_training::DecodeBudget::kRelaxed;
+  Bytes model;
+  const double training = seconds_taken([&] {
+    model = page_training::train_page_codec(fields, pages.training, budget, max_model_bytes).serialize();
+  });
+  const page_codec::PageCodec codec = page_codec::PageCodec::parse(fields, model);
+  std::vector<Bytes> coded;
+  const double encoding = seconds_taken([&] {
+    for (const ColumnRefs& page : pages.held_out) coded.push_back(codec.encode(page));
+  });
+  check_round_trips(codec, pages.held_out, coded);
+  double bytes = 0;
+  for (const Bytes& page : coded) bytes += static_cast<double>(page.size());
+  const auto page_count = static_cast<double>(coded.size());
+  fmt::print("group {:<20}{:>8.2f}{:>10.1f}{:>10.1f}{:>10.1f}{:>9.2f}{:>10.1f}{:>11.1f}\n", group,
+             bytes / pages.held_out_rows, encoding * 1e6 / page_count,
+             decode_time(codec, pages.held_out, coded, Access::kWhole),
+             decode_time(codec, pages.held_out, coded, group == kKeyGroup ? Access::kByKey : Access::kByRow),
+             training, static_cast<double>(model.size()) / 1e3,
+             static_cast<double>(codec.memory_bytes()) / 1e3);
+  print_columns(codec, fields, pages.held_out, pages.held_out_rows / page_count);
+  return bytes / pages.held_out_rows;
+}
+
+}  // namespace
+
+void print_page_figures(const store::Store& store, const store::Store& learned_from,
+                        std::size_t max_model_bytes) {
+  fmt::print("{:<26}{:>8}{:>10}{:>10}{:>10}{:>9}{:>10}{:>11}\n", "", "B/row", "encode us", "decode us",
+             "a row us", "train s", "model KB", "memory KB");
+  double total = 0;
+  for (std::size_t group = 0; group < store.schema().groups.size(); ++group) {
+    total += print_group(store, learned_from, static_cast<GroupIndex>(group), max_model_bytes);
+  }
+  fmt::print("{:<26}{:>8.2f}\n", "all groups", total);
+}
+
+}  // namespace kestrel::lab::codecs

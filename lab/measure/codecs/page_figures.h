@@ -1,0 +1,13 @@
+// What a store's pages take, in bytes and in time.
+#pragma once
+
+#include "server/store/store.h"
+
+namespace kestrel::lab::codecs {
+
+/// Trains on some pages of `learned_from`, codes the store's others, checks that each comes back whole, and
+/// prints a table.
+void print_page_figures(const store::Store& store, const store::Store& learned_from,
+                        std::size_t max_model_bytes);
+
+}  // namespace kestrel::lab::codecs

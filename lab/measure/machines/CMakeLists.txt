@@ -1,0 +1,1 @@
+kestrel_part(machines LINKS kestrel_bench)

@@ -1,1 +1,0 @@
-kestrel_part(receiver_cost LINKS kestrel_wire)

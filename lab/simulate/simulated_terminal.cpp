@@ -1,0 +1,96 @@
+#include "lab/simulate/simulated_terminal.h"
+
+namespace kestrel::lab::simulate {
+
+core::CoreSettings desk_settings(std::size_t cache_bytes, Duration link_delay) {
+  return {.feed = kFeed,
+          .root_key = wire::public_key_of(kRootSeed),
+          .cache_bytes = cache_bytes,
+          .link_delay = link_delay};
+}
+
+SimulatedTerminal::SimulatedTerminal(Dice dice, const Truth& truth, const core::CoreSettings& settings,
+                                     const TerminalClocks& desk_clocks, Time now)
+    : clocks(desk_clocks), dice_(dice), settings_(settings), auditor_(truth, settings) {
+  restart(Disk::kEmpty, now);
+}
+
+void SimulatedTerminal::receive(ByteView datagram, Time arrival) {
+  core_->receive(datagram, local(arrival));
+  auditor_.received(datagram, arrival);
+}
+
+void SimulatedTerminal::advance(Time now) {
+  core_->advance(local(now));
+  auditor_.advance(now);
+  pass_on_events();
+  if (writing_ && now >= writing_->first) {
+    written_.push_back(writing_->second);
+    core_->saved(written_.back());
+    writing_.reset();
+  }
+  if (writing_) return;
+  if (const auto wanted = core_->to_remember(local(now), wall(now)))
+    writing_.emplace(now + dice_.span(1ms, 200ms), *wanted);
+}
+
+core::ReadId SimulatedTerminal::open(const core::Query& query) {
+  const core::ReadId read = core_->open(query);
+  reads_[read] = query;
+  return read;
+}
+
+core::Outcome SimulatedTerminal::ask(core::ReadId read, Time now) {
+  core::Outcome outcome = core_->answer(read, local(now));
+  pass_on_events();
+  if (const auto* answer = std::get_if<core::CoreAnswer>(&outcome))
+    auditor_.check(reads_.at(read), *answer, now);
+  return outcome;
+}
+
+void SimulatedTerminal::close(core::ReadId read) {
+  core_->close(read);
+  reads_.erase(read);
+}
+
+core::PinId SimulatedTerminal::pin(std::optional<FeedTime> time) {
+  const core::PinId id = core_->pin(time);
+  auditor_.pinned(id, time);
+  return id;
+}
+
+void SimulatedTerminal::pass_on_events() {
+  for (const core::CoreEvent& event : core_->take_events()) auditor_.told(event);
+}
+
+void SimulatedTerminal::save_cache() {
+  saved_cache_.clear();
+  core_->save_cache([&](ByteView piece) { saved_cache_.emplace_back(piece.begin(), piece.end()); });
+}
+
+void SimulatedTerminal::choose_disk(Disk disk) {
+  if (disk == Disk::kOld) written_.resize(1 + dice_.below(written_.size()));
+  if (disk != Disk::kEmpty) return;
+  written_.resize(1);
+  saved_cache_.clear();
+}
+
+void SimulatedTerminal::restart(Disk disk, Time now) {
+  choose_disk(disk);
+  writing_.reset();
+  reads_.clear();
+  booted_ = Instant(dice_.span(5s, 1000h)) - now;
+  core_ = std::make_unique<core::TerminalCore>(settings_, written_.back(), local(now), wall(now));
+  auditor_.started(written_.back());
+  for (const Bytes& piece : saved_cache_) core_->restore_cache(piece);
+}
+
+void SimulatedTerminal::restart_within_bound(Disk disk, Time now) {
+  choose_disk(disk);
+  const Duration error = wall(now) + written_.back().clock_correction - (kBeginning + now);
+  const Duration most = settings_.clock_bound * 3 / 4;
+  if (std::chrono::abs(error) > most) clocks.wall_error += dice_.up_to(2 * most) - most - error;
+  restart(Disk::kCurrent, now);
+}
+
+}  // namespace kestrel::lab::simulate

@@ -1,1 +1,0 @@
-kestrel_part(store_year LINKS kestrel_checkpoint kestrel_codec kestrel_import kestrel_store)

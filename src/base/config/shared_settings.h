@@ -1,0 +1,24 @@
+// Settings that servers and terminals spell alike.
+#pragma once
+
+#include "base/config/settings_table.h"
+#include "base/config/terminal_config.h"
+
+namespace kestrel::config {
+
+inline constexpr std::int64_t kSettingsFormat = 1;
+
+inline Line read_line(const SettingsTable& table) {
+  table.allow_only({"address", "interface"});
+  return {table.address("address"), table.text("interface", "")};
+}
+
+inline Duration read_link_delay(const SettingsTable& table) {
+  return table.milliseconds("link_delay_ms", std::chrono::seconds(4), {});
+}
+
+inline std::size_t read_cache_bytes(const SettingsTable& table, std::string_view key, std::size_t fallback) {
+  return table.integer(key, kLeastCacheBytes, std::int64_t{1} << 40, fallback);
+}
+
+}  // namespace kestrel::config

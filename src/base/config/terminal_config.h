@@ -1,0 +1,29 @@
+// A terminal's settings, from the terminal.toml that `kestrel create` writes.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <vector>
+
+#include "base/config/address.h"
+#include "base/record/bytes.h"
+
+namespace kestrel::config {
+
+inline constexpr std::size_t kLeastCacheBytes = 256'000;
+
+struct TerminalConfig {
+  FeedId feed = 0;
+  std::array<std::uint8_t, 32> root_key{};
+  std::vector<Line> lines;  ///< One or two.
+  std::size_t cache_bytes = 64'000'000;
+  Duration link_delay{};
+  Duration clock_bound = std::chrono::seconds(2);
+  /// The file's `state_folder`, or else kestrel/<feed id> under $XDG_STATE_HOME or ~/.local/state.
+  std::filesystem::path state_folder;
+};
+
+/// Relative paths in the file are taken from its folder. Throws InputError.
+TerminalConfig load_terminal_config(const std::filesystem::path& file);
+
+}  // namespace kestrel::config

@@ -1,0 +1,1 @@
+kestrel_part(csv LINKS kestrel_record csv PACKAGES libarchive zlib)

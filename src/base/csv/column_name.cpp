@@ -1,0 +1,102 @@
+#include "base/csv/column_name.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+
+#include "base/csv/row_reader.h"
+
+namespace kestrel::csv {
+namespace {
+
+constexpr auto kOrnaments =
+    std::to_array<std::string_view>({" ", "*", "#", ":", ".", "'", "\"", "<", ">", "$", "€", "£",
+                                     "¥", "₹", "†", "‡", "¹", "²", "³",  "▲", "▼", "↑", "↓"});
+
+std::string_view without_ornaments(std::string_view name) {
+  for (std::size_t before = 0; before != name.size();) {
+    before = name.size();
+    for (const std::string_view ornament : kOrnaments) {
+      if (name.starts_with(ornament)) name.remove_prefix(ornament.size());
+      if (name.ends_with(ornament)) name.remove_suffix(ornament.size());
+    }
+  }
+  return name;
+}
+
+bool changes_unit(std::string_view remark) {
+  constexpr auto kWithin =
+      std::to_array<std::string_view>({"%", "00", "pct", "cent", "thousand", "million", "billion", "lakh",
+                                       "lacs", "crore", "tsd", "mio", "lots"});
+  constexpr auto kWhole =
+      std::to_array<std::string_view>({"k", "m", "mm", "mn", "mil", "bn", "cr", "p", "gbx"});
+  return std::ranges::any_of(kWithin, [&](auto word) { return remark.find(word) != std::string::npos; }) ||
+         std::ranges::count(kWhole, without_ornaments(remark)) > 0;
+}
+
+std::string_view without_remark(std::string_view name) {
+  if (!name.ends_with(')') && !name.ends_with(']')) return name;
+  const std::size_t start = name.find_last_of("([");
+  if (start == std::string::npos) return name;
+  const std::string_view remark = name.substr(start + 1, name.size() - start - 2);
+  if (start == 0) return remark;
+  return changes_unit(remark) ? name : name.substr(0, start);
+}
+
+}  // namespace
+
+std::string folded_name(std::string_view name) {
+  std::string folded;
+  for (const char character : trimmed(name)) {
+    const auto byte = static_cast<unsigned char>(character);
+    const bool is_no_break_space = folded.ends_with('\xC2') && byte == 0xA0;
+    if (is_no_break_space) folded.pop_back();
+    if (is_no_break_space || std::string_view(" _-\t\r\n").find(character) != std::string::npos) {
+      if (!folded.ends_with(' ')) folded += ' ';
+      continue;
+    }
+    const bool is_capital =
+        (byte >= 'A' && byte <= 'Z') || (folded.ends_with('\xC3') && byte >= 0x80 && byte <= 0x9E);
+    folded += static_cast<char>(is_capital ? byte + ('a' - 'A') : byte);
+  }
+  return folded;
+}
+
+std::string bare_name(std::string_view name) {
+  const std::string folded = folded_name(name);
+  const std::string_view bare = without_ornaments(without_remark(without_ornaments(folded)));
+  return bare.empty() ? folded : std::string(bare);
+}
+
+std::vector<std::size_t> columns_called(std::span<const std::string> header,
+                                        std::span<const std::string_view> names) {
+  std::set<std::string> wanted;
+  for (const std::string_view name : names) wanted.insert(folded_name(name));
+  std::vector<std::size_t> columns;
+  for (std::size_t column = 0; column < header.size(); ++column) {
+    if (wanted.contains(folded_name(header[column])) || wanted.contains(bare_name(header[column])))
+      columns.push_back(column);
+  }
+  return columns;
+}
+
+std::vector<std::string> distinct_names(std::span<const std::string> header) {
+  std::set<std::string> taken(header.begin(), header.end());
+  std::map<std::string, std::size_t> counts;
+  std::vector<std::string> names;
+  for (const std::string& name : header) {
+    std::size_t& count = ++counts[name];
+    if (name.empty() || count == 1) {
+      names.push_back(name);
+      continue;
+    }
+    while (!taken.insert(fmt::format("{}_{}", name, count)).second) ++count;
+    names.push_back(fmt::format("{}_{}", name, count));
+  }
+  return names;
+}
+
+}  // namespace kestrel::csv

@@ -1,0 +1,25 @@
+// Compares the names of columns as a person would.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+namespace kestrel::csv {
+
+/// Western European letters in lower case, with one space for each run of spaces, dashes, underscores and
+/// line breaks.
+std::string folded_name(std::string_view name);
+
+/// Folded, and without what decorates it: "Qty (Quantity)", "Qty*", "#Qty" and "<QTY>" all give "qty". A
+/// remark that changes the unit, as in "Shares (%)" or "Shares (000s)", stays.
+std::string bare_name(std::string_view name);
+
+/// The columns that have one of `names`, decorated or not, from left to right.
+std::vector<std::size_t> columns_called(std::span<const std::string> header,
+                                        std::span<const std::string_view> names);
+
+/// The header with each repeat numbered: Bid, Ask, Bid_2, Ask_2. Empty names stay empty.
+std::vector<std::string> distinct_names(std::span<const std::string> header);
+
+}  // namespace kestrel::csv

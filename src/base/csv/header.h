@@ -1,0 +1,75 @@
+// Finds where a table starts, below any titles, and where another one follows it.
+#pragma once
+
+#include <span>
+
+#include "base/csv/row_reader.h"
+
+namespace kestrel::csv {
+
+/// A header is looked for in this many rows at the top of a file.
+inline constexpr std::size_t kRowsSearchedForHeader = 100;
+
+/// A row that outlives its reader's next call.
+struct StoredRow {
+  std::uint64_t line = 0;
+  std::vector<std::string> cells;
+  bool misquoted = false;
+  bool after_blank = false;
+
+  static StoredRow copy_of(const TableRow& row);
+  /// Good for as long as this row is unchanged.
+  [[nodiscard]] TableRow view() const;
+  /// Trimmed. Empty past the end, or without a column.
+  [[nodiscard]] std::string_view cell(std::optional<std::size_t> column) const;
+};
+
+struct TableStart {
+  std::optional<std::size_t> header;  ///< Its index among the rows. None if the table has no header.
+  std::size_t first_row = 0;          ///< The rows before this one are titles, or the header.
+};
+
+/// How well a row's cells match the names that the caller expects. Zero for not at all.
+using HeaderScore = std::function<std::size_t(const StoredRow&)>;
+
+/// The header is the first row with the best score. If none scores, the shape of the rows decides: the table
+/// starts at the first full row, which is its header unless it reads like the rows below it.
+TableStart find_table(std::span<const StoredRow> rows, const HeaderScore& score = {});
+
+/// Whether the row has only names, some of them above columns of numbers or dates in the rows that follow it.
+/// Returns the number of such columns.
+std::size_t names_above_values(std::span<const StoredRow> rows, std::size_t index);
+
+/// A cell such as "--", "N/A" or "#N/A", which files write where they have no value.
+bool is_placeholder(std::string_view cell);
+
+enum class RowKind : std::uint8_t {
+  kBody,            ///< A record, or else a total, a title or a remark.
+  kRepeatedHeader,  ///< The same names in the same order.
+  kOtherHeader,     ///< Another table starts here.
+};
+
+/// Tells a table's own rows from the headers below it. Give it each row after the header, in order.
+class TableBody {
+ public:
+  /// `header` is empty for a table without one.
+  explicit TableBody(std::span<const std::string> header);
+
+  /// A row is another table's header only if it has nothing but names, and it has another width and
+  /// names in the columns of numbers. One of those two is enough if it is set apart by a blank row or a
+  /// title, or shares a name with this table's header.
+  RowKind classify(const TableRow& row);
+
+ private:
+  [[nodiscard]] bool repeats_header(const TableRow& row) const;
+  [[nodiscard]] bool is_other_header(const TableRow& row) const;
+  void learn(const TableRow& row);
+
+  std::vector<std::string> names_;  ///< Folded.
+  std::vector<int>
+      value_leads_;  ///< For each column, its numbers and dates less its names, in the first rows.
+  std::size_t rows_ = 0;
+  bool after_title_ = false;
+};
+
+}  // namespace kestrel::csv

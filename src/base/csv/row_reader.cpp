@@ -1,0 +1,239 @@
+#include "base/csv/row_reader.h"
+
+#include <csv.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/record/basics.h"
+
+namespace kestrel::csv {
+namespace {
+
+constexpr std::size_t kSampleBytes = 64 * std::size_t{1024};
+constexpr std::size_t kCellGrowthBytes = 64 * std::size_t{1024};
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
+
+/// Cuts text into lines that end in LF, CRLF or CR.
+class Lines {
+ public:
+  explicit Lines(TextSource source) : source_(std::move(source)) {
+    while (text_.size() < kSampleBytes && refill()) {
+    }
+    if (text_.starts_with("\xFF\xFE") || text_.starts_with("\xFE\xFF")) {
+      throw InputError("the file is in UTF-16: save it as UTF-8, or give --encoding utf-16");
+    }
+    if (text_.starts_with(kByteOrderMark)) start_ = kByteOrderMark.size();
+  }
+
+  [[nodiscard]] std::string_view sample() const {
+    return std::string_view(text_).substr(start_, kSampleBytes);
+  }
+  [[nodiscard]] std::uint64_t count() const { return count_; }
+
+  /// With its ending. Empty after the last.
+  std::string_view next() {
+    std::size_t size = line_size();
+    while (start_ + size == text_.size() && size <= kMaxRowBytes && refill()) size = line_size();
+    const std::string_view line = std::string_view(text_).substr(start_, size);
+    start_ += size;
+    ++count_;
+    return line;
+  }
+
+ private:
+  [[nodiscard]] std::size_t line_size() {
+    if (feed_ == std::string::npos || feed_ < start_)
+      feed_ = std::min(text_.find('\n', start_), text_.size());
+    const std::string_view line = std::string_view(text_).substr(start_, feed_ + 1 - start_);
+    const std::size_t carriage = line.find('\r');
+    return carriage == std::string::npos || line.substr(carriage) == "\r\n" ? line.size() : carriage + 1;
+  }
+
+  bool refill() {
+    const std::string_view piece = source_();
+    text_.erase(0, std::exchange(start_, 0));
+    text_ += piece;
+    feed_ = std::string::npos;
+    return !piece.empty();
+  }
+
+  TextSource source_;
+  std::string text_;
+  std::size_t start_ = 0;
+  std::size_t feed_ = std::string::npos;  ///< The next LF, or the end of the text.
+  std::uint64_t count_ = 0;
+};
+
+std::string_view without_formula(std::string_view cell) {
+  if (cell.empty() || (cell.front() != '=' && cell.front() != ' ')) return cell;
+  const std::string_view formula = trimmed(cell);
+  const bool is_text = formula.starts_with("=\"") && formula.find('"', 2) == formula.size() - 1;
+  return is_text ? formula.substr(2, formula.size() - 3) : cell;
+}
+
+/// How many rows have the commonest number of cells above one, and that number.
+std::pair<std::size_t, std::size_t> evenness(std::string_view sample, char separator) {
+  std::map<std::size_t, std::size_t> rows_by_width;
+  std::pair<std::size_t, std::size_t> best;
+  RowReader reader(whole_text(std::string(sample)), separator);
+  while (const TableRow* row = reader.next()) {
+    const std::size_t width = row->cells.size();
+    if (width > 1 && !row->misquoted) best = std::max(best, {++rows_by_width[width], width});
+  }
+  return best;
+}
+
+char likeliest_separator(std::string_view sample) {
+  constexpr std::string_view kCandidates = ",;\t|";
+  return std::ranges::max(kCandidates, {}, [&](char separator) { return evenness(sample, separator); });
+}
+
+}  // namespace
+
+class RowReader::Parser {
+ public:
+  Parser(TextSource source, std::optional<char> wanted) : lines_(std::move(source)) {
+    const std::string_view sample = lines_.sample();
+    if (sample.starts_with("sep=") && sample.find_first_of("\r\n") == 5) {
+      wanted = wanted.value_or(sample[4]);
+      lines_.next();
+    }
+    separator_ = wanted ? *wanted : likeliest_separator(sample);
+    start_parser();
+  }
+  ~Parser() { csv_free(&csv_); }
+  Parser(const Parser&) = delete;
+  Parser& operator=(const Parser&) = delete;
+
+  [[nodiscard]] char separator() const { return separator_; }
+
+  const TableRow* next() {
+    for (row_.after_blank = false; read_row(); row_.after_blank = true) {
+      std::ranges::transform(row_.cells, row_.cells.begin(), without_formula);
+      const auto blank = [](std::string_view cell) { return trimmed(cell).empty(); };
+      if (row_.misquoted || !std::all_of(row_.cells.begin(), row_.cells.end(), blank)) return &row_;
+    }
+    return nullptr;
+  }
+
+ private:
+  void start_parser() {
+    csv_init(&csv_, 0);
+    csv_set_delim(&csv_, static_cast<unsigned char>(separator_));
+    csv_set_space_func(&csv_, [](unsigned char /*character*/) { return 0; });
+    csv_set_blk_size(&csv_, kCellGrowthBytes);
+  }
+
+  bool read_row() {
+    std::string_view line = lines_.next();
+    if (line.empty()) return false;
+    row_.line = lines_.count();
+    row_.cells.clear();
+    row_.misquoted = false;
+    if (line.size() <= kMaxRowBytes && !has_quoted_cell(line)) {
+      split(line.substr(0, line.find_last_not_of("\r\n") + 1));
+    } else {
+      parse_quoted(without_formula_signs(line));
+    }
+    return true;
+  }
+
+  /// A quote further inside a cell, as in 5" disk, is text.
+  [[nodiscard]] bool has_quoted_cell(std::string_view line) const {
+    for (std::size_t at = line.find('"'); at != std::string::npos; at = line.find('"', at + 1)) {
+      std::size_t before = at;
+      while (before > 0 && line[before - 1] == ' ' && separator_ != ' ') --before;
+      if (before == 0 || line[before - 1] == separator_) return true;
+    }
+    return false;
+  }
+
+  void split(std::string_view line) {
+    for (std::size_t end = line.find(separator_); end != std::string::npos; end = line.find(separator_)) {
+      row_.cells.push_back(line.substr(0, end));
+      line.remove_prefix(end + 1);
+    }
+    row_.cells.push_back(line);
+  }
+
+  /// Turns each cell such as ="000001" into an ordinary quoted one.
+  std::string_view without_formula_signs(std::string_view line) {
+    if (line.find("=\"") == std::string::npos) return line;
+    rewritten_line_.clear();
+    bool quoted = false;
+    for (std::size_t at = 0; at < line.size(); ++at) {
+      const bool starts_cell = !quoted && (at == 0 || line[at - 1] == separator_);
+      if (!starts_cell || !line.substr(at).starts_with("=\"")) rewritten_line_ += line[at];
+      quoted = quoted != (line[at] == '"');
+    }
+    return rewritten_line_;
+  }
+
+  void parse_quoted(std::string_view line) {
+    characters_.clear();
+    ends_.clear();
+    complete_ = false;
+    csv_set_opts(&csv_, CSV_STRICT | CSV_STRICT_FINI);
+    for (std::size_t size = line.size(); !feed(line, size); size += line.size()) line = lines_.next();
+    if (row_.misquoted) {
+      csv_free(&csv_);
+      start_parser();
+    }
+    std::size_t start = 0;
+    for (const std::size_t end : ends_) {
+      row_.cells.push_back(std::string_view(characters_).substr(start, end - start));
+      start = end;
+    }
+  }
+
+  /// True once the row has ended.
+  bool feed(std::string_view line, std::size_t row_size) {
+    if (row_size > kMaxRowBytes) {
+      throw InputError(fmt::format("line {}: the row is longer than {} bytes, or a quote is never closed",
+                                   row_.line, kMaxRowBytes));
+    }
+    const auto on_cell = [](void* text, std::size_t size, void* self) {
+      auto& parser = *static_cast<Parser*>(self);
+      if (size > 0) parser.characters_.append(static_cast<const char*>(text), size);
+      parser.ends_.push_back(parser.characters_.size());
+    };
+    const auto on_row = [](int /*ending*/, void* self) { static_cast<Parser*>(self)->complete_ = true; };
+    row_.misquoted = line.empty()
+                         ? csv_fini(&csv_, on_cell, on_row, this) != 0
+                         : csv_parse(&csv_, line.data(), line.size(), on_cell, on_row, this) != line.size();
+    return complete_ || row_.misquoted || line.empty();
+  }
+
+  Lines lines_;
+  char separator_ = ',';
+  csv_parser csv_{};
+  TableRow row_;
+  std::string rewritten_line_;
+  std::string characters_;
+  std::vector<std::size_t> ends_;
+  bool complete_ = false;
+};
+
+RowReader::RowReader(TextSource source, std::optional<char> separator)
+    : parser_(std::make_unique<Parser>(std::move(source), separator)) {}
+RowReader::~RowReader() = default;
+
+const TableRow* RowReader::next() { return parser_->next(); }
+char RowReader::separator() const { return parser_->separator(); }
+
+std::string_view trimmed(std::string_view text) {
+  const auto is_space = [](char character) { return character == ' ' || character == '\t'; };
+  while (!text.empty() && (is_space(text.front()) || text.starts_with(kNoBreakSpace))) {
+    text.remove_prefix(is_space(text.front()) ? 1 : kNoBreakSpace.size());
+  }
+  while (!text.empty() && (is_space(text.back()) || text.ends_with(kNoBreakSpace))) {
+    text.remove_suffix(is_space(text.back()) ? 1 : kNoBreakSpace.size());
+  }
+  return text;
+}
+
+}  // namespace kestrel::csv

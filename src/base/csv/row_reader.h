@@ -1,0 +1,45 @@
+// Splits separated text (CSV and its relatives) into rows of cells.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/csv/text_source.h"
+
+namespace kestrel::csv {
+
+inline constexpr std::size_t kMaxRowBytes = 1 << 20;
+
+struct TableRow {
+  std::uint64_t line = 0;  ///< Where it starts, from 1.
+  std::vector<std::string_view>
+      cells;                 ///< Without their quotes, and otherwise as written. Not checked as UTF-8.
+  bool misquoted = false;    ///< Its quotes break RFC 4180, so its cells are not to be trusted.
+  bool after_blank = false;  ///< A row with nothing in it came just before.
+};
+
+/// Passes over a byte order mark, a spreadsheet's "sep=;" line, and rows with nothing in any cell.
+/// A cell that keeps its zeros from a spreadsheet by being written ="000001" is read as 000001.
+class RowReader {
+ public:
+  /// Without a `separator` it takes the one of , ; tab | that gives the first rows the most even shape.
+  explicit RowReader(TextSource source, std::optional<char> separator = std::nullopt);
+  ~RowReader();
+  RowReader(const RowReader&) = delete;
+  RowReader& operator=(const RowReader&) = delete;
+
+  /// Null at the end. The row is good until the next call. Throws InputError.
+  const TableRow* next();
+  [[nodiscard]] char separator() const;
+
+ private:
+  class Parser;
+  std::unique_ptr<Parser> parser_;
+};
+
+/// Without the spaces, tabs and no-break spaces at either end.
+std::string_view trimmed(std::string_view text);
+inline bool is_filled(std::string_view cell) { return !trimmed(cell).empty(); }
+
+}  // namespace kestrel::csv

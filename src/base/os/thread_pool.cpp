@@ -1,0 +1,61 @@
+#include "base/os/thread_pool.h"
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+namespace kestrel::os {
+
+struct ThreadPool::Job {
+  Job(std::size_t tasks, const std::function<void(std::size_t)>& call)
+      : count(tasks), task(call), unfinished(tasks) {}
+
+  void work() {
+    for (std::size_t index = 0; (index = next++) < count;) {
+      try {
+        task(index);
+      } catch (...) {
+        if (!failed.exchange(true)) failure = std::current_exception();
+      }
+      if (--unfinished == 0) finished.set_value();
+    }
+  }
+
+  std::size_t count;
+  const std::function<void(std::size_t)>& task;  ///< Gone once the job has finished.
+  std::atomic<std::size_t> next = 0;
+  std::atomic<std::size_t> unfinished;
+  std::promise<void> finished;
+  std::atomic<bool> failed = false;
+  std::exception_ptr failure;
+};
+
+void ThreadPool::for_each(std::size_t count, const std::function<void(std::size_t)>& task) {
+  if (count == 0) return;
+  static const unsigned other_cores = std::max(1U, std::thread::hardware_concurrency()) - 1;
+  const auto job = std::make_shared<Job>(count, task);
+  const std::future<void> finished = job->finished.get_future();
+  {
+    const std::lock_guard lock(mutex_);
+    while (threads_.size() < std::min(most_helpers_, other_cores))
+      threads_.emplace_back([this](const std::stop_token& stop) { help(stop); });
+    job_ = job;
+  }
+  posted_.notify_all();
+  job->work();
+  finished.wait();
+  if (job->failure) std::rethrow_exception(job->failure);
+}
+
+void ThreadPool::help(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), name_);
+  for (std::shared_ptr<Job> done;;) {
+    std::unique_lock lock(mutex_);
+    if (!posted_.wait(lock, stop, [&] { return job_ != done; })) return;
+    done = job_;
+    lock.unlock();
+    done->work();
+  }
+}
+
+}  // namespace kestrel::os

@@ -1,0 +1,37 @@
+// A few threads that help a caller through a list of tasks.
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "base/record/for_each.h"
+
+namespace kestrel::os {
+
+/// The caller works too, and never waits for a thread that has not taken a task. So on a busy machine this
+/// is about as quick as working alone.
+class ThreadPool {
+ public:
+  /// It has fewer helpers on a machine with fewer cores. `name` is their threads', and must outlive it.
+  ThreadPool(const char* name, unsigned most_helpers) : name_(name), most_helpers_(most_helpers) {}
+
+  /// Safe to call from any thread. Throws what a task threw, once all have ended.
+  void for_each(std::size_t count, const std::function<void(std::size_t)>& task);
+  /// The same as a value, good while the pool is.
+  [[nodiscard]] ForEach as_for_each() { return std::bind_front(&ThreadPool::for_each, this); }
+
+ private:
+  struct Job;
+  void help(const std::stop_token& stop);
+
+  const char* name_;
+  unsigned most_helpers_;
+  std::mutex mutex_;
+  std::condition_variable_any posted_;
+  std::shared_ptr<Job> job_;
+  std::vector<std::jthread> threads_;  ///< Started by the first list.
+};
+
+}  // namespace kestrel::os

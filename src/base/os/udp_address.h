@@ -1,0 +1,41 @@
+// Where datagrams go, and through which interface. The air is IPv4.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <string>
+
+#include "base/os/descriptor.h"
+
+namespace kestrel::os {
+
+struct UdpAddress {
+  std::uint32_t host = 0;  ///< In host byte order.
+  std::uint16_t port = 0;
+
+  /// Reads "host:port", where the host is a name, an address or a multicast group. Throws InputError.
+  static UdpAddress parse(std::string_view text);
+
+  [[nodiscard]] bool is_multicast() const { return IN_MULTICAST(host); }
+  [[nodiscard]] std::string text() const;
+  [[nodiscard]] sockaddr_in to_socket_address() const;
+  bool operator==(const UdpAddress&) const = default;
+};
+
+/// Takes an interface's name or IPv4 address. Empty text leaves the choice to the routing table.
+/// Throws an InputError that lists the real interfaces.
+ip_mreqn find_interface(const std::string& name);
+/// Such as "lo (127.0.0.1), eth0 (10.0.0.2)".
+std::string list_interfaces();
+
+/// Non-blocking.
+Descriptor open_udp_socket();
+
+template <typename Option>
+void set_option(const Descriptor& socket, int level, int name, const Option& value, const char* what) {
+  if (setsockopt(socket.get(), level, name, &value, sizeof value) != 0) {
+    throw_errno(std::string("cannot set a socket's ") + what);
+  }
+}
+
+}  // namespace kestrel::os

@@ -1,0 +1,177 @@
+#include "base/os/udp_receiver.h"
+
+#include <fmt/format.h>
+#include <linux/net_tstamp.h>
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <poll.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include "base/os/clock.h"
+
+namespace kestrel::os {
+namespace {
+
+constexpr std::size_t kSlots = 8;
+constexpr std::size_t kSlotBytes = std::size_t{64} * 1024;  // A coalesced batch can be this large.
+constexpr std::size_t kMaxDrain = 4096;
+constexpr int kOn = 1;
+constexpr int kOff = 0;
+/// Not SO_TIMESTAMPNS, which gives a datagram that missed its stamp the time at which it is read.
+constexpr int kStamping = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
+
+struct alignas(cmsghdr) Control {
+  std::array<char, CMSG_SPACE(3 * sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
+};
+
+/// A timer that never fires, and whose reads fail with ECANCELED once after each step of the wall clock.
+Descriptor open_step_alarm() {
+  Descriptor alarm(timerfd_create(CLOCK_REALTIME, TFD_NONBLOCK | TFD_CLOEXEC), "cannot create a timer");
+  // The year 2242. The greatest time would overflow in a library that shifts the clock.
+  const itimerspec never{.it_value = {.tv_sec = time_t{1} << 33U}};
+  if (timerfd_settime(alarm.get(), TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &never, nullptr) != 0) {
+    throw_errno("cannot watch the wall clock");
+  }
+  return alarm;
+}
+
+std::optional<std::string> size_buffer(const Descriptor& socket, std::size_t wanted) {
+  const int asked = static_cast<int>(std::min<std::size_t>(wanted, INT_MAX / 2));
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, asked, "receive buffer");
+  int doubled = 0;  // The kernel adds as much again for its own bookkeeping.
+  socklen_t length = sizeof doubled;
+  getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &doubled, &length);
+  if (static_cast<std::size_t>(doubled / 2) >= wanted) return std::nullopt;
+  return fmt::format(
+      "wanted a receive buffer of {} bytes and was granted {}, so short pauses may lose packets: "
+      "raise it with 'sysctl -w net.core.rmem_max={}'",
+      wanted, doubled / 2, asked);
+}
+
+void bind_and_join(const Descriptor& socket, const ListenSettings& settings) {
+  ip_mreqn membership = find_interface(settings.interface);
+  const sockaddr_in address = settings.address.to_socket_address();
+  const auto refusal = [&] {
+    const std::string cause = std::generic_category().message(errno);
+    return InputError(fmt::format("cannot listen on {}: {}. This machine's interfaces are: {}",
+                                  settings.address.text(), cause, list_interfaces()));
+  };
+  if (settings.address.is_multicast()) set_option(socket, SOL_SOCKET, SO_REUSEADDR, kOn, "address reuse");
+  // Binding the group itself, and only our own memberships, keeps out other groups on the same port.
+  set_option(socket, IPPROTO_IP, IP_MULTICAST_ALL, kOff, "multicast filter");
+  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) throw refusal();
+  if (!settings.address.is_multicast()) return;
+  membership.imr_multiaddr = address.sin_addr;
+  if (setsockopt(socket.get(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership, sizeof membership) != 0) {
+    throw refusal();
+  }
+}
+
+template <typename Content>
+std::optional<Content> find_control(msghdr& message, int level, int type) {
+  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr; header = CMSG_NXTHDR(&message, header)) {
+    if (header->cmsg_level != level || header->cmsg_type != type) continue;
+    Content content{};
+    std::memcpy(&content, CMSG_DATA(header), sizeof content);
+    return content;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+UdpReceiver::UdpReceiver(const ListenSettings& settings)
+    : step_alarm_(open_step_alarm()),
+      clock_(local_now()),
+      socket_(open_udp_socket()),
+      buffer_warning_(size_buffer(socket_, settings.buffer_bytes)),
+      slots_(new std::uint8_t[kSlots * kSlotBytes]) {
+  set_option(socket_, SOL_SOCKET, SO_TIMESTAMPING, kStamping, "arrival stamps");
+  set_option(socket_, SOL_UDP, UDP_GRO, kOn, "batching");
+  bind_and_join(socket_, settings);
+}
+
+std::size_t UdpReceiver::drain(const Handler& handler) {
+  const std::uint64_t before = counters_.datagrams;
+  std::array<Control, kSlots> controls{};
+  std::array<iovec, kSlots> buffers{};
+  std::array<mmsghdr, kSlots> messages{};
+  for (std::size_t takes = 0; takes < kMaxDrain / kSlots && counters_.datagrams - before < kMaxDrain;
+       ++takes) {
+    for (std::size_t slot = 0; slot < kSlots; ++slot) {
+      buffers[slot] = {slots_.get() + slot * kSlotBytes, kSlotBytes};
+      messages[slot].msg_hdr = {.msg_iov = &buffers[slot],
+                                .msg_iovlen = 1,
+                                .msg_control = &controls[slot],
+                                .msg_controllen = sizeof(Control)};
+    }
+    const int result = recvmmsg(socket_.get(), messages.data(), kSlots, MSG_DONTWAIT, nullptr);
+    if (result < 0 && errno != EAGAIN) break;
+    const auto taken = static_cast<std::size_t>(std::max(result, 0));
+    clock_.observe(read_clocks());
+    for (mmsghdr& message : std::span(messages).first(taken)) deliver(message, handler);
+    if (taken == kSlots) continue;
+    clock_.emptied();
+    break;
+  }
+  return counters_.datagrams - before;
+}
+
+ClockReading UdpReceiver::read_clocks() const {
+  // A pause between the two clocks would shift every arrival, so read until there was none.
+  constexpr Duration kTogether = std::chrono::microseconds(200);
+  ClockReading reading;
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    reading.local = local_now();
+    reading.wall = wall_now();
+    if (local_now() - reading.local < kTogether) break;
+  }
+  std::uint64_t expirations = 0;
+  reading.stepped = read(step_alarm_.get(), &expirations, sizeof expirations) < 0 && errno == ECANCELED;
+  return reading;
+}
+
+void UdpReceiver::deliver(mmsghdr& message, const Handler& handler) {
+  const auto stamp = find_control<timespec>(message.msg_hdr, SOL_SOCKET, SCM_TIMESTAMPING);
+  // The kernel takes a moment to start stamping for the first socket that asks.
+  const auto arrival =
+      stamp ? clock_.arrival(FeedTime(std::chrono::seconds(stamp->tv_sec) + Duration(stamp->tv_nsec)))
+            : clock_.earliest();
+  const auto segment =
+      static_cast<std::size_t>(find_control<int>(message.msg_hdr, SOL_UDP, UDP_GRO).value_or(INT_MAX));
+  ByteView rest(static_cast<const std::uint8_t*>(message.msg_hdr.msg_iov->iov_base), message.msg_len);
+  while (!rest.empty()) {
+    const ByteView datagram = rest.first(std::min(segment, rest.size()));
+    rest = rest.subspan(datagram.size());
+    ++(arrival ? counters_.datagrams : counters_.untimed);
+    if (arrival) handler(datagram, *arrival);
+  }
+}
+
+void UdpReceiver::wait(Duration timeout) const {
+  pollfd readable{.fd = socket_.get(), .events = POLLIN};
+  const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+  poll(&readable, 1, static_cast<int>(std::clamp<std::int64_t>(milliseconds, 0, INT_MAX)));
+}
+
+UdpAddress UdpReceiver::address() const {
+  sockaddr_in bound{};
+  socklen_t length = sizeof bound;
+  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&bound), &length);
+  return {.host = ntohl(bound.sin_addr.s_addr), .port = ntohs(bound.sin_port)};
+}
+
+SocketCounters UdpReceiver::counters() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t length = sizeof memory;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+  SocketCounters counters = counters_;
+  counters.kernel_drops = memory[SK_MEMINFO_DROPS];
+  return counters;
+}
+
+}  // namespace kestrel::os

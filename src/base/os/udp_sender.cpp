@@ -1,0 +1,92 @@
+#include "base/os/udp_sender.h"
+
+#include <fmt/format.h>
+#include <netinet/udp.h>
+
+#include <algorithm>
+#include <array>
+
+namespace kestrel::os {
+namespace {
+
+// The kernel's limits on one UDP_SEGMENT call.
+constexpr std::size_t kMaxBatchDatagrams = 64;
+constexpr std::size_t kMaxBatchBytes = 65'000;
+
+constexpr int kSendBufferBytes = 4 * 1024 * 1024;
+
+/// How many datagrams from the front can go together: those of one size, and then perhaps a shorter one.
+std::size_t batch_length(std::span<const Bytes> datagrams) {
+  const std::size_t size = datagrams.front().size();
+  if (size == 0) return 1;
+  const std::size_t most = std::min({datagrams.size(), kMaxBatchDatagrams, kMaxBatchBytes / size});
+  std::size_t count = 1;
+  while (count < most && datagrams[count].size() == size) ++count;
+  if (count < most && !datagrams[count].empty() && datagrams[count].size() < size) ++count;
+  return count;
+}
+
+/// Gives errno, or zero.
+int send_segments(const Descriptor& socket, UdpAddress destination, std::span<const Bytes> batch) {
+  std::array<iovec, kMaxBatchDatagrams> pieces{};
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    pieces[index] = {const_cast<std::uint8_t*>(batch[index].data()), batch[index].size()};
+  }
+  sockaddr_in address = destination.to_socket_address();
+  msghdr message{.msg_name = &address,
+                 .msg_namelen = sizeof address,
+                 .msg_iov = pieces.data(),
+                 .msg_iovlen = batch.size()};
+  const auto segment = static_cast<std::uint16_t>(batch.front().size());
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof segment)> control{};
+  if (batch.size() > 1) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(sizeof segment);
+    header->cmsg_level = SOL_UDP;
+    header->cmsg_type = UDP_SEGMENT;
+    std::memcpy(CMSG_DATA(header), &segment, sizeof segment);
+  }
+  return sendmsg(socket.get(), &message, 0) < 0 ? errno : 0;
+}
+
+}  // namespace
+
+UdpSender::UdpSender(const SenderSettings& settings) {
+  const ip_mreqn interface = find_interface(settings.interface);
+  for (const UdpAddress& destination : settings.destinations) {
+    if (destination.port == 0) throw InputError(fmt::format("cannot send to {}: port 0", destination.text()));
+    Descriptor socket = open_udp_socket();
+    set_option(socket, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes, "send buffer");
+    set_option(socket, IPPROTO_IP, IP_MULTICAST_IF, interface, "multicast interface");
+    set_option(socket, IPPROTO_IP, IP_MULTICAST_TTL, settings.hops, "multicast hops");
+    lines_.push_back({destination, std::move(socket)});
+  }
+}
+
+bool UdpSender::send(std::span<const Bytes> datagrams) {
+  const std::uint64_t failed_before = counters_.failed;
+  while (!datagrams.empty()) {
+    const std::size_t count = batch_length(datagrams);
+    for (const Line& line : lines_) send_batch(line, datagrams.first(count));
+    datagrams = datagrams.subspan(count);
+  }
+  return counters_.failed == failed_before;
+}
+
+void UdpSender::send_batch(const Line& line, std::span<const Bytes> batch) {
+  const int error = send_segments(line.socket, line.destination, batch);
+  if (error == 0) {
+    counters_.datagrams += batch.size();
+  } else if (batch.size() > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
+    // The kernel does not segment for a route without checksum offload, or with a smaller MTU.
+    for (const Bytes& datagram : batch) send_batch(line, {&datagram, 1});
+  } else {
+    counters_.failed += batch.size();
+    counters_.last_error =
+        fmt::format("cannot send to {}: {}", line.destination.text(), std::generic_category().message(error));
+  }
+}
+
+}  // namespace kestrel::os

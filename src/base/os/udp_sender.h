@@ -1,0 +1,46 @@
+// Sends datagrams to multicast groups and unicast addresses, in as few system calls as the kernel allows.
+#pragma once
+
+#include "base/os/udp_address.h"
+#include "base/record/bytes.h"
+
+namespace kestrel::os {
+
+struct SenderSettings {
+  std::vector<UdpAddress> destinations;  ///< Each gets every datagram.
+  std::string interface;                 ///< For multicast: a name or an address. Empty follows the routes.
+  int hops = 1;                          ///< The multicast time to live.
+};
+
+/// Counted once for each destination.
+struct SenderCounters {
+  std::uint64_t datagrams = 0;
+  std::uint64_t failed = 0;
+  std::string last_error;  ///< A sentence. The same cause gives the same text, so that a log can fold it.
+};
+
+class UdpSender {
+ public:
+  /// Throws InputError for an unknown interface or a destination without a port.
+  explicit UdpSender(const SenderSettings& settings);
+
+  /// Never blocks or throws: what the kernel refuses is counted. Gives whether all of it was sent.
+  /// Neighbours of one size travel through the kernel as one batch.
+  bool send(std::span<const Bytes> datagrams);
+
+  [[nodiscard]] const SenderCounters& counters() const { return counters_; }
+
+ private:
+  /// Each has its own socket, so that one whose packets wait for ARP cannot fill the others' buffer.
+  struct Line {
+    UdpAddress destination;
+    Descriptor socket;
+  };
+
+  void send_batch(const Line& line, std::span<const Bytes> batch);
+
+  std::vector<Line> lines_;
+  SenderCounters counters_;
+};
+
+}  // namespace kestrel::os

@@ -1,0 +1,128 @@
+#include <gmock/gmock.h>
+#include <sched.h>
+
+#include "base/os/clock.h"
+#include "base/os/udp_receiver.h"
+#include "base/os/udp_sender.h"
+
+namespace kestrel::os {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+/// Each test has a network of its own, with two interfaces.
+class Udp : public testing::Test {
+ public:
+  void SetUp() override {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "making a network namespace needs root, or 'unshare -r'";
+    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+    ASSERT_EQ(
+        std::system("ip link set lo up && ip link add second type veth peer name far && "
+                    "ip address add 192.0.2.1/24 dev second && ip link set far up && ip link set second up"),
+        0);
+  }
+
+  static std::vector<Bytes> collect(UdpReceiver& receiver, std::size_t count) {
+    std::vector<Bytes> heard;
+    for (const Instant deadline = local_now() + 20s; heard.size() < count && local_now() < deadline;) {
+      receiver.wait(100ms);
+      receiver.drain(
+          [&](ByteView datagram, Instant) { heard.emplace_back(datagram.begin(), datagram.end()); });
+    }
+    return heard;
+  }
+
+  const UdpAddress group = UdpAddress::parse("239.255.0.1:7700");
+  const std::vector<Bytes> one{{1}};
+  const std::vector<Bytes> another{{2}};
+};
+
+TEST_F(Udp, DatagramsKeepTheirBoundsThroughBatching) {
+  UdpReceiver member({group, "lo"});
+  UdpReceiver direct({UdpAddress::parse("localhost:0")});
+  std::vector<Bytes> datagrams;
+  for (const auto& [count, size] : {std::pair{50, 1472}, {1, 100}, {70, 90}, {2, 1472}, {1, 8972}}) {
+    for (int copy = 0; copy < count; ++copy) datagrams.emplace_back(size, datagrams.size());
+  }
+  EXPECT_TRUE(UdpSender({{group, direct.address()}, "lo"}).send(datagrams));
+  EXPECT_EQ(collect(member, datagrams.size()), datagrams);
+  EXPECT_EQ(collect(direct, datagrams.size()), datagrams);
+}
+
+TEST_F(Udp, TwoGroupsOnOnePortDoNotMix) {
+  const UdpAddress other = UdpAddress::parse("239.255.0.2:7700");
+  UdpReceiver first({group, "lo"});
+  UdpReceiver second({other, "lo"});
+  UdpSender({{other}, "lo"}).send(another);
+  EXPECT_EQ(collect(second, 1), another);
+  UdpSender({{group}, "lo"}).send(one);
+  EXPECT_EQ(collect(first, 1), one);
+  EXPECT_EQ(second.drain([](ByteView, Instant) {}), 0);
+}
+
+TEST_F(Udp, TrafficUsesTheChosenInterface) {
+  UdpReceiver on_first({group, "lo"});
+  UdpReceiver on_second({group, "192.0.2.1"});
+  UdpSender({{group}, "second"}).send(another);
+  EXPECT_EQ(collect(on_second, 1), another);
+  UdpSender({{group}, "lo"}).send(one);
+  EXPECT_EQ(collect(on_first, 1), one);
+}
+
+TEST_F(Udp, AWrongInterfaceListsTheRealOnes) {
+  const auto lists_them = ThrowsMessage<InputError>(AllOf(HasSubstr("lo (127.0.0.1)"), HasSubstr("second")));
+  EXPECT_THAT([&] { UdpReceiver({group, "sat0"}); }, lists_them);
+  EXPECT_THAT([&] { UdpSender({{group}, "sat0"}); }, lists_them);
+  EXPECT_THAT([&] { UdpReceiver({group, ""}); }, lists_them);  // No route leads to the group.
+}
+
+TEST_F(Udp, AQueuedDatagramDoesNotLookFresh) {
+  const Instant before = local_now();
+  UdpReceiver receiver({group, "lo"});
+  UdpSender({{group}, "lo"}).send(one);
+  receiver.wait(20s);
+  const Instant queued = local_now();
+  sleep_until(queued + 300ms);
+  Instant arrival;
+  ASSERT_EQ(receiver.drain([&](ByteView, Instant time) { arrival = time; }), 1);
+  EXPECT_GT(arrival, before - 1ms);
+  EXPECT_LE(arrival, queued);
+}
+
+TEST_F(Udp, ASmallBufferIsReportedAndItsDropsAreCounted) {
+  EXPECT_THAT(UdpReceiver({group, "lo", 4'000'000'000}).buffer_warning().value_or(""),
+              AllOf(HasSubstr("4000000000"), HasSubstr("granted"), HasSubstr("net.core.rmem_max")));
+  UdpReceiver receiver({group, "lo", 8192});
+  EXPECT_FALSE(receiver.buffer_warning());
+  UdpSender sender({{group}, "lo"});
+  for (int count = 0; count < 200; ++count) sender.send(one);
+  for (const Instant deadline = local_now() + 20s; local_now() < deadline;) {
+    collect(receiver, 1);
+    if (receiver.counters().datagrams + receiver.counters().kernel_drops == 200) break;
+  }
+  EXPECT_GT(receiver.counters().kernel_drops, 0);
+  EXPECT_EQ(receiver.counters().datagrams + receiver.counters().kernel_drops, 200);
+}
+
+TEST_F(Udp, FailedSendsAreCountedAndSpareOtherDestinations) {
+  UdpReceiver receiver({group, "lo"});
+  UdpSender sender(
+      {{UdpAddress::parse("198.51.100.1:7700"), group}, "lo"});  // This network has no such route.
+  EXPECT_FALSE(sender.send(one));
+  EXPECT_EQ(sender.counters().failed, 1);
+  EXPECT_THAT(sender.counters().last_error, HasSubstr("198.51.100.1:7700"));
+  EXPECT_EQ(collect(receiver, 1), one);
+}
+
+TEST(UdpAddress, NeedsAHostAndAPort) {
+  EXPECT_EQ(UdpAddress::parse("239.1.2.3:80").text(), "239.1.2.3:80");
+  for (const char* text : {"", "127.0.0.1", ":80", "127.0.0.1:", "127.0.0.1:65536", "127.0.0.1:8x"}) {
+    EXPECT_THROW(UdpAddress::parse(text), InputError) << text;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::os

@@ -1,0 +1,44 @@
+// Waiting, for threads that must stop promptly.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <stop_token>
+#include <utility>
+
+#include "base/record/basics.h"
+
+namespace kestrel::os {
+
+/// Wakes one thread. A ring that comes before the wait is kept.
+class Bell {
+ public:
+  void ring() {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (std::exchange(rung_, true)) return;
+    }
+    changed_.notify_one();
+  }
+
+  void wait(const std::stop_token& stop, Duration most) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, most, [&] { return rung_; });
+    rung_ = false;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  bool rung_ = false;
+};
+
+inline void pause(const std::stop_token& stop, Duration span) { Bell().wait(stop, span); }
+
+/// Pauses, and tells whether that was cut short by a stop.
+inline bool stopped_during(Duration span, const std::stop_token& stop) {
+  pause(stop, span);
+  return stop.stop_requested();
+}
+
+}  // namespace kestrel::os

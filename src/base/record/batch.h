@@ -1,0 +1,39 @@
+// What a publisher asks for, in terms of keys.
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "base/record/value.h"
+
+namespace kestrel {
+inline namespace record {
+
+struct Command {
+  enum class Kind : std::uint8_t {
+    kSet,     ///< Sets fields, and lists the key if it is new. No value clears a field.
+    kClear,   ///< Clears fields of a listed key.
+    kDelete,  ///< Delists the key.
+    kRead,    ///< Reads the record as the commands before it left it.
+  };
+  Kind kind = Kind::kSet;
+  std::string key;
+  std::vector<std::pair<FieldIndex, Value>> fields;
+  bool keeps_listing = false;  ///< A kSet does not list a new key, and a kClear does not delist.
+};
+
+struct CommandResult {
+  std::uint32_t count = 0;  ///< Fields that gained a value, fields cleared, or keys delisted or found.
+  Row row;                  ///< For a read. Empty if the key is absent.
+};
+
+/// Commands that commit together or not at all.
+struct Batch {
+  std::string publisher;  ///< The authenticated name. Empty on a feed without credentials.
+  /// The two arguments of KESTREL.BATCH, which make a retry apply once.
+  std::optional<std::pair<std::string, std::uint64_t>> sequence;
+  std::vector<Command> commands;
+};
+
+}  // namespace record
+}  // namespace kestrel

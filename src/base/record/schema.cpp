@@ -1,0 +1,145 @@
+#include "base/record/schema.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/record/limits.h"
+#include "base/record/text.h"
+
+namespace kestrel {
+inline namespace record {
+namespace {
+
+constexpr std::uint64_t kPlainFormat = 1;
+constexpr std::uint64_t kFormatWithImport = 2;
+/// The schema airs in one frame.
+constexpr std::size_t kMaxImportBytes = kMaxFrameBytes / 4;
+
+void check_field(const Field& field) {
+  if (field.name.empty() || field.name.size() > kMaxFieldNameBytes || !is_utf8(field.name)) {
+    throw InputError(fmt::format("the field name {} must be 1 to {} bytes of UTF-8", in_quotes(field.name),
+                                 kMaxFieldNameBytes));
+  }
+  if (field.scale > (field.type == FieldType::kDecimal ? kMaxScale : 0)) {
+    throw InputError(fmt::format("field {}: only a decimal has a scale, and it is at most {}",
+                                 in_quotes(field.name), kMaxScale));
+  }
+}
+
+void check_groups(const Schema& schema) {
+  if (schema.groups.size() > kMaxGroups) {
+    throw InputError(fmt::format("a schema has at most {} groups beside the key", kMaxGroups - 1));
+  }
+  std::vector<FieldIndex> members;
+  bool good = !schema.groups.empty() && schema.groups[kKeyGroup] == std::vector{kKeyField};
+  for (const auto& group : schema.groups) {
+    good = good && !group.empty() && std::is_sorted(group.begin(), group.end());
+    members.insert(members.end(), group.begin(), group.end());
+  }
+  std::sort(members.begin(), members.end());
+  for (std::size_t index = 0; index < members.size(); ++index) good = good && members[index] == index;
+  if (!good || members.size() != schema.fields.size()) {
+    throw InputError("the groups must hold every field once, starting with the key alone");
+  }
+}
+
+Field read_field(Reader& in) {
+  Field field;
+  field.name = in.text();
+  field.type = static_cast<FieldType>(in.bounded(static_cast<std::uint64_t>(FieldType::kBytes)));
+  field.scale = in.bounded<std::uint8_t>();
+  field.rounds = in.bounded(1) == 1;
+  field.width = in.bounded<std::uint32_t>();
+  return field;
+}
+
+}  // namespace
+
+std::optional<FieldIndex> Schema::find(std::string_view name) const {
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (fields[index].name == name) return static_cast<FieldIndex>(index);
+  }
+  return std::nullopt;
+}
+
+std::vector<Field> Schema::fields_of(GroupIndex group) const {
+  std::vector<Field> members;
+  for (const FieldIndex index : groups.at(group)) members.push_back(fields[index]);
+  return members;
+}
+
+std::vector<GroupIndex> Schema::group_by_field() const {
+  std::vector<GroupIndex> owners(fields.size());
+  for (std::size_t group = 0; group < groups.size(); ++group) {
+    for (const FieldIndex index : groups[group]) owners[index] = static_cast<GroupIndex>(group);
+  }
+  return owners;
+}
+
+void check_fields(const std::vector<Field>& fields) {
+  if (fields.size() < 2 || fields.size() > kMaxFields) {
+    throw InputError(
+        fmt::format("a schema has 2 to {} fields, the key included, not {}", kMaxFields, fields.size()));
+  }
+  std::set<std::string_view> names;
+  for (const Field& field : fields) {
+    check_field(field);
+    if (!names.insert(field.name).second) throw InputError("two fields are named " + in_quotes(field.name));
+  }
+  if (fields[kKeyField].type != FieldType::kText) throw InputError("the key must be held as text");
+}
+
+void check_schema(const Schema& schema) {
+  check_fields(schema.fields);
+  check_groups(schema);
+  if (schema.import.size() > kMaxImportBytes)
+    throw InputError(fmt::format("the options for reading files take more than {} bytes", kMaxImportBytes));
+}
+
+void write_schema(Writer& out, const Schema& schema) {
+  out.varint(schema.import.empty() ? kPlainFormat : kFormatWithImport);
+  out.varint(schema.version);
+  out.varint(schema.fields.size());
+  for (const Field& field : schema.fields) {
+    out.text(field.name);
+    out.varint(static_cast<std::uint64_t>(field.type));
+    out.varint(field.scale);
+    out.varint(field.rounds ? 1 : 0);
+    out.varint(field.width);
+  }
+  out.varint(schema.groups.size());
+  for (const auto& group : schema.groups) {
+    out.varint(group.size());
+    for (const FieldIndex index : group) out.varint(index);
+  }
+  out.text(schema.valuation);
+  if (!schema.import.empty()) out.text(schema.import);
+}
+
+Schema read_schema(Reader& in) {
+  const std::uint64_t format = in.varint();
+  if (format != kPlainFormat && format != kFormatWithImport)
+    throw FormatError("the schema is in an unknown format");
+  Schema schema;
+  schema.version = in.bounded<std::uint32_t>();
+  schema.fields.resize(in.bounded(kMaxFields));
+  for (Field& field : schema.fields) field = read_field(in);
+  schema.groups.resize(in.bounded(kMaxGroups));
+  for (auto& group : schema.groups) {
+    group.resize(in.bounded(kMaxFields));
+    for (FieldIndex& index : group) index = in.bounded<FieldIndex>();
+  }
+  schema.valuation = in.text();
+  if (format == kFormatWithImport) schema.import = in.text();
+  try {
+    check_schema(schema);
+  } catch (const InputError& error) {
+    throw FormatError(error.what());
+  }
+  return schema;
+}
+
+}  // namespace record
+}  // namespace kestrel

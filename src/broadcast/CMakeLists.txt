@@ -1,1 +1,0 @@
-kestrel_part(broadcast LINKS kestrel_store kestrel_page_logs kestrel_wire)

@@ -1,1 +1,0 @@
-kestrel_part(checkpoint LINKS kestrel_store kestrel_os PACKAGES libzstd)

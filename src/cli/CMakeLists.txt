@@ -1,5 +1,0 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(kestrel ${sources})
-pkg_check_modules(cli_packages REQUIRED IMPORTED_TARGET CLI11 spdlog)
-target_link_libraries(kestrel kestrel_parts PkgConfig::cli_packages)
-target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")

@@ -1,1 +1,0 @@
-kestrel_part(client LINKS kestrel_terminal kestrel_config kestrel_os TEST_LINKS kestrel_broadcast)

@@ -1,1 +1,0 @@
-kestrel_part(codec LINKS kestrel_record)

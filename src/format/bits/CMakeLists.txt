@@ -1,0 +1,1 @@
+kestrel_part(bits LINKS kestrel_record)

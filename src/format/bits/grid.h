@@ -1,0 +1,51 @@
+// A tick or a lot size, with what it takes to divide by it quickly.
+#pragma once
+
+#include "base/record/value.h"
+#include "format/bits/bit_stream.h"
+
+namespace kestrel::bits {
+
+class Grid {
+ public:
+  /// `step` is positive.
+  explicit constexpr Grid(std::int64_t step = 1)
+      : step_(step),
+        twos_(static_cast<unsigned>(std::countr_zero(static_cast<std::uint64_t>(step)))),
+        bits_(width_of(step) - 1),
+        most_steps_(UINT64_MAX / static_cast<std::uint64_t>(step)) {
+    // Newton's method doubles the correct bits of the odd part's inverse each time.
+    const auto odd = static_cast<std::uint64_t>(step >> twos_);
+    for (int round = 0; round < 6; ++round) inverse_ *= 2 - odd * inverse_;
+  }
+
+  [[nodiscard]] constexpr std::int64_t step() const { return step_; }
+  /// About how many low bits of a number it makes redundant.
+  [[nodiscard]] constexpr unsigned bits() const { return bits_; }
+
+  [[nodiscard]] constexpr bool holds(std::int64_t number) const {
+    return std::rotr(magnitude_of(number) * inverse_, static_cast<int>(twos_)) <= most_steps_;
+  }
+  /// Only for a number that it holds.
+  [[nodiscard]] constexpr std::int64_t steps_to(std::int64_t number) const {
+    return static_cast<std::int64_t>(static_cast<std::uint64_t>(number >> twos_) * inverse_);
+  }
+  /// The nearest step. For a negative number it may be the one above.
+  [[nodiscard]] constexpr std::int64_t steps_near(std::int64_t number) const {
+    return step_ == 1 ? number : wrapping_add(number, step_ >> 1U) / step_;
+  }
+  [[nodiscard]] constexpr std::int64_t number_at(std::int64_t steps) const {
+    return static_cast<std::int64_t>(static_cast<std::uint64_t>(steps) * static_cast<std::uint64_t>(step_));
+  }
+
+  bool operator==(const Grid&) const = default;
+
+ private:
+  std::int64_t step_;
+  unsigned twos_;
+  unsigned bits_;
+  std::uint64_t most_steps_;
+  std::uint64_t inverse_ = 1;
+};
+
+}  // namespace kestrel::bits

@@ -1,0 +1,1 @@
+kestrel_part(page_codec LINKS kestrel_bits)

@@ -1,0 +1,218 @@
+#include "format/page_codec/number_coder.h"
+
+namespace kestrel::page_codec {
+namespace {
+
+using Model = NumberModel;
+
+/// Zero for no value, then an exact prediction, the shortcuts, and ever larger residuals.
+constexpr auto kOutcomes = [] {
+  std::array<std::uint8_t, Model::kFirstResidual + kResidualSymbols> outcomes{};
+  for (std::size_t symbol = Model::kFirstEcho; symbol < outcomes.size(); ++symbol) {
+    const std::size_t echo = std::min<std::size_t>(symbol - Model::kFirstEcho, Model::kMaxEchoes);
+    const std::size_t size_class = (symbol - Model::kFirstResidual) / 2;
+    const std::size_t residual_outcome = size_class == 0 ? 1 : 2 + Model::kMaxEchoes + size_class;
+    outcomes[symbol] =
+        static_cast<std::uint8_t>(symbol < Model::kFirstResidual ? 2 + echo : residual_outcome);
+  }
+  return outcomes;
+}();
+
+}  // namespace
+
+/// A place in the column. It copies what it needs of the model and the sheet, because a compiler must assume
+/// that storing a trait may change anything in memory, but knows better about a local variable.
+class NumberCoder::Cell {
+ public:
+  Cell(const NumberModel& model, Sheet& sheet, int row)
+      : numbers(sheet.numbers(row)),
+        traits(sheet.traits(row)),
+        model_(model),
+        layout_(sheet.layout),
+        grids_(model.grids),
+        own_number_(layout_.number(model.column)),
+        own_traits_(layout_.trait(model.column, 0)),
+        first_grid_trait_(model.grid_leader ? layout_.trait(*model.grid_leader, kGrain)
+                                            : layout_.trait(model.column, kGrain, 1)) {}
+
+  [[nodiscard]] std::int64_t number(int back = 0) const {
+    return numbers[own_number_ - back * layout_.numbers_per_row()];
+  }
+  [[nodiscard]] std::size_t grid_index() const { return grid_index_; }
+  [[nodiscard]] const bits::Grid& grid() const { return grids_[grid_index_]; }
+  [[nodiscard]] bool is_regrid(std::size_t symbol) const {
+    return symbol - Model::kFirstRegrid < grids_.size();
+  }
+  [[nodiscard]] std::int64_t predicted_steps(std::size_t choice) const {
+    return grid().steps_near(model_.predictors[choice](numbers));
+  }
+
+  void open() {
+    const std::size_t index = traits[first_grid_trait_];
+    set_grid(index < grids_.size() ? index : 0, false);
+  }
+
+  void set_grid(std::size_t index, bool regridded) {
+    grid_index_ = index;
+    traits[Model::kGridTrait] = static_cast<std::uint8_t>(index);
+    traits[Model::kRegriddedTrait] = regridded ? 1 : 0;
+  }
+
+  /// Records the row, and moves to the next.
+  void close(std::int64_t value, std::size_t symbol) {
+    const unsigned grid_bits = grid().bits();
+    const std::int64_t change = wrapping_subtract(value, number(1));
+    const unsigned change_size = std::min(level_of(bits::magnitude_of(change) >> grid_bits), 127U);
+    std::uint8_t* const own = traits + own_traits_;
+    own[kOutcome] = kOutcomes[symbol];
+    own[kGrain] = static_cast<std::uint8_t>(grid_index_);
+    own[kLevel] = static_cast<std::uint8_t>(level_of(bits::magnitude_of(value) >> grid_bits));
+    own[kChange] = static_cast<std::uint8_t>(128 + change_size - (change < 0 ? 2 : 0) * change_size);
+    numbers[own_number_] = value;
+    numbers += layout_.numbers_per_row();
+    traits += layout_.traits_per_row();
+  }
+
+  /// The symbol of an echo or a favourite that is this row's number, or else kAbsent.
+  [[nodiscard]] Symbol find_shortcut() const {
+    for (std::size_t echo = 0; echo < model_.echoes.size(); ++echo) {
+      if (numbers[model_.echoes[echo]] == number()) return Model::kFirstEcho + echo;
+    }
+    const std::span<const std::int64_t> favourites = model_.favourites;
+    if (favourites.empty()) return Model::kAbsent;
+    const std::size_t place = bits::last_not_above(favourites, number());
+    return favourites[place] == number() ? Model::kFirstFavourite + place : Model::kAbsent;
+  }
+
+  [[nodiscard]] std::int64_t resolve_shortcut(std::size_t symbol) const {
+    if (symbol == Model::kAbsent) return number(1);
+    if (symbol - Model::kFirstEcho < model_.echoes.size())
+      return numbers[model_.echoes[symbol - Model::kFirstEcho]];
+    if (symbol - Model::kFirstFavourite >= model_.favourites.size())
+      throw FormatError("a number is misspelled");
+    return model_.favourites[symbol - Model::kFirstFavourite];
+  }
+
+  std::int64_t* numbers;
+  std::uint8_t* traits;
+
+ private:
+  const NumberModel& model_;
+  SheetShape layout_;
+  std::span<const bits::Grid> grids_;
+  std::ptrdiff_t own_number_;
+  std::ptrdiff_t own_traits_;
+  std::ptrdiff_t first_grid_trait_;
+  std::size_t grid_index_ = 0;
+};
+
+NumberCoder::NumberCoder(const NumberModel& model, Sheet& sheet) : model_(model), sheet_(sheet) {
+  for (int row = -kRowsBack; row < 0; ++row)
+    sheet.numbers(row)[sheet.layout.number(model.column)] = model.seed;
+  for (std::size_t hint = 0; hint < model.hints.size(); ++hint) {
+    guessers_[hint] = Guesser(model.hints[hint], sheet.layout, model.column);
+  }
+}
+
+inline void NumberCoder::guess(const Cell& cell, int row) {
+  for (std::size_t hint = 0; hint < model_.hints.size(); ++hint) {
+    const Guess guess = guessers_[hint].next(cell.numbers, row);
+    cell.numbers[hint] = guess.number;
+    cell.traits[Model::kFirstDoubtTrait + hint] = guess.doubt;
+  }
+}
+
+void NumberCoder::load(const Column& column) {
+  const std::span<const bits::Grid> grids = model_.grids;
+  std::int64_t* cell = sheet_.numbers(0) + sheet_.layout.number(model_.column);
+  const std::size_t stride = sheet_.layout.numbers_per_row();
+  std::int64_t number = model_.seed;
+  for (std::size_t row = 0; const std::uint8_t slot : sheet_.slots) {
+    const std::int64_t given = column.numbers[slot];
+    number = column.present[slot] != 0 ? given : number;
+    unsigned on_grids = 1;
+    for (std::size_t grid = 1; grid < grids.size(); ++grid)
+      on_grids |= static_cast<unsigned>(grids[grid].holds(number)) << grid;
+    cell[row * stride] = number;
+    on_grids_[row++] = static_cast<std::uint8_t>(on_grids);
+  }
+}
+
+inline std::size_t NumberCoder::best_grid(int row, std::size_t current) const {
+  const bool fits = (on_grids_[row] >> current & 1U) != 0;
+  if (fits && (model_.grid_run == 0 || on_grids_[row] >> current == 1)) return current;
+  unsigned shared = on_grids_[row];
+  const int end = std::min(sheet_.rows(), row + static_cast<int>(model_.grid_run));
+  for (int later = row + 1; later < end; ++later) shared &= on_grids_[later];
+  const std::size_t coarsest = bits::width_of(shared) - 1;
+  return fits ? std::max(current, coarsest) : coarsest;
+}
+
+inline Symbol NumberCoder::encode_number(SymbolWriter& out, Cell& cell, int row) {
+  const Symbol shortcut = cell.find_shortcut();
+  if (const std::size_t grid = best_grid(row, cell.grid_index());
+      grid != cell.grid_index() && shortcut == Model::kAbsent) {
+    out.put(model_.tree, cell.traits, Model::kFirstRegrid + grid);
+    cell.set_grid(grid, true);
+  }
+  const bool on_grid = (on_grids_[row] >> cell.grid_index() & 1U) != 0;
+  const std::int64_t steps = cell.grid().steps_to(cell.number());
+  const auto spell = [&](std::size_t choice) {
+    const std::int64_t residual = wrapping_subtract(steps, cell.predicted_steps(choice));
+    if (shortcut != Model::kAbsent && (residual != 0 || !on_grid)) return Spelling{shortcut};
+    return spell_residual(residual, Model::kFirstResidual);
+  };
+  return out.choose(model_.tree, cell.traits, spell).symbol;
+}
+
+[[gnu::flatten]] void NumberCoder::encode(SymbolWriter& out, const Column& column, int begin, int end) {
+  if (begin == 0) load(column);
+  Cell cell(model_, sheet_, begin);
+  for (int row = begin; row < end; ++row) {
+    cell.open();
+    guess(cell, row);
+    const bool present = column.present[sheet_.slots[row]] != 0;
+    if (!present) out.put(model_.tree, cell.traits, Model::kAbsent);
+    cell.close(cell.number(), present ? encode_number(out, cell, row) : Model::kAbsent);
+  }
+}
+
+[[gnu::flatten]] void NumberCoder::decode(SymbolReader& in, int begin, int end) {
+  const ContextTree& tree = model_.tree;
+  SymbolReader symbols = in;
+  Cell cell(model_, sheet_, begin);
+  for (int row = begin; row < end; ++row) {
+    cell.open();
+    guess(cell, row);
+    const ContextTree::Leaf* leaf = &tree.find(cell.traits);
+    std::size_t symbol = symbols.get(tree, *leaf);
+    if (cell.is_regrid(symbol)) {
+      cell.set_grid(symbol - Model::kFirstRegrid, true);
+      leaf = &tree.find(cell.traits);
+      symbol = symbols.get(tree, *leaf);
+    }
+    if (symbol - Model::kFirstResidual < kResidualSymbols) {
+      const std::int64_t residual = read_residual(symbol - Model::kFirstResidual, symbols.plain);
+      cell.close(cell.grid().number_at(wrapping_add(cell.predicted_steps(leaf->choice), residual)), symbol);
+    } else {
+      cell.close(cell.resolve_shortcut(symbol), symbol);
+    }
+  }
+  in = symbols;
+}
+
+void NumberCoder::store(Column& column, int rows) const {
+  const SheetShape layout = sheet_.layout;
+  const std::int64_t* number = sheet_.numbers(0) + layout.number(model_.column);
+  const std::uint8_t* outcome = sheet_.traits(0) + layout.trait(model_.column, kOutcome);
+  std::uint8_t* const present = column.present.data();
+  std::int64_t* const numbers = column.numbers.data();
+  std::size_t row = 0;
+  for (const std::uint8_t slot : std::span(sheet_.slots).first(rows)) {
+    const std::uint8_t has_value = outcome[row * layout.traits_per_row()] != 0 ? 1 : 0;
+    present[slot] = has_value;
+    numbers[slot] = number[row++ * layout.numbers_per_row()] * has_value;
+  }
+}
+
+}  // namespace kestrel::page_codec

@@ -1,0 +1,36 @@
+// Codes one column of numbers down one page.
+#pragma once
+
+#include "base/record/column.h"
+#include "format/page_codec/number_model.h"
+#include "format/page_codec/symbol_stream.h"
+
+namespace kestrel::page_codec {
+
+/// Rows are coded in order, and after the same rows of every column that the model refers to.
+class NumberCoder {
+ public:
+  NumberCoder(const NumberModel& model, Sheet& sheet);
+
+  void encode(SymbolWriter& out, const Column& column, int begin, int end);
+
+  /// Throws FormatError.
+  void decode(SymbolReader& in, int begin, int end);
+  /// Copies the first `rows` rows to a column that has room for them.
+  void store(Column& column, int rows) const;
+
+ private:
+  class Cell;
+
+  void load(const Column& column);
+  void guess(const Cell& cell, int row);
+  [[nodiscard]] std::size_t best_grid(int row, std::size_t current) const;
+  Symbol encode_number(SymbolWriter& out, Cell& cell, int row);
+
+  const NumberModel& model_;
+  Sheet& sheet_;
+  std::array<Guesser, kMaxHints> guessers_;
+  std::array<std::uint8_t, kSlotsPerPage> on_grids_;  ///< For each row, a bit for each grid that it lies on.
+};
+
+}  // namespace kestrel::page_codec

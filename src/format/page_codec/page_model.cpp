@@ -1,0 +1,54 @@
+#include "format/page_codec/page_model.h"
+
+#include "format/page_codec/list_io.h"
+
+namespace kestrel::page_codec {
+namespace {
+
+constexpr std::uint64_t kFormatVersion = 1;
+
+}  // namespace
+
+std::size_t PageModel::heap_bytes() const {
+  std::size_t bytes = columns.capacity() * sizeof(ColumnModel);
+  for (const ColumnModel& column : columns) {
+    bytes += std::visit([](const auto& model) { return model.heap_bytes(); }, column);
+  }
+  return bytes;
+}
+
+PageModel plain_model(const std::vector<Field>& fields) {
+  PageModel model;
+  for (const Field& field : fields) model.textual.push_back(is_textual(field.type));
+  return model;
+}
+
+Bytes write_page_model(const PageModel& model) {
+  Bytes bytes;
+  Writer out(bytes);
+  out.varint(kFormatVersion);
+  out.varint(model.segment_slots - 1);
+  write_list(out, model.columns, [&](const ColumnModel& column) {
+    std::visit([&](const auto& held) { out.varint(held.column); }, column);
+    std::visit([&](const auto& held) { write_model(out, held); }, column);
+  });
+  return bytes;
+}
+
+PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes) {
+  Reader in(bytes);
+  if (in.varint() != kFormatVersion) throw FormatError("the page model has an unknown format version");
+  PageModel model = plain_model(fields);
+  model.segment_slots = in.bounded(kSlotsPerPage - 1) + 1;
+  KnownCells known(model.textual);
+  model.columns = read_list(in, fields.size(), [&]() -> ColumnModel {
+    if (model.textual[known.read_next_column(in)]) return read_text_model(in, known);
+    return read_number_model(in, known);
+  });
+  if (!in.done() || (!model.columns.empty() && model.columns.size() != fields.size())) {
+    throw FormatError("the page model does not match its fields");
+  }
+  return model;
+}
+
+}  // namespace kestrel::page_codec

@@ -1,0 +1,46 @@
+// A signed number as a symbol for its sign and size, and plain bits for the rest.
+#pragma once
+
+#include "format/bits/bit_stream.h"
+#include "format/page_codec/examples.h"
+
+namespace kestrel::page_codec {
+
+/// A logarithm with two levels for each power of two.
+constexpr unsigned level_of(std::uint64_t magnitude) {
+  const unsigned shift = bits::width_of(magnitude | 2U) - 2;
+  return 2 * shift + static_cast<unsigned>(magnitude >> shift);
+}
+
+/// Magnitudes below 8 have a class each. Larger ones have two for each power of two.
+inline constexpr std::size_t kResidualSymbols = 2 * (8 + 2 * 61);
+
+constexpr Spelling spell_residual(std::int64_t residual, Symbol first_symbol = 0) {
+  const std::uint64_t magnitude = bits::magnitude_of(residual);
+  const unsigned bit_count = magnitude < 8 ? 0 : bits::width_of(magnitude) - 2;
+  const std::uint64_t size_class = magnitude < 8 ? magnitude : 2 * bit_count + 2 + (magnitude >> bit_count);
+  return {static_cast<Symbol>(first_symbol + 2 * size_class + (residual < 0 ? 1 : 0)),
+          static_cast<std::uint8_t>(bit_count), bits::low_bits(magnitude, bit_count)};
+}
+
+/// `symbol` is below kResidualSymbols.
+inline std::int64_t read_residual(std::size_t symbol, bits::BitReader& plain) {
+  struct SizeClass {
+    std::uint8_t leading;
+    std::uint8_t bit_count;
+  };
+  static constexpr auto kClasses = [] {
+    std::array<SizeClass, kResidualSymbols / 2> classes{};
+    for (std::size_t index = 0; index < classes.size(); ++index) {
+      classes[index] = {static_cast<std::uint8_t>(index < 8 ? index : 2 + index % 2),
+                        static_cast<std::uint8_t>(index < 8 ? 0 : index / 2 - 2)};
+    }
+    return classes;
+  }();
+  const auto [leading, bit_count] = kClasses[symbol / 2];
+  const std::uint64_t magnitude = std::uint64_t{leading} << bit_count | plain.bits(bit_count);
+  const std::uint64_t negative = symbol % 2;
+  return static_cast<std::int64_t>((magnitude ^ (0 - negative)) + negative);
+}
+
+}  // namespace kestrel::page_codec

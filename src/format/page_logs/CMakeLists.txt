@@ -1,0 +1,1 @@
+kestrel_part(page_logs LINKS kestrel_report_codec)

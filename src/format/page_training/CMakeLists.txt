@@ -1,0 +1,1 @@
+kestrel_part(page_training LINKS kestrel_page_codec)

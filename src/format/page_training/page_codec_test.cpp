@@ -1,0 +1,226 @@
+#include "format/page_codec/page_codec.h"
+
+#include <gtest/gtest.h>
+
+#include "base/record/limits.h"
+#include "format/bits/test_support.h"
+#include "format/page_training/page_trainer.h"
+#include "format/page_training/sample_table.h"
+
+namespace kestrel::page_training {
+namespace {
+
+using Page = std::vector<Column>;
+
+ColumnRefs refs_of(const Page& page) {
+  ColumnRefs refs;
+  for (const Column& column : page) refs.push_back(&column);
+  return refs;
+}
+
+page_codec::PageCodec train(std::size_t page_count, DecodeBudget budget, std::size_t max_bytes = 60'000) {
+  SampleTable table(1);
+  std::vector<Page> pages(page_count);
+  std::vector<ColumnRefs> sample;
+  for (Page& page : pages) sample.push_back(refs_of(page = table.next_page(160)));
+  return train_page_codec(SampleTable::fields(), sample, budget, max_bytes);
+}
+
+const page_codec::PageCodec& trained() {
+  static const page_codec::PageCodec kCodec = train(24, DecodeBudget::kRelaxed);
+  return kCodec;
+}
+
+Page round_trip(const page_codec::PageCodec& codec, const Page& page) {
+  Page decoded;
+  codec.decode(codec.encode(refs_of(page)), decoded);
+  return decoded;
+}
+
+bool is_well_formed(const Page& page) {
+  return std::ranges::all_of(page, [&](const Column& column) {
+    if (column.size() != page.front().size() || column.numbers.size() != column.size()) return false;
+    if (!column.textual || column.size() == 0) return column.characters.empty();
+    return std::ranges::is_sorted(column.numbers) && column.numbers.back() == std::ssize(column.characters);
+  });
+}
+
+/// Returns how many of the pages were refused.
+std::size_t decode_all(const page_codec::PageCodec& codec, const std::vector<Bytes>& pages) {
+  std::size_t refused = 0;
+  Page decoded;
+  for (const Bytes& bytes : pages) {
+    try {
+      codec.decode(bytes, decoded);
+      EXPECT_TRUE(is_well_formed(decoded));
+    } catch (const FormatError&) {
+      ++refused;
+    }
+  }
+  return refused;
+}
+
+TEST(PageCodec, RoundTripsEverySizeWithEveryKindOfModel) {
+  for (const page_codec::PageCodec& codec :
+       {trained(), train(6, DecodeBudget::kInstant), train(1, DecodeBudget::kRelaxed),
+        train(0, DecodeBudget::kRelaxed)}) {
+    SampleTable table(2);
+    for (std::size_t slots = 0; slots <= kSlotsPerPage; slots += slots < 40 ? 1 : 8) {
+      const Page page = table.next_page(slots);
+      ASSERT_EQ(round_trip(codec, page), page) << slots;
+    }
+  }
+}
+
+TEST(PageCodec, RoundTripsDataUnlikeTheSample) {
+  SampleTable table(3);
+  for (int round = 0; round < 300; ++round) {
+    Page page = table.next_page(table.below(kSlotsPerPage) + 1);
+    for (std::int64_t left = table.below(400); left > 0; --left) {
+      Column& column = page[table.below(std::ssize(page))];
+      column.set(table.below(std::ssize(column.present)), table.wild_value(column.textual));
+    }
+    ASSERT_EQ(round_trip(trained(), page), page) << round;
+  }
+}
+
+TEST(PageCodec, LearnsFromDataWithoutPattern) {
+  SampleTable table(4);
+  const std::vector<Field> fields = {
+      {"a", FieldType::kText}, {"b", FieldType::kInt}, {"c", FieldType::kBytes}};
+  std::vector<Page> pages(12, {Column(true), Column(false), Column(true)});
+  std::vector<ColumnRefs> sample;
+  for (Page& page : pages) {
+    for (std::size_t cell = 0; cell < 3 * kSlotsPerPage; ++cell) {
+      page[cell % 3].set(cell / 3, table.wild_value(page[cell % 3].textual));
+    }
+    sample.push_back(refs_of(page));
+  }
+  sample.resize(6);
+  const page_codec::PageCodec codec = train_page_codec(fields, sample, DecodeBudget::kRelaxed, 60'000);
+  for (const Page& page : pages) ASSERT_EQ(round_trip(codec, page), page);
+}
+
+TEST(PageCodec, RoundTripsTheLongestText) {
+  Page page = SampleTable(5).next_page(160);
+  for (std::size_t field : {10, 11, 12}) page[field].set(field, std::string(kMaxRecordBytes, '0'));
+  EXPECT_EQ(round_trip(trained(), page), page);
+}
+
+TEST(PageCodec, DecodesAnyNumberOfLeadingRows) {
+  const Page page = SampleTable(6).next_page(100);
+  const Bytes bytes = trained().encode(refs_of(page));
+  Page decoded;
+  for (std::size_t rows = 0; rows <= 101; ++rows) {
+    trained().decode(bytes, decoded, rows);
+    ASSERT_TRUE(is_well_formed(decoded));
+    for (std::size_t cell = 0; cell < rows * page.size(); ++cell) {
+      ASSERT_EQ(decoded[cell / rows].get(cell % rows), page[cell / rows].get(cell % rows));
+    }
+  }
+}
+
+TEST(PageCodec, DecodesOneRowOfASegmentedPage) {
+  const page_codec::PageCodec codec = train(6, DecodeBudget::kInstant);
+  const Page page = SampleTable(6).next_page(200);
+  const Bytes bytes = codec.encode(refs_of(page));
+  Page decoded;
+  for (std::size_t row = 0; row < 200; ++row) {
+    codec.decode(bytes, decoded, row + 1, row);
+    ASSERT_TRUE(is_well_formed(decoded));
+    for (std::size_t field = 0; field < page.size(); ++field)
+      ASSERT_EQ(decoded[field].get(row), page[field].get(row));
+  }
+  EXPECT_LT(std::ranges::count(decoded[0].present, 1), 100) << "earlier segments are passed over";
+}
+
+TEST(PageCodec, FindsTextsInAnyOrder) {
+  for (const std::size_t field : {0, 11}) {
+    SampleTable table(12);
+    const std::vector<Column> pages = {table.next_page(256)[field], table.next_page(256)[field]};
+    for (const std::vector<ColumnRefs>& sample : {std::vector<ColumnRefs>{{pages.data()}}, {}}) {
+      const page_codec::PageCodec codec = train_page_codec({Field()}, sample, DecodeBudget::kInstant, 10'000);
+      const Bytes bytes = codec.encode({&pages[1]});
+      for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
+        const std::string text(pages[1].text(slot));
+        ASSERT_EQ(codec.find(bytes, text), text.empty() ? std::nullopt : std::optional(slot));
+        ASSERT_EQ(codec.find(bytes, text + "~"), std::nullopt);
+      }
+    }
+  }
+}
+
+TEST(PageCodec, FindsWhatColumnsHaveInCommon) {
+  const Page page = SampleTable(7).next_page(kSlotsPerPage);
+  const std::vector<double> bits = trained().bits_by_column(refs_of(page));
+  const auto per_row = [&](std::size_t field) { return bits[field] / kSlotsPerPage; };
+  EXPECT_LT(per_row(0) + per_row(1), 4) << "the key spells the strike, which climbs a ladder";
+  EXPECT_LT(per_row(2) + per_row(3), 10) << "400 ticks, and a fixed spread";
+  EXPECT_LT(per_row(5) + per_row(6), 45) << "the counter follows the time, which has 40 bits of noise";
+  EXPECT_LT(per_row(10), 3) << "the name is made of other columns";
+  EXPECT_LT(per_row(11), 31) << "nine random digits and their check digit";
+  EXPECT_LT(per_row(13), 0.1);
+}
+
+TEST(PageCodec, TrainingIsDeterministicAndSurvivesSerializing) {
+  const Bytes model = trained().serialize();
+  EXPECT_EQ(train(24, DecodeBudget::kRelaxed).serialize(), model);
+  EXPECT_EQ(page_codec::PageCodec::parse(SampleTable::fields(), model).serialize(), model);
+}
+
+TEST(PageCodec, ModelsKeepWithinTheirLimit) {
+  const Page page = SampleTable(8).next_page(160);
+  for (const std::size_t limit : {10, 1200, 3000}) {
+    const page_codec::PageCodec codec = train(4, DecodeBudget::kRelaxed, limit);
+    EXPECT_LE(codec.serialize().size(), limit);
+    EXPECT_EQ(round_trip(codec, page), page);
+  }
+}
+
+TEST(PageCodec, APageThatDoesNotSuitTheModelIsNoLargerThanItsPlainForm) {
+  SampleTable table(9);
+  Page page = table.next_page(0);
+  for (std::size_t slot = 0; slot < 100; ++slot) {
+    for (Column& column : page) column.set(slot, table.wild_value(column.textual));
+  }
+  EXPECT_LE(trained().encode(refs_of(page)).size(),
+            train(0, DecodeBudget::kRelaxed).encode(refs_of(page)).size());
+}
+
+TEST(PageCodec, DamagedPagesAreRefusedOrWellFormed) {
+  const Page page = SampleTable(10).next_page(40);
+  for (const page_codec::PageCodec& codec :
+       {trained(), train(2, DecodeBudget::kInstant), train(0, DecodeBudget::kRelaxed)}) {
+    EXPECT_GT(decode_all(codec, bits::damaged_copies(codec.encode(refs_of(page)), 3000)), 0U);
+  }
+}
+
+TEST(PageCodec, DamagedModelsAreRefusedOrStillCodeCorrectly) {
+  const Page page = SampleTable(11).next_page(40);
+  const Bytes bytes = trained().encode(refs_of(page));
+  std::size_t refused = 0;
+  for (const Bytes& model : bits::damaged_copies(trained().serialize(), 2000)) {
+    std::optional<page_codec::PageCodec> codec;
+    try {
+      codec = page_codec::PageCodec::parse(SampleTable::fields(), model);
+    } catch (const FormatError&) {
+      ++refused;
+      continue;
+    }
+    decode_all(*codec, {bytes});
+    ASSERT_EQ(round_trip(*codec, page), page);
+  }
+  EXPECT_GT(refused, 0U);
+}
+
+TEST(CheckDigit, AgreesWithPublishedIdentifiers) {
+  using page_codec::CheckRule;
+  EXPECT_EQ(page_codec::check_digit(page_codec::CheckRule::kLuhn, "US037833100"), '5');
+  EXPECT_EQ(page_codec::check_digit(page_codec::CheckRule::kLuhn, "AU0000XVGZA"), '3');
+  EXPECT_EQ(page_codec::check_digit(page_codec::CheckRule::kLuhnByPosition, "38259P50"), '8');
+  EXPECT_EQ(page_codec::check_digit(page_codec::CheckRule::kSedol, "026349"), '4');
+  EXPECT_EQ(page_codec::check_digit(page_codec::CheckRule::kGtin, "978030640615"), '7');
+}
+
+}  // namespace
+}  // namespace kestrel::page_training

@@ -1,0 +1,15 @@
+// Learns a group's model from a sample of its pages, one column after another.
+#pragma once
+
+#include "format/page_codec/page_codec.h"
+#include "format/page_training/training.h"
+
+namespace kestrel::page_training {
+
+/// Deterministic. `sample` may be empty. The serialized model stays within `max_bytes`, if that allows for
+/// the model of an empty sample.
+page_codec::PageCodec train_page_codec(const std::vector<Field>& fields,
+                                       const std::vector<ColumnRefs>& sample, DecodeBudget budget,
+                                       std::size_t max_bytes);
+
+}  // namespace kestrel::page_training

@@ -1,0 +1,70 @@
+#include "format/page_training/training.h"
+
+namespace kestrel::page_training {
+namespace {
+
+// Each step down a tree costs a decoder about 3 ns, and each leaf about 300 bytes of cache.
+constexpr TreeLimits kInstantLimits = {.leaves = 48, .depth = 8, .least_gain = 0.02};
+constexpr TreeLimits kRelaxedLimits = {.leaves = 96, .depth = 12, .least_gain = 0.01};
+constexpr TreeLimits kTrialLimits = {.leaves = 6, .depth = 4, .least_gain = 0.02};
+
+std::vector<page_codec::Examples> gather(const Learner& learner, std::span<SamplePage> pages) {
+  std::vector<page_codec::Examples> gathered = learner.blanks;
+  for (SamplePage& page : pages) {
+    page_codec::SymbolWriter out(gathered);
+    learner.encode(out, page);
+  }
+  return gathered;
+}
+
+double bits_taken(const Learner& learner, std::span<SamplePage> pages) {
+  page_codec::SymbolWriter out;
+  for (SamplePage& page : pages) learner.encode(out, page);
+  return out.bit_count();
+}
+
+}  // namespace
+
+std::vector<int> Training::earlier_ones(bool textual) const {
+  std::vector<int> chosen;
+  std::ranges::copy_if(earlier, std::back_inserter(chosen),
+                       [&](int other) { return is_textual(fields[other].type) == textual; });
+  return chosen;
+}
+
+std::vector<page_codec::TraitOffset> Training::traits(std::size_t local_traits) const {
+  std::vector<page_codec::TraitOffset> offsets;
+  for (const int other : earlier) {
+    for (int which = 0; which < page_codec::kCellTraits; ++which)
+      offsets.push_back(layout().trait(other, which));
+  }
+  for (int which = 0; which < page_codec::kCellTraits; ++which)
+    offsets.push_back(layout().trait(column, which, 1));
+  for (const int which : {page_codec::kOutcome, page_codec::kChange})
+    offsets.push_back(layout().trait(column, which, 2));
+  for (std::size_t local = 0; local < local_traits; ++local)
+    offsets.push_back(static_cast<page_codec::TraitOffset>(local));
+  return offsets;
+}
+
+double try_out(const Training& training, const Learner& learner) {
+  for (const page_codec::Examples& examples : gather(learner, training.few_pages()))
+    learn_tree(examples, kTrialLimits);
+  return bits_taken(learner, training.other_pages());
+}
+
+void learn_fully(const Training& training, const Learner& learner) {
+  const std::vector<page_codec::Examples> gathered = gather(learner, training.pages);
+  std::size_t total = 1;
+  for (const page_codec::Examples& examples : gathered) total += examples.size();
+  for (const page_codec::Examples& examples : gathered) {
+    TreeLimits limits = training.instant() ? kInstantLimits : kRelaxedLimits;
+
+    limits.bytes = training.bytes * (examples.size() + total / gathered.size()) / (2 * total);
+    learn_tree(examples, limits);
+  }
+  // What a cell tells the next depends on the choices that the new trees make.
+  for (const page_codec::Examples& examples : gather(learner, training.pages)) recount_tree(examples);
+}
+
+}  // namespace kestrel::page_training

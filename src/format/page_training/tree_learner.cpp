@@ -1,0 +1,244 @@
+#include "format/page_training/tree_learner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <ranges>
+#include <utility>
+
+namespace kestrel::page_training {
+namespace {
+
+// These charges stand for memory, air and the risk of fitting noise.
+constexpr double kBitsPerEntry = 5;
+constexpr double kBitsPerLeaf = 60;
+
+constexpr std::uint32_t kLeafEscapeParts = 1024;
+constexpr std::uint32_t kFallbackEscapeParts = 4;
+
+constexpr std::size_t kBytesPerEntry = 3;
+constexpr std::size_t kBytesPerLeaf = 6;
+constexpr std::size_t kSearchedExamples = 2000;  ///< A split is sought among this many, and judged on all.
+
+using Members = std::vector<std::uint32_t>;
+
+double weighted_log(double count) { return count == 0 ? 0 : count * std::log2(count); }
+
+/// Entry n is (n + 1) log (n + 1) - n log n.
+const std::array<float, kSearchedExamples>& log_steps() {
+  static const auto kSteps = [] {
+    std::array<float, kSearchedExamples> steps{};
+    for (std::size_t count = 0; count < steps.size(); ++count) {
+      const auto before = static_cast<double>(count);
+      steps[count] = static_cast<float>(weighted_log(before + 1) - weighted_log(before));
+    }
+    return steps;
+  }();
+  return kSteps;
+}
+
+/// Some examples, under the choice that suits them best.
+struct Fit {
+  double bits = INFINITY;
+  std::uint8_t choice = 0;
+  page_codec::SymbolCounts counts{};
+
+  [[nodiscard]] std::size_t bytes() const {
+    return kBytesPerLeaf + kBytesPerEntry * (counts.size() - std::ranges::count(counts, 0U));
+  }
+};
+
+Fit fit(const page_codec::Examples& examples, const Members& members) {
+  Fit best;
+  for (std::size_t choice = 0; choice < examples.choices; ++choice) {
+    Fit tried{kBitsPerLeaf + weighted_log(static_cast<double>(members.size())),
+              static_cast<std::uint8_t>(choice)};
+    std::size_t plain_bits = 0;
+    for (const std::uint32_t member : members) {
+      const page_codec::Examples::Spelled spelled = examples.spellings[member * examples.choices + choice];
+      ++tried.counts[spelled.symbol];
+      plain_bits += spelled.bit_count;
+    }
+    tried.bits += static_cast<double>(plain_bits);
+    for (const std::uint32_t count : tried.counts)
+      tried.bits += count == 0 ? 0 : kBitsPerEntry - weighted_log(count);
+    if (tried.bits < best.bits) best = tried;
+  }
+  return best;
+}
+
+struct Question {
+  std::size_t trait = 0;  ///< An index into the examples' offsets.
+  std::uint8_t threshold = 0;
+  float bits = INFINITY;
+};
+
+/// Finds the best question about a few examples, by sweeping each trait from both ends.
+class QuestionSearch {
+ public:
+  QuestionSearch(const page_codec::Examples& examples, const Members& members)
+      : size_(std::min(members.size(), kSearchedExamples)),
+        traits_(examples.offsets.size(), std::vector<std::uint8_t>(size_)),
+        spellings_(examples.choices, std::vector<page_codec::Examples::Spelled>(size_)),
+        order_(size_) {
+    for (std::size_t at = 0; at < size_; ++at) {
+      const std::size_t member = members[at * members.size() / size_];
+      std::size_t trait = member * traits_.size();
+      for (auto& values : traits_) values[at] = examples.traits[trait++];
+      std::size_t spelling = member * spellings_.size();
+      for (auto& values : spellings_) values[at] = examples.spellings[spelling++];
+    }
+  }
+
+  Question best() {
+    Question best;
+    for (std::size_t trait = 0; trait < traits_.size(); ++trait) {
+      if (!sort_by(traits_[trait])) continue;
+      const std::vector<float> below = sweep(order_.begin(), ends_);
+      std::vector<std::size_t> ends_from_top;
+      for (const std::size_t end : std::views::reverse(ends_)) ends_from_top.push_back(size_ - end);
+      const std::vector<float> above = sweep(order_.rbegin(), ends_from_top);
+      for (std::size_t cut = 0; cut < ends_.size(); ++cut) {
+        const float bits = below[cut] + above[ends_.size() - 1 - cut];
+        if (bits < best.bits) best = {trait, traits_[trait][order_[ends_[cut] - 1]], bits};
+      }
+    }
+    return best;
+  }
+
+ private:
+  /// Orders the examples by a trait, and notes where its value changes. False if it never does.
+  bool sort_by(const std::vector<std::uint8_t>& values) {
+    std::array<std::uint16_t, 256> places{};
+    for (const std::uint8_t value : values) ++places[value];
+    ends_.clear();
+    std::uint16_t placed = 0;
+    for (std::uint16_t& place : places) {
+      if (place != 0 && placed != 0) ends_.push_back(placed);
+      placed += std::exchange(place, placed);
+    }
+    if (ends_.empty()) return false;
+    for (std::size_t at = 0; at < size_; ++at) order_[places[values[at]]++] = static_cast<std::uint16_t>(at);
+    return true;
+  }
+
+  /// The bits of the examples from `order` up to each of `ends`, under their best choice.
+  template <typename Iterator>
+  [[nodiscard]] std::vector<float> sweep(Iterator order, const std::vector<std::size_t>& ends) const {
+    const auto& steps = log_steps();
+    std::vector<float> least(ends.size(), INFINITY);
+    for (const auto& spellings : spellings_) {
+      std::array<std::uint16_t, page_codec::kAlphabetSize> counts{};
+      float bits = 0;
+      for (std::size_t cut = 0, at = 0; cut < ends.size(); ++cut) {
+        for (; at < ends[cut]; ++at) {
+          const auto [symbol, bit_count] = spellings[order[static_cast<std::ptrdiff_t>(at)]];
+          const std::uint16_t count = counts[symbol]++;
+          bits += steps[at] - steps[count] + static_cast<float>(bit_count + (count == 0 ? 2 : 0));
+        }
+        least[cut] = std::min(least[cut], bits);
+      }
+    }
+    return least;
+  }
+
+  std::size_t size_;
+  std::vector<std::vector<std::uint8_t>> traits_;
+  std::vector<std::vector<page_codec::Examples::Spelled>> spellings_;
+  std::vector<std::uint16_t> order_;
+  std::vector<std::size_t> ends_;
+};
+
+/// A leaf of the growing tree, and what splitting it would give.
+struct Bud {
+  std::uint32_t node = 0;
+  std::size_t depth = 0;
+  Fit whole;
+  Question question;
+  double gain = 0;
+  std::array<Members, 2> sides;
+  std::array<Fit, 2> side_fits;
+};
+
+void plan_split(const page_codec::Examples& examples, const TreeLimits& limits, const Members& members,
+                Bud& bud) {
+  if (bud.depth >= limits.depth || bud.whole.bits < 2 * kBitsPerLeaf) return;
+  bud.question = QuestionSearch(examples, members).best();
+  if (std::isinf(bud.question.bits)) return;
+  for (const std::uint32_t member : members) {
+    const std::uint8_t trait = examples.traits[member * examples.offsets.size() + bud.question.trait];
+    bud.sides[trait > bud.question.threshold ? 1 : 0].push_back(member);
+  }
+  bud.side_fits = {fit(examples, bud.sides[0]), fit(examples, bud.sides[1])};
+  bud.gain = bud.whole.bits - bud.side_fits[0].bits - bud.side_fits[1].bits -
+             limits.least_gain * static_cast<double>(members.size());
+}
+
+void set_tables(page_codec::ContextTree& tree, const std::vector<page_codec::SymbolCounts>& counts_by_leaf) {
+  page_codec::SymbolCounts spread{};
+  for (std::size_t leaf = 0; leaf < counts_by_leaf.size(); ++leaf) {
+    const page_codec::SymbolCounts& counts = counts_by_leaf[leaf];
+    tree.leaves[leaf].table = page_codec::SymbolTable(counts, kLeafEscapeParts);
+    // A symbol that is new to one leaf is likely to be one that many others have seen.
+    for (std::size_t symbol = 0; symbol < spread.size(); ++symbol)
+      spread[symbol] += counts[symbol] != 0 ? 1 : 0;
+  }
+  if (tree.leaves.size() > 1) tree.fallback = page_codec::SymbolTable(spread, kFallbackEscapeParts);
+}
+
+void make_leaves(const std::vector<Bud>& buds, page_codec::ContextTree& tree) {
+  std::vector<page_codec::SymbolCounts> counts_by_leaf;
+  for (const Bud& bud : buds) {
+    tree.nodes[bud.node].next = static_cast<std::uint32_t>(tree.leaves.size());
+    tree.leaves.push_back({.choice = bud.whole.choice});
+    counts_by_leaf.push_back(bud.whole.counts);
+  }
+  set_tables(tree, counts_by_leaf);
+}
+
+}  // namespace
+
+void learn_tree(const page_codec::Examples& examples, const TreeLimits& limits) {
+  page_codec::ContextTree tree{.leaves = {}};
+  Members all(examples.size());
+  std::iota(all.begin(), all.end(), 0);
+  std::vector<Bud> buds = {{.whole = fit(examples, all)}};
+  if (limits.leaves > 1) plan_split(examples, limits, all, buds.front());
+  for (std::size_t bytes = 2 * buds.front().whole.bytes(); buds.size() < limits.leaves;) {
+    const auto best = std::ranges::max_element(buds, {}, &Bud::gain);
+    bytes += best->side_fits[0].bytes() + best->side_fits[1].bytes() - best->whole.bytes();
+    if (best->gain <= 0 || bytes > limits.bytes) break;
+    const Bud parent = std::move(*best);
+    buds.erase(best);
+    tree.nodes[parent.node] = {examples.offsets[parent.question.trait], parent.question.threshold, false,
+                               static_cast<std::uint32_t>(tree.nodes.size())};
+    for (const std::size_t side : {0, 1}) {
+      buds.push_back(
+          {static_cast<std::uint32_t>(tree.nodes.size()), parent.depth + 1, parent.side_fits[side]});
+      tree.nodes.emplace_back();
+      plan_split(examples, limits, parent.sides[side], buds.back());
+    }
+  }
+  make_leaves(buds, tree);
+  *examples.tree = std::move(tree);
+}
+
+void recount_tree(const page_codec::Examples& examples) {
+  page_codec::ContextTree& tree = *examples.tree;
+  // The examples' traits are packed, so a copy of the tree is pointed at their places.
+  page_codec::ContextTree packed = tree;
+  for (page_codec::ContextTree::Node& node : packed.nodes) {
+    node.trait = static_cast<page_codec::TraitOffset>(std::ranges::find(examples.offsets, node.trait) -
+                                                      examples.offsets.begin());
+  }
+  std::vector<page_codec::SymbolCounts> counts_by_leaf(tree.leaves.size());
+  for (std::size_t example = 0; example < examples.size(); ++example) {
+    const page_codec::ContextTree::Leaf& leaf =
+        packed.find(&examples.traits[example * examples.offsets.size()]);
+    ++counts_by_leaf[&leaf - packed.leaves.data()]
+                    [examples.spellings[example * examples.choices + leaf.choice].symbol];
+  }
+  set_tables(tree, counts_by_leaf);
+}
+
+}  // namespace kestrel::page_training

@@ -1,0 +1,1 @@
+kestrel_part(report_codec LINKS kestrel_bits TEST_LINKS kestrel_page_codec kestrel_page_training)

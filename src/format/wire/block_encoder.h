@@ -1,0 +1,37 @@
+// Turns a payload of frames into the signed, parity-protected datagrams of one block.
+#pragma once
+
+#include "format/wire/block_seal.h"
+#include "format/wire/parity.h"
+
+namespace kestrel::wire {
+
+/// Use one encoder for a whole epoch. A second would repeat block numbers, and terminals would skip them.
+class BlockEncoder {
+ public:
+  /// `max_packet_bytes` counts IP and UDP headers.
+  BlockEncoder(FeedId feed, const SigningKey& key, std::size_t max_packet_bytes);
+
+  void change_key(const SigningKey& key);
+  void change_packet_bytes(std::size_t max_packet_bytes);
+
+  /// The payload that fits a block of `data_packets`, with a certificate.
+  [[nodiscard]] std::size_t capacity(std::size_t data_packets) const;
+  [[nodiscard]] std::size_t data_packets_for(std::size_t payload_bytes, bool with_certificate) const;
+
+  /// Data packets, then parity, all of one size. Blocks of three or more data packets use full-size
+  /// packets, so that the kernel can send them in batches. Blocks are numbered in each channel.
+  /// Throws std::length_error past kMaxBlockPackets.
+  std::vector<Bytes> encode(const BlockLabel& label, ByteView payload, std::size_t parity_packets);
+
+ private:
+  BlockId next_id(const BlockLabel& label);
+
+  FeedId feed_;
+  SigningKey key_;
+  Signer signer_;
+  std::size_t full_shard_bytes_ = 0;
+  std::array<std::uint32_t, 2> encoded_by_channel_{};
+};
+
+}  // namespace kestrel::wire

@@ -1,0 +1,59 @@
+// Rebuilds and verifies blocks from datagrams that may be lost, repeated, reordered, damaged or foreign.
+#pragma once
+
+#include <optional>
+
+#include "format/wire/block_encoder.h"
+#include "format/wire/shard_collector.h"
+
+namespace kestrel::wire {
+
+struct Block {
+  BlockLabel label;
+  ByteView payload;  ///< Good until the receiver's next call.
+  Instant arrival;   ///< Of the datagram that completed it.
+};
+
+struct ReceiverCounters {
+  std::uint64_t datagrams = 0;
+  std::uint64_t damaged = 0;  ///< Truncated, or with a bad checksum.
+  std::uint64_t other_feed = 0;
+  std::uint64_t unknown_format = 0;
+  std::uint64_t bad_signature = 0;  ///< Blocks, including those under an unknown or retired key.
+  std::uint64_t before_key = 0;     ///< Of those, the ones that only came before their key's certificate.
+  std::uint64_t blocks = 0;
+  std::uint64_t blocks_repaired = 0;
+  std::uint64_t blocks_lost = 0;
+};
+
+class BlockReceiver {
+ public:
+  /// Refuses signing keys below `least_key_serial`.
+  BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial);
+
+  /// Gives the block that this datagram completes, once, and only if its signature holds.
+  std::optional<Block> receive(ByteView datagram, Instant arrival);
+
+  /// Gives up blocks that can no longer complete.
+  void expire(Instant now);
+  /// Gives up the remains of a fade sooner, until the receiver takes at most `bytes`.
+  void shed(std::size_t bytes, Instant now);
+
+  [[nodiscard]] std::uint32_t key_serial() const { return key_serial_; }
+  [[nodiscard]] std::size_t memory_bytes() const;
+  [[nodiscard]] const ReceiverCounters& counters() const { return counters_; }
+
+ private:
+  std::optional<Block> open(BlockId id, std::span<const Shard> shards, Instant arrival);
+  bool verify(BlockId id, const SealedBlock& block);
+
+  FeedId feed_;
+  PublicKey root_;
+  std::uint32_t key_serial_;
+  std::optional<PublicKey> key_;
+  ShardCollector collector_;
+  Bytes joined_;
+  ReceiverCounters counters_;
+};
+
+}  // namespace kestrel::wire

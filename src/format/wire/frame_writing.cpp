@@ -1,0 +1,125 @@
+#include <utility>
+
+#include "format/wire/frames.h"
+#include "format/wire/keys.h"
+
+namespace kestrel::wire {
+namespace {
+
+void put(Writer& out, const KeyRange& range) {
+  out.text(range.lower);
+  out.varint(range.upper ? 1 : 0);
+  if (range.upper) out.text(*range.upper);
+}
+
+void put(Writer& out, Duration span) {
+  out.varint(static_cast<std::uint64_t>(std::max(span, Duration{}).count()));
+}
+
+void put(Writer& out, const ReportFrame& frame) {
+  out.varint(frame.version);
+  out.varint(frame.part);
+  out.varint(frame.parts);
+  out.sized(frame.bytes);
+}
+
+void put(Writer& out, const PageFrame& frame) {
+  out.varint(frame.version);
+  out.varint(frame.page);
+  out.fixed(frame.group);
+  out.fixed(frame.model);
+  if (frame.group == kKeyGroup) put(out, frame.range);
+  out.sized(frame.coded);
+}
+
+void put(Writer& out, const RowsFrame& frame) {
+  out.varint(frame.version);
+  out.varint(frame.ids.size());
+  RecordId previous = 0;
+  for (const RecordId id : frame.ids) out.varint(id - std::exchange(previous, id));
+  out.varint(frame.parts.size());
+  for (const RowsFrame::Part& part : frame.parts) {
+    out.fixed(part.group);
+    out.fixed(part.model);
+    out.sized(part.coded);
+  }
+}
+
+void put(Writer& out, const ModelFrame& frame) {
+  out.fixed(frame.group);
+  out.sized(frame.model);
+}
+
+void put(Writer& out, const WindowFrame& frame) {
+  out.varint(frame.version);
+  out.fixed(frame.group);
+  out.varint(frame.first_page);
+  out.varint(frame.span_starts.size());
+  for (const Version start : frame.span_starts) out.varint(start);
+  out.varint(frame.spans.size());
+  for (std::size_t page = 0; page < frame.spans.size(); page += 2) {
+    const unsigned high = page + 1 < frame.spans.size() ? frame.spans[page + 1] : 0;
+    out.fixed(static_cast<std::uint8_t>(frame.spans[page] | (high << 4U)));
+  }
+}
+
+void put(Writer& out, const HistoryFrame& frame) {
+  out.varint(frame.mark);
+  out.varint(frame.version);
+  put(out, frame.range);
+  out.varint(frame.displaced.size());
+  for (const auto& [key, row] : frame.displaced) {
+    out.text(key);
+    out.varint(row.size());
+    for (const Value& value : row) write_value(out, value);
+  }
+  out.sized(frame.undo);
+}
+
+void put(Writer& out, const DiskPlan& disk) {
+  out.fixed(static_cast<std::uint8_t>(disk.kind));
+  out.fixed(disk.group);
+  out.varint(disk.first_page);
+  out.varint(disk.end_page);
+  put(out, disk.period);
+}
+
+void put(Writer& out, const BeaconFrame& frame) {
+  out.varint(frame.version);
+  Bytes schema;
+  Writer schema_out(schema);
+  write_schema(schema_out, frame.schema);
+  out.sized(schema);
+  put(out, frame.cycle);
+  put(out, frame.report_interval);
+  put(out, frame.repeat_delay);
+  out.varint(frame.page_count);
+  out.varint(frame.record_count);
+  out.sized(frame.keep_order);
+  out.varint(frame.disks.size());
+  for (const DiskPlan& disk : frame.disks) put(out, disk);
+  out.varint(frame.marks.size());
+  for (const Mark& mark : frame.marks) {
+    out.varint(mark.version);
+    out.fixed(mark.time.time_since_epoch().count());
+  }
+  out.fixed(frame.latest.time_since_epoch().count());
+}
+
+}  // namespace
+
+void write_frame(Bytes& payload, const Frame& frame) {
+  Bytes body;
+  Writer body_out(body);
+  std::visit([&](const auto& content) { put(body_out, content); }, frame);
+  Writer out(payload);
+  out.fixed(static_cast<std::uint8_t>(frame.index() + 1));
+  out.sized(body);
+}
+
+ModelId model_id(GroupIndex group, ByteView model) {
+  const Digest digest = digest_of({{&group, 1}, model});
+  return Reader(digest).fixed<ModelId>();
+}
+
+}  // namespace kestrel::wire

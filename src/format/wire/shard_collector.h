@@ -1,0 +1,69 @@
+// Gathers each block's shards until there are enough, within a bound on memory.
+#pragma once
+
+#include <bitset>
+#include <deque>
+#include <optional>
+#include <unordered_set>
+
+#include "format/wire/packet.h"
+#include "format/wire/shard_set.h"
+
+namespace kestrel::wire {
+
+/// Packets are not yet verified here, so none of them moves a window or says what comes next.
+/// A false one can spoil the block that it names or push out the idlest block, and no more.
+class ShardCollector {
+ public:
+  /// Eight of the largest blocks at once, and half as much again for blocks that wait for a slower line.
+  static constexpr std::size_t kMaxHeldShards = 12 * (kMaxBlockPackets + 1);
+  static constexpr std::size_t kMaxOpenBlocks = 256;
+  /// How long a block is kept without a new shard.
+  static constexpr Duration kPatience = std::chrono::seconds(4);
+
+  /// Gives up the block's shards when this packet makes them enough.
+  std::optional<ShardSet> add(const AirPacket& packet, Instant arrival);
+
+  /// Takes back the memory of shards that have been used.
+  void recycle(ShardSet shards) { std::move(shards).retire(spares_); }
+
+  /// Ignores this block's packets for a while: its spare parity, and its copy on another line.
+  void settle(BlockId block, Instant now);
+
+  void expire(Instant now);
+  /// Gives up blocks until those left take at most `bytes`, but only bulk blocks that have missed more than
+  /// their parity or have stopped coming. Only a slower line could still complete those.
+  void shed(std::size_t bytes, Instant now);
+
+  /// Blocks of which some packets came, but too few.
+  [[nodiscard]] std::uint64_t blocks_lost() const { return blocks_lost_; }
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  struct OpenBlock {
+    BlockId id = 0;
+    std::size_t data_packets = 0;
+    std::size_t shard_bytes = 0;
+    std::size_t parity_packets = 0;
+    std::size_t packets_passed = 0;  ///< One more than the highest index seen.
+    Instant last_arrival;
+    std::bitset<kMaxBlockPackets> present;
+    ShardSet shards;
+  };
+  using OpenBlocks = std::vector<OpenBlock>;
+
+  OpenBlocks::iterator find_or_open(const AirPacket& packet);
+  ShardSet close(OpenBlocks::iterator block);
+  void make_room();
+  void forget_oldest_settled();
+
+  OpenBlocks open_;
+  std::vector<Bytes> spares_;
+  std::size_t held_shards_ = 0;
+  std::size_t held_bytes_ = 0;
+  std::unordered_set<BlockId> settled_;
+  std::deque<std::pair<Instant, BlockId>> settled_in_order_;
+  std::uint64_t blocks_lost_ = 0;
+};
+
+}  // namespace kestrel::wire

@@ -1,1 +1,0 @@
-kestrel_part(import LINKS kestrel_record kestrel_store kestrel_table TEST_LINKS kestrel_os)

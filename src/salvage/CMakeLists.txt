@@ -1,1 +1,0 @@
-kestrel_part(salvage LINKS kestrel_server kestrel_setup)

@@ -1,0 +1,66 @@
+// The records of one group, from the longest off the air to the most recently on it.
+#pragma once
+
+#include <vector>
+
+#include "base/record/basics.h"
+
+namespace kestrel::broadcast {
+
+/// For a group that publishers rewrite whole faster than a disk could turn. Each rewrite is an airing, so the
+/// disk need only carry the records that have gone longest without one.
+class AiringOrder {
+ public:
+  void aired(RecordId id, Instant now) {
+    remove(id);
+    insert(id, kEnds, whole_seconds(now));
+  }
+  /// For a record whose airing was cut short. It goes next.
+  void unaired(RecordId id) {
+    remove(id);
+    insert(id, nodes_[kEnds].next, nodes_[nodes_[kEnds].next].aired_at);
+  }
+
+  void remove(RecordId id) {
+    if (id + 1 >= nodes_.size() || !nodes_[id + 1].listed) return;
+    Node& node = nodes_[id + 1];
+    nodes_[node.previous].next = node.next;
+    nodes_[node.next].previous = node.previous;
+    node.listed = false;
+    --size_;
+  }
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  /// Not for an empty order.
+  [[nodiscard]] RecordId oldest() const { return nodes_[kEnds].next - 1; }
+  [[nodiscard]] Duration longest_wait(Instant now) const {
+    return std::chrono::seconds(size_ == 0 ? 0 : whole_seconds(now) - nodes_[nodes_[kEnds].next].aired_at);
+  }
+
+ private:
+  using Link = std::uint32_t;  ///< An id plus one.
+  static constexpr Link kEnds = 0;
+  struct Node {
+    Link previous = kEnds;
+    Link next = kEnds;
+    std::uint32_t aired_at = 0;
+    bool listed = false;
+  };
+  static std::uint32_t whole_seconds(Instant time) {
+    return static_cast<std::uint32_t>(time.time_since_epoch() / std::chrono::seconds(1));
+  }
+
+  void insert(RecordId id, Link before, std::uint32_t aired_at) {
+    const Link link = id + 1;
+    if (link >= nodes_.size()) nodes_.resize(link + kSlotsPerPage);
+    nodes_[link] = {nodes_[before].previous, before, aired_at, true};
+    nodes_[nodes_[before].previous].next = link;
+    nodes_[before].previous = link;
+    ++size_;
+  }
+
+  std::vector<Node> nodes_{1};
+  std::size_t size_ = 0;
+};
+
+}  // namespace kestrel::broadcast

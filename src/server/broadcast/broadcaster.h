@@ -1,0 +1,76 @@
+// The sending core: commits and the time go in, and paced datagrams come out. It owns no socket or clock.
+#pragma once
+
+#include <functional>
+
+#include "base/record/commit.h"
+#include "format/wire/block_receiver.h"
+#include "format/wire/frames.h"
+#include "server/broadcast/air_settings.h"
+#include "server/store/store.h"
+
+namespace kestrel::broadcast {
+
+struct AirStatus {
+  bool sending = false;
+  Duration cycle{};
+  Duration backlog{};  ///< How long the reports still queued will take to send.
+  std::vector<wire::DiskPlan> disks;
+  std::vector<wire::Mark> marks;
+  bool second_chances = false;
+  std::vector<std::pair<std::string, std::uint64_t>> bytes_sent;  ///< By use, since start.
+};
+
+/// Every server runs one and feeds it every commit, so that a standby can take over at once.
+/// Calls must not overlap each other or a change to the store.
+class Broadcaster {
+ public:
+  /// Runs a slow job that touches nothing shared, on another thread or at once.
+  using Executor = std::function<void(std::function<void()>)>;
+
+  /// `store` must outlive the broadcaster. Make a new one when the store is replaced from a checkpoint.
+  Broadcaster(FeedId feed, Lineage lineage, const wire::SigningKey& key, AirSettings settings,
+              const store::Store& store, const Executor& executor);
+  ~Broadcaster();
+
+  /// Call straight after each Store::apply, during replay too.
+  void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
+                 const ForEach& for_each = nullptr);
+
+  /// Call on a standby with each block that its monitor hears. It learns the sender's models and its place
+  /// in the schedule, so that a takeover does not disturb the cycle.
+  void overheard(const wire::Block& block, Instant now);
+
+  /// Starts sending, with the reports after `heard`, as far back as limits.h says that they are kept.
+  void take_over(Epoch epoch, Version heard, Instant now);
+  void stand_down();
+  /// Says up to where monitors have heard every report. If that falls far behind, a replay is to come, and
+  /// the beacon tells terminals to wait for it rather than give up their caches.
+  void heard(Version version);
+
+  /// Appends the datagrams that are due. Call at next_poll() and after a commit, on standbys too. It sends
+  /// nothing while its last commit is older than kTakeoverTimeout, and never makes up for lost time.
+  void poll(Instant now, std::vector<Bytes>& datagrams);
+  [[nodiscard]] Instant next_poll() const;
+  /// Says when the last poll's datagrams had left, so that a sender which was held up does not then burst.
+  void left_at(Instant time);
+
+  /// How often to commit an entry, empty or not.
+  [[nodiscard]] Duration report_interval() const;
+  /// Whether the next commit, stamped `time`, should be a mark.
+  [[nodiscard]] bool wants_mark(FeedTime time) const;
+  /// The most bytes of changes that one commit may ever have on this link.
+  [[nodiscard]] std::size_t largest_report() const;
+  /// The most that the next commit may have without risk to the on-air deadline or the disks' share.
+  [[nodiscard]] std::size_t report_room() const;
+
+  void change_settings(AirSettings settings);
+  void change_key(const wire::SigningKey& key);
+  [[nodiscard]] AirStatus status() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::broadcast

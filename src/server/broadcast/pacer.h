@@ -1,0 +1,67 @@
+// Keeps the sender under the link's rate in every second.
+#pragma once
+
+#include <algorithm>
+
+#include "server/broadcast/air_settings.h"
+
+namespace kestrel::broadcast {
+
+/// A token bucket that fills slower than the link by its own depth, so that no burst can pass the rate.
+class Pacer {
+ public:
+  explicit Pacer(const AirSettings& settings)
+      : packet_bytes_(static_cast<double>(settings.max_packet_bytes)),
+        depth_(std::max(link_rate(settings) * kDepthSeconds, 2 * packet_bytes_)),
+        rate_(std::max(link_rate(settings) * kTimingMargin - depth_, link_rate(settings) / 4)) {}
+
+  /// Bytes a second, IP and UDP headers included.
+  [[nodiscard]] double rate() const { return rate_; }
+  [[nodiscard]] double packets_per_second() const { return rate_ / packet_bytes_; }
+
+  /// Returns the bytes of air that have gone unused since the last refill, because the bucket was full.
+  double refill(Instant now) {
+    fill_to(depth_, now);
+    batch_ = 0;
+    return std::exchange(spilled_, 0);
+  }
+  void empty(Instant now) {
+    tokens_ = 0;
+    filled_ = now;
+  }
+  [[nodiscard]] Instant refilled() const { return filled_; }
+  [[nodiscard]] bool allows_packet() const { return tokens_ >= packet_bytes_; }
+  void spend(std::size_t bytes) {
+    tokens_ -= static_cast<double>(bytes);
+    batch_ += static_cast<double>(bytes);
+  }
+  /// Counts what was spent since the last refill as having left only `now`.
+  void left_at(Instant now) { fill_to(depth_ - batch_, now); }
+
+  /// When a batch will be ready. Batches are what let one machine serve a thousand receivers.
+  [[nodiscard]] Instant next_batch() const { return filled_ + from_seconds(depth_ * 0.4 / rate_); }
+
+ private:
+  static constexpr double kDepthSeconds = 0.012;
+  static constexpr double kTimingMargin = 0.997;
+  static double link_rate(const AirSettings& settings) {
+    return static_cast<double>(settings.rate_bits_per_second) / 8;
+  }
+
+  void fill_to(double most, Instant now) {
+    const double offered = tokens_ + rate_ * std::max(0.0, seconds(now - filled_));
+    tokens_ = std::min(most, offered);
+    spilled_ += offered - tokens_;
+    filled_ = std::max(filled_, now);
+  }
+
+  double packet_bytes_;
+  double depth_;
+  double rate_;
+  double tokens_ = 0;
+  double batch_ = 0;
+  double spilled_ = 0;
+  Instant filled_;
+};
+
+}  // namespace kestrel::broadcast

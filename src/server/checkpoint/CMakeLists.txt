@@ -1,0 +1,1 @@
+kestrel_part(checkpoint LINKS kestrel_os kestrel_store PACKAGES libzstd)

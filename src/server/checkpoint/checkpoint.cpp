@@ -1,0 +1,85 @@
+#include "server/checkpoint/checkpoint.h"
+
+#include <fmt/core.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/os/checked_file.h"
+#include "server/checkpoint/checkpoint_codec.h"
+
+namespace kestrel::checkpoint {
+namespace {
+
+constexpr os::FileFormat kFormat{"checkpoint", 1};
+constexpr std::size_t kDigits = 20;
+
+constexpr int kCompressionLevel = 1;
+constexpr std::size_t kMaxPieceBytes = std::size_t{1} << 30U;
+
+class Compressor {
+ public:
+  ByteView operator()(ByteView piece) {
+    buffer_.resize(std::max(buffer_.size(), ZSTD_compressBound(piece.size())));
+    const std::size_t size = ZSTD_compressCCtx(context_.get(), buffer_.data(), buffer_.size(), piece.data(),
+                                               piece.size(), kCompressionLevel);
+    if (ZSTD_isError(size) != 0) throw std::system_error(std::make_error_code(std::errc::not_enough_memory));
+    return std::span(buffer_).first(size);
+  }
+
+ private:
+  std::shared_ptr<ZSTD_CCtx> context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
+  Bytes buffer_;
+};
+
+Bytes expand(ByteView piece) {
+  thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const auto size = ZSTD_getFrameContentSize(piece.data(), piece.size());
+  if (size > kMaxPieceBytes) throw FormatError("a piece of the checkpoint has no valid size");
+  Bytes expanded(size);
+  if (ZSTD_decompressDCtx(context.get(), expanded.data(), size, piece.data(), piece.size()) != size) {
+    throw FormatError("a piece of the checkpoint cannot be expanded");
+  }
+  return expanded;
+}
+
+std::optional<CheckpointFile> describe(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  if (name.size() <= 2 * kDigits) return std::nullopt;
+  CheckpointFile file{.path = path};
+  std::from_chars(name.data(), &name[kDigits], file.lineage);
+  std::from_chars(&name[kDigits + 1], &name[2 * kDigits + 1], file.version);
+  if (checkpoint_path({}, file.lineage, file.version) != name) return std::nullopt;
+  return file;
+}
+
+}  // namespace
+
+void write_checkpoint(const std::filesystem::path& file, Checkpoint checkpoint) {
+  os::CheckedFileWriter writer(file, kFormat, os::kPrivateFile);
+  Compressor compress;
+  encode_checkpoint(std::move(checkpoint), [&](ByteView piece) { writer.write(compress(piece)); });
+  writer.commit();
+}
+
+Checkpoint read_checkpoint(const std::filesystem::path& file, const ForEach& for_each) {
+  os::CheckedFileReader reader(file, kFormat);
+  return decode_checkpoint([&] { return reader.next(); }, expand, for_each);
+}
+
+std::filesystem::path checkpoint_path(const std::filesystem::path& folder, Lineage lineage, Version version) {
+  return folder / fmt::format("{0:0{2}}-{1:0{2}}.checkpoint", lineage, version, kDigits);
+}
+
+std::vector<CheckpointFile> list_checkpoints(const std::filesystem::path& folder) {
+  std::vector<CheckpointFile> files;
+  if (!std::filesystem::exists(folder)) return files;
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    if (auto file = describe(entry.path())) files.push_back(std::move(*file));
+  }
+  std::ranges::sort(files, std::greater<>(), &CheckpointFile::path);
+  return files;
+}
+
+}  // namespace kestrel::checkpoint

@@ -1,0 +1,35 @@
+// A server's whole state at one version, as one file. docs/disk-formats.md has the layout.
+#pragma once
+
+#include <filesystem>
+
+#include "server/store/store.h"
+
+namespace kestrel::checkpoint {
+
+struct Checkpoint {
+  FeedId feed = 0;
+  Lineage lineage = 0;
+  FeedTime time;  ///< That of the store's version.
+  store::Store store;
+  Bytes server_state;  ///< Opaque here. Empty when `kestrel create` or `kestrel restore` wrote the file.
+};
+
+/// Replaces `file` atomically and durably, or throws std::system_error and leaves it as it was.
+/// It lets go of each page once that is written, so that a store which shares it need not copy it.
+void write_checkpoint(const std::filesystem::path& file, Checkpoint checkpoint);
+/// Throws FormatError if the file is damaged, and std::system_error if it cannot be read.
+Checkpoint read_checkpoint(const std::filesystem::path& file, const ForEach& for_each = nullptr);
+
+/// A checkpoint in a server's folder, as its name describes it.
+struct CheckpointFile {
+  Lineage lineage = 0;
+  Version version = 0;
+  std::filesystem::path path;
+};
+
+std::filesystem::path checkpoint_path(const std::filesystem::path& folder, Lineage lineage, Version version);
+/// Newest first, by lineage and then version. A missing folder has none.
+std::vector<CheckpointFile> list_checkpoints(const std::filesystem::path& folder);
+
+}  // namespace kestrel::checkpoint

@@ -1,0 +1,155 @@
+#include "server/checkpoint/checkpoint_codec.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/record/limits.h"
+
+namespace kestrel::checkpoint {
+namespace {
+
+constexpr std::size_t kBytesReadTogether = std::size_t{4} << 20U;
+
+enum Presence : std::uint8_t { kNoRow, kEveryRow, kBitmap };
+
+void write_presence(Writer& out, const std::vector<std::uint8_t>& present) {
+  const auto count = static_cast<std::size_t>(std::ranges::count(present, 1));
+  if (count == 0 || count == present.size()) {
+    out.varint(count == 0 ? kNoRow : kEveryRow);
+    return;
+  }
+  std::array<std::uint8_t, kSlotsPerPage / 8> bitmap{};
+  for (std::size_t row = 0; row < present.size(); ++row) bitmap[row / 8] |= present[row] << (row % 8);
+  out.varint(kBitmap);
+  out.raw(std::span(bitmap).first((present.size() + 7) / 8));
+}
+
+void read_presence(Reader& in, std::vector<std::uint8_t>& present) {
+  const auto presence = in.bounded(kBitmap);
+  if (presence != kBitmap) {
+    std::ranges::fill(present, presence == kEveryRow ? 1 : 0);
+    return;
+  }
+  const ByteView bitmap = in.raw((present.size() + 7) / 8);
+  for (std::size_t row = 0; row < present.size(); ++row) present[row] = (bitmap[row / 8] >> (row % 8)) & 1;
+}
+
+/// Numbers go as differences. For text, where each number is the end of a row, those are the lengths.
+void write_column(Writer& out, const Column& column) {
+  write_presence(out, column.present);
+  std::int64_t previous = 0;
+  for (std::size_t row = 0; row < column.size(); ++row) {
+    if (column.present[row] == 0) continue;
+    out.signed_varint(wrapping_subtract(column.numbers[row], previous));
+    previous = column.numbers[row];
+  }
+  out.raw(as_bytes(column.characters));
+}
+
+Column read_column(Reader& in, bool textual, std::size_t rows) {
+  Column column(textual);
+  column.grow(rows);
+  read_presence(in, column.present);
+  std::int64_t previous = 0;
+  for (std::size_t row = 0; row < rows; ++row) {
+    const bool present = column.present[row] != 0;
+    const std::int64_t step = present ? in.signed_varint() : 0;
+    if (textual && static_cast<std::uint64_t>(step) > kMaxRecordBytes)
+      throw FormatError("a text is too long");
+    previous = wrapping_add(previous, step);
+    if (present || textual) column.numbers[row] = previous;
+  }
+  if (textual) column.characters = as_text(in.raw(static_cast<std::size_t>(previous)));
+  return column;
+}
+
+void write_page(Writer& out, const store::Page& page) {
+  out.text(page.range.lower);
+  out.text(page.range.upper.value_or(""));
+  for (const Version version : page.changed_at) out.varint(version);
+  out.varint(page.slot_count());
+  for (const auto& column : page.columns) write_column(out, *column);
+}
+
+void check_empty_slots(const store::Page& page) {
+  const std::vector<std::uint8_t>& listed = page.columns[kKeyField]->present;
+  const auto only_where_listed = [&](const auto& column) {
+    return std::ranges::equal(column->present, listed, std::less_equal<>());
+  };
+  if ((!listed.empty() && listed.back() == 0) || !std::ranges::all_of(page.columns, only_where_listed)) {
+    throw FormatError("an empty slot holds a value, or ends a page");
+  }
+}
+
+std::shared_ptr<store::Page> read_page(Reader in, const Schema& schema, Version version) {
+  auto page = std::make_shared<store::Page>();
+  page->range.lower = in.text();
+  if (const std::string_view upper = in.text(); !upper.empty()) page->range.upper = upper;
+  page->changed_at.resize(schema.groups.size());
+  for (Version& changed : page->changed_at) changed = in.bounded<Version>(version + 1);
+  const std::size_t rows = in.bounded(kSlotsPerPage);
+  page->columns.reserve(schema.fields.size());
+  for (std::size_t field = 0; field < schema.fields.size(); ++field) {
+    page->columns.push_back(store::share_column(read_column(in, store::holds_text(schema, field), rows)));
+  }
+  if (!in.done()) throw FormatError("a page goes on past its end");
+  check_empty_slots(*page);
+  return page;
+}
+
+}  // namespace
+
+void encode_checkpoint(Checkpoint checkpoint, const std::function<void(ByteView)>& write) {
+  const store::Store& store = checkpoint.store;
+  Bytes piece;
+  Writer out(piece);
+  out.fixed(checkpoint.feed);
+  out.varint(checkpoint.lineage);
+  out.varint(store.version());
+  out.fixed(checkpoint.time.time_since_epoch().count());
+  out.varint(store.page_count());
+  write_schema(out, store.schema());
+  write(piece);
+  write(checkpoint.server_state);
+  for (store::PagePointer& page : std::move(checkpoint.store).into_pages()) {
+    piece.clear();
+    if (page) write_page(out, *std::exchange(page, nullptr));
+    write(piece);
+  }
+}
+
+Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next, const Expand& expand,
+                             const ForEach& for_each) {
+  const auto stored = [&next] {
+    const auto piece = next();
+    if (!piece) throw FormatError("the checkpoint ends early");
+    return Bytes(piece->begin(), piece->end());
+  };
+  const auto expanded = [&expand](const Bytes& piece) { return expand ? expand(piece) : piece; };
+  const Bytes first = expanded(stored());
+  Reader heading(first);
+  const auto feed = heading.fixed<FeedId>();
+  const Lineage lineage = heading.varint();
+  const Version version = heading.varint();
+  const FeedTime time(Duration(heading.fixed<std::int64_t>()));
+  const std::size_t page_count = heading.bounded(kMaxPages);
+  Schema schema = read_schema(heading);
+
+  Bytes server_state = expanded(stored());
+  std::vector<std::shared_ptr<store::Page>> pages;
+  while (pages.size() < page_count) {
+    std::vector<Bytes> pieces;
+    for (std::size_t bytes = 0; bytes < kBytesReadTogether && pages.size() < page_count; pages.emplace_back())
+      bytes += pieces.emplace_back(stored()).size();
+    const auto fresh = std::span(pages).last(pieces.size());
+    share_out(for_each, pieces.size() * kLoadedSlotsPerPage, pieces.size(), [&](std::size_t index) {
+      const Bytes piece = expanded(pieces[index]);
+      if (!piece.empty()) fresh[index] = read_page(Reader(piece), schema, version);
+    });
+  }
+  if (next()) throw FormatError("the checkpoint goes on past its last page");
+  return {feed, lineage, time, store::Store(std::move(schema), version, std::move(pages)),
+          std::move(server_state)};
+}
+
+}  // namespace kestrel::checkpoint

@@ -1,0 +1,18 @@
+// A checkpoint as a sequence of pieces: a heading, the server's state, and then each page.
+#pragma once
+
+#include <functional>
+
+#include "server/checkpoint/checkpoint.h"
+
+namespace kestrel::checkpoint {
+
+void encode_checkpoint(Checkpoint checkpoint, const std::function<void(ByteView)>& write);
+
+/// Turns a piece as it is stored into the piece that was written. Calls may overlap.
+using Expand = std::function<Bytes(ByteView)>;
+/// `next` gives nothing after the last piece. Throws FormatError.
+Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& next,
+                             const Expand& expand = nullptr, const ForEach& for_each = nullptr);
+
+}  // namespace kestrel::checkpoint

@@ -1,0 +1,28 @@
+// A feed's own certificate authority, for TLS among its servers and from its publishers.
+#pragma once
+
+#include <string>
+
+#include "base/record/bytes.h"
+
+namespace kestrel::cluster {
+
+/// PEM text.
+struct CertifiedKey {
+  std::string certificate;
+  std::string key;
+};
+
+/// What a server needs for mutual TLS with the others.
+struct PeerCertificates {
+  std::string authority;  ///< PEM text.
+  CertifiedKey own;
+};
+
+CertifiedKey make_authority(const std::string& name);
+/// Good for both ends of a connection, at this IPv4 address or host name.
+CertifiedKey certify_host(const CertifiedKey& authority, const std::string& host);
+/// Whoever knows the secret is the same authority, so its holders accept each other and nobody else.
+PeerCertificates certify_by_secret(ByteView secret, const std::string& host);
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,41 @@
+#include "server/cluster/clogged_links.h"
+
+#include <netinet/tcp.h>
+
+#include <fstream>
+#include <sstream>
+
+namespace kestrel::cluster {
+
+namespace {
+
+/// Less than this cannot fill a socket's buffer.
+constexpr std::uint64_t kCloggedBytes = 16'000;
+
+}  // namespace
+
+bool lists_clogged_link(std::istream& table, std::uint16_t member_port) {
+  for (std::string line; std::getline(table, line);) {
+    std::istringstream fields(line);
+    std::string skipped;
+    unsigned port = 0;
+    unsigned state = 0;
+    std::uint64_t unacknowledged = 0;
+    unsigned timeouts = 0;
+    // slot: address:port address:port state unacknowledged:unread timer:expiry timeouts
+    std::getline(fields >> skipped, skipped, ':');
+    fields >> std::hex >> port >> skipped >> state >> unacknowledged >> skipped >> skipped >> timeouts;
+    if (port == member_port && state == TCP_ESTABLISHED && unacknowledged >= kCloggedBytes && timeouts > 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool has_clogged_link(std::uint16_t member_port) {
+  std::ifstream ipv4("/proc/net/tcp");
+  std::ifstream ipv6("/proc/net/tcp6");
+  return lists_clogged_link(ipv4, member_port) || lists_clogged_link(ipv6, member_port);
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,29 @@
+// Who the servers are, as their supervisors need to know it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/record/basics.h"
+#include "server/cluster/certificates.h"
+
+namespace kestrel::cluster {
+
+struct MemberAddress {
+  std::string name;
+  std::string host;
+  std::uint16_t member_port = 0;      ///< etcd's peer traffic. Its client API is on a socket in the folder.
+  std::uint16_t supervisor_port = 0;  ///< The other supervisors, and the operator's commands.
+};
+
+struct ClusterSettings {
+  FeedId feed = 0;
+  std::vector<MemberAddress> members;  ///< One, three or five, in the same order on every server.
+  std::size_t self = 0;                ///< This server's place among them.
+  std::string listen_host;             ///< Empty listens on this server's own host.
+  std::filesystem::path folder;        ///< For the log alone.
+  PeerCertificates certificates;
+};
+
+}  // namespace kestrel::cluster

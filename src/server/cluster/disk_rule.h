@@ -1,0 +1,60 @@
+// The rule for old and empty disks, without I/O: what one supervisor does next, given what all have said.
+// model/ checks the same rule, and docs/replicated-log.md explains it.
+#pragma once
+
+#include "server/cluster/standing.h"
+
+namespace kestrel::cluster {
+
+struct Decision {
+  enum class Action : std::uint8_t {
+    kWait,
+    kStop,    ///< Kill the member.
+    kJoin,    ///< Through `sponsor`: remove the old member, add a learner, catch up, and be promoted.
+    kSurvey,  ///< Read the disk.
+    kSeed,    ///< Get `promise` from every supervisor, then start a new generation from this disk.
+  };
+
+  Action action = Action::kWait;
+  std::string reason;  ///< For the operator.
+  std::size_t sponsor = 0;
+  Promise promise;
+  bool holds_on = false;  ///< For its standing.
+};
+
+class DiskRule {
+ public:
+  /// Writes fail everywhere for this long before members are stopped for a new seed.
+  static constexpr Duration kOutagePatience = std::chrono::milliseconds(500);
+  /// Writes fail here alone for this long before the member is replaced.
+  static constexpr Duration kLaggingPatience = std::chrono::seconds(5);
+  /// etcd takes one learner at a time. A supervisor gives way to others for this long.
+  static constexpr Duration kTurnPatience = std::chrono::seconds(8);
+  /// etcd gives up a clogged link by itself within this long.
+  static constexpr Duration kClogPatience = std::chrono::seconds(15);
+
+  DiskRule(std::vector<std::string> names, std::size_t self) : names_(std::move(names)), self_(self) {}
+
+  /// `standings` holds this supervisor's own, whose phase is not kStarting.
+  Decision decide(const Standings& standings, Instant now);
+
+ private:
+  enum class Trouble : std::uint8_t { kNone, kOutage, kLagging, kNotOurTurn, kClogged };
+
+  Decision decide_voting(const Standings& standings, Instant now);
+  Decision decide_joining(const Standings& standings, Instant now);
+  Decision decide_outage(const Standings& standings, Instant now);
+  [[nodiscard]] Decision decide_seeding(const Standings& standings) const;
+  /// How long this trouble has been seen in every decision.
+  Duration endure(Trouble trouble, Instant now);
+  [[nodiscard]] std::string names_of(ServerSet servers, std::string_view separator = ", ") const;
+  [[nodiscard]] Decision wait_for(ServerSet servers, std::string_view what) const;
+
+  std::vector<std::string> names_;
+  std::size_t self_;
+  Trouble trouble_ = Trouble::kNone;
+  Trouble last_trouble_ = Trouble::kNone;
+  Instant troubled_since_;
+};
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,195 @@
+#include "server/cluster/disk_rule.h"
+
+#include <gmock/gmock.h>
+
+#include "base/os/scratch_folder.h"
+#include "server/cluster/own_standing.h"
+
+namespace kestrel::cluster {
+namespace {
+
+using enum Decision::Action;
+using testing::HasSubstr;
+
+constexpr Instant kStart;
+constexpr Instant kMuchLater = kStart + std::chrono::hours(1);
+constexpr std::nullopt_t kSilent = std::nullopt;
+
+Standing writing() { return {.phase = Phase::kVoting, .writes = true, .lineage = 1}; }
+Standing following() { return {.phase = Phase::kVoting, .writes = true, .lineage = 1, .follows = true}; }
+Standing failing() { return {.phase = Phase::kVoting, .lineage = 1}; }
+Standing stopped() { return {}; }
+Standing emptied() { return {.phase = Phase::kSurveyed}; }
+Standing holding(Generation generation, std::uint64_t term, std::uint64_t index, Lineage lineage = 1) {
+  return {.phase = Phase::kSurveyed, .position = LogPosition{lineage, generation, term, index}};
+}
+Standing permitted(Lineage lineage = 1) { return holding(0, 0, 0, lineage); }
+/// Server a is the lowest bit.
+Standing among(ServerSet voters, ServerSet promoted = {}) {
+  Standing standing = holding(1, 2, 3);
+  standing.voters = {voters, voters & ~promoted};
+  return standing;
+}
+
+DiskRule rule_for(std::size_t self) { return {{"a", "b", "c", "d", "e"}, self}; }
+Decision at_once(const Standings& standings, std::size_t self = 0) {
+  return rule_for(self).decide(standings, kStart);
+}
+Decision in_the_end(const Standings& standings, std::size_t self = 0) {
+  DiskRule rule = rule_for(self);
+  rule.decide(standings, kStart);
+  return rule.decide(standings, kMuchLater);
+}
+
+TEST(DiskRule, NobodyStopsAMemberThatCanWrite) {
+  EXPECT_EQ(in_the_end({writing(), emptied(), holding(9, 9, 9)}).action, kWait);
+}
+
+TEST(DiskRule, AFailingMemberRunsOnWhileAnybodyIsSilent) {
+  const Decision decision = in_the_end({failing(), stopped(), kSilent});
+  EXPECT_EQ(decision.action, kWait);
+  EXPECT_THAT(decision.reason, HasSubstr("waiting for c to answer"));
+}
+
+TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {
+  for (const Standings& trouble :
+       {Standings{failing(), stopped(), failing()}, Standings{failing(), writing(), kSilent}}) {
+    EXPECT_EQ(at_once(trouble).action, kWait);
+    EXPECT_EQ(in_the_end(trouble).action, kStop);
+    DiskRule rule = rule_for(0);
+    rule.decide(trouble, kStart);
+    rule.decide({failing(), kSilent, kSilent}, kStart);
+    EXPECT_EQ(rule.decide(trouble, kMuchLater).action, kWait);
+  }
+}
+
+TEST(DiskRule, EvenTheBestDiskJoinsARunningCluster) {
+  const Decision decision = at_once({holding(9, 9, 9), kSilent, writing()});
+  EXPECT_EQ(decision.action, kJoin);
+  EXPECT_EQ(decision.sponsor, 2);
+}
+
+TEST(DiskRule, JoinersTakeTurnsButNobodyWaitsForEver) {
+  EXPECT_EQ(at_once({stopped(), stopped(), writing()}, 1).action, kWait);
+  EXPECT_EQ(in_the_end({stopped(), stopped(), writing()}, 1).action, kJoin);
+}
+
+TEST(DiskRule, AJoinerWaitsAWhileForCloggedLinks) {
+  Standing clogged = writing();
+  clogged.clogged = true;
+  EXPECT_EQ(at_once({stopped(), writing(), clogged}).action, kWait);
+  EXPECT_EQ(in_the_end({stopped(), writing(), clogged}).action, kJoin);
+}
+
+TEST(DiskRule, ASeedNeedsEverySupervisorStoppedAndSurveyed) {
+  EXPECT_EQ(at_once({stopped(), kSilent, kSilent}).action, kSurvey);
+  for (const auto& third : Standings{kSilent, stopped(), failing(), Standing{.phase = Phase::kStarting}}) {
+    EXPECT_EQ(in_the_end({holding(1, 2, 9), holding(1, 2, 9), third}).action, kWait);
+  }
+}
+
+TEST(DiskRule, TheBestLogIsByLineageThenGenerationThenTermThenIndex) {
+  const std::vector rising{holding(1, 2, 900), holding(1, 2, 901), holding(1, 3, 5), holding(2, 2, 1),
+                           permitted(2)};
+  for (std::size_t place = 1; place < rising.size(); ++place) {
+    const Standings standings{rising[place - 1], rising[place], rising[place]};
+    EXPECT_EQ(at_once(standings, 0).action, kWait);
+    EXPECT_EQ(at_once(standings, 1).action, kSeed);
+    EXPECT_EQ(at_once(standings, 2).action, kWait);
+  }
+}
+
+TEST(DiskRule, ANewGenerationIsAboveEveryPromise) {
+  Standing promised = holding(1, 2, 3);
+  promised.promise.generation = 8;
+  EXPECT_EQ(at_once({holding(2, 2, 2), emptied(), promised}).promise.generation, 9);
+}
+
+TEST(DiskRule, OneLostLogIsAllowedForAndTwoAreNot) {
+  EXPECT_EQ(at_once({holding(1, 2, 3)}).action, kSeed);
+  EXPECT_EQ(at_once({emptied()}).action, kWait);
+  EXPECT_EQ(at_once({holding(1, 2, 3), holding(1, 2, 3), emptied()}).action, kSeed);
+  EXPECT_THAT(at_once({holding(1, 2, 3), emptied(), emptied()}).reason, HasSubstr("recover` on a"));
+  EXPECT_EQ(at_once({holding(1, 2, 3), permitted(), permitted()}).action, kWait) << "bundles copied again";
+}
+
+TEST(DiskRule, TwoOfFiveMayBeLostUnlessTheyWereAQuorum) {
+  const auto decide = [](const Standing& kept) {
+    return at_once({kept, kept, kept, emptied(), emptied()}).action;
+  };
+  for (const ServerSet voters : {0b11111, 0b11011, 0b00111, 0b01011, 0b01001, 0b00001})
+    EXPECT_EQ(decide(among(voters)), kSeed) << voters;
+  EXPECT_EQ(decide(among(0b11001)), kWait);
+  EXPECT_EQ(decide(among(0b11011, 0b00010)), kWait) << "the leader may not have counted b yet";
+  Standing removing = among(0b01001);
+  removing.voters.earlier = 0b11001;
+  EXPECT_EQ(decide(removing), kWait) << "e may still have voted";
+  EXPECT_EQ(decide(holding(1, 2, 3)), kWait) << "the voters are unknown";
+  EXPECT_EQ(at_once({among(0b00011), among(0b00011), emptied(), emptied(), emptied()}).action, kWait);
+}
+
+TEST(DiskRule, ThreeVotersNeedNotWaitForServersThatWereTakenOff) {
+  const auto decide = [](const Standing& first, const Standing& others) {
+    return in_the_end({first, others, others, kSilent, kSilent}).action;
+  };
+  EXPECT_EQ(decide(among(0b00111), among(0b00111)), kSeed);
+  EXPECT_EQ(decide(among(0b01111), among(0b01111)), kWait);
+  EXPECT_EQ(decide(among(0b00011), among(0b00011)), kWait);
+  EXPECT_EQ(decide(among(0b00111), emptied()), kWait);
+  Standing promised = among(0b00111);
+  promised.promise.generation = 2;
+  EXPECT_EQ(decide(among(0b00111), promised), kWait) << "a's disk may have forgotten that generation";
+  Standing unsure = among(0b00111);
+  unsure.voters.pending = true;
+  EXPECT_EQ(decide(unsure, unsure), kWait);
+  Standing running = failing();
+  running.voters.latest = 0b00111;
+  EXPECT_EQ(decide(running, stopped()), kStop);
+}
+
+TEST(DiskRule, AServerThatCannotReachTheLeaderChangesNothing) {
+  EXPECT_EQ(in_the_end({failing(), following(), kSilent}).action, kWait);
+  EXPECT_EQ(in_the_end({stopped(), following(), kSilent}).action, kWait);
+  EXPECT_EQ(at_once({stopped(), following(), writing()}).sponsor, 2);
+}
+
+TEST(DiskRule, AMemberRunsOnWhileAnotherDoes) {
+  Standing other = failing();
+  other.holds_on = in_the_end({failing(), failing(), kSilent}).holds_on;
+  EXPECT_EQ(in_the_end({failing(), other, stopped()}).action, kWait);
+  other.holds_on = in_the_end({failing(), other, stopped()}).holds_on;
+  EXPECT_EQ(in_the_end({failing(), other, stopped()}).action, kStop);
+}
+
+TEST(DiskRule, ServersThatNeverVotedHaveLostNothing) {
+  const Decision first = at_once({permitted(), emptied(), emptied()});
+  ASSERT_EQ(first.action, kSeed);
+  Standing witness = emptied();
+  witness.promise = first.promise;
+  EXPECT_EQ(at_once({holding(1, 2, 3), witness, witness}).action, kSeed);
+}
+
+TEST(DiskRule, ARestoredServerDoesNotJoinTheOldLineage) {
+  EXPECT_THAT(in_the_end({Standing{.lineage = 2}, writing(), writing()}).reason, HasSubstr("older lineage"));
+}
+
+TEST(OwnStanding, APromiseNeedsTheSameStopAndOutlivesTheProcess) {
+  const os::ScratchFolder scratch;
+  LogFolder folder(scratch.path());
+  OwnStanding own(folder);
+  own.surveyed({});
+  const std::uint64_t earlier = own.get().stop;
+  own.stopped();
+  own.surveyed({});
+  EXPECT_FALSE(own.promise(earlier, {1}));
+  EXPECT_TRUE(own.promise(own.get().stop, {1}));
+  EXPECT_FALSE(own.promise(own.get().stop, {1}));
+  EXPECT_TRUE(own.promise(own.get().stop, {2}));
+  EXPECT_FALSE(own.begin_seeding(1));
+  EXPECT_TRUE(own.begin_seeding(2));
+  EXPECT_FALSE(own.promise(own.get().stop, {3}));
+  EXPECT_EQ(OwnStanding(folder).get().promise.generation, 2);
+}
+
+}  // namespace
+}  // namespace kestrel::cluster

@@ -1,0 +1,167 @@
+#include "server/cluster/etcd_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "base/os/file.h"
+#include "base/os/udp_address.h"
+#include "base/record/text.h"
+#include "server/etcd_log/etcd_log.h"
+
+namespace kestrel::cluster {
+
+namespace {
+
+constexpr off_t kMostOutputBytes = 8'000'000;
+constexpr int kLockDescriptor = 3;
+constexpr std::uint32_t kOldestMinor = 4;
+constexpr std::uint32_t kNewestMinor = 5;
+
+/// etcd reads its certificates from files in its working folder.
+void write_certificates(const std::filesystem::path& folder, const PeerCertificates& certificates) {
+  os::write_file(folder / "authority.pem", as_bytes(certificates.authority), os::kPrivateFile);
+  os::write_file(folder / "own.pem", as_bytes(certificates.own.certificate + certificates.own.key),
+                 os::kPrivateFile);
+}
+
+std::vector<std::string> command_line(const ClusterSettings& settings, const EtcdLaunch& launch) {
+  const MemberAddress& self = settings.members[settings.self];
+  return {
+      launch.program.path, "--name=" + self.name, "--data-dir=" + launch.folder.string(),
+      fmt::format("--listen-client-urls=unix://{}", etcd_log::kEtcdSocketName),
+      fmt::format("--advertise-client-urls=unix://{}", etcd_log::kEtcdSocketName),
+      "--enable-grpc-gateway=false",
+      "--listen-peer-urls=https://" + listen_address(settings, self.member_port), "--peer-client-cert-auth",
+      "--peer-trusted-ca-file=authority.pem", "--peer-cert-file=own.pem", "--peer-key-file=own.pem",
+      // The authority is the feed's own. A peer may call from an address that it does not listen on.
+      "--experimental-peer-skip-client-san-verification",
+      "--initial-advertise-peer-urls=" + peer_url(settings, settings.self),
+      "--initial-cluster=" + launch.members,
+      fmt::format("--initial-cluster-state={}", launch.seeds ? "new" : "existing"),
+      fmt::format("--initial-cluster-token={:x}", etcd_log::unique_number()),
+      // etcd's own check refuses a learner while any voter is down, and for 5 s after any start.
+      "--strict-reconfig-check=false", "--heartbeat-interval=20", "--election-timeout=200", "--pre-vote",
+      // etcd keeps this many entries in memory, and 5,000 more.
+      "--snapshot-count=1000", "--max-wals=2",
+      fmt::format("--quota-backend-bytes={}", etcd_log::kEtcdQuotaBytes),
+      fmt::format("--{}backend-bbolt-freelist-type=map", launch.program.minor == 4 ? "experimental-" : ""),
+      "--logger=zap", "--log-level=warn", "--log-outputs=stderr"};
+}
+
+struct ChildSetUp {
+  pid_t parent;
+  const char* folder;
+  int output;
+  int lock;
+  char* const* arguments;
+};
+
+/// Runs in the parent's memory, so it makes nothing but system calls. Our environment is withheld, since
+/// etcd would take settings and proxies from it.
+[[noreturn]] void become_etcd(const ChildSetUp& set_up) {
+  sigset_t none;
+  sigemptyset(&none);
+  std::array<char, 8> collect_early{"GOGC=30"};  // By default Go lets garbage double the heap.
+  const std::array<char*, 2> environment{collect_early.data()};
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == set_up.parent && chdir(set_up.folder) == 0 &&
+      dup2(set_up.output, STDOUT_FILENO) >= 0 && dup2(set_up.output, STDERR_FILENO) >= 0 &&
+      dup2(set_up.lock, kLockDescriptor) >= 0 && fcntl(kLockDescriptor, F_SETFD, 0) == 0) {
+    closefrom(kLockDescriptor + 1);
+    pthread_sigmask(SIG_SETMASK, &none, nullptr);
+    execve(set_up.arguments[0], set_up.arguments, environment.data());
+  }
+  _exit(EXIT_FAILURE);
+}
+
+/// fork would stall the server while it copied gigabytes of page tables, and posix_spawn cannot tie the
+/// child's life to ours.
+[[gnu::noinline]] pid_t spawn(const ChildSetUp& set_up) {
+  const pid_t child = vfork();          // NOLINT(clang-analyzer-security.insecureAPI.vfork)
+  if (child == 0) become_etcd(set_up);  // NOLINT(clang-analyzer-unix.Vfork)
+  if (child < 0) os::throw_errno("cannot start etcd");
+  return child;
+}
+
+pid_t spawn(std::vector<std::string> command, const std::filesystem::path& folder,
+            const os::Descriptor& output, const os::Descriptor& lock) {
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  return spawn({getpid(), folder.c_str(), output.get(), lock.get(), arguments.data()});
+}
+
+void await_end(pid_t child) {
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+std::filesystem::path search_path() {
+  const char* const path = secure_getenv("PATH");
+  std::istringstream folders(path != nullptr ? path : "/usr/bin");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const auto program = std::filesystem::path(folder) / "etcd";
+    if (access(program.c_str(), X_OK) == 0) return absolute(program);
+  }
+  throw InputError("etcd is not on the PATH: install the package etcd-server");
+}
+
+std::string first_line_of_version(const std::filesystem::path& program) {
+  const os::Descriptor output(memfd_create("etcd version", MFD_CLOEXEC), "cannot ask etcd for its version");
+  await_end(spawn({program, "--version"}, "/", output, output));
+  std::string text(200, '\0');
+  text.resize(std::max<ssize_t>(pread(output.get(), text.data(), text.size(), 0), 0));
+  return text.substr(0, text.find('\n'));
+}
+
+}  // namespace
+
+EtcdProcess::EtcdProcess(const ClusterSettings& settings, const LogFolder& home, const EtcdLaunch& launch)
+    : output_(open((home.path() / "etcd.log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
+              "cannot open etcd.log in " + home.path().string()) {
+  write_certificates(launch.folder, settings.certificates);
+  id_ = spawn(command_line(settings, launch), launch.folder, output_, home.lock());
+}
+
+EtcdProcess::~EtcdProcess() {
+  if (id_ == 0) return;
+  kill(id_, SIGKILL);
+  await_end(id_);
+}
+
+bool EtcdProcess::is_running() {
+  if (lseek(output_.get(), 0, SEEK_END) > kMostOutputBytes && ftruncate(output_.get(), 0) != 0) {
+    os::throw_errno("cannot shorten etcd.log");
+  }
+  if (id_ != 0 && waitpid(id_, nullptr, WNOHANG) != 0) id_ = 0;
+  return id_ != 0;
+}
+
+EtcdProgram find_etcd() {
+  EtcdProgram program{search_path()};
+  const std::string heading = first_line_of_version(program.path);
+  for (program.minor = kOldestMinor; program.minor <= kNewestMinor; ++program.minor) {
+    if (heading.starts_with(fmt::format("etcd Version: 3.{}.", program.minor))) return program;
+  }
+  throw InputError(
+      fmt::format("{} --version says {}. A server reads etcd's files, and knows only those of 3.{} and 3.{}: "
+                  "put one of these first on the PATH",
+                  program.path.string(), in_quotes(heading), kOldestMinor, kNewestMinor));
+}
+
+std::string peer_url(const ClusterSettings& settings, std::size_t server) {
+  const MemberAddress& member = settings.members[server];
+  return fmt::format("https://{}:{}", member.host, member.member_port);
+}
+
+std::string listen_address(const ClusterSettings& settings, std::uint16_t port) {
+  const std::string& host =
+      settings.listen_host.empty() ? settings.members[settings.self].host : settings.listen_host;
+  return os::UdpAddress::parse(fmt::format("{}:{}", host, port)).text();
+}
+
+}  // namespace kestrel::cluster

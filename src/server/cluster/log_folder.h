@@ -1,0 +1,42 @@
+// A server's log folder: its permit, its promise, and one folder for each etcd member that it has run.
+// No member ever starts in a used folder. An old one is kept, to be read, until a new one is whole.
+#pragma once
+
+#include "base/os/descriptor.h"
+#include "server/cluster/stored_log.h"
+
+namespace kestrel::cluster {
+
+class LogFolder {
+ public:
+  /// Throws InputError if a server or its member is still using it.
+  explicit LogFolder(const std::filesystem::path& path);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  /// A member inherits this, so that the folder stays locked until it too is dead.
+  [[nodiscard]] const os::Descriptor& lock() const { return lock_; }
+
+  /// Zero without a permit.
+  [[nodiscard]] Lineage permitted_lineage() const;
+  [[nodiscard]] Promise read_promise() const;
+  void write_promise(const Promise& promise);
+
+  enum class Accept : std::uint8_t { kSoundOnly, kDamagedToo };
+  /// A permit counts as a log without entries.
+  [[nodiscard]] std::optional<StoredLog> best_log(Accept accept = Accept::kSoundOnly) const;
+
+  /// First drops what failed attempts have left, apart from the best log.
+  std::filesystem::path make_member_folder();
+  /// Call once that member holds the whole log. Spends the permit.
+  void keep_only(const std::filesystem::path& member_folder);
+
+ private:
+  [[nodiscard]] std::optional<StoredLog> read_permit() const;
+  /// Oldest first.
+  [[nodiscard]] std::vector<std::filesystem::path> member_folders() const;
+
+  std::filesystem::path path_;
+  os::Descriptor lock_;
+};
+
+}  // namespace kestrel::cluster

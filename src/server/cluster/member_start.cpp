@@ -1,0 +1,194 @@
+#include "server/cluster/member_start.h"
+
+#include <fmt/format.h>
+
+#include "base/os/clock.h"
+
+namespace kestrel::cluster {
+
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kPollInterval = milliseconds(25);
+constexpr Duration kStatusTimeout = milliseconds(500);
+constexpr Duration kCopyTimeout = seconds(20);
+/// Long enough to receive a snapshot of a full log.
+constexpr Duration kProgressPatience = seconds(90);
+constexpr Duration kSponsorPatience = seconds(1);
+constexpr Duration kLearnerPatience = seconds(5);
+/// Within etcd's limits of 128 operations and 1.5 MB.
+constexpr int kPairsPerCopy = 120;
+constexpr std::size_t kBytesPerCopy = 1'000'000;
+
+void require(bool done, std::string_view failure) {
+  if (!done) throw std::runtime_error(std::string(failure));
+}
+
+/// An etcd cluster takes up a new version once all its members run it, and then refuses older ones.
+void require_current(const EtcdProgram& program, const Standings& standings) {
+  const auto is_no_newer = [&](const std::optional<Standing>& each) {
+    return each && each->phase == Phase::kVoting && each->etcd_minor <= program.minor;
+  };
+  require(std::ranges::any_of(standings, is_no_newer),
+          fmt::format("every voter runs a newer etcd than this server's 3.{}: upgrade it here too",
+                      program.minor));
+}
+
+}  // namespace
+
+bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std::size_t server) {
+  return member.name() == settings.members[server].name ||
+         std::ranges::count(member.peer_urls(), peer_url(settings, server)) > 0;
+}
+
+const etcd::Member* find_member(const etcd::MemberListResponse& members, const ClusterSettings& settings,
+                                std::size_t server) {
+  for (const etcd::Member& member : members.members()) {
+    if (belongs_to(member, settings, server)) return &member;
+  }
+  return nullptr;
+}
+
+std::size_t count_voters(const etcd::MemberListResponse& members) {
+  return std::ranges::count(members.members(), false, &etcd::Member::is_learner);
+}
+
+Voters voters_of(const StoredMembers& members, const ClusterSettings& settings) {
+  Voters voters{.pending = members.pending};
+  for (std::size_t server = 0; server < settings.members.size(); ++server) {
+    for (const etcd::Member& member : members.list.members()) {
+      if (member.is_learner() || !belongs_to(member, settings, server)) continue;
+      voters.latest[server] = voters.latest[server] || member.id() != members.leaving;
+      voters.earlier[server] = voters.earlier[server] || member.id() != members.promoted;
+    }
+  }
+  return (voters.latest | voters.earlier).count() == count_voters(members.list) ? voters : Voters();
+}
+
+std::unique_ptr<RunningMember> MemberStarter::seed(const Standings& standings, const Promise& promise) {
+  const EtcdProgram program = find_etcd();
+  // If all are still in the stops that they reported, there was an instant at which no member ran.
+  for (std::size_t server = 0; server < standings.size(); ++server) {
+    if (!standings[server] || standings[server]->excused) continue;
+    require(links_.obtain_promise(server, standings[server]->stop, promise),
+            settings_.members[server].name + " did not agree to a new generation");
+  }
+  require(standing_.begin_seeding(promise.generation), "another server is starting a later generation");
+  std::optional<StoredLog> log = folder_.best_log();
+  require(log && log->position.rank() == standings[settings_.self]->position->rank(),
+          "the log on this disk has changed since it was read");
+  const std::string alone =
+      settings_.members[settings_.self].name + "=" + peer_url(settings_, settings_.self);
+  auto member = std::make_unique<RunningMember>(
+      settings_, folder_, EtcdLaunch{program, folder_.make_member_folder(), alone, true});
+  await(*member, "elect itself", {}, [](const etcd::StatusResponse& status) { return status.leader() != 0; });
+  copy_log(*member, std::move(log->pairs), promise.generation);
+  standing_.prepare_to_vote();
+  return member;
+}
+
+void MemberStarter::copy_log(RunningMember& member, etcd_log::KeyValues pairs, Generation generation) {
+  const auto send = [&](const etcd_log::EtcdTransaction& batch) {
+    require(!stop_.stop_requested() && member.client->transact(batch.request(), kCopyTimeout),
+            "the new member did not take the log");
+  };
+  pairs.erase(std::string(etcd_log::kGenerationKey));
+  while (!pairs.empty()) {
+    etcd_log::EtcdTransaction batch;
+    for (std::size_t bytes = 0;
+         !pairs.empty() && bytes < kBytesPerCopy && batch.request().success_size() < kPairsPerCopy;) {
+      auto pair = pairs.extract(pairs.begin());
+      bytes += pair.mapped().size();
+      batch.put(pair.key(), std::move(pair.mapped()));
+    }
+    send(batch);
+  }
+  // A folder without this key is never taken for a log, so a seed or a copy that stops half way is harmless.
+  send(etcd_log::EtcdTransaction().put(etcd_log::kGenerationKey, etcd_log::spell_number(generation)));
+}
+
+std::unique_ptr<RunningMember> MemberStarter::join(const Standings& standings, std::size_t sponsor) {
+  const EtcdProgram program = find_etcd();
+  require_current(program, standings);
+  standing_.begin_joining();
+  remove_dead_members(sponsor);
+  const std::filesystem::path folder = folder_.make_member_folder();
+  const auto enrolment = links_.add_learner(sponsor, peer_url(settings_, settings_.self));
+  require(enrolment.has_value(), "the cluster did not take a new learner");
+  auto member = std::make_unique<RunningMember>(
+      settings_, folder_, EtcdLaunch{program, folder, list_for_launch(enrolment->added())});
+  // etcd's own test would promote a learner that lacks a tenth of the log.
+  await(*member, "catch up", sponsor, [&](const etcd::StatusResponse& status) {
+    return status.applied_index() >= enrolment->committed_index();
+  });
+  standing_.prepare_to_vote();
+  await(*member, "be promoted", sponsor, [&](const etcd::StatusResponse& status) {
+    if (status.is_learner()) links_.promote_member(sponsor, enrolment->added().member().id());
+    return !status.is_learner();
+  });
+  return member;
+}
+
+/// A request names the member by id, so that one which arrives late cannot remove this server's next member.
+void MemberStarter::remove_dead_members(std::size_t sponsor) {
+  const auto members = links_.list_members(sponsor);
+  require(members.has_value(), settings_.members[sponsor].name + " did not list the members");
+  for (const etcd::Member& member : members->members()) {
+    if (belongs_to(member, settings_, settings_.self)) {
+      require(links_.remove_member(sponsor, member.id()), "no quorum removed this server's old member");
+    }
+  }
+  for (const etcd::Member& member : members->members()) {
+    if (!member.is_learner() || belongs_to(member, settings_, settings_.self)) continue;
+    require(is_abandoned(member, *members) && links_.remove_member(sponsor, member.id()),
+            "another server's learner is in the way");
+  }
+}
+
+bool MemberStarter::is_abandoned(const etcd::Member& learner, const etcd::MemberListResponse& members) {
+  bool heard = false;
+  for (std::size_t server = 0; server < settings_.members.size(); ++server) {
+    heard = heard || (belongs_to(learner, settings_, server) && links_.ask(server));
+  }
+  if (std::exchange(silent_learner_, learner.id()) != learner.id() || heard) silent_since_ = os::local_now();
+  // One of the voters may be this server's old member, which has just been removed.
+  const auto now_voting = [&](const etcd::Member& each) {
+    return !each.is_learner() && !belongs_to(each, settings_, settings_.self);
+  };
+  return os::local_now() - silent_since_ >= kLearnerPatience &&
+         std::ranges::count_if(members.members(), now_voting) >= kVotersToSpareOne;
+}
+
+std::string MemberStarter::list_for_launch(const etcd::MemberAddResponse& added) const {
+  std::vector<std::string> items;
+  for (const etcd::Member& member : added.members()) {
+    const bool own = member.id() == added.member().id();
+    const std::string name = own ? settings_.members[settings_.self].name : fmt::format("#{:x}", member.id());
+    for (const std::string& url : member.peer_urls()) items.push_back(fmt::format("{}={}", name, url));
+  }
+  return fmt::format("{}", fmt::join(items, ","));
+}
+
+void MemberStarter::await(RunningMember& member, std::string_view goal, std::optional<std::size_t> sponsor,
+                          const std::function<bool(const etcd::StatusResponse&)>& done) {
+  const std::string failure = fmt::format("the new member did not {}: ", goal);
+  Instant progressed = os::local_now();
+  Instant sponsored = progressed;
+  std::uint64_t applied = 0;
+  for (;; os::sleep_until(os::local_now() + kPollInterval)) {
+    require(!stop_.stop_requested(), failure + "the server is stopping");
+    require(member.process.is_running(), failure + "it ended, see " + (folder_.path() / "etcd.log").string());
+    if (const auto status = member.client->status(kStatusTimeout)) {
+      if (done(*status)) return;
+      if (std::exchange(applied, status->applied_index()) != status->applied_index())
+        progressed = os::local_now();
+    }
+    if (!sponsor || links_.ask(*sponsor).value_or(Standing()).writes) sponsored = os::local_now();
+    require(os::local_now() - sponsored < kSponsorPatience, failure + "its sponsor cannot write");
+    require(os::local_now() - progressed < kProgressPatience, failure + "it makes no progress");
+  }
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,63 @@
+// The two ways in which a member comes to vote: by seeding a generation, or by joining one.
+#pragma once
+
+#include <stop_token>
+
+#include "server/cluster/etcd_process.h"
+#include "server/cluster/own_standing.h"
+#include "server/cluster/supervisor_link.h"
+
+namespace kestrel::cluster {
+
+struct RunningMember {
+  RunningMember(const ClusterSettings& settings, const LogFolder& home, const EtcdLaunch& launch)
+      : folder(launch.folder),
+        etcd_minor(launch.program.minor),
+        process(settings, home, launch),
+        client(std::make_shared<etcd_log::EtcdClient>(folder)) {}
+
+  std::filesystem::path folder;
+  std::uint32_t etcd_minor;
+  EtcdProcess process;
+  std::shared_ptr<etcd_log::EtcdClient> client;
+};
+
+/// Both ways throw std::runtime_error, with the member dead, if a step fails. The old log is untouched.
+class MemberStarter {
+ public:
+  MemberStarter(const ClusterSettings& settings, LogFolder& folder, SupervisorLinks& links,
+                OwnStanding& standing, std::stop_token stop)
+      : settings_(settings), folder_(folder), links_(links), standing_(standing), stop_(std::move(stop)) {}
+
+  std::unique_ptr<RunningMember> seed(const Standings& standings, const Promise& promise);
+  std::unique_ptr<RunningMember> join(const Standings& standings, std::size_t sponsor);
+
+ private:
+  void copy_log(RunningMember& member, etcd_log::KeyValues pairs, Generation generation);
+  void remove_dead_members(std::size_t sponsor);
+  bool is_abandoned(const etcd::Member& learner, const etcd::MemberListResponse& members);
+  [[nodiscard]] std::string list_for_launch(const etcd::MemberAddResponse& added) const;
+  /// Polls the member until `done`, for as long as it makes progress.
+  void await(RunningMember& member, std::string_view goal, std::optional<std::size_t> sponsor,
+             const std::function<bool(const etcd::StatusResponse&)>& done);
+
+  const ClusterSettings& settings_;
+  LogFolder& folder_;
+  SupervisorLinks& links_;
+  OwnStanding& standing_;
+  std::stop_token stop_;
+  etcd_log::MemberId silent_learner_ = 0;
+  Instant silent_since_;
+};
+
+/// By its name, or by its address if it never started.
+bool belongs_to(const etcd::Member& member, const ClusterSettings& settings, std::size_t server);
+/// Null if that server has none.
+const etcd::Member* find_member(const etcd::MemberListResponse& members, const ClusterSettings& settings,
+                                std::size_t server);
+std::size_t count_voters(const etcd::MemberListResponse& members);
+Voters voters_of(const StoredMembers& members, const ClusterSettings& settings);
+/// A member that may be alive is removed only if this many vote, so that no voter is ever left alone.
+inline constexpr std::ptrdiff_t kVotersToSpareOne = 3;
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,51 @@
+// A supervisor's own standing, shared between its loop and the threads that answer the others.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "server/cluster/log_folder.h"
+#include "server/etcd_log/etcd_client.h"
+
+namespace kestrel::cluster {
+
+class OwnStanding {
+ public:
+  explicit OwnStanding(LogFolder& folder);
+
+  [[nodiscard]] Standing get() const;
+  /// Null unless it votes.
+  [[nodiscard]] std::shared_ptr<etcd_log::EtcdClient> voter() const;
+
+  /// Logs each change.
+  void describe(const std::string& description);
+  void stopped();
+  void surveyed(const std::optional<LogPosition>& position, const Voters& voters = {});
+  /// Agrees, on disk, if it has been stopped ever since it reported `stop` and the number is new.
+  bool promise(std::uint64_t stop, const Promise& promise);
+  /// Refuses if another seeder has obtained a later promise.
+  bool begin_seeding(Generation generation);
+  void begin_joining();
+  /// From here on its disk may hold acknowledged entries, so losing it is a loss.
+  void prepare_to_vote();
+  void voting(std::shared_ptr<etcd_log::EtcdClient> member, Lineage lineage, std::uint32_t etcd_minor);
+  void wrote(bool follows);
+  void failed_to_write(const Voters& voters);
+  void hold_on(bool holds_on);
+
+  /// Holds for half a minute, or until that server is heard.
+  void excuse(std::size_t server, Instant now);
+  /// Fills in this supervisor's standing, and those of the excused.
+  void complete(Standings& standings, std::size_t self, Instant now);
+
+ private:
+  void store(const Promise& promise);
+
+  LogFolder& folder_;
+  mutable std::mutex mutex_;
+  Standing standing_;
+  std::map<std::size_t, Instant> excused_until_;
+  std::shared_ptr<etcd_log::EtcdClient> voter_;
+};
+
+}  // namespace kestrel::cluster

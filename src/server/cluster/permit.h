@@ -1,0 +1,15 @@
+// The only way in which a log comes to exist. An empty folder never starts one.
+#pragma once
+
+#include <filesystem>
+
+#include "base/record/basics.h"
+
+namespace kestrel::cluster {
+
+/// Lets a log of this lineage begin, with its head at `version` and epoch 0, once every server is up. One
+/// server's folder is enough. The permit is spent when that server first joins the lineage. Logs of lower
+/// lineages, on any server, are then discarded.
+void permit_new_log(const std::filesystem::path& log_folder, Lineage lineage, Version version);
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,40 @@
+#include <fmt/format.h>
+
+#include "base/os/udp_address.h"
+#include "server/cluster/member_start.h"
+#include "server/cluster/test_cluster.h"
+
+namespace kestrel::cluster {
+namespace {
+
+TEST(Promotion, AMemberThatHasNotCaughtUpHasNoVote) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  etcd_log::EtcdClient sponsor(cluster.member_folder(0));
+  const auto third_member = [&] {
+    const etcd::MemberListResponse members = sponsor.members(kTestPatience).value();
+    const etcd::Member* member = find_member(members, cluster.settings(2), 2);
+    return member != nullptr ? *member : etcd::Member();
+  };
+  const etcd_log::MemberId crashed = third_member().id();
+  cluster.crash(2);
+
+  // With its port taken, the next member is enrolled but never runs.
+  const MemberAddress third = cluster.settings(2).members[2];
+  const sockaddr_in address =
+      os::UdpAddress::parse(fmt::format("{}:{}", third.host, third.member_port)).to_socket_address();
+  const os::Descriptor in_the_way(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot open a socket");
+  os::set_option(in_the_way, SOL_SOCKET, SO_REUSEADDR, 1, "reuse of addresses");
+  ASSERT_EQ(bind(in_the_way.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  ASSERT_EQ(listen(in_the_way.get(), 1), 0);
+  cluster.start(2);
+  etcd::Member member;
+  ASSERT_TRUE(eventually([&] {
+    member = third_member();
+    return member.id() != 0 && member.id() != crashed;
+  }));
+  EXPECT_TRUE(member.is_learner());
+}
+
+}  // namespace
+}  // namespace kestrel::cluster

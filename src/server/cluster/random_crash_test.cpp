@@ -1,0 +1,97 @@
+// Crashes at random moments, most of them in the middle of a join or a seed, while every server tries to
+// write.
+#include <atomic>
+#include <random>
+
+#include "server/cluster/test_cluster.h"
+
+namespace kestrel::cluster {
+namespace {
+
+constexpr Duration kCallTimeout = std::chrono::milliseconds(100);
+
+/// What the log has claimed about each append. Every append has bytes of its own.
+class Claims {
+ public:
+  void attempt(etcd_log::ReplicatedLog& log) {
+    const std::optional<etcd_log::LogHead> head = log.write_marker(kCallTimeout);
+    if (!head) return;
+    const std::string entry = std::to_string(++attempts_);
+    const etcd_log::LogResult result = log.append(1, head->version + 1, as_bytes(entry), kCallTimeout);
+    const std::scoped_lock lock(mutex_);
+    claims_.push_back({head->version + 1, entry, result});
+  }
+
+  /// Gives the number of acknowledged appends.
+  int expect_kept_by(etcd_log::ReplicatedLog& log) {
+    const Version last = log.write_marker(kTestPatience).value().version;
+    Recorder recorder(log, 0);
+    EXPECT_TRUE(recorder.reaches(last));
+    Recorder::Heard heard = recorder.heard();
+    int acknowledged = 0;
+    for (const auto& [version, entry, result] : claims_) {
+      if (result == etcd_log::LogResult::kUnknown) continue;
+      EXPECT_EQ(as_text(heard.entries[version]) == entry, result == etcd_log::LogResult::kCommitted)
+          << version;
+      acknowledged += result == etcd_log::LogResult::kCommitted ? 1 : 0;
+    }
+    return acknowledged;
+  }
+
+ private:
+  struct Claim {
+    Version version;
+    std::string entry;
+    etcd_log::LogResult result;
+  };
+
+  std::atomic<int> attempts_ = 0;
+  std::mutex mutex_;
+  std::vector<Claim> claims_;
+};
+
+void write_for(TestCluster& cluster, Claims& claims, Duration span) {
+  const Instant end = os::local_now() + span;
+  std::vector<std::jthread> writers;
+  for (std::size_t server = 0; server < cluster.size(); ++server) {
+    writers.emplace_back([&, server] {
+      while (os::local_now() < end) claims.attempt(cluster.log(server));
+    });
+  }
+}
+
+/// Ends healthy. One disk is spoiled, at most once.
+void play_round(TestCluster& cluster, Claims& claims, std::mt19937& random) {
+  const std::size_t victim = random() % cluster.size();
+  const unsigned spoiling = 1 + random() % 5;
+  for (unsigned step = 0; step < 6; ++step) {
+    write_for(cluster, claims, std::chrono::milliseconds(random() % 600));
+    if (random() % 4 == 0) cluster.crash_all();
+    cluster.crash(random() % cluster.size());
+    if (step == 0 || step == spoiling) cluster.crash(victim);
+    if (step == 0) cluster.save_disk(victim);
+    if (step == spoiling) random() % 2 == 0 ? cluster.roll_back_disk(victim) : cluster.empty_disk(victim);
+    cluster.start_all();
+  }
+  ASSERT_TRUE(cluster.all_serve());
+}
+
+class RandomCrashes : public testing::TestWithParam<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Supervisor, RandomCrashes, testing::Values(3, 5));
+
+// --gtest_random_seed=N plays another story, and with --gtest_shuffle --gtest_repeat=N many.
+TEST_P(RandomCrashes, LoseNoAcknowledgedWriteAndCommitNoRefusedOne) {
+  const bool chosen = GTEST_FLAG_GET(random_seed) != 0;
+  std::mt19937 random(chosen ? testing::UnitTest::GetInstance()->random_seed() : 1);
+  TestCluster cluster(GetParam());
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.append(0, 1, 1);
+  Claims claims;
+  for (int round = 0; round < 2; ++round) ASSERT_NO_FATAL_FAILURE(play_round(cluster, claims, random));
+  for (std::size_t server = 0; server < cluster.size(); ++server) {
+    EXPECT_GT(claims.expect_kept_by(cluster.log(server)), 0);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::cluster

@@ -1,0 +1,58 @@
+#include "server/cluster/roster.h"
+
+#include "server/cluster/member_start.h"
+
+namespace kestrel::cluster {
+
+struct Roster::Calls {
+  SupervisorLinks links;
+  std::size_t sponsor = 0;
+  std::optional<etcd::MemberListResponse> members;  ///< From the sponsor.
+};
+
+Roster::Roster(ClusterSettings settings)
+    : settings_(std::move(settings)), calls_(std::make_unique<Calls>(Calls{SupervisorLinks(settings_)})) {
+  const Standings standings = calls_->links.ask_all();
+  for (std::size_t server = 0; server < standings.size(); ++server) {
+    rows_.push_back({settings_.members[server].name, "?", standings[server]});
+    if (calls_->members || !standings[server] || !standings[server]->writes) continue;
+    calls_->sponsor = server;
+    calls_->members = calls_->links.list_members(server);
+  }
+  if (!calls_->members) return;
+  for (std::size_t server = 0; server < rows_.size(); ++server) {
+    const etcd::Member* member = find_member(*calls_->members, settings_, server);
+    rows_[server].seat = "none";
+    if (member != nullptr) rows_[server].seat = member->is_learner() ? "learner" : "voter";
+  }
+}
+
+Roster::~Roster() = default;
+
+bool Roster::has_quorum() const {
+  return calls_->members && count_voters(*calls_->members) >= majority_of(rows_.size());
+}
+
+std::size_t Roster::find_silent(const std::string& name) const {
+  const auto row = std::ranges::find(rows_, name, &Row::name);
+  if (row == rows_.end()) throw InputError("the feed has no server called " + name);
+  if (row->standing) throw InputError(name + " is running: " + row->standing->description);
+  return row - rows_.begin();
+}
+
+bool Roster::remove_voter(const std::string& name) {
+  const std::size_t server = find_silent(name);
+  if (!calls_->members || std::cmp_less_equal(count_voters(*calls_->members), kVotersToSpareOne))
+    return false;
+  const etcd::Member* member = find_member(*calls_->members, settings_, server);
+  return member != nullptr && calls_->links.remove_member(calls_->sponsor, member->id());
+}
+
+void Roster::go_on_without(const std::string& name) {
+  const std::size_t absent = find_silent(name);
+  for (std::size_t server = 0; server < rows_.size(); ++server) {
+    if (rows_[server].standing) calls_->links.excuse(server, absent);
+  }
+}
+
+}  // namespace kestrel::cluster

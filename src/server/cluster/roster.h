@@ -1,0 +1,43 @@
+// The supervisors as an operator sees them at one moment, and what the operator may ask of them.
+#pragma once
+
+#include <memory>
+
+#include "server/cluster/cluster_settings.h"
+#include "server/cluster/standing.h"
+
+namespace kestrel::cluster {
+
+class Roster {
+ public:
+  /// Asks every supervisor. It needs no server to be running, not even the one whose settings these are.
+  explicit Roster(ClusterSettings settings);
+  Roster(const Roster&) = delete;
+  Roster& operator=(const Roster&) = delete;
+  ~Roster();
+
+  struct Row {
+    std::string name;
+    std::string seat;  ///< "voter", "learner" or "none" in etcd's list, or "?" without a quorum.
+    std::optional<Standing> standing;
+  };
+  [[nodiscard]] const std::vector<Row>& rows() const { return rows_; }
+  /// Enough servers vote, and can write, for the feed to use the log.
+  [[nodiscard]] bool has_quorum() const;
+
+  /// These three throw InputError unless the server is one of the feed's and is silent.
+  [[nodiscard]] std::size_t find_silent(const std::string& name) const;
+  /// Takes it off the voters, if three others remain. Gives whether it did.
+  bool remove_voter(const std::string& name);
+  /// Lets the others seed a generation as if it had come back with an empty disk. It must really be off.
+  void go_on_without(const std::string& name);
+
+ private:
+  struct Calls;
+
+  ClusterSettings settings_;
+  std::unique_ptr<Calls> calls_;
+  std::vector<Row> rows_;
+};
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,74 @@
+// What a supervisor tells the others about itself.
+#pragma once
+
+#include <bitset>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/record/basics.h"
+
+namespace kestrel::cluster {
+
+/// One etcd cluster in the life of a log. Each is seeded from the best log of an earlier one.
+using Generation = std::uint64_t;
+
+/// How far a log on a disk has come. A permit for a new log is generation 0.
+struct LogPosition {
+  Lineage lineage = 0;
+  Generation generation = 0;
+  std::uint64_t term = 0;   ///< Of the last raft entry, committed or not.
+  std::uint64_t index = 0;  ///< Likewise.
+  Version head = 0;         ///< Only for people to read.
+
+  [[nodiscard]] auto rank() const { return std::tuple(lineage, generation, term, index); }
+};
+
+/// By each server's place in the settings.
+using ServerSet = std::bitset<5>;
+
+/// Empty if unknown.
+struct Voters {
+  ServerSet latest;
+  ServerSet earlier;     ///< Before the last change, unless that is known to have taken effect.
+  bool pending = false;  ///< That change is not known to be committed.
+};
+
+enum class Phase : std::uint8_t {
+  kStopped,   ///< No member runs. The one that ran before will never run again.
+  kSurveyed,  ///< The same, and the disk has been read.
+  kStarting,  ///< Seeding a generation, or catching up as a learner.
+  kVoting,
+};
+
+/// What a supervisor has agreed to, on its disk.
+struct Promise {
+  Generation generation = 0;  ///< No seed may use this number again, or a lower one.
+  Lineage founding = 0;       ///< It saw this lineage begin, and has never voted since. It has lost nothing.
+};
+
+struct Standing {
+  Phase phase = Phase::kStopped;
+  bool writes = false;     ///< It votes, and its last write committed.
+  Lineage lineage = 0;     ///< Of the log that it votes in, or else of its permit.
+  std::uint64_t stop = 0;  ///< Drawn afresh whenever the supervisor starts, or its member stops.
+  Promise promise;
+  std::optional<LogPosition> position;  ///< Once surveyed: the best on its disk.
+  std::string description;
+  bool clogged = false;  ///< Removing a member now could freeze this one: see clogged_links.h.
+  bool follows = false;  ///< Another member is etcd's leader.
+  /// It votes, and has not yet found that every server answers and none can write.
+  bool holds_on = false;
+  Voters voters;                 ///< Once surveyed, by that log. While its writes fail, by its member.
+  std::uint32_t etcd_minor = 0;  ///< Its member runs this etcd 3.x.
+  bool excused =
+      false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
+};
+
+/// By each server's place in the settings. Empty where a supervisor did not answer.
+using Standings = std::vector<std::optional<Standing>>;
+
+constexpr std::size_t majority_of(std::size_t servers) { return servers / 2 + 1; }
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,26 @@
+// The whole log in a stopped member's folder: what it had applied, and every entry after that, whether or
+// not the member knew it to be committed. etcd's own --force-new-cluster drops those last ones.
+#pragma once
+
+#include <filesystem>
+
+#include "server/cluster/standing.h"
+#include "server/cluster/stored_members.h"
+#include "server/etcd_log/log_layout.h"
+
+namespace kestrel::cluster {
+
+struct StoredLog {
+  LogPosition position;
+  etcd_log::KeyValues pairs;
+  std::string damage;  ///< If set, the log is sound as far as `position.head`, but may have gone further.
+  StoredMembers members;
+
+  /// Gives nothing if the entry is not kept.
+  [[nodiscard]] std::optional<Bytes> entry(Version version) const;
+};
+
+/// Throws FormatError or std::system_error if nothing can be read, or if the member never got a whole copy.
+StoredLog read_stored_log(const std::filesystem::path& member_folder);
+
+}  // namespace kestrel::cluster

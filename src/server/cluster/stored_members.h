@@ -1,0 +1,24 @@
+// Who votes, according to a stopped member's disk.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "server/cluster/wal_reader.h"
+#include "server/etcd_log/etcd.pb.h"
+
+namespace kestrel::cluster {
+
+struct StoredMembers {
+  etcdserverpb::MemberListResponse
+      list;                    ///< After every change in the log, but with the one that is leaving.
+  std::uint64_t promoted = 0;  ///< The member that the last change promotes.
+  std::uint64_t leaving = 0;   ///< The one that it removes, unless that is known to be committed.
+  bool pending = false;        ///< The last change is not known to be committed.
+};
+
+/// `applied` holds the members in the database. Throws FormatError.
+StoredMembers read_members(std::span<const std::string> applied, const WalContents& wal);
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,174 @@
+#include "server/cluster/supervisor.h"
+
+#include "base/os/clock.h"
+#include "base/os/waits.h"
+#include "server/cluster/disk_rule.h"
+#include "server/cluster/member_start.h"
+#include "server/cluster/supervisor_endpoint.h"
+#include "server/etcd_log/etcd_log.h"
+
+namespace kestrel::cluster {
+
+namespace {
+
+constexpr Duration kCalmInterval = std::chrono::milliseconds(250);
+constexpr Duration kBusyInterval = std::chrono::milliseconds(50);
+constexpr Duration kPauseAfterFailure = std::chrono::milliseconds(300);
+constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kCallTimeout = std::chrono::milliseconds(500);
+
+std::vector<std::string> names_of(const ClusterSettings& settings) {
+  std::vector<std::string> names;
+  for (const MemberAddress& member : settings.members) names.push_back(member.name);
+  return names;
+}
+
+}  // namespace
+
+/// Carries out what the rule decides.
+class Supervisor::Parts {
+ public:
+  explicit Parts(ClusterSettings settings)
+      : settings_(std::move(settings)),
+        folder_(settings_.folder),
+        standing_(folder_),
+        links_(settings_),
+        endpoint_(settings_, standing_),
+        rule_(names_of(settings_), settings_.self),
+        log_(slot_),
+        thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+  etcd_log::ReplicatedLog& log() { return log_; }
+  [[nodiscard]] std::string describe() const { return standing_.get().description; }
+
+ private:
+  void run(const std::stop_token& stop) {
+    MemberStarter starter(settings_, folder_, links_, standing_, stop);
+    while (!stop.stop_requested()) {
+      Duration rest = kPauseAfterFailure;
+      try {
+        if (member_) check_member();
+        act(starter);
+        rest = open_ && standing_.get().writes ? kCalmInterval : kBusyInterval;
+      } catch (const std::runtime_error& error) {
+        standing_.describe(error.what());
+        stop_member();
+      }
+      os::pause(stop, rest);
+    }
+    if (member_) hand_over_leadership();
+    stop_member();
+  }
+
+  void act(MemberStarter& starter) {
+    // A member that can write has nothing to learn from the others.
+    Standings standings = standing_.get().writes ? Standings(settings_.members.size()) : links_.ask_all();
+    standing_.complete(standings, settings_.self, os::local_now());
+    const Decision decision = rule_.decide(standings, os::local_now());
+    standing_.hold_on(decision.holds_on);
+    const bool gathering = standings[settings_.self]->writes && !open_;
+    standing_.describe(gathering ? "waiting for a majority to join" : decision.reason);
+    switch (decision.action) {
+      case Decision::Action::kWait:
+        return;
+      case Decision::Action::kStop:
+        return stop_member();
+      case Decision::Action::kSurvey:
+        return survey();
+      case Decision::Action::kJoin:
+        return adopt(starter.join(standings, decision.sponsor));
+      case Decision::Action::kSeed:
+        return adopt(starter.seed(standings, decision.promise));
+    }
+  }
+
+  void survey() {
+    const std::optional<StoredLog> best = folder_.best_log();
+    if (!best) return standing_.surveyed({});
+    standing_.surveyed(best->position, voters_of(best->members, settings_));
+  }
+
+  void adopt(std::unique_ptr<RunningMember> member) {
+    member_ = std::move(member);
+    auto state = member_->client->transact(etcd_log::EtcdTransaction().read(etcd_log::state_keys()).request(),
+                                           kProbeTimeout);
+    if (!state) throw std::runtime_error("the new member does not answer");
+    standing_.voting(member_->client, etcd_log::read_state(etcd_log::take_pairs(*state)).head.lineage,
+                     member_->etcd_minor);
+    check_member();
+  }
+
+  void check_member() {
+    if (!member_->process.is_running()) throw std::runtime_error("the member has ended");
+    if (slot_.holds_damage()) throw std::runtime_error("the member holds a damaged entry");
+    int copies = 0;
+    const auto probe = etcd_log::EtcdTransaction().put(etcd_log::kMarkerKey, "");
+    if (!member_->client->commit(probe.request(), kProbeTimeout, copies)) {
+      const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
+      return standing_.failed_to_write(voters_of({members}, settings_));
+    }
+    const auto status = member_->client->status(kProbeTimeout);
+    standing_.wrote(!status || status->leader() != status->header().member_id());
+    if (status) log_.note_bytes_in_use(status->bytes_in_use());
+    if (!open_) open_if_replicated();
+  }
+
+  /// A seeder commits alone. Nothing may be acknowledged, or even read, until a majority has joined it.
+  void open_if_replicated() {
+    const auto members = member_->client->members(kProbeTimeout);
+    if (!members || count_voters(*members) < majority_of(settings_.members.size())) return;
+    open_ = true;
+    slot_.set(member_->client);
+    folder_.keep_only(member_->folder);
+  }
+
+  void stop_member() {
+    slot_.set(nullptr);
+    open_ = false;
+    member_.reset();
+    standing_.stopped();
+  }
+
+  void hand_over_leadership() {
+    const auto status = member_->client->status(kCallTimeout);
+    if (!status || status->leader() != status->header().member_id()) return;
+    const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
+    for (const etcd::Member& other : members.members()) {
+      if (other.is_learner() || other.id() == status->leader()) continue;
+      if (votes_now(other) && member_->client->move_leader(other.id(), kCallTimeout)) return;
+    }
+  }
+
+  /// A leader refuses writes while it offers its place, so it must not offer it to the dead.
+  bool votes_now(const etcd::Member& member) {
+    for (std::size_t server = 0; server < settings_.members.size(); ++server) {
+      if (belongs_to(member, settings_, server)) return links_.ask(server).value_or(Standing()).writes;
+    }
+    return false;
+  }
+
+  const ClusterSettings settings_;
+  LogFolder folder_;
+  OwnStanding standing_;
+  SupervisorLinks links_;
+  SupervisorEndpoint endpoint_;
+  DiskRule rule_;
+  etcd_log::MemberSlot slot_;
+  etcd_log::EtcdLog log_;
+  std::unique_ptr<RunningMember> member_;
+  bool open_ = false;  ///< The server has been given the member.
+  std::jthread thread_;
+};
+
+Supervisor::Supervisor(ClusterSettings settings) {
+  find_etcd();
+  parts_ = std::make_unique<Parts>(std::move(settings));
+}
+
+Supervisor::~Supervisor() = default;
+
+etcd_log::ReplicatedLog& Supervisor::log() { return parts_->log(); }
+
+std::string Supervisor::describe() const { return parts_->describe(); }
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,32 @@
+// Runs a server's etcd member under the rule for old and empty disks, and gives the server its log.
+#pragma once
+
+#include <memory>
+
+#include "server/cluster/cluster_settings.h"
+#include "server/etcd_log/replicated_log.h"
+
+namespace kestrel::cluster {
+
+class Supervisor {
+ public:
+  /// Returns at once and works on its own threads. Throws InputError if a port or the folder is taken, or if
+  /// etcd is not installed. The member dies with this process.
+  explicit Supervisor(ClusterSettings settings);
+  /// Passes on etcd's leadership first, so that a planned stop costs no election.
+  ~Supervisor();
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+
+  /// The same object for the supervisor's life. While the member is not a voter, its calls time out.
+  etcd_log::ReplicatedLog& log();
+
+  /// A sentence for the operator: what the member is doing, or what it waits for.
+  [[nodiscard]] std::string describe() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,138 @@
+#include "server/cluster/supervisor_endpoint.h"
+
+#include "base/os/clock.h"
+#include "server/cluster/clogged_links.h"
+#include "server/cluster/etcd_process.h"
+#include "server/cluster/supervisor_link.h"
+#include "server/etcd_log/log_layout.h"
+#include "server/etcd_log/rpc.h"
+
+namespace kestrel::cluster {
+
+namespace {
+
+using grpc::ServerContext;
+using grpc::Status;
+using supervision::Request;
+
+constexpr Duration kMarkerTimeout = std::chrono::milliseconds(500);
+constexpr int kMostThreads = 32;
+constexpr int kMostRequestBytes = 4096;
+
+class Service final : public supervision::Supervision::Service {
+ public:
+  Service(const ClusterSettings& settings, OwnStanding& standing)
+      : feed_(settings.feed),
+        name_(settings.members[settings.self].name),
+        servers_(settings.members.size()),
+        member_port_(settings.members[settings.self].member_port),
+        standing_(standing) {}
+
+  Status Ask(ServerContext* /*context*/, const Request* request, supervision::Standing* reply) override {
+    return answer(*request, [&] {
+      Standing standing = standing_.get();
+      standing.clogged = standing.writes && has_clogged_link(member_port_);
+      *reply = write_standing(standing);
+      return true;
+    });
+  }
+
+  Status Promise(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] {
+      return standing_.promise(request->stop(), {request->generation(), request->founding()});
+    });
+  }
+
+  Status Excuse(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return answer(*request, [&] {
+      if (request->absent() >= servers_) return false;
+      standing_.excuse(request->absent(), os::local_now());
+      return true;
+    });
+  }
+
+  Status ListMembers(ServerContext* /*context*/, const Request* request,
+                     etcd::MemberListResponse* reply) override {
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      const auto members = member.members(kMembershipTimeout);
+      if (members) *reply = *members;
+      return members.has_value();
+    });
+  }
+
+  Status RemoveMember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      if (!member.remove(request->member(), kMembershipTimeout)) return false;
+      // A disk learns that an entry is committed along with the next one.
+      member.transact(etcd_log::EtcdTransaction().put(etcd_log::kMarkerKey, "").request(), kMarkerTimeout);
+      return true;
+    });
+  }
+
+  Status AddLearner(ServerContext* /*context*/, const Request* request,
+                    supervision::Enrolment* reply) override {
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      const auto added = member.add_learner(request->peer_url(), kMembershipTimeout);
+      const auto status = added ? member.status(kMembershipTimeout) : std::nullopt;
+      if (!status) return false;
+      *reply->mutable_added() = *added;
+      reply->set_committed_index(status->committed_index());
+      return true;
+    });
+  }
+
+  Status PromoteMember(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
+    return forward(*request, [&](etcd_log::EtcdClient& member) {
+      return member.promote(request->member(), kMembershipTimeout);
+    });
+  }
+
+ private:
+  Status answer(const Request& request, const std::function<bool()>& act) {
+    if (request.feed() != feed_ || request.addressee() != name_) {
+      return {grpc::INVALID_ARGUMENT, "this is another server, or of another feed"};
+    }
+    try {
+      return act() ? Status::OK : Status(grpc::FAILED_PRECONDITION, "not now");
+    } catch (const std::runtime_error& error) {
+      standing_.describe(error.what());
+      return {grpc::INTERNAL, error.what()};
+    }
+  }
+
+  Status forward(const Request& request, const std::function<bool(etcd_log::EtcdClient&)>& act) {
+    return answer(request, [&] {
+      const std::shared_ptr<etcd_log::EtcdClient> member = standing_.voter();
+      return member && act(*member);
+    });
+  }
+
+  FeedId feed_;
+  std::string name_;
+  std::size_t servers_;
+  std::uint16_t member_port_;
+  OwnStanding& standing_;
+};
+
+}  // namespace
+
+SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStanding& standing)
+    : service_(std::make_unique<Service>(settings, standing)) {
+  const std::string address = listen_address(settings, settings.members[settings.self].supervisor_port);
+  grpc::ServerBuilder builder;
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMostThreads));
+  builder.SetMaxReceiveMessageSize(kMostRequestBytes);
+  builder.AddListeningPort(address, server_credentials(settings));
+  builder.RegisterService(service_.get());
+  server_ = builder.BuildAndStart();
+  if (!server_) {
+    throw InputError("the supervisor cannot listen on " + address +
+                     ": the port is taken, the address is not this machine's, or a certificate is bad");
+  }
+}
+
+SupervisorEndpoint::~SupervisorEndpoint() { server_->Shutdown(etcd_log::rpc_deadline({})); }
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,147 @@
+#include "server/cluster/supervisor_link.h"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "server/etcd_log/rpc.h"
+
+namespace kestrel::cluster {
+
+namespace {
+
+constexpr Duration kAskTimeout = std::chrono::seconds(1);
+constexpr Duration kChangeTimeout = kMembershipTimeout + kAskTimeout;
+constexpr int kKeepAliveMilliseconds = 2000;
+
+std::optional<Standing> read_standing(const supervision::Standing& message) {
+  if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
+  Standing standing{.phase = static_cast<Phase>(message.phase()),
+                    .writes = message.writes(),
+                    .lineage = message.lineage(),
+                    .stop = message.stop(),
+                    .promise = {message.promised(), message.founding()},
+                    .description = message.description(),
+                    .clogged = message.clogged(),
+                    .follows = message.follows(),
+                    .holds_on = message.holds_on(),
+                    .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
+                    .etcd_minor = message.etcd_minor()};
+  if (const auto& at = message.position(); message.has_position()) {
+    standing.position = {at.lineage(), at.generation(), at.term(), at.index(), at.head()};
+  }
+  return standing;
+}
+
+}  // namespace
+
+supervision::Standing write_standing(const Standing& standing) {
+  supervision::Standing message;
+  message.set_phase(static_cast<std::uint32_t>(standing.phase));
+  message.set_writes(standing.writes);
+  message.set_lineage(standing.lineage);
+  message.set_stop(standing.stop);
+  message.set_promised(standing.promise.generation);
+  message.set_founding(standing.promise.founding);
+  message.set_clogged(standing.clogged);
+  message.set_follows(standing.follows);
+  message.set_holds_on(standing.holds_on);
+  message.set_latest_voters(standing.voters.latest.to_ulong());
+  message.set_earlier_voters(standing.voters.earlier.to_ulong());
+  message.set_change_pending(standing.voters.pending);
+  message.set_etcd_minor(standing.etcd_minor);
+  message.set_description(standing.description);
+  if (standing.position) {
+    auto& at = *message.mutable_position();
+    at.set_lineage(standing.position->lineage);
+    at.set_generation(standing.position->generation);
+    at.set_term(standing.position->term);
+    at.set_index(standing.position->index);
+    at.set_head(standing.position->head);
+  }
+  return message;
+}
+
+std::shared_ptr<grpc::ChannelCredentials> client_credentials(const ClusterSettings& settings) {
+  const auto& [authority, own] = settings.certificates;
+  return grpc::SslCredentials({authority, own.key, own.certificate});
+}
+
+std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSettings& settings) {
+  const auto& [authority, own] = settings.certificates;
+  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  options.pem_root_certs = authority;
+  options.pem_key_cert_pairs.push_back({own.key, own.certificate});
+  return grpc::SslServerCredentials(options);
+}
+
+SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) {
+  // Pings replace a connection that a partition has left waiting for TCP's next retransmission.
+  grpc::ChannelArguments arguments = etcd_log::direct_channel_arguments();
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepAliveMilliseconds);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepAliveMilliseconds);
+  const auto credentials = client_credentials(settings);
+  for (const MemberAddress& member : settings.members) {
+    Link& link = links_.emplace_back();
+    link.envelope.set_feed(settings.feed);
+    link.envelope.set_addressee(member.name);
+    const std::string target = fmt::format("dns:///{}:{}", member.host, member.supervisor_port);
+    link.channel = grpc::CreateCustomChannel(target, credentials, arguments);
+    link.stub = std::make_unique<Stub>(link.channel);
+  }
+}
+
+Standings SupervisorLinks::ask_all() {
+  std::vector<std::future<std::optional<Standing>>> answers;
+  for (std::size_t server = 0; server < links_.size(); ++server) {
+    answers.push_back(std::async(std::launch::async, [this, server] { return ask(server); }));
+  }
+  Standings standings;
+  for (auto& answer : answers) standings.push_back(answer.get());
+  return standings;
+}
+
+std::optional<Standing> SupervisorLinks::ask(std::size_t server) {
+  const auto message = etcd_log::call(*links_[server].stub, &Stub::Ask, links_[server].envelope, kAskTimeout);
+  if (!message) etcd_log::reconnect_now(*links_[server].channel);
+  return message ? read_standing(*message) : std::nullopt;
+}
+
+bool SupervisorLinks::obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise) {
+  supervision::Request request = links_[server].envelope;
+  request.set_stop(stop);
+  request.set_generation(promise.generation);
+  request.set_founding(promise.founding);
+  return etcd_log::call(*links_[server].stub, &Stub::Promise, request, kChangeTimeout).has_value();
+}
+
+bool SupervisorLinks::excuse(std::size_t server, std::size_t absent) {
+  supervision::Request request = links_[server].envelope;
+  request.set_absent(absent);
+  return etcd_log::call(*links_[server].stub, &Stub::Excuse, request, kChangeTimeout).has_value();
+}
+
+std::optional<etcd::MemberListResponse> SupervisorLinks::list_members(std::size_t server) {
+  return etcd_log::call(*links_[server].stub, &Stub::ListMembers, links_[server].envelope, kChangeTimeout);
+}
+
+bool SupervisorLinks::remove_member(std::size_t server, etcd_log::MemberId member) {
+  supervision::Request request = links_[server].envelope;
+  request.set_member(member);
+  return etcd_log::call(*links_[server].stub, &Stub::RemoveMember, request, kChangeTimeout).has_value();
+}
+
+std::optional<supervision::Enrolment> SupervisorLinks::add_learner(std::size_t server,
+                                                                   const std::string& peer_url) {
+  supervision::Request request = links_[server].envelope;
+  request.set_peer_url(peer_url);
+  return etcd_log::call(*links_[server].stub, &Stub::AddLearner, request, kChangeTimeout);
+}
+
+bool SupervisorLinks::promote_member(std::size_t server, etcd_log::MemberId member) {
+  supervision::Request request = links_[server].envelope;
+  request.set_member(member);
+  return etcd_log::call(*links_[server].stub, &Stub::PromoteMember, request, kChangeTimeout).has_value();
+}
+
+}  // namespace kestrel::cluster

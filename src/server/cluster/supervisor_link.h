@@ -1,0 +1,50 @@
+// Calls to the supervisors of a feed, with mutual TLS.
+#pragma once
+
+#include <grpcpp/security/credentials.h>
+
+#include "server/cluster/cluster_settings.h"
+#include "server/cluster/standing.h"
+#include "server/cluster/supervisor.grpc.pb.h"
+#include "server/etcd_log/etcd_client.h"
+
+namespace kestrel::cluster {
+
+namespace supervision = kestrel::supervision::v1;
+namespace etcd = etcdserverpb;
+
+/// Each call gives nothing, or false, if it is refused or has no answer in time.
+class SupervisorLinks {
+ public:
+  explicit SupervisorLinks(const ClusterSettings& settings);
+
+  /// Asks all at once.
+  Standings ask_all();
+  std::optional<Standing> ask(std::size_t server);
+  bool obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise);
+  bool excuse(std::size_t server, std::size_t absent);
+
+  std::optional<etcd::MemberListResponse> list_members(std::size_t server);
+  bool remove_member(std::size_t server, etcd_log::MemberId member);
+  std::optional<supervision::Enrolment> add_learner(std::size_t server, const std::string& peer_url);
+  bool promote_member(std::size_t server, etcd_log::MemberId member);
+
+ private:
+  using Stub = supervision::Supervision::Stub;
+  struct Link {
+    supervision::Request envelope;
+    std::shared_ptr<grpc::Channel> channel;
+    std::unique_ptr<Stub> stub;
+  };
+
+  std::vector<Link> links_;
+};
+
+/// How long a supervisor gives its member for a change of membership.
+inline constexpr Duration kMembershipTimeout = std::chrono::seconds(2);
+
+supervision::Standing write_standing(const Standing& standing);
+std::shared_ptr<grpc::ChannelCredentials> client_credentials(const ClusterSettings& settings);
+std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSettings& settings);
+
+}  // namespace kestrel::cluster

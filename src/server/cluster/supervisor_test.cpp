@@ -1,0 +1,173 @@
+#include "server/cluster/roster.h"
+#include "server/cluster/test_cluster.h"
+
+namespace kestrel::cluster {
+namespace {
+
+constexpr std::size_t kA = 0;
+constexpr std::size_t kB = 1;
+constexpr std::size_t kC = 2;
+constexpr Duration kShortWait = std::chrono::milliseconds(500);
+
+class EverySize : public testing::TestWithParam<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Supervisor, EverySize, testing::Values(1, 3, 5));
+
+TEST_P(EverySize, AllCrashAtOnceAndLoseNothing) {
+  TestCluster cluster(GetParam());
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  for (const Version last : {50, 100}) {
+    cluster.append(kA, last - 49, last);
+    cluster.crash_all();
+    cluster.start_all();
+    for (std::size_t server = 0; server < cluster.size(); ++server) cluster.expect_entries(server, 1, last);
+  }
+  EXPECT_EQ(cluster.log(kA).write_marker(kTestPatience).value().lineage, TestCluster::kLineage);
+}
+
+TEST(Supervisor, EmptyFoldersStartNoLog) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  EXPECT_TRUE(cluster.says(kA, "no server has a log or a permit"));
+  EXPECT_FALSE(cluster.log(kA).write_marker(kShortWait));
+}
+
+TEST(Supervisor, KilledMemberAndEmptiedDiskRejoinWhileOthersWrite) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.append(kB, 1, 20);
+  cluster.signal_member(kA, SIGKILL);
+  cluster.append(kB, 21, 40);
+  cluster.expect_entries(kA, 1, 40);
+  cluster.crash(kC);
+  cluster.empty_disk(kC);
+  cluster.start(kC);
+  cluster.append(kB, 41, 60);
+  cluster.expect_entries(kC, 1, 60);
+}
+
+// On bare etcd, b and c elect a leader that has none of the hundred.
+TEST(Supervisor, OldDiskAndLaggingMemberCannotOutvoteAcknowledgedWrites) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.crash(kB);
+  cluster.save_disk(kB);
+  cluster.start(kB);
+  ASSERT_TRUE(cluster.serves(kB));
+  cluster.crash(kC);
+  cluster.append(kA, 1, 100);
+  cluster.crash_all();
+  cluster.roll_back_disk(kB);
+  cluster.start(kB);
+  cluster.start(kC);
+  EXPECT_TRUE(cluster.says(kB, "waiting for a to answer"));
+  EXPECT_FALSE(cluster.log(kB).write_marker(kShortWait));
+  cluster.start(kA);
+  for (const std::size_t server : {kA, kB, kC}) cluster.expect_entries(server, 1, 100);
+}
+
+TEST(Supervisor, TwoRestartsStopTheThirdMemberAndTheLogGoesOn) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  Recorder throughout(cluster.log(kC), 0);
+  cluster.append(kA, 1, 30);
+  cluster.crash(kA);
+  cluster.crash(kB);
+  cluster.empty_disk(kA);
+  cluster.start_all();
+  cluster.append(kC, 31, 40);
+  ASSERT_TRUE(throughout.reaches(40));
+  EXPECT_EQ(throughout.heard().versions.size(), 40);
+  cluster.expect_entries(kA, 1, 40);
+}
+
+TEST(Supervisor, TwoLostDisksWaitForTheOperatorWhoStartsANewLineage) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  Recorder throughout(cluster.log(kC), 0);
+  cluster.append(kA, 1, 10);
+  ASSERT_TRUE(throughout.reaches(10));
+  cluster.crash(kA);
+  cluster.crash(kB);
+  cluster.empty_disk(kA);
+  cluster.empty_disk(kB);
+  cluster.start_all();
+  EXPECT_TRUE(cluster.says(kA, "a and b have lost their logs"));
+  EXPECT_FALSE(cluster.log(kC).write_marker(kShortWait));
+  cluster.stop(kB);
+  permit_new_log(cluster.folder(kB), TestCluster::kLineage + 1, 5);
+  cluster.start(kB);
+  const etcd_log::LogHead head = cluster.log(kC).write_marker(kTestPatience).value();
+  EXPECT_EQ(head.lineage, TestCluster::kLineage + 1);
+  EXPECT_EQ(head.version, 5);
+  EXPECT_TRUE(eventually([&] { return throughout.heard().heads.back().lineage == head.lineage; }));
+}
+
+TEST(Supervisor, OneOfFiveRejoinsWhileAnotherIsDown) {
+  TestCluster cluster(5);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.crash(kA);
+  cluster.crash(kB);
+  cluster.append(kC, 1, 20);
+  cluster.start(kB);
+  cluster.expect_entries(kB, 1, 20);
+}
+
+TEST(Supervisor, TwoGoOnWithoutTheThirdOnlyOnTheOperatorsWord) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.append(kA, 1, 10);
+  Roster running(cluster.settings(kA));
+  EXPECT_THROW(running.go_on_without("c"), InputError);
+  cluster.crash(kC);
+  cluster.crash(kB);
+  cluster.start(kB);
+  ASSERT_TRUE(cluster.says(kA, "waiting for c to answer"));
+  EXPECT_TRUE(eventually([&] {
+    Roster roster(cluster.settings(kA));
+    if (!roster.has_quorum()) roster.go_on_without("c");
+    return roster.has_quorum();
+  }));
+  cluster.append(kB, 11, 20);
+  cluster.start(kC);
+  cluster.expect_entries(kC, 1, 20);
+}
+
+TEST(Supervisor, RemovingTwoLostServersOfFiveGivesBackSlack) {
+  TestCluster cluster(5);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.crash(3);
+  cluster.crash(4);
+  cluster.append(kA, 1, 1);
+  for (const char* name : {"d", "e"}) {
+    EXPECT_TRUE(eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name); }));
+  }
+  cluster.crash(kC);
+  cluster.append(kA, 2, 10);
+  EXPECT_FALSE(Roster(cluster.settings(kA)).remove_voter("c"));
+}
+
+TEST(Supervisor, TwoLostDisksOfFiveWaitForTheOperatorIfTheyWereAQuorum) {
+  TestCluster cluster(5);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.crash(3);
+  cluster.crash(4);
+  for (const char* name : {"d", "e"}) {
+    ASSERT_TRUE(eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name); }));
+  }
+  cluster.crash(kC);
+  cluster.append(kA, 1, 10);
+  cluster.crash_all();
+  cluster.empty_disk(kA);
+  cluster.empty_disk(kB);
+  cluster.start_all();
+  EXPECT_TRUE(cluster.says(kC, "a and b have lost their logs"));
+}
+
+TEST(Supervisor, RefusesAFolderThatIsInUse) {
+  TestCluster cluster(1);
+  cluster.start(kA);
+  EXPECT_THROW(Supervisor(cluster.settings(kA)), InputError);
+}
+
+}  // namespace
+}  // namespace kestrel::cluster

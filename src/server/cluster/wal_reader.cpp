@@ -1,0 +1,125 @@
+#include "server/cluster/wal_reader.h"
+
+#include <isa-l/crc.h>
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "server/cluster/etcd_disk.pb.h"
+#include "server/cluster/mapped_file.h"
+
+namespace kestrel::cluster {
+
+namespace {
+
+constexpr std::size_t kSectorBytes = 512;
+constexpr std::size_t kLengthBytes = 8;
+
+template <typename Message>
+Message parse(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw FormatError("a record cannot be parsed");
+  }
+  return message;
+}
+
+/// etcd writes into zeroed space, so a write that lost power part way leaves a sector of zeros.
+bool is_torn(ByteView record, std::size_t offset) {
+  while (!record.empty()) {
+    const ByteView sector = record.first(std::min(record.size(), kSectorBytes - offset % kSectorBytes));
+    if (std::ranges::all_of(sector, [](std::uint8_t byte) { return byte == 0; })) return true;
+    offset += sector.size();
+    record = record.subspan(sector.size());
+  }
+  return false;
+}
+
+class WalReader {
+ public:
+  WalReader(WalContents& contents, std::uint64_t after) : contents_(contents), after_(after) {}
+
+  /// Each record follows a word that holds its length in 56 bits, and its padding in the next three.
+  void read_file(ByteView file, bool is_last) {
+    for (Reader in(file); in.remaining() >= kLengthBytes;) {
+      const auto word = in.fixed<std::uint64_t>();
+      if (word == 0) return;
+      const std::size_t length = word & ((std::uint64_t{1} << 56U) - 1);
+      const std::size_t padded = length + ((word >> 56U) & 7U);
+      if (padded > in.remaining() && is_last) return;
+      const std::size_t offset = file.size() - in.remaining();
+      const ByteView record = in.raw(padded);
+      try {
+        accept(parse<disk::WalRecord>(as_text(record.first(length))));
+      } catch (const FormatError&) {
+        if (is_last && is_torn(record, offset)) return;
+        throw;
+      }
+    }
+  }
+
+ private:
+  /// One CRC-32C runs over the data of all records. Each file begins by stating it.
+  void accept(disk::WalRecord record) {
+    if (record.type() == disk::WalRecord::CHECKSUM && !checksum_) checksum_ = record.checksum();
+    if (!checksum_ || record.type() == disk::WalRecord::NONE) throw FormatError("a record is out of place");
+    std::string& data = *record.mutable_data();
+    checksum_ = ~crc32_iscsi(reinterpret_cast<std::uint8_t*>(data.data()), static_cast<int>(data.size()),
+                             ~*checksum_);
+    if (checksum_ != record.checksum()) throw FormatError("a record fails its checksum");
+    if (record.type() == disk::WalRecord::ENTRY) accept_entry(parse<disk::RaftEntry>(data));
+    if (record.type() == disk::WalRecord::STATE)
+      contents_.committed_index = parse<disk::RaftState>(data).committed_index();
+    if (record.type() == disk::WalRecord::SNAPSHOT) accept_snapshot(parse<disk::WalSnapshot>(data));
+  }
+
+  void accept_entry(disk::RaftEntry entry) {
+    auto& entries = contents_.entries;
+    while (!entries.empty() && entries.back().index >= entry.index()) entries.pop_back();
+    auto& changes = contents_.membership_changes;
+    changes.erase(changes.lower_bound(entry.index()), changes.end());
+    if (entry.changes_membership()) changes[entry.index()] = std::exchange(*entry.mutable_data(), {});
+    if (entry.index() > after_) entries.push_back({entry.index(), std::move(*entry.mutable_data())});
+    contents_.last_term = entry.term();
+    contents_.last_index = entry.index();
+  }
+
+  /// One that a leader sent replaces all before it, even entries with higher indexes.
+  void accept_snapshot(const disk::WalSnapshot& snapshot) {
+    contents_.snapshot_index = std::max(contents_.snapshot_index, snapshot.index());
+    if (snapshot.term() <= contents_.last_term && snapshot.index() <= contents_.last_index) return;
+    contents_.entries.clear();
+    contents_.membership_changes.clear();
+    contents_.last_term = snapshot.term();
+    contents_.last_index = snapshot.index();
+  }
+
+  WalContents& contents_;
+  std::uint64_t after_;
+  std::optional<std::uint32_t> checksum_;
+};
+
+}  // namespace
+
+WalContents read_wal(const std::filesystem::path& folder, std::uint64_t after) {
+  std::set<std::filesystem::path> files;
+  for (const auto& file : std::filesystem::directory_iterator(folder)) {
+    if (file.path().extension() == ".wal") files.insert(file.path());
+  }
+  WalContents contents;
+  WalReader reader(contents, after);
+  for (const std::filesystem::path& file : files) {
+    try {
+      reader.read_file(MappedFile(file).bytes(), file == *files.rbegin());
+    } catch (const FormatError& error) {
+      contents.damage = file.string() + ": " + error.what();
+      break;
+    }
+  }
+  if (files.empty()) contents.damage = folder.string() + " is empty";
+  return contents;
+}
+
+}  // namespace kestrel::cluster

@@ -1,0 +1,145 @@
+#include "server/etcd_log/etcd_client.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "base/os/clock.h"
+#include "server/etcd_log/rpc.h"
+
+namespace kestrel::etcd_log {
+
+namespace {
+
+/// The prompt copies span an election. Later ones back off, so that a slow disk is not buried.
+constexpr Duration kResendInterval = std::chrono::milliseconds(70);
+constexpr std::size_t kPromptCopies = 10;
+
+/// Goes through the folder's descriptor, because a socket's path is limited to 107 bytes.
+std::shared_ptr<grpc::Channel> connect(const os::Descriptor& folder) {
+  grpc::ChannelArguments arguments = direct_channel_arguments();
+  arguments.SetMaxReceiveMessageSize(-1);
+  arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, "localhost");
+  return grpc::CreateCustomChannel(fmt::format("unix:/proc/self/fd/{}/{}", folder.get(), kEtcdSocketName),
+                                   grpc::InsecureChannelCredentials(), arguments);
+}
+
+/// Copies of one request, all in flight at once.
+class Race {
+ public:
+  Race() = default;
+  Race(const Race&) = delete;
+  Race& operator=(const Race&) = delete;
+  ~Race() {
+    for (Copy& copy : copies_) copy.context.TryCancel();
+    drain(queue_);
+  }
+
+  void send(etcd::KV::Stub& stub, const etcd::TxnRequest& request, Duration timeout) {
+    Copy& copy = copies_.emplace_back();
+    copy.context.set_deadline(rpc_deadline(timeout));
+    copy.call = stub.AsyncTxn(&copy.context, request, &queue_);
+    copy.call->Finish(&copy.response, &copy.status, &copy);
+  }
+
+  std::optional<etcd::TxnResponse> await(Duration timeout) {
+    const gpr_timespec deadline = rpc_deadline(timeout);
+    void* tag = nullptr;
+    bool ok = false;
+    while (!all_failed() && queue_.AsyncNext(&tag, &ok, deadline) == grpc::CompletionQueue::GOT_EVENT) {
+      Copy& copy = *static_cast<Copy*>(tag);
+      if (copy.status.ok()) return std::move(copy.response);
+      ++failed_;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::size_t sent() const { return copies_.size(); }
+  [[nodiscard]] bool all_failed() const { return failed_ == copies_.size(); }
+
+ private:
+  struct Copy {
+    grpc::ClientContext context;
+    std::unique_ptr<grpc::ClientAsyncResponseReader<etcd::TxnResponse>> call;
+    etcd::TxnResponse response;
+    grpc::Status status;
+  };
+
+  grpc::CompletionQueue queue_;
+  std::deque<Copy> copies_;
+  std::size_t failed_ = 0;
+};
+
+}  // namespace
+
+etcd::MemberId name_member(MemberId member) {
+  etcd::MemberId request;
+  request.set_id(member);
+  return request;
+}
+
+EtcdClient::EtcdClient(const std::filesystem::path& folder)
+    : folder_(open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), "cannot open " + folder.string()),
+      channel_(connect(folder_)),
+      pairs_(channel_),
+      watches_(channel_),
+      cluster_(channel_),
+      maintenance_(channel_) {}
+
+std::optional<etcd::TxnResponse> EtcdClient::commit(const etcd::TxnRequest& request, Duration timeout,
+                                                    int& copies) {
+  const Instant deadline = os::local_now() + timeout;
+  Race race;
+  Duration interval = kResendInterval;
+  for (Duration left = timeout; left > Duration::zero(); left = deadline - os::local_now()) {
+    race.send(pairs_, request, left);
+    ++copies;
+    if (race.sent() > kPromptCopies) interval *= 2;
+    if (auto response = race.await(std::min(interval, left))) return response;
+    if (race.all_failed()) break;
+  }
+  return std::nullopt;
+}
+
+std::optional<etcd::TxnResponse> EtcdClient::transact(const etcd::TxnRequest& request, Duration timeout) {
+  return call(pairs_, &etcd::KV::Stub::Txn, request, timeout);
+}
+
+bool EtcdClient::compact(std::int64_t revision, Duration timeout) {
+  etcd::CompactionRequest request;
+  request.set_revision(revision);
+  return call(pairs_, &etcd::KV::Stub::Compact, request, timeout).has_value();
+}
+
+std::optional<etcd::StatusResponse> EtcdClient::status(Duration timeout) {
+  auto answer = call(maintenance_, &etcd::Maintenance::Stub::Status, {}, timeout);
+  if (!answer) reconnect_now(*channel_);
+  return answer;
+}
+
+std::optional<etcd::MemberListResponse> EtcdClient::members(Duration timeout) {
+  return call(cluster_, &etcd::Cluster::Stub::MemberList, {}, timeout);
+}
+
+std::optional<etcd::MemberAddResponse> EtcdClient::add_learner(const std::string& peer_url,
+                                                               Duration timeout) {
+  etcd::MemberAddRequest request;
+  request.add_peer_urls(peer_url);
+  request.set_is_learner(true);
+  return call(cluster_, &etcd::Cluster::Stub::MemberAdd, request, timeout);
+}
+
+bool EtcdClient::promote(MemberId member, Duration timeout) {
+  return call(cluster_, &etcd::Cluster::Stub::MemberPromote, name_member(member), timeout).has_value();
+}
+
+bool EtcdClient::remove(MemberId member, Duration timeout) {
+  return call(cluster_, &etcd::Cluster::Stub::MemberRemove, name_member(member), timeout).has_value();
+}
+
+bool EtcdClient::move_leader(MemberId member, Duration timeout) {
+  return call(maintenance_, &etcd::Maintenance::Stub::MoveLeader, name_member(member), timeout).has_value();
+}
+
+}  // namespace kestrel::etcd_log

@@ -1,0 +1,53 @@
+// Calls to one etcd member on this machine. Each gives nothing, or false, if it has no answer in time.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/os/descriptor.h"
+#include "base/record/basics.h"
+#include "server/etcd_log/etcd.grpc.pb.h"
+
+namespace kestrel::etcd_log {
+
+namespace etcd = etcdserverpb;
+using MemberId = std::uint64_t;
+
+/// etcd wants a unix socket's name to look like a host and a port.
+inline constexpr std::string_view kEtcdSocketName = "client:0";
+inline constexpr std::int64_t kEtcdQuotaBytes = 4'000'000'000;
+
+class EtcdClient {
+ public:
+  /// The member's socket is in this folder, or will be.
+  explicit EtcdClient(const std::filesystem::path& folder);
+
+  /// A leader that dies swallows what was forwarded to it, so the request is sent again and again until one
+  /// copy is answered. It must be safe to repeat. Adds the number of copies to `copies`.
+  std::optional<etcd::TxnResponse> commit(const etcd::TxnRequest& request, Duration timeout, int& copies);
+  /// One copy only.
+  std::optional<etcd::TxnResponse> transact(const etcd::TxnRequest& request, Duration timeout);
+  bool compact(std::int64_t revision, Duration timeout);
+
+  std::optional<etcd::StatusResponse> status(Duration timeout);
+  /// As far as this member has applied the log.
+  std::optional<etcd::MemberListResponse> members(Duration timeout);
+  std::optional<etcd::MemberAddResponse> add_learner(const std::string& peer_url, Duration timeout);
+  bool promote(MemberId member, Duration timeout);
+  bool remove(MemberId member, Duration timeout);
+  bool move_leader(MemberId member, Duration timeout);
+
+  etcd::Watch::Stub& watches() { return watches_; }
+
+ private:
+  os::Descriptor folder_;
+  std::shared_ptr<grpc::Channel> channel_;
+  etcd::KV::Stub pairs_;
+  etcd::Watch::Stub watches_;
+  etcd::Cluster::Stub cluster_;
+  etcd::Maintenance::Stub maintenance_;
+};
+
+etcd::MemberId name_member(MemberId member);
+
+}  // namespace kestrel::etcd_log

@@ -1,0 +1,118 @@
+#include "server/etcd_log/etcd_log.h"
+
+#include <random>
+
+#include "base/os/clock.h"
+
+namespace kestrel::etcd_log {
+
+namespace {
+
+constexpr Duration kRetryPause = std::chrono::milliseconds(10);
+
+EtcdTransaction while_at(Epoch epoch, Version head) {
+  EtcdTransaction transaction;
+  transaction.require(kEpochKey, spell_number(epoch)).require(kHeadKey, spell_number(head));
+  transaction.read_if_refused(state_keys());
+  return transaction;
+}
+
+/// The epoch and the head only rise, so a condition that the log has passed can never hold again.
+bool has_passed(const LogHead& head, Epoch epoch, Version version) {
+  return head.epoch > epoch || head.version > version;
+}
+
+}  // namespace
+
+std::uint64_t unique_number() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+}
+
+EtcdLog::EtcdLog(MemberSlot& slot) : slot_(slot), claim_(unique_number()), follower_(slot) {}
+
+std::optional<EtcdLog::Outcome> EtcdLog::commit(const EtcdTransaction& transaction, Instant deadline) {
+  int copies = 0;
+  while (os::local_now() < deadline) {
+    const std::shared_ptr<EtcdClient> member = slot_.await(deadline - os::local_now());
+    if (!member) break;
+    if (auto response = member->commit(transaction.request(), deadline - os::local_now(), copies)) {
+      return Outcome{response->succeeded(), copies > 1, response->header().revision(), take_pairs(*response)};
+    }
+    os::sleep_until(std::min(deadline, os::local_now() + kRetryPause));
+  }
+  return std::nullopt;
+}
+
+LogResult EtcdLog::append(Epoch epoch, Version version, ByteView entry, Duration timeout) {
+  const Instant deadline = os::local_now() + timeout;
+  const EntryLabel label = EntryLabel::describe(epoch, entry);
+  for (std::size_t piece = 0; piece <= label.pieces; ++piece) {
+    EtcdTransaction transaction = while_at(epoch, version - 1);
+    transaction.read_if_refused({entry_key(version)});
+    if (piece < label.pieces) {
+      const ByteView bytes = entry.subspan(piece * kPieceBytes, kPieceBytes);
+      transaction.put(label.piece_key(version, piece), std::string(as_text(bytes))).put(kPulseKey, "");
+    } else {
+      transaction.put(entry_key(version), label.value(entry)).put(kHeadKey, spell_number(version));
+    }
+    const std::optional<Outcome> outcome = commit(transaction, deadline);
+    if (!outcome) return LogResult::kUnknown;
+    if (!outcome->succeeded) return judge_append(*outcome, version, label);
+  }
+  return LogResult::kCommitted;
+}
+
+LogResult EtcdLog::judge_append(const Outcome& refusal, Version version, const EntryLabel& label) {
+  if (const auto stored = refusal.pairs.find(entry_key(version)); stored != refusal.pairs.end()) {
+    return EntryLabel::read(stored->second) == label ? LogResult::kCommitted : LogResult::kRefused;
+  }
+  const LogState state = read_state(refusal.pairs);
+  if (version <= state.trimmed) return LogResult::kUnknown;  // It may have been ours.
+  const bool settled = !refusal.repeated || has_passed(state.head, label.epoch, version - 1);
+  return settled ? LogResult::kRefused : LogResult::kUnknown;
+}
+
+LogResult EtcdLog::take_over(Epoch epoch, Version applied, const std::string& holder, Duration timeout) {
+  EtcdTransaction transaction = while_at(epoch, applied);
+  transaction.put(kEpochKey, spell_number(epoch + 1)).put(kHolderKey, holder);
+  transaction.put(kClaimKey, spell_number(claim_)).put(kPulseKey, "");
+  const std::optional<Outcome> outcome = commit(transaction, os::local_now() + timeout);
+  if (!outcome) return LogResult::kUnknown;
+  if (outcome->succeeded) return LogResult::kCommitted;
+  const LogState state = read_state(outcome->pairs);
+  if (state.head.epoch == epoch + 1) {
+    const bool ours = state.claim == claim_ && state.head.holder == holder;
+    return ours ? LogResult::kCommitted : LogResult::kRefused;
+  }
+  // Past the next epoch, nothing tells whether another copy won it and was deposed since.
+  const bool settled = state.head.epoch <= epoch && has_passed(state.head, epoch, applied);
+  return settled || !outcome->repeated ? LogResult::kRefused : LogResult::kUnknown;
+}
+
+std::optional<LogHead> EtcdLog::write_marker(Duration timeout) {
+  const auto outcome =
+      commit(EtcdTransaction().put(kMarkerKey, "").read(state_keys()), os::local_now() + timeout);
+  return outcome ? std::optional(read_state(outcome->pairs).head) : std::nullopt;
+}
+
+LogResult EtcdLog::trim(Version version, Duration timeout) {
+  const Instant deadline = os::local_now() + timeout;
+  EtcdTransaction transaction;
+  transaction.require(kTrimmedKey, spell_number(version), etcd::Compare::LESS)
+      .require(kHeadKey, spell_number(version - 1), etcd::Compare::GREATER)
+      .erase({entry_key(0), entry_key(version + 1)})
+      .erase({pieces_key(0), pieces_key(version + 1)})
+      .put(kTrimmedKey, spell_number(version))
+      .read_if_refused(state_keys());
+  const std::optional<Outcome> outcome = commit(transaction, deadline);
+  if (!outcome) return LogResult::kUnknown;
+  if (!outcome->succeeded && read_state(outcome->pairs).trimmed < version) {
+    return outcome->repeated ? LogResult::kUnknown : LogResult::kRefused;
+  }
+  // Nothing reads old revisions. If this fails, the next trim reclaims the space.
+  if (const auto member = slot_.await({})) member->compact(outcome->revision, deadline - os::local_now());
+  return LogResult::kCommitted;
+}
+
+}  // namespace kestrel::etcd_log

@@ -1,0 +1,41 @@
+// The replicated log on etcd, through whichever member is in the slot.
+#pragma once
+
+#include "server/etcd_log/log_follower.h"
+
+namespace kestrel::etcd_log {
+
+class EtcdLog final : public ReplicatedLog {
+ public:
+  explicit EtcdLog(MemberSlot& slot);
+
+  void follow(Version applied, LogListener* listener) override { follower_.follow(applied, listener); }
+  LogResult append(Epoch epoch, Version version, ByteView entry, Duration timeout) override;
+  LogResult take_over(Epoch epoch, Version applied, const std::string& holder, Duration timeout) override;
+  std::optional<LogHead> write_marker(Duration timeout) override;
+  LogResult trim(Version version, Duration timeout) override;
+  [[nodiscard]] double quota_used() const override { return quota_used_; }
+
+  void note_bytes_in_use(std::int64_t bytes) { quota_used_ = static_cast<double>(bytes) / kEtcdQuotaBytes; }
+
+ private:
+  struct Outcome {
+    bool succeeded = false;
+    bool repeated = false;  ///< Other copies were sent, which may have committed before this one or after it.
+    std::int64_t revision = 0;
+    KeyValues pairs;
+  };
+
+  std::optional<Outcome> commit(const EtcdTransaction& transaction, Instant deadline);
+  static LogResult judge_append(const Outcome& refusal, Version version, const EntryLabel& label);
+
+  MemberSlot& slot_;
+  std::uint64_t claim_;
+  std::atomic<double> quota_used_ = 0;
+  LogFollower follower_;
+};
+
+/// Not zero, and not repeated by any process.
+std::uint64_t unique_number();
+
+}  // namespace kestrel::etcd_log

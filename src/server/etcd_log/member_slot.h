@@ -1,0 +1,45 @@
+// The member through which the log is reached. It is empty while this server has no member fit to use.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+
+#include "server/etcd_log/etcd_client.h"
+
+namespace kestrel::etcd_log {
+
+class MemberSlot {
+ public:
+  void set(std::shared_ptr<EtcdClient> member) {
+    const std::scoped_lock lock(mutex_);
+    member_ = std::move(member);
+    filled_.notify_all();
+  }
+
+  /// Null if the slot stays empty for that long.
+  std::shared_ptr<EtcdClient> await(Duration timeout) {
+    std::unique_lock lock(mutex_);
+    filled_.wait_for(lock, timeout, [&] { return member_ != nullptr; });
+    return member_;
+  }
+
+  /// A follower has read something damaged from the member, so that it must be replaced.
+  void report_damage(const std::shared_ptr<EtcdClient>& member) {
+    const std::scoped_lock lock(mutex_);
+    damaged_ = member;
+  }
+  [[nodiscard]] bool holds_damage() {
+    const std::scoped_lock lock(mutex_);
+    return member_ != nullptr && damaged_.lock() == member_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable filled_;
+  std::shared_ptr<EtcdClient> member_;
+  std::weak_ptr<EtcdClient> damaged_;
+};
+
+}  // namespace kestrel::etcd_log

@@ -1,0 +1,61 @@
+// The replicated log, as a server sees it. Entries are opaque here.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/record/bytes.h"
+
+namespace kestrel::etcd_log {
+
+/// Who may append, and the last entry appended.
+struct LogHead {
+  Epoch epoch = 0;
+  std::string holder;
+  Version version = 0;
+  Lineage lineage = 0;  ///< State of another lineage must not be continued from this log.
+};
+
+enum class LogResult : std::uint8_t {
+  kCommitted,
+  kRefused,  ///< Its condition failed, so it certainly did not commit.
+  kUnknown,  ///< No answer in time. It may have committed, or may still.
+};
+
+/// Hears the log in order, on the log's own thread.
+class LogListener {
+ public:
+  virtual ~LogListener() = default;
+  /// Each entry once, with no hole.
+  virtual void on_entry(Version version, ByteView entry) = 0;
+  /// The epoch changed, or a piece of a large entry was stored. Both are signs of life.
+  /// If the lineage has changed, following has stopped until follow() is called again.
+  virtual void on_head(const LogHead& head) = 0;
+  /// The next entry has been trimmed. Following has stopped until follow() is called again.
+  virtual void on_trimmed(Version first_kept) = 0;
+};
+
+/// Calls block until `timeout` at most, and may come from several threads.
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  /// Delivers every entry after `applied`, and outlasts restarts of the members. Null stops following.
+  /// Once it returns, the earlier listener hears no more. A listener may call it.
+  virtual void follow(Version applied, LogListener* listener) = 0;
+  /// Commits if the epoch is `epoch` and the head is `version - 1`. After kUnknown, call again
+  /// with the same bytes: that gives kCommitted if either call committed.
+  virtual LogResult append(Epoch epoch, Version version, ByteView entry, Duration timeout) = 0;
+  /// Moves to the next epoch, if the epoch is `epoch` and the head is `applied`. It may be repeated
+  /// likewise.
+  virtual LogResult take_over(Epoch epoch, Version applied, const std::string& holder, Duration timeout) = 0;
+  /// Writes a marker through the log, and gives the head as of that write.
+  virtual std::optional<LogHead> write_marker(Duration timeout) = 0;
+  /// Drops the entries up to `version` and reclaims their space.
+  virtual LogResult trim(Version version, Duration timeout) = 0;
+  /// How much of the log's quota is in use, from 0 to 1, as last seen. Does not block.
+  [[nodiscard]] virtual double quota_used() const = 0;
+};
+
+}  // namespace kestrel::etcd_log

@@ -1,0 +1,1 @@
+kestrel_part(failover LINKS kestrel_sequencer)

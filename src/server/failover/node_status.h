@@ -1,0 +1,87 @@
+// Where the engine stands, for the server's other threads to see.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/record/basics.h"
+
+namespace kestrel::failover {
+
+enum class Role : std::uint8_t { kStarting, kCatchingUp, kStandby, kBroadcaster };
+
+/// The stages of committing a version, which follow one another on one thread.
+struct StageTimes {
+  Duration planning{};
+  Duration appending{};
+  Duration applying{};
+};
+
+struct NodeStatus {
+  Role role = Role::kStarting;
+  bool leaving = false;
+  std::string
+      barred;  ///< Why terminals would ignore this server. It then neither sends, vouches nor answers.
+  bool holding_back = false;  ///< Its key is later than the current one, and no majority holds it yet.
+  Lineage lineage = 0;
+  Epoch epoch = 0;
+  std::string broadcaster;  ///< Of the last entry applied.
+  Version version = 0;
+  Version base = 0;  ///< The version of the checkpoint that it started from.
+  Instant applied_at;
+  std::size_t records = 0;
+  std::vector<std::string> silent_publishers;
+  std::optional<Duration> feed_offset;  ///< Feed time less local time, once that is known.
+  Duration unheard_for{};
+  Duration takeover_timeout{};
+  std::string refusing;  ///< Why this server is barred, or as the broadcaster commits no batch.
+  std::uint64_t takeovers = 0;
+  std::uint64_t log_bytes = 0;
+  StageTimes busy;  ///< In all, as the broadcaster.
+
+  [[nodiscard]] bool ready() const { return role >= Role::kStandby && !leaving && barred.empty(); }
+  [[nodiscard]] bool may_send() const { return ready() && !holding_back; }
+  [[nodiscard]] std::optional<FeedTime> feed_time(Instant now) const {
+    if (!feed_offset) return std::nullopt;
+    return FeedTime(now.time_since_epoch() + *feed_offset);
+  }
+};
+
+/// Safe to call from any thread.
+class SharedNodeStatus {
+ public:
+  void set(const NodeStatus& node_status) {
+    {
+      const std::scoped_lock lock(mutex_);
+      node_status_ = node_status;
+    }
+    changed_.notify_all();
+  }
+
+  [[nodiscard]] NodeStatus get() const {
+    const std::scoped_lock lock(mutex_);
+    return node_status_;
+  }
+
+  [[nodiscard]] Role role() const {
+    const std::scoped_lock lock(mutex_);
+    return node_status_.role;
+  }
+
+  /// Says whether `wanted` came to hold in time.
+  template <typename Condition>
+  bool wait_for(Duration timeout, const Condition& wanted) const {
+    std::unique_lock lock(mutex_);
+    return changed_.wait_for(lock, timeout, [&] { return wanted(node_status_); });
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  mutable std::condition_variable changed_;
+  NodeStatus node_status_;
+};
+
+}  // namespace kestrel::failover

@@ -1,0 +1,1 @@
+kestrel_part(ingest LINKS kestrel_peers)

@@ -1,0 +1,147 @@
+#include "server/ingest/inflight_batches.h"
+
+#include <gmock/gmock.h>
+
+#include "server/sequencer/timing.h"
+
+namespace kestrel::ingest {
+namespace {
+
+using namespace std::chrono_literals;
+using Status = resp::Receipt::Status;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr sequencer::OriginId kOrigin = 77;
+
+class InflightBatchesTest : public testing::Test {
+ protected:
+  void submit() { inflight.submit(1, {}, nullptr, now, replies); }
+
+  /// The next version, in which `tickets` commit.
+  void apply(Epoch epoch, const std::vector<sequencer::Ticket>& tickets = {},
+             sequencer::OriginId origin = kOrigin, const std::string& successor = "") {
+    sequencer::Entry entry{
+        .lineage = 1, .epoch = epoch, .successor = successor, .commit = {.version = ++version}};
+    for (const sequencer::Ticket ticket : tickets) {
+      entry.outcomes.push_back(
+          {origin, ticket, {}, sequencer::encode_receipt({Status::kAcknowledged, "", version})});
+    }
+    inflight.applied(entry, now, replies);
+  }
+
+  std::vector<sequencer::Ticket> offered() {
+    std::vector<sequencer::Ticket> tickets;
+    for (const sequencer::Submission& next :
+         inflight.take_parcel(now).value_or(sequencer::Parcel()).submissions) {
+      tickets.push_back(next.ticket);
+    }
+    return tickets;
+  }
+
+  std::vector<Status> answers() {
+    inflight.expire(now, replies);
+    std::vector<Status> statuses;
+    for (const auto& reply : std::exchange(replies, {})) statuses.push_back(reply.second.status);
+    return statuses;
+  }
+
+  InflightBatches inflight{kOrigin};
+  InflightBatches::Replies replies;
+  Instant now{1h};
+  Version version = 0;
+};
+
+TEST_F(InflightBatchesTest, AcknowledgesOnlyWhatIsCommittedAndHeard) {
+  apply(1);
+  submit();
+  EXPECT_THAT(offered(), ElementsAre(1));
+  apply(1, {1}, kOrigin + 1);
+  apply(1, {1});
+  inflight.heard(1, {2, 0}, now, replies);
+  inflight.heard(2, {9, 0}, now, replies);
+  EXPECT_THAT(answers(), IsEmpty());
+  inflight.heard(1, {3, 0}, now, replies);
+  EXPECT_THAT(answers(), ElementsAre(Status::kAcknowledged));
+}
+
+TEST_F(InflightBatchesTest, NeverAcknowledgesAReportThatWasGivenUp) {
+  apply(1);
+  submit();
+  offered();
+  apply(1, {1});
+  inflight.heard(1, {9, 2}, now, replies);
+  EXPECT_THAT(answers(), ElementsAre(Status::kUnknown));
+}
+
+TEST_F(InflightBatchesTest, ARepeatOfABatchThatWasGivenUpWaitsForItsPagesToAir) {
+  const auto repeat = [&](sequencer::Ticket ticket) {
+    apply(1);
+    submit();
+    offered();
+    const Bytes first_receipt = sequencer::encode_receipt({Status::kAcknowledged, "", 1});
+    inflight.applied(
+        {.lineage = 1, .epoch = 1, .commit = {++version}, .outcomes = {{kOrigin, ticket, {}, first_receipt}}},
+        now, replies);
+    inflight.heard(1, {version, 1}, now, replies);
+    return answers();
+  };
+  EXPECT_THAT(repeat(1), ElementsAre(Status::kUnknown));
+  now += sequencer::kGivenUpQuarantine;
+  EXPECT_THAT(repeat(2), ElementsAre(Status::kAcknowledged));
+}
+
+TEST_F(InflightBatchesTest, OffersAgainInOrderWhatTheLastEpochDidNotCommit) {
+  apply(1);
+  for (int count = 0; count < 3; ++count) submit();
+  EXPECT_THAT(offered(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(offered(), IsEmpty());
+  apply(1, {1});
+  now += 400ms;
+  submit();
+  EXPECT_THAT(offered(), IsEmpty()) << "the log stands still";
+  apply(2);
+  EXPECT_THAT(offered(), ElementsAre(2, 3, 4));
+  EXPECT_THAT(answers(), IsEmpty());
+}
+
+TEST_F(InflightBatchesTest, SaysTryAgainOnlyOfWhatCannotCommit) {
+  apply(1);
+  submit();
+  offered();
+  submit();
+  now += sequencer::kHoldLimit + 1ms;
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
+  now += sequencer::kReceiptDeadline;
+  EXPECT_THAT(answers(), ElementsAre(Status::kUnknown));
+  EXPECT_EQ(inflight.size(), 0);
+}
+
+TEST_F(InflightBatchesTest, AHandoverFreesWhatWasOffered) {
+  apply(1);
+  submit();
+  const sequencer::Parcel parcel = inflight.take_parcel(now).value_or(sequencer::Parcel());
+  EXPECT_TRUE(inflight.awaits(parcel));
+  apply(1, {}, kOrigin, "s2");
+  EXPECT_FALSE(inflight.awaits(parcel));
+  EXPECT_THAT(offered(), IsEmpty());
+  now += sequencer::kHoldLimit + 1ms;
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
+}
+
+TEST_F(InflightBatchesTest, CannotTellWhatSkippedEntriesHeld) {
+  apply(1);
+  submit();
+  offered();
+  submit();
+  inflight.abandon("catching up", replies);
+  EXPECT_THAT(answers(), ElementsAre(Status::kUnknown, Status::kTryAgain));
+}
+
+TEST_F(InflightBatchesTest, RefusesAtOnceWhenFull) {
+  for (std::size_t count = 0; count <= InflightBatches::kMostBatches; ++count) submit();
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
+}
+
+}  // namespace
+}  // namespace kestrel::ingest

@@ -1,0 +1,59 @@
+// Where other threads leave work for this server's term as the broadcaster.
+#pragma once
+
+#include <mutex>
+
+#include "base/record/schema.h"
+#include "server/sequencer/submission.h"
+
+namespace kestrel::ingest {
+
+/// Safe to call from any thread. Each call that leaves work says whether a term is there to take it.
+class Intake {
+ public:
+  struct Work {
+    std::vector<sequencer::Parcel> parcels;  ///< Bounded by their origins' outboxes.
+    std::optional<std::string> successor;    ///< Empty text leaves the choice to the broadcaster.
+    std::optional<Schema> schema;
+  };
+
+  void open(Epoch epoch) {
+    const std::scoped_lock lock(mutex_);
+    epoch_ = epoch;
+    work_ = {};
+  }
+  void close() { open(0); }
+
+  bool offer(sequencer::Parcel parcel) {
+    const std::scoped_lock lock(mutex_);
+    if (epoch_ == 0 || parcel.epoch != epoch_) return false;
+    work_.parcels.push_back(std::move(parcel));
+    return true;
+  }
+  bool ask_to_hand_over(const std::string& successor) {
+    const std::scoped_lock lock(mutex_);
+    work_.successor = successor;
+    return epoch_ != 0;
+  }
+  bool propose(Schema schema) {
+    const std::scoped_lock lock(mutex_);
+    work_.schema = std::move(schema);
+    return epoch_ != 0;
+  }
+
+  /// Adds what has been left since the last call to `work`.
+  void move_into(Work& work) {
+    const std::scoped_lock lock(mutex_);
+    for (sequencer::Parcel& parcel : work_.parcels) work.parcels.push_back(std::move(parcel));
+    if (work_.successor) work.successor = work_.successor;
+    if (work_.schema) work.schema = work_.schema;
+    work_ = {};
+  }
+
+ private:
+  std::mutex mutex_;
+  Epoch epoch_ = 0;
+  Work work_;
+};
+
+}  // namespace kestrel::ingest

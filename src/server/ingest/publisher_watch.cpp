@@ -1,0 +1,78 @@
+#include "server/ingest/publisher_watch.h"
+
+#include <algorithm>
+
+namespace kestrel::ingest {
+
+PublisherWatch::PublisherWatch(const std::vector<settings::PublisherConfig>& publishers, Instant now)
+    : unheard_since_(now) {
+  for (const settings::PublisherConfig& publisher : publishers) {
+    if (publisher.silence_deadline) watched_[publisher.name].deadline = *publisher.silence_deadline;
+  }
+}
+
+void PublisherWatch::reload(const std::vector<settings::PublisherConfig>& publishers, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  const auto before = std::exchange(watched_, {});
+  for (const settings::PublisherConfig& publisher : publishers) {
+    if (!publisher.silence_deadline) continue;
+    const auto known = before.find(publisher.name);
+    Watched& watched = watched_[publisher.name];
+    watched = known == before.end() ? Watched{.added = now} : known->second;
+    watched.deadline = *publisher.silence_deadline;
+  }
+}
+
+void PublisherWatch::heard_from(const std::string& name, Instant when) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = watched_.find(name);
+  if (found != watched_.end()) found->second.heard = std::max(found->second.heard.value_or(when), when);
+}
+
+void PublisherWatch::count_writes(const Batch& batch) {
+  const std::size_t reads = std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
+  const std::scoped_lock lock(mutex_);
+  writes_[batch.publisher] += batch.commands.size() - reads;
+}
+
+std::map<std::string, std::uint64_t> PublisherWatch::writes() const {
+  const std::scoped_lock lock(mutex_);
+  return writes_;
+}
+
+void PublisherWatch::take(const peers::Heartbeat& heartbeat, std::optional<FeedTime> feed_time, Instant now) {
+  // A heartbeat that a partition held up must not pass a publisher's old sign of life for a new one.
+  const Duration held_up = feed_time && heartbeat.feed_time
+                               ? std::max(*feed_time - *heartbeat.feed_time, Duration::zero())
+                               : Duration::zero();
+  for (const auto& [name, ago] : heartbeat.publishers) heard_from(name, now - held_up - ago);
+}
+
+void PublisherWatch::last_version_at(Instant when) {
+  const std::scoped_lock lock(mutex_);
+  unheard_since_ = std::min(unheard_since_, when);
+}
+
+std::map<std::string, Duration> PublisherWatch::ages(Instant now) const {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, Duration> ages;
+  for (const auto& [name, watched] : watched_) {
+    if (watched.heard) ages[name] = now - *watched.heard;
+  }
+  return ages;
+}
+
+std::vector<std::string> PublisherWatch::silent(const std::vector<std::string>& before, Instant now,
+                                                std::set<std::string> removed) const {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::string> names = std::move(removed);
+  for (const auto& [name, watched] : watched_) {
+    const bool overdue =
+        now - watched.heard.value_or(watched.added.value_or(unheard_since_)) > watched.deadline;
+    const bool was_silent = std::ranges::find(before, name) != before.end();
+    if (overdue || (was_silent && !watched.heard)) names.insert(name);
+  }
+  return {names.begin(), names.end()};
+}
+
+}  // namespace kestrel::ingest

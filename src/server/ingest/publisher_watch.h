@@ -1,0 +1,54 @@
+// Which publishers are past their silence deadline.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/record/batch.h"
+#include "server/peers/heartbeat.h"
+#include "server/settings/server_config.h"
+
+namespace kestrel::ingest {
+
+/// Safe to call from any thread.
+class PublisherWatch {
+ public:
+  PublisherWatch(const std::vector<settings::PublisherConfig>& publishers, Instant now);
+
+  /// Takes the deadlines afresh. One that is new counts from `now`.
+  void reload(const std::vector<settings::PublisherConfig>& publishers, Instant now);
+
+  /// Ignores a name that has no deadline.
+  void heard_from(const std::string& name, Instant when);
+  /// Counts the commands of a batch that are not reads.
+  void count_writes(const Batch& batch);
+  /// Takes in whom another server has heard from. `feed_time` is this server's, if it knows it.
+  void take(const peers::Heartbeat& heartbeat, std::optional<FeedTime> feed_time, Instant now);
+
+  /// Notes when the latest version was made. If that was before this server started, a publisher that nobody
+  /// has heard since has been silent from then.
+  void last_version_at(Instant when);
+
+  /// By publisher, since this server started. A feed without credentials has none.
+  [[nodiscard]] std::map<std::string, std::uint64_t> writes() const;
+  /// For the other servers.
+  [[nodiscard]] std::map<std::string, Duration> ages(Instant now) const;
+  /// One that was silent at the last version stays so until it is heard from. The `removed` are silent too.
+  [[nodiscard]] std::vector<std::string> silent(const std::vector<std::string>& before, Instant now,
+                                                std::set<std::string> removed = {}) const;
+
+ private:
+  struct Watched {
+    Duration deadline{};
+    std::optional<Instant> heard;
+    std::optional<Instant> added;  ///< If not at the start.
+  };
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Watched> watched_;
+  std::map<std::string, std::uint64_t> writes_;
+  Instant unheard_since_;  ///< For those that have not been heard.
+};
+
+}  // namespace kestrel::ingest

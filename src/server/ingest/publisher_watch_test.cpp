@@ -1,0 +1,52 @@
+#include "server/ingest/publisher_watch.h"
+
+#include <gmock/gmock.h>
+
+namespace kestrel::ingest {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Instant kStart{1h};
+
+TEST(PublisherWatch, ASilentPublisherStaysSoAcrossARestartUntilItSpeaks) {
+  using Names = std::vector<std::string>;
+  PublisherWatch watch({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 2s}, {"c"}},
+                       kStart);
+  EXPECT_EQ(watch.silent({"b"}, kStart + 1s), Names{"b"});
+  watch.heard_from("b", kStart + 2s);
+  watch.heard_from("b", kStart);
+  EXPECT_EQ(watch.silent({"b"}, kStart + 3s), Names{"a"});
+}
+
+TEST(PublisherWatch, AReloadRenewsNoDeadlineAndStartsANewOne) {
+  PublisherWatch watch({{.name = "a", .silence_deadline = 9s}}, kStart);
+  watch.reload({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 2s}}, kStart + 5s);
+  EXPECT_THAT(watch.silent({}, kStart + 6s), testing::ElementsAre("a"));
+  EXPECT_THAT(watch.silent({}, kStart + 8s), testing::ElementsAre("a", "b"));
+}
+
+TEST(PublisherWatch, ARestartOfEveryServerDoesNotRenewADeadline) {
+  PublisherWatch watch({{.name = "a", .silence_deadline = 2s}, {.name = "b", .silence_deadline = 5s}},
+                       kStart);
+  watch.last_version_at(kStart - 3s);
+  EXPECT_THAT(watch.silent({}, kStart + 1s), testing::ElementsAre("a"));
+  watch.last_version_at(kStart + 1s);
+  watch.heard_from("a", kStart + 2s);
+  EXPECT_THAT(watch.silent({"a"}, kStart + 3s), testing::ElementsAre("b"));
+}
+
+TEST(PublisherWatch, AHeartbeatThatWasHeldUpDoesNotReviveASilentPublisher) {
+  const Instant now = kStart + 1min;
+  const FeedTime feed_time{100h};
+  PublisherWatch watch({{.name = "prices", .silence_deadline = 1s}}, kStart);
+
+  watch.take({.feed_time = feed_time - 5s, .publishers = {{"prices", 10ms}}}, feed_time, now);
+  EXPECT_THAT(watch.silent({"prices"}, now), testing::ElementsAre("prices"));
+
+  watch.take({.feed_time = feed_time - 5ms, .publishers = {{"prices", 10ms}}}, feed_time, now);
+  EXPECT_THAT(watch.silent({"prices"}, now), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::ingest

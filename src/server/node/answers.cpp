@@ -1,0 +1,121 @@
+#include "server/node/answers.h"
+
+#include <algorithm>
+
+#include "base/os/clock.h"
+#include "base/record/text.h"
+#include "server/sequencer/timing.h"
+
+namespace kestrel::node {
+namespace {
+
+bool take_parcel(NodeContext& node, const sequencer::Parcel& parcel) {
+  if (!node.intake.offer(parcel)) return false;
+  // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
+  for (const sequencer::Submission& submission : parcel.submissions)
+    node.publishers.heard_from(submission.batch->publisher, os::local_now());
+  return true;
+}
+
+void take_heartbeat(NodeContext& node, peers::Heartbeat heartbeat) {
+  const std::vector<std::string> others = servers_after(node.config, node.config.name);
+  if (std::ranges::find(others, heartbeat.name) == others.end()) {
+    throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
+  }
+  const Instant now = os::local_now();
+  node.highest_air.raise(heartbeat.highest_air);
+  node.learn(heartbeat.lineage, heartbeat.watermark);
+  node.publishers.take(heartbeat, node.node_status.get().feed_time(now), now);
+  node.peers.receive(std::move(heartbeat), now);
+}
+
+/// A server that has only just become ready has yet to say so in a heartbeat, so this waits for a few.
+bool becomes_ready(const NodeContext& node, const std::string& successor) {
+  const auto suits = [&](const peers::Heartbeat& heartbeat) {
+    return heartbeat.ready &&
+           (successor.empty() ? heartbeat.name != node.config.name : heartbeat.name == successor);
+  };
+  const Instant deadline = os::local_now() + sequencer::kHeartbeatLifetime / 2;
+  while (std::ranges::none_of(node.heartbeats(), suits)) {
+    if (os::local_now() > deadline) return false;
+    os::sleep_until(os::local_now() + sequencer::kHeartbeatInterval / 10);
+  }
+  return true;
+}
+
+void hand_over(NodeContext& node, const std::string& successor) {
+  if (!becomes_ready(node, successor)) {
+    throw InputError(successor.empty() ? "no other server is ready"
+                                       : "no server named " + in_quotes(successor) + " is ready");
+  }
+  if (!node.intake.ask_to_hand_over(successor)) throw InputError("it is not the broadcaster");
+}
+
+/// A later schema may only append fields and groups, or data coded under the earlier one would be misread.
+void extend_schema(NodeContext& node, Reader arguments) {
+  Schema later = read_schema(arguments);
+  const std::shared_ptr<const Schema> present = node.state_machine.schema();
+  const auto begins_with = [](const auto& whole, const auto& start) {
+    return whole.size() > start.size() && std::equal(start.begin(), start.end(), whole.begin());
+  };
+  if (!present || later.version != present->version + 1 || !begins_with(later.fields, present->fields) ||
+      !begins_with(later.groups, present->groups)) {
+    throw InputError("the schema has changed meanwhile");
+  }
+  if (!node.intake.propose(std::move(later))) throw InputError("it is not the broadcaster");
+}
+
+void checkpoint_now(NodeContext& node) {
+  if (!node.catch_up()) throw InputError("it is not caught up");
+  const Version wanted = node.node_status.get().version;
+  node.checkpoints.request();
+  const Instant deadline = os::local_now() + std::chrono::minutes(5);
+  while (node.own_heartbeat().checkpoint < wanted) {
+    if (os::local_now() > deadline || !node.node_status.get().ready())
+      throw InputError("it wrote no checkpoint");
+    os::sleep_until(os::local_now() + std::chrono::milliseconds(20));
+  }
+}
+
+Bytes present_schema(const NodeContext& node) {
+  const std::shared_ptr<const Schema> schema = node.state_machine.schema();
+  if (!schema) throw InputError("it is starting");
+  Bytes bytes;
+  Writer out(bytes);
+  write_schema(out, *schema);
+  return bytes;
+}
+
+}  // namespace
+
+peers::PeerServer::Handlers answers_of(NodeContext& node, std::function<std::string()> status) {
+  const auto answer = [&node, status = std::move(status)](peers::Question question,
+                                                          ByteView arguments) -> Bytes {
+    switch (question) {
+      case peers::Question::kHeartbeat:
+        take_heartbeat(node, peers::decode_heartbeat(arguments));
+        return {};
+      case peers::Question::kParcel:
+        return {static_cast<std::uint8_t>(take_parcel(node, sequencer::decode_parcel(arguments)))};
+      case peers::Question::kStatus: {
+        const std::string text = status();
+        return {text.begin(), text.end()};
+      }
+      case peers::Question::kHandOver:
+        hand_over(node, std::string(as_text(arguments)));
+        return {};
+      case peers::Question::kCheckpointNow:
+        checkpoint_now(node);
+        return {};
+      case peers::Question::kSchema:
+        return present_schema(node);
+      case peers::Question::kExtendSchema:
+        extend_schema(node, Reader(arguments));
+        return {};
+    }
+    throw InputError("this release does not know that request");
+  };
+  return {answer, [&node] { return node.checkpoints.held(); }};
+}
+
+}  // namespace kestrel::node

@@ -1,0 +1,95 @@
+#include "server/node/node_context.h"
+
+#include <algorithm>
+
+#include "base/os/clock.h"
+
+namespace kestrel::node {
+namespace {
+
+constexpr unsigned kMostHelpers = 3;
+
+uplink::Monitor::Listeners listeners_for(NodeContext& node) {
+  const auto on_heard = [&node] {
+    for (os::Bell& bell : node.heartbeat_bells) bell.ring();
+    const uplink::Monitor::View air = node.monitor.view();
+    node.forwarder.heard(air.lineage, air.watermark);
+  };
+  return {on_heard, [&node](const wire::Block& block) { node.transmitter.overhear(block); }};
+}
+
+}  // namespace
+
+NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::ReplicatedLog& replicated_log)
+    : config(settings),
+      log(replicated_log),
+      heartbeat_bells(config.servers.size()),
+      access(config),
+      publishers(config.publishers, os::local_now()),
+      pool("kestrel-crew", kMostHelpers),
+      transmitter(config, warnings),
+      state_machine(transmitter, pool.as_for_each()),
+      checkpoints(config, warnings, pool.as_for_each()),
+      forwarder(config, intake, warnings),
+      highest_air(config, warnings),
+      monitor(config, highest_air, listeners_for(*this)) {}
+
+void NodeContext::learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {
+  monitor.merge(lineage, watermark);
+  const uplink::Monitor::View air = monitor.view();
+  forwarder.heard(air.lineage, air.watermark);
+}
+
+bool NodeContext::catch_up() const {
+  constexpr Duration kTimeout = std::chrono::seconds(2);
+  if (const failover::NodeStatus now = node_status.get();
+      now.role < failover::Role::kStandby || !now.barred.empty())
+    return false;
+  const std::optional<etcd_log::LogHead> head = log.write_marker(kTimeout);
+  return head && node_status.wait_for(kTimeout, [&](const failover::NodeStatus& now) {
+    return now.lineage == head->lineage && now.version >= head->version;
+  });
+}
+
+peers::Heartbeat NodeContext::own_heartbeat() const {
+  const uplink::Monitor::View air = monitor.view();
+  const failover::NodeStatus now_standing = node_status.get();
+  const std::optional<checkpoint::CheckpointFile> held = checkpoints.held();
+  const Instant now = os::local_now();
+  return {.name = config.name,
+          .lineage = air.lineage,
+          .ready = now_standing.may_send(),
+          .disk_full = checkpoints.disk_full(),
+          .watermark = air.watermark,
+          .newest_heard = air.newest,
+          .checkpoint = held && held->lineage == air.lineage ? std::optional(held->version) : std::nullopt,
+          .key_serial = transmitter.offered_key_serial(),
+          .highest_air = highest_air.get(),
+          .wall = os::wall_now(),
+          .feed_time = now_standing.feed_time(now),
+          .publishers = publishers.ages(now),
+          .credentials = access.listed()};
+}
+
+std::vector<peers::Heartbeat> NodeContext::heartbeats() const {
+  peers::Heartbeat own = own_heartbeat();
+  std::vector<peers::Heartbeat> all = peers.live(os::local_now());
+  std::erase_if(all, [&](const peers::Heartbeat& heartbeat) { return heartbeat.lineage != own.lineage; });
+  all.push_back(std::move(own));
+  return all;
+}
+
+std::size_t NodeContext::holders_of_key(std::uint32_t serial) const {
+  return std::ranges::count_if(
+      heartbeats(), [&](const peers::Heartbeat& heartbeat) { return heartbeat.key_serial >= serial; });
+}
+
+std::vector<std::string> servers_after(const settings::ServerConfig& config, const std::string& name) {
+  std::vector<std::string> names;
+  for (const settings::ServerAddress& server : config.servers) names.push_back(server.name);
+  std::ranges::rotate(names, std::ranges::find(names, name));
+  std::erase(names, name);
+  return names;
+}
+
+}  // namespace kestrel::node

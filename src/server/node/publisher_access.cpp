@@ -1,0 +1,96 @@
+#include "server/node/publisher_access.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "server/peers/part_settings.h"
+
+namespace kestrel::node {
+
+PublisherAccess::PublisherAccess(const settings::ServerConfig& config)
+    : feed_(config.feed), servers_(config.servers.size()) {
+  take(config);
+}
+
+void PublisherAccess::tell(Listener listener) {
+  const std::scoped_lock lock(mutex_);
+  listener_ = std::move(listener);
+  announce();
+}
+
+void PublisherAccess::reload(const settings::ServerConfig& config) {
+  const std::scoped_lock lock(mutex_);
+  take(config);
+  announce();
+  if (!open_ && accounts_.empty())
+    spdlog::warn("no publisher is left, so nobody may publish. A restart would open the feed to anybody");
+}
+
+void PublisherAccess::take(const settings::ServerConfig& config) {
+  const auto before = std::exchange(accounts_, {});
+  for (resp::PublisherAccount& account : peers::resp_settings_of(config).publishers) {
+    const sequencer::Fingerprint credential = sequencer::fingerprint_of(feed_, account.credential);
+    if (!before.contains(credential) && sequencer::is_revoked(roster_, credential))
+      put_back_.insert(credential);
+    accounts_[credential] = std::move(account);
+  }
+  open_ = open_ && accounts_.empty();
+  forgotten_ = config.forgotten_publishers;
+}
+
+void PublisherAccess::committed(const sequencer::PublisherRoster& roster) {
+  const std::scoped_lock lock(mutex_);
+  if (roster == roster_) return;
+  roster_ = roster;
+  std::erase_if(put_back_, [&](sequencer::Fingerprint credential) {
+    return !sequencer::is_revoked(roster_, credential);
+  });
+  announce();
+}
+
+void PublisherAccess::announce() const {
+  if (open_ || !listener_) return;
+  std::vector<resp::PublisherAccount> admitted;
+  for (const auto& [credential, account] : accounts_) {
+    if (!sequencer::is_revoked(roster_, credential)) {
+      admitted.push_back(account);
+    } else if (!put_back_.contains(credential)) {
+      spdlog::warn("the feed has revoked the credential of publisher {}: give it a new one", account.name);
+    }
+  }
+  listener_(std::move(admitted));
+}
+
+sequencer::ListedCredentials PublisherAccess::listed() const {
+  const std::scoped_lock lock(mutex_);
+  sequencer::ListedCredentials listed;
+  for (const auto& [credential, account] : accounts_) listed[credential] = put_back_.contains(credential);
+  return listed;
+}
+
+void PublisherAccess::update(sequencer::PublisherRoster& roster,
+                             std::span<const sequencer::ListedCredentials> heard) const {
+  const std::scoped_lock lock(mutex_);
+  std::map<sequencer::Fingerprint, std::string> own;
+  for (const auto& [credential, account] : accounts_) own[credential] = account.name;
+  sequencer::update_roster(roster, own, heard, servers_);
+  for (auto& [credential, known] : roster) {
+    if (known.revoked && std::ranges::count(forgotten_, known.publisher) > 0) known.publisher.clear();
+  }
+}
+
+std::set<std::string> PublisherAccess::removed() const {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::string> names;
+  for (const auto& [credential, known] : roster_) {
+    if (known.revoked || !accounts_.contains(credential)) names.insert(known.publisher);
+  }
+  for (const auto& [credential, account] : accounts_) {
+    if (!sequencer::is_revoked(roster_, credential)) names.erase(account.name);
+  }
+  names.erase("");
+  return names;
+}
+
+}  // namespace kestrel::node

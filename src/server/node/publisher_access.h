@@ -1,0 +1,49 @@
+// Who may publish through this server: those in its settings, less the credentials that the feed has revoked.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <set>
+
+#include "server/resp/resp_settings.h"
+#include "server/sequencer/publisher_roster.h"
+#include "server/settings/server_config.h"
+
+namespace kestrel::node {
+
+/// Safe to call from any thread.
+class PublisherAccess {
+ public:
+  using Listener = std::function<void(std::vector<resp::PublisherAccount>)>;
+
+  explicit PublisherAccess(const settings::ServerConfig& config);
+
+  /// `listener` is given the accounts whenever they may have changed, unless the feed is open to anybody.
+  void tell(Listener listener);
+  /// Takes the publishers afresh. Adding a revoked credential to a running server's settings puts it back.
+  void reload(const settings::ServerConfig& config);
+  void committed(const sequencer::PublisherRoster& roster);
+
+  /// For the other servers.
+  [[nodiscard]] sequencer::ListedCredentials listed() const;
+  /// Makes the changes that the broadcaster is to commit.
+  void update(sequencer::PublisherRoster& roster, std::span<const sequencer::ListedCredentials> heard) const;
+  /// Those whose values may remain in the feed, though they can no longer change them.
+  [[nodiscard]] std::set<std::string> removed() const;
+
+ private:
+  void take(const settings::ServerConfig& config);
+  void announce() const;
+
+  FeedId feed_;
+  std::size_t servers_;
+  mutable std::mutex mutex_;
+  std::map<sequencer::Fingerprint, resp::PublisherAccount> accounts_;
+  bool open_ = true;  ///< Its settings have named no publisher since it started.
+  std::set<sequencer::Fingerprint> put_back_;
+  std::vector<std::string> forgotten_;
+  sequencer::PublisherRoster roster_;
+  Listener listener_;
+};
+
+}  // namespace kestrel::node

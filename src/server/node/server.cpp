@@ -1,0 +1,101 @@
+#include "server/node/server.h"
+
+#include <algorithm>
+
+#include "base/os/clock.h"
+#include "base/os/file.h"
+#include "server/cluster/supervisor.h"
+#include "server/node/answers.h"
+#include "server/node/background_tasks.h"
+#include "server/node/engine.h"
+#include "server/node/service.h"
+#include "server/node/status_report.h"
+#include "server/peers/part_settings.h"
+#include "server/settings/fixed_settings.h"
+#include "server/settings/peer_key.h"
+#include "server/status/status_server.h"
+
+namespace kestrel::node {
+namespace {
+
+constexpr Duration kLongestFarewell = std::chrono::seconds(3);
+
+os::Descriptor claim_folder(const std::filesystem::path& folder) {
+  os::make_folder(folder);
+  return os::lock_folder(folder);
+}
+
+}  // namespace
+
+struct Server::Parts {
+  explicit Parts(settings::ServerConfig settings) : config(std::move(settings)) {
+    settings::save_peer_key(config);
+    fixed_settings = settings::fixed_settings_of(config);
+  }
+
+  resp::RespSettings front_door_settings() {
+    resp::RespSettings settings = peers::resp_settings_of(config);
+    settings.warn = [this](const std::string& message) { front_door_log.warn(message); };
+    return settings;
+  }
+
+  /// Before the engine starts, so that no write meets a front door that has not heard of a revocation.
+  NodeContext& connect_access() {
+    node.access.tell(std::bind_front(&resp::RespServer::change_publishers, &front_door));
+    return node;
+  }
+
+  std::function<std::string()> status_source() {
+    return [this] { return status_json(node, supervisor.describe(), front_door.counters()); };
+  }
+
+  settings::ServerConfig config;
+  settings::FixedSettings fixed_settings;
+  peers::FoldedLog front_door_log;  ///< Apart from the warnings in the status, which anybody may read.
+  os::Descriptor folder_lock = claim_folder(config.data_folder);
+  cluster::Supervisor supervisor{peers::cluster_settings_of(config)};
+  NodeContext node{config, supervisor.log()};
+  Service service{node};
+  resp::RespServer front_door{front_door_settings(), service};
+  peers::PeerServer peer_server{config, answers_of(node, status_source())};
+  status::StatusServer status_server{{config.listen_host, config.self().status_port},
+                                     {[this] { return node.node_status.get().ready(); }, status_source()}};
+  BackgroundTasks background_tasks{node};
+  Engine engine{connect_access()};
+};
+
+Server::Server(settings::ServerConfig config) : parts_(std::make_unique<Parts>(std::move(config))) {}
+
+Server::~Server() = default;
+
+void Server::check() const { parts_->engine.check(); }
+
+std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
+  if (config.feed != parts_->config.feed) throw InputError("the settings are for another feed");
+  const settings::FixedSettings fixed_settings = settings::fixed_settings_of(config);
+  NodeContext& node = parts_->node;
+  node.transmitter.reload(config);
+  node.access.reload(config);
+  node.publishers.reload(config.publishers, os::local_now());
+  return settings::changed_settings(parts_->fixed_settings, fixed_settings);
+}
+
+void Server::leave() {
+  NodeContext& node = parts_->node;
+  node.forwarder.close("the server is stopping");
+  parts_->engine.leave();
+  const auto done = [&] {
+    const failover::NodeStatus node_status = node.node_status.get();
+    const bool relieved =
+        node_status.role != failover::Role::kBroadcaster && node_status.broadcaster != node.config.name;
+    const bool relief_exists =
+        std::ranges::count(node.peers.live(os::local_now()), true, &peers::Heartbeat::ready) > 0;
+    return node.forwarder.counters().unanswered == 0 &&
+           (relieved || !relief_exists || node_status.role < failover::Role::kStandby);
+  };
+  for (const Instant deadline = os::local_now() + kLongestFarewell; !done() && os::local_now() < deadline;) {
+    os::sleep_until(os::local_now() + std::chrono::milliseconds(5));
+  }
+}
+
+}  // namespace kestrel::node

@@ -1,0 +1,30 @@
+// One whole server: its member of the log, its state machine, the air, and the ports on which it answers.
+#pragma once
+
+#include <memory>
+
+#include "server/settings/server_config.h"
+
+namespace kestrel::node {
+
+/// Serves on threads of its own from construction to destruction.
+class Server {
+ public:
+  /// Throws InputError if a port or the data folder is taken, or a file cannot be used.
+  explicit Server(settings::ServerConfig config);
+  ~Server();
+
+  /// Throws whatever has made it unfit to go on, if anything has.
+  void check() const;
+  /// Takes the publishers, the air's shares, the popularity file and the signing key afresh. Gives the names
+  /// of the other settings that differ from those in use. Throws InputError, and then changes nothing.
+  [[nodiscard]] std::vector<std::string> reload(const settings::ServerConfig& config);
+  /// Hands over the air and answers the batches that it has taken, so that it can stop without a gap.
+  void leave();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::node

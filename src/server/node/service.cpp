@@ -1,0 +1,70 @@
+#include "server/node/service.h"
+
+#include "base/os/clock.h"
+#include "server/sequencer/timing.h"
+
+namespace kestrel::node {
+namespace {
+
+class Stream final : public resp::PublishStream {
+ public:
+  Stream(NodeContext& node, std::uint64_t number) : node_(node), number_(number) {}
+
+  void submit(Batch batch, std::function<void(resp::Receipt)> done) override {
+    if (!batch.publisher.empty()) {
+      node_.publishers.heard_from(batch.publisher, os::local_now());
+      node_.publishers.count_writes(batch);
+    }
+    node_.forwarder.submit(number_, std::move(batch), std::move(done));
+  }
+
+ private:
+  NodeContext& node_;
+  std::uint64_t number_;
+};
+
+}  // namespace
+
+Service::Service(NodeContext& node)
+    : node_(node), thread_([this](const std::stop_token& stop) { serve_reads(stop); }) {}
+
+std::shared_ptr<const Schema> Service::schema() const {
+  // An old checkpoint's schema may lack a field that the feed has by now.
+  return node_.node_status.role() >= failover::Role::kStandby ? node_.state_machine.schema() : nullptr;
+}
+
+std::uint64_t Service::air_bits_per_second() const { return node_.transmitter.rate_bits_per_second(); }
+
+std::unique_ptr<resp::PublishStream> Service::open_stream() {
+  return std::make_unique<Stream>(node_, ++streams_);
+}
+
+void Service::heard_from(const std::string& publisher) {
+  node_.publishers.heard_from(publisher, os::local_now());
+}
+
+void Service::read(std::function<void(const store::Store*)> reader) {
+  std::unique_lock lock(mutex_);
+  if (readers_.size() >= kMostWaitingReads) {
+    lock.unlock();
+    return reader(nullptr);
+  }
+  readers_.push_back(std::move(reader));
+  bell_.ring();
+}
+
+void Service::serve_reads(const std::stop_token& stop) {
+  for (bool last = false; !last;) {
+    bell_.wait(stop, sequencer::kHeartbeatLifetime);
+    last = stop.stop_requested();
+    Readers readers;
+    {
+      const std::scoped_lock lock(mutex_);
+      readers.swap(readers_);
+    }
+    const bool current = !readers.empty() && !last && node_.catch_up();
+    for (const auto& reader : readers) current ? node_.state_machine.read(reader) : reader(nullptr);
+  }
+}
+
+}  // namespace kestrel::node

@@ -1,0 +1,32 @@
+// The server as the RESP front door sees it.
+#pragma once
+
+#include "server/node/node_context.h"
+
+namespace kestrel::node {
+
+class Service final : public resp::FeedService {
+ public:
+  explicit Service(NodeContext& node);
+
+  [[nodiscard]] std::shared_ptr<const Schema> schema() const override;
+  [[nodiscard]] std::uint64_t air_bits_per_second() const override;
+  std::unique_ptr<resp::PublishStream> open_stream() override;
+  void read(std::function<void(const store::Store*)> reader) override;
+  void heard_from(const std::string& publisher) override;
+
+ private:
+  using Readers = std::vector<std::function<void(const store::Store*)>>;
+  static constexpr std::size_t kMostWaitingReads = 250'000;
+
+  void serve_reads(const std::stop_token& stop);
+
+  NodeContext& node_;
+  std::atomic<std::uint64_t> streams_ = 0;
+  std::mutex mutex_;
+  Readers readers_;
+  os::Bell bell_;
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::node

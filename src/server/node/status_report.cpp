@@ -1,0 +1,128 @@
+#include "server/node/status_report.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/os/clock.h"
+#include "server/sequencer/timing.h"
+
+namespace kestrel::node {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::array kRoleNames{"starting", "catching_up", "standby", "broadcaster"};
+
+Json disk_json(const wire::DiskPlan& disk) {
+  if (disk.kind == wire::DiskPlan::Kind::kHotRecords)
+    return {{"kind", "hot"}, {"period_s", seconds(disk.period)}};
+  return {{"kind", "pages"},
+          {"group", disk.group},
+          {"first_page", disk.first_page},
+          {"end_page", disk.end_page},
+          {"period_s", seconds(disk.period)}};
+}
+
+Json air_json(uplink::Transmitter& transmitter) {
+  broadcast::AirStatus air;
+  std::size_t room = 0;
+  transmitter.with_broadcaster([&](const broadcast::Broadcaster& broadcaster) {
+    air = broadcaster.status();
+    room = broadcaster.report_room();
+  });
+  Json json{{"sending", air.sending},
+            {"rate_bits_per_s", transmitter.rate_bits_per_second()},
+            {"cycle_s", seconds(air.cycle)},
+            {"backlog_s", seconds(air.backlog)},
+            {"room_bytes", room},
+            {"marks", air.marks.size()},
+            {"second_chances", air.second_chances},
+            {"key_serial", transmitter.key_serial()},
+            {"failed_sends", transmitter.failed_sends()},
+            {"bytes_sent", Json::object()},
+            {"disks", Json::array()}};
+  for (const auto& [use, bytes] : air.bytes_sent) json["bytes_sent"][use] = bytes;
+  for (const wire::DiskPlan& disk : air.disks) json["disks"].push_back(disk_json(disk));
+  return json;
+}
+
+Json monitor_json(const wire::ReceiverCounters& counters) {
+  return {{"datagrams", counters.datagrams},    {"damaged", counters.damaged},
+          {"other_feed", counters.other_feed},  {"bad_signature", counters.bad_signature},
+          {"blocks", counters.blocks},          {"blocks_repaired", counters.blocks_repaired},
+          {"blocks_lost", counters.blocks_lost}};
+}
+
+Json publishing_json(const NodeContext& node, const resp::RespCounters& front_door) {
+  const ingest::BatchForwarder::Counters forwarder = node.forwarder.counters();
+  const auto count = [&](resp::Receipt::Status status) {
+    return forwarder.receipts.at(static_cast<std::size_t>(status));
+  };
+  return {{"connections", front_door.connections},
+          {"refused_connections", front_door.refused_connections},
+          {"failed_logins", front_door.failed_logins},
+          {"unanswered", forwarder.unanswered},
+          {"writes", node.publishers.writes()},
+          {"batches",
+           {{"acknowledged", count(resp::Receipt::Status::kAcknowledged)},
+            {"try_again", count(resp::Receipt::Status::kTryAgain)},
+            {"rejected", count(resp::Receipt::Status::kRejected)},
+            {"unknown", count(resp::Receipt::Status::kUnknown)}}}};
+}
+
+Json peers_json(const NodeContext& node) {
+  Json peers = Json::object();
+  for (const std::string& name : servers_after(node.config, node.config.name)) peers[name] = "silent";
+  for (const peers::Heartbeat& heartbeat : node.peers.live(os::local_now()))
+    peers[heartbeat.name] = heartbeat.ready ? "ready" : "not ready";
+  return peers;
+}
+
+}  // namespace
+
+std::string status_json(NodeContext& node, const std::string& member, const resp::RespCounters& front_door) {
+  const failover::NodeStatus node_status = node.node_status.get();
+  const peers::Heartbeat heartbeat = node.own_heartbeat();
+  const Duration commit_age = os::local_now() - node_status.applied_at;
+  const bool live = node_status.epoch > 0 && commit_age < sequencer::kHeartbeatLifetime;
+  const bool heard = heartbeat.watermark.heard > std::max(heartbeat.watermark.given_up, node_status.base) &&
+                     node_status.unheard_for < sequencer::kUnheardLimit / 2;
+  const Json json{{"name", node.config.name},
+                  {"reachable", true},
+                  {"ready", node_status.ready()},
+                  {"role", kRoleNames.at(static_cast<std::size_t>(node_status.role))},
+                  {"broadcaster", live ? Json(node_status.broadcaster) : Json()},
+                  {"on_air", live && heard && node_status.barred.empty()},
+                  {"lineage", node_status.lineage},
+                  {"epoch", node_status.epoch},
+                  {"version", node_status.version},
+                  {"heard", heartbeat.watermark.heard},
+                  {"given_up", heartbeat.watermark.given_up},
+                  {"unheard_s", seconds(node_status.unheard_for)},
+                  {"commit_age_s", node_status.epoch > 0 ? Json(seconds(commit_age)) : Json()},
+                  {"records", node_status.records},
+                  {"checkpoint", heartbeat.checkpoint ? Json(*heartbeat.checkpoint) : Json()},
+                  {"disk_full", heartbeat.disk_full},
+                  {"wall_ahead_of_feed_s",
+                   heartbeat.feed_time ? Json(seconds(heartbeat.wall - *heartbeat.feed_time)) : Json()},
+                  {"takeovers", node_status.takeovers},
+                  {"takeover_timeout_s", seconds(node_status.takeover_timeout)},
+                  {"busy_s",
+                   {{"plan", seconds(node_status.busy.planning)},
+                    {"commit", seconds(node_status.busy.appending)},
+                    {"apply", seconds(node_status.busy.applying)}}},
+                  {"refusing", node_status.refusing},
+                  {"silent_publishers", node_status.silent_publishers},
+                  {"peers", peers_json(node)},
+                  {"log",
+                   {{"member", member},
+                    {"quota_used", node.log.quota_used()},
+                    {"bytes", node_status.log_bytes},
+                    {"trimmed", node.trimmed.load()}}},
+                  {"publishing", publishing_json(node, front_door)},
+                  {"air", air_json(node.transmitter)},
+                  {"monitor", monitor_json(node.monitor.view().counters)},
+                  {"warnings", node.warnings.counts()}};
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace kestrel::node

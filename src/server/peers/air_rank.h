@@ -1,0 +1,28 @@
+// Which of two senders terminals follow, and so whether a server may send at all.
+#pragma once
+
+#include <string>
+
+#include "base/record/bytes.h"
+
+namespace kestrel::peers {
+
+/// A terminal refuses a key below the highest that it has heard, and then ignores all but the highest
+/// lineage.
+struct AirRank {
+  std::uint32_t key_serial = 0;
+  Lineage lineage = 0;
+
+  auto operator<=>(const AirRank&) const = default;
+};
+
+void write_air_rank(Writer& out, const AirRank& rank);
+AirRank read_air_rank(Reader& in);
+
+/// Whether `heard` is a higher lineage than the committed one, under a key that is not retired.
+bool supersedes(const AirRank& heard, const AirRank& committed);
+
+/// Why terminals would ignore a server that signs with `key_serial`, and what to do. Empty if they would not.
+std::string why_ignored(std::uint32_t key_serial, const AirRank& committed, const AirRank& heard);
+
+}  // namespace kestrel::peers

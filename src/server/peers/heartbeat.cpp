@@ -1,0 +1,94 @@
+#include "server/peers/heartbeat.h"
+
+#include <algorithm>
+
+#include "server/sequencer/timing.h"
+
+namespace kestrel::peers {
+namespace {
+
+void write_time(Writer& out, FeedTime time) { out.signed_varint(time.time_since_epoch().count()); }
+FeedTime read_time(Reader& in) { return FeedTime(Duration(in.signed_varint())); }
+
+}  // namespace
+
+Bytes encode_heartbeat(const Heartbeat& heartbeat) {
+  Bytes bytes;
+  Writer out(bytes);
+  out.text(heartbeat.name);
+  out.varint(heartbeat.lineage);
+  out.varint(heartbeat.ready ? 1 : 0);
+  out.varint(heartbeat.disk_full ? 1 : 0);
+  sequencer::write_watermark(out, heartbeat.watermark);
+  out.varint(heartbeat.newest_heard);
+  out.varint(heartbeat.checkpoint ? *heartbeat.checkpoint + 1 : 0);
+  out.varint(heartbeat.key_serial);
+  write_air_rank(out, heartbeat.highest_air);
+  write_time(out, heartbeat.wall);
+  out.varint(heartbeat.feed_time ? 1 : 0);
+  if (heartbeat.feed_time) write_time(out, *heartbeat.feed_time);
+  out.varint(heartbeat.publishers.size());
+  for (const auto& [name, ago] : heartbeat.publishers) {
+    out.text(name);
+    out.signed_varint(ago.count());
+  }
+  out.varint(heartbeat.credentials.size());
+  for (const auto& [credential, put_back] : heartbeat.credentials) {
+    out.fixed(credential);
+    out.varint(put_back ? 1 : 0);
+  }
+  return bytes;
+}
+
+Heartbeat decode_heartbeat(ByteView bytes) {
+  Reader in(bytes);
+  Heartbeat heartbeat;
+  heartbeat.name = in.text();
+  heartbeat.lineage = in.varint();
+  heartbeat.ready = in.bounded(1) == 1;
+  heartbeat.disk_full = in.bounded(1) == 1;
+  heartbeat.watermark = sequencer::read_watermark(in);
+  heartbeat.newest_heard = in.varint();
+  if (const Version after = in.varint(); after > 0) heartbeat.checkpoint = after - 1;
+  heartbeat.key_serial = in.bounded<std::uint32_t>();
+  heartbeat.highest_air = read_air_rank(in);
+  heartbeat.wall = read_time(in);
+  if (in.bounded(1) == 1) heartbeat.feed_time = read_time(in);
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const std::string name(in.text());
+    heartbeat.publishers[name] = Duration(in.signed_varint());
+  }
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const auto credential = in.fixed<sequencer::Fingerprint>();
+    heartbeat.credentials[credential] = in.bounded(1) == 1;
+  }
+  return heartbeat;
+}
+
+void Peers::receive(Heartbeat heartbeat, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  auto& latest = latest_[heartbeat.name];
+  latest = {std::move(heartbeat), now};
+}
+
+std::vector<Heartbeat> Peers::live(Instant now) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Heartbeat> heartbeats;
+  for (const auto& [name, latest] : latest_) {
+    const Duration age = now - latest.second;
+    if (age > sequencer::kHeartbeatLifetime) continue;
+    Heartbeat& heartbeat = heartbeats.emplace_back(latest.first);
+    heartbeat.wall += age;
+    if (heartbeat.feed_time) *heartbeat.feed_time += age;
+  }
+  return heartbeats;
+}
+
+Version safely_checkpointed(std::vector<Version> claims, std::size_t servers) {
+  const std::size_t majority = servers / 2 + 1;
+  if (claims.size() < majority) return 0;
+  std::ranges::sort(claims, std::greater());
+  return claims[majority - 1];
+}
+
+}  // namespace kestrel::peers

@@ -1,0 +1,49 @@
+// What each server tells the others about itself, several times a second.
+#pragma once
+
+#include <mutex>
+
+#include "server/peers/air_rank.h"
+#include "server/sequencer/delivery_watermark.h"
+#include "server/sequencer/publisher_roster.h"
+
+namespace kestrel::peers {
+
+struct Heartbeat {
+  std::string name;
+  Lineage lineage = 0;
+  bool ready = false;  ///< Caught up, and willing to broadcast.
+  bool disk_full = false;
+  sequencer::DeliveryWatermark watermark;
+  Version newest_heard = 0;
+  std::optional<Version> checkpoint;  ///< The newest that this process has written or read back whole.
+  std::uint32_t key_serial = 0;       ///< Of the newest signing key that it holds.
+  AirRank highest_air;
+  FeedTime wall;
+  std::optional<FeedTime> feed_time;
+  std::map<std::string, Duration> publishers;  ///< How long ago it heard from each one with a deadline.
+  sequencer::ListedCredentials credentials;
+
+  bool operator==(const Heartbeat&) const = default;
+};
+
+Bytes encode_heartbeat(const Heartbeat& heartbeat);
+/// Throws FormatError.
+Heartbeat decode_heartbeat(ByteView bytes);
+
+/// The other servers' latest heartbeats. Safe to call from any thread.
+class Peers {
+ public:
+  void receive(Heartbeat heartbeat, Instant now);
+  /// Those that are recent, with their clocks moved on to `now`.
+  [[nodiscard]] std::vector<Heartbeat> live(Instant now) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::string, std::pair<Heartbeat, Instant>> latest_;
+};
+
+/// The newest version for which a majority of `servers` hold that checkpoint or a later one. Zero if none.
+Version safely_checkpointed(std::vector<Version> claims, std::size_t servers);
+
+}  // namespace kestrel::peers

@@ -1,0 +1,163 @@
+#include "server/peers/peer_calls.h"
+
+#include "base/os/clock.h"
+#include "base/os/file.h"
+#include "server/cluster/supervisor_link.h"
+#include "server/etcd_log/rpc.h"
+#include "server/peers/part_settings.h"
+#include "server/peers/peer.grpc.pb.h"
+
+namespace kestrel::peers {
+namespace {
+
+using peer::v1::Letter;
+using peer::v1::Peer;
+
+constexpr int kMostLetterBytes = 256 << 20;
+constexpr std::size_t kPieceBytes = std::size_t{1} << 20U;
+constexpr int kKeepaliveMilliseconds = 2000;
+constexpr Duration kReconnectInterval = std::chrono::milliseconds(50);
+constexpr Duration kFetchTimeout = std::chrono::minutes(30);
+
+Letter letter_of(FeedId feed, ByteView body) {
+  Letter letter;
+  letter.set_feed(feed);
+  letter.set_body(std::string(as_text(body)));
+  return letter;
+}
+
+}  // namespace
+
+class PeerClient::Connection {
+ public:
+  Connection(const settings::ServerConfig& config, const settings::ServerAddress& peer)
+      : feed(config.feed), name_(peer.name) {
+    grpc::ChannelArguments arguments = etcd_log::direct_channel_arguments();
+    // After a partition, a new connection is far quicker than TCP's backed-off retransmissions.
+    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveMilliseconds);
+    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveMilliseconds);
+    arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+    const std::string target = config::HostPort{peer.host, peer.peer_port}.to_string();
+    channel_ = grpc::CreateCustomChannel(target, cluster::client_credentials(cluster_settings_of(config)),
+                                         arguments);
+    stub = Peer::NewStub(channel_);
+  }
+
+  void check(const grpc::Status& status) {
+    if (status.ok()) return;
+    if (status.error_code() == grpc::FAILED_PRECONDITION)
+      throw PeerError(name_ + ": " + status.error_message());
+    if (const Instant now = os::local_now(); now - reconnected_ > kReconnectInterval) {
+      etcd_log::reconnect_now(*channel_);
+      reconnected_ = now;
+    }
+    throw PeerError(name_ + " does not answer");
+  }
+
+  FeedId feed;
+  std::unique_ptr<Peer::Stub> stub;
+
+ private:
+  std::string name_;
+  std::shared_ptr<grpc::Channel> channel_;
+  Instant reconnected_;
+};
+
+PeerClient::PeerClient(const settings::ServerConfig& config, const settings::ServerAddress& peer)
+    : connection_(std::make_unique<Connection>(config, peer)) {}
+PeerClient::~PeerClient() = default;
+PeerClient::PeerClient(PeerClient&& other) noexcept = default;
+
+Bytes PeerClient::ask(Question question, ByteView arguments, Duration timeout) {
+  Bytes body{static_cast<std::uint8_t>(question)};
+  Writer(body).raw(arguments);
+  grpc::ClientContext context;
+  context.set_deadline(etcd_log::rpc_deadline(timeout));
+  Letter answer;
+  connection_->check(connection_->stub->Ask(&context, letter_of(connection_->feed, body), &answer));
+  return {answer.body().begin(), answer.body().end()};
+}
+
+checkpoint::CheckpointFile PeerClient::fetch_checkpoint(const std::filesystem::path& folder,
+                                                        const std::stop_token& stop) {
+  grpc::ClientContext context;
+  context.set_deadline(etcd_log::rpc_deadline(kFetchTimeout));
+  const auto pieces = connection_->stub->FetchCheckpoint(&context, letter_of(connection_->feed, {}));
+  const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+  Letter piece;
+  if (!pieces->Read(&piece)) connection_->check(pieces->Finish());
+  Reader heading(as_bytes(piece.body()));
+  checkpoint::CheckpointFile file{.lineage = heading.varint(), .version = heading.varint()};
+  file.path = checkpoint::checkpoint_path(folder, file.lineage, file.version);
+  os::AtomicFile copy(file.path);
+  while (pieces->Read(&piece)) copy.write(as_bytes(piece.body()));
+  connection_->check(pieces->Finish());
+  copy.commit();
+  return file;
+}
+
+class PeerServer::Service final : public Peer::Service {
+ public:
+  Service(FeedId feed, Handlers handlers) : feed_(feed), handlers_(std::move(handlers)) {}
+
+  grpc::Status Ask(grpc::ServerContext* /*context*/, const Letter* request, Letter* answer) override {
+    return attempt(*request, [&] {
+      Reader in(as_bytes(request->body()));
+      const auto question = static_cast<Question>(in.fixed<std::uint8_t>());
+      *answer = letter_of(feed_, handlers_.answer(question, in.rest()));
+    });
+  }
+
+  grpc::Status FetchCheckpoint(grpc::ServerContext* /*context*/, const Letter* request,
+                               grpc::ServerWriter<Letter>* pieces) override {
+    return attempt(*request, [&] {
+      const std::optional<checkpoint::CheckpointFile> file = handlers_.newest_checkpoint();
+      if (!file) throw InputError("it holds no checkpoint yet");
+      const os::Descriptor source = os::open_for_reading(file->path);
+      Bytes piece;
+      Writer(piece).varint(file->lineage);
+      Writer(piece).varint(file->version);
+      while (!piece.empty()) {
+        if (!pieces->Write(letter_of(feed_, piece))) throw InputError("the transfer was cut off");
+        piece.resize(kPieceBytes);
+        piece.resize(os::read_fully(source, piece));
+      }
+    });
+  }
+
+  std::unique_ptr<grpc::Server> server;
+
+ private:
+  grpc::Status attempt(const Letter& request, const std::function<void()>& action) const {
+    try {
+      if (request.feed() != feed_) throw InputError("it serves another feed");
+      action();
+      return grpc::Status::OK;
+    } catch (const std::exception& error) {
+      return {grpc::FAILED_PRECONDITION, error.what()};
+    }
+  }
+
+  FeedId feed_;
+  Handlers handlers_;
+};
+
+PeerServer::PeerServer(const settings::ServerConfig& config, Handlers handlers)
+    : service_(std::make_unique<Service>(config.feed, std::move(handlers))) {
+  const std::string address = config::HostPort{config.listen_host, config.self().peer_port}.to_string();
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(address, cluster::server_credentials(cluster_settings_of(config)));
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  builder.SetMaxReceiveMessageSize(kMostLetterBytes);
+  builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
+  builder.RegisterService(service_.get());
+  service_->server = builder.BuildAndStart();
+  if (!service_->server) throw InputError("cannot listen for other servers on " + address);
+}
+
+PeerServer::~PeerServer() {
+  service_->server->Shutdown(etcd_log::rpc_deadline(std::chrono::milliseconds(100)));
+}
+
+}  // namespace kestrel::peers

@@ -1,0 +1,64 @@
+// Both ends of the calls between servers. They use mutual TLS when the settings name certificates.
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "server/checkpoint/checkpoint.h"
+#include "server/settings/server_config.h"
+
+namespace kestrel::peers {
+
+enum class Question : std::uint8_t {
+  kHeartbeat,
+  kParcel,
+  kStatus,
+  kHandOver,
+  kSchema,
+  kExtendSchema,
+  kCheckpointNow,  ///< Answers once it holds a checkpoint with all that was committed before the call.
+};
+
+/// The other server did not answer, or refused with a reason.
+class PeerError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// One thread at a time may use it.
+class PeerClient {
+ public:
+  PeerClient(const settings::ServerConfig& config, const settings::ServerAddress& peer);
+  ~PeerClient();
+  PeerClient(PeerClient&& other) noexcept;
+
+  /// Throws PeerError.
+  Bytes ask(Question question, ByteView arguments, Duration timeout);
+  /// Copies the peer's newest checkpoint into `folder`, unchecked. Throws PeerError or std::system_error.
+  checkpoint::CheckpointFile fetch_checkpoint(const std::filesystem::path& folder,
+                                              const std::stop_token& stop = {});
+
+ private:
+  class Connection;
+  std::unique_ptr<Connection> connection_;
+};
+
+/// Answers on threads of its own from construction to destruction.
+class PeerServer {
+ public:
+  struct Handlers {
+    /// Whatever it throws goes back to the caller as a refusal.
+    std::function<Bytes(Question, ByteView)> answer;
+    std::function<std::optional<checkpoint::CheckpointFile>()> newest_checkpoint;
+  };
+
+  /// Throws InputError if the port is taken.
+  PeerServer(const settings::ServerConfig& config, Handlers handlers);
+  ~PeerServer();
+
+ private:
+  class Service;
+  std::unique_ptr<Service> service_;
+};
+
+}  // namespace kestrel::peers

@@ -1,0 +1,54 @@
+// A connection's identity and preferences, and the commands that concern nothing more.
+#pragma once
+
+#include "server/resp/command_table.h"
+#include "server/resp/door.h"
+#include "server/resp/resend_risk.h"
+
+namespace kestrel::resp {
+
+class ClientState {
+ public:
+  ClientState(Door& door, std::string host);
+
+  /// Takes up the door's present accounts, and says whether they have changed since it logged in. If its
+  /// credential is no longer good, it must leave.
+  bool refresh_account();
+  [[nodiscard]] ResendRisk& resend_risk() { return resend_risk_; }
+  /// For the log.
+  [[nodiscard]] std::string describe() const;
+
+  /// Null until it has authenticated, on a feed that has publishers.
+  [[nodiscard]] const PublisherAccount* account() const { return account_; }
+  [[nodiscard]] Protocol protocol() const { return protocol_; }
+  [[nodiscard]] bool must_leave() const { return leaving_ || failed_logins_ >= kMaxFailedLogins; }
+
+  /// The reply to a login or local command. Throws InputError.
+  std::string answer(Verb verb, Words words);
+
+ private:
+  void log_in(std::optional<std::string_view> name, std::string_view credential);
+  [[noreturn]] void refuse_login(std::optional<std::string_view> name);
+  void negotiate(Words words);
+  void introduce(RespWriter& out) const;
+  void ping(Words words, RespWriter& out) const;
+  void client(Words words, RespWriter& out);
+  [[nodiscard]] std::string client_info() const;
+  [[nodiscard]] std::string info() const;
+
+  Door& door_;
+  std::string host_;
+  Accounts::List accounts_;
+  const PublisherAccount* account_;
+  ResendRisk resend_risk_;
+  std::uint64_t id_;
+  std::string name_;
+  Protocol protocol_ = Protocol::kResp2;
+  unsigned failed_logins_ = 0;
+  bool leaving_ = false;
+};
+
+inline constexpr std::string_view kNoAuth = "NOAUTH Authentication required.";
+inline constexpr std::string_view kStarting = "TRYAGAIN the server is starting";
+
+}  // namespace kestrel::resp

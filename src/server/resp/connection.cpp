@@ -1,0 +1,171 @@
+#include "server/resp/connection.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "server/resp/session.h"
+
+namespace kestrel::resp {
+namespace {
+
+namespace asio = boost::asio;
+using Socket = asio::ip::tcp::socket;
+using Error = boost::system::error_code;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t kReadBytes = 32 * std::size_t{1024};
+constexpr Duration kWatchInterval = std::chrono::milliseconds(500);
+
+/// It lives as long as one of its operations is pending, and the watch timer always is until it closes.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(Socket socket, asio::ssl::context* tls, Door& door)
+      : socket_(std::move(socket)), timer_(socket_.get_executor()), door_(door) {
+    if (tls != nullptr) tls_.emplace(socket_, *tls);
+  }
+  ~Connection() { --door_.connections; }
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  void start(const std::shared_ptr<WakeGate>& gate) {
+    const auto wake = [gate, this, weak = weak_from_this(), &context = context()] {
+      const std::shared_lock lock(gate->mutex);
+      if (!gate->open) return;
+      asio::post(context, [this, weak] {
+        if (const auto alive = weak.lock()) pump();
+      });
+    };
+    Error ignored;
+    session_ = std::make_unique<Session>(door_, wake, socket_.remote_endpoint(ignored).address().to_string());
+    watch();
+    if (!tls_) return begin();
+    tls_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](const Error& error) {
+      error ? self->close() : self->begin();
+    });
+  }
+
+ private:
+  asio::io_context& context() {
+    return static_cast<asio::io_context&>(asio::query(socket_.get_executor(), asio::execution::context));
+  }
+
+  void begin() {
+    begun_ = true;
+    pump();
+  }
+
+  void pump() {
+    if (!socket_.is_open()) return;
+    session_->advance(sending_.size());
+    if (sending_.empty()) {
+      sending_ = session_->take_output();
+      if (!sending_.empty()) write();
+    }
+    if (session_->finished()) return finish();
+    if (session_->wants_input()) read();
+  }
+
+  /// Closing with input unread would reset the connection and could destroy the last replies. So it says that
+  /// no more is coming, and discards input until the publisher closes too.
+  void finish() {
+    if (!closing_since_) closing_since_ = Clock::now();
+    if (!sending_.empty()) return;
+    if (input_ended_) return close();
+    Error ignored;
+    socket_.shutdown(Socket::shutdown_send, ignored);
+    read();
+  }
+
+  void read() {
+    if (std::exchange(reading_, true)) return;
+    auto done = [self = shared_from_this()](const Error& error, std::size_t size) {
+      self->on_read(error, size);
+    };
+    tls_ ? tls_->async_read_some(asio::buffer(received_), std::move(done))
+         : socket_.async_read_some(asio::buffer(received_), std::move(done));
+  }
+
+  void on_read(const Error& error, std::size_t size) {
+    if (error && error != asio::error::eof) return close();
+    reading_ = false;
+    last_progress_ = Clock::now();
+    input_ended_ = static_cast<bool>(error);
+    if (input_ended_) session_->end_input();
+    if (session_->wants_input() && !session_->finished()) session_->receive({received_.data(), size});
+    pump();
+  }
+
+  void write() {
+    auto done = [self = shared_from_this()](const Error& error, std::size_t size) {
+      self->on_write(error, size);
+    };
+    const auto rest = asio::buffer(sending_) + sent_;
+    tls_ ? tls_->async_write_some(rest, std::move(done)) : socket_.async_write_some(rest, std::move(done));
+  }
+
+  void on_write(const Error& error, std::size_t size) {
+    if (error) return close();
+    last_progress_ = Clock::now();
+    if (closing_since_) closing_since_ = last_progress_;
+    sent_ += size;
+    if (sent_ < sending_.size()) return write();
+    sent_ = 0;
+    std::string().swap(sending_);
+    pump();
+  }
+
+  void watch() {
+    timer_.expires_after(kWatchInterval);
+    timer_.async_wait([self = shared_from_this()](const Error& error) {
+      if (error || !self->socket_.is_open()) return;
+      if (self->overdue()) return self->close();
+      self->watch();
+      self->session_->tick();
+      if (self->begun_) self->pump();  // An idle connection must notice a revocation too.
+    });
+  }
+
+  [[nodiscard]] bool overdue() const {
+    const Clock::time_point now = Clock::now();
+    return (closing_since_ && now - *closing_since_ > kCloseDeadline) ||
+           (!session_->logged_in() && now - opened_ > kLoginDeadline) ||
+           (session_->held_bytes() > kAssuredBytes && now - last_progress_ > kStallDeadline);
+  }
+
+  void close() {
+    Error ignored;
+    socket_.close(ignored);
+    timer_.cancel();
+  }
+
+  Socket socket_;
+  std::optional<asio::ssl::stream<Socket&>> tls_;
+  asio::steady_timer timer_;
+  Door& door_;
+  std::unique_ptr<Session> session_;
+  std::array<char, kReadBytes> received_{};
+  std::string sending_;
+  std::size_t sent_ = 0;
+  bool begun_ = false;  ///< Any TLS handshake is over.
+  bool reading_ = false;
+  bool input_ended_ = false;
+  Clock::time_point opened_ = Clock::now();
+  Clock::time_point last_progress_ = opened_;
+  std::optional<Clock::time_point> closing_since_;
+};
+
+}  // namespace
+
+void serve_connection(Socket socket, asio::ssl::context* tls, Door& door,
+                      const std::shared_ptr<WakeGate>& gate) {
+  Error ignored;
+  socket.set_option(asio::ip::tcp::no_delay(true), ignored);
+  socket.set_option(Socket::keep_alive(true), ignored);
+  const auto executor = socket.get_executor();
+  asio::post(executor, [gate, connection = std::make_shared<Connection>(std::move(socket), tls, door)] {
+    connection->start(gate);
+  });
+}
+
+}  // namespace kestrel::resp

@@ -1,0 +1,42 @@
+// What all the connections of one front door share.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "server/resp/accounts.h"
+#include "server/resp/feed_service.h"
+#include "server/resp/resp_settings.h"
+#include "server/resp/scanner.h"
+
+namespace kestrel::resp {
+
+struct Door {
+  FeedService& feed;
+  Accounts accounts;
+  /// Tells the operator what a publisher cannot. Called from any thread, and perhaps very often.
+  std::function<void(const std::string&)> warn = [](const std::string& /*message*/) {};
+  std::size_t max_buffered_bytes = kMaxBufferedBytes;
+  std::shared_ptr<Scanner> scanner = std::make_shared<Scanner>();
+
+  std::atomic<std::uint64_t> connections = 0;
+  std::atomic<std::uint64_t> accepted_connections = 0;
+  std::atomic<std::uint64_t> refused_connections = 0;
+  std::atomic<std::uint64_t> buffered_bytes = 0;
+  std::atomic<std::uint64_t> waiting_bytes = 0;        ///< Of those, the commands that await the feed.
+  std::atomic<std::uint64_t> waiting_connections = 0;  ///< Those that have such commands.
+  std::atomic<std::uint64_t> commands = 0;
+  std::atomic<std::uint64_t> error_replies = 0;
+  std::atomic<std::uint64_t> failed_logins = 0;
+
+  [[nodiscard]] bool short_of_memory() const { return buffered_bytes > max_buffered_bytes; }
+
+  /// How much one connection may have waiting. Together they must not overrun the feed's own queue, which
+  /// would refuse what could simply have been read later.
+  [[nodiscard]] std::size_t window() const {
+    if (waiting_bytes < kPipelineBytes) return kPipelineBytes;
+    return std::max(kAssuredBytes, kPipelineBytes / 4 / std::max<std::uint64_t>(waiting_connections, 1));
+  }
+};
+
+}  // namespace kestrel::resp

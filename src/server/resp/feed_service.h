@@ -1,0 +1,50 @@
+// What the front door needs from the server behind it.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/record/batch.h"
+#include "base/record/schema.h"
+#include "server/store/store.h"
+
+namespace kestrel::resp {
+
+struct Receipt {
+  enum class Status : std::uint8_t {
+    kAcknowledged,  ///< Committed, sent and heard. A repeated sequence gets its first receipt again.
+    kTryAgain,      ///< Certainly not committed. The same batch may succeed later.
+    kRejected,      ///< Certainly not committed: too large, or a hole in its sequence.
+    kUnknown,       ///< It may have committed. The publisher's connection must be closed.
+  };
+  Status status = Status::kUnknown;
+  std::string reason;
+  Version version = 0;
+  std::uint32_t position = 0;          ///< Among the batches of that version, from 0.
+  std::vector<CommandResult> results;  ///< One for each command.
+};
+
+/// One connection's writes. They commit in the order submitted, though a refused one is skipped.
+class PublishStream {
+ public:
+  virtual ~PublishStream() = default;
+  /// `done` is called once, from any thread, within a deadline, even if the stream is gone by then.
+  virtual void submit(Batch batch, std::function<void(Receipt)> done) = 0;
+};
+
+/// Safe to call from any thread.
+class FeedService {
+ public:
+  virtual ~FeedService() = default;
+  /// Null while the server is starting.
+  [[nodiscard]] virtual std::shared_ptr<const Schema> schema() const = 0;
+  [[nodiscard]] virtual std::uint64_t air_bits_per_second() const = 0;
+  virtual std::unique_ptr<PublishStream> open_stream() = 0;
+  /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this
+  /// call, or with null if this server cannot vouch for that. The store is good for that call alone.
+  virtual void read(std::function<void(const store::Store*)> reader) = 0;
+  /// A sign of life from a publisher that has nothing to change.
+  virtual void heard_from(const std::string& publisher) = 0;
+};
+
+}  // namespace kestrel::resp

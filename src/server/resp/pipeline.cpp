@@ -1,0 +1,145 @@
+#include "server/resp/pipeline.h"
+
+namespace kestrel::resp {
+namespace {
+
+/// Bounds how long one connection holds the store.
+constexpr std::size_t kKeysReadTogether = 1024;
+constexpr std::size_t kSurveyBytes = kMaxScanCount * kMaxKeyBytes;
+
+Receipt read_keys(const store::Store& store, const Batch& batch) {
+  Receipt receipt{.status = Receipt::Status::kAcknowledged};
+  for (const Command& command : batch.commands) {
+    const std::optional<RecordId> id = store.find(command.key);
+    receipt.results.push_back(id ? CommandResult{1, store.row(*id)} : CommandResult{});
+  }
+  return receipt;
+}
+
+}  // namespace
+
+/// Rings once for any number of receipts between two calls of `advance`.
+struct Pipeline::Bell {
+  std::function<void()> wake;
+  std::atomic<bool> rung = false;
+
+  void ring() {
+    if (!rung.exchange(true)) wake();
+  }
+};
+
+struct Pipeline::Entry {
+  Work work;
+  Survey survey;
+  std::string following;  ///< The replies to the commands after it that needed no waiting.
+  Receipt receipt;        ///< The feed's thread fills this and `surveyed`, and then sets `done`.
+  std::string surveyed;
+  std::atomic<bool> done = false;
+  std::string denial;  ///< If not empty, the error that stands in for the work's reply.
+
+  void read(const store::Store* store) {
+    if (store != nullptr) {
+      receipt = read_keys(*store, work.batch);
+      if (survey) surveyed = survey(*store);
+    }
+    done = true;
+  }
+};
+
+Pipeline::Pipeline(FeedService& feed, std::function<void()> wake)
+    : feed_(feed), bell_(std::make_shared<Bell>()) {
+  bell_->wake = std::move(wake);
+}
+
+void Pipeline::add(Work work, Survey survey) {
+  work.bytes += sizeof(Entry) + (survey ? kSurveyBytes : 0);
+  waiting_bytes_ += work.bytes;
+  Entry& entry = *entries_.emplace_back(std::make_shared<Entry>());
+  entry.work = std::move(work);
+  entry.survey = std::move(survey);
+}
+
+void Pipeline::add_reply(std::string_view spelled) {
+  if (broken_) return;
+  if (entries_.empty()) {
+    output_ += spelled;
+  } else {
+    entries_.back()->following += spelled;
+    waiting_bytes_ += spelled.size();
+  }
+}
+
+void Pipeline::review_unsent(const std::function<void(Work&)>& check) {
+  for (std::size_t index = started_; index < entries_.size(); ++index) {
+    Entry& entry = *entries_[index];
+    try {
+      if (entry.work.writes) check(entry.work);
+    } catch (const CodedError& error) {
+      entry.denial = error.what();
+      entry.work.writes = false;
+      entry.work.batch = {};
+    }
+  }
+}
+
+void Pipeline::advance(std::size_t most_output) {
+  bell_->rung = false;
+  collect(most_output);
+  if (!broken_) start_next();
+}
+
+void Pipeline::collect(std::size_t most_output) {
+  for (; started_ > 0 && entries_.front()->done && output_.size() < most_output; --started_) {
+    Entry& entry = *entries_.front();
+    if (entry.receipt.status == Receipt::Status::kTryAgain && entry.work.writes && entry.work.may_be_resent) {
+      withheld_refusal_ = entry.receipt.reason;
+      entry.receipt.status = Receipt::Status::kUnknown;
+    }
+    if (entry.receipt.status == Receipt::Status::kUnknown) {
+      broken_ = entry.work.writes;
+      if (broken_) return;
+      entry.receipt = {Receipt::Status::kTryAgain, "this server cannot vouch for the latest state just now"};
+    }
+    entry.denial.empty() ? write_reply(entry.work, entry.receipt, output_)
+                         : RespWriter(output_).error(entry.denial);
+    output_.append(entry.surveyed).append(entry.following);
+    waiting_bytes_ -= entry.work.bytes + entry.following.size();
+    entries_.pop_front();
+  }
+}
+
+void Pipeline::start_next() {
+  while (started_ < entries_.size()) {
+    const std::shared_ptr<Entry>& next = entries_[started_];
+    if (started_ == 0) reading_store_ = !next->work.writes;
+    if (started_ == 0 && reading_store_) return read_store();
+    if (reading_store_ || next->survey || !next->denial.empty()) return;
+    ++started_;
+    submit(next);
+  }
+}
+
+void Pipeline::submit(const std::shared_ptr<Entry>& entry) {
+  if (!stream_) stream_ = feed_.open_stream();
+  stream_->submit(std::move(entry->work.batch), [entry, bell = bell_](Receipt receipt) {
+    entry->receipt = std::move(receipt);
+    entry->done = true;
+    bell->ring();
+  });
+}
+
+void Pipeline::read_store() {
+  std::vector<std::shared_ptr<Entry>> reads;
+  for (std::size_t keys = 0; keys < kKeysReadTogether && started_ < entries_.size(); ++started_) {
+    const std::shared_ptr<Entry>& entry = entries_[started_];
+    if (entry->work.writes) break;
+    keys += entry->survey ? kKeysReadTogether : entry->work.batch.commands.size();
+    reads.push_back(entry);
+  }
+  feed_.read([reads = std::move(reads), bell = bell_](const store::Store* store) {
+    for (const std::shared_ptr<Entry>& entry : reads) entry->read(store);
+    bell->ring();
+  });
+}
+
+}  // namespace kestrel::resp

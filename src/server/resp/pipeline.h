@@ -1,0 +1,62 @@
+// One connection's commands in flight, and their replies in order.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <utility>
+
+#include "server/resp/work.h"
+
+namespace kestrel::resp {
+
+/// Each command takes effect after those before it, yet many wait for the feed at once. Writes go down one
+/// ordered stream, and a read behind them follows in it. Other reads go to the store together.
+class Pipeline {
+ public:
+  /// Reads the store as a whole, and gives the reply.
+  using Survey = std::function<std::string(const store::Store&)>;
+
+  /// `wake` is called from any thread when `advance` has something to do, even after the pipeline is gone.
+  Pipeline(FeedService& feed, std::function<void()> wake);
+
+  void add(Work work, Survey survey = nullptr);
+  void add_reply(std::string_view spelled);
+
+  /// Shows `check` each write that the feed does not have yet. If it throws CodedError, that is the reply.
+  void review_unsent(const std::function<void(Work&)>& check);
+
+  /// Collects the replies that are ready, and sends on what may start. Collecting stops at `most_output`
+  /// bytes.
+  void advance(std::size_t most_output);
+  std::string take_output() { return std::exchange(output_, {}); }
+
+  [[nodiscard]] bool idle() const { return entries_.empty(); }
+  /// A write's outcome is unknown, so no reply can follow the output so far.
+  [[nodiscard]] bool broken() const { return broken_; }
+  /// The refusal that broke it, for a write that may have been resent. Given once.
+  std::string take_withheld_refusal() { return std::exchange(withheld_refusal_, {}); }
+  [[nodiscard]] std::size_t waiting_bytes() const { return waiting_bytes_; }
+  [[nodiscard]] std::size_t output_bytes() const { return output_.size(); }
+
+ private:
+  struct Bell;
+  struct Entry;
+
+  void collect(std::size_t most_output);
+  void start_next();
+  void submit(const std::shared_ptr<Entry>& entry);
+  void read_store();
+
+  FeedService& feed_;
+  std::unique_ptr<PublishStream> stream_;
+  std::shared_ptr<Bell> bell_;
+  std::deque<std::shared_ptr<Entry>> entries_;
+  std::size_t started_ = 0;     ///< How many of the entries are with the feed.
+  bool reading_store_ = false;  ///< Those are reads of the store, rather than batches in the stream.
+  bool broken_ = false;
+  std::size_t waiting_bytes_ = 0;
+  std::string output_;
+  std::string withheld_refusal_;
+};
+
+}  // namespace kestrel::resp

@@ -1,0 +1,36 @@
+// What publishers may ask of one server's front door. docs/publishing.md states these.
+#pragma once
+
+#include "base/record/limits.h"
+
+namespace kestrel::resp {
+
+inline constexpr std::size_t kMebibyte = 1 << 20;
+
+inline constexpr std::size_t kMaxRequestBytes = 4 * kMebibyte;
+inline constexpr std::size_t kMaxRequestWords = 100'000;
+inline constexpr std::size_t kMaxInlineBytes = 64 * std::size_t{1024};
+inline constexpr std::size_t kMaxLoginRequestBytes = 4096;  ///< Until the connection has authenticated.
+inline constexpr std::size_t kMaxNameBytes = 128;           ///< A connection's name, or a sequence's.
+inline constexpr std::size_t kMaxPatternBytes = 2 * kMaxKeyBytes;
+inline constexpr std::size_t kMaxScanCount = 10'000;
+inline constexpr unsigned kMaxFailedLogins = 5;
+
+/// Memory held for one MULTI. Each key that it reads counts as a record of the largest size.
+inline constexpr std::size_t kMaxTransactionBytes = 96 * kMebibyte;
+/// A connection is not read while its unanswered commands, or its unsent replies, hold this much.
+inline constexpr std::size_t kPipelineBytes = 64 * kMebibyte;
+/// For all connections together. Past it, each is held to the assured amount.
+inline constexpr std::size_t kMaxBufferedBytes = 256 * kMebibyte;
+inline constexpr std::size_t kAssuredBytes = 128 * std::size_t{1024};
+
+inline constexpr Duration kLoginDeadline = std::chrono::seconds(10);
+/// For a connection that holds more than the assured amount, and neither sends nor receives.
+inline constexpr Duration kStallDeadline = std::chrono::seconds(60);
+inline constexpr Duration kCloseDeadline = std::chrono::seconds(2);
+
+static_assert(kMaxTransactionBytes + 2 * kPipelineBytes < kMaxBufferedBytes,
+              "one connection cannot take all");
+static_assert(4 * kMaxRecordBytes < kAssuredBytes, "any one record can always be written and read");
+
+}  // namespace kestrel::resp

@@ -1,0 +1,155 @@
+#include "server/resp/resp_server.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <thread>
+
+#include "server/resp/access.h"
+#include "server/resp/connection.h"
+
+namespace kestrel::resp {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using Error = boost::system::error_code;
+
+constexpr std::size_t kThreads = 4;
+constexpr Duration kAcceptPause = std::chrono::milliseconds(100);
+constexpr std::string_view kTooMany = "-ERR max number of clients reached\r\n";
+
+tcp::endpoint safe_endpoint(const RespSettings& settings, asio::io_context& context) {
+  tcp::endpoint endpoint =
+      tcp::resolver(context)
+          .resolve(settings.address, std::to_string(settings.port), tcp::resolver::passive)
+          ->endpoint();
+  if (!endpoint.address().is_loopback() &&
+      (settings.tls_certificate.empty() || settings.publishers.empty())) {
+    throw InputError(
+        fmt::format("{} is not a loopback address, so publishing on it needs a TLS certificate and at "
+                    "least one publisher with a credential",
+                    settings.address));
+  }
+  return endpoint;
+}
+
+std::unique_ptr<asio::ssl::context> tls_context(const RespSettings& settings) {
+  if (settings.tls_certificate.empty()) return nullptr;
+  auto tls = std::make_unique<asio::ssl::context>(asio::ssl::context::tlsv12_server);
+  SSL_CTX_set_max_proto_version(tls->native_handle(), 0);
+  try {
+    tls->use_certificate_chain_file(settings.tls_certificate);
+    tls->use_private_key_file(settings.tls_key, asio::ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    throw InputError(fmt::format("cannot use the certificate {} with the key {}: {}",
+                                 settings.tls_certificate.string(), settings.tls_key.string(),
+                                 error.code().message()));
+  }
+  return tls;
+}
+
+}  // namespace
+
+class RespServer::Listener {
+ public:
+  Listener(const RespSettings& settings, FeedService& feed)
+      : door_{.feed = feed, .accounts = Accounts(settings.publishers), .warn = settings.warn},
+        max_connections_(settings.max_connections),
+        tls_(tls_context(settings)) {
+    check_accounts(settings.publishers);
+    try {
+      acceptor_ = tcp::acceptor(accepting_, safe_endpoint(settings, accepting_));
+    } catch (const boost::system::system_error& error) {
+      throw InputError(fmt::format("cannot listen for publishers on {}:{}: {}", settings.address,
+                                   settings.port, error.code().message()));
+    }
+    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    port_ = acceptor_.local_endpoint().port();
+    accept();
+    run(accepting_);
+    for (asio::io_context& context : serving_) run(context);
+  }
+
+  ~Listener() {
+    accepting_.stop();
+    for (asio::io_context& context : serving_) context.stop();
+    threads_.clear();
+    const std::unique_lock lock(gate_->mutex);
+    gate_->open = false;
+  }
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
+
+  [[nodiscard]] std::uint16_t port() const { return port_; }
+  [[nodiscard]] Door& door() { return door_; }
+
+ private:
+  void run(asio::io_context& context) {
+    threads_.emplace_back([&context] {
+      pthread_setname_np(pthread_self(), "resp");
+      const auto keep_running = asio::make_work_guard(context);
+      context.run();
+    });
+  }
+
+  void accept() {
+    acceptor_.async_accept(serving_.at(turn_++ % kThreads), [this](const Error& error, tcp::socket socket) {
+      if (error) {  // Out of descriptors, most likely.
+        pause_.expires_after(kAcceptPause);
+        return pause_.async_wait([this](const Error& /*cancelled*/) { accept(); });
+      }
+      admit(std::move(socket));
+      accept();
+    });
+  }
+
+  void admit(tcp::socket socket) {
+    // A child process, such as the log's, must not keep a publisher's connection open.
+    fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+    if (door_.connections < max_connections_) {
+      ++door_.connections;
+      return serve_connection(std::move(socket), tls_.get(), door_, gate_);
+    }
+    ++door_.refused_connections;
+    Error ignored;
+    if (!tls_) socket.write_some(asio::buffer(kTooMany), ignored);
+  }
+
+  Door door_;
+  std::size_t max_connections_;
+  std::unique_ptr<asio::ssl::context> tls_;
+  std::shared_ptr<WakeGate> gate_ = std::make_shared<WakeGate>();
+  std::array<asio::io_context, kThreads> serving_;
+  asio::io_context accepting_;
+  tcp::acceptor acceptor_{accepting_};
+  asio::steady_timer pause_{accepting_};
+  std::uint16_t port_ = 0;
+  std::size_t turn_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+RespServer::RespServer(const RespSettings& settings, FeedService& feed)
+    : listener_(std::make_unique<Listener>(settings, feed)) {}
+RespServer::~RespServer() = default;
+
+void RespServer::change_publishers(std::vector<PublisherAccount> publishers) {
+  check_accounts(publishers);
+  listener_->door().accounts.replace(std::move(publishers));
+}
+
+std::uint16_t RespServer::port() const { return listener_->port(); }
+
+RespCounters RespServer::counters() const {
+  const Door& door = listener_->door();
+  return {.connections = door.connections,
+          .buffered_bytes = door.buffered_bytes,
+          .refused_connections = door.refused_connections,
+          .commands = door.commands,
+          .error_replies = door.error_replies,
+          .failed_logins = door.failed_logins};
+}
+
+}  // namespace kestrel::resp

@@ -1,0 +1,39 @@
+#include "server/resp/resp_server.h"
+
+#include <gmock/gmock.h>
+
+#include "server/resp/test_support.h"
+
+namespace kestrel::resp {
+namespace {
+
+std::string refusal_of(const RespSettings& settings) {
+  ManualFeed feed;
+  try {
+    const RespServer server(settings, feed);
+    return "";
+  } catch (const InputError& error) {
+    return error.what();
+  }
+}
+
+TEST(RespServer, RefusesUnsafeSettingsBeforeItListens) {
+  using testing::HasSubstr;
+  EXPECT_EQ(refusal_of({.port = 0}), "");
+  EXPECT_THAT(refusal_of({.address = "0.0.0.0", .port = 0}), HasSubstr("needs a TLS certificate"));
+  EXPECT_THAT(refusal_of({.address = "0.0.0.0", .port = 0, .publishers = {{"a", "one"}}}),
+              HasSubstr("needs a TLS"));
+  EXPECT_THAT(refusal_of({.port = 0, .publishers = {{"a", ""}}}), HasSubstr("needs a credential"));
+  EXPECT_THAT(refusal_of({.port = 0, .publishers = {{"a", "one"}, {"b", "one"}}}), HasSubstr("of its own"));
+  EXPECT_THAT(refusal_of({.port = 0, .tls_certificate = "missing.pem"}),
+              HasSubstr("cannot use the certificate"));
+}
+
+TEST(RespServer, SaysWhenItsPortIsTaken) {
+  ManualFeed feed;
+  const RespServer first({.port = 0}, feed);
+  EXPECT_THAT(refusal_of({.port = first.port()}), testing::HasSubstr("cannot listen"));
+}
+
+}  // namespace
+}  // namespace kestrel::resp

@@ -1,0 +1,32 @@
+// Where the front door listens, and who may write what.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+namespace kestrel::resp {
+
+struct PublisherAccount {
+  std::string name;
+  std::string credential;
+  std::vector<std::string> key_prefixes;  ///< Of the keys that it may change. Empty allows every key.
+  std::vector<std::string> fields;        ///< Empty allows every field. Only then may it delist keys.
+
+  bool operator==(const PublisherAccount&) const = default;
+};
+
+struct RespSettings {
+  std::string address = "127.0.0.1";      ///< Any address off loopback needs TLS and at least one publisher.
+  std::uint16_t port = 6379;              ///< 0 takes a free one.
+  std::filesystem::path tls_certificate;  ///< A PEM chain. Empty for plain TCP.
+  std::filesystem::path tls_key;
+  std::vector<PublisherAccount> publishers;  ///< With none, every connection may write everything.
+  std::size_t max_connections = 512;
+  /// Takes failed logins and the like, from any thread.
+  std::function<void(const std::string&)> warn = [](const std::string& /*message*/) {};
+};
+
+}  // namespace kestrel::resp

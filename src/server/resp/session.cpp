@@ -1,0 +1,220 @@
+#include "server/resp/session.h"
+
+#include <fmt/format.h>
+
+#include "server/resp/access.h"
+
+namespace kestrel::resp {
+namespace {
+
+using Role = CommandSpec::Role;
+
+constexpr std::string_view kOk = "+OK\r\n";
+constexpr std::string_view kQueued = "+QUEUED\r\n";
+constexpr std::string_view kNoMemory = "TRYAGAIN publishers' requests fill the memory set aside for them";
+
+Pipeline::Survey survey_for(Verb verb, Words words, const std::shared_ptr<Scanner>& scanner) {
+  if (verb == Verb::kDbsize)
+    return [](const store::Store& store) { return fmt::format(":{}\r\n", store.record_count()); };
+  return [scanner, request = parse_scan(words)](const store::Store& store) {
+    const ScanResult found = scanner->scan(store, request);
+    std::string text;
+    RespWriter out(text);
+    out.array(2);
+    out.bulk(std::to_string(found.cursor));
+    out.array(found.keys.size());
+    for (const std::string& key : found.keys) out.bulk(key);
+    return text;
+  };
+}
+
+}  // namespace
+
+Session::Session(Door& door, std::function<void()> wake, std::string host)
+    : door_(door), client_(door, std::move(host)), pipeline_(door.feed, std::move(wake)) {}
+
+Session::~Session() { charge(0, 0); }
+
+void Session::receive(std::string_view bytes) {
+  if (pipeline_.idle() && !transaction_ && parser_.held_bytes() == 0) client_.resend_risk().came_to_rest();
+  parser_.append(bytes);
+  starved_ = false;
+}
+
+void Session::advance(std::size_t unsent) {
+  const auto output_room = [&] { return room() - std::min(room(), unsent); };
+  if (client_.refresh_account()) review_rights();
+  pipeline_.advance(output_room());
+  if (const std::string refusal = pipeline_.take_withheld_refusal(); !refusal.empty())
+    warn_of_withheld("TRYAGAIN " + refusal);
+  if (!starved_ && !pipeline_.broken()) {
+    schema_ = door_.feed.schema();
+    try {
+      run_commands(unsent);
+    } catch (const FormatError& error) {
+      hang_up(fmt::format("ERR Protocol error: {}", error.what()));
+    }
+    pipeline_.advance(0);
+  }
+  const std::size_t waiting = pipeline_.waiting_bytes();
+  const std::size_t queued = transaction_ ? transaction_->work.bytes : 0;
+  charge(parser_.held_bytes() + queued + waiting + pipeline_.output_bytes() + unsent, waiting);
+}
+
+std::size_t Session::room() const {
+  return door_.short_of_memory() || !logged_in() ? kAssuredBytes : kPipelineBytes;
+}
+
+void Session::review_rights() {
+  const auto check = [account = client_.account()](Work& work) {
+    if (account == nullptr) throw CodedError("NOPERM this credential has been revoked");
+    // A connection may log in again under another name while its earlier writes wait.
+    if (work.batch.publisher != account->name) throw CodedError("NOPERM the publishers' rights have changed");
+    for (Command& command : work.batch.commands) apply_rights(*account, *work.schema, command);
+  };
+  pipeline_.review_unsent(check);
+  if (client_.must_leave()) return hang_up({});
+  try {
+    if (transaction_) check(transaction_->work);
+  } catch (const CodedError& error) {
+    transaction_->denied = error.what();
+  }
+}
+
+void Session::run_commands(std::size_t unsent) {
+  const std::size_t most = room();
+  const std::size_t window = std::min(most, door_.window());
+  std::uint64_t count = 0;
+  while (!starved_ && pipeline_.waiting_bytes() < window && pipeline_.output_bytes() + unsent < most) {
+    const Words words = parser_.next(logged_in() ? kMaxRequestBytes : kMaxLoginRequestBytes);
+    starved_ = words.empty();
+    if (starved_) break;
+    ++count;
+    run_or_refuse(words);
+    if (client_.must_leave()) hang_up({});
+  }
+  door_.commands += count;
+  if (starved_ && parser_.held_bytes() > kAssuredBytes && door_.short_of_memory()) {
+    postpone(kNoMemory);
+    hang_up({});
+  }
+}
+
+void Session::hang_up(std::string_view error) {
+  if (!error.empty()) reply_error(error);
+  parser_ = {};
+  transaction_.reset();
+  starved_ = true;
+  ended_ = true;
+}
+
+void Session::run_or_refuse(Words words) {
+  try {
+    return run(words);
+  } catch (const CodedError& error) {
+    reply_error(error.what());
+  } catch (const InputError& error) {
+    reply_error(fmt::format("ERR {}", error.what()));
+  }
+  if (!transaction_) return;
+  transaction_->work = new_work(true);
+  transaction_->aborted = true;
+}
+
+void Session::run(Words words) {
+  const CommandSpec& spec = find_command(words);
+  if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
+  if (spec.role == Role::kTransaction) return control_transaction(spec.verb);
+  if (transaction_ && spec.verb != Verb::kQuit) return queue(spec, words);
+  if (spec.role == Role::kLogin || spec.role == Role::kLocal) {
+    return pipeline_.add_reply(client_.answer(spec.verb, words));
+  }
+  run_alone(spec, words);
+}
+
+void Session::run_alone(const CommandSpec& spec, Words words) {
+  const auto refuse = [&](std::string_view error) {
+    spec.role == Role::kWrite ? postpone(error) : reply_error(error);
+  };
+  if (!schema_) return refuse(kStarting);
+  Work work = new_work(false);
+  if (spec.role == Role::kSurvey)
+    return pipeline_.add(std::move(work), survey_for(spec.verb, words, door_.scanner));
+  add_command(work, spec, words, *client_.account());
+  if (work.bytes > kAssuredBytes && door_.short_of_memory()) return refuse(kNoMemory);
+  add(std::move(work));
+}
+
+void Session::queue(const CommandSpec& spec, Words words) {
+  if (spec.role == Role::kLogin || spec.role == Role::kSurvey || spec.verb == Verb::kClient) {
+    throw InputError(fmt::format("'{}' is not allowed inside MULTI", spec.name));
+  }
+  Transaction& open = transaction_.value();
+  if (!open.work.schema) open.postponed = kStarting;
+  if (open.work.bytes > kAssuredBytes && door_.short_of_memory()) {
+    open.work = new_work(true);
+    open.postponed = kNoMemory;
+  }
+  if (open.postponed.empty()) {
+    spec.role == Role::kLocal ? add_spelled_reply(open.work, client_.answer(spec.verb, words))
+                              : add_command(open.work, spec, words, *client_.account());
+  }
+  pipeline_.add_reply(kQueued);
+}
+
+void Session::control_transaction(Verb verb) {
+  if (verb == Verb::kMulti) {
+    if (transaction_) return reply_error("ERR MULTI calls can not be nested");
+    transaction_ = Transaction{.work = new_work(true)};
+    return pipeline_.add_reply(kOk);
+  }
+  if (!transaction_)
+    return reply_error(verb == Verb::kExec ? "ERR EXEC without MULTI" : "ERR DISCARD without MULTI");
+  Transaction closed = std::move(*transaction_);
+  transaction_.reset();
+  if (verb == Verb::kDiscard) return pipeline_.add_reply(kOk);
+  if (closed.aborted) return reply_error("EXECABORT Transaction discarded because of previous errors.");
+  if (!closed.denied.empty()) return reply_error(closed.denied);
+  if (!closed.postponed.empty()) return postpone(closed.postponed);
+  add(std::move(closed.work));
+}
+
+void Session::add(Work work) {
+  work.may_be_resent = client_.resend_risk().present();
+  if (work.writes) client_.resend_risk().wrote();
+  pipeline_.add(std::move(work));
+}
+
+void Session::postpone(std::string_view error) {
+  if (!client_.resend_risk().present()) return reply_error(error);
+  warn_of_withheld(error);
+  hang_up({});
+}
+
+void Session::warn_of_withheld(std::string_view refusal) {
+  door_.warn(fmt::format("disconnected {}, whose library may have sent the write before, in place of: {}",
+                         client_.describe(), refusal));
+}
+
+Work Session::new_work(bool transaction) const {
+  return {.schema = schema_,
+          .protocol = client_.protocol(),
+          .transaction = transaction,
+          .batch = {.publisher = client_.account()->name}};
+}
+
+void Session::reply_error(std::string_view error) {
+  std::string text;
+  RespWriter(text).error(error);
+  pipeline_.add_reply(text);
+  ++door_.error_replies;
+}
+
+void Session::charge(std::size_t held, std::size_t waiting) {
+  if (waiting > 0 && charged_waiting_ == 0) ++door_.waiting_connections;
+  if (waiting == 0 && charged_waiting_ > 0) --door_.waiting_connections;
+  door_.waiting_bytes += waiting - std::exchange(charged_waiting_, waiting);
+  door_.buffered_bytes += held - std::exchange(charged_, held);
+}
+
+}  // namespace kestrel::resp

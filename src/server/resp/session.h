@@ -1,0 +1,72 @@
+// One publisher's conversation. It owns no socket, thread or clock: bytes go in, and bytes come out.
+#pragma once
+
+#include "server/resp/client_state.h"
+#include "server/resp/pipeline.h"
+
+namespace kestrel::resp {
+
+class Session {
+ public:
+  /// `wake` is called from any thread when `advance` has something to do, even after the session is gone.
+  Session(Door& door, std::function<void()> wake, std::string host = {});
+  ~Session();
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+
+  /// Only while it `wants_input`.
+  void receive(std::string_view bytes);
+  /// The publisher will send no more, but may still listen.
+  void end_input() { ended_ = true; }
+  /// Runs the commands that there is room for. `unsent` is how much of the output taken is still held.
+  void advance(std::size_t unsent = 0);
+  /// To be called about twice a second, and followed by `advance`.
+  void tick() { client_.resend_risk().tick(); }
+  std::string take_output() { return pipeline_.take_output(); }
+
+  [[nodiscard]] bool wants_input() const { return starved_ && !ended_; }
+  /// The connection is to be closed once the output is sent.
+  [[nodiscard]] bool finished() const {
+    return pipeline_.broken() || (ended_ && starved_ && pipeline_.idle());
+  }
+  [[nodiscard]] bool logged_in() const { return client_.account() != nullptr; }
+  [[nodiscard]] std::size_t held_bytes() const { return charged_; }
+
+ private:
+  struct Transaction {
+    Work work;
+    bool aborted = false;        ///< A command was refused.
+    std::string denied;          ///< The NOPERM for EXEC, if the publisher's rights have shrunk since.
+    std::string_view postponed;  ///< The TRYAGAIN for EXEC, if the fault is the server's.
+  };
+
+  [[nodiscard]] std::size_t room() const;
+  void review_rights();
+  void run_commands(std::size_t unsent);
+  void hang_up(std::string_view error);
+  void run_or_refuse(Words words);
+  void run(Words words);
+  void run_alone(const CommandSpec& spec, Words words);
+  void queue(const CommandSpec& spec, Words words);
+  void control_transaction(Verb verb);
+  [[nodiscard]] Work new_work(bool transaction) const;
+  void add(Work work);
+  /// Says TRYAGAIN to what may be a write, or closes the connection if that might mislead.
+  void postpone(std::string_view error);
+  void warn_of_withheld(std::string_view refusal);
+  void reply_error(std::string_view error);
+  void charge(std::size_t held, std::size_t waiting);
+
+  Door& door_;
+  RequestParser parser_;
+  ClientState client_;
+  Pipeline pipeline_;
+  std::shared_ptr<const Schema> schema_;
+  std::optional<Transaction> transaction_;
+  bool starved_ = true;  ///< No whole command is left to run.
+  bool ended_ = false;
+  std::size_t charged_ = 0;
+  std::size_t charged_waiting_ = 0;
+};
+
+}  // namespace kestrel::resp

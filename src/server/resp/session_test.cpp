@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include "server/resp/test_support.h"
+
+namespace kestrel::resp {
+namespace {
+
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+std::string repeated(std::string_view text, std::size_t times) {
+  std::string all;
+  for (; times > 0; --times) all += text;
+  return all;
+}
+
+struct Publishing : testing::Test {
+  std::string say(std::string_view input) { return converse(feed, session, input); }
+
+  ManualFeed feed;
+  Door door{.feed = feed};
+  Session session{door, [] {}};
+};
+
+TEST_F(Publishing, RepliesAsRedisDoes) {
+  EXPECT_EQ(say("HSET a bid 1.5 name Acme\nhset a bid 2e1 blob 0A\nHMSET b bid 3\n"), ":2 :1 +OK ");
+  EXPECT_EQ(say("HGETALL a\n"), "*6 $3 bid $5 20.00 $4 name $4 Acme $4 blob $2 0a ");
+  EXPECT_EQ(say("HMGET b name bid\nHGET c bid\nEXISTS a c a\nDBSIZE\n"), "*2 $-1 $4 3.00 $-1 :2 :2 ");
+  EXPECT_EQ(say("HDEL a name name\nHSET a blob ''\nDEL b c\nHGETALL b\n"), ":1 :0 :1 *0 ");
+  EXPECT_THAT(say("HELLO 3\nHGETALL a\nHGET a name\n"), EndsWith(" %1 $3 bid $5 20.00 _ "));
+}
+
+TEST_F(Publishing, TheKeyIsNoFieldToChange) {
+  EXPECT_EQ(say("HSET a symbol a\nHGETALL a\nHGET a symbol\n"), ":0 *0 $1 a ");
+  EXPECT_THAT(say("HSET a symbol b\n"), HasSubstr("is the key"));
+  EXPECT_THAT(say("HDEL a symbol\n"), HasSubstr("use DEL"));
+}
+
+TEST_F(Publishing, ABadCommandChangesNothingAloneOrInABatch) {
+  for (const std::string& bad : std::vector<std::string>{
+           "HSET a bid 1.001", "HSET a bid 1 ask 1", "HSET a bid 1 name", R"(HSET a name "\xff")", "SET a 1",
+           "HSET '' bid 1", "DEL a " + std::string(kMaxKeyBytes + 1, 'k'), "KESTREL.BATCH p -1",
+           "SELECT 1"}) {
+    EXPECT_THAT(say(bad + "\n"), StartsWith("-ERR ")) << bad;
+    EXPECT_THAT(say("MULTI\nHSET b bid 1\n" + bad + "\nHSET c bid 1\nEXEC\n"),
+                HasSubstr("+QUEUED -EXECABORT"));
+  }
+  EXPECT_EQ(feed.store.version(), 0);
+}
+
+TEST_F(Publishing, ABatchSeesItsOwnWritesAndGetsItsReceipt) {
+  EXPECT_EQ(say("HSET z bid 1\nMULTI\nHGET a bid\nHSET a bid 1\nKESTREL.BATCH p 1\nPING\nHGET a bid\nEXEC\n"),
+            ":1 +OK " + repeated("+QUEUED ", 5) + "*5 $-1 :1 *2 :1 :1 +PONG $4 1.00 ");
+  EXPECT_EQ(say("MULTI\nDEL a\nDISCARD\nEXEC\nMULTI\nEXEC\nEXISTS a\n"),
+            "+OK +QUEUED +OK -ERR EXEC without MULTI +OK *0 :1 ");
+}
+
+TEST_F(Publishing, PipelinedCommandsShareAVersionAndKeepTheirOrder) {
+  EXPECT_EQ(say("HGET a bid\nHSET a bid 1\nPING\nHGET a bid\nHSET a bid 2\nHGET a bid\nSCAN 0\n"),
+            "$-1 :1 +PONG $4 1.00 :0 $4 2.00 *2 $1 0 *1 $1 a ");
+  EXPECT_EQ(feed.store.version(), 1);
+}
+
+TEST_F(Publishing, OnlyACertainRefusalIsAnswered) {
+  feed.outcomes = {Receipt::Status::kTryAgain, Receipt::Status::kRejected, Receipt::Status::kUnknown};
+  EXPECT_EQ(say("DEL a\nMULTI\nDEL a\nEXEC\nDEL a\nPING\nDEL a\n"),
+            "-TRYAGAIN as arranged +OK +QUEUED -ERR as arranged ");
+  EXPECT_TRUE(session.finished());
+}
+
+TEST_F(Publishing, AServerThatIsNotReadySaysTryAgain) {
+  feed.vouches = false;
+  EXPECT_THAT(say("HGET a bid\n"), StartsWith("-TRYAGAIN"));
+  feed.starting = true;
+  EXPECT_THAT(say("MULTI\nDEL a\nEXEC\n"), StartsWith("+OK +QUEUED -TRYAGAIN"));
+  EXPECT_THAT(say("INFO\n"), HasSubstr("loading:1"));
+}
+
+TEST_F(Publishing, BrokenInputEndsTheConnectionAfterEarlierReplies) {
+  EXPECT_THAT(say("HSET a bid 1\nMULTI\nDEL a\n*1\r\n:1\r\nEXEC\n"),
+              StartsWith(":1 +OK +QUEUED -ERR Protocol"));
+  EXPECT_TRUE(session.finished());
+  EXPECT_EQ(feed.store.record_count(), 1);
+}
+
+TEST_F(Publishing, StopsReadingWhileTheFeedIsBehind) {
+  session.receive(repeated("DEL a\n", 200'000));
+  session.advance();
+  EXPECT_FALSE(session.wants_input());
+  EXPECT_LT(feed.waiting.size(), 200'000);
+  EXPECT_EQ(say(""), repeated(":0 ", 200'000));
+  EXPECT_EQ(door.buffered_bytes, 0);
+}
+
+TEST_F(Publishing, BusyConnectionsShareTheWindow) {
+  std::deque<Session> floods;
+  for (int count = 0; count < 4; ++count) {
+    Session& flood = floods.emplace_back(door, [] {});
+    for (int piece = 0; piece < 100 && flood.wants_input(); ++piece) {
+      flood.receive(repeated("DEL a\n", 2000));
+      flood.advance();
+    }
+  }
+  EXPECT_LT(feed.waiting.size(), 250'000);
+  session.receive(repeated("DEL a\n", 5000));
+  session.advance();
+  EXPECT_TRUE(session.wants_input());
+}
+
+TEST_F(Publishing, RefusesABatchPastTheLimit) {
+  const std::size_t reads = kMaxTransactionBytes / kMaxRecordBytes;
+  EXPECT_THAT(say("MULTI\n" + repeated("HGETALL a\n", reads) + "EXEC\n"), HasSubstr("-ERR a batch may take"));
+  EXPECT_EQ(door.buffered_bytes, 0);
+}
+
+TEST_F(Publishing, AHoarderCannotStopSmallBatches) {
+  door.max_buffered_bytes = kAssuredBytes;
+  const std::string large = "MULTI\n" + repeated("HSET a bid 1\n", 2000);
+  Session hoarder(door, [] {});
+  converse(feed, hoarder, large);
+  EXPECT_THAT(say(large + "EXEC\n"), HasSubstr("+QUEUED -TRYAGAIN"));
+  EXPECT_EQ(say("MULTI\nHSET a bid 1\nEXEC\n"), "+OK +QUEUED *1 :1 ");
+}
+
+TEST(Publishers, WriteOnlyWhatTheyOwn) {
+  ManualFeed feed;
+  Door door{.feed = feed, .accounts = Accounts({{"quotes", "one", {"US:"}, {"bid"}}, {"admin", "two"}})};
+  Session session(door, [] {});
+  const auto say = [&](std::string_view input) { return converse(feed, session, input); };
+  for (const char* early : {"HGET a bid\n", "PING\n", "MULTI\n", "HELLO 3\n"}) {
+    EXPECT_THAT(say(early), StartsWith("-NOAUTH"));
+  }
+  EXPECT_THAT(say("AUTH admin one\n"), StartsWith("-WRONGPASS"));
+  EXPECT_EQ(say("AUTH one\nHSET US:a bid 1\nPING\n"), "+OK :1 +PONG ");
+  for (const char* foreign : {"HSET DE:a bid 1\n", "HSET US:a name x\n", "HDEL US:a name\n", "DEL US:a\n"}) {
+    EXPECT_THAT(say(foreign), StartsWith("-NOPERM"));
+  }
+  EXPECT_THAT(say("HELLO 2 AUTH admin two\nDEL US:a\n"), EndsWith(" :1 "));
+  EXPECT_THAT(feed.heard, ElementsAre("quotes"));
+  say(repeated("AUTH guess\n", kMaxFailedLogins));
+  EXPECT_TRUE(session.finished());
+}
+
+}  // namespace
+}  // namespace kestrel::resp

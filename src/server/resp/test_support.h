@@ -1,0 +1,92 @@
+// A feed for tests, which commits only when told to.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "server/resp/session.h"
+#include "server/store/planner.h"
+
+namespace kestrel::resp {
+
+class ManualFeed : public FeedService {
+ public:
+  [[nodiscard]] std::shared_ptr<const Schema> schema() const override { return starting ? nullptr : schema_; }
+  [[nodiscard]] std::uint64_t air_bits_per_second() const override { return 1'000'000; }
+  std::unique_ptr<PublishStream> open_stream() override { return std::make_unique<Stream>(*this); }
+  void read(std::function<void(const store::Store*)> reader) override {
+    readers.push_back(std::move(reader));
+  }
+  void heard_from(const std::string& publisher) override { heard.push_back(publisher); }
+
+  /// Makes one version of the waiting batches. Any in `outcomes` meet those instead, oldest first.
+  void commit() {
+    store::Planner planner(store);
+    std::uint32_t position = 0;
+    for (auto& [batch, done] : std::exchange(waiting, {})) {
+      if (outcomes.empty()) {
+        done(planned(planner, batch, position++));
+      } else {
+        done({outcomes.front(), "as arranged"});
+        outcomes.pop_front();
+      }
+    }
+    store.apply(planner.plan().changes);
+  }
+
+  void serve_reads() {
+    for (const auto& reader : std::exchange(readers, {})) reader(vouches ? &store : nullptr);
+  }
+
+  store::Store store{schema_from_json(R"({"key": "symbol", "fields": [{"name": "symbol", "type": "text"},
+      {"name": "bid", "type": "decimal", "scale": 2}, {"name": "name", "type": "text"},
+      {"name": "blob", "type": "bytes"}]})")};
+  std::vector<std::pair<Batch, std::function<void(Receipt)>>> waiting;
+  std::vector<std::function<void(const store::Store*)>> readers;
+  std::deque<Receipt::Status> outcomes;
+  std::vector<std::string> heard;
+  bool starting = false;
+  bool vouches = true;
+
+ private:
+  class Stream : public PublishStream {
+   public:
+    explicit Stream(ManualFeed& feed) : feed_(feed) {}
+    void submit(Batch batch, std::function<void(Receipt)> done) override {
+      feed_.waiting.emplace_back(std::move(batch), std::move(done));
+    }
+
+   private:
+    ManualFeed& feed_;
+  };
+
+  Receipt planned(store::Planner& planner, const Batch& batch, std::uint32_t position) const {
+    try {
+      return {Receipt::Status::kAcknowledged, "", store.version() + 1, position, planner.add(batch)};
+    } catch (const InputError& error) {
+      return {Receipt::Status::kRejected, error.what()};
+    }
+  }
+
+  std::shared_ptr<const Schema> schema_ = std::make_shared<Schema>(store.schema());
+};
+
+/// Everything that the session says to `input` once the feed has done all its work, with spaces for line
+/// ends.
+inline std::string converse(ManualFeed& feed, Session& session, std::string_view input) {
+  std::string output;
+  if (session.wants_input()) session.receive(input);
+  for (bool busy = true; busy;) {
+    session.advance();
+    const std::string said = session.take_output();
+    output += said;
+    busy = !said.empty() || !feed.waiting.empty() || !feed.readers.empty();
+    if (!feed.waiting.empty()) feed.commit();
+    feed.serve_reads();
+  }
+  std::erase(output, '\r');
+  std::ranges::replace(output, '\n', ' ');
+  return output;
+}
+
+}  // namespace kestrel::resp

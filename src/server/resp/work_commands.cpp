@@ -1,0 +1,121 @@
+// From the words of RESP commands to a batch.
+#include <fmt/format.h>
+
+#include <bitset>
+
+#include "base/record/text.h"
+#include "server/resp/access.h"
+#include "server/resp/work.h"
+
+namespace kestrel::resp {
+namespace {
+
+/// Fields tend to be named in the schema's order, so the search starts after the last one found.
+FieldIndex field_named(const Schema& schema, std::string_view name, std::size_t previous = kKeyField) {
+  for (std::size_t index = previous + 1; index < schema.fields.size(); ++index) {
+    if (schema.fields[index].name == name) return static_cast<FieldIndex>(index);
+  }
+  const std::optional<FieldIndex> index = schema.find(name);
+  if (!index) throw InputError(fmt::format("unknown field {}: KESTREL.SCHEMA lists them", in_quotes(name)));
+  return *index;
+}
+
+void add_values(Command& command, const Schema& schema, Words pairs) {
+  command.fields.reserve(pairs.size() / 2);
+  FieldIndex index = kKeyField;
+  for (; !pairs.empty(); pairs = pairs.subspan(2)) {
+    index = field_named(schema, pairs[0], index);
+    if (index != kKeyField) {
+      command.fields.emplace_back(index, parse_value(schema.fields[index], pairs[1]));
+    } else if (pairs[1] != command.key) {
+      throw InputError(fmt::format("field {} is the key, so it can only be set to {}", in_quotes(pairs[0]),
+                                   in_quotes(command.key)));
+    }
+  }
+}
+
+void add_cleared(Command& command, const Schema& schema, Words names) {
+  for (const std::string_view name : names) {
+    const FieldIndex index = field_named(schema, name);
+    if (index == kKeyField) throw InputError(fmt::format("field {} is the key: use DEL", in_quotes(name)));
+    command.fields.emplace_back(index, Value());
+  }
+}
+
+Command command_for(const Schema& schema, Verb verb, std::string_view key, Words arguments) {
+  check_key(key);
+  Command command{.kind = Command::Kind::kRead, .key = std::string(key)};
+  if (verb == Verb::kHset || verb == Verb::kHmset) {
+    if (arguments.size() % 2 != 0) refuse_arity(verb == Verb::kHset ? "hset" : "hmset");
+    command.kind = Command::Kind::kSet;
+    add_values(command, schema, arguments);
+  } else if (verb == Verb::kHdel) {
+    command.kind = Command::Kind::kClear;
+    add_cleared(command, schema, arguments);
+  } else if (verb == Verb::kDel) {
+    command.kind = Command::Kind::kDelete;
+  }
+  return command;
+}
+
+std::size_t bytes_held_by(const Command& command) {
+  std::size_t bytes = sizeof(Command) + sizeof(CommandResult) + command.key.size();
+  for (const auto& field : command.fields) {
+    const auto* text = std::get_if<std::string>(&field.second);
+    bytes += sizeof field + (text == nullptr ? 0 : text->size());
+  }
+  return bytes + (command.kind == Command::Kind::kRead ? kMaxRecordBytes : 0);
+}
+
+void choose_fields(Work& work, ReplyShape& shape, Words names) {
+  std::bitset<kMaxFields> named;
+  for (const std::string_view name : names) {
+    const FieldIndex index = shape.fields.emplace_back(field_named(*work.schema, name));
+    if (named.test(index)) work.bytes += kMaxRecordBytes;
+    named.set(index);
+  }
+}
+
+void number_batch(Work& work, Words words) {
+  if (!work.transaction) throw InputError("KESTREL.BATCH belongs between MULTI and EXEC");
+  if (work.batch.sequence) throw InputError("a transaction has at most one KESTREL.BATCH");
+  if (words[1].empty() || words[1].size() > kMaxNameBytes || !is_utf8(words[1])) {
+    throw InputError(
+        fmt::format("the publisher in KESTREL.BATCH must be 1 to {} bytes of UTF-8", kMaxNameBytes));
+  }
+  work.batch.sequence.emplace(words[1], parse_count(words[2], "the sequence"));
+}
+
+void check_size(const Work& work) {
+  if (work.bytes <= kMaxTransactionBytes) return;
+  throw InputError(fmt::format("a batch may take at most {} MiB, counting {} KiB for each key read: split it",
+                               kMaxTransactionBytes / kMebibyte, kMaxRecordBytes / 1024));
+}
+
+}  // namespace
+
+void add_command(Work& work, const CommandSpec& spec, Words words, const PublisherAccount& account) {
+  const Words keys =
+      spec.last_key < 0 ? words.subspan(1) : words.subspan(1, static_cast<std::size_t>(spec.last_key));
+  const Words arguments = words.subspan(1 + keys.size());
+  ReplyShape shape{.verb = spec.verb, .commands = static_cast<std::uint32_t>(keys.size())};
+  if (spec.verb == Verb::kBatch) number_batch(work, words);
+  if (spec.role == CommandSpec::Role::kRead) choose_fields(work, shape, arguments);
+  for (const std::string_view key : keys) {
+    Command& command = work.batch.commands.emplace_back(command_for(*work.schema, spec.verb, key, arguments));
+    apply_rights(account, *work.schema, command);
+    work.bytes += bytes_held_by(command);
+  }
+  work.writes = work.writes || spec.role == CommandSpec::Role::kWrite;
+  work.bytes += sizeof shape;
+  work.shapes.push_back(std::move(shape));
+  check_size(work);
+}
+
+void add_spelled_reply(Work& work, std::string spelled) {
+  work.bytes += sizeof(ReplyShape) + spelled.size();
+  work.shapes.push_back({.spelled = std::move(spelled)});
+  check_size(work);
+}
+
+}  // namespace kestrel::resp

@@ -1,0 +1,80 @@
+// From a receipt to the replies that Redis would give.
+#include <algorithm>
+
+#include "server/resp/work.h"
+
+namespace kestrel::resp {
+namespace {
+
+using Results = std::span<const CommandResult>;
+
+void write_field(const Schema& schema, const Row& row, std::size_t index, RespWriter& out) {
+  if (index >= row.size() || !has_value(row[index])) return out.null();
+  out.bulk(format_value(schema.fields[index], row[index]));
+}
+
+/// The key is not one of the hash's fields.
+void write_record(const Schema& schema, const Row& row, RespWriter& out) {
+  const std::size_t end = std::min(row.size(), schema.fields.size());
+  std::size_t count = 0;
+  for (std::size_t index = kKeyField + 1; index < end; ++index) count += has_value(row[index]) ? 1U : 0U;
+  out.map(count);
+  for (std::size_t index = kKeyField + 1; index < end; ++index) {
+    if (!has_value(row[index])) continue;
+    out.bulk(schema.fields[index].name);
+    write_field(schema, row, index, out);
+  }
+}
+
+std::uint64_t total_count(Results results) {
+  std::uint64_t total = 0;
+  for (const CommandResult& result : results) total += result.count;
+  return total;
+}
+
+void write_shape(const Work& work, const ReplyShape& shape, const Receipt& receipt, Results results,
+                 RespWriter& out) {
+  const Row absent;
+  const Row& row = results.empty() ? absent : results.front().row;
+  switch (shape.verb) {
+    case Verb::kHset:
+    case Verb::kHdel:
+    case Verb::kDel:
+    case Verb::kExists:
+      return out.integer(total_count(results));
+    case Verb::kHmset:
+      return out.status("OK");
+    case Verb::kHmget:
+      out.array(shape.fields.size());
+      [[fallthrough]];
+    case Verb::kHget:
+      for (const FieldIndex index : shape.fields) write_field(*work.schema, row, index, out);
+      return;
+    case Verb::kHgetall:
+      return write_record(*work.schema, row, out);
+    case Verb::kBatch:
+      out.array(2);
+      out.integer(receipt.version);
+      return out.integer(receipt.position);
+    default:
+      return out.raw(shape.spelled);
+  }
+}
+
+}  // namespace
+
+void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
+  RespWriter out(text, work.protocol);
+  if (receipt.status == Receipt::Status::kTryAgain) return out.error("TRYAGAIN " + receipt.reason);
+  if (receipt.status == Receipt::Status::kRejected) return out.error("ERR " + receipt.reason);
+  if (work.transaction) out.array(work.shapes.size());
+  // A repeated sequence brings the first batch's results, which may be fewer.
+  Results left = receipt.results;
+  for (const ReplyShape& shape : work.shapes) {
+    const std::size_t count = std::min<std::size_t>(shape.commands, left.size());
+    write_shape(work, shape, receipt, left.first(count), out);
+    left = left.subspan(count);
+  }
+}
+
+}  // namespace kestrel::resp

@@ -1,0 +1,80 @@
+#include "server/sequencer/admission_queue.h"
+
+#include <queue>
+
+namespace kestrel::sequencer {
+
+std::size_t total_weight(const std::vector<Waiting>& batches) {
+  std::size_t weight = 0;
+  for (const Waiting& batch : batches) weight += batch.submission.weight;
+  return weight;
+}
+
+void AdmissionQueue::add(Parcel parcel, Instant now) {
+  for (Submission& submission : parcel.submissions) {
+    Ticket& last = last_tickets_[submission.origin];
+    if (submission.ticket <= last) continue;
+    last = submission.ticket;
+    PublisherQueue& queue = queue_for(submission);
+    weight_ += submission.weight;
+    queue.batches.push_back({.submission = std::move(submission), .arrived = now});
+  }
+}
+
+std::vector<Waiting> AdmissionQueue::take(const std::function<bool(const Waiting&)>& accept) {
+  std::erase_if(queues_, [](const auto& at) { return at.second.batches.empty(); });
+  const auto finish = [](const PublisherQueue* queue) {
+    return queue->served + queue->batches.front().submission.weight;
+  };
+  const auto later = [&](const PublisherQueue* left, const PublisherQueue* right) {
+    return finish(left) > finish(right);
+  };
+  std::priority_queue<PublisherQueue*, std::vector<PublisherQueue*>, decltype(later)> turns(later);
+  for (auto& [key, queue] : queues_) turns.push(&queue);
+
+  std::vector<Waiting> taken;
+  while (!turns.empty() && accept(turns.top()->batches.front())) {
+    PublisherQueue* queue = turns.top();
+    turns.pop();
+    served_ = std::max(served_, queue->served);
+    queue->served = finish(queue);
+    taken.push_back(std::move(queue->batches.front()));
+    queue->batches.pop_front();
+    if (!queue->batches.empty()) turns.push(queue);
+  }
+  weight_ -= total_weight(taken);
+  return taken;
+}
+
+void AdmissionQueue::put_back(std::vector<Waiting> batches) {
+  weight_ += total_weight(batches);
+  for (std::size_t left = batches.size(); left > 0; --left) {
+    Waiting& batch = batches[left - 1];
+    PublisherQueue& queue = queue_for(batch.submission);
+    queue.served -= std::min<std::uint64_t>(queue.served, batch.submission.weight);
+    served_ = std::min(served_, queue.served);
+    queue.batches.push_front(std::move(batch));
+  }
+}
+
+std::vector<Waiting> AdmissionQueue::take_older_than(Instant limit) {
+  std::vector<Waiting> taken;
+  for (auto& [key, queue] : queues_) {
+    for (; !queue.batches.empty() && queue.batches.front().arrived < limit; queue.batches.pop_front()) {
+      taken.push_back(std::move(queue.batches.front()));
+    }
+  }
+  weight_ -= total_weight(taken);
+  return taken;
+}
+
+AdmissionQueue::PublisherQueue& AdmissionQueue::queue_for(const Submission& submission) {
+  const std::string& publisher = submission.batch->publisher;
+  QueueKey key =
+      publisher.empty() ? QueueKey{"", submission.origin, submission.stream} : QueueKey{publisher, 0, 0};
+  const auto [at, added] = queues_.try_emplace(std::move(key));
+  if (added) at->second.served = served_;
+  return at->second;
+}
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,51 @@
+// The batches that wait at the broadcaster, in an order that is fair among publishers.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "server/sequencer/submission.h"
+
+namespace kestrel::sequencer {
+
+struct Waiting {
+  Submission submission;
+  Instant arrived;
+  std::optional<std::size_t> air_bytes;  ///< Known once it has been coded alone and did not fit.
+};
+
+std::size_t total_weight(const std::vector<Waiting>& batches);
+
+/// Each publisher has a queue, or each connection where publishers have no names. A queue keeps its order,
+/// and busy queues get equal weight through. The origins' outboxes bound its size.
+class AdmissionQueue {
+ public:
+  /// Skips any submission that has been added before, so that a parcel may be sent twice.
+  void add(Parcel parcel, Instant now);
+
+  /// Takes batches in fair order for as long as `accept` agrees.
+  std::vector<Waiting> take(const std::function<bool(const Waiting&)>& accept);
+  /// Undoes the end of the last take().
+  void put_back(std::vector<Waiting> batches);
+  /// Takes the batches that arrived before `limit`.
+  std::vector<Waiting> take_older_than(Instant limit);
+
+  [[nodiscard]] std::size_t weight() const { return weight_; }
+
+ private:
+  using QueueKey = std::tuple<std::string, OriginId, std::uint64_t>;
+  struct PublisherQueue {
+    std::uint64_t served = 0;
+    std::deque<Waiting> batches;
+  };
+
+  PublisherQueue& queue_for(const Submission& submission);
+
+  std::map<QueueKey, PublisherQueue> queues_;
+  std::map<OriginId, Ticket> last_tickets_;
+  std::uint64_t served_ = 0;  ///< Where a queue that was idle starts, so that it has saved up nothing.
+  std::size_t weight_ = 0;
+};
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,40 @@
+#include "server/sequencer/controls.h"
+
+namespace kestrel::sequencer {
+namespace {
+
+enum Tag : std::uint8_t { kEnd, kKeySerial, kPublishers };
+
+}  // namespace
+
+void write_controls(Writer& out, const Controls& controls) {
+  if (controls.key_serial != 0) {
+    out.varint(kKeySerial);
+    out.varint(controls.key_serial);
+  }
+  if (!controls.publishers.empty()) {
+    out.varint(kPublishers);
+    write_roster(out, controls.publishers);
+  }
+  out.varint(kEnd);
+}
+
+Controls read_controls(Reader& in) {
+  Controls controls;
+  while (true) {
+    switch (in.varint()) {
+      case kEnd:
+        return controls;
+      case kKeySerial:
+        controls.key_serial = in.bounded<std::uint32_t>();
+        break;
+      case kPublishers:
+        controls.publishers = read_roster(in);
+        break;
+      default:
+        throw FormatError("it holds a control that only a later release knows");
+    }
+  }
+}
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,59 @@
+// What the monitors are known to have heard.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "format/wire/frames.h"
+
+namespace kestrel::sequencer {
+
+/// A fact about one lineage, true whoever passes it on and however late.
+struct DeliveryWatermark {
+  Version heard = 0;     ///< Every report after `given_up`, up to this one, has reached a monitor.
+  Version given_up = 0;  ///< Nothing is claimed for reports up to this one. Never above `heard`.
+
+  void merge(const DeliveryWatermark& other) {
+    heard = std::max(heard, other.heard);
+    given_up = std::max(given_up, other.given_up);
+  }
+  bool operator==(const DeliveryWatermark&) const = default;
+};
+
+inline void write_watermark(Writer& out, const DeliveryWatermark& watermark) {
+  out.varint(watermark.heard);
+  out.varint(watermark.given_up);
+}
+
+inline DeliveryWatermark read_watermark(Reader& in) {
+  DeliveryWatermark watermark;
+  watermark.heard = in.varint();
+  watermark.given_up = in.bounded<Version>(watermark.heard);
+  return watermark;
+}
+
+/// Joins what this server's monitor hears with what other servers say.
+class ReportTally {
+ public:
+  void receive(const wire::ReportFrame& frame);
+  void merge(const DeliveryWatermark& other);
+
+  [[nodiscard]] const DeliveryWatermark& watermark() const { return watermark_; }
+  /// The newest report of which this monitor has heard any part, even beyond a hole.
+  [[nodiscard]] Version newest() const { return newest_; }
+
+ private:
+  struct Parts {
+    std::uint32_t wanted = 0;
+    std::set<std::uint32_t> received;
+  };
+  static constexpr std::size_t kMostWaitingReports = 4096;
+
+  void advance();
+
+  DeliveryWatermark watermark_;
+  Version newest_ = 0;
+  std::map<Version, Parts> waiting_;
+};
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,133 @@
+#include "server/sequencer/entry.h"
+
+#include "base/record/limits.h"
+
+namespace kestrel::sequencer {
+namespace {
+
+constexpr std::uint8_t kEntryFormat = 2;
+constexpr std::uint64_t kNewOrigin = 1;
+constexpr std::uint64_t kRemembered = 2;
+
+void write_outcomes(Writer& out, const std::vector<Outcome>& outcomes) {
+  out.varint(outcomes.size());
+  OriginId origin = 0;
+  Ticket ticket = 0;
+  for (const Outcome& outcome : outcomes) {
+    out.varint((outcome.origin != origin ? kNewOrigin : 0) | (outcome.remember ? kRemembered : 0));
+    if (outcome.origin != origin) out.fixed(outcome.origin);
+    out.signed_varint(static_cast<std::int64_t>(outcome.ticket - ticket));
+    if (outcome.remember) {
+      out.text(outcome.remember->series);
+      out.varint(outcome.remember->sequence);
+    }
+    out.sized(outcome.receipt);
+    origin = outcome.origin;
+    ticket = outcome.ticket;
+  }
+}
+
+std::vector<Outcome> read_outcomes(Reader& in) {
+  std::vector<Outcome> outcomes;
+  OriginId origin = 0;
+  Ticket ticket = 0;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const std::uint64_t flags = in.bounded(kNewOrigin | kRemembered);
+    if ((flags & kNewOrigin) != 0) origin = in.fixed<OriginId>();
+    ticket += static_cast<Ticket>(in.signed_varint());
+    Outcome& outcome = outcomes.emplace_back(Outcome{.origin = origin, .ticket = ticket});
+    if ((flags & kRemembered) != 0) outcome.remember = RetryKey{std::string(in.text()), in.varint()};
+    const ByteView receipt = in.sized();
+    outcome.receipt.assign(receipt.begin(), receipt.end());
+  }
+  return outcomes;
+}
+
+void write_result(Writer& out, const CommandResult& result) {
+  out.varint(std::uint64_t{result.count} * 2 + (result.row.empty() ? 0 : 1));
+  if (result.row.empty()) return;
+  out.varint(result.row.size());
+  for (const Value& value : result.row) write_value(out, value);
+}
+
+CommandResult read_result(Reader& in) {
+  const std::uint64_t code = in.bounded(std::uint64_t{UINT32_MAX} * 2 + 1);
+  CommandResult result{.count = static_cast<std::uint32_t>(code / 2)};
+  if (code % 2 == 1) result.row.resize(in.bounded(kMaxFields));
+  for (Value& value : result.row) value = read_value(in);
+  return result;
+}
+
+}  // namespace
+
+Bytes encode_entry(const Entry& entry) {
+  Bytes bytes;
+  Writer out(bytes);
+  out.fixed(kEntryFormat);
+  out.varint(entry.lineage);
+  out.varint(entry.epoch);
+  out.text(entry.broadcaster);
+  out.text(entry.successor);
+  write_watermark(out, entry.watermark);
+  out.varint(entry.schema ? 1 : 0);
+  if (entry.schema) write_schema(out, *entry.schema);
+  write_commit(out, entry.commit);
+  write_outcomes(out, entry.outcomes);
+  out.varint(entry.controls ? 1 : 0);
+  if (entry.controls) write_controls(out, *entry.controls);
+  return bytes;
+}
+
+Entry decode_entry(ByteView bytes) {
+  Reader in(bytes);
+  const auto format = in.fixed<std::uint8_t>();
+  if (format == 0 || format > kEntryFormat) {
+    throw FormatError("a log entry has format " + std::to_string(format) +
+                      ", and this release reads formats up to " + std::to_string(kEntryFormat));
+  }
+  Entry entry;
+  entry.lineage = in.varint();
+  entry.epoch = in.bounded<Epoch>();
+  entry.broadcaster = in.text();
+  entry.successor = in.text();
+  entry.watermark = read_watermark(in);
+  if (in.bounded(1) == 1) entry.schema = read_schema(in);
+  entry.commit = read_commit(in);
+  entry.outcomes = read_outcomes(in);
+  if (format >= 2 && in.bounded(1) == 1) entry.controls = read_controls(in);
+  if (!in.done()) throw FormatError("a log entry has bytes after its end");
+  return entry;
+}
+
+Bytes encode_receipt(const resp::Receipt& receipt) {
+  constexpr std::size_t kUsualHeadingBytes = 12;
+  Bytes bytes;
+  bytes.reserve(kUsualHeadingBytes + receipt.results.size());
+  Writer out(bytes);
+  out.varint(static_cast<std::uint64_t>(receipt.status));
+  if (receipt.status != resp::Receipt::Status::kAcknowledged) {
+    out.text(receipt.reason);
+    return bytes;
+  }
+  out.varint(receipt.version);
+  out.varint(receipt.position);
+  for (const CommandResult& result : receipt.results) write_result(out, result);
+  return bytes;
+}
+
+resp::Receipt decode_receipt(ByteView bytes) {
+  Reader in(bytes);
+  resp::Receipt receipt;
+  receipt.status = static_cast<resp::Receipt::Status>(
+      in.bounded(static_cast<std::uint64_t>(resp::Receipt::Status::kUnknown)));
+  if (receipt.status != resp::Receipt::Status::kAcknowledged) {
+    receipt.reason = in.text();
+    return receipt;
+  }
+  receipt.version = in.varint();
+  receipt.position = in.bounded<std::uint32_t>();
+  while (!in.done()) receipt.results.push_back(read_result(in));
+  return receipt;
+}
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,54 @@
+// One entry of the replicated log. docs/log-format.md describes its bytes.
+#pragma once
+
+#include "base/record/commit.h"
+#include "server/resp/feed_service.h"
+#include "server/sequencer/controls.h"
+#include "server/sequencer/delivery_watermark.h"
+#include "server/sequencer/submission.h"
+
+namespace kestrel::sequencer {
+
+/// Names a batch sent with KESTREL.BATCH.
+struct RetryKey {
+  std::string series;  ///< The authenticated publisher and the name that it gave, from series_of.
+  std::uint64_t sequence = 0;
+
+  bool operator==(const RetryKey&) const = default;
+};
+
+/// What became of one submission. Its origin reads this from the log, so no reply can be lost.
+struct Outcome {
+  OriginId origin = 0;
+  Ticket ticket = 0;
+  std::optional<RetryKey> remember;  ///< Set when the receipt joins the retry table.
+  Bytes receipt;                     ///< From encode_receipt.
+
+  bool operator==(const Outcome&) const = default;
+};
+
+struct Entry {
+  Lineage lineage = 0;
+  Epoch epoch = 0;
+  std::string broadcaster;
+  std::string successor;  ///< If not empty, the epoch ends here and this server should take over at once.
+  DeliveryWatermark watermark;
+  std::optional<Schema> schema;  ///< A later schema, which takes effect before this version's changes.
+  Commit commit;
+  std::vector<Outcome> outcomes;
+  std::optional<Controls> controls;  ///< All of them, if any has changed.
+
+  bool operator==(const Entry&) const = default;
+};
+
+Bytes encode_entry(const Entry& entry);
+Bytes encode_receipt(const resp::Receipt& receipt);
+/// These throw FormatError.
+Entry decode_entry(ByteView bytes);
+resp::Receipt decode_receipt(ByteView bytes);
+
+inline resp::Receipt refusal(resp::Receipt::Status status, std::string reason) {
+  return {.status = status, .reason = std::move(reason)};
+}
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,112 @@
+#include "server/sequencer/entry.h"
+
+#include <gtest/gtest.h>
+
+#include "server/peers/heartbeat.h"
+#include "server/sequencer/server_state.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::sequencer {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace store_testing;
+
+Entry sample_entry() {
+  const resp::Receipt read{.status = resp::Receipt::Status::kAcknowledged,
+                           .version = 7,
+                           .position = 3,
+                           .results = {{2, {}}, {1, {"K", std::int64_t{-5}, Value()}}}};
+  return {.lineage = 2,
+          .epoch = 3,
+          .broadcaster = "s1",
+          .successor = "s2",
+          .watermark = {6, 1},
+          .schema = quote_schema(),
+          .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}},
+          .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
+                       {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
+                       {UINT64_MAX, 1, {}, encode_receipt(read)}},
+          .controls = Controls{.key_serial = 4}};
+}
+
+TEST(Entry, ComesBackAsItWasWritten) {
+  const Entry entry = sample_entry();
+  EXPECT_EQ(decode_entry(encode_entry(entry)), entry);
+  const resp::Receipt read = decode_receipt(entry.outcomes[0].receipt);
+  EXPECT_EQ(read.position, 3);
+  ASSERT_EQ(read.results.size(), 2);
+  EXPECT_EQ(read.results[1].row, (Row{"K", std::int64_t{-5}, Value()}));
+  EXPECT_EQ(decode_receipt(entry.outcomes[1].receipt).reason, "busy");
+}
+
+TEST(Entry, IsRefusedWhenCutShortOrOfAnotherFormat) {
+  Bytes bytes = encode_entry(sample_entry());
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_THROW(decode_entry(ByteView(bytes).first(size)), FormatError) << size;
+  }
+  bytes[0] = 3;
+  EXPECT_THROW(decode_entry(bytes), FormatError);
+}
+
+TEST(Entry, OfFormatOneChangesNoControl) {
+  Entry entry = sample_entry();
+  entry.controls.reset();
+  Bytes bytes = encode_entry(entry);
+  bytes.front() = 1;
+  bytes.pop_back();
+  EXPECT_EQ(decode_entry(bytes), entry);
+}
+
+TEST(Controls, OfALaterReleaseAreRefused) {
+  const Bytes bytes{100, 1, 0};
+  Reader in(bytes);
+  EXPECT_THROW(read_controls(in), FormatError);
+}
+
+TEST(ServerState, KeepsItsControlsUntilAnEntryChangesThem) {
+  ServerState state = decode_server_state({});
+  EXPECT_TRUE(decode_server_state(encode_server_state(state)).starts_lineage);
+  state.apply({.controls = Controls{.key_serial = 4}});
+  state.apply({.commit = {.silent_publishers = {"pricer"}}});
+  const ServerState read = decode_server_state(encode_server_state(state));
+  EXPECT_EQ(read.controls.key_serial, 4);
+  EXPECT_EQ(read.silent_publishers, std::vector<std::string>{"pricer"});
+  EXPECT_FALSE(read.starts_lineage);
+}
+
+TEST(Parcel, ComesBackAsItWasWritten) {
+  const Batch batch{"pricer", {{"run", 9}}, {set_bid("A", -1), delete_key("B")}};
+  const Parcel parcel = decode_parcel(encode_parcel({4, {{1, 2, 3, std::make_shared<Batch>(batch), 0}}}));
+  ASSERT_EQ(parcel.submissions.size(), 1);
+  const Submission& submission = parcel.submissions[0];
+  EXPECT_EQ(std::tuple(parcel.epoch, submission.origin, submission.ticket, submission.stream),
+            std::tuple(4, 1, 2, 3));
+  EXPECT_EQ(submission.weight, weight_of(batch));
+  EXPECT_EQ(submission.batch->sequence, batch.sequence);
+  EXPECT_EQ(submission.batch->commands[0].fields, batch.commands[0].fields);
+  EXPECT_EQ(submission.batch->commands[1].kind, Command::Kind::kDelete);
+}
+
+TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
+  peers::Heartbeat heartbeat{
+      .name = "s1", .ready = true, .wall = FeedTime(5s), .publishers = {{"pricer", 2s}}};
+  EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
+  heartbeat.checkpoint = 0;
+  heartbeat.feed_time = FeedTime(4s);
+  EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
+}
+
+TEST(Heartbeat, AClaimToACheckpointLapsesWithItsServer) {
+  peers::Peers peers;
+  peers.receive({.name = "s2", .checkpoint = 50}, Instant(1s));
+  EXPECT_EQ(peers.live(Instant(1500ms)).at(0).wall, FeedTime(500ms));
+  EXPECT_TRUE(peers.live(Instant(3s)).empty());
+  EXPECT_EQ(peers::safely_checkpointed({90}, 3), 0);
+  EXPECT_EQ(peers::safely_checkpointed({90, 50}, 3), 50);
+  EXPECT_EQ(peers::safely_checkpointed({10, 90, 50, 70}, 5), 50);
+  EXPECT_EQ(peers::safely_checkpointed({90}, 1), 90);
+}
+
+}  // namespace
+}  // namespace kestrel::sequencer

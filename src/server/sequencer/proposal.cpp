@@ -1,0 +1,143 @@
+#include "server/sequencer/proposal.h"
+
+#include <algorithm>
+
+#include "format/report_codec/change_codec.h"
+
+namespace kestrel::sequencer {
+namespace {
+
+using Status = resp::Receipt::Status;
+
+std::size_t bytes_in(const Row& row) {
+  std::size_t bytes = 0;
+  for (const Value& value : row) {
+    const auto* text = std::get_if<std::string>(&value);
+    bytes += sizeof(std::int64_t) + (text == nullptr ? 0 : text->size());
+  }
+  return bytes;
+}
+
+std::size_t reads_in(const Batch& batch) {
+  return std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
+}
+
+bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
+  return last ? sequence > *last && sequence - *last == 1 : sequence <= 1;
+}
+
+}  // namespace
+
+std::vector<Outcome> Proposal::outcomes_at(Version version) && {
+  std::vector<Outcome> outcomes;
+  outcomes.reserve(decisions.size());
+  for (Decision& decision : decisions) {
+    if (decision.receipt.version == 0) decision.receipt.version = version;
+    outcomes.push_back(
+        {decision.origin, decision.ticket, std::move(decision.remember), encode_receipt(decision.receipt)});
+  }
+  return outcomes;
+}
+
+std::optional<RetryKey> retry_key_of(const Batch& batch) {
+  if (!batch.sequence) return std::nullopt;
+  return RetryKey{series_of(batch), batch.sequence->second};
+}
+
+std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const RetryKey& key) {
+  const std::optional<std::uint64_t> last = retries.last(key.series);
+  if (!last || key.sequence > *last) return std::nullopt;
+  if (const Bytes* first = retries.receipt(key)) return decode_receipt(*first);
+  return refusal(Status::kRejected, "sequence " + std::to_string(key.sequence) +
+                                        " is too old to repeat: the last one committed is " +
+                                        std::to_string(*last));
+}
+
+std::vector<const Batch*> ProposalBuilder::plain_writes(std::span<const Waiting> batches) const {
+  std::vector<const Batch*> writes;
+  std::map<std::string, std::uint64_t> latest;
+  for (const Waiting& waiting : batches) {
+    const Batch& batch = *waiting.submission.batch;
+    if (reads_in(batch) > 0) break;
+    if (const std::optional<RetryKey> key = retry_key_of(batch)) {
+      const auto [series, first] = latest.try_emplace(key->series);
+      if (!follows(key->sequence, first ? last_in(key->series) : series->second)) break;
+      series->second = key->sequence;
+    }
+    writes.push_back(&batch);
+  }
+  return writes;
+}
+
+std::size_t ProposalBuilder::add(std::span<const Waiting> batches) {
+  const std::vector<const Batch*> writes = plain_writes(batches);
+  std::vector<std::vector<CommandResult>> planned;
+  try {
+    if (writes.size() > 1) planned = planner_.add_together(writes);
+  } catch (const InputError&) {
+    // None has had any effect. Planning them one by one finds the bad ones.
+    planned.clear();
+  }
+  const std::size_t count = std::max<std::size_t>(writes.size(), 1);
+  for (std::size_t at = 0; at < count; ++at)
+    decide(batches[at].submission, planned.empty() ? nullptr : &planned[at]);
+  return count;
+}
+
+void ProposalBuilder::decide(const Submission& submission, std::vector<CommandResult>* planned) {
+  Decision decision{.origin = submission.origin, .ticket = submission.ticket};
+  const std::optional<RetryKey> key = retry_key_of(*submission.batch);
+  if (std::optional<resp::Receipt> answer = key ? out_of_turn(*key) : std::nullopt) {
+    decision.receipt = std::move(*answer);
+  } else {
+    decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(*submission.batch);
+    if (key && decision.receipt.status == Status::kAcknowledged) {
+      sequenced_[key->series][key->sequence] = decisions_.size();
+      decision.remember = key;
+    }
+  }
+  for (const CommandResult& result : decision.receipt.results) bytes_read_ += bytes_in(result.row);
+  decisions_.push_back(std::move(decision));
+}
+
+std::optional<std::uint64_t> ProposalBuilder::last_in(const std::string& series) const {
+  const auto decided = sequenced_.find(series);
+  return decided != sequenced_.end() ? decided->second.rbegin()->first : retries_.last(series);
+}
+
+std::optional<resp::Receipt> ProposalBuilder::out_of_turn(const RetryKey& key) const {
+  if (std::optional<resp::Receipt> first = answer_to_repeat(retries_, key)) return first;
+  if (const auto series = sequenced_.find(key.series); series != sequenced_.end()) {
+    const auto repeated = series->second.find(key.sequence);
+    if (repeated != series->second.end()) return decisions_[repeated->second].receipt;
+  }
+  const std::optional<std::uint64_t> last = last_in(key.series);
+  if (follows(key.sequence, last)) return std::nullopt;
+  const std::string expected = last ? std::to_string(*last + 1) : "0 or 1";
+  return refusal(Status::kRejected, "sequence " + std::to_string(key.sequence) +
+                                        " comes after a hole: the next one is " + expected);
+}
+
+resp::Receipt ProposalBuilder::plan(const Batch& batch) {
+  if (reads_in(batch) > kMostReadsInBatch) {
+    return refusal(Status::kRejected,
+                   "a batch may read at most " + std::to_string(kMostReadsInBatch) + " records");
+  }
+  try {
+    return acknowledge(planner_.add(batch));
+  } catch (const InputError& error) {
+    return refusal(Status::kRejected, error.what());
+  }
+}
+
+resp::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> results) {
+  return {.status = Status::kAcknowledged, .position = position_++, .results = std::move(results)};
+}
+
+Proposal ProposalBuilder::finish() && {
+  const store::Plan planned = planner_.plan();
+  return {report_codec::encode_changes(store_.schema(), planned.changes, planned.previous, for_each_),
+          std::move(decisions_)};
+}
+
+}  // namespace kestrel::sequencer

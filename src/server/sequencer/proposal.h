@@ -1,0 +1,67 @@
+// The changes and the receipts that some batches would give, if they were the next version.
+#pragma once
+
+#include <map>
+
+#include "server/sequencer/admission_queue.h"
+#include "server/sequencer/retry_table.h"
+#include "server/store/planner.h"
+
+namespace kestrel::sequencer {
+
+struct Decision {
+  OriginId origin = 0;
+  Ticket ticket = 0;
+  std::optional<RetryKey> remember;
+  resp::Receipt
+      receipt;  ///< An acknowledgement at version 0 stands for the version that commits this decision.
+};
+
+struct Proposal {
+  Bytes changes;
+  std::vector<Decision> decisions;
+
+  [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;
+};
+
+/// The store and the table must outlive it, and not change meanwhile.
+class ProposalBuilder {
+ public:
+  static constexpr std::size_t kMostReadsInBatch = 10'000;
+
+  ProposalBuilder(const store::Store& store, const RetryTable& retries, const ForEach& for_each)
+      : store_(store), retries_(retries), for_each_(for_each), planner_(store, for_each) {}
+
+  /// Decides the first of `batches`, and as many after it as can be planned together. Returns how many.
+  std::size_t add(std::span<const Waiting> batches);
+  /// Roughly what the rows read so far add to the entry.
+  [[nodiscard]] std::size_t bytes_read() const { return bytes_read_; }
+  [[nodiscard]] Proposal finish() &&;
+
+ private:
+  /// The first batches, for as long as each only writes, and is in turn if those before it commit.
+  [[nodiscard]] std::vector<const Batch*> plain_writes(std::span<const Waiting> batches) const;
+  /// `planned` holds the results, if the planner has taken the batch already.
+  void decide(const Submission& submission, std::vector<CommandResult>* planned);
+  /// The last that has committed, or is decided here.
+  [[nodiscard]] std::optional<std::uint64_t> last_in(const std::string& series) const;
+  /// The answer to a batch that is not the next of its series.
+  [[nodiscard]] std::optional<resp::Receipt> out_of_turn(const RetryKey& key) const;
+  resp::Receipt plan(const Batch& batch);
+  resp::Receipt acknowledge(std::vector<CommandResult> results);
+
+  const store::Store& store_;
+  const RetryTable& retries_;
+  ForEach for_each_;
+  store::Planner planner_;
+  std::vector<Decision> decisions_;
+  std::map<std::string, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
+  std::uint32_t position_ = 0;
+  std::size_t bytes_read_ = 0;
+};
+
+std::optional<RetryKey> retry_key_of(const Batch& batch);
+/// The answer to a batch whose sequence has been committed already, if it has.
+std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const RetryKey& key);
+
+}  // namespace kestrel::sequencer

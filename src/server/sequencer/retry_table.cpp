@@ -1,0 +1,121 @@
+#include "server/sequencer/retry_table.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace kestrel::sequencer {
+namespace {
+
+std::size_t cost_of(ByteView receipt) {
+  constexpr std::size_t kBookkeepingBytes = 48;
+  return receipt.size() + kBookkeepingBytes;
+}
+
+/// A series' name starts with its publisher's, whose length takes one byte.
+std::string_view publisher_in(std::string_view series) {
+  const std::size_t size = series.empty() ? 0 : static_cast<std::uint8_t>(series.front());
+  return size < series.size() ? series.substr(1, size) : "";
+}
+
+/// The series of the publisher that holds the most, as `measure` counts each.
+auto greediest(auto& all_series, const auto& measure) {
+  std::ranges::subrange most(all_series.begin(), all_series.begin());
+  std::size_t most_held = 0;
+  for (auto next = all_series.begin(); next != all_series.end();) {
+    const auto first = next;
+    std::size_t held = 0;
+    for (; next != all_series.end() && publisher_in(next->first) == publisher_in(first->first); ++next)
+      held += measure(next->second);
+    if (held > most_held) most = {first, next};
+    most_held = std::max(most_held, held);
+  }
+  return most;
+}
+
+}  // namespace
+
+std::string series_of(const Batch& batch) {
+  Bytes bytes;
+  Writer out(bytes);
+  out.text(batch.publisher);
+  if (batch.sequence) out.raw(as_bytes(batch.sequence->first));
+  return std::string(as_text(bytes));
+}
+
+std::optional<std::uint64_t> RetryTable::last(const std::string& series) const {
+  const auto found = series_.find(series);
+  if (found == series_.end()) return std::nullopt;
+  return found->second.last;
+}
+
+const Bytes* RetryTable::receipt(const RetryKey& key) const {
+  const auto found = series_.find(key.series);
+  if (found == series_.end() || key.sequence > found->second.last) return nullptr;
+  const std::deque<Bytes>& receipts = found->second.receipts;
+  const std::uint64_t back = found->second.last - key.sequence;
+  return back < receipts.size() ? &receipts[receipts.size() - 1 - back] : nullptr;
+}
+
+void RetryTable::remember(const RetryKey& key, const Bytes& receipt) {
+  Series& series = series_[key.series];
+  // An entry of format 1 may start afresh a series that its writer had forgotten, and this table has not.
+  while (!series.receipts.empty() && key.sequence != series.last + 1) drop_oldest(series);
+  series.last = key.sequence;
+  series.used_at = ++uses_;
+  add(series, receipt);
+  if (series.receipts.size() > kMostReceiptsInSeries) drop_oldest(series);
+  if (series_.size() > kMostSeries) forget_idlest_series();
+  while (bytes_ > kMostBytes) halve_largest_series();
+}
+
+void RetryTable::add(Series& series, ByteView receipt) {
+  series.receipts.emplace_back(receipt.begin(), receipt.end());
+  series.bytes += cost_of(receipt);
+  bytes_ += cost_of(receipt);
+}
+
+void RetryTable::drop_oldest(Series& series) {
+  series.bytes -= cost_of(series.receipts.front());
+  bytes_ -= cost_of(series.receipts.front());
+  series.receipts.pop_front();
+}
+
+void RetryTable::forget_idlest_series() {
+  const auto owned = greediest(series_, [](const Series& /*series*/) { return std::size_t{1}; });
+  const auto idlest = std::ranges::min_element(owned, {}, [](const auto& at) { return at.second.used_at; });
+  bytes_ -= idlest->second.bytes;
+  series_.erase(idlest);
+}
+
+void RetryTable::halve_largest_series() {
+  const auto owned = greediest(series_, std::mem_fn(&Series::bytes));
+  Series& largest =
+      std::ranges::max_element(owned, {}, [](const auto& at) { return at.second.bytes; })->second;
+  for (const std::size_t half = largest.bytes / 2; largest.bytes > half;) drop_oldest(largest);
+}
+
+void RetryTable::write(Writer& out) const {
+  out.varint(uses_);
+  out.varint(series_.size());
+  for (const auto& [name, series] : series_) {
+    out.text(name);
+    out.varint(series.last);
+    out.varint(series.used_at);
+    out.varint(series.receipts.size());
+    for (const Bytes& receipt : series.receipts) out.sized(receipt);
+  }
+}
+
+RetryTable RetryTable::read(Reader& in) {
+  RetryTable table;
+  table.uses_ = in.varint();
+  for (auto names = in.bounded(kMostSeries); names > 0; --names) {
+    Series& series = table.series_[std::string(in.text())];
+    series.last = in.varint();
+    series.used_at = in.varint();
+    for (auto left = in.bounded(kMostReceiptsInSeries); left > 0; --left) table.add(series, in.sized());
+  }
+  return table;
+}
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,52 @@
+// The recent receipts of batches sent with KESTREL.BATCH. Every server builds the same table from the log.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "server/sequencer/entry.h"
+
+namespace kestrel::sequencer {
+
+/// Keeps two publishers apart even if they give the same name.
+std::string series_of(const Batch& batch);
+
+/// At a limit, the publisher that holds the most gives way, so that none can push another's receipts out.
+/// Changing a limit, or what is dropped at one, changes the log's format.
+class RetryTable {
+ public:
+  static constexpr std::size_t kMostSeries = 16'384;
+  static constexpr std::size_t kMostReceiptsInSeries = 65'536;
+  static constexpr std::size_t kMostBytes = std::size_t{32} << 20U;
+
+  /// The last sequence committed, if the series is known.
+  [[nodiscard]] std::optional<std::uint64_t> last(const std::string& series) const;
+  /// Null if it was never committed, or is no longer kept.
+  [[nodiscard]] const Bytes* receipt(const RetryKey& key) const;
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+
+  /// A `key` that is not the next of its series starts it afresh.
+  void remember(const RetryKey& key, const Bytes& receipt);
+
+  void write(Writer& out) const;
+  static RetryTable read(Reader& in);
+
+ private:
+  struct Series {
+    std::uint64_t last = 0;
+    std::uint64_t used_at = 0;  ///< The value of `uses_` when it last grew.
+    std::size_t bytes = 0;
+    std::deque<Bytes> receipts;  ///< Consecutive, and ending with that of `last`.
+  };
+
+  void add(Series& series, ByteView receipt);
+  void drop_oldest(Series& series);
+  void forget_idlest_series();
+  void halve_largest_series();
+
+  std::map<std::string, Series> series_;
+  std::uint64_t uses_ = 0;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,38 @@
+#include "server/sequencer/retry_table.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::sequencer {
+namespace {
+
+RetryKey key(const std::string& publisher, std::size_t series, std::uint64_t sequence = 1) {
+  return {series_of({publisher, {{std::to_string(series), sequence}}}), sequence};
+}
+
+TEST(RetryTable, OnePublishersManySeriesDoNotPushAnothersOut) {
+  RetryTable table;
+  table.remember(key("modest", 0), {});
+  for (std::size_t series = 0; series < RetryTable::kMostSeries; ++series)
+    table.remember(key("greedy", series), {});
+  EXPECT_NE(table.receipt(key("modest", 0)), nullptr);
+  EXPECT_EQ(table.receipt(key("greedy", 0)), nullptr);
+}
+
+TEST(RetryTable, OnePublishersManyBytesDoNotPushAnothersOut) {
+  RetryTable table;
+  table.remember(key("modest", 0), Bytes(200'000));
+  for (std::size_t series = 0; series < 400; ++series) table.remember(key("greedy", series), Bytes(100'000));
+  EXPECT_LE(table.bytes(), RetryTable::kMostBytes);
+  EXPECT_NE(table.receipt(key("modest", 0)), nullptr);
+}
+
+TEST(RetryTable, ASeriesThatStartsAfreshKeepsNoEarlierReceipt) {
+  RetryTable table;
+  table.remember(key("a", 0, 1), {});
+  table.remember(key("a", 0, 2), {});
+  table.remember(key("a", 0, 1), {});
+  EXPECT_EQ(table.receipt(key("a", 0, 0)), nullptr);
+}
+
+}  // namespace
+}  // namespace kestrel::sequencer

@@ -1,0 +1,45 @@
+// Chooses the batches of the next version, within what the air can carry. It owns no thread or clock.
+#pragma once
+
+#include "server/sequencer/admission_queue.h"
+#include "server/sequencer/proposal.h"
+
+namespace kestrel::sequencer {
+
+struct Admission {
+  std::size_t room = 0;     ///< The most bytes of changes that the next version may have.
+  std::size_t largest = 0;  ///< The most that any version may have.
+  std::string closed;       ///< If not empty, why nothing may be committed for now.
+};
+
+class Sequencer {
+ public:
+  /// Keeps one version short to plan and apply. A single batch may be heavier.
+  static constexpr std::size_t kMostWeightInVersion = std::size_t{1} << 20U;
+  static constexpr std::size_t kMostBytesRead = std::size_t{4} << 20U;
+
+  explicit Sequencer(ForEach for_each = nullptr) : for_each_(std::move(for_each)) {}
+
+  void add(Parcel parcel, Instant now) { waiting_.add(std::move(parcel), now); }
+  [[nodiscard]] std::size_t waiting_weight() const { return waiting_.weight(); }
+
+  /// Every batch that the proposal decides has left the queue, so the proposal must commit or the epoch end.
+  Proposal proposal(const store::Store& store, const RetryTable& retries, const Admission& admission,
+                    Instant now);
+
+ private:
+  std::vector<Waiting> choose(std::size_t room);
+  Proposal fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
+               const Admission& admission);
+  /// For a batch that does not fit even alone.
+  Proposal turn_away(Waiting batch, std::size_t air_bytes, std::size_t bytes_read,
+                     const Admission& admission);
+  void refuse_overdue(Proposal& proposal, const RetryTable& retries, const Admission& admission, Instant now);
+
+  ForEach for_each_;
+  AdmissionQueue waiting_;
+  double air_for_weight_ = 0.5;  ///< Learned from recent versions.
+  bool short_of_room_ = false;
+};
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,206 @@
+#include "server/sequencer/sequencer.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "format/report_codec/change_codec.h"
+#include "server/sequencer/timing.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::sequencer {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace store_testing;
+using Status = resp::Receipt::Status;
+using testing::HasSubstr;
+
+class SequencerTest : public testing::Test {
+ protected:
+  Ticket submit(Batch batch) {
+    const std::size_t weight = weight_of(batch);
+    sequencer.add({1, {{1, ++last_ticket, 1, std::make_shared<Batch>(std::move(batch)), weight}}}, now);
+    return last_ticket;
+  }
+
+  Ticket submit_numbered(std::uint64_t sequence, std::int64_t bid, const std::string& publisher = "") {
+    return submit({publisher, {{"run", sequence}}, {set_bid("A", bid)}});
+  }
+
+  /// Does not compress.
+  Batch noise(const std::string& publisher, std::size_t records) {
+    Batch batch{publisher};
+    while (batch.commands.size() < records) {
+      batch.commands.push_back(set_bid(numbered_key(random() % 5000), static_cast<std::int64_t>(random())));
+    }
+    return batch;
+  }
+
+  /// Commits one version, as a state machine would. Gives the size of its changes.
+  std::size_t commit() {
+    Proposal proposal = sequencer.proposal(store, retries, admission, now);
+    Changes changes;
+    report_codec::decode_changes(store.schema(), proposal.changes, changes);
+    store.apply(changes);
+    const std::size_t size = proposal.changes.size();
+    for (const Outcome& outcome : std::move(proposal).outcomes_at(store.version())) {
+      if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
+      EXPECT_TRUE(receipts.emplace(outcome.ticket, decode_receipt(outcome.receipt)).second);
+    }
+    now += 25ms;
+    return size;
+  }
+
+  Value bid() { return store.row(store.find("A").value_or(0)).at(kBid); }
+
+  store::Store store = loaded_store(5000);
+  RetryTable retries;
+  Sequencer sequencer;
+  Admission admission{100'000, 100'000};
+  Instant now{1h};
+  Ticket last_ticket = 0;
+  std::map<Ticket, resp::Receipt> receipts;
+  std::mt19937_64 random{1};  // NOLINT(cert-msc*): a test must repeat
+};
+
+TEST_F(SequencerTest, ARepeatedSequenceGetsItsFirstReceiptAndAppliesNothing) {
+  submit_numbered(1, 10);
+  const Ticket first = submit_numbered(2, 20);
+  const Ticket same_version = submit_numbered(2, 98);
+  commit();
+  const Ticket later_version = submit_numbered(2, 99);
+  commit();
+  EXPECT_EQ(bid(), Value(20));
+  for (const Ticket ticket : {first, same_version, later_version}) {
+    const resp::Receipt& receipt = receipts.at(ticket);
+    EXPECT_EQ(std::tuple(receipt.status, receipt.version, receipt.position),
+              std::tuple(Status::kAcknowledged, 1, 1));
+  }
+}
+
+TEST_F(SequencerTest, RefusesABatchAfterAHole) {
+  submit_numbered(1, 10);
+  const Ticket after_hole = submit_numbered(3, 30);
+  const Ticket other_publisher = submit_numbered(2, 40, "other");
+  commit();
+  EXPECT_EQ(bid(), Value(10));
+  EXPECT_THAT(receipts.at(after_hole).reason, HasSubstr("the next one is 2"));
+  EXPECT_THAT(receipts.at(other_publisher).reason, HasSubstr("the next one is 0 or 1"));
+}
+
+TEST_F(SequencerTest, AParcelSentTwiceCountsOnce) {
+  const Parcel parcel{1, {{5, 1, 1, std::make_shared<Batch>(Batch{.commands = {set_bid("A", 1)}}), 9}}};
+  sequencer.add(parcel, now);
+  commit();
+  sequencer.add(parcel, now);
+  EXPECT_EQ(sequencer.waiting_weight(), 0);
+}
+
+TEST_F(SequencerTest, ABadBatchDoesNotHarmItsNeighbours) {
+  const Ticket bad = submit({.commands = {set_bid("A", 1), set_bid(std::string(500, 'x'), 1)}});
+  const Ticket good = submit({.commands = {set_bid("B", 1)}});
+  commit();
+  EXPECT_EQ(receipts.at(bad).status, Status::kRejected);
+  EXPECT_EQ(receipts.at(good).position, 0);
+  EXPECT_FALSE(store.find("A"));
+}
+
+TEST_F(SequencerTest, ABadBatchLeavesAHoleForThosePlannedWithIt) {
+  const Ticket before = submit_numbered(1, 10);
+  const Ticket bad = submit({"", {{"run", 2}}, {set_bid("A", 20), set_bid(std::string(500, 'x'), 1)}});
+  const Ticket after = submit_numbered(3, 30);
+  commit();
+  EXPECT_EQ(bid(), Value(10));
+  EXPECT_EQ(receipts.at(before).results.at(0).count, 1);
+  EXPECT_EQ(receipts.at(bad).status, Status::kRejected);
+  EXPECT_THAT(receipts.at(after).reason, HasSubstr("the next one is 2"));
+}
+
+TEST_F(SequencerTest, RejectsAtOnceWhatCanNeverFit) {
+  admission = {0, 1000};
+  const Ticket large = submit(noise("", 1000));
+  commit();
+  EXPECT_EQ(receipts.at(large).status, Status::kRejected);
+  EXPECT_THAT(receipts.at(large).reason, HasSubstr("allows 1000"));
+}
+
+TEST_F(SequencerTest, ABatchWaitsBrieflyForRoom) {
+  admission.room = 10;
+  const Ticket patient = submit(noise("", 100));
+  commit();
+  EXPECT_TRUE(receipts.empty());
+  admission.room = 10'000;
+  commit();
+  EXPECT_EQ(receipts.at(patient).status, Status::kAcknowledged);
+
+  admission.room = 10;
+  const Ticket refused = submit(noise("", 100));
+  now += kRoomWaitLimit + 1ms;
+  EXPECT_EQ(commit(), 0);
+  EXPECT_EQ(receipts.at(refused).status, Status::kTryAgain);
+  EXPECT_THAT(receipts.at(refused).reason, HasSubstr("air is full"));
+}
+
+TEST_F(SequencerTest, WhileClosedItGivesTheCauseButNeverDeniesACommit) {
+  submit_numbered(1, 10);
+  commit();
+  admission.closed = "no monitor hears the air";
+  const Ticket repeat = submit_numbered(1, 10);
+  const Ticket fresh = submit_numbered(2, 20);
+  now += kRoomWaitLimit + 1ms;
+  commit();
+  EXPECT_EQ(receipts.at(repeat).version, 1);
+  EXPECT_EQ(receipts.at(fresh).reason, admission.closed);
+  EXPECT_EQ(bid(), Value(10));
+}
+
+TEST_F(SequencerTest, OverloadIsSharedFairlyAndInOrder) {
+  admission.room = 3000;
+  std::map<std::string, std::vector<Ticket>> tickets;
+  for (int tick = 0; tick < 300; ++tick) {
+    tickets["modest"].push_back(submit(noise("modest", 10)));
+    for (int count = 0; count < 30; ++count) tickets["busy"].push_back(submit(noise("busy", 10)));
+    for (int count = 0; count < 30; ++count) tickets["flood"].push_back(submit(noise("flood", 50)));
+    ASSERT_LE(commit(), admission.room);
+  }
+  std::map<std::string, double> accepted;
+  for (const auto& [publisher, sent] : tickets) {
+    std::pair<Version, std::uint32_t> last;
+    for (const Ticket ticket : sent) {
+      const resp::Receipt& receipt = receipts[ticket];
+      if (receipt.status != Status::kAcknowledged) continue;
+      const std::pair place(receipt.version, receipt.position);
+      EXPECT_LT(std::exchange(last, place), place);
+      ++accepted[publisher];
+    }
+  }
+  EXPECT_EQ(accepted["modest"], 300);
+  EXPECT_NEAR(accepted["busy"] * 10 / (accepted["flood"] * 50), 1, 0.1);
+}
+
+TEST(RetryTable, StaysWithinItsBoundsAndSurvivesACheckpoint) {
+  RetryTable table;
+  table.remember({"small", 1}, Bytes(10, 1));
+  for (std::uint64_t sequence = 1; sequence <= 500; ++sequence)
+    table.remember({"large", sequence}, Bytes(100'000));
+  EXPECT_LE(table.bytes(), RetryTable::kMostBytes);
+
+  Bytes saved;
+  Writer out(saved);
+  table.write(out);
+  Reader in(saved);
+  RetryTable copy = RetryTable::read(in);
+  EXPECT_EQ(copy.bytes(), table.bytes());
+  EXPECT_NE(copy.receipt({"small", 1}), nullptr);
+  EXPECT_NE(copy.receipt({"large", 500}), nullptr);
+  EXPECT_THAT(answer_to_repeat(copy, {"large", 1}).value_or(resp::Receipt()).reason, HasSubstr("too old"));
+
+  for (std::size_t name = 1; name < RetryTable::kMostSeries; ++name)
+    copy.remember({std::to_string(name), 1}, {});
+  EXPECT_FALSE(copy.last("small"));
+  EXPECT_EQ(copy.last("large"), 500);
+}
+
+}  // namespace
+}  // namespace kestrel::sequencer

@@ -1,0 +1,21 @@
+// The committed state that is not in the store. docs/log-format.md describes its bytes in a checkpoint.
+#pragma once
+
+#include "server/sequencer/retry_table.h"
+
+namespace kestrel::sequencer {
+
+struct ServerState {
+  RetryTable retries;
+  std::vector<std::string> silent_publishers;
+  Controls controls;
+  bool starts_lineage = true;  ///< No entry of this lineage has been applied yet.
+
+  void apply(const Entry& entry);
+};
+
+Bytes encode_server_state(const ServerState& state);
+/// No bytes stand for a new feed's state. Throws FormatError.
+ServerState decode_server_state(ByteView bytes);
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,100 @@
+#include "server/sequencer/submission.h"
+
+#include "base/record/limits.h"
+
+namespace kestrel::sequencer {
+namespace {
+
+constexpr std::uint64_t kKeepsListing = 4;  ///< Added to a command's kind.
+static_assert(static_cast<std::uint64_t>(Command::Kind::kRead) == kKeepsListing - 1);
+
+void write_batch(Writer& out, const Batch& batch) {
+  out.text(batch.publisher);
+  out.varint(batch.sequence ? 1 : 0);
+  if (batch.sequence) {
+    out.text(batch.sequence->first);
+    out.varint(batch.sequence->second);
+  }
+  out.varint(batch.commands.size());
+  for (const Command& command : batch.commands) {
+    out.varint(static_cast<std::uint64_t>(command.kind) + (command.keeps_listing ? kKeepsListing : 0));
+    out.text(command.key);
+    out.varint(command.fields.size());
+    for (const auto& [field, value] : command.fields) {
+      out.varint(field);
+      write_value(out, value);
+    }
+  }
+}
+
+Command read_command(Reader& in) {
+  Command command;
+  const std::uint64_t code = in.bounded(2 * kKeepsListing - 1);
+  command.kind = static_cast<Command::Kind>(code % kKeepsListing);
+  command.keeps_listing = code >= kKeepsListing;
+  command.key = in.text();
+  const std::size_t count = in.bounded(in.remaining());
+  command.fields.reserve(std::min(count, kMaxFields));
+  for (std::size_t index = 0; index < count; ++index) {
+    const auto field = in.bounded<FieldIndex>(kMaxFields - 1);
+    command.fields.emplace_back(field, read_value(in));
+  }
+  return command;
+}
+
+Batch read_batch(Reader& in) {
+  Batch batch;
+  batch.publisher = in.text();
+  if (in.bounded(1) == 1) {
+    const std::string_view name = in.text();
+    batch.sequence.emplace(name, in.varint());
+  }
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) batch.commands.push_back(read_command(in));
+  return batch;
+}
+
+}  // namespace
+
+std::size_t weight_of(const Batch& batch) {
+  constexpr std::size_t kBytesForEachPart = 4;
+  constexpr std::size_t kBytesForReceipt = 16;
+  std::size_t weight = kBytesForReceipt;
+  for (const Command& command : batch.commands) {
+    weight += kBytesForEachPart + command.key.size();
+    for (const auto& [field, value] : command.fields) {
+      const auto* text = std::get_if<std::string>(&value);
+      weight += kBytesForEachPart + (text == nullptr ? 0 : text->size());
+    }
+  }
+  return weight;
+}
+
+Bytes encode_parcel(const Parcel& parcel) {
+  Bytes bytes;
+  Writer out(bytes);
+  out.varint(parcel.epoch);
+  for (const Submission& submission : parcel.submissions) {
+    out.fixed(submission.origin);
+    out.varint(submission.ticket);
+    out.varint(submission.stream);
+    write_batch(out, *submission.batch);
+  }
+  return bytes;
+}
+
+Parcel decode_parcel(ByteView bytes) {
+  Reader in(bytes);
+  Parcel parcel;
+  parcel.epoch = in.bounded<Epoch>();
+  while (!in.done()) {
+    Submission& submission = parcel.submissions.emplace_back();
+    submission.origin = in.fixed<OriginId>();
+    submission.ticket = in.varint();
+    submission.stream = in.varint();
+    submission.batch = std::make_shared<const Batch>(read_batch(in));
+    submission.weight = weight_of(*submission.batch);
+  }
+  return parcel;
+}
+
+}  // namespace kestrel::sequencer

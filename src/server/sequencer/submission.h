@@ -1,0 +1,36 @@
+// A batch on its way from the server that accepted it to the broadcaster.
+#pragma once
+
+#include <memory>
+
+#include "base/record/batch.h"
+
+namespace kestrel::sequencer {
+
+/// Drawn at random by each server process, so that a restarted one never claims an earlier receipt.
+using OriginId = std::uint64_t;
+/// Rises with each batch that one origin accepts.
+using Ticket = std::uint64_t;
+
+struct Submission {
+  OriginId origin = 0;
+  Ticket ticket = 0;
+  std::uint64_t stream = 0;  ///< The connection, among those of its origin.
+  std::shared_ptr<const Batch> batch;
+  std::size_t weight = 0;  ///< From weight_of.
+};
+
+/// Submissions of one origin, in ticket order. They may commit in `epoch` and in no other.
+struct Parcel {
+  Epoch epoch = 0;
+  std::vector<Submission> submissions;
+};
+
+/// Roughly a batch's size in bytes before any coding. Never zero.
+std::size_t weight_of(const Batch& batch);
+
+Bytes encode_parcel(const Parcel& parcel);
+/// Throws FormatError.
+Parcel decode_parcel(ByteView bytes);
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,48 @@
+// The server's deadlines, and the relations between them.
+#pragma once
+
+#include "base/record/limits.h"
+
+namespace kestrel::sequencer {
+
+/// How long a batch is held for want of a broadcaster, before it is refused.
+inline constexpr Duration kHoldLimit = std::chrono::seconds(4);
+/// How long a batch waits for room on the air.
+inline constexpr Duration kRoomWaitLimit = std::chrono::seconds(1);
+/// How long it waits at the broadcaster for any other reason.
+inline constexpr Duration kQueueWaitLimit = std::chrono::seconds(3);
+/// How long a publisher waits for any receipt.
+inline constexpr Duration kReceiptDeadline = std::chrono::seconds(9);
+
+/// A broadcaster that goes unheard for this long hands over. It doubles while handovers do not help.
+/// A slow link holds reports for longer, to fill its blocks.
+constexpr Duration least_patience(Duration report_interval) {
+  return std::chrono::milliseconds(150) + 4 * report_interval;
+}
+inline constexpr Duration kMostPatience = std::chrono::seconds(8);
+/// No batch is committed once the air has gone unheard for this long.
+inline constexpr Duration kUnheardLimit = std::chrono::milliseconds(1200);
+/// An unheard report is given up once it is this old, and has nearly too much after it to be replayed.
+inline constexpr Duration kGiveUpAge = std::chrono::seconds(9);
+/// A retry of a batch in such a report is not acknowledged for this long, in which its pages air.
+inline constexpr Duration kGivenUpQuarantine = kMaxSnapshotAge;
+/// A new broadcaster replays this many reports that were heard already, for terminals that fared worse.
+inline constexpr Version kReplayMargin = 4;
+
+/// A starting server listens this long for another site before it sends, and for up to the second span while
+/// it hears its feed's packets but has no certificate for them yet.
+inline constexpr Duration kLeastFirstListen = 2 * kTakeoverTimeout;
+inline constexpr Duration kMostFirstListen = std::chrono::seconds(4);
+
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
+/// What a peer said of itself counts for this long.
+inline constexpr Duration kHeartbeatLifetime = std::chrono::seconds(1);
+
+static_assert(kHoldLimit + kQueueWaitLimit < kReceiptDeadline, "a refusal arrives before the deadline");
+static_assert(kReceiptDeadline < kOnAirDeadline);
+static_assert(kGiveUpAge < kOnAirDeadline, "the broadcaster still holds every report that may be replayed");
+
+static_assert(2 * least_patience(std::chrono::milliseconds(100)) < kUnheardLimit,
+              "one handover refuses nobody");
+
+}  // namespace kestrel::sequencer

@@ -1,0 +1,52 @@
+#include "server/settings/key_files.h"
+
+#include <fmt/core.h>
+
+#include "base/config/settings_table.h"
+#include "base/record/text.h"
+
+namespace kestrel::settings {
+namespace {
+constexpr std::int64_t kKeyFileFormat = 1;
+}  // namespace
+
+wire::SigningKey read_signing_key(const ServerConfig& server) {
+  const auto table = config::SettingsTable::load(server.signing_key_file);
+  table.require_format(kKeyFileFormat);
+  table.allow_only({"format", "serial", "seed", "certificate"});
+  wire::SigningKey key;
+  key.serial = static_cast<std::uint32_t>(table.integer("serial", 1, UINT32_MAX));
+  table.hex("seed", key.seed);
+  table.hex("certificate", key.certificate);
+  if (!wire::is_certified_by(server.root_key, server.feed, wire::public_key_of(key.seed), key.serial,
+                             key.certificate))
+    throw InputError(server.signing_key_file.string() + " is not certified by this feed's root key");
+  return key;
+}
+
+std::string signing_key_text(const wire::SigningKey& key) {
+  return fmt::format(
+      "# The secret key that signs the air. Only the feed's servers may hold it.\n"
+      "format = {}\nserial = {}\nseed = \"{}\"\ncertificate = \"{}\"\n",
+      kKeyFileFormat, key.serial, to_hex(as_text(key.seed)), to_hex(as_text(key.certificate)));
+}
+
+RootKey read_root_key(const std::filesystem::path& file) {
+  const auto table = config::SettingsTable::load(file);
+  table.require_format(kKeyFileFormat);
+  table.allow_only({"format", "feed_id", "last_serial", "root_seed"});
+  RootKey key;
+  key.feed = table.feed_id("feed_id");
+  key.last_serial = static_cast<std::uint32_t>(table.integer("last_serial", 1, UINT32_MAX - 1));
+  table.hex("root_seed", key.seed);
+  return key;
+}
+
+std::string root_key_text(const RootKey& key) {
+  return fmt::format(
+      "# The feed's secret root key. Keep it offline: no server needs it.\n"
+      "format = {}\nfeed_id = \"{}\"\nlast_serial = {}\nroot_seed = \"{}\"\n",
+      kKeyFileFormat, config::feed_id_text(key.feed), key.last_serial, to_hex(as_text(key.seed)));
+}
+
+}  // namespace kestrel::settings

@@ -1,0 +1,25 @@
+// The files that hold a feed's secret keys. Reading throws InputError.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "server/settings/server_config.h"
+
+namespace kestrel::settings {
+
+/// Kept offline. It certifies new signing keys, and tells a restore which one is current.
+struct RootKey {
+  FeedId feed = 0;
+  wire::KeySeed seed{};
+  std::uint32_t last_serial = 1;  ///< Of the newest signing key that it has certified.
+};
+
+/// Refuses one that the feed's root has not certified, whose serial would retire the true key.
+wire::SigningKey read_signing_key(const ServerConfig& server);
+std::string signing_key_text(const wire::SigningKey& key);
+
+RootKey read_root_key(const std::filesystem::path& file);
+std::string root_key_text(const RootKey& key);
+
+}  // namespace kestrel::settings

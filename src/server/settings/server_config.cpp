@@ -1,0 +1,211 @@
+#include "server/settings/server_config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/config/shared_settings.h"
+#include "base/record/limits.h"
+
+namespace kestrel::settings {
+namespace {
+
+constexpr std::size_t kMaxNameBytes = 64;
+
+/// Names go into folder names, etcd's options, logs and the air.
+std::string read_name(const config::SettingsTable& table, std::string_view key,
+                      std::set<std::string>& taken) {
+  std::string name = table.text(key);
+  const bool plain = std::ranges::all_of(name, [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
+  });
+  if (!plain || name.empty() || name.size() > kMaxNameBytes || name[0] == '.' || name[0] == '-') {
+    table.refuse(key,
+                 fmt::format("wanted up to {} letters, digits, dots, dashes and underscores, found \"{}\"",
+                             kMaxNameBytes, name));
+  }
+  if (!taken.insert(name).second) table.refuse(key, fmt::format("\"{}\" is used twice", name));
+  return name;
+}
+
+std::string read_host(const config::SettingsTable& table) {
+  std::string host = table.text("host");
+  if (!config::is_plain_host(host)) {
+    table.refuse("host",
+                 fmt::format("wanted this server's own IPv4 address or host name, found \"{}\"", host));
+  }
+  return host;
+}
+
+/// The ports follow `port` in order, unless each is named.
+void read_ports(const config::SettingsTable& table, ServerAddress& server, std::set<std::string>& taken) {
+  const std::array<std::pair<const char*, std::uint16_t*>, 5> ports{{
+      {"port", &server.resp_port},
+      {"status_port", &server.status_port},
+      {"peer_port", &server.peer_port},
+      {"etcd_peer_port", &server.etcd_peer_port},
+      {"supervisor_port", &server.supervisor_port},
+  }};
+  std::int64_t following = table.integer("port", 1, UINT16_MAX - ports.size());
+  for (const auto& [key, port] : ports) {
+    *port = static_cast<std::uint16_t>(table.integer(key, 1, UINT16_MAX, following++));
+    const std::string address = config::HostPort{server.host, *port}.to_string();
+    if (!taken.insert(address).second) {
+      table.refuse(key, fmt::format("{} is used twice. A server takes {} ports, counted from `port`", address,
+                                    ports.size()));
+    }
+  }
+}
+
+std::vector<ServerAddress> read_servers(const config::SettingsTable& root) {
+  std::vector<ServerAddress> servers;
+  std::set<std::string> names;
+  std::set<std::string> addresses;
+  for (const config::SettingsTable& table : root.tables("servers")) {
+    table.allow_only(
+        {"name", "host", "port", "status_port", "peer_port", "etcd_peer_port", "supervisor_port"});
+    servers.push_back({read_name(table, "name", names), read_host(table)});
+    read_ports(table, servers.back(), addresses);
+  }
+  if (servers.size() != 1 && servers.size() != 3 && servers.size() != 5) {
+    root.refuse("servers", fmt::format("wanted 1, 3 or 5 [[servers]] sections, found {}", servers.size()));
+  }
+  return servers;
+}
+
+broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
+  broadcast::AirSettings air;
+  air.rate_bits_per_second =
+      table.integer("rate_bits_per_s", 64'000, 10'000'000'000, air.rate_bits_per_second);
+  air.max_packet_bytes =
+      table.integer("max_packet_bytes", kMinPacketBytes, kMaxPacketBytes, air.max_packet_bytes);
+  air.terminal_cache_bytes =
+      config::read_cache_bytes(table, "terminal_cache_bytes", air.terminal_cache_bytes);
+  air.design_loss = table.real("design_loss", 0, 0.3, air.design_loss);
+  air.history_share = table.real("history_share", 0, 0.5, air.history_share);
+  air.hot_records = table.integer("hot_records", 0, 1'000'000, air.hot_records);
+  return air;
+}
+
+AirConfig read_air(const config::SettingsTable& table) {
+  table.allow_only({"group", "interface", "ttl", "destinations", "monitor", "link_delay_ms",
+                    "rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes", "design_loss",
+                    "history_share", "hot_records"});
+  AirConfig air;
+  air.settings = read_air_settings(table);
+  if (table.has("group")) air.multicast = config::Line{table.address("group"), table.text("interface", "lo")};
+  if (air.multicast && !config::is_multicast(air.multicast->address.host)) {
+    table.refuse("group", fmt::format("wanted a multicast address, found {}. Unicast goes in `destinations`",
+                                      air.multicast->address.host));
+  }
+  air.ttl = static_cast<int>(table.integer("ttl", 0, 255, air.ttl));
+  air.destinations = table.addresses("destinations");
+  air.link_delay = config::read_link_delay(table);
+  if (!air.multicast && air.destinations.empty()) {
+    table.refuse("group", "the air goes nowhere. Set a multicast `group`, unicast `destinations`, or both");
+  }
+  if (!air.multicast && !table.has("monitor")) {
+    table.refuse("monitor", "is missing. Without a `group`, it must say where servers can hear the air");
+  }
+  air.monitor = table.has("monitor") ? config::read_line(table.table("monitor")) : *air.multicast;
+  return air;
+}
+
+std::vector<PublisherConfig> read_publishers(const config::SettingsTable& root) {
+  std::vector<PublisherConfig> publishers;
+  std::set<std::string> names;
+  for (const config::SettingsTable& table : root.tables("publishers")) {
+    table.allow_only({"name", "credential", "key_prefixes", "fields", "silence_deadline_ms"});
+    PublisherConfig& publisher = publishers.emplace_back();
+    publisher.name = read_name(table, "name", names);
+    publisher.credential = table.text("credential");
+    if (publisher.credential.empty()) table.refuse("credential", "must not be empty");
+    if (std::ranges::count(publishers, publisher.credential, &PublisherConfig::credential) > 1)
+      table.refuse("credential", "is another publisher's too");
+    publisher.key_prefixes = table.texts("key_prefixes");
+    publisher.fields = table.texts("fields");
+    for (const char* key : {"key_prefixes", "fields"}) {
+      if (table.has(key) && table.texts(key).empty())
+        table.refuse(key, "is empty. To allow all, leave it out");
+    }
+    if (table.has("silence_deadline_ms")) {
+      publisher.silence_deadline =
+          std::chrono::milliseconds(table.integer("silence_deadline_ms", 100, INT32_MAX));
+    }
+  }
+  return publishers;
+}
+
+TlsFiles read_tls(const config::SettingsTable& table) {
+  table.allow_only({"authority", "certificate", "key"});
+  return {table.path("authority"), table.path("certificate"), table.path("key")};
+}
+
+void require_credentials(const config::SettingsTable& root, const ServerConfig& config) {
+  if (config.on_loopback() || !config.publishers.empty()) return;
+  root.refuse("publishers",
+              "servers off loopback need a [[publishers]] section with a name and a credential");
+}
+
+ServerConfig read_shared_settings(const config::SettingsTable& root) {
+  ServerConfig config;
+  if (root.has("checkpoint_interval_s")) {
+    config.checkpoint_interval = std::chrono::seconds(root.integer("checkpoint_interval_s", 1, 3600));
+  }
+  config.servers = read_servers(root);
+  config.air = read_air(root.table("air"));
+  config.publishers = read_publishers(root);
+  config.forgotten_publishers = root.texts("forgotten_publishers");
+  return config;
+}
+
+ServerConfig read_server_config(const config::SettingsTable& root) {
+  root.require_format(config::kSettingsFormat);
+  root.allow_only({"format", "name", "listen_host", "feed_id", "root_key", "data_folder", "signing_key_file",
+                   "peer_key_file", "popularity_file", "checkpoint_interval_s", "servers", "air",
+                   "publishers", "forgotten_publishers", "tls"});
+  ServerConfig config = read_shared_settings(root);
+  config.name = root.text("name");
+  config.feed = root.feed_id("feed_id");
+  root.hex("root_key", config.root_key);
+  config.data_folder = root.path("data_folder", "data");
+  config.signing_key_file = root.path("signing_key_file", "signing.key");
+  config.peer_key_file = root.path("peer_key_file", "peer.key");
+  if (root.has("popularity_file")) config.popularity_file = root.path("popularity_file");
+  if (root.has("tls")) config.tls = read_tls(root.table("tls"));
+  if (std::ranges::count(config.servers, config.name, &ServerAddress::name) == 0) {
+    root.refuse("name", fmt::format("wanted the name of one of the [[servers]], found \"{}\"", config.name));
+  }
+  config.listen_host = root.text("listen_host", config.self().host);
+  if (!config.on_loopback() && !config.tls)
+    root.refuse("tls", "is missing. Servers off loopback must use TLS");
+  require_credentials(root, config);
+  return config;
+}
+
+}  // namespace
+
+const ServerAddress& ServerConfig::self() const {
+  return *std::ranges::find(servers, name, &ServerAddress::name);
+}
+
+bool ServerConfig::on_loopback() const {
+  return config::is_loopback(listen_host) &&
+         std::ranges::all_of(servers, config::is_loopback, &ServerAddress::host);
+}
+
+ServerConfig load_server_config(const std::filesystem::path& file) {
+  return read_server_config(config::SettingsTable::load(file));
+}
+
+ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file) {
+  const auto root = config::SettingsTable::parse(text, file);
+  root.allow_only({"checkpoint_interval_s", "servers", "air", "publishers", "forgotten_publishers"});
+  ServerConfig config = read_shared_settings(root);
+  config.listen_host = config.servers.front().host;
+  require_credentials(root, config);
+  return config;
+}
+
+}  // namespace kestrel::settings

@@ -1,0 +1,79 @@
+// A server's settings, from the server.toml in its bundle.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/config/address.h"
+#include "format/wire/keys.h"
+#include "server/broadcast/air_settings.h"
+
+namespace kestrel::settings {
+
+/// One of the feed's servers.
+struct ServerAddress {
+  std::string name;
+  std::string host = "127.0.0.1";
+  std::uint16_t resp_port = 0;
+  std::uint16_t status_port = 0;  ///< HTTP.
+  std::uint16_t peer_port = 0;    ///< Between `kestrel serve` processes.
+  std::uint16_t etcd_peer_port = 0;
+  std::uint16_t supervisor_port = 0;  ///< Between the supervisors of the etcd members.
+
+  bool operator==(const ServerAddress&) const = default;
+};
+
+struct AirConfig {
+  broadcast::AirSettings settings;        ///< `popular_keys` is left for the server to read from its file.
+  std::optional<config::Line> multicast;  ///< The group to send to.
+  int ttl = 1;                            ///< For multicast.
+  std::vector<config::HostPort> destinations;  ///< Unicast copies, for relays.
+  config::Line monitor;   ///< Where this server listens to the air. By default, `multicast`.
+  Duration link_delay{};  ///< The least time from the sender to a monitor.
+};
+
+struct PublisherConfig {
+  std::string name;
+  std::string credential;
+  std::vector<std::string> key_prefixes;     ///< Empty allows every key.
+  std::vector<std::string> fields;           ///< Empty allows every field.
+  std::optional<Duration> silence_deadline;  ///< Without one, it is never reported silent.
+};
+
+/// PEM files. The certificate names this server's host, and serves for both ends of a connection.
+struct TlsFiles {
+  std::filesystem::path authority;
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+struct ServerConfig {
+  std::string name;         ///< One of `servers`.
+  std::string listen_host;  ///< Its own host, unless the machine knows itself by another address.
+  FeedId feed = 0;
+  wire::PublicKey root_key{};
+  std::filesystem::path data_folder;
+  std::filesystem::path signing_key_file;
+  std::filesystem::path peer_key_file;  ///< Used only without `tls`.
+  std::optional<std::filesystem::path> popularity_file;
+  Duration checkpoint_interval = std::chrono::minutes(1);  ///< Sooner when publishers write a great deal.
+  std::vector<ServerAddress> servers;                      ///< 1, 3 or 5, in the same order on every server.
+  AirConfig air;
+  std::vector<PublisherConfig> publishers;        ///< With none, anybody may publish. That needs loopback.
+  std::vector<std::string> forgotten_publishers;  ///< Removed ones, of whose values none remain.
+  std::optional<TlsFiles> tls;                    ///< Always present if any server is off loopback.
+
+  [[nodiscard]] const ServerAddress& self() const;
+  [[nodiscard]] bool on_loopback() const;
+
+  [[nodiscard]] std::filesystem::path checkpoint_folder() const { return data_folder / "checkpoints"; }
+  [[nodiscard]] std::filesystem::path log_folder() const { return data_folder / "log"; }
+};
+
+/// Relative paths in the file are taken from its folder, and come back absolute. Throws InputError.
+ServerConfig load_server_config(const std::filesystem::path& file);
+/// Reads what all of a feed's servers share: `servers`, `air` and `publishers`. `file` is for messages.
+ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::path& file);
+
+}  // namespace kestrel::settings

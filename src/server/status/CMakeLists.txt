@@ -1,0 +1,1 @@
+kestrel_part(status LINKS kestrel_config PACKAGES cpp-httplib prometheus-cpp-core)

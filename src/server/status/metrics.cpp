@@ -1,0 +1,95 @@
+#include "server/status/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+namespace kestrel::status {
+namespace {
+
+using Json = nlohmann::json;
+
+struct Metric {
+  std::string_view name;  ///< A counter if it ends in "_total".
+  const char* source;     ///< A JSON pointer into the status.
+  const char* help;
+  const char* label = nullptr;  ///< Set if the source is an object, with one sample for each member.
+};
+
+constexpr auto kMetrics = std::to_array<Metric>({
+    {"ready", "/ready", "1 once this server has caught up"},
+    {"on_air", "/on_air", "1 while versions commit and a monitor hears them"},
+    {"sending", "/air/sending", "1 while this server sends the air"},
+    {"lineage", "/lineage", "The lineage"},
+    {"epoch", "/epoch", "The epoch of the last version applied"},
+    {"version", "/version", "The last version applied"},
+    {"heard_version", "/heard", "The last version that a monitor has heard"},
+    {"checkpoint_version", "/checkpoint", "The version of this server's newest checkpoint"},
+    {"unheard_seconds", "/unheard_s", "How long the oldest unheard report is overdue"},
+    {"commit_age_seconds", "/commit_age_s", "The time since a version was applied"},
+    {"records", "/records", "Listed records"},
+    {"disk_full", "/disk_full", "1 while the disk lacks room for a checkpoint and the log"},
+    {"clock_skew_seconds", "/wall_ahead_of_feed_s", "This machine's wall clock less feed time"},
+    {"takeovers_total", "/takeovers", "Times that this server became the broadcaster"},
+    {"takeover_timeout_seconds", "/takeover_timeout_s",
+     "The silence after which this server would take over"},
+    {"busy_seconds_total", "/busy_s", "The broadcaster's time spent on versions, by stage", "stage"},
+    {"silent_publishers", "/silent_publishers", "Publishers removed, or past their silence deadline"},
+    {"log_quota_used_ratio", "/log/quota_used", "The share of the log's quota in use"},
+    {"log_bytes_total", "/log/bytes", "Bytes of log entries applied"},
+    {"connections", "/publishing/connections", "Publishers' open connections"},
+    {"refused_connections_total", "/publishing/refused_connections", "Connections past the limit"},
+    {"failed_logins_total", "/publishing/failed_logins", "Wrong names or credentials"},
+    {"unanswered_batches", "/publishing/unanswered", "Batches taken here that await a receipt"},
+    {"batches_total", "/publishing/batches", "Batches taken here, by receipt", "receipt"},
+    {"writes_total", "/publishing/writes", "Writes taken here, refused or not, by publisher", "publisher"},
+    {"air_rate_bits_per_second", "/air/rate_bits_per_s", "The link's configured rate"},
+    {"air_bytes_total", "/air/bytes_sent", "Bytes sent, by use", "use"},
+    {"air_cycle_seconds", "/air/cycle_s", "The time in which every item airs"},
+    {"air_backlog_seconds", "/air/backlog_s", "How long the queued reports will take to send"},
+    {"air_room_bytes", "/air/room_bytes", "The most bytes of changes that the next version may have"},
+    {"air_marks", "/air/marks", "Marks with history on air"},
+    {"air_failed_sends_total", "/air/failed_sends", "Datagrams that the kernel refused"},
+    {"signing_key_serial", "/air/key_serial", "The signing key in use"},
+    {"monitor_events_total", "/monitor", "What this server's monitor has received", "event"},
+});
+
+double number_in(const Json& value) {
+  if (value.is_boolean()) return value.get<bool>() ? 1 : 0;
+  return value.is_array() ? static_cast<double>(value.size()) : value.get<double>();
+}
+
+prometheus::MetricFamily family_of(const Metric& metric, const Json& source) {
+  prometheus::MetricFamily family;
+  family.name = "kestrel_server_" + std::string(metric.name);
+  family.help = metric.help;
+  family.type =
+      metric.name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+  const auto add = [&](const Json& value) -> prometheus::ClientMetric& {
+    prometheus::ClientMetric& sample = family.metric.emplace_back();
+    sample.counter.value = sample.gauge.value = number_in(value);
+    return sample;
+  };
+  if (metric.label == nullptr) {
+    add(source);
+  } else {
+    for (const auto& [name, value] : source.items()) add(value).label.push_back({metric.label, name});
+  }
+  return family;
+}
+
+}  // namespace
+
+std::string metrics_text(const std::string& status) {
+  const Json json = Json::parse(status);
+  std::vector<prometheus::MetricFamily> families;
+  for (const Metric& metric : kMetrics) {
+    const Json& source = json.at(Json::json_pointer(metric.source));
+    if (!source.is_null()) families.push_back(family_of(metric, source));
+  }
+  return prometheus::TextSerializer().Serialize(families);
+}
+
+}  // namespace kestrel::status

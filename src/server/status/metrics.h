@@ -1,0 +1,11 @@
+// A server's status in Prometheus's text format.
+#pragma once
+
+#include <string>
+
+namespace kestrel::status {
+
+/// `status` is from status_json, so that the two can never disagree.
+std::string metrics_text(const std::string& status);
+
+}  // namespace kestrel::status

@@ -1,0 +1,103 @@
+// The operator's page. It needs nothing but this server's /status.json.
+#pragma once
+
+namespace kestrel::status {
+
+inline constexpr const char* kStatusPage = R"page(<!doctype html>
+<html lang="en">
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width">
+<title>Kestrel Feed server</title>
+<style>
+  :root { color-scheme: light dark; }
+  body { font: 15px/1.5 system-ui, sans-serif; max-width: 60rem; margin: 2rem auto; padding: 0 1rem; }
+  main { display: grid; grid-template-columns: repeat(auto-fit, minmax(22rem, 1fr)); gap: 0 3rem; }
+  h2 { font-size: 1.05rem; margin: 1.5rem 0 .3rem; }
+  table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums; }
+  td { border-top: 1px solid #8884; padding: .2rem 0; }
+  td + td { text-align: right; padding-left: 1rem; }
+  #state { background: #b3261e; color: white; padding: .6rem 1rem; border-radius: 4px; }
+  #state.well { background: #1b6e3c; }
+</style>
+<h1 id="name">Kestrel Feed</h1>
+<p id="state" role="status">Loading</p>
+<main id="tables"></main>
+<script>
+const number = (value) => value === null ? "none" : value.toLocaleString("en");
+const span = (seconds) => `${seconds.toFixed(seconds < 1 ? 2 : 1)} s`;
+const words = (name) => name.replaceAll("_", " ");
+const counts = (object) => Object.entries(object).map(([name, count]) => [words(name), number(count)]);
+const recent = [];
+
+function table(title, rows) {
+  const section = document.createElement("section");
+  section.appendChild(document.createElement("h2")).textContent = title;
+  const body = section.appendChild(document.createElement("table"));
+  for (const cells of rows.length ? rows : [["none"]]) {
+    const row = body.insertRow();
+    for (const cell of cells) row.insertCell().append(cell);
+  }
+  return section;
+}
+
+function shares(air) {
+  recent.push({at: performance.now(), sent: air.bytes_sent});
+  if (recent.length > 10) recent.shift();
+  const link = air.rate_bits_per_s / 8 * (recent.at(-1).at - recent[0].at) / 1000;
+  if (!air.sending || recent.length < 2) return [[air.sending ? "measuring" : "this server is not sending"]];
+  return Object.entries(air.bytes_sent).map(([use, bytes]) => {
+    const share = Math.max(0, bytes - (recent[0].sent[use] ?? bytes)) / link;
+    return [words(use), Object.assign(document.createElement("meter"), {value: share}),
+            `${(100 * share).toFixed(1)}%`];
+  });
+}
+
+function trouble(status) {
+  if (!status.ready) return `Not ready. ${status.log.member}`;
+  if (!status.broadcaster) return "No server is broadcasting.";
+  if (status.refusing) return `Publishing is refused: ${status.refusing}.`;
+  return status.on_air ? "" : "No monitor hears the air.";
+}
+
+function announce(text, well) {
+  Object.assign(document.getElementById("state"), {textContent: text, className: well ? "well" : ""});
+}
+
+function show(status) {
+  const air = status.air;
+  const role = (name, state) => name === status.broadcaster ? "broadcaster" : words(state);
+  const disk = (plan) => plan.kind === "hot" ? "hot records" :
+      `group ${plan.group}, pages ${plan.first_page} to ${plan.end_page - 1}`;
+  document.getElementById("name").textContent = `Kestrel Feed: ${status.name}`;
+  announce(trouble(status) || `On air from ${status.broadcaster}.`, !trouble(status));
+  document.getElementById("tables").replaceChildren(
+    table("Feed", [["version", number(status.version)], ["heard", number(status.heard)],
+                   ["records", number(status.records)], ["cycle", span(air.cycle_s)],
+                   ["backlog", span(air.backlog_s)], ["marks on air", air.marks],
+                   ["silent publishers", status.silent_publishers.join(", ") || "none"]]),
+    table("Servers", [[`${status.name} (this one)`, words(status.role)],
+                      ...Object.entries(status.peers).map(([name, state]) => [name, role(name, state)]),
+                      ["lineage, epoch", `${status.lineage}, ${status.epoch}`],
+                      ["checkpoint", number(status.checkpoint)],
+                      ["log quota used", `${(100 * status.log.quota_used).toFixed(1)}%`]]),
+    table(`Shares of ${air.rate_bits_per_s / 1e6} Mbit/s, lately`, shares(air)),
+    table("Disks and their periods", air.disks.map((plan) => [disk(plan), span(plan.period_s)])),
+    table("Batches taken here", counts(status.publishing.batches)),
+    table("Warnings since start", counts(status.warnings)));
+}
+
+async function refresh() {
+  try {
+    show(await (await fetch("status.json", {signal: AbortSignal.timeout(3000)})).json());
+  } catch {
+    announce("This server does not answer.", false);
+    document.getElementById("tables").replaceChildren();
+  }
+  setTimeout(refresh, 1000);
+}
+refresh();
+</script>
+</html>
+)page";
+
+}  // namespace kestrel::status

@@ -1,0 +1,182 @@
+// Random batches through the planner, the change codec and the store, against a map of rows.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <random>
+
+#include "base/os/thread_pool.h"
+#include "base/record/limits.h"
+#include "format/report_codec/change_codec.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::store_testing {
+namespace {
+
+using Model = std::map<std::string, Row>;
+
+CommandResult run_on_model(Model& model, const Command& command) {
+  if (command.kind == Command::Kind::kDelete) return {static_cast<std::uint32_t>(model.erase(command.key))};
+  if (command.kind == Command::Kind::kSet) model.try_emplace(command.key, Row{command.key, {}, {}, {}});
+  if (!model.contains(command.key)) return {};
+  Row& row = model[command.key];
+  if (command.kind == Command::Kind::kRead) return {1, row};
+  const bool clearing = command.kind == Command::Kind::kClear;
+  CommandResult result;
+  for (const auto& [field, value] : command.fields) {
+    result.count += (clearing ? has_value(row[field]) : has_value(value) && !has_value(row[field])) ? 1 : 0;
+    row[field] = clearing ? Value() : value;
+  }
+  if (clearing && result.count > 0 && std::ranges::count_if(row, has_value) == 1) model.erase(command.key);
+  return result;
+}
+
+Model contents(const store::Store& store) {
+  Model found;
+  for (RecordId id = 0; id < record_id(store.page_count(), 0); ++id) {
+    const Row row = store.row(id);
+    if (row.empty()) continue;
+    const auto& key = std::get<std::string>(row[kKeyField]);
+    EXPECT_EQ(store.find(key), id);
+    found[key] = row;
+  }
+  EXPECT_EQ(found.size(), store.record_count());
+  return found;
+}
+
+/// A group whose columns or range differ from the version before must say that it changed.
+void expect_changes_are_stamped(const store::Store& before, const store::Store& after) {
+  for (PageNumber number = 0; number < after.page_count(); ++number) {
+    const store::Page* old = before.peek(number);
+    const store::Page* page = after.peek(number);
+    if (page == nullptr) continue;
+    EXPECT_TRUE(page->slot_count() == 0 || page->holds(page->slot_count() - 1));
+    for (std::size_t field = 0; const GroupIndex group : after.schema().group_by_field()) {
+      const bool same =
+          old != nullptr && old->range == page->range && *old->columns[field] == *page->columns[field];
+      EXPECT_TRUE(same || page->changed_at[group] == after.version());
+      EXPECT_EQ(page->columns[field++]->size(), page->slot_count());
+    }
+  }
+}
+
+class ModelTest : public testing::TestWithParam<unsigned> {
+ protected:
+  std::size_t below(std::size_t bound) { return random_() % bound; }
+
+  Command random_command(std::size_t number, std::size_t deleting_percent) {
+    using enum Command::Kind;
+    Command command{std::array{kSet, kSet, kSet, kClear, kRead}[below(5)], numbered_key(number)};
+    if (below(100) < deleting_percent) command.kind = kDelete;
+    for (std::size_t left = below(4); left > 0; --left) {
+      const auto field = static_cast<FieldIndex>(1 + below(3));
+      const std::size_t longest = GetParam() % 4 == 0 ? 3000 : 20;
+      const Value value =
+          field == kName ? Value(std::string(1 + below(longest), 'x')) : Value(std::int64_t(below(3)));
+      command.fields.emplace_back(field, below(5) == 0 ? Value() : value);
+    }
+    return command;
+  }
+
+  /// Runs of neighbouring keys, or keys from anywhere, while the feed swells and shrinks.
+  Batch random_batch(bool shrinking) {
+    const std::size_t first = below(4000);
+    const std::size_t stride = std::array<std::size_t, 4>{0, 1, 1, 37}[below(4)];
+    const std::size_t deleting_percent = shrinking ? 90 + below(20) : below(20);
+    Batch batch;
+    for (std::size_t index = below(below(4) == 0 ? 900 : 30); index > 0; --index) {
+      batch.commands.push_back(random_command((first + index * stride) % 4000, deleting_percent));
+    }
+    return batch;
+  }
+
+  void add_to_both(store::Planner& planner, Batch batch) {
+    if (below(6) == 0) {
+      batch.commands.push_back({Command::Kind::kSet, "big", {{kName, std::string(kMaxRecordBytes, 'x')}}});
+      EXPECT_THROW(planner.add(batch), InputError);
+      return;
+    }
+    expect_as_on_model(batch, planner.add(batch));
+  }
+
+  /// Enough commands to be shared among threads. The first try has a bad batch among them.
+  void add_many_to_both(store::Planner& planner, bool shrinking) {
+    std::deque<Batch> batches;
+    std::vector<const Batch*> list;
+    for (std::size_t commands = 0; commands < 2 * kLeastSharedRecords;
+         commands += list.back()->commands.size())
+      list.push_back(&batches.emplace_back(random_batch(shrinking)));
+    const Batch bad{.commands = {{Command::Kind::kSet, numbered_key(below(4000)), {{kBid, "text"}}}}};
+    std::vector<const Batch*> spoiled = list;
+    spoiled.insert(spoiled.begin() + std::ssize(list) / 2, &bad);
+    EXPECT_THROW(planner.add_together(spoiled), InputError);
+    const auto results = planner.add_together(list);
+    for (std::size_t index = 0; index < batches.size(); ++index)
+      expect_as_on_model(batches[index], results[index]);
+  }
+
+  void expect_as_on_model(const Batch& batch, const std::vector<CommandResult>& results) {
+    for (std::size_t index = 0; index < batch.commands.size(); ++index) {
+      const CommandResult expected = run_on_model(model_, batch.commands[index]);
+      ASSERT_EQ(results[index].count, expected.count);
+      ASSERT_EQ(results[index].row, expected.row);
+    }
+  }
+
+  std::mt19937 random_{GetParam()};
+  Model model_;
+  os::ThreadPool pool_{"crew", 3};
+};
+
+TEST_P(ModelTest, StoreEqualsAMapOfRowsAtEveryVersion) {
+  store::Store store = loaded_store(GetParam() % 2 * 1000, 3);
+  model_ = contents(store);
+  for (int step = 0; step < 120 && !HasFailure(); ++step) {
+    const store::Store snapshot = store;
+    const Model model_before = model_;
+    store::Planner planner(store, pool_.as_for_each());
+    if (step % 10 == 9) add_many_to_both(planner, step / 30 % 2 == 1);
+    for (std::size_t left = below(4); left > 0; --left)
+      add_to_both(planner, random_batch(step / 30 % 2 == 1));
+    const store::Plan plan = planner.plan();
+
+    Changes decoded;
+    report_codec::decode_changes(
+        store.schema(), report_codec::encode_changes(store.schema(), plan.changes, plan.previous), decoded);
+    const Replaced replaced = store.apply(decoded, pool_.as_for_each());
+
+    EXPECT_EQ(replaced.edited, plan.previous);
+    for (std::size_t index = 0; const RecordId id : decoded.removals)
+      EXPECT_EQ(replaced.removed[index++], snapshot.row(id));
+    EXPECT_TRUE(contents(store) == model_);
+    EXPECT_TRUE(contents(snapshot) == model_before);
+    expect_changes_are_stamped(snapshot, store);
+  }
+}
+
+TEST(SharedWork, ThreadsMakeTheSameVersionAsOneDoes) {
+  constexpr std::size_t kRecords = 30'000;
+  os::ThreadPool pool("crew", 3);
+  store::Store alone = loaded_store(kRecords);
+  store::Store shared = alone;
+  Batch batch;
+  for (std::size_t step = 0; step < kRecords; ++step)
+    batch.commands.push_back(
+        set_bid(numbered_key(step * step % kRecords + step % 2 * step / 2), -std::int64_t(step)));
+  const auto commit = [&](store::Store& store, const ForEach& for_each) {
+    store::Planner planner(store, for_each);
+    planner.add(batch);
+    const store::Plan plan = planner.plan();
+    const Bytes coded = report_codec::encode_changes(store.schema(), plan.changes, plan.previous, for_each);
+    return std::pair(coded, store.apply(plan.changes, for_each).edited);
+  };
+  const auto expected = commit(alone, nullptr);
+  ASSERT_GE(expected.second.size(), kLeastSharedRecords * kUsualEditsInRecord);
+  EXPECT_TRUE(commit(shared, pool.as_for_each()) == expected);
+  EXPECT_TRUE(contents(shared) == contents(alone));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ModelTest, testing::Range(0U, 8U));
+
+}  // namespace
+}  // namespace kestrel::store_testing

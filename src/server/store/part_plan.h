@@ -1,0 +1,58 @@
+// The records of one run of pages, as the batches of the coming version leave them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+
+#include "server/store/pending_changes.h"
+#include "server/store/placement.h"
+#include "server/store/prefetch.h"
+
+namespace kestrel::store {
+
+/// Parts have no page in common, so each can be planned on a thread of its own.
+class PartPlan {
+ public:
+  explicit PartPlan(const Store& store) : store_(&store) {}
+
+  /// Runs commands in order, and sets their results. Gives the one that broke a rule, if one did, and why.
+  using Failure = std::pair<const LocatedCommand*, std::string>;
+  std::optional<Failure> run(std::span<const LocatedCommand* const> commands);
+  /// Takes back the last run, whole or failed.
+  void undo();
+
+  /// Puts the stored records in order. Call it after the last run, and before the next three.
+  void sort();
+  void list_and_delist(Placement& placement) const;
+  /// The record at an id as the batches leave it, for a move to another page.
+  [[nodiscard]] Row latest_row(RecordId id) const;
+  /// Writes edit_count() edits, in order, and the values that they replace.
+  void write_edits(Edit* edits, Value* previous) const;
+  [[nodiscard]] std::size_t edit_count() const { return edit_count_; }
+  /// Leaves those records out of the edits. `removals` is sorted.
+  void leave_out(std::span<const RecordId> removals);
+
+ private:
+  struct Entry {
+    PendingChanges pending;
+    std::size_t saved_in_run = 0;
+  };
+
+  Entry& entry_for(const LocatedCommand& command);
+
+  const Store* store_;
+  std::pmr::monotonic_buffer_resource memory_;  ///< Small blocks from a large heap would each miss the cache.
+  std::pmr::deque<Entry> stored_entries_{&memory_};
+  absl::flat_hash_map<RecordId, Entry*> stored_;
+  std::map<std::string, Entry> unstored_;
+  std::size_t run_count_ = 0;
+  std::vector<std::pair<Entry*, PendingChanges>> before_run_;
+
+  std::vector<std::pair<RecordId, const PendingChanges*>> edited_;
+  std::vector<RecordId> delisted_;
+  std::size_t edit_count_ = 0;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,95 @@
+#include "server/store/pending_changes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "server/store/record_checks.h"
+
+namespace kestrel::store {
+
+CommandResult PendingChanges::run(const Schema& schema, const Command& command) {
+  switch (command.kind) {
+    case Command::Kind::kSet:
+      return {set(schema, command)};
+    case Command::Kind::kClear:
+      return {clear(schema, command)};
+    case Command::Kind::kDelete:
+      return {delist()};
+    case Command::Kind::kRead:
+      break;
+  }
+  return listed_ ? CommandResult{1, row(schema, command.key)} : CommandResult{};
+}
+
+std::uint32_t PendingChanges::set(const Schema& schema, const Command& command) {
+  if (!listed_ && command.keeps_listing) return 0;
+  if (!listed_) check_key(command.key);
+  bool grew = false;
+  std::uint32_t gained = 0;
+  listed_ = true;
+  written_.reserve(command.fields.size());
+  for (const auto& [field, value] : command.fields) {
+    check_value_type(schema, field, value);
+    if (field == kKeyField) {
+      if (value != Value(command.key)) throw InputError("the key field cannot differ from the key");
+      continue;
+    }
+    Value& target = written(field);
+    gained += has_value(value) && !has_value(target) ? 1 : 0;
+    grew = grew || plain_bytes(value) > plain_bytes(target);
+    target = value;
+  }
+  if (grew) check_record_size(row(schema, command.key));
+  return gained;
+}
+
+std::uint32_t PendingChanges::clear(const Schema& schema, const Command& command) {
+  std::uint32_t cleared = 0;
+  for (const auto& [field, unused] : command.fields) {
+    check_value_type(schema, field, {});
+    if (field == kKeyField) throw InputError("the key field cannot be cleared. Delete the key instead");
+    cleared += has_value(std::exchange(written(field), {})) ? 1 : 0;
+  }
+  const bool may_delist = cleared > 0 && !command.keeps_listing;
+  if (may_delist && std::ranges::count_if(row(schema, command.key), has_value) == 1) delist();
+  return cleared;
+}
+
+std::uint32_t PendingChanges::delist() {
+  const std::size_t stored_fields = page_ == nullptr ? 0 : page_->columns.size();
+  for (std::size_t field = kKeyField + 1; field < stored_fields; ++field) written(field);
+  for (Written& entry : written_) entry.latest = {};
+  return std::exchange(listed_, false) ? 1 : 0;
+}
+
+Value& PendingChanges::written(FieldIndex field) {
+  auto place = std::ranges::lower_bound(written_, field, {}, &Written::field);
+  if (place == written_.end() || place->field != field) {
+    const Value stored = page_ == nullptr ? Value() : page_->columns[field]->get(slot_);
+    place = written_.insert(place, {field, stored, stored});
+  }
+  return place->latest;
+}
+
+Row PendingChanges::row(const Schema& schema, std::string_view key) const {
+  Row values = page_ == nullptr ? Row(schema.fields.size()) : page_->row(slot_);
+  values[kKeyField] = std::string(key);
+  for (const Written& entry : written_) values[entry.field] = entry.latest;
+  return values;
+}
+
+std::size_t PendingChanges::edit_count() const {
+  return std::ranges::count_if(written_, [](const Written& entry) { return entry.stored != entry.latest; });
+}
+
+void PendingChanges::write_edits(RecordId id, Edit*& edits, Value*& previous) const {
+  for (const auto& [field, stored, latest] : written_) {
+    if (stored == latest) continue;
+    edits->id = id;
+    edits->field = field;
+    edits++->value = latest;
+    *previous++ = stored;
+  }
+}
+
+}  // namespace kestrel::store

@@ -1,0 +1,49 @@
+// One record as the commands of the coming version have left it.
+#pragma once
+
+#include <memory_resource>
+
+#include "base/record/batch.h"
+#include "server/store/page.h"
+
+namespace kestrel::store {
+
+/// Keeps only the fields written, so that an update costs what it changes and not the whole record.
+class PendingChanges {
+ public:
+  /// For a key that the store does not hold.
+  PendingChanges() = default;
+  /// For a stored record. The page and the memory must outlive the draft.
+  PendingChanges(const Page& page, std::size_t slot, std::pmr::memory_resource& memory)
+      : page_(&page), slot_(slot), listed_(true), written_(&memory) {}
+
+  /// Throws InputError, and is then fit only to be thrown away.
+  CommandResult run(const Schema& schema, const Command& command);
+
+  [[nodiscard]] bool listed() const { return listed_; }
+  [[nodiscard]] Row row(const Schema& schema, std::string_view key) const;
+  /// How many fields differ from the stored record.
+  [[nodiscard]] std::size_t edit_count() const;
+  /// Writes an edit for each of those, and the value that it replaces, and moves both pointers on.
+  void write_edits(RecordId id, Edit*& edits, Value*& previous) const;
+
+ private:
+  struct Written {
+    FieldIndex field = 0;
+    Value stored;
+    Value latest;
+  };
+
+  std::uint32_t set(const Schema& schema, const Command& command);
+  std::uint32_t clear(const Schema& schema, const Command& command);
+  std::uint32_t delist();
+  /// The field's present value, to be overwritten.
+  Value& written(FieldIndex field);
+
+  const Page* page_ = nullptr;
+  std::size_t slot_ = 0;
+  bool listed_ = false;
+  std::pmr::vector<Written> written_;  ///< By field.
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,56 @@
+// Finds a slot for each new key, and splits and merges pages to make room or to reclaim it.
+#pragma once
+
+#include <bitset>
+#include <functional>
+#include <map>
+
+#include "server/store/store.h"
+
+namespace kestrel::store {
+
+/// Serves for one version. The result depends only on the store and the keys.
+class Placement {
+ public:
+  /// `latest_row` gives a stored record as this version leaves it, should it have to move.
+  Placement(const Store& store, std::function<Row(RecordId)> latest_row)
+      : store_(store), latest_row_(std::move(latest_row)) {}
+
+  void delist(RecordId id);
+  void list(Row row);
+  /// Everything but the edits. Throws InputError if the page numbers run out.
+  Changes finish();
+
+ private:
+  struct PagePlan {
+    const Page* stored = nullptr;
+    PageNumber number = 0;
+    KeyRange range;
+    std::bitset<kSlotsPerPage> staying;
+    std::vector<Row> arrivals;
+    PagePlan* merged_into = nullptr;
+
+    [[nodiscard]] std::size_t record_count() const { return staying.count() + arrivals.size(); }
+  };
+
+  PagePlan& plan_for(PageNumber number);
+  void evict(PagePlan& page, std::size_t slot);
+
+  void merge_sparse_pages();
+  void merge_with_neighbours(PageNumber number, std::size_t most_records);
+  bool try_merge(PagePlan& lower, PagePlan& upper, std::size_t most_records);
+
+  [[nodiscard]] static bool is_filling_upwards(const PagePlan& page);
+  void split(PagePlan& page, bool ascending);
+  void open_page(KeyRange range, std::span<Row> rows);
+  void settle(PagePlan& page);
+
+  const Store& store_;
+  std::function<Row(RecordId)> latest_row_;
+  std::map<PageNumber, PagePlan> pages_;
+  std::size_t merged_bytes_ = 0;
+  PageNumber next_unused_ = 0;
+  Changes changes_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include "base/record/limits.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::store_testing {
+namespace {
+
+std::vector<Command> commands_for(std::size_t first, std::size_t end, Command (*make)(std::string)) {
+  std::vector<Command> commands;
+  for (std::size_t number = first; number < end; ++number) commands.push_back(make(numbered_key(number)));
+  return commands;
+}
+
+Command list_key(std::string key) { return set_bid(std::move(key), 1); }
+
+TEST(Placement, AscendingKeysFillPagesAsALoadDoesAndMoveNothing) {
+  for (const std::size_t at_once : {1, 7, 400}) {
+    store::Store store(quote_schema());
+    for (std::size_t first = 0; first < 2800; first += at_once) {
+      EXPECT_TRUE(commit(store, commands_for(first, first + at_once, list_key)).removals.empty());
+    }
+    for (std::size_t number = 0; number < 2800; ++number) {
+      ASSERT_EQ(store.find(numbered_key(number)),
+                record_id(number / kLoadedSlotsPerPage, number % kLoadedSlotsPerPage));
+    }
+  }
+}
+
+TEST(Placement, AscendingKeysBetweenTwoPagesMoveNothing) {
+  store::Store store = loaded_store(320, 10'000);
+  for (std::size_t number = 1; number < 2000; ++number) {
+    EXPECT_TRUE(commit(store, {list_key(numbered_key(1'590'000 + number))}).removals.empty());
+  }
+  EXPECT_LE(live_pages(store), store.record_count() / kLoadedSlotsPerPage + 1);
+}
+
+TEST(Placement, ALargeBatchInsideOnePageMovesOnlyItsSmallerSide) {
+  store::Store store = loaded_store(480, 10'000);
+  const Changes changes = commit(store, commands_for(2'000'001, 2'005'001, list_key));
+  EXPECT_LE(changes.removals.size(), 41);
+  EXPECT_LE(live_pages(store), store.record_count() / kLoadedSlotsPerPage + 1);
+}
+
+TEST(Placement, AFreedSlotIsReusedInTheSameVersion) {
+  store::Store store = loaded_store(320, 2);
+  const auto freed = store.find(numbered_key(20));
+  commit(store, {delete_key(numbered_key(20)), list_key(numbered_key(101))});
+  EXPECT_EQ(store.find(numbered_key(101)), freed);
+}
+
+TEST(Placement, EmptiedPagesCloseAndTheirNumbersAreReused) {
+  store::Store store = loaded_store(1600);
+  EXPECT_TRUE(commit(store, commands_for(160, 800, delete_key)).listings.empty());
+  EXPECT_EQ(live_pages(store), 6);
+  commit(store, commands_for(1600, 2240, list_key));
+  EXPECT_EQ(store.page_count(), 10);
+  commit(store, commands_for(0, 2240, delete_key));
+  EXPECT_EQ(live_pages(store), 1);
+  EXPECT_EQ(store.page(store.page_for("any"))->range, KeyRange{});
+}
+
+TEST(Placement, MergesAfterAMassDeleteAreSpreadOverLaterVersions) {
+  store::Store store = loaded_store(64'000);
+  std::vector<Command> deletes;
+  for (std::size_t number = 0; number < 64'000; ++number) {
+    if (number % 8 != 0) deletes.push_back(delete_key(numbered_key(number)));
+  }
+  EXPECT_LT(commit(store, deletes).listings.size(), 1500);
+  for (int version = 0; version < 400; ++version) commit(store, {set_bid(numbered_key(0), version)});
+  EXPECT_LE(live_pages(store), store.record_count() / 64);
+}
+
+TEST(Placement, ASplitOfHugeRecordsMovesFewOfThem) {
+  store::Store store(quote_schema());
+  for (std::size_t index = 0; index < 400; ++index) {
+    const Command huge{
+        Command::Kind::kSet, numbered_key(index * 7919 % 401), {{kName, std::string(16'000, 'x')}}};
+    EXPECT_LE(commit(store, {huge}).removals.size(), 3);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::store_testing

@@ -1,0 +1,38 @@
+// Turns publishers' batches into the changes of one version.
+#pragma once
+
+#include "base/record/batch.h"
+#include "base/record/for_each.h"
+#include "server/store/store.h"
+
+namespace kestrel::store {
+
+struct Plan {
+  Changes changes;              ///< Every edit is absolute, and alters its field.
+  std::vector<Value> previous;  ///< What each edit replaces, for encode_changes.
+};
+
+/// Plans the version after the store's. The store must outlive the planner, and not change meanwhile.
+/// As in Redis, a kClear that takes away the last value delists the key, and a kSet never does.
+class Planner {
+ public:
+  explicit Planner(const Store& store, ForEach for_each = nullptr);
+  ~Planner();
+
+  /// Takes a batch after those taken so far, and gives one result for each command. If a key, a field or
+  /// a record is beyond the limits or the schema, it throws InputError and the batch has no effect.
+  std::vector<CommandResult> add(const Batch& batch);
+  /// The same for several batches, which then have no effect unless all are good. Threads can share the work
+  /// of many commands, however small their batches are.
+  std::vector<std::vector<CommandResult>> add_together(std::span<const Batch* const> batches);
+
+  /// The net effect of the batches so far. More may be added afterwards. It includes the records
+  /// that move as pages split and merge.
+  [[nodiscard]] Plan plan() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::store

@@ -1,0 +1,27 @@
+#include "server/store/record_checks.h"
+
+#include <fmt/core.h>
+
+#include "base/record/limits.h"
+#include "server/store/page.h"
+
+namespace kestrel::store {
+
+void check_value_type(const Schema& schema, std::size_t field, const Value& value) {
+  if (field >= schema.fields.size())
+    throw InputError(fmt::format("the schema has no field number {}", field));
+  if (has_value(value) && std::holds_alternative<std::string>(value) != holds_text(schema, field)) {
+    throw InputError(fmt::format("a value does not match the type of field '{}'", schema.fields[field].name));
+  }
+}
+
+void check_record_size(const Row& row) {
+  std::size_t bytes = 0;
+  for (const Value& value : row) bytes += plain_bytes(value);
+  if (bytes > kMaxRecordBytes) {
+    throw InputError(fmt::format("a record may have {} bytes at most, and this one would have {}",
+                                 kMaxRecordBytes, bytes));
+  }
+}
+
+}  // namespace kestrel::store

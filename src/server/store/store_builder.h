@@ -1,0 +1,28 @@
+// Builds a store in one go, without planning a version.
+#pragma once
+
+#include "server/store/store.h"
+
+namespace kestrel::store {
+
+class StoreBuilder {
+ public:
+  explicit StoreBuilder(Schema schema) : schema_(std::move(schema)) {}
+
+  /// Takes rows in rising order of key, as the importer gives them. Throws InputError for one that is out of
+  /// order, or beyond the limits or the schema.
+  void add(const Row& row);
+  /// Version 0, with kLoadedSlotsPerPage records a page.
+  Store finish();
+
+ private:
+  void start_page(std::string lower);
+  void end_page(std::optional<std::string> upper);
+
+  Schema schema_;
+  std::vector<std::shared_ptr<Page>> pages_;
+  std::vector<Column> columns_;  ///< Those of the last page.
+  std::string last_key_;
+};
+
+}  // namespace kestrel::store

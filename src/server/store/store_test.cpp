@@ -1,0 +1,105 @@
+#include <gtest/gtest.h>
+
+#include "base/record/limits.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::store_testing {
+namespace {
+
+TEST(Store, AnEditCopiesOnlyItsColumnAndStampsOnlyItsGroup) {
+  store::Store store = loaded_store(10);
+  const store::PagePointer before = store.page(0);
+  commit(store, {set_bid(numbered_key(3), 99)});
+  EXPECT_EQ(before->columns[kBid]->get(3), Value(3));
+  EXPECT_EQ(store.page(0)->columns[kBid]->get(3), Value(99));
+  EXPECT_EQ(store.page(0)->columns[kName], before->columns[kName]);
+  EXPECT_EQ(store.page(0)->changed_at, (std::vector<Version>{0, 1, 0}));
+}
+
+TEST(Store, ALaterSchemaAddsEmptyFields) {
+  store::Store store = loaded_store(10);
+  const store::Store snapshot = store;
+  Schema later = store.schema();
+  later.fields.push_back({"volume", FieldType::kInt});
+  later.groups.push_back({4});
+  store.extend_schema(later);
+  EXPECT_EQ(store.page(0)->changed_at, (std::vector<Version>{0, 0, 0, 1}));
+  commit(store, {{Command::Kind::kSet, numbered_key(1), {{4, 7}}}});
+  EXPECT_EQ(store.row(1)[4], Value(7));
+  EXPECT_EQ(store.row(2)[4], Value());
+  EXPECT_EQ(snapshot.row(1).size(), 4);
+}
+
+TEST(Store, FindsKeysThatDifferOnlyLateOrByZeroBytes) {
+  store::Store store(quote_schema());
+  const auto key = [](std::size_t number) {
+    return number % 2 == 0 ? "A prefix of more than 16 bytes " + numbered_key(number)
+                           : static_cast<char>('B' + number % 3) + std::string(number / 30, '\0') +
+                                 std::to_string(number);
+  };
+  for (std::size_t index = 0; index < 3000; ++index) {
+    commit(store, {set_bid(key(index * 7 % 3000), static_cast<std::int64_t>(index * 7 % 3000))});
+  }
+  for (std::int64_t number = 0; number < 3000; ++number)
+    ASSERT_EQ(store.row(store.find(key(number)).value())[kBid], Value(number));
+}
+
+TEST(Store, RefusesChangesThatDoNotFit) {
+  using enum RangeChange::Kind;
+  const std::vector<Changes> misfits = {
+      {.removals = {200}},
+      {.removals = {record_id(9, 0)}},
+      {.listings = {{0, {"A"}}}},
+      {.listings = {{200, {numbered_key(1)}}}},
+      {.listings = {{200, {"Z"}}}},
+      {.edits = {{200, kBid, false, 1}}},
+      {.edits = {{0, kKeyField, false, "A"}}},
+      {.edits = {{0, kAsk, true, 1}}},
+      {.range_changes = {{0, kOpened, {}}}},
+      {.range_changes = {{2, kOpened, {"Z"}}}},
+      {.range_changes = {{1, kClosed, {}}}},
+      {.range_changes = {{0, kResized, {}}, {1, kClosed, {}}}},
+  };
+  for (const Changes& changes : misfits) EXPECT_THROW(loaded_store(320).apply(changes), FormatError);
+}
+
+TEST(Planner, WritesThatCancelOutChangeNothing) {
+  store::Store store = loaded_store(10);
+  const Command restore{Command::Kind::kSet, numbered_key(2), {{kBid, 2}, {kName, "Name 2"}}};
+  EXPECT_EQ(commit(store, {set_bid("new", 1), delete_key("new"), delete_key(numbered_key(2)), restore}),
+            Changes{});
+}
+
+TEST(Planner, RefusesKeysFieldsAndValuesBeyondTheSchema) {
+  using enum Command::Kind;
+  const store::Store store = loaded_store(10);
+  store::Planner planner(store);
+  for (const Command& bad :
+       {set_bid("", 1), set_bid(std::string(kMaxKeyBytes + 1, 'k'), 1), Command{kSet, "A", {{9, 1}}},
+        Command{kSet, "A", {{kBid, "text"}}}, Command{kSet, "A", {{kKeyField, "B"}}},
+        Command{kClear, "A", {{kKeyField, {}}}}}) {
+    EXPECT_THROW(planner.add({.commands = {delete_key(numbered_key(1)), bad}}), InputError);
+  }
+  EXPECT_EQ(planner.plan().changes, Changes{});
+}
+
+TEST(Planner, TheRecordLimitCountsStoredFields) {
+  store::Store store(quote_schema());
+  commit(store, {{Command::Kind::kSet, "A", {{kName, std::string(kMaxRecordBytes - 9, 'x')}}}});
+  commit(store, {set_bid("A", 1)});
+  EXPECT_THROW(commit(store, {{Command::Kind::kSet, "A", {{kAsk, 1}}}}), InputError);
+}
+
+TEST(StoreBuilder, TakesShortRowsAndRefusesKeysOutOfOrder) {
+  store::StoreBuilder builder(quote_schema());
+  builder.add({"A", 2, Value(), "a"});
+  builder.add({"B", 3});
+  EXPECT_THROW(builder.add({"B", 4}), InputError);
+  EXPECT_THROW(builder.add({Value(), 4}), InputError);
+  const store::Store store = builder.finish();
+  EXPECT_EQ(store.row(0), (Row{"A", 2, Value(), "a"}));
+  EXPECT_EQ(store.row(1), (Row{"B", 3, Value(), Value()}));
+}
+
+}  // namespace
+}  // namespace kestrel::store_testing

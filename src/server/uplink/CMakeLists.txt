@@ -1,0 +1,1 @@
+kestrel_part(uplink LINKS kestrel_csv kestrel_peers)

@@ -1,0 +1,62 @@
+#include "server/uplink/highest_air.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/os/checked_file.h"
+
+namespace kestrel::uplink {
+namespace {
+
+constexpr os::FileFormat kFormat{"highest air", 1};
+
+std::filesystem::path file_of(const settings::ServerConfig& config) {
+  return config.data_folder / "highest-air";
+}
+
+}  // namespace
+
+peers::AirRank read_highest_air(const settings::ServerConfig& config) {
+  if (!exists(file_of(config))) return {};
+  try {
+    const Bytes bytes = os::read_checked_file(file_of(config), kFormat);
+    Reader in(bytes);
+    return peers::read_air_rank(in);
+  } catch (const FormatError& error) {
+    spdlog::warn("ignoring {}: {}", file_of(config).string(), error.what());
+    return {};
+  }
+}
+
+HighestAir::HighestAir(const settings::ServerConfig& config, peers::FoldedLog& warnings)
+    : config_(config), warnings_(warnings), highest_(read_highest_air(config)), saved_(highest_) {}
+
+peers::AirRank HighestAir::get() const {
+  const std::scoped_lock lock(mutex_);
+  return highest_;
+}
+
+void HighestAir::raise(peers::AirRank heard) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (heard <= highest_) return;
+    highest_ = heard;
+  }
+  save();
+}
+
+void HighestAir::save() {
+  const std::scoped_lock lock(saving_);
+  const peers::AirRank highest = get();
+  if (highest == saved_) return;
+  Bytes bytes;
+  Writer out(bytes);
+  peers::write_air_rank(out, highest);
+  try {
+    os::write_checked_file(file_of(config_), kFormat, bytes);
+    saved_ = highest;
+  } catch (const std::system_error& error) {
+    warnings_.warn("cannot write " + file_of(config_).string() + ": " + error.code().message());
+  }
+}
+
+}  // namespace kestrel::uplink

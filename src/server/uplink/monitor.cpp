@@ -1,0 +1,94 @@
+#include "server/uplink/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/os/clock.h"
+#include "server/sequencer/timing.h"
+
+namespace kestrel::uplink {
+namespace {
+
+bool listened_enough(Duration span, const wire::ReceiverCounters& heard) {
+  const bool awaits_certificate = heard.blocks == 0 && heard.before_key > 0;
+  return span >= (awaits_certificate ? sequencer::kMostFirstListen : sequencer::kLeastFirstListen);
+}
+
+}  // namespace
+
+Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners)
+    : alone_(config.servers.size() == 1),
+      highest_(highest),
+      listeners_(std::move(listeners)),
+      socket_({os::UdpAddress::parse(config.air.monitor.address.to_string()), config.air.monitor.interface}),
+      blocks_(config.feed, config.root_key, highest.get().key_serial) {
+  if (const auto& warning = socket_.buffer_warning()) spdlog::warn("{}", *warning);
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void Monitor::listen_for(Lineage lineage) {
+  const std::scoped_lock lock(mutex_);
+  if (lineage == lineage_) return;
+  lineage_ = lineage;
+  own_epoch_ = 0;
+  tally_ = {};
+}
+
+void Monitor::sending_in(Epoch epoch) {
+  const std::scoped_lock lock(mutex_);
+  if (!alone_) own_epoch_ = epoch;
+}
+
+void Monitor::merge(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {
+  const std::scoped_lock lock(mutex_);
+  if (lineage == lineage_) tally_.merge(watermark);
+}
+
+Monitor::View Monitor::view() const {
+  const std::scoped_lock lock(mutex_);
+  return {lineage_, tally_.watermark(), tally_.newest(), has_listened_, counters_};
+}
+
+void Monitor::run(const std::stop_token& stop) {
+  const Instant started = os::local_now();
+  while (!stop.stop_requested()) {
+    socket_.wait(std::chrono::milliseconds(50));
+    const Duration listened = os::local_now() - started;
+    socket_.drain([&](ByteView datagram, Instant arrival) {
+      if (const std::optional<wire::Block> block = blocks_.receive(datagram, arrival)) take(*block);
+    });
+    blocks_.expire(os::local_now());
+    const std::scoped_lock lock(mutex_);
+    counters_ = blocks_.counters();
+    has_listened_ = has_listened_ || listened_enough(listened, counters_);
+  }
+}
+
+void Monitor::take(const wire::Block& block) {
+  highest_.raise({blocks_.key_serial(), block.label.lineage});
+  if (!counts(block.label)) return;
+  if (block.label.channel == wire::Channel::kReport && count(block)) listeners_.on_heard();
+  if (!alone_) listeners_.on_block(block);
+}
+
+bool Monitor::counts(const wire::BlockLabel& label) const {
+  const std::scoped_lock lock(mutex_);
+  return vouching_ && label.lineage == lineage_ && label.epoch > own_epoch_;
+}
+
+bool Monitor::count(const wire::Block& block) {
+  const std::scoped_lock lock(mutex_);
+  if (block.label.lineage != lineage_) return false;
+  const Version before = tally_.watermark().heard;
+  try {
+    for (Reader payload(block.payload); !payload.done();) {
+      const std::optional<wire::Frame> frame = wire::read_frame(payload);
+      if (const auto* report = frame ? std::get_if<wire::ReportFrame>(&*frame) : nullptr)
+        tally_.receive(*report);
+    }
+  } catch (const FormatError& error) {
+    spdlog::debug("a terminal could not read this block either: {}", error.what());
+  }
+  return tally_.watermark().heard > before;
+}
+
+}  // namespace kestrel::uplink

@@ -1,0 +1,70 @@
+// Listens to the air as a terminal would, and keeps count of the reports that have been heard.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "base/os/udp_receiver.h"
+#include "format/wire/block_receiver.h"
+#include "server/sequencer/delivery_watermark.h"
+#include "server/settings/server_config.h"
+#include "server/uplink/highest_air.h"
+
+namespace kestrel::uplink {
+
+/// Safe to call from any thread.
+class Monitor {
+ public:
+  /// Called from the monitor's thread.
+  struct Listeners {
+    std::function<void()> on_heard;  ///< It has itself heard something new.
+    std::function<void(const wire::Block&)>
+        on_block;  ///< Each block of this lineage from a later epoch than its own.
+  };
+
+  /// It raises `highest`, which must outlive it, with every block of the feed that it hears.
+  Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners);
+
+  /// It counts no report until this is set.
+  void vouch(bool allowed) { vouching_ = allowed; }
+
+  /// Forgets what it knew, unless it was of this lineage.
+  void listen_for(Lineage lineage);
+  /// Call before sending in `epoch`. Hearing itself proves nothing, except to a server that has no other.
+  void sending_in(Epoch epoch);
+  void merge(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
+
+  struct View {
+    Lineage lineage = 0;
+    sequencer::DeliveryWatermark watermark;
+    Version newest = 0;
+    bool has_listened = false;  ///< For long enough to have heard another site, if one was sending.
+    wire::ReceiverCounters counters;
+  };
+  [[nodiscard]] View view() const;
+
+ private:
+  void run(const std::stop_token& stop);
+  void take(const wire::Block& block);
+  [[nodiscard]] bool counts(const wire::BlockLabel& label) const;
+  /// Says whether more is now heard.
+  bool count(const wire::Block& block);
+
+  bool alone_;
+  HighestAir& highest_;
+  std::atomic<bool> vouching_ = false;
+  Listeners listeners_;
+  os::UdpReceiver socket_;
+  wire::BlockReceiver blocks_;
+
+  mutable std::mutex mutex_;
+  Lineage lineage_ = 0;
+  Epoch own_epoch_ = 0;
+  sequencer::ReportTally tally_;
+  bool has_listened_ = false;
+  wire::ReceiverCounters counters_;
+
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::uplink

@@ -1,0 +1,83 @@
+// Runs the Broadcaster on a thread of its own, so that pacing is steady, and sends what it gives.
+#pragma once
+
+#include <thread>
+
+#include "base/os/clock.h"
+#include "base/os/udp_sender.h"
+#include "base/os/waits.h"
+#include "server/broadcast/broadcaster.h"
+#include "server/peers/folded_log.h"
+#include "server/settings/server_config.h"
+
+namespace kestrel::uplink {
+
+/// Safe to call from any thread.
+class Transmitter {
+ public:
+  /// Throws InputError if the interface, the signing key or the popularity file cannot be used.
+  Transmitter(const settings::ServerConfig& config, peers::FoldedLog& warnings,
+              std::function<Instant()> clock = os::local_now);
+  ~Transmitter();
+
+  /// Starts a new Broadcaster on `store`, which must outlive it.
+  void attach(Lineage lineage, const store::Store& store);
+  void detach();
+
+  /// Runs `action` while nothing else uses the Broadcaster. Does nothing while none is attached.
+  void with_broadcaster(const std::function<void(broadcast::Broadcaster&)>& action);
+  /// Keeps a block for Broadcaster::overheard. It never waits for a version to be applied.
+  void overhear(const wire::Block& block);
+  /// Makes the thread poll at once.
+  void wake() { bell_.ring(); }
+
+  /// Takes the rate and the other air settings from `config`, and offers its signing key for use_offered_key.
+  void reload(const settings::ServerConfig& config);
+  [[nodiscard]] std::uint32_t offered_key_serial() const;
+  [[nodiscard]] std::uint32_t key_serial() const;
+  /// Does nothing if another has been offered since `serial` was.
+  void use_offered_key(std::uint32_t serial);
+
+  [[nodiscard]] std::uint64_t rate_bits_per_second() const { return rate_; }
+  [[nodiscard]] Duration report_interval() const { return report_interval_; }
+  [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
+
+ private:
+  class SlowJobs;
+
+  void run(const std::stop_token& stop);
+  void pass_on_overheard(broadcast::Broadcaster& broadcaster);
+
+  FeedId feed_;
+  peers::FoldedLog& warnings_;
+  std::function<Instant()> clock_;
+  os::UdpSender sender_;
+  std::atomic<std::uint64_t> rate_ = 0;
+  std::atomic<Duration> report_interval_{};
+  std::atomic<std::uint64_t> failed_sends_ = 0;
+  std::unique_ptr<SlowJobs> slow_jobs_;
+
+  mutable std::mutex key_mutex_;
+  wire::SigningKey key_;
+  wire::SigningKey offered_key_;
+
+  /// Held while waiting for `mutex_`. Without it, a sender that is behind would take that again at once, and
+  /// keep versions from committing.
+  std::mutex turnstile_;
+  std::mutex mutex_;
+  broadcast::AirSettings settings_;
+  std::unique_ptr<broadcast::Broadcaster> broadcaster_;
+
+  struct Overheard {
+    wire::BlockLabel label;
+    Bytes payload;
+    Instant arrival;
+  };
+  std::mutex overheard_mutex_;
+  std::vector<Overheard> overheard_;
+
+  os::Bell bell_;
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::uplink

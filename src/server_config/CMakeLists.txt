@@ -1,1 +1,0 @@
-kestrel_part(server_config LINKS kestrel_config kestrel_os kestrel_wire PACKAGES spdlog)

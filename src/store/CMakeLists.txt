@@ -1,1 +1,0 @@
-kestrel_part(store LINKS kestrel_record PACKAGES absl_flat_hash_map TEST_LINKS kestrel_codec kestrel_os)

@@ -1,1 +1,0 @@
-kestrel_part(table LINKS kestrel_record csv PACKAGES libarchive zlib)

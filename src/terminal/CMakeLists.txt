@@ -1,1 +1,0 @@
-kestrel_part(terminal LINKS kestrel_page_logs kestrel_wire TEST_LINKS kestrel_broadcast)

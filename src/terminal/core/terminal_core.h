@@ -1,0 +1,65 @@
+// The receiving core: datagrams and the time go in, and consistent answers come out.
+// It owns no socket, thread, clock or file.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "terminal/core/terminal_types.h"
+
+namespace kestrel::core {
+
+/// Calls must not overlap.
+class TerminalCore {
+ public:
+  /// `wall` is the wall clock at `now`.
+  TerminalCore(const CoreSettings& settings, const Remembered& remembered, Instant now, FeedTime wall);
+  ~TerminalCore();
+
+  /// Call often, so that a clock that is set or synchronised takes effect. `error` is the kernel's bound on
+  /// the wall clock's error, if it says that the clock is synchronised.
+  void observe_wall_clock(Instant now, FeedTime wall, std::optional<Duration> error);
+  /// Takes one datagram from either line. `arrival` is when the kernel received it.
+  void receive(ByteView datagram, Instant arrival);
+  /// Runs timers. Call after each batch of datagrams, and at least every 50 ms.
+  void advance(Instant now);
+  /// Gaps and lineage changes since the last call, oldest first. Only the latest thousand are kept.
+  std::vector<CoreEvent> take_events();
+
+  /// Null until a beacon has been heard. A new object appears when the schema or the lineage changes.
+  [[nodiscard]] std::shared_ptr<const Schema> schema() const;
+  [[nodiscard]] CoreStatus status(Instant now) const;
+
+  /// Starts collecting what a query needs, and keeps it current until the read is closed.
+  /// Throws InputError at once if its keys could not fit the cache.
+  ReadId open(Query query);
+  /// Decodes a few milliseconds of what the cache holds for a read, and returns whether more is left.
+  /// answer() does whatever remains, so this only lets a caller share the core with others meanwhile.
+  bool prepare(ReadId read);
+  /// The answer at the newest version, or why there is none yet. Cheap while there is none.
+  /// May be asked again for later answers. A pinned read answers at its mark.
+  Outcome answer(ReadId read, Instant now);
+  void close(ReadId read);
+
+  /// Pins the first mark at or after `time` that the terminal is still to pass. Without a time, it pins the
+  /// first mark after the pin's first read has its records in hand.
+  PinId pin(std::optional<FeedTime> time);
+  void unpin(PinId pin);
+
+  /// What to save, if it is time to. Answers are held back unless saved() has covered them.
+  [[nodiscard]] std::optional<Remembered> to_remember(Instant now, FeedTime wall) const;
+  /// Call once that is safely on disk.
+  void saved(const Remembered& remembered);
+
+  /// Hands over the cache in pieces, to be stored in order under a checksum.
+  void save_cache(const std::function<void(ByteView)>& write) const;
+  /// Takes those pieces back in order, before any datagram. All stays suspect until the air revalidates it.
+  /// Throws FormatError.
+  void restore_cache(ByteView piece);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace kestrel::core

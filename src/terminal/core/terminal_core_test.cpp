@@ -1,0 +1,296 @@
+#include <algorithm>
+
+#include "terminal/core/test_rig.h"
+
+namespace kestrel::terminal_testing {
+namespace {
+
+constexpr std::size_t kRecords = 20'000;
+
+void tick_prices(Rig& rig, std::size_t per_version = 10) {
+  rig.traffic = [&rig, per_version] {
+    std::vector<Command> commands;
+    for (const std::string& key : rig.some_keys(per_version, kRecords)) {
+      commands.push_back(set_bid(key, static_cast<std::int64_t>(rig.random() % 100'000)));
+    }
+    return commands;
+  };
+}
+
+/// Lists and delists runs of keys, so that pages split and merge, among price changes.
+void churn(Rig& rig) {
+  rig.traffic = [&rig] {
+    std::vector<Command> commands;
+    const std::size_t first = rig.random() % kRecords;
+    const bool listing = rig.random() % 2 == 0;
+    for (std::size_t number = first; number < first + (rig.random() % 20 == 0 ? 300 : 2); ++number) {
+      commands.push_back(listing ? set_bid(numbered_key(number), 1) : delete_key(numbered_key(number)));
+    }
+    for (const std::string& key : rig.some_keys(5, kRecords))
+      commands.push_back(set_bid(key, static_cast<std::int64_t>(first)));
+    return commands;
+  };
+}
+
+/// Records with `bytes` of noise each, which no codec can shrink.
+std::string noise(std::mt19937_64& random, std::size_t bytes) {
+  std::string text(bytes, ' ');
+  for (char& character : text) character = static_cast<char>(random());
+  return text;
+}
+
+store::Store noisy_store(std::size_t records, std::size_t bytes) {
+  store::StoreBuilder builder(quote_schema());
+  std::mt19937_64 random(2);  // NOLINT(cert-*): tests must repeat
+  for (std::size_t number = 0; number < records; ++number) {
+    builder.add({numbered_key(number), std::int64_t{1}, Value(), noise(random, bytes)});
+  }
+  return builder.finish();
+}
+
+std::vector<core::CoreEvent::Kind> kinds(const std::vector<core::CoreEvent>& events) {
+  std::vector<core::CoreEvent::Kind> result;
+  result.reserve(events.size());
+  for (const core::CoreEvent& event : events) result.push_back(event.kind);
+  return result;
+}
+
+TEST(Terminal, AnswersAtOnceFromAWarmCacheWithAbsentKeysToo) {
+  Rig rig(loaded_store(kRecords));
+  tick_prices(rig);
+  rig.run(15s);
+  const auto answer = rig.read({.keys = rig.some_keys(500, 2 * kRecords)}, 0s);
+  ASSERT_TRUE(answer) << rig.pending.reason;
+  EXPECT_LT(answer->age, 200ms);
+}
+
+TEST(Terminal, StaysWithinItsCacheAndCollectsTheRestFromTheAir) {
+  Rig rig(noisy_store(kRecords, 200), 3'000'000, 8'000'000);
+  tick_prices(rig);
+  rig.run(60s);
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords), .fields = {{"bid"}}}, 0s));
+  EXPECT_FALSE(rig.read({.keys = rig.some_keys(500, kRecords)}, 0s));
+  EXPECT_GT(rig.pending.expected_wait, 0s);
+  for (int read = 0; read < 5; ++read) {
+    EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 8s)) << "the schedule counts on the cache";
+    EXPECT_LE(rig.terminal->status(rig.now).cache_bytes, 3'000'000U);
+  }
+}
+
+TEST(Terminal, MakesRoomForAReadAsSoonAsItIsOpened) {
+  Rig rig(noisy_store(kRecords, 200), 3'000'000, 40'000'000);
+  rig.run(10s);
+  ASSERT_GT(rig.terminal->status(rig.now).cache_bytes, 2'700'000U);
+  const core::ReadId read = rig.terminal->open({.keys = rig.some_keys(3000, kRecords)});
+  do {
+    EXPECT_LE(rig.terminal->status(rig.now).cache_bytes, 3'000'000U);
+  } while (rig.terminal->prepare(read));
+  EXPECT_TRUE(rig.await(read, 30s));
+}
+
+TEST(Terminal, NeverEndsAGapBeforeItBeganWhenPacketsWaitedInTheSocket) {
+  Rig rig(loaded_store(1000));
+  rig.run(5s);
+  rig.terminal->take_events();
+  std::vector<std::pair<Bytes, Instant>> waiting;
+  rig.tap = [&](ByteView datagram) {
+    waiting.emplace_back(Bytes(datagram.begin(), datagram.end()), rig.now);
+  };
+  rig.black_out(1s);
+  for (const auto& [datagram, arrival] : waiting) rig.terminal->receive(datagram, arrival);
+  const std::vector<core::CoreEvent> events = rig.terminal->take_events();
+  ASSERT_GE(events.size(), 2U);
+  EXPECT_EQ(events.back().kind, core::CoreEvent::Kind::kGapRepaired);
+  EXPECT_TRUE(std::ranges::is_sorted(events, {}, &core::CoreEvent::at));
+}
+
+TEST(Terminal, LosesNoTurnWhenTheSameServerTakesOverAgain) {
+  Rig rig(noisy_store(kRecords, 200), 3'000'000, 4'000'000);
+  rig.run(60s);
+  const core::ReadId read = rig.terminal->open({.keys = rig.some_keys(500, kRecords)});
+  ASSERT_FALSE(rig.await(read, 3s));
+  const std::vector<wire::DiskPlan> disks = rig.broadcaster.status().disks;
+  const Duration turn =
+      std::ranges::find(disks, wire::DiskPlan::Kind::kUnkeptPages, &wire::DiskPlan::kind)->period;
+  rig.broadcaster.take_over(2, rig.store.version() - 2, rig.now);
+  EXPECT_TRUE(rig.await(read, turn - 500ms));
+}
+
+TEST(Terminal, FollowsKeysThroughSplitsAndMerges) {
+  Rig rig(loaded_store(kRecords / 2, 2));
+  churn(rig);
+  const core::ReadId watch = rig.terminal->open({.keys = rig.some_keys(500, kRecords)});
+  for (int round = 0; round < 60; ++round) {
+    ASSERT_TRUE(rig.await(watch, 20s)) << rig.pending.reason;
+    ASSERT_TRUE(rig.read({.keys = rig.some_keys(200, kRecords)}, 20s));
+    rig.run(500ms);
+  }
+}
+
+TEST(Terminal, ScansAPrefixWhenNotEvenTheKeysFit) {
+  Rig rig(loaded_store(kRecords), 1);
+  tick_prices(rig);
+  const auto answer = rig.read({.prefix = "K00012", .limit = 400}, 60s);
+  ASSERT_TRUE(answer) << rig.pending.reason;
+  ASSERT_EQ(answer->keys.size(), 400U);
+  EXPECT_EQ(answer->keys.front(), numbered_key(12'000));
+  EXPECT_EQ(answer->keys.back(), numbered_key(12'399));
+}
+
+TEST(Terminal, RepairsAOneSecondGapWithoutReloading) {
+  Rig rig(loaded_store(kRecords));
+  tick_prices(rig);
+  rig.run(15s);
+  const core::ReadId watch = rig.terminal->open({.keys = rig.some_keys(500, kRecords)});
+  const std::uint64_t loaded = rig.terminal->status(rig.now).pages_loaded;
+  rig.terminal->take_events();
+  rig.black_out(1s);
+  EXPECT_FALSE(rig.await(watch, 500ms));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kGap);
+  EXPECT_TRUE(rig.await(watch, 1500ms));
+  EXPECT_EQ(kinds(rig.terminal->take_events()),
+            (std::vector{core::CoreEvent::Kind::kGapOpened, core::CoreEvent::Kind::kGapRepaired}));
+  EXPECT_EQ(rig.terminal->status(rig.now).pages_loaded, loaded);
+}
+
+TEST(Terminal, KeepsItsCacheThroughAnOutageThatTheMonitorsSharedToo) {
+  Rig rig(loaded_store(kRecords));
+  tick_prices(rig);
+  rig.run(15s);
+  const Version heard = rig.store.version() - 2;
+  rig.broadcaster.heard(heard);
+  rig.black_out(12s);
+  rig.run(5s);
+  rig.broadcaster.take_over(2, heard, rig.now);
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 2s));
+  EXPECT_EQ(rig.terminal->status(rig.now).gaps_abandoned, 0U);
+}
+
+TEST(Terminal, RevalidatesWhatALongOutageLeftUnchanged) {
+  Rig rig(noisy_store(kRecords, 100), 4'000'000, 1'000'000);
+  tick_prices(rig, 3);
+  rig.run(80s);
+  rig.black_out(120s);
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords), .fields = {{"name"}}}, 5s))
+      << "names did not change";
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 20s));
+  EXPECT_EQ(rig.terminal->status(rig.now).gaps_abandoned, 1U);
+}
+
+TEST(Terminal, RestartsFromItsSavedCacheAndSeesADeletionThatItMissed) {
+  Rig rig(noisy_store(kRecords, 100), 4'000'000, 1'000'000);
+  rig.run(80s);
+  std::vector<Bytes> pieces;
+  rig.terminal->save_cache([&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+  rig.traffic = [] { return std::vector{delete_key(numbered_key(5))}; };
+  rig.black_out(30s);
+  rig.power_on();
+  for (const Bytes& piece : pieces) rig.terminal->restore_cache(piece);
+  EXPECT_TRUE(rig.read({.keys = {numbered_key(5000), numbered_key(15'000)}}, 5s));
+  const auto answer = rig.read({.keys = {numbered_key(5)}}, 30s);
+  ASSERT_TRUE(answer);
+  EXPECT_FALSE(answer->records[0]);
+}
+
+TEST(Terminal, FinishesAPinnedSnapshotInALaterCycleAndAcrossAGap) {
+  Rig rig(loaded_store(kRecords / 2, 2), 4'000'000, 20'000'000);
+  churn(rig);
+  const core::PinId pin = rig.terminal->pin(std::nullopt);
+  const auto first = rig.read({.keys = rig.some_keys(250, kRecords), .pin = pin}, 90s);
+  ASSERT_TRUE(first) << rig.pending.reason;
+  rig.black_out(rig.terminal->status(rig.now).cycle + 100ms);
+  const auto second = rig.read({.keys = rig.some_keys(1000, kRecords), .pin = pin}, 90s);
+  ASSERT_TRUE(second) << rig.pending.reason;
+  EXPECT_EQ(first->version, second->version);
+
+  rig.run(rig.terminal->status(rig.now).cycle);
+  EXPECT_FALSE(rig.read({.keys = {numbered_key(0)}, .pin = pin}, 90s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kAborted);
+}
+
+TEST(Terminal, PinsTheMarkOfAWholeMinuteAndRefusesOneThatHasPassed) {
+  Rig rig(loaded_store(kRecords));
+  tick_prices(rig);
+  rig.run(10s);
+  const FeedTime minute = std::chrono::ceil<std::chrono::minutes>(rig.wall());
+  const auto answer = rig.read({.keys = rig.some_keys(100, kRecords), .pin = rig.terminal->pin(minute)}, 90s);
+  ASSERT_TRUE(answer) << rig.pending.reason;
+  EXPECT_GE(answer->time, minute);
+  EXPECT_LT(answer->time, minute + 110ms);
+  EXPECT_FALSE(rig.read({.keys = {"any"}, .pin = rig.terminal->pin(minute)}, 90s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kAborted);
+}
+
+TEST(Terminal, CollectsRecordsThatAreRewrittenFasterThanADiskCouldTurn) {
+  Rig rig(noisy_store(kRecords, 200), 1'800'000, 2'000'000);
+  rig.traffic = [&] {
+    std::vector<Command> commands;
+    for (const std::string& key : rig.some_keys(80, kRecords)) {
+      commands.push_back({Command::Kind::kSet, key, {{kName, noise(rig.random, 200)}}});
+    }
+    return commands;
+  };
+  rig.run(60s);
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 80s)) << "a plain disk would take over 100 s";
+}
+
+TEST(Terminal, RefusesAnUnknownFieldAndAReadThatCannotFit) {
+  Rig rig(loaded_store(100));
+  EXPECT_FALSE(rig.read({.keys = {"any"}, .fields = {{"bod"}}}, 10s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kRefused);
+  EXPECT_THROW(rig.terminal->open({.keys = rig.some_keys(100'000, kRecords)}), InputError);
+}
+
+TEST(Terminal, ReadsAFieldThatWasAddedAfterItsCacheWasSaved) {
+  Rig rig(loaded_store(100));
+  rig.run(5s);
+  std::vector<Bytes> pieces;
+  rig.terminal->save_cache([&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+  Schema later = rig.store.schema();
+  ++later.version;
+  later.fields.push_back({"volume", FieldType::kInt});
+  later.groups.push_back({4});
+  rig.store.extend_schema(later);
+  rig.black_out(5s);
+  rig.power_on();
+  for (const Bytes& piece : pieces) rig.terminal->restore_cache(piece);
+  EXPECT_TRUE(rig.read({.keys = {numbered_key(1)}, .fields = {{"volume"}}}, 30s)) << rig.pending.reason;
+}
+
+TEST(Terminal, NamesTheSkewOfAWrongClock) {
+  for (const Duration error : {Duration(1h), Duration(-1h)}) {
+    Rig rig(loaded_store(100));
+    rig.terminal =
+        std::make_unique<core::TerminalCore>(rig.settings, rig.remembered, rig.now, rig.wall() + error);
+    EXPECT_FALSE(rig.read({.keys = {numbered_key(1)}}, 10s));
+    EXPECT_EQ(rig.pending.condition, core::Condition::kClockSkew);
+    EXPECT_NE(rig.pending.reason.find("3600"), std::string::npos) << rig.pending.reason;
+  }
+}
+
+TEST(Broadcaster, KeepsAiringWhenItsPacketsAreMadeSmaller) {
+  Rig rig(noisy_store(kRecords, 200), 1'000'000, 40'000'000);
+  for (const std::size_t packet_bytes : {1500, 576, 9000, 1500, 1400, 576}) {
+    rig.broadcaster.change_settings({.max_packet_bytes = packet_bytes, .terminal_cache_bytes = 1'000'000});
+    rig.run(1100ms);
+  }
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(50, kRecords)}, 30s));
+}
+
+TEST(Broadcaster, NeverPassesTheRateInAnySecond) {
+  Rig rig(noisy_store(kRecords, 200), 1'000'000);
+  tick_prices(rig, 100);
+  rig.run(20s);
+  std::size_t bytes = 0;
+  std::size_t busiest = 0;
+  for (std::size_t first = 0, last = 0; last < rig.sent.size(); ++last) {
+    bytes += rig.sent[last].second;
+    for (; rig.sent[last].first - rig.sent[first].first > 1s; ++first) bytes -= rig.sent[first].second;
+    busiest = std::max(busiest, bytes);
+  }
+  EXPECT_LE(busiest * 8, 4'000'000U);
+  EXPECT_GT(busiest * 8, 3'900'000U);
+}
+
+}  // namespace
+}  // namespace kestrel::terminal_testing

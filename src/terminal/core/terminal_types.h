@@ -1,0 +1,127 @@
+// What goes into the terminal's core, and what comes out.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <variant>
+
+#include "base/record/for_each.h"
+#include "base/record/schema.h"
+#include "format/wire/block_receiver.h"
+
+namespace kestrel::core {
+
+struct CoreSettings {
+  FeedId feed = 0;
+  wire::PublicKey root_key{};
+  std::size_t cache_bytes = 64'000'000;
+  Duration link_delay{};                           ///< The least time from the sender to here.
+  Duration clock_bound = std::chrono::seconds(2);  ///< How slow the corrected wall clock may be.
+  ForEach for_each = one_by_one;                   ///< Decodes the pages of a read.
+};
+
+/// What must survive a restart.
+struct Remembered {
+  Lineage lineage = 0;          ///< With `floor`: no answer so far has been later than this.
+  FeedTime floor;               ///< Written a little ahead, so that answers need not wait for the disk.
+  Duration clock_correction{};  ///< Feed time less the wall clock.
+  std::uint32_t key_serial = 0;
+  Duration drift_allowance{};  ///< How much of the air's lateness may be drift, and is still to be forgiven.
+};
+
+using ReadId = std::uint64_t;
+using PinId = std::uint64_t;
+
+struct Query {
+  std::vector<std::string> keys;
+  std::optional<std::string> prefix;  ///< Reads the keys that start with this, instead of `keys`.
+  std::size_t limit = 1000;           ///< The most keys that a prefix gives.
+  std::string after;                  ///< A prefix gives only later keys than this.
+  /// By name. Nothing means whole records.
+  std::optional<std::vector<std::string>> fields;
+  std::optional<PinId> pin;  ///< Not with a prefix.
+};
+
+struct CoreAnswer {
+  Lineage lineage = 0;
+  Version version = 0;
+  FeedTime time;
+  Duration age{};
+  std::vector<std::string> silent_publishers;
+  std::shared_ptr<const Schema> schema;
+  std::vector<FieldIndex> fields;  ///< Those asked for, in the order asked.
+  std::vector<std::string> keys;   ///< As asked, or in order for a prefix.
+  /// For each key: one value for each of `fields`, or nothing if the key is absent at this version.
+  std::vector<std::optional<std::vector<Value>>> records;
+  bool more = false;  ///< The prefix has keys past the limit.
+};
+
+enum class Condition : std::uint8_t {
+  kLive,
+  // Waiting.
+  kTuningIn,     ///< No beacon yet, or no version later than the start plus the clock bound.
+  kCollecting,   ///< Some items have not come by yet.
+  kSavingFloor,  ///< The floor on disk does not cover the answer yet.
+  kAwaitingMark,
+  // Stale.
+  kNoSignal,
+  kUnknownFormat,
+  kWrongKey,
+  kOtherFeed,
+  kGap,
+  kTooOld,      ///< The newest version is older than two cycles, or than one already returned.
+  kClockSkew,   ///< The wall clock and the feed disagree by more than two cycles, or the bound exceeds them.
+  kOldLineage,  ///< Only a lineage below the terminal's is on air.
+  // Final for this read.
+  kAborted,  ///< The pin's mark has left the air, grown too old or been missed, or the lineage changed.
+  kRefused,  ///< An unknown field, or more than the cache can hold.
+};
+
+struct Pending {
+  Condition condition = Condition::kCollecting;
+  std::string reason;  ///< A sentence for people.
+  std::size_t records_held = 0;
+  std::size_t records_wanted = 0;
+  Duration expected_wait{};  ///< Zero if unknown.
+};
+
+using Outcome = std::variant<CoreAnswer, Pending>;
+
+struct CoreEvent {
+  enum class Kind : std::uint8_t {
+    kGapOpened,     ///< Nothing is served from here on.
+    kGapRepaired,   ///< Every missed report arrived, and the whole cache is good.
+    kGapAbandoned,  ///< The terminal skipped ahead. Every item is suspect until revalidated or reloaded.
+    kNewLineage,    ///< The cache was dropped.
+  };
+  Kind kind = Kind::kGapOpened;
+  Instant at;
+  Version version = 0;  ///< The terminal's version after the event.
+};
+
+struct CoreStatus {
+  Condition condition = Condition::kTuningIn;
+  std::string reason;
+  Lineage lineage = 0;
+  Version version = 0;
+  FeedTime time;
+  Duration age{};
+  Duration oldest_allowed{};  ///< No answer may be older.
+  Instant next_version_due;   ///< When it should arrive, if the feed keeps its pace.
+  Duration cycle{};
+  Duration clock_skew{};
+  std::uint64_t record_count = 0;  ///< In the feed.
+  std::size_t pages_on_air = 0;    ///< Counted once for each group.
+  std::size_t pages_held = 0;      ///< Those that are current.
+  std::size_t pages_suspect = 0;
+  std::size_t cache_bytes = 0;
+  std::uint64_t gaps = 0;
+  std::uint64_t gaps_abandoned = 0;
+  std::uint64_t contradictions = 0;  ///< Times that signed data made no sense, and the cache was dropped.
+  std::uint64_t pages_revalidated = 0;
+  std::uint64_t pages_loaded = 0;     ///< Those that were missing or suspect.
+  std::uint64_t reads_completed = 0;  ///< Rises when an open read gains its last record.
+  wire::ReceiverCounters receiver;
+};
+
+}  // namespace kestrel::core

@@ -1,0 +1,13 @@
+find_package(Boost 1.81 REQUIRED CONFIG COMPONENTS url)
+find_package(Poco REQUIRED COMPONENTS Net)
+kestrel_part(http LINKS kestrel_valuation Boost::url Poco::Net PACKAGES cpp-httplib prometheus-cpp-core)
+
+# The traders' page is compiled in, so that the program needs no files beside it.
+foreach(name page.html page.css page.js positions.js saved.js stream.js text.js)
+  set(path ${PROJECT_SOURCE_DIR}/web/${name})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+  file(READ ${path} text)
+  string(APPEND web_files "{\"/${name}\", R\"embedded(${text})embedded\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT web_files.inc CONTENT "@web_files@" @ONLY)
+target_include_directories(kestrel_http PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

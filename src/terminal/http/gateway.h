@@ -1,0 +1,23 @@
+// Lets the programs and browsers on one machine share a terminal, over HTTP and JSON.
+#pragma once
+
+#include "terminal/http/http_server.h"
+#include "terminal/http/routes.h"
+
+namespace kestrel::http {
+
+/// Its destructor cancels the calls and watches under way.
+class Gateway {
+ public:
+  /// Starts serving. Port 0 takes any free port. The terminal outlives it.
+  /// Throws InputError if the address is not loopback or is in use.
+  Gateway(Terminal& terminal, FeedId feed, const config::HostPort& address);
+
+  [[nodiscard]] config::HostPort address() const { return server_.address(); }
+
+ private:
+  Routes routes_;
+  HttpServer server_;
+};
+
+}  // namespace kestrel::http

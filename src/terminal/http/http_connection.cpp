@@ -1,0 +1,233 @@
+#include "terminal/http/http_connection.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "terminal/http/http_input.h"
+#include "terminal/http/http_output.h"
+#include "terminal/http/http_target.h"
+
+namespace kestrel::http {
+namespace {
+
+using boost::system::error_code;
+
+constexpr auto kIdleTimeout = std::chrono::minutes(2);
+constexpr auto kHangUpInterval = std::chrono::milliseconds(100);
+constexpr std::size_t kMostIdleWorkers = 8;
+constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+
+auto with_error() { return asio::as_tuple(asio::use_awaitable); }
+
+/// Returns if the error means only that the client has gone.
+void refuse_if_malformed(const error_code& error) {
+  if (error == http::error::body_limit)
+    throw HttpRefusal(413, fmt::format("a request's body takes at most {} bytes", kMaxBodyBytes));
+  if (error == http::error::header_limit || error == http::error::buffer_overflow) {
+    throw HttpRefusal(
+        414,
+        fmt::format("a URL and its headers take at most {} bytes. POST a long list of keys", kMaxHeadBytes));
+  }
+  if (error != http::error::end_of_stream &&
+      error.category() == make_error_code(http::error::bad_target).category())
+    throw InputError("the request is malformed: " + error.message());
+}
+
+HttpRequest without_body(const http::request_header<>& head) {
+  HttpRequest request = parse_target(head.target());
+  request.method = head.method_string();
+  for (const auto& field : head)
+    request.headers.emplace(boost::to_lower_copy(std::string(field.name_string())), field.value());
+  return request;
+}
+
+asio::awaitable<Reply> run(const Handler* handler, HttpRequest request, Caller* caller) {
+  co_return (*handler)(std::move(request), *caller);
+}
+
+}  // namespace
+
+void HttpConnection::start(Tcp::socket socket, ServerState& server) {
+  const auto connection = std::make_shared<HttpConnection>(std::move(socket), server);
+  // A failure to write ends serve(), and there is nobody left to tell.
+  asio::co_spawn(connection->stream_.get_executor(), connection->serve(),
+                 [connection](const std::exception_ptr&) {});
+}
+
+HttpConnection::HttpConnection(Tcp::socket socket, ServerState& server)
+    : server_(server),
+      admitted_(server.connections.size() < kMaxConnections),
+      stream_(std::move(socket)),
+      hang_up_timer_(stream_.get_executor()) {
+  server_.connections.insert(this);
+}
+
+HttpConnection::~HttpConnection() {
+  server_.body_bytes -= body_bytes_;
+  server_.connections.erase(this);
+}
+
+void HttpConnection::stop() {
+  stop_.request_stop();
+  if (!answering_) stream_.close();
+}
+
+asio::awaitable<void> HttpConnection::serve() {
+  stream_.socket().set_option(Tcp::no_delay(true));
+  do {
+    serializer_.reset();
+    response_ = {};
+    // After a request that was not read whole, its body must not be taken for the next request.
+    response_.keep_alive(false);
+    Reply reply;
+    try {
+      std::optional<HttpRequest> request = co_await read_request();
+      if (!request) co_return;
+      answering_ = true;
+      watch_for_hang_up();
+      reply = co_await handle(std::move(*request));
+    } catch (const std::exception&) {
+      reply = reply_to_failure(std::current_exception());
+    }
+    co_await write_reply(std::move(reply));
+    set_aside(0);
+    answering_ = false;
+    if (stop_.stop_requested()) co_return;
+  } while (response_.keep_alive());
+  co_await linger();
+}
+
+asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
+  if (!admitted_) throw HttpRefusal(429, fmt::format("{} connections are open already", kMaxConnections));
+  Parser parser;
+  parser.header_limit(kMaxHeadBytes);
+  parser.body_limit(kMaxBodyBytes);
+  stream_.expires_after(kIdleTimeout);
+  const error_code error =
+      std::get<0>(co_await http::async_read_header(stream_, buffer_, parser, with_error()));
+  refuse_if_malformed(error);
+  if (error) co_return std::nullopt;
+  HttpRequest request = without_body(parser.get());
+  refuse_foreign_origin(request);
+
+  if (WebSocket::requested(parser.get())) {
+    set_aside(kMaxBodyBytes);
+    request = co_await web_socket_.emplace(stream_).accept(parser.release(), std::move(request));
+  } else {
+    const bool whole = co_await read_body(&parser);
+    if (!whole) co_return std::nullopt;
+    request.body = std::move(parser.get().body());
+    response_.version(parser.get().version());
+    // The refusal of another method has a body, which a client that sent HEAD would take for its next reply.
+    response_.keep_alive(parser.keep_alive() && request.method != "HEAD");
+  }
+  set_aside(request.body.size());
+  co_return request;
+}
+
+asio::awaitable<bool> HttpConnection::read_body(Parser* parser) {
+  set_aside(parser->chunked() ? kMaxBodyBytes : parser->content_length().value_or(0));
+  // Beast reads no more at once than there is room for.
+  buffer_.reserve(std::min(body_bytes_, kMaxHeadBytes));
+  stream_.expires_after(kBodyTimeout);
+  if (boost::beast::iequals(parser->get()[http::field::expect], "100-continue"))
+    co_await asio::async_write(stream_, asio::buffer(kContinue), asio::use_awaitable);
+  const error_code error = std::get<0>(co_await http::async_read(stream_, buffer_, *parser, with_error()));
+  refuse_if_malformed(error);
+  buffer_.shrink_to_fit();
+  co_return !error;
+}
+
+void HttpConnection::set_aside(std::size_t body_bytes) {
+  server_.body_bytes -= std::exchange(body_bytes_, 0);
+  if (server_.body_bytes + body_bytes > kMaxBytesInAllBodies)
+    throw HttpRefusal(429, "too many large requests are under way already");
+  body_bytes_ = body_bytes;
+  server_.body_bytes += body_bytes;
+}
+
+asio::awaitable<Reply> HttpConnection::handle(HttpRequest request) {
+  auto& idle = server_.idle_workers;
+  if (idle.empty()) idle.push_back(std::make_unique<asio::thread_pool>(1));
+  std::unique_ptr<asio::thread_pool> worker = std::move(idle.back());
+  idle.pop_back();
+  auto [failure, reply] =
+      co_await asio::co_spawn(*worker, run(&server_.handler, std::move(request), this), with_error());
+  if (idle.size() < kMostIdleWorkers) idle.push_back(std::move(worker));
+  if (failure) std::rethrow_exception(failure);
+  co_return std::move(reply);
+}
+
+/// Waiting for the socket to be readable would not do: a client may send its next request and then go.
+void HttpConnection::watch_for_hang_up() {
+  hang_up_timer_.expires_after(kHangUpInterval);
+  hang_up_timer_.async_wait([weak = weak_from_this()](const error_code& error) {
+    const std::shared_ptr<HttpConnection> self = weak.lock();
+    if (error || !self || !self->answering_) return;
+    pollfd socket{.fd = self->stream_.socket().native_handle(), .events = POLLRDHUP};
+    if (poll(&socket, 1, 0) > 0) self->stop_.request_stop();
+    self->watch_for_hang_up();
+  });
+}
+
+void HttpConnection::begin_reply(int status, const char* type) {
+  response_.result(static_cast<unsigned>(status));
+  response_.set(http::field::content_type, type);
+  response_.set(http::field::cache_control, "no-store");
+  response_.set("Content-Security-Policy",
+                "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'");
+  response_.set("Cross-Origin-Resource-Policy", "same-origin");
+  response_.set("X-Content-Type-Options", "nosniff");
+  serializer_.emplace(response_);
+}
+
+asio::awaitable<void> HttpConnection::write_reply(Reply reply) {
+  if (web_socket_) co_return co_await web_socket_->send_last(std::move(reply.body));
+  if (serializer_) {
+    reply.body += '\n';
+  } else {
+    response_.content_length(reply.body.size());
+    begin_reply(reply.status, reply.type);
+  }
+  co_await write_body(std::move(reply.body), false);
+}
+
+void HttpConnection::send_line(std::string line) {
+  asio::co_spawn(stream_.get_executor(), write_line(std::move(line)), asio::use_future).get();
+}
+
+asio::awaitable<void> HttpConnection::write_line(std::string line) {
+  if (web_socket_) co_return co_await web_socket_->send(std::move(line));
+  line += '\n';
+  if (!serializer_) {
+    const bool has_chunks = response_.version() > 10;  // Otherwise only closing can end the stream.
+    response_.chunked(has_chunks);
+    response_.keep_alive(has_chunks && response_.keep_alive());
+    begin_reply(200, "application/x-ndjson");
+  }
+  co_await write_body(std::move(line), true);
+}
+
+asio::awaitable<void> HttpConnection::write_body(std::string text, bool more) {
+  auto& serializer = serializer_.value();
+  response_.body() = {.data = text.data(), .size = text.size(), .more = more};
+  while (!serializer.is_done()) {
+    if (!stream_.socket().is_open()) throw Cancelled("the connection is closed");
+    stream_.expires_after(kWriteTimeout);
+    const error_code error = std::get<0>(co_await http::async_write_some(stream_, serializer, with_error()));
+    if (error == http::error::need_buffer) break;
+    if (error) stream_.close();
+  }
+}
+
+/// Closing with a part of a request unread would reset the connection, and the reply could be lost.
+asio::awaitable<void> HttpConnection::linger() {
+  stream_.socket().shutdown(Tcp::socket::shutdown_send);
+  stream_.expires_after(kWriteTimeout);
+  buffer_.clear();
+  for (;;) co_await stream_.async_read_some(buffer_.prepare(kMaxHeadBytes / 4), asio::use_awaitable);
+}
+
+}  // namespace kestrel::http

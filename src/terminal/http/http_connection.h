@@ -1,0 +1,69 @@
+// One client's connection: it reads each request, has it handled on a worker thread, and writes the reply.
+#pragma once
+
+#include <set>
+
+#include "terminal/http/http_server.h"
+#include "terminal/http/web_socket.h"
+
+namespace kestrel::http {
+
+class HttpConnection;
+
+/// What a server's connections share. Only the I/O thread changes it.
+struct ServerState {
+  Handler handler;
+  std::set<HttpConnection*> connections;
+  std::vector<std::unique_ptr<asio::thread_pool>> idle_workers;  ///< One thread each.
+  std::size_t body_bytes = 0;                                    ///< Set aside for the requests under way.
+};
+
+class HttpConnection final : public Caller, public std::enable_shared_from_this<HttpConnection> {
+ public:
+  /// The connection lives until it closes. `server` outlives it.
+  static void start(Tcp::socket socket, ServerState& server);
+
+  HttpConnection(Tcp::socket socket, ServerState& server);
+  HttpConnection(const HttpConnection&) = delete;
+  HttpConnection& operator=(const HttpConnection&) = delete;
+  ~HttpConnection() override;
+
+  /// Cancels the request under way, and closes after its reply.
+  void stop();
+
+  // These two are for the worker thread.
+  [[nodiscard]] std::stop_token stop_token() const override { return stop_.get_token(); }
+  void send_line(std::string line) override;
+
+ private:
+  using Parser = http::request_parser<http::string_body>;
+
+  asio::awaitable<void> serve();
+  /// Gives nothing if the client has gone or fallen silent. Throws InputError.
+  asio::awaitable<std::optional<HttpRequest>> read_request();
+  /// Whether it came whole.
+  asio::awaitable<bool> read_body(Parser* parser);
+  void set_aside(std::size_t body_bytes);
+  asio::awaitable<Reply> handle(HttpRequest request);
+  void watch_for_hang_up();
+
+  void begin_reply(int status, const char* type);
+  asio::awaitable<void> write_reply(Reply reply);
+  asio::awaitable<void> write_line(std::string line);
+  asio::awaitable<void> write_body(std::string text, bool more);
+  asio::awaitable<void> linger();
+
+  ServerState& server_;
+  bool admitted_;
+  boost::beast::tcp_stream stream_;
+  boost::beast::flat_buffer buffer_{kMaxHeadBytes};
+  asio::steady_timer hang_up_timer_;
+  std::stop_source stop_;
+  std::size_t body_bytes_ = 0;
+  bool answering_ = false;  ///< From a whole request until the end of its reply.
+  http::response<http::buffer_body> response_;
+  std::optional<http::response_serializer<http::buffer_body>> serializer_;  ///< Once the reply has begun.
+  std::optional<WebSocket> web_socket_;  ///< If the client has asked for one. It then carries the reply.
+};
+
+}  // namespace kestrel::http

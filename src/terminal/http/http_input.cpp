@@ -1,0 +1,173 @@
+#include "terminal/http/http_input.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "base/config/address.h"
+#include "base/record/text.h"
+#include "terminal/http/form_data.h"
+
+namespace kestrel::http {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kMaxJsonDepth = 2;
+
+std::int64_t whole_number(std::string_view name, std::string_view text, std::int64_t most) {
+  std::int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc() && end == text.end() && number >= 0 && number <= most) return number;
+  throw InputError(
+      fmt::format("{} must be a whole number from 0 to {}, not {}", name, most, in_quotes(text)));
+}
+
+bool flag(std::string_view name, std::string_view text) {
+  return text == "true" || (text != "false" && whole_number(name, text, 1) == 1);
+}
+
+HttpRefusal too_many_keys() { return {413, fmt::format("a request takes at most {} keys", kMaxKeys)}; }
+
+/// Whether the option is one of those that every call takes.
+bool set_timing(Timing& timing, const std::string& name, const std::string& text) {
+  using std::chrono::milliseconds;
+  if (name == "timeout_ms" || name == "interval_ms") {
+    (name == "timeout_ms" ? timing.timeout : timing.interval) =
+        milliseconds(whole_number(name, text, kMaxTimeout / milliseconds(1)));
+  } else if (name == "progress") {
+    timing.progress = flag(name, text);
+  } else if (name == "at_ns") {
+    timing.at = Timestamp(Duration(whole_number(name, text, INT64_MAX)));
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void set_option(ReadCall& call, const std::string& name, const std::string& text) {
+  if (name == "prefix") {
+    call.request.prefix = text;
+  } else if (name == "after") {
+    call.request.after = text;
+  } else if (name == "changes") {
+    call.delivery = flag(name, text) ? Delivery::kChanges : Delivery::kWhole;
+  } else if (name == "limit") {
+    call.request.limit = static_cast<std::size_t>(whole_number(name, text, kMaxKeys));
+  } else if (!set_timing(call.timing, name, text)) {
+    throw InputError("a read has no option " + in_quotes(name));
+  }
+}
+
+std::vector<std::string> take_strings(const std::string& name, Json& list) {
+  if (!list.is_array() || !std::ranges::all_of(list, &Json::is_string))
+    throw InputError(name + " must be a list of strings");
+  std::vector<std::string> strings;
+  strings.reserve(list.size());
+  for (Json& item : list) strings.push_back(std::move(item.get_ref<std::string&>()));
+  return strings;
+}
+
+/// Stops at the first value past the limits, before a body of many small ones can fill the memory.
+Json parse_within_limits(const std::string& body) {
+  std::size_t values = 0;
+  try {
+    return Json::parse(body, [&](int depth, Json::parse_event_t, const Json&) {
+      if (depth > kMaxJsonDepth) throw InputError("the JSON is nested more deeply than any request");
+      if (++values > kMaxKeys + 1000) throw too_many_keys();
+      return true;
+    });
+  } catch (const Json::exception& error) {
+    throw InputError(fmt::format("the body is not JSON: {}", error.what()));
+  }
+}
+
+void set_option(ValueCall& call, valuation::HoldingsOptions& file, const std::string& name,
+                const std::string& text) {
+  const std::map<std::string_view, std::string*> texts = {{"key_column", &file.key_column},
+                                                          {"quantity_column", &file.quantity_column},
+                                                          {"decimal_mark", &file.decimal_mark},
+                                                          {"encoding", &file.encoding},
+                                                          {"currency", &call.options.currency}};
+  if (const auto found = texts.find(name); found != texts.end()) {
+    *found->second = text;
+  } else if (name == "price") {
+    call.options.prices.push_back(text);
+  } else if (name == "names") {
+    call.options.names = flag(name, text);
+  } else if (!set_timing(call.timing, name, text)) {
+    throw InputError("a valuation has no option " + in_quotes(name));
+  }
+}
+
+void add_query(ReadCall& call, const Parameters& query) {
+  std::vector<std::string> fields;
+  for (const auto& [name, text] : query) {
+    if (name == "key" || name == "field") {
+      (name == "key" ? call.request.keys : fields).push_back(text);
+    } else {
+      set_option(call, name, text);
+    }
+  }
+  if (!fields.empty()) call.request.fields = std::move(fields);
+}
+
+void add_json(ReadCall& call, const std::string& body) {
+  Json json = parse_within_limits(body);
+  if (!json.is_object()) throw InputError(R"(the body must be an object, such as {"keys": ["A"]})");
+  for (const auto& [name, value] : json.items()) {
+    if (value.is_null()) continue;
+    if (name == "keys") {
+      call.request.keys = take_strings(name, value);
+    } else if (name == "fields") {
+      call.request.fields = take_strings(name, value);
+    } else {
+      set_option(call, name, value.is_string() ? value.get<std::string>() : value.dump());
+    }
+  }
+}
+
+}  // namespace
+
+void refuse_foreign_origin(const HttpRequest& request) {
+  // A site can point its own name at 127.0.0.1, but its requests then still carry that name.
+  const std::string host = request.header("host");
+  if (!config::is_loopback(host.substr(0, host.find(':'))))
+    throw HttpRefusal(403, "the Host header must name this machine's loopback address");
+  const std::string site = request.header("sec-fetch-site");
+  const bool opens_page = request.path == "/" && request.header("sec-fetch-mode") == "navigate";
+  if ((request.headers.contains("origin") && request.header("origin") != "http://" + host) ||
+      (!opens_page && !site.empty() && site != "same-origin" && site != "none")) {
+    throw HttpRefusal(403, "pages from other origins may not use this terminal");
+  }
+}
+
+void refuse_other_feed(const HttpRequest& request, FeedId feed) {
+  const std::string wanted = request.header("kestrel-feed");
+  if (!wanted.empty() && wanted != fmt::format("{:016x}", feed))
+    throw InputError(
+        fmt::format("this terminal listens to the feed {:016x}, not {}", feed, in_quotes(wanted)));
+}
+
+ReadCall read_call(const HttpRequest& request) {
+  ReadCall call;
+  add_query(call, request.query);
+  if (request.method == "POST") add_json(call, request.body);
+  if (call.request.keys.size() > kMaxKeys) throw too_many_keys();
+  return call;
+}
+
+ValueCall value_call(HttpRequest request) {
+  ValueCall call;
+  valuation::HoldingsOptions file;
+  for (const auto& [name, text] : request.query) set_option(call, file, name, text);
+  call.options.at = call.timing.at;
+  Form body = parse_form(request.header("content-type"), std::move(request.body));
+  const valuation::Aliases aliases = valuation::read_aliases(csv::whole_text(std::move(body["aliases"])));
+  call.portfolio = valuation::read_holdings(
+      csv::whole_text(std::move(body[body.contains("") ? "" : "holdings"])), file, aliases);
+  return call;
+}
+
+}  // namespace kestrel::http

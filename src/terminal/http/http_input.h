@@ -1,0 +1,40 @@
+// What the gateway accepts from a request, and its limits.
+#pragma once
+
+#include "terminal/http/http_message.h"
+#include "terminal/valuation/valuer.h"
+
+namespace kestrel::http {
+
+inline constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
+inline constexpr Duration kMaxTimeout = std::chrono::days(365);
+
+/// Throws HttpRefusal if the request may have come from another site's page.
+void refuse_foreign_origin(const HttpRequest& request);
+/// Throws InputError if the request names a feed, and it is not this one.
+void refuse_other_feed(const HttpRequest& request, FeedId feed);
+
+struct Timing {
+  Duration timeout = kDefaultTimeout;
+  Duration interval{};  ///< The least time between a watch's updates.
+  std::optional<Timestamp> at;
+  bool progress = false;  ///< Whether lines of progress go before a single answer.
+};
+
+struct ReadCall {
+  Request request;
+  Delivery delivery = Delivery::kWhole;
+  Timing timing;
+};
+
+struct ValueCall {
+  valuation::Portfolio portfolio;
+  valuation::ValuerOptions options;
+  Timing timing;
+};
+
+/// These throw InputError.
+ReadCall read_call(const HttpRequest& request);
+ValueCall value_call(HttpRequest request);
+
+}  // namespace kestrel::http

@@ -1,0 +1,83 @@
+#include "terminal/http/http_output.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include "base/os/clock.h"
+#include "base/os/waits.h"
+
+namespace kestrel::http {
+namespace {
+
+constexpr Duration kHeartbeat = std::chrono::seconds(1);
+
+prometheus::MetricFamily metric(std::string_view name, std::string_view help, double value,
+                                bool cumulative = false) {
+  prometheus::ClientMetric sample;
+  sample.counter.value = value;
+  sample.gauge.value = value;
+  return {"kestrel_terminal_" + std::string(name) + (cumulative ? "_total" : ""),
+          std::string(help),
+          cumulative ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge,
+          {sample}};
+}
+
+}  // namespace
+
+Reply reply_to_failure(const std::exception_ptr& failure) {
+  try {
+    std::rethrow_exception(failure);
+  } catch (const Unavailable& error) {
+    return {to_json(error.progress()), 503};
+  } catch (const Cancelled& error) {
+    return {failure_json("cancelled", error.what()), 503};
+  } catch (const Aborted& error) {
+    return {failure_json("aborted", error.what()), 409};
+  } catch (const HttpRefusal& error) {
+    return {failure_json("refused", error.what(), error.status() == 429), error.status()};
+  } catch (const Refused& error) {
+    return {failure_json("refused", error.what()), 400};
+  } catch (const InputError& error) {
+    return {failure_json("refused", error.what()), 400};
+  } catch (const std::exception& error) {
+    return {failure_json("failed", error.what()), 500};
+  }
+}
+
+void stream(Caller& caller, Duration interval, const NextUpdate& next) {
+  const std::stop_token stop = caller.stop_token();
+  for (Instant due;;) {
+    const Duration rest = std::max(due - os::local_now(), Duration{});
+    if (os::stopped_during(std::min(rest, kHeartbeat), stop)) throw Cancelled("the call was cancelled");
+    std::optional<std::string> update =
+        rest > kHeartbeat ? std::nullopt : next(Wait(kHeartbeat - rest, stop));
+    if (update) due = os::local_now() + interval;
+    caller.send_line(std::move(update).value_or(""));
+  }
+}
+
+std::string metrics_text(const TerminalStatus& status, std::size_t open_calls) {
+  std::vector<prometheus::MetricFamily> families = {
+      metric("state", "1, labelled with the present state and its cause", 1),
+      metric("live", "1 while the terminal can answer",
+             status.progress.readiness == Readiness::kLive ? 1 : 0),
+      metric("lineage", "The lineage of the newest version", static_cast<double>(status.stamp.lineage)),
+      metric("version", "The newest version", static_cast<double>(status.stamp.version)),
+      metric("age_seconds", "The age of the newest version", seconds(status.stamp.age)),
+      metric("cycle_seconds", "The cycle that the feed announces", seconds(status.cycle)),
+      metric("clock_skew_seconds", "How far the wall clock and the feed disagree",
+             seconds(status.clock_skew)),
+      metric("warnings", "Things to fix, which /v1/status lists",
+             static_cast<double>(status.warnings.size())),
+      metric("open_calls", "HTTP reads and watches under way", static_cast<double>(open_calls)),
+  };
+  families.front().metric.front().label = {{"state", std::string(name_of(status.progress.readiness))},
+                                           {"cause", std::string(name_of(status.progress.cause))}};
+  for (const Reading& reading : status.readings) {
+    families.push_back(
+        metric(reading.name, reading.meaning, static_cast<double>(reading.value), reading.cumulative));
+  }
+  return prometheus::TextSerializer().Serialize(families);
+}
+
+}  // namespace kestrel::http

@@ -1,0 +1,75 @@
+#include "terminal/http/http_server.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "terminal/http/http_connection.h"
+
+namespace kestrel::http {
+namespace {
+
+constexpr auto kAcceptPause = std::chrono::milliseconds(50);
+
+Tcp::acceptor listen_on(asio::io_context& io, const config::HostPort& address) {
+  try {
+    return {io, *Tcp::resolver(io).resolve(Tcp::v4(), address.host, std::to_string(address.port)).begin()};
+  } catch (const boost::system::system_error& error) {
+    throw InputError(fmt::format("cannot listen on {}: {}. Choose another with --listen", address.to_string(),
+                                 error.code().message()));
+  }
+}
+
+}  // namespace
+
+class HttpServer::Listener {
+ public:
+  Listener(const config::HostPort& wanted, Handler handler)
+      : shared_{std::move(handler)},
+        acceptor_(listen_on(io_, wanted)),
+        address_{wanted.host, acceptor_.local_endpoint().port()} {
+    asio::co_spawn(io_, accept(), asio::detached);
+    thread_ = std::jthread([this] { io_.run(); });
+  }
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
+
+  // NOLINTNEXTLINE(bugprone-exception-escape): only if memory has run out
+  ~Listener() {
+    asio::post(io_, [this] {
+      acceptor_.close();
+      for (HttpConnection* connection : shared_.connections) connection->stop();
+    });
+  }
+
+  [[nodiscard]] const config::HostPort& address() const { return address_; }
+
+ private:
+  asio::awaitable<void> accept() {
+    while (acceptor_.is_open()) {
+      auto [error, socket] = co_await acceptor_.async_accept(asio::as_tuple(asio::use_awaitable));
+      if (!acceptor_.is_open()) break;
+      if (!error) {
+        HttpConnection::start(std::move(socket), shared_);
+        continue;
+      }
+      asio::steady_timer pause(io_, kAcceptPause);  // Out of descriptors, most likely.
+      co_await pause.async_wait(asio::use_awaitable);
+    }
+  }
+
+  asio::io_context io_;
+  ServerState shared_;
+  Tcp::acceptor acceptor_;
+  config::HostPort address_;
+  std::jthread thread_;  ///< Ends with the last connection.
+};
+
+HttpServer::HttpServer(const config::HostPort& address, Handler handler)
+    : listener_(std::make_unique<Listener>(address, std::move(handler))) {}
+
+HttpServer::~HttpServer() = default;
+
+config::HostPort HttpServer::address() const { return listener_->address(); }
+
+}  // namespace kestrel::http

@@ -1,0 +1,186 @@
+#include "terminal/http/json_forms.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/record/basics.h"
+
+namespace kestrel::http {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string one_line(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+double milliseconds(Duration span) {
+  return std::chrono::duration<double, std::milli>(std::chrono::floor<std::chrono::microseconds>(span))
+      .count();
+}
+
+Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+Json or_null(const std::optional<valuation::Amount>& amount) {
+  return amount ? Json(amount->text()) : Json();
+}
+
+Json stamped(const Stamp& stamp) {
+  return {{"state", "live"},
+          {"lineage", stamp.lineage},
+          {"version", stamp.version},
+          {"time_ns", to_text(stamp.time)},
+          {"age_ms", milliseconds(stamp.age)},
+          {"silent_publishers", stamp.silent_publishers}};
+}
+
+Json describe(const std::vector<FieldInfo>& fields) {
+  Json list = Json::array();
+  for (const FieldInfo& field : fields) {
+    list.push_back({{"name", field.name},
+                    {"type", name_of(field.type)},
+                    {"scale", field.scale},
+                    {"group", field.group}});
+  }
+  return list;
+}
+
+Json describe(const std::vector<valuation::Total>& totals) {
+  Json list = Json::array();
+  for (const valuation::Total& total : totals) {
+    list.push_back({{"currency", or_null(total.currency)},
+                    {"value", total.value.text(2)},
+                    {"positions", total.positions}});
+  }
+  return list;
+}
+
+// Records and positions are written straight into the text. As a tree they cost more than reading them.
+
+void write_string(std::string& out, std::string_view text) {
+  const auto plain = [](unsigned char byte) {
+    return byte >= 0x20 && byte < 0x80 && byte != '"' && byte != '\\';
+  };
+  if (std::ranges::all_of(text, plain)) {
+    out.append(1, '"').append(text).append(1, '"');
+  } else {
+    out += one_line(text);
+  }
+}
+
+void write_record(std::string& out, const Record& record, const std::vector<std::string>& labels) {
+  out += R"({"key":)";
+  write_string(out, record.key);
+  out += record.present ? R"(,"values":{)" : R"(,"values":null)";
+  for (std::size_t column = 0; column < record.cells.size(); ++column) {
+    out += labels[column];
+    if (std::holds_alternative<std::monostate>(record.cells[column])) {
+      out += "null";
+    } else {
+      write_string(out, to_text(record.cells[column]));
+    }
+  }
+  out += record.present ? "}}" : "}";
+}
+
+void write_position(std::string& out, const valuation::Position& position) {
+  const auto member = [&](std::string_view name, std::string_view text) {
+    out.append(",\"").append(name).append(text.empty() ? "\":null" : "\":");
+    if (!text.empty()) write_string(out, text);
+  };
+  const valuation::Holding& holding = *position.holding;
+  out.append(R"({"line":)").append(std::to_string(holding.line));
+  out.append(holding.kind == valuation::Holding::Kind::kCash ? R"(,"cash":true)" : R"(,"cash":false)");
+  member("symbol", holding.symbol);
+  member("key", holding.kind == valuation::Holding::Kind::kInstrument ? holding.key : "");
+  member("name", holding.name);
+  member("matched_name", position.matched_name);
+  member("quantity", holding.has_quantity ? holding.quantity.text() : "");
+  member("price", position.price ? position.price->text(2) : "");
+  member("price_field", position.price_field);
+  member("multiplier", position.multiplier ? position.multiplier->text() : "");
+  member("currency", position.currency);
+  member("value", position.value ? position.value->text(2) : "");
+  member("problem", position.problem);
+  out += '}';
+}
+
+/// The object, with one more member that lists the items.
+template <class Item, class Write>
+std::string with_list(const Json& object, std::string_view name, const std::vector<Item>& items,
+                      const Write& write) {
+  std::string out = one_line(object);
+  out.back() = ',';
+  out.append("\"").append(name).append("\":[");
+  for (const Item& item : items) {
+    if (&item != items.data()) out += ',';
+    write(out, item);
+  }
+  out += "]}";
+  return out;
+}
+
+}  // namespace
+
+std::string to_json(const Answer& answer, bool changes_only) {
+  Json json = stamped(answer.stamp);
+  json["more"] = answer.more;
+  if (changes_only) json["changes_only"] = true;
+  json["fields"] = describe(answer.fields);
+  std::vector<std::string> labels;
+  labels.reserve(answer.fields.size());
+  for (const FieldInfo& field : answer.fields)
+    labels.push_back((labels.empty() ? "" : ",") + one_line(field.name) + ":");
+  return with_list(json, "records", answer.records,
+                   [&](std::string& out, const Record& record) { write_record(out, record, labels); });
+}
+
+std::string to_json(const Progress& progress) {
+  return one_line(
+      {{"state", name_of(progress.readiness)},
+       {"cause", name_of(progress.cause)},
+       {"reason", progress.reason},
+       {"records_held", progress.records_held},
+       {"records_wanted", progress.records_wanted},
+       {"expected_wait_ms",
+        progress.expected_wait > Duration{} ? Json(milliseconds(progress.expected_wait)) : Json()}});
+}
+
+std::string to_json(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio) {
+  Json json = stamped(valuation.stamp);
+  json["partial"] = valuation.unvalued > 0;
+  json["unvalued"] = valuation.unvalued;
+  json["skipped_lines"] = portfolio.skipped_lines;
+  json["totals"] = describe(valuation.totals);
+  json["subtotals"] = describe(valuation.subtotals);
+  json["conversions"] = Json::array();
+  for (const valuation::Conversion& conversion : valuation.conversions) {
+    json["conversions"].push_back(
+        {{"from", or_null(conversion.from)}, {"to", conversion.to}, {"rate", or_null(conversion.rate)}});
+  }
+  return with_list(json, "positions", valuation.positions, write_position);
+}
+
+std::string to_json(const FeedInfo& feed) {
+  const Json valuation = Json::parse(feed.valuation, nullptr, false);
+  return one_line({{"schema_version", feed.schema_version},
+                   {"fields", describe(feed.fields)},
+                   {"valuation", valuation.is_discarded() ? Json() : valuation}});
+}
+
+std::string to_json(const TerminalStatus& status) {
+  Json json = stamped(status.stamp);
+  json.erase("silent_publishers");
+  json["state"] = name_of(status.progress.readiness);
+  json["cause"] = name_of(status.progress.cause);
+  json["reason"] = status.progress.reason;
+  json["cycle_ms"] = milliseconds(status.cycle);
+  json["clock_skew_ms"] = milliseconds(status.clock_skew);
+  json["warnings"] = status.warnings;
+  for (const Reading& reading : status.readings) json["readings"][std::string(reading.name)] = reading.value;
+  return one_line(json);
+}
+
+std::string failure_json(std::string_view state, std::string_view reason, bool retry) {
+  Json json = {{"state", state}, {"reason", reason}};
+  if (retry) json["retry"] = true;
+  return one_line(json);
+}
+
+}  // namespace kestrel::http

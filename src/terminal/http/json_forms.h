@@ -1,0 +1,17 @@
+// The JSON that the HTTP interface and the commands' --json share. docs/terminal.md describes it.
+#pragma once
+
+#include "terminal/valuation/valuer.h"
+
+namespace kestrel::http {
+
+/// Each is one object on one line. Field values are strings, since JSON's numbers are not exact.
+std::string to_json(const Answer& answer, bool changes_only = false);
+std::string to_json(const Progress& progress);
+std::string to_json(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio);
+std::string to_json(const FeedInfo& feed);
+std::string to_json(const TerminalStatus& status);
+/// `state` is "refused", "aborted" or "cancelled". `retry` says that the same request may succeed later.
+std::string failure_json(std::string_view state, std::string_view reason, bool retry = false);
+
+}  // namespace kestrel::http

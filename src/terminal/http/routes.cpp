@@ -1,0 +1,94 @@
+#include "terminal/http/routes.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "terminal/http/http_output.h"
+
+namespace kestrel::http {
+namespace {
+
+std::optional<Reply> page_file(const std::string& path) {
+  static const std::map<std::string_view, const char*> kFiles = {
+#include "web_files.inc"
+  };
+  const auto file = kFiles.find(path == "/" ? std::string_view("/page.html") : path);
+  if (file == kFiles.end()) return {};
+  if (path.ends_with(".css")) return Reply{file->second, 200, "text/css; charset=utf-8"};
+  if (path.ends_with(".js")) return Reply{file->second, 200, "text/javascript; charset=utf-8"};
+  return Reply{file->second, 200, "text/html; charset=utf-8"};
+}
+
+void refuse_pin(const Timing& timing) {
+  if (timing.at) throw InputError("a watch follows the newest version, so it takes no at_ns");
+}
+
+Wait wait_for(const Timing& timing, Caller& caller) {
+  Wait wait(timing.timeout, caller.stop_token());
+  if (timing.progress)
+    wait.on_progress = [&](const Progress& progress) { caller.send_line(to_json(progress)); };
+  return wait;
+}
+
+}  // namespace
+
+Reply Routes::handle(HttpRequest request, Caller& caller) {
+  refuse_other_feed(request, feed_);
+  const std::string path = request.path;
+  const bool get = request.method == "GET";
+  const bool post = request.method == "POST";
+  if (std::optional<Reply> file = page_file(path); get && file) return std::move(*file);
+  if (get && path == "/metrics")
+    return {metrics_text(terminal_.status(), open_calls_), 200, "text/plain; version=0.0.4"};
+  if (get && path == "/v1/status") return {to_json(terminal_.status())};
+  if (get && path == "/v1/feed") return {to_json(terminal_.feed(Duration{}))};
+
+  const auto slot = take_slot();
+  if ((get || post) && path == "/v1/read") return read(read_call(request), caller);
+  if ((get || post) && path == "/v1/watch") watch(read_call(request), caller);
+  if (post && path == "/v1/value") return value(value_call(std::move(request)), caller);
+  if (post && path == "/v1/value/watch") watch_value(value_call(std::move(request)), caller);
+  throw HttpRefusal(404, "no such path, or not with this method");
+}
+
+std::shared_ptr<void> Routes::take_slot() {
+  const std::size_t open = ++open_calls_;
+  std::shared_ptr<void> slot(this, [](Routes* routes) { --routes->open_calls_; });
+  if (open <= kMaxOpenCalls) return slot;
+  throw HttpRefusal(429, fmt::format("{} reads and watches are under way already", kMaxOpenCalls));
+}
+
+Reply Routes::read(const ReadCall& call, Caller& caller) {
+  if (call.delivery == Delivery::kChanges) throw InputError("only a watch can deliver changes");
+  const Wait wait = wait_for(call.timing, caller);
+  return {to_json(call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
+                                 : terminal_.read(call.request, wait))};
+}
+
+void Routes::watch(const ReadCall& call, Caller& caller) {
+  refuse_pin(call.timing);
+  const Watch watch = terminal_.watch(call.request, call.delivery);
+  stream(caller, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
+    const std::optional<WatchUpdate> update = watch.next(wait);
+    if (!update) return {};
+    return update->answer ? to_json(*update->answer, update->changes_only) : to_json(update->progress);
+  });
+}
+
+Reply Routes::value(ValueCall call, Caller& caller) {
+  valuation::Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
+  return {to_json(valuer.value(wait_for(call.timing, caller)), valuer.portfolio())};
+}
+
+void Routes::watch_value(ValueCall call, Caller& caller) {
+  refuse_pin(call.timing);
+  valuation::Valuer valuer(terminal_, std::move(call.portfolio), std::move(call.options));
+  stream(caller, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {
+    const std::optional<valuation::ValuationUpdate> update = valuer.next(wait);
+    if (!update) return {};
+    return update->valuation ? to_json(*update->valuation, valuer.portfolio()) : to_json(update->progress);
+  });
+}
+
+}  // namespace kestrel::http

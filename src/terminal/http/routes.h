@@ -1,0 +1,32 @@
+// The gateway's paths, and what each does.
+#pragma once
+
+#include <atomic>
+
+#include "terminal/http/http_input.h"
+
+namespace kestrel::http {
+
+class Routes {
+ public:
+  /// The terminal outlives it.
+  Routes(Terminal& terminal, FeedId feed) : terminal_(terminal), feed_(feed) {}
+
+  /// May be called from many threads.
+  Reply handle(HttpRequest request, Caller& caller);
+
+ private:
+  /// Counts as an open call while it lives. Throws HttpRefusal if too many are open.
+  std::shared_ptr<void> take_slot();
+
+  Reply read(const ReadCall& call, Caller& caller);
+  [[noreturn]] void watch(const ReadCall& call, Caller& caller);
+  Reply value(ValueCall call, Caller& caller);
+  [[noreturn]] void watch_value(ValueCall call, Caller& caller);
+
+  Terminal& terminal_;
+  FeedId feed_;
+  std::atomic<std::size_t> open_calls_ = 0;
+};
+
+}  // namespace kestrel::http

@@ -1,0 +1,56 @@
+#include "terminal/http/web_socket.h"
+
+#include <boost/beast/websocket.hpp>
+
+namespace kestrel::http {
+namespace {
+
+namespace websocket = boost::beast::websocket;
+
+constexpr std::size_t kMaxShortMessageBytes = 1000;
+
+}  // namespace
+
+struct WebSocket::Stream : websocket::stream<boost::beast::tcp_stream&, /*deflateSupported=*/false> {
+  using stream::stream;
+};
+
+bool WebSocket::requested(const http::request_header<>& head) { return websocket::is_upgrade(head); }
+
+WebSocket::WebSocket(boost::beast::tcp_stream& stream) : stream_(std::make_unique<Stream>(stream)) {
+  stream_->auto_fragment(false);
+}
+
+WebSocket::~WebSocket() = default;
+
+asio::awaitable<HttpRequest> WebSocket::accept(http::request<http::string_body> upgrade,
+                                               HttpRequest request) {
+  stream_->next_layer().expires_after(kBodyTimeout);
+  co_await stream_->async_accept(upgrade, asio::use_awaitable);
+  request.method = "POST";
+  std::string type = co_await receive(kMaxShortMessageBytes);
+  request.headers["content-type"] = std::move(type);
+  request.body = co_await receive(kMaxBodyBytes);
+  co_return request;
+}
+
+asio::awaitable<void> WebSocket::send(std::string line) {
+  stream_->next_layer().expires_after(kWriteTimeout);
+  co_await stream_->async_write(asio::buffer(line), asio::use_awaitable);
+  co_await receive(kMaxShortMessageBytes);
+}
+
+asio::awaitable<void> WebSocket::send_last(std::string line) {
+  co_await send(std::move(line));
+  co_await stream_->async_close(websocket::close_code::normal, asio::use_awaitable);
+}
+
+asio::awaitable<std::string> WebSocket::receive(std::size_t most_bytes) {
+  std::string message;
+  auto buffer = asio::dynamic_buffer(message);
+  stream_->read_message_max(most_bytes);
+  co_await stream_->async_read(buffer, asio::use_awaitable);
+  co_return message;
+}
+
+}  // namespace kestrel::http

@@ -1,0 +1,33 @@
+// One POST and its reply, carried by a WebSocket. A browser gives a site only six plain connections in all.
+#pragma once
+
+#include "terminal/http/asio.h"
+#include "terminal/http/http_message.h"
+
+namespace kestrel::http {
+
+/// Its calls throw if the client has gone, is silent or breaks the protocol.
+class WebSocket {
+ public:
+  static bool requested(const http::request_header<>& head);
+
+  /// The stream outlives it.
+  explicit WebSocket(boost::beast::tcp_stream& stream);
+  WebSocket(const WebSocket&) = delete;
+  WebSocket& operator=(const WebSocket&) = delete;
+  ~WebSocket();
+
+  /// Completes the handshake. The first message is the request's content type, and the second its body.
+  asio::awaitable<HttpRequest> accept(http::request<http::string_body> upgrade, HttpRequest request);
+  /// Waits for the client to answer with an empty message, so that old lines cannot queue up in a browser.
+  asio::awaitable<void> send(std::string line);
+  asio::awaitable<void> send_last(std::string line);
+
+ private:
+  asio::awaitable<std::string> receive(std::size_t most_bytes);
+
+  struct Stream;
+  std::unique_ptr<Stream> stream_;
+};
+
+}  // namespace kestrel::http

@@ -1,0 +1,55 @@
+// Keeps the versions that leave one terminal from going backwards, however many calls overlap.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "kestrel/terminal.h"
+
+namespace kestrel::runtime {
+
+using Position = std::pair<std::uint64_t, std::uint64_t>;  ///< A lineage and a version.
+
+inline Position position_of(const Stamp& stamp) { return {stamp.lineage, stamp.version}; }
+
+/// A declared read holds the lock from asking the core until its answer is ready to leave, so a large answer
+/// cannot be overtaken by small ones. The receiver never takes it. The other calls need it held.
+class AnswerOrder {
+ public:
+  [[nodiscard]] std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
+
+  /// Whether an answer may leave now. If so, no earlier version may follow.
+  bool admit(const Stamp& stamp) {
+    if (position_of(stamp) < latest_) return false;
+    latest_ = position_of(stamp);
+    return true;
+  }
+
+  /// Asks other threads to hold their answers back, so that a function that was overtaken can finish.
+  void reserve(Wait::Clock::duration span) {
+    holder_ = std::this_thread::get_id();
+    reserved_until_ = Wait::Clock::now() + span;
+  }
+  /// Whether this thread had a reservation.
+  bool release() {
+    if (holder_ != std::this_thread::get_id()) return false;
+    holder_ = {};
+    reserved_until_ = {};
+    return true;
+  }
+  [[nodiscard]] bool reserved_by_another() const {
+    return holder_ != std::this_thread::get_id() && Wait::Clock::now() < reserved_until_;
+  }
+
+ private:
+  std::mutex mutex_;
+  Position latest_;
+  std::thread::id holder_;
+  Wait::Clock::time_point reserved_until_;
+};
+
+inline Progress contended() {
+  return {Readiness::kWaiting, Cause::kContended, "another call on this terminal has to answer first"};
+}
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,22 @@
+// The last check on every answer. Time passes between taking values from the core and handing them over.
+#pragma once
+
+#include "terminal/runtime/shared_state.h"
+
+namespace kestrel::runtime {
+
+/// How things stood when values were taken from the core.
+struct Taken {
+  Taken() = default;
+  Taken(const core::TerminalCore& core, Instant now) : at(now), gaps(core.status(now).gaps) {}
+
+  Instant at;
+  std::uint64_t gaps = 0;
+};
+
+/// Brings the stamp up to date and lets its answer go, or says why it may not: a gap has opened since, it has
+/// grown too old, or a later version has left. Call with the order's lock held.
+std::optional<Progress> final_check(SharedState& state, Stamp& stamp, const Taken& taken,
+                                    bool pinned = false);
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,114 @@
+#include "terminal/runtime/function_transaction.h"
+
+#include <algorithm>
+
+#include "terminal/runtime/translate.h"
+
+namespace kestrel::runtime {
+namespace {
+
+constexpr Duration kShortestReservation = std::chrono::milliseconds(20);
+constexpr Duration kLongestReservation = std::chrono::seconds(1);
+
+/// Unwinds the function. Not a std::exception, so that its own handlers let it by.
+struct Miss {};
+
+Progress moved_on() {
+  return {Readiness::kWaiting, Cause::kCollecting, "the function's reads are not all in hand at one version"};
+}
+
+}  // namespace
+
+FunctionTransaction::~FunctionTransaction() {
+  const auto lock = state_.order.lock();
+  if (state_.order.release()) state_.notifier.post();
+}
+
+Stamp FunctionTransaction::run(const std::function<void(Transaction&)>& function, const Wait& wait) {
+  Waiter waiter(state_.notifier, wait);
+  Duration reservation{};
+  for (;;) {
+    const Instant started = os::local_now();
+    Attempt<Stamp> outcome = run_once(function) ? commit() : moved_on();
+    if (auto* stamp = std::get_if<Stamp>(&outcome)) return std::move(*stamp);
+    const Progress& setback = std::get<Progress>(outcome);
+    if (setback.cause == Cause::kContended) {
+      reservation = std::clamp(2 * (os::local_now() - started), kShortestReservation, kLongestReservation);
+    }
+    waiter.until([&] { return refill(reservation); });
+    waiter.give_up_if_late(setback);
+  }
+}
+
+bool FunctionTransaction::run_once(const std::function<void(Transaction&)>& function) {
+  next_step_ = 0;
+  missed_ = false;
+  try {
+    function(*this);
+    if (next_step_ == 0) read({});  // Even a function that reads nothing gets a version.
+  } catch (const Miss&) {
+    return false;
+  } catch (const std::exception&) {
+    if (!missed_) throw;  // Otherwise the function has turned the miss into an error of its own.
+  }
+  return !missed_;
+}
+
+const Answer& FunctionTransaction::read(const Request& request) {
+  if (missed_) throw Miss{};
+  if (next_step_ < steps_.size() && steps_[next_step_].request == request) return steps_[next_step_++].answer;
+  Step fresh{request, std::make_unique<OpenRead>(state_, request)};
+  missed_ = !fill(fresh, steps_.empty());
+  if (next_step_ == steps_.size()) steps_.emplace_back();
+  steps_[next_step_] = std::move(fresh);
+  if (missed_) throw Miss{};
+  return steps_[next_step_++].answer;
+}
+
+bool FunctionTransaction::fill(Step& step, bool first) {
+  core::Outcome outcome = state_.core.use([&](core::TerminalCore& core, Instant now) {
+    if (first) taken_ = Taken(core, now);
+    return core.answer(step.read->id(), now);
+  });
+  if (const auto* pending = std::get_if<core::Pending>(&outcome)) {
+    to_progress(*pending);  // Throws if the read is refused.
+    return false;
+  }
+  step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)));
+  if (first) stamp_ = step.answer.stamp;
+  return position_of(step.answer.stamp) == position_of(stamp_);
+}
+
+Attempt<std::monostate> FunctionTransaction::refill(Duration reservation) {
+  const auto lock = state_.order.lock();
+  state_.order.release();
+  if (state_.order.reserved_by_another()) return contended();
+  std::vector<core::Outcome> outcomes;
+  state_.core.use([&](core::TerminalCore& core, Instant now) {
+    taken_ = Taken(core, now);
+    // The last step is the likeliest to be missing, and asking about it is cheap while it is.
+    for (std::size_t left = steps_.size(); left > 0; --left) {
+      outcomes.push_back(core.answer(steps_[left - 1].read->id(), now));
+      if (std::holds_alternative<core::Pending>(outcomes.back())) return;
+    }
+  });
+  if (const auto* pending = std::get_if<core::Pending>(&outcomes.back())) return to_progress(*pending);
+  for (Step& step : steps_) {
+    step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcomes.back())));
+    outcomes.pop_back();
+    if (position_of(step.answer.stamp) != position_of(steps_.front().answer.stamp)) return moved_on();
+  }
+  stamp_ = steps_.front().answer.stamp;
+  if (reservation > Duration{}) state_.order.reserve(reservation);
+  return std::monostate{};
+}
+
+Attempt<Stamp> FunctionTransaction::commit() {
+  const auto lock = state_.order.lock();
+  if (state_.order.reserved_by_another()) return contended();
+  Stamp stamp = stamp_;
+  if (std::optional<Progress> setback = final_check(state_, stamp, taken_)) return *setback;
+  return stamp;
+}
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,36 @@
+// What stands behind the handles that a terminal gives out.
+#pragma once
+
+#include "terminal/runtime/open_read.h"
+
+namespace kestrel {
+
+struct Watch::Inner {
+  Inner(std::shared_ptr<runtime::SharedState> shared, const Request& request, Delivery wanted)
+      : state(std::move(shared)), read(*state, request), delivery(wanted) {}
+
+  std::shared_ptr<runtime::SharedState> state;
+  runtime::OpenRead read;
+  Delivery delivery;
+  // What next() last delivered. The order's lock guards them.
+  std::optional<Progress> told;
+  runtime::Position told_position;
+  std::optional<Answer> told_answer;  ///< Whole. Kept only to deliver changes, and only while live.
+};
+
+struct Snapshot::Inner {
+  Inner(std::shared_ptr<runtime::SharedState> shared, std::optional<Timestamp> time);
+  Inner(const Inner&) = delete;
+  Inner& operator=(const Inner&) = delete;
+  ~Inner();
+
+  std::shared_ptr<runtime::SharedState> state;
+  core::PinId pin;
+};
+
+struct EventStream::Inner {
+  std::shared_ptr<runtime::SharedState> state;
+  std::uint64_t next_event = 0;
+};
+
+}  // namespace kestrel

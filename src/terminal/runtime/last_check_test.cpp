@@ -1,0 +1,83 @@
+// Time passes between taking an answer's values and handing them over. A slow function stretches that time.
+#include <thread>
+
+#include "terminal/runtime/test_feed.h"
+
+namespace kestrel::client_testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Holds up the receiver's thread for as long as somebody else has the mutex.
+struct StallingSource final : PacketSource {
+  StallingSource(std::unique_ptr<PacketSource> source, std::mutex& mutex)
+      : inner(std::move(source)), stall(mutex) {}
+
+  void drain(const PacketSink& sink) override {
+    const std::lock_guard lock(stall);
+    inner->drain(sink);
+  }
+
+  std::unique_ptr<PacketSource> inner;
+  std::mutex& stall;
+};
+
+class LastCheck : public testing::Test {
+ public:
+  TerminalOptions stalling_options() {
+    return {.wrap_source = [this](std::unique_ptr<PacketSource> sockets) {
+      return std::make_unique<StallingSource>(feed.options().wrap_source(std::move(sockets)), stall);
+    }};
+  }
+
+  /// Runs a function that reads, and the first time then does `meanwhile`. Says whether that run was
+  /// returned.
+  bool commits_after(const std::function<void()>& meanwhile, const Wait& wait = kPatience) {
+    std::uint64_t first_version = 0;
+    const auto function = [&](Transaction& transaction) {
+      const std::uint64_t version = transaction.read(moving_bids()).stamp.version;
+      if (first_version != 0) return;
+      first_version = version;
+      meanwhile();
+    };
+    const Stamp stamp = terminal.transact(function, wait);
+    return stamp.version == first_version;
+  }
+
+  void await(Readiness readiness) const {
+    while (terminal.status().progress.readiness != readiness) std::this_thread::sleep_for(10ms);
+  }
+
+  TestFeed feed;
+  std::mutex stall;
+  Terminal terminal{feed.file(), stalling_options()};
+};
+
+TEST_F(LastCheck, RefusesValuesFromBeforeAGapThatHasClosedAgain) {
+  EXPECT_FALSE(commits_after([&] {
+    feed.deaf = true;
+    await(Readiness::kStale);
+    feed.deaf = false;
+    await(Readiness::kLive);
+  }));
+}
+
+TEST_F(LastCheck, SeesASilenceThatAStalledReceiverHasNotCounted) {
+  std::unique_lock stalled(stall, std::defer_lock);
+  Wait wait(kPatience);
+  wait.on_progress = [&](const Progress&) {
+    if (stalled) stalled.unlock();
+  };
+  const auto fall_silent = [&] {
+    stalled.lock();
+    await(Readiness::kStale);
+  };
+  EXPECT_FALSE(commits_after(fall_silent, wait));
+}
+
+TEST_F(LastCheck, RefusesValuesThatHaveGrownOlderThanTwoCycles) {
+  EXPECT_FALSE(commits_after([&] { std::this_thread::sleep_for(2 * terminal.status().cycle); }));
+}
+
+}  // namespace
+}  // namespace kestrel::client_testing

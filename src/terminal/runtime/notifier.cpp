@@ -1,0 +1,51 @@
+#include "terminal/runtime/notifier.h"
+
+namespace kestrel::runtime {
+
+void Notifier::post(std::span<const TerminalEvent> events, News news) {
+  {
+    const std::lock_guard lock(mutex_);
+    ++edition_;
+    if (news == News::kOther) other_edition_ = edition_;
+    events_.insert(events_.end(), events.begin(), events.end());
+    for (; events_.size() > kEventsKept; ++first_event_) events_.pop_front();
+  }
+  posted_.notify_all();
+  if (news == News::kOther) posted_other_.notify_all();
+}
+
+std::uint64_t Notifier::edition() const {
+  const std::lock_guard lock(mutex_);
+  return edition_;
+}
+
+void Notifier::wait(std::uint64_t edition, News news, Wait::Clock::time_point until,
+                    const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (news == News::kOther) {
+    posted_other_.wait_until(lock, stop, until, [&] { return other_edition_ > edition; });
+  } else {
+    posted_.wait_until(lock, stop, until, [&] { return edition_ != edition; });
+  }
+}
+
+std::uint64_t Notifier::first_event() const {
+  const std::lock_guard lock(mutex_);
+  return first_event_;
+}
+
+std::vector<TerminalEvent> Notifier::events_from(std::uint64_t& next) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<TerminalEvent> events;
+  if (next < first_event_) {
+    events.push_back(events_.front());
+    events.back().kind = TerminalEvent::Kind::kEventsLost;
+    next = first_event_;
+  }
+  events.insert(events.end(), events_.begin() + static_cast<std::ptrdiff_t>(next - first_event_),
+                events_.end());
+  next = first_event_ + events_.size();
+  return events;
+}
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,30 @@
+// A request that the core is collecting and keeping current.
+#pragma once
+
+#include "terminal/runtime/shared_state.h"
+#include "terminal/runtime/waiter.h"
+
+namespace kestrel::runtime {
+
+class OpenRead {
+ public:
+  /// The station outlives it. Throws Refused.
+  OpenRead(SharedState& state, const Request& request, std::optional<core::PinId> pin = {});
+  OpenRead(const OpenRead&) = delete;
+  OpenRead& operator=(const OpenRead&) = delete;
+  ~OpenRead();
+
+  [[nodiscard]] core::ReadId id() const { return id_; }
+
+  /// Waits for an answer that may leave the terminal.
+  [[nodiscard]] Answer give(const Wait& wait) const;
+  /// One attempt at that, with the order's lock held.
+  [[nodiscard]] Attempt<Answer> try_to_give() const;
+
+ private:
+  SharedState& state_;
+  bool pinned_;
+  core::ReadId id_ = 0;
+};
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,70 @@
+// The few functions of the plain values in the public headers.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/os/clock.h"
+#include "kestrel/terminal.h"
+#include "terminal/runtime/translate.h"
+
+namespace kestrel {
+inline namespace v1 {
+
+BootTime BootClock::now() { return runtime::to_boot_time(os::local_now()); }
+
+Wait::Clock::time_point Wait::after(std::chrono::duration<double> timeout) {
+  constexpr double kCentury = 100 * 365 * 86400.0;
+  return Clock::now() + from_seconds(timeout.count() > 0 ? std::min(timeout.count(), kCentury) : 0);
+}
+
+std::string to_text(const Cell& cell) {
+  if (const auto* decimal = std::get_if<Decimal>(&cell)) {
+    return format_value({.type = FieldType::kDecimal, .scale = decimal->scale}, decimal->digits);
+  }
+  if (const auto* number = std::get_if<std::int64_t>(&cell)) return std::to_string(*number);
+  if (const auto* time = std::get_if<Timestamp>(&cell))
+    return std::to_string(time->time_since_epoch().count());
+  if (const auto* text = std::get_if<std::string>(&cell)) return *text;
+  if (const auto* blob = std::get_if<Blob>(&cell)) {
+    return format_value({.type = FieldType::kBytes}, std::string(as_text(*blob)));
+  }
+  return "";
+}
+
+std::size_t Answer::column(std::string_view field) const {
+  const auto found = std::ranges::find(fields, field, &FieldInfo::name);
+  if (found == fields.end()) throw Refused(fmt::format("the answer has no field \"{}\"", field));
+  return static_cast<std::size_t>(found - fields.begin());
+}
+
+std::uint64_t TerminalStatus::reading(std::string_view name) const {
+  const auto found = std::ranges::find(readings, name, &Reading::name);
+  if (found == readings.end()) throw Refused(fmt::format("there is no reading \"{}\"", name));
+  return found->value;
+}
+
+std::string_view name_of(Readiness readiness) {
+  constexpr std::array kNames = {"live", "waiting", "stale"};
+  return kNames.at(static_cast<std::size_t>(readiness));
+}
+
+std::string_view name_of(Cause cause) {
+  constexpr std::array kNames = {"none",      "tuning_in", "collecting",     "saving_floor", "awaiting_mark",
+                                 "contended", "no_signal", "unknown_format", "wrong_key",    "other_feed",
+                                 "gap",       "too_old",   "clock_skew",     "old_lineage"};
+  static_assert(kNames.size() == static_cast<std::size_t>(Cause::kOldLineage) + 1);
+  return kNames.at(static_cast<std::size_t>(cause));
+}
+
+std::string_view name_of(FieldInfo::Type type) {
+  constexpr std::array kNames = {"int", "decimal", "timestamp", "text", "bytes"};
+  return kNames.at(static_cast<std::size_t>(type));
+}
+
+Unavailable::Unavailable(Progress last)
+    : TerminalError(fmt::format("{} ({}): {}", name_of(last.readiness), name_of(last.cause), last.reason)),
+      progress_(std::move(last)) {}
+
+}  // namespace v1
+}  // namespace kestrel

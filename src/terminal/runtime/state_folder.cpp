@@ -1,0 +1,101 @@
+#include "terminal/runtime/state_folder.h"
+
+#include <fmt/format.h>
+
+namespace kestrel::runtime {
+namespace {
+
+constexpr os::FileFormat kFloorFormat{"version floor", 2};
+constexpr os::FileFormat kCacheFormat{"saved cache", 1};
+
+Bytes encode(const core::Remembered& remembered) {
+  Bytes bytes;
+  Writer out(bytes);
+  out.fixed(remembered.lineage);
+  out.fixed(remembered.floor.time_since_epoch().count());
+  out.fixed(remembered.clock_correction.count());
+  out.fixed(remembered.key_serial);
+  out.fixed(remembered.drift_allowance.count());
+  return bytes;
+}
+
+core::Remembered read_floor(const std::filesystem::path& path) {
+  const Bytes bytes = os::read_checked_file(path, kFloorFormat);
+  Reader in(bytes);
+  core::Remembered remembered{.lineage = in.fixed<Lineage>(),
+                              .floor = FeedTime(Duration(in.fixed<std::int64_t>())),
+                              .clock_correction = Duration(in.fixed<std::int64_t>()),
+                              .key_serial = in.fixed<std::uint32_t>()};
+  if (os::CheckedFileReader(path, kFloorFormat).version() == 1) {
+    remembered.clock_correction = {};  // In that format it may hold the delay of a late link.
+  } else {
+    remembered.drift_allowance = Duration(in.fixed<std::int64_t>());
+  }
+  return remembered;
+}
+
+}  // namespace
+
+StateFolder::StateFolder(const std::filesystem::path& folder, FeedId feed)
+    : floor_file_(folder / fmt::format("{:016x}.floor", feed)),
+      cache_file_(folder / fmt::format("{:016x}.cache", feed)) {
+  os::make_folder(folder);
+  try {
+    lock_ = os::lock_folder(folder);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format(
+        "{}. Give each terminal its own state folder, or share one `kestrel terminal`", error.what()));
+  }
+}
+
+core::Remembered StateFolder::load_floor() {
+  core::Remembered remembered;
+  attempt("started without the saved floor", [&] {
+    if (exists(floor_file_)) remembered = read_floor(floor_file_);
+  });
+  return remembered;
+}
+
+bool StateFolder::save_floor(const core::Remembered& remembered) {
+  return attempt("answers are held back until the floor can be saved",
+                 [&] { os::write_checked_file(floor_file_, kFloorFormat, encode(remembered)); });
+}
+
+bool StateFolder::restore_cache(core::TerminalCore& core) {
+  return attempt("started without the saved cache", [&] {
+    if (!exists(cache_file_)) return;
+    os::CheckedFileReader file(cache_file_, kCacheFormat);
+    while (const std::optional<ByteView> piece = file.next()) core.restore_cache(*piece);
+  });
+}
+
+void StateFolder::save_cache(const std::function<void(os::CheckedFileWriter&)>& fill) {
+  attempt("the cache was not saved", [&] {
+    os::CheckedFileWriter file(cache_file_, kCacheFormat);
+    fill(file);
+    file.commit();
+  });
+}
+
+std::vector<std::string> StateFolder::warnings() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> sentences;
+  sentences.reserve(warnings_.size());
+  for (const auto& [subject, cause] : warnings_) sentences.push_back(fmt::format("{}: {}", subject, cause));
+  return sentences;
+}
+
+bool StateFolder::attempt(const std::string& subject, const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const std::runtime_error& error) {
+    const std::lock_guard lock(mutex_);
+    warnings_[subject] = error.what();
+    return false;
+  }
+  const std::lock_guard lock(mutex_);
+  warnings_.erase(subject);
+  return true;
+}
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,41 @@
+// What a terminal keeps on disk: its version floor and its saved cache. docs/terminal.md has the formats.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "base/os/checked_file.h"
+#include "terminal/core/terminal_core.h"
+
+namespace kestrel::runtime {
+
+/// Holds the folder's lock. A missing or damaged file costs time and gives a warning, never an error, since
+/// the core trusts no disk to be current. The floor and the cache may each be saved by a thread of its own.
+class StateFolder {
+ public:
+  /// Throws if the folder cannot be made, or another terminal has it.
+  StateFolder(const std::filesystem::path& folder, FeedId feed);
+
+  core::Remembered load_floor();
+  /// Whether it is safely on disk.
+  bool save_floor(const core::Remembered& remembered);
+
+  /// False if the file was damaged. The core then holds a part of it, and has to be thrown away.
+  bool restore_cache(core::TerminalCore& core);
+  /// `fill` writes the pieces. Only after it returns does this wait for the disk.
+  void save_cache(const std::function<void(os::CheckedFileWriter&)>& fill);
+
+  [[nodiscard]] std::vector<std::string> warnings() const;
+
+ private:
+  /// Runs an action, and keeps its failure as the one warning about that subject.
+  bool attempt(const std::string& subject, const std::function<void()>& action);
+
+  os::Descriptor lock_;
+  std::filesystem::path floor_file_;
+  std::filesystem::path cache_file_;
+  mutable std::mutex mutex_;
+  std::map<std::string, std::string> warnings_;
+};
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,184 @@
+// Puts a terminal's parts together, and takes them apart in the right order.
+#include "kestrel/terminal.h"
+
+#include <fmt/format.h>
+
+#include "base/config/terminal_config.h"
+#include "base/os/thread_pool.h"
+#include "terminal/runtime/function_transaction.h"
+#include "terminal/runtime/handles.h"
+#include "terminal/runtime/receiver.h"
+#include "terminal/runtime/socket_source.h"
+
+namespace kestrel {
+namespace {
+
+using runtime::SharedState;
+
+constexpr Duration kFirstPinPause = std::chrono::seconds(1);
+constexpr Duration kLongestPinPause = std::chrono::seconds(16);
+
+config::TerminalConfig configure(const std::filesystem::path& file, const TerminalOptions& options) {
+  config::TerminalConfig config = config::load_terminal_config(file);
+  config.state_folder = options.state_folder.value_or(config.state_folder);
+  config.cache_bytes = options.cache_bytes.value_or(config.cache_bytes);
+  if (config.cache_bytes < config::kLeastCacheBytes)
+    throw InputError(fmt::format("the cache needs at least {} bytes", config::kLeastCacheBytes));
+  return config;
+}
+
+/// The threads and files of an open terminal.
+class Running {
+ public:
+  Running(SharedState& state, const config::TerminalConfig& config, const TerminalOptions& options)
+      : state_(state),
+        saves_cache_(options.saves_cache),
+        folder_(config.state_folder, config.feed),
+        floor_persister_(state, folder_),
+        receiver_(state, floor_persister_, open_source(config, options),
+                  [&] { return make_core(config, options.trusts_clock); }) {
+    if (saves_cache_) cache_persister_ = runtime::start_cache_persister(state, folder_);
+  }
+  Running(const Running&) = delete;
+  Running& operator=(const Running&) = delete;
+
+  ~Running() {
+    const std::unique_ptr<core::TerminalCore> core = state_.core.close("the terminal is closed");
+    state_.notifier.post();
+    cache_persister_ = {};
+    if (core && saves_cache_)
+      folder_.save_cache([&](os::CheckedFileWriter& file) { runtime::write_cache(*core, file); });
+  }
+
+  void describe(TerminalStatus& status) const {
+    status.readings.push_back(
+        {"local_drops", "Packets lost on this machine, not on the link", true, receiver_.overflows()});
+    status.warnings = folder_.warnings();
+    if (buffer_warning_) status.warnings.push_back(*buffer_warning_);
+  }
+
+ private:
+  std::unique_ptr<PacketSource> open_source(const config::TerminalConfig& config,
+                                            const TerminalOptions& options) {
+    auto sockets = std::make_unique<runtime::SocketSource>(config.lines);
+    buffer_warning_ = sockets->buffer_warning();
+    if (!options.wrap_source) return sockets;
+    std::unique_ptr<PacketSource> source = options.wrap_source(std::move(sockets));
+    if (!source) throw InputError("wrap_source gave no packet source");
+    return source;
+  }
+
+  std::unique_ptr<core::TerminalCore> make_core(const config::TerminalConfig& config, bool trusts_clock) {
+    const core::CoreSettings settings{
+        .feed = config.feed,
+        .root_key = config.root_key,
+        .cache_bytes = config.cache_bytes,
+        .link_delay = config.link_delay,
+        .clock_bound = config.clock_bound,
+        .for_each = [pool = std::make_shared<os::ThreadPool>("kestrel-decode", 5)](std::size_t count,
+                                                                                   const auto& task) {
+          // Fewer are done before a sleeping thread has woken.
+          if (count < 32) return one_by_one(count, task);
+          pool->for_each(count, task);
+        }};
+    core::Remembered remembered = folder_.load_floor();
+    if (trusts_clock) remembered.clock_correction = {};
+    const auto cold = [&] {
+      const os::WallClockReading clock = os::read_wall_clock();
+      return std::make_unique<core::TerminalCore>(settings, remembered, clock.local, clock.wall);
+    };
+    std::unique_ptr<core::TerminalCore> core = cold();
+    if (saves_cache_ && !folder_.restore_cache(*core)) return cold();
+    return core;
+  }
+
+  SharedState& state_;
+  bool saves_cache_;
+  std::optional<std::string> buffer_warning_;
+  runtime::StateFolder folder_;
+  runtime::FloorPersister floor_persister_;
+  runtime::Receiver receiver_;
+  std::jthread cache_persister_;
+};
+
+}  // namespace
+
+struct Terminal::Inner {
+  std::shared_ptr<SharedState> state = std::make_shared<SharedState>();
+  std::mutex mutex;  ///< Guards `running`.
+  std::optional<Running> running;
+};
+
+Terminal::Terminal(const std::filesystem::path& terminal_file, const TerminalOptions& options)
+    : inner_(std::make_shared<Inner>()) {
+  try {
+    const config::TerminalConfig config = configure(terminal_file, options);
+    inner_->running.emplace(*inner_->state, config, options);
+  } catch (const std::runtime_error& error) {
+    throw Refused(error.what());
+  }
+}
+
+Terminal::~Terminal() = default;
+
+void Terminal::close() {
+  const std::lock_guard lock(inner_->mutex);
+  inner_->running.reset();
+}
+
+Answer Terminal::read(const Request& request, const Wait& wait) {
+  return runtime::OpenRead(*inner_->state, request).give(wait);
+}
+
+Stamp Terminal::transact(const std::function<void(Transaction&)>& function, const Wait& wait) {
+  return runtime::FunctionTransaction(*inner_->state).run(function, wait);
+}
+
+Watch Terminal::watch(const Request& request, Delivery delivery) {
+  return Watch(std::make_shared<Watch::Inner>(inner_->state, request, delivery));
+}
+
+Snapshot Terminal::pin(std::optional<Timestamp> time) {
+  return Snapshot(std::make_shared<Snapshot::Inner>(inner_->state, time));
+}
+
+void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
+  for (Duration longest = kFirstPinPause;; longest = std::min(2 * longest, kLongestPinPause)) {
+    try {
+      function(pin());
+      return;
+    } catch (const Aborted& aborted) {
+      // One fade aborts every pin in its region. A random pause spreads their retries over several marks.
+      const auto resume = Wait::Clock::now() + runtime::random_span(longest);
+      if (resume >= wait.deadline) throw;
+      runtime::Waiter(inner_->state->notifier, wait).until([&]() -> runtime::Attempt<std::monostate> {
+        if (Wait::Clock::now() >= resume) return std::monostate{};
+        return Progress{Readiness::kWaiting, Cause::kAwaitingMark, aborted.what()};
+      });
+    }
+  }
+}
+
+FeedInfo Terminal::feed(const Wait& wait) {
+  const auto attempt = [](const core::TerminalCore& core, Instant now) -> runtime::Attempt<FeedInfo> {
+    if (const std::shared_ptr<const Schema> schema = core.schema()) return runtime::to_feed_info(*schema);
+    return runtime::to_status(core.status(now)).progress;
+  };
+  SharedState& state = *inner_->state;
+  return runtime::Waiter(state.notifier, wait).until([&] { return state.core.use(attempt); });
+}
+
+TerminalStatus Terminal::status() const {
+  TerminalStatus status = runtime::to_status(
+      inner_->state->core.use([](const core::TerminalCore& core, Instant now) { return core.status(now); }));
+  const std::lock_guard lock(inner_->mutex);
+  if (inner_->running) inner_->running->describe(status);
+  return status;
+}
+
+EventStream Terminal::events() {
+  return EventStream(std::make_shared<EventStream::Inner>(
+      EventStream::Inner{inner_->state, inner_->state->notifier.first_event()}));
+}
+
+}  // namespace kestrel

@@ -1,0 +1,160 @@
+#include "terminal/runtime/translate.h"
+
+namespace kestrel::runtime {
+namespace {
+
+FieldInfo::Type to_public(FieldType type) {
+  switch (type) {
+    case FieldType::kInt:
+      return FieldInfo::Type::kInt;
+    case FieldType::kDecimal:
+      return FieldInfo::Type::kDecimal;
+    case FieldType::kTimestamp:
+      return FieldInfo::Type::kTimestamp;
+    case FieldType::kBytes:
+      return FieldInfo::Type::kBytes;
+    case FieldType::kText:
+      break;
+  }
+  return FieldInfo::Type::kText;
+}
+
+FieldInfo describe(const Schema& schema, const std::vector<GroupIndex>& groups, FieldIndex index) {
+  const Field& field = schema.fields[index];
+  const FieldType type = index == kKeyField ? FieldType::kText : field.type;
+  return {field.name, to_public(type), field.scale, groups[index]};
+}
+
+Cell to_cell(const FieldInfo& field, Value&& value) {
+  if (const auto* number = std::get_if<std::int64_t>(&value)) {
+    if (field.type == FieldInfo::Type::kDecimal) return Decimal{*number, field.scale};
+    if (field.type == FieldInfo::Type::kTimestamp) return Timestamp(Duration(*number));
+    return *number;
+  }
+  auto* text = std::get_if<std::string>(&value);
+  if (text == nullptr) return {};
+  if (field.type == FieldInfo::Type::kBytes) return Blob(text->begin(), text->end());
+  return std::move(*text);
+}
+
+std::pair<Readiness, Cause> classify(const core::Pending& pending) {
+  switch (pending.condition) {
+    case core::Condition::kLive:
+      return {Readiness::kLive, Cause::kNone};
+    case core::Condition::kTuningIn:
+      return {Readiness::kWaiting, Cause::kTuningIn};
+    case core::Condition::kCollecting:
+      return {Readiness::kWaiting, Cause::kCollecting};
+    case core::Condition::kSavingFloor:
+      return {Readiness::kWaiting, Cause::kSavingFloor};
+    case core::Condition::kAwaitingMark:
+      return {Readiness::kWaiting, Cause::kAwaitingMark};
+    case core::Condition::kNoSignal:
+      return {Readiness::kStale, Cause::kNoSignal};
+    case core::Condition::kUnknownFormat:
+      return {Readiness::kStale, Cause::kUnknownFormat};
+    case core::Condition::kWrongKey:
+      return {Readiness::kStale, Cause::kWrongKey};
+    case core::Condition::kOtherFeed:
+      return {Readiness::kStale, Cause::kOtherFeed};
+    case core::Condition::kGap:
+      return {Readiness::kStale, Cause::kGap};
+    case core::Condition::kTooOld:
+      return {Readiness::kStale, Cause::kTooOld};
+    case core::Condition::kClockSkew:
+      return {Readiness::kStale, Cause::kClockSkew};
+    case core::Condition::kOldLineage:
+      return {Readiness::kStale, Cause::kOldLineage};
+    case core::Condition::kAborted:
+      throw Aborted(pending.reason);
+    case core::Condition::kRefused:
+      break;
+  }
+  throw Refused(pending.reason);
+}
+
+std::vector<Reading> readings_of(const core::CoreStatus& status) {
+  const wire::ReceiverCounters& heard = status.receiver;
+  return {
+      {"feed_records", "Records in the feed", false, status.record_count},
+      {"pages_on_air", "Pages in the feed, counted once for each field group", false, status.pages_on_air},
+      {"pages_held", "Pages in the cache that are current", false, status.pages_held},
+      {"pages_suspect", "Pages in the cache that await revalidation", false, status.pages_suspect},
+      {"cache_bytes", "Memory that the cache uses", false, status.cache_bytes},
+      {"pages_loaded", "Missing or suspect pages taken from the air", true, status.pages_loaded},
+      {"pages_revalidated", "Suspect pages cleared without a reload", true, status.pages_revalidated},
+      {"gaps", "Times that a version was missed or the air fell silent", true, status.gaps},
+      {"gaps_abandoned", "Gaps that could not be repaired", true, status.gaps_abandoned},
+      {"contradictions", "Times that signed data made no sense, and the cache was dropped", true,
+       status.contradictions},
+      {"datagrams", "Datagrams received", true, heard.datagrams},
+      {"datagrams_damaged", "Datagrams cut short or with a bad checksum", true, heard.damaged},
+      {"datagrams_other_feed", "Datagrams of another feed", true, heard.other_feed},
+      {"datagrams_unknown_format", "Datagrams in an unknown format", true, heard.unknown_format},
+      {"blocks", "Blocks received and verified", true, heard.blocks},
+      {"blocks_repaired", "Blocks that needed their parity", true, heard.blocks_repaired},
+      {"blocks_lost", "Blocks that lost more than their parity could repair", true, heard.blocks_lost},
+      {"blocks_bad_signature", "Blocks under a wrong, unknown or retired key", true, heard.bad_signature},
+  };
+}
+
+}  // namespace
+
+core::Query to_query(const Request& request, std::optional<core::PinId> pin) {
+  if (request.prefix && !request.keys.empty()) throw Refused("a request takes keys or a prefix, not both");
+  if (!request.prefix && !request.after.empty()) throw Refused("`after` continues a prefix, so it needs one");
+  if (request.prefix && pin) throw Refused("a pinned snapshot reads keys, not a prefix");
+  return {.keys = request.keys,
+          .prefix = request.prefix,
+          .limit = request.limit,
+          .after = request.after,
+          .fields = request.fields,
+          .pin = pin};
+}
+
+Answer to_answer(core::CoreAnswer&& answer) {
+  Answer out;
+  out.stamp = {answer.lineage, answer.version, answer.time, answer.age, std::move(answer.silent_publishers)};
+  const std::vector<GroupIndex> groups = answer.schema->group_by_field();
+  for (const FieldIndex field : answer.fields) out.fields.push_back(describe(*answer.schema, groups, field));
+  out.more = answer.more;
+  out.records.resize(answer.keys.size());
+  for (std::size_t row = 0; row < out.records.size(); ++row) {
+    Record& record = out.records[row];
+    record.key = std::move(answer.keys[row]);
+    // Moved out, so that each row's memory is free for the next.
+    std::optional<std::vector<Value>> values = std::move(answer.records[row]);
+    if (!values) continue;
+    record.present = true;
+    record.cells.reserve(out.fields.size());
+    for (std::size_t column = 0; column < out.fields.size(); ++column) {
+      record.cells.push_back(to_cell(out.fields[column], std::move((*values)[column])));
+    }
+  }
+  return out;
+}
+
+FeedInfo to_feed_info(const Schema& schema) {
+  FeedInfo feed{.schema_version = schema.version, .valuation = schema.valuation};
+  const std::vector<GroupIndex> groups = schema.group_by_field();
+  for (std::size_t field = 0; field < schema.fields.size(); ++field) {
+    feed.fields.push_back(describe(schema, groups, static_cast<FieldIndex>(field)));
+  }
+  return feed;
+}
+
+TerminalStatus to_status(const core::CoreStatus& status) {
+  return {.progress = to_progress({status.condition, status.reason}),
+          .stamp = {status.lineage, status.version, status.time, status.age},
+          .cycle = status.cycle,
+          .clock_skew = status.clock_skew,
+          .readings = readings_of(status)};
+}
+
+Progress to_progress(const core::Pending& pending) {
+  const auto [readiness, cause] = classify(pending);
+  return {
+      readiness, cause, pending.reason, pending.records_held, pending.records_wanted, pending.expected_wait};
+}
+
+}  // namespace kestrel::runtime

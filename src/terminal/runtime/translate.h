@@ -1,0 +1,20 @@
+// From the core's types to the library's public ones.
+#pragma once
+
+#include "kestrel/status.h"
+#include "terminal/core/terminal_types.h"
+
+namespace kestrel::runtime {
+
+inline BootTime to_boot_time(Instant instant) { return BootTime(instant.time_since_epoch()); }
+inline Instant to_instant(BootTime time) { return Instant(time.time_since_epoch()); }
+
+core::Query to_query(const Request& request, std::optional<core::PinId> pin);
+Answer to_answer(core::CoreAnswer&& answer);
+FeedInfo to_feed_info(const Schema& schema);
+TerminalStatus to_status(const core::CoreStatus& status);
+
+/// Throws Aborted or Refused if the condition is final.
+Progress to_progress(const core::Pending& pending);
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,1 @@
+kestrel_part(valuation LINKS kestrel_csv kestrel_runtime)

@@ -1,0 +1,107 @@
+#include "terminal/valuation/amount.h"
+
+#include <charconv>
+#include <cmath>
+
+namespace kestrel::valuation {
+namespace {
+
+constexpr std::size_t kMaxDigits = 60;
+constexpr int kMaxExponent = 60;
+
+std::optional<int> parse_exponent(std::string_view text) {
+  if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
+  int exponent = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), exponent);
+  if (error != std::errc() || end != text.end() || exponent > kMaxExponent || exponent < -kMaxExponent)
+    return {};
+  return exponent;
+}
+
+}  // namespace
+
+std::optional<Amount> Amount::parse(std::string_view text) {
+  const bool negative = text.starts_with('-');
+  if (negative || text.starts_with('+')) text.remove_prefix(1);
+  const std::size_t mark = text.find_first_of("eE");
+  const std::optional<int> exponent =
+      mark == std::string_view::npos ? 0 : parse_exponent(text.substr(mark + 1));
+  text = text.substr(0, mark);
+  if (!exponent || text.empty() || text == "." || text.size() > kMaxDigits) return {};
+  const std::size_t point = text.find('.');
+  Amount amount;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    if (index == point) continue;
+    if (text[index] < '0' || text[index] > '9') return {};
+    amount.digits_ = amount.digits_ * 10 + (text[index] - '0');
+  }
+  const int scale =
+      (point == std::string_view::npos ? 0 : static_cast<int>(text.size() - point - 1)) - *exponent;
+  if (scale < 0) amount.digits_ *= power_of_ten(static_cast<unsigned>(-scale));
+  amount.scale_ = static_cast<unsigned>(std::max(scale, 0));
+  if (negative) amount.digits_ = -amount.digits_;
+  return amount;
+}
+
+std::optional<Amount> Amount::of(const Cell& cell) {
+  if (const auto* decimal = std::get_if<Decimal>(&cell)) return Amount(*decimal);
+  if (const auto* number = std::get_if<std::int64_t>(&cell)) return Amount(Decimal{*number, 0});
+  return {};
+}
+
+Amount& Amount::operator+=(const Amount& other) {
+  const unsigned scale = std::max(scale_, other.scale_);
+  digits_ = digits_at(scale) + other.digits_at(scale);
+  scale_ = scale;
+  return *this;
+}
+
+Amount& Amount::operator*=(const Amount& other) {
+  digits_ *= other.digits_;
+  scale_ += other.scale_;
+  return *this;
+}
+
+Amount Amount::operator-() const {
+  Amount negated = *this;
+  negated.digits_ = -digits_;
+  return negated;
+}
+
+double Amount::approximate() const { return digits_.convert_to<double>() / std::pow(10.0, scale_); }
+
+bool Amount::operator==(const Amount& other) const {
+  const unsigned scale = std::max(scale_, other.scale_);
+  return digits_at(scale) == other.digits_at(scale);
+}
+
+std::string Amount::text(unsigned least_places) const {
+  std::size_t places = std::max(scale_, least_places);
+  std::string text = abs(digits_at(static_cast<unsigned>(places))).str();
+  if (text.size() <= places) text.insert(0, places + 1 - text.size(), '0');
+  for (; places > least_places && text.back() == '0'; --places) text.pop_back();
+  if (places > 0) text.insert(text.size() - places, ".");
+  return digits_ < 0 ? "-" + text : text;
+}
+
+std::string Amount::grouped(unsigned places) const {
+  Amount rounded = *this;
+  if (scale_ > places) {
+    const Digits unit = power_of_ten(scale_ - places);
+    rounded.digits_ = (digits_ + digits_.sign() * unit / 2) / unit;
+    rounded.scale_ = places;
+  }
+  std::string text = rounded.text(places);
+  const std::size_t first = text.starts_with('-') ? 1 : 0;
+  for (std::size_t end = std::min(text.find('.'), text.size()); end > first + 3; end -= 3)
+    text.insert(end - 3, ",");
+  return text;
+}
+
+Amount::Digits Amount::power_of_ten(unsigned exponent) { return pow(Digits(10), exponent); }
+
+Amount::Digits Amount::digits_at(unsigned scale) const {
+  return scale == scale_ ? digits_ : digits_ * power_of_ten(scale - scale_);
+}
+
+}  // namespace kestrel::valuation

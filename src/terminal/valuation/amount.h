@@ -1,0 +1,46 @@
+// An exact decimal of any size. Sums and products never round or overflow.
+#pragma once
+
+#include <boost/multiprecision/cpp_int.hpp>
+
+#include "kestrel/answer.h"
+
+namespace kestrel::valuation {
+
+class Amount {
+ public:
+  Amount() = default;
+  explicit Amount(Decimal decimal) : digits_(decimal.digits), scale_(decimal.scale) {}
+
+  /// Reads digits with an optional sign, point and exponent. Gives nothing for anything else.
+  static std::optional<Amount> parse(std::string_view text);
+  /// Gives nothing unless the cell is an int or a decimal.
+  static std::optional<Amount> of(const Cell& cell);
+
+  Amount& operator+=(const Amount& other);
+  Amount& operator*=(const Amount& other);
+  Amount operator-() const;
+  /// By value: 1.0 equals 1.
+  bool operator==(const Amount& other) const;
+  [[nodiscard]] bool positive() const { return digits_ > 0; }
+  [[nodiscard]] int sign() const { return digits_.sign(); }
+  /// For judging sizes. Never for a total.
+  [[nodiscard]] double approximate() const;
+
+  /// Every digit that matters, and at least `least_places` after the point.
+  [[nodiscard]] std::string text(unsigned least_places = 0) const;
+  /// For people: rounded half away from zero, with commas between thousands.
+  [[nodiscard]] std::string grouped(unsigned places) const;
+
+ private:
+  using Digits =
+      boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
+
+  static Digits power_of_ten(unsigned exponent);
+  [[nodiscard]] Digits digits_at(unsigned scale) const;
+
+  Digits digits_;
+  unsigned scale_ = 0;
+};
+
+}  // namespace kestrel::valuation

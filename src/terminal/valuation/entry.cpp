@@ -1,0 +1,203 @@
+#include "terminal/valuation/entry.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "base/record/basics.h"
+#include "base/record/text.h"
+#include "terminal/valuation/identity.h"
+#include "terminal/valuation/side.h"
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+using Role = Entry::Role;
+
+/// Whether a row has a number besides the count of rows that may start it.
+bool has_figures(const Entry& entry) {
+  const ColumnMap& layout = *entry.layout;
+  for (std::size_t column = 0; column < entry.row->cells.size(); ++column) {
+    const bool counts_rows = column == 0 && layout.key != 0 && layout.quantity != 0 && layout.value != 0;
+    if (!counts_rows && is_money(entry.cell(column))) return true;
+  }
+  return false;
+}
+
+bool is_note(const Entry& entry) {
+  const std::string& symbol = entry.holding.symbol;
+  if (symbol.starts_with('#') && !entry.quantity) return true;
+  if (has_figures(entry) || entry.row->cell(entry.layout->key).starts_with('#')) return false;
+  const std::string text = text_of(*entry.row);
+  if (states_cash(text)) return false;
+  if (looks_like_ticker(symbol)) return is_remark(symbol);
+  if (is_remark(text) || labels_section(text) || (!symbol.empty() && is_remark(symbol))) return true;
+  return is_number(text) || text == entry.cell(entry.layout->account) ||
+         text == entry.cell(entry.layout->asset_class);
+}
+
+Role role_of(const Entry& entry) {
+  const valuation::Holding& holding = entry.holding;
+  const ColumnMap& layout = *entry.layout;
+  const bool priced = entry.quantity && is_money(entry.cell(layout.price));
+  if (labels_total(holding.symbol)) {
+    // In capitals, TOTAL and SUM are tickers too.
+    const bool is_one_word = words_of(holding.symbol).size() == 1;
+    if (looks_like_ticker(holding.symbol) ? entry.quantity.has_value() : priced && !is_one_word)
+      return Role::kPerhapsTotal;
+    if (has_figures(entry) || words_of(holding.symbol).size() <= 2) return Role::kTotal;
+  }
+  const std::string_view account = entry.cell(layout.account);
+  if (labels_total(account) ||
+      is_one_of(squeezed(account), {"all", "allaccounts", "combined", "consolidated"}))
+    return Role::kTotal;
+  bool labelled = false;
+  for (std::size_t column = 0; column < entry.row->cells.size(); ++column) {
+    const std::string_view cell = entry.cell(column);
+    if (column == layout.key || cell.empty() || is_money(cell)) continue;
+    labelled = true;
+    if (!labels_total(cell)) continue;
+    if (holding.symbol.empty() && !priced && (has_figures(entry) || words_of(cell).size() <= 2))
+      return Role::kTotal;
+    if ((column != layout.name || holding.symbol.empty()) &&
+        is_one_of(squeezed(cell), {"total", "subtotal", "grandtotal"}))
+      return Role::kTotal;
+  }
+  if (is_note(entry)) return Role::kNote;
+  return holding.symbol.empty() && !labelled ? Role::kPerhapsTotal : Role::kHolding;
+}
+
+void check_shape(const Entry& entry) {
+  const csv::StoredRow& row = *entry.row;
+  if (row.cells.size() > entry.layout->width && has_figures(entry)) {
+    throw InputError(fmt::format("line {}: {} cells under a header of {}. Does a number or name need quotes?",
+                                 row.line, row.cells.size(), entry.layout->width));
+  }
+  const std::string_view quantity = entry.cell(entry.layout->quantity);
+  if (!entry.quantity && has_digit(quantity) && !is_remark(quantity) &&
+      looks_like_ticker(entry.holding.symbol) && !labels_cash(entry.holding.symbol)) {
+    throw InputError(fmt::format("line {}: the quantity of {} is {}, which is not a number", row.line,
+                                 in_quotes(entry.holding.symbol), in_quotes(quantity)));
+  }
+}
+
+Entry read_cells(const csv::StoredRow& row, const ColumnMap& layout, const Figures& figures) {
+  Entry entry{.row = &row, .layout = &layout, .holding = {.line = row.line}};
+  valuation::Holding& holding = entry.holding;
+  if (is_number(row.cell(layout.quantity))) entry.quantity = figures.exact(row, layout.quantity, "quantity");
+  // NA and NAN are tickers.
+  const std::string_view symbol = row.cell(layout.key);
+  holding.symbol = entry.quantity && looks_like_ticker(symbol) ? symbol : entry.cell(layout.key);
+  holding.name = entry.cell(layout.name);
+  entry.value = figures.money(entry.cell(layout.value));
+  for (const std::string& currency : {currency_in(entry.cell(layout.value)), layout.value_currency,
+                                      currency_code(entry.cell(layout.value_currency_column)),
+                                      currency_code(entry.cell(layout.currency))}) {
+    if (!currency.empty() && is_one_of(entry.value_currency, {"", "$"})) entry.value_currency = currency;
+  }
+  for (const Column column : {layout.market_currency, layout.currency, layout.value_currency_column}) {
+    if (holding.stated.currency.empty()) holding.stated.currency = currency_code(entry.cell(column));
+  }
+  if (const std::string quoted = currency_in(entry.cell(layout.price));
+      holding.stated.currency.empty() && quoted != "$")
+    holding.stated.currency = quoted;
+  return entry;
+}
+
+/// Notes what the row's own multiplier, price and value say, for comparing with the feed.
+void state_figures(Entry& entry, const Figures& figures) {
+  valuation::Stated& stated = entry.holding.stated;
+  stated.multiplier = figures.money(entry.cell(entry.layout->multiplier));
+  if (stated.multiplier && !stated.multiplier->positive()) stated.multiplier.reset();
+  if (!entry.value || entry.value->sign() == 0 || !entry.quantity) return;
+  const double value = std::abs(entry.value->approximate());
+  if (value < 1) return;  // It is mostly rounding.
+  stated.value = value;
+  const std::optional<valuation::Amount> price = figures.money(entry.cell(entry.layout->price));
+  const double product = price ? std::abs(price->approximate() * entry.quantity->approximate()) : 0;
+  if (product > 0) stated.implied_multiplier = value / product;
+}
+
+/// An option's hundred and a bond's hundredth cannot be rates of exchange.
+bool has_plain_multiplier(const valuation::Stated& stated) {
+  if (!stated.implied_multiplier) return false;
+  const double digits =
+      std::log10(*stated.implied_multiplier / (stated.multiplier ? stated.multiplier->approximate() : 1));
+  return std::abs(digits - std::round(digits)) < 0.002;
+}
+
+/// A file in several currencies may give all its values in one. They then say nothing of a line's size.
+void discount_converted_values(std::span<Entry> entries) {
+  std::set<std::string_view> currencies;
+  bool local = true;
+  for (const Entry& entry : entries) {
+    const valuation::Stated& stated = entry.holding.stated;
+    if (entry.role != Role::kHolding) continue;
+    currencies.insert({stated.currency, entry.value_currency});
+    if (entry.holding.kind != valuation::Holding::Kind::kCash && stated.value)
+      local = local && has_plain_multiplier(stated);
+  }
+  currencies.erase("");
+  currencies.erase("$");
+  if (local || currencies.size() < 2) return;
+  for (Entry& entry : entries) {
+    if (entry.layout->value_currency.empty() && !entry.layout->value_currency_column &&
+        !entry.layout->market_currency)
+      entry.value_currency = currency_in(entry.cell(entry.layout->value));
+    if (has_plain_multiplier(entry.holding.stated)) continue;
+    entry.holding.stated.implied_multiplier.reset();
+    entry.holding.stated.value.reset();
+  }
+}
+
+/// A row cannot be the total of a symbol that no other row has, whatever its account is called.
+void keep_sole_rows(std::span<Entry> entries) {
+  std::set<std::string_view> held;
+  for (const Entry& entry : entries) {
+    if (entry.role == Role::kHolding) held.insert(entry.holding.symbol);
+  }
+  for (Entry& entry : entries) {
+    const std::string& symbol = entry.holding.symbol;
+    if (entry.role == Role::kTotal && entry.quantity && !symbol.empty() && !labels_total(symbol) &&
+        !held.contains(symbol))
+      entry.role = Role::kHolding;
+  }
+}
+
+}  // namespace
+
+void Entry::doubt(std::string_view reason) {
+  holding.kind = valuation::Holding::Kind::kUnclear;
+  holding.doubt = fmt::format("{}: {}", reason, in_quotes(text_of(*row)));
+  takes_alias = false;
+}
+
+void read_entries(const Table& table, const Figures& figures, std::vector<Entry>& entries) {
+  const std::size_t first = entries.size();
+  for (const csv::StoredRow& row : table.rows) {
+    Entry& entry = entries.emplace_back(read_cells(row, table.layout, figures));
+    entry.role = role_of(entry);
+    if (entry.role != Role::kNote) check_shape(entry);
+    state_figures(entry, figures);
+  }
+  const auto added = std::span(entries).subspan(first);
+  keep_sole_rows(added);
+  discount_converted_values(added);
+  const Identifier identifier(table, figures);
+  std::string_view section = table.title != nullptr ? table.title->cell(0) : "";
+  bool among_trades = false;
+  for (Entry& entry : added) {
+    if (entry.row->cells.size() == 1 && words_of(entry.row->cell(0)).size() <= 3)
+      among_trades = labels_activity(entry.row->cell(0));
+    if (entry.role == Role::kNote && labels_section(text_of(*entry.row))) section = entry.row->cells.back();
+    if (entry.role != Role::kHolding && entry.role != Role::kPerhapsTotal) continue;
+    identifier.identify(entry, section);
+    if (entry.quantity) apply_side(entry, section);
+    if (entry.quantity && among_trades) entry.doubt("it may be a trade");
+  }
+}
+
+}  // namespace kestrel::holdings_file

@@ -1,0 +1,37 @@
+// One row of a table of holdings, while the file is being accounted for.
+#pragma once
+
+#include "terminal/valuation/figures.h"
+
+namespace kestrel::holdings_file {
+
+struct Entry {
+  enum class Role : std::uint8_t {
+    kHolding,  ///< Or what may be one.
+    kNote,
+    kTotal,         ///< Labelled as one.
+    kPerhapsTotal,  ///< A holding, unless it adds up other rows.
+    kLot,           ///< Part of a position that has a row of its own.
+  };
+  const csv::StoredRow* row = nullptr;
+  const ColumnMap* layout = nullptr;
+  Role role = Role::kHolding;
+  valuation::Holding holding;
+  std::optional<valuation::Amount> quantity;
+  std::optional<valuation::Amount> value;  ///< As the file gives it.
+  std::string value_currency;
+  /// Whether an alias can say what the line is. It cannot supply a quantity or a side.
+  bool takes_alias = true;
+  bool takes_alias_by_symbol = true;
+
+  [[nodiscard]] std::string_view cell(Column column) const {
+    return csv::is_placeholder(row->cell(column)) ? std::string_view() : row->cell(column);
+  }
+  /// Leaves the line unvalued, whatever the aliases say, and shows its text.
+  void doubt(std::string_view reason);
+};
+
+/// Reads each row by itself. Throws InputError for one that has too many cells or a spoilt quantity.
+void read_entries(const Table& table, const Figures& figures, std::vector<Entry>& entries);
+
+}  // namespace kestrel::holdings_file

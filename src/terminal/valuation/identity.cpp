@@ -1,0 +1,154 @@
+#include "terminal/valuation/identity.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/record/limits.h"
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+using Kind = valuation::Holding::Kind;
+
+void settle(valuation::Holding& holding, Kind kind, std::string_view detail) {
+  holding.kind = kind;
+  (kind == Kind::kUnclear ? holding.doubt : holding.key) = detail;
+}
+
+void settle_as_cash(valuation::Holding& holding, std::string_view currency) {
+  if (currency.empty()) {
+    settle(holding, Kind::kUnclear, "cash in no stated currency: give an alias such as cash:USD");
+  } else {
+    settle(holding, Kind::kCash, currency);
+  }
+}
+
+/// A Type column whose Cash is an asset also has other assets in it. One of Cash and Margin is about
+/// accounts.
+bool types_are_assets(const Table& table) {
+  const auto any_type = [&](Choices words) {
+    return std::ranges::any_of(
+        table.rows, [&](const csv::StoredRow& row) { return mentions(row.cell(table.layout.type), words); });
+  };
+  return !any_type({"margin", "ira", "isa"}) &&
+         any_type({"equity", "equities", "stock", "stocks", "share", "shares", "etf", "fund", "bond",
+                   "option", "future", "call", "put", "aktie", "aktien"});
+}
+
+bool is_named_cash(const valuation::Holding& holding) {
+  return holding.symbol.size() == 3 && looks_like_ticker(holding.symbol) &&
+         squeezed(holding.name) == squeezed(holding.symbol) + "cash";
+}
+
+/// Money that could be spent or borrowed is not money held.
+bool is_allowance(std::string_view label) {
+  return mentions(
+      label, {"available", "settled", "power", "withdraw", "withdrawal", "withdrawable", "dividend", "flow"});
+}
+
+/// The terms of an option, a future or a bond whose symbol is only that of the share beneath it.
+std::string contract_terms(const Entry& entry, std::string_view section) {
+  const ColumnMap& layout = *entry.layout;
+  if (has_digit(entry.holding.symbol) && !is_number(entry.holding.symbol)) return {};
+  std::string terms;
+  for (const std::size_t column : layout.contract) {
+    if (entry.cell(column).find_first_not_of("0.,") != std::string_view::npos)
+      terms.append(" ").append(entry.cell(column));
+  }
+  if (is_number(entry.holding.symbol)) return terms;
+  const std::string& name = entry.holding.name;
+  if (has_digit(name) && mentions(name, {"call", "put"}) &&
+      !mentions(name, {"etf", "fund", "covered", "write", "income"}))
+    terms.append(" ").append(name);
+  for (const std::string_view kind : {entry.cell(layout.asset_class), entry.cell(layout.type), section}) {
+    if (is_one_of(squeezed(kind), {"option", "options", "opt", "equityoption", "equityandindexoptions",
+                                   "call", "put", "future", "futures", "fut"})) {
+      terms.append(" ").append(kind);
+    }
+  }
+  return terms;
+}
+
+}  // namespace
+
+Identifier::Identifier(const Table& table, const Figures& figures)
+    : figures_(figures), asset_class_(table.layout.asset_class) {
+  if (!asset_class_ && table.layout.type && types_are_assets(table)) asset_class_ = table.layout.type;
+}
+
+void Identifier::identify(Entry& entry, std::string_view section) const {
+  valuation::Holding& holding = entry.holding;
+  const std::string_view symbol = holding.symbol;
+  if (!entry.quantity || (entry.quantity->sign() == 0 && entry.value && entry.value->sign() != 0)) {
+    identify_without_quantity(entry);
+  } else if (counts_money(entry)) {
+    std::string currency = is_named_cash(holding) || is_common_currency(symbol) ? holding.symbol : "";
+    for (const std::string& next :
+         {holding.stated.currency, currency_in(holding.symbol + " " + holding.name), entry.value_currency}) {
+      if (currency.empty()) currency = next;
+    }
+    settle_as_cash(holding, currency);
+  } else if (entry.cell(asset_class_).empty() && (is_common_currency(symbol) || squeezed(symbol) == "cash")) {
+    settle(holding, Kind::kUnclear, "cash or a ticker? Give an alias");
+  } else if (symbol.empty()) {
+    entry.doubt("no symbol");
+    entry.takes_alias = true;
+  } else if (symbol.size() > kMaxKeyBytes) {
+    settle(holding, Kind::kUnclear, "the symbol is too long");
+  } else if (const std::string terms = contract_terms(entry, section); !terms.empty()) {
+    if (holding.name.empty()) holding.name = holding.symbol + terms;
+    settle(holding, Kind::kUnclear,
+           "the symbol may be only this contract's underlying: give an alias by name");
+    entry.takes_alias_by_symbol = false;
+  } else {
+    settle(holding, Kind::kInstrument, symbol);
+  }
+}
+
+void Identifier::identify_without_quantity(Entry& entry) const {
+  valuation::Holding& holding = entry.holding;
+  const std::string label = holding.symbol + " " + holding.name + " " + std::string(entry.cell(asset_class_));
+  const std::optional<valuation::Amount> price = figures_.money(entry.cell(entry.layout->price));
+  const bool at_par = !price || price->sign() == 0 || price->approximate() == 1;
+  if (!at_par || !is_money(entry.cell(entry.layout->value)) || !labels_cash(label) || is_allowance(label)) {
+    entry.doubt("no quantity");
+    return;
+  }
+  entry.quantity = entry.value ? *entry.value : figures_.exact(*entry.row, *entry.layout->value, "amount");
+  // In a file with converted values, the label's currency need not be the amount's.
+  const bool by_label = entry.value_currency.empty() && holding.stated.currency.empty();
+  const std::string named = by_label || entry.value_currency == "$" ? currency_in(label) : "";
+  settle_as_cash(holding,
+                 by_label || (named.ends_with('D') && !named.empty()) ? named : entry.value_currency);
+}
+
+bool Identifier::counts_money(const Entry& entry) const {
+  const valuation::Holding& holding = entry.holding;
+  if (is_named_cash(holding)) return true;
+  const std::optional<valuation::Amount> price = figures_.money(entry.cell(entry.layout->price));
+  const bool at_par = price && price->approximate() == 1;
+  const auto is_cash_class = [&](Column column) {
+    return is_one_of(squeezed(entry.cell(column)),
+                     {"cash", "cashcollateralandmargins", "geldmarkt", "bargeld", "currency"});
+  };
+  const bool names_money = is_common_currency(holding.symbol) || squeezed(holding.symbol) == "cash";
+  if (is_cash_class(asset_class_)) {
+    // A fund of bills may be classed as cash, and still has a price for each share.
+    const bool per_share = holding.stated.implied_multiplier
+                               ? std::abs(*holding.stated.implied_multiplier - 1) < 0.1
+                               : price && price->approximate() != 100;
+    return names_money || at_par || !per_share;
+  }
+  if (price && !at_par) return false;
+  if (names_money)
+    return at_par || (is_cash_class(entry.layout->type) && holding.name.empty()) ||
+           (labels_cash(holding.name) && words_of(holding.name).size() <= 2);
+  const std::string label = holding.symbol + " " + holding.name;
+  // A fund has a ticker, which brokers star when the fund holds an account's spare cash.
+  const bool is_sweep = at_par && holding.symbol.ends_with('*');
+  return labels_cash(label) && !is_allowance(label) &&
+         (is_sweep || (!looks_like_ticker(holding.symbol) && (at_par || words_of(label).size() <= 2)));
+}
+
+}  // namespace kestrel::holdings_file

@@ -1,0 +1,61 @@
+// Holdings, and how they are read from the files that people keep them in.
+#pragma once
+
+#include <map>
+
+#include "base/csv/text_source.h"
+#include "terminal/valuation/amount.h"
+
+namespace kestrel::valuation {
+
+inline constexpr std::size_t kMaxHoldings = 100'000;
+inline constexpr std::size_t kMaxHoldingsBytes = std::size_t{32} << 20U;
+
+/// What a file itself says of a line. A match in the feed that contradicts it is not valued.
+struct Stated {
+  std::string currency;
+  std::optional<Amount> multiplier;
+  std::optional<double> implied_multiplier;  ///< Its value over its quantity and price.
+  std::optional<double> value;               ///< If it is in the line's own currency.
+};
+
+struct Holding {
+  enum class Kind : std::uint8_t {
+    kInstrument,  ///< `key` is looked up in the feed.
+    kCash,        ///< `key` is its currency, or "$" for unnamed dollars. The quantity is its value.
+    kUnclear,     ///< It is not valued. `doubt` says why.
+  };
+  std::uint64_t line = 0;
+  std::string symbol;  ///< As the file spells it.
+  std::string name;    ///< As the file gives it, if it does.
+  Amount quantity;
+  bool has_quantity = false;  ///< Only an unclear line can lack one.
+  Kind kind = Kind::kInstrument;
+  std::string key;
+  std::string doubt;
+  Stated stated;
+};
+
+/// Each row below the file's header is in one of these lists.
+struct Portfolio {
+  std::vector<Holding> holdings;
+  std::vector<std::uint64_t> skipped_lines;  ///< Certainly not holdings: notes, totals, lots and trades.
+};
+
+/// From a symbol or a name in a holdings file to a key of the feed, or to "cash:" and a currency.
+using Aliases = std::map<std::string, std::string, std::less<>>;
+
+/// Each may be left empty. A column is given by its header or by its number from 1.
+struct HoldingsOptions {
+  std::string key_column;
+  std::string quantity_column;
+  std::string decimal_mark;  ///< "." or ",".
+  std::string encoding;      ///< As iconv names it. Otherwise UTF-8.
+};
+
+/// These throw an InputError that names the line and the way out.
+Portfolio read_holdings(csv::TextSource source, const HoldingsOptions& options = {},
+                        const Aliases& aliases = {});
+Aliases read_aliases(csv::TextSource source);
+
+}  // namespace kestrel::valuation

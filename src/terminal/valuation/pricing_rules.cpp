@@ -1,0 +1,118 @@
+#include "terminal/valuation/pricing_rules.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/record/basics.h"
+#include "base/record/text.h"
+
+namespace kestrel::valuation {
+namespace {
+
+using Json = nlohmann::json;
+
+Amount to_amount(const Json& value) {
+  const std::optional<Amount> amount =
+      Amount::parse(value.is_string() ? value.get<std::string>() : value.dump());
+  if (!amount)
+    throw InputError(fmt::format("the feed's valuation rules: {} is not a number", in_quotes(value.dump())));
+  return *amount;
+}
+
+Json as_list(const Json& value) { return value.is_array() ? value : Json::array({value}); }
+
+/// A misspelt or newer rule, if passed over, would give a wrong total.
+void refuse_unknown_rules(const Json& json) {
+  constexpr std::array kKnown = {"price", "no_value",         "currency",           "multiplier",
+                                 "name",  "default_currency", "default_multiplier", "rate_key"};
+  for (const auto& rule : json.items()) {
+    if (std::ranges::find(kKnown, rule.key()) != kKnown.end()) continue;
+    throw InputError(fmt::format("the feed's valuation rule {} is not one of: {}", in_quotes(rule.key()),
+                                 fmt::join(kKnown, ", ")));
+  }
+}
+
+PricingRules parse(const std::string& text) {
+  PricingRules rules;
+  try {
+    const Json json = text.empty() ? Json::object() : Json::parse(text);
+    refuse_unknown_rules(json);
+    rules.prices = as_list(json.value("price", Json::array())).get<std::vector<std::string>>();
+    for (const Json& marker : as_list(json.value("no_value", Json::array())))
+      rules.no_values.push_back(to_amount(marker));
+    rules.currency = json.value("currency", "");
+    rules.multiplier = json.value("multiplier", "");
+    rules.name = json.value("name", "");
+    rules.default_currency = json.value("default_currency", "");
+    if (json.contains("default_multiplier")) rules.default_multiplier = to_amount(json["default_multiplier"]);
+    rules.rate_key = json.value("rate_key", "");
+  } catch (const Json::exception& error) {
+    throw InputError(fmt::format("the feed's valuation rules cannot be read: {}", error.what()));
+  }
+  return rules;
+}
+
+bool is_numeric(const FieldInfo& field) {
+  return field.type == FieldInfo::Type::kInt || field.type == FieldInfo::Type::kDecimal;
+}
+
+std::string numeric_fields(const FeedInfo& feed) {
+  std::vector<std::string> names;
+  for (const FieldInfo& field : feed.fields) {
+    if (is_numeric(field)) names.push_back(in_quotes(field.name));
+  }
+  return names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "));
+}
+
+void check_field(const FeedInfo& feed, const std::string& name, std::string_view role, bool numeric) {
+  const auto field = std::ranges::find(feed.fields, name, &FieldInfo::name);
+  if (field != feed.fields.end() && (!numeric || is_numeric(*field))) return;
+  throw InputError(
+      fmt::format("the {} field {} is not {}", role, in_quotes(name),
+                  numeric ? "one of the feed's numbers: " + numeric_fields(feed) : "in the feed"));
+}
+
+}  // namespace
+
+std::vector<std::string> PricingRules::fields() const {
+  std::vector<std::string> names;
+  const auto add = [&](const std::string& field) {
+    if (!field.empty() && std::ranges::find(names, field) == names.end()) names.push_back(field);
+  };
+  std::ranges::for_each(prices, add);
+  add(currency);
+  add(multiplier);
+  return names;
+}
+
+std::string PricingRules::rate_key_for(std::string_view from, std::string_view to) const {
+  std::string key = rate_key;
+  for (const auto& [mark, code] :
+       {std::pair<std::string_view, std::string_view>{"{from}", from}, {"{to}", to}}) {
+    if (const std::size_t at = key.find(mark); at != std::string::npos) key.replace(at, mark.size(), code);
+  }
+  return key;
+}
+
+PricingRules pricing_rules(const FeedInfo& feed, const std::vector<std::string>& prices) {
+  PricingRules rules = parse(feed.valuation);
+  if (!prices.empty()) rules.prices = prices;
+  if (rules.prices.empty()) {
+    throw InputError("the feed does not say which field is the price. Choose with --price from: " +
+                     numeric_fields(feed));
+  }
+  for (const std::string& price : rules.prices) check_field(feed, price, "price", true);
+  if (!rules.multiplier.empty()) check_field(feed, rules.multiplier, "multiplier", true);
+  if (!rules.currency.empty()) check_field(feed, rules.currency, "currency", false);
+  if (!rules.name.empty()) check_field(feed, rules.name, "name", false);
+  if (!rules.rate_key.empty() && rules.rate_key.find("{from}") == std::string::npos) {
+    throw InputError("the feed's rate_key has no {from}");
+  }
+  if (!rules.rate_key.empty() && rules.rate_key.find("{to}") == std::string::npos) {
+    throw InputError("the feed's rate_key has no {to}");
+  }
+  return rules;
+}
+
+}  // namespace kestrel::valuation

@@ -1,0 +1,29 @@
+// Which fields give an instrument's value. docs/valuation.md describes the JSON.
+#pragma once
+
+#include "terminal/valuation/amount.h"
+
+namespace kestrel::valuation {
+
+struct PricingRules {
+  std::vector<std::string> prices;  ///< The first with a value counts.
+  std::vector<Amount> no_values;    ///< Prices that mean "none".
+  // Field names, each empty if the feed has no such field.
+  std::string currency;
+  std::string multiplier;
+  std::string name;
+
+  std::string default_currency;
+  std::optional<Amount> default_multiplier;
+  std::string rate_key;  ///< With {from} and {to} for the currencies.
+
+  /// What to read of each instrument. The name is not among them, since it tends to air slowly.
+  [[nodiscard]] std::vector<std::string> fields() const;
+  /// The key whose price is one unit of `from` in `to`.
+  [[nodiscard]] std::string rate_key_for(std::string_view from, std::string_view to) const;
+};
+
+/// The feed's own rules, with `prices` instead of its price fields if any are given. Throws InputError.
+PricingRules pricing_rules(const FeedInfo& feed, const std::vector<std::string>& prices = {});
+
+}  // namespace kestrel::valuation

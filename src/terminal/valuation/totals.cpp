@@ -1,0 +1,180 @@
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "terminal/valuation/reconcile.h"
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+using Role = Entry::Role;
+
+/// Adds up one column. A total may cover the rows since any earlier break in the file (a header, a title or
+/// another total), those up to any later one, or those that share an account, a currency, a class or a
+/// symbol.
+class Sums {
+ public:
+  using Measure = std::function<std::optional<double>(const Entry&)>;
+
+  Sums(std::span<const Entry> entries, const Measure& measure) {
+    double sum = 0;
+    const ColumnMap* layout = nullptr;
+    for (const Entry& entry : entries) {
+      before_.push_back(sum);
+      const bool interrupts = entry.role != Role::kHolding && entry.role != Role::kLot;
+      if (entry.layout != std::exchange(layout, entry.layout) || interrupts || entry.row->after_blank) {
+        breaks_.insert(sum);
+      }
+      const std::optional<double> amount = entry.role == Role::kHolding ? measure(entry) : std::nullopt;
+      if (!amount) continue;
+      sum += *amount;
+      for (const Column column :
+           {layout->account, layout->currency, layout->asset_class, Column(layout->key)})
+        groups_[entry.cell(column)] += *amount;
+    }
+    breaks_.insert(sum);
+  }
+
+  [[nodiscard]] bool explains(std::size_t index, const Entry& total, double amount, double slack) const {
+    const auto is_break = [&](double sum) {
+      const auto near = breaks_.lower_bound(sum - slack);
+      return near != breaks_.end() && *near <= sum + slack;
+    };
+    const auto is_group = [&](std::string_view label) {
+      const auto group = groups_.find(label);
+      return !label.empty() && group != groups_.end() && std::abs(group->second - amount) <= slack;
+    };
+    return is_break(before_[index] - amount) ||
+           (total.role == Role::kTotal && is_break(before_[index] + amount)) ||
+           std::ranges::any_of(total.row->cells, [&](std::string_view cell) {
+             return is_group(cell) || is_group(cell.substr(0, cell.rfind(' '))) ||
+                    is_group(cell.substr(cell.find(' ') + 1));
+           });
+  }
+
+ private:
+  std::vector<double> before_;  ///< Each entry.
+  std::set<double> breaks_;
+  std::map<std::string_view, double> groups_;
+};
+
+std::optional<double> size_of(const std::optional<valuation::Amount>& amount) {
+  return amount ? std::optional(amount->approximate()) : std::nullopt;
+}
+
+/// The ways in which files add up their values and their quantities.
+class Ledger {
+ public:
+  explicit Ledger(std::span<const Entry> entries) {
+    const auto unless_cash = [](const Entry& entry, const std::optional<valuation::Amount>& amount) {
+      return labels_cash(entry.holding.symbol + " " + entry.holding.name) ||
+                     entry.holding.kind == valuation::Holding::Kind::kCash
+                 ? std::nullopt
+                 : size_of(amount);
+    };
+    values_.emplace_back(entries, [](const Entry& entry) { return size_of(entry.value); });
+    values_.emplace_back(entries, [&](const Entry& entry) { return unless_cash(entry, entry.value); });
+    values_.emplace_back(entries, [](const Entry& entry) {
+      const bool is_short = entry.quantity && entry.quantity->sign() < 0;
+      return entry.value && is_short ? -std::abs(entry.value->approximate()) : size_of(entry.value);
+    });
+    quantities_.emplace_back(entries, [](const Entry& entry) { return size_of(entry.quantity); });
+    quantities_.emplace_back(entries, [&](const Entry& entry) { return unless_cash(entry, entry.quantity); });
+    quantities_.emplace_back(
+        entries, [](const Entry& entry) { return std::abs(size_of(entry.quantity).value_or(0)); });
+    for (const Entry& entry : entries) {
+      if (entry.role != Role::kHolding) continue;
+      ++holdings_;
+      if (!entry.value && is_money(entry.cell(entry.layout->value))) values_legible_ = false;
+      if (!entry.value) continue;
+      has_values_ = true;
+      if (!is_one_of(entry.value_currency, {"", "$"})) currencies_.insert(entry.value_currency);
+      in_whole_units_ = in_whole_units_ && entry.value->text().find('.') == std::string::npos;
+    }
+  }
+
+  [[nodiscard]] std::size_t holdings() const { return holdings_; }
+
+  /// Nothing if the row has no figure that can be checked.
+  [[nodiscard]] std::optional<bool> confirms(std::size_t index, const Entry& total) const {
+    const auto explained = [&](const std::vector<Sums>& ways, const valuation::Amount& figure, double slack) {
+      const double amount = figure.approximate();
+      return std::ranges::any_of(ways, [&](const Sums& sums) {
+        return sums.explains(index, total, amount, slack + 1e-9 * std::abs(amount));
+      });
+    };
+    if (total.value && has_values_ && values_legible_) {
+      const double rounding = (in_whole_units_ ? 0.5 : 0.005) * static_cast<double>(holdings_ + 1);
+      if (explained(values_, *total.value, rounding)) return true;
+      if (!is_converted(total)) return false;
+    }
+    if (total.quantity) return explained(quantities_, *total.quantity, 1e-6);
+    return {};
+  }
+
+ private:
+  [[nodiscard]] bool is_converted(const Entry& total) const {
+    return currencies_.size() > 1 || (!currencies_.empty() && !is_one_of(total.value_currency, {"", "$"}) &&
+                                      !currencies_.contains(total.value_currency));
+  }
+
+  std::vector<Sums> values_;
+  std::vector<Sums> quantities_;
+  std::set<std::string> currencies_;
+  std::size_t holdings_ = 0;
+  bool has_values_ = false;
+  bool values_legible_ = true;
+  bool in_whole_units_ = true;
+};
+
+/// A fund may be called Total Return, so a label alone makes a total only if it says little else.
+bool is_plainly_total(const Entry& entry) {
+  return std::ranges::any_of(entry.row->cells, [](const std::string& cell) {
+    return labels_total(cell) &&
+           (words_of(cell).size() <= 2 || mentions(cell, {"in", "for", "value", "account"}));
+  });
+}
+
+void settle_possible_totals(std::span<Entry> entries) {
+  const Ledger ledger(entries);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    Entry& entry = entries[index];
+    if (entry.role != Role::kPerhapsTotal) continue;
+    const bool sums_several = ledger.holdings() > 1 || !entry.holding.symbol.empty() || entry.value;
+    const bool adds_up = sums_several && ledger.confirms(index, entry) == true;
+    entry.role = adds_up && entry.holding.name.empty() ? Role::kNote : Role::kHolding;
+    if (adds_up) entry.doubt("a total or a holding");
+  }
+}
+
+void check_labelled_totals(std::span<Entry> entries) {
+  const Ledger ledger(entries);
+  const bool lists_cash = std::ranges::any_of(entries, [](const Entry& entry) {
+    return entry.role == Role::kHolding && labels_cash(text_of(*entry.row));
+  });
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    Entry& entry = entries[index];
+    if (entry.role != Role::kTotal) continue;
+    const std::optional<bool> confirmed = ledger.confirms(index, entry);
+    if (!lists_cash && entry.value && states_cash(text_of(*entry.row))) {
+      entry.doubt("a total of cash that no line lists");
+    } else if (confirmed == false) {
+      entry.doubt("the file's lines do not add up to this total");
+    } else if (!confirmed && !is_plainly_total(entry)) {
+      entry.doubt("a total or a holding");
+    }
+    if (!entry.holding.doubt.empty()) entry.role = Role::kHolding;
+  }
+}
+
+}  // namespace
+
+void settle_totals(std::span<Entry> entries) {
+  if (std::ranges::count(entries, Role::kPerhapsTotal, &Entry::role) > 0) settle_possible_totals(entries);
+  if (std::ranges::count(entries, Role::kTotal, &Entry::role) > 0) check_labelled_totals(entries);
+}
+
+}  // namespace kestrel::holdings_file

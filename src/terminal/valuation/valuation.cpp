@@ -1,0 +1,216 @@
+#include "terminal/valuation/valuation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::valuation {
+namespace {
+
+/// How far a line's value may be from its quantity times its price: the two may be of different moments.
+constexpr double kMostDrift = 1.1;
+/// With no price in the file to go by, a value that is this many times off is taken for a misreading.
+constexpr double kMostMove = 8;
+
+double times_apart(double left, double right) { return std::max(left / right, right / left); }
+
+/// How the file's own account of a line contradicts the feed's. Empty if it does not.
+std::string contradiction(const Position& position, const Amount& value) {
+  const Stated& stated = position.holding->stated;
+  if (!stated.currency.empty() && stated.currency != holdings_file::currency_code(position.currency))
+    return "in " + position.currency + ", not " + stated.currency + ": give an alias";
+  const Amount multiplier = position.multiplier.value_or(Amount(Decimal{1, 0}));
+  if (stated.multiplier && stated.multiplier != multiplier)
+    return fmt::format("the file's multiplier is {}, but the feed's is {}", stated.multiplier->text(),
+                       multiplier.text());
+  if (!stated.value || value.sign() == 0) return {};
+  const double moved = times_apart(std::abs(value.approximate()), *stated.value);
+  if (!stated.implied_multiplier)
+    return moved < kMostMove
+               ? ""
+               : fmt::format("the feed gives {}, but the file says {:.2f}", value.grouped(2), *stated.value);
+  // A file may quote in pence what the feed quotes in pounds. The values then agree after all.
+  const double apart = times_apart(*stated.implied_multiplier, multiplier.approximate());
+  if (apart < kMostDrift + 0.5 / *stated.value || moved < std::sqrt(apart)) return {};
+  return fmt::format(
+      "the file's value is {:.4g} times its quantity and price, but the feed's multiplier is {}",
+      *stated.implied_multiplier, multiplier.text());
+}
+
+/// Reads records by the rules.
+class Pricer {
+ public:
+  Pricer(const PricingRules& rules, const Answer& answer) : rules_(rules) {
+    for (const std::string& field : rules.prices) prices_.push_back(answer.column(field));
+    if (!rules.currency.empty()) currency_ = answer.column(rules.currency);
+    if (!rules.multiplier.empty()) multiplier_ = answer.column(rules.multiplier);
+  }
+
+  void value(const Record& record, Position& position) const {
+    if (!record.present) {
+      position.problem = "not in the feed";
+      return;
+    }
+    find_price(record, position);
+    if (currency_) position.currency = to_text(record.cells[*currency_]);
+    if (position.currency.empty()) position.currency = rules_.default_currency;
+    if (multiplier_) position.multiplier = Amount::of(record.cells[*multiplier_]);
+    if (!position.multiplier || !position.multiplier->positive())
+      position.multiplier = rules_.default_multiplier;
+    if (!position.price) {
+      position.problem = "no price";
+    } else if (multiplier_ && !position.multiplier) {
+      position.problem = "no multiplier";
+    } else if (currency_ && position.currency.empty()) {
+      position.problem = "no currency";
+    } else {
+      multiply(position);
+    }
+  }
+
+  [[nodiscard]] std::optional<Amount> rate(const Record& record) const {
+    Position quote;
+    if (record.present) find_price(record, quote);
+    return quote.price && quote.price->positive() ? quote.price : std::nullopt;
+  }
+
+ private:
+  /// Where the feed has no currency or no multiplier, the file's stand.
+  static void multiply(Position& position) {
+    const Holding& holding = *position.holding;
+    if (position.currency.empty()) position.currency = holding.stated.currency;
+    if (!position.multiplier) position.multiplier = holding.stated.multiplier;
+    Amount value = holding.quantity;
+    value *= *position.price;
+    if (position.multiplier) value *= *position.multiplier;
+    position.problem = contradiction(position, value);
+    if (position.problem.empty()) position.value = std::move(value);
+  }
+
+  void find_price(const Record& record, Position& position) const {
+    for (std::size_t choice = 0; choice < prices_.size(); ++choice) {
+      std::optional<Amount> price = Amount::of(record.cells[prices_[choice]]);
+      if (!price || std::ranges::find(rules_.no_values, *price) != rules_.no_values.end()) continue;
+      position.price = std::move(price);
+      position.price_field = rules_.prices[choice];
+      return;
+    }
+  }
+
+  const PricingRules& rules_;
+  std::vector<std::size_t> prices_;
+  std::optional<std::size_t> currency_;
+  std::optional<std::size_t> multiplier_;
+};
+
+/// A file that writes every amount with "$" means the dollar that all its instruments are priced in.
+void name_dollars(std::vector<Position>& positions) {
+  const auto is_unnamed = [](const Position& position) {
+    return position.holding->kind == Holding::Kind::kCash && position.currency == "$";
+  };
+  if (std::ranges::none_of(positions, is_unnamed)) return;
+  std::set<std::string> currencies;
+  for (const Position& position : positions) {
+    if (position.value && !is_unnamed(position)) currencies.insert(position.currency);
+  }
+  const bool known =
+      currencies.size() == 1 &&
+      holdings_file::is_one_of(*currencies.begin(), {"USD", "CAD", "AUD", "NZD", "HKD", "SGD"});
+  for (Position& position : positions) {
+    if (!is_unnamed(position)) continue;
+    position.currency = known ? *currencies.begin() : "";
+    if (known) continue;
+    position.value.reset();
+    position.problem = "cash in which dollars? Give an alias such as cash:USD";
+  }
+}
+
+/// One price cannot be in two currencies. This can only come about in a feed that names none.
+void doubt_two_currencies(std::vector<Position>& positions) {
+  std::map<std::string_view, std::set<std::string_view>> currencies;
+  for (const Position& position : positions) {
+    if (position.price && !position.currency.empty())
+      currencies[position.holding->key].insert(position.currency);
+  }
+  for (Position& position : positions) {
+    if (!position.price || currencies[position.holding->key].size() < 2) continue;
+    position.value.reset();
+    position.problem = "one symbol in two currencies, and the feed names none";
+  }
+}
+
+using Totals = std::map<std::string, Total>;
+
+void add(Totals& totals, const std::string& currency, const Amount& value, std::size_t positions) {
+  Total& total = totals[currency];
+  total.currency = currency;
+  total.value += value;
+  total.positions += positions;
+}
+
+std::vector<Total> largest_first(const Totals& totals, const std::string& wanted_currency) {
+  std::vector<Total> list;
+  for (const auto& [currency, total] : totals) list.push_back(total);
+  std::ranges::stable_sort(list, std::greater(), [&](const Total& total) {
+    return std::pair(!wanted_currency.empty() && total.currency == wanted_currency,
+                     std::abs(total.value.approximate()));
+  });
+  return list;
+}
+
+Totals convert(const Totals& totals, const std::string& currency,
+               const std::function<std::optional<Amount>(const std::string&)>& rate_from,
+               std::vector<Conversion>& conversions) {
+  Totals converted;
+  for (const auto& [from, total] : totals) {
+    const bool foreign = from != currency;
+    const std::optional<Amount> rate = foreign && !from.empty() ? rate_from(from) : std::nullopt;
+    if (foreign) conversions.push_back({from, currency, rate});
+    Amount value = total.value;
+    if (rate) value *= *rate;
+    add(converted, rate ? currency : from, value, total.positions);
+  }
+  return converted;
+}
+
+}  // namespace
+
+Valuation value_portfolio(const Portfolio& portfolio, const PricingRules& rules, const Answer& answer,
+                          const std::string& currency) {
+  const Pricer pricer(rules, answer);
+  Valuation valuation{.stamp = answer.stamp};
+  valuation.positions.reserve(portfolio.holdings.size());
+  Totals totals;
+  auto record = answer.records.begin();
+  for (const Holding& holding : portfolio.holdings) {
+    Position& position =
+        valuation.positions.emplace_back(Position{.holding = &holding, .problem = holding.doubt});
+    if (holding.kind == Holding::Kind::kInstrument) pricer.value(*record++, position);
+    if (holding.kind == Holding::Kind::kCash)
+      std::tie(position.currency, position.value) = std::tie(holding.key, holding.quantity);
+  }
+  if (rules.currency.empty() && rules.default_currency.empty()) doubt_two_currencies(valuation.positions);
+  name_dollars(valuation.positions);
+  for (const Position& position : valuation.positions) {
+    if (position.value) {
+      add(totals, position.currency, *position.value, 1);
+    } else {
+      ++valuation.unvalued;
+    }
+  }
+  const auto rate_from = [&](const std::string& from) {
+    const auto found =
+        std::ranges::find(record, answer.records.end(), rules.rate_key_for(from, currency), &Record::key);
+    return found == answer.records.end() ? std::nullopt : pricer.rate(*found);
+  };
+  valuation.subtotals = largest_first(totals, currency);
+  if (!currency.empty()) totals = convert(totals, currency, rate_from, valuation.conversions);
+  valuation.totals = largest_first(totals, currency);
+  return valuation;
+}
+
+}  // namespace kestrel::valuation

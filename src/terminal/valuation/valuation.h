@@ -1,0 +1,46 @@
+// What a portfolio is worth at one version.
+#pragma once
+
+#include "terminal/valuation/portfolio.h"
+#include "terminal/valuation/pricing_rules.h"
+
+namespace kestrel::valuation {
+
+struct Position {
+  const Holding* holding = nullptr;  ///< In the portfolio that was valued.
+  std::string matched_name;          ///< The feed's name for the instrument, once that is in hand.
+  std::optional<Amount> price;
+  std::string price_field;
+  std::optional<Amount> multiplier;
+  std::string currency;
+  std::optional<Amount> value;  ///< In `currency`. Without it, `problem` says why.
+  std::string problem;
+};
+
+struct Total {
+  std::string currency;  ///< Empty if the feed names none.
+  Amount value;
+  std::size_t positions = 0;
+};
+
+struct Conversion {
+  std::string from;
+  std::string to;
+  std::optional<Amount> rate;  ///< Without one, `from` is totalled apart.
+};
+
+struct Valuation {
+  Stamp stamp;
+  std::vector<Total> totals;     ///< The currency that was asked for first, and then by size.
+  std::vector<Total> subtotals;  ///< Before any conversion.
+  std::vector<Conversion> conversions;
+  std::vector<Position> positions;  ///< In the file's order.
+  std::size_t unvalued = 0;         ///< If there are any, the totals are partial.
+};
+
+/// `answer` has the rules' fields for each instrument in order, and then for any rates. With a `currency`,
+/// totals are converted to it where the answer has a rate.
+Valuation value_portfolio(const Portfolio& portfolio, const PricingRules& rules, const Answer& answer,
+                          const std::string& currency = "");
+
+}  // namespace kestrel::valuation

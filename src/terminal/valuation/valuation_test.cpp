@@ -1,0 +1,111 @@
+#include "terminal/valuation/valuation.h"
+
+#include <gmock/gmock.h>
+
+#include "base/record/basics.h"
+
+namespace kestrel::valuation {
+namespace {
+
+using testing::ElementsAre;
+using Type = FieldInfo::Type;
+
+FeedInfo feed(std::string rules) {
+  return {1,
+          {{"last", Type::kDecimal, 2},
+           {"close", Type::kDecimal, 2},
+           {"currency", Type::kText},
+           {"lot", Type::kInt}},
+          std::move(rules)};
+}
+
+Record quote(std::string key, Cell last, Cell close, Cell currency, Cell lot) {
+  return {std::move(key), true, {std::move(last), std::move(close), std::move(currency), std::move(lot)}};
+}
+
+class Valuing : public testing::Test {
+ protected:
+  Valuation value(const std::string& holdings, std::vector<Record> records,
+                  const std::string& currency = "") {
+    portfolio_ = read_holdings(csv::whole_text(holdings));
+    const FeedInfo info = feed(R"({"price": ["last", "close"], "no_value": "0", "currency": "currency",
+                                   "multiplier": "lot", "rate_key": "{from}/{to}"})");
+    return value_portfolio(portfolio_, pricing_rules(info),
+                           {.fields = info.fields, .records = std::move(records)}, currency);
+  }
+
+  static std::vector<std::string> totals(const Valuation& valuation) {
+    std::vector<std::string> texts;
+    for (const Total& total : valuation.totals) texts.push_back(total.value.text() + " " + total.currency);
+    return texts;
+  }
+
+ private:
+  Portfolio portfolio_;
+};
+
+TEST_F(Valuing, FallsBackPastMissingPricesAndMarkers) {
+  const Valuation valuation =
+      value("A,3\nB,-2\nC,1\n",
+            {quote("A", Decimal{110, 2}, Decimal{9, 2}, "USD", 100),
+             quote("B", Decimal{0, 2}, Decimal{5, 2}, "USD", 1), quote("C", {}, Decimal{-700, 2}, "USD", 1)});
+  EXPECT_THAT(totals(valuation), ElementsAre("322.9 USD"));
+  EXPECT_EQ(valuation.positions[1].price_field, "close");
+  EXPECT_EQ(valuation.unvalued, 0);
+}
+
+TEST_F(Valuing, CountsNothingMissingAsZeroOrOne) {
+  const Decimal price{100, 2};
+  const Valuation valuation =
+      value("A,1\nB,1\nC,1\nD,1\nE,1\nF,5\n", {{"A"},
+                                               quote("B", Decimal{0, 2}, {}, "USD", 1),
+                                               quote("C", price, {}, {}, 1),
+                                               quote("D", price, {}, "USD", {}),
+                                               quote("E", price, {}, "USD", 0),
+                                               quote("F", price, {}, "USD", 1)});
+  std::vector<std::string> problems;
+  for (const Position& position : valuation.positions) problems.push_back(position.problem);
+  EXPECT_THAT(problems, ElementsAre("not in the feed", "no price", "no currency", "no multiplier",
+                                    "no multiplier", ""));
+  EXPECT_EQ(valuation.unvalued, 5);
+  EXPECT_THAT(totals(valuation), ElementsAre("5 USD"));
+}
+
+TEST_F(Valuing, DoubtsAMatchInAnotherCurrencyThanTheFileStates) {
+  const Valuation valuation = value("Ticker,Shares,Market Currency\nA,1,USD\nB,1,USD\n",
+                                    {quote("A", 7, {}, "USD", 1), quote("B", 9, {}, "CHF", 1)});
+  EXPECT_THAT(totals(valuation), ElementsAre("7 USD"));
+  EXPECT_EQ(valuation.positions[1].problem, "in CHF, not USD: give an alias");
+}
+
+TEST_F(Valuing, ConvertsOnlyCurrenciesWithARate) {
+  const std::string holdings = "Symbol,Name,Quantity\nA,,1\nB,,1\nC,,1\nEUR,EUR CASH,10\n";
+  const Decimal price{250, 2};
+  const std::vector<Record> records = {quote("A", price, {}, "USD", 1),
+                                       quote("B", price, {}, "EUR", 1),
+                                       quote("C", price, {}, "JPY", 1),
+                                       quote("EUR/USD", Decimal{111, 2}, {}, {}, {}),
+                                       {"JPY/USD"}};
+  EXPECT_THAT(totals(value(holdings, records)), ElementsAre("12.5 EUR", "2.5 JPY", "2.5 USD"));
+  EXPECT_THAT(totals(value(holdings, records, "USD")), ElementsAre("16.375 USD", "2.5 JPY"));
+}
+
+TEST_F(Valuing, PutsTheLargestTotalFirst) {
+  const Valuation valuation =
+      value("A,1\nB,1\nC,9\n",
+            {quote("A", 1, {}, "EUR", 1), quote("B", 1, {}, "EUR", 1), quote("C", 1, {}, "USD", 1)});
+  EXPECT_THAT(totals(valuation), ElementsAre("9 USD", "2 EUR"));
+}
+
+TEST(PricingRules, RefusesRulesThatDoNotFitTheFeed) {
+  for (const char* rules :
+       {"", "[]", R"({"price": "currency"})", R"({"price": "mid"})", R"({"price": 3})",
+        R"({"price": "last", "no_value": "none"})", R"({"price": "last", "rate_key": "{from}"})",
+        R"({"price": "last", "multipler": "lot"})"}) {
+    EXPECT_THROW(pricing_rules(feed(rules)), InputError) << rules;
+  }
+  EXPECT_THAT(pricing_rules(feed(""), {"close"}).fields(), ElementsAre("close"));
+}
+
+}  // namespace
+}  // namespace kestrel::valuation

@@ -1,0 +1,55 @@
+// Keeps a portfolio in hand on a terminal, and values it on request.
+#pragma once
+
+#include "kestrel/terminal.h"
+#include "terminal/valuation/valuation.h"
+
+namespace kestrel::valuation {
+
+struct ValuerOptions {
+  std::vector<std::string> prices;  ///< Instead of the feed's price fields.
+  std::string currency;             ///< To convert totals to.
+  bool names = true;                ///< Whether to collect the instruments' names as well.
+  std::optional<Timestamp> at;      ///< Values at the first mark from then on. Not for next().
+};
+
+struct ValuationUpdate {
+  Progress progress;
+  std::optional<Valuation> valuation;
+};
+
+/// For one thread at a time. The terminal outlives it, and it outlives its valuations. Its calls throw what
+/// the terminal's do, and InputError if the feed's rules cannot be used.
+class Valuer {
+ public:
+  Valuer(Terminal& terminal, Portfolio portfolio, ValuerOptions options);
+
+  [[nodiscard]] const Portfolio& portfolio() const { return portfolio_; }
+
+  /// Waits for the names too, but goes without them at the deadline or a pinned time.
+  Valuation value(const Wait& wait);
+  /// As Watch::next. Numbers never wait for names.
+  std::optional<ValuationUpdate> next(const Wait& wait);
+
+ private:
+  /// Starts over if the feed's rules are not those in use.
+  void follow_rules(const Wait& wait);
+  /// Gives nothing if the answer showed that more rates are needed. They are then asked for.
+  std::optional<Valuation> complete(const Answer& answer);
+  void collect_names(const Wait& wait);
+  void add_names(Valuation& valuation) const;
+
+  Terminal& terminal_;
+  Portfolio portfolio_;
+  ValuerOptions options_;
+  std::optional<Snapshot> snapshot_;
+  std::optional<std::string> rules_text_;
+  PricingRules rules_;
+  Request request_;  ///< The instruments, then the rates.
+  std::optional<Watch> prices_;
+  std::optional<Watch> names_watch_;
+  std::vector<Record> names_;
+  Wait::Clock::time_point names_due_;
+};
+
+}  // namespace kestrel::valuation

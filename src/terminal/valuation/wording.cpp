@@ -1,0 +1,199 @@
+#include "terminal/valuation/wording.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/csv/column_name.h"
+#include "base/csv/header.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+bool is_small(char character) { return character >= 'a' && character <= 'z'; }
+bool is_capital(char character) { return character >= 'A' && character <= 'Z'; }
+bool is_letter(char character) { return is_small(character) || is_capital(character); }
+
+bool is_part_of_word(char character) {
+  return is_letter(character) || (character >= '0' && character <= '9') ||
+         static_cast<unsigned char>(character) > 0x7F;
+}
+
+struct CurrencyMark {
+  std::size_t at = 0;
+  std::size_t size = 0;
+  std::string_view currency;
+};
+
+/// The longer of two signs that end alike comes first. The yen's sign is also the yuan's, so it names
+/// neither.
+constexpr auto kSigns = std::to_array<std::pair<std::string_view, std::string_view>>({{"US$", "USD"},
+                                                                                      {"CA$", "CAD"},
+                                                                                      {"AU$", "AUD"},
+                                                                                      {"HK$", "HKD"},
+                                                                                      {"NZ$", "NZD"},
+                                                                                      {"C$", "CAD"},
+                                                                                      {"A$", "AUD"},
+                                                                                      {"S$", "SGD"},
+                                                                                      {"R$", "BRL"},
+                                                                                      {"$", "$"},
+                                                                                      {"€", "EUR"},
+                                                                                      {"£", "GBP"},
+                                                                                      {"₹", "INR"},
+                                                                                      {"₩", "KRW"},
+                                                                                      {"¥", ""}});
+
+std::optional<CurrencyMark> find_code(std::string_view text) {
+  for (std::size_t at = 0; at + 3 <= text.size(); ++at) {
+    if (!is_capital(text[at])) continue;
+    const bool alone =
+        (at == 0 || !is_letter(text[at - 1])) && (at + 3 == text.size() || !is_letter(text[at + 3]));
+    if (alone && is_common_currency(text.substr(at, 3))) return CurrencyMark{at, 3, text.substr(at, 3)};
+  }
+  return {};
+}
+
+std::optional<CurrencyMark> find_currency(std::string_view text) {
+  if (const auto code = find_code(text)) return code;
+  for (const auto& [sign, currency] : kSigns) {
+    if (const std::size_t at = text.find(sign); at != std::string_view::npos)
+      return CurrencyMark{at, sign.size(), currency};
+  }
+  return {};
+}
+
+bool is_sentence(std::string_view text) {
+  std::size_t words = 1;
+  std::size_t small_words = 0;
+  for (std::size_t at = 1; at < text.size(); ++at) {
+    if (text[at - 1] != ' ' || text[at] == ' ') continue;
+    ++words;
+    small_words += is_small(text[at]) ? 1 : 0;
+  }
+  if (words >= 12) return true;
+  return words >= 4 && small_words >= 2 &&
+         (text.ends_with('.') ||
+          mentions(text, {"is", "are", "not", "please", "subject", "results", "prices", "data", "information",
+                          "purposes", "provided", "delayed", "this", "sind", "ist", "ohne"}));
+}
+
+}  // namespace
+
+bool is_one_of(std::string_view text, Choices choices) {
+  return std::ranges::find(choices, text) != choices.end();
+}
+
+std::vector<std::string> words_of(std::string_view text) {
+  std::vector<std::string> words;
+  bool within = false;
+  for (const char character : csv::folded_name(text)) {
+    const bool part = is_part_of_word(character);
+    if (part && !within) words.emplace_back();
+    if (part) words.back() += character;
+    within = part;
+  }
+  return words;
+}
+
+std::string squeezed(std::string_view text) {
+  std::string letters = csv::folded_name(text);
+  std::erase_if(letters, [](char character) { return !is_part_of_word(character); });
+  return letters;
+}
+
+bool mentions(std::string_view text, Choices words) {
+  return std::ranges::any_of(words_of(text), [&](const std::string& word) { return is_one_of(word, words); });
+}
+
+bool is_blank(std::string_view cell) { return cell.empty() || csv::is_placeholder(cell); }
+
+bool has_digit(std::string_view text) { return text.find_first_of("0123456789") != std::string_view::npos; }
+
+bool looks_like_ticker(std::string_view text) {
+  return std::ranges::any_of(text, is_capital) && std::ranges::none_of(text, is_small) &&
+         text.find(' ') == std::string_view::npos && !text.starts_with('#');
+}
+
+bool labels_total(std::string_view text) {
+  const std::vector<std::string> words = words_of(text);
+  const auto is_total = [](std::string_view word) {
+    return is_one_of(word,
+                     {"total", "totals", "subtotal", "subtotals", "sum", "summe", "zwischensumme", "gesamt",
+                      "gesamtsumme", "gesamtwert", "totaal", "totale", "totalt", "totaux", "合計", "合计"});
+  };
+  return !words.empty() && (is_total(words.front()) || is_total(words.back()));
+}
+
+bool labels_cash(std::string_view text) {
+  return mentions(text, {"cash", "fcash", "sweep", "bargeld", "geldmarkt", "liquidität", "guthaben",
+                         "liquidités", "efectivo"}) ||
+         squeezed(text).find("moneymarket") != std::string::npos;
+}
+
+bool states_cash(std::string_view text) {
+  constexpr std::size_t kMostWords = 8;
+  return text.find_first_of("123456789") != std::string_view::npos && labels_cash(text) &&
+         words_of(text).size() <= kMostWords;
+}
+
+bool labels_section(std::string_view text) {
+  const std::vector<std::string> words = words_of(text);
+  return !words.empty() && !looks_like_ticker(text) && std::ranges::all_of(words, [](std::string_view word) {
+    return is_one_of(
+        word, {"equity",    "equities", "stocks",     "options",     "bonds",  "futures",  "etfs",   "funds",
+               "mutual",    "fixed",    "income",     "and",         "long",   "short",    "shorts", "open",
+               "positions", "holdings", "securities", "investments", "aktien", "anleihen", "fonds"});
+  });
+}
+
+bool labels_activity(std::string_view text) {
+  return mentions(text, {"trades", "transaction", "transactions", "orders", "executions", "fills", "activity",
+                         "history", "dividends", "umsätze"});
+}
+
+bool is_remark(std::string_view text) {
+  const std::vector<std::string> words = words_of(text);
+  if (words.empty() || text.starts_with('#') || text.starts_with("©") || is_sentence(text)) return true;
+  if (is_one_of(words.front(), {"disclaimer", "disclaimers", "disclosures", "footnotes", "generated",
+                                "downloaded", "exported", "printed", "created", "copyright"})) {
+    return true;
+  }
+  if (looks_like_ticker(text)) return false;
+  const std::string start = words.front() + " " + (words.size() > 1 ? words[1] : "");
+  const std::string_view label = text.substr(0, text.find(':'));
+  return is_one_of(start, {"as of", "end of", "data as", "date downloaded", "report generated", "notes "}) ||
+         (words.front() == "page" && has_digit(text)) ||
+         (label != text &&
+          mentions(label, {"note", "notes", "source", "date", "time", "account", "updated"}) &&
+          !mentions(label, {"balance", "value"}));
+}
+
+bool is_common_currency(std::string_view text) {
+  return is_one_of(text, {"USD", "EUR", "GBP", "JPY", "CHF", "CAD", "AUD", "NZD", "CNY", "HKD", "SGD", "INR",
+                          "KRW", "MXN", "BRL", "SEK", "NOK", "DKK", "ZAR"});
+}
+
+std::string currency_code(std::string_view text) {
+  if (text == "GBp") return "GBX";
+  std::string code(text);
+  for (char& letter : code) letter = is_small(letter) ? static_cast<char>(letter - 'a' + 'A') : letter;
+  return code;
+}
+
+std::string currency_in(std::string_view text) {
+  const std::optional<CurrencyMark> mark = find_currency(text);
+  if (!mark) return {};
+  const std::optional<CurrencyMark> second = find_code(text.substr(mark->at + mark->size));
+  return std::string(second && second->currency != mark->currency ? "" : mark->currency);
+}
+
+std::string without_currency(std::string_view text) {
+  std::string rest(text);
+  if (text.find_first_not_of("0123456789.,-") == std::string_view::npos) return rest;
+  if (const std::optional<CurrencyMark> mark = find_currency(text)) {
+    const std::size_t end = std::min(rest.find_first_not_of(' ', mark->at + mark->size), rest.size());
+    rest.erase(mark->at, end - mark->at);
+  }
+  return std::string(csv::trimmed(rest));
+}
+
+}  // namespace kestrel::holdings_file

@@ -1,0 +1,1 @@
+kestrel_part(admin LINKS kestrel_uplink)

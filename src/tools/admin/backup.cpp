@@ -1,0 +1,94 @@
+#include "tools/admin/backup.h"
+
+#include <fmt/core.h>
+
+#include "base/config/settings_table.h"
+#include "base/os/file.h"
+#include "base/os/scratch_folder.h"
+#include "server/peers/peer_calls.h"
+#include "server/settings/key_files.h"
+#include "server/uplink/highest_air.h"
+#include "tools/admin/lineage.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr Duration kAnswerTimeout = std::chrono::seconds(5);
+constexpr Duration kCheckpointTimeout = std::chrono::minutes(10);
+
+std::filesystem::path fetch_fresh_checkpoint(const settings::ServerConfig& config,
+                                             const std::filesystem::path& folder) {
+  std::string reasons;
+  for (const settings::ServerAddress& address : config.servers) {
+    try {
+      peers::PeerClient client(config, address);
+      // A paused server should cost a few seconds, and not the time that a checkpoint may take.
+      client.ask(peers::Question::kStatus, {}, kAnswerTimeout);
+      client.ask(peers::Question::kCheckpointNow, {}, kCheckpointTimeout);
+      return client.fetch_checkpoint(folder).path;
+    } catch (const peers::PeerError& error) {
+      reasons += fmt::format("\n  {}", error.what());
+    }
+  }
+  throw InputError("no server could give a backup:" + reasons);
+}
+
+void require_current_key(const settings::ServerConfig& server, std::uint32_t current) {
+  const std::uint32_t held = settings::read_signing_key(server).serial;
+  if (held >= current) return;
+  throw InputError(
+      fmt::format("{} holds key {}, which key {} has retired, so terminals would refuse it. Put that key, or "
+                  "a new one from "
+                  "`kestrel rotate-key`, in every server's bundle, and run this again",
+                  server.signing_key_file.string(), held, current));
+}
+
+}  // namespace
+
+checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const std::filesystem::path& file) {
+  const std::filesystem::path folder = absolute(file).parent_path();
+  const os::ScratchFolder scratch(folder);
+  const std::filesystem::path fetched = fetch_fresh_checkpoint(config, scratch.path());
+  checkpoint::Checkpoint backup = read_backup(fetched, config.feed);
+  permissions(fetched, static_cast<std::filesystem::perms>(os::kPrivateFile));
+  rename(fetched, file);
+  os::sync_folder(folder);
+  return backup;
+}
+
+checkpoint::Checkpoint read_backup(const std::filesystem::path& file, FeedId feed) {
+  checkpoint::Checkpoint backup = checkpoint::read_checkpoint(file);
+  if (backup.feed != feed) {
+    throw InputError(fmt::format("{} belongs to feed {}, and this is feed {}", file.string(),
+                                 config::feed_id_text(backup.feed), config::feed_id_text(feed)));
+  }
+  return backup;
+}
+
+checkpoint::Checkpoint read_backup_for_rehearsal(const std::filesystem::path& file, FeedId feed) {
+  checkpoint::Checkpoint backup = checkpoint::read_checkpoint(file);
+  if (std::exchange(backup.feed, feed) == feed) {
+    throw InputError(
+        "a rehearsal under the backup's own feed id would take its terminals over: use a feed that `kestrel "
+        "create` has made for it");
+  }
+  sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
+  state.controls.key_serial = 0;
+  state.controls.publishers.clear();
+  backup.server_state = sequencer::encode_server_state(state);
+  return backup;
+}
+
+Lineage restore(const settings::ServerConfig& server, checkpoint::Checkpoint backup,
+                const peers::AirRank& heard) {
+  sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
+  state.controls.key_serial =
+      std::max({state.controls.key_serial, heard.key_serial, uplink::read_highest_air(server).key_serial});
+  require_current_key(server, state.controls.key_serial);
+  // Receipts from the old history must not answer retries in the new one.
+  state.retries = {};
+  return begin_lineage(server, cluster::LogFolder(server.log_folder()), std::move(backup), std::move(state),
+                       heard.lineage);
+}
+
+}  // namespace kestrel::admin

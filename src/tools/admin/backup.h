@@ -1,0 +1,26 @@
+// Takes a backup of a running feed, and starts a feed again from one. A backup is a checkpoint file.
+#pragma once
+
+#include "server/checkpoint/checkpoint.h"
+#include "server/peers/air_rank.h"
+#include "server/settings/server_config.h"
+
+namespace kestrel::admin {
+
+/// Writes a checked copy of all that was committed before the call, from the first server that can give it.
+checkpoint::Checkpoint take_backup(const settings::ServerConfig& config, const std::filesystem::path& file);
+
+/// Reads a backup or a checkpoint whole. Throws InputError if it is damaged or belongs to another feed.
+checkpoint::Checkpoint read_backup(const std::filesystem::path& file, FeedId feed);
+
+/// Reads a backup of another feed as if it were of `feed`, whose keys it then goes by.
+/// Throws InputError if it is of that very feed.
+checkpoint::Checkpoint read_backup_for_rehearsal(const std::filesystem::path& file, FeedId feed);
+
+/// Gives a stopped server the backup, under a new lineage, and gives that lineage. `heard` is what terminals
+/// may have heard though neither the backup nor the disk knows of it. Throws InputError if the server is
+/// running, or if its signing key is retired.
+Lineage restore(const settings::ServerConfig& server, checkpoint::Checkpoint backup,
+                const peers::AirRank& heard);
+
+}  // namespace kestrel::admin

@@ -1,0 +1,146 @@
+#include "tools/admin/create_feed.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/config/settings_table.h"
+#include "base/os/file.h"
+#include "base/record/text.h"
+#include "server/cluster/permit.h"
+#include "server/settings/key_files.h"
+#include "server/settings/peer_key.h"
+#include "tools/admin/settings_text.h"
+
+namespace kestrel::admin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Lineage kFirstLineage = 1;
+constexpr std::string_view kServerFile = "server.toml";
+
+void check_publishers_fields(const NewFeed& feed) {
+  for (const settings::PublisherConfig& publisher : feed.settings.publishers) {
+    for (const std::string& field : publisher.fields) {
+      if (feed.store.schema().find(field)) continue;
+      throw InputError(fmt::format("publisher {} may write the field {}, which the schema does not have",
+                                   in_quotes(publisher.name), in_quotes(field)));
+    }
+  }
+}
+
+class FeedWriter {
+ public:
+  FeedWriter(fs::path folder, NewFeed feed) : folder_(std::move(folder)), feed_(std::move(feed)) {
+    root_ = {Reader(wire::random_seed()).fixed<FeedId>(), wire::random_seed()};
+    signing_key_ = wire::certify(root_.seed, root_.feed, wire::random_seed(), root_.last_serial);
+    feed_.settings.feed = root_.feed;
+    feed_.settings.root_key = wire::public_key_of(root_.seed);
+    if (feed_.tls) authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
+  }
+
+  [[nodiscard]] FeedId write() const {
+    os::write_file(folder_ / "root.key", as_bytes(settings::root_key_text(root_)), os::kPrivateFile);
+    if (authority_) {
+      os::write_file(folder_ / "authority.pem", as_bytes(authority_->certificate));
+      os::write_file(folder_ / "authority.key", as_bytes(authority_->key), os::kPrivateFile);
+    }
+    for (const settings::PublisherConfig& publisher : feed_.settings.publishers) {
+      os::write_file(folder_ / (publisher.name + ".credential"), as_bytes(publisher.credential + "\n"),
+                     os::kPrivateFile);
+    }
+    for (const settings::ServerAddress& server : feed_.settings.servers) write_bundle(server);
+    os::write_file(folder_ / "terminal.toml", as_bytes(terminal_settings_text(feed_.settings)));
+    return root_.feed;
+  }
+
+ private:
+  void write_bundle(const settings::ServerAddress& server) const {
+    const fs::path bundle = folder_ / server.name;
+    os::make_folder(bundle);
+    fs::permissions(bundle, fs::perms::owner_all);
+    settings::ServerConfig config = feed_.settings;
+    config.name = server.name;
+    if (feed_.popularity_file) {
+      config.popularity_file = "popularity.csv";
+      os::write_file(bundle / *config.popularity_file, os::read_file(*feed_.popularity_file));
+    }
+    if (authority_) {
+      const settings::TlsFiles files = write_certificates(bundle / "tls", *authority_, server.host);
+      config.tls = {relative(files.authority, bundle), relative(files.certificate, bundle),
+                    relative(files.key, bundle)};
+    }
+    os::write_file(bundle / kServerFile, as_bytes(server_heading_text(config) + feed_.settings_text),
+                   os::kPrivateFile);
+
+    config = settings::load_server_config(bundle / kServerFile);
+    os::write_file(config.signing_key_file, as_bytes(settings::signing_key_text(signing_key_)),
+                   os::kPrivateFile);
+    if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
+    start_lineage(config, {root_.feed, kFirstLineage, {}, feed_.store});
+  }
+
+  fs::path folder_;
+  NewFeed feed_;
+  settings::RootKey root_;
+  wire::SigningKey signing_key_;
+  wire::KeySeed peer_key_ = wire::random_seed();
+  std::optional<cluster::CertifiedKey> authority_;
+};
+
+}  // namespace
+
+settings::TlsFiles write_certificates(const fs::path& folder, const cluster::CertifiedKey& authority,
+                                      const std::string& host) {
+  settings::TlsFiles files{folder / "authority.pem", folder / "server.pem", folder / "server.key"};
+  const cluster::CertifiedKey own = cluster::certify_host(authority, host);
+  os::make_folder(folder);
+  os::write_file(files.authority, as_bytes(authority.certificate));
+  os::write_file(files.certificate, as_bytes(own.certificate));
+  os::write_file(files.key, as_bytes(own.key), os::kPrivateFile);
+  return files;
+}
+
+void check_unused(const fs::path& folder) {
+  if (fs::exists(folder) && !(fs::is_directory(folder) && fs::is_empty(folder))) {
+    throw InputError(fmt::format("{} is already in use. Name a new or empty folder", folder.string()));
+  }
+}
+
+FeedId create_feed(const fs::path& folder, NewFeed feed) {
+  check_publishers_fields(feed);
+  os::make_folder(folder);
+  check_unused(folder);
+  try {
+    return FeedWriter(folder, std::move(feed)).write();
+  } catch (...) {
+    for (const auto& entry : fs::directory_iterator(folder)) fs::remove_all(entry);
+    throw;
+  }
+}
+
+std::vector<fs::path> server_files_in(const fs::path& folder) {
+  std::vector<fs::path> files;
+  if (fs::is_directory(folder)) {
+    for (const auto& entry : fs::directory_iterator(folder)) {
+      if (fs::exists(entry.path() / kServerFile)) files.push_back(entry.path() / kServerFile);
+    }
+  }
+  if (files.empty()) {
+    throw InputError(fmt::format("{} holds no server's bundle. Name a folder that `kestrel create` filled",
+                                 folder.string()));
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint) {
+  const Version version = checkpoint.store.version();
+  os::make_folder(server.checkpoint_folder());
+  checkpoint::write_checkpoint(
+      checkpoint::checkpoint_path(server.checkpoint_folder(), checkpoint.lineage, version), checkpoint);
+  cluster::permit_new_log(server.log_folder(), checkpoint.lineage, version);
+}
+
+}  // namespace kestrel::admin

@@ -1,0 +1,34 @@
+// Makes a new feed: its keys, a bundle for each server and one file for terminals.
+#pragma once
+
+#include "server/checkpoint/checkpoint.h"
+#include "server/cluster/certificates.h"
+#include "server/settings/server_config.h"
+
+namespace kestrel::admin {
+
+struct NewFeed {
+  std::string settings_text;
+  settings::ServerConfig settings;  ///< What parse_feed_settings makes of that text.
+  store::Store store;
+  std::optional<std::filesystem::path> popularity_file;
+  bool tls = false;
+};
+
+/// Throws InputError unless the folder is missing or empty.
+void check_unused(const std::filesystem::path& folder);
+
+/// Fills an unused folder. If it fails, it leaves the folder empty.
+FeedId create_feed(const std::filesystem::path& folder, NewFeed feed);
+
+/// Fills a bundle's tls folder for a server at `host`.
+settings::TlsFiles write_certificates(const std::filesystem::path& folder,
+                                      const cluster::CertifiedKey& authority, const std::string& host);
+
+/// The server.toml of each bundle in a feed's folder. Throws InputError if there is none.
+std::vector<std::filesystem::path> server_files_in(const std::filesystem::path& folder);
+
+/// Gives a server the first checkpoint of a lineage, and lets that lineage's log begin there.
+void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint);
+
+}  // namespace kestrel::admin

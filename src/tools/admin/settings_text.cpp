@@ -1,0 +1,163 @@
+#include "tools/admin/settings_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/config/shared_settings.h"
+#include "base/record/text.h"
+
+namespace kestrel::admin {
+namespace {
+
+constexpr std::size_t kPortsBetweenServers = 10;
+
+constexpr std::string_view kServersComment =
+    R"(# The servers: 1, 3 or 5, in the same order on each. Publishers connect to `port`. The four ports after it
+# are status_port (HTTP), peer_port, etcd_peer_port and supervisor_port, unless those are set.
+)";
+
+constexpr std::string_view kAirSection = R"([air]
+{route}
+# The link's rate and largest packet. Both count IP and UDP headers.
+rate_bits_per_s = {rate}
+max_packet_bytes = {packet}
+# The least time from the sender to a listener.
+link_delay_ms = {delay}
+# The schedule counts on every terminal keeping this much.
+terminal_cache_bytes = {cache}
+# The packet loss that parity is sized for, and the share of the air for old versions.
+design_loss = {loss}
+history_share = {history}
+# The most records on the hot disk.
+hot_records = {hot}
+
+)";
+
+constexpr std::string_view kMulticastRoute =
+    R"(# The multicast group to send to. An empty interface leaves the choice to the routing table.
+group = {0}
+interface = {1}
+ttl = 1
+# Unicast copies, for relays.
+# destinations = ["192.0.2.7:7701"]
+# Where servers listen, to prove that the air is heard. By default, the group.
+# monitor = {{ address = {0}, interface = {1} }})";
+
+constexpr std::string_view kUnicastRoute =
+    R"(# The air goes as unicast to these relays or links. Set `group` to send multicast as well.
+destinations = [{2}]
+# Where servers listen, to prove that the air is heard.
+monitor = {{ address = {0}, interface = {1} }})";
+
+constexpr std::string_view kPublishersComment =
+    R"(# With no [[publishers]], anybody who can connect may publish. That is allowed on loopback alone.
+# [[publishers]]
+# name = "equities"
+# credential = "a long random secret"
+# key_prefixes = ["EQ:"]        # leave out to allow every key
+# fields = ["bid", "ask"]       # leave out to allow every field
+# silence_deadline_ms = 5000    # answers name the publisher once it has been silent this long
+)";
+
+constexpr std::string_view kTerminalSettings =
+    R"(# What a terminal needs to hear this feed. Nothing here is secret.
+format = {format}
+feed_id = "{feed}"
+root_key = "{root}"
+
+cache_bytes = {cache}
+# The least time from the sender to this terminal.
+link_delay_ms = {delay}
+# How slow this machine's clock may be. It counts against the two cycles that an answer may be old.
+# clock_bound_ms = 2000
+# Where the version floor and the saved cache are kept. By default, under ~/.local/state/kestrel.
+# state_folder = "/var/lib/kestrel-terminal"
+
+# One line, or two that carry the same air. An empty interface leaves the choice to the routing table.
+[[lines]]
+address = {address}
+interface = {interface}
+)";
+
+std::string toml_text(std::string_view text) {
+  std::string quoted = "\"";
+  for (const char letter : text) {
+    const bool special =
+        letter == '"' || letter == '\\' || std::iscntrl(static_cast<unsigned char>(letter)) != 0;
+    quoted += special ? fmt::format("\\u{:04x}", int{letter}) : std::string(1, letter);
+  }
+  return quoted + '"';
+}
+
+std::string servers_text(const FeedOptions& options) {
+  std::vector<std::string> hosts = options.hosts;
+  if (hosts.empty()) hosts.assign(options.server_count, "127.0.0.1");
+  std::string text(kServersComment);
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    text += fmt::format("[[servers]]\nname = \"s{}\"\nhost = {}\nport = {}\n\n", index + 1,
+                        toml_text(hosts[index]), options.port + index * kPortsBetweenServers);
+  }
+  return text;
+}
+
+std::string air_text(const FeedOptions& options, bool on_loopback) {
+  std::vector<std::string> destinations;
+  std::ranges::transform(options.destinations, std::back_inserter(destinations), toml_text);
+  const std::string route = fmt::format(
+      fmt::runtime(destinations.empty() ? kMulticastRoute : kUnicastRoute), toml_text(options.group),
+      toml_text(options.interface.value_or(on_loopback ? "lo" : "")), fmt::join(destinations, ", "));
+  const broadcast::AirSettings& air = options.air;
+  return fmt::format(kAirSection, fmt::arg("route", route), fmt::arg("rate", air.rate_bits_per_second),
+                     fmt::arg("packet", air.max_packet_bytes), fmt::arg("delay", options.link_delay_ms),
+                     fmt::arg("cache", air.terminal_cache_bytes), fmt::arg("loss", air.design_loss),
+                     fmt::arg("history", air.history_share), fmt::arg("hot", air.hot_records));
+}
+
+std::string publishers_text(std::vector<std::string> names, bool on_loopback) {
+  if (names.empty() && !on_loopback) names.emplace_back("publisher");
+  std::string text(kPublishersComment);
+  for (const std::string& name : names) {
+    text += fmt::format("\n[[publishers]]\nname = {}\ncredential = \"{}\"\n", toml_text(name),
+                        to_hex(as_text(wire::random_seed())));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string feed_settings_text(const FeedOptions& options) {
+  const bool on_loopback = std::ranges::all_of(options.hosts, config::is_loopback);
+  return servers_text(options) + air_text(options, on_loopback) +
+         publishers_text(options.publishers, on_loopback);
+}
+
+std::string server_heading_text(const settings::ServerConfig& config) {
+  std::string text = fmt::format(
+      "# One server of a feed. Relative paths are taken from this file's folder.\n"
+      "format = {}\nname = \"{}\"\nfeed_id = \"{}\"\nroot_key = \"{}\"\n"
+      "data_folder = \"data\"\nsigning_key_file = \"signing.key\"\n",
+      config::kSettingsFormat, config.name, config::feed_id_text(config.feed),
+      to_hex(as_text(config.root_key)));
+  if (config.popularity_file)
+    text += fmt::format("popularity_file = {}\n", toml_text(config.popularity_file->string()));
+  if (config.tls) {
+    text += fmt::format("tls.authority = {}\ntls.certificate = {}\ntls.key = {}\n",
+                        toml_text(config.tls->authority.string()),
+                        toml_text(config.tls->certificate.string()), toml_text(config.tls->key.string()));
+  }
+  return text + "\n# The rest is the same on every server.\n\n";
+}
+
+std::string terminal_settings_text(const settings::ServerConfig& config) {
+  const config::Line line = config.air.multicast.value_or(config.air.monitor);
+  return fmt::format(
+      kTerminalSettings, fmt::arg("format", config::kSettingsFormat),
+      fmt::arg("feed", config::feed_id_text(config.feed)), fmt::arg("root", to_hex(as_text(config.root_key))),
+      fmt::arg("cache", config.air.settings.terminal_cache_bytes),
+      fmt::arg("delay", std::chrono::duration<double, std::milli>(config.air.link_delay).count()),
+      fmt::arg("address", toml_text(line.address.to_string())),
+      fmt::arg("interface", toml_text(line.interface == "lo" || config.on_loopback() ? line.interface : "")));
+}
+
+}  // namespace kestrel::admin

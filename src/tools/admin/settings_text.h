@@ -1,0 +1,27 @@
+// The commented settings files that `kestrel create` writes.
+#pragma once
+
+#include "server/settings/server_config.h"
+
+namespace kestrel::admin {
+
+/// The commonest choices, from which a whole settings file follows.
+struct FeedOptions {
+  std::size_t server_count = 3;
+  std::vector<std::string> hosts;  ///< One for each server. None puts them all on loopback.
+  std::uint16_t port = 7400;
+  std::string group = "239.255.77.1:7700";
+  std::optional<std::string> interface;   ///< By default loopback, unless the servers are off it.
+  std::vector<std::string> destinations;  ///< With any, the air goes to these and not to the group.
+  broadcast::AirSettings air;
+  double link_delay_ms = 0;
+  std::vector<std::string> publishers;  ///< Each gets a random credential.
+};
+
+/// What all of a feed's servers share.
+std::string feed_settings_text(const FeedOptions& options);
+/// A server's own settings, to be followed by the feed's.
+std::string server_heading_text(const settings::ServerConfig& config);
+std::string terminal_settings_text(const settings::ServerConfig& config);
+
+}  // namespace kestrel::admin

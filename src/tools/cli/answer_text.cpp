@@ -1,0 +1,180 @@
+#include "tools/cli/answer_text.h"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/record/basics.h"
+#include "base/record/text.h"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr std::size_t kWidestColumn = 40;
+
+std::string printable(std::string_view text) {
+  const bool readable = is_utf8(text);
+  std::string result;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const auto byte = static_cast<unsigned char>(text[at]);
+    const bool wide_control =
+        byte == 0xC2 && at + 1 < text.size() && static_cast<unsigned char>(text[at + 1]) < 0xA0;
+    if (wide_control) {
+      result += fmt::format("\\u{:04x}", static_cast<unsigned char>(text[++at]));
+    } else if (byte < 0x20 || byte == 0x7F || (byte > 0x7F && !readable)) {
+      result += fmt::format("\\x{:02x}", byte);
+    } else {
+      result += text[at];
+    }
+  }
+  return result;
+}
+
+std::size_t characters(std::string_view text) {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(text, [](unsigned char byte) { return (byte & 0xC0U) != 0x80; }));
+}
+
+/// `alignment` has '<' or '>' for each column. Each row follows a newline.
+std::string table(std::vector<TextRow> rows, std::string_view alignment) {
+  std::vector<std::size_t> widths(alignment.size());
+  for (TextRow& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      row[column] = printable(row[column]);
+      widths[column] = std::max(widths[column], std::min(characters(row[column]), kWidestColumn));
+    }
+  }
+  std::string text;
+  for (const TextRow& row : rows) {
+    text += '\n';
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      const std::string padding(widths[column] - std::min(widths[column], characters(row[column])), ' ');
+      text.append(alignment[column] == '<' ? row[column] + padding : padding + row[column]).append("  ");
+    }
+    text.erase(text.find_last_not_of(' ') + 1);
+  }
+  return text;
+}
+
+/// Whole records start with the key, which has a column anyway.
+std::size_t first_value(const Answer& answer) {
+  return !answer.fields.empty() && answer.fields.front().group == 0 ? 1 : 0;
+}
+
+std::string describe(const Stamp& stamp) {
+  std::string text = fmt::format("version {}, {:.0f} ms old", stamp.version, 1000 * seconds(stamp.age));
+  if (stamp.silent_publishers.empty()) return text;
+  return text +
+         printable(fmt::format(", MAY BE FROZEN (silent: {})", fmt::join(stamp.silent_publishers, ", ")));
+}
+
+TextRow row_of(const valuation::Position& position) {
+  const valuation::Holding& holding = *position.holding;
+  const bool aliased = holding.kind == valuation::Holding::Kind::kInstrument && holding.key != holding.symbol;
+  const bool multiplied = position.multiplier && position.multiplier != valuation::Amount(Decimal{1, 0});
+  return {aliased ? holding.symbol + " -> " + holding.key : holding.symbol,
+          holding.quantity.text() + (multiplied ? " x " + position.multiplier->text() : ""),
+          position.price ? position.price->text(2) : "",
+          position.value ? position.value->grouped(2) : "",
+          position.currency,
+          holding.kind == valuation::Holding::Kind::kCash ? "cash" : position.matched_name,
+          holding.name.empty() ? "" : "(" + holding.name + ")"};
+}
+
+std::string cautions(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio) {
+  std::string text;
+  for (const valuation::Conversion& conversion : valuation.conversions) {
+    text += "\n" + printable(conversion.rate ? fmt::format("{} converted to {} at {}", conversion.from,
+                                                           conversion.to, conversion.rate->text())
+                                             : fmt::format("No rate from {} to {}: totalled apart",
+                                                           in_quotes(conversion.from), conversion.to));
+  }
+  if (!portfolio.skipped_lines.empty())
+    text += fmt::format("\nSkipped as notes or totals: line {}", fmt::join(portfolio.skipped_lines, ", "));
+  std::vector<TextRow> rows;
+  for (const valuation::Position& position : valuation.positions) {
+    if (!position.value)
+      rows.push_back(
+          {fmt::format("  line {}", position.holding->line), position.holding->symbol, position.problem});
+  }
+  return rows.empty() ? text : text + "\nNot valued:" + table(std::move(rows), "<<<");
+}
+
+}  // namespace
+
+std::string describe(const Progress& progress) {
+  std::string text = fmt::format("{}: {}", progress.readiness == Readiness::kStale ? "STALE" : "Waiting",
+                                 printable(progress.reason));
+  if (progress.records_wanted > 0)
+    text += fmt::format(" [{} of {} in hand]", progress.records_held, progress.records_wanted);
+  if (progress.expected_wait > Duration{})
+    text += fmt::format(" [about {:.0f} s to go]", std::ceil(seconds(progress.expected_wait)));
+  return text;
+}
+
+std::vector<TextRow> rows_of(const Answer& answer) {
+  const std::size_t first = first_value(answer);
+  std::vector<TextRow> rows = {{first == 1 ? answer.fields.front().name : "key"}};
+  for (const FieldInfo& field : std::span(answer.fields).subspan(first)) rows.front().push_back(field.name);
+  for (const Record& record : answer.records) {
+    TextRow& row = rows.emplace_back(TextRow{record.key});
+    for (std::size_t column = first; column < record.cells.size(); ++column)
+      row.push_back(to_text(record.cells[column]));
+  }
+  return rows;
+}
+
+std::string summarise(const Answer& answer) {
+  return describe(answer.stamp) +
+         (answer.more ? ", MORE KEYS FOLLOW (go on with --after and the last key)" : "");
+}
+
+std::string describe(const Answer& answer) {
+  std::string alignment = "<";
+  for (const FieldInfo& field : std::span(answer.fields).subspan(first_value(answer)))
+    alignment += field.type == FieldInfo::Type::kText || field.type == FieldInfo::Type::kBytes ? '<' : '>';
+  std::vector<TextRow> rows = rows_of(answer);
+  for (std::size_t row = 0; row < answer.records.size(); ++row) {
+    if (!answer.records[row].present) rows[row + 1].emplace_back("(absent)");
+  }
+  return summarise(answer) + table(std::move(rows), alignment + '<');
+}
+
+std::string summarise(const valuation::Valuation& valuation, std::string_view separator) {
+  std::vector<std::string> totals;
+  for (const valuation::Total& total : valuation.totals)
+    totals.push_back(total.value.grouped(2) +
+                     (total.currency.empty() ? "" : " " + printable(total.currency)));
+  if (totals.empty()) totals.emplace_back("nothing");
+  return fmt::format("{} {}{}{} of {} positions, {}", valuation.unvalued > 0 ? "PARTIAL total" : "Total",
+                     fmt::join(totals, " + "), separator, valuation.positions.size() - valuation.unvalued,
+                     valuation.positions.size(), describe(valuation.stamp));
+}
+
+std::string describe(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio,
+                     std::size_t most_rows) {
+  std::vector<TextRow> rows = {{"Symbol", "Quantity", "Price", "Value", "", "Matched name"}};
+  for (const valuation::Position& position : valuation.positions) {
+    if (position.value && rows.size() <= most_rows) rows.push_back(row_of(position));
+  }
+  return summarise(valuation, "\n") + cautions(valuation, portfolio) + "\n" +
+         table(std::move(rows), "<>>><<<");
+}
+
+std::string as_screen(std::string_view text) {
+  winsize size{};
+  const bool known = ioctl(STDOUT_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_row > 1;
+  std::string screen = "\x1b[H\x1b[?7l";  // From the top, without wrapping.
+  for (int row = 1; row < (known ? size.ws_row : 24) && !text.empty(); ++row) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    const char* style = line.starts_with("STALE") ? "\x1b[1;97;41m" : "\x1b[1m";
+    screen += fmt::format("{}\x1b[2K{}{}\x1b[0m", row > 1 ? "\n" : "", row == 1 ? style : "", line);
+  }
+  return screen + "\x1b[J\x1b[?7h";
+}
+
+}  // namespace kestrel::cli

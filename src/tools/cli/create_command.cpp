@@ -1,0 +1,146 @@
+// `kestrel create`: makes a new feed's keys, bundles and first checkpoint.
+#include <fmt/core.h>
+
+#include "base/config/settings_table.h"
+#include "base/os/file.h"
+#include "base/record/grouping.h"
+#include "server/store/store_builder.h"
+#include "server/uplink/popularity.h"
+#include "tools/admin/create_feed.h"
+#include "tools/admin/settings_text.h"
+#include "tools/cli/import_flags.h"
+#include "tools/cli/subcommand.h"
+#include "tools/importer/read_records.h"
+#include "tools/importer/saved_options.h"
+#include "tools/loader/key_ledger.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct Create {
+  std::string folder;
+  std::string schema_file;
+  std::string records_file;
+  std::string popularity_file;
+  std::string settings_file;
+  bool print_settings = false;
+  bool tls = false;
+  admin::FeedOptions options;
+  importer::ImportOptions import_options;
+
+  void declare(CLI::App& app) {
+    app.add_option("folder", folder, "A new or empty folder to fill");
+    app.add_option("--schema", schema_file, "The feed's schema.json")->check(CLI::ExistingFile);
+    app.add_option("--records", records_file, "A CSV file of initial records")->check(CLI::ExistingFile);
+    app.add_option("--popularity", popularity_file, "A CSV file of keys and weights")
+        ->check(CLI::ExistingFile);
+    app.add_flag("--tls", tls, "Use TLS on loopback too. Off loopback it is always used");
+    auto* file = app.add_option("--config", settings_file, "A settings file, in place of the options below");
+    file->check(CLI::ExistingFile);
+    app.add_flag("--print-config", print_settings, "Print a commented settings file to start from, and stop")
+        ->excludes(file);
+    for (CLI::Option* option : declare_settings(app)) option->group("Settings")->excludes(file);
+    add_import_options(app, import_options);
+  }
+
+  std::vector<CLI::Option*> declare_settings(CLI::App& app) {
+    const auto add = [&app](const char* name, auto& value, const char* help) {
+      return app.add_option(name, value, help)->capture_default_str();
+    };
+    const auto add_list = [&app](const char* name, auto& values, const char* help) {
+      return app.add_option(name, values, help)->delimiter(',')->allow_extra_args(false);
+    };
+    auto* count = add("--servers", options.server_count, "How many servers, all on loopback");
+    return {count->check(CLI::IsMember({1, 3, 5})),
+            add_list("--hosts", options.hosts, "Each server's address, with commas between"),
+            add("--port", options.port, "The first server's first port. Each next server's is 10 higher"),
+            add("--group", options.group, "The multicast group that terminals listen to"),
+            app.add_option("--interface", options.interface, "The interface for multicast"),
+            add_list("--send-to", options.destinations, "Send the air as unicast to this host:port instead"),
+            add("--rate", options.air.rate_bits_per_second, "The link's rate, in bits a second"),
+            add("--max-packet-bytes", options.air.max_packet_bytes, "The link's MTU"),
+            add("--cache-bytes", options.air.terminal_cache_bytes, "The size of a terminal's cache"),
+            add("--link-delay-ms", options.link_delay_ms, "The least time from the sender to a listener"),
+            add_list("--publisher", options.publishers, "Make a credential for a publisher of this name")};
+  }
+
+  /// Also fills in the keys of the records.
+  [[nodiscard]] store::Store initial_store(loader::KeySet& keys) const {
+    const std::string json(as_text(os::read_file(schema_file)));
+    Schema schema = schema_from_json(json);
+    importer::ImportedFile imported;
+    if (records_file.empty()) {
+      imported.options = importer::options_to_json(schema, import_options);
+    } else {
+      imported = importer::read_records(records_file, schema, import_options);
+      print_notes(imported.notes);
+      schema = schema_from_json(json, grouping_sample(imported.records));
+    }
+    schema.import = imported.options;
+    check_schema(schema);
+    keys = loader::KeySet(imported.records);
+    store::StoreBuilder builder(schema);
+    for (std::size_t index = 0; index < imported.records.size(); ++index)
+      builder.add(imported.records.row(index));
+    return builder.finish();
+  }
+
+  [[nodiscard]] int run() const {
+    if (!options.hosts.empty() && options.server_count != admin::FeedOptions().server_count &&
+        options.server_count != options.hosts.size()) {
+      throw InputError("--servers and --hosts give different numbers of servers");
+    }
+    std::string text = settings_file.empty() ? admin::feed_settings_text(options)
+                                             : std::string(as_text(os::read_file(settings_file)));
+    if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
+    const settings::ServerConfig settings = settings::parse_feed_settings(text, settings_file);
+    if (print_settings) {
+      fmt::print("{}", text);
+      return 0;
+    }
+    if (folder.empty() || schema_file.empty()) throw InputError("a folder and --schema are required");
+    admin::check_unused(folder);
+    // A bad file is refused here, and not when a server starts.
+    if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
+    loader::KeySet keys;
+    admin::NewFeed feed{text, settings, initial_store(keys), std::nullopt, tls || !settings.on_loopback()};
+    if (!popularity_file.empty()) feed.popularity_file = popularity_file;
+    const std::size_t records = feed.store.record_count();
+    const FeedId id = admin::create_feed(folder, feed);
+    for (const settings::ServerAddress& server : settings.servers) {
+      loader::KeyLedger::update(loader::KeyLedger::path_in(std::filesystem::path(folder) / server.name),
+                                [&](loader::KeyLedger& ledger) { ledger.add_roll(keys); });
+    }
+    fmt::print("Created feed {} with {} records in {}\n", config::feed_id_text(id), records, folder);
+    describe_files(feed);
+    return 0;
+  }
+
+  void describe_files(const admin::NewFeed& feed) const {
+    const auto line = [](const std::string& name, const std::string& use) {
+      fmt::print("  {:<22} {}\n", name, use);
+    };
+    for (const settings::ServerAddress& server : feed.settings.servers) {
+      line(server.name + "/",
+           fmt::format("a server's bundle. Publishers connect to {}:{}", server.host, server.resp_port));
+    }
+    line("terminal.toml", "for every terminal");
+    for (const settings::PublisherConfig& publisher : feed.settings.publishers)
+      line(publisher.name + ".credential", "for that publisher");
+    if (feed.tls) line("authority.pem", "for publishers, to check the servers' certificates");
+    if (feed.tls) line("authority.key", "secret: move it offline");
+    line("root.key", "secret: move it offline");
+    if (feed.settings.on_loopback()) {
+      fmt::print("Start the servers with: kestrel local {}\n", folder);
+    } else {
+      fmt::print(
+          "Copy each bundle to its host, and start it with: kestrel serve --config BUNDLE/server.toml\n");
+    }
+  }
+};
+
+const Subcommand<Create> kCreate(
+    "create", "Make a new feed: its keys, a bundle for each server and a file for terminals");
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,31 @@
+#include "tools/cli/daemon_address.h"
+
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include "base/os/file.h"
+
+namespace kestrel::cli {
+namespace {
+
+std::filesystem::path address_file(const config::TerminalConfig& config) {
+  return config.state_folder / fmt::format("{:016x}.daemon", config.feed);
+}
+
+}  // namespace
+
+os::Descriptor announce_daemon(const config::TerminalConfig& config, const config::HostPort& address) {
+  const std::filesystem::path path = address_file(config);
+  os::write_file(path, as_bytes(address.to_string()));
+  os::Descriptor file = os::open_for_reading(path);
+  if (flock(file.get(), LOCK_EX) != 0) os::throw_errno("cannot lock " + path.string());
+  return file;
+}
+
+std::optional<config::HostPort> announced_daemon(const config::TerminalConfig& config) {
+  const std::filesystem::path path = address_file(config);
+  if (!exists(path) || flock(os::open_for_reading(path).get(), LOCK_SH | LOCK_NB) == 0) return {};
+  return config::HostPort::parse(as_text(os::read_file(path)));
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,17 @@
+// How commands find the daemon that holds their state folder: a file there, locked for as long as it runs.
+#pragma once
+
+#include <optional>
+
+#include "base/config/terminal_config.h"
+#include "base/os/descriptor.h"
+
+namespace kestrel::cli {
+
+/// The address counts while the result lives.
+[[nodiscard]] os::Descriptor announce_daemon(const config::TerminalConfig& config,
+                                             const config::HostPort& address);
+
+std::optional<config::HostPort> announced_daemon(const config::TerminalConfig& config);
+
+}  // namespace kestrel::cli

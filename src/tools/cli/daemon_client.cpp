@@ -1,0 +1,79 @@
+#include "tools/cli/daemon_client.h"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include "base/os/stop_signal.h"
+#include "terminal/http/http_input.h"
+#include "tools/cli/daemon_replies.h"
+
+namespace kestrel::cli {
+namespace {
+
+/// A watch sends a line at least once a second, and a call that waits sends more.
+constexpr Duration kWatchPatience = std::chrono::seconds(5);
+constexpr Duration kCallPatience = std::chrono::seconds(30);
+
+std::string in_milliseconds(Duration span) {
+  return std::to_string(std::clamp(span, Duration{}, http::kMaxTimeout) / std::chrono::milliseconds(1));
+}
+
+}  // namespace
+
+DaemonClient::DaemonClient(config::HostPort address, FeedId feed)
+    : address_(std::move(address)), feed_(feed) {
+  if (!config::is_loopback(address_.host))
+    throw InputError(
+        fmt::format("{} is not a loopback address, and daemons listen on no other", address_.host));
+}
+
+std::string DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at) const {
+  call.query.emplace_back("progress", "1");
+  call.query.emplace_back("timeout_ms", in_milliseconds(wait.deadline - Wait::Clock::now()));
+  if (at) call.query.emplace_back("at_ns", to_text(*at));
+  std::optional<DaemonUpdate> last;
+  post(std::move(call), kCallPatience, [&](const std::string& line) {
+    last = {progress_from_json(line), line};
+    if (last->progress.readiness != Readiness::kLive && wait.on_progress) wait.on_progress(last->progress);
+    return true;
+  });
+  if (last.value().progress.readiness != Readiness::kLive) throw Unavailable(last.value().progress);
+  return std::move(last.value().json);
+}
+
+void DaemonClient::follow(DaemonCall call, Duration interval,
+                          const std::function<void(const DaemonUpdate&)>& take) const {
+  os::catch_stop_signals();
+  call.query.emplace_back("interval_ms", in_milliseconds(interval));
+  post(std::move(call), kWatchPatience, [&](const std::string& line) {
+    if (!line.empty()) take({progress_from_json(line), line});
+    return !os::stop_requested();
+  });
+}
+
+void DaemonClient::post(DaemonCall call, Duration patience,
+                        const std::function<bool(const std::string&)>& take) const {
+  httplib::Request request;
+  request.method = "POST";
+  request.path = httplib::append_query_params(call.path, {call.query.begin(), call.query.end()});
+  request.headers = {{"Content-Type", call.content_type}, {"Kestrel-Feed", fmt::format("{:016x}", feed_)}};
+  request.body = std::move(call.body);
+  std::string line;
+  request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+    return std::ranges::all_of(std::string_view(data, size), [&](char byte) {
+      if (byte == '\n') return take(std::exchange(line, {}));
+      line += byte;
+      return true;
+    });
+  };
+  httplib::Client client(address_.host, address_.port);
+  client.set_url_encode(false);
+  client.set_tcp_nodelay(true);
+  client.set_read_timeout(patience);
+  const httplib::Result result = client.send(request);
+  if (!result && !os::stop_requested())
+    throw InputError(fmt::format("the daemon at {} is not answering", address_.to_string()));
+  if (result && !line.empty()) take(line);
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,42 @@
+// Asks a running `kestrel terminal` over HTTP.
+#pragma once
+
+#include "base/config/address.h"
+#include "kestrel/terminal.h"
+#include "terminal/http/http_message.h"
+
+namespace kestrel::cli {
+
+struct DaemonCall {
+  std::string path;
+  http::Parameters query;
+  std::string content_type;
+  std::string body;
+};
+
+/// One line of a reply: the JSON of an answer if it is live, and otherwise of the progress.
+struct DaemonUpdate {
+  Progress progress;
+  std::string json;
+};
+
+/// Its calls throw InputError if the daemon refuses, ends or falls silent.
+class DaemonClient {
+ public:
+  /// Throws InputError unless the address is loopback.
+  DaemonClient(config::HostPort address, FeedId feed);
+
+  /// Gives the answer's JSON. Throws Unavailable.
+  [[nodiscard]] std::string ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at) const;
+  /// Passes on each update of a watch, until a stop is requested.
+  void follow(DaemonCall call, Duration interval, const std::function<void(const DaemonUpdate&)>& take) const;
+
+ private:
+  /// Passes on each line of the reply, until it ends or `take` gives false.
+  void post(DaemonCall call, Duration patience, const std::function<bool(const std::string&)>& take) const;
+
+  config::HostPort address_;
+  FeedId feed_;
+};
+
+}  // namespace kestrel::cli

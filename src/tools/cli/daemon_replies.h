@@ -1,0 +1,16 @@
+// The daemon's JSON read back, as far as the commands show it.
+#pragma once
+
+#include "kestrel/status.h"
+#include "terminal/valuation/valuation.h"
+
+namespace kestrel::cli {
+
+/// Live for an answer or a valuation. Throws InputError with the reason for a failure.
+Progress progress_from_json(const std::string& text);
+/// Each cell that has a value is its text.
+Answer answer_from_json(const std::string& text);
+/// `portfolio` is the one that was valued.
+valuation::Valuation valuation_from_json(const std::string& text, const valuation::Portfolio& portfolio);
+
+}  // namespace kestrel::cli

@@ -1,0 +1,31 @@
+#include "tools/cli/lineage_flags.h"
+
+#include "server/settings/key_files.h"
+
+namespace kestrel::cli {
+
+void LineageFlags::declare(CLI::App& app) {
+  CLI::Option* root = app.add_option(
+      "--root", root_file_,
+      "The feed's root.key, which records the current signing key. By default, the one beside the bundle");
+  app.add_option("--key-serial", heard_.key_serial,
+                 "The `last_serial` in root.key, if that file is kept elsewhere")
+      ->check(CLI::Range(1U, UINT32_MAX))
+      ->excludes(root);
+  app.add_option("--above-lineage", heard_.lineage,
+                 "A lineage that terminals have heard, if this machine's clock is behind it")
+      ->check(CLI::Range(Lineage{0}, Lineage{1} << 62U));
+}
+
+peers::AirRank LineageFlags::heard(const settings::ServerConfig& config,
+                                   const std::filesystem::path& config_file) const {
+  if (heard_.key_serial != 0) return heard_;
+  const std::filesystem::path beside = canonical(config_file).parent_path().parent_path() / "root.key";
+  if (root_file_.empty() && !exists(beside)) return heard_;
+  const std::filesystem::path file = root_file_.empty() ? beside : root_file_;
+  const settings::RootKey root = settings::read_root_key(file);
+  if (root.feed != config.feed) throw InputError(file.string() + " is the root key of another feed");
+  return {root.last_serial, heard_.lineage};
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,59 @@
+// The `kestrel` program: parses the command line, runs one subcommand and reports its failure.
+#include <fmt/core.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+#include <map>
+
+#include "server/etcd_log/rpc_process.h"
+#include "tools/cli/subcommand.h"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr int kFailure = 1;
+constexpr int kBadUsage = 2;
+
+/// Standard output is kept for results.
+void log_to_standard_error() {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("kestrel"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+}
+
+int run(int count, char** arguments) {
+  CLI::App app("Kestrel Feed: a one-way broadcast database.", "kestrel");
+  app.set_version_flag("--version", "kestrel " KESTREL_VERSION);
+  app.require_subcommand(1);
+
+  std::ranges::sort(subcommand_entries(), {}, [](const auto& entry) { return std::string_view(entry.name); });
+  std::map<const CLI::App*, std::function<int()>> actions;
+  for (const SubcommandEntry& entry : subcommand_entries()) {
+    CLI::App* subcommand = app.add_subcommand(entry.name, entry.summary);
+    actions[subcommand] = entry.declare(*subcommand);
+  }
+  try {
+    app.parse(count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadUsage;
+  }
+  log_to_standard_error();
+  return actions.at(app.get_subcommands().front())();
+}
+
+}  // namespace
+}  // namespace kestrel::cli
+
+int main(int count, char** arguments) {
+  // A closed socket or a file past its size limit is an error to report, not a reason to die.
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
+  kestrel::etcd_log::prepare_process_for_rpc();
+  try {
+    return kestrel::cli::run(count, arguments);
+  } catch (const std::exception& error) {
+    std::cerr << "kestrel: " << error.what() << '\n';
+    return kestrel::cli::kFailure;
+  }
+}

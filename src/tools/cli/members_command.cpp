@@ -1,0 +1,67 @@
+// `kestrel members`: who votes in the log, and what each supervisor is doing.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "server/cluster/roster.h"
+#include "server/peers/part_settings.h"
+#include "tools/cli/subcommand.h"
+
+namespace kestrel::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json describe(const cluster::Roster::Row& row) {
+  const cluster::Standing standing =
+      row.standing.value_or(cluster::Standing{.description = "does not answer"});
+  return {{"name", row.name},
+          {"reachable", row.standing.has_value()},
+          {"seat", row.seat},
+          {"writes", standing.writes},
+          {"leads", standing.writes && !standing.follows},
+          {"etcd", standing.etcd_minor != 0 ? Json(fmt::format("3.{}", standing.etcd_minor)) : Json()},
+          {"version_on_disk", standing.position ? Json(standing.position->head) : Json()},
+          {"state", standing.description}};
+}
+
+void print_table(const Json& members) {
+  constexpr std::string_view kLine = "{:<12} {:<8} {:<7} {:>10}  {}\n";
+  fmt::print(kLine, "SERVER", "SEAT", "WRITES", "ON DISK", "STATE");
+  for (const Json& member : members) {
+    const Json& version = member["version_on_disk"];
+    fmt::print(kLine, member["name"].get<std::string>(), member["seat"].get<std::string>(),
+               member["writes"] == true ? "yes" : "no", version.is_null() ? "" : version.dump(),
+               member["state"].get<std::string>());
+  }
+}
+
+struct Members {
+  std::filesystem::path file;
+  bool json = false;
+
+  void declare(CLI::App& app) {
+    app.add_option("config,--config", file, "Any server's server.toml")->required();
+    app.add_flag("--json", json, "Print JSON");
+    app.footer("The exit status is 0 only if every server votes and can write.");
+  }
+
+  [[nodiscard]] int run() const {
+    const cluster::Roster roster(peers::cluster_settings_of(settings::load_server_config(file)));
+    Json members = Json::array();
+    for (const cluster::Roster::Row& row : roster.rows()) members.push_back(describe(row));
+    if (json) {
+      const Json all{{"quorum", roster.has_quorum()}, {"members", members}};
+      fmt::print("{}\n", all.dump(-1, ' ', false, Json::error_handler_t::replace));
+    } else {
+      print_table(members);
+      fmt::print("The log has {} quorum.\n", roster.has_quorum() ? "a" : "NO");
+    }
+    return std::ranges::all_of(members, [](const Json& member) { return member["writes"] == true; }) ? 0 : 1;
+  }
+};
+
+const Subcommand<Members> kMembers("members", "Show who votes in the log, and what each server waits for");
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,81 @@
+// `kestrel recover`: starts a feed again from one surviving disk, as a new lineage.
+#include <fmt/chrono.h>
+#include <fmt/core.h>
+
+#include "server/cluster/roster.h"
+#include "server/peers/part_settings.h"
+#include "tools/admin/backup.h"
+#include "tools/admin/salvage.h"
+#include "tools/cli/lineage_flags.h"
+#include "tools/cli/subcommand.h"
+
+namespace kestrel::cli {
+namespace {
+
+/// Recovery discards every other log, so it must not pass over a better one.
+void check_others(const settings::ServerConfig& config, const cluster::Roster& roster,
+                  const admin::Salvage& found) {
+  for (const auto& [name, seat, standing] : roster.rows()) {
+    if (name == config.name) continue;
+    if (!standing || !standing->position) {
+      const bool surveyed = standing && standing->phase == cluster::Phase::kSurveyed;
+      fmt::print("{} {}.\n", name, surveyed ? "has no log" : "has not said what it holds, which may be more");
+    } else if (!found.log || standing->position->rank() > found.log->rank()) {
+      throw InputError(fmt::format("{} holds a better log, up to version {}. Recover there", name,
+                                   standing->position->head));
+    }
+  }
+}
+
+void describe(const settings::ServerConfig& config, const admin::Salvage& found) {
+  for (const std::string& problem : found.problems) fmt::print("Note: {}.\n", problem);
+  const std::time_t time =
+      std::chrono::floor<std::chrono::seconds>(found.state.time).time_since_epoch().count();
+  fmt::print("{} holds {} records at version {}, committed at {:%F %T} UTC.\n", config.name,
+             found.state.store.record_count(), found.state.store.version(), fmt::gmtime(time));
+  fmt::print(
+      "Any later update is lost, even if it was acknowledged or aired, and publishers must send it again.\n"
+      "Their sequence numbers are forgotten. Every terminal drops its cache.\n");
+}
+
+struct Recover {
+  std::filesystem::path file;
+  std::optional<Version> accepted;
+  LineageFlags flags;
+
+  void declare(CLI::App& app) {
+    app.add_option("config,--config", file, "The server.toml of the survivor, which must be stopped")
+        ->required();
+    app.add_option("--accept-loss-after", accepted,
+                   "Go ahead, from the version that a run without this names");
+    flags.declare(app);
+  }
+
+  [[nodiscard]] int run() const {
+    const settings::ServerConfig config = settings::load_server_config(file);
+    const cluster::Roster roster(peers::cluster_settings_of(config));
+    if (roster.has_quorum()) {
+      throw InputError(
+          "the servers have a quorum, so there is nothing to recover. Start any that is stopped");
+    }
+    admin::Salvage found = admin::salvage(config);
+    check_others(config, roster, found);
+    describe(config, found);
+    const Version version = found.state.store.version();
+    if (accepted != version) {
+      fmt::print("Nothing has been changed. To go ahead, add --accept-loss-after {}\n", version);
+      return 1;
+    }
+    const Lineage lineage = admin::restore(config, std::move(found.state), flags.heard(config, file));
+    fmt::print(
+        "{} will start lineage {}. Start every server, with an empty `data` folder where it is lost.\n",
+        config.name, lineage);
+    return 0;
+  }
+};
+
+const Subcommand<Recover> kRecover("recover",
+                                   "Start again from one disk after a double loss, as a new lineage");
+
+}  // namespace
+}  // namespace kestrel::cli

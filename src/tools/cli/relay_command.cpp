@@ -1,0 +1,110 @@
+// kestrel relay: repeats the air for a site or network that multicast does not reach.
+#include <spdlog/spdlog.h>
+
+#include "base/os/clock.h"
+#include "base/os/stop_signal.h"
+#include "base/os/udp_receiver.h"
+#include "base/os/udp_sender.h"
+#include "tools/cli/subcommand.h"
+#include "tools/relay/relay_queue.h"
+
+namespace kestrel::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Gathers datagrams into batches, which cost the sender and every receiver much less.
+constexpr Duration kGathering = 2ms;
+constexpr Duration kReportInterval = 10s;
+
+std::string describe_losses(const os::UdpReceiver& receiver, const relay::RelayQueue& queue,
+                            const os::UdpSender& sender) {
+  const os::SocketCounters socket = receiver.counters();
+  std::string text;
+  const auto add = [&](std::uint64_t count, std::string_view cause) {
+    if (count > 0) text += fmt::format("; {} {}", count, cause);
+  };
+  add(queue.counters().over_rate, "above --rate");
+  add(queue.counters().late + socket.untimed, "too old to repeat");
+  add(queue.counters().damaged, "damaged");
+  add(socket.kernel_drops, "dropped by the kernel");
+  add(sender.counters().failed, "not sent (" + sender.counters().last_error + ")");
+  return text;
+}
+
+void repeat_until_stopped(os::UdpReceiver& receiver, relay::RelayQueue& queue, os::UdpSender& sender) {
+  std::string reported;
+  Instant next_report = os::local_now();
+  while (!os::stop_requested()) {
+    if (queue.empty()) receiver.wait(100ms);
+    receiver.drain(
+        [&](ByteView datagram, Instant arrival) { queue.add(datagram, arrival, os::local_now()); });
+    const Instant now = os::local_now();
+    sender.send(queue.take(now));
+    if (const std::string losses = describe_losses(receiver, queue, sender);
+        now >= next_report && losses != reported) {
+      spdlog::warn("so far {} packets repeated{}", queue.counters().forwarded, losses);
+      reported = losses;
+      next_report = now + kReportInterval;
+    }
+    os::sleep_until(now + kGathering);
+  }
+}
+
+struct RelayOptions {
+  std::string listen;
+  std::string listen_interface;
+  std::vector<std::string> destinations;
+  os::SenderSettings sending;
+  std::uint64_t rate = 40'000'000;
+
+  void declare(CLI::App& app) {
+    app.add_option("--listen", listen, "The local address:port that the air is sent to, or a group")
+        ->required();
+    app.add_option("--listen-interface", listen_interface, "The interface on which to join a group");
+    app.add_option("--to", destinations, "A group:port or host:port to repeat it to. May be repeated")
+        ->required();
+    app.add_option("--interface", sending.interface, "The interface for outgoing multicast");
+    app.add_option("--hops", sending.hops, "The multicast time to live")
+        ->check(CLI::Range(0, 255))
+        ->capture_default_str();
+    app.add_option("--rate", rate, "The most bits in any second, IP and UDP headers included")
+        ->check(CLI::Range(100'000.0, 1e10))
+        ->capture_default_str();
+  }
+
+  [[nodiscard]] os::SenderSettings sending_from(os::UdpAddress source) const {
+    os::SenderSettings settings = sending;
+    const bool crosses =
+        source.is_multicast() && !listen_interface.empty() && !sending.interface.empty() &&
+        os::find_interface(listen_interface).imr_ifindex != os::find_interface(sending.interface).imr_ifindex;
+    for (const std::string& text : destinations) {
+      const os::UdpAddress destination = os::UdpAddress::parse(text);
+      const bool itself =
+          destination == source || (source.host == INADDR_ANY && destination.port == source.port &&
+                                    destination.host >> 24U == IN_LOOPBACKNET);
+      if (itself && !crosses) throw InputError("--to " + text + " would feed the relay its own output");
+      settings.destinations.push_back(destination);
+    }
+    return settings;
+  }
+
+  [[nodiscard]] int run() const {
+    os::catch_stop_signals();
+    const os::UdpAddress source = os::UdpAddress::parse(listen);
+    os::UdpSender sender(sending_from(source));
+    os::UdpReceiver receiver({source, listen_interface});
+    if (receiver.buffer_warning()) spdlog::warn("{}", *receiver.buffer_warning());
+    spdlog::info("repeating {} to {}", receiver.address().text(), fmt::join(destinations, ", "));
+    relay::RelayQueue queue(rate);
+    repeat_until_stopped(receiver, queue, sender);
+    spdlog::info("{} packets repeated{}", queue.counters().forwarded,
+                 describe_losses(receiver, queue, sender));
+    return 0;
+  }
+};
+
+const Subcommand<RelayOptions> kRelay("relay", "Repeat the air from a unicast address to a local group");
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,41 @@
+// `kestrel rotate-key`: certifies a new signing key with the offline root key.
+#include <fmt/core.h>
+
+#include "base/os/file.h"
+#include "server/settings/key_files.h"
+#include "tools/cli/subcommand.h"
+
+namespace kestrel::cli {
+namespace {
+
+struct RotateKey {
+  std::string root_file;
+  std::string key_file;
+  std::uint32_t above = 0;
+
+  void declare(CLI::App& app) {
+    app.add_option("--root", root_file, "The feed's root.key. It records the new serial")->required();
+    app.add_option("--out", key_file, "The new signing key's file")->required()->check(CLI::NonexistentPath);
+    app.add_option("--above-serial", above, "The serial in use, if this copy of root.key is older than that")
+        ->check(CLI::Range(0U, UINT32_MAX / 2));
+  }
+
+  [[nodiscard]] int run() const {
+    settings::RootKey root = settings::read_root_key(root_file);
+    root.last_serial = std::max(root.last_serial, above) + 1;
+    os::AtomicFile key(key_file, os::kPrivateFile);
+    key.write(as_bytes(settings::signing_key_text(
+        wire::certify(root.seed, root.feed, wire::random_seed(), root.last_serial))));
+    // The serial is recorded before the key exists, so that no two keys share one.
+    os::write_file(root_file, as_bytes(settings::root_key_text(root)), os::kPrivateFile);
+    key.commit();
+    fmt::print("Wrote the signing key with serial {} to {}\nCopy it over signing.key on every server\n",
+               root.last_serial, key_file);
+    return 0;
+  }
+};
+
+const Subcommand<RotateKey> kRotateKey("rotate-key", "Make a new signing key under the offline root key");
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,62 @@
+// `kestrel serve`: runs one server until it is told to stop.
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "server/node/server.h"
+#include "tools/admin/lone_start.h"
+#include "tools/cli/subcommand.h"
+
+namespace kestrel::cli {
+namespace {
+
+/// Call before any thread starts, so that all of them inherit the mask.
+sigset_t block_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+struct Serve {
+  std::filesystem::path file;
+
+  void declare(CLI::App& app) {
+    app.add_option("config,--config", file, "The server.toml in this server's bundle")->required();
+    app.footer(
+        "SIGTERM hands over the air and stops. SIGHUP rereads the publishers, the air's settings and the "
+        "signing key.");
+  }
+
+  [[nodiscard]] int run() const {
+    const sigset_t signals = block_signals();
+    const settings::ServerConfig config = settings::load_server_config(file);
+    admin::renew_lone_lineage(config);
+    node::Server running(config);
+    for (int signal = 0; signal != SIGTERM && signal != SIGINT;) {
+      running.check();
+      const timespec wait{.tv_sec = 0, .tv_nsec = 50'000'000};
+      signal = sigtimedwait(&signals, nullptr, &wait);
+      if (signal == SIGHUP) reload(running);
+    }
+    spdlog::info("stopping");
+    running.leave();
+    return 0;
+  }
+
+  void reload(node::Server& running) const {
+    try {
+      for (const std::string& name : running.reload(settings::load_server_config(file)))
+        spdlog::warn("{} has changed, but needs a restart", name);
+      spdlog::info("reread the publishers, the air's settings and the signing key");
+    } catch (const std::runtime_error& error) {
+      spdlog::error("keeping the old settings: {}", error.what());
+    }
+  }
+};
+
+const Subcommand<Serve> kServe("serve", "Run one server of a feed");
+
+}  // namespace
+}  // namespace kestrel::cli

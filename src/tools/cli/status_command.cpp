@@ -1,0 +1,71 @@
+// `kestrel status`: who broadcasts, and how each server is doing.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "server/peers/operator_calls.h"
+#include "tools/cli/subcommand.h"
+
+namespace kestrel::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+void print_server(const Json& server) {
+  const auto name = server["name"].get<std::string>();
+  if (server["reachable"] == false)
+    return fmt::print("{:<12} {}\n", name, server["error"].get<std::string>());
+  fmt::print("{:<12} {:<12} {:>10} {:>10} {:>10}  {}\n", name, server["role"].get<std::string>(),
+             server["version"].dump(), server["heard"].dump(),
+             server["checkpoint"].is_null() ? "none" : server["checkpoint"].dump(),
+             server["log"]["member"].get<std::string>());
+}
+
+void print_broadcaster(const Json& server) {
+  const Json& air = server["air"];
+  fmt::print("\n{} records, lineage {}, epoch {}. The cycle is {:.1f} s and the backlog {:.2f} s.\n",
+             server["records"].dump(), server["lineage"].dump(), server["epoch"].dump(),
+             air["cycle_s"].get<double>(), air["backlog_s"].get<double>());
+  if (server["on_air"] == false) fmt::print("No monitor hears the air.\n");
+  const auto silent = server["silent_publishers"].get<std::vector<std::string>>();
+  if (!silent.empty()) fmt::print("Silent publishers: {}.\n", fmt::join(silent, ", "));
+}
+
+void print_feed(const Json& feed) {
+  fmt::print("{:<12} {:<12} {:>10} {:>10} {:>10}  {}\n", "SERVER", "ROLE", "VERSION", "HEARD", "CHECKPOINT",
+             "LOG");
+  for (const Json& server : feed["servers"]) print_server(server);
+  for (const Json& server : feed["servers"]) {
+    if (server["name"] == feed["broadcaster"]) print_broadcaster(server);
+  }
+  if (feed["broadcaster"].is_null()) fmt::print("\nNo server is broadcasting.\n");
+  for (const Json& server : feed["servers"]) {
+    const std::string refusing = server.value("refusing", "");
+    if (!refusing.empty())
+      fmt::print("Publishing is refused by {}: {}.\n", server["name"].get<std::string>(), refusing);
+  }
+  fmt::print("The feed is {}.\n", feed["healthy"] == true ? "healthy" : "NOT healthy");
+}
+
+struct Status {
+  std::filesystem::path file;
+  bool json = false;
+
+  void declare(CLI::App& app) {
+    app.add_option("config,--config", file, "Any server's server.toml")->required();
+    app.add_flag("--json", json, "Print everything, as JSON");
+    app.footer("The exit status is 0 only if every server is ready and the air is heard.");
+  }
+
+  [[nodiscard]] int run() const {
+    const std::string text = peers::feed_status(settings::load_server_config(file));
+    const Json feed = Json::parse(text);
+    json ? fmt::print("{}\n", text) : print_feed(feed);
+    return feed["healthy"] == true ? 0 : 1;
+  }
+};
+
+const Subcommand<Status> kStatus("status", "Show who broadcasts, and how each server is doing");
+
+}  // namespace
+}  // namespace kestrel::cli

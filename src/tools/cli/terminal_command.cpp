@@ -1,0 +1,84 @@
+// `kestrel terminal`: one cache for all the programs and browsers on a machine.
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "base/os/clock.h"
+#include "base/os/stop_signal.h"
+#include "terminal/http/gateway.h"
+#include "tools/cli/answer_text.h"
+#include "tools/cli/daemon_address.h"
+#include "tools/cli/subcommand.h"
+#include "tools/cli/terminal_flags.h"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr Duration kLogInterval = std::chrono::milliseconds(500);
+constexpr Duration kTrimInterval = std::chrono::minutes(1);
+
+void log_changes(const TerminalStatus& last, const TerminalStatus& status) {
+  if (status.progress.cause != last.progress.cause) {
+    const bool live = status.progress.readiness == Readiness::kLive;
+    spdlog::info("{}",
+                 live ? fmt::format("Live at version {}", status.stamp.version) : describe(status.progress));
+  }
+  for (const std::string& warning : status.warnings) {
+    if (std::ranges::find(last.warnings, warning) == last.warnings.end()) spdlog::warn("{}", warning);
+  }
+}
+
+/// Looks only now and then, so that a flickering link cannot flood the log.
+void attend_until_stopped(const Terminal& terminal) {
+  Instant trimmed = os::local_now();
+  for (TerminalStatus last = terminal.status(); !os::stop_requested();
+       os::sleep_until(os::local_now() + kLogInterval)) {
+    TerminalStatus status = terminal.status();
+    log_changes(last, status);
+    last = std::move(status);
+    if (os::local_now() < trimmed + kTrimInterval) continue;
+    malloc_trim(0);  // Gives back what large answers left behind.
+    trimmed = os::local_now();
+  }
+}
+
+/// The usual soft limit of 1,024 is less than the connections that the gateway holds.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+struct RunTerminal {
+  TerminalFlags terminal_flags;
+  std::string listen = "127.0.0.1:7800";
+
+  void declare(CLI::App& app) {
+    terminal_flags.declare(app);
+    app.add_option("--listen", listen, "A loopback address for HTTP")->capture_default_str();
+  }
+
+  [[nodiscard]] int run() const {
+    const config::HostPort address = config::HostPort::parse(listen);
+    raise_descriptor_limit();
+    const std::unique_ptr<Terminal> terminal = terminal_flags.open();
+    const config::TerminalConfig settings = terminal_flags.settings();
+    const http::Gateway gateway(*terminal, settings.feed, address);
+    os::Descriptor announcement;
+    try {
+      announcement = announce_daemon(settings, gateway.address());
+    } catch (const std::system_error& error) {  // A full disk must not keep a terminal from starting.
+      spdlog::warn("`read` and `value` will need --daemon: {}", error.what());
+    }
+    spdlog::info("Serving http://{}/", gateway.address().to_string());
+    attend_until_stopped(*terminal);
+    return 0;
+  }
+};
+
+const Subcommand<RunTerminal> kTerminal(
+    "terminal", "Listen to a feed, and serve it to this machine's programs and browsers");
+
+}  // namespace
+}  // namespace kestrel::cli

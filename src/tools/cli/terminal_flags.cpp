@@ -1,0 +1,177 @@
+#include "tools/cli/terminal_flags.h"
+
+#include <fmt/format.h>
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "base/os/clock.h"
+#include "base/os/resident_memory.h"
+#include "base/os/stop_signal.h"
+#include "base/record/text.h"
+#include "terminal/http/json_forms.h"
+#include "tools/cli/answer_text.h"
+#include "tools/cli/daemon_address.h"
+
+namespace kestrel::cli {
+namespace {
+
+constexpr Duration kGlance = std::chrono::milliseconds(100);
+
+void print(const std::string& text) {
+  if (!(std::cout << text << std::endl)) throw InputError("the output is closed");
+}
+
+/// Keeps one line up to date on a terminal. Elsewhere it writes a line for each cause, and every few seconds.
+class ProgressLine {
+ public:
+  void show(const Progress& progress) {
+    if (interactive_) {
+      // Without wrapping, and with the cursor left at the start, so that the answer can overwrite it.
+      std::cerr << "\x1b[?7l\x1b[K" << describe(progress) << "\x1b[?7h\r";
+    } else if (progress.cause != cause_ || os::local_now() >= due_) {
+      std::cerr << describe(progress) << '\n';
+      cause_ = progress.cause;
+      due_ = os::local_now() + std::chrono::seconds(5);
+    }
+  }
+
+  void clear() const {
+    if (interactive_) std::cerr << "\x1b[K";
+  }
+
+ private:
+  bool interactive_ = isatty(STDERR_FILENO) == 1;
+  Cause cause_ = Cause::kNone;
+  Instant due_;
+};
+
+}  // namespace
+
+void TerminalFlags::declare(CLI::App& app) {
+  app.add_option("--config", config, "The feed's terminal.toml")->required()->envname("KESTREL_TERMINAL");
+  app.add_option("--state", state, "The folder for this terminal's floor and saved cache");
+  app.add_flag("--trust-clock", trust_clock, "Drop the saved correction, after setting this machine's clock");
+}
+
+config::TerminalConfig TerminalFlags::settings() const {
+  config::TerminalConfig loaded = config::load_terminal_config(config);
+  if (!state.empty()) loaded.state_folder = state;
+  return loaded;
+}
+
+std::unique_ptr<Terminal> TerminalFlags::open() const {
+  // Otherwise each thread that has made a large answer keeps a heap of that size.
+  mallopt(M_ARENA_MAX, 2);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
+  os::release_startup_pages();
+  os::catch_stop_signals();
+  TerminalOptions options{.trusts_clock = trust_clock};
+  if (!state.empty()) options.state_folder = state;
+  auto terminal = std::make_unique<Terminal>(config, options);
+  for (const std::string& warning : terminal->status().warnings) spdlog::warn("{}", warning);
+  return terminal;
+}
+
+void AnswerFlags::declare(CLI::App& app) {
+  auto* as_json = app.add_flag("--json", json, "Print JSON, one line for each answer");
+  auto* watching = app.add_flag("--watch", watch, "Keep answering until Ctrl-C");
+  app.add_flag("--csv", csv, "Print CSV, and the version on standard error")->excludes(as_json, watching);
+  app.add_option("--daemon", daemon, "The address of a `kestrel terminal` with another state folder, to ask")
+      ->envname("KESTREL_DAEMON");
+  app.add_option("--interval", interval_seconds, "Seconds between a watch's answers")
+      ->check(CLI::Range(0.0, 3600.0))
+      ->capture_default_str();
+  app.add_option("--timeout", timeout_seconds, "Seconds to wait for an answer")
+      ->check(CLI::Range(0.0, 1e7))
+      ->capture_default_str();
+  app.add_option("--at", at, "Pin the first mark from this time on, such as 2030-01-31T16:00:00Z")
+      ->excludes(watching);
+}
+
+std::optional<Timestamp> AnswerFlags::pinned_time() const {
+  if (at.empty()) return {};
+  constexpr int kLastYear = 2261 - 1900;  // Of 64-bit nanoseconds.
+  std::tm parts{};
+  const char* rest = strptime(at.c_str(), "%Y-%m-%dT%H:%M:%S%z", &parts);
+  if (rest == nullptr || *rest != '\0' || parts.tm_year < 70 || parts.tm_year > kLastYear) {
+    throw InputError(
+        fmt::format("--at wants a time with its zone, such as 2030-01-31T16:00:00Z, not {}", in_quotes(at)));
+  }
+  const long offset = parts.tm_gmtoff;
+  return Timestamp(std::chrono::seconds(timegm(&parts) - offset));
+}
+
+std::optional<DaemonClient> AnswerFlags::find_daemon(const TerminalFlags& terminal) const {
+  if (terminal.trust_clock) return {};  // That is about how a terminal starts.
+  const config::TerminalConfig settings = terminal.settings();
+  const std::optional<config::HostPort> address =
+      daemon.empty() ? announced_daemon(settings) : config::HostPort::parse(daemon);
+  if (!address) return {};
+  return DaemonClient(*address, settings.feed);
+}
+
+int AnswerFlags::once(const std::function<std::pair<std::string, int>(const Wait&)>& answer) const {
+  ProgressLine line;
+  Wait wait(from_seconds(timeout_seconds));
+  // A pinned time is waited for before the timeout starts.
+  if (const auto time = pinned_time(); time && *time > os::wall_now())
+    wait.deadline += *time - os::wall_now();
+  wait.on_progress = [&](const Progress& progress) {
+    if (os::stop_requested()) throw Cancelled("interrupted");
+    line.show(progress);
+  };
+  try {
+    const auto [text, status] = answer(wait);
+    line.clear();
+    print(text);
+    return status;
+  } catch (const Unavailable& unavailable) {
+    line.clear();
+    if (json) print(http::to_json(unavailable.progress()));
+    std::cerr << "kestrel: no answer in time. " << describe(unavailable.progress()) << '\n';
+    return kNoAnswerStatus;
+  } catch (const std::exception&) {
+    line.clear();
+    throw;
+  }
+}
+
+int AnswerFlags::until_stopped(const std::function<std::optional<std::string>(const Wait&)>& update) const {
+  std::string shown;
+  while (!os::stop_requested()) {
+    std::optional<std::string> text = update(Wait(kGlance));
+    if (!text || *text == shown) continue;
+    shown = std::move(*text);
+    show(shown);
+    const Instant due = os::local_now() + from_seconds(interval_seconds);
+    while (!os::stop_requested() && os::local_now() < due)
+      os::sleep_until(std::min(due, os::local_now() + kGlance));
+  }
+  return 0;
+}
+
+int AnswerFlags::until_stopped(const DaemonClient& client, DaemonCall call,
+                               const std::function<std::string(const std::string&)>& format) const {
+  try {
+    client.follow(std::move(call), from_seconds(interval_seconds), [&](const DaemonUpdate& update) {
+      show(update.progress.readiness == Readiness::kLive ? format(update.json) : text_of(update.progress));
+    });
+  } catch (const InputError& error) {
+    // The last numbers must not be left on the screen as if they were live.
+    if (fills_screen()) show(text_of({Readiness::kStale, Cause::kNoSignal, error.what()}));
+    throw;
+  }
+  return 0;
+}
+
+std::string AnswerFlags::text_of(const Progress& progress) const {
+  return json ? http::to_json(progress) : describe(progress);
+}
+
+void AnswerFlags::show(const std::string& update) const {
+  print(fills_screen() ? as_screen(update) : update);
+}
+
+bool AnswerFlags::fills_screen() const { return watch && !json && isatty(STDOUT_FILENO) == 1; }
+
+}  // namespace kestrel::cli

@@ -1,0 +1,54 @@
+// What the commands that listen to a feed share: their options, their terminal and their waiting.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "base/config/terminal_config.h"
+#include "kestrel/terminal.h"
+#include "tools/cli/daemon_client.h"
+
+namespace kestrel::cli {
+
+inline constexpr int kNoAnswerStatus = 3;
+
+struct TerminalFlags {
+  std::string config;
+  std::string state;
+  bool trust_clock = false;
+
+  void declare(CLI::App& app);
+  [[nodiscard]] config::TerminalConfig settings() const;
+  /// Also logs its warnings, and makes Ctrl-C a request to stop, so that the cache gets saved.
+  [[nodiscard]] std::unique_ptr<Terminal> open() const;
+};
+
+struct AnswerFlags {
+  double timeout_seconds = 300;
+  double interval_seconds = 0.25;
+  std::string at;
+  std::string daemon;
+  bool json = false;
+  bool csv = false;
+  bool watch = false;
+
+  void declare(CLI::App& app);
+  [[nodiscard]] std::optional<Timestamp> pinned_time() const;
+  /// The daemon to ask instead of starting a terminal: the one named, or the one that holds the state folder.
+  [[nodiscard]] std::optional<DaemonClient> find_daemon(const TerminalFlags& terminal) const;
+
+  /// Prints the text that `answer` gives, and gives its exit status. Meanwhile it shows progress.
+  int once(const std::function<std::pair<std::string, int>(const Wait&)>& answer) const;
+  /// Prints what `update` gives, at most once an interval, until Ctrl-C.
+  int until_stopped(const std::function<std::optional<std::string>(const Wait&)>& update) const;
+  /// The same for a daemon's watch. `format` is given the JSON of each answer.
+  int until_stopped(const DaemonClient& client, DaemonCall call,
+                    const std::function<std::string(const std::string&)>& format) const;
+  [[nodiscard]] std::string text_of(const Progress& progress) const;
+  /// Whether each update replaces the last, as opposed to following it.
+  [[nodiscard]] bool fills_screen() const;
+
+ private:
+  void show(const std::string& update) const;
+};
+
+}  // namespace kestrel::cli

@@ -1,0 +1,193 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/os/scratch_folder.h"
+#include "tools/importer/draft_schema.h"
+#include "tools/importer/read_records.h"
+
+namespace kestrel::importer {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+struct Draft : testing::Test {
+  std::filesystem::path saved(std::string_view text) const {
+    std::ofstream(folder.path() / "file.csv", std::ios::binary) << text;
+    return folder.path() / "file.csv";
+  }
+
+  /// The records under the last schema, with text in quotes, or else the refusal.
+  std::string read(std::string_view text, const ImportOptions& options = {}) {
+    try {
+      const ImportedFile imported = read_records(saved(text), schema, options);
+      notes += fmt::to_string(fmt::join(imported.notes, "\n"));
+      std::vector<std::string> records;
+      for (std::size_t at = 0; at < imported.records.size(); ++at)
+        records.push_back(spelled(imported.records.row(at)));
+      return fmt::to_string(fmt::join(records, " / "));
+    } catch (const InputError& error) {
+      return error.what();
+    }
+  }
+
+  /// Drafts a schema with the options, and reads the file without them.
+  std::string drafted(std::string_view text, const ImportOptions& options = {}) {
+    try {
+      const DraftedSchema draft = draft_schema(saved(text), options);
+      notes = fmt::to_string(fmt::join(draft.notes, "\n"));
+      schema = schema_from_json(schema_to_json(draft.schema));
+    } catch (const InputError& error) {
+      return error.what();
+    }
+    return read(text);
+  }
+
+  std::string spelled(const Row& row) const {
+    std::string text = std::get<std::string>(row[kKeyField]);
+    for (std::size_t field = 1; field < row.size(); ++field) {
+      const std::string value = format_value(schema.fields[field], row[field]);
+      text += std::holds_alternative<std::string>(row[field]) ? " '" + value + "'" : " " + value;
+    }
+    return text;
+  }
+
+  void declare(std::string_view field, std::string_view more = "") {
+    schema = schema_from_json(fmt::format(
+        R"({{"key": "symbol", "fields": [{{"name": "symbol", "type": "text"}}, {{"name": "x", {}}}]{}}})",
+        field, more));
+  }
+
+  os::ScratchFolder folder;
+  Schema schema;
+  std::string notes;
+};
+
+TEST_F(Draft, ReadsAnOptionChain) {
+  const std::string chain =
+      "Calls,,,Puts,\nBid,Ask,Strike,Bid,Ask\n1.1,1.2,97.5,3.1,3.2\n0.1,0.2,100,4.1,4.2\n";
+  const std::string records = "100 0.1 0.2 4.1 4.2 / 97.5 1.1 1.2 3.1 3.2";
+  EXPECT_EQ(drafted(chain), records);
+  EXPECT_EQ(schema.fields[3].name, "Bid_2");
+  EXPECT_EQ(schema.valuation, "");
+  EXPECT_EQ(drafted(chain, {.column_names = {"call_bid", "call_ask", "strike", "put_bid", "put_ask"}}),
+            records);
+}
+
+TEST_F(Draft, ReadsHeadersThatAreMissingOrDecorated) {
+  EXPECT_EQ(drafted("AAA,10\nBBB,5\n"), "AAA 10 / BBB 5");
+  EXPECT_EQ(drafted(",bid\nAAA,10\nBBB,5\n"), "AAA 10 / BBB 5");
+  EXPECT_EQ(drafted("symbol,bid\n-,USD\nAAA,10\nBBB,5\n"), "AAA 10 / BBB 5");
+  EXPECT_EQ(drafted("symbol|bid\n------|---\nAAA|10\nBBB|5\n"), "AAA 10 / BBB 5");
+  EXPECT_EQ(drafted(",symbol,bid\n0,AAA,10\n1,BBB,5\n"), "AAA 10 / BBB 5");
+  EXPECT_EQ(read("Symbol*,Bid (USD)\n=\"000001\",7\n"), "000001 7");
+  EXPECT_THAT(read("symbol,Bid (USD),Bid (EUR)\nAAA,7,6\n"), HasSubstr("no field for the columns"));
+}
+
+TEST_F(Draft, LeavesOutWhatFollowsTheRecords) {
+  for (const char* end :
+       {"File Creation Time: 1111202012:13,,", "File Creation Time:,2024-01-02,", "Total,,15", "End of file",
+        "Records,2,", "All prices are delayed by some minutes,,", "# exported by hand", "Prepared by:,Desk,",
+        "\nDate,Symbol,Side,Size\n2024-01-02,AAA,Buy,1", "\nTrades,,\nDay,Symbol,Side\n2024-01-02,AAA,Buy"}) {
+    EXPECT_EQ(drafted(fmt::format("symbol,bid,size\nAAA,1,10\nBBB,2,5\n{}\n", end)), "AAA 1 10 / BBB 2 5")
+        << end;
+    EXPECT_THAT(notes, HasSubstr("Passed over")) << end;
+  }
+}
+
+TEST_F(Draft, AsksAboutARowThatMayBeNoRecord) {
+  const std::string start = "symbol,bid\nAAA,1\nBBB,2\n";
+  for (const char* end : {"Equities,\nCCC,3", "EOF,", "2024-01-02,", "AVERAGE,1.5", "TRAILER,2",
+                          "Note 2030,99", "bid,symbol\n3,CCC"})
+    EXPECT_THAT(drafted(start + end), AllOf(HasSubstr("line 4"), HasSubstr("--all-rows"))) << end;
+  EXPECT_EQ(drafted(start + "EOF,", {.all_rows = true}), "AAA 1 / BBB 2 / EOF ");
+  EXPECT_EQ(drafted(start + "CCC,\nSUM,7"), "AAA 1 / BBB 2 / CCC  / SUM 7");
+}
+
+TEST_F(Draft, RoundsNothingButNoise) {
+  EXPECT_EQ(drafted("symbol,price\nAAA,0.0000000004\nBBB,60000.5\n"),
+            "AAA 0.0000000004 / BBB 60000.5000000000");
+  EXPECT_EQ(drafted("symbol,price\nAAA,1.234567890123\nBBB,4.0000000000000005e-13\n"),
+            "AAA 1.2345678901230 / BBB 0.0000000000004");
+  EXPECT_EQ(drafted("symbol,price\nAAA,4e-10\nBBB,123456789012\n"), "AAA '4e-10' / BBB '123456789012'");
+  EXPECT_THAT(notes, HasSubstr("18 digits"));
+  declare(R"("type": "decimal", "scale": 2, "round": true)", R"(, "valuation": {"price": "x"})");
+  EXPECT_THAT(read("symbol,x\nAAA,0.0004\n"), HasSubstr("rounded to zero"));
+}
+
+TEST_F(Draft, NeverGuessesBetweenDecimalsAndThousands) {
+  const std::string volumes = "symbol;x\nAAA;1.234\nBBB;12.500\nCCC;800\n";
+  for (const char* text : {volumes.c_str(), "symbol,x\nAAA,12.500\nBBB,800\n", "symbol,x\nAAA,\"1,234\"\n",
+                           "symbol\tx\nAAA\t1.234\n"})
+    EXPECT_THAT(drafted(text), AllOf(HasSubstr("line 2"), HasSubstr("--decimal-mark"))) << text;
+  EXPECT_EQ(drafted(volumes, {.decimal_mark = ','}), "AAA 1234 / BBB 12500 / CCC 800");
+  EXPECT_EQ(drafted("symbol;x;y\nAAA;1.234;2,5\n"), "AAA 1234 2.5");
+  EXPECT_EQ(drafted("symbol;x;y\nAAA;1.234;2.5\n"), "AAA 1.234 2.5");
+  declare(R"("type": "decimal", "scale": 3)");
+  EXPECT_THAT(read(volumes), HasSubstr("--decimal-mark"));
+  EXPECT_EQ(read("symbol,x\nAAA,1.234\n"), "AAA 1.234");
+  declare(R"("type": "int")");
+  EXPECT_THAT(read("symbol,x\nAAA,12.000\n"), HasSubstr("--decimal-mark"));
+}
+
+TEST_F(Draft, ReadsFormattedNumbersOrSaysWhyNot) {
+  EXPECT_EQ(drafted("symbol,x\nA,\"$1,234.50\"\nB,($5.00)\nC,N/A\nD,-$2\n"),
+            "A 1234.50 / B -5.00 / C  / D -2.00");
+  EXPECT_EQ(drafted("symbol;x\nA;1.234,50 €\nB;-\n"), "A 1234.50 / B ");
+  EXPECT_EQ(drafted("symbol,x\nA,1'234.50\nB,110'165\n"), "A 1234.50 / B 110165.00");
+  for (const char* cell :
+       {"12.5%", "1.2M", "1.5 million", "halted", "USD 5", "99 1/2", "110-165", "110'165", "110'16", "€5"}) {
+    EXPECT_THAT(drafted(fmt::format("symbol,x\nA,$7\nB,{}\n", cell)), HasSubstr(fmt::format("B '{}'", cell)));
+    EXPECT_THAT(notes, HasSubstr("Drafted 'x' as text")) << cell;
+  }
+  declare(R"("type": "int")");
+  EXPECT_THAT(read("symbol,x\nA,110'165\n", {.decimal_mark = '.'}), HasSubstr("ticks"));
+  EXPECT_EQ(read("symbol,x\nA,110'165\n", {.decimal_mark = '.', .apostrophe_thousands = true}), "A 110165");
+}
+
+TEST_F(Draft, PointsOutWhatASpreadsheetMayHaveChanged) {
+  EXPECT_EQ(drafted("symbol,expiry,size,ccy\nA,45323,1.25E+04, USD\n"), "A 45323 12500 ' USD'");
+  EXPECT_THAT(notes, AllOf(HasSubstr("day numbers"), HasSubstr("--trim")));
+  EXPECT_THAT(drafted("symbol,id\nA,1.23457E+11\n"), HasSubstr("shortened"));
+}
+
+TEST_F(Draft, ProposesValuationRulesFromNames) {
+  drafted("Name,Ticker,Strike,Close,Last Sale,Ccy,Multiplier,Lot Size\nAlpha,AAA,5,1,2,USD,100,10\n");
+  EXPECT_EQ(schema.fields[kKeyField].name, "Ticker");
+  EXPECT_EQ(
+      schema.valuation,
+      R"({"price":["Last Sale","Close"],"no_value":["0"],"currency":"Ccy","multiplier":"Multiplier","name":"Name"})");
+  drafted("symbol,bid,ask\nAAA,1,2\n");
+  EXPECT_THAT(schema.valuation, HasSubstr(R"("price":["bid"])"));
+  drafted("symbol,strike,weight\nAAA,1,2\n");
+  EXPECT_EQ(schema.valuation, "");
+}
+
+TEST_F(Draft, AppliesARememberedLayoutOnlyToFilesOfItsKind) {
+  const std::string first = "symbol;last;size\nAAA;1,50;1.000\nBBB;0,00;5\nZ9;;\n";
+  EXPECT_EQ(drafted(first, {.footer_rows = 1, .no_value = {"last=0,00"}}), "AAA 1.50 1000 / BBB  5");
+  EXPECT_EQ(read("symbol,last\nAAA,1.250\nBBB,0\n"), "AAA 1.25  / BBB  ");
+  const std::string unfooted = "symbol;last;size\nAAA;1,50;1\nBBB;-;5\n";
+  EXPECT_THAT(read(unfooted), HasSubstr("line 3 reads like a record"));
+  EXPECT_EQ(read(unfooted + "CCC;0;1\n", {.footer_rows = 0, .no_value = {"-"}}),
+            "AAA 1.50 1 / BBB  5 / CCC  1");
+  declare(R"("type": "int")", R"(, "import": {"novalue": ["0"]})");
+  EXPECT_THAT(read("symbol,x\nA,0\n"), HasSubstr("'novalue' is not an option"));
+}
+
+TEST_F(Draft, StoresOptionsInTheSchemaAndLeavesOtherSchemasAsTheyWere) {
+  for (const char* more : {"", R"(, "import": {"trim": true})"}) {
+    declare(R"("type": "int")", more);
+    Bytes bytes;
+    Writer out(bytes);
+    write_schema(out, schema);
+    Reader in(bytes);
+    EXPECT_EQ(read_schema(in), schema);
+    EXPECT_EQ(bytes[0], schema.import.empty() ? 1 : 2);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::importer

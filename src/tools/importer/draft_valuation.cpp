@@ -1,0 +1,112 @@
+#include "tools/importer/draft_valuation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <regex>
+
+#include "base/csv/column_name.h"
+#include "base/record/text.h"
+
+namespace kestrel::importer {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Names = std::vector<std::string>;
+
+// Each pattern is for a name in lower case, without spaces or decoration. The best come first.
+constexpr std::array kPrices = {
+    "(px)?last(sale|trade|traded)?(price?|px)?|ltp|(current|market|latest)price|letzter(kurs)?",
+    "price|px|kurs|preis|prix|cours|precio|prezzo|koers", "(px)?(close|closing|cls)(price?|px)?|schlusskurs",
+    "(px)?(mark|mid|mean)(price?|px)?|nav", "(px)?(settle|settlement|sttlm)(price?|px)?"};
+/// Only for a file with none of the above.
+constexpr std::array kLesserPrices = {
+    "(px|best)?bid(price?|px)?|geld(kurs)?",
+    "adj(usted)?close|prev(ious)?close|(unit|share|clean)price|price[a-z]{3}"};
+/// Not "Market Currency": funds list that beside prices in their own.
+constexpr std::array kCurrencies = {"(price|quote|trading)(currency|ccy)",
+                                    "currency(code)?|ccy|curr?|crncy|währung|devise"};
+constexpr std::array kMultipliers = {"(contract|price)?(multiplier|mult)|pointvalue",
+                                     "contractsize|kontraktgröße"};
+constexpr std::array kNames = {"(security|instrument|company|long|full)?name|bezeichnung",
+                               "(security)?description|company|security"};
+constexpr std::array kSignsOfContracts = {
+    "(strike|strk)(price?)?|(newbrd)?lot(size|qty)|(option)?expir(y|ation)(date)?"};
+
+bool is_number(const Field& field) {
+  return field.type == FieldType::kInt || field.type == FieldType::kDecimal;
+}
+bool is_text(const Field& field) { return field.type == FieldType::kText; }
+bool is_any(const Field& /*field*/) { return true; }
+
+/// For each pattern, the field that fits it, unless several do.
+Names named_like(std::span<const Field> fields, std::span<const char* const> patterns,
+                 bool (*has_type)(const Field&)) {
+  Names found;
+  for (const char* pattern : patterns) {
+    const std::regex expression(pattern);
+    const auto fits = [&](const Field& field) {
+      std::string name = csv::bare_name(field.name);
+      std::erase(name, ' ');
+      return has_type(field) && std::regex_match(name, expression);
+    };
+    if (std::ranges::count_if(fields, fits) == 1) found.push_back(std::ranges::find_if(fields, fits)->name);
+  }
+  return found;
+}
+
+/// USD for "Price (USD)".
+std::string currency_in(const std::string& name) {
+  std::smatch match;
+  return std::regex_search(
+             name, match,
+             std::regex(R"([(\[](USD|EUR|GBP|JPY|CHF|CAD|AUD|INR|CNY|HKD|KRW|SEK|NOK|DKK|SGD)[)\]])"))
+             ? match.str(1)
+             : "";
+}
+
+Names price_fields(std::span<const Field> fields) {
+  Names prices = named_like(fields, kPrices, is_number);
+  if (prices.empty()) prices = named_like(fields, kLesserPrices, is_number);
+  if (prices.empty()) return prices;
+  const std::string currency = currency_in(prices.front());
+  std::erase_if(prices, [&](const std::string& name) { return currency_in(name) != currency; });
+  return prices;
+}
+
+}  // namespace
+
+std::string draft_valuation(const std::vector<Field>& fields, Names& notes) {
+  const Names prices = price_fields(fields);
+  if (prices.empty()) {
+    notes.emplace_back(
+        R"(No one column of numbers is named like a price. To value portfolios, add "valuation": {"price": ["FIELD"]})");
+    return {};
+  }
+  Json rules = {{"price", prices}, {"no_value", Json::array({"0"})}};
+  const auto propose = [&](const char* rule, const Names& found) {
+    if (!found.empty()) rules[rule] = found.front();
+  };
+  if (const std::string currency = currency_in(prices.front()); !currency.empty()) {
+    rules["default_currency"] = currency;
+  } else {
+    propose("currency", named_like(fields, kCurrencies, is_text));
+  }
+  propose("multiplier", named_like(fields, kMultipliers, is_number));
+  propose("name", named_like(fields, kNames, is_text));
+  notes.push_back("Proposed these rules for valuing portfolios, from the columns' names: " + rules.dump());
+  const auto is_of_contract = [](const Field& field) {
+    return !named_like({&field, 1}, kSignsOfContracts, is_any).empty();
+  };
+  if (const auto sign = std::ranges::find_if(fields, is_of_contract);
+      sign != fields.end() && !rules.contains("multiplier")) {
+    notes.push_back(
+        fmt::format(R"(The file has {}, and no multiplier. If holdings count contracts and not units, add a )"
+                    R"("multiplier" or a "default_multiplier")",
+                    in_quotes(sign->name)));
+  }
+  return rules.dump();
+}
+
+}  // namespace kestrel::importer

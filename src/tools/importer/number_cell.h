@@ -1,0 +1,54 @@
+// Numbers in cells, and the ways in which a column of them can be misread.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/record/basics.h"
+
+namespace kestrel::importer {
+
+/// As plain_number, for a cell that may also have a currency sign.
+std::optional<std::string> plain_amount(std::string_view cell, char decimal_mark);
+
+struct CellAt {
+  std::uint64_t line = 0;
+  std::string text;
+
+  /// Such as: line 3 has '1.234'
+  [[nodiscard]] std::string describe() const;
+};
+
+/// What the cells of one column prove about its marks, and what they leave open.
+class NumberMarks {
+ public:
+  void add(std::string_view cell, std::uint64_t line);
+
+  /// Some cell has a point that cannot part thousands, as in 1.5.
+  [[nodiscard]] bool proves_point() const { return proves_point_; }
+  /// The first cell such as 1.234 or 1,234.
+  [[nodiscard]] const std::optional<CellAt>& two_way_cell() const { return two_way_; }
+  /// 12.500 beside 800: a program that pads decimals would have written 800.000.
+  [[nodiscard]] bool looks_grouped() const { return has_padded_ && has_unmarked_; }
+  /// Why the cells are not to be read as plain numbers: they may be ticks, or mix currencies. Empty if they
+  /// are.
+  [[nodiscard]] std::string objection(bool apostrophe_thousands) const;
+
+ private:
+  void add_mark(std::string_view cell, std::uint64_t line);
+  void add_ornaments(std::string_view cell, std::uint64_t line);
+
+  bool proves_point_ = false;
+  bool has_padded_ = false;
+  bool has_unmarked_ = false;
+  bool proves_apostrophe_ = false;
+  std::string_view currency_;
+  std::optional<CellAt> two_way_;
+  std::optional<CellAt> ticks_;
+  std::optional<CellAt> other_currency_;
+};
+
+/// Asks for the decimal mark.
+[[noreturn]] void refuse_two_way(std::string_view column, const CellAt& cell);
+
+}  // namespace kestrel::importer

@@ -1,0 +1,64 @@
+#include "tools/importer/number_checks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/record/text.h"
+
+namespace kestrel::importer {
+namespace {
+
+bool has_nonzero_digit(std::string_view cell) {
+  return cell.substr(0, cell.find_first_of("eE")).find_first_of("123456789") != std::string::npos;
+}
+
+}  // namespace
+
+NumberChecks::NumberChecks(const Schema& schema) : schema_(schema), columns_(schema.fields.size()) {
+  if (schema.valuation.empty()) return;
+  // A lone name iterates as a list of one.
+  for (const nlohmann::json& name :
+       nlohmann::json::parse(schema.valuation).value("price", nlohmann::json())) {
+    const auto field = name.is_string() ? schema.find(name.get<std::string>()) : std::nullopt;
+    if (field) columns_[*field].is_price = true;
+  }
+}
+
+void NumberChecks::add(FieldIndex field, std::string_view cell, const Value& value, std::uint64_t line) {
+  const auto* number = std::get_if<std::int64_t>(&value);
+  const Field& declared = schema_.fields[field];
+  if (number == nullptr || declared.type == FieldType::kTimestamp) return;
+  Column& column = columns_[field];
+  column.marks.add(csv::trimmed(cell), line);
+  if (*number != 0 || !declared.rounds || !has_nonzero_digit(cell)) return;
+  if (column.is_price) {
+    throw InputError(fmt::format("field {}: the price {} would be rounded to zero: raise the field's scale",
+                                 in_quotes(declared.name), in_quotes(cell)));
+  }
+  if (!column.vanished) column.vanished = {line, std::string(cell)};
+}
+
+void NumberChecks::check(const TableFile& table, std::vector<std::string>& notes) const {
+  const bool mark_is_known =
+      table.options().decimal_mark ||
+      std::ranges::any_of(columns_, [](const Column& it) { return it.marks.proves_point(); });
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    const Field& field = schema_.fields[index];
+    const Column& column = columns_[index];
+    // Between commas, the point in a decimal field is what the schema says it is.
+    const bool is_open = !mark_is_known && (table.separator() != ',' || field.type == FieldType::kInt);
+    if (const std::optional<CellAt>& cell = column.marks.two_way_cell(); cell && is_open)
+      refuse_two_way(field.name, *cell);
+    if (const std::string objection = column.marks.objection(table.options().apostrophe_thousands);
+        !objection.empty())
+      throw InputError(fmt::format("column {}: {}", in_quotes(field.name), objection));
+    if (column.vanished) {
+      notes.push_back(fmt::format("Rounded small values of {} to zero, as its scale demands: {}",
+                                  in_quotes(field.name), column.vanished->describe()));
+    }
+  }
+}
+
+}  // namespace kestrel::importer

@@ -1,0 +1,165 @@
+#include "tools/importer/read_records.h"
+
+#include <algorithm>
+
+#include "base/record/text.h"
+#include "server/store/record_checks.h"
+#include "tools/importer/cell_reader.h"
+#include "tools/importer/number_checks.h"
+#include "tools/importer/plausibility.h"
+#include "tools/importer/problem_list.h"
+#include "tools/importer/row_walk.h"
+#include "tools/importer/saved_options.h"
+
+namespace kestrel::importer {
+namespace {
+
+/// The field that each column fills, or the key's for none. An exact name wins over a loose one.
+std::vector<FieldIndex> fields_by_column(const Schema& schema, const TableFile& table) {
+  std::vector<FieldIndex> fields(table.columns().size(), kKeyField);
+  for (std::size_t field = 0; field < schema.fields.size(); ++field) {
+    const std::optional<std::size_t> column = table.find_column(schema.fields[field].name);
+    if (column)
+      fields[*column] = schema.find(table.columns()[*column]).value_or(static_cast<FieldIndex>(field));
+  }
+  return fields;
+}
+
+/// Which column fills which field.
+class RecordReader {
+ public:
+  RecordReader(const TableFile& table, const Schema& schema)
+      : schema_(schema),
+        keys_(table, table.options().key_columns.empty() ? std::vector{schema.fields[kKeyField].name}
+                                                         : table.options().key_columns),
+        values_(schema.fields.size()),
+        numbers_(schema) {
+    const std::vector<FieldIndex> by_column = fields_by_column(schema, table);
+    std::vector<std::string> strays;
+    for (std::size_t column = 0; column < table.columns().size(); ++column) {
+      if (table.ignores(column)) continue;
+      const FieldIndex field = by_column[column];
+      if (field != kKeyField) {
+        fields_.push_back(field);
+        cells_.emplace_back(table, column);
+      } else if (!keys_.uses(column) && !table.is_unnamed(column)) {
+        strays.push_back(in_quotes(table.columns()[column]));
+      }
+    }
+    if (strays.empty()) return;
+    throw InputError(
+        fmt::format("the schema has no field for the columns {}: add the fields, or give --ignore-columns",
+                    fmt::join(strays, ", ")));
+  }
+
+  [[nodiscard]] const std::vector<FieldIndex>& fields() const { return fields_; }
+  [[nodiscard]] const NumberChecks& numbers() const { return numbers_; }
+  /// The first text with a space at an end.
+  [[nodiscard]] const std::optional<CellAt>& padded() const { return padded_; }
+
+  [[nodiscard]] std::vector<FieldIndex> counted_times() const {
+    std::vector<FieldIndex> counted;
+    for (std::size_t at = 0; at < fields_.size(); ++at) {
+      const bool is_time = schema_.fields[fields_[at]].type == FieldType::kTimestamp;
+      if (is_time && !cells_[at].times().has_formats()) counted.push_back(fields_[at]);
+    }
+    return counted;
+  }
+
+  const Row& read(const csv::TableRow& row) {
+    values_[kKeyField] = keys_.key(row);
+    for (std::size_t at = 0; at < fields_.size(); ++at) {
+      const FieldIndex field = fields_[at];
+      values_[field] = cells_[at].value(row, schema_.fields[field]);
+      numbers_.add(field, cells_[at].written(row), values_[field], row.line);
+      const auto* text = std::get_if<std::string>(&values_[field]);
+      if (text != nullptr && !padded_ && schema_.fields[field].type == FieldType::kText &&
+          csv::trimmed(*text) != *text)
+        padded_ = {row.line, *text};
+    }
+    store::check_record_size(values_);
+    return values_;
+  }
+
+ private:
+  const Schema& schema_;
+  KeyReader keys_;
+  std::vector<FieldIndex> fields_;
+  std::vector<CellReader> cells_;
+  Row values_;
+  NumberChecks numbers_;
+  std::optional<CellAt> padded_;
+};
+
+void settle_repeats(ImportedFile& imported, RepeatedKeys rule) {
+  const RecordSet& records = imported.records;
+  ProblemList repeats;
+  for (std::size_t at = 1; at < records.size(); ++at) {
+    if (records.key(at) != records.key(at - 1)) continue;
+    repeats.add(records.line(at),
+                fmt::format("{} is also on line {}", in_quotes(records.key(at)), records.line(at - 1)));
+  }
+  if (repeats.count() == 0) return;
+  if (rule == RepeatedKeys::kRefuse) {
+    throw InputError(fmt::format(
+        "repeated keys ({}):{}\nName more columns with --key, or choose a row with --repeated-keys",
+        repeats.count(), repeats.lines()));
+  }
+  imported.notes.push_back(fmt::format("Left out rows with a repeated key ({})", repeats.count()));
+  imported.records.drop_repeats(rule);
+}
+
+void note_oddities(ImportedFile& imported, const Schema& schema) {
+  std::vector<std::string> missing;
+  for (std::size_t field = kKeyField + 1; field < schema.fields.size(); ++field) {
+    if (std::ranges::count(imported.fields, field) == 0)
+      missing.push_back(in_quotes(schema.fields[field].name));
+  }
+  if (!missing.empty())
+    imported.notes.push_back(fmt::format("The file has no column for {}", fmt::join(missing, ", ")));
+  ProblemList padded;
+  for (std::size_t at = 0; at < imported.records.size(); ++at) {
+    const std::string_view key = imported.records.key(at);
+    if (csv::trimmed(key) != key) padded.add(imported.records.line(at), in_quotes(key));
+  }
+  if (padded.count() == 0) return;
+  imported.notes.push_back("Kept the spaces around these keys, which --trim would remove:" + padded.lines());
+}
+
+ImportedFile read_table(const std::filesystem::path& file, const Schema& schema, const ImportOptions& given) {
+  ImportedFile imported;
+  const std::unique_ptr<TableFile> table = open_table(file, schema, given, imported.notes);
+  const ImportOptions& options = table->options();
+  RecordReader reader(*table, schema);
+  imported.fields = reader.fields();
+  imported.options = options_to_json(options, table->columns());
+  Plausibility plausibility(schema, reader.counted_times());
+  imported.bad_rows = walk_rows(*table, options.max_bad_rows, imported.notes, [&](const csv::TableRow& row) {
+    const Row& values = reader.read(row);
+    imported.records.add(values, row.line);
+    plausibility.add(values);
+  });
+  reader.numbers().check(*table, imported.notes);
+  if (const std::optional<CellAt>& cell = reader.padded())
+    imported.notes.push_back("Kept the spaces around text, which --trim would remove: " + cell->describe());
+  if (const std::size_t count = imported.records.size(); count > 0) {
+    plausibility.check(imported.records.row(count - 1), imported.records.line(count - 1));
+  }
+  imported.records.sort();
+  settle_repeats(imported, options.repeated_keys);
+  note_oddities(imported, schema);
+  return imported;
+}
+
+}  // namespace
+
+ImportedFile read_records(const std::filesystem::path& file, const Schema& schema,
+                          const ImportOptions& options) {
+  try {
+    return read_table(file, schema, options);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", file.string(), error.what()));
+  }
+}
+
+}  // namespace kestrel::importer

@@ -1,0 +1,24 @@
+// Reads a file of records under a schema.
+#pragma once
+
+#include <filesystem>
+
+#include "base/record/schema.h"
+#include "tools/importer/record_set.h"
+
+namespace kestrel::importer {
+
+struct ImportedFile {
+  RecordSet records;               ///< In key order, each key once.
+  std::vector<FieldIndex> fields;  ///< Those that the file has a column for, beside the key.
+  std::size_t bad_rows = 0;        ///< Left out, as the options allowed.
+  std::string options;             ///< Those that it was read with, for Schema::import.
+  std::vector<std::string> notes;  ///< What was passed over, for the person who runs the import.
+};
+
+/// Also follows the options that the schema remembers. Throws InputError, which names the bad rows and
+/// repeated keys by line.
+ImportedFile read_records(const std::filesystem::path& file, const Schema& schema,
+                          const ImportOptions& options = {});
+
+}  // namespace kestrel::importer

@@ -1,0 +1,47 @@
+#include "tools/importer/record_set.h"
+
+#include <algorithm>
+
+namespace kestrel::importer {
+namespace {
+
+constexpr std::size_t kBlockBytes = 1 << 20;
+constexpr std::size_t kUsualFields = 40;
+
+}  // namespace
+
+Row RecordSet::row(std::size_t index) const {
+  const Entry& entry = entries_[index];
+  Row values;
+  values.reserve(kUsualFields);
+  values.emplace_back(std::string(entry.key()));
+  for (Reader in(ByteView(entry.start, entry.size).subspan(entry.key_size)); !in.done();) {
+    values.push_back(read_value(in));
+  }
+  return values;
+}
+
+void RecordSet::add(const Row& row, std::uint64_t line) {
+  const auto& key = std::get<std::string>(row.front());
+  packed_.clear();
+  Writer out(packed_);
+  out.raw(as_bytes(key));
+  for (const Value& value : std::span(row).subspan(1)) write_value(out, value);
+  if (blocks_.empty() || blocks_.back()->capacity() - blocks_.back()->size() < packed_.size()) {
+    blocks_.emplace_back(std::make_shared<Bytes>())->reserve(std::max(kBlockBytes, packed_.size()));
+  }
+  Bytes& block = *blocks_.back();
+  entries_.push_back({block.data() + block.size(), line, static_cast<std::uint32_t>(key.size()),
+                      static_cast<std::uint32_t>(packed_.size())});
+  Writer(block).raw(packed_);
+}
+
+void RecordSet::sort() { std::ranges::stable_sort(entries_, {}, &Entry::key); }
+
+void RecordSet::drop_repeats(RepeatedKeys kept) {
+  if (kept == RepeatedKeys::kKeepLast) std::ranges::reverse(entries_);
+  entries_.erase(std::ranges::unique(entries_, {}, &Entry::key).begin(), entries_.end());
+  if (kept == RepeatedKeys::kKeepLast) std::ranges::reverse(entries_);
+}
+
+}  // namespace kestrel::importer

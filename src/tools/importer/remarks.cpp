@@ -1,0 +1,131 @@
+#include "tools/importer/remarks.h"
+
+#include <algorithm>
+#include <array>
+#include <iterator>
+#include <regex>
+#include <span>
+#include <sstream>
+
+#include "base/csv/column_name.h"
+
+namespace kestrel::importer {
+namespace {
+
+/// A lone cell with this many more words than any other in its column is a sentence.
+constexpr std::size_t kWordsOfASentence = 3;
+constexpr std::size_t kLongestTicker = 6;
+constexpr std::size_t kLongestLabel = 40;
+
+constexpr auto kLabelWords = std::to_array<std::string_view>(
+    {"total",      "totals",     "subtotal", "grand",   "sum",      "summe",   "gesamt", "average",
+     "count",      "record",     "records",  "row",     "rows",     "lines",   "number", "trailer",
+     "footer",     "eof",        "end",      "file",    "report",   "data",    "page",   "source",
+     "generated",  "created",    "creation", "updated", "exported", "printed", "last",   "date",
+     "time",       "timestamp",  "as",       "of",      "on",       "at",      "note",   "copyright",
+     "disclaimer", "downloaded", "checksum", "stand",   "trl"});
+
+std::size_t first_filled(const csv::TableRow& row) {
+  return static_cast<std::size_t>(std::ranges::find_if(row.cells, csv::is_filled) - row.cells.begin());
+}
+
+bool is_sparse(const csv::TableRow& row) { return std::ranges::count_if(row.cells, csv::is_filled) <= 2; }
+
+bool has_label_mark(std::string_view cell) {
+  return cell.ends_with(':') || cell.find(": ") != std::string::npos || cell.starts_with("# ") ||
+         cell.starts_with("* ") || cell.starts_with("**") || cell.starts_with("--") ||
+         cell.starts_with("==") || cell.starts_with("//") || cell.starts_with("©");
+}
+
+bool is_suspect(const csv::TableRow& row, std::size_t first) {
+  const std::string_view cell = csv::trimmed(row.cells[first]);
+  return is_lone(row) || cell.ends_with(':') || is_label(cell) ||
+         (row.cells.size() > 3 && has_label_mark(cell) && is_sparse(row));
+}
+
+}  // namespace
+
+bool is_label(std::string_view cell) {
+  const std::size_t end = cell.find_first_of(":=0123456789");
+  if (end != std::string::npos && (end == 0 || (cell[end] > '/' && cell[end] <= '9' && cell[end - 1] != ' ')))
+    return false;
+  const std::string_view label = cell.substr(0, end);
+  if (label.size() < 3 || label.size() > kLongestLabel) return false;
+  const std::string bare = csv::bare_name(label);
+  const auto is_known = [](std::string_view word) { return std::ranges::count(kLabelWords, word) > 0; };
+  if (!is_known(std::string_view(bare).substr(0, bare.find(' ')))) return false;
+  std::istringstream words(bare);
+  return std::all_of(std::istream_iterator<std::string>(words), {}, is_known);
+}
+
+bool is_lone(const csv::TableRow& row) {
+  const std::size_t first = first_filled(row);
+  return first < row.cells.size() &&
+         std::ranges::none_of(std::span(row.cells).subspan(first + 1), csv::is_filled);
+}
+
+bool may_be_trailer(const csv::TableRow& row) {
+  const std::string start(csv::trimmed(row.cells[first_filled(row)]).substr(0, kLongestLabel));
+  return std::regex_search(start, std::regex(R"(\S +\S+ +\S|^\d{1,4}([-/.])\w{1,3}\1\d{2,4})"));
+}
+
+RemarkFinder::Style RemarkFinder::Style::of(std::string_view cell) {
+  cell = csv::trimmed(cell);
+  Style style{.words = cell.empty() ? 0U : 1U, .label = has_label_mark(cell)};
+  for (std::size_t at = 0; at < cell.size(); ++at) {
+    style.words += cell[at] == ' ' && cell[at - 1] != ' ' ? 1 : 0;
+    style.lower_case = style.lower_case || (cell[at] >= 'a' && cell[at] <= 'z');
+  }
+  return style;
+}
+
+void RemarkFinder::Style::widen(const Style& other) {
+  *this = {std::max(words, other.words), lower_case || other.lower_case, label || other.label};
+}
+
+void RemarkFinder::preview(const csv::TableRow& row) {
+  if (row.misquoted || is_suspect(row, first_filled(row))) return;
+  styles_.resize(std::max(styles_.size(), row.cells.size()));
+  for (std::size_t column = 0; column < row.cells.size(); ++column)
+    styles_[column].widen(Style::of(row.cells[column]));
+}
+
+RowSense RemarkFinder::judge(const csv::TableRow& row) {
+  if (row.misquoted || styles_.empty()) return RowSense::kRecord;
+  const std::size_t first = first_filled(row);
+  if (first >= styles_.size()) return RowSense::kRecord;
+  RowSense sense = RowSense::kRecord;
+  if (is_suspect(row, first)) {
+    sense = judge_suspect(row, first);
+  } else {
+    styles_[first].widen(Style::of(row.cells[first]));
+  }
+  records_ += sense == RowSense::kRecord ? 1 : 0;
+  return sense;
+}
+
+RowSense RemarkFinder::judge_suspect(const csv::TableRow& row, std::size_t column) const {
+  const std::string_view cell = csv::trimmed(row.cells[column]);
+  const Style& usual = styles_[column];
+  const Style style = Style::of(cell);
+  const bool lone = is_lone(row);
+  const bool labelled = is_label(cell);
+  const bool unusual = style.words > usual.words || (style.lower_case && !usual.lower_case);
+  const bool counts_rows =
+      labelled && is_sparse(row) && std::ranges::count(row.cells, std::to_string(records_), csv::trimmed) > 0;
+  // A full row such as "Note 2030,99.5" may be a record.
+  const bool has_gaps =
+      static_cast<std::size_t>(std::ranges::count_if(row.cells, csv::is_filled)) < styles_.size();
+  const bool is_summary =
+      labelled && unusual &&
+      (has_gaps || counts_rows || csv::folded_name(cell).find("total") != std::string::npos);
+  if ((style.label && !usual.label) || is_summary || (lone && style.words >= usual.words + kWordsOfASentence))
+    return RowSense::kRemark;
+  const bool is_no_ticker =
+      labelled && cell.size() > kLongestTicker && cell.find_first_of("0123456789") == std::string::npos;
+  if (counts_rows || is_no_ticker || (lone && labelled) || (unusual && (lone || labelled)))
+    return RowSense::kDoubtful;
+  return RowSense::kRecord;
+}
+
+}  // namespace kestrel::importer

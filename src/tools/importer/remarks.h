@@ -1,0 +1,45 @@
+// Tells a file's records from the trailers, totals and headings among them.
+#pragma once
+
+#include "base/csv/row_reader.h"
+
+namespace kestrel::importer {
+
+/// Its words, up to any colon or number, are all those of trailers and totals.
+bool is_label(std::string_view cell);
+
+/// Only one of its cells is filled.
+bool is_lone(const csv::TableRow& row);
+/// For a file's last row, if it is lone: it holds a phrase, or a date.
+bool may_be_trailer(const csv::TableRow& row);
+
+enum class RowSense : std::uint8_t {
+  kRecord,
+  kRemark,    ///< Such as "File Creation Time: 12:13", or "Total" below a column of tickers.
+  kDoubtful,  ///< A lone cell unlike those above it: a heading, or a key with no values.
+};
+
+/// Judges a row by its first filled cell, against what that column holds in the rows that are surely records.
+class RemarkFinder {
+ public:
+  /// Looks at a row ahead of its turn, so that the first rows have something to be compared with.
+  void preview(const csv::TableRow& row);
+  RowSense judge(const csv::TableRow& row);
+
+ private:
+  struct Style {
+    std::size_t words = 0;
+    bool lower_case = false;
+    bool label = false;  ///< It has a colon as a label does, or starts like a comment.
+
+    static Style of(std::string_view cell);
+    void widen(const Style& other);
+  };
+
+  [[nodiscard]] RowSense judge_suspect(const csv::TableRow& row, std::size_t column) const;
+
+  std::vector<Style> styles_;
+  std::size_t records_ = 0;
+};
+
+}  // namespace kestrel::importer

@@ -1,0 +1,214 @@
+#include "tools/importer/saved_options.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/record/text.h"
+
+namespace kestrel::importer {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Names = std::vector<std::string>;
+
+constexpr std::size_t kSampleBytes = 2 * csv::kMaxRowBytes;
+constexpr const char* kHeader = "header";
+
+/// Calls `visit` with the name of each option that is remembered, and its member of each of `options`.
+void for_each_option(const auto& visit, auto&... options) {
+  visit("separator", options.separator...);
+  visit("encoding", options.encoding...);
+  visit("columns", options.column_names...);
+  visit("ignore_columns", options.ignored_columns...);
+  visit("footer_rows", options.footer_rows...);
+  visit("all_rows", options.all_rows...);
+  visit("trim", options.trim...);
+  visit("key", options.key_columns...);
+  visit("key_joiner", options.key_joiner...);
+  visit("repeated_keys", options.repeated_keys...);
+  visit("no_value", options.no_value...);
+  visit("date_format", options.date_formats...);
+  visit("utc_offset", options.utc_offset...);
+  visit("decimal_mark", options.decimal_mark...);
+  visit("apostrophe_thousands", options.apostrophe_thousands...);
+}
+
+template <typename T>
+bool is_set(const T& value) {
+  return value != T();
+}
+
+Json spelled(const auto& value) { return value; }
+Json spelled(char value) { return std::string(1, value); }
+Json spelled(RepeatedKeys value) { return value == RepeatedKeys::kKeepFirst ? "first" : "last"; }
+template <typename T>
+Json spelled(const std::optional<T>& value) {
+  return value ? spelled(*value) : Json();
+}
+
+void take(const Json& json, auto& value) { json.get_to(value); }
+void take(const Json& json, char& value) {
+  if (json.get<std::string>().size() != 1) throw InputError(json.dump() + " is not one character");
+  value = json.get<std::string>()[0];
+}
+void take(const Json& json, RepeatedKeys& value) {
+  if (json != "first" && json != "last") throw InputError(json.dump() + " is neither first nor last");
+  value = json == "first" ? RepeatedKeys::kKeepFirst : RepeatedKeys::kKeepLast;
+}
+template <typename T>
+void take(const Json& json, std::optional<T>& value) {
+  take(json, value.emplace());
+}
+
+struct SavedOptions {
+  ImportOptions options;
+  Names header;
+};
+
+SavedOptions parse_options(const std::string& text) {
+  SavedOptions saved;
+  Json json = text.empty() ? Json::object() : Json::parse(text);
+  const auto take_member = [&](const char* name, auto& value) {
+    if (json.contains(name)) take(json[name], value);
+    json.erase(name);
+  };
+  for_each_option(take_member, saved.options);
+  take_member(kHeader, saved.header);
+  if (!json.empty()) throw InputError(in_quotes(json.begin().key()) + " is not an option");
+  if (saved.options.footer_rows > kMostFooterRows) throw InputError("footer_rows is too large");
+  if (const char mark = saved.options.decimal_mark.value_or('.'); mark != '.' && mark != ',')
+    throw InputError("decimal_mark is neither a point nor a comma");
+  return saved;
+}
+
+SavedOptions saved_in(const Schema& schema) {
+  try {
+    return parse_options(schema.import);
+  } catch (const std::exception& error) {
+    throw InputError(fmt::format(R"(the schema's "import" cannot be read: {})", error.what()));
+  }
+}
+
+void add_missing(Names& list, const Names& more, const auto& projection) {
+  const Names given = list;
+  std::ranges::copy_if(more, std::back_inserter(list), [&](const std::string& entry) {
+    return std::ranges::count(given, projection(entry), projection) == 0;
+  });
+}
+
+/// Lists of marks and of ignored columns add up. A date format replaces those for the same column.
+ImportOptions merged(ImportOptions given, const ImportOptions& saved) {
+  add_missing(given.no_value, saved.no_value, std::identity());
+  add_missing(given.ignored_columns, saved.ignored_columns, std::identity());
+  add_missing(given.date_formats, saved.date_formats, column_of_entry);
+  given.footer_is_remembered = !given.footer_rows;
+  for_each_option(
+      [](const char* /*name*/, auto& value, const auto& other) { value = is_set(value) ? value : other; },
+      given, saved);
+  return given;
+}
+
+/// What any file can take from options that were saved for a file of another kind.
+ImportOptions meanings_only(const ImportOptions& saved) {
+  return {.ignored_columns = saved.ignored_columns,
+          .trim = saved.trim,
+          .key_columns = saved.key_columns,
+          .key_joiner = saved.key_joiner,
+          .no_value = saved.no_value,
+          .date_formats = saved.date_formats,
+          .utc_offset = saved.utc_offset};
+}
+
+void drop_absent_columns(ImportOptions& options, const TableFile& table) {
+  const auto absent = [&](std::string_view name) { return !name.empty() && !table.find_column(name); };
+  const auto for_absent = [&](const std::string& entry) { return absent(column_of_entry(entry)); };
+  std::erase_if(options.ignored_columns, absent);
+  std::erase_if(options.no_value, for_absent);
+  std::erase_if(options.date_formats, for_absent);
+  if (std::ranges::any_of(options.key_columns, absent)) options.key_columns.clear();
+}
+
+/// Takes the start of a text out of `source`, and puts it back.
+std::string peek(csv::TextSource& source) {
+  std::string sample;
+  for (std::string_view piece = source(); !piece.empty(); piece = source()) {
+    sample += piece;
+    if (sample.size() >= kSampleBytes) break;
+  }
+  source = [start = csv::whole_text(sample), rest = std::move(source)] {
+    const std::string_view piece = start();
+    return piece.empty() ? rest() : piece;
+  };
+  return sample;
+}
+
+/// The saved options that suit the file which starts with `sample`.
+ImportOptions suited(const SavedOptions& saved, const std::string& sample, const ImportOptions& given,
+                     const Names& known_names) {
+  ImportOptions options = saved.options;
+  try {
+    ImportOptions layout = merged(given, options);
+    layout.ignored_columns.clear();
+    const TableFile table(csv::whole_text(sample), layout, known_names);
+    const auto is_there = [&](const std::string& name) { return table.find_column(name).has_value(); };
+    if (table.fits_columns() && std::ranges::all_of(saved.header, is_there)) {
+      drop_absent_columns(options, table);
+      return options;
+    }
+  } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): it is a file of another kind.
+  }
+  options = meanings_only(options);
+  drop_absent_columns(options, TableFile(csv::whole_text(sample), given, known_names));
+  return options;
+}
+
+Json to_json(const ImportOptions& options) {
+  Json json = Json::object();
+  for_each_option(
+      [&](const char* name, const auto& value) {
+        if (is_set(value)) json[name] = spelled(value);
+      },
+      options);
+  return json;
+}
+
+std::string dumped(const Json& json) {
+  try {
+    return json.dump();
+  } catch (const Json::exception&) {
+    throw InputError("an option is not UTF-8");
+  }
+}
+
+}  // namespace
+
+std::string options_to_json(const ImportOptions& options, const Names& columns) {
+  Json json = to_json(options);
+  if (json.empty()) return {};
+  if (!columns.empty()) json[kHeader] = columns;
+  return dumped(json);
+}
+
+std::string options_to_json(const Schema& schema, const ImportOptions& given) {
+  const SavedOptions saved = saved_in(schema);
+  return options_to_json(merged(given, saved.options), saved.header);
+}
+
+std::unique_ptr<TableFile> open_table(const std::filesystem::path& file, const Schema& schema,
+                                      const ImportOptions& given, Names& notes) {
+  Names known_names = given.key_columns;
+  for (const Field& field : schema.fields) known_names.push_back(field.name);
+  csv::TextSource source = csv::unpacked_file(file);
+  if (schema.import.empty() || given.alone)
+    return std::make_unique<TableFile>(std::move(source), given, known_names);
+  const ImportOptions taken = suited(saved_in(schema), peek(source), given, known_names);
+  const ImportOptions options = merged(given, taken);
+  if (to_json(options) != to_json(given))
+    notes.push_back("Reading the file with the options that the schema remembers: " +
+                    dumped(to_json(options)));
+  return std::make_unique<TableFile>(std::move(source), options, known_names);
+}
+
+}  // namespace kestrel::importer

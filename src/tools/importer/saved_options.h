@@ -1,0 +1,22 @@
+// How a feed's files are read, as its schema remembers it.
+#pragma once
+
+#include "base/record/schema.h"
+#include "tools/importer/table_file.h"
+
+namespace kestrel::importer {
+
+/// For Schema::import. `columns` are those of the file that the options were given for, if there was one.
+/// Empty if no option is worth remembering.
+std::string options_to_json(const ImportOptions& options, const std::vector<std::string>& columns);
+
+/// The schema's options with `given` on top, for a feed that is created without a file. Throws InputError.
+std::string options_to_json(const Schema& schema, const ImportOptions& given);
+
+/// Opens a file with the options given, and with the schema's for whatever those leave unsaid. What cells
+/// mean holds for every file. How a file is laid out holds only for one with the remembered columns. Throws
+/// InputError.
+std::unique_ptr<TableFile> open_table(const std::filesystem::path& file, const Schema& schema,
+                                      const ImportOptions& given, std::vector<std::string>& notes);
+
+}  // namespace kestrel::importer

@@ -1,0 +1,115 @@
+#include "tools/importer/time_spelling.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <ctime>
+
+#include "base/record/schema.h"
+#include "base/record/text.h"
+
+namespace kestrel::importer {
+namespace {
+
+constexpr std::array<std::string_view, 4> kUnits = {"nanoseconds", "microseconds", "milliseconds", "seconds"};
+constexpr std::size_t kFractionDigits = 9;
+constexpr std::size_t kDateSize = 10;
+constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
+
+std::optional<std::int64_t> read_count(std::string_view text, std::size_t unit) {
+  if (std::ranges::any_of(text, [](char it) { return it < '-' || it > '9'; })) return std::nullopt;
+  try {
+    return std::get<std::int64_t>(
+        parse_value({"", FieldType::kDecimal, static_cast<std::uint8_t>(3 * unit)}, text));
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+/// Takes %f out of the format and its 1 to 9 digits out of the text, since strptime knows no fractions.
+std::optional<std::int64_t> take_fraction(std::string& format, std::string& text) {
+  const std::size_t place = format.find("%f");
+  if (place == std::string::npos) return 0;
+  std::tm ignored{};
+  const char* start = strptime(text.c_str(), format.substr(0, place).c_str(), &ignored);
+  if (start == nullptr) return std::nullopt;
+  std::string digits(start, std::strspn(start, "0123456789"));
+  if (digits.empty() || digits.size() > kFractionDigits) return std::nullopt;
+  text.erase(static_cast<std::size_t>(start - text.c_str()), digits.size());
+  format.erase(place, 2);
+  digits.resize(kFractionDigits, '0');
+  return std::stoll(digits);
+}
+
+/// The format that the text would have if it were ISO 8601.
+std::string iso_format_for(std::string_view text) {
+  if (text.size() < kDateSize || text[4] != '-' || text[7] != '-') return {};
+  if (text.size() == kDateSize) return "%Y-%m-%d";
+  const std::string_view time = text.substr(kDateSize + 1);
+  const std::size_t zone = time.find_first_of("Z+-");
+  return fmt::format("%Y-%m-%d{}%H:%M{}{}{}", text[kDateSize] == 'T' ? 'T' : ' ',
+                     std::ranges::count(time.substr(0, zone), ':') > 1 ? ":%S" : "",
+                     time.find('.') != std::string::npos ? ".%f" : "", zone != std::string::npos ? "%z" : "");
+}
+
+/// None for a day that no calendar has, or one that 64 bits of nanoseconds cannot reach.
+std::optional<std::int64_t> nanoseconds_at(const std::tm& parts, std::int64_t fraction) {
+  namespace chrono = std::chrono;
+  const chrono::year_month_day date = chrono::year(parts.tm_year + 1900) / (parts.tm_mon + 1) / parts.tm_mday;
+  if (!date.ok() || date.year() < chrono::year(1678) || date.year() > chrono::year(2261)) return std::nullopt;
+  const chrono::sys_seconds time = chrono::sys_days(date) + chrono::hours(parts.tm_hour) +
+                                   chrono::minutes(parts.tm_min) +
+                                   chrono::seconds(parts.tm_sec - parts.tm_gmtoff);
+  return time.time_since_epoch().count() * kNanosecondsPerSecond + fraction;
+}
+
+void check_format(const std::string& format) {
+  const auto has = [&](const char* part) { return format.find(part) != std::string::npos; };
+  const bool names_year = has("%Y") || has("%y") || has("%F") || has("%D");
+  if (std::ranges::find(kUnits, format) != kUnits.end() || (names_year && !has("%Z") && !has("%s"))) return;
+  throw InputError(
+      fmt::format("the date format {} must name a year, as %d/%m/%Y does, use neither %Z nor %s, or "
+                  "be one of {}",
+                  in_quotes(format), fmt::join(kUnits, ", ")));
+}
+
+}  // namespace
+
+TimeSpelling::TimeSpelling(std::vector<std::string> formats, const std::string& utc_offset)
+    : formats_(std::move(formats)) {
+  std::ranges::for_each(formats_, check_format);
+  std::tm parts{};
+  const char* end = strptime(utc_offset.c_str(), "%z", &parts);
+  if (end == nullptr || *end != '\0') {
+    throw InputError(fmt::format("the offset from UTC must be like +05:30, not {}", in_quotes(utc_offset)));
+  }
+  offset_seconds_ = parts.tm_gmtoff;
+}
+
+std::optional<std::int64_t> TimeSpelling::read(std::string_view cell) const {
+  std::optional<std::int64_t> found;
+  for (const std::string& format : formats_) {
+    const auto* unit = std::ranges::find(kUnits, format);
+    const std::optional<std::int64_t> reading =
+        unit == kUnits.end() ? read_as(format, std::string(cell))
+                             : read_count(cell, static_cast<std::size_t>(unit - kUnits.begin()));
+    if (found && reading && found != reading) {
+      throw InputError(in_quotes(cell) + " fits two of the date formats: give each as COLUMN=FORMAT");
+    }
+    if (reading) found = reading;
+  }
+  if (found) return found;
+  const std::string iso = iso_format_for(cell);
+  return iso.empty() ? std::nullopt : read_as(iso, std::string(cell));
+}
+
+std::optional<std::int64_t> TimeSpelling::read_as(std::string format, std::string text) const {
+  std::tm parts{.tm_mday = 1, .tm_gmtoff = offset_seconds_};
+  const std::optional<std::int64_t> fraction = take_fraction(format, text);
+  if (!fraction || strptime(text.c_str(), format.c_str(), &parts) != text.c_str() + text.size())
+    return std::nullopt;
+  return nanoseconds_at(parts, *fraction);
+}
+
+}  // namespace kestrel::importer

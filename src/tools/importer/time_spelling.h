@@ -1,0 +1,30 @@
+// Dates and times as files spell them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/record/basics.h"
+
+namespace kestrel::importer {
+
+class TimeSpelling {
+ public:
+  /// A format is as for strptime, with %f for the digits of a fraction of a second, or it is one of the words
+  /// seconds, milliseconds, microseconds and nanoseconds, counted from 1970. ISO 8601 needs none.
+  /// `utc_offset`, such as +05:30, holds for times that state none. Throws InputError.
+  TimeSpelling(std::vector<std::string> formats, const std::string& utc_offset);
+
+  [[nodiscard]] bool has_formats() const { return !formats_.empty(); }
+  /// Nanoseconds since 1970. None if no format fits. Throws InputError if two fit and disagree.
+  [[nodiscard]] std::optional<std::int64_t> read(std::string_view cell) const;
+
+ private:
+  [[nodiscard]] std::optional<std::int64_t> read_as(std::string format, std::string text) const;
+
+  std::vector<std::string> formats_;
+  std::int64_t offset_seconds_ = 0;
+};
+
+}  // namespace kestrel::importer

@@ -1,0 +1,59 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/os/scratch_folder.h"
+#include "tools/inspect/survey_report.h"
+
+namespace kestrel::inspect {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr FeedId kFeed = 5;
+constexpr wire::KeySeed kRoot{1};
+
+/// Twenty seconds in which four pages take turns, one a second, and each report airs twice.
+void record_air(const std::filesystem::path& path) {
+  RecordingWriter recording(path, {kFeed, wire::public_key_of(kRoot)});
+  wire::BlockEncoder encoder(kFeed, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), 1500);
+  const Bytes coded(4000);
+  for (Version version = 1; version <= 20; ++version) {
+    Bytes payload;
+    wire::write_frame(
+        payload,
+        wire::PageFrame{.version = version, .page = static_cast<PageNumber>(version % 4), .coded = coded});
+    for (int copy = 0; copy < 2 && version != 7; ++copy)
+      wire::write_frame(payload, wire::ReportFrame{.version = version});
+    wire::write_frame(payload, wire::BeaconFrame{.schema = {.fields = {{.name = "key"}, {.name = "note"}},
+                                                            .groups = {{0}, {1}}},
+                                                 .disks = {{.end_page = 4, .period = 5s}}});
+    const auto datagrams = encoder.encode({.epoch = 2, .with_certificate = true}, payload, 1);
+    for (const Bytes& datagram : std::span(datagrams).subspan(1))
+      recording.add(datagram, Instant(version * 1s));
+  }
+  recording.commit();
+}
+
+TEST(AirSurvey, MeasuresARecording) {
+  const os::ScratchFolder folder;
+  record_air(folder.path() / "air");
+  RecordingReader recording(folder.path() / "air");
+  AirSurvey survey(recording.source());
+  recording.play([&](ByteView datagram, Instant arrival) { survey.add(datagram, arrival); });
+
+  const auto json = nlohmann::json::parse(survey_as_json(survey));
+  double total = 0;
+  for (const auto& share : json["shares"]) total += share.get<double>();
+  EXPECT_NEAR(total, 1, 1e-9);
+  EXPECT_NEAR(json["shares"]["bulk_parity"].get<double>(), 1452.0 / 6000, 1e-9);
+  EXPECT_EQ(json["shares"]["reports"], json["shares"]["repeated_reports"]);
+  EXPECT_EQ(json["versions"]["missed"], 1);
+  EXPECT_EQ(json["cycle_s"], 4);
+  EXPECT_EQ(json["disks"][0]["mean_period_s"], 4);
+  EXPECT_EQ(json["heard"]["blocks_repaired"], 20);
+  EXPECT_THAT(survey_as_text(survey), testing::ContainsRegex("pages 0 to 3 +4 .* 5.0 s +4.0 s +4.0 s"));
+}
+
+}  // namespace
+}  // namespace kestrel::inspect

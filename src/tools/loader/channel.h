@@ -1,0 +1,36 @@
+// A blocking connection to one server, over TCP or TLS.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/config/address.h"
+#include "base/record/basics.h"
+
+namespace kestrel::loader {
+
+/// A failure that another try, perhaps on another server, may not meet.
+class PassingError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Every call throws PassingError if the server fails, or does nothing for `timeout`.
+class Channel {
+ public:
+  /// `authority` is empty for plain TCP. A certificate that it does not vouch for is an InputError.
+  Channel(const config::HostPort& server, const std::filesystem::path& authority, Duration timeout);
+  ~Channel();
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  void send(std::string_view bytes);
+  /// Appends at least one byte.
+  void receive(std::string& bytes);
+
+ private:
+  class Socket;
+  std::unique_ptr<Socket> socket_;
+};
+
+}  // namespace kestrel::loader

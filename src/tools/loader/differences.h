@@ -1,0 +1,30 @@
+// What it would take to make a live feed agree with a file.
+#pragma once
+
+#include "tools/importer/read_records.h"
+#include "tools/loader/feed_link.h"
+
+namespace kestrel::loader {
+
+struct RecordToWrite {
+  std::size_t index = 0;        ///< In the file's records.
+  std::uint32_t air_bytes = 0;  ///< An estimate of the change's size on air.
+  bool is_new = false;
+};
+
+struct Differences {
+  std::vector<RecordToWrite> writes;
+  std::vector<std::string> deletes;
+  std::vector<std::string> kept;  ///< The file lacks them too, but they are not its own.
+  std::size_t live_keys = 0;      ///< Those that were looked at for deletion.
+};
+
+/// The file's records that are new, or that differ in a field for which the file has a column.
+std::vector<RecordToWrite> find_writes(FeedLink& link, const Schema& schema,
+                                       const importer::ImportedFile& file);
+
+/// Fills in the live keys with any of the prefixes that the file lacks. No prefixes means every key.
+void find_deletes(FeedLink& link, const importer::RecordSet& records, std::vector<std::string> prefixes,
+                  Differences& found);
+
+}  // namespace kestrel::loader

@@ -1,0 +1,103 @@
+#include "tools/loader/feed_link.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "base/os/clock.h"
+#include "server/resp/resp_writer.h"
+
+namespace kestrel::loader {
+namespace {
+
+/// Short, to leave a paused server soon. Leaving a slow one costs only a repeat.
+constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+constexpr Duration kShortestPause = std::chrono::milliseconds(50);
+constexpr Duration kLongestPause = std::chrono::seconds(1);
+
+}  // namespace
+
+void append_request(std::string& requests, std::initializer_list<std::string_view> words) {
+  resp::RespWriter out(requests);
+  out.array(words.size());
+  for (const std::string_view word : words) out.bulk(word);
+}
+
+FeedLink::Open::Open(const config::HostPort& server, const std::filesystem::path& authority)
+    : channel(server, authority, kReplyTimeout),
+      replies([this](std::string& bytes) { channel.receive(bytes); }) {}
+
+FeedLink::FeedLink(FeedAccess access, std::function<void(std::string_view)> on_trouble)
+    : access_(std::move(access)), on_trouble_(std::move(on_trouble)) {
+  if (access_.servers.empty()) throw InputError("name the feed with --config or --server");
+  for (const config::HostPort& server : access_.servers) {
+    if (!access_.authority.empty() || config::is_loopback(server.host)) continue;
+    throw InputError(fmt::format("{} is not on loopback, so it needs TLS: give --authority", server.host));
+  }
+}
+
+FeedLink::Open& FeedLink::connection() {
+  if (open_) return *open_;
+  open_ = std::make_unique<Open>(access_.servers[turn_ % access_.servers.size()], access_.authority);
+  if (!access_.credential.empty()) {
+    std::string login;
+    append_request(login,
+                   {"AUTH", access_.publisher.empty() ? "default" : access_.publisher, access_.credential});
+    open_->channel.send(login);
+    open_->replies.next();
+  }
+  return *open_;
+}
+
+void FeedLink::run(const Exchange& exchange) {
+  std::deque<std::string> unanswered;
+  std::size_t sent = 0;
+  for (bool more = true; more || !unanswered.empty();) {
+    if (more && sent == unanswered.size() && sent < exchange.window) {
+      std::optional<std::string> request = exchange.next();
+      more = request.has_value();
+      if (request) unanswered.push_back(std::move(*request));
+      continue;
+    }
+    try {
+      if (sent < unanswered.size()) {
+        connection().channel.send(unanswered[sent++]);
+        continue;
+      }
+      exchange.read(connection().replies);
+      unanswered.pop_front();
+      --sent;
+      failing_since_.reset();
+    } catch (const PassingError& error) {
+      sent = 0;
+      give_up_or_wait(error);
+    }
+  }
+}
+
+void FeedLink::ask(std::initializer_list<std::string_view> words,
+                   const std::function<void(ReplyReader&)>& read) {
+  std::optional<std::string> request = "";
+  append_request(*request, words);
+  run({.next = [&] { return std::exchange(request, std::nullopt); }, .read = read});
+}
+
+void FeedLink::give_up_or_wait(const PassingError& error) {
+  open_.reset();
+  ++turn_;
+  const Instant now = os::local_now();
+  if (!failing_since_) {
+    failing_since_ = now;
+    on_trouble_(error.what());
+  }
+  const Duration failing = now - *failing_since_;
+  if (failing >= access_.patience) {
+    throw InputError(
+        fmt::format("no server has worked for {:.0f} s. The last said: {}", seconds(failing), error.what()));
+  }
+  os::sleep_until(now + std::clamp(failing / 2, kShortestPause, kLongestPause));
+}
+
+}  // namespace kestrel::loader

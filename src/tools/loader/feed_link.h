@@ -1,0 +1,55 @@
+// A publisher's way to a feed, through whichever of its servers works.
+#pragma once
+
+#include <vector>
+
+#include "tools/loader/channel.h"
+#include "tools/loader/reply_reader.h"
+
+namespace kestrel::loader {
+
+struct FeedAccess {
+  std::vector<config::HostPort> servers;
+  std::filesystem::path authority;  ///< Empty for plain TCP, which is allowed only on loopback.
+  std::string publisher;
+  std::string credential;
+  Duration patience = std::chrono::seconds(60);  ///< How long to go on trying without any success.
+};
+
+/// Requests that are safe to send again, and whose replies come in order.
+struct Exchange {
+  std::size_t window = 1;                            ///< How many may be unanswered.
+  std::function<std::optional<std::string>()> next;  ///< Spells the next request. None after the last.
+  std::function<void(ReplyReader&)> read;            ///< Reads the oldest one's replies. It may be cut short.
+};
+
+class FeedLink {
+ public:
+  /// `on_trouble` hears why a server was left. Throws InputError.
+  FeedLink(FeedAccess access, std::function<void(std::string_view)> on_trouble);
+
+  /// After a passing failure it sends the unanswered requests again, in order, to the next server.
+  /// Throws InputError for a refusal, and once its patience is spent.
+  void run(const Exchange& exchange);
+  void ask(std::initializer_list<std::string_view> words, const std::function<void(ReplyReader&)>& read);
+
+ private:
+  struct Open {
+    Open(const config::HostPort& server, const std::filesystem::path& authority);
+    Channel channel;
+    ReplyReader replies;
+  };
+
+  Open& connection();
+  void give_up_or_wait(const PassingError& error);
+
+  FeedAccess access_;
+  std::function<void(std::string_view)> on_trouble_;
+  std::unique_ptr<Open> open_;
+  std::size_t turn_ = 0;
+  std::optional<Instant> failing_since_;
+};
+
+void append_request(std::string& requests, std::initializer_list<std::string_view> words);
+
+}  // namespace kestrel::loader

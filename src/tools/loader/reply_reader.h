@@ -1,0 +1,43 @@
+// Reads a server's RESP 2 replies, with hiredis.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+struct redisReader;
+struct redisReply;
+
+namespace kestrel::loader {
+
+/// A reply or one of its elements. Asking for a shape that it does not have throws FormatError.
+class Reply {
+ public:
+  explicit Reply(std::shared_ptr<const redisReply> reply) : reply_(std::move(reply)) {}
+
+  /// Of an array.
+  [[nodiscard]] std::size_t size() const;
+  [[nodiscard]] Reply operator[](std::size_t index) const;
+  /// None for a null. Good while the whole reply lives.
+  [[nodiscard]] std::optional<std::string_view> text() const;
+
+ private:
+  std::shared_ptr<const redisReply> reply_;
+};
+
+class ReplyReader {
+ public:
+  /// `receive` appends at least one byte to its argument, or throws.
+  explicit ReplyReader(std::function<void(std::string&)> receive);
+
+  /// A TRYAGAIN anywhere in the reply is thrown as PassingError, any other error as InputError, and what is
+  /// not RESP as FormatError.
+  Reply next();
+
+ private:
+  std::function<void(std::string&)> receive_;
+  std::unique_ptr<redisReader, void (*)(redisReader*)> reader_;
+};
+
+}  // namespace kestrel::loader

@@ -1,0 +1,49 @@
+#include "tools/relay/relay_queue.h"
+
+#include "format/wire/packet.h"
+
+namespace kestrel::relay {
+namespace {
+
+/// A later format passes, so that relays need not be upgraded with the servers.
+bool is_damaged(ByteView datagram) {
+  const auto packet = wire::read_packet(datagram);
+  const auto* fault = std::get_if<wire::PacketFault>(&packet);
+  return fault != nullptr && *fault == wire::PacketFault::kDamaged;
+}
+
+}  // namespace
+
+void RelayQueue::add(ByteView datagram, Instant arrival, Instant now) {
+  if (is_damaged(datagram)) {
+    ++counters_.damaged;
+  } else if (now - arrival > kMaxDelay) {
+    ++counters_.late;
+  } else if (waiting_bytes_ + wire::air_bytes(datagram) > bytes_per_second_) {
+    ++counters_.over_rate;
+  } else {
+    waiting_bytes_ += wire::air_bytes(datagram);
+    waiting_.push_back({arrival, Bytes(datagram.begin(), datagram.end())});
+  }
+}
+
+std::vector<Bytes> RelayQueue::take(Instant now) {
+  std::vector<Bytes> due;
+  for (; !waiting_.empty(); waiting_.pop_front()) {
+    auto& [arrival, datagram] = waiting_.front();
+    const std::size_t size = wire::air_bytes(datagram);
+    if (now - arrival > kMaxDelay) {
+      ++counters_.over_rate;
+    } else if (sent_.bytes(now) + size <= bytes_per_second_) {
+      sent_.add(now, size);
+      due.push_back(std::move(datagram));
+    } else {
+      break;
+    }
+    waiting_bytes_ -= size;
+  }
+  counters_.forwarded += due.size();
+  return due;
+}
+
+}  // namespace kestrel::relay

@@ -1,0 +1,59 @@
+#include "tools/relay/relay_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "format/wire/packet.h"
+
+namespace kestrel::relay {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kPacketsPerSecond = 1000;
+
+class Relay : public testing::Test {
+ public:
+  /// Offers `count(millisecond)` packets in each millisecond for ten seconds, and gives the busiest second.
+  template <typename Count>
+  std::size_t play(Count count) {
+    std::vector<std::size_t> sent;
+    std::size_t busiest = 0;
+    for (int millisecond = 0; millisecond < 10'000; ++millisecond) {
+      const Instant now(millisecond * 1ms);
+      for (int left = count(millisecond); left > 0; --left) queue.add(packet, now, now);
+      sent.push_back(queue.take(now).size());
+      const auto second = std::span(sent).last(std::min<std::size_t>(sent.size(), 1000));
+      busiest = std::max(busiest, std::reduce(second.begin(), second.end()));
+    }
+    return busiest;
+  }
+
+  const Bytes packet = wire::write_packet({.shard = Bytes(952)});
+  RelayQueue queue{kPacketsPerSecond * wire::air_bytes(packet) * 8};
+};
+
+TEST_F(Relay, AFullLinkPassesWholeThoughItComesInLumps) {
+  EXPECT_LE(play([](int millisecond) { return millisecond % 70 == 0 ? 70 : 0; }), kPacketsPerSecond);
+  EXPECT_EQ(queue.counters().over_rate, 0);
+  EXPECT_GT(queue.counters().forwarded, 9900);
+}
+
+TEST_F(Relay, AFloodIsHeldToTheRate) {
+  EXPECT_EQ(play([](int) { return 7; }), kPacketsPerSecond);
+  EXPECT_GT(queue.counters().over_rate, 50'000);
+}
+
+TEST_F(Relay, WhatSatThroughAPauseIsNotRepeated) {
+  queue.add(packet, Instant(0s), Instant(0s));
+  queue.add(packet, Instant(1s), Instant(5s));
+  queue.add(packet, Instant(5s), Instant(5s));
+  queue.add(as_bytes("not a packet"), Instant(5s), Instant(5s));
+  EXPECT_EQ(queue.take(Instant(5s)).size(), 1);
+  EXPECT_EQ(queue.counters().late, 1);
+  EXPECT_EQ(queue.counters().damaged, 1);
+}
+
+}  // namespace
+}  // namespace kestrel::relay

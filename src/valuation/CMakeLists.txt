@@ -1,1 +1,0 @@
-kestrel_part(valuation LINKS kestrel_client kestrel_table)

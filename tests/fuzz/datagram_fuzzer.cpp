@@ -1,0 +1,40 @@
+// Datagrams with good checksums and any contents, as anybody on the link could send them.
+#include "tests/fuzz/fuzz_target.h"
+#include "tests/fuzz/sample_feed.h"
+
+namespace kestrel::fuzz {
+namespace {
+constexpr std::size_t kFieldBytes = sizeof(wire::BlockId) + 3;
+}  // namespace
+
+std::vector<Bytes> seeds() {
+  Bytes input;
+  for (const auto& [arrival, datagram] : sample_air().datagrams) {
+    const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
+    Bytes piece;
+    Writer out(piece);
+    out.fixed(packet.block);
+    out.raw(std::array{packet.data_packets, packet.parity_packets, packet.index});
+    out.raw(packet.shard);
+    if (input.size() < 8000) append_piece(input, piece);
+  }
+  return {input};
+}
+
+void try_input(ByteView input) {
+  const SampleAir& air = sample_air();
+  wire::BlockReceiver receiver(Rig::kFeed, air.settings.root_key, 0);
+  Instant now = air.start;
+  for (const ByteView piece : pieces_of(input)) {
+    receiver.receive(piece, now);
+    if (piece.size() < kFieldBytes) continue;
+    Reader in(piece);
+    receiver.receive(
+        wire::write_packet({wire::feed_tag(Rig::kFeed), in.fixed<wire::BlockId>(), in.fixed<std::uint8_t>(),
+                            in.fixed<std::uint8_t>(), in.fixed<std::uint8_t>(), in.rest()}),
+        now);
+    receiver.expire(now += std::chrono::milliseconds(300));
+  }
+}
+
+}  // namespace kestrel::fuzz

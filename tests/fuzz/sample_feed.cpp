@@ -1,0 +1,66 @@
+#include "tests/fuzz/sample_feed.h"
+
+#include "tests/fuzz/fuzz_target.h"
+
+namespace kestrel::fuzz {
+
+using namespace terminal_testing;
+
+const store::Store& sample_store() {
+  static const store::Store kStore = loaded_store(170, 2);
+  return kStore;
+}
+
+std::vector<Command> sample_commands(std::size_t step) {
+  std::vector<Command> commands = {
+      set_bid(numbered_key(2 * (step % 5)), static_cast<std::int64_t>(step) * 25),
+      {Command::Kind::kSet, numbered_key(20), {{kName, std::to_string(step)}, {kAsk, {}}}},
+      set_bid(numbered_key(2 * step + 1), 1),
+      delete_key(numbered_key(100 + 2 * step))};
+  for (std::size_t number = 1000; number < 1155; ++number) {
+    if (step == 3) commands.push_back(set_bid(numbered_key(number), 7));
+    if (step == 6) commands.push_back(delete_key(numbered_key(number)));
+  }
+  return commands;
+}
+
+const SampleAir& sample_air() {
+  static const SampleAir kAir = [] {
+    Rig rig(sample_store(), 4'000'000, 200'000);
+    rig.settings.clock_bound = 100ms;
+    rig.loss = 0;
+    rig.power_on();
+    SampleAir air{rig.settings, rig.now, rig.wall(),
+                  wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1)};
+    rig.traffic = [step = std::size_t{0}]() mutable {
+      return ++step < 8 ? sample_commands(step) : std::vector<Command>();
+    };
+    rig.tap = [&](ByteView datagram) {
+      air.datagrams.emplace_back(rig.now, Bytes(datagram.begin(), datagram.end()));
+    };
+    insist(rig.read({.keys = {numbered_key(2), numbered_key(330)}}, 60s).has_value(),
+           "the sample air gives no answer");
+    rig.terminal->save_cache([&](ByteView piece) { append_piece(air.saved_cache, piece); });
+    return air;
+  }();
+  return kAir;
+}
+
+Listener::Listener() : core(sample_air().settings, {}, sample_air().start, sample_air().wall) {}
+
+void Listener::open_reads() {
+  const std::vector<std::string> keys = {numbered_key(2), numbered_key(3), numbered_key(20),
+                                         numbered_key(330)};
+  reads_ = {core.open({.keys = keys}), core.open({.keys = keys, .fields = {{"bid"}}}),
+            core.open({.prefix = "K000000", .limit = 20}), core.open({.keys = keys, .pin = core.pin({})})};
+}
+
+void Listener::advance(Instant now) {
+  core.advance(now);
+  const FeedTime wall = sample_air().wall + (now - sample_air().start);
+  if (const auto due = core.to_remember(now, wall)) core.saved(*due);
+  for (const core::ReadId read : reads_) static_cast<void>(core.answer(read, now));
+  static_cast<void>(core.status(now));
+}
+
+}  // namespace kestrel::fuzz

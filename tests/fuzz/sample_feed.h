@@ -1,0 +1,40 @@
+// A tiny feed with two pages, from which the fuzzers take their seeds.
+#pragma once
+
+#include "terminal/core/test_rig.h"
+
+namespace kestrel::fuzz {
+
+using terminal_testing::Rig;
+
+const store::Store& sample_store();
+/// Edits, a listing and a delisting. At step 3 a page splits off, and at step 6 pages merge.
+std::vector<Command> sample_commands(std::size_t step);
+
+struct SampleAir {
+  core::CoreSettings settings;
+  Instant start;
+  FeedTime wall;
+  wire::SigningKey key;
+  std::vector<std::pair<Instant, Bytes>> datagrams;  ///< Enough for a cold terminal to answer.
+  Bytes saved_cache;                                 ///< That terminal's, in pieces.
+};
+
+const SampleAir& sample_air();
+
+/// A cold terminal for that air, with reads of each kind open.
+class Listener {
+ public:
+  Listener();
+
+  void open_reads();
+  /// Runs the timers and asks every read.
+  void advance(Instant now);
+
+  core::TerminalCore core;
+
+ private:
+  std::vector<core::ReadId> reads_;
+};
+
+}  // namespace kestrel::fuzz
