@@ -34,7 +34,7 @@ unit: everything
 
 # Debian has no ioredis. Without npm, the tests of that client are skipped.
 ioredis:
-	-! command -v npm || test -d tests/ioredis/node_modules || npm install --prefix tests/ioredis --no-package-lock --no-audit
+	-! command -v npm || test -d tests/end_to_end/ioredis/node_modules || npm install --prefix tests/end_to_end/ioredis --no-package-lock --no-audit
 
 end-to-end: package ioredis
 	$(PYTEST) tests
@@ -44,11 +44,11 @@ sanitize: everything ioredis
 	CC=clang-16 CXX=clang++-16 cmake -S . -B build/sanitize -G Ninja --log-level=WARNING -DKESTREL_SANITIZE=ON
 	ninja -C build/sanitize -j$(JOBS) tests fuzzers kestrel
 	ctest --test-dir build/sanitize -j$(JOBS) --output-on-failure
-	KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(PYTEST) tests $(UNSANITIZED:%=--ignore tests/test_%.py)
+	KESTREL_PROGRAM=$(CURDIR)/build/sanitize/kestrel $(PYTEST) tests $(UNSANITIZED:%=--ignore tests/end_to_end/test_%.py)
 
 # `make planted-bugs ONLY=P5` plants those whose promise or name matches.
 planted-bugs: setup
-	env -C tools $(PYTHON) -m planted_bugs --jobs $(JOBS) '$(ONLY)'
+	env -C tests $(PYTHON) -m planted_bugs --jobs $(JOBS) '$(ONLY)'
 
 demo: all
 	@$(PYTHON) tools/demo.py

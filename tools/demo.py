@@ -11,10 +11,12 @@ import tempfile
 import time
 from pathlib import Path
 
-from rig.feed import Feed
-from rig.network import enter_network_namespace
-from rig.programs import KESTREL, KESTREL_LAB, Failure, run, running
-from rig.workload import air_options, record_options
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
+
+from rig.feed import Feed  # noqa: E402
+from rig.network import enter_network_namespace  # noqa: E402
+from rig.programs import KESTREL, KESTREL_LAB, Failure, run, running  # noqa: E402
+from rig.workload import air_options, record_options  # noqa: E402
 
 SERVERS = "127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420"
 INSTRUMENTS = 500

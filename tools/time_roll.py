@@ -17,10 +17,12 @@ import urllib.request
 from decimal import Decimal
 from pathlib import Path
 
-from rig.feed import Feed
-from rig.network import enter_network_namespace
-from rig.programs import KESTREL, running
-from rig.workload import record_options
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
+
+from rig.feed import Feed  # noqa: E402
+from rig.network import enter_network_namespace  # noqa: E402
+from rig.programs import KESTREL, running  # noqa: E402
+from rig.workload import record_options  # noqa: E402
 
 TERMINAL = "127.0.0.1:7800"
 CHECKED = ["bid", "ask"]

@@ -18,7 +18,7 @@ from typing import Any
 
 from tls_front import open_front
 
-sys.path.append(str(Path(__file__).resolve().parents[3] / "tools"))
+sys.path.append(str(Path(__file__).resolve().parents[3] / "tests"))
 
 from rig import programs  # noqa: E402
 from rig.programs import Failure, running  # noqa: E402

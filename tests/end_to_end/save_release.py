@@ -1,6 +1,6 @@
 """Saves what this release stores, for later releases to prove that they still read it.
 
-    unshare -n /usr/bin/python3 tests/save_release.py 0.1.0
+    unshare -n /usr/bin/python3 tests/end_to_end/save_release.py 0.1.0
 
 The keys in the result guard nothing but this feed of made-up records.
 """

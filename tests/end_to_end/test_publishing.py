@@ -88,7 +88,7 @@ def test_redis_cli(feed):
 @pytest.mark.parametrize("module", ["ioredis5", "ioredis6"])
 def test_ioredis(feed, module):
     if not (IOREDIS / "node_modules" / module).is_dir():
-        pytest.skip("needs: npm install --prefix tests/ioredis")
+        pytest.skip("needs: npm install --prefix tests/end_to_end/ioredis")
     subprocess.run(
         ["node", IOREDIS / "publish.js", module, str(feed.servers[0].port)], check=True, timeout=DEADLINE_S
     )

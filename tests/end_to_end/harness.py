@@ -1,9 +1,9 @@
-"""What every end-to-end test needs: the rig in tools/rig, and a small market."""
+"""What every end-to-end test needs: the rig in tests/rig, and a small market."""
 
 import sys
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "tools"))
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 from rig.feed import Feed, Server  # noqa: E402, F401
 from rig.programs import BUILD, DEADLINE_S, KESTREL, KESTREL_LAB, ROOT  # noqa: E402, F401
