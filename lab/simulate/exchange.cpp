@@ -20,18 +20,18 @@ Exchange::Exchange(Dice dice, broadcast::AirSettings settings, const Schema& sch
   store::StoreBuilder builder(schema);
   for (const Row& row : rows) builder.add(row);
   checkpoints_.push_back(builder.finish());
-  for (auto& station : stations_) station = start_station({});
+  for (auto& server : servers_) server = start_station({});
 }
 
 std::unique_ptr<SimulatedServer> Exchange::start_station(Time at) {
-  auto station =
+  auto server =
       std::make_unique<SimulatedServer>(dice_.fork(), lineage(), key_, settings_, checkpoints_.front());
-  station->troubles.paused_until = at;
-  return station;
+  server->troubles.paused_until = at;
+  return server;
 }
 
 void Exchange::restart(bool sender, Time back_at) {
-  stations_[(sender_ + (sender ? 0 : 1 + dice_.below(2))) % stations_.size()] = start_station(back_at);
+  servers_[(sender_ + (sender ? 0 : 1 + dice_.below(2))) % servers_.size()] = start_station(back_at);
 }
 
 void Exchange::restore(Time back_at) {
@@ -44,30 +44,30 @@ void Exchange::restore(Time back_at) {
   next_schema_.reset();
   epoch_ = 0;
   heard_ = backup.version();
-  for (auto& station : stations_) station = start_station(back_at);
+  for (auto& server : servers_) server = start_station(back_at);
 }
 
 void Exchange::rotate_key() {
   key_ = signing_key(key_.serial + 1);
-  for (auto& station : stations_) station->broadcaster().change_key(key_);
+  for (auto& server : servers_) server->broadcaster().change_key(key_);
 }
 
 void Exchange::change_rate(std::uint64_t bits_per_second, Time now) {
   former_rate_ = std::max(now < former_rate_until_ ? former_rate_ : 0, settings_.rate_bits_per_second);
   former_rate_until_ = now + 1s;
   settings_.rate_bits_per_second = bits_per_second;
-  for (auto& station : stations_) station->broadcaster().change_settings(settings_);
+  for (auto& server : servers_) server->broadcaster().change_settings(settings_);
 }
 
 std::vector<Bytes> Exchange::step(Time now) {
   std::vector<Bytes> air;
-  const std::size_t first = dice_.below(stations_.size());
-  for (std::size_t turn = 0; turn < stations_.size(); ++turn) {
-    const std::size_t index = (first + turn) % stations_.size();
-    SimulatedServer& station = *stations_[index];
-    if (now < station.troubles.paused_until) continue;
-    transmit(station, now, air);  // First, so that a deposed sender wakes before it learns the news.
-    if (now >= std::max(station.troubles.paused_until, station.troubles.cut_from_log_until))
+  const std::size_t first = dice_.below(servers_.size());
+  for (std::size_t turn = 0; turn < servers_.size(); ++turn) {
+    const std::size_t index = (first + turn) % servers_.size();
+    SimulatedServer& server = *servers_[index];
+    if (now < server.troubles.paused_until) continue;
+    transmit(server, now, air);  // First, so that a deposed sender wakes before it learns the news.
+    if (now >= std::max(server.troubles.paused_until, server.troubles.cut_from_log_until))
       follow_log(index, now);
   }
   check_rate(air, now);
@@ -79,63 +79,63 @@ std::vector<Bytes> Exchange::step(Time now) {
 }
 
 void Exchange::follow_log(std::size_t index, Time now) {
-  SimulatedServer& station = *stations_[index];
+  SimulatedServer& server = *servers_[index];
   const bool unheard = packets_went_missing_ && now - last_hearing_ > kUnheardTimeout;
-  if (station.epoch != 0 && (station.epoch != epoch_ || unheard)) {
-    station.broadcaster().stand_down();
-    station.epoch = 0;
+  if (server.epoch != 0 && (server.epoch != epoch_ || unheard)) {
+    server.broadcaster().stand_down();
+    server.epoch = 0;
   }
-  while (station.store().version() < chronicle().head())
-    station.apply(log_.at(station.store().version() + 1), now);
-  if (station.epoch == 0 && now >= station.troubles.cut_from_air_until &&
+  while (server.store().version() < chronicle().head())
+    server.apply(log_.at(server.store().version() + 1), now);
+  if (server.epoch == 0 && now >= server.troubles.cut_from_air_until &&
       now - last_sign_of_life_ > kTakeoverTimeout)
     take_over(index, now);
-  if (station.epoch != 0 && now >= next_commit_) commit(station, now);
+  if (server.epoch != 0 && now >= next_commit_) commit(server, now);
 }
 
 void Exchange::take_over(std::size_t index, Time now) {
-  SimulatedServer& station = *stations_[index];
+  SimulatedServer& server = *servers_[index];
   sender_ = index;
-  station.epoch = ++epoch_;
+  server.epoch = ++epoch_;
   takeovers_.push_back(now);
   next_commit_ = last_hearing_ = now;
   packets_went_missing_ = false;
   // What the servers know to have been heard lags a little.
-  station.broadcaster().take_over(epoch_, heard_ - std::min<Version>(heard_, dice_.below(4)),
-                                  station.clock(now));
+  server.broadcaster().take_over(epoch_, heard_ - std::min<Version>(heard_, dice_.below(4)),
+                                 server.clock(now));
 }
 
-void Exchange::commit(SimulatedServer& station, Time now) {
+void Exchange::commit(SimulatedServer& server, Time now) {
   Chronicle& history = truth_.rbegin()->second;
-  LogEntry entry{.commit = {.version = history.head() + 1, .time = kBeginning + now + 1ns},
-                 .schema = std::exchange(next_schema_, std::nullopt)};
-  entry.commit.mark = station.broadcaster().wants_mark(entry.commit.time);
+  sequencer::Entry entry{.schema = std::exchange(next_schema_, std::nullopt),
+                         .commit = {.version = history.head() + 1, .time = kBeginning + now + 1ns}};
+  entry.commit.mark = server.broadcaster().wants_mark(entry.commit.time);
   Batch batch = publishers_(history);
-  store::Planner planner(station.store());
+  store::Planner planner(server.store());
   planner.add(batch);
   const store::Plan plan = planner.plan();
   entry.commit.changes = report_codec::encode_changes(history.schema(), plan.changes, plan.previous);
-  if (entry.commit.changes.size() > station.broadcaster().report_room()) {
+  if (entry.commit.changes.size() > server.broadcaster().report_room()) {
     entry.commit.changes.clear();
     batch = {};
   }
   if (entry.schema) history.extend_schema(*entry.schema);
   entry.commit.schema_version = history.schema().version;
   history.commit(batch, {entry.commit.time, entry.commit.mark});
-  station.apply(log_[history.head()] = std::move(entry), now);
+  server.apply(log_[history.head()] = std::move(entry), now);
 
   last_sign_of_life_ = now;
-  next_commit_ = now + station.broadcaster().report_interval();
+  next_commit_ = now + server.broadcaster().report_interval();
   if (kBeginning + now - history.moment(checkpoints_.back().version()).time < kCheckpointInterval) return;
-  checkpoints_.push_back(station.store());
+  checkpoints_.push_back(server.store());
   if (checkpoints_.size() > 2) checkpoints_.pop_front();
 }
 
-void Exchange::transmit(SimulatedServer& station, Time now, std::vector<Bytes>& air) {
+void Exchange::transmit(SimulatedServer& server, Time now, std::vector<Bytes>& air) {
   std::vector<Bytes> datagrams;
-  station.poll(now, datagrams);
+  server.poll(now, datagrams);
   if (datagrams.empty()) return;
-  if (now < station.troubles.cut_from_air_until) {
+  if (now < server.troubles.cut_from_air_until) {
     packets_went_missing_ = true;
     return;
   }
@@ -143,16 +143,16 @@ void Exchange::transmit(SimulatedServer& station, Time now, std::vector<Bytes>& 
     std::ranges::move(datagrams, back_inserter(air));
     return;
   }
-  station.troubles.paused_until = now + std::exchange(midway_pause_, {});
-  for (Bytes& datagram : datagrams) held_.emplace(station.troubles.paused_until, std::move(datagram));
+  server.troubles.paused_until = now + std::exchange(midway_pause_, {});
+  for (Bytes& datagram : datagrams) held_.emplace(server.troubles.paused_until, std::move(datagram));
 }
 
 void Exchange::listen(const std::vector<Bytes>& air, Time now) {
   for (const Bytes& datagram : air) {
     const auto block = tap_.hear(datagram, now);
-    for (auto& station : stations_) {
-      if (block && station->epoch == 0 && now >= station->troubles.paused_until) {
-        station->broadcaster().overheard(*block, station->clock(now));
+    for (auto& server : servers_) {
+      if (block && server->epoch == 0 && now >= server->troubles.paused_until) {
+        server->broadcaster().overheard(*block, server->clock(now));
       }
     }
   }

@@ -19,8 +19,8 @@ class Exchange {
   /// Gives what goes on air at `now`. Throws Violation if that passes the rate, or a report is overdue.
   std::vector<Bytes> step(Time now);
 
-  /// Those of the station that last took over.
-  Troubles& senders_troubles() { return stations_[sender_]->troubles; }
+  /// Those of the server that last took over.
+  Troubles& senders_troubles() { return servers_[sender_]->troubles; }
   /// Stops the sender between taking its next datagrams and sending them.
   void pause_sender_midway(Duration length) { midway_pause_ = length; }
   /// Replaces the sender, or a standby, with one that starts from a checkpoint.
@@ -41,8 +41,8 @@ class Exchange {
   std::unique_ptr<SimulatedServer> start_station(Time at);
   void follow_log(std::size_t index, Time now);
   void take_over(std::size_t index, Time now);
-  void commit(SimulatedServer& station, Time now);
-  void transmit(SimulatedServer& station, Time now, std::vector<Bytes>& air);
+  void commit(SimulatedServer& server, Time now);
+  void transmit(SimulatedServer& server, Time now, std::vector<Bytes>& air);
   void listen(const std::vector<Bytes>& air, Time now);
   void check_rate(const std::vector<Bytes>& air, Time now);
 
@@ -53,7 +53,7 @@ class Exchange {
   wire::SigningKey key_;
   std::optional<Schema> next_schema_;
 
-  std::map<Version, LogEntry> log_;
+  std::map<Version, sequencer::Entry> log_;
   std::deque<store::Store> checkpoints_;  ///< The last two.
   Epoch epoch_ = 0;
   Time last_sign_of_life_ = -1s;
@@ -62,7 +62,7 @@ class Exchange {
   bool packets_went_missing_ = false;
   std::vector<Time> takeovers_;
 
-  std::array<std::unique_ptr<SimulatedServer>, 3> stations_;
+  std::array<std::unique_ptr<SimulatedServer>, 3> servers_;
   std::size_t sender_ = 0;
   Duration midway_pause_{};
   std::multimap<Time, Bytes> held_;

@@ -1,23 +1,19 @@
 #include "lab/simulate/simulated_server.h"
 
-#include "format/report_codec/change_codec.h"
-
 namespace kestrel::lab::simulate {
 
 SimulatedServer::SimulatedServer(Dice dice, Lineage lineage, const wire::SigningKey& key,
                                  const broadcast::AirSettings& settings, store::Store checkpoint)
     : dice_(dice),
       booted_(dice_.span(10s, 1000h)),
-      store_(std::move(checkpoint)),
-      broadcaster_(kFeed, lineage, key, settings, store_,
+      state_({.feed = kFeed, .lineage = lineage, .store = std::move(checkpoint)}),
+      broadcaster_(kFeed, lineage, key, settings, state_.store(),
                    [this](std::function<void()> job) { jobs_.push_back(std::move(job)); }) {}
 
-void SimulatedServer::apply(const LogEntry& entry, Time now) {
-  if (entry.schema) store_.extend_schema(*entry.schema);
-  Changes changes;
-  report_codec::decode_changes(store_.schema(), entry.commit.changes, changes);
-  const Replaced replaced = store_.apply(changes);
-  broadcaster_.committed(entry.commit, changes, replaced, clock(now));
+void SimulatedServer::apply(const sequencer::Entry& entry, Time now) {
+  state_.apply(entry, [&](const Changes& changes, const auto& write) {
+    broadcaster_.committed(entry.commit, changes, write(), clock(now));
+  });
 }
 
 void SimulatedServer::poll(Time now, std::vector<Bytes>& datagrams) {

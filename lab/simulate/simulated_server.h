@@ -1,17 +1,13 @@
-// One server: the shipped Store and Broadcaster, with a clock of its own and the troubles that it may be in.
+// One server: the shipped state and Broadcaster, with a clock of its own and the troubles that it may be in.
 #pragma once
 
 #include <deque>
 
 #include "lab/simulate/world.h"
 #include "server/broadcast/broadcaster.h"
+#include "server/sequencer/committed_state.h"
 
 namespace kestrel::lab::simulate {
-
-struct LogEntry {
-  Commit commit;
-  std::optional<Schema> schema;  ///< If this version extends it.
-};
 
 struct Troubles {
   Time paused_until{};
@@ -27,12 +23,12 @@ class SimulatedServer {
   SimulatedServer& operator=(const SimulatedServer&) = delete;
   ~SimulatedServer() = default;
 
-  void apply(const LogEntry& entry, Time now);
+  void apply(const sequencer::Entry& entry, Time now);
   /// Also finishes, sooner or later, the jobs that the broadcaster has handed out.
   void poll(Time now, std::vector<Bytes>& datagrams);
 
   [[nodiscard]] Instant clock(Time now) const { return booted_ + now; }
-  [[nodiscard]] const store::Store& store() const { return store_; }
+  [[nodiscard]] const store::Store& store() const { return state_.store(); }
   broadcast::Broadcaster& broadcaster() { return broadcaster_; }
 
   Troubles troubles;
@@ -41,7 +37,7 @@ class SimulatedServer {
  private:
   Dice dice_;
   Instant booted_;
-  store::Store store_;
+  sequencer::CommittedState state_;
   std::deque<std::function<void()>> jobs_;
   broadcast::Broadcaster broadcaster_;
 };

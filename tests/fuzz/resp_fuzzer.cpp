@@ -1,4 +1,5 @@
-// A publisher's bytes, through the whole front door into a store. Cutting them elsewhere must change nothing.
+// A publisher's bytes, through the whole RESP server into a store. Cutting them elsewhere must change
+// nothing.
 #include "server/resp/test_support.h"
 #include "tests/fuzz/fuzz_target.h"
 
@@ -7,8 +8,8 @@ namespace {
 
 std::vector<Row> records_after(std::string_view input, std::size_t bytes_at_once) {
   resp::ManualFeed feed;
-  resp::Door door{.feed = feed};
-  resp::Session session(door, [] {});
+  resp::ListenerState shared{.feed = feed};
+  resp::Session session(shared, [] {});
   for (std::size_t sent = 0; sent < input.size(); sent += bytes_at_once) {
     resp::converse(feed, session, input.substr(sent, bytes_at_once));
   }

@@ -18,7 +18,7 @@ void run_lists(ThreadPool& pool) {
 }
 
 TEST(ThreadPool, RunsEachTaskOfTwoCallersOnceAndGoesOnAfterOneThrows) {
-  ThreadPool pool("crew", 3);
+  ThreadPool pool("pool", 3);
   const std::jthread other([&] { run_lists(pool); });
   run_lists(pool);
 }

@@ -10,30 +10,30 @@
 
 namespace kestrel::os {
 
-/// Wakes one thread. A ring that comes before the wait is kept.
-class Bell {
+/// Wakes one thread. A notification that comes before the wait is kept.
+class Wakeup {
  public:
-  void ring() {
+  void notify() {
     {
       const std::scoped_lock lock(mutex_);
-      if (std::exchange(rung_, true)) return;
+      if (std::exchange(notified_, true)) return;
     }
     changed_.notify_one();
   }
 
   void wait(const std::stop_token& stop, Duration most) {
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, stop, most, [&] { return rung_; });
-    rung_ = false;
+    changed_.wait_for(lock, stop, most, [&] { return notified_; });
+    notified_ = false;
   }
 
  private:
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  bool rung_ = false;
+  bool notified_ = false;
 };
 
-inline void pause(const std::stop_token& stop, Duration span) { Bell().wait(stop, span); }
+inline void pause(const std::stop_token& stop, Duration span) { Wakeup().wait(stop, span); }
 
 /// Pauses, and tells whether that was cut short by a stop.
 inline bool stopped_during(Duration span, const std::stop_token& stop) {

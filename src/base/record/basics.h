@@ -24,7 +24,7 @@ using FeedTime = std::chrono::sys_time<Duration>;
 using FeedId = std::uint64_t;
 using Lineage = std::uint64_t;  ///< One unforked history. A higher one is ordered above all of a lower one.
 using Version = std::uint64_t;  ///< One log entry and one report. Consecutive within a lineage.
-using Epoch = std::uint32_t;    ///< One broadcaster's term.
+using Epoch = std::uint32_t;    ///< One server's unbroken time as the broadcaster.
 
 using FieldIndex = std::uint16_t;
 using GroupIndex = std::uint8_t;

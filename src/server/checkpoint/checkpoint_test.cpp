@@ -62,7 +62,7 @@ TEST_F(CheckpointTest, GivesBackTheSameStore) {
        {worn_store(), store::Store(quote_schema()), loaded_store(20 * kLeastSharedRecords)}) {
     checkpoint::write_checkpoint(file_, {7, 3, FeedTime(Duration(99)), store, {1, 2, 3}});
     const checkpoint::Checkpoint read =
-        checkpoint::read_checkpoint(file_, os::ThreadPool("crew", 3).as_for_each());
+        checkpoint::read_checkpoint(file_, os::ThreadPool("pool", 3).as_for_each());
     EXPECT_EQ(std::tuple(read.feed, read.lineage, read.time, read.server_state),
               std::tuple(7, 3, FeedTime(Duration(99)), Bytes{1, 2, 3}));
     EXPECT_EQ(read.store.schema(), store.schema());

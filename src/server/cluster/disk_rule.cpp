@@ -10,31 +10,31 @@ namespace kestrel::cluster {
 namespace {
 
 using Action = Decision::Action;
-using Heard = std::optional<Standing>;
+using Heard = std::optional<MemberStatus>;
 
 /// Only the leader can bring a new member up to date, and only it knows whether a removal would freeze it.
 constexpr const char* kLeaderOutOfReach = "others can write, but etcd's leader is out of reach";
 /// With fewer, one bad disk could hide a commit or a later generation from the rest.
 constexpr std::size_t kVotersToStandAlone = 3;
 
-bool is_silent(const Heard& standing) { return !standing; }
-bool is_excused(const Heard& standing) { return standing && standing->excused; }
-bool can_write(const Heard& standing) { return standing && standing->writes; }
-bool leads(const Heard& standing) { return can_write(standing) && !standing->follows; }
-bool is_clogged(const Heard& standing) { return standing && standing->clogged; }
-bool holds_on(const Heard& standing) { return standing && standing->holds_on; }
-bool is_busy(const Heard& standing) { return standing && standing->phase != Phase::kSurveyed; }
+bool is_silent(const Heard& status) { return !status; }
+bool is_excused(const Heard& status) { return status && status->excused; }
+bool can_write(const Heard& status) { return status && status->writes; }
+bool leads(const Heard& status) { return can_write(status) && !status->follows; }
+bool is_clogged(const Heard& status) { return status && status->clogged; }
+bool holds_on(const Heard& status) { return status && status->holds_on; }
+bool is_busy(const Heard& status) { return status && status->phase != Phase::kSurveyed; }
 
 template <typename Test>
-ServerSet those(const Standings& standings, Test test) {
+ServerSet those(const MemberStatuses& statuses, Test test) {
   ServerSet servers;
-  for (std::size_t server = 0; server < standings.size(); ++server) servers[server] = test(standings[server]);
+  for (std::size_t server = 0; server < statuses.size(); ++server) servers[server] = test(statuses[server]);
   return servers;
 }
 
-std::optional<std::size_t> goes_before(const Standings& standings, std::size_t self) {
-  for (std::size_t server = 0; server < standings.size(); ++server) {
-    const Heard& other = standings[server];
+std::optional<std::size_t> goes_before(const MemberStatuses& statuses, std::size_t self) {
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    const Heard& other = statuses[server];
     if (!other || other->excused || other->phase == Phase::kVoting) continue;
     if (server < self || other->phase == Phase::kStarting) return server;
   }
@@ -42,18 +42,18 @@ std::optional<std::size_t> goes_before(const Standings& standings, std::size_t s
 }
 
 /// The first of equals.
-std::optional<std::size_t> best_log(const Standings& standings) {
+std::optional<std::size_t> best_log(const MemberStatuses& statuses) {
   std::optional<std::size_t> best;
-  for (std::size_t server = 0; server < standings.size(); ++server) {
-    if (!standings[server]) continue;
-    const auto& position = standings[server]->position;
-    if (position && (!best || position->rank() > standings[*best]->position->rank())) best = server;
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    if (!statuses[server]) continue;
+    const auto& position = statuses[server]->position;
+    if (position && (!best || position->rank() > statuses[*best]->position->rank())) best = server;
   }
   return best;
 }
 
-ServerSet lost_logs(const Standings& standings, const LogPosition& best) {
-  return those(standings, [&](const Heard& each) {
+ServerSet lost_logs(const MemberStatuses& statuses, const LogPosition& best) {
+  return those(statuses, [&](const Heard& each) {
     if (!each || best.generation == 0 || each->promise.founding == best.lineage) return false;
     return !each->position || each->position->lineage != best.lineage || each->position->generation == 0;
   });
@@ -67,21 +67,21 @@ bool may_have_held_more(ServerSet lost, const Voters& voters, std::size_t server
                               is_quorum_of(voters.latest) || is_quorum_of(voters.earlier));
 }
 
-bool all_answer(const Voters& voters, const Standings& standings) {
+bool all_answer(const Voters& voters, const MemberStatuses& statuses) {
   return !voters.pending && voters.latest.count() >= kVotersToStandAlone &&
-         (voters.latest & those(standings, is_silent)).none();
+         (voters.latest & those(statuses, is_silent)).none();
 }
 
-Generation last_promised(const Standings& standings) {
+Generation last_promised(const MemberStatuses& statuses) {
   Generation last = 0;
-  for (const Heard& each : standings) last = std::max(last, each ? each->promise.generation : 0);
+  for (const Heard& each : statuses) last = std::max(last, each ? each->promise.generation : 0);
   return last;
 }
 
 /// Servers that were taken off the voters have no later commit, unless a later generation took them back.
-bool can_spare_the_silent(const Standings& standings, const Standing& best) {
-  return all_answer(best.voters, standings) && last_promised(standings) <= best.position->generation &&
-         those(standings, is_excused).none() && lost_logs(standings, *best.position).count() <= 1;
+bool can_spare_the_silent(const MemberStatuses& statuses, const MemberStatus& best) {
+  return all_answer(best.voters, statuses) && last_promised(statuses) <= best.position->generation &&
+         those(statuses, is_excused).none() && lost_logs(statuses, *best.position).count() <= 1;
 }
 
 }  // namespace
@@ -98,55 +98,55 @@ Decision DiskRule::wait_for(ServerSet servers, std::string_view what) const {
   return {Action::kWait, fmt::format("no quorum: waiting for {} to {}", names_of(servers), what)};
 }
 
-Decision DiskRule::decide(const Standings& standings, Instant now) {
+Decision DiskRule::decide(const MemberStatuses& statuses, Instant now) {
   last_trouble_ = std::exchange(trouble_, Trouble::kNone);
-  if (standings[self_]->phase == Phase::kVoting) return decide_voting(standings, now);
-  if (those(standings, can_write).any()) return decide_joining(standings, now);
-  if (standings[self_]->phase == Phase::kStopped) return {Action::kSurvey, "no quorum: reading the disk"};
-  return decide_seeding(standings);
+  if (statuses[self_]->phase == Phase::kVoting) return decide_voting(statuses, now);
+  if (those(statuses, can_write).any()) return decide_joining(statuses, now);
+  if (statuses[self_]->phase == Phase::kStopped) return {Action::kSurvey, "no quorum: reading the disk"};
+  return decide_seeding(statuses);
 }
 
-Decision DiskRule::decide_voting(const Standings& standings, Instant now) {
+Decision DiskRule::decide_voting(const MemberStatuses& statuses, Instant now) {
   Decision decision{.holds_on = true};
-  const ServerSet silent = those(standings, is_silent);
-  if (standings[self_]->writes) {
+  const ServerSet silent = those(statuses, is_silent);
+  if (statuses[self_]->writes) {
     decision.reason = "voting";
-  } else if (those(standings, leads).any()) {
+  } else if (those(statuses, leads).any()) {
     decision.reason = "this member cannot write, though others can";
     if (endure(Trouble::kLagging, now) >= kLaggingPatience) decision.action = Action::kStop;
-  } else if (those(standings, can_write).any()) {
+  } else if (those(statuses, can_write).any()) {
     decision.reason = kLeaderOutOfReach;
-  } else if (silent.any() && !all_answer(standings[self_]->voters, standings)) {
+  } else if (silent.any() && !all_answer(statuses[self_]->voters, statuses)) {
     // No seed is possible, and a running member may yet regain its quorum.
     decision.reason = wait_for(silent, "answer").reason;
   } else {
-    return decide_outage(standings, now);
+    return decide_outage(statuses, now);
   }
   return decision;
 }
 
 /// A member that stopped while another runs on could neither seed nor rejoin, and may have been half of a
 /// quorum.
-Decision DiskRule::decide_outage(const Standings& standings, Instant now) {
+Decision DiskRule::decide_outage(const MemberStatuses& statuses, Instant now) {
   const bool hopeless = endure(Trouble::kOutage, now) >= kOutagePatience;
-  const ServerSet holding = those(standings, holds_on).reset(self_);
+  const ServerSet holding = those(statuses, holds_on).reset(self_);
   if (hopeless && holding.any()) return wait_for(holding, "hear every server");
   return {hopeless ? Action::kStop : Action::kWait, "no quorum: no member can write"};
 }
 
-Decision DiskRule::decide_joining(const Standings& standings, Instant now) {
-  const auto leader = std::ranges::find_if(standings, leads);
-  if (leader == standings.end()) return {Action::kWait, kLeaderOutOfReach};
-  const std::size_t sponsor = leader - standings.begin();
-  if (standings[sponsor]->lineage < standings[self_]->lineage) {
+Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
+  const auto leader = std::ranges::find_if(statuses, leads);
+  if (leader == statuses.end()) return {Action::kWait, kLeaderOutOfReach};
+  const std::size_t sponsor = leader - statuses.begin();
+  if (statuses[sponsor]->lineage < statuses[self_]->lineage) {
     return {Action::kWait, fmt::format("{} still runs an older lineage: stop every server, then start them",
                                        names_[sponsor])};
   }
-  if (const ServerSet clogged = those(standings, is_clogged); clogged.any()) {
+  if (const ServerSet clogged = those(statuses, is_clogged); clogged.any()) {
     if (endure(Trouble::kClogged, now) < kClogPatience) {
       return {Action::kWait, fmt::format("waiting for {} to drop a dead connection", names_of(clogged))};
     }
-  } else if (const auto first = goes_before(standings, self_)) {
+  } else if (const auto first = goes_before(statuses, self_)) {
     if (endure(Trouble::kNotOurTurn, now) < kTurnPatience) {
       return {Action::kWait, fmt::format("waiting for {} to join first", names_[*first])};
     }
@@ -154,25 +154,25 @@ Decision DiskRule::decide_joining(const Standings& standings, Instant now) {
   return {Action::kJoin, "joining through " + names_[sponsor], sponsor};
 }
 
-Decision DiskRule::decide_seeding(const Standings& standings) const {
-  const std::optional<std::size_t> best = best_log(standings);
-  const ServerSet silent = those(standings, is_silent);
-  if (silent.any() && !(best && can_spare_the_silent(standings, *standings[*best])))
+Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
+  const std::optional<std::size_t> best = best_log(statuses);
+  const ServerSet silent = those(statuses, is_silent);
+  if (silent.any() && !(best && can_spare_the_silent(statuses, *statuses[*best])))
     return wait_for(silent, "answer");
-  if (const ServerSet busy = those(standings, is_busy); busy.any())
+  if (const ServerSet busy = those(statuses, is_busy); busy.any())
     return wait_for(busy, "start a log, or to stop");
 
   if (!best) return {Action::kWait, "no server has a log or a permit for one: see `kestrel recover`"};
-  const LogPosition& position = *standings[*best]->position;
-  const ServerSet lost = lost_logs(standings, position);
-  if (may_have_held_more(lost, standings[*best]->voters, standings.size())) {
+  const LogPosition& position = *statuses[*best]->position;
+  const ServerSet lost = lost_logs(statuses, position);
+  if (may_have_held_more(lost, statuses[*best]->voters, statuses.size())) {
     return {Action::kWait, fmt::format("{} have lost their logs, so acknowledged updates may be gone: run "
                                        "`kestrel recover` on {}",
                                        names_of(lost, " and "), names_[*best])};
   }
   if (*best != self_) return wait_for(ServerSet().set(*best), "start from the best log");
 
-  const Promise promise{std::max(position.generation, last_promised(standings)) + 1,
+  const Promise promise{std::max(position.generation, last_promised(statuses)) + 1,
                         position.generation == 0 ? position.lineage : 0};
   return {Action::kSeed,
           fmt::format("starting generation {} at version {}", promise.generation, position.head), self_,

@@ -2,7 +2,7 @@
 // model/ checks the same rule, and docs/replicated-log.md explains it.
 #pragma once
 
-#include "server/cluster/standing.h"
+#include "server/cluster/member_status.h"
 
 namespace kestrel::cluster {
 
@@ -19,7 +19,7 @@ struct Decision {
   std::string reason;  ///< For the operator.
   std::size_t sponsor = 0;
   Promise promise;
-  bool holds_on = false;  ///< For its standing.
+  bool holds_on = false;  ///< For its status.
 };
 
 class DiskRule {
@@ -35,16 +35,16 @@ class DiskRule {
 
   DiskRule(std::vector<std::string> names, std::size_t self) : names_(std::move(names)), self_(self) {}
 
-  /// `standings` holds this supervisor's own, whose phase is not kStarting.
-  Decision decide(const Standings& standings, Instant now);
+  /// `statuses` holds this supervisor's own, whose phase is not kStarting.
+  Decision decide(const MemberStatuses& statuses, Instant now);
 
  private:
   enum class Trouble : std::uint8_t { kNone, kOutage, kLagging, kNotOurTurn, kClogged };
 
-  Decision decide_voting(const Standings& standings, Instant now);
-  Decision decide_joining(const Standings& standings, Instant now);
-  Decision decide_outage(const Standings& standings, Instant now);
-  [[nodiscard]] Decision decide_seeding(const Standings& standings) const;
+  Decision decide_voting(const MemberStatuses& statuses, Instant now);
+  Decision decide_joining(const MemberStatuses& statuses, Instant now);
+  Decision decide_outage(const MemberStatuses& statuses, Instant now);
+  [[nodiscard]] Decision decide_seeding(const MemberStatuses& statuses) const;
   /// How long this trouble has been seen in every decision.
   Duration endure(Trouble trouble, Instant now);
   [[nodiscard]] std::string names_of(ServerSet servers, std::string_view separator = ", ") const;

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/os/scratch_folder.h"
-#include "server/cluster/own_standing.h"
+#include "server/cluster/own_status.h"
 
 namespace kestrel::cluster {
 namespace {
@@ -15,30 +15,30 @@ constexpr Instant kStart;
 constexpr Instant kMuchLater = kStart + std::chrono::hours(1);
 constexpr std::nullopt_t kSilent = std::nullopt;
 
-Standing writing() { return {.phase = Phase::kVoting, .writes = true, .lineage = 1}; }
-Standing following() { return {.phase = Phase::kVoting, .writes = true, .lineage = 1, .follows = true}; }
-Standing failing() { return {.phase = Phase::kVoting, .lineage = 1}; }
-Standing stopped() { return {}; }
-Standing emptied() { return {.phase = Phase::kSurveyed}; }
-Standing holding(Generation generation, std::uint64_t term, std::uint64_t index, Lineage lineage = 1) {
+MemberStatus writing() { return {.phase = Phase::kVoting, .writes = true, .lineage = 1}; }
+MemberStatus following() { return {.phase = Phase::kVoting, .writes = true, .lineage = 1, .follows = true}; }
+MemberStatus failing() { return {.phase = Phase::kVoting, .lineage = 1}; }
+MemberStatus stopped() { return {}; }
+MemberStatus emptied() { return {.phase = Phase::kSurveyed}; }
+MemberStatus holding(Generation generation, std::uint64_t term, std::uint64_t index, Lineage lineage = 1) {
   return {.phase = Phase::kSurveyed, .position = LogPosition{lineage, generation, term, index}};
 }
-Standing permitted(Lineage lineage = 1) { return holding(0, 0, 0, lineage); }
+MemberStatus permitted(Lineage lineage = 1) { return holding(0, 0, 0, lineage); }
 /// Server a is the lowest bit.
-Standing among(ServerSet voters, ServerSet promoted = {}) {
-  Standing standing = holding(1, 2, 3);
-  standing.voters = {voters, voters & ~promoted};
-  return standing;
+MemberStatus among(ServerSet voters, ServerSet promoted = {}) {
+  MemberStatus status = holding(1, 2, 3);
+  status.voters = {voters, voters & ~promoted};
+  return status;
 }
 
 DiskRule rule_for(std::size_t self) { return {{"a", "b", "c", "d", "e"}, self}; }
-Decision at_once(const Standings& standings, std::size_t self = 0) {
-  return rule_for(self).decide(standings, kStart);
+Decision at_once(const MemberStatuses& statuses, std::size_t self = 0) {
+  return rule_for(self).decide(statuses, kStart);
 }
-Decision in_the_end(const Standings& standings, std::size_t self = 0) {
+Decision in_the_end(const MemberStatuses& statuses, std::size_t self = 0) {
   DiskRule rule = rule_for(self);
-  rule.decide(standings, kStart);
-  return rule.decide(standings, kMuchLater);
+  rule.decide(statuses, kStart);
+  return rule.decide(statuses, kMuchLater);
 }
 
 TEST(DiskRule, NobodyStopsAMemberThatCanWrite) {
@@ -52,8 +52,8 @@ TEST(DiskRule, AFailingMemberRunsOnWhileAnybodyIsSilent) {
 }
 
 TEST(DiskRule, AFailingMemberStopsOnlyAfterUnbrokenTrouble) {
-  for (const Standings& trouble :
-       {Standings{failing(), stopped(), failing()}, Standings{failing(), writing(), kSilent}}) {
+  for (const MemberStatuses& trouble :
+       {MemberStatuses{failing(), stopped(), failing()}, MemberStatuses{failing(), writing(), kSilent}}) {
     EXPECT_EQ(at_once(trouble).action, kWait);
     EXPECT_EQ(in_the_end(trouble).action, kStop);
     DiskRule rule = rule_for(0);
@@ -75,7 +75,7 @@ TEST(DiskRule, JoinersTakeTurnsButNobodyWaitsForEver) {
 }
 
 TEST(DiskRule, AJoinerWaitsAWhileForCloggedLinks) {
-  Standing clogged = writing();
+  MemberStatus clogged = writing();
   clogged.clogged = true;
   EXPECT_EQ(at_once({stopped(), writing(), clogged}).action, kWait);
   EXPECT_EQ(in_the_end({stopped(), writing(), clogged}).action, kJoin);
@@ -83,7 +83,8 @@ TEST(DiskRule, AJoinerWaitsAWhileForCloggedLinks) {
 
 TEST(DiskRule, ASeedNeedsEverySupervisorStoppedAndSurveyed) {
   EXPECT_EQ(at_once({stopped(), kSilent, kSilent}).action, kSurvey);
-  for (const auto& third : Standings{kSilent, stopped(), failing(), Standing{.phase = Phase::kStarting}}) {
+  for (const auto& third :
+       MemberStatuses{kSilent, stopped(), failing(), MemberStatus{.phase = Phase::kStarting}}) {
     EXPECT_EQ(in_the_end({holding(1, 2, 9), holding(1, 2, 9), third}).action, kWait);
   }
 }
@@ -92,15 +93,15 @@ TEST(DiskRule, TheBestLogIsByLineageThenGenerationThenTermThenIndex) {
   const std::vector rising{holding(1, 2, 900), holding(1, 2, 901), holding(1, 3, 5), holding(2, 2, 1),
                            permitted(2)};
   for (std::size_t place = 1; place < rising.size(); ++place) {
-    const Standings standings{rising[place - 1], rising[place], rising[place]};
-    EXPECT_EQ(at_once(standings, 0).action, kWait);
-    EXPECT_EQ(at_once(standings, 1).action, kSeed);
-    EXPECT_EQ(at_once(standings, 2).action, kWait);
+    const MemberStatuses statuses{rising[place - 1], rising[place], rising[place]};
+    EXPECT_EQ(at_once(statuses, 0).action, kWait);
+    EXPECT_EQ(at_once(statuses, 1).action, kSeed);
+    EXPECT_EQ(at_once(statuses, 2).action, kWait);
   }
 }
 
 TEST(DiskRule, ANewGenerationIsAboveEveryPromise) {
-  Standing promised = holding(1, 2, 3);
+  MemberStatus promised = holding(1, 2, 3);
   promised.promise.generation = 8;
   EXPECT_EQ(at_once({holding(2, 2, 2), emptied(), promised}).promise.generation, 9);
 }
@@ -114,14 +115,14 @@ TEST(DiskRule, OneLostLogIsAllowedForAndTwoAreNot) {
 }
 
 TEST(DiskRule, TwoOfFiveMayBeLostUnlessTheyWereAQuorum) {
-  const auto decide = [](const Standing& kept) {
+  const auto decide = [](const MemberStatus& kept) {
     return at_once({kept, kept, kept, emptied(), emptied()}).action;
   };
   for (const ServerSet voters : {0b11111, 0b11011, 0b00111, 0b01011, 0b01001, 0b00001})
     EXPECT_EQ(decide(among(voters)), kSeed) << voters;
   EXPECT_EQ(decide(among(0b11001)), kWait);
   EXPECT_EQ(decide(among(0b11011, 0b00010)), kWait) << "the leader may not have counted b yet";
-  Standing removing = among(0b01001);
+  MemberStatus removing = among(0b01001);
   removing.voters.earlier = 0b11001;
   EXPECT_EQ(decide(removing), kWait) << "e may still have voted";
   EXPECT_EQ(decide(holding(1, 2, 3)), kWait) << "the voters are unknown";
@@ -129,20 +130,20 @@ TEST(DiskRule, TwoOfFiveMayBeLostUnlessTheyWereAQuorum) {
 }
 
 TEST(DiskRule, ThreeVotersNeedNotWaitForServersThatWereTakenOff) {
-  const auto decide = [](const Standing& first, const Standing& others) {
+  const auto decide = [](const MemberStatus& first, const MemberStatus& others) {
     return in_the_end({first, others, others, kSilent, kSilent}).action;
   };
   EXPECT_EQ(decide(among(0b00111), among(0b00111)), kSeed);
   EXPECT_EQ(decide(among(0b01111), among(0b01111)), kWait);
   EXPECT_EQ(decide(among(0b00011), among(0b00011)), kWait);
   EXPECT_EQ(decide(among(0b00111), emptied()), kWait);
-  Standing promised = among(0b00111);
+  MemberStatus promised = among(0b00111);
   promised.promise.generation = 2;
   EXPECT_EQ(decide(among(0b00111), promised), kWait) << "a's disk may have forgotten that generation";
-  Standing unsure = among(0b00111);
+  MemberStatus unsure = among(0b00111);
   unsure.voters.pending = true;
   EXPECT_EQ(decide(unsure, unsure), kWait);
-  Standing running = failing();
+  MemberStatus running = failing();
   running.voters.latest = 0b00111;
   EXPECT_EQ(decide(running, stopped()), kStop);
 }
@@ -154,7 +155,7 @@ TEST(DiskRule, AServerThatCannotReachTheLeaderChangesNothing) {
 }
 
 TEST(DiskRule, AMemberRunsOnWhileAnotherDoes) {
-  Standing other = failing();
+  MemberStatus other = failing();
   other.holds_on = in_the_end({failing(), failing(), kSilent}).holds_on;
   EXPECT_EQ(in_the_end({failing(), other, stopped()}).action, kWait);
   other.holds_on = in_the_end({failing(), other, stopped()}).holds_on;
@@ -164,19 +165,20 @@ TEST(DiskRule, AMemberRunsOnWhileAnotherDoes) {
 TEST(DiskRule, ServersThatNeverVotedHaveLostNothing) {
   const Decision first = at_once({permitted(), emptied(), emptied()});
   ASSERT_EQ(first.action, kSeed);
-  Standing witness = emptied();
+  MemberStatus witness = emptied();
   witness.promise = first.promise;
   EXPECT_EQ(at_once({holding(1, 2, 3), witness, witness}).action, kSeed);
 }
 
 TEST(DiskRule, ARestoredServerDoesNotJoinTheOldLineage) {
-  EXPECT_THAT(in_the_end({Standing{.lineage = 2}, writing(), writing()}).reason, HasSubstr("older lineage"));
+  EXPECT_THAT(in_the_end({MemberStatus{.lineage = 2}, writing(), writing()}).reason,
+              HasSubstr("older lineage"));
 }
 
-TEST(OwnStanding, APromiseNeedsTheSameStopAndOutlivesTheProcess) {
+TEST(OwnStatus, APromiseNeedsTheSameStopAndOutlivesTheProcess) {
   const os::ScratchFolder scratch;
   LogFolder folder(scratch.path());
-  OwnStanding own(folder);
+  OwnStatus own(folder);
   own.surveyed({});
   const std::uint64_t earlier = own.get().stop;
   own.stopped();
@@ -188,7 +190,7 @@ TEST(OwnStanding, APromiseNeedsTheSameStopAndOutlivesTheProcess) {
   EXPECT_FALSE(own.begin_seeding(1));
   EXPECT_TRUE(own.begin_seeding(2));
   EXPECT_FALSE(own.promise(own.get().stop, {3}));
-  EXPECT_EQ(OwnStanding(folder).get().promise.generation, 2);
+  EXPECT_EQ(OwnStatus(folder).get().promise.generation, 2);
 }
 
 }  // namespace

@@ -27,11 +27,11 @@ void require(bool done, std::string_view failure) {
 }
 
 /// An etcd cluster takes up a new version once all its members run it, and then refuses older ones.
-void require_current(const EtcdProgram& program, const Standings& standings) {
-  const auto is_no_newer = [&](const std::optional<Standing>& each) {
+void require_current(const EtcdProgram& program, const MemberStatuses& statuses) {
+  const auto is_no_newer = [&](const std::optional<MemberStatus>& each) {
     return each && each->phase == Phase::kVoting && each->etcd_minor <= program.minor;
   };
-  require(std::ranges::any_of(standings, is_no_newer),
+  require(std::ranges::any_of(statuses, is_no_newer),
           fmt::format("every voter runs a newer etcd than this server's 3.{}: upgrade it here too",
                       program.minor));
 }
@@ -67,17 +67,17 @@ Voters voters_of(const StoredMembers& members, const ClusterSettings& settings) 
   return (voters.latest | voters.earlier).count() == count_voters(members.list) ? voters : Voters();
 }
 
-std::unique_ptr<RunningMember> MemberStarter::seed(const Standings& standings, const Promise& promise) {
+std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuses, const Promise& promise) {
   const EtcdProgram program = find_etcd();
   // If all are still in the stops that they reported, there was an instant at which no member ran.
-  for (std::size_t server = 0; server < standings.size(); ++server) {
-    if (!standings[server] || standings[server]->excused) continue;
-    require(links_.obtain_promise(server, standings[server]->stop, promise),
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    if (!statuses[server] || statuses[server]->excused) continue;
+    require(links_.obtain_promise(server, statuses[server]->stop, promise),
             settings_.members[server].name + " did not agree to a new generation");
   }
-  require(standing_.begin_seeding(promise.generation), "another server is starting a later generation");
+  require(status_.begin_seeding(promise.generation), "another server is starting a later generation");
   std::optional<StoredLog> log = folder_.best_log();
-  require(log && log->position.rank() == standings[settings_.self]->position->rank(),
+  require(log && log->position.rank() == statuses[settings_.self]->position->rank(),
           "the log on this disk has changed since it was read");
   const std::string alone =
       settings_.members[settings_.self].name + "=" + peer_url(settings_, settings_.self);
@@ -85,7 +85,7 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const Standings& standings, c
       settings_, folder_, EtcdLaunch{program, folder_.make_member_folder(), alone, true});
   await(*member, "elect itself", {}, [](const etcd::StatusResponse& status) { return status.leader() != 0; });
   copy_log(*member, std::move(log->pairs), promise.generation);
-  standing_.prepare_to_vote();
+  status_.prepare_to_vote();
   return member;
 }
 
@@ -109,10 +109,10 @@ void MemberStarter::copy_log(RunningMember& member, etcd_log::KeyValues pairs, G
   send(etcd_log::EtcdTransaction().put(etcd_log::kGenerationKey, etcd_log::spell_number(generation)));
 }
 
-std::unique_ptr<RunningMember> MemberStarter::join(const Standings& standings, std::size_t sponsor) {
+std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuses, std::size_t sponsor) {
   const EtcdProgram program = find_etcd();
-  require_current(program, standings);
-  standing_.begin_joining();
+  require_current(program, statuses);
+  status_.begin_joining();
   remove_dead_members(sponsor);
   const std::filesystem::path folder = folder_.make_member_folder();
   const auto enrolment = links_.add_learner(sponsor, peer_url(settings_, settings_.self));
@@ -123,7 +123,7 @@ std::unique_ptr<RunningMember> MemberStarter::join(const Standings& standings, s
   await(*member, "catch up", sponsor, [&](const etcd::StatusResponse& status) {
     return status.applied_index() >= enrolment->committed_index();
   });
-  standing_.prepare_to_vote();
+  status_.prepare_to_vote();
   await(*member, "be promoted", sponsor, [&](const etcd::StatusResponse& status) {
     if (status.is_learner()) links_.promote_member(sponsor, enrolment->added().member().id());
     return !status.is_learner();
@@ -185,7 +185,7 @@ void MemberStarter::await(RunningMember& member, std::string_view goal, std::opt
       if (std::exchange(applied, status->applied_index()) != status->applied_index())
         progressed = os::local_now();
     }
-    if (!sponsor || links_.ask(*sponsor).value_or(Standing()).writes) sponsored = os::local_now();
+    if (!sponsor || links_.ask(*sponsor).value_or(MemberStatus()).writes) sponsored = os::local_now();
     require(os::local_now() - sponsored < kSponsorPatience, failure + "its sponsor cannot write");
     require(os::local_now() - progressed < kProgressPatience, failure + "it makes no progress");
   }

@@ -4,7 +4,7 @@
 #include <stop_token>
 
 #include "server/cluster/etcd_process.h"
-#include "server/cluster/own_standing.h"
+#include "server/cluster/own_status.h"
 #include "server/cluster/supervisor_link.h"
 
 namespace kestrel::cluster {
@@ -25,12 +25,12 @@ struct RunningMember {
 /// Both ways throw std::runtime_error, with the member dead, if a step fails. The old log is untouched.
 class MemberStarter {
  public:
-  MemberStarter(const ClusterSettings& settings, LogFolder& folder, SupervisorLinks& links,
-                OwnStanding& standing, std::stop_token stop)
-      : settings_(settings), folder_(folder), links_(links), standing_(standing), stop_(std::move(stop)) {}
+  MemberStarter(const ClusterSettings& settings, LogFolder& folder, SupervisorLinks& links, OwnStatus& status,
+                std::stop_token stop)
+      : settings_(settings), folder_(folder), links_(links), status_(status), stop_(std::move(stop)) {}
 
-  std::unique_ptr<RunningMember> seed(const Standings& standings, const Promise& promise);
-  std::unique_ptr<RunningMember> join(const Standings& standings, std::size_t sponsor);
+  std::unique_ptr<RunningMember> seed(const MemberStatuses& statuses, const Promise& promise);
+  std::unique_ptr<RunningMember> join(const MemberStatuses& statuses, std::size_t sponsor);
 
  private:
   void copy_log(RunningMember& member, etcd_log::KeyValues pairs, Generation generation);
@@ -44,7 +44,7 @@ class MemberStarter {
   const ClusterSettings& settings_;
   LogFolder& folder_;
   SupervisorLinks& links_;
-  OwnStanding& standing_;
+  OwnStatus& status_;
   std::stop_token stop_;
   etcd_log::MemberId silent_learner_ = 0;
   Instant silent_since_;

@@ -12,10 +12,10 @@ struct Roster::Calls {
 
 Roster::Roster(ClusterSettings settings)
     : settings_(std::move(settings)), calls_(std::make_unique<Calls>(Calls{SupervisorLinks(settings_)})) {
-  const Standings standings = calls_->links.ask_all();
-  for (std::size_t server = 0; server < standings.size(); ++server) {
-    rows_.push_back({settings_.members[server].name, "?", standings[server]});
-    if (calls_->members || !standings[server] || !standings[server]->writes) continue;
+  const MemberStatuses statuses = calls_->links.ask_all();
+  for (std::size_t server = 0; server < statuses.size(); ++server) {
+    rows_.push_back({settings_.members[server].name, "?", statuses[server]});
+    if (calls_->members || !statuses[server] || !statuses[server]->writes) continue;
     calls_->sponsor = server;
     calls_->members = calls_->links.list_members(server);
   }
@@ -36,7 +36,7 @@ bool Roster::has_quorum() const {
 std::size_t Roster::find_silent(const std::string& name) const {
   const auto row = std::ranges::find(rows_, name, &Row::name);
   if (row == rows_.end()) throw InputError("the feed has no server called " + name);
-  if (row->standing) throw InputError(name + " is running: " + row->standing->description);
+  if (row->status) throw InputError(name + " is running: " + row->status->description);
   return row - rows_.begin();
 }
 
@@ -51,7 +51,7 @@ bool Roster::remove_voter(const std::string& name) {
 void Roster::go_on_without(const std::string& name) {
   const std::size_t absent = find_silent(name);
   for (std::size_t server = 0; server < rows_.size(); ++server) {
-    if (rows_[server].standing) calls_->links.excuse(server, absent);
+    if (rows_[server].status) calls_->links.excuse(server, absent);
   }
 }
 

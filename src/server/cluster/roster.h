@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "server/cluster/cluster_settings.h"
-#include "server/cluster/standing.h"
+#include "server/cluster/member_status.h"
 
 namespace kestrel::cluster {
 
@@ -19,7 +19,7 @@ class Roster {
   struct Row {
     std::string name;
     std::string seat;  ///< "voter", "learner" or "none" in etcd's list, or "?" without a quorum.
-    std::optional<Standing> standing;
+    std::optional<MemberStatus> status;
   };
   [[nodiscard]] const std::vector<Row>& rows() const { return rows_; }
   /// Enough servers vote, and can write, for the feed to use the log.

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "server/cluster/standing.h"
+#include "server/cluster/member_status.h"
 #include "server/cluster/stored_members.h"
 #include "server/etcd_log/log_layout.h"
 

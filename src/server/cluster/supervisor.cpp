@@ -31,27 +31,27 @@ class Supervisor::Parts {
   explicit Parts(ClusterSettings settings)
       : settings_(std::move(settings)),
         folder_(settings_.folder),
-        standing_(folder_),
+        status_(folder_),
         links_(settings_),
-        endpoint_(settings_, standing_),
+        endpoint_(settings_, status_),
         rule_(names_of(settings_), settings_.self),
         log_(slot_),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
   etcd_log::ReplicatedLog& log() { return log_; }
-  [[nodiscard]] std::string describe() const { return standing_.get().description; }
+  [[nodiscard]] std::string describe() const { return status_.get().description; }
 
  private:
   void run(const std::stop_token& stop) {
-    MemberStarter starter(settings_, folder_, links_, standing_, stop);
+    MemberStarter starter(settings_, folder_, links_, status_, stop);
     while (!stop.stop_requested()) {
       Duration rest = kPauseAfterFailure;
       try {
         if (member_) check_member();
         act(starter);
-        rest = open_ && standing_.get().writes ? kCalmInterval : kBusyInterval;
+        rest = open_ && status_.get().writes ? kCalmInterval : kBusyInterval;
       } catch (const std::runtime_error& error) {
-        standing_.describe(error.what());
+        status_.describe(error.what());
         stop_member();
       }
       os::pause(stop, rest);
@@ -62,12 +62,13 @@ class Supervisor::Parts {
 
   void act(MemberStarter& starter) {
     // A member that can write has nothing to learn from the others.
-    Standings standings = standing_.get().writes ? Standings(settings_.members.size()) : links_.ask_all();
-    standing_.complete(standings, settings_.self, os::local_now());
-    const Decision decision = rule_.decide(standings, os::local_now());
-    standing_.hold_on(decision.holds_on);
-    const bool gathering = standings[settings_.self]->writes && !open_;
-    standing_.describe(gathering ? "waiting for a majority to join" : decision.reason);
+    MemberStatuses statuses =
+        status_.get().writes ? MemberStatuses(settings_.members.size()) : links_.ask_all();
+    status_.complete(statuses, settings_.self, os::local_now());
+    const Decision decision = rule_.decide(statuses, os::local_now());
+    status_.hold_on(decision.holds_on);
+    const bool gathering = statuses[settings_.self]->writes && !open_;
+    status_.describe(gathering ? "waiting for a majority to join" : decision.reason);
     switch (decision.action) {
       case Decision::Action::kWait:
         return;
@@ -76,16 +77,16 @@ class Supervisor::Parts {
       case Decision::Action::kSurvey:
         return survey();
       case Decision::Action::kJoin:
-        return adopt(starter.join(standings, decision.sponsor));
+        return adopt(starter.join(statuses, decision.sponsor));
       case Decision::Action::kSeed:
-        return adopt(starter.seed(standings, decision.promise));
+        return adopt(starter.seed(statuses, decision.promise));
     }
   }
 
   void survey() {
     const std::optional<StoredLog> best = folder_.best_log();
-    if (!best) return standing_.surveyed({});
-    standing_.surveyed(best->position, voters_of(best->members, settings_));
+    if (!best) return status_.surveyed({});
+    status_.surveyed(best->position, voters_of(best->members, settings_));
   }
 
   void adopt(std::unique_ptr<RunningMember> member) {
@@ -93,8 +94,8 @@ class Supervisor::Parts {
     auto state = member_->client->transact(etcd_log::EtcdTransaction().read(etcd_log::state_keys()).request(),
                                            kProbeTimeout);
     if (!state) throw std::runtime_error("the new member does not answer");
-    standing_.voting(member_->client, etcd_log::read_state(etcd_log::take_pairs(*state)).head.lineage,
-                     member_->etcd_minor);
+    status_.voting(member_->client, etcd_log::read_state(etcd_log::take_pairs(*state)).head.lineage,
+                   member_->etcd_minor);
     check_member();
   }
 
@@ -105,10 +106,10 @@ class Supervisor::Parts {
     const auto probe = etcd_log::EtcdTransaction().put(etcd_log::kMarkerKey, "");
     if (!member_->client->commit(probe.request(), kProbeTimeout, copies)) {
       const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
-      return standing_.failed_to_write(voters_of({members}, settings_));
+      return status_.failed_to_write(voters_of({members}, settings_));
     }
     const auto status = member_->client->status(kProbeTimeout);
-    standing_.wrote(!status || status->leader() != status->header().member_id());
+    status_.wrote(!status || status->leader() != status->header().member_id());
     if (status) log_.note_bytes_in_use(status->bytes_in_use());
     if (!open_) open_if_replicated();
   }
@@ -126,7 +127,7 @@ class Supervisor::Parts {
     slot_.set(nullptr);
     open_ = false;
     member_.reset();
-    standing_.stopped();
+    status_.stopped();
   }
 
   void hand_over_leadership() {
@@ -142,14 +143,14 @@ class Supervisor::Parts {
   /// A leader refuses writes while it offers its place, so it must not offer it to the dead.
   bool votes_now(const etcd::Member& member) {
     for (std::size_t server = 0; server < settings_.members.size(); ++server) {
-      if (belongs_to(member, settings_, server)) return links_.ask(server).value_or(Standing()).writes;
+      if (belongs_to(member, settings_, server)) return links_.ask(server).value_or(MemberStatus()).writes;
     }
     return false;
   }
 
   const ClusterSettings settings_;
   LogFolder folder_;
-  OwnStanding standing_;
+  OwnStatus status_;
   SupervisorLinks links_;
   SupervisorEndpoint endpoint_;
   DiskRule rule_;

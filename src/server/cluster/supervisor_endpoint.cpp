@@ -21,32 +21,32 @@ constexpr int kMostRequestBytes = 4096;
 
 class Service final : public supervision::Supervision::Service {
  public:
-  Service(const ClusterSettings& settings, OwnStanding& standing)
+  Service(const ClusterSettings& settings, OwnStatus& status)
       : feed_(settings.feed),
         name_(settings.members[settings.self].name),
         servers_(settings.members.size()),
         member_port_(settings.members[settings.self].member_port),
-        standing_(standing) {}
+        status_(status) {}
 
-  Status Ask(ServerContext* /*context*/, const Request* request, supervision::Standing* reply) override {
+  Status Ask(ServerContext* /*context*/, const Request* request, supervision::MemberStatus* reply) override {
     return answer(*request, [&] {
-      Standing standing = standing_.get();
-      standing.clogged = standing.writes && has_clogged_link(member_port_);
-      *reply = write_standing(standing);
+      MemberStatus status = status_.get();
+      status.clogged = status.writes && has_clogged_link(member_port_);
+      *reply = write_status(status);
       return true;
     });
   }
 
   Status Promise(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
-      return standing_.promise(request->stop(), {request->generation(), request->founding()});
+      return status_.promise(request->stop(), {request->generation(), request->founding()});
     });
   }
 
   Status Excuse(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
       if (request->absent() >= servers_) return false;
-      standing_.excuse(request->absent(), os::local_now());
+      status_.excuse(request->absent(), os::local_now());
       return true;
     });
   }
@@ -95,14 +95,14 @@ class Service final : public supervision::Supervision::Service {
     try {
       return act() ? Status::OK : Status(grpc::FAILED_PRECONDITION, "not now");
     } catch (const std::runtime_error& error) {
-      standing_.describe(error.what());
+      status_.describe(error.what());
       return {grpc::INTERNAL, error.what()};
     }
   }
 
   Status forward(const Request& request, const std::function<bool(etcd_log::EtcdClient&)>& act) {
     return answer(request, [&] {
-      const std::shared_ptr<etcd_log::EtcdClient> member = standing_.voter();
+      const std::shared_ptr<etcd_log::EtcdClient> member = status_.voter();
       return member && act(*member);
     });
   }
@@ -111,13 +111,13 @@ class Service final : public supervision::Supervision::Service {
   std::string name_;
   std::size_t servers_;
   std::uint16_t member_port_;
-  OwnStanding& standing_;
+  OwnStatus& status_;
 };
 
 }  // namespace
 
-SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStanding& standing)
-    : service_(std::make_unique<Service>(settings, standing)) {
+SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status)
+    : service_(std::make_unique<Service>(settings, status)) {
   const std::string address = listen_address(settings, settings.members[settings.self].supervisor_port);
   grpc::ServerBuilder builder;
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);

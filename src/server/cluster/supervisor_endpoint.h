@@ -2,14 +2,14 @@
 #pragma once
 
 #include "server/cluster/cluster_settings.h"
-#include "server/cluster/own_standing.h"
+#include "server/cluster/own_status.h"
 
 namespace kestrel::cluster {
 
 class SupervisorEndpoint {
  public:
   /// Throws InputError if it cannot listen.
-  SupervisorEndpoint(const ClusterSettings& settings, OwnStanding& standing);
+  SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status);
   SupervisorEndpoint(const SupervisorEndpoint&) = delete;
   SupervisorEndpoint& operator=(const SupervisorEndpoint&) = delete;
   ~SupervisorEndpoint();

@@ -14,50 +14,50 @@ constexpr Duration kAskTimeout = std::chrono::seconds(1);
 constexpr Duration kChangeTimeout = kMembershipTimeout + kAskTimeout;
 constexpr int kKeepAliveMilliseconds = 2000;
 
-std::optional<Standing> read_standing(const supervision::Standing& message) {
+std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
   if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
-  Standing standing{.phase = static_cast<Phase>(message.phase()),
-                    .writes = message.writes(),
-                    .lineage = message.lineage(),
-                    .stop = message.stop(),
-                    .promise = {message.promised(), message.founding()},
-                    .description = message.description(),
-                    .clogged = message.clogged(),
-                    .follows = message.follows(),
-                    .holds_on = message.holds_on(),
-                    .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
-                    .etcd_minor = message.etcd_minor()};
+  MemberStatus status{.phase = static_cast<Phase>(message.phase()),
+                      .writes = message.writes(),
+                      .lineage = message.lineage(),
+                      .stop = message.stop(),
+                      .promise = {message.promised(), message.founding()},
+                      .description = message.description(),
+                      .clogged = message.clogged(),
+                      .follows = message.follows(),
+                      .holds_on = message.holds_on(),
+                      .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
+                      .etcd_minor = message.etcd_minor()};
   if (const auto& at = message.position(); message.has_position()) {
-    standing.position = {at.lineage(), at.generation(), at.term(), at.index(), at.head()};
+    status.position = {at.lineage(), at.generation(), at.term(), at.index(), at.head()};
   }
-  return standing;
+  return status;
 }
 
 }  // namespace
 
-supervision::Standing write_standing(const Standing& standing) {
-  supervision::Standing message;
-  message.set_phase(static_cast<std::uint32_t>(standing.phase));
-  message.set_writes(standing.writes);
-  message.set_lineage(standing.lineage);
-  message.set_stop(standing.stop);
-  message.set_promised(standing.promise.generation);
-  message.set_founding(standing.promise.founding);
-  message.set_clogged(standing.clogged);
-  message.set_follows(standing.follows);
-  message.set_holds_on(standing.holds_on);
-  message.set_latest_voters(standing.voters.latest.to_ulong());
-  message.set_earlier_voters(standing.voters.earlier.to_ulong());
-  message.set_change_pending(standing.voters.pending);
-  message.set_etcd_minor(standing.etcd_minor);
-  message.set_description(standing.description);
-  if (standing.position) {
+supervision::MemberStatus write_status(const MemberStatus& status) {
+  supervision::MemberStatus message;
+  message.set_phase(static_cast<std::uint32_t>(status.phase));
+  message.set_writes(status.writes);
+  message.set_lineage(status.lineage);
+  message.set_stop(status.stop);
+  message.set_promised(status.promise.generation);
+  message.set_founding(status.promise.founding);
+  message.set_clogged(status.clogged);
+  message.set_follows(status.follows);
+  message.set_holds_on(status.holds_on);
+  message.set_latest_voters(status.voters.latest.to_ulong());
+  message.set_earlier_voters(status.voters.earlier.to_ulong());
+  message.set_change_pending(status.voters.pending);
+  message.set_etcd_minor(status.etcd_minor);
+  message.set_description(status.description);
+  if (status.position) {
     auto& at = *message.mutable_position();
-    at.set_lineage(standing.position->lineage);
-    at.set_generation(standing.position->generation);
-    at.set_term(standing.position->term);
-    at.set_index(standing.position->index);
-    at.set_head(standing.position->head);
+    at.set_lineage(status.position->lineage);
+    at.set_generation(status.position->generation);
+    at.set_term(status.position->term);
+    at.set_index(status.position->index);
+    at.set_head(status.position->head);
   }
   return message;
 }
@@ -91,20 +91,20 @@ SupervisorLinks::SupervisorLinks(const ClusterSettings& settings) {
   }
 }
 
-Standings SupervisorLinks::ask_all() {
-  std::vector<std::future<std::optional<Standing>>> answers;
+MemberStatuses SupervisorLinks::ask_all() {
+  std::vector<std::future<std::optional<MemberStatus>>> answers;
   for (std::size_t server = 0; server < links_.size(); ++server) {
     answers.push_back(std::async(std::launch::async, [this, server] { return ask(server); }));
   }
-  Standings standings;
-  for (auto& answer : answers) standings.push_back(answer.get());
-  return standings;
+  MemberStatuses statuses;
+  for (auto& answer : answers) statuses.push_back(answer.get());
+  return statuses;
 }
 
-std::optional<Standing> SupervisorLinks::ask(std::size_t server) {
+std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server) {
   const auto message = etcd_log::call(*links_[server].stub, &Stub::Ask, links_[server].envelope, kAskTimeout);
   if (!message) etcd_log::reconnect_now(*links_[server].channel);
-  return message ? read_standing(*message) : std::nullopt;
+  return message ? read_status(*message) : std::nullopt;
 }
 
 bool SupervisorLinks::obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise) {

@@ -4,7 +4,7 @@
 #include <grpcpp/security/credentials.h>
 
 #include "server/cluster/cluster_settings.h"
-#include "server/cluster/standing.h"
+#include "server/cluster/member_status.h"
 #include "server/cluster/supervisor.grpc.pb.h"
 #include "server/etcd_log/etcd_client.h"
 
@@ -19,8 +19,8 @@ class SupervisorLinks {
   explicit SupervisorLinks(const ClusterSettings& settings);
 
   /// Asks all at once.
-  Standings ask_all();
-  std::optional<Standing> ask(std::size_t server);
+  MemberStatuses ask_all();
+  std::optional<MemberStatus> ask(std::size_t server);
   bool obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise);
   bool excuse(std::size_t server, std::size_t absent);
 
@@ -43,7 +43,7 @@ class SupervisorLinks {
 /// How long a supervisor gives its member for a change of membership.
 inline constexpr Duration kMembershipTimeout = std::chrono::seconds(2);
 
-supervision::Standing write_standing(const Standing& standing);
+supervision::MemberStatus write_status(const MemberStatus& status);
 std::shared_ptr<grpc::ChannelCredentials> client_credentials(const ClusterSettings& settings);
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSettings& settings);
 

@@ -1,5 +1,4 @@
-// Judges whether the broadcaster is being heard. Every server keeps one, so that back-off outlasts a
-// handover.
+// Judges whether the broadcaster is heard. Every server keeps one, so that back-off outlasts a handover.
 #pragma once
 
 #include <deque>

@@ -1,4 +1,4 @@
-// Where the engine stands, for the server's other threads to see.
+// The engine's state, for the server's other threads to see.
 #pragma once
 
 #include <condition_variable>
@@ -23,8 +23,8 @@ struct StageTimes {
 struct NodeStatus {
   Role role = Role::kStarting;
   bool leaving = false;
-  std::string
-      barred;  ///< Why terminals would ignore this server. It then neither sends, vouches nor answers.
+  /// Why terminals would ignore this server. It then neither sends, vouches nor answers.
+  std::string barred;
   bool holding_back = false;  ///< Its key is later than the current one, and no majority holds it yet.
   Lineage lineage = 0;
   Epoch epoch = 0;
@@ -53,35 +53,35 @@ struct NodeStatus {
 /// Safe to call from any thread.
 class SharedNodeStatus {
  public:
-  void set(const NodeStatus& node_status) {
+  void set(const NodeStatus& status) {
     {
       const std::scoped_lock lock(mutex_);
-      node_status_ = node_status;
+      status_ = status;
     }
     changed_.notify_all();
   }
 
   [[nodiscard]] NodeStatus get() const {
     const std::scoped_lock lock(mutex_);
-    return node_status_;
+    return status_;
   }
 
   [[nodiscard]] Role role() const {
     const std::scoped_lock lock(mutex_);
-    return node_status_.role;
+    return status_.role;
   }
 
   /// Says whether `wanted` came to hold in time.
   template <typename Condition>
   bool wait_for(Duration timeout, const Condition& wanted) const {
     std::unique_lock lock(mutex_);
-    return changed_.wait_for(lock, timeout, [&] { return wanted(node_status_); });
+    return changed_.wait_for(lock, timeout, [&] { return wanted(status_); });
   }
 
  private:
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;
-  NodeStatus node_status_;
+  NodeStatus status_;
 };
 
 }  // namespace kestrel::failover

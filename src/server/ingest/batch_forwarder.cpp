@@ -8,7 +8,7 @@
 namespace kestrel::ingest {
 namespace {
 
-/// Gathers single writes into parcels, so that a busy server makes few calls.
+/// Gathers single writes into bundles, so that a busy server makes few calls.
 constexpr Duration kGatherTime = std::chrono::milliseconds(1);
 constexpr std::size_t kMostUnsettledEntries = 64;
 constexpr Duration kRetryPause = std::chrono::milliseconds(5);
@@ -19,8 +19,8 @@ sequencer::OriginId random_origin() {
 }
 
 /// Short, since a paused broadcaster holds the call while its successor waits. Allows 5 MB a second.
-Duration timeout_for(ByteView parcel) {
-  return std::chrono::milliseconds(200) + std::chrono::nanoseconds(200) * parcel.size();
+Duration timeout_for(ByteView bundle) {
+  return std::chrono::milliseconds(200) + std::chrono::nanoseconds(200) * bundle.size();
 }
 
 }  // namespace
@@ -36,14 +36,14 @@ void BatchForwarder::update(const Change& change) {
   for (auto& [done, receipt] : replies) done(std::move(receipt));
 }
 
-BatchForwarder::BatchForwarder(const settings::ServerConfig& config, Intake& intake,
+BatchForwarder::BatchForwarder(const settings::ServerConfig& config, LeaderInbox& leader_inbox,
                                peers::FoldedLog& warnings)
-    : name_(config.name), intake_(intake), warnings_(warnings), inflight_(random_origin()) {
+    : name_(config.name), leader_inbox_(leader_inbox), warnings_(warnings), inflight_(random_origin()) {
   for (const settings::ServerAddress& server : config.servers) {
     if (server.name != name_) peers_.try_emplace(server.name, config, server);
   }
-  forwarder_ = std::jthread([this](const std::stop_token& stop) { forward(stop); });
-  clerk_ = std::jthread([this](const std::stop_token& stop) { settle(stop); });
+  forwarding_thread_ = std::jthread([this](const std::stop_token& stop) { forward(stop); });
+  settling_thread_ = std::jthread([this](const std::stop_token& stop) { settle(stop); });
 }
 
 BatchForwarder::~BatchForwarder() { abandon("the server is stopping"); }
@@ -72,7 +72,7 @@ void BatchForwarder::submit(std::uint64_t stream, Batch batch, InflightBatches::
       replies.emplace_back(std::move(done), sequencer::refusal(resp::Receipt::Status::kTryAgain, closed_));
     }
   });
-  parcel_bell_.ring();
+  bundle_wakeup_.notify();
 }
 
 void BatchForwarder::applied(sequencer::Entry entry) {
@@ -81,7 +81,7 @@ void BatchForwarder::applied(sequencer::Entry entry) {
     news_taken_.wait(lock, [&] { return news_.entries.size() < kMostUnsettledEntries; });
     news_.entries.emplace_back(std::move(entry), os::local_now());
   }
-  news_bell_.ring();
+  news_wakeup_.notify();
 }
 
 void BatchForwarder::heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {
@@ -90,12 +90,12 @@ void BatchForwarder::heard(Lineage lineage, const sequencer::DeliveryWatermark& 
     if (std::exchange(news_.lineage, lineage) != lineage) news_.watermark = {};
     news_.watermark.merge(watermark);
   }
-  news_bell_.ring();
+  news_wakeup_.notify();
 }
 
 void BatchForwarder::settle(const std::stop_token& stop) {
   Instant expired;
-  for (; !stop.stop_requested(); news_bell_.wait(stop, sequencer::kHeartbeatInterval)) {
+  for (; !stop.stop_requested(); news_wakeup_.wait(stop, sequencer::kHeartbeatInterval)) {
     News news;
     update([&](InflightBatches::Replies& replies) {
       {
@@ -110,7 +110,7 @@ void BatchForwarder::settle(const std::stop_token& stop) {
         expired = now;
       }
     });
-    if (!news.entries.empty()) parcel_bell_.ring();
+    if (!news.entries.empty()) bundle_wakeup_.notify();
   }
 }
 
@@ -120,33 +120,33 @@ BatchForwarder::Counters BatchForwarder::counters() const {
 }
 
 void BatchForwarder::forward(const std::stop_token& stop) {
-  std::optional<sequencer::Parcel> parcel;
+  std::optional<sequencer::Bundle> bundle;
   while (!stop.stop_requested()) {
     std::string broadcaster;
     {
       const std::scoped_lock lock(mutex_);
       // Later batches must not pass one that was not delivered, for as long as it can still commit.
-      if (!parcel || !inflight_.awaits(*parcel)) parcel = inflight_.take_parcel(os::local_now());
+      if (!bundle || !inflight_.awaits(*bundle)) bundle = inflight_.take_bundle(os::local_now());
       broadcaster = inflight_.broadcaster();
     }
-    if (!parcel) {
-      parcel_bell_.wait(stop, sequencer::kHeartbeatInterval);
+    if (!bundle) {
+      bundle_wakeup_.wait(stop, sequencer::kHeartbeatInterval);
       os::pause(stop, kGatherTime);
-    } else if (deliver(*parcel, broadcaster)) {
-      parcel.reset();
+    } else if (deliver(*bundle, broadcaster)) {
+      bundle.reset();
     } else {
       os::pause(stop, kRetryPause);
     }
   }
 }
 
-bool BatchForwarder::deliver(const sequencer::Parcel& parcel, const std::string& broadcaster) {
-  if (broadcaster == name_) return intake_.offer(parcel);
+bool BatchForwarder::deliver(const sequencer::Bundle& bundle, const std::string& broadcaster) {
+  if (broadcaster == name_) return leader_inbox_.offer(bundle);
   const auto peer = peers_.find(broadcaster);
   if (peer == peers_.end()) return false;
   try {
-    const Bytes bytes = sequencer::encode_parcel(parcel);
-    return peer->second.ask(peers::Question::kParcel, bytes, timeout_for(bytes)) == Bytes{1};
+    const Bytes bytes = sequencer::encode_bundle(bundle);
+    return peer->second.ask(peers::PeerRequest::kBundle, bytes, timeout_for(bytes)) == Bytes{1};
   } catch (const peers::PeerError& error) {
     warnings_.warn(std::string("cannot forward batches: ") + error.what());
     return false;

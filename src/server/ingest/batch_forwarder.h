@@ -6,7 +6,7 @@
 
 #include "base/os/waits.h"
 #include "server/ingest/inflight_batches.h"
-#include "server/ingest/intake.h"
+#include "server/ingest/leader_inbox.h"
 #include "server/peers/folded_log.h"
 #include "server/peers/peer_calls.h"
 
@@ -16,7 +16,7 @@ namespace kestrel::ingest {
 class BatchForwarder {
  public:
   /// It starts closed.
-  BatchForwarder(const settings::ServerConfig& config, Intake& intake, peers::FoldedLog& warnings);
+  BatchForwarder(const settings::ServerConfig& config, LeaderInbox& leader_inbox, peers::FoldedLog& warnings);
   ~BatchForwarder();
 
   void open();
@@ -42,10 +42,10 @@ class BatchForwarder {
   void update(const Change& change);
   void settle(const std::stop_token& stop);
   void forward(const std::stop_token& stop);
-  bool deliver(const sequencer::Parcel& parcel, const std::string& broadcaster);
+  bool deliver(const sequencer::Bundle& bundle, const std::string& broadcaster);
 
   std::string name_;
-  Intake& intake_;
+  LeaderInbox& leader_inbox_;
   peers::FoldedLog& warnings_;
   std::map<std::string, peers::PeerClient> peers_;
 
@@ -57,17 +57,17 @@ class BatchForwarder {
 
   struct News {
     std::vector<std::pair<sequencer::Entry, Instant>> entries;
-    Lineage lineage = 0;  ///< That of `hearing`.
+    Lineage lineage = 0;  ///< That of `watermark`.
     sequencer::DeliveryWatermark watermark;
   };
   std::mutex news_mutex_;  ///< Taken after `mutex_`, if both are.
   std::condition_variable news_taken_;
   News news_;
 
-  os::Bell news_bell_;
-  os::Bell parcel_bell_;
-  std::jthread forwarder_;
-  std::jthread clerk_;
+  os::Wakeup news_wakeup_;
+  os::Wakeup bundle_wakeup_;
+  std::jthread forwarding_thread_;
+  std::jthread settling_thread_;
 };
 
 }  // namespace kestrel::ingest

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/record/assert.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::ingest {
@@ -26,22 +27,22 @@ void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Insta
   open_.emplace_hint(open_.end(), last_ticket_, Open{std::move(submission), std::move(done), now});
 }
 
-std::optional<sequencer::Parcel> InflightBatches::take_parcel(Instant now) {
+std::optional<sequencer::Bundle> InflightBatches::take_bundle(Instant now) {
   if (!last_entry_ || now - *last_entry_ > kTakeoverTimeout) return std::nullopt;
-  sequencer::Parcel parcel{.epoch = epoch_};
+  sequencer::Bundle bundle{.epoch = epoch_};
   std::size_t weight = 0;
-  for (auto next = open_.upper_bound(offered_); next != open_.end() && weight < kParcelWeight; ++next) {
-    parcel.submissions.push_back(next->second.submission);
+  for (auto next = open_.upper_bound(offered_); next != open_.end() && weight < kBundleWeight; ++next) {
+    bundle.submissions.push_back(next->second.submission);
     weight += next->second.submission.weight;
     offered_ = next->first;
   }
-  if (parcel.submissions.empty()) return std::nullopt;
-  return parcel;
+  if (bundle.submissions.empty()) return std::nullopt;
+  return bundle;
 }
 
-bool InflightBatches::awaits(const sequencer::Parcel& parcel) const {
-  return parcel.epoch == epoch_ && last_entry_ && !open_.empty() &&
-         open_.begin()->first <= parcel.submissions.back().ticket;
+bool InflightBatches::awaits(const sequencer::Bundle& bundle) const {
+  return bundle.epoch == epoch_ && last_entry_ && !open_.empty() &&
+         open_.begin()->first <= bundle.submissions.back().ticket;
 }
 
 void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replies& replies) {
@@ -121,6 +122,7 @@ InflightBatches::Done InflightBatches::close(OpenBatches::iterator open) {
   Done done = std::move(open->second.done);
   weight_ -= open->second.submission.weight;
   open_.erase(open);
+  KESTREL_ASSERT(open_.empty() == (weight_ == 0));
   return done;
 }
 

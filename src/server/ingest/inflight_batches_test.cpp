@@ -33,7 +33,7 @@ class InflightBatchesTest : public testing::Test {
   std::vector<sequencer::Ticket> offered() {
     std::vector<sequencer::Ticket> tickets;
     for (const sequencer::Submission& next :
-         inflight.take_parcel(now).value_or(sequencer::Parcel()).submissions) {
+         inflight.take_bundle(now).value_or(sequencer::Bundle()).submissions) {
       tickets.push_back(next.ticket);
     }
     return tickets;
@@ -120,10 +120,10 @@ TEST_F(InflightBatchesTest, SaysTryAgainOnlyOfWhatCannotCommit) {
 TEST_F(InflightBatchesTest, AHandoverFreesWhatWasOffered) {
   apply(1);
   submit();
-  const sequencer::Parcel parcel = inflight.take_parcel(now).value_or(sequencer::Parcel());
-  EXPECT_TRUE(inflight.awaits(parcel));
+  const sequencer::Bundle bundle = inflight.take_bundle(now).value_or(sequencer::Bundle());
+  EXPECT_TRUE(inflight.awaits(bundle));
   apply(1, {}, kOrigin, "s2");
-  EXPECT_FALSE(inflight.awaits(parcel));
+  EXPECT_FALSE(inflight.awaits(bundle));
   EXPECT_THAT(offered(), IsEmpty());
   now += sequencer::kHoldLimit + 1ms;
   EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));

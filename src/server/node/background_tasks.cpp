@@ -7,11 +7,11 @@
 namespace kestrel::node {
 namespace {
 
-void send_heartbeats(NodeContext& node, peers::PeerClient& peer, os::Bell& news,
+void send_heartbeats(NodeContext& node, peers::PeerClient& peer, os::Wakeup& news,
                      const std::stop_token& stop) {
   for (; !stop.stop_requested(); news.wait(stop, sequencer::kHeartbeatInterval)) {
     try {
-      peer.ask(peers::Question::kHeartbeat, peers::encode_heartbeat(node.own_heartbeat()),
+      peer.ask(peers::PeerRequest::kHeartbeat, peers::encode_heartbeat(node.own_heartbeat()),
                sequencer::kHeartbeatLifetime / 2);
     } catch (const peers::PeerError& error) {
       node.warnings.warn(error.what());
@@ -48,7 +48,7 @@ BackgroundTasks::BackgroundTasks(NodeContext& node) {
     if (config.servers[index].name == config.name) continue;
     threads_.emplace_back([&node, index, peer = peers::PeerClient(config, config.servers[index])](
                               const std::stop_token& stop) mutable {
-      send_heartbeats(node, peer, node.heartbeat_bells[index], stop);
+      send_heartbeats(node, peer, node.heartbeat_wakeups[index], stop);
     });
   }
   threads_.emplace_back([&node](const std::stop_token& stop) { trim_log(node, stop); });

@@ -1,5 +1,4 @@
-// The server's recurring work: heartbeats to the other servers, trimming the log, and changing the signing
-// key.
+// The server's recurring work: sending heartbeats, trimming the log, and saving the highest air heard.
 #pragma once
 
 #include "server/node/node_context.h"

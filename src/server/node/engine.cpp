@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/os/clock.h"
+#include "base/record/assert.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
@@ -31,7 +32,7 @@ void Engine::run(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       inbox_ ? step() : join(stop);
       review_rank();
-      publish_node_status();
+      publish_status();
     }
   } catch (const std::exception&) {
     failure_ = std::current_exception();
@@ -71,7 +72,7 @@ void Engine::join(const std::stop_token& stop) {
   successor_.clear();
   claimed_ = 0;
   last_sign_of_life_ = os::local_now();
-  node_status_.role = failover::Role::kCatchingUp;
+  status_.role = failover::Role::kCatchingUp;
   inbox_.emplace(node_.log, state_machine.version());
 }
 
@@ -79,24 +80,24 @@ void Engine::part_from_log(const std::string& reason) {
   session_.reset();
   inbox_.reset();
   node_.forwarder.abandon(reason);
-  node_status_.role = failover::Role::kStarting;
-  publish_node_status();
+  status_.role = failover::Role::kStarting;
+  publish_status();
 }
 
 void Engine::enter_lineage() {
   if (node_.monitor.view().lineage == node_.state_machine.lineage()) return;
   // The old lineage's time must not pass into the new one, through this clock or through a heartbeat.
   clock_ = sequencer::FeedClock(node_.config.servers.size());
-  node_status_.feed_offset.reset();
-  publish_node_status();
+  status_.feed_offset.reset();
+  publish_status();
   node_.monitor.listen_for(node_.state_machine.lineage());
 }
 
 void Engine::step() {
-  if (node_status_.role == failover::Role::kCatchingUp && node_.state_machine.version() >= marker_ &&
+  if (status_.role == failover::Role::kCatchingUp && node_.state_machine.version() >= marker_ &&
       node_.monitor.view().has_listened) {
     spdlog::info("caught up at version {}", node_.state_machine.version());
-    node_status_.role = failover::Role::kStandby;
+    status_.role = failover::Role::kStandby;
     open_or_bar_forwarder();
   }
   const Instant due = session_ ? session_->next_entry_due() : takeover_due();
@@ -115,11 +116,11 @@ void Engine::review_rank() {
   follow_key(current);
   const std::uint32_t key = node_.transmitter.key_serial();
   // Sending under a later key retires the current one, and those left must still make a majority.
-  node_status_.holding_back = key > current && node_.holders_of_key(key) <= node_.config.servers.size() / 2;
+  status_.holding_back = key > current && node_.holders_of_key(key) <= node_.config.servers.size() / 2;
   const std::string barred = peers::why_ignored(key, committed, heard);
   node_.monitor.vouch(barred.empty());
   if (!barred.empty()) session_.reset();
-  if (std::exchange(node_status_.barred, barred) != barred && node_status_.role >= failover::Role::kStandby)
+  if (std::exchange(status_.barred, barred) != barred && status_.role >= failover::Role::kStandby)
     open_or_bar_forwarder();
 }
 
@@ -127,15 +128,15 @@ void Engine::follow_key(std::uint32_t current) {
   const std::uint32_t key = node_.transmitter.key_serial();
   const std::uint32_t offered = node_.transmitter.offered_key_serial();
   if (key == current || offered == key || offered < current) return;
-  // A key is committed before it signs anything, as a term's first entry sees to.
+  // A key is committed before it signs anything, as a session's first entry sees to.
   if (offered != node_.state_machine.controls().key_serial) session_.reset();
   node_.transmitter.use_offered_key(offered);
 }
 
 void Engine::open_or_bar_forwarder() {
-  if (!node_status_.barred.empty()) {
-    spdlog::error("neither sending nor answering: {}", node_status_.barred);
-    node_.forwarder.abandon(node_status_.barred);
+  if (!status_.barred.empty()) {
+    spdlog::error("neither sending nor answering: {}", status_.barred);
+    node_.forwarder.abandon(status_.barred);
   } else if (!leaving_) {
     node_.forwarder.open();
   }
@@ -158,7 +159,7 @@ void Engine::handle(const etcd_log::LogHead& head) {
   session_.reset();
   head_ = head;
   successor_.clear();
-  if (head.epoch == claimed_ && head.holder == node_.config.name && node_status_.may_send())
+  if (head.epoch == claimed_ && head.holder == node_.config.name && status_.may_send())
     begin_session(head.epoch);
 }
 
@@ -169,11 +170,9 @@ void Engine::handle(sequencer::LogInbox::Trimmed /*trimmed*/) {
 }
 
 void Engine::apply(sequencer::Entry entry, std::size_t entry_bytes, Instant alive_at) {
-  if (entry.commit.version != node_.state_machine.version() + 1)
-    throw FormatError("a log entry is out of order");
   // Until the entry arrives, or on the broadcaster until it commits: the silence that a standby has to bear.
-  const Duration silence = os::local_now() - node_status_.applied_at;
-  if (node_status_.role >= failover::Role::kStandby)
+  const Duration silence = os::local_now() - status_.applied_at;
+  if (status_.role >= failover::Role::kStandby)
     stalls_.note(silence - node_.transmitter.report_interval(), os::local_now());
   node_.state_machine.apply(entry, alive_at);
   node_.learn(entry.lineage, entry.watermark);
@@ -184,21 +183,21 @@ void Engine::apply(sequencer::Entry entry, std::size_t entry_bytes, Instant aliv
   const double bits = 8.0 * static_cast<double>(entry.commit.changes.size());
   const auto rate = static_cast<double>(node_.transmitter.rate_bits_per_second());
   link_health_.committed(entry.commit, from_seconds(bits / rate), last_sign_of_life_);
-  if (entry.epoch != node_status_.epoch) link_health_.epoch_began();
+  if (entry.epoch != status_.epoch) link_health_.epoch_began();
   if (entry.epoch >= head_.epoch) {
     head_ = {entry.epoch, entry.broadcaster, entry.commit.version, entry.lineage};
     successor_ = entry.successor;
   }
-  node_status_.epoch = entry.epoch;
-  node_status_.broadcaster = entry.broadcaster;
-  node_status_.applied_at = last_sign_of_life_;
-  node_status_.silent_publishers = entry.commit.silent_publishers;
-  node_status_.log_bytes += entry_bytes;
+  status_.epoch = entry.epoch;
+  status_.broadcaster = entry.broadcaster;
+  status_.applied_at = last_sign_of_life_;
+  status_.silent_publishers = entry.commit.silent_publishers;
+  status_.log_bytes += entry_bytes;
   node_.forwarder.applied(std::move(entry));
 }
 
 Instant Engine::takeover_due() const {
-  if (!node_status_.may_send()) return os::local_now() + kRetryPause;
+  if (!status_.may_send()) return os::local_now() + kRetryPause;
   if (successor_ == node_.config.name) return last_sign_of_life_;
   const std::vector<std::string> order = servers_after(node_.config, head_.holder);
   const auto turn = std::ranges::find(order, node_.config.name) - order.begin();
@@ -215,7 +214,7 @@ bool Engine::clock_runs() {
 }
 
 void Engine::try_takeover() {
-  if (leaving_ || !node_status_.may_send()) return;
+  if (leaving_ || !status_.may_send()) return;
   etcd_log::LogResult result = etcd_log::LogResult::kRefused;
   if (clock_runs()) {
     claimed_ = head_.epoch + 1;
@@ -232,11 +231,12 @@ void Engine::begin_session(Epoch epoch) {
   head_.holder = node_.config.name;
   successor_.clear();
   claimed_ = 0;
-  ++node_status_.takeovers;
+  ++status_.takeovers;
   session_.emplace(node_, epoch, clock_, link_health_);
 }
 
 void Engine::append_entry() {
+  KESTREL_ASSERT(session_->epoch() == head_.epoch);
   const Instant started = os::local_now();
   sequencer::Entry entry = session_->compose(leaving_);
   const Bytes bytes = sequencer::encode_entry(entry);
@@ -261,32 +261,32 @@ void Engine::append_entry() {
 }
 
 void Engine::account(const failover::StageTimes& took) {
-  node_status_.busy.planning += took.planning;
-  node_status_.busy.appending += took.appending;
-  node_status_.busy.applying += took.applying;
+  status_.busy.planning += took.planning;
+  status_.busy.appending += took.appending;
+  status_.busy.applying += took.applying;
   if (took.planning + took.appending + took.applying < kTakeoverTimeout * 2 / 3) return;
   spdlog::warn("version {} was slow: {:.3f} s to plan, {:.3f} s to commit and {:.3f} s to apply",
                node_.state_machine.version(), seconds(took.planning), seconds(took.appending),
                seconds(took.applying));
 }
 
-void Engine::publish_node_status() {
+void Engine::publish_status() {
   const StateMachine& state_machine = node_.state_machine;
   const Instant now = os::local_now();
   if (state_machine.loaded()) node_.access.committed(state_machine.controls().publishers);
-  if (node_status_.role >= failover::Role::kStandby)
-    node_status_.role = session_ ? failover::Role::kBroadcaster : failover::Role::kStandby;
-  node_status_.leaving = leaving_;
-  node_status_.lineage = state_machine.loaded() ? state_machine.lineage() : 0;
-  node_status_.version = state_machine.loaded() ? state_machine.version() : 0;
-  node_status_.base = state_machine.base();
-  node_status_.records = state_machine.loaded() ? state_machine.store().record_count() : 0;
+  if (status_.role >= failover::Role::kStandby)
+    status_.role = session_ ? failover::Role::kBroadcaster : failover::Role::kStandby;
+  status_.leaving = leaving_;
+  status_.lineage = state_machine.loaded() ? state_machine.lineage() : 0;
+  status_.version = state_machine.loaded() ? state_machine.version() : 0;
+  status_.base = state_machine.base();
+  status_.records = state_machine.loaded() ? state_machine.store().record_count() : 0;
   if (const auto time = clock_.read(now))
-    node_status_.feed_offset = time->time_since_epoch() - now.time_since_epoch();
-  node_status_.unheard_for = link_health_.unheard_for(now);
-  node_status_.takeover_timeout = stalls_.timeout(kTakeoverTimeout);
-  node_status_.refusing = session_ ? session_->refusing() : node_status_.barred;
-  node_.node_status.set(node_status_);
+    status_.feed_offset = time->time_since_epoch() - now.time_since_epoch();
+  status_.unheard_for = link_health_.unheard_for(now);
+  status_.takeover_timeout = stalls_.timeout(kTakeoverTimeout);
+  status_.refusing = session_ ? session_->refusing() : status_.barred;
+  node_.node_status.set(status_);
 }
 
 }  // namespace kestrel::node

@@ -1,5 +1,4 @@
-// The thread that changes the state machine: it catches up, follows the log, takes over, and appends as
-// broadcaster.
+// The thread that changes the state machine: it catches up, follows the log, takes over and appends.
 #pragma once
 
 #include "server/node/leader_session.h"
@@ -40,11 +39,11 @@ class Engine {
   void begin_session(Epoch epoch);
   void append_entry();
   void account(const failover::StageTimes& took);
-  void publish_node_status();
+  void publish_status();
 
   NodeContext& node_;
   std::atomic<bool> leaving_ = false;
-  failover::NodeStatus node_status_;
+  failover::NodeStatus status_;
   sequencer::FeedClock clock_;
   failover::LinkHealth link_health_;
 

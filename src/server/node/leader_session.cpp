@@ -5,12 +5,13 @@
 #include <algorithm>
 
 #include "base/os/clock.h"
+#include "base/record/assert.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
 namespace {
 
-/// Heavier work is drafted on another thread, while empty entries show that the broadcaster is alive.
+/// Heavier work is planned on another thread, while empty entries show that the broadcaster is alive.
 constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
 constexpr Duration kHeavyProposalWait = std::chrono::milliseconds(40);
 constexpr double kMostQuotaUsed = 0.5;
@@ -34,7 +35,7 @@ LeaderSession::LeaderSession(NodeContext& node, Epoch epoch, sequencer::FeedCloc
       first_version_(node.state_machine.version() + 1),
       sequencer_(node.pool.as_for_each()) {
   node_.monitor.sending_in(epoch);
-  node_.intake.open(epoch);
+  node_.leader_inbox.open(epoch);
   const Version base = node_.state_machine.base();
   // Reports up to the checkpoint cannot be replayed. No terminal waits for any from before its lineage.
   const Version given_up = node_.state_machine.starts_lineage() ? 0 : base;
@@ -44,12 +45,12 @@ LeaderSession::LeaderSession(NodeContext& node, Epoch epoch, sequencer::FeedCloc
 
 LeaderSession::~LeaderSession() {
   node_.transmitter.with_broadcaster([](broadcast::Broadcaster& broadcaster) { broadcaster.stand_down(); });
-  node_.intake.close();
+  node_.leader_inbox.close();
 }
 
 sequencer::Entry LeaderSession::compose(bool leaving) {
   const StateMachine& state_machine = node_.state_machine;
-  node_.intake.move_into(work_);
+  node_.leader_inbox.move_into(work_);
   sequencer::Entry entry{
       .lineage = state_machine.lineage(), .epoch = epoch_, .broadcaster = node_.config.name};
   entry.commit.version = state_machine.version() + 1;
@@ -65,7 +66,7 @@ sequencer::Entry LeaderSession::compose(bool leaving) {
     admission.room = std::min(broadcaster.report_room(), admission.largest);
     interval_ = broadcaster.report_interval();
   });
-  if (work_.schema && !drafting_.valid()) {
+  if (work_.schema && !heavy_proposal_.valid()) {
     if (work_.schema->version == state_machine.store().schema().version + 1) entry.schema = work_.schema;
     work_.schema.reset();
   } else if (std::optional<sequencer::Proposal> next =
@@ -77,6 +78,7 @@ sequencer::Entry LeaderSession::compose(bool leaving) {
   const Instant now = os::local_now();
   entry.commit.time = clock_.stamp(walls_of(node_.heartbeats()), state_machine.time_floor(), now,
                                    os::read_wall_clock().error.has_value());
+  KESTREL_ASSERT(entry.commit.time > state_machine.time_floor());
   entry.commit.schema_version = entry.schema ? entry.schema->version : state_machine.store().schema().version;
   if (state_machine.time() != FeedTime{})
     node_.publishers.last_version_at(now -
@@ -109,21 +111,21 @@ sequencer::Controls LeaderSession::wanted_controls() const {
 
 std::optional<sequencer::Proposal> LeaderSession::proposal(const sequencer::Admission& admission) {
   const StateMachine& state_machine = node_.state_machine;
-  if (!drafting_.valid()) {
+  if (!heavy_proposal_.valid()) {
     const Instant now = os::local_now();
-    for (sequencer::Parcel& parcel : std::exchange(work_.parcels, {})) sequencer_.add(std::move(parcel), now);
+    for (sequencer::Bundle& bundle : std::exchange(work_.bundles, {})) sequencer_.add(std::move(bundle), now);
     if (sequencer_.waiting_weight() < kHeavyWeight) {
       return sequencer_.proposal(state_machine.store(), state_machine.retries(), admission, now);
     }
     // The entries committed meanwhile change no record and no receipt, so the proposal stays good.
-    drafting_ =
+    heavy_proposal_ =
         std::async(std::launch::async, [=, this, &state_machine, store = state_machine.store()]() mutable {
           const store::Store snapshot = std::move(store);
           return sequencer_.proposal(snapshot, state_machine.retries(), admission, now);
         });
   }
-  if (drafting_.wait_for(kHeavyProposalWait) != std::future_status::ready) return std::nullopt;
-  return drafting_.get();
+  if (heavy_proposal_.wait_for(kHeavyProposalWait) != std::future_status::ready) return std::nullopt;
+  return heavy_proposal_.get();
 }
 
 void LeaderSession::committed(Instant began) {

@@ -22,7 +22,7 @@ class LeaderSession {
   /// Why no batch is being committed. Empty if they are.
   [[nodiscard]] const std::string& refusing() const { return refusing_; }
 
-  /// The next entry. The term must end unless it commits, and also if it names a successor.
+  /// The next entry. The session must end unless it commits, and also if it names a successor.
   sequencer::Entry compose(bool leaving);
   /// Call once that entry has been applied. `began` is when its append started.
   void committed(Instant began);
@@ -47,9 +47,9 @@ class LeaderSession {
   std::optional<Instant> last_began_;
   Version first_version_;
   std::string refusing_;
-  ingest::Intake::Work work_;
+  ingest::LeaderInbox::Work work_;
   sequencer::Sequencer sequencer_;
-  std::future<sequencer::Proposal> drafting_;  ///< While valid, `sequencer_` belongs to its thread.
+  std::future<sequencer::Proposal> heavy_proposal_;  ///< While valid, `sequencer_` belongs to its thread.
 };
 
 /// The wall clock of each server that is in touch.

@@ -11,7 +11,7 @@ constexpr unsigned kMostHelpers = 3;
 
 uplink::Monitor::Listeners listeners_for(NodeContext& node) {
   const auto on_heard = [&node] {
-    for (os::Bell& bell : node.heartbeat_bells) bell.ring();
+    for (os::Wakeup& wakeup : node.heartbeat_wakeups) wakeup.notify();
     const uplink::Monitor::View air = node.monitor.view();
     node.forwarder.heard(air.lineage, air.watermark);
   };
@@ -23,14 +23,14 @@ uplink::Monitor::Listeners listeners_for(NodeContext& node) {
 NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::ReplicatedLog& replicated_log)
     : config(settings),
       log(replicated_log),
-      heartbeat_bells(config.servers.size()),
+      heartbeat_wakeups(config.servers.size()),
       access(config),
       publishers(config.publishers, os::local_now()),
-      pool("kestrel-crew", kMostHelpers),
+      pool("kestrel-pool", kMostHelpers),
       transmitter(config, warnings),
       state_machine(transmitter, pool.as_for_each()),
       checkpoints(config, warnings, pool.as_for_each()),
-      forwarder(config, intake, warnings),
+      forwarder(config, leader_inbox, warnings),
       highest_air(config, warnings),
       monitor(config, highest_air, listeners_for(*this)) {}
 
@@ -53,12 +53,12 @@ bool NodeContext::catch_up() const {
 
 peers::Heartbeat NodeContext::own_heartbeat() const {
   const uplink::Monitor::View air = monitor.view();
-  const failover::NodeStatus now_standing = node_status.get();
+  const failover::NodeStatus status = node_status.get();
   const std::optional<checkpoint::CheckpointFile> held = checkpoints.held();
   const Instant now = os::local_now();
   return {.name = config.name,
           .lineage = air.lineage,
-          .ready = now_standing.may_send(),
+          .ready = status.may_send(),
           .disk_full = checkpoints.disk_full(),
           .watermark = air.watermark,
           .newest_heard = air.newest,
@@ -66,7 +66,7 @@ peers::Heartbeat NodeContext::own_heartbeat() const {
           .key_serial = transmitter.offered_key_serial(),
           .highest_air = highest_air.get(),
           .wall = os::wall_now(),
-          .feed_time = now_standing.feed_time(now),
+          .feed_time = status.feed_time(now),
           .publishers = publishers.ages(now),
           .credentials = access.listed()};
 }

@@ -32,10 +32,10 @@ struct NodeContext {
   failover::SharedNodeStatus node_status;
   std::atomic<Version> trimmed = 0;  ///< How far this server has trimmed the log.
   peers::Peers peers;
-  std::vector<os::Bell> heartbeat_bells;  ///< One for each server, rung when there is news for it.
+  std::vector<os::Wakeup> heartbeat_wakeups;  ///< By server, for when there is news for it.
   PublisherAccess access;
   ingest::PublisherWatch publishers;
-  ingest::Intake intake;
+  ingest::LeaderInbox leader_inbox;
   os::ThreadPool pool;  ///< Shares the work of a large version, or of loading a checkpoint.
   uplink::Transmitter transmitter;
   StateMachine state_machine;

@@ -5,10 +5,10 @@
 #include "base/os/clock.h"
 #include "base/os/file.h"
 #include "server/cluster/supervisor.h"
-#include "server/node/answers.h"
 #include "server/node/background_tasks.h"
 #include "server/node/engine.h"
-#include "server/node/service.h"
+#include "server/node/peer_handlers.h"
+#include "server/node/publisher_service.h"
 #include "server/node/status_report.h"
 #include "server/peers/part_settings.h"
 #include "server/settings/fixed_settings.h"
@@ -33,31 +33,31 @@ struct Server::Parts {
     fixed_settings = settings::fixed_settings_of(config);
   }
 
-  resp::RespSettings front_door_settings() {
+  resp::RespSettings resp_settings() {
     resp::RespSettings settings = peers::resp_settings_of(config);
-    settings.warn = [this](const std::string& message) { front_door_log.warn(message); };
+    settings.warn = [this](const std::string& message) { resp_log.warn(message); };
     return settings;
   }
 
-  /// Before the engine starts, so that no write meets a front door that has not heard of a revocation.
+  /// Before the engine starts, so that no write meets a RESP server that has not heard of a revocation.
   NodeContext& connect_access() {
-    node.access.tell(std::bind_front(&resp::RespServer::change_publishers, &front_door));
+    node.access.tell(std::bind_front(&resp::RespServer::change_publishers, &resp_server));
     return node;
   }
 
   std::function<std::string()> status_source() {
-    return [this] { return status_json(node, supervisor.describe(), front_door.counters()); };
+    return [this] { return status_json(node, supervisor.describe(), resp_server.counters()); };
   }
 
   settings::ServerConfig config;
   settings::FixedSettings fixed_settings;
-  peers::FoldedLog front_door_log;  ///< Apart from the warnings in the status, which anybody may read.
+  peers::FoldedLog resp_log;  ///< Apart from the warnings in the status, which anybody may read.
   os::Descriptor folder_lock = claim_folder(config.data_folder);
   cluster::Supervisor supervisor{peers::cluster_settings_of(config)};
   NodeContext node{config, supervisor.log()};
-  Service service{node};
-  resp::RespServer front_door{front_door_settings(), service};
-  peers::PeerServer peer_server{config, answers_of(node, status_source())};
+  PublisherService service{node};
+  resp::RespServer resp_server{resp_settings(), service};
+  peers::PeerServer peer_server{config, peer_handlers_of(node, status_source())};
   status::StatusServer status_server{{config.listen_host, config.self().status_port},
                                      {[this] { return node.node_status.get().ready(); }, status_source()}};
   BackgroundTasks background_tasks{node};
@@ -85,13 +85,13 @@ void Server::leave() {
   node.forwarder.close("the server is stopping");
   parts_->engine.leave();
   const auto done = [&] {
-    const failover::NodeStatus node_status = node.node_status.get();
+    const failover::NodeStatus status = node.node_status.get();
     const bool relieved =
-        node_status.role != failover::Role::kBroadcaster && node_status.broadcaster != node.config.name;
+        status.role != failover::Role::kBroadcaster && status.broadcaster != node.config.name;
     const bool relief_exists =
         std::ranges::count(node.peers.live(os::local_now()), true, &peers::Heartbeat::ready) > 0;
     return node.forwarder.counters().unanswered == 0 &&
-           (relieved || !relief_exists || node_status.role < failover::Role::kStandby);
+           (relieved || !relief_exists || status.role < failover::Role::kStandby);
   };
   for (const Instant deadline = os::local_now() + kLongestFarewell; !done() && os::local_now() < deadline;) {
     os::sleep_until(os::local_now() + std::chrono::milliseconds(5));

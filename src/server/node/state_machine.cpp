@@ -1,6 +1,6 @@
 #include "server/node/state_machine.h"
 
-#include "format/report_codec/change_codec.h"
+#include "base/record/assert.h"
 
 namespace kestrel::node {
 
@@ -12,11 +12,10 @@ void StateMachine::clear() {
 
 void StateMachine::install(checkpoint::Checkpoint checkpoint) {
   clear();
-  server_state_ = sequencer::decode_server_state(checkpoint.server_state);
-  checkpoint.server_state = Bytes();
+  auto state = std::make_unique<sequencer::CommittedState>(std::move(checkpoint), for_each_);
   {
     const std::scoped_lock lock(store_mutex_);
-    state_ = std::make_unique<checkpoint::Checkpoint>(std::move(checkpoint));
+    state_ = std::move(state);
   }
   base_ = version();
   publish_schema();
@@ -24,32 +23,22 @@ void StateMachine::install(checkpoint::Checkpoint checkpoint) {
 }
 
 void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at) {
-  report_codec::decode_changes(entry.schema ? *entry.schema : store().schema(), entry.commit.changes,
-                               changes_);
-  Replaced replaced;
-  {
+  KESTREL_ASSERT(entry.lineage == lineage());
+  state_->apply(entry, [&](const Changes& changes, const auto& write) {
+    Replaced replaced;  // Freed outside the locks.
     const std::scoped_lock lock(store_mutex_);
     transmitter_.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-      if (entry.schema) state_->store.extend_schema(*entry.schema);
-      replaced = state_->store.apply(changes_, for_each_);
-      broadcaster.committed(entry.commit, changes_, replaced, alive_at, for_each_);
+      replaced = write();
+      broadcaster.committed(entry.commit, changes, replaced, alive_at, for_each_);
     });
-  }
-  transmitter_.wake();
+    transmitter_.wake();
+  });
   if (entry.schema) publish_schema();
-  state_->time = entry.commit.time;
-  server_state_.apply(entry);
-}
-
-checkpoint::Checkpoint StateMachine::snapshot() const {
-  checkpoint::Checkpoint checkpoint = *state_;
-  checkpoint.server_state = sequencer::encode_server_state(server_state_);
-  return checkpoint;
 }
 
 void StateMachine::read(const std::function<void(const store::Store*)>& reader) const {
   const std::shared_lock lock(store_mutex_);
-  reader(state_ ? &state_->store : nullptr);
+  reader(state_ ? &store() : nullptr);
 }
 
 std::shared_ptr<const Schema> StateMachine::schema() const {

@@ -3,8 +3,8 @@
 
 #include <shared_mutex>
 
-#include "server/checkpoint/checkpoint.h"
-#include "server/sequencer/server_state.h"
+#include "base/record/assert.h"
+#include "server/sequencer/committed_state.h"
 #include "server/uplink/transmitter.h"
 
 namespace kestrel::node {
@@ -23,23 +23,23 @@ class StateMachine {
   void install(checkpoint::Checkpoint checkpoint);
   /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
   void apply(const sequencer::Entry& entry, Instant alive_at);
-  [[nodiscard]] checkpoint::Checkpoint snapshot() const;
+  [[nodiscard]] checkpoint::Checkpoint snapshot() const { return state().snapshot(); }
 
   [[nodiscard]] bool loaded() const { return state_ != nullptr; }
-  [[nodiscard]] Lineage lineage() const { return state_->lineage; }
-  [[nodiscard]] Version version() const { return state_->store.version(); }
-  [[nodiscard]] FeedTime time() const { return state_->time; }
+  [[nodiscard]] Lineage lineage() const { return state().lineage(); }
+  [[nodiscard]] Version version() const { return store().version(); }
+  [[nodiscard]] FeedTime time() const { return state().time(); }
   /// Whether it is still at the checkpoint from which its lineage begins.
-  [[nodiscard]] bool starts_lineage() const { return server_state_.starts_lineage; }
+  [[nodiscard]] bool starts_lineage() const { return state().server_state().starts_lineage; }
   /// What the next stamp must pass. A new lineage starts time afresh, whatever the old one's last stamp was.
   [[nodiscard]] FeedTime time_floor() const { return starts_lineage() ? FeedTime() : time(); }
   /// The version of the checkpoint that was installed. Its report and earlier ones cannot be replayed.
   [[nodiscard]] Version base() const { return base_; }
-  [[nodiscard]] const store::Store& store() const { return state_->store; }
-  [[nodiscard]] const sequencer::RetryTable& retries() const { return server_state_.retries; }
-  [[nodiscard]] const sequencer::Controls& controls() const { return server_state_.controls; }
+  [[nodiscard]] const store::Store& store() const { return state().store(); }
+  [[nodiscard]] const sequencer::RetryTable& retries() const { return state().server_state().retries; }
+  [[nodiscard]] const sequencer::Controls& controls() const { return state().server_state().controls; }
   [[nodiscard]] const std::vector<std::string>& silent_publishers() const {
-    return server_state_.silent_publishers;
+    return state().server_state().silent_publishers;
   }
 
   /// Gives null if nothing is loaded.
@@ -47,15 +47,17 @@ class StateMachine {
   [[nodiscard]] std::shared_ptr<const Schema> schema() const;
 
  private:
+  [[nodiscard]] const sequencer::CommittedState& state() const {
+    KESTREL_ASSERT(loaded());
+    return *state_;
+  }
   void publish_schema();
 
   uplink::Transmitter& transmitter_;
   ForEach for_each_;
   mutable std::shared_mutex store_mutex_;
-  std::unique_ptr<checkpoint::Checkpoint> state_;
+  std::unique_ptr<sequencer::CommittedState> state_;
   Version base_ = 0;
-  sequencer::ServerState server_state_;
-  Changes changes_;
 
   mutable std::mutex schema_mutex_;
   std::shared_ptr<const Schema> schema_;

@@ -52,14 +52,14 @@ Json monitor_json(const wire::ReceiverCounters& counters) {
           {"blocks_lost", counters.blocks_lost}};
 }
 
-Json publishing_json(const NodeContext& node, const resp::RespCounters& front_door) {
+Json publishing_json(const NodeContext& node, const resp::RespCounters& counters) {
   const ingest::BatchForwarder::Counters forwarder = node.forwarder.counters();
   const auto count = [&](resp::Receipt::Status status) {
     return forwarder.receipts.at(static_cast<std::size_t>(status));
   };
-  return {{"connections", front_door.connections},
-          {"refused_connections", front_door.refused_connections},
-          {"failed_logins", front_door.failed_logins},
+  return {{"connections", counters.connections},
+          {"refused_connections", counters.refused_connections},
+          {"failed_logins", counters.failed_logins},
           {"unanswered", forwarder.unanswered},
           {"writes", node.publishers.writes()},
           {"batches",
@@ -79,46 +79,46 @@ Json peers_json(const NodeContext& node) {
 
 }  // namespace
 
-std::string status_json(NodeContext& node, const std::string& member, const resp::RespCounters& front_door) {
-  const failover::NodeStatus node_status = node.node_status.get();
+std::string status_json(NodeContext& node, const std::string& member, const resp::RespCounters& counters) {
+  const failover::NodeStatus status = node.node_status.get();
   const peers::Heartbeat heartbeat = node.own_heartbeat();
-  const Duration commit_age = os::local_now() - node_status.applied_at;
-  const bool live = node_status.epoch > 0 && commit_age < sequencer::kHeartbeatLifetime;
-  const bool heard = heartbeat.watermark.heard > std::max(heartbeat.watermark.given_up, node_status.base) &&
-                     node_status.unheard_for < sequencer::kUnheardLimit / 2;
+  const Duration commit_age = os::local_now() - status.applied_at;
+  const bool live = status.epoch > 0 && commit_age < sequencer::kHeartbeatLifetime;
+  const bool heard = heartbeat.watermark.heard > std::max(heartbeat.watermark.given_up, status.base) &&
+                     status.unheard_for < sequencer::kUnheardLimit / 2;
   const Json json{{"name", node.config.name},
                   {"reachable", true},
-                  {"ready", node_status.ready()},
-                  {"role", kRoleNames.at(static_cast<std::size_t>(node_status.role))},
-                  {"broadcaster", live ? Json(node_status.broadcaster) : Json()},
-                  {"on_air", live && heard && node_status.barred.empty()},
-                  {"lineage", node_status.lineage},
-                  {"epoch", node_status.epoch},
-                  {"version", node_status.version},
+                  {"ready", status.ready()},
+                  {"role", kRoleNames.at(static_cast<std::size_t>(status.role))},
+                  {"broadcaster", live ? Json(status.broadcaster) : Json()},
+                  {"on_air", live && heard && status.barred.empty()},
+                  {"lineage", status.lineage},
+                  {"epoch", status.epoch},
+                  {"version", status.version},
                   {"heard", heartbeat.watermark.heard},
                   {"given_up", heartbeat.watermark.given_up},
-                  {"unheard_s", seconds(node_status.unheard_for)},
-                  {"commit_age_s", node_status.epoch > 0 ? Json(seconds(commit_age)) : Json()},
-                  {"records", node_status.records},
+                  {"unheard_s", seconds(status.unheard_for)},
+                  {"commit_age_s", status.epoch > 0 ? Json(seconds(commit_age)) : Json()},
+                  {"records", status.records},
                   {"checkpoint", heartbeat.checkpoint ? Json(*heartbeat.checkpoint) : Json()},
                   {"disk_full", heartbeat.disk_full},
                   {"wall_ahead_of_feed_s",
                    heartbeat.feed_time ? Json(seconds(heartbeat.wall - *heartbeat.feed_time)) : Json()},
-                  {"takeovers", node_status.takeovers},
-                  {"takeover_timeout_s", seconds(node_status.takeover_timeout)},
+                  {"takeovers", status.takeovers},
+                  {"takeover_timeout_s", seconds(status.takeover_timeout)},
                   {"busy_s",
-                   {{"plan", seconds(node_status.busy.planning)},
-                    {"commit", seconds(node_status.busy.appending)},
-                    {"apply", seconds(node_status.busy.applying)}}},
-                  {"refusing", node_status.refusing},
-                  {"silent_publishers", node_status.silent_publishers},
+                   {{"plan", seconds(status.busy.planning)},
+                    {"commit", seconds(status.busy.appending)},
+                    {"apply", seconds(status.busy.applying)}}},
+                  {"refusing", status.refusing},
+                  {"silent_publishers", status.silent_publishers},
                   {"peers", peers_json(node)},
                   {"log",
                    {{"member", member},
                     {"quota_used", node.log.quota_used()},
-                    {"bytes", node_status.log_bytes},
+                    {"bytes", status.log_bytes},
                     {"trimmed", node.trimmed.load()}}},
-                  {"publishing", publishing_json(node, front_door)},
+                  {"publishing", publishing_json(node, counters)},
                   {"air", air_json(node.transmitter)},
                   {"monitor", monitor_json(node.monitor.view().counters)},
                   {"warnings", node.warnings.counts()}};

@@ -9,6 +9,6 @@
 namespace kestrel::node {
 
 /// One JSON object. `member` is what the supervisor says of its etcd member.
-std::string status_json(NodeContext& node, const std::string& member, const resp::RespCounters& front_door);
+std::string status_json(NodeContext& node, const std::string& member, const resp::RespCounters& counters);
 
 }  // namespace kestrel::node

@@ -17,7 +17,7 @@ constexpr Duration kChangeTimeout = std::chrono::seconds(10);
 
 Json status_of(const settings::ServerConfig& config, const settings::ServerAddress& server) {
   try {
-    return Json::parse(PeerClient(config, server).ask(Question::kStatus, {}, kCallTimeout));
+    return Json::parse(PeerClient(config, server).ask(PeerRequest::kStatus, {}, kCallTimeout));
   } catch (const PeerError& error) {
     return {{"name", server.name},
             {"reachable", false},
@@ -65,7 +65,7 @@ void wait_until(const std::function<bool()>& done, const std::string& failure) {
 }
 
 Schema schema_of(PeerClient& server) {
-  const Bytes bytes = server.ask(Question::kSchema, {}, kCallTimeout);
+  const Bytes bytes = server.ask(PeerRequest::kSchema, {}, kCallTimeout);
   Reader in(bytes);
   return read_schema(in);
 }
@@ -77,7 +77,7 @@ std::string feed_status(const settings::ServerConfig& config) { return gather(co
 std::string hand_over(const settings::ServerConfig& config, const std::string& successor) {
   const Json before = gather(config);
   if (before["broadcaster"] == successor) return successor;
-  broadcaster_in(before, config).ask(Question::kHandOver, as_bytes(successor), kCallTimeout);
+  broadcaster_in(before, config).ask(PeerRequest::kHandOver, as_bytes(successor), kCallTimeout);
   Json after;
   wait_until([&] { return (after = gather(config))["epoch"] > before["epoch"]; },
              "no server has taken over: see `kestrel status`");
@@ -99,7 +99,7 @@ Schema add_fields(const settings::ServerConfig& config, const std::vector<Field>
   Bytes bytes;
   Writer out(bytes);
   write_schema(out, schema);
-  broadcaster.ask(Question::kExtendSchema, bytes, kCallTimeout);
+  broadcaster.ask(PeerRequest::kExtendSchema, bytes, kCallTimeout);
   Schema present;
   wait_until([&] { return (present = schema_of(broadcaster)).version >= schema.version; },
              "the change has not committed: run the command again");

@@ -1,4 +1,4 @@
-// A server's settings, as its front door and its supervisor take them.
+// A server's settings, as its RESP server and its supervisor take them.
 #pragma once
 
 #include "server/cluster/cluster_settings.h"

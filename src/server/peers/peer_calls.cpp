@@ -10,20 +10,20 @@
 namespace kestrel::peers {
 namespace {
 
-using peer::v1::Letter;
+using peer::v1::Envelope;
 using peer::v1::Peer;
 
-constexpr int kMostLetterBytes = 256 << 20;
+constexpr int kMostEnvelopeBytes = 256 << 20;
 constexpr std::size_t kPieceBytes = std::size_t{1} << 20U;
 constexpr int kKeepaliveMilliseconds = 2000;
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(50);
 constexpr Duration kFetchTimeout = std::chrono::minutes(30);
 
-Letter letter_of(FeedId feed, ByteView body) {
-  Letter letter;
-  letter.set_feed(feed);
-  letter.set_body(std::string(as_text(body)));
-  return letter;
+Envelope envelope_of(FeedId feed, ByteView body) {
+  Envelope envelope;
+  envelope.set_feed(feed);
+  envelope.set_body(std::string(as_text(body)));
+  return envelope;
 }
 
 }  // namespace
@@ -68,13 +68,13 @@ PeerClient::PeerClient(const settings::ServerConfig& config, const settings::Ser
 PeerClient::~PeerClient() = default;
 PeerClient::PeerClient(PeerClient&& other) noexcept = default;
 
-Bytes PeerClient::ask(Question question, ByteView arguments, Duration timeout) {
-  Bytes body{static_cast<std::uint8_t>(question)};
+Bytes PeerClient::ask(PeerRequest kind, ByteView arguments, Duration timeout) {
+  Bytes body{static_cast<std::uint8_t>(kind)};
   Writer(body).raw(arguments);
   grpc::ClientContext context;
   context.set_deadline(etcd_log::rpc_deadline(timeout));
-  Letter answer;
-  connection_->check(connection_->stub->Ask(&context, letter_of(connection_->feed, body), &answer));
+  Envelope answer;
+  connection_->check(connection_->stub->Ask(&context, envelope_of(connection_->feed, body), &answer));
   return {answer.body().begin(), answer.body().end()};
 }
 
@@ -82,9 +82,9 @@ checkpoint::CheckpointFile PeerClient::fetch_checkpoint(const std::filesystem::p
                                                         const std::stop_token& stop) {
   grpc::ClientContext context;
   context.set_deadline(etcd_log::rpc_deadline(kFetchTimeout));
-  const auto pieces = connection_->stub->FetchCheckpoint(&context, letter_of(connection_->feed, {}));
+  const auto pieces = connection_->stub->FetchCheckpoint(&context, envelope_of(connection_->feed, {}));
   const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
-  Letter piece;
+  Envelope piece;
   if (!pieces->Read(&piece)) connection_->check(pieces->Finish());
   Reader heading(as_bytes(piece.body()));
   checkpoint::CheckpointFile file{.lineage = heading.varint(), .version = heading.varint()};
@@ -100,16 +100,16 @@ class PeerServer::Service final : public Peer::Service {
  public:
   Service(FeedId feed, Handlers handlers) : feed_(feed), handlers_(std::move(handlers)) {}
 
-  grpc::Status Ask(grpc::ServerContext* /*context*/, const Letter* request, Letter* answer) override {
+  grpc::Status Ask(grpc::ServerContext* /*context*/, const Envelope* request, Envelope* answer) override {
     return attempt(*request, [&] {
       Reader in(as_bytes(request->body()));
-      const auto question = static_cast<Question>(in.fixed<std::uint8_t>());
-      *answer = letter_of(feed_, handlers_.answer(question, in.rest()));
+      const auto kind = static_cast<PeerRequest>(in.fixed<std::uint8_t>());
+      *answer = envelope_of(feed_, handlers_.answer(kind, in.rest()));
     });
   }
 
-  grpc::Status FetchCheckpoint(grpc::ServerContext* /*context*/, const Letter* request,
-                               grpc::ServerWriter<Letter>* pieces) override {
+  grpc::Status FetchCheckpoint(grpc::ServerContext* /*context*/, const Envelope* request,
+                               grpc::ServerWriter<Envelope>* pieces) override {
     return attempt(*request, [&] {
       const std::optional<checkpoint::CheckpointFile> file = handlers_.newest_checkpoint();
       if (!file) throw InputError("it holds no checkpoint yet");
@@ -118,7 +118,7 @@ class PeerServer::Service final : public Peer::Service {
       Writer(piece).varint(file->lineage);
       Writer(piece).varint(file->version);
       while (!piece.empty()) {
-        if (!pieces->Write(letter_of(feed_, piece))) throw InputError("the transfer was cut off");
+        if (!pieces->Write(envelope_of(feed_, piece))) throw InputError("the transfer was cut off");
         piece.resize(kPieceBytes);
         piece.resize(os::read_fully(source, piece));
       }
@@ -128,7 +128,7 @@ class PeerServer::Service final : public Peer::Service {
   std::unique_ptr<grpc::Server> server;
 
  private:
-  grpc::Status attempt(const Letter& request, const std::function<void()>& action) const {
+  grpc::Status attempt(const Envelope& request, const std::function<void()>& action) const {
     try {
       if (request.feed() != feed_) throw InputError("it serves another feed");
       action();
@@ -149,7 +149,7 @@ PeerServer::PeerServer(const settings::ServerConfig& config, Handlers handlers)
   builder.AddListeningPort(address, cluster::server_credentials(cluster_settings_of(config)));
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
-  builder.SetMaxReceiveMessageSize(kMostLetterBytes);
+  builder.SetMaxReceiveMessageSize(kMostEnvelopeBytes);
   builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
   builder.RegisterService(service_.get());
   service_->server = builder.BuildAndStart();

@@ -1,4 +1,4 @@
-// Both ends of the calls between servers. They use mutual TLS when the settings name certificates.
+// Both ends of the calls between servers. They use mutual TLS.
 #pragma once
 
 #include <functional>
@@ -9,9 +9,9 @@
 
 namespace kestrel::peers {
 
-enum class Question : std::uint8_t {
+enum class PeerRequest : std::uint8_t {
   kHeartbeat,
-  kParcel,
+  kBundle,
   kStatus,
   kHandOver,
   kSchema,
@@ -33,7 +33,7 @@ class PeerClient {
   PeerClient(PeerClient&& other) noexcept;
 
   /// Throws PeerError.
-  Bytes ask(Question question, ByteView arguments, Duration timeout);
+  Bytes ask(PeerRequest kind, ByteView arguments, Duration timeout);
   /// Copies the peer's newest checkpoint into `folder`, unchecked. Throws PeerError or std::system_error.
   checkpoint::CheckpointFile fetch_checkpoint(const std::filesystem::path& folder,
                                               const std::stop_token& stop = {});
@@ -48,7 +48,7 @@ class PeerServer {
  public:
   struct Handlers {
     /// Whatever it throws goes back to the caller as a refusal.
-    std::function<Bytes(Question, ByteView)> answer;
+    std::function<Bytes(PeerRequest, ByteView)> answer;
     std::function<std::optional<checkpoint::CheckpointFile>()> newest_checkpoint;
   };
 

@@ -20,10 +20,10 @@ struct Access : testing::Test {
 
   ManualFeed feed;
   std::vector<std::string> warnings;
-  Door door{.feed = feed,
-            .accounts = Accounts({{"quotes", "one", {}, {"bid"}}, {"admin", "two"}}),
-            .warn = [this](const std::string& message) { warnings.push_back(message); }};
-  Session session{door, [] {}, "192.0.2.1"};
+  ListenerState shared{.feed = feed,
+                       .accounts = Accounts({{"quotes", "one", {}, {"bid"}}, {"admin", "two"}}),
+                       .warn = [this](const std::string& message) { warnings.push_back(message); }};
+  Session session{shared, [] {}, "192.0.2.1"};
 };
 
 TEST_F(Access, APublisherOfSomeFieldsCannotDelist) {
@@ -42,7 +42,7 @@ TEST_F(Access, APublisherOfSomeFieldsListsOnlyByGivingOneAValue) {
 TEST_F(Access, ARevokedConnectionCommitsNothingMore) {
   say("AUTH two\n");
   hold_back("HSET a bid 1\nMULTI\nHSET b bid 1\n");
-  door.accounts.replace({{"admin", "three"}});
+  shared.accounts.replace({{"admin", "three"}});
   EXPECT_THAT(say("EXEC\n"), StartsWith(":0 -NOPERM"));
   EXPECT_TRUE(session.finished());
   EXPECT_EQ(feed.store.record_count(), 0);
@@ -51,29 +51,29 @@ TEST_F(Access, ARevokedConnectionCommitsNothingMore) {
 TEST_F(Access, NarrowerRightsReachWritesThatWereAlreadyReceived) {
   say("AUTH two\n");
   hold_back("HSET a bid 1\nHSET b name x\nHDEL a bid\nMULTI\nHSET c name x\n");
-  door.accounts.replace({{"admin", "two", {}, {"bid"}}});
+  shared.accounts.replace({{"admin", "two", {}, {"bid"}}});
   EXPECT_THAT(say("EXEC\nSCAN 0\n"),
               testing::MatchesRegex(R"(:0 :1 -NOPERM .* :1 \+OK \+QUEUED -NOPERM .* \*1 \$1 a )"));
-  door.accounts.replace({{"admin", "two"}});
+  shared.accounts.replace({{"admin", "two"}});
   EXPECT_EQ(say("HSET b name x\n"), ":1 ");
 }
 
 TEST_F(Access, AnotherLoginDoesNotShelterARevokedPublishersWrites) {
   say("AUTH two\n");
   hold_back("HSET a bid 1\nAUTH one\n");
-  door.accounts.replace({{"quotes", "one", {}, {"bid"}}});
+  shared.accounts.replace({{"quotes", "one", {}, {"bid"}}});
   EXPECT_THAT(say(""), StartsWith(":0 -NOPERM"));
   EXPECT_EQ(feed.store.record_count(), 0);
 }
 
 TEST_F(Access, LosingTheLastPublisherLetsNobodyIn) {
-  door.accounts.replace({});
+  shared.accounts.replace({});
   EXPECT_THAT(say("HSET a bid 1\n"), StartsWith("-NOAUTH"));
   EXPECT_THAT(say("AUTH default two\n"), StartsWith("-WRONGPASS"));
 }
 
 TEST_F(Access, TheFirstPublisherEndsAnonymousConnections) {
-  Door open{.feed = feed};
+  ListenerState open{.feed = feed};
   Session anonymous(open, [] {});
   open.accounts.replace({{"admin", "two"}});
   EXPECT_EQ(converse(feed, anonymous, "HSET a bid 1\n"), "");

@@ -35,19 +35,19 @@ std::string schema_text(const FeedService& feed) {
 
 }  // namespace
 
-ClientState::ClientState(Door& door, std::string host)
-    : door_(door),
+ClientState::ClientState(ListenerState& shared, std::string host)
+    : shared_(shared),
       host_(std::move(host)),
-      accounts_(door.accounts.current()),
+      accounts_(shared.accounts.current()),
       account_(accounts_ ? nullptr : anybody()),
-      id_(++door.accepted_connections) {}
+      id_(++shared.accepted_connections) {}
 
 bool ClientState::refresh_account() {
-  const Accounts::List before = std::exchange(accounts_, door_.accounts.current());
+  const Accounts::List before = std::exchange(accounts_, shared_.accounts.current());
   if (before == accounts_ || account_ == nullptr) return false;
   const PublisherAccount* renewed = authenticate(*accounts_, account_->name, account_->credential);
   if (renewed == nullptr) {
-    door_.warn(fmt::format("disconnected {}, which may no longer publish", describe()));
+    shared_.warn(fmt::format("disconnected {}, which may no longer publish", describe()));
     leaving_ = true;
   }
   account_ = renewed;
@@ -87,7 +87,7 @@ std::string ClientState::answer(Verb verb, Words words) {
       describe_commands(words, out);
       break;
     case Verb::kSchema:
-      out.bulk(schema_text(door_.feed));
+      out.bulk(schema_text(shared_.feed));
       break;
     default:
       out.status("OK");
@@ -110,11 +110,11 @@ void ClientState::log_in(std::optional<std::string_view> name, std::string_view 
 
 void ClientState::refuse_login(std::optional<std::string_view> name) {
   ++failed_logins_;
-  ++door_.failed_logins;
+  ++shared_.failed_logins;
   // Any other name stays out of the log, since it may be a credential given in the wrong place.
   const bool known = name && std::ranges::count(*accounts_, *name, &PublisherAccount::name) > 0;
-  door_.warn(fmt::format("a client at {} failed to log in as {}", host_,
-                         known ? "publisher " + in_quotes(*name) : "an unknown publisher"));
+  shared_.warn(fmt::format("a client at {} failed to log in as {}", host_,
+                           known ? "publisher " + in_quotes(*name) : "an unknown publisher"));
   throw CodedError("WRONGPASS invalid username-password pair");
 }
 
@@ -152,7 +152,7 @@ void ClientState::introduce(RespWriter& out) const {
 
 void ClientState::ping(Words words, RespWriter& out) const {
   if (words.size() > 2) refuse_arity("ping");
-  if (!account_->name.empty()) door_.feed.heard_from(account_->name);
+  if (!account_->name.empty()) shared_.feed.heard_from(account_->name);
   words.size() == 2 ? out.bulk(words[1]) : out.status("PONG");
 }
 
@@ -188,9 +188,9 @@ std::string ClientState::info() const {
       "# Persistence\r\nloading:{}\r\n\r\n"
       "# Stats\r\ntotal_commands_processed:{}\r\nrejected_connections:{}\r\n\r\n"
       "# Replication\r\nrole:master\r\n",
-      kRedisVersion, KESTREL_VERSION, door_.feed.air_bits_per_second(), door_.connections.load(),
-      door_.buffered_bytes.load(), door_.feed.schema() ? 0 : 1, door_.commands.load(),
-      door_.refused_connections.load());
+      kRedisVersion, KESTREL_VERSION, shared_.feed.air_bits_per_second(), shared_.connections.load(),
+      shared_.buffered_bytes.load(), shared_.feed.schema() ? 0 : 1, shared_.commands.load(),
+      shared_.refused_connections.load());
 }
 
 }  // namespace kestrel::resp

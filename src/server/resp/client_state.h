@@ -2,16 +2,16 @@
 #pragma once
 
 #include "server/resp/command_table.h"
-#include "server/resp/door.h"
+#include "server/resp/listener_state.h"
 #include "server/resp/resend_risk.h"
 
 namespace kestrel::resp {
 
 class ClientState {
  public:
-  ClientState(Door& door, std::string host);
+  ClientState(ListenerState& shared, std::string host);
 
-  /// Takes up the door's present accounts, and says whether they have changed since it logged in. If its
+  /// Takes up the listener's present accounts, and says whether they have changed since it logged in. If its
   /// credential is no longer good, it must leave.
   bool refresh_account();
   [[nodiscard]] ResendRisk& resend_risk() { return resend_risk_; }
@@ -36,7 +36,7 @@ class ClientState {
   [[nodiscard]] std::string client_info() const;
   [[nodiscard]] std::string info() const;
 
-  Door& door_;
+  ListenerState& shared_;
   std::string host_;
   Accounts::List accounts_;
   const PublisherAccount* account_;

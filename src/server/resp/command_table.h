@@ -1,4 +1,4 @@
-// The commands that the front door knows.
+// The commands that the RESP server knows.
 #pragma once
 
 #include "server/resp/request_parser.h"

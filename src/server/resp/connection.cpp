@@ -20,11 +20,11 @@ constexpr Duration kWatchInterval = std::chrono::milliseconds(500);
 /// It lives as long as one of its operations is pending, and the watch timer always is until it closes.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Socket socket, asio::ssl::context* tls, Door& door)
-      : socket_(std::move(socket)), timer_(socket_.get_executor()), door_(door) {
+  Connection(Socket socket, asio::ssl::context* tls, ListenerState& shared)
+      : socket_(std::move(socket)), timer_(socket_.get_executor()), shared_(shared) {
     if (tls != nullptr) tls_.emplace(socket_, *tls);
   }
-  ~Connection() { --door_.connections; }
+  ~Connection() { --shared_.connections; }
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
@@ -37,7 +37,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       });
     };
     Error ignored;
-    session_ = std::make_unique<Session>(door_, wake, socket_.remote_endpoint(ignored).address().to_string());
+    session_ =
+        std::make_unique<Session>(shared_, wake, socket_.remote_endpoint(ignored).address().to_string());
     watch();
     if (!tls_) return begin();
     tls_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](const Error& error) {
@@ -142,7 +143,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Socket socket_;
   std::optional<asio::ssl::stream<Socket&>> tls_;
   asio::steady_timer timer_;
-  Door& door_;
+  ListenerState& shared_;
   std::unique_ptr<Session> session_;
   std::array<char, kReadBytes> received_{};
   std::string sending_;
@@ -157,13 +158,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 }  // namespace
 
-void serve_connection(Socket socket, asio::ssl::context* tls, Door& door,
+void serve_connection(Socket socket, asio::ssl::context* tls, ListenerState& shared,
                       const std::shared_ptr<WakeGate>& gate) {
   Error ignored;
   socket.set_option(asio::ip::tcp::no_delay(true), ignored);
   socket.set_option(Socket::keep_alive(true), ignored);
   const auto executor = socket.get_executor();
-  asio::post(executor, [gate, connection = std::make_shared<Connection>(std::move(socket), tls, door)] {
+  asio::post(executor, [gate, connection = std::make_shared<Connection>(std::move(socket), tls, shared)] {
     connection->start(gate);
   });
 }

@@ -5,7 +5,7 @@
 #include <boost/asio/ssl/context.hpp>
 #include <shared_mutex>
 
-#include "server/resp/door.h"
+#include "server/resp/listener_state.h"
 
 namespace kestrel::resp {
 
@@ -15,9 +15,9 @@ struct WakeGate {
   bool open = true;
 };
 
-/// Serves the socket on its executor, which has one thread, and then lowers the door's count of connections.
-/// `tls` is null for plain TCP.
-void serve_connection(boost::asio::ip::tcp::socket socket, boost::asio::ssl::context* tls, Door& door,
-                      const std::shared_ptr<WakeGate>& gate);
+/// Serves the socket on its executor, which has one thread, and then lowers the listener's count of
+/// connections. `tls` is null for plain TCP.
+void serve_connection(boost::asio::ip::tcp::socket socket, boost::asio::ssl::context* tls,
+                      ListenerState& shared, const std::shared_ptr<WakeGate>& gate);
 
 }  // namespace kestrel::resp

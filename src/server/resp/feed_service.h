@@ -1,4 +1,4 @@
-// What the front door needs from the server behind it.
+// What the RESP server needs from the server behind it.
 #pragma once
 
 #include <functional>

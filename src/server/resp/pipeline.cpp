@@ -19,12 +19,12 @@ Receipt read_keys(const store::Store& store, const Batch& batch) {
 }  // namespace
 
 /// Rings once for any number of receipts between two calls of `advance`.
-struct Pipeline::Bell {
+struct Pipeline::Wakeup {
   std::function<void()> wake;
-  std::atomic<bool> rung = false;
+  std::atomic<bool> notified = false;
 
-  void ring() {
-    if (!rung.exchange(true)) wake();
+  void notify() {
+    if (!notified.exchange(true)) wake();
   }
 };
 
@@ -47,8 +47,8 @@ struct Pipeline::Entry {
 };
 
 Pipeline::Pipeline(FeedService& feed, std::function<void()> wake)
-    : feed_(feed), bell_(std::make_shared<Bell>()) {
-  bell_->wake = std::move(wake);
+    : feed_(feed), wakeup_(std::make_shared<Wakeup>()) {
+  wakeup_->wake = std::move(wake);
 }
 
 void Pipeline::add(Work work, Survey survey) {
@@ -83,7 +83,7 @@ void Pipeline::review_unsent(const std::function<void(Work&)>& check) {
 }
 
 void Pipeline::advance(std::size_t most_output) {
-  bell_->rung = false;
+  wakeup_->notified = false;
   collect(most_output);
   if (!broken_) start_next();
 }
@@ -121,10 +121,10 @@ void Pipeline::start_next() {
 
 void Pipeline::submit(const std::shared_ptr<Entry>& entry) {
   if (!stream_) stream_ = feed_.open_stream();
-  stream_->submit(std::move(entry->work.batch), [entry, bell = bell_](Receipt receipt) {
+  stream_->submit(std::move(entry->work.batch), [entry, wakeup = wakeup_](Receipt receipt) {
     entry->receipt = std::move(receipt);
     entry->done = true;
-    bell->ring();
+    wakeup->notify();
   });
 }
 
@@ -136,9 +136,9 @@ void Pipeline::read_store() {
     keys += entry->survey ? kKeysReadTogether : entry->work.batch.commands.size();
     reads.push_back(entry);
   }
-  feed_.read([reads = std::move(reads), bell = bell_](const store::Store* store) {
+  feed_.read([reads = std::move(reads), wakeup = wakeup_](const store::Store* store) {
     for (const std::shared_ptr<Entry>& entry : reads) entry->read(store);
-    bell->ring();
+    wakeup->notify();
   });
 }
 

@@ -39,7 +39,7 @@ class Pipeline {
   [[nodiscard]] std::size_t output_bytes() const { return output_.size(); }
 
  private:
-  struct Bell;
+  struct Wakeup;
   struct Entry;
 
   void collect(std::size_t most_output);
@@ -49,7 +49,7 @@ class Pipeline {
 
   FeedService& feed_;
   std::unique_ptr<PublishStream> stream_;
-  std::shared_ptr<Bell> bell_;
+  std::shared_ptr<Wakeup> wakeup_;
   std::deque<std::shared_ptr<Entry>> entries_;
   std::size_t started_ = 0;     ///< How many of the entries are with the feed.
   bool reading_store_ = false;  ///< Those are reads of the store, rather than batches in the stream.

@@ -22,8 +22,8 @@ struct Client {
   }
 
   ManualFeed feed;
-  Door door{.feed = feed};
-  Session session{door, [] {}};
+  ListenerState shared{.feed = feed};
+  Session session{shared, [] {}};
 };
 
 TEST(ResendRisk, ANewConnectionOfAResendingLibraryIsClosedInsteadOfRefused) {

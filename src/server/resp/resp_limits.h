@@ -1,4 +1,4 @@
-// What publishers may ask of one server's front door. docs/publishing.md states these.
+// What publishers may ask of one RESP server. docs/publishing.md states these.
 #pragma once
 
 #include "base/record/limits.h"

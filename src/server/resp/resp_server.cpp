@@ -56,7 +56,7 @@ std::unique_ptr<asio::ssl::context> tls_context(const RespSettings& settings) {
 class RespServer::Listener {
  public:
   Listener(const RespSettings& settings, FeedService& feed)
-      : door_{.feed = feed, .accounts = Accounts(settings.publishers), .warn = settings.warn},
+      : shared_{.feed = feed, .accounts = Accounts(settings.publishers), .warn = settings.warn},
         max_connections_(settings.max_connections),
         tls_(tls_context(settings)) {
     check_accounts(settings.publishers);
@@ -84,7 +84,7 @@ class RespServer::Listener {
   Listener& operator=(const Listener&) = delete;
 
   [[nodiscard]] std::uint16_t port() const { return port_; }
-  [[nodiscard]] Door& door() { return door_; }
+  [[nodiscard]] ListenerState& shared() { return shared_; }
 
  private:
   void run(asio::io_context& context) {
@@ -109,16 +109,16 @@ class RespServer::Listener {
   void admit(tcp::socket socket) {
     // A child process, such as the log's, must not keep a publisher's connection open.
     fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
-    if (door_.connections < max_connections_) {
-      ++door_.connections;
-      return serve_connection(std::move(socket), tls_.get(), door_, gate_);
+    if (shared_.connections < max_connections_) {
+      ++shared_.connections;
+      return serve_connection(std::move(socket), tls_.get(), shared_, gate_);
     }
-    ++door_.refused_connections;
+    ++shared_.refused_connections;
     Error ignored;
     if (!tls_) socket.write_some(asio::buffer(kTooMany), ignored);
   }
 
-  Door door_;
+  ListenerState shared_;
   std::size_t max_connections_;
   std::unique_ptr<asio::ssl::context> tls_;
   std::shared_ptr<WakeGate> gate_ = std::make_shared<WakeGate>();
@@ -137,19 +137,19 @@ RespServer::~RespServer() = default;
 
 void RespServer::change_publishers(std::vector<PublisherAccount> publishers) {
   check_accounts(publishers);
-  listener_->door().accounts.replace(std::move(publishers));
+  listener_->shared().accounts.replace(std::move(publishers));
 }
 
 std::uint16_t RespServer::port() const { return listener_->port(); }
 
 RespCounters RespServer::counters() const {
-  const Door& door = listener_->door();
-  return {.connections = door.connections,
-          .buffered_bytes = door.buffered_bytes,
-          .refused_connections = door.refused_connections,
-          .commands = door.commands,
-          .error_replies = door.error_replies,
-          .failed_logins = door.failed_logins};
+  const ListenerState& shared = listener_->shared();
+  return {.connections = shared.connections,
+          .buffered_bytes = shared.buffered_bytes,
+          .refused_connections = shared.refused_connections,
+          .commands = shared.commands,
+          .error_replies = shared.error_replies,
+          .failed_logins = shared.failed_logins};
 }
 
 }  // namespace kestrel::resp

@@ -1,4 +1,4 @@
-// The front door: publishers connect to it with any Redis client.
+// The RESP server: publishers connect to it with any Redis client.
 #pragma once
 
 #include "server/resp/feed_service.h"

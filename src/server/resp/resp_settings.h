@@ -1,4 +1,4 @@
-// Where the front door listens, and who may write what.
+// Where the RESP server listens, and who may write what.
 #pragma once
 
 #include <cstdint>

@@ -30,8 +30,8 @@ Pipeline::Survey survey_for(Verb verb, Words words, const std::shared_ptr<Scanne
 
 }  // namespace
 
-Session::Session(Door& door, std::function<void()> wake, std::string host)
-    : door_(door), client_(door, std::move(host)), pipeline_(door.feed, std::move(wake)) {}
+Session::Session(ListenerState& shared, std::function<void()> wake, std::string host)
+    : shared_(shared), client_(shared, std::move(host)), pipeline_(shared.feed, std::move(wake)) {}
 
 Session::~Session() { charge(0, 0); }
 
@@ -48,7 +48,7 @@ void Session::advance(std::size_t unsent) {
   if (const std::string refusal = pipeline_.take_withheld_refusal(); !refusal.empty())
     warn_of_withheld("TRYAGAIN " + refusal);
   if (!starved_ && !pipeline_.broken()) {
-    schema_ = door_.feed.schema();
+    schema_ = shared_.feed.schema();
     try {
       run_commands(unsent);
     } catch (const FormatError& error) {
@@ -62,7 +62,7 @@ void Session::advance(std::size_t unsent) {
 }
 
 std::size_t Session::room() const {
-  return door_.short_of_memory() || !logged_in() ? kAssuredBytes : kPipelineBytes;
+  return shared_.short_of_memory() || !logged_in() ? kAssuredBytes : kPipelineBytes;
 }
 
 void Session::review_rights() {
@@ -83,7 +83,7 @@ void Session::review_rights() {
 
 void Session::run_commands(std::size_t unsent) {
   const std::size_t most = room();
-  const std::size_t window = std::min(most, door_.window());
+  const std::size_t window = std::min(most, shared_.window());
   std::uint64_t count = 0;
   while (!starved_ && pipeline_.waiting_bytes() < window && pipeline_.output_bytes() + unsent < most) {
     const Words words = parser_.next(logged_in() ? kMaxRequestBytes : kMaxLoginRequestBytes);
@@ -93,8 +93,8 @@ void Session::run_commands(std::size_t unsent) {
     run_or_refuse(words);
     if (client_.must_leave()) hang_up({});
   }
-  door_.commands += count;
-  if (starved_ && parser_.held_bytes() > kAssuredBytes && door_.short_of_memory()) {
+  shared_.commands += count;
+  if (starved_ && parser_.held_bytes() > kAssuredBytes && shared_.short_of_memory()) {
     postpone(kNoMemory);
     hang_up({});
   }
@@ -139,9 +139,9 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
   if (!schema_) return refuse(kStarting);
   Work work = new_work(false);
   if (spec.role == Role::kSurvey)
-    return pipeline_.add(std::move(work), survey_for(spec.verb, words, door_.scanner));
+    return pipeline_.add(std::move(work), survey_for(spec.verb, words, shared_.scanner));
   add_command(work, spec, words, *client_.account());
-  if (work.bytes > kAssuredBytes && door_.short_of_memory()) return refuse(kNoMemory);
+  if (work.bytes > kAssuredBytes && shared_.short_of_memory()) return refuse(kNoMemory);
   add(std::move(work));
 }
 
@@ -151,7 +151,7 @@ void Session::queue(const CommandSpec& spec, Words words) {
   }
   Transaction& open = transaction_.value();
   if (!open.work.schema) open.postponed = kStarting;
-  if (open.work.bytes > kAssuredBytes && door_.short_of_memory()) {
+  if (open.work.bytes > kAssuredBytes && shared_.short_of_memory()) {
     open.work = new_work(true);
     open.postponed = kNoMemory;
   }
@@ -192,8 +192,8 @@ void Session::postpone(std::string_view error) {
 }
 
 void Session::warn_of_withheld(std::string_view refusal) {
-  door_.warn(fmt::format("disconnected {}, whose library may have sent the write before, in place of: {}",
-                         client_.describe(), refusal));
+  shared_.warn(fmt::format("disconnected {}, whose library may have sent the write before, in place of: {}",
+                           client_.describe(), refusal));
 }
 
 Work Session::new_work(bool transaction) const {
@@ -207,14 +207,14 @@ void Session::reply_error(std::string_view error) {
   std::string text;
   RespWriter(text).error(error);
   pipeline_.add_reply(text);
-  ++door_.error_replies;
+  ++shared_.error_replies;
 }
 
 void Session::charge(std::size_t held, std::size_t waiting) {
-  if (waiting > 0 && charged_waiting_ == 0) ++door_.waiting_connections;
-  if (waiting == 0 && charged_waiting_ > 0) --door_.waiting_connections;
-  door_.waiting_bytes += waiting - std::exchange(charged_waiting_, waiting);
-  door_.buffered_bytes += held - std::exchange(charged_, held);
+  if (waiting > 0 && charged_waiting_ == 0) ++shared_.waiting_connections;
+  if (waiting == 0 && charged_waiting_ > 0) --shared_.waiting_connections;
+  shared_.waiting_bytes += waiting - std::exchange(charged_waiting_, waiting);
+  shared_.buffered_bytes += held - std::exchange(charged_, held);
 }
 
 }  // namespace kestrel::resp

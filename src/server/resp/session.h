@@ -9,7 +9,7 @@ namespace kestrel::resp {
 class Session {
  public:
   /// `wake` is called from any thread when `advance` has something to do, even after the session is gone.
-  Session(Door& door, std::function<void()> wake, std::string host = {});
+  Session(ListenerState& shared, std::function<void()> wake, std::string host = {});
   ~Session();
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
@@ -57,7 +57,7 @@ class Session {
   void reply_error(std::string_view error);
   void charge(std::size_t held, std::size_t waiting);
 
-  Door& door_;
+  ListenerState& shared_;
   RequestParser parser_;
   ClientState client_;
   Pipeline pipeline_;

@@ -20,8 +20,8 @@ struct Publishing : testing::Test {
   std::string say(std::string_view input) { return converse(feed, session, input); }
 
   ManualFeed feed;
-  Door door{.feed = feed};
-  Session session{door, [] {}};
+  ListenerState shared{.feed = feed};
+  Session session{shared, [] {}};
 };
 
 TEST_F(Publishing, RepliesAsRedisDoes) {
@@ -91,13 +91,13 @@ TEST_F(Publishing, StopsReadingWhileTheFeedIsBehind) {
   EXPECT_FALSE(session.wants_input());
   EXPECT_LT(feed.waiting.size(), 200'000);
   EXPECT_EQ(say(""), repeated(":0 ", 200'000));
-  EXPECT_EQ(door.buffered_bytes, 0);
+  EXPECT_EQ(shared.buffered_bytes, 0);
 }
 
 TEST_F(Publishing, BusyConnectionsShareTheWindow) {
   std::deque<Session> floods;
   for (int count = 0; count < 4; ++count) {
-    Session& flood = floods.emplace_back(door, [] {});
+    Session& flood = floods.emplace_back(shared, [] {});
     for (int piece = 0; piece < 100 && flood.wants_input(); ++piece) {
       flood.receive(repeated("DEL a\n", 2000));
       flood.advance();
@@ -112,13 +112,13 @@ TEST_F(Publishing, BusyConnectionsShareTheWindow) {
 TEST_F(Publishing, RefusesABatchPastTheLimit) {
   const std::size_t reads = kMaxTransactionBytes / kMaxRecordBytes;
   EXPECT_THAT(say("MULTI\n" + repeated("HGETALL a\n", reads) + "EXEC\n"), HasSubstr("-ERR a batch may take"));
-  EXPECT_EQ(door.buffered_bytes, 0);
+  EXPECT_EQ(shared.buffered_bytes, 0);
 }
 
 TEST_F(Publishing, AHoarderCannotStopSmallBatches) {
-  door.max_buffered_bytes = kAssuredBytes;
+  shared.max_buffered_bytes = kAssuredBytes;
   const std::string large = "MULTI\n" + repeated("HSET a bid 1\n", 2000);
-  Session hoarder(door, [] {});
+  Session hoarder(shared, [] {});
   converse(feed, hoarder, large);
   EXPECT_THAT(say(large + "EXEC\n"), HasSubstr("+QUEUED -TRYAGAIN"));
   EXPECT_EQ(say("MULTI\nHSET a bid 1\nEXEC\n"), "+OK +QUEUED *1 :1 ");
@@ -126,8 +126,9 @@ TEST_F(Publishing, AHoarderCannotStopSmallBatches) {
 
 TEST(Publishers, WriteOnlyWhatTheyOwn) {
   ManualFeed feed;
-  Door door{.feed = feed, .accounts = Accounts({{"quotes", "one", {"US:"}, {"bid"}}, {"admin", "two"}})};
-  Session session(door, [] {});
+  ListenerState shared{.feed = feed,
+                       .accounts = Accounts({{"quotes", "one", {"US:"}, {"bid"}}, {"admin", "two"}})};
+  Session session(shared, [] {});
   const auto say = [&](std::string_view input) { return converse(feed, session, input); };
   for (const char* early : {"HGET a bid\n", "PING\n", "MULTI\n", "HELLO 3\n"}) {
     EXPECT_THAT(say(early), StartsWith("-NOAUTH"));

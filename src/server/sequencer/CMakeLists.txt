@@ -1,3 +1,3 @@
 kestrel_part(sequencer
-  LINKS kestrel_report_codec kestrel_wire kestrel_etcd_log kestrel_resp
+  LINKS kestrel_checkpoint kestrel_report_codec kestrel_wire kestrel_etcd_log kestrel_resp
   TEST_LINKS kestrel_peers)

@@ -2,6 +2,8 @@
 
 #include <queue>
 
+#include "base/record/assert.h"
+
 namespace kestrel::sequencer {
 
 std::size_t total_weight(const std::vector<Waiting>& batches) {
@@ -10,8 +12,8 @@ std::size_t total_weight(const std::vector<Waiting>& batches) {
   return weight;
 }
 
-void AdmissionQueue::add(Parcel parcel, Instant now) {
-  for (Submission& submission : parcel.submissions) {
+void AdmissionQueue::add(Bundle bundle, Instant now) {
+  for (Submission& submission : bundle.submissions) {
     Ticket& last = last_tickets_[submission.origin];
     if (submission.ticket <= last) continue;
     last = submission.ticket;
@@ -43,6 +45,7 @@ std::vector<Waiting> AdmissionQueue::take(const std::function<bool(const Waiting
     if (!queue->batches.empty()) turns.push(queue);
   }
   weight_ -= total_weight(taken);
+  KESTREL_ASSERT(turns.empty() == (weight_ == 0));
   return taken;
 }
 

@@ -18,11 +18,11 @@ struct Waiting {
 std::size_t total_weight(const std::vector<Waiting>& batches);
 
 /// Each publisher has a queue, or each connection where publishers have no names. A queue keeps its order,
-/// and busy queues get equal weight through. The origins' outboxes bound its size.
+/// and busy queues get equal weight through. Each origin's InflightBatches bounds its size.
 class AdmissionQueue {
  public:
-  /// Skips any submission that has been added before, so that a parcel may be sent twice.
-  void add(Parcel parcel, Instant now);
+  /// Skips any submission that has been added before, so that a bundle may be sent twice.
+  void add(Bundle bundle, Instant now);
 
   /// Takes batches in fair order for as long as `accept` agrees.
   std::vector<Waiting> take(const std::function<bool(const Waiting&)>& accept);

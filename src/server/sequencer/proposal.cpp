@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/record/assert.h"
 #include "format/report_codec/change_codec.h"
 
 namespace kestrel::sequencer {
@@ -32,6 +33,7 @@ std::vector<Outcome> Proposal::outcomes_at(Version version) && {
   std::vector<Outcome> outcomes;
   outcomes.reserve(decisions.size());
   for (Decision& decision : decisions) {
+    KESTREL_ASSERT(decision.receipt.version < version);
     if (decision.receipt.version == 0) decision.receipt.version = version;
     outcomes.push_back(
         {decision.origin, decision.ticket, std::move(decision.remember), encode_receipt(decision.receipt)});
@@ -70,6 +72,7 @@ std::vector<const Batch*> ProposalBuilder::plain_writes(std::span<const Waiting>
 }
 
 std::size_t ProposalBuilder::add(std::span<const Waiting> batches) {
+  KESTREL_ASSERT(!batches.empty());
   const std::vector<const Batch*> writes = plain_writes(batches);
   std::vector<std::vector<CommandResult>> planned;
   try {
@@ -78,6 +81,7 @@ std::size_t ProposalBuilder::add(std::span<const Waiting> batches) {
     // None has had any effect. Planning them one by one finds the bad ones.
     planned.clear();
   }
+  KESTREL_ASSERT(planned.empty() || planned.size() == writes.size());
   const std::size_t count = std::max<std::size_t>(writes.size(), 1);
   for (std::size_t at = 0; at < count; ++at)
     decide(batches[at].submission, planned.empty() ? nullptr : &planned[at]);

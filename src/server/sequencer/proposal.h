@@ -13,8 +13,8 @@ struct Decision {
   OriginId origin = 0;
   Ticket ticket = 0;
   std::optional<RetryKey> remember;
-  resp::Receipt
-      receipt;  ///< An acknowledgement at version 0 stands for the version that commits this decision.
+  /// An acknowledgement at version 0 stands for the version that commits this decision.
+  resp::Receipt receipt;
 };
 
 struct Proposal {

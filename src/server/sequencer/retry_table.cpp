@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/record/assert.h"
+
 namespace kestrel::sequencer {
 namespace {
 
@@ -75,6 +77,7 @@ void RetryTable::add(Series& series, ByteView receipt) {
 }
 
 void RetryTable::drop_oldest(Series& series) {
+  KESTREL_ASSERT(!series.receipts.empty());
   series.bytes -= cost_of(series.receipts.front());
   bytes_ -= cost_of(series.receipts.front());
   series.receipts.pop_front();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/record/assert.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::sequencer {
@@ -20,6 +21,7 @@ double share(std::size_t part, std::size_t whole) {
 
 /// Leaves the first batches that make up `fraction` of the weight: at least one, and fewer than all.
 std::vector<Waiting> split_off(std::vector<Waiting>& batches, double fraction) {
+  KESTREL_ASSERT(batches.size() > 1);
   const std::size_t whole = total_weight(batches);
   auto cut = batches.begin() + 1;
   for (std::size_t weight = batches.front().submission.weight; cut + 1 != batches.end(); ++cut) {

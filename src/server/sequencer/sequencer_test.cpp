@@ -89,11 +89,11 @@ TEST_F(SequencerTest, RefusesABatchAfterAHole) {
   EXPECT_THAT(receipts.at(other_publisher).reason, HasSubstr("the next one is 0 or 1"));
 }
 
-TEST_F(SequencerTest, AParcelSentTwiceCountsOnce) {
-  const Parcel parcel{1, {{5, 1, 1, std::make_shared<Batch>(Batch{.commands = {set_bid("A", 1)}}), 9}}};
-  sequencer.add(parcel, now);
+TEST_F(SequencerTest, ABundleSentTwiceCountsOnce) {
+  const Bundle bundle{1, {{5, 1, 1, std::make_shared<Batch>(Batch{.commands = {set_bid("A", 1)}}), 9}}};
+  sequencer.add(bundle, now);
   commit();
-  sequencer.add(parcel, now);
+  sequencer.add(bundle, now);
   EXPECT_EQ(sequencer.waiting_weight(), 0);
 }
 

@@ -69,11 +69,11 @@ std::size_t weight_of(const Batch& batch) {
   return weight;
 }
 
-Bytes encode_parcel(const Parcel& parcel) {
+Bytes encode_bundle(const Bundle& bundle) {
   Bytes bytes;
   Writer out(bytes);
-  out.varint(parcel.epoch);
-  for (const Submission& submission : parcel.submissions) {
+  out.varint(bundle.epoch);
+  for (const Submission& submission : bundle.submissions) {
     out.fixed(submission.origin);
     out.varint(submission.ticket);
     out.varint(submission.stream);
@@ -82,19 +82,19 @@ Bytes encode_parcel(const Parcel& parcel) {
   return bytes;
 }
 
-Parcel decode_parcel(ByteView bytes) {
+Bundle decode_bundle(ByteView bytes) {
   Reader in(bytes);
-  Parcel parcel;
-  parcel.epoch = in.bounded<Epoch>();
+  Bundle bundle;
+  bundle.epoch = in.bounded<Epoch>();
   while (!in.done()) {
-    Submission& submission = parcel.submissions.emplace_back();
+    Submission& submission = bundle.submissions.emplace_back();
     submission.origin = in.fixed<OriginId>();
     submission.ticket = in.varint();
     submission.stream = in.varint();
     submission.batch = std::make_shared<const Batch>(read_batch(in));
     submission.weight = weight_of(*submission.batch);
   }
-  return parcel;
+  return bundle;
 }
 
 }  // namespace kestrel::sequencer

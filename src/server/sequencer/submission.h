@@ -21,7 +21,7 @@ struct Submission {
 };
 
 /// Submissions of one origin, in ticket order. They may commit in `epoch` and in no other.
-struct Parcel {
+struct Bundle {
   Epoch epoch = 0;
   std::vector<Submission> submissions;
 };
@@ -29,8 +29,8 @@ struct Parcel {
 /// Roughly a batch's size in bytes before any coding. Never zero.
 std::size_t weight_of(const Batch& batch);
 
-Bytes encode_parcel(const Parcel& parcel);
+Bytes encode_bundle(const Bundle& bundle);
 /// Throws FormatError.
-Parcel decode_parcel(ByteView bytes);
+Bundle decode_bundle(ByteView bytes);
 
 }  // namespace kestrel::sequencer

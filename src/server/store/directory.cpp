@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/record/assert.h"
+
 namespace kestrel::store {
 namespace {
 
@@ -52,6 +54,7 @@ std::size_t Directory::position_for(Pages pages, std::string_view key) const {
 }
 
 Directory::Found Directory::pages_for(Pages pages, std::span<const std::string_view> keys) const {
+  KESTREL_ASSERT(keys.size() <= kKeysSoughtTogether);
   std::array<__uint128_t, kKeysSoughtTogether> prefixes{};
   std::array<std::size_t, kKeysSoughtTogether> positions{};
   std::ranges::transform(keys, prefixes.begin(), prefix_of);

@@ -125,7 +125,7 @@ class ModelTest : public testing::TestWithParam<unsigned> {
 
   std::mt19937 random_{GetParam()};
   Model model_;
-  os::ThreadPool pool_{"crew", 3};
+  os::ThreadPool pool_{"pool", 3};
 };
 
 TEST_P(ModelTest, StoreEqualsAMapOfRowsAtEveryVersion) {
@@ -156,7 +156,7 @@ TEST_P(ModelTest, StoreEqualsAMapOfRowsAtEveryVersion) {
 
 TEST(SharedWork, ThreadsMakeTheSameVersionAsOneDoes) {
   constexpr std::size_t kRecords = 30'000;
-  os::ThreadPool pool("crew", 3);
+  os::ThreadPool pool("pool", 3);
   store::Store alone = loaded_store(kRecords);
   store::Store shared = alone;
   Batch batch;

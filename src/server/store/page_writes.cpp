@@ -1,5 +1,7 @@
 #include "server/store/page_writes.h"
 
+#include "base/record/assert.h"
+
 namespace kestrel::store {
 namespace {
 
@@ -35,6 +37,7 @@ void reserve_characters(std::string& characters, std::size_t size) {
 }  // namespace
 
 void set_value(Page& page, std::size_t slot, std::size_t field, const Value& value) {
+  KESTREL_ASSERT(field < page.columns.size() && slot < page.slot_count());
   if (!has_value(value) && page.columns[field]->present[slot] == 0) return;
   Column& column = unshare(page.columns[field]);
   if (const auto* text = std::get_if<std::string>(&value); text != nullptr && column.textual) {
@@ -44,6 +47,7 @@ void set_value(Page& page, std::size_t slot, std::size_t field, const Value& val
 }
 
 void fill_slot(Page& page, std::size_t slot, const Row& row) {
+  KESTREL_ASSERT(slot < kSlotsPerPage && !page.holds(slot));
   if (slot >= page.slot_count()) resize_page(page, slot + 1);
   for (std::size_t field = 0; field < row.size(); ++field) set_value(page, slot, field, row[field]);
   page.key_tags[slot] = key_tag(page.key(slot));

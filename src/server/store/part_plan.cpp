@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/record/assert.h"
+
 namespace kestrel::store {
 
 PartPlan::Entry& PartPlan::entry_for(const LocatedCommand& command) {
@@ -75,7 +77,9 @@ void PartPlan::leave_out(std::span<const RecordId> removals) {
 }
 
 void PartPlan::write_edits(Edit* edits, Value* previous) const {
+  const Edit* const end = edits + edit_count_;
   for (const auto& [id, pending] : edited_) pending->write_edits(id, edits, previous);
+  KESTREL_ASSERT(edits == end);
 }
 
 }  // namespace kestrel::store

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/record/assert.h"
 #include "base/record/limits.h"
 #include "server/store/page_writes.h"
 #include "server/store/prefetch.h"
@@ -52,6 +53,7 @@ PageNumber Store::page_for(std::string_view key) const {
 }
 
 PageNumber Store::page_below(std::string_view key) const {
+  KESTREL_ASSERT(!key.empty());
   const std::size_t position = directory_->position_for(pages_, key);
   const bool starts_there = pages_[directory_->page_at(position)]->range.lower == key;
   return directory_->page_at(starts_there ? position - 1 : position);

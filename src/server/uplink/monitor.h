@@ -18,8 +18,8 @@ class Monitor {
   /// Called from the monitor's thread.
   struct Listeners {
     std::function<void()> on_heard;  ///< It has itself heard something new.
-    std::function<void(const wire::Block&)>
-        on_block;  ///< Each block of this lineage from a later epoch than its own.
+    /// Each block of this lineage from a later epoch than its own.
+    std::function<void(const wire::Block&)> on_block;
   };
 
   /// It raises `highest`, which must outlive it, with every block of the feed that it hears.

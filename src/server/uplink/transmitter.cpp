@@ -136,7 +136,7 @@ void Transmitter::run(const std::stop_token& stop) {
     }
     sent_at = clock_();
     datagrams.clear();
-    bell_.wait(stop, std::max(next, Instant()) - clock_());
+    wakeup_.wait(stop, std::max(next, Instant()) - clock_());
   }
 }
 

@@ -29,7 +29,7 @@ class Transmitter {
   /// Keeps a block for Broadcaster::overheard. It never waits for a version to be applied.
   void overhear(const wire::Block& block);
   /// Makes the thread poll at once.
-  void wake() { bell_.ring(); }
+  void wake() { wakeup_.notify(); }
 
   /// Takes the rate and the other air settings from `config`, and offers its signing key for use_offered_key.
   void reload(const settings::ServerConfig& config);
@@ -76,7 +76,7 @@ class Transmitter {
   std::mutex overheard_mutex_;
   std::vector<Overheard> overheard_;
 
-  os::Bell bell_;
+  os::Wakeup wakeup_;
   std::jthread thread_;
 };
 

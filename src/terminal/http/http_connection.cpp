@@ -49,14 +49,14 @@ asio::awaitable<Reply> run(const Handler* handler, HttpRequest request, Caller* 
 
 }  // namespace
 
-void HttpConnection::start(Tcp::socket socket, ServerState& server) {
+void HttpConnection::start(Tcp::socket socket, ListenerState& server) {
   const auto connection = std::make_shared<HttpConnection>(std::move(socket), server);
   // A failure to write ends serve(), and there is nobody left to tell.
   asio::co_spawn(connection->stream_.get_executor(), connection->serve(),
                  [connection](const std::exception_ptr&) {});
 }
 
-HttpConnection::HttpConnection(Tcp::socket socket, ServerState& server)
+HttpConnection::HttpConnection(Tcp::socket socket, ListenerState& server)
     : server_(server),
       admitted_(server.connections.size() < kMaxConnections),
       stream_(std::move(socket)),

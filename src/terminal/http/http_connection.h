@@ -11,7 +11,7 @@ namespace kestrel::http {
 class HttpConnection;
 
 /// What a server's connections share. Only the I/O thread changes it.
-struct ServerState {
+struct ListenerState {
   Handler handler;
   std::set<HttpConnection*> connections;
   std::vector<std::unique_ptr<asio::thread_pool>> idle_workers;  ///< One thread each.
@@ -21,9 +21,9 @@ struct ServerState {
 class HttpConnection final : public Caller, public std::enable_shared_from_this<HttpConnection> {
  public:
   /// The connection lives until it closes. `server` outlives it.
-  static void start(Tcp::socket socket, ServerState& server);
+  static void start(Tcp::socket socket, ListenerState& server);
 
-  HttpConnection(Tcp::socket socket, ServerState& server);
+  HttpConnection(Tcp::socket socket, ListenerState& server);
   HttpConnection(const HttpConnection&) = delete;
   HttpConnection& operator=(const HttpConnection&) = delete;
   ~HttpConnection() override;
@@ -53,7 +53,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   asio::awaitable<void> write_body(std::string text, bool more);
   asio::awaitable<void> linger();
 
-  ServerState& server_;
+  ListenerState& server_;
   bool admitted_;
   boost::beast::tcp_stream stream_;
   boost::beast::flat_buffer buffer_{kMaxHeadBytes};

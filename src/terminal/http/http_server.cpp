@@ -59,7 +59,7 @@ class HttpServer::Listener {
   }
 
   asio::io_context io_;
-  ServerState shared_;
+  ListenerState shared_;
   Tcp::acceptor acceptor_;
   config::HostPort address_;
   std::jthread thread_;  ///< Ends with the last connection.

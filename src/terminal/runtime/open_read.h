@@ -8,7 +8,7 @@ namespace kestrel::runtime {
 
 class OpenRead {
  public:
-  /// The station outlives it. Throws Refused.
+  /// `state` outlives it. Throws Refused.
   OpenRead(SharedState& state, const Request& request, std::optional<core::PinId> pin = {});
   OpenRead(const OpenRead&) = delete;
   OpenRead& operator=(const OpenRead&) = delete;

@@ -13,7 +13,7 @@ class Receiver {
  public:
   using CoreMaker = std::function<std::unique_ptr<core::TerminalCore>()>;
 
-  /// Returns once the station has its core, or throws what `make_core` threw. That runs on the new thread:
+  /// Returns once `state` has its core, or throws what `make_core` threw. That runs on the new thread:
   /// malloc keeps a heap for each thread, and a cache restored into one and renewed in another costs both.
   Receiver(SharedState& state, FloorPersister& floor_persister, std::unique_ptr<PacketSource> source,
            const CoreMaker& make_core);

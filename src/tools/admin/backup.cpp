@@ -23,8 +23,8 @@ std::filesystem::path fetch_fresh_checkpoint(const settings::ServerConfig& confi
     try {
       peers::PeerClient client(config, address);
       // A paused server should cost a few seconds, and not the time that a checkpoint may take.
-      client.ask(peers::Question::kStatus, {}, kAnswerTimeout);
-      client.ask(peers::Question::kCheckpointNow, {}, kCheckpointTimeout);
+      client.ask(peers::PeerRequest::kStatus, {}, kAnswerTimeout);
+      client.ask(peers::PeerRequest::kCheckpointNow, {}, kCheckpointTimeout);
       return client.fetch_checkpoint(folder).path;
     } catch (const peers::PeerError& error) {
       reasons += fmt::format("\n  {}", error.what());

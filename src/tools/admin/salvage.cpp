@@ -2,9 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "format/report_codec/change_codec.h"
 #include "server/cluster/log_folder.h"
-#include "server/sequencer/server_state.h"
+#include "server/sequencer/committed_state.h"
 #include "tools/admin/backup.h"
 
 namespace kestrel::admin {
@@ -31,22 +30,16 @@ void apply_log(const cluster::StoredLog& log, checkpoint::Checkpoint& state,
     problems.emplace_back("the log is of another lineage");
     return;
   }
-  Changes changes;
-  sequencer::ServerState server_state = sequencer::decode_server_state(state.server_state);
-  for (Version next = state.store.version() + 1; next <= log.position.head; ++next) {
+  sequencer::CommittedState committed(std::move(state));
+  for (Version next = committed.store().version() + 1; next <= log.position.head; ++next) {
     const std::optional<Bytes> bytes = log.entry(next);
     if (!bytes) {
       problems.push_back(fmt::format("the log no longer holds version {}", next));
       break;
     }
-    const sequencer::Entry entry = sequencer::decode_entry(*bytes);
-    if (entry.schema) state.store.extend_schema(*entry.schema);
-    report_codec::decode_changes(state.store.schema(), entry.commit.changes, changes);
-    state.store.apply(changes);
-    state.time = entry.commit.time;
-    server_state.apply(entry);
+    committed.apply(sequencer::decode_entry(*bytes));
   }
-  state.server_state = sequencer::encode_server_state(server_state);
+  state = committed.snapshot();
 }
 
 }  // namespace

@@ -13,16 +13,16 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json describe(const cluster::Roster::Row& row) {
-  const cluster::Standing standing =
-      row.standing.value_or(cluster::Standing{.description = "does not answer"});
+  const cluster::MemberStatus status =
+      row.status.value_or(cluster::MemberStatus{.description = "does not answer"});
   return {{"name", row.name},
-          {"reachable", row.standing.has_value()},
+          {"reachable", row.status.has_value()},
           {"seat", row.seat},
-          {"writes", standing.writes},
-          {"leads", standing.writes && !standing.follows},
-          {"etcd", standing.etcd_minor != 0 ? Json(fmt::format("3.{}", standing.etcd_minor)) : Json()},
-          {"version_on_disk", standing.position ? Json(standing.position->head) : Json()},
-          {"state", standing.description}};
+          {"writes", status.writes},
+          {"leads", status.writes && !status.follows},
+          {"etcd", status.etcd_minor != 0 ? Json(fmt::format("3.{}", status.etcd_minor)) : Json()},
+          {"version_on_disk", status.position ? Json(status.position->head) : Json()},
+          {"state", status.description}};
 }
 
 void print_table(const Json& members) {

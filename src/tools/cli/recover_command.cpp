@@ -15,14 +15,14 @@ namespace {
 /// Recovery discards every other log, so it must not pass over a better one.
 void check_others(const settings::ServerConfig& config, const cluster::Roster& roster,
                   const admin::Salvage& found) {
-  for (const auto& [name, seat, standing] : roster.rows()) {
+  for (const auto& [name, seat, status] : roster.rows()) {
     if (name == config.name) continue;
-    if (!standing || !standing->position) {
-      const bool surveyed = standing && standing->phase == cluster::Phase::kSurveyed;
+    if (!status || !status->position) {
+      const bool surveyed = status && status->phase == cluster::Phase::kSurveyed;
       fmt::print("{} {}.\n", name, surveyed ? "has no log" : "has not said what it holds, which may be more");
-    } else if (!found.log || standing->position->rank() > found.log->rank()) {
+    } else if (!found.log || status->position->rank() > found.log->rank()) {
       throw InputError(fmt::format("{} holds a better log, up to version {}. Recover there", name,
-                                   standing->position->head));
+                                   status->position->head));
     }
   }
 }

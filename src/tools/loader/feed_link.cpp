@@ -26,8 +26,8 @@ void append_request(std::string& requests, std::initializer_list<std::string_vie
 }
 
 FeedLink::Open::Open(const config::HostPort& server, const std::filesystem::path& authority)
-    : channel(server, authority, kReplyTimeout),
-      replies([this](std::string& bytes) { channel.receive(bytes); }) {}
+    : socket(server, authority, kReplyTimeout),
+      replies([this](std::string& bytes) { socket.receive(bytes); }) {}
 
 FeedLink::FeedLink(FeedAccess access, std::function<void(std::string_view)> on_trouble)
     : access_(std::move(access)), on_trouble_(std::move(on_trouble)) {
@@ -45,7 +45,7 @@ FeedLink::Open& FeedLink::connection() {
     std::string login;
     append_request(login,
                    {"AUTH", access_.publisher.empty() ? "default" : access_.publisher, access_.credential});
-    open_->channel.send(login);
+    open_->socket.send(login);
     open_->replies.next();
   }
   return *open_;
@@ -63,7 +63,7 @@ void FeedLink::run(const Exchange& exchange) {
     }
     try {
       if (sent < unanswered.size()) {
-        connection().channel.send(unanswered[sent++]);
+        connection().socket.send(unanswered[sent++]);
         continue;
       }
       exchange.read(connection().replies);

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "tools/loader/channel.h"
 #include "tools/loader/reply_reader.h"
+#include "tools/loader/server_socket.h"
 
 namespace kestrel::loader {
 
@@ -36,7 +36,7 @@ class FeedLink {
  private:
   struct Open {
     Open(const config::HostPort& server, const std::filesystem::path& authority);
-    Channel channel;
+    ServerSocket socket;
     ReplyReader replies;
   };
 

@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "tools/loader/channel.h"
+#include "tools/loader/server_socket.h"
 
 namespace kestrel::loader {
 namespace {

@@ -1,4 +1,4 @@
-// A supervisor's own standing, shared between its loop and the threads that answer the others.
+// A supervisor's own status, shared between its loop and the threads that answer the others.
 #pragma once
 
 #include <map>
@@ -9,11 +9,11 @@
 
 namespace kestrel::cluster {
 
-class OwnStanding {
+class OwnStatus {
  public:
-  explicit OwnStanding(LogFolder& folder);
+  explicit OwnStatus(LogFolder& folder);
 
-  [[nodiscard]] Standing get() const;
+  [[nodiscard]] MemberStatus get() const;
   /// Null unless it votes.
   [[nodiscard]] std::shared_ptr<etcd_log::EtcdClient> voter() const;
 
@@ -35,15 +35,15 @@ class OwnStanding {
 
   /// Holds for half a minute, or until that server is heard.
   void excuse(std::size_t server, Instant now);
-  /// Fills in this supervisor's standing, and those of the excused.
-  void complete(Standings& standings, std::size_t self, Instant now);
+  /// Fills in this supervisor's status, and those of the excused.
+  void complete(MemberStatuses& statuses, std::size_t self, Instant now);
 
  private:
   void store(const Promise& promise);
 
   LogFolder& folder_;
   mutable std::mutex mutex_;
-  Standing standing_;
+  MemberStatus status_;
   std::map<std::size_t, Instant> excused_until_;
   std::shared_ptr<etcd_log::EtcdClient> voter_;
 };

@@ -1,4 +1,4 @@
-// Where other threads leave work for this server's term as the broadcaster.
+// Where other threads leave work for this server while it is the broadcaster.
 #pragma once
 
 #include <mutex>
@@ -8,11 +8,11 @@
 
 namespace kestrel::ingest {
 
-/// Safe to call from any thread. Each call that leaves work says whether a term is there to take it.
-class Intake {
+/// Safe to call from any thread. Each call that leaves work says whether a session is there to take it.
+class LeaderInbox {
  public:
   struct Work {
-    std::vector<sequencer::Parcel> parcels;  ///< Bounded by their origins' outboxes.
+    std::vector<sequencer::Bundle> bundles;  ///< Bounded by each origin's InflightBatches.
     std::optional<std::string> successor;    ///< Empty text leaves the choice to the broadcaster.
     std::optional<Schema> schema;
   };
@@ -24,10 +24,10 @@ class Intake {
   }
   void close() { open(0); }
 
-  bool offer(sequencer::Parcel parcel) {
+  bool offer(sequencer::Bundle bundle) {
     const std::scoped_lock lock(mutex_);
-    if (epoch_ == 0 || parcel.epoch != epoch_) return false;
-    work_.parcels.push_back(std::move(parcel));
+    if (epoch_ == 0 || bundle.epoch != epoch_) return false;
+    work_.bundles.push_back(std::move(bundle));
     return true;
   }
   bool ask_to_hand_over(const std::string& successor) {
@@ -44,7 +44,7 @@ class Intake {
   /// Adds what has been left since the last call to `work`.
   void move_into(Work& work) {
     const std::scoped_lock lock(mutex_);
-    for (sequencer::Parcel& parcel : work_.parcels) work.parcels.push_back(std::move(parcel));
+    for (sequencer::Bundle& bundle : work_.bundles) work.bundles.push_back(std::move(bundle));
     if (work_.successor) work.successor = work_.successor;
     if (work_.schema) work.schema = work_.schema;
     work_ = {};

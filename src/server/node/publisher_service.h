@@ -1,13 +1,13 @@
-// The server as the RESP front door sees it.
+// The server as the RESP server sees it.
 #pragma once
 
 #include "server/node/node_context.h"
 
 namespace kestrel::node {
 
-class Service final : public resp::FeedService {
+class PublisherService final : public resp::FeedService {
  public:
-  explicit Service(NodeContext& node);
+  explicit PublisherService(NodeContext& node);
 
   [[nodiscard]] std::shared_ptr<const Schema> schema() const override;
   [[nodiscard]] std::uint64_t air_bits_per_second() const override;
@@ -25,7 +25,7 @@ class Service final : public resp::FeedService {
   std::atomic<std::uint64_t> streams_ = 0;
   std::mutex mutex_;
   Readers readers_;
-  os::Bell bell_;
+  os::Wakeup wakeup_;
   std::jthread thread_;
 };
 

@@ -1,4 +1,4 @@
-#include "server/node/service.h"
+#include "server/node/publisher_service.h"
 
 #include "base/os/clock.h"
 #include "server/sequencer/timing.h"
@@ -25,37 +25,39 @@ class Stream final : public resp::PublishStream {
 
 }  // namespace
 
-Service::Service(NodeContext& node)
+PublisherService::PublisherService(NodeContext& node)
     : node_(node), thread_([this](const std::stop_token& stop) { serve_reads(stop); }) {}
 
-std::shared_ptr<const Schema> Service::schema() const {
+std::shared_ptr<const Schema> PublisherService::schema() const {
   // An old checkpoint's schema may lack a field that the feed has by now.
   return node_.node_status.role() >= failover::Role::kStandby ? node_.state_machine.schema() : nullptr;
 }
 
-std::uint64_t Service::air_bits_per_second() const { return node_.transmitter.rate_bits_per_second(); }
+std::uint64_t PublisherService::air_bits_per_second() const {
+  return node_.transmitter.rate_bits_per_second();
+}
 
-std::unique_ptr<resp::PublishStream> Service::open_stream() {
+std::unique_ptr<resp::PublishStream> PublisherService::open_stream() {
   return std::make_unique<Stream>(node_, ++streams_);
 }
 
-void Service::heard_from(const std::string& publisher) {
+void PublisherService::heard_from(const std::string& publisher) {
   node_.publishers.heard_from(publisher, os::local_now());
 }
 
-void Service::read(std::function<void(const store::Store*)> reader) {
+void PublisherService::read(std::function<void(const store::Store*)> reader) {
   std::unique_lock lock(mutex_);
   if (readers_.size() >= kMostWaitingReads) {
     lock.unlock();
     return reader(nullptr);
   }
   readers_.push_back(std::move(reader));
-  bell_.ring();
+  wakeup_.notify();
 }
 
-void Service::serve_reads(const std::stop_token& stop) {
+void PublisherService::serve_reads(const std::stop_token& stop) {
   for (bool last = false; !last;) {
-    bell_.wait(stop, sequencer::kHeartbeatLifetime);
+    wakeup_.wait(stop, sequencer::kHeartbeatLifetime);
     last = stop.stop_requested();
     Readers readers;
     {

@@ -1,4 +1,4 @@
-// What all the connections of one front door share.
+// What all the connections of one RESP server share.
 #pragma once
 
 #include <algorithm>
@@ -11,7 +11,7 @@
 
 namespace kestrel::resp {
 
-struct Door {
+struct ListenerState {
   FeedService& feed;
   Accounts accounts;
   /// Tells the operator what a publisher cannot. Called from any thread, and perhaps very often.

@@ -1,4 +1,4 @@
-#include "server/node/answers.h"
+#include "server/node/peer_handlers.h"
 
 #include <algorithm>
 
@@ -9,10 +9,10 @@
 namespace kestrel::node {
 namespace {
 
-bool take_parcel(NodeContext& node, const sequencer::Parcel& parcel) {
-  if (!node.intake.offer(parcel)) return false;
+bool take_bundle(NodeContext& node, const sequencer::Bundle& bundle) {
+  if (!node.leader_inbox.offer(bundle)) return false;
   // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
-  for (const sequencer::Submission& submission : parcel.submissions)
+  for (const sequencer::Submission& submission : bundle.submissions)
     node.publishers.heard_from(submission.batch->publisher, os::local_now());
   return true;
 }
@@ -48,7 +48,7 @@ void hand_over(NodeContext& node, const std::string& successor) {
     throw InputError(successor.empty() ? "no other server is ready"
                                        : "no server named " + in_quotes(successor) + " is ready");
   }
-  if (!node.intake.ask_to_hand_over(successor)) throw InputError("it is not the broadcaster");
+  if (!node.leader_inbox.ask_to_hand_over(successor)) throw InputError("it is not the broadcaster");
 }
 
 /// A later schema may only append fields and groups, or data coded under the earlier one would be misread.
@@ -62,7 +62,7 @@ void extend_schema(NodeContext& node, Reader arguments) {
       !begins_with(later.groups, present->groups)) {
     throw InputError("the schema has changed meanwhile");
   }
-  if (!node.intake.propose(std::move(later))) throw InputError("it is not the broadcaster");
+  if (!node.leader_inbox.propose(std::move(later))) throw InputError("it is not the broadcaster");
 }
 
 void checkpoint_now(NodeContext& node) {
@@ -88,28 +88,28 @@ Bytes present_schema(const NodeContext& node) {
 
 }  // namespace
 
-peers::PeerServer::Handlers answers_of(NodeContext& node, std::function<std::string()> status) {
-  const auto answer = [&node, status = std::move(status)](peers::Question question,
+peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<std::string()> status) {
+  const auto answer = [&node, status = std::move(status)](peers::PeerRequest request,
                                                           ByteView arguments) -> Bytes {
-    switch (question) {
-      case peers::Question::kHeartbeat:
+    switch (request) {
+      case peers::PeerRequest::kHeartbeat:
         take_heartbeat(node, peers::decode_heartbeat(arguments));
         return {};
-      case peers::Question::kParcel:
-        return {static_cast<std::uint8_t>(take_parcel(node, sequencer::decode_parcel(arguments)))};
-      case peers::Question::kStatus: {
+      case peers::PeerRequest::kBundle:
+        return {static_cast<std::uint8_t>(take_bundle(node, sequencer::decode_bundle(arguments)))};
+      case peers::PeerRequest::kStatus: {
         const std::string text = status();
         return {text.begin(), text.end()};
       }
-      case peers::Question::kHandOver:
+      case peers::PeerRequest::kHandOver:
         hand_over(node, std::string(as_text(arguments)));
         return {};
-      case peers::Question::kCheckpointNow:
+      case peers::PeerRequest::kCheckpointNow:
         checkpoint_now(node);
         return {};
-      case peers::Question::kSchema:
+      case peers::PeerRequest::kSchema:
         return present_schema(node);
-      case peers::Question::kExtendSchema:
+      case peers::PeerRequest::kExtendSchema:
         extend_schema(node, Reader(arguments));
         return {};
     }

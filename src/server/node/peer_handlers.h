@@ -6,6 +6,6 @@
 namespace kestrel::node {
 
 /// `status` gives this server's status as JSON.
-peers::PeerServer::Handlers answers_of(NodeContext& node, std::function<std::string()> status);
+peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<std::string()> status);
 
 }  // namespace kestrel::node

@@ -48,7 +48,7 @@ struct Promise {
   Lineage founding = 0;       ///< It saw this lineage begin, and has never voted since. It has lost nothing.
 };
 
-struct Standing {
+struct MemberStatus {
   Phase phase = Phase::kStopped;
   bool writes = false;     ///< It votes, and its last write committed.
   Lineage lineage = 0;     ///< Of the log that it votes in, or else of its permit.
@@ -67,7 +67,7 @@ struct Standing {
 };
 
 /// By each server's place in the settings. Empty where a supervisor did not answer.
-using Standings = std::vector<std::optional<Standing>>;
+using MemberStatuses = std::vector<std::optional<MemberStatus>>;
 
 constexpr std::size_t majority_of(std::size_t servers) { return servers / 2 + 1; }
 

@@ -16,13 +16,13 @@ class PassingError : public std::runtime_error {
 };
 
 /// Every call throws PassingError if the server fails, or does nothing for `timeout`.
-class Channel {
+class ServerSocket {
  public:
   /// `authority` is empty for plain TCP. A certificate that it does not vouch for is an InputError.
-  Channel(const config::HostPort& server, const std::filesystem::path& authority, Duration timeout);
-  ~Channel();
-  Channel(const Channel&) = delete;
-  Channel& operator=(const Channel&) = delete;
+  ServerSocket(const config::HostPort& server, const std::filesystem::path& authority, Duration timeout);
+  ~ServerSocket();
+  ServerSocket(const ServerSocket&) = delete;
+  ServerSocket& operator=(const ServerSocket&) = delete;
 
   void send(std::string_view bytes);
   /// Appends at least one byte.

@@ -1,4 +1,4 @@
-#include "tools/loader/channel.h"
+#include "tools/loader/server_socket.h"
 
 #include <fmt/format.h>
 
@@ -19,7 +19,7 @@ constexpr std::size_t kReadBytes = 64 * std::size_t{1024};
 
 }  // namespace
 
-class Channel::Socket {
+class ServerSocket::Socket {
  public:
   Socket(const config::HostPort& server, Duration timeout) : server_(server), timeout_(timeout) {
     Error error;
@@ -89,16 +89,17 @@ class Channel::Socket {
   std::size_t moved_ = 0;
 };
 
-Channel::Channel(const config::HostPort& server, const std::filesystem::path& authority, Duration timeout)
+ServerSocket::ServerSocket(const config::HostPort& server, const std::filesystem::path& authority,
+                           Duration timeout)
     : socket_(std::make_unique<Socket>(server, timeout)) {
   if (!authority.empty()) socket_->secure(authority);
 }
-Channel::~Channel() = default;
+ServerSocket::~ServerSocket() = default;
 
-void Channel::send(std::string_view bytes) {
+void ServerSocket::send(std::string_view bytes) {
   while (!bytes.empty()) bytes.remove_prefix(socket_->send_some(asio::buffer(bytes)));
 }
 
-void Channel::receive(std::string& bytes) { bytes += socket_->receive_some(); }
+void ServerSocket::receive(std::string& bytes) { bytes += socket_->receive_some(); }
 
 }  // namespace kestrel::loader

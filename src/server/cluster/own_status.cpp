@@ -1,0 +1,121 @@
+#include "server/cluster/own_status.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/etcd_log/etcd_log.h"
+
+namespace kestrel::cluster {
+
+OwnStatus::OwnStatus(LogFolder& folder) : folder_(folder) {
+  status_.promise = folder.read_promise();
+  status_.description = "starting";
+  stopped();
+}
+
+MemberStatus OwnStatus::get() const {
+  const std::scoped_lock lock(mutex_);
+  return status_;
+}
+
+std::shared_ptr<etcd_log::EtcdClient> OwnStatus::voter() const {
+  const std::scoped_lock lock(mutex_);
+  return voter_;
+}
+
+void OwnStatus::describe(const std::string& description) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(status_.description, description) == description) return;
+  lock.unlock();
+  spdlog::info("log: {}", description);
+}
+
+void OwnStatus::stopped() {
+  const std::scoped_lock lock(mutex_);
+  voter_ = nullptr;
+  status_ = {
+      .stop = etcd_log::unique_number(), .promise = status_.promise, .description = status_.description};
+  status_.lineage = folder_.permitted_lineage();
+}
+
+void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voters& voters) {
+  const std::scoped_lock lock(mutex_);
+  status_.phase = Phase::kSurveyed;
+  status_.position = position;
+  status_.voters = voters;
+}
+
+bool OwnStatus::promise(std::uint64_t stop, const Promise& promise) {
+  const std::scoped_lock lock(mutex_);
+  if (status_.phase != Phase::kSurveyed || status_.stop != stop) return false;
+  if (promise.generation <= status_.promise.generation) return false;
+  store({promise.generation, std::max(promise.founding, status_.promise.founding)});
+  return true;
+}
+
+bool OwnStatus::begin_seeding(Generation generation) {
+  const std::scoped_lock lock(mutex_);
+  if (status_.promise.generation != generation) return false;
+  status_.phase = Phase::kStarting;
+  return true;
+}
+
+void OwnStatus::begin_joining() {
+  const std::scoped_lock lock(mutex_);
+  status_.phase = Phase::kStarting;
+}
+
+void OwnStatus::prepare_to_vote() {
+  const std::scoped_lock lock(mutex_);
+  if (status_.promise.founding != 0) store({status_.promise.generation, 0});
+}
+
+void OwnStatus::voting(std::shared_ptr<etcd_log::EtcdClient> member, Lineage lineage,
+                       std::uint32_t etcd_minor) {
+  const std::scoped_lock lock(mutex_);
+  voter_ = std::move(member);
+  status_.phase = Phase::kVoting;
+  status_.lineage = lineage;
+  status_.position.reset();
+  status_.holds_on = true;
+  status_.etcd_minor = etcd_minor;
+}
+
+void OwnStatus::wrote(bool follows) {
+  const std::scoped_lock lock(mutex_);
+  status_.writes = true;
+  status_.follows = follows;
+}
+
+void OwnStatus::failed_to_write(const Voters& voters) {
+  const std::scoped_lock lock(mutex_);
+  status_.writes = false;
+  status_.voters = voters;
+}
+
+void OwnStatus::hold_on(bool holds_on) {
+  const std::scoped_lock lock(mutex_);
+  status_.holds_on = holds_on;
+}
+
+void OwnStatus::excuse(std::size_t server, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  excused_until_[server] = now + std::chrono::seconds(30);
+}
+
+void OwnStatus::complete(MemberStatuses& statuses, std::size_t self, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  statuses[self] = status_;
+  std::erase_if(excused_until_,
+                [&](const auto& excuse) { return statuses[excuse.first] || now > excuse.second; });
+  if (excused_until_.size() >= majority_of(statuses.size())) return;
+  for (const auto& [server, until] : excused_until_) {
+    statuses[server] = {.phase = Phase::kSurveyed, .excused = true};
+  }
+}
+
+void OwnStatus::store(const Promise& promise) {
+  folder_.write_promise(promise);
+  status_.promise = promise;
+}
+
+}  // namespace kestrel::cluster

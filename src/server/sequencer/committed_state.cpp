@@ -1,0 +1,37 @@
+#include "server/sequencer/committed_state.h"
+
+#include "base/record/assert.h"
+#include "format/report_codec/change_codec.h"
+
+namespace kestrel::sequencer {
+
+CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each)
+    : checkpoint_(std::move(checkpoint)),
+      server_state_(decode_server_state(std::exchange(checkpoint_.server_state, {}))),
+      for_each_(std::move(for_each)) {}
+
+void CommittedState::apply(const Entry& entry, const AroundWrite& around) {
+  store::Store& store = checkpoint_.store;
+  if (entry.commit.version != store.version() + 1) throw FormatError("a log entry is out of order");
+  report_codec::decode_changes(entry.schema ? *entry.schema : store.schema(), entry.commit.changes, changes_);
+  const auto write = [&] {
+    if (entry.schema) store.extend_schema(*entry.schema);
+    return store.apply(changes_, for_each_);
+  };
+  if (around) {
+    around(changes_, write);
+  } else {
+    write();
+  }
+  KESTREL_ASSERT(store.version() == entry.commit.version);
+  checkpoint_.time = entry.commit.time;
+  server_state_.apply(entry);
+}
+
+checkpoint::Checkpoint CommittedState::snapshot() const {
+  checkpoint::Checkpoint copy = checkpoint_;
+  copy.server_state = encode_server_state(server_state_);
+  return copy;
+}
+
+}  // namespace kestrel::sequencer

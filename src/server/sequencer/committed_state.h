@@ -1,0 +1,36 @@
+// What a checkpoint and the log's entries after it add up to. Servers, salvage and the simulation share it.
+#pragma once
+
+#include "server/checkpoint/checkpoint.h"
+#include "server/sequencer/server_state.h"
+
+namespace kestrel::sequencer {
+
+class CommittedState {
+ public:
+  /// Is given an entry's decoded changes, and must call `write` once. Only that call changes the store, so
+  /// this is the place to lock readers out, and to tell the broadcaster.
+  using AroundWrite = std::function<void(const Changes& changes, const std::function<Replaced()>& write)>;
+
+  /// Throws FormatError if the checkpoint's server state cannot be read.
+  explicit CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each = nullptr);
+
+  /// Moves to the next version. Throws FormatError if the entry does not fit, and must then not be used
+  /// again.
+  void apply(const Entry& entry, const AroundWrite& around = nullptr);
+  /// Cheap, since it shares the store's pages.
+  [[nodiscard]] checkpoint::Checkpoint snapshot() const;
+
+  [[nodiscard]] Lineage lineage() const { return checkpoint_.lineage; }
+  [[nodiscard]] FeedTime time() const { return checkpoint_.time; }
+  [[nodiscard]] const store::Store& store() const { return checkpoint_.store; }
+  [[nodiscard]] const ServerState& server_state() const { return server_state_; }
+
+ private:
+  checkpoint::Checkpoint checkpoint_;  ///< Kept current, but for its server state.
+  ServerState server_state_;
+  ForEach for_each_;
+  Changes changes_;  ///< Kept for its memory.
+};
+
+}  // namespace kestrel::sequencer
