@@ -1,6 +1,7 @@
 """The examples, and the library as others take it: installed, as a wheel and from a git URL."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -44,6 +45,14 @@ def assert_values_a_portfolio(packages, feed):
     assert output.startswith("250750.00 at version ")
 
 
+def assert_holds_only_a_terminal(binary):
+    """Each part has the namespace of its folder."""
+    held = set(re.findall(r"kestrel::(\w+)::", run("nm", "--demangle", binary)))
+    barred = {part.name for layer in ("server", "tools") for part in (ROOT / "src" / layer).iterdir()}
+    assert "page_codec" in held and not held & (barred | {"page_training"})
+    assert "grpc" not in run("ldd", binary)
+
+
 @pytest.fixture(scope="module")
 def git_url(tmp_path_factory):
     """A repository of the files as they are now, committed or not."""
@@ -79,7 +88,7 @@ def test_an_installed_library_serves_cmake_and_pkg_config(feed, tmp_path):
     flags = run("pkg-config", "--cflags", "--libs", "kestrel", PKG_CONFIG_PATH=description.parent).split()
     run("g++", "-std=c++20", examples / "read_prices.cpp", "-o", tmp_path / "plain", *flags)
     assert_reads_a_portfolio(tmp_path / "plain", feed, LD_LIBRARY_PATH=description.parent.parent)
-    assert "grpc" not in run("ldd", description.parent.parent / "libkestrel.so")
+    assert_holds_only_a_terminal(description.parent.parent / "libkestrel.so")
 
 
 def test_cmake_fetches_the_library_from_a_git_url(feed, git_url, tmp_path):
@@ -97,6 +106,7 @@ def test_cmake_fetches_the_library_from_a_git_url(feed, git_url, tmp_path):
     run("cmake", "-S", tmp_path, "-B", tmp_path / "build", "-G", "Ninja")
     run("cmake", "--build", tmp_path / "build")
     assert_reads_a_portfolio(tmp_path / "build/desk", feed)
+    assert_holds_only_a_terminal(next(tmp_path.rglob("libkestrel.so")))
 
 
 def test_pip_makes_a_typed_wheel_from_a_git_url(feed, git_url, tmp_path):
@@ -104,6 +114,7 @@ def test_pip_makes_a_typed_wheel_from_a_git_url(feed, git_url, tmp_path):
     run(*pip, "wheel", *offline, "-w", tmp_path, f"git+{git_url}#subdirectory=python")
     run(*pip, "install", *offline, "--target", tmp_path / "packages", *tmp_path.glob("kestrel-*.whl"))
     assert_values_a_portfolio(tmp_path / "packages", feed)
+    assert_holds_only_a_terminal(next(tmp_path.glob("packages/kestrel/_native*.so")))
     example = shutil.copy(ROOT / "examples/value_portfolio.py", tmp_path)
     run(
         sys.executable,

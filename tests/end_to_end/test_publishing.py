@@ -85,10 +85,14 @@ def test_redis_cli(feed):
     assert redis_cli(feed, input="MULTI\nHGET cli volume\nEXEC\n") == "OK\nQUEUED\n499\n"
 
 
-@pytest.mark.parametrize("module", ["ioredis5", "ioredis6"])
+@pytest.fixture(params=["ioredis5", "ioredis6"])
+def module(request):
+    if not (IOREDIS / "node_modules" / request.param).is_dir():
+        pytest.skip("needs: make ioredis")
+    return request.param
+
+
 def test_ioredis(feed, module):
-    if not (IOREDIS / "node_modules" / module).is_dir():
-        pytest.skip("needs: npm install --prefix tests/end_to_end/ioredis")
     subprocess.run(
         ["node", IOREDIS / "publish.js", module, str(feed.servers[0].port)], check=True, timeout=DEADLINE_S
     )
@@ -144,7 +148,6 @@ def test_tls_and_credentials(make_feed, tmp_path):
     assert "does not vouch" in kestrel(*load, stranger, check=False).stderr
 
 
-@pytest.mark.parametrize("module", ["ioredis5", "ioredis6"])
 def test_a_library_that_resends_never_reports_tryagain_for_a_write_that_committed(make_feed, module):
     feed = make_feed(start=False)
     server = feed.servers[0]
