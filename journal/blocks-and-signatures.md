@@ -3,7 +3,8 @@
 **The problem.** A terminal has 2% of a core for everything, and hears 3,333 packets a second, of which it loses
 1%. It must repair the losses, let nothing unsigned reach its cache, and merge two lines. Its buffers come out of
 its cache. Times below are from a 32-core AMD EPYC virtual machine that was shared with other work. Single calls
-were timed in a throwaway loop, and the whole receiver with `kestrel-lab receiver-cost`.
+were timed in a throwaway loop, and the whole receiver with `kestrel-lab receiver-cost`
+(`lab/receiver_cost` in a97ffdc).
 
 ## What to sign
 
@@ -39,7 +40,7 @@ about 0.1% of a core.
 ## Keeping unverified packets harmless
 
 A sliding window of block numbers is the obvious structure, and one forged packet with a high number or epoch would
-move it and deafen the terminal. So there is no window. Open blocks are found by epoch, lane, number and shape,
+move it and deafen the terminal. So there is no window. Open blocks are found by epoch, channel, number and shape,
 the idlest goes when memory is full, and a block is remembered as done only after its signature holds. A second line
 and a deposed sender then need no code of their own.
 

@@ -5,7 +5,7 @@ Now that `market` codes to 50 MB, one flat disk turns in 17 s, which already mee
 the machinery earns its keep.
 
 The rival is 668cc67: every page at one period, and no hot disk. Its parent, d927397, is the product. Both played the
-`quarter` run of `lab/scripts/weather_runs.py` side by side: `market` at scale 0.25 with a cache of 10 MB, which stands
+`quarter` run of `lab/measure/scripts/weather_runs.py` side by side: `market` at scale 0.25 with a cache of 10 MB, which stands
 for 40 MB at full size, and 30 terminals. There was one run of each, and neither broke a promise. The machine's load
 average was over 300, but both senders reached the same air, 754 and 759 packets a second.
 

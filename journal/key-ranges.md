@@ -12,8 +12,8 @@ page must split and a sparse one must merge, and a moved record airs whole.
 
 ## What was measured
 
-`kestrel-lab year` (f465321) feeds the same listings and delistings to the shipped store and to a model of dense ids
-(`lab/store_year/dense_ids.h`: lowest free id, 256 to a page), and codes both with the shipped page codec, trained afresh
+`kestrel-lab year` (measured at f465321; `lab/store_year` in a97ffdc) feeds the same listings and delistings to the shipped store and to a model of dense ids
+(its `dense_ids.h`: lowest free id, 256 to a page), and codes both with the shipped page codec, trained afresh
 at each row. Only the layout of dense ids was built. There was never a terminal for it, so the cost of absence proofs and
 scans is argued and not measured.
 

@@ -5,7 +5,7 @@
 A write was acknowledged once a monitor had heard it, on the assumption that terminals accept whatever a monitor does.
 They remember two things that a monitor forgot at each restart: the highest key and the highest lineage. So in 0.1.0 a
 key copied to one server, a restore on the offline bundles, or an old site powering on each gave a healthy feed that no
-terminal followed. `tests/test_backup_and_keys.py` and `tests/test_lineages.py` fail on that release.
+terminal followed. `tests/end_to_end/test_backup_and_keys.py` and `tests/end_to_end/test_lineages.py` fail on that release.
 
 ## Where the key's serial lives
 

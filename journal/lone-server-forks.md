@@ -3,7 +3,7 @@
 ## The problem
 
 A lone server that started from an old copy of its disk reused version numbers under the same lineage. In 0.1.0 a
-listening terminal then answered with one key from each history, which `tests/test_lineages.py` reproduces. Nothing on
+listening terminal then answered with one key from each history, which `tests/end_to_end/test_lineages.py` reproduces. Nothing on
 the disk can tell a copy from the original, and no other server can be asked.
 
 ## Options

@@ -1,6 +1,6 @@
 # Where old versions air, and whether a declared read should use them
 
-All runs here are from `lab/scripts/weather_runs.py`, on `market` at scale 0.25 with a cache of 10 MB. There was one of
+All runs here are from `lab/measure/scripts/weather_runs.py`, on `market` at scale 0.25 with a cache of 10 MB. There was one of
 each, at a load average of 300 or more, and none broke a promise.
 
 ## Beside the current values, or on a disk of their own

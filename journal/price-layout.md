@@ -8,7 +8,7 @@ common tick from a base, or an index into its own dictionary. A change is writte
 afresh if the value has no code. There is no log, and later airings are ignored. The broadcaster's forecast counts the
 packed size, so the schedule still knows what terminals hold.
 
-Both played the `quarter` run of `lab/scripts/weather_runs.py` side by side: `market` at scale 0.25 with a cache of 10 MB,
+Both played the `quarter` run of `lab/measure/scripts/weather_runs.py` side by side: `market` at scale 0.25 with a cache of 10 MB,
 and 30 terminals. There was one run of each, and neither broke a promise. The load average was over 300, so the
 milliseconds and the processor shares say only which is larger, if that.
 

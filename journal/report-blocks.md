@@ -41,7 +41,7 @@ their mean. With 21 parity packets the estimate falls about tenfold, for 1.7% of
 
 ## The second chance
 
-Each report airs again 1.1 s later in the bulk lane, where parity costs 7% instead of 100%. After a fade of 1 s the terminal
+Each report airs again 1.1 s later in the bulk channel, where parity costs 7% instead of 100%. After a fade of 1 s the terminal
 answers again in 1.5 s. Sending the xor of two reports would save at most a third of this, or 2% of the air, if recovery must
 still take under 2 s. We did not build it.
 

@@ -14,7 +14,7 @@ each column is cut into the ranges that suit this report, with a Huffman code fo
 id gaps, for which fields a record has (a frequent set becomes a range of one value, so no dictionary is needed), for lengths and
 for characters.
 
-Records that directly follow another get a lane of their own, because a requoted chain has times that are microseconds apart
+Records that directly follow another get a column set of their own, because a requoted chain has times that are microseconds apart
 while the rest are spread over the whole interval. Its gain was not measured apart.
 
 ## Differences against absolute values

@@ -23,7 +23,7 @@ left with an unknown outcome.
 ## Who says that it was heard
 
 "Heard up to version V" is true whoever says it, so every server merges it from its own monitor, from the others'
-pulses and from the log. A standby that took the batch usually hears the report itself and needs no message at all.
+heartbeats and from the log. A standby that took the batch usually hears the report itself and needs no message at all.
 
 It must mean every report up to V, because a terminal cannot use a report after a hole. So one report that nobody
 heard would block acknowledgements for ever, once it was too old to replay. The first idea was to let the number
@@ -47,8 +47,8 @@ Only coding the changes tells their size. The sequencer estimates from a learned
 codes again only if the estimate was wrong. The first batch in line is always coded, whatever the estimate, so one
 that can never fit is rejected at once.
 
-Fairness is by lanes, one for each publisher, served in order of bytes got through. Fixed finishing tags, as in
-packet schedulers, were dropped on paper: refused batches would still have pushed their lane's tags forward, so the
+Fairness is by queues, one for each publisher, served in order of bytes got through. Fixed finishing tags, as in
+packet schedulers, were dropped on paper: refused batches would still have pushed their queue's tags forward, so the
 heavier of two floods would starve.
 
 ## A batch of 100,000 records

@@ -36,7 +36,7 @@ interval keeps that and frees the fast link. A shorter wait showed that a monito
 it used to take the broadcaster's lock to pass on each block, and so went deaf while a large version was applied.
 
 When nobody is heard the wait doubles up to 8 s. That would make recovery slow, because after the air returns the hole
-must still be replayed. So pulses also carry the newest report heard beyond the hole, which cancels the back-off.
+must still be replayed. So heartbeats also carry the newest report heard beyond the hole, which cancels the back-off.
 
 ## Takeover storms
 

@@ -1,4 +1,4 @@
-// Records what is on air. It is written from docs/air-format.md, and shares no code with src/wire.
+// Records what is on air. It is written from docs/air-format.md, and shares no code with src/format/wire.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-/* The supervisors' protocol, for spin. tests/test_supervisor_model.py runs it.
+/* The supervisors' protocol, for spin. tests/end_to_end/test_supervisor_model.py runs it.
  *
  * Any supervisor may crash between any two steps, any number of times, and one disk may come back empty or
  * as it was at any earlier moment. Requests to add or promote a learner may land after their sender died.

@@ -1,4 +1,4 @@
-/* Which disks a seed may do without, for five servers. tests/test_supervisor_model.py runs it.
+/* Which disks a seed may do without, for five servers. tests/end_to_end/test_supervisor_model.py runs it.
  *
  * supervisors.pml checks the messages of a seed and a join, which are single steps here. This model adds what
  * only five servers have: quorums that shrink to two, two lost disks, and silent servers that do not vote.
