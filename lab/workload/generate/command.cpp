@@ -17,6 +17,8 @@ struct Options {
   std::optional<int> seconds;
   std::optional<int> tail_seconds;
   std::optional<int> terminals;
+  std::optional<std::string> weather;
+  std::optional<double> loss;
 };
 
 void run(const Options& options) {
@@ -27,6 +29,8 @@ void run(const Options& options) {
   scenario.seconds = options.seconds.value_or(scenario.seconds);
   scenario.tail_seconds = options.tail_seconds.value_or(scenario.tail_seconds);
   scenario.terminals = options.terminals.value_or(scenario.terminals);
+  if (options.weather) scenario.weather = weathers().at(*options.weather);
+  scenario.loss = options.loss.value_or(scenario.loss);
   write_workload(scenario, options.folder);
 }
 
@@ -45,6 +49,10 @@ void add_commands(CLI::App& app) {
       ->check(CLI::Range(0, 86'400));
   command.add_option("--terminals", options->terminals, "How many terminals read (default 1000)")
       ->check(CLI::Range(1, 300'000));
+  command.add_option("--weather", options->weather, "In place of the workload's own")
+      ->check(CLI::IsMember(weathers()));
+  command.add_option("--loss", options->loss, "The share of packets lost outside fades (default 0.01)")
+      ->check(CLI::Range(0.0, 1.0));
   command.add_option("--seed", options->seed, "Equal seeds give equal files");
   command.callback([options] { run(*options); });
 }

@@ -44,14 +44,10 @@ class Hostile : public Source {
     return wanted;
   }
 
-  [[nodiscard]] std::string price_fields() const override { return R"("payload")"; }
+  [[nodiscard]] ReadFields read_fields() const override { return {.few = R"("payload")"}; }
 
  private:
-  std::string payload() {
-    std::string hex;
-    while (hex.size() < 2 * kPayloadBytes) fmt::format_to(std::back_inserter(hex), "{:016x}", random_.bits());
-    return hex;
-  }
+  std::string payload() { return random_.hex(kPayloadBytes); }
 
   std::size_t records_;
   Random random_;

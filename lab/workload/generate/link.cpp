@@ -1,45 +1,49 @@
 #include "lab/workload/generate/link.h"
 
-#include <array>
 #include <cmath>
 #include <nlohmann/json.hpp>
+
+#include "lab/workload/generate/fades.h"
 
 namespace kestrel::lab::generate {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr double kLoss = 0.01;
 constexpr double kPacketBytes = 1500;
 constexpr double kBurstPackets = 8;
 
-Json loss_class(Weather weather, double bits_per_s) {
-  if (weather != Weather::kBurstyLoss) return {{"share", 1}, {"model", "independent"}, {"loss", kLoss}};
-  const double burst_ms = kBurstPackets * kPacketBytes * 8 / bits_per_s * 1000;
-  return {{"share", 1},
-          {"model", "gilbert-elliott"},
-          {"mean_good_ms", burst_ms * (1 - kLoss) / kLoss},
-          {"mean_bad_ms", burst_ms},
-          {"loss_good", 0},
-          {"loss_bad", 1}};
+Json independent(double share, double loss) {
+  return {{"share", share}, {"model", "independent"}, {"loss", loss}};
 }
 
-/// Each tenth of the terminals has fades of one length, and the last tenth has none.
+Json bursts(double share, double burst_ms, double clear_ms, double loss_in_burst) {
+  return {{"share", share},           {"model", "gilbert-elliott"},
+          {"mean_good_ms", clear_ms}, {"mean_bad_ms", burst_ms},
+          {"loss_good", 0},           {"loss_bad", loss_in_burst}};
+}
+
+Json loss_classes(const Scenario& scenario, double bits_per_s) {
+  if (scenario.weather == Weather::kStorm) {
+    constexpr double kNearlyAll = 0.98;
+    return {independent(0.25, scenario.loss), bursts(0.25, 20, 1980, kNearlyAll),
+            bursts(0.25, 200, 4800, kNearlyAll), bursts(0.25, 1000, 14'000, kNearlyAll)};
+  }
+  if (scenario.weather != Weather::kBurstyLoss || scenario.loss == 0)
+    return Json::array({independent(1, scenario.loss)});
+  const double burst_ms = kBurstPackets * kPacketBytes * 8 / bits_per_s * 1000;
+  return Json::array({bursts(1, burst_ms, burst_ms * (1 - scenario.loss) / scenario.loss, 1)});
+}
+
 Json fades(const Scenario& scenario) {
-  constexpr std::array kLengthsMs = {200, 500, 1000, 3000, 10'000, 30'000, 120'000, 600'000, 780'000};
-  constexpr int kFirstFadeMs = 75'000;
-  constexpr int kClearMs = 60'000;
   Json list = Json::array();
-  for (int region = 0; scenario.weather == Weather::kFades && region < std::ssize(kLengthsMs); ++region) {
-    const int length = kLengthsMs[region];
-    for (int start = kFirstFadeMs + 1700 * region; start + length < scenario.seconds * 1000;
-         start += length + kClearMs) {
-      list.push_back({{"start_ms", start},
-                      {"length_ms", length},
-                      {"first", region / 10.0},
-                      {"share", 0.1},
-                      {"loss", 1}});
-    }
+  for (const Fade& fade : fades_of(scenario)) {
+    const auto regions = static_cast<double>(fade.regions);
+    list.push_back({{"start_ms", fade.start_ms},
+                    {"length_ms", fade.length_ms},
+                    {"first", static_cast<double>(fade.region) / regions},
+                    {"share", 1 / regions},
+                    {"loss", fade.loss}});
   }
   return list;
 }
@@ -57,7 +61,7 @@ void write_link(TextFile& out, const Scenario& scenario) {
                      {"jitter_ms", 2},
                      {"reorder", {{"share", 0.0005}, {"extra_delay_ms", 5}}},
                      {"duplicate_share", 0.0005},
-                     {"loss", Json::array({loss_class(scenario.weather, bits_per_s)})},
+                     {"loss", loss_classes(scenario, bits_per_s)},
                      {"fades", fades(scenario)}};
   out.print("{}\n", link.dump(2));
 }

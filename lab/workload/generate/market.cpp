@@ -74,7 +74,9 @@ class Market : public Source {
     return written;
   }
 
-  [[nodiscard]] std::string price_fields() const override { return std::string(kPriceFields); }
+  [[nodiscard]] ReadFields read_fields() const override {
+    return {.few = kPriceFields, .link = "underlying"};
+  }
 
  private:
   void weigh_families() {

@@ -1,12 +1,15 @@
 // The seeded draws that workloads are made from.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
 #include <iterator>
 #include <random>
 #include <span>
+#include <string>
 
 namespace kestrel::lab::generate {
 
@@ -24,6 +27,13 @@ class Random {
   double normal() { return normal_(engine_); }
   double log_normal(double median, double sigma) { return median * std::exp(sigma * normal()); }
   double exponential(double mean) { return -mean * std::log1p(-unit()); }
+
+  std::string hex(std::size_t bytes) {
+    std::string digits;
+    while (digits.size() < 2 * bytes) digits += fmt::format("{:016x}", bits());
+    digits.resize(2 * bytes);
+    return digits;
+  }
 
   /// One of `choices`, the earlier ones more often.
   template <typename Choices>

@@ -7,7 +7,7 @@
 namespace kestrel::lab::generate {
 
 void write_reads(TextFile& out, const Scenario& scenario, const std::vector<Readable>& records,
-                 const std::string& price_fields);
+                 ReadFields fields);
 void write_popularity(TextFile& out, const Scenario& scenario, const std::vector<Readable>& records);
 
 }  // namespace kestrel::lab::generate

@@ -7,7 +7,8 @@
 
 namespace kestrel::lab::generate {
 
-enum class Weather : std::uint8_t { kIndependentLoss, kBurstyLoss, kFades };
+enum class Dataset : std::uint8_t { kMarket, kHostile, kWide, kRegistry, kSealed };
+enum class Weather : std::uint8_t { kClear, kBurstyLoss, kFades, kGaps, kStorm };
 
 /// A spell of a higher update rate. The first begins once terminals have tuned in.
 struct Surge {
@@ -17,13 +18,17 @@ struct Surge {
 
 /// Counts and rates are those of scale 1.
 struct Scenario {
-  bool random_records = false;
+  Dataset dataset = Dataset::kMarket;
   double updates_per_s = 20'000;
   Surge surge;
+  bool gusts = false;  ///< The rate keeps its mean, and is four times as high in a gust as between two.
   double listings_per_s = 1;  ///< As many keys are deleted.
   int listings_at_once = 1;
-  double dependent_share = 0;  ///< Of first reads.
-  Weather weather = Weather::kIndependentLoss;
+  double dependent_share = 0;     ///< Of first reads.
+  double hot_watch_share = 0;     ///< Of watchlists are drawn from the most popular records alone.
+  double watch_change_share = 0;  ///< Of a watchlist's repeats replace a tenth of its keys.
+  Weather weather = Weather::kClear;
+  double loss = 0.01;  ///< Of packets, apart from fades and a storm's bursts.
 
   int seconds = 300;       ///< For which reads are asked.
   int tail_seconds = 120;  ///< For which updates go on after that.
@@ -37,5 +42,6 @@ struct Scenario {
 };
 
 const std::map<std::string, Scenario>& scenarios();
+const std::map<std::string, Weather>& weathers();
 
 }  // namespace kestrel::lab::generate

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "lab/workload/generate/text_file.h"
@@ -16,6 +17,11 @@ struct Readable {
   double interest = 1;
 };
 
+struct ReadFields {
+  std::string_view few;   ///< What is read in place of whole records, as the inside of a JSON list.
+  std::string_view link;  ///< The field that dependent reads follow.
+};
+
 class Source {
  public:
   virtual ~Source() = default;
@@ -25,8 +31,7 @@ class Source {
   virtual std::vector<Readable> write_records(TextFile& out) = 0;
   /// Writes the batches of one interval. Returns how many records they update, which may pass `wanted`.
   virtual std::size_t write_updates(TextFile& out, std::int64_t at_ms, std::size_t wanted) = 0;
-  /// The first group's names, as the inside of a JSON list.
-  [[nodiscard]] virtual std::string price_fields() const = 0;
+  [[nodiscard]] virtual ReadFields read_fields() const = 0;
 };
 
 }  // namespace kestrel::lab::generate

@@ -4,9 +4,27 @@
 #include "lab/workload/generate/link.h"
 #include "lab/workload/generate/market.h"
 #include "lab/workload/generate/reads.h"
+#include "lab/workload/generate/registry.h"
+#include "lab/workload/generate/sealed.h"
+#include "lab/workload/generate/wide.h"
 
 namespace kestrel::lab::generate {
 namespace {
+
+std::unique_ptr<Source> source_of(const Scenario& scenario) {
+  switch (scenario.dataset) {
+    case Dataset::kHostile:
+      return hostile_source(scenario);
+    case Dataset::kWide:
+      return wide_source(scenario);
+    case Dataset::kRegistry:
+      return registry_source(scenario);
+    case Dataset::kSealed:
+      return sealed_source(scenario);
+    default:
+      return market_source(scenario);
+  }
+}
 
 void write_updates(TextFile& out, const Scenario& scenario, Source& source) {
   const std::int64_t end_ms = std::int64_t{scenario.seconds + scenario.tail_seconds} * 1000;
@@ -30,14 +48,13 @@ void write_workload(const Scenario& scenario, const std::filesystem::path& folde
     fill(file);
     file.finish();
   };
-  const std::unique_ptr<Source> source =
-      scenario.random_records ? hostile_source(scenario) : market_source(scenario);
+  const std::unique_ptr<Source> source = source_of(scenario);
   std::vector<Readable> records;
   write("schema.json", [&](TextFile& out) { source->write_schema(out); });
   write("link.json", [&](TextFile& out) { write_link(out, scenario); });
   write("records.csv", [&](TextFile& out) { records = source->write_records(out); });
   write("popularity.csv", [&](TextFile& out) { write_popularity(out, scenario, records); });
-  write("reads.jsonl", [&](TextFile& out) { write_reads(out, scenario, records, source->price_fields()); });
+  write("reads.jsonl", [&](TextFile& out) { write_reads(out, scenario, records, source->read_fields()); });
   write("updates.jsonl", [&](TextFile& out) { write_updates(out, scenario, *source); });
 }
 

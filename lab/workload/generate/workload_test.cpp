@@ -1,5 +1,6 @@
 #include "lab/workload/generate/workload.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 #include <zstd.h>
@@ -9,6 +10,9 @@
 #include <set>
 #include <sstream>
 #include <utility>
+
+#include "lab/workload/digest.h"
+#include "lab/workload/generate/fades.h"
 
 namespace kestrel::lab::generate {
 namespace {
@@ -103,6 +107,106 @@ TEST_F(Workload, HostileReadsAreInTimeOrderAndNameWholePortfolios) {
     ASSERT_EQ(read["symbols"].get<std::set<std::string>>().size(), 500U);
   }
   EXPECT_GT(previous_ms, 25'000);
+}
+
+// Figures are compared across releases on these files. Add a workload in place of changing one.
+TEST_F(Workload, TheWorkloadsThatHaveTargetsAreFrozen) {
+  const std::map<std::string, std::string> frozen = {{"market", "697b92d39025ab25"},
+                                                     {"wide", "8239f0ec4c57c66b"},
+                                                     {"storm", "ddcfc3dcd14b23d0"},
+                                                     {"registry", "0cabe83fc6e50ca6"},
+                                                     {"sealed", "965495efdddd5ada"}};
+  for (const auto& [name, expected] : frozen) {
+    write(name, 60);
+    workload::Digest digest = 0;
+    for (const char* file :
+         {"schema.json", "records.csv", "updates.jsonl", "reads.jsonl", "popularity.csv", "link.json"})
+      digest = workload::combine(workload::digest_text(contents(file)), digest);
+    EXPECT_EQ(fmt::format("{:016x}", digest), expected) << name;
+  }
+}
+
+TEST_F(Workload, WideUpdatesComeInGustsAndThreeInFourMoveAPrice) {
+  write("wide", 95);
+  std::vector<double> by_tenth_of_second(1000);
+  double updates = 0;
+  double moves = 0;
+  for (const std::string& line : lines("updates.jsonl")) {
+    const json batch = json::parse(line);
+    for (const json& fields : batch["set"]) {
+      ++updates;
+      ++by_tenth_of_second.at(batch["at_ms"].get<std::size_t>() / 100);
+      moves += fields.contains("buy") || fields.contains("sell") || fields.contains("traded") ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(updates / 100, 400, 30);
+  EXPECT_NEAR(moves / updates, 0.75, 0.01);
+  EXPECT_GT(std::ranges::max(by_tenth_of_second), 2.5 * updates / 1000);
+}
+
+TEST_F(Workload, WideWatchlistsChangeAndATenthOfFirstReadsFollowAKey) {
+  write("wide", 600);
+  std::set<json> watchlists;
+  double first_reads = 0;
+  double dependent = 0;
+  for (const std::string& line : lines("reads.jsonl")) {
+    const json read = json::parse(line);
+    if (read["watch"]) watchlists.insert(read["symbols"]);
+    first_reads += read["watch"] ? 0 : 1;
+    dependent += read.value("then_follow", "") == "reference" ? 1 : 0;
+  }
+  EXPECT_NEAR(static_cast<double>(watchlists.size()), 70, 25);
+  EXPECT_NEAR(dependent / first_reads, 0.1, 0.04);
+}
+
+TEST_F(Workload, RegistryKeysComeAndGoAndLinksMove) {
+  write("registry", 55);
+  const std::vector<std::string> keys = column(0);
+  EXPECT_TRUE(std::ranges::is_sorted(keys));
+  std::set<std::string> listed(keys.begin(), keys.end());
+  std::map<std::string, double> counts;
+  for (const std::string& line : lines("updates.jsonl")) {
+    const json batch = json::parse(line);
+    const json sets = batch.value("set", json::object());
+    for (const auto& [key, fields] : sets.items()) {
+      const bool listing = listed.insert(key).second;
+      ASSERT_EQ(listing, fields.contains("tax_id"));
+      if (fields.contains("parent")) ++counts[listing ? "listings" : "moves"];
+    }
+    for (const json& key : batch.value("delete", json::array())) {
+      ASSERT_TRUE(listed.erase(key) == 1 && !sets.contains(key));
+      ++counts["deletions"];
+    }
+  }
+  EXPECT_NEAR(counts["listings"], 240, 60);
+  EXPECT_NEAR(counts["deletions"], 240, 60);
+  EXPECT_NEAR(counts["moves"], 2400, 200);
+}
+
+TEST(Fades, AStormsTakeATwentiethOfTheTimeAndMostAreShort) {
+  constexpr int kSeconds = 20'000;
+  std::vector<std::int64_t> lengths;
+  double faded_share = 0;
+  for (const Fade& fade : fades_of({.weather = Weather::kStorm, .seconds = kSeconds, .tail_seconds = 0})) {
+    if (fade.loss < 1) continue;
+    lengths.push_back(fade.length_ms);
+    faded_share +=
+        static_cast<double>(fade.length_ms) / static_cast<double>(fade.regions) / (kSeconds * 1000);
+  }
+  std::ranges::sort(lengths);
+  EXPECT_NEAR(faded_share, 0.05, 0.002);
+  EXPECT_GE(lengths.front(), 300);
+  EXPECT_LT(lengths[lengths.size() * 4 / 5], 5000);
+  EXPECT_NEAR(static_cast<double>(lengths.back()), 290'000, 10'000);
+}
+
+TEST(Fades, GapsOfEveryLengthBeginOnceTerminalsAreTunedIn) {
+  std::set<std::int64_t> lengths;
+  for (const Fade& fade : fades_of({.weather = Weather::kGaps, .seconds = 90})) {
+    EXPECT_GT(fade.start_ms, 60'000);
+    lengths.insert(fade.length_ms);
+  }
+  EXPECT_EQ(lengths, (std::set<std::int64_t>{500, 1000, 3000, 5000, 10'000, 15'000, 30'000, 120'000}));
 }
 
 }  // namespace
