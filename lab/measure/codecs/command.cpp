@@ -5,6 +5,7 @@
 #include "base/record/grouping.h"
 #include "lab/measure/codecs/page_figures.h"
 #include "lab/measure/codecs/report_figures.h"
+#include "lab/measure/codecs/shuffled_load.h"
 #include "server/store/store_builder.h"
 #include "tools/importer/read_records.h"
 
@@ -17,19 +18,22 @@ struct Options {
   double interval_ms = 25;
   std::size_t model_bytes = 60'000;
   bool stale = false;
+  std::size_t shuffled_batch = 0;
 };
 
-store::Store load(const std::filesystem::path& folder) {
-  const std::string json(as_text(os::read_file(folder / "schema.json")));
+store::Store load(const Options& options) {
+  const std::string json(as_text(os::read_file(options.folder / "schema.json")));
   const importer::RecordSet records =
-      importer::read_records(folder / "records.csv", schema_from_json(json)).records;
-  store::StoreBuilder builder(schema_from_json(json, grouping_sample(records)));
+      importer::read_records(options.folder / "records.csv", schema_from_json(json)).records;
+  const Schema schema = schema_from_json(json, grouping_sample(records));
+  if (options.shuffled_batch != 0) return load_shuffled(schema, records, options.shuffled_batch);
+  store::StoreBuilder builder(schema);
   for (std::size_t index = 0; index < records.size(); ++index) builder.add(records.row(index));
   return builder.finish();
 }
 
 void run(const Options& options) {
-  store::Store store = load(options.folder);
+  store::Store store = load(options);
   const store::Store initial = store;
   if (options.seconds > 0 && std::filesystem::exists(options.folder / "updates.jsonl")) {
     print_report_figures(store, options.folder, from_seconds(options.interval_ms / 1000),
@@ -56,6 +60,8 @@ void add_commands(CLI::App& app) {
   command.add_option("--model-bytes", options->model_bytes, "The most that a group's model may take")
       ->capture_default_str();
   command.add_flag("--stale", options->stale, "Train on the records as they were before the updates");
+  command.add_option("--shuffled", options->shuffled_batch,
+                     "List the records in random order, this many in each version");
   command.callback([options] { run(*options); });
 }
 

@@ -21,6 +21,8 @@ constexpr std::size_t kTimedDecodes = 5000;
 struct GroupPages {
   std::vector<ColumnRefs> training;
   std::vector<ColumnRefs> held_out;
+  ColumnRefs training_keys;
+  ColumnRefs held_out_keys;
   double held_out_rows = 0;
 };
 
@@ -37,6 +39,7 @@ GroupPages divide_pages(const store::Store& store, GroupIndex group) {
     const bool trains = number % stride == 1;
     ColumnRefs& columns = (trains ? pages.training : pages.held_out).emplace_back();
     for (const FieldIndex field : store.schema().groups[group]) columns.push_back(page->columns[field].get());
+    (trains ? pages.training_keys : pages.held_out_keys).push_back(page->keys());
     if (!trains) pages.held_out_rows += rows_of(*page);
   }
   return pages;
@@ -77,12 +80,13 @@ double decode_time(const page_codec::PageCodec& codec, const std::vector<ColumnR
 }
 
 void print_columns(const page_codec::PageCodec& codec, const std::vector<Field>& fields,
-                   const std::vector<ColumnRefs>& pages, double rows_per_page) {
+                   const GroupPages& pages) {
   std::vector<double> bits(fields.size());
   double rows = 0;
-  for (std::size_t at = 0; at < pages.size(); at += pages.size() / kItemizedPages + 1) {
-    std::ranges::transform(bits, codec.bits_by_column(pages[at]), bits.begin(), std::plus());
-    rows += rows_per_page;
+  for (std::size_t at = 0; at < pages.held_out.size(); at += pages.held_out.size() / kItemizedPages + 1) {
+    const Column* keys = pages.held_out_keys[at];
+    std::ranges::transform(bits, codec.bits_by_column(pages.held_out[at], keys), bits.begin(), std::plus());
+    rows += static_cast<double>(std::ranges::count(keys->present, 1));
   }
   for (std::size_t at = 0; at < fields.size(); ++at)
     fmt::print("  {:<24}{:>8.2f}\n", fields[at].name, bits[at] / 8 / rows);
@@ -91,19 +95,22 @@ void print_columns(const page_codec::PageCodec& codec, const std::vector<Field>&
 /// Returns the bytes a row.
 double print_group(const store::Store& store, const store::Store& learned_from, GroupIndex group,
                    std::size_t max_model_bytes) {
-  GroupPages pages = divide_pages(store, group);
-  pages.training = divide_pages(learned_from, group).training;
+  const GroupPages pages = divide_pages(store, group);
+  const GroupPages earlier = divide_pages(learned_from, group);
   const std::vector<Field> fields = store.schema().fields_of(group);
   const page_training::DecodeBudget budget =
       group <= kFirstGroup ? page_training::DecodeBudget::kInstant : page_training::DecodeBudget::kRelaxed;
   Bytes model;
   const double training = seconds_taken([&] {
-    model = page_training::train_page_codec(fields, pages.training, budget, max_model_bytes).serialize();
+    model = page_training::train_page_codec(fields, earlier.training, budget, max_model_bytes,
+                                            earlier.training_keys)
+                .serialize();
   });
   const page_codec::PageCodec codec = page_codec::PageCodec::parse(fields, model);
   std::vector<Bytes> coded;
   const double encoding = seconds_taken([&] {
-    for (const ColumnRefs& page : pages.held_out) coded.push_back(codec.encode(page));
+    for (const ColumnRefs& page : pages.held_out)
+      coded.push_back(codec.encode(page, pages.held_out_keys[coded.size()]));
   });
   check_round_trips(codec, pages.held_out, coded);
   double bytes = 0;
@@ -115,7 +122,7 @@ double print_group(const store::Store& store, const store::Store& learned_from, 
              decode_time(codec, pages.held_out, coded, group == kKeyGroup ? Access::kByKey : Access::kByRow),
              training, static_cast<double>(model.size()) / 1e3,
              static_cast<double>(codec.memory_bytes()) / 1e3);
-  print_columns(codec, fields, pages.held_out, pages.held_out_rows / page_count);
+  print_columns(codec, fields, pages);
   return bytes / pages.held_out_rows;
 }
 

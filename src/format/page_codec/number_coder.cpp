@@ -192,7 +192,7 @@ inline Symbol NumberCoder::encode_number(SymbolWriter& out, Cell& cell, int row)
       symbol = symbols.get(tree, *leaf);
     }
     if (symbol - Model::kFirstResidual < kResidualSymbols) {
-      const std::int64_t residual = read_residual(symbol - Model::kFirstResidual, symbols.plain);
+      const std::int64_t residual = read_residual(symbol - Model::kFirstResidual, symbols);
       cell.close(cell.grid().number_at(wrapping_add(cell.predicted_steps(leaf->choice), residual)), symbol);
     } else {
       cell.close(cell.resolve_shortcut(symbol), symbol);
@@ -201,17 +201,13 @@ inline Symbol NumberCoder::encode_number(SymbolWriter& out, Cell& cell, int row)
   in = symbols;
 }
 
-void NumberCoder::store(Column& column, int rows) const {
-  const SheetShape layout = sheet_.layout;
-  const std::int64_t* number = sheet_.numbers(0) + layout.number(model_.column);
-  const std::uint8_t* outcome = sheet_.traits(0) + layout.trait(model_.column, kOutcome);
-  std::uint8_t* const present = column.present.data();
-  std::int64_t* const numbers = column.numbers.data();
-  std::size_t row = 0;
-  for (const std::uint8_t slot : std::span(sheet_.slots).first(rows)) {
-    const std::uint8_t has_value = outcome[row * layout.traits_per_row()] != 0 ? 1 : 0;
-    present[slot] = has_value;
-    numbers[slot] = number[row++ * layout.numbers_per_row()] * has_value;
+void NumberCoder::store(Column& column, int begin, int end) const {
+  for (int row = begin; row < end; ++row) {
+    const std::size_t slot = sheet_.slots[row];
+    if (slot >= column.size() || sheet_.traits(row)[sheet_.layout.trait(model_.column, kOutcome)] == 0)
+      continue;
+    column.numbers[slot] = sheet_.numbers(row)[sheet_.layout.number(model_.column)];
+    column.present[slot] = 1;
   }
 }
 

@@ -16,8 +16,8 @@ class NumberCoder {
 
   /// Throws FormatError.
   void decode(SymbolReader& in, int begin, int end);
-  /// Copies the first `rows` rows to a column that has room for them.
-  void store(Column& column, int rows) const;
+  /// Copies rows to their slots, as far as the column has them.
+  void store(Column& column, int begin, int end) const;
 
  private:
   class Cell;

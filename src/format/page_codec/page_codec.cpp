@@ -1,8 +1,10 @@
 #include "format/page_codec/page_codec.h"
 
-#include <ranges>
+#include <numeric>
+#include <utility>
 
 #include "format/page_codec/plain_page.h"
+#include "format/page_codec/row_order.h"
 #include "format/page_codec/segment.h"
 
 namespace kestrel::page_codec {
@@ -11,11 +13,19 @@ struct PageCodec::Model : PageModel {};
 
 namespace {
 
-enum class PageForm : std::uint8_t { kPlain, kModelled };
+enum class PageForm : std::uint8_t {
+  kPlain,
+  kInOrder,    ///< Modelled, with a row for every slot in turn.
+  kReordered,  ///< Modelled, with the order of its rows spelled out.
+};
 
-Writer begin_page(Bytes& page, std::size_t slots, PageForm form) {
+/// A header is the number of slots, then this bit, then the form. It marks one text column that ascends.
+constexpr std::size_t kAscendingBit = 4;
+constexpr std::size_t kHeadersPerSize = 2 * kAscendingBit;
+
+Writer begin_page(Bytes& page, std::size_t slots, PageForm form, bool ascending = false) {
   Writer out(page);
-  out.varint(2 * slots + static_cast<std::size_t>(form));
+  out.varint(kHeadersPerSize * slots + (ascending ? kAscendingBit : 0) + static_cast<std::size_t>(form));
   return out;
 }
 
@@ -28,52 +38,96 @@ std::size_t modest_size(const ColumnRefs& columns) {
   return size;
 }
 
-/// A coded page, cut into its segments.
+/// A coded page, cut into its segments. A thread can have only one at a time.
 class PageParts {
  public:
-  PageParts(const PageModel& model, ByteView page) : model_(model), in_(page) {
-    const std::size_t header = in_.bounded(2 * kSlotsPerPage + 1);
-    slots_ = header / 2;
-    plain_ = static_cast<PageForm>(header % 2) == PageForm::kPlain;
-    if (!plain_ && model.columns.empty()) throw FormatError("a page was coded with another model");
+  PageParts(const PageModel& model, ByteView page) : in_(page) {
+    const std::size_t header = in_.bounded(kHeadersPerSize * (kSlotsPerPage + 1) - 1);
+    slots = header / kHeadersPerSize;
+    ascending = (header & kAscendingBit) != 0;
+    form = static_cast<PageForm>(header % kAscendingBit);
+    if (form == PageForm::kPlain) return;
+    if (form > PageForm::kReordered || model.columns.empty())
+      throw FormatError("a page was coded with another model");
+    read_order();
+    rows_in_each_ = rows_in_segment(order.size(), model.segment_rows);
+    for (std::size_t done = 0; done < order.size(); done += rows_in_each_)
+      bytes_[segments++] = done + rows_in_each_ < order.size() ? in_.sized() : in_.rest();
   }
 
-  [[nodiscard]] std::size_t slots() const { return slots_; }
-  [[nodiscard]] std::optional<Reader> plain_rows() const {
-    return plain_ ? std::optional(in_) : std::nullopt;
-  }
+  [[nodiscard]] Reader& plain_rows() { return in_; }
+  [[nodiscard]] ByteView bytes(std::size_t segment) const { return bytes_[segment]; }
+  [[nodiscard]] RowSlots rows(std::size_t segment) const { return segment_of(order, rows_in_each_, segment); }
 
-  /// Moves to the next segment, if there is one.
-  bool next() {
-    range = segment_of(slots_, model_.segment_slots, index_++);
-    bytes = range.end == slots_ ? in_.rest() : in_.sized();
-    return range.begin < range.end;
-  }
-
-  SlotRange range;
-  ByteView bytes;
+  std::size_t slots = 0;
+  PageForm form = PageForm::kPlain;
+  bool ascending = false;
+  RowSlots order;
+  std::size_t segments = 0;
 
  private:
-  const PageModel& model_;
+  void read_order() {
+    static constexpr auto kEverySlot = [] {
+      std::array<std::uint8_t, kSlotsPerPage> every{};
+      std::iota(every.begin(), every.end(), 0);
+      return every;
+    }();
+    order = std::span(kEverySlot).first(slots);
+    if (form == PageForm::kInOrder) return;
+    thread_local RowOrder spelled;
+    const ByteView rest = in_.rest();
+    bits::BitReader bits(rest);
+    read_row_order(bits, spelled, slots);
+    order = spelled;
+    in_ = Reader(rest.last(bits.bits_left() / 8));
+  }
+
+  static thread_local inline std::array<ByteView, kSlotsPerPage> bytes_;
   Reader in_;
-  std::size_t slots_ = 0;
-  bool plain_ = false;
-  std::size_t index_ = 0;
+  std::size_t rows_in_each_ = 0;
 };
 
-Bytes encode_modelled(const PageModel& model, const ColumnRefs& columns,
+Bytes encode_modelled(const PageModel& model, const ColumnRefs& columns, const Column* keys,
                       std::span<double> bits_by_column = {}) {
+  const Column& first = *columns.front();
+  const RowOrder order = order_rows(columns, keys);
+  const bool in_order = order.size() == first.size() && std::ranges::is_sorted(order);
+  const bool ascending =
+      columns.size() == 1 && first.textual &&
+      std::ranges::is_sorted(order, {}, [&](std::uint8_t slot) { return first.text(slot); });
   Bytes page;
-  const std::size_t slots = columns.front()->size();
-  Writer out = begin_page(page, slots, PageForm::kModelled);
-  for (std::size_t index = 0, done = 0; done < slots; ++index) {
-    const SlotRange range = segment_of(slots, model.segment_slots, index);
-    const Bytes segment = write_segment(model, columns, range, bits_by_column);
-    done = range.end;
-    if (done < slots) out.varint(segment.size());
+  Writer out =
+      begin_page(page, first.size(), in_order ? PageForm::kInOrder : PageForm::kReordered, ascending);
+  if (!in_order) {
+    bits::BitWriter spelled;
+    write_row_order(spelled, order, first.size());
+    out.raw(spelled.bytes());
+  }
+  const std::size_t rows_in_each = rows_in_segment(order.size(), model.segment_rows);
+  for (std::size_t index = 0; index * rows_in_each < order.size(); ++index) {
+    const Bytes segment =
+        write_segment(model, columns, segment_of(order, rows_in_each, index), bits_by_column);
+    if ((index + 1) * rows_in_each < order.size()) out.varint(segment.size());
     out.raw(segment);
   }
   return page;
+}
+
+/// Moves text from the order of the rows to that of the slots.
+void sort_characters(Column& column, RowSlots order) {
+  thread_local std::string unsorted;
+  unsorted.assign(column.characters);
+  std::array<std::uint32_t, kSlotsPerPage> begins;
+  for (std::uint32_t begin = 0; const std::uint8_t slot : order) {
+    if (slot < column.size() && column.present[slot] != 0)
+      begins[slot] = std::exchange(begin, static_cast<std::uint32_t>(column.numbers[slot]));
+  }
+  column.characters.clear();
+  for (std::size_t slot = 0; slot < column.size(); ++slot) {
+    if (column.present[slot] == 0) continue;
+    column.characters.append(unsorted, begins[slot], column.numbers[slot] - begins[slot]);
+    column.numbers[slot] = std::ssize(column.characters);
+  }
 }
 
 /// A slot without text ends where the one before it does.
@@ -96,8 +150,8 @@ PageCodec PageCodec::parse(const std::vector<Field>& fields, ByteView model) {
 
 Bytes PageCodec::serialize() const { return write_page_model(*model_); }
 
-Bytes PageCodec::encode(const ColumnRefs& columns) const {
-  Bytes modelled = model_->columns.empty() ? Bytes() : encode_modelled(*model_, columns);
+Bytes PageCodec::encode(const ColumnRefs& columns, const Column* keys) const {
+  Bytes modelled = model_->columns.empty() ? Bytes() : encode_modelled(*model_, columns, keys);
   if (!modelled.empty() && modelled.size() <= modest_size(columns)) return modelled;
   Bytes plain;
   Writer out = begin_page(plain, columns.empty() ? 0 : columns.front()->size(), PageForm::kPlain);
@@ -110,42 +164,41 @@ void PageCodec::decode(ByteView page, std::vector<Column>& columns, std::size_t 
   PageParts parts(*model_, page);
   columns.resize(model_->textual.size());
   for (std::size_t at = 0; at < columns.size(); ++at)
-    clear(columns[at], model_->textual[at], std::min(rows, parts.slots()));
-  if (std::optional<Reader> plain = parts.plain_rows()) {
-    read_plain_rows(*plain, columns);
+    clear(columns[at], model_->textual[at], std::min(rows, parts.slots));
+  if (parts.form == PageForm::kPlain) {
+    read_plain_rows(parts.plain_rows(), columns);
     return;
   }
-  while (parts.next() && parts.range.begin < rows) {
-    if (parts.range.end > first) read_segment(*model_, parts.bytes, parts.range, columns);
-  }
+  for (std::size_t segment = 0; segment < parts.segments; ++segment)
+    read_segment(*model_, parts.bytes(segment), parts.rows(segment), first, columns);
   for (Column& column : columns) {
-    if (column.textual) fill_ends(column);
+    if (!column.textual) continue;
+    if (parts.form == PageForm::kReordered) sort_characters(column, parts.order);
+    fill_ends(column);
   }
 }
 
 std::optional<std::size_t> PageCodec::find(ByteView page, std::string_view text) const {
-  if (model_->textual != std::vector{true})
+  if (model_->textual.size() != 1 || !model_->textual.front())
     throw std::logic_error("only a page of one text column can be searched");
   PageParts parts(*model_, page);
-  if (std::optional<Reader> plain = parts.plain_rows()) return search_plain_rows(*plain, parts.slots(), text);
-  std::vector<std::pair<ByteView, SlotRange>> segments;
-  while (parts.next()) segments.emplace_back(parts.bytes, parts.range);
-  // From the last segment back, those that begin past the text are put off until all others have failed.
-  std::vector<std::pair<ByteView, SlotRange>> put_off;
-  for (const auto& [bytes, range] : std::views::reverse(segments)) {
-    const Sighting sighting = search_segment(*model_, bytes, range, text, range.begin != 0);
-    if (sighting.slot) return sighting.slot;
-    if (sighting.passed) put_off.emplace_back(bytes, range);
+  if (parts.form == PageForm::kPlain) return search_plain_rows(parts.plain_rows(), parts.slots, text);
+  std::size_t begin = 0;
+  std::size_t end = parts.segments;
+  while (parts.ascending && end - begin > 1) {
+    const std::size_t middle = (begin + end) / 2;
+    (begins_after(*model_, parts.bytes(middle), parts.rows(middle), text) ? end : begin) = middle;
   }
-  for (const auto& [bytes, range] : put_off) {
-    if (const auto slot = search_segment(*model_, bytes, range, text, false).slot) return slot;
+  for (std::size_t segment = begin; segment < end; ++segment) {
+    if (const auto slot = search_segment(*model_, parts.bytes(segment), parts.rows(segment), text))
+      return slot;
   }
   return std::nullopt;
 }
 
-std::vector<double> PageCodec::bits_by_column(const ColumnRefs& columns) const {
+std::vector<double> PageCodec::bits_by_column(const ColumnRefs& columns, const Column* keys) const {
   std::vector<double> bits(columns.size());
-  if (!model_->columns.empty()) encode_modelled(*model_, columns, bits);
+  if (!model_->columns.empty()) encode_modelled(*model_, columns, keys, bits);
   return bits;
 }
 

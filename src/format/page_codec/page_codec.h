@@ -15,18 +15,20 @@ class PageCodec {
   static PageCodec parse(const std::vector<Field>& fields, ByteView model);
   [[nodiscard]] Bytes serialize() const;
 
-  /// Codes up to kSlotsPerPage rows. Equal columns give equal bytes.
-  [[nodiscard]] Bytes encode(const ColumnRefs& columns) const;
+  /// Codes up to kSlotsPerPage rows. Equal columns give equal bytes. Given the page's `keys`, it codes the
+  /// rows in their order, which is far shorter if the slots are not. Decoding never needs them.
+  [[nodiscard]] Bytes encode(const ColumnRefs& columns, const Column* keys = nullptr) const;
   /// Replaces `columns` with at least the first `rows` rows, or all if there are fewer. Throws FormatError.
   /// Those before `first` may be left without values, which is quicker.
   void decode(ByteView page, std::vector<Column>& columns, std::size_t rows = kSlotsPerPage,
               std::size_t first = 0) const;
   /// A row that holds `text`, in a page of one text column. It is quicker than decode(), most of all when the
-  /// rows are in order. Throws FormatError.
+  /// rows were coded in order. Throws FormatError.
   [[nodiscard]] std::optional<std::size_t> find(ByteView page, std::string_view text) const;
 
   /// The bits that each column takes in encode(), for measurements. Zeros if nothing has been learned.
-  [[nodiscard]] std::vector<double> bits_by_column(const ColumnRefs& columns) const;
+  [[nodiscard]] std::vector<double> bits_by_column(const ColumnRefs& columns,
+                                                   const Column* keys = nullptr) const;
 
   /// What the model occupies in a terminal's cache.
   [[nodiscard]] std::size_t memory_bytes() const;

@@ -5,7 +5,7 @@
 namespace kestrel::page_codec {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kFormatVersion = 2;
 
 }  // namespace
 
@@ -27,7 +27,7 @@ Bytes write_page_model(const PageModel& model) {
   Bytes bytes;
   Writer out(bytes);
   out.varint(kFormatVersion);
-  out.varint(model.segment_slots - 1);
+  out.varint(model.segment_rows - 1);
   write_list(out, model.columns, [&](const ColumnModel& column) {
     std::visit([&](const auto& held) { out.varint(held.column); }, column);
     std::visit([&](const auto& held) { write_model(out, held); }, column);
@@ -39,7 +39,7 @@ PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes) {
   Reader in(bytes);
   if (in.varint() != kFormatVersion) throw FormatError("the page model has an unknown format version");
   PageModel model = plain_model(fields);
-  model.segment_slots = in.bounded(kSlotsPerPage - 1) + 1;
+  model.segment_rows = in.bounded(kSlotsPerPage - 1) + 1;
   KnownCells known(model.textual);
   model.columns = read_list(in, fields.size(), [&]() -> ColumnModel {
     if (model.textual[known.read_next_column(in)]) return read_text_model(in, known);

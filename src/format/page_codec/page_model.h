@@ -16,7 +16,7 @@ struct PageModel {
   [[nodiscard]] std::size_t heap_bytes() const;
 
   /// A longer page is cut into equal segments that each stand alone, so that one row can be had sooner.
-  std::size_t segment_slots = kSlotsPerPage;
+  std::size_t segment_rows = kSlotsPerPage;
   std::vector<bool> textual;         ///< By column.
   std::vector<ColumnModel> columns;  ///< In coding order. With none at all, pages are stored plainly.
 };

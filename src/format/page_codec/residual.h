@@ -1,8 +1,7 @@
 // A signed number as a symbol for its sign and size, and plain bits for the rest.
 #pragma once
 
-#include "format/bits/bit_stream.h"
-#include "format/page_codec/examples.h"
+#include "format/page_codec/symbol_stream.h"
 
 namespace kestrel::page_codec {
 
@@ -24,7 +23,7 @@ constexpr Spelling spell_residual(std::int64_t residual, Symbol first_symbol = 0
 }
 
 /// `symbol` is below kResidualSymbols.
-inline std::int64_t read_residual(std::size_t symbol, bits::BitReader& plain) {
+inline std::int64_t read_residual(std::size_t symbol, SymbolReader& in) {
   struct SizeClass {
     std::uint8_t leading;
     std::uint8_t bit_count;
@@ -38,7 +37,7 @@ inline std::int64_t read_residual(std::size_t symbol, bits::BitReader& plain) {
     return classes;
   }();
   const auto [leading, bit_count] = kClasses[symbol / 2];
-  const std::uint64_t magnitude = std::uint64_t{leading} << bit_count | plain.bits(bit_count);
+  const std::uint64_t magnitude = std::uint64_t{leading} << bit_count | in.bits(bit_count);
   const std::uint64_t negative = symbol % 2;
   return static_cast<std::int64_t>((magnitude ^ (0 - negative)) + negative);
 }

@@ -1,4 +1,4 @@
-// Some slots of a page, coded against a model: which are occupied, then their cells, a few rows at a time.
+// Some rows of a page, coded against a model so that they stand alone, a few rows of each column at a time.
 #pragma once
 
 #include "base/record/column.h"
@@ -6,33 +6,28 @@
 
 namespace kestrel::page_codec {
 
-struct SlotRange {
-  std::size_t begin = 0;
-  std::size_t end = 0;
-};
+/// The slot of each row.
+using RowSlots = std::span<const std::uint8_t>;
 
+/// How many of a page's rows each segment but the last has.
+std::size_t rows_in_segment(std::size_t rows, std::size_t segment_rows);
 /// The `index`th of a page's segments, which is empty if there are fewer.
-SlotRange segment_of(std::size_t slots, std::size_t segment_slots, std::size_t index);
-
-/// Gives the sheet a row for each slot of the range that has any value.
-void open_sheet(Sheet& sheet, const ColumnRefs& columns, SlotRange range);
+RowSlots segment_of(RowSlots page, std::size_t rows_in_each, std::size_t index);
 
 /// Adds to `bits_by_column`, if it is given, what each column took.
-Bytes write_segment(const PageModel& model, const ColumnRefs& columns, SlotRange range,
+Bytes write_segment(const PageModel& model, const ColumnRefs& columns, RowSlots slots,
                     std::span<double> bits_by_column = {});
 
 // These throw FormatError.
 
-/// Fills as much of the range as the columns reach. They have no values from its start on.
-void read_segment(const PageModel& model, ByteView bytes, SlotRange range, std::vector<Column>& columns);
+/// Fills the slots from `first` up to the columns' end. Text is appended in the order of the rows.
+void read_segment(const PageModel& model, ByteView bytes, RowSlots slots, std::size_t first,
+                  std::vector<Column>& columns);
 
-struct Sighting {
-  std::optional<std::size_t> slot;
-  bool passed = false;  ///< The segment's first text sorts after the one sought.
-};
-
-/// Looks for a text in a model's only column. With `sorted`, it gives up at once if the first is past it.
-Sighting search_segment(const PageModel& model, ByteView bytes, SlotRange range, std::string_view text,
-                        bool sorted);
+/// Whether the first text of a model's only column sorts after `text`.
+bool begins_after(const PageModel& model, ByteView bytes, RowSlots slots, std::string_view text);
+/// The slot that holds `text` in a model's only column.
+std::optional<std::size_t> search_segment(const PageModel& model, ByteView bytes, RowSlots slots,
+                                          std::string_view text);
 
 }  // namespace kestrel::page_codec

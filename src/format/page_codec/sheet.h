@@ -41,11 +41,11 @@ struct SheetShape {
 class Sheet {
  public:
   /// Makes room for a page, keeping the storage of the last one.
-  void reset(SheetShape new_layout) {
+  void reset(SheetShape new_layout, std::span<const std::uint8_t> new_slots) {
     layout = new_layout;
-    slots.clear();
-    grow(numbers_, (kRowsBack + kSlotsPerPage) * layout.numbers_per_row());
-    grow(traits_, (kRowsBack + kSlotsPerPage) * layout.traits_per_row());
+    slots.assign(new_slots.begin(), new_slots.end());
+    grow(numbers_, (kRowsBack + slots.size()) * layout.numbers_per_row());
+    grow(traits_, (kRowsBack + slots.size()) * layout.traits_per_row());
     grow(texts_, layout.columns);
     std::fill(numbers_.data(), numbers(0), 0);
     std::fill(traits_.data(), traits(0), 0);
@@ -53,8 +53,8 @@ class Sheet {
 
   [[nodiscard]] int rows() const { return static_cast<int>(slots.size()); }
   /// A cell without a value repeats the number above it.
-  std::int64_t* numbers(int row) { return &numbers_[index(row, layout.numbers_per_row())]; }
-  std::uint8_t* traits(int row) { return &traits_[index(row, layout.traits_per_row())]; }
+  std::int64_t* numbers(int row) { return numbers_.data() + index(row, layout.numbers_per_row()); }
+  std::uint8_t* traits(int row) { return traits_.data() + index(row, layout.traits_per_row()); }
   TextColumn& text(int column) {
     if (!texts_[column]) texts_[column] = std::make_unique<TextColumn>();
     return *texts_[column];

@@ -4,44 +4,69 @@
 #include <ranges>
 
 namespace kestrel::page_codec {
+namespace {
 
-// The state is written without its leading zero bytes. If words follow, it takes five to eight bytes, so
-// the total length tells how many.
-Bytes SymbolWriter::finish() const {
-  std::vector<std::uint32_t> words;
-  words.reserve(shares_.size() / 2);
-  std::uint64_t state = 0;
-  for (const Share& share : std::views::reverse(shares_)) {
-    if (state >> (64 - kProbabilityBits) >= share.size) {
-      words.push_back(static_cast<std::uint32_t>(state));
-      state >>= 32U;
-    }
-    state = state / share.size * kCertainty + state % share.size + share.start;
+constexpr std::size_t kWordBytes = kWordBits / 8;
+constexpr std::array<std::uint8_t, kWordBytes> kNoWord{};
+
+}  // namespace
+
+void SymbolWriter::raw(std::string_view bytes) {
+  for (std::size_t at = 0; at < bytes.size(); at += kWordBytes) {
+    const std::size_t count = std::min(kWordBytes, bytes.size() - at);
+    std::uint32_t word = 0;
+    std::memcpy(&word, bytes.data() + at, count);
+    bits(word, 8 * count);
   }
-  const std::size_t state_bytes = (bits::width_of(state) + 7) / 8;
-  Bytes bytes;
-  bytes.reserve(2 * sizeof state + words.size() * sizeof(std::uint32_t) + plain.bytes().size());
-  Writer out(bytes);
-  out.varint(state_bytes + words.size() * sizeof(std::uint32_t));
-  for (std::size_t byte = 0; byte < state_bytes; ++byte)
-    out.fixed(static_cast<std::uint8_t>(state >> 8 * byte));
-  std::ranges::reverse(words);
-  out.raw({reinterpret_cast<const std::uint8_t*>(words.data()), words.size() * sizeof(std::uint32_t)});
-  out.raw(plain.bytes());
+}
+
+// The words come first, and then the state without its leading zero bytes. If there are words, it takes five
+// to eight bytes, so the total length tells how many.
+Bytes SymbolWriter::finish() const {
+  std::vector<std::uint32_t> words(steps_.size() + 1);
+  std::size_t first = steps_.size();
+  std::uint64_t state = 0;
+  for (const Step& step : std::views::reverse(steps_)) {
+    const std::size_t due = state >> (64 - step.precision) >= step.size ? 1 : 0;
+    words[first - 1] = static_cast<std::uint32_t>(state);
+    first -= due;
+    state >>= kWordBits * due;
+    state = (state / step.size << step.precision) + state % step.size + step.start;
+  }
+  Bytes bytes((steps_.size() - first) * kWordBytes + (bits::width_of(state) + 7) / 8);
+  words.resize(steps_.size());
+  words.insert(words.end(),
+               {static_cast<std::uint32_t>(state), static_cast<std::uint32_t>(state >> kWordBits)});
+  std::copy_n(reinterpret_cast<const std::uint8_t*>(&words[first]), bytes.size(), bytes.begin());
   return bytes;
 }
 
 double SymbolWriter::bit_count() const {
-  auto bits = static_cast<double>(plain.bit_count());
-  for (const Share& share : shares_) bits += kProbabilityBits - std::log2(share.size);
+  double bits = 0;
+  for (const Step& step : steps_)
+    bits += static_cast<float>(step.precision) - std::log2(static_cast<float>(step.size));
   return bits;
 }
 
-SymbolReader::SymbolReader(Reader in) : words_(in.sized()), plain(in.rest()) {
-  const std::size_t size = words_.size();
-  const std::size_t state_bytes = size <= sizeof state_ ? size : (size - 1) % sizeof(std::uint32_t) + 5;
-  for (std::size_t byte = 0; byte < state_bytes; ++byte) state_ |= std::uint64_t{words_[byte]} << 8 * byte;
-  words_ = words_.subspan(state_bytes);
+SymbolReader::SymbolReader(ByteView bytes) : next_(kNoWord.data()), end_(next_) {
+  const std::size_t size = bytes.size();
+  const ByteView state = bytes.last(size <= sizeof state_ ? size : (size - 1) % kWordBytes + kWordBytes + 1);
+  for (const std::uint8_t byte : std::views::reverse(state)) state_ = state_ << 8U | byte;
+  if (size <= sizeof state_) return;
+  next_ = bytes.data();
+  end_ = state.data();
+}
+
+void SymbolReader::raw(std::span<char> out) {
+  SymbolReader in = *this;
+  std::size_t at = 0;
+  for (; at + kWordBytes <= out.size(); at += kWordBytes) {
+    const auto word = static_cast<std::uint32_t>(in.few_bits(kWordBits));
+    std::memcpy(&out[at], &word, sizeof word);
+  }
+  for (std::uint64_t rest = in.few_bits(8 * (out.size() - at)); at < out.size(); rest >>= 8U)
+    out[at++] = static_cast<char>(rest);
+  *this = in;
 }
 
 }  // namespace kestrel::page_codec

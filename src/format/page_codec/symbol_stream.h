@@ -1,4 +1,4 @@
-// Entropy coding: symbols by rANS (Duda's asymmetric numeral systems), and plain bits beside them.
+// Entropy coding by rANS (Duda's asymmetric numeral systems): symbols, and plain bits in the same stream.
 #pragma once
 
 #include "format/bits/bit_stream.h"
@@ -6,8 +6,10 @@
 
 namespace kestrel::page_codec {
 
+/// The state gives and takes this many bits at once.
+inline constexpr unsigned kWordBits = 32;
 /// The coder's state stays at or above this, once it has grown to it from zero.
-inline constexpr std::uint64_t kLeastState = std::uint64_t{1} << 32U;
+inline constexpr std::uint64_t kLeastState = std::uint64_t{1} << kWordBits;
 
 class SymbolWriter {
  public:
@@ -23,9 +25,9 @@ class SymbolWriter {
     const ContextTree::Leaf& leaf = tree.find(traits);
     const Spelling spelling = spell(leaf.choice);
     if (!add(leaf.table, spelling.symbol) && !add(tree.fallback, spelling.symbol)) {
-      plain.bits(spelling.symbol, kSymbolBits);
+      bits(spelling.symbol, kSymbolBits);
     }
-    plain.bits(spelling.bits, spelling.bit_count);
+    bits(spelling.bits, spelling.bit_count);
     return spelling;
   }
 
@@ -33,57 +35,88 @@ class SymbolWriter {
     choose(tree, traits, [symbol](std::size_t) { return Spelling{static_cast<Symbol>(symbol)}; });
   }
 
-  void reserve(std::size_t symbols) { shares_.reserve(symbols); }
+  /// `number` fits in `count` bits, of which there are at most 64.
+  void bits(std::uint64_t number, unsigned count) {
+    for (; count != 0; count -= std::min(count, kWordBits), number >>= kWordBits) {
+      steps_.push_back(
+          {static_cast<std::uint32_t>(number), 1, static_cast<std::uint8_t>(std::min(count, kWordBits))});
+    }
+  }
+  void raw(std::string_view bytes);
+
+  void reserve(std::size_t symbols) { steps_.reserve(symbols); }
   [[nodiscard]] Bytes finish() const;
 
-  /// All that has been written, give or take the few bytes that finish() adds.
+  /// All that has been written, give or take the byte that finish() adds.
   [[nodiscard]] double bit_count() const;
 
-  bits::BitWriter plain;
-
  private:
+  /// A share of the range from 0 to 2 ^ `precision`.
+  struct Step {
+    std::uint32_t start;
+    std::uint16_t size;
+    std::uint8_t precision;
+  };
+
   bool add(const SymbolTable& table, Symbol symbol) {
-    return shares_.emplace_back(table.share_of(symbol)).symbol != kEscape;
+    const Share share = table.share_of(symbol);
+    steps_.push_back({share.start, share.size, kProbabilityBits});
+    return share.symbol != kEscape;
   }
 
   std::span<Examples> examples_;
-  std::vector<Share> shares_;
+  std::vector<Step> steps_;
 };
 
-/// Any bytes give some symbols or a FormatError.
+/// Any bytes give some symbols, and never run out.
 class SymbolReader {
  public:
-  explicit SymbolReader(Reader in);
+  explicit SymbolReader(ByteView bytes);
 
   Symbol get(const ContextTree& tree, const ContextTree::Leaf& leaf) {
     Symbol symbol = take(leaf.table);
     if (symbol != kEscape) [[likely]]
       return symbol;
     symbol = take(tree.fallback);
-    return symbol != kEscape ? symbol : static_cast<Symbol>(plain.bits(kSymbolBits));
+    return symbol != kEscape ? symbol : static_cast<Symbol>(few_bits(kSymbolBits));
   }
 
   Symbol get(const ContextTree& tree, const std::uint8_t* traits) { return get(tree, tree.find(traits)); }
+
+  std::uint64_t bits(unsigned count) {
+    if (count <= kWordBits) [[likely]]
+      return few_bits(count);
+    const std::uint64_t low = few_bits(kWordBits);
+    return low | few_bits(count - kWordBits) << kWordBits;
+  }
+  void raw(std::span<char> out);
 
  private:
   Symbol take(const SymbolTable& table) {
     const auto point = static_cast<std::uint32_t>(state_ % kCertainty);
     const Share share = table.share_at(point);
-    state_ = share.size * (state_ / kCertainty) + point - share.start;
-    if (state_ < kLeastState && !words_.empty()) {
-      std::uint32_t word = 0;
-      std::memcpy(&word, words_.data(), sizeof word);
-      words_ = words_.subspan(sizeof word);
-      state_ = state_ << 32U | word;
-    }
+    refill(share.size * (state_ / kCertainty) + point - share.start);
     return share.symbol;
   }
 
-  ByteView words_;
-  std::uint64_t state_ = 0;
+  std::uint64_t few_bits(unsigned count) {
+    const std::uint64_t number = bits::low_bits(state_, count);
+    refill(state_ >> count);
+    return number;
+  }
 
- public:
-  bits::BitReader plain;
+  /// Without a branch, since no processor can tell when a word is due.
+  void refill(std::uint64_t state) {
+    std::uint32_t word = 0;
+    std::memcpy(&word, next_, sizeof word);
+    const std::uint64_t due = 0 - static_cast<std::uint64_t>(state < (next_ != end_ ? kLeastState : 0));
+    state_ = state ^ ((state ^ (state << kWordBits | word)) & due);
+    next_ += sizeof word & due;
+  }
+
+  const std::uint8_t* next_;
+  const std::uint8_t* end_;  ///< A word can be read there too.
+  std::uint64_t state_ = 0;
 };
 
 }  // namespace kestrel::page_codec

@@ -41,6 +41,11 @@ class TextColumn {
     if (cell(row).check == 0) return text(row) == whole;
     return whole.ends_with(cell(row).check) && text(row) == whole.substr(0, whole.size() - 1);
   }
+  [[nodiscard]] bool sorts_after(int row, std::string_view whole) const {
+    const std::string_view body = text(row);
+    if (cell(row).check == 0 || !whole.starts_with(body)) return body > whole;
+    return std::string_view(&cell(row).check, 1) > whole.substr(body.size());
+  }
   /// The length of all values so far, repeated ones too.
   [[nodiscard]] std::size_t given_bytes() const { return given_bytes_; }
 

@@ -51,9 +51,18 @@ void TextDecoder::read_run(SymbolReader& in, std::size_t count) {
   }
 }
 
+std::size_t TextDecoder::read_length(SymbolReader& in, Symbol part) {
+  note_capped(TextModel::kLastPart, part);
+  const Symbol symbol = in.get(tree(TextModel::kLength), traits_);
+  require(symbol < kResidualSymbols);
+  const auto length = static_cast<std::size_t>(read_residual(symbol, in));
+  require(length <= kMaxRecordBytes);
+  return length;
+}
+
 inline void TextDecoder::read_part(SymbolReader& in, Symbol symbol) {
   if (symbol >= part::kRaw) {
-    in.plain.raw(texts_.extend(symbol == part::kRaw ? in.plain.golomb(4) : above().size()));
+    in.raw(texts_.extend(symbol == part::kRaw ? read_length(in, symbol) : above().size()));
   } else if (symbol >= part::kFirstLastRun) {
     read_run(in, symbol - part::kFirstLastRun + 1);
   } else if (symbol >= part::kFirstSuffix) {
@@ -69,8 +78,8 @@ inline void TextDecoder::read_part(SymbolReader& in, Symbol symbol) {
     PieceBuffer buffer;
     texts_.append(spell_piece(model_.pieces[index], sheet_, row_, buffer));
   } else if (symbol == part::kMatch) {
-    const std::size_t from = in.plain.bits(bits::width_of(texts_.past().size()));
-    const std::size_t count = part::kShortestMatch + in.plain.bounded(kMaxRecordBytes, 2);
+    const std::size_t from = in.bits(bits::width_of(texts_.past().size()));
+    const std::size_t count = part::kShortestMatch + read_length(in, symbol);
     require(from + count <= texts_.past().size());
     texts_.repeat_past(from, count);
   } else {
@@ -112,7 +121,7 @@ inline void TextDecoder::build(SymbolReader& in, Symbol opened) {
     last_step_symbol_ = in.get(tree(TextModel::kStep), traits_);
     require(last_step_symbol_ < kResidualSymbols);
     last_step_ = {which < opening::kStepPlaces ? 1 : 2, which % opening::kStepPlaces,
-                  read_residual(last_step_symbol_, in.plain)};
+                  read_residual(last_step_symbol_, in)};
     take_step();
   } else if (opened < opening::kUnchecked) {
     read_parts(in, opened);
@@ -123,33 +132,46 @@ inline void TextDecoder::build(SymbolReader& in, Symbol opened) {
   }
 }
 
-void TextDecoder::decode(SymbolReader& in, int begin, int end) {
-  for (int row = begin; row < end; ++row) {
-    open(row);
-    Symbol opened = in.get(tree(TextModel::kOpening), traits_);
-    const bool unchecked = opened == opening::kUnchecked;
-    if (unchecked) opened = in.get(tree(TextModel::kOpening), traits_);
-    if (opened > opening::kAlternate) build(in, opened);
-    close(opened);
-    if (opened != opening::kAbsent) texts_.count_given(row);
-    if (model_.check == CheckRule::kNone) continue;
-    texts_.set_check(row, unchecked ? '\0' : check_digit(model_.check, texts_.text(row)));
-  }
+inline void TextDecoder::decode_row(SymbolReader& in, int row) {
+  open(row);
+  Symbol opened = in.get(tree(TextModel::kOpening), traits_);
+  const bool unchecked = opened == opening::kUnchecked;
+  if (unchecked) opened = in.get(tree(TextModel::kOpening), traits_);
+  if (opened > opening::kAlternate) build(in, opened);
+  close(opened);
+  if (opened != opening::kAbsent) texts_.count_given(row);
+  if (model_.check == CheckRule::kNone) return;
+  texts_.set_check(row, unchecked ? '\0' : check_digit(model_.check, texts_.text(row)));
 }
 
-void TextDecoder::store(Column& column, int rows) const {
-  const std::uint8_t* const outcomes = sheet_.traits(0) + own_traits_ + kOutcome;
-  const std::size_t stride = sheet_.layout.traits_per_row();
-  std::uint8_t* const present = column.present.data();
-  std::int64_t* const ends = column.numbers.data();
+[[gnu::flatten]] void TextDecoder::decode(SymbolReader& in, int begin, int end) {
+  SymbolReader symbols = in;
+  for (int row = begin; row < end; ++row) decode_row(symbols, row);
+  in = symbols;
+}
+
+[[gnu::flatten]] int TextDecoder::decode_until(SymbolReader& in, std::string_view text) {
+  SymbolReader symbols = in;
+  int row = 0;
+  for (; row < sheet_.rows(); ++row) {
+    decode_row(symbols, row);
+    if (texts_.equals(row, text)) break;
+  }
+  in = symbols;
+  return row;
+}
+
+void TextDecoder::store(Column& column, int begin, int end) const {
   std::size_t size = column.characters.size();
-  column.characters.resize(size + texts_.given_bytes() + rows + TextColumn::kSlack);
-  char* const characters = column.characters.data();
-  for (int row = 0; const std::uint8_t slot : std::span(sheet_.slots).first(rows)) {
-    if (outcomes[row++ * stride] == opening::kAbsent) continue;
-    size += texts_.copy_with_check(row - 1, characters + size);
-    present[slot] = 1;
-    ends[slot] = static_cast<std::int64_t>(size);
+  std::size_t most = size + TextColumn::kSlack;
+  for (int row = begin; row < end; ++row) most += has_value(row) ? texts_.cell(row).size + 1 : 0;
+  column.characters.resize(most);
+  for (int row = begin; row < end; ++row) {
+    const std::size_t slot = sheet_.slots[row];
+    if (slot >= column.size() || !has_value(row)) continue;
+    size += texts_.copy_with_check(row, column.characters.data() + size);
+    column.present[slot] = 1;
+    column.numbers[slot] = static_cast<std::int64_t>(size);
   }
   column.characters.resize(size);
 }

@@ -14,11 +14,17 @@ class TextDecoder : TextCursor {
   /// Rows come in order, and after the same rows of every column that the model refers to. Throws
   /// FormatError.
   void decode(SymbolReader& in, int begin, int end);
-  /// Copies the first `rows` rows to a column that has room for them. It leaves the ends of other slots
-  /// alone.
-  void store(Column& column, int rows) const;
+  /// Decodes from the first row up to one that holds `text`, and returns it, or else the number of rows.
+  int decode_until(SymbolReader& in, std::string_view text);
+  /// Copies rows to their slots, as far as the column has them. It leaves the ends of other slots alone.
+  void store(Column& column, int begin, int end) const;
 
  private:
+  [[nodiscard]] bool has_value(int row) const {
+    return sheet_.traits(row)[own_traits_ + kOutcome] != opening::kAbsent;
+  }
+  void decode_row(SymbolReader& in, int row);
+  std::size_t read_length(SymbolReader& in, Symbol part);
   void build(SymbolReader& in, Symbol opened);
   void copy_row(int row, std::size_t from, std::size_t count);
   void take_step();

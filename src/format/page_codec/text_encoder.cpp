@@ -61,8 +61,8 @@ Symbol TextEncoder::write_raw(SymbolWriter& out) {
   begin_parts(write_opening(out, opening::kFirstKeep));
   const bool as_above = text_.size() == above().size();
   write_symbol(out, as_above ? part::kRawAsAbove : part::kRaw, 0);
-  if (!as_above) out.plain.golomb(text_.size(), 4);
-  out.plain.raw(text_);
+  if (!as_above) write_length(out, part::kRaw, text_.size());
+  out.raw(text_);
   return opening::kFirstKeep;
 }
 
@@ -178,14 +178,20 @@ void TextEncoder::write_symbol(SymbolWriter& out, std::size_t symbol, std::size_
   out.put(tree(TextModel::kPart), traits_, symbol);
 }
 
+void TextEncoder::write_length(SymbolWriter& out, Symbol part, std::size_t length) {
+  note_capped(TextModel::kLastPart, part);
+  out.choose(tree(TextModel::kLength), traits_,
+             [&](std::size_t) { return spell_residual(static_cast<std::int64_t>(length)); });
+}
+
 void TextEncoder::write_part(SymbolWriter& out, const Part& chosen, std::size_t at) {
   write_symbol(out, chosen.symbol, at);
   if (chosen.symbol == part::kWord) {
     out.put(tree(TextModel::kWord), traits_, chosen.source);
     note_capped(TextModel::kLastWord, chosen.source);
   } else if (chosen.symbol == part::kMatch) {
-    out.plain.bits(chosen.source, bits::width_of(texts_.past().size()));
-    out.plain.golomb(chosen.size - part::kShortestMatch, 2);
+    out.bits(chosen.source, bits::width_of(texts_.past().size()));
+    write_length(out, part::kMatch, chosen.size - part::kShortestMatch);
   }
   note_capped(TextModel::kLastPart, chosen.symbol);
 }

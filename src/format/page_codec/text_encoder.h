@@ -29,6 +29,7 @@ class TextEncoder : TextCursor {
   Symbol write_parts(SymbolWriter& out);
   Symbol write_opening(SymbolWriter& out, std::size_t symbol);
   void write_symbol(SymbolWriter& out, std::size_t symbol, std::size_t at);
+  void write_length(SymbolWriter& out, Symbol part, std::size_t length);
   void write_part(SymbolWriter& out, const Part& chosen, std::size_t at);
   void write_runs(SymbolWriter& out, std::size_t begin, std::size_t end);
 

@@ -37,16 +37,15 @@ inline constexpr std::size_t kMaxRun = 32;
 inline constexpr std::size_t kMaxStay = 256;
 inline constexpr std::size_t kShortestMatch = 5;
 
-inline constexpr Symbol kWord = 0;  ///< The word's number follows.
-inline constexpr Symbol kMatch =
-    1;  ///< Earlier text of this page. Its place and length follow in plain bits.
+inline constexpr Symbol kWord = 0;   ///< The word's number follows.
+inline constexpr Symbol kMatch = 1;  ///< Earlier text of this page. Its place and length follow.
 inline constexpr Symbol kFirstPiece = 2;
 inline constexpr Symbol kFirstRun = kFirstPiece + kMaxPieces;  ///< One or more letters, which follow.
 inline constexpr Symbol kFirstStay =
     kFirstRun + kMaxRun;  ///< One or more characters, as in the same place above.
 inline constexpr Symbol kFirstSuffix = kFirstStay + kMaxStay;  ///< None or more of the last characters above.
 inline constexpr Symbol kFirstLastRun = kFirstSuffix + kMaxRun;
-inline constexpr Symbol kRaw = kFirstLastRun + kMaxRun;  ///< A length and the bytes, in plain bits.
+inline constexpr Symbol kRaw = kFirstLastRun + kMaxRun;  ///< A length, and the bytes as plain bits.
 inline constexpr Symbol kRawAsAbove = kRaw + 1;          ///< The same, with the length of the row above.
 }  // namespace part
 
@@ -62,9 +61,9 @@ struct TextHabits {
 };
 
 struct TextModel {
-  enum Role : std::uint8_t { kOpening, kPart, kLetter, kWord, kStep, kRoles };
+  enum Role : std::uint8_t { kOpening, kPart, kLetter, kWord, kStep, kLength, kRoles };
   /// An opening prefers kSame or a whole value. A letter stands as it is, or less the one above it.
-  static constexpr std::array<std::size_t, kRoles> kChoices = {2, 1, 2, 1, 1};
+  static constexpr std::array<std::size_t, kRoles> kChoices = {2, 1, 2, 1, 1, 1};
 
   enum LocalTrait : std::uint8_t {
     kCanFollow,
@@ -82,8 +81,8 @@ struct TextModel {
   };
 
   /// How many of them have been set by the time that each role's symbol is coded.
-  static constexpr std::array<std::size_t, kRoles> kKnownTraits = {kOpened, kRunDone, kRunLeft + 1, kRunDone,
-                                                                   kLastPart};
+  static constexpr std::array<std::size_t, kRoles> kKnownTraits = {kOpened,  kRunDone,  kRunLeft + 1,
+                                                                   kRunDone, kLastPart, kRunDone};
 
   int column = 0;
   TextHabits habits;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "base/record/limits.h"
 #include "format/bits/test_support.h"
 #include "format/page_training/page_trainer.h"
@@ -140,12 +142,61 @@ TEST(PageCodec, FindsTextsInAnyOrder) {
     const std::vector<Column> pages = {table.next_page(256)[field], table.next_page(256)[field]};
     for (const std::vector<ColumnRefs>& sample : {std::vector<ColumnRefs>{{pages.data()}}, {}}) {
       const page_codec::PageCodec codec = train_page_codec({Field()}, sample, DecodeBudget::kInstant, 10'000);
-      const Bytes bytes = codec.encode({&pages[1]});
-      for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
-        const std::string text(pages[1].text(slot));
-        ASSERT_EQ(codec.find(bytes, text), text.empty() ? std::nullopt : std::optional(slot));
-        ASSERT_EQ(codec.find(bytes, text + "~"), std::nullopt);
+      for (const Bytes& bytes : {codec.encode({&pages[1]}), codec.encode({&pages[1]}, &pages[1])}) {
+        for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
+          const std::string text(pages[1].text(slot));
+          ASSERT_EQ(codec.find(bytes, text), text.empty() ? std::nullopt : std::optional(slot));
+          ASSERT_EQ(codec.find(bytes, text + "~"), std::nullopt);
+        }
       }
+    }
+  }
+}
+
+/// The same records, sorted by key, after which `strays` of them swap slots at random.
+Page with_strays(const Page& page, std::size_t strays) {
+  std::vector<std::size_t> sources(page.front().size());
+  std::iota(sources.begin(), sources.end(), 0);
+  std::ranges::stable_sort(sources, {}, [&](std::size_t slot) { return page.front().text(slot); });
+  std::mt19937 random;
+  for (std::size_t slot = 0; slot < strays; ++slot)
+    std::swap(sources[slot], sources[random() % sources.size()]);
+  Page moved = SampleTable(0).next_page(0);
+  for (std::size_t slot = 0; slot < sources.size(); ++slot) {
+    for (std::size_t field = 0; field < page.size(); ++field)
+      moved[field].set(slot, page[field].get(sources[slot]));
+  }
+  return moved;
+}
+
+TEST(PageCodec, SlotsOutOfKeyOrderCostLessThanAByteEach) {
+  const Page page = SampleTable(13).next_page(200);
+  const auto size_with = [&](std::size_t strays) {
+    const Page moved = with_strays(page, strays);
+    return trained().encode(refs_of(moved), moved.data()).size();
+  };
+  EXPECT_LT(size_with(200), size_with(0) + 180);
+  EXPECT_LT(size_with(5), size_with(0) + 35);
+}
+
+TEST(PageCodec, DecodesAnyRowsThatWereCodedInKeyOrder) {
+  for (const page_codec::PageCodec& codec : {trained(), train(6, DecodeBudget::kInstant)}) {
+    for (const std::size_t strays : {0, 3, 60, 256}) {
+      const Page page = with_strays(SampleTable(14).next_page(256), strays);
+      const Bytes bytes = codec.encode(refs_of(page), page.data());
+      Page decoded;
+      codec.decode(bytes, decoded);
+      ASSERT_EQ(decoded, page);
+      for (std::size_t first = 0; first < 250; first += 5) {
+        const std::size_t rows = first + 1 + first % 3;
+        codec.decode(bytes, decoded, rows, first);
+        ASSERT_TRUE(is_well_formed(decoded));
+        for (std::size_t cell = first * page.size(); cell < rows * page.size(); ++cell) {
+          const std::size_t field = cell % page.size();
+          ASSERT_EQ(decoded[field].get(cell / page.size()), page[field].get(cell / page.size()));
+        }
+      }
+      EXPECT_GT(decode_all(codec, bits::damaged_copies(bytes, 300)), 0U);
     }
   }
 }

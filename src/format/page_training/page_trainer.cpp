@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "format/page_codec/row_order.h"
 #include "format/page_codec/segment.h"
 #include "format/page_training/column_order.h"
 #include "format/page_training/number_trainer.h"
@@ -27,12 +28,17 @@ constexpr double kMostByteWork = 20;  ///< For each row. Longer rows are mostly 
 constexpr double kSegmentWork = 420;
 constexpr std::size_t kShortestSegment = 20;
 
+struct OfferedPage {
+  ColumnRefs columns;
+  page_codec::RowOrder order;
+};
+
 struct Sample {
   std::vector<SamplePage> pages;
   std::size_t few = 0;
 };
 
-Sample scattered(const std::vector<ColumnRefs>& offered, std::size_t segment_slots) {
+Sample scattered(const std::vector<OfferedPage>& offered, std::size_t segment_rows) {
   // Steps of the golden ratio spread evenly, however few are taken.
   std::size_t step = offered.size() * 618 / 1000;
   while (std::gcd(step, offered.size()) > 1) ++step;
@@ -41,21 +47,21 @@ Sample scattered(const std::vector<ColumnRefs>& offered, std::size_t segment_slo
   std::size_t text_bytes = 0;
   const auto within = [&](std::size_t share) {
     return sample.pages.size() * share < kMaxPages &&
-           rows * share < std::min(kMaxRows, kMaxCells / offered.front().size()) &&
+           rows * share < std::min(kMaxRows, kMaxCells / offered.front().columns.size()) &&
            text_bytes * share < kMaxTextBytes;
   };
-  for (std::size_t count = 0; count < offered.size() * (kSlotsPerPage / segment_slots + 1) && within(1);
+  for (std::size_t count = 0; count < offered.size() * (kSlotsPerPage / segment_rows + 1) && within(1);
        ++count) {
-    SamplePage page{offered[count * step % offered.size()]};
-    const page_codec::SlotRange range =
-        page_codec::segment_of(page.columns.front()->size(), segment_slots, count / offered.size());
-    if (range.begin == range.end) continue;
-    page_codec::open_sheet(page.sheet, page.columns, range);
-    if (page.sheet.rows() == 0) continue;
+    const auto& [columns, order] = offered[count * step % offered.size()];
+    const page_codec::RowSlots slots = page_codec::segment_of(
+        order, page_codec::rows_in_segment(order.size(), segment_rows), count / offered.size());
+    if (slots.empty()) continue;
+    SamplePage page{columns};
+    page.sheet.reset({static_cast<int>(columns.size())}, slots);
     sample.few += within(kTrialShare) ? 1 : 0;
     rows += page.sheet.slots.size();
     for (const Column* column : page.columns)
-      text_bytes += column->characters.size() * (range.end - range.begin) / column->size();
+      text_bytes += column->characters.size() * slots.size() / column->size();
     sample.pages.push_back(std::move(page));
   }
   sample.few = std::min(sample.few, (sample.pages.size() + 1) / 2);
@@ -108,14 +114,14 @@ page_codec::PageModel train_within(const std::vector<Field>& fields, Sample& sam
 }
 
 page_codec::PageModel train_segmented(const std::vector<Field>& fields,
-                                      const std::vector<ColumnRefs>& offered, DecodeBudget budget,
-                                      std::size_t max_bytes, std::size_t segment_slots) {
-  Sample sample = scattered(offered, segment_slots);
+                                      const std::vector<OfferedPage>& offered, DecodeBudget budget,
+                                      std::size_t max_bytes, std::size_t segment_rows) {
+  Sample sample = scattered(offered, segment_rows);
   std::size_t aim = std::min<std::size_t>(max_bytes, 1 << 20) * 9 / 10;
   for (int attempt = 0; attempt < 3 && !sample.pages.empty() && aim >= kLeastColumnBytes * fields.size();
        ++attempt) {
     page_codec::PageModel model = train_within(fields, sample, budget, aim);
-    model.segment_slots = segment_slots;
+    model.segment_rows = segment_rows;
     if (page_codec::write_page_model(model).size() <= max_bytes) return model;
     aim /= 3;
   }
@@ -124,13 +130,14 @@ page_codec::PageModel train_segmented(const std::vector<Field>& fields,
 
 /// The longest segments in which a row can still be had at once. Time goes mostly with the cells and the
 /// bits.
-std::size_t instant_segment_slots(const page_codec::PageModel& model, const std::vector<ColumnRefs>& sample) {
+std::size_t instant_segment_rows(const page_codec::PageModel& model, const std::vector<OfferedPage>& sample) {
   const std::size_t cells = model.textual.size() + 2 * std::ranges::count(model.textual, true);
   double work = 1;
   double slots = 0;
   for (std::size_t at = 0; at < sample.size(); at += sample.size() / 50 + 1) {
-    const std::size_t size = sample[at].front()->size();
-    const auto bytes = static_cast<double>(page_codec::write_segment(model, sample[at], {0, size}).size());
+    const std::size_t size = sample[at].order.size();
+    const auto bytes =
+        static_cast<double>(page_codec::write_segment(model, sample[at].columns, sample[at].order).size());
     work += static_cast<double>(size * cells) +
             std::min(kWorkPerByte * bytes, kMostByteWork * static_cast<double>(size));
     slots += static_cast<double>(size);
@@ -139,23 +146,26 @@ std::size_t instant_segment_slots(const page_codec::PageModel& model, const std:
 }
 
 page_codec::PageModel train_page_model(const std::vector<Field>& fields,
-                                       const std::vector<ColumnRefs>& sample, DecodeBudget budget,
+                                       const std::vector<OfferedPage>& sample, DecodeBudget budget,
                                        std::size_t max_bytes) {
   if (fields.empty()) return {};
   page_codec::PageModel model = train_segmented(fields, sample, budget, max_bytes, kSlotsPerPage);
   if (budget == DecodeBudget::kRelaxed || model.columns.empty()) return model;
-  const std::size_t segment_slots = instant_segment_slots(model, sample);
-  return segment_slots == kSlotsPerPage ? model
-                                        : train_segmented(fields, sample, budget, max_bytes, segment_slots);
+  const std::size_t segment_rows = instant_segment_rows(model, sample);
+  return segment_rows == kSlotsPerPage ? model
+                                       : train_segmented(fields, sample, budget, max_bytes, segment_rows);
 }
 
 }  // namespace
 
 page_codec::PageCodec train_page_codec(const std::vector<Field>& fields,
                                        const std::vector<ColumnRefs>& sample, DecodeBudget budget,
-                                       std::size_t max_bytes) {
+                                       std::size_t max_bytes, const ColumnRefs& keys) {
+  std::vector<OfferedPage> offered;
+  for (std::size_t at = 0; at < sample.size() && !fields.empty(); ++at)
+    offered.push_back({sample[at], page_codec::order_rows(sample[at], keys.empty() ? nullptr : keys[at])});
   return page_codec::PageCodec::parse(
-      fields, page_codec::write_page_model(train_page_model(fields, sample, budget, max_bytes)));
+      fields, page_codec::write_page_model(train_page_model(fields, offered, budget, max_bytes)));
 }
 
 }  // namespace kestrel::page_training

@@ -7,9 +7,9 @@
 namespace kestrel::page_training {
 
 /// Deterministic. `sample` may be empty. The serialized model stays within `max_bytes`, if that allows for
-/// the model of an empty sample.
+/// the model of an empty sample. `keys` has the key column of each page, if pages will be coded with theirs.
 page_codec::PageCodec train_page_codec(const std::vector<Field>& fields,
                                        const std::vector<ColumnRefs>& sample, DecodeBudget budget,
-                                       std::size_t max_bytes);
+                                       std::size_t max_bytes, const ColumnRefs& keys = {});
 
 }  // namespace kestrel::page_training

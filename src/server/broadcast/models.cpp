@@ -32,7 +32,7 @@ struct Training {
   [[nodiscard]] GroupModel tried(GroupIndex group, GroupModel model) const {
     std::size_t bytes = 0;
     for (const store::PagePointer& page : held_out)
-      bytes += model.codec.encode(columns_of(*page, schema.groups[group])).size();
+      bytes += model.codec.encode(columns_of(*page, schema.groups[group]), page->keys()).size();
     model.bytes_per_page =
         static_cast<double>(bytes) / static_cast<double>(std::max<std::size_t>(1, held_out.size()));
     return model;
@@ -40,11 +40,15 @@ struct Training {
 
   [[nodiscard]] GroupModel best_for(GroupIndex group) const {
     std::vector<ColumnRefs> columns;
-    for (const store::PagePointer& page : sample) columns.push_back(columns_of(*page, schema.groups[group]));
+    ColumnRefs keys;
+    for (const store::PagePointer& page : sample) {
+      columns.push_back(columns_of(*page, schema.groups[group]));
+      keys.push_back(page->keys());
+    }
     const page_training::DecodeBudget budget =
         group <= kFirstGroup ? page_training::DecodeBudget::kInstant : page_training::DecodeBudget::kRelaxed;
     GroupModel fresh = tried(group, {group, page_training::train_page_codec(schema.fields_of(group), columns,
-                                                                            budget, max_model_bytes)});
+                                                                            budget, max_model_bytes, keys)});
     if (group >= current.size()) return fresh;
     GroupModel old = tried(group, current[group]);
     return fresh.bytes_per_page < old.bytes_per_page * kWorthwhileSize ? fresh : old;

@@ -19,8 +19,9 @@ CodedPage blank_page(const store::Store& store, const Models& models, PagePlace 
 }
 
 Bytes code_page(const store::Store& store, const Models& models, PagePlace place) {
+  const store::Page& page = *store.peek(place.page);
   return models.of(place.group)
-      .codec.encode(columns_of(*store.peek(place.page), store.schema().groups[place.group]));
+      .codec.encode(columns_of(page, store.schema().groups[place.group]), page.keys());
 }
 
 struct PageCoder::Job {
@@ -35,7 +36,7 @@ struct PageCoder::Job {
   std::atomic<bool> finished = false;
 
   void run() {
-    for (auto& [place, item] : items) item.coded.bytes = item.codec.encode(item.columns);
+    for (auto& [place, item] : items) item.coded.bytes = item.codec.encode(item.columns, item.page->keys());
     finished = true;
   }
 };

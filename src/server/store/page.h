@@ -25,6 +25,7 @@ struct Page {
   [[nodiscard]] std::size_t slot_count() const { return columns[kKeyField]->size(); }
   [[nodiscard]] std::size_t record_count() const;
   [[nodiscard]] bool holds(std::size_t slot) const { return key_tags[slot] != 0; }
+  [[nodiscard]] const Column* keys() const { return columns[kKeyField].get(); }
   [[nodiscard]] std::string_view key(std::size_t slot) const { return columns[kKeyField]->text(slot); }
   [[nodiscard]] std::optional<std::size_t> find(std::string_view key) const;
   /// Empty if the slot is.

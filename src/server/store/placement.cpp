@@ -16,6 +16,16 @@ constexpr std::size_t kSparseRecords = 64;
 constexpr std::size_t kMostRecordsAfterMerge = 192;
 /// So many keys in rising order, in the slots that a load leaves spare, show that more will follow.
 constexpr std::size_t kRisingKeys = 8;
+/// A page of more bytes is never sorted. Its records are so long that their order costs little beside them.
+constexpr std::size_t kMostSortedBytes = 2 * kMovedBytes;
+constexpr std::size_t kMostSortedBytesInVersion = kMaxReportBytes / 2;
+/// A page is worth sorting once it has a hole, or a key below the one before, for every so many records.
+constexpr std::size_t kRecordsPerBreak = 16;
+/// Every page has a turn to be sorted in this many versions, unless that makes turns too frequent. A link
+/// airs every page in a few thousand versions at most, so sorting takes a few percent of it, whatever its
+/// rate.
+constexpr Version kVersionsPerSortingRound = 65'536;
+constexpr Version kLeastVersionsPerSorting = 5;
 static_assert(kMovedBytes >= kMaxRecordBytes && kMostRecordsAfterMerge < kSlotsPerPage);
 
 std::string_view key_of(const Row& row) { return std::get<std::string>(row[kKeyField]); }
@@ -27,6 +37,14 @@ std::size_t mean_record_bytes(const Page& page) {
                              : sizeof(std::int64_t) * std::ranges::count(column->present, 1);
   }
   return 1 + bytes / std::max<std::size_t>(1, page.record_count());
+}
+
+bool is_out_of_order(const Page& page) {
+  std::size_t breaks = 0;
+  for (std::size_t slot = 1; slot < page.slot_count(); ++slot) {
+    if (page.holds(slot) && (!page.holds(slot - 1) || page.key(slot) < page.key(slot - 1))) ++breaks;
+  }
+  return breaks * kRecordsPerBreak > page.record_count();
 }
 
 }  // namespace
@@ -47,6 +65,14 @@ void Placement::evict(PagePlan& page, std::size_t slot) {
   changes_.removals.push_back(record_id(page.number, slot));
 }
 
+void Placement::move_all(PagePlan& from, PagePlan& to) {
+  for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
+    if (!from.staying[slot]) continue;
+    to.arrivals.push_back(latest_row_(record_id(from.number, slot)));
+    evict(from, slot);
+  }
+}
+
 void Placement::delist(RecordId id) { evict(plan_for(page_of(id)), slot_of(id)); }
 
 void Placement::list(Row row) {
@@ -56,11 +82,13 @@ void Placement::list(Row row) {
 
 Changes Placement::finish() {
   merge_sparse_pages();
+  sort_one_page();
   for (auto& [number, page] : pages_) {
     if (page.merged_into != nullptr) {
       changes_.range_changes.push_back({number, RangeChange::Kind::kClosed, {}});
       continue;
     }
+    if (page.record_count() > kSlotsPerPage) sort_if_worthwhile(page);
     std::ranges::sort(page.arrivals, {}, key_of);
     const bool ascending = page.record_count() > kLoadedSlotsPerPage && is_filling_upwards(page);
     if (ascending || page.record_count() > kSlotsPerPage) split(page, ascending);
@@ -83,6 +111,22 @@ void Placement::merge_sparse_pages() {
   if (store_.peek(turn) != nullptr) merge_with_neighbours(turn, kLoadedSlotsPerPage);
 }
 
+void Placement::sort_one_page() {
+  const Version interval = std::max(kLeastVersionsPerSorting, kVersionsPerSortingRound / store_.page_count());
+  const auto turn = static_cast<PageNumber>(store_.version() / interval % store_.page_count());
+  if (store_.version() % interval == interval - 1 && store_.peek(turn) != nullptr)
+    sort_if_worthwhile(plan_for(turn));
+}
+
+void Placement::sort_if_worthwhile(PagePlan& page) {
+  const std::size_t bytes = page.staying.count() * mean_record_bytes(*page.stored);
+  if (bytes > kMostSortedBytes || sorted_bytes_ + bytes > kMostSortedBytesInVersion ||
+      !is_out_of_order(*page.stored))
+    return;
+  sorted_bytes_ += bytes;
+  move_all(page, page);
+}
+
 void Placement::merge_with_neighbours(PageNumber number, std::size_t most_records) {
   for (bool merged = true; merged;) {
     PagePlan& page = plan_for(number);
@@ -103,11 +147,7 @@ bool Placement::try_merge(PagePlan& lower, PagePlan& upper, std::size_t most_rec
     if (merged_bytes_ + bytes > kMovedBytes) return false;
     merged_bytes_ += bytes;
   }
-  for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
-    if (!closed.staying[slot]) continue;
-    kept.arrivals.push_back(latest_row_(record_id(closed.number, slot)));
-    evict(closed, slot);
-  }
+  move_all(closed, kept);
   std::ranges::move(closed.arrivals, std::back_inserter(kept.arrivals));
   kept.range = KeyRange{lower.range.lower, upper.range.upper};
   closed.merged_into = &kept;
@@ -136,7 +176,10 @@ void Placement::split(PagePlan& page, bool ascending) {
   }
   std::ranges::sort(rows, {}, key_of);
   std::vector<bool> resident;
-  for (const Row& row : rows) resident.push_back(page.stored->find(key_of(row)).has_value());
+  for (const Row& row : rows) {
+    const std::optional<std::size_t> slot = page.stored->find(key_of(row));
+    resident.push_back(slot && page.staying[*slot]);
+  }
   const Split cut = choose_split(resident, ascending,
                                  std::max<std::size_t>(1, kMovedBytes / mean_record_bytes(*page.stored)));
 

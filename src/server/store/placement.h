@@ -1,4 +1,4 @@
-// Finds a slot for each new key, and splits and merges pages to make room or to reclaim it.
+// Finds a slot for each new key, splits and merges pages, and puts their slots back in key order.
 #pragma once
 
 #include <bitset>
@@ -35,6 +35,11 @@ class Placement {
 
   PagePlan& plan_for(PageNumber number);
   void evict(PagePlan& page, std::size_t slot);
+  void move_all(PagePlan& from, PagePlan& to);
+
+  void sort_one_page();
+  /// Lists the page's records afresh, so that its slots follow its keys and need no order spelled out on air.
+  void sort_if_worthwhile(PagePlan& page);
 
   void merge_sparse_pages();
   void merge_with_neighbours(PageNumber number, std::size_t most_records);
@@ -49,6 +54,7 @@ class Placement {
   std::function<Row(RecordId)> latest_row_;
   std::map<PageNumber, PagePlan> pages_;
   std::size_t merged_bytes_ = 0;
+  std::size_t sorted_bytes_ = 0;
   PageNumber next_unused_ = 0;
   Changes changes_;
 };

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "base/record/limits.h"
 #include "server/store/test_support.h"
 
@@ -77,6 +79,50 @@ TEST(Placement, ASplitOfHugeRecordsMovesFewOfThem) {
     const Command huge{
         Command::Kind::kSet, numbered_key(index * 7919 % 401), {{kName, std::string(16'000, 'x')}}};
     EXPECT_LE(commit(store, {huge}).removals.size(), 3);
+  }
+}
+
+store::Store loaded_at_random(std::size_t count) {
+  std::vector<Command> commands = commands_for(0, count, list_key);
+  std::shuffle(commands.begin(), commands.end() - 1, std::mt19937());
+  std::swap(commands.front(),
+            commands.back());  // The highest comes first, so none looks like an ascending load.
+  store::Store store(quote_schema());
+  for (const Command& command : commands) commit(store, {command});
+  return store;
+}
+
+/// The share of records whose slot does not follow that of a lower key.
+double share_out_of_order(const store::Store& store) {
+  double breaks = 0;
+  for (PageNumber number = 0; number < store.page_count(); ++number) {
+    const store::Page* page = store.peek(number);
+    for (std::size_t slot = 1; page != nullptr && slot < page->slot_count(); ++slot)
+      breaks += !page->holds(slot) || page->key(slot) < page->key(slot - 1) ? 1 : 0;
+  }
+  return breaks / static_cast<double>(store.record_count());
+}
+
+TEST(Placement, ASplitSortsAPageThatFilledAtRandom) {
+  EXPECT_EQ(share_out_of_order(loaded_at_random(kSlotsPerPage + 1)), 0);
+}
+
+TEST(Placement, AnIdleFeedSortsItsPagesOneAtATimeAndThenMovesNothing) {
+  store::Store store = loaded_at_random(3000);
+  const store::Store before = store;
+  ASSERT_GT(share_out_of_order(store), 0.1);
+  std::size_t moved = 0;
+  for (int version = 0; version < 2 * 65'536; ++version) {
+    const Changes changes = store::Planner(store).plan().changes;
+    ASSERT_LE(changes.listings.size(), kSlotsPerPage);
+    moved += changes.listings.size();
+    store.apply(changes);
+  }
+  EXPECT_LT(share_out_of_order(store), 0.02);
+  EXPECT_LE(moved, store.record_count());
+  for (std::size_t number = 0; number < 3000; ++number) {
+    const std::string key = numbered_key(number);
+    ASSERT_EQ(store.row(store.find(key).value()), before.row(before.find(key).value()));
   }
 }
 

@@ -94,7 +94,6 @@ std::vector<std::vector<CommandResult>> Planner::add_together(std::span<const Ba
 
 Plan Planner::plan() const {
   Parts& parts = *parts_;
-  if (parts.commands_run == 0) return {};
   parts.for_each_plan([&](std::size_t part) { parts.plans[part]->sort(); });
   Plan plan{parts.place()};
   std::array<std::size_t, kParts + 1> starts{};

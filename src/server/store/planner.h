@@ -27,7 +27,7 @@ class Planner {
   std::vector<std::vector<CommandResult>> add_together(std::span<const Batch* const> batches);
 
   /// The net effect of the batches so far. More may be added afterwards. It includes the records
-  /// that move as pages split and merge.
+  /// that move as pages split, merge and are sorted, even if there has been no batch.
   [[nodiscard]] Plan plan() const;
 
  private:
