@@ -87,8 +87,7 @@ void RealRun::add_gaps(const check::TerminalRecord& record, RealTerminal& termin
   const check::Life& life = record.lives.front();
   std::set<Duration> answers;
   for (const recording::Answered& answer : life.answers) {
-    if (terminal.standing && answer.ask.portfolio == terminal.standing->id &&
-        answer.step == recording::Step::kWhole)
+    if (record.stands(answer.ask) && answer.step == recording::Step::kWhole)
       answers.insert(on_air(check::made_at(answer)));
   }
   for (const check::Gap& gap : life.gaps) {

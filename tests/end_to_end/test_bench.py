@@ -93,7 +93,7 @@ def lab(*arguments):
 def run(workload, tmp_path_factory):
     folder = tmp_path_factory.mktemp("run")
     options = ["--terminals", 5, "--seconds", ASKING_S, "--late-share", 0.2, "--kill-broadcaster-at", 8]
-    options += ["--record-air", folder.with_suffix(".air")]
+    options += ["--record-air", folder.with_suffix(".air"), "--pin-pause", 0.5]
     return folder, *lab("bench", workload, *options, "--keep", folder, "--json")
 
 
@@ -114,6 +114,8 @@ def test_the_result_has_every_figure(run):
         assert list(spread) == ["count", "p50", "p99", "max"]
     for name in ["cycle_s", "air_mbit_s", "terminal_rss_mb", "terminal_cpu_share"]:
         assert result[name] > 0
+    assert {"watched_fresh_share", "recovery_s", "answers_from_old_versions"} <= set(result)
+    assert result["terminals"]["count"] == 5 and result["air"]["announced_cycle_s"] > 0
 
 
 def test_the_same_recording_fails_against_updates_that_were_never_published(run, workload, tmp_path):

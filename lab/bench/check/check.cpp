@@ -1,5 +1,6 @@
 #include "lab/bench/check/check.h"
 
+#include "lab/bench/check/recovery_figures.h"
 #include "lab/bench/check/terminal_figures.h"
 #include "lab/bench/check/value_check.h"
 #include "lab/bench/check/wait_figures.h"
@@ -86,12 +87,14 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
   const Evidence evidence{link, air, publishing, conduct.run, conduct.faults};
   WaitFigures waits(evidence);
   TerminalFigures figures(evidence);
+  RecoveryFigures recoveries(evidence);
   ValueCheck values;
   for (const std::size_t number : run.terminals()) {
     TerminalRecord terminal(run, number, conduct.run.to);
     judge_terminal(terminal, evidence, findings);
     waits.add(terminal);
     figures.add(terminal);
+    recoveries.add(terminal);
     note_troubles(terminal, conduct.run.to, conduct.troubles);
     values.add(terminal);
   }
@@ -108,6 +111,7 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
   values.describe(result);
   waits.describe(result);
   figures.describe(result);
+  recoveries.describe(result);
   publishing.describe(result);
   air.describe(result);
   return result;

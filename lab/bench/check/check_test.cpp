@@ -88,6 +88,34 @@ class CheckTest : public testing::Test {
     answer(ask(second - 0.25), second, version, {quote("A", 100 + rise), quote("B", 200 + rise)});
   }
 
+  /// The signal is gone for `length` seconds, and portfolio 1 is read again. It may never end.
+  void fade(double from, double length, recording::ProbeKind kind, std::optional<double> recovery) {
+    const recording::Time opened = at(from + 0.25);
+    terminal.insert(terminal.end(), {recording::SilenceBegan{at(from)}, recording::GapOpened{opened, opened},
+                                     recording::ProbeBegan{opened, kind, true},
+                                     recording::SilenceEnded{at(from + length + 0.02)},
+                                     recording::GapClosed{at(from + length + 0.02), true}});
+    if (!recovery) return;
+    const double second = from + length + 0.02 + *recovery;
+    answer({static_cast<std::uint32_t>(kind), 1, opened - kStart, recording::Purpose::kAfterGap}, second,
+           static_cast<std::uint64_t>(second), followed_after_80());
+  }
+
+  static std::vector<workload::Digest> followed_after_80() {
+    return {whole("A", 110, "B"), workload::digest_absent(workload::digest_text("B"))};
+  }
+
+  void make_every_version_readable() {
+    for (std::uint64_t version = 1; version <= kVersions; ++version)
+      terminal.emplace_back(recording::Readable{at(static_cast<double>(version)), version});
+  }
+
+  /// Portfolio 1 is read in a snapshot of two steps.
+  void answer_in_steps(const recording::Ask& asked, double second, std::uint64_t version) {
+    answer(asked, second - 0.1, version, {followed_after_80()[0]}, recording::Step::kFirst);
+    answer(asked, second, version, {followed_after_80()[1]}, recording::Step::kSecond);
+  }
+
   Result check() {
     const recording::RunFolder run{folder.path()};
     const auto save = [](const std::filesystem::path& file, const std::vector<recording::Event>& events) {
@@ -129,6 +157,56 @@ TEST_F(CheckTest, PassesARightRunAndSortsItsWaits) {
   EXPECT_NEAR(result["age_ms"]["p50"].get<double>(), 150, 1);
   EXPECT_NEAR(result["ack_ms"]["p50"].get<double>(), 200, 1);
   EXPECT_EQ(result["cycle_s"], 10.0);
+}
+
+TEST_F(CheckTest, GivesRecoveryByTheLengthOfTheGapAndByWhatIsRead) {
+  fade(90, 1, recording::ProbeKind::kPrices, 0.5);
+  fade(100, 3, recording::ProbeKind::kPrices, 2);
+  fade(110, 3, recording::ProbeKind::kRecords, 4);
+  fade(130, 12, recording::ProbeKind::kRecords, std::nullopt);
+  const Result result = check();
+  EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+  std::map<std::string, double> longest;
+  for (const auto& [name, spread] : result["recovery_s"].items())
+    longest[name] = std::round(spread["max"].get<double>() * 100) / 100;
+  const std::map<std::string, double> expected = {
+      {"prices_after_short_gap", 0.5},      {"prices_after_long_gap", 2},
+      {"records_after_long_gap", 1e9},      {"prices_after_gap_up_to_1_s", 0.5},
+      {"prices_after_gap_up_to_3_s", 2},    {"records_after_gap_up_to_3_s", 4},
+      {"records_after_gap_up_to_15_s", 1e9}};
+  EXPECT_EQ(longest, expected);
+}
+
+TEST_F(CheckTest, AWatchIsNotLiveInAFadeNorUntilItIsAnsweredAgain) {
+  make_every_version_readable();
+  answer(ask(10, 1), 12, 11, {whole("A", 100, "B"), whole("B", 200)});
+  fade(90, 10, recording::ProbeKind::kWatched, 5);
+  fade(180, 1, recording::ProbeKind::kWatched, std::nullopt);
+  EXPECT_NEAR(check()["watched_fresh_share"].get<double>(), (140 - 14.75 - 19.75) / 140, 0.003);
+}
+
+TEST_F(CheckTest, ADependentReadInASnapshotCountsAsAFirstReadWithAllItsTries) {
+  std::get<recording::Portfolio>(plan[2]).standing = false;
+  make_every_version_readable();
+  const recording::Ask retried = ask(90, 1);
+  terminal.emplace_back(recording::PinAborted{at(95), retried.purpose});
+  answer_in_steps(retried, 110, 96);
+  answer_in_steps(ask(120, 1), 120.5, 120);
+  const Result result = check();
+  EXPECT_EQ(result["violations"], 0) << result["violation_examples"];
+  EXPECT_EQ(result["wait_s"]["new_records"]["count"], 2);
+  EXPECT_EQ(result["wait_s"]["new_records"]["max"], 20.0);
+  EXPECT_EQ(result["wait_s"]["pinned"]["count"], 0);
+  EXPECT_EQ(result["aborted_share"], 0.0);
+  EXPECT_EQ(result["answers_from_old_versions"], 1);
+  EXPECT_EQ(result["answer_age_s"]["count"], 1);
+  EXPECT_EQ(result["answer_age_s"]["max"], 0.5);
+}
+
+TEST_F(CheckTest, ThePauseBetweenAPinsStepsIsNoWait) {
+  answer_in_steps(ask(90, 1, recording::Purpose::kPinned), 100, 90);
+  std::get<recording::Answered>(terminal.back()).paused = 8s;
+  EXPECT_EQ(check()["wait_s"]["pinned"]["max"], 2.0);
 }
 
 TEST_F(CheckTest, CatchesAMixedSnapshot) {

@@ -1,36 +1,13 @@
 #include "lab/bench/check/terminal_figures.h"
 
-#include "lab/bench/check/wait_figures.h"
-
 namespace kestrel::lab::check {
-namespace {
-
 using namespace std::chrono_literals;
-
-auto first_step_at(const Life& life, std::uint64_t version) {
-  return std::ranges::lower_bound(life.steps, version, {},
-                                  [](const Life::Step& step) { return step.readable.version; });
-}
-
-auto first_step_after(const Life& life, recording::Time time) {
-  return std::ranges::upper_bound(life.steps, time, {},
-                                  [](const Life::Step& step) { return step.readable.at; });
-}
-
-bool is_probe(const TerminalRecord& terminal, const recording::Answered& answer, bool standing) {
-  return answer.ask.purpose == recording::Purpose::kAfterGap &&
-         terminal.portfolios.at(answer.ask.portfolio).shape.standing == standing;
-}
-
-}  // namespace
 
 void TerminalFigures::add(const TerminalRecord& terminal) {
   Duration processor{};
   Duration lived{};
   for (const Life& life : terminal.lives) {
     add_ages(life);
-    add_recoveries(terminal, life);
-    add_availability(terminal, life);
     for (const recording::FaultMade& fault : evidence_.faults) add_failover(life, fault);
     gaps_ += life.gaps.size();
     gaps_abandoned_ += std::ranges::count_if(
@@ -64,60 +41,12 @@ void TerminalFigures::add_ages(const Life& life) {
   }
 }
 
-// The signal returns when the last silence before the answer ends. A gap without one is timed from its
-// opening.
-void TerminalFigures::add_recoveries(const TerminalRecord& terminal, const Life& life) {
-  std::array<recording::Time, 2> last_timed{};
-  for (const recording::Answered& answer : life.answers) {
-    if (answer.ask.purpose != recording::Purpose::kAfterGap || answer.began - life.on.from < kTuningIn)
-      continue;
-    recording::Time returned = answer.began;
-    Duration longest{};
-    for (const Spell& silence : life.silences) {
-      if (silence.to > answer.at || silence.to < answer.began - 500ms) continue;
-      returned = silence.to;
-      longest = std::max(longest, silence.to - silence.from);
-    }
-    const bool standing = is_probe(terminal, answer, true);
-    if (std::exchange(last_timed.at(standing ? 1 : 0), returned) == returned) continue;
-    const std::string kind = standing ? "watched" : "prices";
-    recoveries_[kind + (longest <= 1100ms ? "_after_short_gap" : "_after_long_gap")].add(answer.at -
-                                                                                         returned);
-  }
-}
-
-// A watched portfolio is out of reach until its first answer, and from a gap's opening until the next.
-void TerminalFigures::add_availability(const TerminalRecord& terminal, const Life& life) {
-  const auto stands = [&](const recording::Ask& ask) {
-    return terminal.portfolios.at(ask.portfolio).shape.standing;
-  };
-  const auto first_ask = std::ranges::find_if(terminal.asks, stands);
-  if (first_ask == terminal.asks.end()) return;
-  const auto first_answer = std::ranges::find_if(life.answers, stands, &recording::Answered::ask);
-  std::vector<Spell> outages = {
-      {life.on.from, first_answer == life.answers.end() ? recording::Time::max() : first_answer->at}};
-  for (const Gap& gap : life.gaps) outages.push_back(gap.open);
-  for (const recording::Answered& answer : life.answers) {
-    if (is_probe(terminal, answer, true)) outages.push_back({answer.began, answer.at});
-  }
-  std::ranges::sort(outages, {}, &Spell::from);
-  auto outage = outages.begin();
-  const recording::Time first = std::max(life.on.from, evidence_.run.from + first_ask->due) + kTuningIn;
-  for (recording::Time moment = first; moment < life.on.to; moment += 47ms) {
-    while (outage != outages.end() && outage->to <= moment) ++outage;
-    const auto next = first_step_after(life, moment);
-    ++moments_;
-    if (next == life.steps.begin() || (outage != outages.end() && outage->from <= moment)) continue;
-    if (evidence_.publishing.committed_by(std::prev(next)->readable.version) > moment - 1s) ++fresh_moments_;
-  }
-}
-
 // Only terminals that were current when the fault came are timed.
 void TerminalFigures::add_failover(const Life& life, const recording::FaultMade& fault) {
   if (!fault.lost_broadcaster && !fault.lost_all) return;
-  const auto next = first_step_after(life, fault.at);
+  const auto next = life.first_step_after(fault.at);
   if (next == life.steps.begin() || fault.at - std::prev(next)->readable.at > 500ms) return;
-  const auto step = first_step_at(life, evidence_.air.first_made_after(fault.at));
+  const auto step = life.first_step_at(evidence_.air.first_made_after(fault.at));
   const bool recovered = step != life.steps.end();
   if (!recovered && life.on.to - fault.at < (fault.lost_all ? 90s : 20s)) return;
   auto& [times, caches_dropped] = by_fault_[&fault];
@@ -145,9 +74,6 @@ void TerminalFigures::describe(Result& result) const {
                                    {"failover_s", outcome.first.summary(1s)},
                                    {"caches_dropped", outcome.second}});
   }
-  result["recovery_s"] = Result::object();
-  for (const auto& [kind, times] : recoveries_) result["recovery_s"][kind] = times.summary(1s);
-  result["watched_fresh_share"] = moments_ == 0 ? Result() : Result(share(fresh_moments_, moments_));
   result["terminals"].update({{"count", terminals_},
                               {"gaps", gaps_},
                               {"gaps_not_repaired", gaps_abandoned_},

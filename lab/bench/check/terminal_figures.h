@@ -1,4 +1,4 @@
-// How fresh terminals kept, how they recovered from gaps and failovers, and what they cost.
+// How fresh terminals kept, how they recovered from failovers, and what they cost.
 #pragma once
 
 #include "lab/bench/check/terminal_promises.h"
@@ -14,8 +14,6 @@ class TerminalFigures {
 
  private:
   void add_ages(const Life& life);
-  void add_recoveries(const TerminalRecord& terminal, const Life& life);
-  void add_availability(const TerminalRecord& terminal, const Life& life);
   void add_failover(const Life& life, const recording::FaultMade& fault);
 
   const Evidence& evidence_;
@@ -24,9 +22,6 @@ class TerminalFigures {
   Histogram full_restarts_;
   std::map<const recording::FaultMade*, std::pair<Histogram, std::uint64_t>>
       by_fault_;  ///< With the caches dropped.
-  std::map<std::string, Histogram> recoveries_;
-  std::uint64_t moments_ = 0;
-  std::uint64_t fresh_moments_ = 0;
   std::uint64_t terminals_ = 0;
   std::uint64_t gaps_ = 0;
   std::uint64_t gaps_abandoned_ = 0;

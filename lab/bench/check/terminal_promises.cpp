@@ -30,10 +30,11 @@ class Judge {
     std::ranges::sort(answers, {}, [](const recording::Answered* answer) {
       return std::pair(made_at(*answer), answer->version);
     });
-    std::map<std::uint32_t, std::uint64_t> marks;
+    std::map<std::pair<recording::Purpose, std::uint32_t>, std::uint64_t> marks;
     for (const recording::Answered* answer : answers) {
       if (answer->step == recording::Step::kSecond) {
-        if (marks[answer->ask.id] != answer->version) broke(Promise::kOneVersion, *answer, "its pin moved");
+        if (marks[{answer->ask.purpose, answer->ask.id}] != answer->version)
+          broke(Promise::kOneVersion, *answer, "its pin moved");
         continue;
       }
       const recording::Time from = answer->step == recording::Step::kWhole ? made_at(*answer) : answer->began;
@@ -45,7 +46,8 @@ class Judge {
       } else if (answer->step == recording::Step::kWhole) {
         floors.emplace_back(from, answer->version);
       }
-      if (answer->step == recording::Step::kFirst) marks[answer->ask.id] = answer->version;
+      if (answer->step == recording::Step::kFirst)
+        marks[{answer->ask.purpose, answer->ask.id}] = answer->version;
     }
   }
 

@@ -1,6 +1,7 @@
 #include "lab/bench/check/terminal_record.h"
 
 #include <algorithm>
+#include <array>
 
 namespace kestrel::lab::check {
 namespace {
@@ -10,6 +11,7 @@ struct LogReader {
   TerminalRecord* record = nullptr;
   recording::Time end;
   bool after_gap = false;
+  std::array<std::size_t, recording::kProbeKinds> last_probes{};  ///< Those of one kind never overlap.
 
   [[nodiscard]] Life& life() const { return record->lives.back(); }
   [[nodiscard]] bool in_gap() const {
@@ -21,7 +23,15 @@ struct LogReader {
     if (!record->lives.empty()) life().on.to = std::max(life().on.from, life().usage.at);
     record->lives.push_back({.on = {started.at, end}});
   }
-  void operator()(const recording::Answered& answer) const { life().answers.push_back(answer); }
+  void operator()(const recording::Answered& answer) const {
+    life().answers.push_back(answer);
+    if (answer.ask.purpose != recording::Purpose::kAfterGap || answer.step == recording::Step::kFirst) return;
+    life().probes.at(last_probes.at(answer.ask.id)).open.to = answer.at;
+  }
+  void operator()(const recording::ProbeBegan& probe) {
+    last_probes.at(static_cast<std::size_t>(probe.kind)) = life().probes.size();
+    life().probes.push_back({probe.kind, {probe.at}, probe.awaited});
+  }
   void operator()(const recording::Readable& readable) {
     life().steps.push_back({readable, std::exchange(after_gap, false)});
   }
@@ -48,13 +58,21 @@ struct LogReader {
     record->dropped.insert(record->dropped.end(), drops.packets.begin(), drops.packets.end());
   }
   void operator()(const recording::PinAborted& abort) const {
-    record->pins_aborted += abort.at <= end ? 1 : 0;
+    record->pins_aborted += abort.at <= end && abort.purpose == recording::Purpose::kPinned ? 1 : 0;
   }
   void operator()(const recording::ReadRefused& refusal) const { record->refusals.push_back(refusal); }
   void operator()(const recording::Usage& usage) const { life().usage = usage; }
 };
 
 }  // namespace
+
+std::vector<Life::Step>::const_iterator Life::first_step_at(std::uint64_t version) const {
+  return std::ranges::lower_bound(steps, version, {}, [](const Step& step) { return step.readable.version; });
+}
+
+std::vector<Life::Step>::const_iterator Life::first_step_after(recording::Time time) const {
+  return std::ranges::upper_bound(steps, time, {}, [](const Step& step) { return step.readable.at; });
+}
 
 TerminalRecord::TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end)
     : number(terminal) {

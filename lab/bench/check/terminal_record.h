@@ -19,6 +19,13 @@ struct Gap {
       open_until;  ///< For certain. A gap that was never seen to close may have closed unrecorded.
 };
 
+/// A read that was repeated because a gap opened. It is open until its answer.
+struct Probe {
+  recording::ProbeKind kind{};
+  Spell open;
+  bool awaited = false;
+};
+
 /// From one start of the process to the next. Everything is in the order recorded.
 struct Life {
   struct Step {
@@ -30,7 +37,11 @@ struct Life {
   std::vector<Gap> gaps;
   std::vector<Spell> silences;
   std::vector<recording::Answered> answers;
+  std::vector<Probe> probes;
   recording::Usage usage;
+
+  [[nodiscard]] std::vector<Step>::const_iterator first_step_at(std::uint64_t version) const;
+  [[nodiscard]] std::vector<Step>::const_iterator first_step_after(recording::Time time) const;
 };
 
 struct PlannedPortfolio {
@@ -41,6 +52,10 @@ struct PlannedPortfolio {
 struct TerminalRecord {
   /// `end` is when the run ended.
   TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end);
+
+  [[nodiscard]] bool stands(const recording::Ask& ask) const {
+    return portfolios.at(ask.portfolio).shape.standing;
+  }
 
   std::size_t number;
   Duration power_on{};

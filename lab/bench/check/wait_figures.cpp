@@ -7,6 +7,13 @@ namespace {
 
 constexpr Duration kLongestWait = std::chrono::seconds(600);
 
+/// Versions follow each other so closely that one may arrive while any answer is being made.
+bool is_from_old_version(const Life& life, const recording::Answered& answer) {
+  constexpr Duration kMakingAnAnswer = std::chrono::milliseconds(250);
+  const auto newer = life.first_step_at(answer.version + 1);
+  return newer != life.steps.end() && newer->readable.at < made_at(answer) - kMakingAnAnswer;
+}
+
 }  // namespace
 
 std::string kind_of(const recording::Ask& ask, const recording::Portfolio& portfolio, bool tuned_in,
@@ -24,10 +31,17 @@ void WaitFigures::add(const TerminalRecord& terminal) {
   std::vector<recording::Time> answered(terminal.asks.size(), recording::Time::max());
   for (const Life& life : terminal.lives) {
     for (const recording::Answered& answer : life.answers) {
-      if (answer.ask.purpose == recording::Purpose::kAfterGap) continue;
-      if (answer.step != recording::Step::kFirst) answered.at(answer.ask.id) = answer.at;
-      if (answer.step == recording::Step::kWhole) add_age(answer);
-      if (answer.step == recording::Step::kSecond) ++pins_finished_;
+      if (answer.ask.purpose == recording::Purpose::kAfterGap || answer.step == recording::Step::kFirst)
+        continue;
+      answered.at(answer.ask.id) = answer.at - answer.paused;
+      if (answer.ask.purpose == recording::Purpose::kPinned) {
+        ++pins_finished_;
+      } else if (terminal.portfolios.at(answer.ask.portfolio).shape.follows &&
+                 is_from_old_version(life, answer)) {
+        ++from_old_versions_;
+      } else {
+        add_age(answer);
+      }
     }
   }
   for (const recording::ReadRefused& refusal : terminal.refusals) ++refusals_[refusal.reason];
@@ -83,6 +97,7 @@ void WaitFigures::describe(Result& result) const {
   }
   for (const char* kind : {"power_on_watchlist", "tuning_in"}) result["other_wait_s"][kind] = summary(kind);
   result["answer_age_s"] = ages_.summary(kUnit);
+  result["answers_from_old_versions"] = from_old_versions_;
   result["aborted_share"] = share(pins_aborted_, pins_aborted_ + pins_finished_);
   result["terminals"]["reads_cut_short_by_restarts"] = interrupted_;
   result["terminals"]["reads_refused_at_first"] = refusals_;

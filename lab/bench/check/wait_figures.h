@@ -26,6 +26,7 @@ class WaitFigures {
   std::map<std::string, Histogram> waits_;
   std::map<std::string, std::uint64_t> refusals_;
   Histogram ages_;
+  std::uint64_t from_old_versions_ = 0;
   std::uint64_t pins_aborted_ = 0;
   std::uint64_t pins_finished_ = 0;
   std::uint64_t interrupted_ = 0;

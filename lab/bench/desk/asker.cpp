@@ -75,11 +75,21 @@ void Asker::read_current(const Holding& holding, const recording::Ask& ask, cons
   record(answered, stamp);
 }
 
+Duration Asker::pause_between_steps(const recording::Ask& ask) const {
+  if (ask.pause_millicycles == 0) return {};
+  const recording::Time began = recording::now();
+  recording::wait_until(began + terminal_.status().cycle * ask.pause_millicycles / 1000,
+                        stopping_.get_token());
+  return recording::now() - began;
+}
+
 void Asker::read_pinned(const Holding& holding, const recording::Ask& ask, const Wait& wait) const {
   recording::Time began = recording::now();
+  Duration paused{};
   const auto read_step = [&](const Snapshot& snapshot, const Request& request, recording::Step step) {
     Answer answer = snapshot.read(request, wait);
-    recording::Answered answered{.ask = ask, .step = step, .began = began, .at = recording::now()};
+    recording::Answered answered{
+        .ask = ask, .step = step, .began = began, .at = recording::now(), .paused = paused};
     began = answered.at;
     add_records(answered, answer);
     record(answered, answer.stamp);
@@ -93,11 +103,12 @@ void Asker::read_pinned(const Holding& holding, const recording::Ask& ask, const
     try {
       Request request{{keys.begin(), middle}, holding.request.fields};
       const Answer first = read_step(snapshot, request, recording::Step::kFirst);
+      paused += pause_between_steps(ask);
       request.keys.assign(middle, keys.end());
       read_step(snapshot, follows ? followers(holding, first) : request, recording::Step::kSecond);
     } catch (const Aborted&) {
       began = recording::now();
-      log_.write(recording::PinAborted{began});
+      log_.write(recording::PinAborted{began, ask.purpose});
       throw;
     }
   };

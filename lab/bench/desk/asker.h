@@ -22,9 +22,13 @@ class Asker {
   [[nodiscard]] std::shared_ptr<const Holding> hold(recording::Portfolio portfolio) const;
   /// Returns once the read has been answered or cancelled, or at the deadline.
   void ask(const Holding& holding, const recording::Ask& ask, recording::Time deadline) const;
+  /// Ends every pause between two steps, now and later.
+  void stop_pausing() { stopping_.request_stop(); }
 
  private:
   void read_current(const Holding& holding, const recording::Ask& ask, const Wait& wait) const;
+  /// Gives the time taken.
+  [[nodiscard]] Duration pause_between_steps(const recording::Ask& ask) const;
   void read_pinned(const Holding& holding, const recording::Ask& ask, const Wait& wait) const;
   void add_records(recording::Answered& answered, const Answer& answer) const;
   void record(recording::Answered& answered, const Stamp& stamp) const;
@@ -33,6 +37,7 @@ class Asker {
   Terminal& terminal_;
   const workload::Layout& layout_;
   recording::EventWriter& log_;
+  std::stop_source stopping_;
 };
 
 }  // namespace kestrel::lab::desk

@@ -7,14 +7,11 @@ namespace {
 
 constexpr Duration kLongestWait = std::chrono::seconds(600);
 
-/// Gives false if it was stopped first.
-bool wait_until(recording::Time time, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any never;
-  while (recording::now() < time && !stop.stop_requested())
-    never.wait_for(lock, stop, time - recording::now(), [] { return false; });
-  return !stop.stop_requested();
+/// By portfolio.
+std::map<std::uint32_t, std::uint32_t> last_asks_in(const std::filesystem::path& plan) {
+  std::map<std::uint32_t, std::uint32_t> last_asks;
+  recording::read_events(plan, [&](const recording::Ask& ask) { last_asks[ask.portfolio] = ask.id; });
+  return last_asks;
 }
 
 recording::Event recorded(const TerminalEvent& event) {
@@ -45,6 +42,7 @@ Desk::Desk(DeskSettings settings, recording::Time power_on)
 
 Desk::~Desk() {
   planner_ = {};
+  asker_.stop_pausing();
   terminal_.close();
 }
 
@@ -74,22 +72,24 @@ void Desk::report() {
 void Desk::follow_plan(const std::stop_token& stop) {
   std::map<std::uint32_t, recording::Portfolio> unasked;
   std::map<std::uint32_t, std::shared_ptr<const Holding>> held;
-  recording::EventReader plan(settings_.run.terminal(settings_.terminal, "plan"));
+  const std::filesystem::path file = settings_.run.terminal(settings_.terminal, "plan");
+  const auto last_asks = last_asks_in(file);
+  recording::EventReader plan(file);
   while (auto event = plan.next()) {
     if (auto* portfolio = std::get_if<recording::Portfolio>(&*event)) {
       std::erase_if(unasked, [](const auto& entry) { return !entry.second.standing; });
-      std::erase_if(held, [](const auto& entry) { return !entry.second->portfolio.standing; });
       unasked[portfolio->id] = std::move(*portfolio);
     }
     const auto* ask = std::get_if<recording::Ask>(&*event);
     if (ask == nullptr || settings_.start + ask->due < power_on_) continue;
-    if (!wait_until(settings_.start + ask->due, stop)) return;
+    if (!recording::wait_until(settings_.start + ask->due, stop)) return;
     if (auto first = unasked.extract(ask->portfolio))
       held[first.key()] = asker_.hold(std::move(first.mapped()));
     start_read(held.at(ask->portfolio), *ask);
+    if (ask->id == last_asks.at(ask->portfolio)) held.erase(ask->portfolio);
   }
+  asking_ = false;
   --unfinished_;
-  while (wait_until(recording::now() + kLongestWait, stop)) continue;  // The watches stand until the end.
 }
 
 void Desk::start_read(const std::shared_ptr<const Holding>& holding, const recording::Ask& ask) {
@@ -108,9 +108,14 @@ void Desk::read(const std::shared_ptr<const Holding>& holding, const recording::
   asker_.ask(*holding, ask, settings_.start + ask.due + kLongestWait);
   --unfinished_;
   const recording::Portfolio& portfolio = holding->portfolio;
+  const auto kind = portfolio.probe_kind();
+  if (!kind || ask.purpose == recording::Purpose::kPinned ||
+      ask.purpose == recording::Purpose::kPowerOnWatchlist)
+    return;
   const std::scoped_lock lock(mutex_);
-  Probe& probe = probes_.at(portfolio.standing ? 1 : 0);
-  if (!probe.holding && (portfolio.standing || portfolio.prices)) probe.holding = holding;
+  // This also keeps a watch standing after its last repeat, until a newer one has been answered.
+  auto& probed = probes_.at(static_cast<std::size_t>(*kind)).holding;
+  if (!probed || (portfolio.standing && portfolio.id > probed->portfolio.id)) probed = holding;
 }
 
 void Desk::read_repeats(const std::shared_ptr<const Holding>& holding) {
@@ -144,20 +149,28 @@ void Desk::listen() {
 
 void Desk::start_probes() {
   const std::scoped_lock lock(mutex_);
-  for (Probe& probe : probes_) {
+  for (std::size_t kind = 0; kind < probes_.size(); ++kind) {
+    Probe& probe = probes_[kind];
     if (!probe.holding) continue;
     probe.wanted = true;
-    if (!std::exchange(probe.running, true)) workers_.run([this, &probe] { run_probe(probe); });
+    if (!std::exchange(probe.running, true))
+      workers_.run([this, kind] { run_probe(static_cast<recording::ProbeKind>(kind)); });
   }
 }
 
-void Desk::run_probe(Probe& probe) {
+void Desk::run_probe(recording::ProbeKind kind) {
+  Probe& probe = probes_.at(static_cast<std::size_t>(kind));
   std::unique_lock lock(mutex_);
   while (std::exchange(probe.wanted, false)) {
+    const std::shared_ptr<const Holding> holding = probe.holding;
     lock.unlock();
-    const recording::Ask ask{0, probe.holding->portfolio.id, recording::now() - settings_.start,
-                             recording::Purpose::kAfterGap};
-    asker_.ask(*probe.holding, ask, recording::now() + std::chrono::hours(24));
+    const recording::ProbeBegan began{recording::now(), kind, asking_};
+    if (began.awaited) ++unfinished_;
+    log_.write(began);
+    const recording::Ask ask{static_cast<std::uint32_t>(kind), holding->portfolio.id,
+                             began.at - settings_.start, recording::Purpose::kAfterGap};
+    asker_.ask(*holding, ask, began.at + std::chrono::hours(24));
+    if (began.awaited) --unfinished_;
     lock.lock();
   }
   probe.running = false;

@@ -43,7 +43,7 @@ class Desk {
   void read_repeats(const std::shared_ptr<const Holding>& holding);
   void listen();
   void start_probes();
-  void run_probe(Probe& probe);
+  void run_probe(recording::ProbeKind kind);
 
   DeskSettings settings_;
   recording::Time power_on_;
@@ -52,11 +52,12 @@ class Desk {
   PacketCounts counts_;
   Terminal terminal_;
   Asker asker_;
-  std::atomic<std::size_t> unfinished_ = 1;  ///< Open reads, and the plan itself.
+  std::atomic<std::size_t> unfinished_ = 1;  ///< Open reads, awaited probes, and the plan itself.
+  std::atomic<bool> asking_ = true;          ///< The plan has reads that are not yet due.
   std::mutex mutex_;
   /// Repeats of a standing portfolio take turns on one thread, so that an outage piles up no threads.
   std::map<std::uint32_t, std::deque<recording::Ask>> repeats_;
-  std::array<Probe, 2> probes_;  ///< Some prices, and a standing portfolio.
+  std::array<Probe, recording::kProbeKinds> probes_;
   Workers workers_;
   std::jthread listener_;
   std::jthread planner_;

@@ -1,6 +1,7 @@
 // Everything that a run records. The checker needs only these and the workload.
 #pragma once
 
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -41,6 +42,9 @@ struct Trouble {
 struct PowerOn {
   Duration at{};
 };
+/// What is read again whenever a gap opens, to time the recovery.
+enum class ProbeKind : std::uint8_t { kPrices, kRecords, kWatched };
+inline constexpr std::size_t kProbeKinds = 3;
 struct Portfolio {
   std::uint32_t id = 0;
   std::vector<std::string> keys;
@@ -50,6 +54,12 @@ struct Portfolio {
   bool standing = false;
   bool follows = false;
   std::uint32_t followed_field = 0;
+
+  [[nodiscard]] std::optional<ProbeKind> probe_kind() const {
+    if (standing) return ProbeKind::kWatched;
+    if (follows || (!prices && !whole)) return std::nullopt;
+    return prices ? ProbeKind::kPrices : ProbeKind::kRecords;
+  }
 
   /// How many keys the first step of a pinned snapshot reads. The second reads the rest, or those followed.
   [[nodiscard]] static std::size_t first_step(std::size_t keys, bool follows) {
@@ -61,13 +71,14 @@ enum class Purpose : std::uint8_t {
   kPowerOn,           ///< The workload's, and asked at start-up.
   kPowerOnWatchlist,  ///< The lab's own: popular records, asked at start-up.
   kPinned,
-  kAfterGap,  ///< The lab's own, asked whenever a gap opens. It is in no plan.
+  kAfterGap,  ///< The lab's own, asked whenever a gap opens. It is in no plan, and its id is its ProbeKind.
 };
 struct Ask {
   std::uint32_t id = 0;
   std::uint32_t portfolio = 0;
   Duration due{};
   Purpose purpose = Purpose::kWorkload;
+  std::uint32_t pause_millicycles = 0;  ///< Between the two steps of a pinned snapshot.
 };
 
 // ---- terminal-N.log: what it did. A restarted terminal appends.
@@ -86,6 +97,7 @@ struct Answered {
   std::uint64_t version = 0;
   workload::Digest digest = 0;  ///< Of every record's digest, in order.
   std::string hints;            ///< One byte of each record's digest, to name the keys that are wrong.
+  Duration paused{};            ///< By the bench itself, over all tries.
 
   void add(workload::Digest record) {
     digest = workload::combine(record, digest);
@@ -94,6 +106,12 @@ struct Answered {
 };
 struct PinAborted {
   Time at;
+  Purpose purpose = Purpose::kPinned;
+};
+struct ProbeBegan {
+  Time at;
+  ProbeKind kind{};
+  bool awaited = false;  ///< It began while reads were being asked, so the run goes on until its answer.
 };
 struct ReadRefused {
   Time at;
@@ -209,10 +227,10 @@ struct AirTotals {
 };
 
 /// A kind's position is its number on disk, so add new kinds at the end.
-using Event =
-    std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started, Answered,
-                 PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
-                 SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
-                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap>;
+using Event = std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started,
+                           Answered, PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost,
+                           PacketsDropped, SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack,
+                           PacketAired, BlockAired, ReportAired, PageAired, BeaconAired, AirTotals,
+                           ServersBack, RowsAired, StillInGap, ProbeBegan>;
 
 }  // namespace kestrel::lab::recording

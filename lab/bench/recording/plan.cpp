@@ -82,7 +82,9 @@ class TerminalPlan {
     return first;
   }
 
-  void pin_last() { log_.write(Ask{asks_++, last_.portfolio, last_.due, Purpose::kPinned}); }
+  void pin_last(std::uint32_t pause_millicycles) {
+    log_.write(Ask{asks_++, last_.portfolio, last_.due, Purpose::kPinned, pause_millicycles});
+  }
 
  private:
   EventWriter log_;
@@ -148,6 +150,9 @@ Duration write_plans(const std::filesystem::path& workload, const RunFolder& run
 
   Duration due{};
   std::size_t first_reads = 0;
+  std::mt19937_64 random(link.seed);
+  std::uniform_int_distribution<std::uint32_t> pause(0,
+                                                     static_cast<std::uint32_t>(settings.pin_pause * 1000));
   const auto add_line = [&](workload::Json line) {
     due = workload::milliseconds_at(line, "at_ms");
     const auto found = plans.find(static_cast<std::uint64_t>(line["terminal"]));
@@ -155,7 +160,7 @@ Duration write_plans(const std::filesystem::path& workload, const RunFolder& run
     TerminalPlan& plan = found->second;
     if (due < plan.power_on() || (due >= asking && !plan.awaits_first_read())) return;
     const bool first = plan.add_read(read_portfolio(line, layout), due);
-    if (first && ++first_reads % settings.pin_one_in == settings.pin_one_in / 2) plan.pin_last();
+    if (first && ++first_reads % settings.pin_one_in == settings.pin_one_in / 2) plan.pin_last(pause(random));
   };
   const auto awaits_first_read = [](const auto& entry) { return entry.second.awaits_first_read(); };
   workload::JsonLines lines(workload / "reads.jsonl");

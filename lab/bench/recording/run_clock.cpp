@@ -1,6 +1,7 @@
 #include "lab/bench/recording/run_clock.h"
 
 #include <algorithm>
+#include <condition_variable>
 
 namespace kestrel::lab::recording {
 namespace {
@@ -20,6 +21,15 @@ Time boot_time() {
 Time run_time(Duration since_boot) {
   static const Time boot = boot_time();
   return boot + since_boot;
+}
+
+bool wait_until(Time time, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any never;
+  while (now() < time && !stop.stop_requested())
+    never.wait_for(lock, stop, time - now(), [] { return false; });
+  return !stop.stop_requested();
 }
 
 }  // namespace kestrel::lab::recording

@@ -2,6 +2,8 @@
 // Processes on one machine agree. Across machines they agree as well as the wall clocks do.
 #pragma once
 
+#include <stop_token>
+
 #include "base/os/clock.h"
 
 namespace kestrel::lab::recording {
@@ -12,5 +14,8 @@ using Time = std::chrono::sys_time<Duration>;
 Time run_time(Duration since_boot);
 
 inline Time now() { return run_time(os::local_now().time_since_epoch()); }
+
+/// Gives false if it was stopped first.
+bool wait_until(Time time, const std::stop_token& stop);
 
 }  // namespace kestrel::lab::recording

@@ -37,6 +37,10 @@ inline void add_plan_options(CLI::App& command, recording::PlanSettings& plan) {
                   "Also run one in this many first reads as a pinned snapshot")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
+  command
+      .add_option("--pin-pause", plan.pin_pause,
+                  "Pause between a pinned snapshot's steps, for up to this share of the cycle")
+      ->check(CLI::Range(0.0, 4.0));
 }
 
 }  // namespace kestrel::lab::bench
