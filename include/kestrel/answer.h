@@ -70,7 +70,7 @@ struct Stamp {
   std::uint64_t version = 0;
   Timestamp time;                              ///< When the feed committed it.
   std::chrono::nanoseconds age{};              ///< How old it was when the answer was made.
-  std::vector<std::string> silent_publishers;  ///< Past their deadline: their values may be frozen.
+  std::vector<std::string> silent_publishers;  ///< Overdue, and able to change what was read.
   BootTime given;  ///< When the terminal let the answer go. No answer given later has an earlier version.
 };
 

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "base/record/bytes.h"
+#include "base/record/write_scope.h"
 
 namespace kestrel {
 inline namespace record {
@@ -15,17 +15,26 @@ struct Commit {
   bool mark = false;
   std::vector<std::string> silent_publishers;  ///< All that are past their silence deadline at this version.
   Bytes changes;                               ///< From encode_changes. Empty if nothing changed.
+  WriteScopes silent_scopes;                   ///< What the silent publishers may write. Each is compact.
 
   bool operator==(const Commit&) const = default;
 };
+
+inline constexpr std::uint64_t kCommitIsMark = 1;
+inline constexpr std::uint64_t kCommitHasScopes = 2;
 
 inline void write_commit(Writer& out, const Commit& commit) {
   out.varint(commit.version);
   out.fixed(commit.time.time_since_epoch().count());
   out.varint(commit.schema_version);
-  out.varint(commit.mark ? 1 : 0);
+  const bool scoped = !commit.silent_scopes.empty();
+  out.varint((commit.mark ? kCommitIsMark : 0) | (scoped ? kCommitHasScopes : 0));
   out.varint(commit.silent_publishers.size());
-  for (const std::string& name : commit.silent_publishers) out.text(name);
+  for (const std::string& name : commit.silent_publishers) {
+    out.text(name);
+    const auto scope = commit.silent_scopes.find(name);
+    if (scoped) write_scope(out, scope == commit.silent_scopes.end() ? WriteScope() : scope->second);
+  }
   out.sized(commit.changes);
 }
 
@@ -41,9 +50,14 @@ inline Commit read_commit(Reader& in) {
   commit.version = in.varint();
   commit.time = read_feed_time(in);
   commit.schema_version = in.bounded<std::uint32_t>();
-  commit.mark = in.bounded(1) == 1;
-  for (auto left = in.bounded(in.remaining()); left > 0; --left)
-    commit.silent_publishers.emplace_back(in.text());
+  const std::uint64_t flags = in.bounded(kCommitIsMark | kCommitHasScopes);
+  commit.mark = (flags & kCommitIsMark) != 0;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    const std::string& name = commit.silent_publishers.emplace_back(in.text());
+    if ((flags & kCommitHasScopes) == 0) continue;
+    if (WriteScope scope = read_scope(in); scope != WriteScope())
+      commit.silent_scopes[name] = std::move(scope);
+  }
   const ByteView changes = in.sized();
   commit.changes.assign(changes.begin(), changes.end());
   return commit;

@@ -9,6 +9,7 @@ namespace kestrel::failover {
 void LinkHealth::committed(const Commit& commit, Duration air_time, Instant now) {
   constexpr std::size_t kHeadingBytes = 64;
   std::size_t bytes = kHeadingBytes + commit.changes.size();
+  if (!commit.silent_scopes.empty()) bytes += commit.silent_publishers.size() * kMaxWriteScopeBytes;
   for (const std::string& name : commit.silent_publishers) bytes += name.size() + 1;
   reports_.push_back({commit.version, commit.time, air_time, now, bytes});
   if (reports_.size() > kMostReports) reports_.pop_front();

@@ -6,9 +6,8 @@ namespace kestrel::ingest {
 
 PublisherWatch::PublisherWatch(const std::vector<settings::PublisherConfig>& publishers, Instant now)
     : unheard_since_(now) {
-  for (const settings::PublisherConfig& publisher : publishers) {
-    if (publisher.silence_deadline) watched_[publisher.name].deadline = *publisher.silence_deadline;
-  }
+  reload(publishers, now);
+  for (auto& [name, watched] : watched_) watched.added.reset();
 }
 
 void PublisherWatch::reload(const std::vector<settings::PublisherConfig>& publishers, Instant now) {
@@ -20,6 +19,8 @@ void PublisherWatch::reload(const std::vector<settings::PublisherConfig>& publis
     Watched& watched = watched_[publisher.name];
     watched = known == before.end() ? Watched{.added = now} : known->second;
     watched.deadline = *publisher.silence_deadline;
+    watched.key_prefixes = compact_scope({publisher.key_prefixes}).key_prefixes;
+    watched.fields = publisher.fields;
   }
 }
 
@@ -73,6 +74,22 @@ std::vector<std::string> PublisherWatch::silent(const std::vector<std::string>& 
     if (overdue || (was_silent && !watched.heard)) names.insert(name);
   }
   return {names.begin(), names.end()};
+}
+
+WriteScopes PublisherWatch::scopes(const std::vector<std::string>& names, const Schema& schema) const {
+  const std::scoped_lock lock(mutex_);
+  WriteScopes scopes;
+  for (const std::string& name : names) {
+    const auto watched = watched_.find(name);
+    if (watched == watched_.end()) continue;
+    WriteScope scope{watched->second.key_prefixes};
+    for (const std::string& field : watched->second.fields) {
+      if (const std::optional<FieldIndex> index = schema.find(field)) scope.fields.push_back(*index);
+    }
+    scope = compact_scope(std::move(scope));
+    if (scope != WriteScope()) scopes[name] = std::move(scope);
+  }
+  return scopes;
 }
 
 }  // namespace kestrel::ingest

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "base/record/batch.h"
+#include "base/record/schema.h"
+#include "base/record/write_scope.h"
 #include "server/peers/heartbeat.h"
 #include "server/settings/server_config.h"
 
@@ -37,12 +39,16 @@ class PublisherWatch {
   /// One that was silent at the last version stays so until it is heard from. The `removed` are silent too.
   [[nodiscard]] std::vector<std::string> silent(const std::vector<std::string>& before, Instant now,
                                                 std::set<std::string> removed = {}) const;
+  /// The rights of those among `names` that have a deadline and may not write everything.
+  [[nodiscard]] WriteScopes scopes(const std::vector<std::string>& names, const Schema& schema) const;
 
  private:
   struct Watched {
     Duration deadline{};
     std::optional<Instant> heard;
     std::optional<Instant> added;  ///< If not at the start.
+    std::vector<std::string> key_prefixes;
+    std::vector<std::string> fields;
   };
 
   mutable std::mutex mutex_;

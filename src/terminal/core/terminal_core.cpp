@@ -116,8 +116,8 @@ struct TerminalCore::Parts final : TunerListener {
   }
 
   [[nodiscard]] CoreAnswer answer_at(const Commit& commit, const Read& read, Instant now) const {
-    CoreAnswer answer{tuner.lineage(), commit.version, commit.time, clock.age(commit.time, now),
-                      commit.silent_publishers};
+    CoreAnswer answer{tuner.lineage(),          commit.version,      commit.time, clock.age(commit.time, now),
+                      commit.silent_publishers, commit.silent_scopes};
     read.write_records(*tuner.cache(), answer);
     return answer;
   }

@@ -7,6 +7,7 @@
 
 #include "base/record/for_each.h"
 #include "base/record/schema.h"
+#include "base/record/write_scope.h"
 #include "format/wire/block_receiver.h"
 
 namespace kestrel::core {
@@ -48,6 +49,7 @@ struct CoreAnswer {
   FeedTime time;
   Duration age{};
   std::vector<std::string> silent_publishers;
+  WriteScopes silent_scopes;
   std::shared_ptr<const Schema> schema;
   std::vector<FieldIndex> fields;  ///< Those asked for, in the order asked.
   std::vector<std::string> keys;   ///< As asked, or in order for a prefix.

@@ -1,6 +1,7 @@
 #include "terminal/runtime/function_transaction.h"
 
 #include <algorithm>
+#include <set>
 
 #include "terminal/runtime/translate.h"
 
@@ -74,7 +75,7 @@ bool FunctionTransaction::fill(Step& step, bool first) {
     to_progress(*pending);  // Throws if the read is refused.
     return false;
   }
-  step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)));
+  step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), step.request.prefix);
   if (first) stamp_ = step.answer.stamp;
   return position_of(step.answer.stamp) == position_of(stamp_);
 }
@@ -94,7 +95,7 @@ Attempt<std::monostate> FunctionTransaction::refill(Duration reservation) {
   });
   if (const auto* pending = std::get_if<core::Pending>(&outcomes.back())) return to_progress(*pending);
   for (Step& step : steps_) {
-    step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcomes.back())));
+    step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcomes.back())), step.request.prefix);
     outcomes.pop_back();
     if (position_of(step.answer.stamp) != position_of(steps_.front().answer.stamp)) return moved_on();
   }
@@ -107,6 +108,12 @@ Attempt<Stamp> FunctionTransaction::commit() {
   const auto lock = state_.order.lock();
   if (state_.order.reserved_by_another()) return contended();
   Stamp stamp = stamp_;
+  std::set<std::string> silent;
+  for (std::size_t step = 0; step < next_step_; ++step) {
+    const std::vector<std::string>& names = steps_[step].answer.stamp.silent_publishers;
+    silent.insert(names.begin(), names.end());
+  }
+  stamp.silent_publishers.assign(silent.begin(), silent.end());
   if (std::optional<Progress> setback = final_check(state_, stamp, taken_)) return *setback;
   return stamp;
 }

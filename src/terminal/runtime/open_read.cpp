@@ -17,7 +17,10 @@ core::ReadId open_or_refuse(SharedCore& shared, core::Query query) {
 }  // namespace
 
 OpenRead::OpenRead(SharedState& state, const Request& request, std::optional<core::PinId> pin)
-    : state_(state), pinned_(pin.has_value()), id_(open_or_refuse(state.core, to_query(request, pin))) {
+    : state_(state),
+      pinned_(pin.has_value()),
+      prefix_(request.prefix),
+      id_(open_or_refuse(state.core, to_query(request, pin))) {
   // In slices, so that the receiver and other callers get the core in between.
   while (state_.core.use([this](core::TerminalCore& core, Instant) { return core.prepare(id_); })) continue;
 }
@@ -41,7 +44,7 @@ Attempt<Answer> OpenRead::try_to_give() const {
     return core.answer(id_, now);
   });
   if (const auto* pending = std::get_if<core::Pending>(&outcome)) return to_progress(*pending);
-  Answer answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)));
+  Answer answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), prefix_);
   if (std::optional<Progress> setback = final_check(state_, answer.stamp, taken, pinned_)) return *setback;
   return answer;
 }

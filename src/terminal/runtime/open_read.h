@@ -24,6 +24,7 @@ class OpenRead {
  private:
   SharedState& state_;
   bool pinned_;
+  std::optional<std::string> prefix_;
   core::ReadId id_ = 0;
 };
 

@@ -98,6 +98,18 @@ std::vector<Reading> readings_of(const core::CoreStatus& status) {
   };
 }
 
+/// Whether a publisher with this scope could have made the answer other than it is. One that is limited to
+/// some fields can still list a key.
+bool could_change(const WriteScope& scope, const core::CoreAnswer& answer,
+                  const std::optional<std::string>& prefix) {
+  if (prefix) return scope.has_keys_under(*prefix);
+  const bool writes_fields = scope.has_any_field(answer.fields);
+  for (std::size_t row = 0; row < answer.keys.size(); ++row) {
+    if ((writes_fields || !answer.records[row]) && scope.has_key(answer.keys[row])) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 core::Query to_query(const Request& request, std::optional<core::PinId> pin) {
@@ -112,7 +124,10 @@ core::Query to_query(const Request& request, std::optional<core::PinId> pin) {
           .pin = pin};
 }
 
-Answer to_answer(core::CoreAnswer&& answer) {
+Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& prefix) {
+  for (const auto& [name, scope] : answer.silent_scopes) {
+    if (!could_change(scope, answer, prefix)) std::erase(answer.silent_publishers, name);
+  }
   Answer out;
   out.stamp = {answer.lineage, answer.version, answer.time, answer.age, std::move(answer.silent_publishers)};
   const std::vector<GroupIndex> groups = answer.schema->group_by_field();

@@ -10,7 +10,8 @@ inline BootTime to_boot_time(Instant instant) { return BootTime(instant.time_sin
 inline Instant to_instant(BootTime time) { return Instant(time.time_since_epoch()); }
 
 core::Query to_query(const Request& request, std::optional<core::PinId> pin);
-Answer to_answer(core::CoreAnswer&& answer);
+/// `prefix` is the request's.
+Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& prefix);
 FeedInfo to_feed_info(const Schema& schema);
 TerminalStatus to_status(const core::CoreStatus& status);
 
