@@ -60,6 +60,11 @@ TEST(Holdings, NeverDropsALineThatMayBeAHolding) {
   EXPECT_THAT(load("symbol,quantity\nA,1\nB\n"), ElementsAre("A 1", "?B none"));
   EXPECT_THAT(load("symbol,quantity\nA,1\nAAPL US Equity\nC,3\n"),
               ElementsAre("A 1", "?AAPL US Equity none", "C 3"));
+  for (const char* text : {"symbol,quantity\nA,1\nB\n", "symbol,quantity\nA,1\nAAPL US Equity\nC,3\n"}) {
+    const Holding unclear = read_holdings(csv::whole_text(text)).holdings.at(1);
+    EXPECT_EQ(unclear.line, 3);
+    EXPECT_THAT(unclear.doubt, HasSubstr("no quantity"));
+  }
   EXPECT_THAT(refusal("symbol,quantity\nA,1\n\"B and co,2\nC,3\n"), HasSubstr("line 3: a quote"));
   EXPECT_THAT(load("symbol,quantity\nA,1\n,2\n"), ElementsAre("A 1", "? 2"));
 }
