@@ -8,6 +8,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No server commits versions that a monitor hears. Run `kestrel status`.
+      - alert: FeedUnhealthy
+        expr: min(kestrel_server_healthy) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The feed is not healthy. `kestrel status` and any server's page say why.
       - alert: BatchesRefused
         expr: sum(rate(kestrel_server_batches_total{receipt=~"try_again|unknown"}[1m])) > 0
         for: 2m

@@ -10,12 +10,22 @@ import sys
 from pathlib import Path
 
 import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
 
 from harness import BUILD, RECORDS, SCHEMA, SHARED_DATA, Feed
 from rig.network import become_root, enter_network_namespace
 
 sys.path.append(str(BUILD / "python"))
 _feed_numbers = itertools.count()
+QUIET = [
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+]
 
 
 def pytest_configure():
@@ -79,6 +89,19 @@ def shared_data():
     if not SHARED_DATA.is_dir():
         pytest.skip("the sample market files are not beside the checkout")
     return SHARED_DATA
+
+
+@pytest.fixture(scope="module")
+def browser(tmp_path_factory):
+    options = webdriver.ChromeOptions()
+    profile = f"--user-data-dir={tmp_path_factory.mktemp('profile')}"
+    for flag in ["--headless", "--window-size=1280,800", profile, *QUIET] + ["--no-sandbox"] * (
+        os.geteuid() == 0
+    ):
+        options.add_argument(flag)
+    options.ignore_local_proxy_environment_variables()
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as opened:
+        yield opened
 
 
 def _as_file(source, path):

@@ -2,14 +2,10 @@
 
 import contextlib
 import http.client
-import os
 import resource
-import shutil
 import signal
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
@@ -18,14 +14,6 @@ from harness import SCHEMA, wait_until
 from terminal_daemon import Daemon
 
 MARKUP = "<img src=x onerror=document.title='run'>"
-QUIET = [
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-]
 
 
 class Page:
@@ -63,19 +51,6 @@ def feed(make_module_feed):
 def daemon(feed, tmp_path_factory):
     with Daemon(feed, tmp_path_factory.mktemp("state")) as running:
         yield running
-
-
-@pytest.fixture(scope="module")
-def browser(tmp_path_factory):
-    options = webdriver.ChromeOptions()
-    profile = f"--user-data-dir={tmp_path_factory.mktemp('profile')}"
-    for flag in ["--headless", "--window-size=1280,800", profile, *QUIET] + ["--no-sandbox"] * (
-        os.geteuid() == 0
-    ):
-        options.add_argument(flag)
-    options.ignore_local_proxy_environment_variables()
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as opened:
-        yield opened
 
 
 @pytest.fixture

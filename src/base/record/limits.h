@@ -22,6 +22,7 @@ inline constexpr std::size_t kLoadedSlotsPerPage = 160;
 inline constexpr std::size_t kMinPacketBytes = 576;  ///< IP and UDP headers included.
 inline constexpr std::size_t kMaxPacketBytes = 9000;
 inline constexpr std::size_t kMaxFrameBytes = 64 * 1024;
+inline constexpr std::size_t kMaxValuationBytes = 4096;  ///< For rules that are changed live, as JSON.
 inline constexpr std::size_t kMaxReportBytes = 4 * 1024 * 1024;
 
 /// Reports stay ready for a replay while they are within both of these, or younger than kOnAirDeadline.

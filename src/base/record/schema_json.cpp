@@ -1,4 +1,6 @@
 // A schema as people write it.
+#include "base/record/schema_json.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,20 +20,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::array<std::string_view, 5> kTypeNames = {"int", "decimal", "timestamp", "text", "bytes"};
 constexpr int kDeepestNesting = 16;
-
-Json parse_object(std::string_view text) {
-  const auto refuse_depth = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    if (depth > kDeepestNesting) throw InputError("the schema is nested too deeply");
-    return true;
-  };
-  try {
-    Json json = Json::parse(text, refuse_depth);
-    if (!json.is_object()) throw InputError("the schema must be a JSON object");
-    return json;
-  } catch (const Json::exception& error) {
-    throw InputError(fmt::format("the schema is not JSON: {}", error.what()));
-  }
-}
 
 /// Null if the member is missing.
 Json member(const Json& object, const char* name) { return object.value(name, Json()); }
@@ -145,10 +133,24 @@ Json field_to_json(const Field& field) {
 
 }  // namespace
 
+Json parse_schema_object(std::string_view text) {
+  const auto refuse_depth = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+    if (depth > kDeepestNesting) throw InputError("the schema is nested too deeply");
+    return true;
+  };
+  try {
+    Json json = Json::parse(text, refuse_depth);
+    if (!json.is_object()) throw InputError("the schema must be a JSON object");
+    return json;
+  } catch (const Json::exception& error) {
+    throw InputError(fmt::format("the schema is not JSON: {}", error.what()));
+  }
+}
+
 std::string_view type_name(FieldType type) { return kTypeNames.at(static_cast<std::size_t>(type)); }
 
 Schema schema_from_json(std::string_view json, std::span<const Row> sample) {
-  const Json object = parse_object(json);
+  const Json object = parse_schema_object(json);
   Schema schema;
   if (const Json version = member(object, "version"); !version.is_null()) {
     schema.version = count_of(version, "the schema's version", UINT32_MAX);
@@ -169,8 +171,8 @@ std::string schema_to_json(const Schema& schema) {
     Json& names = json["groups"].emplace_back();
     for (const FieldIndex index : schema.groups[group]) names.push_back(schema.fields[index].name);
   }
-  if (!schema.valuation.empty()) json["valuation"] = parse_object(schema.valuation);
-  if (!schema.import.empty()) json["import"] = parse_object(schema.import);
+  if (!schema.valuation.empty()) json["valuation"] = parse_schema_object(schema.valuation);
+  if (!schema.import.empty()) json["import"] = parse_schema_object(schema.import);
   return json.dump(2);
 }
 

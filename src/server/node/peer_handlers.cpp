@@ -51,17 +51,19 @@ void hand_over(NodeContext& node, const std::string& successor) {
   if (!node.leader_inbox.ask_to_hand_over(successor)) throw InputError("it is not the broadcaster");
 }
 
-/// A later schema may only append fields and groups, or data coded under the earlier one would be misread.
+/// Fields and groups may only be appended, or data coded under the earlier schema would be misread.
 void extend_schema(NodeContext& node, Reader arguments) {
   Schema later = read_schema(arguments);
   const std::shared_ptr<const Schema> present = node.state_machine.schema();
   const auto begins_with = [](const auto& whole, const auto& start) {
-    return whole.size() > start.size() && std::equal(start.begin(), start.end(), whole.begin());
+    return whole.size() >= start.size() && std::equal(start.begin(), start.end(), whole.begin());
   };
   if (!present || later.version != present->version + 1 || !begins_with(later.fields, present->fields) ||
       !begins_with(later.groups, present->groups)) {
     throw InputError("the schema has changed meanwhile");
   }
+  if (later.valuation != present->valuation && later.valuation.size() > kMaxValuationBytes)
+    throw InputError("the valuation rules take more than " + std::to_string(kMaxValuationBytes) + " bytes");
   if (!node.leader_inbox.propose(std::move(later))) throw InputError("it is not the broadcaster");
 }
 

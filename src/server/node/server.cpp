@@ -13,6 +13,7 @@
 #include "server/peers/part_settings.h"
 #include "server/settings/fixed_settings.h"
 #include "server/settings/peer_key.h"
+#include "server/status/server_reports.h"
 #include "server/status/status_server.h"
 
 namespace kestrel::node {
@@ -45,8 +46,11 @@ struct Server::Parts {
     return node;
   }
 
-  std::function<std::string()> status_source() {
-    return [this] { return status_json(node, supervisor.describe(), resp_server.counters()); };
+  status::Report report() { return own_report(node, supervisor.describe(), resp_server.counters()); }
+
+  std::string status_text() {
+    const status::Report own = report();
+    return status::to_text(status::server_status(own, peer_reports.with(own)));
   }
 
   settings::ServerConfig config;
@@ -57,9 +61,11 @@ struct Server::Parts {
   NodeContext node{config, supervisor.log()};
   PublisherService service{node};
   resp::RespServer resp_server{resp_settings(), service};
-  peers::PeerServer peer_server{config, peer_handlers_of(node, status_source())};
-  status::StatusServer status_server{{config.listen_host, config.self().status_port},
-                                     {[this] { return node.node_status.get().ready(); }, status_source()}};
+  peers::PeerServer peer_server{config, peer_handlers_of(node, [this] { return status::to_text(report()); })};
+  status::PeerReports peer_reports{config};
+  status::StatusServer status_server{
+      {config.listen_host, config.self().status_port},
+      {[this] { return node.node_status.get().ready(); }, [this] { return status_text(); }}};
   BackgroundTasks background_tasks{node};
   Engine engine{connect_access()};
 };

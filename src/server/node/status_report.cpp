@@ -1,14 +1,12 @@
 #include "server/node/status_report.h"
 
-#include <nlohmann/json.hpp>
-
 #include "base/os/clock.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using Json = status::Report;
 
 constexpr std::array kRoleNames{"starting", "catching_up", "standby", "broadcaster"};
 
@@ -79,50 +77,49 @@ Json peers_json(const NodeContext& node) {
 
 }  // namespace
 
-std::string status_json(NodeContext& node, const std::string& member, const resp::RespCounters& counters) {
+status::Report own_report(NodeContext& node, const std::string& member, const resp::RespCounters& counters) {
   const failover::NodeStatus status = node.node_status.get();
   const peers::Heartbeat heartbeat = node.own_heartbeat();
   const Duration commit_age = os::local_now() - status.applied_at;
   const bool live = status.epoch > 0 && commit_age < sequencer::kHeartbeatLifetime;
   const bool heard = heartbeat.watermark.heard > std::max(heartbeat.watermark.given_up, status.base) &&
                      status.unheard_for < sequencer::kUnheardLimit / 2;
-  const Json json{{"name", node.config.name},
-                  {"reachable", true},
-                  {"ready", status.ready()},
-                  {"role", kRoleNames.at(static_cast<std::size_t>(status.role))},
-                  {"broadcaster", live ? Json(status.broadcaster) : Json()},
-                  {"on_air", live && heard && status.barred.empty()},
-                  {"lineage", status.lineage},
-                  {"epoch", status.epoch},
-                  {"version", status.version},
-                  {"heard", heartbeat.watermark.heard},
-                  {"given_up", heartbeat.watermark.given_up},
-                  {"unheard_s", seconds(status.unheard_for)},
-                  {"commit_age_s", status.epoch > 0 ? Json(seconds(commit_age)) : Json()},
-                  {"records", status.records},
-                  {"checkpoint", heartbeat.checkpoint ? Json(*heartbeat.checkpoint) : Json()},
-                  {"disk_full", heartbeat.disk_full},
-                  {"wall_ahead_of_feed_s",
-                   heartbeat.feed_time ? Json(seconds(heartbeat.wall - *heartbeat.feed_time)) : Json()},
-                  {"takeovers", status.takeovers},
-                  {"takeover_timeout_s", seconds(status.takeover_timeout)},
-                  {"busy_s",
-                   {{"plan", seconds(status.busy.planning)},
-                    {"commit", seconds(status.busy.appending)},
-                    {"apply", seconds(status.busy.applying)}}},
-                  {"refusing", status.refusing},
-                  {"silent_publishers", status.silent_publishers},
-                  {"peers", peers_json(node)},
-                  {"log",
-                   {{"member", member},
-                    {"quota_used", node.log.quota_used()},
-                    {"bytes", status.log_bytes},
-                    {"trimmed", node.trimmed.load()}}},
-                  {"publishing", publishing_json(node, counters)},
-                  {"air", air_json(node.transmitter)},
-                  {"monitor", monitor_json(node.monitor.view().counters)},
-                  {"warnings", node.warnings.counts()}};
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return {{"name", node.config.name},
+          {"reachable", true},
+          {"ready", status.ready()},
+          {"role", kRoleNames.at(static_cast<std::size_t>(status.role))},
+          {"broadcaster", live ? Json(status.broadcaster) : Json()},
+          {"on_air", live && heard && status.barred.empty()},
+          {"lineage", status.lineage},
+          {"epoch", status.epoch},
+          {"version", status.version},
+          {"heard", heartbeat.watermark.heard},
+          {"given_up", heartbeat.watermark.given_up},
+          {"unheard_s", seconds(status.unheard_for)},
+          {"commit_age_s", status.epoch > 0 ? Json(seconds(commit_age)) : Json()},
+          {"records", status.records},
+          {"checkpoint", heartbeat.checkpoint ? Json(*heartbeat.checkpoint) : Json()},
+          {"disk_full", heartbeat.disk_full},
+          {"wall_ahead_of_feed_s",
+           heartbeat.feed_time ? Json(seconds(heartbeat.wall - *heartbeat.feed_time)) : Json()},
+          {"takeovers", status.takeovers},
+          {"takeover_timeout_s", seconds(status.takeover_timeout)},
+          {"busy_s",
+           {{"plan", seconds(status.busy.planning)},
+            {"commit", seconds(status.busy.appending)},
+            {"apply", seconds(status.busy.applying)}}},
+          {"refusing", status.refusing},
+          {"silent_publishers", status.silent_publishers},
+          {"peers", peers_json(node)},
+          {"log",
+           {{"member", member},
+            {"quota_used", node.log.quota_used()},
+            {"bytes", status.log_bytes},
+            {"trimmed", node.trimmed.load()}}},
+          {"publishing", publishing_json(node, counters)},
+          {"air", air_json(node.transmitter)},
+          {"monitor", monitor_json(node.monitor.view().counters)},
+          {"warnings", node.warnings.counts()}};
 }
 
 }  // namespace kestrel::node

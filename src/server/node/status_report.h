@@ -5,10 +5,11 @@
 
 #include "server/node/node_context.h"
 #include "server/resp/resp_server.h"
+#include "server/status/feed_health.h"
 
 namespace kestrel::node {
 
-/// One JSON object. `member` is what the supervisor says of its etcd member.
-std::string status_json(NodeContext& node, const std::string& member, const resp::RespCounters& counters);
+/// `member` is what the supervisor says of its etcd member.
+status::Report own_report(NodeContext& node, const std::string& member, const resp::RespCounters& counters);
 
 }  // namespace kestrel::node

@@ -19,6 +19,7 @@ struct Metric {
 };
 
 constexpr auto kMetrics = std::to_array<Metric>({
+    {"healthy", "/healthy", "1 while nothing is wrong with the feed, on any server"},
     {"ready", "/ready", "1 once this server has caught up"},
     {"on_air", "/on_air", "1 while versions commit and a monitor hears them"},
     {"sending", "/air/sending", "1 while this server sends the air"},

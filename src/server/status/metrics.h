@@ -5,7 +5,7 @@
 
 namespace kestrel::status {
 
-/// `status` is from status_json, so that the two can never disagree.
+/// `status` is from server_status, so that the two can never disagree.
 std::string metrics_text(const std::string& status);
 
 }  // namespace kestrel::status

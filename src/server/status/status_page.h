@@ -11,12 +11,14 @@ inline constexpr const char* kStatusPage = R"page(<!doctype html>
 <style>
   :root { color-scheme: light dark; }
   body { font: 15px/1.5 system-ui, sans-serif; max-width: 60rem; margin: 2rem auto; padding: 0 1rem; }
-  main { display: grid; grid-template-columns: repeat(auto-fit, minmax(22rem, 1fr)); gap: 0 3rem; }
+  main { display: grid; grid-template-columns: repeat(auto-fit, minmax(min(22rem, 100%), 1fr)); gap: 0 3rem; }
   h2 { font-size: 1.05rem; margin: 1.5rem 0 .3rem; }
   table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums; }
   td { border-top: 1px solid #8884; padding: .2rem 0; }
   td + td { text-align: right; padding-left: 1rem; }
-  #state { background: #b3261e; color: white; padding: .6rem 1rem; border-radius: 4px; }
+  #state { background: #b3261e; color: white; padding: .6rem 1rem; border-radius: 4px;
+           white-space: pre-line; }
+  #state::first-line { font-weight: 600; }
   #state.well { background: #1b6e3c; }
 </style>
 <h1 id="name">Kestrel Feed</h1>
@@ -24,7 +26,7 @@ inline constexpr const char* kStatusPage = R"page(<!doctype html>
 <main id="tables"></main>
 <script>
 const number = (value) => value === null ? "none" : value.toLocaleString("en");
-const span = (seconds) => `${seconds.toFixed(seconds < 1 ? 2 : 1)} s`;
+const span = (seconds) => seconds === null ? "unknown" : `${seconds.toFixed(seconds < 1 ? 2 : 1)} s`;
 const words = (name) => name.replaceAll("_", " ");
 const counts = (object) => Object.entries(object).map(([name, count]) => [words(name), number(count)]);
 const recent = [];
@@ -44,7 +46,7 @@ function shares(air) {
   recent.push({at: performance.now(), sent: air.bytes_sent});
   if (recent.length > 10) recent.shift();
   const link = air.rate_bits_per_s / 8 * (recent.at(-1).at - recent[0].at) / 1000;
-  if (!air.sending || recent.length < 2) return [[air.sending ? "measuring" : "this server is not sending"]];
+  if (!air.sending || recent.length < 2) return [[air.sending ? "measuring" : "shown on the broadcaster's page"]];
   return Object.entries(air.bytes_sent).map(([use, bytes]) => {
     const share = Math.max(0, bytes - (recent[0].sent[use] ?? bytes)) / link;
     return [words(use), Object.assign(document.createElement("meter"), {value: share}),
@@ -52,31 +54,27 @@ function shares(air) {
   });
 }
 
-function trouble(status) {
-  if (!status.ready) return `Not ready. ${status.log.member}`;
-  if (!status.broadcaster) return "No server is broadcasting.";
-  if (status.refusing) return `Publishing is refused: ${status.refusing}.`;
-  return status.on_air ? "" : "No monitor hears the air.";
-}
-
-function announce(text, well) {
-  Object.assign(document.getElementById("state"), {textContent: text, className: well ? "well" : ""});
+function announce(lines, well) {
+  const state = document.getElementById("state");
+  if (state.textContent !== lines.join("\n")) state.textContent = lines.join("\n");
+  state.className = well ? "well" : "";
 }
 
 function show(status) {
   const air = status.air;
-  const role = (name, state) => name === status.broadcaster ? "broadcaster" : words(state);
+  const server = ({name, role}) =>
+      [name === status.name ? `${name} (this one)` : name, words(role ?? "does not answer")];
   const disk = (plan) => plan.kind === "hot" ? "hot records" :
       `group ${plan.group}, pages ${plan.first_page} to ${plan.end_page - 1}`;
   document.getElementById("name").textContent = `Kestrel Feed: ${status.name}`;
-  announce(trouble(status) || `On air from ${status.broadcaster}.`, !trouble(status));
+  announce(status.healthy ? [`The feed is healthy, and on air from ${status.broadcaster}.`] :
+                            ["The feed is NOT healthy.", ...status.problems], status.healthy);
   document.getElementById("tables").replaceChildren(
     table("Feed", [["version", number(status.version)], ["heard", number(status.heard)],
                    ["records", number(status.records)], ["cycle", span(air.cycle_s)],
                    ["backlog", span(air.backlog_s)], ["marks on air", air.marks],
                    ["silent publishers", status.silent_publishers.join(", ") || "none"]]),
-    table("Servers", [[`${status.name} (this one)`, words(status.role)],
-                      ...Object.entries(status.peers).map(([name, state]) => [name, role(name, state)]),
+    table("Servers", [...status.servers.map(server),
                       ["lineage, epoch", `${status.lineage}, ${status.epoch}`],
                       ["checkpoint", number(status.checkpoint)],
                       ["log quota used", `${(100 * status.log.quota_used).toFixed(1)}%`]]),
@@ -90,7 +88,7 @@ async function refresh() {
   try {
     show(await (await fetch("status.json", {signal: AbortSignal.timeout(3000)})).json());
   } catch {
-    announce("This server does not answer.", false);
+    announce(["This server does not answer."], false);
     document.getElementById("tables").replaceChildren();
   }
   setTimeout(refresh, 1000);

@@ -26,42 +26,50 @@ Valuer::Valuer(Terminal& terminal, Portfolio portfolio, ValuerOptions options)
   if (options_.at) snapshot_ = terminal_.pin(options_.at);
 }
 
+auto Valuer::under_current_rules(const Wait& wait, const auto& read) {
+  for (;;) {
+    try {
+      auto result = read();
+      if (!follow_rules(wait)) return result;
+    } catch (const Refused&) {
+      // A rebuilt feed may lack a field that the old rules named.
+      if (!follow_rules(wait)) throw;
+    }
+  }
+}
+
 Valuation Valuer::value(const Wait& wait) {
   follow_rules(wait);
   const auto read = [&] {
-    for (;;) {
-      const Answer answer = snapshot_ ? snapshot_->read(request_, wait) : prices_.value().read(wait);
-      if (std::optional<Valuation> valuation = complete(answer)) return std::move(*valuation);
-    }
+    // The numbers must not age while the names come by, and a mark must not be missed for them.
+    if (!snapshot_) collect_names(wait);
+    return snapshot_ ? snapshot_->read(request_, wait) : prices_.value().read(wait);
   };
-  // The numbers must not age while the names come by, and a mark must not be missed for them.
-  if (!snapshot_) collect_names(wait);
-  Valuation valuation = read();
-  collect_names(Wait(std::chrono::seconds(0)));
-  add_names(valuation);
-  return valuation;
+  for (;;) {
+    if (std::optional<Valuation> valuation = complete(under_current_rules(wait, read)))
+      return std::move(*valuation);
+  }
 }
 
 std::optional<ValuationUpdate> Valuer::next(const Wait& wait) {
+  const auto read = [&] { return prices_.value().next(wait); };
   try {
     follow_rules(wait);
+    while (std::optional<WatchUpdate> update = under_current_rules(wait, read)) {
+      if (!update->answer) return ValuationUpdate{update->progress};
+      if (std::optional<Valuation> valuation = complete(*update->answer))
+        return ValuationUpdate{update->progress, std::move(valuation)};
+    }
   } catch (const Unavailable& unavailable) {
     return ValuationUpdate{unavailable.progress()};
-  }
-  while (std::optional<WatchUpdate> update = prices_.value().next(wait)) {
-    if (!update->answer) return ValuationUpdate{update->progress};
-    std::optional<Valuation> valuation = complete(*update->answer);
-    if (!valuation) continue;
-    collect_names(Wait(std::chrono::seconds(0)));
-    add_names(*valuation);
-    return ValuationUpdate{update->progress, std::move(valuation)};
   }
   return {};
 }
 
-void Valuer::follow_rules(const Wait& wait) {
-  const FeedInfo feed = terminal_.feed(wait);
-  if (feed.valuation == rules_text_) return;
+bool Valuer::follow_rules(const Wait& wait) {
+  FeedInfo feed = terminal_.feed(wait);
+  if (feed_ && feed.valuation == feed_->valuation && feed.fields == feed_->fields) return false;
+  feed_.reset();
   rules_ = pricing_rules(feed, options_.prices);
   request_ = {.keys = instrument_keys(portfolio_), .fields = rules_.fields()};
   prices_ = terminal_.watch(request_);
@@ -74,12 +82,20 @@ void Valuer::follow_rules(const Wait& wait) {
   } catch (const Refused&) {
     names_watch_.reset();  // The cache has room for the numbers alone.
   }
-  rules_text_ = feed.valuation;
+  feed_ = std::move(feed);
+  return true;
 }
 
 std::optional<Valuation> Valuer::complete(const Answer& answer) {
   Valuation valuation = value_portfolio(portfolio_, rules_, answer, options_.currency);
-  if (rules_.rate_key.empty() || valuation.conversions.size() > kMaxRates) return valuation;
+  if (ask_for_rates(valuation)) return {};
+  collect_names(Wait(std::chrono::seconds(0)));
+  add_names(valuation);
+  return valuation;
+}
+
+bool Valuer::ask_for_rates(const Valuation& valuation) {
+  if (rules_.rate_key.empty() || valuation.conversions.size() > kMaxRates) return false;
   const std::size_t asked = request_.keys.size();
   for (const Conversion& conversion : valuation.conversions) {
     if (conversion.rate || conversion.from.empty()) continue;
@@ -90,9 +106,9 @@ std::optional<Valuation> Valuer::complete(const Answer& answer) {
     if (std::find(rates, request_.keys.end(), key) == request_.keys.end())
       request_.keys.push_back(std::move(key));
   }
-  if (request_.keys.size() == asked) return valuation;
+  if (request_.keys.size() == asked) return false;
   prices_ = terminal_.watch(request_);
-  return {};
+  return true;
 }
 
 void Valuer::collect_names(const Wait& wait) {

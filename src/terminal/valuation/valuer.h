@@ -32,10 +32,14 @@ class Valuer {
   std::optional<ValuationUpdate> next(const Wait& wait);
 
  private:
-  /// Starts over if the feed's rules are not those in use.
-  void follow_rules(const Wait& wait);
+  /// Starts over if the feed's rules or fields are not those in use, and says whether it did.
+  bool follow_rules(const Wait& wait);
+  /// Calls `read` until the rules are the same after it as before.
+  auto under_current_rules(const Wait& wait, const auto& read);
   /// Gives nothing if the answer showed that more rates are needed. They are then asked for.
   std::optional<Valuation> complete(const Answer& answer);
+  /// Says whether any were missing.
+  bool ask_for_rates(const Valuation& valuation);
   void collect_names(const Wait& wait);
   void add_names(Valuation& valuation) const;
 
@@ -43,7 +47,7 @@ class Valuer {
   Portfolio portfolio_;
   ValuerOptions options_;
   std::optional<Snapshot> snapshot_;
-  std::optional<std::string> rules_text_;
+  std::optional<FeedInfo> feed_;  ///< What `rules_` came from.
   PricingRules rules_;
   Request request_;  ///< The instruments, then the rates.
   std::optional<Watch> prices_;

@@ -5,11 +5,13 @@
 #include <algorithm>
 
 #include "base/config/settings_table.h"
+#include "base/os/clock.h"
 #include "base/os/file.h"
 #include "base/record/text.h"
 #include "server/cluster/permit.h"
 #include "server/settings/key_files.h"
 #include "server/settings/peer_key.h"
+#include "tools/admin/lineage.h"
 #include "tools/admin/settings_text.h"
 
 namespace kestrel::admin {
@@ -33,11 +35,16 @@ void check_publishers_fields(const NewFeed& feed) {
 class FeedWriter {
  public:
   FeedWriter(fs::path folder, NewFeed feed) : folder_(std::move(folder)), feed_(std::move(feed)) {
-    root_ = {Reader(wire::random_seed()).fixed<FeedId>(), wire::random_seed()};
-    signing_key_ = wire::certify(root_.seed, root_.feed, wire::random_seed(), root_.last_serial);
+    if (feed_.predecessor) {
+      succeed(*feed_.predecessor);
+    } else {
+      root_ = {Reader(wire::random_seed()).fixed<FeedId>(), wire::random_seed()};
+      signing_key_ = wire::certify(root_.seed, root_.feed, wire::random_seed(), root_.last_serial);
+    }
     feed_.settings.feed = root_.feed;
     feed_.settings.root_key = wire::public_key_of(root_.seed);
-    if (feed_.tls) authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
+    if (feed_.tls && !authority_)
+      authority_ = cluster::make_authority("Kestrel Feed " + config::feed_id_text(root_.feed));
   }
 
   [[nodiscard]] FeedId write() const {
@@ -56,6 +63,17 @@ class FeedWriter {
   }
 
  private:
+  /// A later signing key retires the old servers for good. A later lineage alone would not: a lone server
+  /// begins one at every start.
+  void succeed(const Predecessor& predecessor) {
+    const fs::path beside = predecessor.root_file.parent_path();
+    if (feed_.tls && fs::exists(beside / "authority.key")) authority_ = read_authority(beside);
+    lineage_ = lineage_after(predecessor.above_lineage, os::wall_now());
+    signing_key_ = next_signing_key(predecessor.root_file, predecessor.above_serial);
+    root_ = settings::read_root_key(predecessor.root_file);
+    server_state_ = sequencer::encode_server_state({.controls = {.key_serial = signing_key_.serial}});
+  }
+
   void write_bundle(const settings::ServerAddress& server) const {
     const fs::path bundle = folder_ / server.name;
     os::make_folder(bundle);
@@ -78,18 +96,25 @@ class FeedWriter {
     os::write_file(config.signing_key_file, as_bytes(settings::signing_key_text(signing_key_)),
                    os::kPrivateFile);
     if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
-    start_lineage(config, {root_.feed, kFirstLineage, {}, feed_.store});
+    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state_});
   }
 
   fs::path folder_;
   NewFeed feed_;
   settings::RootKey root_;
   wire::SigningKey signing_key_;
+  Lineage lineage_ = kFirstLineage;
+  Bytes server_state_;
   wire::KeySeed peer_key_ = wire::random_seed();
   std::optional<cluster::CertifiedKey> authority_;
 };
 
 }  // namespace
+
+cluster::CertifiedKey read_authority(const fs::path& folder) {
+  const auto text = [&](const char* name) { return std::string(as_text(os::read_file(folder / name))); };
+  return {text("authority.pem"), text("authority.key")};
+}
 
 settings::TlsFiles write_certificates(const fs::path& folder, const cluster::CertifiedKey& authority,
                                       const std::string& host) {
@@ -118,6 +143,13 @@ FeedId create_feed(const fs::path& folder, NewFeed feed) {
     for (const auto& entry : fs::directory_iterator(folder)) fs::remove_all(entry);
     throw;
   }
+}
+
+wire::SigningKey next_signing_key(const fs::path& root_file, std::uint32_t above) {
+  settings::RootKey root = settings::read_root_key(root_file);
+  root.last_serial = std::max(root.last_serial, above) + 1;
+  os::write_file(root_file, as_bytes(settings::root_key_text(root)), os::kPrivateFile);
+  return wire::certify(root.seed, root.feed, wire::random_seed(), root.last_serial);
 }
 
 std::vector<fs::path> server_files_in(const fs::path& folder) {

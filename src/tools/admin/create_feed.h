@@ -7,12 +7,20 @@
 
 namespace kestrel::admin {
 
+/// The feed whose id, root key and terminals a new one takes over.
+struct Predecessor {
+  std::filesystem::path root_file;
+  std::uint32_t above_serial = 0;  ///< The signing key in use, if `root_file` is older than that.
+  Lineage above_lineage = 0;       ///< A lineage that terminals have heard, if the clock is behind it.
+};
+
 struct NewFeed {
   std::string settings_text;
   settings::ServerConfig settings;  ///< What parse_feed_settings makes of that text.
   store::Store store;
   std::optional<std::filesystem::path> popularity_file;
   bool tls = false;
+  std::optional<Predecessor> predecessor;
 };
 
 /// Throws InputError unless the folder is missing or empty.
@@ -21,9 +29,16 @@ void check_unused(const std::filesystem::path& folder);
 /// Fills an unused folder. If it fails, it leaves the folder empty.
 FeedId create_feed(const std::filesystem::path& folder, NewFeed feed);
 
+/// From authority.pem and authority.key.
+cluster::CertifiedKey read_authority(const std::filesystem::path& folder);
+
 /// Fills a bundle's tls folder for a server at `host`.
 settings::TlsFiles write_certificates(const std::filesystem::path& folder,
                                       const cluster::CertifiedKey& authority, const std::string& host);
+
+/// Certifies the next signing key, with a serial above `above` too. `root_file` records that serial before
+/// the key exists, so that no two keys share one.
+wire::SigningKey next_signing_key(const std::filesystem::path& root_file, std::uint32_t above);
 
 /// The server.toml of each bundle in a feed's folder. Throws InputError if there is none.
 std::vector<std::filesystem::path> server_files_in(const std::filesystem::path& folder);

@@ -2,7 +2,8 @@
 #include <fmt/core.h>
 
 #include "base/record/limits.h"
-#include "server/peers/operator_calls.h"
+#include "tools/admin/operator_calls.h"
+#include "tools/admin/revised_schema.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
@@ -31,7 +32,7 @@ struct AddField {
     app.add_option("--scale", scale, "A decimal's digits after the point")
         ->check(CLI::Range(0, int{kMaxScale}));
     app.add_flag("--round", rounds, "Round a decimal's excess digits instead of refusing them");
-    app.footer("A field cannot be removed or changed once it has been added.");
+    app.footer("To remove or change a field, rebuild the feed with create --root.");
   }
 
   [[nodiscard]] int run() const {
@@ -43,7 +44,9 @@ struct AddField {
     for (const std::string& name : names) {
       fields.push_back({name, field_type, static_cast<std::uint8_t>(scale.value_or(0)), rounds});
     }
-    const Schema schema = peers::add_fields(settings::load_server_config(file), fields);
+    const Schema schema = admin::change_schema(settings::load_server_config(file), [&](const Schema& live) {
+      return admin::extended_schema(live, fields);
+    });
     fmt::print("The schema is at version {}, with {} fields.\n", schema.version, schema.fields.size());
     return 0;
   }

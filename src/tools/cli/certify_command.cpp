@@ -1,7 +1,6 @@
 // `kestrel certify`: makes the TLS files for a server that moves to another address.
 #include <fmt/core.h>
 
-#include "base/os/file.h"
 #include "tools/admin/create_feed.h"
 #include "tools/cli/subcommand.h"
 
@@ -21,11 +20,8 @@ struct Certify {
   }
 
   [[nodiscard]] int run() const {
-    const auto text = [this](const char* name) {
-      return std::string(as_text(os::read_file(authority_folder / name)));
-    };
     admin::check_unused(folder);
-    admin::write_certificates(folder, {text("authority.pem"), text("authority.key")}, host);
+    admin::write_certificates(folder, admin::read_authority(authority_folder), host);
     fmt::print("Wrote the TLS files for {} to {}\n", host, folder);
     return 0;
   }

@@ -25,6 +25,7 @@ struct Create {
   std::string settings_file;
   bool print_settings = false;
   bool tls = false;
+  admin::Predecessor predecessor;
   admin::FeedOptions options;
   importer::ImportOptions import_options;
 
@@ -40,7 +41,24 @@ struct Create {
     app.add_flag("--print-config", print_settings, "Print a commented settings file to start from, and stop")
         ->excludes(file);
     for (CLI::Option* option : declare_settings(app)) option->group("Settings")->excludes(file);
+    declare_rebuild(app);
     add_import_options(app, import_options);
+  }
+
+  void declare_rebuild(CLI::App& app) {
+    const auto add = [&app](const char* name, auto& value, const char* help) {
+      return app.add_option(name, value, help)->group("Rebuilding a feed");
+    };
+    CLI::Option* root = add("--root", predecessor.root_file,
+                            "The root.key of a feed to replace. Its terminals need no new file");
+    root->check(CLI::ExistingFile);
+    add("--above-serial", predecessor.above_serial, "The serial in use, if this root.key is older than that")
+        ->check(CLI::Range(0U, UINT32_MAX / 2))
+        ->needs(root);
+    add("--above-lineage", predecessor.above_lineage,
+        "A lineage that terminals have heard, if this machine's clock is behind it")
+        ->check(CLI::Range(Lineage{0}, Lineage{1} << 62U))
+        ->needs(root);
   }
 
   std::vector<CLI::Option*> declare_settings(CLI::App& app) {
@@ -105,6 +123,7 @@ struct Create {
     loader::KeySet keys;
     admin::NewFeed feed{text, settings, initial_store(keys), std::nullopt, tls || !settings.on_loopback()};
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
+    if (!predecessor.root_file.empty()) feed.predecessor = predecessor;
     const std::size_t records = feed.store.record_count();
     const FeedId id = admin::create_feed(folder, feed);
     for (const settings::ServerAddress& server : settings.servers) {
@@ -124,12 +143,14 @@ struct Create {
       line(server.name + "/",
            fmt::format("a server's bundle. Publishers connect to {}:{}", server.host, server.resp_port));
     }
-    line("terminal.toml", "for every terminal");
+    line("terminal.toml",
+         feed.predecessor ? "for new terminals. The others keep their file" : "for every terminal");
     for (const settings::PublisherConfig& publisher : feed.settings.publishers)
       line(publisher.name + ".credential", "for that publisher");
     if (feed.tls) line("authority.pem", "for publishers, to check the servers' certificates");
     if (feed.tls) line("authority.key", "secret: move it offline");
     line("root.key", "secret: move it offline");
+    if (feed.predecessor) fmt::print("Stop the old servers first. These retire their signing key\n");
     if (feed.settings.on_loopback()) {
       fmt::print("Start the servers with: kestrel local {}\n", folder);
     } else {

@@ -1,7 +1,7 @@
 // `kestrel handover`: moves the broadcast to another server, with no gap on air.
 #include <fmt/core.h>
 
-#include "server/peers/operator_calls.h"
+#include "tools/admin/operator_calls.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
@@ -17,7 +17,7 @@ struct Handover {
   }
 
   [[nodiscard]] int run() const {
-    fmt::print("{} is broadcasting.\n", peers::hand_over(settings::load_server_config(file), successor));
+    fmt::print("{} is broadcasting.\n", admin::hand_over(settings::load_server_config(file), successor));
     return 0;
   }
 };

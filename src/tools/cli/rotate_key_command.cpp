@@ -3,6 +3,7 @@
 
 #include "base/os/file.h"
 #include "server/settings/key_files.h"
+#include "tools/admin/create_feed.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
@@ -21,16 +22,12 @@ struct RotateKey {
   }
 
   [[nodiscard]] int run() const {
-    settings::RootKey root = settings::read_root_key(root_file);
-    root.last_serial = std::max(root.last_serial, above) + 1;
     os::AtomicFile key(key_file, os::kPrivateFile);
-    key.write(as_bytes(settings::signing_key_text(
-        wire::certify(root.seed, root.feed, wire::random_seed(), root.last_serial))));
-    // The serial is recorded before the key exists, so that no two keys share one.
-    os::write_file(root_file, as_bytes(settings::root_key_text(root)), os::kPrivateFile);
+    const wire::SigningKey next = admin::next_signing_key(root_file, above);
+    key.write(as_bytes(settings::signing_key_text(next)));
     key.commit();
     fmt::print("Wrote the signing key with serial {} to {}\nCopy it over signing.key on every server\n",
-               root.last_serial, key_file);
+               next.serial, key_file);
     return 0;
   }
 };

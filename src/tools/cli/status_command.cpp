@@ -1,15 +1,13 @@
 // `kestrel status`: who broadcasts, and how each server is doing.
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
-#include "server/peers/operator_calls.h"
+#include "server/status/server_reports.h"
 #include "tools/cli/subcommand.h"
 
 namespace kestrel::cli {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using Json = status::Report;
 
 void print_server(const Json& server) {
   const auto name = server["name"].get<std::string>();
@@ -26,7 +24,6 @@ void print_broadcaster(const Json& server) {
   fmt::print("\n{} records, lineage {}, epoch {}. The cycle is {:.1f} s and the backlog {:.2f} s.\n",
              server["records"].dump(), server["lineage"].dump(), server["epoch"].dump(),
              air["cycle_s"].get<double>(), air["backlog_s"].get<double>());
-  if (server["on_air"] == false) fmt::print("No monitor hears the air.\n");
   const auto silent = server["silent_publishers"].get<std::vector<std::string>>();
   if (!silent.empty()) fmt::print("Silent publishers: {}.\n", fmt::join(silent, ", "));
 }
@@ -38,12 +35,8 @@ void print_feed(const Json& feed) {
   for (const Json& server : feed["servers"]) {
     if (server["name"] == feed["broadcaster"]) print_broadcaster(server);
   }
-  if (feed["broadcaster"].is_null()) fmt::print("\nNo server is broadcasting.\n");
-  for (const Json& server : feed["servers"]) {
-    const std::string refusing = server.value("refusing", "");
-    if (!refusing.empty())
-      fmt::print("Publishing is refused by {}: {}.\n", server["name"].get<std::string>(), refusing);
-  }
+  if (feed["broadcaster"].is_null()) fmt::print("\n");
+  for (const Json& problem : feed["problems"]) fmt::print("{}\n", problem.get<std::string>());
   fmt::print("The feed is {}.\n", feed["healthy"] == true ? "healthy" : "NOT healthy");
 }
 
@@ -54,13 +47,12 @@ struct Status {
   void declare(CLI::App& app) {
     app.add_option("config,--config", file, "Any server's server.toml")->required();
     app.add_flag("--json", json, "Print everything, as JSON");
-    app.footer("The exit status is 0 only if every server is ready and the air is heard.");
+    app.footer("The exit status is 0 only if the feed is healthy.");
   }
 
   [[nodiscard]] int run() const {
-    const std::string text = peers::feed_status(settings::load_server_config(file));
-    const Json feed = Json::parse(text);
-    json ? fmt::print("{}\n", text) : print_feed(feed);
+    const Json feed = status::feed_status(status::gather_reports(settings::load_server_config(file)));
+    json ? fmt::print("{}\n", status::to_text(feed, 2)) : print_feed(feed);
     return feed["healthy"] == true ? 0 : 1;
   }
 };

@@ -196,6 +196,8 @@ std::string options_to_json(const Schema& schema, const ImportOptions& given) {
   return options_to_json(merged(given, saved.options), saved.header);
 }
 
+void check_saved_options(const Schema& schema) { saved_in(schema); }
+
 std::unique_ptr<TableFile> open_table(const std::filesystem::path& file, const Schema& schema,
                                       const ImportOptions& given, Names& notes) {
   Names known_names = given.key_columns;

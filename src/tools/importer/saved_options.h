@@ -13,6 +13,9 @@ std::string options_to_json(const ImportOptions& options, const std::vector<std:
 /// The schema's options with `given` on top, for a feed that is created without a file. Throws InputError.
 std::string options_to_json(const Schema& schema, const ImportOptions& given);
 
+/// Throws InputError if the options that the schema remembers cannot be read.
+void check_saved_options(const Schema& schema);
+
 /// Opens a file with the options given, and with the schema's for whatever those leave unsaid. What cells
 /// mean holds for every file. How a file is laid out holds only for one with the remembered columns. Throws
 /// InputError.

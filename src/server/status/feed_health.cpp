@@ -1,0 +1,135 @@
+#include "server/status/feed_health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/record/limits.h"
+
+namespace kestrel::status {
+namespace {
+
+using Problems = std::vector<std::string>;
+
+/// Half of the least age at which terminals stop answering.
+constexpr Duration kMostClockSkew = oldest_snapshot(kMinCycle) / 2;
+
+bool answers(const Report& report) { return report.at("reachable") == true; }
+std::string text_at(const Report& report, const char* name) { return report.at(name).get<std::string>(); }
+
+void check_air(const Report* broadcaster, Problems& problems) {
+  if (broadcaster == nullptr) {
+    problems.emplace_back("No server is broadcasting, so publishing is refused.");
+  } else if (broadcaster->at("on_air") == false) {
+    problems.emplace_back("No monitor hears the air.");
+  }
+}
+
+void check_refusals(const std::vector<Report>& reports, Problems& problems) {
+  for (const Report& report : reports) {
+    const std::string reason = report.value("refusing", "");
+    if (!reason.empty())
+      problems.push_back(fmt::format("Publishing is refused by {}: {}.", text_at(report, "name"), reason));
+  }
+}
+
+/// Feed time follows a majority of the clocks, so fewer than that show only that they are wrong themselves.
+void check_feed_time(const std::vector<Report>& reports, Problems& problems) {
+  std::vector<double> far_off;
+  for (const Report& report : reports) {
+    const Report skew = report.value("wall_ahead_of_feed_s", Report());
+    if (!skew.is_null() && std::abs(skew.get<double>()) > seconds(kMostClockSkew))
+      far_off.push_back(skew.get<double>());
+  }
+  if (far_off.size() <= reports.size() / 2) return;
+  const double least = std::ranges::min(far_off, {}, [](double skew) { return std::abs(skew); });
+  problems.push_back(fmt::format("Feed time is {:.0f} s {} the servers' clocks.", std::abs(least),
+                                 least > 0 ? "behind" : "ahead of"));
+}
+
+/// Empty if the server could take over now, and the log could spare another.
+std::string trouble_of(const Report& report, const Report* broadcaster) {
+  if (!answers(report)) return "does not answer";
+  const std::string member = text_at(report.at("log"), "member");
+  if (member != "voting") return "does not vote in the log: " + member;
+  if (report.at("role") == "starting") return "is starting";
+  if (report.at("role") == "catching_up") return "is catching up";
+  if (report.at("ready") == false) return text_at(report, "refusing").empty() ? "is stopping" : "";
+  if (broadcaster == nullptr) return "";
+  if (report.at("lineage") != broadcaster->at("lineage")) return "runs another lineage";
+  return report.at("broadcaster").is_null() ? "is applying no versions" : "";
+}
+
+/// Names a cut link on the page of the third server too.
+void check_links(const std::vector<Report>& reports, Problems& problems) {
+  const auto ready = [](const Report& report) { return report.at("ready") == true; };
+  for (const Report& from : reports) {
+    for (const Report& to : reports) {
+      if (ready(from) && ready(to) && to.at("peers").value(text_at(from, "name"), "") == "silent")
+        problems.push_back(fmt::format("{} does not hear {}.", text_at(to, "name"), text_at(from, "name")));
+    }
+  }
+}
+
+Report row_of(const Report& report) { return {{"name", report.at("name")}, {"role", report.at("role")}}; }
+
+}  // namespace
+
+Report missing_report(const std::string& name, const std::string& error) {
+  return {{"name", name}, {"reachable", false}, {"ready", false}, {"role", nullptr}, {"error", error}};
+}
+
+const Report* broadcaster_among(const std::vector<Report>& reports) {
+  const auto rank = [](const Report& report) { return std::pair(report.at("lineage"), report.at("epoch")); };
+  const Report* latest = nullptr;
+  for (const Report& report : reports) {
+    if (report.at("role") != "broadcaster" || report.at("broadcaster") != report.at("name")) continue;
+    if (latest == nullptr || rank(*latest) < rank(report)) latest = &report;
+  }
+  return latest;
+}
+
+Problems feed_problems(const std::vector<Report>& reports) {
+  const Report* broadcaster = broadcaster_among(reports);
+  Problems problems;
+  check_air(broadcaster, problems);
+  check_refusals(reports, problems);
+  check_feed_time(reports, problems);
+  for (const Report& report : reports) {
+    if (const std::string trouble = trouble_of(report, broadcaster); !trouble.empty())
+      problems.push_back(fmt::format("{} {}.", text_at(report, "name"), trouble));
+  }
+  check_links(reports, problems);
+  return problems;
+}
+
+Report server_status(Report own, const std::vector<Report>& reports) {
+  const Problems problems = feed_problems(reports);
+  own["healthy"] = problems.empty();
+  own["problems"] = problems;
+  for (const Report& report : reports) own["servers"].push_back(row_of(report));
+  const Report* broadcaster = broadcaster_among(reports);
+  for (const char* figure : {"cycle_s", "backlog_s", "room_bytes"})
+    own["air"][figure] = broadcaster != nullptr ? broadcaster->at("air").at(figure) : Report();
+  own["air"]["disks"] = broadcaster != nullptr ? broadcaster->at("air").at("disks") : Report::array();
+  return own;
+}
+
+Report feed_status(const std::vector<Report>& reports) {
+  const Report* broadcaster = broadcaster_among(reports);
+  const Problems problems = feed_problems(reports);
+  Report feed{{"broadcaster", broadcaster != nullptr ? broadcaster->at("name") : Report()},
+              {"epoch", broadcaster != nullptr ? broadcaster->at("epoch") : Report(0)},
+              {"healthy", problems.empty()},
+              {"problems", problems}};
+  for (const Report& report : reports)
+    feed["servers"].push_back(answers(report) ? server_status(report, reports) : report);
+  return feed;
+}
+
+std::string to_text(const Report& report, int indent) {
+  return report.dump(indent, ' ', false, Report::error_handler_t::replace);
+}
+
+}  // namespace kestrel::status

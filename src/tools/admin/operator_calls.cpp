@@ -1,0 +1,81 @@
+#include "tools/admin/operator_calls.h"
+
+#include <algorithm>
+
+#include "base/os/clock.h"
+#include "server/peers/peer_calls.h"
+#include "server/status/server_reports.h"
+
+namespace kestrel::admin {
+namespace {
+
+using peers::PeerClient;
+using peers::PeerError;
+using peers::PeerRequest;
+
+constexpr Duration kCallTimeout = std::chrono::seconds(1);
+constexpr Duration kChangeTimeout = std::chrono::seconds(10);
+
+status::Report gather(const settings::ServerConfig& config) {
+  return status::feed_status(status::gather_reports(config));
+}
+
+PeerClient broadcaster_in(const status::Report& feed, const settings::ServerConfig& config) {
+  if (feed["broadcaster"].is_null()) throw PeerError("no server is broadcasting: see `kestrel status`");
+  const auto name = feed["broadcaster"].get<std::string>();
+  const auto server = std::ranges::find(config.servers, name, &settings::ServerAddress::name);
+  if (server == config.servers.end())
+    throw PeerError("the broadcaster, " + name + ", is not in these settings");
+  return {config, *server};
+}
+
+void wait_until(const std::function<bool()>& done, const std::string& failure) {
+  for (const Instant deadline = os::local_now() + kChangeTimeout; !done();) {
+    if (os::local_now() > deadline) throw PeerError(failure);
+    os::sleep_until(os::local_now() + std::chrono::milliseconds(50));
+  }
+}
+
+Schema schema_of(PeerClient& server) {
+  const Bytes bytes = server.ask(PeerRequest::kSchema, {}, kCallTimeout);
+  Reader in(bytes);
+  return read_schema(in);
+}
+
+}  // namespace
+
+std::string hand_over(const settings::ServerConfig& config, const std::string& successor) {
+  const status::Report before = gather(config);
+  if (before["broadcaster"] == successor) return successor;
+  broadcaster_in(before, config).ask(PeerRequest::kHandOver, as_bytes(successor), kCallTimeout);
+  status::Report after;
+  wait_until([&] { return (after = gather(config))["epoch"] > before["epoch"]; },
+             "no server has taken over: see `kestrel status`");
+  auto name = after["broadcaster"].get<std::string>();
+  if (!successor.empty() && name != successor) throw PeerError(name + " took over, and not " + successor);
+  return name;
+}
+
+Schema live_schema(const settings::ServerConfig& config) {
+  PeerClient broadcaster = broadcaster_in(gather(config), config);
+  return schema_of(broadcaster);
+}
+
+Schema change_schema(const settings::ServerConfig& config,
+                     const std::function<Schema(const Schema&)>& change) {
+  PeerClient broadcaster = broadcaster_in(gather(config), config);
+  Schema present = schema_of(broadcaster);
+  Schema wanted = change(present);
+  if (wanted == present) return present;
+  ++wanted.version;
+  Bytes bytes;
+  Writer out(bytes);
+  write_schema(out, wanted);
+  broadcaster.ask(PeerRequest::kExtendSchema, bytes, kCallTimeout);
+  wait_until([&] { return (present = schema_of(broadcaster)).version >= wanted.version; },
+             "the change has not committed: run the command again");
+  if (present != wanted) throw PeerError("another change came at the same time: see `kestrel schema`");
+  return present;
+}
+
+}  // namespace kestrel::admin

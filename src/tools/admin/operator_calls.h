@@ -1,0 +1,21 @@
+// What the operator's commands ask of the running servers. Failures throw with a message for the operator.
+#pragma once
+
+#include <functional>
+
+#include "base/record/schema.h"
+#include "server/settings/server_config.h"
+
+namespace kestrel::admin {
+
+/// Moves the broadcast, to any ready server if `successor` is empty. Gives the new broadcaster's name.
+std::string hand_over(const settings::ServerConfig& config, const std::string& successor);
+
+Schema live_schema(const settings::ServerConfig& config);
+
+/// Commits what `change` makes of the live schema as its next version, unless that is no change. Gives the
+/// schema once it has committed.
+Schema change_schema(const settings::ServerConfig& config,
+                     const std::function<Schema(const Schema&)>& change);
+
+}  // namespace kestrel::admin

@@ -1,0 +1,68 @@
+#include "tools/admin/revised_schema.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/record/schema_json.h"
+#include "base/record/text.h"
+#include "terminal/runtime/translate.h"
+#include "terminal/valuation/pricing_rules.h"
+#include "tools/importer/saved_options.h"
+
+namespace kestrel::admin {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+/// A file may predate `add-field`, and may leave the later groups to the product.
+void require_same_layout(const Schema& live, const Schema& given, std::size_t stated_groups) {
+  const auto refuse = [](const std::string& what) {
+    throw InputError(what +
+                     " is not as the feed has it. Add a field with `kestrel add-field`. For any other "
+                     "change, rebuild the feed with `kestrel create --root`");
+  };
+  if (given.fields[kKeyField].name != live.fields[kKeyField].name) refuse("the key");
+  for (const Field& field : given.fields) {
+    if (std::ranges::count(live.fields, field) == 0) refuse("the field " + in_quotes(field.name));
+  }
+  for (std::size_t group = kFirstGroup; group <= stated_groups && group < given.groups.size(); ++group) {
+    const auto index = static_cast<GroupIndex>(group);
+    if (group >= live.groups.size() ||
+        !std::ranges::is_permutation(given.fields_of(index), live.fields_of(index)))
+      refuse(fmt::format("group {}", group));
+  }
+}
+
+}  // namespace
+
+Schema extended_schema(Schema live, const std::vector<Field>& fields) {
+  std::vector<FieldIndex>& group = live.groups.emplace_back();
+  for (const Field& field : fields) {
+    group.push_back(static_cast<FieldIndex>(live.fields.size()));
+    live.fields.push_back(field);
+  }
+  check_schema(live);
+  return live;
+}
+
+Schema revised_schema(const Schema& live, std::string_view json) {
+  const Json file = parse_schema_object(json);
+  if (!file.contains("valuation") && !file.contains("import"))
+    throw InputError(R"(the file has neither "valuation" nor "import", and nothing else can be applied)");
+  Json whole = Json::parse(schema_to_json(live));
+  if (file.contains("fields")) whole.erase("groups");
+  whole.update(file);
+  const Schema given = schema_from_json(whole.dump());
+  require_same_layout(live, given, file.value("groups", Json()).size());
+
+  Schema revised = live;
+  revised.valuation = given.valuation;
+  revised.import = given.import;
+  if (file.contains("valuation") && !revised.valuation.empty())
+    valuation::pricing_rules(runtime::to_feed_info(revised));
+  importer::check_saved_options(revised);
+  return revised;
+}
+
+}  // namespace kestrel::admin

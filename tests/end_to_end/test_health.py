@@ -1,0 +1,91 @@
+"""Every server's page, JSON and metrics, and `kestrel status`, say the same of the feed's health."""
+
+import signal
+
+import pytest
+from selenium.webdriver.common.by import By
+
+from harness import kestrel, wait_until
+from server_rig import Publisher, Uplink, members, standbys
+from test_server_machine_faults import with_wall_clock
+from test_server_operation import fetch
+
+
+@pytest.fixture
+def all_say(browser):
+    def check(servers, healthy, words):
+        def page_says():
+            state = browser.find_element(By.ID, "state")
+            return words in state.text and (state.get_attribute("class") == "well") == healthy
+
+        def command_says():
+            done = kestrel("status", servers[0].config, check=False)
+            return words in done.stdout and (done.returncode == 0) == healthy
+
+        wait_until(command_says, f"`kestrel status` to say {words!r}")
+        for server in servers:
+            browser.get(f"http://{server.host}:{server.status_port}/")
+            wait_until(page_says, f"the page of {server.name} to say {words!r}")
+            wait_until(lambda: server.status()["healthy"] == healthy)
+            wait_until(lambda: f"\nkestrel_server_healthy {int(healthy)}\n" in fetch(server, "/metrics"))
+
+    return check
+
+
+def test_a_server_that_is_down_or_hung_shows_everywhere(make_feed, all_say):
+    feed = make_feed(servers=3)
+    all_say(feed.servers, True, "The feed is healthy")
+    *rest, last = feed.servers
+    last.kill()
+    all_say(rest, False, "s3 does not answer")
+    all_say(feed.start().servers, True, "The feed is healthy")
+    last.signal(signal.SIGSTOP)
+    all_say(rest, False, "s3 does not answer")
+
+
+def test_refused_writes_show_on_the_standbys(make_feed, all_say):
+    feed = make_feed(servers=3, start=False)
+    uplink = Uplink(feed)
+    feed.start()
+    uplink.cut = {server.name for server in feed.servers}
+    all_say(feed.servers, False, "Publishing is refused by")
+    uplink.close()
+
+
+def test_feed_time_that_is_hours_off_is_not_healthy(make_feed, all_say, tmp_path):
+    feed, offset = make_feed(servers=3, start=False), tmp_path / "offset"
+    offset.write_text("+2h\n")
+    for server in feed.servers:
+        server.start(*with_wall_clock(offset))
+    wait_until(lambda: all(server.status().get("epoch") for server in feed.servers), "stamps two hours ahead")
+    feed.kill()
+    for server in feed.servers:
+        server.start()
+    wait_until(lambda: all(server.status().get("on_air") for server in feed.servers))
+    all_say(feed.servers, False, "s ahead of the servers' clocks")
+
+
+def test_a_standby_shows_the_cycle_that_is_on_air(make_feed):
+    feed = make_feed(
+        servers=3,
+        rate=100_000,
+        records="symbol,name\n"
+        + "".join(f"K{number},{number**5 % 1_000_003**3}\n" for number in range(20_000)),
+    )
+
+    def agrees(standby):
+        cycle = feed.broadcaster().status()["air"]["cycle_s"]
+        return cycle > 10 and standby.status()["air"]["cycle_s"] == pytest.approx(cycle, rel=0.01)
+
+    wait_until(lambda: all(map(agrees, standbys(feed))), "the broadcaster's cycle")
+
+
+def test_a_rolling_restart_that_waits_for_status_always_leaves_every_vote(make_feed):
+    feed = make_feed(servers=3)
+    publisher = Publisher(feed.servers)
+    for server in feed.servers:
+        assert server.stop() == 0
+        feed.start()
+        assert [member["seat"] for member in members(server)["members"]] == ["voter"] * 3
+        publisher.advance()
+    publisher.check(feed.servers[0])
