@@ -13,16 +13,26 @@ import tempfile
 from pathlib import Path
 
 from harness import RECORDS, ROOT, SCHEMA, Feed, kestrel
+from server_rig import send_batch
+
+
+def write_inputs(place):
+    (place / "schema.json").write_text(json.dumps(SCHEMA))
+    (place / "records.csv").write_text(RECORDS)
+    return ["--schema", place / "schema.json", "--records", place / "records.csv"]
+
+
+def pack(folder, archive):
+    for litter in [path for path in folder.rglob("*") if path.is_socket() or path.suffix in (".log", ".tmp")]:
+        litter.unlink()
+    shutil.make_archive(str(archive), "xztar", folder)
 
 
 def save(destination, place):
-    (place / "schema.json").write_text(json.dumps(SCHEMA))
-    (place / "records.csv").write_text(RECORDS)
     saved = place / "saved"
     saved.mkdir()
-    inputs = ["--schema", place / "schema.json", "--records", place / "records.csv"]
     options = ["--servers", 1, "--rate", 600_000, "--port", 9000, "--group", "239.255.77.1:7600"]
-    kestrel("create", saved / "feed", *inputs, *options)
+    kestrel("create", saved / "feed", *write_inputs(place), *options)
     feed = Feed(saved / "feed").start()
     try:
         terminal = ["--config", feed.terminal_config]
@@ -36,9 +46,23 @@ def save(destination, place):
         kestrel("inspect", *terminal, "--seconds", 6, "--record", destination / "air")
     finally:
         feed.kill()
-    for litter in [path for path in saved.rglob("*") if path.is_socket() or path.suffix == ".log"]:
-        litter.unlink()
-    shutil.make_archive(str(destination / "stored"), "xztar", saved)
+    pack(saved, destination / "stored")
+
+
+def save_cluster(destination, place):
+    """Three servers and a terminal, stopped in good order as for an upgrade."""
+    saved = place / "cluster"
+    saved.mkdir()
+    options = ["--servers", 3, "--rate", 2_000_000, "--port", 9000, "--group", "239.255.77.1:7600"]
+    feed = Feed.create(saved / "feed", *write_inputs(place), *options).start()
+    try:
+        (saved / "receipt.json").write_text(json.dumps(send_batch(feed.redis(), "desk", 1, "K0001", 1)))
+        kestrel("read", "K0001", "--config", feed.terminal_config, "--state", saved / "state")
+        for server in feed.servers:
+            server.stop()
+    finally:
+        feed.kill()
+    pack(saved, destination / "cluster")
 
 
 if __name__ == "__main__":
@@ -47,3 +71,4 @@ if __name__ == "__main__":
     folder.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as scratch:
         save(folder, Path(scratch))
+        save_cluster(folder, Path(scratch))

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness import ROOT, Feed, kestrel
+from server_rig import send_batch
 from terminal_daemon import Daemon
 
 RELEASES = sorted((ROOT / "tests" / "releases").iterdir())
@@ -51,6 +52,28 @@ def test_a_saved_cache_is_taken_as_suspect_and_then_answers_rightly(stored):
         status, answer = daemon.call("/v1/read", request)
     assert status == 200, answer
     assert [record["values"] for record in answer["records"]] == [None, {"bid": "9.75"}, {"bid": "900.00"}]
+
+
+@pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)
+def test_three_servers_and_a_terminal_upgrade_by_a_full_stop(release, tmp_path):
+    place = tmp_path / "cluster"
+    shutil.unpack_archive(release / "cluster.tar.xz", place)
+    feed = Feed(place / "feed")
+    try:
+        feed.start()
+        receipt = json.loads((place / "receipt.json").read_text())
+        assert send_batch(feed.servers[1].redis(), "desk", 1, "K0001", -1) == receipt
+        for server in feed.servers:
+            assert server.stop() == 0
+            feed.start()
+        send_batch(feed.servers[2].redis(), "desk", 2, "K0002", 2)
+        with Daemon(feed, place / "state") as daemon:
+            answer = daemon.call("/v1/read?key=K0001&key=K0002&field=volume")[1]
+        assert [record["values"]["volume"] for record in answer["records"]] == ["1", "2"]
+        assert answer["lineage"] == 1
+    finally:
+        feed.kill()
+        shutil.rmtree(place)
 
 
 @pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)
