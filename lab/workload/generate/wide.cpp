@@ -107,8 +107,9 @@ class Wide : public Source {
         serial += 1 + static_cast<std::size_t>(random_.exponential(kSerialGap));
         const std::string title =
             fmt::format("{} {} {} on {}", issuer, product, random_.between(10, 600), name);
+        const Row description = {title, national_id(), issuer, underlying, maturity};
         write_product(out, fmt::format("{}.{:06}", underlying, serial), random_.log_normal(level, 1.1),
-                      {title, national_id(), issuer, underlying, maturity});
+                      description);
       }
     }
   }
