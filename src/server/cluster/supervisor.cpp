@@ -1,11 +1,14 @@
 #include "server/cluster/supervisor.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/os/clock.h"
 #include "base/os/waits.h"
 #include "server/cluster/disk_rule.h"
 #include "server/cluster/member_start.h"
 #include "server/cluster/supervisor_endpoint.h"
 #include "server/etcd_log/etcd_log.h"
+#include "server/etcd_log/slow_spell.h"
 
 namespace kestrel::cluster {
 
@@ -16,6 +19,8 @@ constexpr Duration kBusyInterval = std::chrono::milliseconds(50);
 constexpr Duration kPauseAfterFailure = std::chrono::milliseconds(300);
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kCallTimeout = std::chrono::milliseconds(500);
+/// If every disk is slow, etcd's leadership goes round once in this time.
+constexpr Duration kYieldInterval = std::chrono::seconds(30);
 
 std::vector<std::string> names_of(const ClusterSettings& settings) {
   std::vector<std::string> names;
@@ -49,7 +54,8 @@ class Supervisor::Parts {
       try {
         if (member_) check_member();
         act(starter);
-        rest = open_ && status_.get().writes ? kCalmInterval : kBusyInterval;
+        const bool calm = open_ && status_.get().writes && log_.commit_time() <= etcd_log::kSlowCommit;
+        rest = calm ? kCalmInterval : kBusyInterval;
       } catch (const std::runtime_error& error) {
         status_.describe(error.what());
         stop_member();
@@ -102,9 +108,7 @@ class Supervisor::Parts {
   void check_member() {
     if (!member_->process.is_running()) throw std::runtime_error("the member has ended");
     if (slot_.holds_damage()) throw std::runtime_error("the member holds a damaged entry");
-    int copies = 0;
-    const auto probe = etcd_log::EtcdTransaction().put(etcd_log::kMarkerKey, "");
-    if (!member_->client->commit(probe.request(), kProbeTimeout, copies)) {
+    if (!probe()) {
       const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
       return status_.failed_to_write(voters_of({members}, settings_));
     }
@@ -112,6 +116,30 @@ class Supervisor::Parts {
     status_.wrote(!status || status->leader() != status->header().member_id());
     if (status) log_.note_bytes_in_use(status->bytes_in_use());
     if (!open_) open_if_replicated();
+    if (status && status->leader() == status->header().member_id()) yield_if_slow();
+  }
+
+  /// Says whether a write commits, and notes how long it took.
+  bool probe() {
+    int copies = 0;
+    const auto marker = etcd_log::EtcdTransaction().put(etcd_log::kMarkerKey, "");
+    const Instant began = os::local_now();
+    const bool wrote = member_->client->commit(marker.request(), kProbeTimeout, copies).has_value();
+    const Duration took = wrote ? os::local_now() - began : kProbeTimeout;
+    log_.note_commit_time(std::max(took, std::exchange(last_probe_, took)));
+    slow_spell_.note(took);
+    if (took <= etcd_log::kSlowCommit) yield_not_before_ = {};
+    return wrote;
+  }
+
+  /// A slow leader slows every member's commits, and a slow follower only its own. Only trying tells whether
+  /// this member is the cause.
+  void yield_if_slow() {
+    if (!slow_spell_.lasts() || os::local_now() < yield_not_before_) return;
+    yield_not_before_ = os::local_now() + kYieldInterval;
+    spdlog::warn("commits take {:.0f} ms: offering etcd's leadership to another member",
+                 1000 * seconds(last_probe_));
+    hand_over_leadership();
   }
 
   /// A seeder commits alone. Nothing may be acknowledged, or even read, until a majority has joined it.
@@ -134,18 +162,15 @@ class Supervisor::Parts {
     const auto status = member_->client->status(kCallTimeout);
     if (!status || status->leader() != status->header().member_id()) return;
     const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
-    for (const etcd::Member& other : members.members()) {
-      if (other.is_learner() || other.id() == status->leader()) continue;
-      if (votes_now(other) && member_->client->move_leader(other.id(), kCallTimeout)) return;
+    for (std::size_t turn = 1; turn < settings_.members.size(); ++turn) {
+      const std::size_t server = (settings_.self + turn) % settings_.members.size();
+      const auto other = std::ranges::find_if(members.members(), [&](const etcd::Member& member) {
+        return !member.is_learner() && belongs_to(member, settings_, server);
+      });
+      // A leader refuses writes while it offers its place, so it must not offer it to the dead.
+      if (other == members.members().end() || !links_.ask(server).value_or(MemberStatus()).writes) continue;
+      if (member_->client->move_leader(other->id(), kCallTimeout)) return;
     }
-  }
-
-  /// A leader refuses writes while it offers its place, so it must not offer it to the dead.
-  bool votes_now(const etcd::Member& member) {
-    for (std::size_t server = 0; server < settings_.members.size(); ++server) {
-      if (belongs_to(member, settings_, server)) return links_.ask(server).value_or(MemberStatus()).writes;
-    }
-    return false;
   }
 
   const ClusterSettings settings_;
@@ -158,6 +183,9 @@ class Supervisor::Parts {
   etcd_log::EtcdLog log_;
   std::unique_ptr<RunningMember> member_;
   bool open_ = false;  ///< The server has been given the member.
+  Duration last_probe_{};
+  etcd_log::SlowSpell slow_spell_;
+  Instant yield_not_before_;
   std::jthread thread_;
 };
 

@@ -36,7 +36,9 @@ std::optional<EtcdLog::Outcome> EtcdLog::commit(const EtcdTransaction& transacti
   while (os::local_now() < deadline) {
     const std::shared_ptr<EtcdClient> member = slot_.await(deadline - os::local_now());
     if (!member) break;
-    if (auto response = member->commit(transaction.request(), deadline - os::local_now(), copies)) {
+    auto response = member->commit(transaction.request(), deadline - os::local_now(), copies);
+    reachable_ = response.has_value();
+    if (response) {
       return Outcome{response->succeeded(), copies > 1, response->header().revision(), take_pairs(*response)};
     }
     os::sleep_until(std::min(deadline, os::local_now() + kRetryPause));

@@ -15,8 +15,11 @@ class EtcdLog final : public ReplicatedLog {
   std::optional<LogHead> write_marker(Duration timeout) override;
   LogResult trim(Version version, Duration timeout) override;
   [[nodiscard]] double quota_used() const override { return quota_used_; }
+  [[nodiscard]] Duration commit_time() const override { return commit_time_; }
+  [[nodiscard]] bool reachable() const override { return reachable_; }
 
   void note_bytes_in_use(std::int64_t bytes) { quota_used_ = static_cast<double>(bytes) / kEtcdQuotaBytes; }
+  void note_commit_time(Duration time) { commit_time_ = time; }
 
  private:
   struct Outcome {
@@ -32,6 +35,8 @@ class EtcdLog final : public ReplicatedLog {
   MemberSlot& slot_;
   std::uint64_t claim_;
   std::atomic<double> quota_used_ = 0;
+  std::atomic<Duration> commit_time_{};
+  std::atomic<bool> reachable_ = false;
   LogFollower follower_;
 };
 

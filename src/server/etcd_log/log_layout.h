@@ -9,7 +9,6 @@
 namespace kestrel::etcd_log {
 
 inline constexpr std::uint64_t kLogFormat = 1;
-inline constexpr std::size_t kPieceBytes = std::size_t{256} * 1024;
 
 inline constexpr std::string_view kFormatKey = "state/format";
 inline constexpr std::string_view kLineageKey = "state/lineage";

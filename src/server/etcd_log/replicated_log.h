@@ -9,6 +9,9 @@
 
 namespace kestrel::etcd_log {
 
+/// An entry takes one commit for each piece of this size.
+inline constexpr std::size_t kPieceBytes = std::size_t{256} * 1024;
+
 /// Who may append, and the last entry appended.
 struct LogHead {
   Epoch epoch = 0;
@@ -56,6 +59,10 @@ class ReplicatedLog {
   virtual LogResult trim(Version version, Duration timeout) = 0;
   /// How much of the log's quota is in use, from 0 to 1, as last seen. Does not block.
   [[nodiscard]] virtual double quota_used() const = 0;
+  /// How long a small write has taken lately. Does not block.
+  [[nodiscard]] virtual Duration commit_time() const = 0;
+  /// False while calls to this server's member fail, as when it has ended. Does not block.
+  [[nodiscard]] virtual bool reachable() const = 0;
 };
 
 }  // namespace kestrel::etcd_log

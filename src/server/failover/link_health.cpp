@@ -1,57 +1,98 @@
 #include "server/failover/link_health.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "server/sequencer/timing.h"
 
 namespace kestrel::failover {
+namespace {
 
-void LinkHealth::committed(const Commit& commit, Duration air_time, Instant now) {
-  constexpr std::size_t kHeadingBytes = 64;
-  std::size_t bytes = kHeadingBytes + commit.changes.size();
-  if (!commit.silent_scopes.empty()) bytes += commit.silent_publishers.size() * kMaxWriteScopeBytes;
-  for (const std::string& name : commit.silent_publishers) bytes += name.size() + 1;
-  reports_.push_back({commit.version, commit.time, air_time, now, bytes});
+using namespace std::chrono_literals;
+
+constexpr std::size_t kDelaysKept = 64;
+constexpr std::size_t kDelaysNeeded = 8;
+/// A geostationary hop takes 240 ms or more.
+constexpr Duration kDistantDelay = 200ms;
+/// Unless the settings say more, anything over this is a backlog and not distance.
+constexpr Duration kMostDelay = 500ms;
+/// Parity and the monitors' heartbeats get this long, and two report intervals, to close a hole.
+constexpr Duration kReplayWait = 150ms;
+/// Holes may be mended for this long without a break before the sender is blamed for them.
+constexpr Duration kMendingPatience = 2s;
+
+}  // namespace
+
+void LinkHealth::committed(const Report& report, bool fresh, Instant now) {
+  reports_.push_back({report, now, fresh});
   if (reports_.size() > kMostReports) reports_.pop_front();
 }
 
-void LinkHealth::heard(const sequencer::DeliveryWatermark& watermark, Instant now) {
+void LinkHealth::heard(const sequencer::DeliveryWatermark& watermark, Version newest, Instant now) {
   if (watermark.heard > heard_ && watermark.heard > watermark.given_up) {
-    stalls_.note(unheard_for(now), now);
-    progress_ = now;
+    progress_ = news_ = now;
     fruitless_epochs_ = 0;
-    const auto report = std::ranges::find(reports_, watermark.heard, &Report::version);
-    if (report != reports_.end()) delay_ = std::min(link_delay_, now - report->committed);
+    const auto report = std::ranges::lower_bound(reports_, watermark.heard, {}, &Report::version);
+    if (report != reports_.end() && report->fresh) measure_delay(now - report->committed);
   }
+  if (newest > newest_) news_ = now;
   heard_ = std::max(heard_, watermark.heard);
+  newest_ = std::max(newest_, newest);
+  if (newest_ <= heard_ + 1) mending_since_.reset();
   while (!reports_.empty() && reports_.front().version + sequencer::kReplayMargin <= heard_)
     reports_.pop_front();
 }
 
-void LinkHealth::epoch_began() { ++fruitless_epochs_; }
-
-Duration LinkHealth::unheard_for(Instant now) const { return overdue(progress_, now); }
-
-Duration LinkHealth::sent_unheard_for(Instant now) const {
-  return overdue(std::max(progress_, sending_from_), now);
+void LinkHealth::measure_delay(Duration delay) {
+  delays_.push_back(delay);
+  if (delays_.size() > kDelaysKept) delays_.pop_front();
+  if (delays_.size() < kDelaysNeeded) return;
+  std::vector<Duration> delays(delays_.begin(), delays_.end());
+  const auto lower_quartile = delays.begin() + std::ssize(delays) / 4;
+  std::ranges::nth_element(delays, lower_quartile);
+  delay_ = std::min(*lower_quartile, std::max(link_delay_, kMostDelay));
 }
 
-Duration LinkHealth::overdue(Instant since, Instant now) const {
-  // Reports share the air with their parity, their second chances and the disks.
+void LinkHealth::sending_from(Instant now) {
+  sending_from_ = now;
+  mending_since_.reset();
+}
+
+LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now) {
+  const Duration patience = distant() ? sequencer::kFadePatience : sequencer::least_patience(report_interval);
+  if (overdue(newest_, sending_from_, news_, now) > backed_off(patience)) return Verdict::kHandOver;
+
+  const Instant sent = std::max(sending_from_, replayed_at_);
+  // A replay into a fade would be lost, so it waits for a sign that the monitors hear again.
+  const bool missed = newest_ > heard_ + 1 && news_ > sent + delay_ &&
+                      overdue(heard_ + 1, sent, progress_, now) > kReplayWait + 2 * report_interval;
+  if (!missed) return Verdict::kCarryOn;
+  if (!mending_since_) mending_since_ = now;
+  // Distant monitors lose more to their own weather than to any sender.
+  if (now - *mending_since_ > (distant() ? sequencer::kMostPatience : backed_off(kMendingPatience)))
+    return Verdict::kHandOver;
+  replayed_at_ = now;
+  return Verdict::kReplay;
+}
+
+Duration LinkHealth::unheard_for(Instant now) const { return overdue(heard_ + 1, {}, progress_, now); }
+
+Duration LinkHealth::overdue(Version last, Instant sent, Instant news, Instant now) const {
+  // Reports share the air with their parity, their repair and the disks.
   constexpr int kAirForEachByte = 3;
-  Duration allowance = delay_;
-  for (const Report& report : reports_) {
-    allowance += kAirForEachByte * report.air_time;
-    if (report.version > heard_) {
-      return std::max(now - std::max(since, report.committed) - allowance, Duration::zero());
-    }
+  const auto oldest = std::ranges::upper_bound(reports_, heard_, {}, &Report::version);
+  if (oldest == reports_.end()) return {};
+  Instant due = std::max(std::max(sent, oldest->committed) + delay_, news);
+  for (auto report = reports_.begin(); report != reports_.end(); ++report) {
+    if (report > oldest && report->version > last) break;
+    due += kAirForEachByte * report->air_time;
   }
-  return {};
+  return std::max(now - due, Duration::zero());
 }
 
-Duration LinkHealth::patience(Duration least, bool backing_off) const {
-  Duration patience = stalls_.timeout(least);
-  if (!backing_off) return patience;
+bool LinkHealth::distant() const { return delays_.size() < kDelaysNeeded || delay_ >= kDistantDelay; }
+
+Duration LinkHealth::backed_off(Duration patience) const {
   for (unsigned epoch = 1; epoch < fruitless_epochs_ && patience < sequencer::kMostPatience; ++epoch)
     patience *= 2;
   return std::min(patience, sequencer::kMostPatience);

@@ -1,56 +1,73 @@
-// Judges whether the broadcaster is heard. Every server keeps one, so that back-off outlasts a handover.
+// Judges whether the broadcaster is being heard. Every server keeps one, so back-off outlasts a handover.
 #pragma once
 
 #include <deque>
+#include <optional>
 
-#include "base/record/commit.h"
 #include "base/record/limits.h"
-#include "server/failover/stall_gauge.h"
 #include "server/sequencer/delivery_watermark.h"
 
 namespace kestrel::failover {
 
 class LinkHealth {
  public:
-  /// `link_delay` is the least time from the sender to a monitor.
+  struct Report {
+    Version version = 0;
+    FeedTime time;
+    std::size_t bytes = 0;
+    Duration air_time{};  ///< At the link's whole rate.
+  };
+  enum class Verdict : std::uint8_t {
+    kCarryOn,
+    kReplay,    ///< The monitors hear this sender, but have missed a report.
+    kHandOver,  ///< They hear nothing, or replays do not help.
+  };
+
+  /// `link_delay` is the least time from the sender to a monitor, until that has been measured.
   explicit LinkHealth(Duration link_delay) : link_delay_(link_delay), delay_(link_delay) {}
 
-  /// `air_time` is how long the report takes at the link's whole rate.
-  void committed(const Commit& commit, Duration air_time, Instant now);
-  void heard(const sequencer::DeliveryWatermark& watermark, Instant now);
-  void epoch_began();
+  /// `fresh` is false for an entry that may have committed long ago.
+  void committed(const Report& report, bool fresh, Instant now);
+  /// `newest` is the newest report of which any monitor has heard a part, even beyond a hole.
+  void heard(const sequencer::DeliveryWatermark& watermark, Version newest, Instant now);
+  void epoch_began() { ++fruitless_epochs_; }
   /// This server has begun to send, or has resumed after falling silent.
-  void sending_from(Instant now) { sending_from_ = now; }
+  void sending_from(Instant now);
 
+  /// For the broadcaster, which must then do as it is told.
+  Verdict judge(Duration report_interval, Instant now);
   /// For how long the oldest unheard report has been overdue.
   [[nodiscard]] Duration unheard_for(Instant now) const;
-  /// For how much of that this server has been sending.
-  [[nodiscard]] Duration sent_unheard_for(Instant now) const;
-  /// How long to be unheard before handing over, if `least` is enough on machines that keep up.
-  [[nodiscard]] Duration patience(Duration least, bool backing_off) const;
   /// The newest report that may soon be impossible to replay at `time`, or zero.
   [[nodiscard]] Version too_old(FeedTime time) const;
 
  private:
-  struct Report {
-    Version version = 0;
-    FeedTime time;
-    Duration air_time{};
+  struct Kept : Report {
     Instant committed;
-    std::size_t bytes = 0;
+    bool fresh = false;
   };
   static constexpr std::size_t kMostReports = 2 * kReplayableVersions;
 
-  [[nodiscard]] Duration overdue(Instant since, Instant now) const;
+  void measure_delay(Duration delay);
+  /// By how much the reports up to `last` are late, if none left before `sent` and `news` was the last sign.
+  [[nodiscard]] Duration overdue(Version last, Instant sent, Instant news, Instant now) const;
+  /// Whether the monitors listen to a downlink, which fades, and not beside the servers. It is assumed at
+  /// first.
+  [[nodiscard]] bool distant() const;
+  [[nodiscard]] Duration backed_off(Duration patience) const;
 
   Duration link_delay_;
-  Duration delay_;              ///< Less than the link's, if the last report was heard sooner than that.
-  std::deque<Report> reports_;  ///< The unheard ones, after the few that a takeover would replay as well.
+  Duration delay_;
+  std::deque<Duration> delays_;
+  std::deque<Kept> reports_;  ///< The unheard ones, after the few that a takeover would replay as well.
   Version heard_ = 0;
-  Instant progress_;
+  Version newest_ = 0;
+  Instant progress_;  ///< When `heard_` last rose.
+  Instant news_;      ///< When either did.
   Instant sending_from_;
+  Instant replayed_at_;
+  std::optional<Instant> mending_since_;  ///< The first replay since the monitors last had no hole.
   unsigned fruitless_epochs_ = 0;
-  StallGauge stalls_;
 };
 
 }  // namespace kestrel::failover

@@ -24,42 +24,93 @@ TEST(ReportTally, CountsOnlyWholeReportsWithNoHoleBefore) {
   EXPECT_EQ(tally.watermark(), (sequencer::DeliveryWatermark{4, 0}));
 }
 
-TEST(LinkHealth, AllowsForTheLinkAndForALargeReport) {
-  LinkHealth link_health(270ms);
-  link_health.committed({.version = 1}, 1s, kStart);
-  EXPECT_EQ(link_health.unheard_for(kStart + 3s), 0s);
-  EXPECT_EQ(link_health.unheard_for(kStart + 4270ms), 1s);
-  link_health.sending_from(kStart + 2s);
-  EXPECT_EQ(link_health.sent_unheard_for(kStart + 4270ms), 0s);
-  link_health.heard({1, 0}, kStart + 5s);
-  EXPECT_EQ(link_health.unheard_for(kStart + 1min), 0s);
+using Verdict = LinkHealth::Verdict;
+
+/// A report commits every 25 ms, and monitors hear each after `delay`.
+class LinkHealthTest : public testing::Test {
+ protected:
+  Verdict commit() {
+    link.committed({.version = ++version}, true, now += 25ms);
+    return link.judge(25ms, now);
+  }
+  void hear_for_a_while(Duration delay) {
+    for (int count = 0; count < 100; ++count) {
+      commit();
+      heard = version - std::min<Version>(version, delay / 25ms);
+      link.heard({heard, 0}, heard, now);
+    }
+  }
+  /// Gives the time until the first verdict that is not to carry on.
+  Duration wait_for(Verdict wanted, bool hearing_beyond_a_hole) {
+    const Instant began = now;
+    Verdict verdict = Verdict::kCarryOn;
+    while (verdict == Verdict::kCarryOn && now < began + 1min) {
+      verdict = commit();
+      if (hearing_beyond_a_hole) link.heard({heard, 0}, version, now);
+    }
+    EXPECT_EQ(verdict, wanted);
+    return now - began;
+  }
+
+  LinkHealth link{0s};
+  Instant now = kStart;
+  Version version = 0;
+  Version heard = 0;
+};
+
+TEST_F(LinkHealthTest, SilenceBesideTheServersSoonEndsInAHandover) {
+  hear_for_a_while(25ms);
+  EXPECT_EQ(wait_for(Verdict::kHandOver, false), 400ms);
 }
 
-TEST(LinkHealth, BacksOffUntilSomebodyIsHeard) {
-  LinkHealth link_health(0s);
-  link_health.epoch_began();
-  EXPECT_EQ(link_health.patience(250ms, true), 250ms);
-  link_health.epoch_began();
-  EXPECT_EQ(link_health.patience(250ms, true), 500ms);
-  for (int epoch = 0; epoch < 100; ++epoch) link_health.epoch_began();
-  link_health.heard({5, 5}, kStart);
-  EXPECT_EQ(link_health.patience(250ms, true), sequencer::kMostPatience) << "giving up is no progress";
-  link_health.heard({6, 5}, kStart);
-  EXPECT_EQ(link_health.patience(250ms, true), 250ms);
+TEST_F(LinkHealthTest, MonitorsThatProveDistantAreAllowedAFade) {
+  hear_for_a_while(275ms);
+  EXPECT_EQ(wait_for(Verdict::kHandOver, false), sequencer::kFadePatience + 50ms);
+}
+
+TEST_F(LinkHealthTest, AHoleIsReplayedUntilThatProvesUseless) {
+  hear_for_a_while(25ms);
+  for (int replay = 0; replay < 9; ++replay) EXPECT_EQ(wait_for(Verdict::kReplay, true), 250ms);
+  wait_for(Verdict::kHandOver, true);
+}
+
+TEST_F(LinkHealthTest, BacksOffUntilSomebodyIsHeard) {
+  const auto patience = [&] {
+    link.sending_from(now);
+    return wait_for(Verdict::kHandOver, false) - 25ms;
+  };
+  hear_for_a_while(0ms);
+  link.epoch_began();
+  link.epoch_began();
+  EXPECT_EQ(patience(), 725ms);
+  for (int epoch = 0; epoch < 100; ++epoch) link.epoch_began();
+  link.heard({heard + 1, heard + 1}, 0, now);
+  EXPECT_EQ(patience(), sequencer::kMostPatience) << "giving up is no progress";
+  link.heard({heard + 2, heard + 1}, 0, now);
+  EXPECT_EQ(patience(), 350ms);
+}
+
+TEST(LinkHealth, AllowsForTheLinkAndForALargeReport) {
+  LinkHealth link(270ms);
+  link.committed({.version = 1, .air_time = 1s}, true, kStart);
+  EXPECT_EQ(link.unheard_for(kStart + 3s), 0s);
+  EXPECT_EQ(link.unheard_for(kStart + 4270ms), 1s);
+  link.heard({1, 0}, 1, kStart + 5s);
+  EXPECT_EQ(link.unheard_for(kStart + 1min), 0s);
 }
 
 TEST(LinkHealth, GivesUpOnlyWhatIsBothOldAndCrowdedOut) {
-  LinkHealth link_health(0s);
+  LinkHealth link(0s);
   Version version = 0;
-  while (version < 100) link_health.committed({.version = ++version}, 0s, kStart);
-  EXPECT_EQ(link_health.too_old(FeedTime(1h)), 0);
-  while (version < kReplayableVersions) link_health.committed({.version = ++version}, 0s, kStart);
-  EXPECT_EQ(link_health.too_old(FeedTime(1s)), 0);
-  EXPECT_GT(link_health.too_old(FeedTime(sequencer::kGiveUpAge)), 100);
+  while (version < 100) link.committed({.version = ++version}, true, kStart);
+  EXPECT_EQ(link.too_old(FeedTime(1h)), 0);
+  while (version < kReplayableVersions) link.committed({.version = ++version}, true, kStart);
+  EXPECT_EQ(link.too_old(FeedTime(1s)), 0);
+  EXPECT_GT(link.too_old(FeedTime(sequencer::kGiveUpAge)), 100);
 
   LinkHealth large(0s);
-  large.committed({.version = 1}, 0s, kStart);
-  large.committed({.version = 2, .time = FeedTime(1h), .changes = Bytes(kReplayableBytes)}, 0s, kStart);
+  large.committed({.version = 1}, true, kStart);
+  large.committed({.version = 2, .time = FeedTime(1h), .bytes = kReplayableBytes}, true, kStart);
   EXPECT_EQ(large.too_old(FeedTime(1h)), 1);
 }
 

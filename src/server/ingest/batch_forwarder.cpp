@@ -58,6 +58,7 @@ void BatchForwarder::close(const std::string& reason) {
 void BatchForwarder::abandon(const std::string& reason) {
   update([&](InflightBatches::Replies& replies) {
     closed_ = reason;
+    reaired_ = 0;
     inflight_.abandon(reason, replies);
     const std::scoped_lock lock(news_mutex_);
     news_ = {};
@@ -104,7 +105,8 @@ void BatchForwarder::settle(const std::stop_token& stop) {
       }
       news_taken_.notify_one();
       for (const auto& [entry, applied_at] : news.entries) inflight_.applied(entry, applied_at, replies);
-      inflight_.heard(news.lineage, news.watermark, os::local_now(), replies);
+      inflight_.reaired(reaired_);
+      inflight_.heard(news.lineage, news.watermark, replies);
       if (const Instant now = os::local_now(); now - expired >= sequencer::kHeartbeatInterval) {
         inflight_.expire(now, replies);
         expired = now;

@@ -29,6 +29,8 @@ class BatchForwarder {
   /// These two leave the work to the forwarder's own thread. The first blocks if that is far behind.
   void applied(sequencer::Entry entry);
   void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
+  /// As InflightBatches::reaired.
+  void reaired(Version version) { reaired_ = version; }
 
   struct Counters {
     std::size_t unanswered = 0;
@@ -54,6 +56,7 @@ class BatchForwarder {
 
   std::string closed_ = "the server is starting";
   Counters counters_;
+  std::atomic<Version> reaired_ = 0;
 
   struct News {
     std::vector<std::pair<sequencer::Entry, Instant>> entries;

@@ -74,16 +74,15 @@ void InflightBatches::settle(const sequencer::Outcome& outcome, Version version,
   unheard_.emplace_hint(unheard_.end(), version, Unheard{std::move(receipt), close(open), accepted});
 }
 
-void InflightBatches::heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark, Instant now,
+void InflightBatches::heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark,
                             Replies& replies) {
   if (lineage != lineage_) return;
-  if (std::exchange(given_up_, watermark.given_up) != watermark.given_up) given_up_at_ = now;
   while (!unheard_.empty() && unheard_.begin()->first <= watermark.heard) {
     auto& [version, batch] = *unheard_.begin();
     // A repeat waits under its own version, but vouches for the one in its first receipt.
-    const bool unaired =
-        batch.receipt.version <= given_up_ && now - given_up_at_ < sequencer::kGivenUpQuarantine;
-    if (version <= given_up_ || unaired) batch.receipt = sequencer::refusal(Status::kUnknown, kNotHeard);
+    const bool unaired = batch.receipt.version <= watermark.given_up && batch.receipt.version > reaired_;
+    if (version <= watermark.given_up || unaired)
+      batch.receipt = sequencer::refusal(Status::kUnknown, kNotHeard);
     replies.emplace_back(std::move(batch.done), std::move(batch.receipt));
     unheard_.erase(unheard_.begin());
   }

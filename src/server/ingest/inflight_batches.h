@@ -30,7 +30,9 @@ class InflightBatches {
 
   /// Call for every entry, in order.
   void applied(const sequencer::Entry& entry, Instant now, Replies& replies);
-  void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark, Instant now, Replies& replies);
+  void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark, Replies& replies);
+  /// The reports that were given up have aired with their pages, up to this version.
+  void reaired(Version version) { reaired_ = version; }
   void expire(Instant now, Replies& replies);
   /// Answers every batch at once. For when entries are skipped, or the server stops.
   void abandon(const std::string& reason, Replies& replies);
@@ -61,8 +63,7 @@ class InflightBatches {
   Epoch epoch_ = 0;
   std::string broadcaster_;
   std::optional<Instant> last_entry_;  ///< None if its epoch is known to have ended.
-  Version given_up_ = 0;
-  Instant given_up_at_;
+  Version reaired_ = 0;
   std::size_t weight_ = 0;
   OpenBatches open_;
   std::multimap<Version, Unheard> unheard_;

@@ -58,10 +58,10 @@ TEST_F(InflightBatchesTest, AcknowledgesOnlyWhatIsCommittedAndHeard) {
   EXPECT_THAT(offered(), ElementsAre(1));
   apply(1, {1}, kOrigin + 1);
   apply(1, {1});
-  inflight.heard(1, {2, 0}, now, replies);
-  inflight.heard(2, {9, 0}, now, replies);
+  inflight.heard(1, {2, 0}, replies);
+  inflight.heard(2, {9, 0}, replies);
   EXPECT_THAT(answers(), IsEmpty());
-  inflight.heard(1, {3, 0}, now, replies);
+  inflight.heard(1, {3, 0}, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kAcknowledged));
 }
 
@@ -70,7 +70,7 @@ TEST_F(InflightBatchesTest, NeverAcknowledgesAReportThatWasGivenUp) {
   submit();
   offered();
   apply(1, {1});
-  inflight.heard(1, {9, 2}, now, replies);
+  inflight.heard(1, {9, 2}, replies);
   EXPECT_THAT(answers(), ElementsAre(Status::kUnknown));
 }
 
@@ -83,11 +83,11 @@ TEST_F(InflightBatchesTest, ARepeatOfABatchThatWasGivenUpWaitsForItsPagesToAir) 
     inflight.applied(
         {.lineage = 1, .epoch = 1, .commit = {++version}, .outcomes = {{kOrigin, ticket, {}, first_receipt}}},
         now, replies);
-    inflight.heard(1, {version, 1}, now, replies);
+    inflight.heard(1, {version, 1}, replies);
     return answers();
   };
   EXPECT_THAT(repeat(1), ElementsAre(Status::kUnknown));
-  now += sequencer::kGivenUpQuarantine;
+  inflight.reaired(1);
   EXPECT_THAT(repeat(2), ElementsAre(Status::kAcknowledged));
 }
 

@@ -11,6 +11,8 @@ namespace kestrel::node {
 namespace {
 
 constexpr std::uintmax_t kLeastLogForEarlyCheckpoint = std::uintmax_t{48} << 20U;
+/// Two such spans and what the trims spare stay well within the log's quota.
+constexpr std::uintmax_t kMostLogBetweenCheckpoints = std::uintmax_t{512} << 20U;
 constexpr std::uintmax_t kSpaceForLog = std::uintmax_t{256} << 20U;
 
 }  // namespace
@@ -89,7 +91,7 @@ void Checkpointer::applied(const StateMachine& state_machine, std::size_t entry_
 
 std::uintmax_t Checkpointer::log_worth_a_checkpoint() const {
   const std::scoped_lock lock(mutex_);
-  return std::max(kLeastLogForEarlyCheckpoint, held_bytes_ / 2);
+  return std::clamp(held_bytes_ / 2, kLeastLogForEarlyCheckpoint, kMostLogBetweenCheckpoints);
 }
 
 void Checkpointer::write(checkpoint::Checkpoint checkpoint) {

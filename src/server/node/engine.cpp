@@ -5,21 +5,40 @@
 #include <algorithm>
 
 #include "base/os/clock.h"
-#include "base/record/assert.h"
-#include "server/sequencer/timing.h"
 
 namespace kestrel::node {
 namespace {
 
 constexpr Duration kLogTimeout = std::chrono::seconds(2);
 constexpr Duration kRetryPause = std::chrono::milliseconds(50);
-/// Standbys try in turn, so that they seldom race. A race would be safe all the same.
-constexpr Duration kTakeoverStagger = std::chrono::milliseconds(30);
+
+failover::Settings failover_settings(const settings::ServerConfig& config) {
+  return {server_names(config), config.name, config.air.link_delay, config.checkpoint_interval};
+}
+
+failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
+  return {.name = heartbeat.name,
+          .age = heartbeat.age,
+          .ready = heartbeat.ready,
+          .broadcasting = heartbeat.broadcasting,
+          .disk_full = heartbeat.disk_full,
+          .commit_time = heartbeat.commit_time,
+          .newest_heard = heartbeat.newest_heard,
+          .checkpoint = heartbeat.checkpoint.value_or(0)};
+}
+
+failover::LinkHealth::Report report_of(const Commit& commit, std::uint64_t rate_bits_per_second) {
+  Bytes bytes;
+  Writer out(bytes);
+  write_commit(out, commit);
+  const double bits = 8.0 * static_cast<double>(bytes.size());
+  return {commit.version, commit.time, bytes.size(),
+          from_seconds(bits / static_cast<double>(rate_bits_per_second))};
+}
 
 }  // namespace
 
-Engine::Engine(NodeContext& node)
-    : node_(node), clock_(node.config.servers.size()), link_health_(node.config.air.link_delay) {
+Engine::Engine(NodeContext& node) : node_(node), clock_(node.config.servers.size()) {
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -30,8 +49,12 @@ void Engine::check() const {
 void Engine::run(const std::stop_token& stop) {
   try {
     while (!stop.stop_requested()) {
-      inbox_ ? step() : join(stop);
-      review_rank();
+      if (core_) {
+        step();
+      } else {
+        join(stop);
+        review_rank();
+      }
       publish_status();
     }
   } catch (const std::exception&) {
@@ -66,18 +89,17 @@ void Engine::join(const std::stop_token& stop) {
                     state_machine.version(), marker->version));
   }
   enter_lineage();
-  link_health_ = failover::LinkHealth(node_.config.air.link_delay);
-  head_ = *marker;
+  core_.emplace(failover_settings(node_.config),
+                failover::Base{state_machine.base(), state_machine.starts_lineage()}, state_machine.version(),
+                *marker, os::local_now());
   marker_ = marker->version;
-  successor_.clear();
-  claimed_ = 0;
-  last_sign_of_life_ = os::local_now();
   status_.role = failover::Role::kCatchingUp;
   inbox_.emplace(node_.log, state_machine.version());
 }
 
 void Engine::part_from_log(const std::string& reason) {
   session_.reset();
+  core_.reset();
   inbox_.reset();
   node_.forwarder.abandon(reason);
   status_.role = failover::Role::kStarting;
@@ -100,12 +122,53 @@ void Engine::step() {
     status_.role = failover::Role::kStandby;
     open_or_bar_forwarder();
   }
-  const Instant due = session_ ? session_->next_entry_due() : takeover_due();
-  const Duration wait = std::min(due - os::local_now(), kRetryPause);
-  const std::optional<sequencer::LogInbox::Event> event = inbox_->take(wait);
-  link_health_.heard(node_.monitor.view().watermark, os::local_now());
-  if (event) return std::visit([this](const auto& news) { handle(news); }, *event);
-  if (os::local_now() >= due) session_ ? append_entry() : try_takeover();
+  const std::optional<sequencer::LogInbox::Event> event = inbox_->take(core_->next_step() - os::local_now());
+  if (event) std::visit([this](const auto& news) { handle(news); }, *event);
+  review_rank();
+  if (!core_) return;
+  failover::Observation seen = observe();
+  seen.log_has_news = event && !inbox_->empty();
+  const failover::Effects effects = core_->step(seen, os::local_now());
+  carry_out(effects);
+  if (effects.claim) claim(*effects.claim);
+  if (effects.append) append(*effects.append);
+  node_.forwarder.reaired(core_->reaired());
+}
+
+failover::Observation Engine::observe() {
+  std::vector<peers::Heartbeat> heartbeats = node_.heartbeats();
+  failover::Observation seen{.self = view_of(heartbeats.back()),
+                             .watermark = heartbeats.back().watermark,
+                             .leaving = leaving_,
+                             .asked_successor = session_ ? session_->asked_successor() : std::nullopt,
+                             .quota_used = node_.log.quota_used(),
+                             .report_interval = node_.transmitter.report_interval()};
+  seen.self.ready = status_.may_send();
+  heartbeats.pop_back();
+  std::ranges::transform(heartbeats, std::back_inserter(seen.peers), view_of);
+  if (seen.watermark.given_up > core_->reaired()) {
+    node_.transmitter.with_broadcaster(
+        [&](const broadcast::Broadcaster& broadcaster) { seen.cycle = broadcaster.status().cycle; });
+  }
+  return seen;
+}
+
+void Engine::carry_out(const failover::Effects& effects) {
+  if (!effects.warning.empty()) node_.warnings.warn(effects.warning);
+  if (effects.stand_down) session_.reset();
+  if (effects.lead) {
+    spdlog::info("broadcasting from version {}, in epoch {}", node_.state_machine.version() + 1,
+                 *effects.lead);
+    ++status_.takeovers;
+    session_.emplace(node_, *effects.lead, clock_);
+  }
+  if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
+  if (effects.send_after) session_->send_after(*effects.send_after);
+  if (effects.trim) node_.trimmer.trim(*effects.trim);
+}
+
+void Engine::resign() {
+  if (core_) carry_out(core_->resign());
 }
 
 void Engine::review_rank() {
@@ -119,7 +182,7 @@ void Engine::review_rank() {
   status_.holding_back = key > current && node_.holders_of_key(key) <= node_.config.servers.size() / 2;
   const std::string barred = peers::why_ignored(key, committed, heard);
   node_.monitor.vouch(barred.empty());
-  if (!barred.empty()) session_.reset();
+  if (!barred.empty()) resign();
   if (std::exchange(status_.barred, barred) != barred && status_.role >= failover::Role::kStandby)
     open_or_bar_forwarder();
 }
@@ -129,7 +192,7 @@ void Engine::follow_key(std::uint32_t current) {
   const std::uint32_t offered = node_.transmitter.offered_key_serial();
   if (key == current || offered == key || offered < current) return;
   // A key is committed before it signs anything, as a session's first entry sees to.
-  if (offered != node_.state_machine.controls().key_serial) session_.reset();
+  if (offered != node_.state_machine.controls().key_serial) resign();
   node_.transmitter.use_offered_key(offered);
 }
 
@@ -144,7 +207,7 @@ void Engine::open_or_bar_forwarder() {
 
 void Engine::handle(const sequencer::LogInbox::Delivered& delivered) {
   if (delivered.version <= node_.state_machine.version()) return;
-  session_.reset();  // Another server wrote this, and applying it must not let this one send.
+  resign();  // Another server wrote this, and applying it must not let this one send.
   sequencer::Entry entry = sequencer::decode_entry(delivered.entry);
   if (entry.lineage != node_.state_machine.lineage()) return part_from_log("the feed has a new lineage");
   if (delivered.version > marker_) clock_.observe(entry.commit.time, delivered.arrival);
@@ -153,14 +216,7 @@ void Engine::handle(const sequencer::LogInbox::Delivered& delivered) {
 
 void Engine::handle(const etcd_log::LogHead& head) {
   if (head.lineage != node_.state_machine.lineage()) return part_from_log("the feed has a new lineage");
-  if (head.epoch < head_.epoch) return;
-  last_sign_of_life_ = os::local_now();
-  if (head.epoch == head_.epoch) return;
-  session_.reset();
-  head_ = head;
-  successor_.clear();
-  if (head.epoch == claimed_ && head.holder == node_.config.name && status_.may_send())
-    begin_session(head.epoch);
+  carry_out(core_->head_seen(head, os::local_now()));
 }
 
 void Engine::handle(sequencer::LogInbox::Trimmed /*trimmed*/) {
@@ -170,38 +226,19 @@ void Engine::handle(sequencer::LogInbox::Trimmed /*trimmed*/) {
 }
 
 void Engine::apply(sequencer::Entry entry, std::size_t entry_bytes, Instant alive_at) {
-  // Until the entry arrives, or on the broadcaster until it commits: the silence that a standby has to bear.
-  const Duration silence = os::local_now() - status_.applied_at;
-  if (status_.role >= failover::Role::kStandby)
-    stalls_.note(silence - node_.transmitter.report_interval(), os::local_now());
   node_.state_machine.apply(entry, alive_at);
   node_.learn(entry.lineage, entry.watermark);
   node_.checkpoints.applied(node_.state_machine, entry_bytes, entry.watermark.heard);
 
-  // Silence is counted from the end of the work, since the broadcaster has had the same work to do.
-  last_sign_of_life_ = os::local_now();
-  const double bits = 8.0 * static_cast<double>(entry.commit.changes.size());
-  const auto rate = static_cast<double>(node_.transmitter.rate_bits_per_second());
-  link_health_.committed(entry.commit, from_seconds(bits / rate), last_sign_of_life_);
-  if (entry.epoch != status_.epoch) link_health_.epoch_began();
-  if (entry.epoch >= head_.epoch) {
-    head_ = {entry.epoch, entry.broadcaster, entry.commit.version, entry.lineage};
-    successor_ = entry.successor;
-  }
+  status_.applied_at = os::local_now();
+  const failover::AppliedEntry applied{entry.epoch, entry.broadcaster, entry.successor, entry_bytes,
+                                       report_of(entry.commit, node_.transmitter.rate_bits_per_second())};
+  carry_out(core_->applied(applied, status_.applied_at));
   status_.epoch = entry.epoch;
   status_.broadcaster = entry.broadcaster;
-  status_.applied_at = last_sign_of_life_;
   status_.silent_publishers = entry.commit.silent_publishers;
   status_.log_bytes += entry_bytes;
   node_.forwarder.applied(std::move(entry));
-}
-
-Instant Engine::takeover_due() const {
-  if (!status_.may_send()) return os::local_now() + kRetryPause;
-  if (successor_ == node_.config.name) return last_sign_of_life_;
-  const std::vector<std::string> order = servers_after(node_.config, head_.holder);
-  const auto turn = std::ranges::find(order, node_.config.name) - order.begin();
-  return last_sign_of_life_ + stalls_.timeout(kTakeoverTimeout) + turn * kTakeoverStagger;
 }
 
 bool Engine::clock_runs() {
@@ -213,50 +250,27 @@ bool Engine::clock_runs() {
   return clock_.start(walls_of(heartbeats), node_.state_machine.time_floor(), os::local_now());
 }
 
-void Engine::try_takeover() {
-  if (leaving_ || !status_.may_send()) return;
-  etcd_log::LogResult result = etcd_log::LogResult::kRefused;
-  if (clock_runs()) {
-    claimed_ = head_.epoch + 1;
-    result = node_.log.take_over(head_.epoch, node_.state_machine.version(), node_.config.name, kLogTimeout);
-  }
-  if (result == etcd_log::LogResult::kCommitted) return begin_session(claimed_);
-  successor_.clear();
-  last_sign_of_life_ = os::local_now() - stalls_.timeout(kTakeoverTimeout) + kRetryPause;
+void Engine::claim(const failover::Claim& order) {
+  const etcd_log::LogResult result =
+      clock_runs() ? node_.log.take_over(order.epoch, order.version, node_.config.name, kLogTimeout)
+                   : etcd_log::LogResult::kRefused;
+  carry_out(core_->claim_ended(result, os::local_now()));
 }
 
-void Engine::begin_session(Epoch epoch) {
-  spdlog::info("broadcasting from version {}, in epoch {}", node_.state_machine.version() + 1, epoch);
-  head_.epoch = epoch;
-  head_.holder = node_.config.name;
-  successor_.clear();
-  claimed_ = 0;
-  ++status_.takeovers;
-  session_.emplace(node_, epoch, clock_, link_health_);
-}
-
-void Engine::append_entry() {
-  KESTREL_ASSERT(session_->epoch() == head_.epoch);
+void Engine::append(const failover::Append& order) {
   const Instant started = os::local_now();
-  sequencer::Entry entry = session_->compose(leaving_);
+  sequencer::Entry entry = session_->compose(order);
   const Bytes bytes = sequencer::encode_entry(entry);
   if (!entry.successor.empty()) {
     spdlog::info("handing over to {}", entry.successor);
     session_.reset();  // The successor starts as soon as it sees the entry.
   }
-  // Standbys count their timeout from the commit, so a sender that counts from before it stops first.
   const Instant began = os::local_now();
   const etcd_log::LogResult result = node_.log.append(entry.epoch, entry.commit.version, bytes, kLogTimeout);
   const Instant appended = os::local_now();
-  if (result != etcd_log::LogResult::kCommitted) {
-    spdlog::warn("standing down: {}", result == etcd_log::LogResult::kRefused
-                                          ? "another server has taken over"
-                                          : "the log does not answer");
-    last_sign_of_life_ = os::local_now();
-    return session_.reset();
-  }
-  apply(std::move(entry), bytes.size(), began);
-  if (session_) session_->committed(began);
+  carry_out(core_->append_ended(result, bytes.size(), began, appended));
+  if (result != etcd_log::LogResult::kCommitted) return;
+  apply(std::move(entry), bytes.size(), core_->lease_start());
   account({began - started, appended - began, os::local_now() - appended});
 }
 
@@ -283,8 +297,8 @@ void Engine::publish_status() {
   status_.records = state_machine.loaded() ? state_machine.store().record_count() : 0;
   if (const auto time = clock_.read(now))
     status_.feed_offset = time->time_since_epoch() - now.time_since_epoch();
-  status_.unheard_for = link_health_.unheard_for(now);
-  status_.takeover_timeout = stalls_.timeout(kTakeoverTimeout);
+  status_.unheard_for = core_ ? core_->unheard_for(now) : Duration::zero();
+  status_.takeover_timeout = core_ ? core_->takeover_timeout() : kTakeoverTimeout;
   status_.refusing = session_ ? session_->refusing() : status_.barred;
   node_.node_status.set(status_);
 }

@@ -1,6 +1,8 @@
-// The thread that changes the state machine: it catches up, follows the log, takes over and appends.
+// The thread that changes the state machine. It catches up, follows the log, and does what the failover core
+// decides.
 #pragma once
 
+#include "server/failover/failover_core.h"
 #include "server/node/leader_session.h"
 #include "server/sequencer/log_inbox.h"
 
@@ -23,6 +25,10 @@ class Engine {
   /// Call whenever the state machine may be of another lineage than before.
   void enter_lineage();
   void step();
+  failover::Observation observe();
+  /// All but a claim or an append.
+  void carry_out(const failover::Effects& effects);
+  void resign();
   /// Takes up the current signing key, and judges whether terminals would follow this server.
   void review_rank();
   void follow_key(std::uint32_t current);
@@ -33,11 +39,9 @@ class Engine {
   void handle(sequencer::LogInbox::Trimmed trimmed);
   void apply(sequencer::Entry entry, std::size_t entry_bytes, Instant alive_at);
 
-  [[nodiscard]] Instant takeover_due() const;
   bool clock_runs();
-  void try_takeover();
-  void begin_session(Epoch epoch);
-  void append_entry();
+  void claim(const failover::Claim& order);
+  void append(const failover::Append& order);
   void account(const failover::StageTimes& took);
   void publish_status();
 
@@ -45,15 +49,10 @@ class Engine {
   std::atomic<bool> leaving_ = false;
   failover::NodeStatus status_;
   sequencer::FeedClock clock_;
-  failover::LinkHealth link_health_;
 
-  etcd_log::LogHead head_;    ///< The latest epoch known, and its holder.
-  Version marker_ = 0;        ///< Caught up once this is applied. Later entries are fresh.
-  bool left_behind_ = false;  ///< The log has been trimmed past the state machine.
-  Instant last_sign_of_life_;
-  failover::StallGauge stalls_;  ///< By how much entries have been later than the report interval.
-  std::string successor_;        ///< Named by the last entry.
-  Epoch claimed_ = 0;            ///< The epoch of a takeover by this process whose outcome is unknown.
+  Version marker_ = 0;                          ///< Caught up once this is applied. Later entries are fresh.
+  bool left_behind_ = false;                    ///< The log has been trimmed past the state machine.
+  std::optional<failover::FailoverCore> core_;  ///< It and `inbox_` exist while the log is followed.
   std::optional<sequencer::LogInbox> inbox_;
   std::optional<LeaderSession> session_;
 

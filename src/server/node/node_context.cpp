@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/os/clock.h"
+#include "server/failover/leadership.h"
 
 namespace kestrel::node {
 namespace {
@@ -23,6 +24,7 @@ uplink::Monitor::Listeners listeners_for(NodeContext& node) {
 NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::ReplicatedLog& replicated_log)
     : config(settings),
       log(replicated_log),
+      trimmer(log, trimmed),
       heartbeat_wakeups(config.servers.size()),
       access(config),
       publishers(config.publishers, os::local_now()),
@@ -68,7 +70,9 @@ peers::Heartbeat NodeContext::own_heartbeat() const {
           .wall = os::wall_now(),
           .feed_time = status.feed_time(now),
           .publishers = publishers.ages(now),
-          .credentials = access.listed()};
+          .credentials = access.listed(),
+          .broadcasting = status.role == failover::Role::kBroadcaster && log.reachable(),
+          .commit_time = log.commit_time()};
 }
 
 std::vector<peers::Heartbeat> NodeContext::heartbeats() const {
@@ -84,12 +88,14 @@ std::size_t NodeContext::holders_of_key(std::uint32_t serial) const {
       heartbeats(), [&](const peers::Heartbeat& heartbeat) { return heartbeat.key_serial >= serial; });
 }
 
-std::vector<std::string> servers_after(const settings::ServerConfig& config, const std::string& name) {
+std::vector<std::string> server_names(const settings::ServerConfig& config) {
   std::vector<std::string> names;
   for (const settings::ServerAddress& server : config.servers) names.push_back(server.name);
-  std::ranges::rotate(names, std::ranges::find(names, name));
-  std::erase(names, name);
   return names;
+}
+
+std::vector<std::string> servers_after(const settings::ServerConfig& config, const std::string& name) {
+  return failover::servers_after(server_names(config), name);
 }
 
 }  // namespace kestrel::node

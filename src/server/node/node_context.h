@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/os/thread_pool.h"
-#include "server/etcd_log/replicated_log.h"
+#include "server/etcd_log/log_trimmer.h"
 #include "server/failover/node_status.h"
 #include "server/ingest/batch_forwarder.h"
 #include "server/ingest/publisher_watch.h"
@@ -31,6 +31,7 @@ struct NodeContext {
   peers::FoldedLog warnings;
   failover::SharedNodeStatus node_status;
   std::atomic<Version> trimmed = 0;  ///< How far this server has trimmed the log.
+  etcd_log::LogTrimmer trimmer;
   peers::Peers peers;
   std::vector<os::Wakeup> heartbeat_wakeups;  ///< By server, for when there is news for it.
   PublisherAccess access;
@@ -45,6 +46,7 @@ struct NodeContext {
   uplink::Monitor monitor;
 };
 
+std::vector<std::string> server_names(const settings::ServerConfig& config);
 /// The other servers' names, starting with the one after `name` in the settings and wrapping round.
 std::vector<std::string> servers_after(const settings::ServerConfig& config, const std::string& name);
 

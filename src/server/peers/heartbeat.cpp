@@ -1,7 +1,5 @@
 #include "server/peers/heartbeat.h"
 
-#include <algorithm>
-
 #include "server/sequencer/timing.h"
 
 namespace kestrel::peers {
@@ -37,6 +35,8 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
     out.fixed(credential);
     out.varint(put_back ? 1 : 0);
   }
+  out.varint(heartbeat.broadcasting ? 1 : 0);
+  out.signed_varint(heartbeat.commit_time.count());
   return bytes;
 }
 
@@ -62,6 +62,9 @@ Heartbeat decode_heartbeat(ByteView bytes) {
     const auto credential = in.fixed<sequencer::Fingerprint>();
     heartbeat.credentials[credential] = in.bounded(1) == 1;
   }
+  if (in.done()) return heartbeat;  // From 0.1.0, while servers are upgraded one at a time.
+  heartbeat.broadcasting = in.bounded(1) == 1;
+  heartbeat.commit_time = Duration(in.signed_varint());
   return heartbeat;
 }
 
@@ -78,17 +81,11 @@ std::vector<Heartbeat> Peers::live(Instant now) const {
     const Duration age = now - latest.second;
     if (age > sequencer::kHeartbeatLifetime) continue;
     Heartbeat& heartbeat = heartbeats.emplace_back(latest.first);
+    heartbeat.age = age;
     heartbeat.wall += age;
     if (heartbeat.feed_time) *heartbeat.feed_time += age;
   }
   return heartbeats;
-}
-
-Version safely_checkpointed(std::vector<Version> claims, std::size_t servers) {
-  const std::size_t majority = servers / 2 + 1;
-  if (claims.size() < majority) return 0;
-  std::ranges::sort(claims, std::greater());
-  return claims[majority - 1];
 }
 
 }  // namespace kestrel::peers

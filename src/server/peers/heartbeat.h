@@ -23,6 +23,9 @@ struct Heartbeat {
   std::optional<FeedTime> feed_time;
   std::map<std::string, Duration> publishers;  ///< How long ago it heard from each one with a deadline.
   sequencer::ListedCredentials credentials;
+  bool broadcasting = false;  ///< It believes so, and its member of the log is running.
+  Duration commit_time{};     ///< Of a small write through that member, lately.
+  Duration age{};             ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -42,8 +45,5 @@ class Peers {
   mutable std::mutex mutex_;
   std::map<std::string, std::pair<Heartbeat, Instant>> latest_;
 };
-
-/// The newest version for which a majority of `servers` hold that checkpoint or a later one. Zero if none.
-Version safely_checkpointed(std::vector<Version> claims, std::size_t servers);
 
 }  // namespace kestrel::peers

@@ -93,6 +93,8 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
       .name = "s1", .ready = true, .wall = FeedTime(5s), .publishers = {{"pricer", 2s}}};
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
   heartbeat.checkpoint = 0;
+  heartbeat.broadcasting = true;
+  heartbeat.commit_time = 120ms;
   heartbeat.feed_time = FeedTime(4s);
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
 }
@@ -102,10 +104,6 @@ TEST(Heartbeat, AClaimToACheckpointLapsesWithItsServer) {
   peers.receive({.name = "s2", .checkpoint = 50}, Instant(1s));
   EXPECT_EQ(peers.live(Instant(1500ms)).at(0).wall, FeedTime(500ms));
   EXPECT_TRUE(peers.live(Instant(3s)).empty());
-  EXPECT_EQ(peers::safely_checkpointed({90}, 3), 0);
-  EXPECT_EQ(peers::safely_checkpointed({90, 50}, 3), 50);
-  EXPECT_EQ(peers::safely_checkpointed({10, 90, 50, 70}, 5), 50);
-  EXPECT_EQ(peers::safely_checkpointed({90}, 1), 90);
 }
 
 }  // namespace

@@ -33,6 +33,11 @@ std::optional<LogInbox::Event> LogInbox::take(Duration longest_wait) {
   return event;
 }
 
+bool LogInbox::empty() {
+  const std::scoped_lock lock(mutex_);
+  return events_.empty();
+}
+
 void LogInbox::on_entry(Version version, ByteView entry) {
   push(Delivered{version, Bytes(entry.begin(), entry.end()), os::local_now()});
 }

@@ -28,6 +28,7 @@ class LogInbox final : public etcd_log::LogListener {
   LogInbox& operator=(const LogInbox&) = delete;
 
   std::optional<Event> take(Duration longest_wait);
+  [[nodiscard]] bool empty();
 
   void on_entry(Version version, ByteView entry) override;
   void on_head(const etcd_log::LogHead& head) override;

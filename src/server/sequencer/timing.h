@@ -14,18 +14,21 @@ inline constexpr Duration kQueueWaitLimit = std::chrono::seconds(3);
 /// How long a publisher waits for any receipt.
 inline constexpr Duration kReceiptDeadline = std::chrono::seconds(9);
 
-/// A broadcaster that goes unheard for this long hands over. It doubles while handovers do not help.
-/// A slow link holds reports for longer, to fill its blocks.
+/// Standbys bear this much silence in the log from a broadcaster whose heartbeats still come.
+inline constexpr Duration kStallPatience = std::chrono::seconds(1);
+
+/// A broadcaster of which monitors hear nothing for this long hands over. It doubles while handovers do not
+/// help. A slow link holds reports for longer, to fill its blocks.
 constexpr Duration least_patience(Duration report_interval) {
-  return std::chrono::milliseconds(150) + 4 * report_interval;
+  return std::chrono::milliseconds(250) + 4 * report_interval;
 }
+/// The same where monitors listen to a downlink, which fades.
+inline constexpr Duration kFadePatience = std::chrono::seconds(2);
 inline constexpr Duration kMostPatience = std::chrono::seconds(8);
 /// No batch is committed once the air has gone unheard for this long.
 inline constexpr Duration kUnheardLimit = std::chrono::milliseconds(1200);
 /// An unheard report is given up once it is this old, and has nearly too much after it to be replayed.
 inline constexpr Duration kGiveUpAge = std::chrono::seconds(9);
-/// A retry of a batch in such a report is not acknowledged for this long, in which its pages air.
-inline constexpr Duration kGivenUpQuarantine = kMaxSnapshotAge;
 /// A new broadcaster replays this many reports that were heard already, for terminals that fared worse.
 inline constexpr Version kReplayMargin = 4;
 
@@ -35,6 +38,8 @@ inline constexpr Duration kLeastFirstListen = 2 * kTakeoverTimeout;
 inline constexpr Duration kMostFirstListen = std::chrono::seconds(4);
 
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
+/// A peer that has been quiet for longer may be dead.
+inline constexpr Duration kHeartbeatFreshness = 5 * kHeartbeatInterval / 2;
 /// What a peer said of itself counts for this long.
 inline constexpr Duration kHeartbeatLifetime = std::chrono::seconds(1);
 
@@ -42,7 +47,8 @@ static_assert(kHoldLimit + kQueueWaitLimit < kReceiptDeadline, "a refusal arrive
 static_assert(kReceiptDeadline < kOnAirDeadline);
 static_assert(kGiveUpAge < kOnAirDeadline, "the broadcaster still holds every report that may be replayed");
 
-static_assert(2 * least_patience(std::chrono::milliseconds(100)) < kUnheardLimit,
+static_assert(least_patience(std::chrono::milliseconds(100)) + kTakeoverTimeout < kUnheardLimit,
               "one handover refuses nobody");
+static_assert(kHeartbeatFreshness < kTakeoverTimeout, "a dead broadcaster earns no patience");
 
 }  // namespace kestrel::sequencer

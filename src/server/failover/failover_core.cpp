@@ -1,0 +1,182 @@
+#include "server/failover/failover_core.h"
+
+#include <algorithm>
+
+#include "base/record/assert.h"
+#include "server/sequencer/timing.h"
+
+namespace kestrel::failover {
+namespace {
+
+using namespace std::chrono_literals;
+using etcd_log::LogResult;
+
+constexpr Duration kLongestStep = 50ms;
+/// Standbys try in turn, so that they seldom race. A race would be safe all the same.
+constexpr Duration kClaimStagger = 30ms;
+/// Steps this far apart show that this server was held up, and perhaps the broadcaster's machine with it.
+constexpr Duration kOverslept = 200ms;
+constexpr Duration kWaitAfterOversleeping = 150ms;
+
+bool holds_on(const Observation& seen, const std::string& holder) {
+  const auto peer = std::ranges::find(seen.peers, holder, &ServerView::name);
+  return peer != seen.peers.end() && peer->broadcasting && peer->age < sequencer::kHeartbeatFreshness;
+}
+
+}  // namespace
+
+FailoverCore::FailoverCore(Settings settings, Base base, Version applied, const etcd_log::LogHead& head,
+                           Instant now)
+    : settings_(std::move(settings)),
+      base_(base),
+      version_(applied),
+      epoch_(head.epoch),
+      holder_(head.holder),
+      last_sign_of_life_(now),
+      last_step_(now),
+      next_step_(now),
+      lease_(base.starts_lineage && applied == base.version),
+      lease_of_last_(lease_.at_most()),
+      link_(settings_.link_delay),
+      trims_(settings_.checkpoint_interval) {}
+
+Effects FailoverCore::step(const Observation& seen, Instant now) {
+  ready_ = seen.self.ready && !seen.leaving;
+  watch_air(seen, now);
+  const std::optional<Version> trim = plan_trim(seen, now);
+  Effects effects = leadership_ ? step_as_broadcaster(seen, now) : step_as_standby(seen, now);
+  effects.trim = trim;
+  last_step_ = now;
+  next_step_ = std::min(next_step_, now + kLongestStep);
+  return effects;
+}
+
+void FailoverCore::watch_air(const Observation& seen, Instant now) {
+  Version newest = seen.self.newest_heard;
+  for (const ServerView& peer : seen.peers) newest = std::max(newest, peer.newest_heard);
+  link_.heard(seen.watermark, newest, now);
+  heard_ = seen.watermark.heard;
+  const bool on_air = heard_ > seen.watermark.given_up && now - last_sign_of_life_ < kTakeoverTimeout &&
+                      link_.unheard_for(now) < kTakeoverTimeout;
+  const Duration span = std::min(now - last_step_, kOverslept);
+  reairing_.pass(seen.watermark.given_up, on_air ? span : Duration::zero(), std::max(seen.cycle, kMinCycle));
+}
+
+std::optional<Version> FailoverCore::plan_trim(const Observation& seen, Instant now) {
+  std::vector<Version> claims{seen.self.checkpoint};
+  for (const ServerView& peer : seen.peers) claims.push_back(peer.checkpoint);
+  const auto trim = trims_.next(safely_checkpointed(std::move(claims), settings_.servers.size()), now);
+  return leadership_ ? trim : std::nullopt;
+}
+
+Effects FailoverCore::step_as_broadcaster(const Observation& seen, Instant now) {
+  Effects effects;
+  if (now >= leadership_->entry_due()) {
+    effects = leadership_->next_entry(seen, now);
+    effects.give_up = beyond_replay();
+  }
+  next_step_ = leadership_->entry_due();
+  if (effects.append && !effects.append->successor.empty()) leadership_.reset();
+  return effects;
+}
+
+std::optional<sequencer::DeliveryWatermark> FailoverCore::beyond_replay() const {
+  if (const Version old = link_.too_old(stamp_); old > heard_) return {{old, old}};
+  // No terminal waits for a report from before its lineage.
+  if (heard_ < base_.version) return {{base_.version, base_.starts_lineage ? 0 : base_.version}};
+  return std::nullopt;
+}
+
+Effects FailoverCore::step_as_standby(const Observation& seen, Instant now) {
+  if (now - last_step_ > kOverslept && !named_) claim_not_before_ = now + kWaitAfterOversleeping;
+  next_step_ = ready_ ? claim_due(seen) : now + kLongestStep;
+  if (now < next_step_ || seen.log_has_news) return {};
+  claimed_ = epoch_ + 1;
+  return {.claim = Claim{epoch_, version_}};
+}
+
+Instant FailoverCore::claim_due(const Observation& seen) const {
+  if (named_) return last_sign_of_life_;
+  // A broadcaster that still answers is waiting for its disk or for a large batch, as a successor would.
+  const Duration wait = std::max(lease_of_last_, holds_on(seen, holder_) ? sequencer::kStallPatience : 0s);
+  const std::vector<std::string> order = servers_after(settings_.servers, holder_);
+  auto turn = std::ranges::find(order, settings_.self) - order.begin();
+  const auto fitter = [&](const ServerView& peer) {
+    return peer.name != holder_ && much_slower(seen.self.commit_time, peer);
+  };
+  if (std::ranges::any_of(seen.peers, fitter)) turn += std::ssize(settings_.servers);
+  return std::max(last_sign_of_life_ + wait + turn * kClaimStagger, claim_not_before_);
+}
+
+Effects FailoverCore::head_seen(const etcd_log::LogHead& head, Instant now) {
+  if (head.epoch < epoch_) return {};
+  last_sign_of_life_ = now;
+  if (head.epoch == epoch_) return {};
+  if (head.epoch == claimed_ && head.holder == settings_.self && ready_) return lead(now);
+  epoch_ = head.epoch;
+  holder_ = head.holder;
+  named_ = false;
+  return resign();
+}
+
+Effects FailoverCore::claim_ended(LogResult result, Instant now) {
+  named_ = false;
+  last_step_ = now;
+  claim_not_before_ = now + kLongestStep;
+  return result == LogResult::kCommitted ? lead(now) : Effects();
+}
+
+Effects FailoverCore::lead(Instant now) {
+  KESTREL_ASSERT(!leadership_ && claimed_ > epoch_);
+  epoch_ = std::exchange(claimed_, 0);
+  holder_ = settings_.self;
+  named_ = false;
+  next_step_ = now;
+  leadership_.emplace(settings_, link_, now);
+  return {.lead = epoch_};
+}
+
+Effects FailoverCore::append_ended(LogResult result, std::size_t entry_bytes, Instant began, Instant now) {
+  if (result != LogResult::kCommitted) {
+    last_sign_of_life_ = now;
+    Effects effects = resign();
+    effects.warning = result == LogResult::kRefused ? "standing down: another server has taken over"
+                                                    : "standing down: the log does not answer";
+    return effects;
+  }
+  // Standbys count from after the commit, so a sender that counts from before it stops first. It also stops
+  // within kTakeoverTimeout of beginning its next append, whose lease may be shorter than this one.
+  lease_start_ = std::min(began + lease_.at_least() - kTakeoverTimeout, now);
+  if (leadership_) leadership_->committed(entry_bytes, now - began);
+  return {};
+}
+
+Effects FailoverCore::applied(const AppliedEntry& entry, Instant now) {
+  KESTREL_ASSERT(entry.report.version == version_ + 1);
+  KESTREL_ASSERT(!leadership_ || entry.epoch == epoch_);
+  version_ = entry.report.version;
+  stamp_ = entry.report.time;
+  // Silence is counted from the end of the work, since the broadcaster has had the same work to do.
+  last_sign_of_life_ = now;
+  lease_of_last_ = lease_.at_most();
+  lease_.note(stamp_);
+  trims_.applied(version_, entry.bytes);
+  link_.committed(entry.report, ready_, now);
+  if (std::exchange(applied_epoch_, entry.epoch) != entry.epoch) link_.epoch_began();
+  if (entry.epoch >= epoch_) {
+    epoch_ = entry.epoch;
+    holder_ = entry.broadcaster;
+    named_ = entry.successor == settings_.self;
+    if (named_) next_step_ = now;
+  }
+  if (!leadership_ || !leadership_->renew(lease_start_ + kTakeoverTimeout, now)) return {};
+  return {.send_after = std::max(heard_ - std::min(heard_, sequencer::kReplayMargin), base_.version)};
+}
+
+Effects FailoverCore::resign() {
+  const bool led = leadership_.has_value();
+  leadership_.reset();
+  return {.stand_down = led};
+}
+
+}  // namespace kestrel::failover

@@ -1,0 +1,145 @@
+#include "server/failover/failover_core.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::failover {
+namespace {
+
+using namespace std::chrono_literals;
+using etcd_log::LogResult;
+
+/// The core is b's, and a has been broadcasting in epoch 1.
+class FailoverCoreTest : public testing::Test {
+ protected:
+  explicit FailoverCoreTest(Base base = {0, true})
+      : version(base.version), core({{"a", "b", "c"}, "b", 0s, 60s}, base, version, {1, "a", version}, now) {}
+
+  Effects apply(Epoch epoch, const std::string& broadcaster, const std::string& successor = "") {
+    return core.applied({epoch, broadcaster, successor, 100, {++version, FeedTime(now.time_since_epoch())}},
+                        now);
+  }
+  Duration time_to_claim() {
+    const Instant began = now;
+    while (!core.step(seen, now).claim && now < began + 10s) now = std::max(core.next_step(), now + 1ms);
+    return now - began;
+  }
+  void take_over() {
+    apply(1, "a", "b");
+    time_to_claim();
+    ASSERT_EQ(core.claim_ended(LogResult::kCommitted, now).lead, 2);
+  }
+  Append next_entry() {
+    now = std::max(now, core.next_step());
+    return core.step(seen, now).append.value();
+  }
+  Effects commit(Duration took) {
+    core.append_ended(LogResult::kCommitted, 100, now, now + took);
+    now += took;
+    seen.watermark.heard = version;
+    return apply(2, "b");
+  }
+
+  Instant now{1h};
+  Version version;
+  Observation seen{.self = {.name = "b", .ready = true},
+                   .peers = {{.name = "a", .ready = true}, {.name = "c", .ready = true}},
+                   .report_interval = 25ms};
+  FailoverCore core;
+};
+
+TEST_F(FailoverCoreTest, TheNextInLineClaimsFirstAndANamedSuccessorAtOnce) {
+  apply(1, "a");
+  EXPECT_EQ(time_to_claim(), 300ms);
+  apply(2, "c");
+  EXPECT_EQ(time_to_claim(), 330ms);
+  apply(2, "c", "b");
+  EXPECT_EQ(time_to_claim(), 0ms);
+}
+
+TEST_F(FailoverCoreTest, WaitsLongerOnlyWhileTheBroadcasterStillAnswers) {
+  seen.peers[0].broadcasting = true;
+  apply(1, "a");
+  EXPECT_EQ(time_to_claim(), 1s);
+  seen.peers[0].age = 260ms;
+  apply(1, "a");
+  EXPECT_EQ(time_to_claim(), 300ms);
+}
+
+TEST_F(FailoverCoreTest, NeverClaimsWhileUnreadyOrLeavingOrBehindTheLog) {
+  for (bool* flag : {&seen.self.ready, &seen.leaving, &seen.log_has_news}) {
+    *flag = !*flag;
+    EXPECT_GE(time_to_claim(), 10s);
+    *flag = !*flag;
+  }
+}
+
+TEST_F(FailoverCoreTest, LearnsFromTheLogThatAnUnansweredClaimWon) {
+  time_to_claim();
+  EXPECT_FALSE(core.claim_ended(LogResult::kUnknown, now).lead);
+  EXPECT_EQ(core.head_seen({2, "b"}, now).lead, 2);
+  EXPECT_TRUE(core.head_seen({3, "b"}, now).stand_down) << "that was another process of this name";
+}
+
+TEST_F(FailoverCoreTest, SendsOnlyOnceItsFirstEntryHasCommittedAndCountsFromBeforeThat) {
+  take_over();
+  next_entry();
+  const Instant began = now;
+  EXPECT_EQ(commit(100ms).send_after, 0);
+  EXPECT_EQ(core.lease_start(), began);
+  next_entry();
+  EXPECT_FALSE(commit(1ms).send_after);
+  next_entry();
+  EXPECT_TRUE(core.append_ended(LogResult::kUnknown, 100, now, now + 2s).stand_down);
+}
+
+TEST_F(FailoverCoreTest, RefusesBatchesNearTheQuotaOrWhenAMajorityOfDisksAreFull) {
+  take_over();
+  seen.self.disk_full = true;
+  EXPECT_EQ(next_entry().refusal, "");
+  seen.peers[1].disk_full = true;
+  EXPECT_EQ(next_entry().refusal, "the servers' disks are nearly full");
+  seen.quota_used = 0.6;
+  EXPECT_EQ(next_entry().refusal, "the log is near its quota: checkpoints are failing");
+}
+
+TEST_F(FailoverCoreTest, ALeavingBroadcasterStaysUntilAnotherIsReady) {
+  take_over();
+  seen.leaving = true;
+  seen.peers[0].ready = seen.peers[1].ready = false;
+  EXPECT_EQ(next_entry().successor, "");
+  seen.peers[0].ready = true;
+  EXPECT_EQ(next_entry().successor, "a");
+}
+
+TEST_F(FailoverCoreTest, ASlowBroadcasterHandsOverOnlyToAQuickServer) {
+  take_over();
+  seen.self.commit_time = seen.peers[0].commit_time = seen.peers[1].commit_time = 120ms;
+  for (int entry = 0; entry < 20; ++entry) {
+    ASSERT_EQ(next_entry().successor, "");
+    commit(120ms);
+  }
+  EXPECT_EQ(core.takeover_timeout(), 360ms);
+  seen.peers[0].commit_time = 3ms;
+  EXPECT_EQ(next_entry().successor, "a");
+}
+
+class FailoverCoreFromCheckpoint : public FailoverCoreTest {
+ protected:
+  FailoverCoreFromCheckpoint() : FailoverCoreTest({500, false}) {}
+};
+
+TEST_F(FailoverCoreFromCheckpoint, AssumesTheLongestLeaseUntilItHasSeenEnoughEntries) {
+  apply(1, "a");
+  EXPECT_EQ(time_to_claim(), LeaseLength::kLongest);
+  for (std::size_t entry = 0; entry < LeaseLength::kEntries; ++entry) apply(1, "a");
+  EXPECT_EQ(time_to_claim(), 300ms);
+}
+
+TEST_F(FailoverCoreFromCheckpoint, GivesUpWhatItCannotReplay) {
+  take_over();
+  EXPECT_EQ(core.step(seen, now).give_up, (sequencer::DeliveryWatermark{500, 500}));
+  EXPECT_EQ(commit(1ms).send_after, 500);
+}
+
+}  // namespace
+}  // namespace kestrel::failover

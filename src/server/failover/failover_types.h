@@ -1,0 +1,82 @@
+// What goes into the failover core, and what comes out.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "server/failover/link_health.h"
+
+namespace kestrel::failover {
+
+struct Settings {
+  std::vector<std::string> servers;  ///< In the same order on every server.
+  std::string self;
+  Duration link_delay{};
+  Duration checkpoint_interval{};
+};
+
+/// The checkpoint that a server follows the log from.
+struct Base {
+  Version version = 0;  ///< Its report and earlier ones cannot be replayed.
+  bool starts_lineage = false;
+};
+
+/// What a server last said of itself.
+struct ServerView {
+  std::string name;
+  Duration age{};             ///< Of that heartbeat.
+  bool ready = false;         ///< Caught up, and willing to broadcast.
+  bool broadcasting = false;  ///< It believes so, and its member of the log is running.
+  bool disk_full = false;
+  Duration commit_time{};  ///< Of a small write through its member, lately.
+  Version newest_heard = 0;
+  Version checkpoint = 0;
+};
+
+struct Observation {
+  ServerView self;
+  std::vector<ServerView> peers;  ///< Those that are in touch.
+  sequencer::DeliveryWatermark watermark;
+  bool log_has_news = false;  ///< The log may have delivered more than the core has been told.
+  bool leaving = false;
+  std::optional<std::string> asked_successor;  ///< By the operator. Empty text leaves the choice open.
+  double quota_used = 0;
+  Duration report_interval{};
+  Duration cycle{};  ///< Needed only while more has been given up than has aired again.
+};
+
+/// An entry that has been applied.
+struct AppliedEntry {
+  Epoch epoch = 0;
+  std::string broadcaster;
+  std::string successor;
+  std::size_t bytes = 0;
+  LinkHealth::Report report;
+};
+
+/// Move the log from this epoch to the next, if this is its last version. Answer with claim_ended().
+struct Claim {
+  Epoch epoch = 0;
+  Version version = 0;
+};
+
+/// Append the next entry. Answer with append_ended(), and if it committed, apply it.
+struct Append {
+  std::string successor;  ///< If not empty, the entry names it. Stop sending before the append.
+  std::string refusal;    ///< If not empty, why the entry must commit no batch.
+};
+
+/// To be carried out in this order.
+struct Effects {
+  std::string warning;
+  bool stand_down = false;                              ///< Stop sending, and take no more batches.
+  std::optional<Epoch> lead;                            ///< Take batches for this epoch.
+  std::optional<sequencer::DeliveryWatermark> give_up;  ///< Merge this into what has been heard.
+  std::optional<Version> send_after;                    ///< Send, starting with the report after this one.
+  std::optional<Version> trim;
+  std::optional<Claim> claim;
+  std::optional<Append> append;
+};
+
+}  // namespace kestrel::failover

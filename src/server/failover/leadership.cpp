@@ -1,0 +1,92 @@
+#include "server/failover/leadership.h"
+
+#include <algorithm>
+
+#include "server/etcd_log/replicated_log.h"
+#include "server/sequencer/timing.h"
+
+namespace kestrel::failover {
+namespace {
+
+constexpr double kMostQuotaUsed = 0.5;
+
+}  // namespace
+
+std::vector<std::string> servers_after(std::vector<std::string> servers, const std::string& name) {
+  std::ranges::rotate(servers, std::ranges::find(servers, name));
+  std::erase(servers, name);
+  return servers;
+}
+
+bool much_slower(Duration commit_time, const ServerView& other) {
+  return other.ready && commit_time > etcd_log::kSlowCommit && commit_time > 3 * other.commit_time;
+}
+
+Effects Leadership::next_entry(const Observation& seen, Instant now) {
+  entry_due_ = std::max(entry_due_ + seen.report_interval, now);
+  excuse_lapse(now);
+  const LinkHealth::Verdict verdict = link_.judge(seen.report_interval, now);
+  const bool unheard = verdict == LinkHealth::Verdict::kHandOver;
+  Effects effects{.append = Append{successor(seen, unheard), refusal(seen, now)}};
+  if (unheard) {
+    effects.warning = "no monitor hears this server: handing over";
+  } else if (holds_feed_back(seen)) {
+    effects.warning = "this server's log commits far more slowly than another's: handing over";
+  } else if (verdict == LinkHealth::Verdict::kReplay) {
+    effects.warning = "every monitor missed a report: sending it again";
+    effects.send_after = seen.watermark.heard;
+  }
+  return effects;
+}
+
+void Leadership::committed(std::size_t entry_bytes, Duration took) {
+  commit_time_ = took / (1 + entry_bytes / etcd_log::kPieceBytes);
+  slow_spell_.note(commit_time_);
+}
+
+bool Leadership::renew(Instant lease_end, Instant now) {
+  excuse_lapse(now);
+  return !std::exchange(lease_end_, lease_end);
+}
+
+void Leadership::excuse_lapse(Instant now) {
+  if (!lease_end_ || now > *lease_end_) link_.sending_from(now);
+}
+
+std::string Leadership::refusal(const Observation& seen, Instant now) const {
+  if (link_.unheard_for(now) > sequencer::kUnheardLimit) return "no monitor hears the air";
+  if (seen.quota_used > kMostQuotaUsed) return "the log is near its quota: checkpoints are failing";
+  const auto full =
+      std::ranges::count(seen.peers, true, &ServerView::disk_full) + (seen.self.disk_full ? 1 : 0);
+  if (full > std::ssize(settings_.servers) / 2) return "the servers' disks are nearly full";
+  return "";
+}
+
+std::string Leadership::successor(const Observation& seen, bool unheard) const {
+  if (seen.asked_successor && !seen.asked_successor->empty()) return *seen.asked_successor;
+  const bool must = unheard || seen.asked_successor;
+  if (!must && !seen.leaving && !holds_feed_back(seen)) return "";
+  if (const ServerView* next = fittest(seen)) return next->name;
+  if (!must) return "";
+  // The others may be well and only their heartbeats cut off. A lone server starts a new epoch.
+  const std::vector<std::string> others = servers_after(settings_.servers, settings_.self);
+  return others.empty() ? settings_.self : others.front();
+}
+
+const ServerView* Leadership::fittest(const Observation& seen) const {
+  const ServerView* best = nullptr;
+  for (const std::string& name : servers_after(settings_.servers, settings_.self)) {
+    const auto peer = std::ranges::find(seen.peers, name, &ServerView::name);
+    if (peer == seen.peers.end() || !peer->ready) continue;
+    if (best == nullptr || much_slower(best->commit_time, *peer)) best = &*peer;
+  }
+  return best;
+}
+
+bool Leadership::holds_feed_back(const Observation& seen) const {
+  const ServerView* next = slow_spell_.lasts() ? fittest(seen) : nullptr;
+  // Its own probe is the like of the other's. Its entries alone could be slow for being large.
+  return next != nullptr && much_slower(std::min(commit_time_, seen.self.commit_time), *next);
+}
+
+}  // namespace kestrel::failover

@@ -1,0 +1,44 @@
+#include "server/failover/trim_planner.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::failover {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Instant kStart{1h};
+
+TEST(TrimPlanner, NeedsAMajorityOfCheckpoints) {
+  EXPECT_EQ(safely_checkpointed({90}, 3), 0);
+  EXPECT_EQ(safely_checkpointed({90, 50}, 3), 50);
+  EXPECT_EQ(safely_checkpointed({10, 90, 50, 70}, 5), 50);
+  EXPECT_EQ(safely_checkpointed({90}, 1), 90);
+}
+
+TEST(TrimPlanner, SparesASmallLogForOneInterval) {
+  TrimPlanner planner(60s);
+  for (Version version = 1; version <= 100; ++version) planner.applied(version, 1000);
+  EXPECT_EQ(planner.next(40, kStart), std::nullopt);
+  EXPECT_EQ(planner.next(80, kStart + 59s), std::nullopt);
+  EXPECT_EQ(planner.next(80, kStart + 60s), 40);
+  EXPECT_EQ(planner.next(80, kStart + 61s), std::nullopt);
+  EXPECT_EQ(planner.next(70, kStart + 120s), 70) << "a server has lost its checkpoint";
+}
+
+TEST(TrimPlanner, TrimsALargeLogAtOnceInStepsAndNeverPastTheCheckpoints) {
+  constexpr Version kSpared = TrimPlanner::kMostSpareBytes / TrimPlanner::kStepBytes;
+  TrimPlanner planner(600s);
+  for (Version version = 1; version <= kSpared + 3; ++version)
+    planner.applied(version, TrimPlanner::kStepBytes);
+  Instant now = kStart;
+  EXPECT_EQ(planner.next(2, now), 1);
+  EXPECT_EQ(planner.next(2, now), std::nullopt);
+  EXPECT_EQ(planner.next(2, now += TrimPlanner::kStepInterval), 2);
+  EXPECT_EQ(planner.next(2, now += 1s), std::nullopt);
+  EXPECT_EQ(planner.next(20, now += 1s), 3);
+  EXPECT_EQ(planner.next(20, now += 1s), std::nullopt);
+}
+
+}  // namespace
+}  // namespace kestrel::failover

@@ -1,0 +1,118 @@
+"""A sick broadcaster is replaced, and a sound one stays through slow disks and bad weather."""
+
+import contextlib
+import queue
+import random
+import subprocess
+import threading
+import time
+
+import pytest
+
+from harness import kestrel, wait_until
+from server_rig import Publisher, Uplink, etcd_of, members, standbys, wait_for_successor
+
+
+@contextlib.contextmanager
+def slow_disk(server, delay_ms):
+    """Holds each sync of the server's etcd member."""
+    command = ["strace", "--follow-forks", f"--attach={etcd_of(server)}", "--output=/dev/null"]
+    command += ["--trace=fsync,fdatasync", f"--inject=fsync,fdatasync:delay_exit={delay_ms}ms"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert "attached" in tracer.stderr.readline()
+            yield
+        finally:
+            tracer.terminate()
+            tracer.communicate()
+
+
+@contextlib.contextmanager
+def no_takeover(feed):
+    def takeovers():
+        return [server.status()["takeovers"] for server in feed.servers]
+
+    before = takeovers()
+    yield
+    assert takeovers() == before
+
+
+def etcd_leader(feed):
+    def find():
+        return next((each["name"] for each in members(feed.servers[0])["members"] if each["leads"]), None)
+
+    name = wait_until(find, "etcd's leader")
+    return next(server for server in feed.servers if server.name == name)
+
+
+class Downlink(threading.Thread):
+    """Wraps a socket. All monitors share its delay, its losses and its fades."""
+
+    def __init__(self, output, delay_s, loss):
+        super().__init__(daemon=True)
+        self._socket = output
+        self._delay_s, self._loss, self._random = delay_s, loss, random.Random(1)
+        self._packets = queue.SimpleQueue()
+        self._fade_ends = 0
+        self.start()
+
+    def fade(self, seconds):
+        self._fade_ends = time.monotonic() + seconds
+        time.sleep(seconds)
+
+    def sendto(self, *packet):
+        if time.monotonic() > self._fade_ends and self._random.random() >= self._loss:
+            self._packets.put((time.monotonic() + self._delay_s, packet))
+
+    def run(self):
+        for due, packet in iter(self._packets.get, None):
+            time.sleep(max(0, due - time.monotonic()))
+            self._socket.sendto(*packet)
+
+    def close(self):
+        self._packets.put(None)
+        self.join()
+        self._socket.close()
+
+
+class Satellite(Uplink):
+    def __init__(self, feed):
+        super().__init__(feed)
+        self.downlink = self._output = Downlink(self._output, delay_s=0.27, loss=0.01)
+
+
+@pytest.mark.parametrize(("delay_ms", "leads_etcd"), [(60, False), (120, False), (120, True), (160, True)])
+def test_a_broadcaster_with_a_slow_disk_is_replaced(make_feed, delay_ms, leads_etcd):
+    feed = make_feed(servers=3)
+    leader = etcd_leader(feed)
+    sick = leader if leads_etcd else next(server for server in feed.servers if server is not leader)
+    kestrel("handover", sick.config, "--to", sick.name)
+    publisher = Publisher(standbys(feed))
+    publisher.advance()
+    with slow_disk(sick, delay_ms):
+        successor = wait_for_successor(feed, sick)
+        publisher.advance(30)
+        assert etcd_leader(feed) is not sick and feed.broadcaster() is not sick
+    publisher.check(successor)
+
+
+def test_the_feed_stays_on_air_when_every_disk_is_slow(make_feed):
+    feed = make_feed(servers=3)
+    publisher = Publisher(feed.servers)
+    with contextlib.ExitStack() as disks:
+        for server in feed.servers:
+            disks.enter_context(slow_disk(server, 120))
+        publisher.advance()
+    publisher.check(feed.servers[0])
+
+
+def test_distant_monitors_with_loss_and_short_fades_cause_no_takeover(make_feed):
+    feed = make_feed(servers=3, start=False)
+    with contextlib.closing(Satellite(feed)) as satellite:
+        publisher = Publisher(feed.start().servers)
+        publisher.advance(5)
+        with no_takeover(feed):
+            for seconds in (0.2, 0.5, 1.0):
+                satellite.downlink.fade(seconds)
+                publisher.advance(3)
+        publisher.check(feed.servers[0])
