@@ -9,7 +9,7 @@ ROOT = Path(__file__).resolve().parents[2]
 
 def audit(*options):
     command = [sys.executable, "-m", "audit", *map(str, options)]
-    return subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=900)
+    return subprocess.run(command, cwd=ROOT / "tests", capture_output=True, text=True, timeout=900)
 
 
 def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(tmp_path):

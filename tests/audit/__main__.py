@@ -12,7 +12,7 @@ from audit.record import load_record
 from audit.run import make_record
 from audit.verdicts import report
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 
 
 def parse_options() -> argparse.Namespace:
