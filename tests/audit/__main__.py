@@ -8,8 +8,8 @@ import tempfile
 from pathlib import Path
 
 from audit.plan import Plan
-from audit.record import load_record
 from audit.run import make_record
+from audit.scenarios import SCENARIOS
 from audit.verdicts import report
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -17,13 +17,16 @@ ROOT = Path(__file__).resolve().parents[2]
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    parser.add_argument("--scenario", choices=SCENARIOS, default="faults")
+    parser.add_argument("--rate-factor", type=int, default=1, help="a faster link, for a shorter cycle")
+    parser.add_argument("--cache-factor", type=int, default=1, help="a larger cache")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
         "--scale", type=float, default=1, help="of 2 million records, 20,000 updates a second"
     )
-    parser.add_argument("--seconds", type=float, default=160, help="how long faults go on")
-    parser.add_argument("--servers", type=int, choices=[3, 5], default=3)
-    parser.add_argument("--terminals", type=int, choices=range(2, 17), default=5, metavar="2..16")
+    parser.add_argument("--seconds", type=float, default=160, help="how long `faults` goes on")
+    parser.add_argument("--servers", type=int, choices=[3, 5], default=3, help="unless the scenario says")
+    parser.add_argument("--terminals", type=int, choices=range(3, 17), default=5, metavar="3..16")
     parser.add_argument("--workload", type=Path, help="a generated `market` folder, in place of --scale")
     parser.add_argument("--build", type=Path, default=ROOT / "build", help="what `make everything` filled")
     parser.add_argument("--keep", type=Path, help="a new folder for the record and the logs")
@@ -37,7 +40,8 @@ def run_in_namespaces(folder: Path) -> None:
     user = [] if os.geteuid() == 0 else ["--map-root-user"]
     unshare = ["unshare", *user, "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     # The shell is the first process, and collects those that a kill has orphaned.
-    shell = ["bash", "-c", 'ip link set lo up && "$@"; exit', "audit"]
+    # libfaketime leaves files in /dev/shm under process ids, which every run uses again.
+    shell = ["bash", "-c", 'ip link set lo up && mount -t tmpfs shm /dev/shm && "$@"; exit', "audit"]
     inner = [sys.executable, "-m", "audit", *sys.argv[1:], "--inside", str(folder)]
     subprocess.run([*unshare, *shell, *inner], check=True)
 
@@ -46,15 +50,17 @@ def main() -> int:
     options = parse_options()
     if folder := options.inside:
         workload = (options.workload or folder / "scratch" / "market").resolve()
-        sizes = options.servers, options.terminals, options.seconds, options.scale
-        make_record(Plan(folder, options.build.resolve(), workload, options.seed, *sizes))
+        scenario = SCENARIOS[options.scenario]
+        sizes = scenario.servers or options.servers, options.terminals, options.seconds, options.scale
+        story = options.rate_factor, options.cache_factor, options.scenario, scenario.fakes_clocks
+        make_record(Plan(folder, options.build.resolve(), workload, options.seed, *sizes, *story))
         return 0
     if options.judge:
-        return 0 if report(load_record(options.judge / "record")) else 2
+        return 0 if report(options.judge) else 2
     folder = (options.keep or Path(tempfile.mkdtemp(prefix="kestrel-audit-"))).resolve()
     print(f"The record and the logs are in {folder}", flush=True)
     run_in_namespaces(folder)
-    if not report(load_record(folder / "record")):
+    if not report(folder):
         return 2
     if not options.keep:
         shutil.rmtree(folder)

@@ -21,7 +21,7 @@ PIN_EVERY_S = 10
 
 class Desk:
     def __init__(self, plan: Plan, number: int) -> None:
-        self._plan = plan
+        self._plan, self._number = plan, number
         self._recorder = Recorder(plan.record)
         self._dice = random.Random(f"{plan.seed} desk {number}")
         self._closing = threading.Event()
@@ -30,29 +30,32 @@ class Desk:
         self._watched = BUSY_KEYS + QUIET_KEYS[: None if self._steady else 12] + NEVER_LISTED
         place = plan, number, self._recorder
         self._terminal: HttpTerminal | LibraryTerminal = (
-            HttpTerminal(*place) if number % 2 else LibraryTerminal(*place)
+            HttpTerminal(*place) if number % 2 or plan.fakes_clocks else LibraryTerminal(*place)
         )
 
     def run(self) -> None:
         signal.signal(signal.SIGTERM, lambda *_: self._closing.set())
         terminal = self._terminal
         # Short timeouts pin down the instant of each answer.
-        self._repeat(0.05, lambda: terminal.read("read", BUSY_KEYS[:6], PRICE_FIELDS, 0.2))
+        self._repeat(0.05, self._read_busy_prices)
         self._repeat(0.1, lambda: terminal.read("read", self._some_keys(), PRICE_FIELDS, 0.3))
         self._repeat(0.2, lambda: terminal.read("read", self._some_keys(), FIELDS, 90))
-        self._repeat(0.3, lambda: terminal.scan(*self._some_prefix(), PRICE_FIELDS, 30))
+        self._repeat(0.3, self._scan_in_parts)
         self._repeat(1, lambda: terminal.scan(*self._some_prefix(), FIELDS, 90))
         self._repeat(0.1, lambda: terminal.watch(self._watched))
         self._repeat(1, terminal.note_status)
         self._read_the_market()
         if self._steady:
-            self._start(self._announce_warmth)
+            self._repeat(0.5, self._announce_warmth)
         self._repeat(0, self._pin_with_the_other_desks)
         if isinstance(terminal, LibraryTerminal):
             transact = terminal.transact
             self._repeat(0.3, lambda: transact(self._dice.choice(BUSY_KEYS)))
             self._repeat(1, lambda: terminal.pin(0, [self._some_keys() for _ in range(3)], 1))
             self._repeat(1, lambda: terminal.pin(0, itertools.repeat(self._some_keys()), 1))
+        else:
+            read_by_command = terminal.read_by_command
+            self._repeat(1, lambda: read_by_command(self._some_keys()))
         while not self._closing.wait(0.1):
             if self._plan.reached("final") and terminal.read("final", ALL_KEYS, FIELDS, 100):
                 break
@@ -60,9 +63,21 @@ class Desk:
         terminal.close()
 
     def _announce_warmth(self) -> None:
-        while not self._terminal.read("read", self._watched, FIELDS, 100):
-            pass
-        self._plan.announce("warm")
+        if self._terminal.read("read", self._watched, FIELDS, 100):
+            self._plan.announce("warm")
+
+    def _read_busy_prices(self) -> None:
+        if self._terminal.read("read", BUSY_KEYS[:6], PRICE_FIELDS, 0.2):
+            self._plan.announce(f"answer-{self._number}")
+
+    def _scan_in_parts(self) -> None:
+        (prefix, limit), after = self._some_prefix(), ""
+        for _ in range(4):
+            part = self._terminal.scan(prefix, limit, PRICE_FIELDS, 30, after)
+            if part is None or not part.more:
+                return
+            after = list(part.rows)[-1]
+            time.sleep(0.1)
 
     def _read_the_market(self) -> None:
         market = Market(self._plan)

@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from multiprocessing.process import BaseProcess
@@ -13,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from audit.desk import run_desk
-from audit.plan import LINK_PORT, MONITOR_PORT, STEADY_TERMINAL, Plan
+from audit.plan import LINK_PORT, MONITOR_PORT, Plan
 from audit.record import Fault, Recorder, Trouble
 from audit.servers import Servers
 
@@ -59,21 +60,24 @@ def copy_over(source: Path, target: Path) -> None:
 class ServerFaults:
     def __init__(self, plan: Plan, servers: Servers, recorder: Recorder) -> None:
         self._plan, self._servers, self._recorder = plan, servers, recorder
-        self._dice = random.Random(f"{plan.seed} servers")
+        self._dice = random.Random(f"{plan.seed} servers" + " again" * (plan.branch - 1))
         self._old_disk = plan.scratch / "old-disk"
         self._old_disk_owner = 0
 
     def run(self, until: float) -> None:
         for kind in itertools.chain(["cut from peers", "copy disk"], dealt(self._dice, SERVER_FAULTS)):
             time.sleep(self._dice.uniform(1, 3))
-            started = time.time()
-            if started > until:
+            if time.time() > until:
                 return
-            victims = self._victims(kind)
-            self._strike(kind, victims)
-            self._recorder.add(Fault(kind, victims, None, started, time.time()))
-            if not self._servers.await_health(f"'{kind}' on {victims}"):
-                return
+            self.inflict(kind)
+
+    def inflict(self, kind: str = "") -> None:
+        """One fault, by default a random one, and the wait for the feed to heal."""
+        kind = kind or self._dice.choice([k for k in SERVER_FAULTS if k not in ("roll back", "mute all")])
+        started, victims = time.time(), self._victims(kind)
+        self._strike(kind, victims)
+        self._recorder.add(Fault(kind, victims, None, started, time.time()))
+        self._servers.await_health(f"'{kind}' on {victims}")
 
     def _victims(self, kind: str) -> list[int]:
         count = self._plan.servers
@@ -100,7 +104,10 @@ class ServerFaults:
             servers.signal(victim, signal.SIGCONT)
         else:
             for server in victims:
-                (servers.stop if kind == "stop" else servers.kill)(server)
+                if kind == "stop":
+                    servers.stop(server)
+                else:
+                    servers.kill(server)
             time.sleep(max(0.3, length / 3))
             self._tamper(kind, victim)
             for server in victims:
@@ -122,27 +129,33 @@ class Desks:
         self._dice = random.Random(f"{plan.seed} terminals")
         self.processes = [spawn(run_desk, plan, number) for number in range(plan.terminals)]
 
-    def run_faults(self, until: float) -> None:
-        victims = [number for number in range(self._plan.terminals) if number != STEADY_TERMINAL]
-        for kind, victim in zip(dealt(self._dice, TERMINAL_FAULTS), itertools.cycle(victims)):
-            time.sleep(self._dice.uniform(0.5, 1.5) * min(10, self._plan.seconds / 8))
-            started = time.time()
-            if started > until:
+    def run_faults(self, calm: threading.Event) -> None:
+        for kind, victim in zip(
+            dealt(self._dice, TERMINAL_FAULTS), itertools.cycle(self._plan.unlucky_terminals)
+        ):
+            if calm.wait(self._dice.uniform(0.5, 1.5) * min(10, self._plan.seconds / 8)):
                 return
-            if kind == "pause":
-                self._signal(victim, signal.SIGSTOP)
-                time.sleep(self._dice.choice([1, 3, 12]))
-                self._signal(victim, signal.SIGCONT)
-            else:
-                self._restart(kind, victim)
-            self._recorder.add(Fault(kind, [], victim, started, time.time()))
+            self.inflict(kind, victim)
+
+    def inflict(self, kind: str, victim: int, meanwhile: Callable[[], object] = lambda: None) -> None:
+        started = time.time()
+        if kind == "pause":
+            self._signal(victim, signal.SIGSTOP)
+            meanwhile()
+            time.sleep(self._dice.choice([1, 3, 12]))
+            self._signal(victim, signal.SIGCONT)
+        else:
+            self._stop(kind, victim)
+            meanwhile()
+            self.processes[victim] = spawn(run_desk, self._plan, victim)
+        self._recorder.add(Fault(kind, [], victim, started, time.time()))
 
     def _signal(self, victim: int, number: signal.Signals) -> None:
         process = self.processes[victim]
         assert process.pid is not None
         os.killpg(process.pid, number)
 
-    def _restart(self, kind: str, victim: int) -> None:
+    def _stop(self, kind: str, victim: int) -> None:
         process, state = self.processes[victim], self._plan.state(victim)
         old_state = state.with_suffix(".old")
         if not process.is_alive():
@@ -159,4 +172,3 @@ class Desks:
             copy_over(old_state, state)
         elif kind == "empty state":
             shutil.rmtree(state)
-        self.processes[victim] = spawn(run_desk, self._plan, victim)

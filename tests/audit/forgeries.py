@@ -4,14 +4,17 @@ from dataclasses import replace
 from typing import Any
 
 from audit.history import History
-from audit.plan import STEADY_TERMINAL
+from audit.plan import RESENDER, STEADY_TERMINAL
 from audit.record import (
     AirSecond,
     Answer,
     Event,
+    Observation,
     Pipeline,
+    PlainWrite,
     Readings,
     Record,
+    Revocation,
     Rows,
     ServerRead,
     Spell,
@@ -161,3 +164,25 @@ def contradiction(history: History) -> Record:
 
 def crash(history: History) -> Record:
     return adding(history, Trouble("a server ended by itself"))
+
+
+def unbidden_lineage(history: History) -> Record:
+    last = last_answer(history, "read")
+    return adding(history, replace(last, lineage=last.lineage + 1))
+
+
+def revoked_writer(history: History) -> Record:
+    last = [write for write in history.record.all(PlainWrite) if write.outcome == "acknowledged"][-1]
+    return adding(history, Revocation(last.publisher, last.started - 0.001))
+
+
+def contrary(topic: str) -> Forgery:
+    def forge(history: History) -> Record:
+        last = [seen for seen in history.record.all(Observation) if seen.topic == topic][-1]
+        return adding(history, replace(last, found=[last.found]))
+
+    return forge
+
+
+def resender_refused(history: History) -> Record:
+    return adding(history, PlainWrite(RESENDER, "", 0, 0, 0, "try_again"))

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from itertools import accumulate
 from typing import Any
 
-from audit.record import Answer, Record, Rows, Try
+from audit.record import Answer, Record, Rows, ServerRead, Try
 from audit.values import FIELDS, NO_VALUE
 
 Row = dict[str, int] | None
@@ -59,6 +59,20 @@ class History:
         self._versions = [batch.receipt[0] for batch in self.batches]
         self._points: dict[str, list[int]] = defaultdict(lambda: [0])
         self._rows: dict[str, list[Row]] = defaultdict(lambda: [None])
+        for opening in (read for read in record.all(ServerRead) if read.kind == "opening"):
+            for key, tags in opening.rows.items():
+                self._rows[key] = [
+                    None if tags is None else {f: t for f, t in zip(FIELDS, tags) if t != NO_VALUE}
+                ]
+        # The last batches of an abandoned branch never get an outcome.
+        settled = {(batch.publisher, batch.sequence) for batch in self.batches}
+        lost = [
+            w
+            for w in writes
+            if w.outcome in ("closed", "timeout") and (w.publisher, w.sequence) not in settled
+        ]
+        self._doubt_from = min((w.started for w in lost), default=float("inf"))
+        self._doubtful = {key for w in lost for verb, key, _ in w.steps if verb != "get"}
         self.due_replies = [self._apply(point, batch) for point, batch in enumerate(self.batches, 1)]
         self.acknowledged = Highest((batch.ended, point) for point, batch in enumerate(self.batches, 1))
         self.sent = Highest((self.sent_at(batch), point) for point, batch in enumerate(self.batches, 1))
@@ -69,6 +83,10 @@ class History:
     def sent_at(self, batch: Try) -> float:
         return self.first_sent[batch.publisher, batch.sequence]
 
+    def doubtful(self, at: float) -> set[str]:
+        """The keys that a batch with no outcome may have changed by then."""
+        return self._doubtful if at > self._doubt_from else set()
+
     def point_of(self, version: int) -> int:
         return bisect_right(self._versions, version)
 
@@ -76,9 +94,9 @@ class History:
         row = self._rows[key][bisect_right(self._points[key], point) - 1]
         return None if row is None else [row.get(field, NO_VALUE) for field in fields]
 
-    def difference(self, rows: Rows, point: int, fields: list[str] = FIELDS) -> str:
+    def difference(self, rows: Rows, point: int, at: float, fields: list[str] = FIELDS) -> str:
         for key, tags in rows.items():
-            if tags != (due := self.tags(key, point, fields)):
+            if tags != (due := self.tags(key, point, fields)) and key not in self.doubtful(at):
                 return f"{key} has {tags}, not {due}"
         return ""
 

@@ -1,25 +1,41 @@
 """Runs `kestrel terminal`, asks it over HTTP, and records what it says."""
 import http.client
+import itertools
 import json
+import string
 import subprocess
 import time
 from collections.abc import Iterable
 from contextlib import closing
 from typing import Any
+from urllib.parse import quote
 
-from audit.plan import HOST, Plan
+from audit.plan import HOST, Plan, daemon_port
 from audit.record import Answer, Cycle, NoAnswer, Readings, Recorder, Rows, Trouble
 from audit.values import FIELDS, Naming, tags_of
 
 
+def as_url(request: dict[str, Any]) -> str:
+    """Escapes only what the manual says must be, and what is not ASCII."""
+    pairs = [("key", key) for key in request.get("keys", [])]
+    pairs += [("field", field) for field in request.get("fields", [])]
+    pairs += [(name, str(value)) for name, value in request.items() if name not in ("keys", "fields")]
+    plain = "".join(set(string.punctuation) - set("%&+#"))
+    return "/v1/read?" + "&".join(f"{name}={quote(value, safe=plain)}" for name, value in pairs)
+
+
 class HttpTerminal:
     def __init__(self, plan: Plan, number: int, recorder: Recorder) -> None:
-        self._number, self._recorder, self._port = number, recorder, 7800 + number
-        self._cache_bytes = plan.cache_bytes
-        settings = str(plan.feed / f"terminal-{number}.toml")
+        self._number, self._recorder, self._port = number, recorder, daemon_port(number)
+        self._by_url = itertools.cycle([True, False, False])
+        self._read_command = [plan.kestrel, "read", "--json", "--config", str(plan.terminal_file(number))]
+        self._cache_bytes = plan.link["terminal_cache_bytes"]
+        settings = str(plan.terminal_file(number))
         with (plan.logs / f"terminal-{number}.log").open("a") as log:
             command = [plan.kestrel, "terminal", "--config", settings, "--listen", f"{HOST}:{self._port}"]
-            self._daemon = subprocess.Popen(command, stdout=log, stderr=log)
+            self._daemon = subprocess.Popen(
+                [*plan.with_clock(f"t{number}"), *command], stdout=log, stderr=log
+            )
         while self._daemon.poll() is None:
             try:
                 return self.note_status()
@@ -33,8 +49,7 @@ class HttpTerminal:
             self._recorder.add(Trouble(f"terminal {self._number} exited with {self._daemon.returncode}"))
 
     def note_status(self) -> None:
-        with closing(http.client.HTTPConnection(HOST, self._port)) as connection:
-            connection.request("GET", "/v1/status")
+        with self._get("/v1/status") as connection:
             status = json.load(connection.getresponse())
         self._recorder.add(Cycle(time.time(), status["cycle_ms"] / 1000))
         self._recorder.add(Readings(self._number, time.time(), status["readings"], self._cache_bytes))
@@ -43,11 +58,22 @@ class HttpTerminal:
         self, kind: str, keys: list[str], fields: list[str], timeout: float, naming: Naming = tags_of
     ) -> bool:
         request = {"keys": keys} if kind == "final" else {"keys": keys, "fields": fields}
-        return self._ask(kind, request, fields, timeout, naming=naming, asked=keys)
+        return self._ask(kind, request, fields, timeout, naming=naming, asked=keys) is not None
 
-    def scan(self, prefix: str, limit: int, fields: list[str], timeout: float) -> None:
-        request = {"prefix": prefix, "limit": limit, "fields": fields}
-        self._ask("scan", request, fields, timeout, prefix=prefix, limit=limit)
+    def read_by_command(self, keys: list[str]) -> None:
+        started = time.time()
+        options = [f"--daemon={HOST}:{self._port}", "--timeout=5", f"--fields={','.join(FIELDS)}"]
+        result = subprocess.run([*self._read_command, *options, "--", *keys], capture_output=True, text=True)
+        if result.returncode == 0:
+            self._note("read", started, json.loads(result.stdout), FIELDS, asked=keys)
+        elif result.returncode != 3:  # No answer in time.
+            raise RuntimeError(result.stderr)
+
+    def scan(
+        self, prefix: str, limit: int, fields: list[str], timeout: float, after: str = ""
+    ) -> Answer | None:
+        request = {"prefix": prefix, "limit": limit, "fields": fields} | ({"after": after} if after else {})
+        return self._ask("scan", request, fields, timeout, prefix=prefix, limit=limit, after=after)
 
     def pin(self, at_ns: int, steps: Iterable[list[str]], pause: float) -> None:
         """The daemon reads a snapshot in one step."""
@@ -68,11 +94,18 @@ class HttpTerminal:
         connection.request("POST", path, json.dumps(request), {"Content-Type": "application/json"})
         return closing(connection)
 
+    def _get(self, url: str) -> "closing[http.client.HTTPConnection]":
+        connection = http.client.HTTPConnection(HOST, self._port)
+        connection.request("GET", url)
+        return closing(connection)
+
     def _ask(
         self, kind: str, request: dict[str, Any], fields: list[str], timeout: float, **more: Any
-    ) -> bool:
-        started = time.time()
-        with self._post("/v1/read", request | {"timeout_ms": round(timeout * 1000)}) as connection:
+    ) -> Answer | None:
+        started, request = time.time(), request | {"timeout_ms": round(timeout * 1000)}
+        with self._get(as_url(request)) if next(self._by_url) else self._post(
+            "/v1/read", request
+        ) as connection:
             return self._note(kind, started, json.load(connection.getresponse()), fields, **more)
 
     def _note(
@@ -83,19 +116,21 @@ class HttpTerminal:
         fields: list[str],
         naming: Naming = tags_of,
         **more: Any,
-    ) -> bool:
+    ) -> Answer | None:
         ended, state = time.time(), reply["state"]
         if state not in ("live", "waiting", "stale", "aborted"):
             raise RuntimeError(f"terminal {self._number} said {reply}")
         if state != "live":
             why = state, more.get("opened", 0), reply["reason"]
             self._recorder.add(NoAnswer(self._number, kind, started, ended, *why))
-            return False
+            return None
         rows: Rows = {}
         for record in reply["records"]:
             key, values = record["key"], record["values"]
             rows[key] = None if values is None else naming(key, fields, [values[field] for field in fields])
         stamp = reply["lineage"], reply["version"], int(reply["time_ns"]), reply["age_ms"] / 1000
         silent = reply["silent_publishers"]
-        self._recorder.add(Answer(self._number, kind, started, ended, *stamp, silent, fields, rows, **more))
-        return True
+        answer = Answer(self._number, kind, started, ended, *stamp, silent, fields, rows, **more)
+        answer.more = reply["more"]
+        self._recorder.add(answer)
+        return answer

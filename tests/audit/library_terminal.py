@@ -24,8 +24,8 @@ class LibraryTerminal:
         sys.path.insert(0, str(plan.build / "python"))
         self._package = importlib.import_module("kestrel")
         self._number, self._recorder = number, recorder
-        self._cache_bytes = plan.cache_bytes
-        self._terminal = self._package.Terminal(str(plan.feed / f"terminal-{number}.toml"))
+        self._cache_bytes = plan.link["terminal_cache_bytes"]
+        self._terminal = self._package.Terminal(str(plan.terminal_file(number)))
 
     def close(self) -> None:
         self._terminal.close()
@@ -44,11 +44,17 @@ class LibraryTerminal:
             return True
         return False
 
-    def scan(self, prefix: str, limit: int, fields: list[str], timeout: float) -> None:
+    def scan(
+        self, prefix: str, limit: int, fields: list[str], timeout: float, after: str = ""
+    ) -> Answer | None:
         with self._call("scan") as started:
-            answer = self._terminal.scan(prefix, fields, limit=limit, timeout=timeout)
+            part: dict[str, object] = {"limit": limit} | ({"after": after} if after else {})
+            answer = self._terminal.scan(prefix, fields, timeout=timeout, **part)
             rows = rows_of(answer, fields)
-            self._note("scan", started, answer.stamp, fields, rows, prefix=prefix, limit=limit)
+            return self._note(
+                "scan", started, answer.stamp, fields, rows, prefix=prefix, more=answer.more, **part
+            )
+        return None
 
     def transact(self, first: str) -> None:
         def follow(transaction: Any) -> Rows:
@@ -98,6 +104,8 @@ class LibraryTerminal:
 
     def _note(
         self, kind: str, started: float, stamp: Any, fields: list[str], rows: Rows, **more: Any
-    ) -> None:
+    ) -> Answer:
         facts = stamp.lineage, stamp.version, stamp.time_ns, stamp.age, list(stamp.silent_publishers)
-        self._recorder.add(Answer(self._number, kind, started, time.time(), *facts, fields, rows, **more))
+        answer = Answer(self._number, kind, started, time.time(), *facts, fields, rows, **more)
+        self._recorder.add(answer)
+        return answer

@@ -1,5 +1,4 @@
 """Stands between the servers and the terminals: measures the air, then loses, damages and delays it."""
-import json
 import random
 import socket
 import struct
@@ -11,14 +10,15 @@ from audit.record import AirSecond, Recorder, Spell
 
 SO_TIMESTAMPNS = 35
 HEADER_BYTES = 28
+LONGEST_LAG_S = 30
+Packets = deque[tuple[float, bytes]]
 # Seconds, and the lag of the packets that come meanwhile. With no lag, none come.
 SPELLS = [(0.3, 0), (0.9, 0), (1.6, 0), (3, 0), (3, 0), (8, 0), (25, 0), (9, 3), (18, 12)]
 
 
 class Meter:
     def __init__(self, plan: Plan, recorder: Recorder) -> None:
-        link = json.loads((plan.workload / "link.json").read_text())
-        self._allowed = link["rate_bits_per_s"], link["max_packet_bytes"]
+        self._allowed = plan.link["rate_bits_per_s"], plan.link["max_packet_bytes"]
         self._recorder = recorder
         self._window: deque[tuple[float, int]] = deque()
         self._bits = 0
@@ -45,19 +45,24 @@ class Dish:
         self._spell_dice = random.Random(f"{plan.seed} spells {terminal}")
         self._spells = self._spell_dice.sample([s for s in SPELLS if s[0] < plan.seconds / 4] * 9, 36)
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self._held: deque[tuple[float, bytes]] = deque()
+        self._held: Packets = deque()
+        self._lag = 0.0
         self._spell: Spell | None = None
-        self._next_spell = time.time() + 10
+        self._next_spell = time.time() + 10 if terminal in plan.unlucky_terminals else float("inf")
+
+    def follow_script(self, recent: Packets, now: float) -> None:
+        """Takes up the lag that a scenario has posted. A longer one replays what the terminal has heard."""
+        posted = self._plan.scratch / f"lag-{self._terminal}"
+        if posted.exists() and (lag := float(posted.read_text())) != self._lag:
+            self._lag, self._held = lag, deque((at + lag, packet) for at, packet in recent if at + lag > now)
 
     def carry(self, packet: bytes, now: float) -> None:
         if self._terminal == STEADY_TERMINAL:
             return self._give(packet)
         self._change_weather(now)
-        if self._spell is None:
-            self._give_roughly(packet)
-        elif self._spell.lag:
-            self._held.append((now + self._spell.lag, packet))
-            while self._held[0][0] <= now:
+        if self._spell is None or self._spell.lag:
+            self._held.append((now + (self._spell.lag if self._spell else self._lag), packet))
+            while self._held and self._held[0][0] <= now:
                 self._give_roughly(self._held.popleft()[1])
 
     def _change_weather(self, now: float) -> None:
@@ -92,6 +97,8 @@ def carry_air(plan: Plan) -> None:
     recorder = Recorder(plan.record)
     meter = Meter(plan, recorder)
     dishes = [Dish(plan, terminal, recorder) for terminal in range(plan.terminals)]
+    recent: Packets = deque()
+    next_look = 0.0
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as air:
         air.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 20)
         air.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
@@ -101,5 +108,12 @@ def carry_air(plan: Plan) -> None:
             seconds, nanoseconds = struct.unpack("qq", notes[0][2])
             meter.count(seconds + nanoseconds / 1e9, len(packet) + HEADER_BYTES)
             now = time.time()
+            recent.append((now, packet))
+            if now > next_look:
+                next_look = now + 0.05
+                while recent[0][0] < now - LONGEST_LAG_S:
+                    recent.popleft()
+                for dish in dishes:
+                    dish.follow_script(recent, now)
             for dish in dishes:
                 dish.carry(packet, now)

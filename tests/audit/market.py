@@ -7,6 +7,7 @@ from decimal import Decimal
 
 from audit.plan import Plan
 from audit.record import MarketBatch, MarketChange, Recorder
+from audit.resp import Session, insist
 from audit.values import NO_VALUE
 
 ONE_IN = 64
@@ -29,6 +30,14 @@ class Market:
             rows = {row[self._key]: row for row in csv.DictReader(lines) if is_sampled(row[self._key])}
         recorder.add(MarketBatch(0, [0, 0], 0, [self.change(key, row) for key, row in rows.items()]))
         self._sample.write_text(json.dumps(list(rows)))
+
+    def read_sample(self, session: Session) -> MarketBatch:
+        """What a later branch starts from."""
+        keys, rows = self.sample(), []
+        for first in range(0, len(keys), 1000):
+            rows += insist(session, [["HGETALL", key] for key in keys[first : first + 1000]])
+        changes = [self.change(key, dict(zip(row[::2], row[1::2]))) for key, row in zip(keys, rows) if row]
+        return MarketBatch(0, [0, 0], 0, changes)
 
     def sample(self) -> list[str]:
         return list(json.loads(self._sample.read_text()))

@@ -8,13 +8,22 @@ MONITOR_PORT = 7700
 LINK_PORT = 7701
 CREDENTIAL = "credential-for-one-private-network-namespace"
 SLEEPER = "sleeper"
+LIMITED = "limited"  # It may change only the bids of keys that start with "L~".
+RESENDER = "go-redis"  # The name of a library that resends by itself.
+LEAVER = "leaver"  # A scenario may revoke it.
 SILENCE_DEADLINE_S = 2.0
 STEADY_TERMINAL = 0  # It loses no packet and meets no fault.
+SCRIPTED_TERMINALS = (1, 2)  # In a scenario they meet its faults, and no random ones.
+NO_TRADE = "777777777"  # The feed is created with this volume as a mark for no value.
 PATIENCE_S = 13.0  # Longer than the 10 s in which a server must answer or close.
 
 
-def server_port(server: int) -> int:
-    return 7400 + 10 * server
+def daemon_port(terminal: int) -> int:
+    return 7800 + terminal
+
+
+class Stuck(Exception):
+    """The run cannot go on."""
 
 
 def air_port(terminal: int) -> int:
@@ -23,6 +32,9 @@ def air_port(terminal: int) -> int:
 
 @dataclass(frozen=True)
 class Plan:
+    """Each restore, recovery or old disk begins a branch: a history with its own clients, ports and record.
+    Branch 0 records what is common to all."""
+
     folder: Path
     build: Path
     workload: Path
@@ -31,6 +43,20 @@ class Plan:
     terminals: int
     seconds: float
     scale: float
+    rate_factor: int
+    cache_factor: int
+    scenario: str
+    fakes_clocks: bool
+    branch: int = 0
+
+    def server_port(self, server: int) -> int:
+        return 12000 + 100 * self.branch + 10 * server
+
+    @property
+    def unlucky_terminals(self) -> range:
+        """Those that meet random spells and faults."""
+        first = 1 if self.scenario == "faults" else max(SCRIPTED_TERMINALS) + 1
+        return range(0) if self.fakes_clocks else range(first, self.terminals)
 
     @property
     def kestrel(self) -> str:
@@ -38,7 +64,7 @@ class Plan:
 
     @property
     def record(self) -> Path:
-        return self.folder / "record"
+        return self.folder / "record" / str(self.branch)
 
     @property
     def logs(self) -> Path:
@@ -53,14 +79,45 @@ class Plan:
         return self.scratch / "feed"
 
     @property
-    def cache_bytes(self) -> int:
-        return int(json.loads((self.workload / "link.json").read_text())["terminal_cache_bytes"])
+    def link(self) -> dict[str, int]:
+        link = json.loads((self.workload / "link.json").read_text())
+        link["rate_bits_per_s"] *= self.rate_factor
+        link["terminal_cache_bytes"] *= self.cache_factor
+        return {name: link[name] for name in ("rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes")}
+
+    def terminal_file(self, terminal: int) -> Path:
+        return self.feed / f"terminal-{terminal}.toml"
 
     def state(self, terminal: int) -> Path:
         return self.scratch / f"state-{terminal}"
 
     def announce(self, stage: str) -> None:
         (self.scratch / stage).touch()
+
+    def retract(self, stage: str) -> None:
+        (self.scratch / stage).unlink(missing_ok=True)
+
+    def post(self, name: str, text: str) -> None:
+        """Leaves a setting for another process, which never sees half of it."""
+        draft = self.scratch / f"{name}.new"
+        draft.write_text(text)
+        draft.rename(self.scratch / name)
+
+    def with_clock(self, machine: str) -> list[str]:
+        """Goes before a command, to give it the wall clock that is posted for that machine."""
+        if not self.fakes_clocks:
+            return []
+        if not self.reached(f"clock-{machine}"):
+            self.post(f"clock-{machine}", "+0")
+        (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+        offset = f"FAKETIME_TIMESTAMP_FILE={self.scratch}/clock-{machine}"
+        return [
+            "env",
+            f"LD_PRELOAD={library}",
+            offset,
+            "FAKETIME_CACHE_DURATION=1",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1",
+        ]
 
     def reached(self, stage: str) -> bool:
         return (self.scratch / stage).exists()

@@ -51,12 +51,12 @@ def command_for(step: list[Any], tag: int) -> Command:
 class Publisher:
     def __init__(self, plan: Plan, number: int) -> None:
         self._plan = plan
-        self._name = f"publisher-{number}"
+        self._name = f"publisher-{plan.branch}-{number}"
         self._dice = random.Random(f"{plan.seed} {self._name}")
-        self._tags = itertools.count(number + 1, PUBLISHERS)
+        self._tags = itertools.count(plan.branch * 10**6 + number, PUBLISHERS)
         self._recorder = Recorder(plan.record)
         # The impatient ones leave tries behind on paused servers, to race with their own retries.
-        self._session = Session(number, plan.servers, PATIENCE_S if number == 0 else 1.5)
+        self._session = Session(number, plan, PATIENCE_S if number == 0 else 1.5)
         self._sequence = 0
         self._pending: list[Batch] = []
         self._done: list[Batch] = []

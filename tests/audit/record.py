@@ -1,6 +1,7 @@
 """The record of a run: what was sent and what came back. Times are the machine's wall clock, in seconds."""
 import json
 import os
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
@@ -9,6 +10,12 @@ from typing import Any, TypeVar
 Rows = dict[str, list[int] | None]
 # A key and the digests of the values that it is given, or None if it is deleted.
 MarketChange = tuple[str, dict[str, int] | None]
+# What an observation is about.
+TOPICS = WITHIN_RIGHTS, ANSWERS_AGAIN, AS_DOCUMENTED = (
+    "Limited publishers",
+    "Terminals answer again",
+    "As documented",
+)
 
 
 @dataclass
@@ -58,7 +65,7 @@ class MarketBatch:
 
 @dataclass
 class ServerRead:
-    kind: str  # "batch", "final", "scan" or "plain"
+    kind: str  # "batch", "final", "scan", "plain", a branch's "opening", or the "copy" that it came from
     server: int
     started: float
     ended: float
@@ -83,8 +90,14 @@ class Answer:
     asked: list[str] = field(default_factory=list)
     prefix: str = ""
     limit: int = 0
+    after: str = ""
+    more: bool = False
     opened: float = 0  # When its watch or pin was made, which also tells those apart.
     at_ns: int = 0
+
+    @property
+    def order(self) -> int:
+        return self.lineage << 64 | self.version
 
 
 @dataclass
@@ -151,12 +164,58 @@ class Load:
 
 
 @dataclass
+class Run:
+    scenario: str
+
+
+@dataclass
+class Lineage:
+    """One that an operator began: when its servers were started, and when they were first on air."""
+
+    number: int
+    started: float
+    ended: float
+
+
+@dataclass
+class Revocation:
+    """From this time on, every server should know of it."""
+
+    publisher: str
+    at: float
+
+
+@dataclass
+class Observation:
+    """What the manual says will happen, and what did."""
+
+    topic: str
+    subject: str
+    at: float
+    expected: Any
+    found: Any
+
+
+@dataclass
 class Trouble:
     text: str
 
 
 Call = Try | PlainWrite | Pipeline | MarketBatch | ServerRead | Answer | NoAnswer
-Event = Call | Cycle | Readings | Spell | Fault | AirSecond | Load | Trouble
+Event = (
+    Call
+    | Cycle
+    | Readings
+    | Spell
+    | Fault
+    | AirSecond
+    | Load
+    | Run
+    | Lineage
+    | Revocation
+    | Observation
+    | Trouble
+)
 Kind = TypeVar("Kind")
 
 
@@ -164,11 +223,15 @@ class Recorder:
     """Appends each event with one write, so that threads may share it and a kill loses nothing."""
 
     def __init__(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
         self._file = os.open(folder / f"{os.getpid()}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
     def add(self, event: Event) -> None:
         line = json.dumps([type(event).__name__, vars(event)], separators=(",", ":"))
         os.write(self._file, f"{line}\n".encode())
+
+    def observe(self, topic: str, subject: str, found: object, expected: object = True) -> None:
+        self.add(Observation(topic, subject, time.time(), expected, found))
 
 
 class Record:
@@ -187,3 +250,14 @@ def load_record(folder: Path) -> Record:
             whole = (json.loads(line) for line in lines if line.endswith("\n"))
             events += [kinds[name](**members) for name, members in whole]
     return Record(events)
+
+
+def load_branches(folder: Path) -> tuple[Record, list[Record]]:
+    """The whole run, and each branch with what is common, less the answers from other branches' lineages."""
+    common, *own = (load_record(path) for path in sorted(folder.iterdir(), key=lambda path: int(path.name)))
+    branches = []
+    for record in own:
+        lineages = {lineage.number for lineage in record.all(Lineage)}
+        shared = [e for e in common.events if not isinstance(e, Answer) or e.lineage in lineages]
+        branches.append(Record(record.events + shared))
+    return Record([event for record in (common, *own) for event in record.events]), branches

@@ -1,11 +1,12 @@
 """A stock redis-py connection that never resends by itself, so that every try is on the record."""
+import contextlib
 import time
 from collections.abc import Sequence
 from typing import Any
 
 import redis  # type: ignore[import]
 
-from audit.plan import CREDENTIAL, HOST, server_port
+from audit.plan import CREDENTIAL, HOST, Plan, Stuck
 
 Command = Sequence[str | int]
 
@@ -15,19 +16,19 @@ class Lost(Exception):
 
 
 class Session:
-    def __init__(self, server: int, servers: int, patience: float, user: str = "audit") -> None:
-        self.server = server % servers
-        self._servers = servers
+    def __init__(self, server: int, plan: Plan, patience: float, user: str = "audit") -> None:
+        self.server = server % plan.servers
+        self._servers = plan.servers
         self._connections = [
             redis.Connection(
                 HOST,
-                server_port(index),
+                plan.server_port(index),
                 username=user,
                 password=f"{user}-{CREDENTIAL}",
                 socket_timeout=patience,
                 decode_responses=True,
             )
-            for index in range(servers)
+            for index in range(plan.servers)
         ]
 
     def move_on(self) -> None:
@@ -70,3 +71,14 @@ def outcome_of(reply: object) -> str:
     if isinstance(reply, Exception):
         return "try_again" if str(reply).startswith("TRYAGAIN") else "error"
     return "nil" if reply is None else "acknowledged"
+
+
+def insist(session: Session, commands: Sequence[Command]) -> list[Any]:
+    """Sends one batch until it is acknowledged."""
+    deadline, reply = time.time() + 60, None
+    while time.time() < deadline:
+        with contextlib.suppress(Lost):
+            if outcome_of(reply := session.call(atomic(commands))[-1]) == "acknowledged":
+                return list(reply)
+        time.sleep(0.1)
+    raise Stuck(f"a batch was never acknowledged: {reply}")

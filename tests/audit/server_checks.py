@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from audit.history import History
 from audit.plan import PATIENCE_S
-from audit.record import AirSecond, Fault, Load, Pipeline, PlainWrite, ServerRead, Trouble, Try
+from audit.record import AirSecond, Fault, Lineage, Load, Pipeline, PlainWrite, ServerRead, Trouble, Try
 from audit.values import LISTING_KEYS
 
 Cases = Iterator[str]
@@ -37,10 +37,9 @@ def server_reads(history: History, kind: str) -> Iterator[tuple[ServerRead, rang
 
 def read_at_one_point(history: History, kind: str) -> Cases:
     for read, points in server_reads(history, kind):
-        right = any(not history.difference(read.rows, point) for point in points)
-        yield unless(
-            right, f"s{read.server + 1}, {read.started:.3f}: {history.difference(read.rows, points.start)}"
-        )
+        right = any(not history.difference(read.rows, point, read.ended) for point in points)
+        difference = history.difference(read.rows, points.start, read.ended)
+        yield unless(right, f"s{read.server + 1}, {read.started:.3f}: {difference}")
 
 
 def plain_keys(history: History, outcome: str) -> Iterator[tuple[PlainWrite, ServerRead]]:
@@ -49,7 +48,14 @@ def plain_keys(history: History, outcome: str) -> Iterator[tuple[PlainWrite, Ser
         yield from ((writes[key], read) for key in read.rows if key in writes)
 
 
+def copies_are_whole(history: History) -> Cases:
+    return read_at_one_point(history, "copy")
+
+
 def saved(history: History) -> Cases:
+    for answer in history.answers:
+        if answer.kind == "final":
+            yield unless(answer.version >= history.batches[-1].receipt[0], f"terminal {answer.terminal} lags")
     yield from read_at_one_point(history, "final")
     for write, read in plain_keys(history, "acknowledged"):
         yield unless(read.rows[write.key] is not None, f"s{read.server + 1} lacks {write}")
@@ -73,7 +79,7 @@ def scans_are_complete(history: History) -> Cases:
     for read, points in server_reads(history, "scan"):
         wrong = [
             key
-            for key in {*LISTING_KEYS, *read.rows}
+            for key in {*LISTING_KEYS, *read.rows} - history.doubtful(read.ended)
             if not any((history.tags(key, point) is not None) == (key in read.rows) for point in points)
         ]
         yield unless(not wrong, f"s{read.server + 1}, {read.started:.3f}: wrong about {wrong[:3]}")
@@ -86,15 +92,16 @@ def no_rewind(history: History) -> Cases:
         yield unless(in_order, f"{name(batch)} got {batch.receipt} after version {known} was known")
     for before, after in pairwise(history.batches):
         yield unless(before.receipt != after.receipt, f"{name(before)} and {name(after)} share a receipt")
-    stamps = sorted({(answer.version, answer.time_ns, answer.lineage) for answer in history.answers})
+    stamps = sorted({(answer.lineage, answer.version, answer.time_ns) for answer in history.answers})
     for old, new in pairwise(stamps):
-        rising = old[0] < new[0] and old[1] < new[1] and old[2] == new[2]
-        yield unless(rising, f"(version, time, lineage) goes from {old} to {new}")
+        rising = old[1] < new[1] and (old[0] < new[0] or old[2] < new[2])  # A lineage starts time afresh.
+        yield unless(rising, f"(lineage, version, time) goes from {old} to {new}")
 
 
 def atomic_batches(history: History) -> Cases:
     for batch, due in zip(history.batches, history.due_replies):
-        yield unless(batch.replies == due, f"{name(batch)} got {batch.replies[:9]}, not {due[:9]}")
+        if not history.doubtful(batch.ended):
+            yield unless(batch.replies == due, f"{name(batch)} got {batch.replies[:9]}, not {due[:9]}")
     spoiled = [attempt for attempt in history.tries if attempt.purpose == "spoiled"]
     yield from (unless(s.outcome != "acknowledged", f"{name(s)} had a bad command") for s in spoiled)
     yield from unseen(history, spoiled)
@@ -146,15 +153,16 @@ def answered_or_closed(history: History) -> Cases:
 
 
 def within_the_rate(history: History) -> Cases:
+    shared = [fault for fault in history.record.all(Fault) if fault.kind == "second site"]
     for second in history.record.all(AirSecond):
+        if any(fault.started - 1 < second.at < fault.ended + 1 for fault in shared):
+            continue  # Both sites send until the first has heard the second.
         fits = second.bits <= second.allowed_bits and second.largest_packet <= second.allowed_packet
         yield unless(fits, str(second))
 
 
 def heals(history: History) -> Cases:
     yield from (trouble.text for trouble in history.record.all(Trouble))
-    for answer in history.answers:
-        if answer.kind == "final":
-            yield unless(answer.version >= history.batches[-1].receipt[0], f"terminal {answer.terminal} lags")
+    yield from ("" for _ in history.record.all(Lineage))  # Its servers came on air.
     for load in history.record.all(Load):
         yield unless(load.acknowledged >= 0.8 * load.due, f"the market was not kept up: {load}")

@@ -63,7 +63,7 @@ def record_read(recorder: Recorder, session: Session, kind: str, keys: list[str]
 def read_server(plan: Plan, server: int) -> None:
     """Stays with one server whatever befalls it, and reads everything from it at the end."""
     recorder, dice = Recorder(plan.record), random.Random(f"{plan.seed} reader {server}")
-    session = Session(server, plan.servers, PATIENCE_S)
+    session = Session(server, plan, PATIENCE_S)
     while not plan.reached("final"):
         kind = "scan" if dice.random() < 0.05 else "batch"
         record_read(recorder, session, kind, BUSY_KEYS + dice.sample(QUIET_KEYS, 10))
@@ -72,10 +72,10 @@ def read_server(plan: Plan, server: int) -> None:
         time.sleep(0.1)
 
 
-def write_plainly(recorder: Recorder, session: Session, publisher: str, key: str) -> None:
+def write_plainly(recorder: Recorder, session: Session, publisher: str, key: str, *first: Command) -> None:
     started = time.time()
     try:
-        outcome = outcome_of(session.call([["HSET", key, "volume", 1]])[0])
+        outcome = outcome_of(session.call([*first, ["HSET", key, "volume", 1]])[-1])
     except Lost as lost:
         outcome = str(lost)
     recorder.add(PlainWrite(publisher, key, session.server, started, time.time(), outcome))
@@ -84,10 +84,10 @@ def write_plainly(recorder: Recorder, session: Session, publisher: str, key: str
 def list_new_keys(plan: Plan, server: int) -> None:
     """Lists each key once, with no retry, and looks for it through another server at once and at the end."""
     recorder = Recorder(plan.record)
-    session, other = Session(server, plan.servers, PATIENCE_S), Session(server + 1, plan.servers, 1.5)
+    session, other = Session(server, plan, PATIENCE_S), Session(server + 1, plan, 1.5)
     keys: list[str] = []
     while not plan.reached("quiet"):
-        keys.append(f"P~plain{server}-{len(keys)}")
+        keys.append(f"P~plain{plan.branch}-{server}-{len(keys)}")
         write_plainly(recorder, session, "audit", keys[-1])
         record_read(recorder, other, "plain", keys[-1:])
         time.sleep(0.2)
@@ -97,7 +97,7 @@ def list_new_keys(plan: Plan, server: int) -> None:
 
 def pipeline_plainly(plan: Plan) -> None:
     """Sends writes and reads of a new key together, outside `MULTI`, to each server in turn."""
-    recorder, session = Recorder(plan.record), Session(0, plan.servers, 3)
+    recorder, session = Recorder(plan.record), Session(0, plan, 3)
     while not plan.reached("quiet"):
         started = time.time()
         key = f"P~pipeline{started}"
@@ -126,7 +126,7 @@ def pipeline_step(command: Command, reply: object) -> list[object]:
 
 def doze(plan: Plan) -> None:
     """Writes for a while and is silent for a while, in turn."""
-    recorder, session = Recorder(plan.record), Session(0, plan.servers, 1.5, SLEEPER)
+    recorder, session = Recorder(plan.record), Session(0, plan, 1.5, SLEEPER)
     while not plan.reached("quiet"):
         for _ in range(6):
             write_plainly(recorder, session, SLEEPER, "S~sleeper")
@@ -161,6 +161,8 @@ def load_market(plan: Plan, share: int) -> None:
         waiting += commands
     else:
         recorder.add(Trouble("the workload's updates ran out before the faults did"))
+    if plan.scenario != "faults":  # Its outages are as long as it likes.
+        return
     if load.due:  # Updates that were due and never reached count too.
         load.due = round(load.due * (time.time() - began) / max(due, 0.001))
     recorder.add(load)
@@ -171,8 +173,8 @@ class MarketSender:
 
     def __init__(self, plan: Plan, share: int, recorder: Recorder) -> None:
         self._market, self._recorder = Market(plan), recorder
-        self._session = Session(share, plan.servers, 3)
-        self._names = (f"market-{share}-{number}" for number in itertools.count())
+        self._session = Session(share, plan, 3)
+        self._names = (f"market-{plan.branch}-{share}-{number}" for number in itertools.count())
         self._name, self._sequence = next(self._names), 1
 
     def send(self, commands: list[Command]) -> bool:

@@ -3,36 +3,57 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
 import urllib.request
+from collections.abc import Callable
+from http.client import HTTPException
 from pathlib import Path
+from typing import Any
 
-from audit.plan import CREDENTIAL, HOST, LINK_PORT, MONITOR_PORT, SILENCE_DEADLINE_S, SLEEPER
-from audit.plan import Plan, air_port, server_port
+from audit.plan import CREDENTIAL, HOST, LEAVER, LIMITED, LINK_PORT, MONITOR_PORT, NO_TRADE
+from audit.plan import SILENCE_DEADLINE_S, SLEEPER, Plan, Stuck, air_port
 from audit.record import Recorder, Trouble
 
 FIRST_GROUP_ID = 61000
+OWN_PORTS = ["status_port", "peer_port", "etcd_peer_port", "supervisor_port"]
+PUBLISHER_SETTINGS = {
+    "audit": "",
+    SLEEPER: f"silence_deadline_ms = {round(SILENCE_DEADLINE_S * 1000)}\n",
+    LIMITED: 'key_prefixes = ["L~"]\nfields = ["bid"]\n',
+    LEAVER: "",
+}
+
+
+def holds_within(seconds: float, condition: Callable[[], object]) -> bool:
+    deadline = time.time() + seconds
+    while not condition():
+        if time.time() > deadline:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+def status_port(site: int, server: int) -> int:
+    """The rest of OWN_PORTS follow it."""
+    return 10001 + 100 * site + 10 * server
+
+
+def publisher_section(name: str) -> str:
+    return f'[[publishers]]\nname = "{name}"\ncredential = "{name}-{CREDENTIAL}"\n{PUBLISHER_SETTINGS[name]}'
 
 
 def feed_settings(plan: Plan) -> str:
-    link = json.loads((plan.workload / "link.json").read_text())
     lines = ["checkpoint_interval_s = 10"]
     for server in range(plan.servers):
-        lines += [
-            "[[servers]]",
-            f'name = "s{server + 1}"',
-            f'host = "{HOST}"',
-            f"port = {server_port(server)}",
-        ]
+        lines += ["[[servers]]", f'name = "s{server + 1}"', f'host = "{HOST}"']
+        lines += [f"port = {plan.server_port(server)}"]
+        lines += [f"{name} = {port}" for port, name in enumerate(OWN_PORTS, status_port(0, server))]
     lines += ["[air]", f'group = "239.255.77.1:{MONITOR_PORT}"', f'destinations = ["{HOST}:{LINK_PORT}"]']
-    lines += [
-        f"{name} = {link[name]}" for name in ("rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes")
-    ]
-    for name in ("audit", SLEEPER):
-        lines += ["[[publishers]]", f'name = "{name}"', f'credential = "{name}-{CREDENTIAL}"']
-    return "\n".join([*lines, f"silence_deadline_ms = {round(SILENCE_DEADLINE_S * 1000)}\n"])
+    lines += [f"{name} = {value}" for name, value in plan.link.items()]
+    return "\n".join([*lines, *map(publisher_section, PUBLISHER_SETTINGS)])
 
 
 def create_feed(plan: Plan) -> None:
@@ -45,75 +66,140 @@ def create_feed(plan: Plan) -> None:
         ("popularity", "popularity.csv"),
     ):
         command += [f"--{option}", plan.workload / name]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([*command, "--no-value", f"volume={NO_TRADE}"], check=True, stdout=subprocess.DEVNULL)
+    shutil.copytree(plan.feed, plan.scratch / "offline", ignore=shutil.ignore_patterns("data", "root.key"))
     shared = (plan.feed / "terminal.toml").read_text()
     for terminal in range(plan.terminals):
         own = re.sub(r"(?m)^address = .*$", f'address = "{HOST}:{air_port(terminal)}"', shared)
-        (plan.feed / f"terminal-{terminal}.toml").write_text(
-            f'state_folder = "{plan.state(terminal)}"\n{own}'
-        )
+        plan.terminal_file(terminal).write_text(f'state_folder = "{plan.state(terminal)}"\n{own}')
 
 
 class Servers:
-    """Each server runs under a group id of its own, by which the firewall knows its packets."""
+    """One site. Each server runs under a group id of its own, by which the firewall knows its packets."""
 
-    def __init__(self, plan: Plan, recorder: Recorder) -> None:
-        self._plan, self._recorder = plan, recorder
+    def __init__(self, plan: Plan, recorder: Recorder, site: int = 0) -> None:
+        self._plan, self._recorder, self._site = plan, recorder, site
+        self._folder = plan.scratch / f"site-{site}" if site else plan.feed
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.all = list(range(plan.servers))
         self.has_group_ids = "4294967295" in Path("/proc/self/gid_map").read_text()
+        if site:
+            self.unpack_offline_bundles()
+
+    def unpack_offline_bundles(self) -> None:
+        """Empty disks, with the settings and the signing key of the first day."""
+        for server in self.all:
+            shutil.rmtree(self.bundle(server), ignore_errors=True)
+            shutil.copytree(self._plan.scratch / "offline" / f"s{server + 1}", self.bundle(server))
+        for offset, name in enumerate(OWN_PORTS):
+            self.move_ports(name, lambda server: status_port(self._site, server) + offset)
+
+    def move_ports(self, name: str, port_of: Callable[[int], int]) -> None:
+        for server in self.all:
+            ports = map(port_of, self.all)
+            self.edit(
+                server, lambda text: re.sub(f"(?m)^{name} = .*", lambda _: f"{name} = {next(ports)}", text)
+            )
+
+    def edit(self, server: int, change: Callable[[str], str]) -> None:
+        self.settings(server).write_text(change(self.settings(server).read_text()))
+
+    def bundle(self, server: int) -> Path:
+        return self._folder / f"s{server + 1}"
+
+    def settings(self, server: int) -> Path:
+        return self.bundle(server) / "server.toml"
 
     def data(self, server: int) -> Path:
-        return self._plan.feed / f"s{server + 1}" / "data"
+        return self.bundle(server) / "data"
 
-    def start(self, server: int) -> None:
-        with (self._plan.logs / f"s{server + 1}.log").open("a") as log:
-            self._processes[server] = subprocess.Popen(
-                [self._plan.kestrel, "serve", self._settings(server)],
-                stdout=log,
-                stderr=log,
-                start_new_session=True,
-                group=FIRST_GROUP_ID + server if self.has_group_ids else None,
-            )
+    def command(self, verb: str, *options: object, on: int = 0) -> "subprocess.CompletedProcess[str]":
+        words = [self._plan.kestrel, verb, "--config", self.settings(on), *options]
+        command = [*self._plan.with_clock(f"s{on}"), *map(str, words)]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def must(self, verb: str, *options: object, on: int = 0) -> None:
+        if (result := self.command(verb, *options, on=on)).returncode != 0:
+            raise Stuck(f"{result.args} failed:\n{result.stdout}{result.stderr}")
+
+    def start(self, *servers: int) -> None:
+        for server in servers:
+            with (self._plan.logs / f"site-{self._site}-s{server + 1}.log").open("a") as log:
+                self._processes[server] = subprocess.Popen(
+                    [
+                        *self._plan.with_clock(f"s{server}"),
+                        self._plan.kestrel,
+                        "serve",
+                        self.settings(server),
+                    ],
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                    group=FIRST_GROUP_ID + server if self.has_group_ids else None,
+                )
+
+    def reload(self, server: int) -> None:
+        self._processes[server].send_signal(signal.SIGHUP)
 
     def signal(self, server: int, number: signal.Signals) -> None:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self._processes[server].pid, number)
 
-    def kill(self, server: int) -> None:
-        if (status := self._processes[server].poll()) is not None:
-            self._recorder.add(Trouble(f"s{server + 1} ended by itself, with status {status}"))
-        self.signal(server, signal.SIGKILL)
-        self._processes[server].wait()
+    def kill(self, *servers: int) -> None:
+        for server in servers:
+            if (status := self._processes[server].poll()) is not None:
+                self._recorder.add(Trouble(f"s{server + 1} ended by itself, with status {status}"))
+            self.signal(server, signal.SIGKILL)
+        for server in servers:
+            self._processes[server].wait()
+
+    def restart(self, *servers: int) -> None:
+        self.kill(*servers)
+        time.sleep(0.3)
+        self.start(*servers)
 
     def stop(self, server: int) -> None:
         self._processes[server].terminate()
         if (status := self._processes[server].wait()) != 0:
             self._recorder.add(Trouble(f"s{server + 1} answered SIGTERM with status {status}"))
 
-    def broadcaster(self) -> int:
-        for server in range(self._plan.servers):
-            address = f"http://{HOST}:{server_port(server) + 1}/status.json"
-            with contextlib.suppress(OSError), urllib.request.urlopen(address, timeout=2) as reply:
-                if json.load(reply)["role"] == "broadcaster":
-                    return server
-        return 0
+    def status(self, server: int) -> dict[str, Any]:
+        address = f"http://{HOST}:{status_port(self._site, server)}/status.json"
+        with contextlib.suppress(OSError, HTTPException), urllib.request.urlopen(address, timeout=2) as reply:
+            return dict(json.load(reply))
+        return {}
 
-    def await_health(self, after: str) -> bool:
-        deadline = time.time() + 90
-        command = [self._plan.kestrel, "status", self._settings(0)]
-        while (status := subprocess.run(command, capture_output=True, text=True)).returncode != 0:
-            if time.time() > deadline:
-                self._recorder.add(Trouble(f"the feed was not healthy 90 s after {after}:\n{status.stdout}"))
-                return False
-            time.sleep(0.3)
-        return True
+    def broadcaster(self) -> int:
+        return next((server for server in self.all if self.status(server).get("role") == "broadcaster"), 0)
+
+    def is_healthy(self) -> bool:
+        return self.command("status").returncode == 0
+
+    def await_health(self, after: str) -> None:
+        if not holds_within(90, self.is_healthy):
+            raise Stuck(f"the feed was not healthy 90 s after {after}:\n{self.command('status').stdout}")
+
+    def await_sending(self) -> None:
+        if not holds_within(90, lambda: any(self.status(s).get("air", {}).get("sending") for s in self.all)):
+            raise Stuck(f"no server was sending in 90 s:\n{self.command('members').stdout}")
+
+    def await_air(self, *servers: int) -> None:
+        """For a feed that should work though some of its servers do not."""
+
+        def serves(server: int) -> bool:
+            status = self.status(server)
+            return bool(status.get("ready") and status.get("on_air"))
+
+        if not holds_within(90, lambda: all(map(serves, servers))):
+            raise Stuck(
+                f"{servers} were not on air in 90 s:\n{self.command('members', on=servers[0]).stdout}"
+            )
 
     def cut(self, server: int, inward: bool, outward: bool, air: bool) -> None:
         """Publishers still reach it. Without group ids, only calls to it can be cut."""
-        ports = f"{server_port(server) + 2}-{server_port(server) + 4}"
-        others = ", ".join(
-            f"{server_port(s) + 2}-{server_port(s) + 4}" for s in self._processes if s != server
-        )
+        spans = [f"{status_port(self._site, s) + 1}-{status_port(self._site, s) + 3}" for s in self.all]
+        ports = spans.pop(server)
+        others = ", ".join(spans)
         own = f"meta skgid {FIRST_GROUP_ID + server}"
         rules = [f"tcp dport {ports}"] * (inward or not self.has_group_ids)
         if self.has_group_ids:
@@ -126,6 +212,3 @@ class Servers:
 
     def heal(self) -> None:
         subprocess.run(["nft", "delete table ip audit"], check=True)
-
-    def _settings(self, server: int) -> str:
-        return str(self.data(server).parent / "server.toml")

@@ -4,7 +4,7 @@ from itertools import islice, pairwise
 
 from audit.history import Highest, History
 from audit.plan import SILENCE_DEADLINE_S, SLEEPER, STEADY_TERMINAL
-from audit.record import Answer, Cycle, Fault, NoAnswer, PlainWrite, Readings, Spell
+from audit.record import Answer, Cycle, Fault, Lineage, NoAnswer, PlainWrite, Readings, Revocation, Spell
 from audit.server_checks import Cases, unless
 from audit.values import LISTING_KEYS
 
@@ -33,30 +33,38 @@ def by_opening(answers: list[Answer]) -> list[list[Answer]]:
 def floors(history: History) -> dict[int, Highest]:
     returned = [answer for answer in history.answers if answer.kind != "pin"]
     terminals = {answer.terminal for answer in history.answers}
-    return {t: Highest((a.ended, a.version) for a in returned if a.terminal == t) for t in terminals}
+    return {t: Highest((a.ended, a.order) for a in returned if a.terminal == t) for t in terminals}
 
 
 def right_values(history: History, *kinds: str) -> Cases:
     for answer in of_kind(history, *kinds):
         point, due_keys = history.point_of(answer.version), answer.asked
         if answer.kind == "scan":
-            listed = (
-                k for k in LISTING_KEYS if k.startswith(answer.prefix) and history.tags(k, point) is not None
-            )
+            wanted = [key for key in LISTING_KEYS if key.startswith(answer.prefix) and key > answer.after]
+            if history.doubtful(answer.ended).intersection(wanted):
+                continue
+            listed = (key for key in wanted if history.tags(key, point) is not None)
             due_keys = list(islice(listed, answer.limit))
+            if answer.more != any(listed):
+                yield f"{name(answer)}: `more` is {answer.more}"
         if list(answer.rows) != due_keys:
             yield f"{name(answer)}: the keys differ in order or by {sorted({*answer.rows} ^ {*due_keys})[:5]}"
         else:
-            difference = history.difference(answer.rows, point, answer.fields)
+            difference = history.difference(answer.rows, point, answer.ended, answer.fields)
             yield difference and f"{name(answer)}: {difference}"
 
 
 def on_air(history: History) -> Cases:
-    steady = Highest((a.ended, a.version) for a in of_kind(history, "watch") if a.terminal == STEADY_TERMINAL)
-    tuned_in = steady.reached(1)
+    """A new lineage empties the cache, so each is judged from the steady watch's first answer in it."""
+    watched = [answer for answer in of_kind(history, "watch") if answer.terminal == STEADY_TERMINAL]
+    steady = Highest((answer.ended, answer.version) for answer in watched)
+    tuned_in = {answer.lineage: answer.ended for answer in reversed(watched)}
+    lineages = Highest((lineage.started, lineage.number) for lineage in history.record.all(Lineage))
+    endings = [fault for fault in history.record.all(Fault) if fault.kind in ("second site", "abandon")]
     for batch in history.batches:
         wait = steady.reached(batch.receipt[0]) - batch.ended
-        if batch.ended > tuned_in:
+        ending = any(fault.started < batch.ended < fault.ended for fault in endings)
+        if batch.ended > tuned_in.get(lineages.by(batch.ended), float("inf")) and not ending:
             yield unless(wait <= 10, f"{batch.receipt} was readable {wait:.1f} s after {batch.ended:.3f}")
 
 
@@ -67,7 +75,11 @@ def one_version(history: History) -> Cases:
 def absent_keys(history: History) -> Cases:
     for answer in history.answers:
         point = history.point_of(answer.version)
-        absent = [key for key, tags in answer.rows.items() if tags is None]
+        absent = [
+            key
+            for key, tags in answer.rows.items()
+            if tags is None and key not in history.doubtful(answer.ended)
+        ]
         if absent and answer.kind != "first":  # The market has a model of its own.
             listed = [key for key in absent if history.tags(key, point) is not None]
             yield unless(not listed, f"{name(answer)} calls {listed[:3]} absent")
@@ -85,7 +97,9 @@ def never_backwards(history: History) -> Cases:
     returned = floors(history)
     for answer in history.answers:
         floor = returned[answer.terminal].by(answer.opened if answer.kind == "pin" else answer.started)
-        yield unless(answer.version >= floor, f"{name(answer)} came after version {floor}")
+        yield unless(
+            answer.order >= floor, f"{name(answer)} came after (lineage, version) {divmod(floor, 1 << 64)}"
+        )
 
 
 def least_age(history: History, answer: Answer) -> float:
@@ -106,9 +120,11 @@ def never_too_old(history: History) -> Cases:
 
 
 def truthful_ages(history: History) -> Cases:
+    """A wrong clock may add to an age."""
+    exact = not any(fault.kind == "clock" for fault in history.record.all(Fault))
     for answer in history.answers:
         least, point = least_age(history, answer), history.point_of(answer.version)
-        most = answer.ended - history.sent_at(history.batches[point - 1]) if point else float("inf")
+        most = answer.ended - history.sent_at(history.batches[point - 1]) if point and exact else float("inf")
         truthful = least - SLACK_S <= answer.age <= most + SLACK_S
         yield unless(
             truthful, f"{name(answer)} says {answer.age:.3f} s, but is {least:.3f} to {most:.3f} s old"
@@ -184,12 +200,18 @@ def silent_publishers(history: History) -> Cases:
     writes = [write for write in history.record.all(PlainWrite) if write.publisher == SLEEPER]
     # A write that was not acknowledged may still arrive, when its server wakes or is joined again.
     lives = [(w.started, w.ended + (0 if w.outcome == "acknowledged" else 15)) for w in writes]
-    for at, silent in sorted({(answer.time_ns / 1e9, tuple(answer.silent)) for answer in history.answers}):
+    gone = {revocation.publisher for revocation in history.record.all(Revocation)}
+    stamps = {
+        (a.time_ns / 1e9, tuple(name for name in a.silent if name not in gone)) for a in history.answers
+    }
+    for at, silent in sorted(stamps):
         recent = (w for w in writes if w.ended + SLACK_S < at < w.started + SILENCE_DEADLINE_S - SLACK_S)
         if any(write.outcome == "acknowledged" for write in recent):
             yield unless(not silent, f"the version of {at:.3f} names {silent}, which had just written")
-        elif at > lives[0][1] and not any(
-            a - SLACK_S < at < b + SILENCE_DEADLINE_S + SLACK_S for a, b in lives
+        elif (
+            lives
+            and at > lives[0][1]
+            and not any(a - SLACK_S < at < b + SILENCE_DEADLINE_S + SLACK_S for a, b in lives)
         ):
             quiet = at - max(last for first, last in lives if first < at)
             yield unless(silent == (SLEEPER,), f"the version of {at:.3f} names {silent} after {quiet:.1f} s")

@@ -12,15 +12,40 @@ GARBLED = -1
 Naming = Callable[[str, Sequence[str], Sequence[object]], list[int]]
 
 
+def _tail(index: int) -> str:
+    return AWKWARD[index % len(AWKWARD)]
+
+
 def _scattered(kind: str, count: int) -> list[str]:
     letters = string.ascii_uppercase
-    return [f"{letters[index % 26]}{letters[index * 7 // 26 % 26]}~{kind}{index}" for index in range(count)]
+    return [f"{letters[n % 26]}{letters[n * 7 // 26 % 26]}~{kind}{n}{_tail(n)}" for n in range(count)]
 
 
+# What URLs, JSON, command lines and patterns are apt to take for their own.
+AWKWARD = [
+    "",
+    "=F",
+    "==",
+    "&key=A",
+    "+1",
+    " 1",
+    "%41",
+    "%",
+    "#",
+    "?",
+    ";",
+    "/../",
+    "[A]",
+    ",",
+    '"',
+    "\\",
+    "*",
+    "é😀",
+]
 BUSY_KEYS = _scattered("busy", 26)
-QUIET_KEYS = _scattered("quiet", 260)
+QUIET_KEYS = _scattered("quiet", 256) + ["GC=F~", "F~", "[F~]", "-F~"]
 LISTING_PREFIX = "M~listing"
-LISTING_KEYS = [f"{LISTING_PREFIX}{index:04}" for index in range(1200)]
+LISTING_KEYS = [f"{LISTING_PREFIX}{index:04}{_tail(index)}" for index in range(1200)]
 NEVER_LISTED = ["!", "M~listing", "M~listing0500x", "zzzz"]
 ALL_KEYS = BUSY_KEYS + QUIET_KEYS + LISTING_KEYS + NEVER_LISTED
 

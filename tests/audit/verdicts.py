@@ -2,21 +2,23 @@
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from pathlib import Path
 
 from audit import forgeries as forge
+from audit import operation_checks as operations
 from audit import server_checks as servers
 from audit import terminal_checks as terminals
 from audit.history import History
 from audit.market_checks import first_reads
-from audit.record import AirSecond, Fault, Load, MarketBatch, NoAnswer, PlainWrite, Record, Spell
+from audit.record import AirSecond, Fault, MarketBatch, NoAnswer, PlainWrite, Record, Spell
+from audit.record import ANSWERS_AGAIN, AS_DOCUMENTED, TOPICS, Lineage, Run, load_branches
 
-PROMISES: list[tuple[str, Callable[[History], servers.Cases], forge.Forgery]] = [
+Promise = tuple[str, Callable[[History], servers.Cases], forge.Forgery]
+IN_EACH_BRANCH: list[Promise] = [
     ("P1 saved", servers.saved, forge.outdated("final")),
     ("P1 on air", terminals.on_air, forge.late_on_air),
     ("P2 one version", terminals.one_version, forge.mixed("read")),
-    ("P3 never backwards", terminals.never_backwards, forge.step_back),
     ("P4 never too old", terminals.never_too_old, forge.kept_for(161)),
-    ("P5 nothing in a gap", terminals.nothing_in_a_gap, forge.answer_in_a_gap),
     ("P6 no rewind", servers.no_rewind, forge.reused_version),
     ("Atomic batches", servers.atomic_batches, forge.resent(purpose="spoiled")),
     ("Exactly once", servers.exactly_once, forge.resent(purpose="repeat", receipt=[10**9, 0])),
@@ -35,11 +37,23 @@ PROMISES: list[tuple[str, Callable[[History], servers.Cases], forge.Forgery]] = 
     ("Pins agree", terminals.pins_agree, forge.pin_at_another_mark),
     ("Truthful ages", terminals.truthful_ages, forge.kept_for(2)),
     ("Silent publishers", terminals.silent_publishers, forge.nobody_silent),
+    ("Copies are whole", servers.copies_are_whole, forge.outdated("copy")),
+]
+IN_THE_WHOLE_RUN: list[Promise] = [
+    ("P3 never backwards", terminals.never_backwards, forge.step_back),
+    ("P5 nothing in a gap", terminals.nothing_in_a_gap, forge.answer_in_a_gap),
     ("No contradictions", terminals.no_contradictions, forge.contradiction),
     ("The cache's limit", terminals.within_the_cache, forge.one_byte_too_many),
     ("The rate", servers.within_the_rate, forge.one_bit_too_many),
     ("Heals unaided", servers.heals, forge.crash),
+    ("Lineages rise", operations.lineages_rise, forge.unbidden_lineage),
+    ("Resenders are not misled", operations.resenders_are_not_misled, forge.resender_refused),
+    ("Revoked for good", operations.revoked_for_good, forge.revoked_writer),
+    *((topic, operations.observed(topic), forge.contrary(topic)) for topic in TOPICS),
 ]
+NEED_TRUE_FEED_TIME = {"Pins agree", "Silent publishers"}
+NEED_RANDOM_FAULTS = {"P5 nothing in a gap", "Refusals change nothing", "Function transactions"}
+NEED_A_SCENARIO = {"Copies are whole", "Revoked for good", ANSWERS_AGAIN, AS_DOCUMENTED}
 
 
 @dataclass
@@ -56,17 +70,19 @@ class Verdict:
         return "kept" if self.cases and self.forgery_caught else "UNPROVEN"
 
 
-def judge(history: History) -> list[Verdict]:
-    verdicts = []
-    for promise, check, forgery in PROMISES:
-        cases = list(check(history))
+def judge(promise: Promise, histories: list[History]) -> Verdict:
+    title, check, forgery = promise
+
+    def catches_forgery(history: History) -> bool:
         try:
             forged = forgery(history)
         except (IndexError, ValueError):  # The record has nothing of the kind to doctor.
-            forged = Record([])
-        caught = bool(cases and forged.events) and any(check(History(forged)))
-        verdicts.append(Verdict(promise, len(cases), [case for case in cases if case], caught))
-    return verdicts
+            return False
+        return any(check(History(forged)))
+
+    cases = [case for history in histories for case in check(history)]
+    caught = bool(cases) and any(map(catches_forgery, reversed(histories)))
+    return Verdict(title, len(cases), [case for case in cases if case], caught)
 
 
 def tally(words: Iterable[str]) -> str:
@@ -83,7 +99,7 @@ def updates_by_version(record: Record) -> Iterable[int]:
 
 def print_coverage(history: History) -> None:
     record = history.record
-    faults, loads, air = record.all(Fault), record.all(Load), record.all(AirSecond)
+    faults, air = record.all(Fault), record.all(AirSecond)
     print("Server faults:", tally(fault.kind for fault in faults if fault.servers))
     print("Terminal faults:", tally(fault.kind for fault in faults if not fault.servers))
     spells = [f"of {s.ended - s.started:.0f} s{' late' * bool(s.lag)}" for s in record.all(Spell)]
@@ -93,15 +109,23 @@ def print_coverage(history: History) -> None:
     print("Answers:", tally(answer.kind for answer in history.answers))
     print("No answer:", tally(f"{call.kind} {call.state}" for call in record.all(NoAnswer)))
     print(f"Oldest answer: {max((answer.age for answer in history.answers), default=0):.1f} s")
-    print(f"Market updates: {sum(x.acknowledged for x in loads)} acknowledged of {sum(x.due for x in loads)}")
+    print("Lineages:", len(record.all(Lineage)))
+    print("Market updates acknowledged:", sum(updates_by_version(record)))
     print("Versions of over 1,500 market updates:", sum(n > 1500 for n in updates_by_version(record)))
     print(f"Busiest second: {max((second.bits for second in air), default=0) / 1e6:.3f} Mbit\n")
 
 
-def report(record: Record) -> bool:
-    history = History(record)
-    print_coverage(history)
-    verdicts = judge(history)
+def report(folder: Path) -> bool:
+    whole, branches = load_branches(folder / "record")
+    run, histories = History(whole), [History(branch) for branch in branches]
+    print_coverage(run)
+    verdicts = [judge(promise, histories) for promise in IN_EACH_BRANCH]
+    verdicts += [judge(promise, [run]) for promise in IN_THE_WHOLE_RUN]
+    if any(fault.kind == "clock" for fault in whole.all(Fault)):
+        verdicts = [verdict for verdict in verdicts if verdict.promise not in NEED_TRUE_FEED_TIME]
+    optional = NEED_A_SCENARIO if whole.all(Run) == [Run("faults")] else NEED_A_SCENARIO | NEED_RANDOM_FAULTS
+    verdicts = [verdict for verdict in verdicts if verdict.cases or verdict.promise not in optional]
+    verdicts.sort(key=lambda verdict: verdict.promise if verdict.promise[1].isdigit() else "the rest")
     print(f"{'PROMISE':26}{'VERDICT':10}{'CASES':>8}{'WRONG':>8}  FORGERY")
     for verdict in verdicts:
         forgery = "caught" if verdict.forgery_caught else "not caught"

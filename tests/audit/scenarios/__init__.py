@@ -1,0 +1,52 @@
+"""What befalls a feed in one run. The load, the record and the checks are the same in all."""
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from audit.feed import Feed
+from audit.plan import LEAVER
+from audit.scenarios import access, clocks, disks, interfaces, keys, sites
+
+
+@dataclass
+class Scenario:
+    script: Callable[[Feed], None]
+    servers: int | None = 3
+    fakes_clocks: bool = False
+
+
+def faults(feed: Feed) -> None:
+    feed.faults.run(time.time() + feed.plan.seconds)
+
+
+def tour(feed: Feed) -> None:
+    """The shortest way through a revocation, a late link, a change of key and a restore at a second site."""
+    interfaces.page_through_a_long_prefix(feed)
+    backup = feed.backup()
+    access.revoke_behind_a_servers_back(feed)
+    key = keys.rotate(feed)
+    keys.install(feed.site, key, *feed.site.all, reload=True)
+    clocks.rewind_the_link(feed)
+    first, second = feed.site, sites.second_site(feed)
+    keys.install(second, key, *second.all)
+    feed.restore(second, backup, without=LEAVER)
+    sites.take_over(feed, second, backup)
+    feed.abandon(first)
+
+
+SCENARIOS = {
+    "faults": Scenario(faults, servers=None),
+    "tour": Scenario(tour),
+    "keys": Scenario(keys.change_keys),
+    "sites": Scenario(sites.move_between_sites),
+    "access": Scenario(access.revoke),
+    "interfaces": Scenario(interfaces.use_interfaces),
+    "five": Scenario(disks.replace_two_of_five, servers=5),
+    "lone": Scenario(disks.roll_back_a_lone_server, servers=1),
+    "late-link": Scenario(clocks.delay_the_link),
+    "clocks": Scenario(clocks.set_clocks_wrong, fakes_clocks=True),
+    "lone-clock": Scenario(clocks.start_alone_an_hour_ahead, servers=1, fakes_clocks=True),
+    "slow-majority": Scenario(clocks.leave_two_clocks_slow, fakes_clocks=True),
+    "clock-glitch": Scenario(clocks.jump_ahead_for_a_moment, fakes_clocks=True),
+    "small-glitch": Scenario(clocks.jump_a_little_ahead, fakes_clocks=True),
+}

@@ -1,0 +1,50 @@
+"""A publisher is removed, and every way of bringing it back by accident is tried."""
+import time
+
+from audit.feed import Feed
+from audit.plan import LEAVER
+from audit.record import Revocation
+from audit.servers import publisher_section
+
+
+def revoke_behind_a_servers_back(feed: Feed) -> int:
+    """Gives the server that was off, and still lists the publisher."""
+    site = feed.site
+    absent, *others = feed.dice.sample(site.all, len(site.all))
+    site.kill(absent)
+    site.await_air(*others)
+    for server in others:
+        site.edit(server, lambda text: text.replace(publisher_section(LEAVER), ""))
+        site.reload(server)
+    time.sleep(5)  # The manual gives no time for it.
+    feed.recorder.add(Revocation(LEAVER, time.time()))
+    site.start(absent)
+    site.await_health("a revocation")
+    return absent
+
+
+def revoke(feed: Feed) -> None:
+    site, before = feed.site, feed.backup()
+    outdated = revoke_behind_a_servers_back(feed)
+    site.command("handover", "--to", f"s{outdated + 1}")
+    feed.await_answers("the server with old settings took over")
+    site.reload(outdated)  # Its settings have not changed, so this adds nothing back.
+    time.sleep(3)
+    for kind in ("empty", "kill all", ""):
+        feed.faults.inflict(kind)
+        feed.await_answers(f"'{kind}' after a revocation")
+
+    after = feed.backup()
+    for backup, offline in ((before, False), (before, True), (after, True)):
+        feed.shut_down()
+        if offline:
+            site.unpack_offline_bundles()
+            refusal = site.command("restore", backup.path, "--root", feed.root_key)
+            feed.expect("a restore on old settings asks for the publishers", refusal.returncode != 0)
+            feed.restore(site, backup, without=LEAVER)
+        else:
+            site.must("restore", backup.path, on=outdated)
+        feed.begin_branch(site, backup)
+        feed.await_answers("a restore")
+        feed.faults.inflict("kill all")
+        feed.await_answers("a restart after a restore")

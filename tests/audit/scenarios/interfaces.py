@@ -1,0 +1,56 @@
+"""A prefix past the default limit, an overnight roll among other publishers' keys, and the log's port."""
+import contextlib
+import json
+import subprocess
+import urllib.request
+from http.client import HTTPException
+
+from audit.feed import Feed
+from audit.plan import HOST, NO_TRADE, PATIENCE_S, daemon_port
+from audit.resp import Session, insist
+from audit.servers import OWN_PORTS, status_port
+from audit.values import AWKWARD
+
+
+def page_through_a_long_prefix(feed: Feed) -> None:
+    keys = sorted((f"Q~={AWKWARD[n % len(AWKWARD)]}{n}" for n in range(2837)), key=str.encode)
+    insist(Session(0, feed.branch, PATIENCE_S), [["HSET", key, "bid", 1] for key in keys])
+    feed.await_answers("a long prefix was listed")
+    command = [feed.plan.kestrel, "read", f"--config={feed.plan.terminal_file(1)}", "--json", "--fields=bid"]
+    command += [f"--daemon={HOST}:{daemon_port(1)}", "--prefix=Q~="]
+    for first in range(0, len(keys), 1000):
+        after = [f"--after={keys[first - 1]}"] if first else []
+        part = json.loads(subprocess.run(command + after, capture_output=True, check=True).stdout)
+        found = [part["more"], [record["key"] for record in part["records"]]]
+        feed.expect(f"a prefix from key {first}", found, [first < 2000, keys[first : first + 1000]])
+
+
+def roll(feed: Feed) -> None:
+    """The other checks see any key of another publisher that it deletes."""
+    file = feed.plan.scratch / "roll.csv"
+    for night in range(3):
+        rows = (f"R~{number},{night + 1},{NO_TRADE}\n" for number in range(night, night + 50))
+        file.write_text("".join(["symbol,bid,volume\n", *rows]))
+        feed.site.restart(feed.site.broadcaster())
+        feed.site.must("load", file, "--replace", "--publisher", "audit")
+        found = insist(
+            Session(0, feed.branch, PATIENCE_S),
+            [["EXISTS", f"R~{night - 1}"], ["HMGET", f"R~{night}", "bid", "volume"]],
+        )
+        feed.expect(f"roll {night}", found, [0, [f"{night + 1}.0000", None]])
+        feed.site.await_health("a roll")
+
+
+def log_answers_plain_http() -> bool:
+    port = status_port(0, 0) + OWN_PORTS.index("etcd_peer_port")
+    with contextlib.suppress(OSError, HTTPException), urllib.request.urlopen(f"http://{HOST}:{port}/version"):
+        return True
+    return False
+
+
+def use_interfaces(feed: Feed) -> None:
+    feed.expect("etcd's peer port answers without a certificate", log_answers_plain_http(), False)
+    page_through_a_long_prefix(feed)
+    roll(feed)
+    for kind in ("cut from peers", "mute all"):
+        feed.faults.inflict(kind)
