@@ -197,6 +197,8 @@ TEST_F(ColdTerminal, TellsSilenceAnUnknownFormatAWrongKeyAndAnotherFeedApart) {
   const std::uint32_t checksum = ~crc32_iscsi(future.data() + 4, 96, ~0U);
   std::memcpy(future.data(), &checksum, sizeof checksum);
   EXPECT_EQ(condition_after([] { return std::vector<Bytes>{}; }), core::Condition::kNoSignal);
+  EXPECT_EQ(condition_after([] { return std::vector<Bytes>{Bytes(1316, 0x47)}; }),
+            core::Condition::kNoSignal);
   EXPECT_EQ(condition_after([&] { return std::vector<Bytes>{future}; }), core::Condition::kUnknownFormat);
   EXPECT_EQ(condition_after([&] { return wrong_key.encode({.with_certificate = true}, {}, 0); }),
             core::Condition::kWrongKey);

@@ -1,1 +1,1 @@
-kestrel_part(config LINKS kestrel_record PACKAGES tomlplusplus)
+kestrel_part(config LINKS kestrel_os PACKAGES tomlplusplus)

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace kestrel::config {
 
@@ -26,6 +27,7 @@ bool is_multicast(std::string_view host);
 struct Line {
   HostPort address;       ///< A multicast group, or a local address to which the air is sent as unicast.
   std::string interface;  ///< By name. Empty lets the routing table choose.
+  std::vector<std::string> sources;  ///< For a source-specific join: the senders. Empty hears any.
 
   bool operator==(const Line&) const = default;
 };

@@ -9,8 +9,11 @@ namespace kestrel::config {
 inline constexpr std::int64_t kSettingsFormat = 1;
 
 inline Line read_line(const SettingsTable& table) {
-  table.allow_only({"address", "interface"});
-  return {table.address("address"), table.text("interface", "")};
+  table.allow_only({"address", "interface", "sources"});
+  Line line{table.address("address"), table.text("interface", ""), table.texts("sources")};
+  if (!line.sources.empty() && !is_multicast(line.address.host))
+    table.refuse("sources", "only a multicast group can have them");
+  return line;
 }
 
 inline Duration read_link_delay(const SettingsTable& table) {

@@ -5,6 +5,8 @@
 #include <net/if.h>
 #include <netdb.h>
 
+#include <algorithm>
+#include <array>
 #include <charconv>
 #include <memory>
 #include <vector>
@@ -83,12 +85,36 @@ ip_mreqn find_interface(const std::string& name) {
 }
 
 std::string list_interfaces() {
-  std::string list;
-  for (const Interface& interface : interfaces()) {
-    list += fmt::format("{}{} ({})", list.empty() ? "" : ", ", interface.name,
-                        dotted(ntohl(interface.address.s_addr)));
+  const std::vector<Interface> addressed = interfaces();
+  std::vector<std::string> list;
+  for (const Interface& interface : addressed)
+    list.push_back(fmt::format("{} ({})", interface.name, dotted(ntohl(interface.address.s_addr))));
+  for (const unsigned index : interface_indexes()) {
+    const std::string name = interface_name(index);
+    if (std::ranges::count(addressed, name, &Interface::name) == 0) list.push_back(name);
   }
-  return list.empty() ? "none with an IPv4 address" : list;
+  return fmt::format("{}", fmt::join(list, ", "));
+}
+
+std::vector<unsigned> interface_indexes() {
+  using Entry = struct if_nameindex;
+  const std::unique_ptr<Entry, decltype(&if_freenameindex)> first(if_nameindex(), if_freenameindex);
+  if (!first) throw_errno("cannot list the network interfaces");
+  std::vector<unsigned> indexes;
+  for (const Entry* entry = first.get(); entry->if_index != 0; ++entry) indexes.push_back(entry->if_index);
+  return indexes;
+}
+
+std::string interface_name(unsigned index) {
+  std::array<char, IF_NAMESIZE> name{};
+  return if_indextoname(index, name.data()) == nullptr ? "" : name.data();
+}
+
+std::string interface_with(UdpAddress address) {
+  for (const Interface& interface : interfaces()) {
+    if (ntohl(interface.address.s_addr) == address.host) return interface.name;
+  }
+  return {};
 }
 
 Descriptor open_udp_socket() {

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 
 #include <string>
+#include <vector>
 
 #include "base/os/descriptor.h"
 
@@ -25,8 +26,13 @@ struct UdpAddress {
 /// Takes an interface's name or IPv4 address. Empty text leaves the choice to the routing table.
 /// Throws an InputError that lists the real interfaces.
 ip_mreqn find_interface(const std::string& name);
-/// Such as "lo (127.0.0.1), eth0 (10.0.0.2)".
+/// Such as "lo (127.0.0.1), eth0 (10.0.0.2), sat0".
 std::string list_interfaces();
+std::vector<unsigned> interface_indexes();
+/// Empty if there is no such interface.
+std::string interface_name(unsigned index);
+/// The name of the interface that has this address, or empty.
+std::string interface_with(UdpAddress address);
 
 /// Non-blocking.
 Descriptor open_udp_socket();

@@ -12,6 +12,7 @@
 #include <climits>
 
 #include "base/os/clock.h"
+#include "base/os/udp_diagnosis.h"
 
 namespace kestrel::os {
 namespace {
@@ -19,6 +20,7 @@ namespace {
 constexpr std::size_t kSlots = 8;
 constexpr std::size_t kSlotBytes = std::size_t{64} * 1024;  // A coalesced batch can be this large.
 constexpr std::size_t kMaxDrain = 4096;
+constexpr Duration kSilence = std::chrono::seconds(1);
 constexpr int kOn = 1;
 constexpr int kOff = 0;
 /// Not SO_TIMESTAMPNS, which gives a datagram that missed its stamp the time at which it is read.
@@ -52,23 +54,15 @@ std::optional<std::string> size_buffer(const Descriptor& socket, std::size_t wan
       wanted, doubled / 2, asked);
 }
 
-void bind_and_join(const Descriptor& socket, const ListenSettings& settings) {
-  ip_mreqn membership = find_interface(settings.interface);
-  const sockaddr_in address = settings.address.to_socket_address();
-  const auto refusal = [&] {
-    const std::string cause = std::generic_category().message(errno);
-    return InputError(fmt::format("cannot listen on {}: {}. This machine's interfaces are: {}",
-                                  settings.address.text(), cause, list_interfaces()));
-  };
-  if (settings.address.is_multicast()) set_option(socket, SOL_SOCKET, SO_REUSEADDR, kOn, "address reuse");
+void bind_to(const Descriptor& socket, UdpAddress local) {
+  const sockaddr_in address = local.to_socket_address();
+  if (local.is_multicast()) set_option(socket, SOL_SOCKET, SO_REUSEADDR, kOn, "address reuse");
   // Binding the group itself, and only our own memberships, keeps out other groups on the same port.
   set_option(socket, IPPROTO_IP, IP_MULTICAST_ALL, kOff, "multicast filter");
-  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) throw refusal();
-  if (!settings.address.is_multicast()) return;
-  membership.imr_multiaddr = address.sin_addr;
-  if (setsockopt(socket.get(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership, sizeof membership) != 0) {
-    throw refusal();
-  }
+  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) return;
+  const std::string cause = std::generic_category().message(errno);
+  throw InputError(fmt::format("cannot listen on {}: {}. This machine's interfaces are: {}", local.text(),
+                               cause, list_interfaces()));
 }
 
 template <typename Content>
@@ -89,10 +83,19 @@ UdpReceiver::UdpReceiver(const ListenSettings& settings)
       clock_(local_now()),
       socket_(open_udp_socket()),
       buffer_warning_(size_buffer(socket_, settings.buffer_bytes)),
-      slots_(new std::uint8_t[kSlots * kSlotBytes]) {
+      slots_(new std::uint8_t[kSlots * kSlotBytes]),
+      routed_(settings.interface.empty()),
+      silence_check_due_(local_now() + kSilence) {
   set_option(socket_, SOL_SOCKET, SO_TIMESTAMPING, kStamping, "arrival stamps");
   set_option(socket_, SOL_UDP, UDP_GRO, kOn, "batching");
-  bind_and_join(socket_, settings);
+  bind_to(socket_, settings.address);
+  if (settings.address.is_multicast()) {
+    membership_.emplace(socket_, settings.address, settings.interface, settings.sources);
+    return;
+  }
+  find_interface(settings.interface);  // It is not used, but a wrong name is a mistake.
+  if (!settings.sources.empty())
+    throw InputError(fmt::format("only a group can have sources, and {} is not one", address().text()));
 }
 
 std::size_t UdpReceiver::drain(const Handler& handler) {
@@ -118,7 +121,36 @@ std::size_t UdpReceiver::drain(const Handler& handler) {
     clock_.emptied();
     break;
   }
+  watch_for_silence(counters_.datagrams > before);
   return counters_.datagrams - before;
+}
+
+void UdpReceiver::watch_for_silence(bool heard) {
+  const Instant now = local_now();
+  if (!heard && now < silence_check_due_) return;
+  silence_check_due_ = now + kSilence;
+  if (heard) {
+    heard_on_ = membership_ ? membership_->interface_index() : 0;
+    silence_warning_.reset();
+    return;
+  }
+  try {
+    silence_warning_ = rejoin_and_diagnose();
+  } catch (const std::runtime_error& error) {
+    silence_warning_ = fmt::format("waiting to listen to {} again: {}", address().text(), error.what());
+  }
+}
+
+std::optional<std::string> UdpReceiver::rejoin_and_diagnose() {
+  const UdpAddress local = address();
+  if (!membership_) {
+    if (heard_on_ || local.host >> 24U == IN_LOOPBACKNET) return std::nullopt;
+    return diagnose_silence(local, interface_with(local), false);
+  }
+  membership_->renew();
+  // On an interface that has worked, silence is a fade.
+  if (heard_on_ == membership_->interface_index()) return std::nullopt;
+  return diagnose_silence(local, interface_name(membership_->interface_index()), routed_);
 }
 
 ClockReading UdpReceiver::read_clocks() const {

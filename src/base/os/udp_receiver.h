@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/os/arrival_clock.h"
-#include "base/os/udp_address.h"
+#include "base/os/udp_membership.h"
 #include "base/record/bytes.h"
 
 namespace kestrel::os {
@@ -14,6 +14,7 @@ struct ListenSettings {
   UdpAddress address;     ///< A group to join, or a local address. Port 0 takes any free port.
   std::string interface;  ///< For multicast: a name or an address. Empty follows the routes.
   std::size_t buffer_bytes = std::size_t{4} * 1024 * 1024;
+  std::vector<std::string> sources;  ///< For multicast: the only senders to hear. Empty hears any.
 };
 
 struct SocketCounters {
@@ -32,6 +33,7 @@ class UdpReceiver {
 
   /// Hands over what is queued, oldest first, and gives the count. It never blocks, and under a flood it
   /// returns after a few thousand. Calling it on a timer costs far less than waking for each datagram.
+  /// In a silence it joins the group afresh once a second, so that it outlasts its interface.
   std::size_t drain(const Handler& handler);
 
   /// Blocks until something is queued, the timeout passes or a signal arrives.
@@ -42,11 +44,15 @@ class UdpReceiver {
   [[nodiscard]] UdpAddress address() const;
   /// Set if the system granted less buffer than was wanted: both sizes, and the setting to change.
   [[nodiscard]] const std::optional<std::string>& buffer_warning() const { return buffer_warning_; }
+  /// Set during a silence that this machine may be causing: the cause, and its cure.
+  [[nodiscard]] const std::optional<std::string>& silence_warning() const { return silence_warning_; }
   [[nodiscard]] SocketCounters counters() const;
 
  private:
   [[nodiscard]] ClockReading read_clocks() const;
   void deliver(mmsghdr& message, const Handler& handler);
+  void watch_for_silence(bool heard);
+  [[nodiscard]] std::optional<std::string> rejoin_and_diagnose();
 
   Descriptor step_alarm_;
   ArrivalClock clock_;
@@ -54,6 +60,12 @@ class UdpReceiver {
   std::optional<std::string> buffer_warning_;
   std::unique_ptr<std::uint8_t[]> slots_;  // NOLINT(*-avoid-c-arrays): left untouched, so mostly not resident
   SocketCounters counters_;
+
+  std::optional<GroupMembership> membership_;
+  bool routed_;
+  Instant silence_check_due_;
+  std::optional<unsigned> heard_on_;  ///< The index of the interface that has worked, or zero for unicast.
+  std::optional<std::string> silence_warning_;
 };
 
 }  // namespace kestrel::os

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/os/clock.h"
+
 namespace kestrel::os {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr std::size_t kMaxBatchDatagrams = 64;
 constexpr std::size_t kMaxBatchBytes = 65'000;
 
 constexpr int kSendBufferBytes = 4 * 1024 * 1024;
+constexpr Duration kBetweenChoices = std::chrono::milliseconds(100);
 
 /// How many datagrams from the front can go together: those of one size, and then perhaps a shorter one.
 std::size_t batch_length(std::span<const Bytes> datagrams) {
@@ -53,15 +56,31 @@ int send_segments(const Descriptor& socket, UdpAddress destination, std::span<co
 
 }  // namespace
 
-UdpSender::UdpSender(const SenderSettings& settings) {
-  const ip_mreqn interface = find_interface(settings.interface);
+UdpSender::UdpSender(const SenderSettings& settings) : interface_(settings.interface) {
   for (const UdpAddress& destination : settings.destinations) {
     if (destination.port == 0) throw InputError(fmt::format("cannot send to {}: port 0", destination.text()));
     Descriptor socket = open_udp_socket();
     set_option(socket, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes, "send buffer");
-    set_option(socket, IPPROTO_IP, IP_MULTICAST_IF, interface, "multicast interface");
+    set_option(socket, IPPROTO_IP, IP_TOS, settings.dscp << 2, "DSCP");  // The low two bits are for ECN.
     set_option(socket, IPPROTO_IP, IP_MULTICAST_TTL, settings.hops, "multicast hops");
     lines_.push_back({destination, std::move(socket)});
+  }
+  choose_interface();
+}
+
+void UdpSender::choose_interface() {
+  const ip_mreqn interface = find_interface(interface_);
+  for (const Line& line : lines_)
+    set_option(line.socket, IPPROTO_IP, IP_MULTICAST_IF, interface, "multicast interface");
+}
+
+void UdpSender::choose_interface_again() {
+  if (local_now() < next_choice_) return;
+  next_choice_ = local_now() + kBetweenChoices;
+  try {
+    choose_interface();
+  } catch (const std::runtime_error& error) {
+    counters_.last_error = error.what();
   }
 }
 
@@ -72,7 +91,9 @@ bool UdpSender::send(std::span<const Bytes> datagrams) {
     for (const Line& line : lines_) send_batch(line, datagrams.first(count));
     datagrams = datagrams.subspan(count);
   }
-  return counters_.failed == failed_before;
+  if (counters_.failed == failed_before) return true;
+  choose_interface_again();
+  return false;
 }
 
 void UdpSender::send_batch(const Line& line, std::span<const Bytes> batch) {

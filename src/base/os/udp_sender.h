@@ -6,10 +6,13 @@
 
 namespace kestrel::os {
 
+inline constexpr int kHighestDscp = 63;
+
 struct SenderSettings {
   std::vector<UdpAddress> destinations;  ///< Each gets every datagram.
   std::string interface;                 ///< For multicast: a name or an address. Empty follows the routes.
   int hops = 1;                          ///< The multicast time to live.
+  int dscp = 0;                          ///< The differentiated services code point, up to kHighestDscp.
 };
 
 /// Counted once for each destination.
@@ -25,7 +28,8 @@ class UdpSender {
   explicit UdpSender(const SenderSettings& settings);
 
   /// Never blocks or throws: what the kernel refuses is counted. Gives whether all of it was sent.
-  /// Neighbours of one size travel through the kernel as one batch.
+  /// Neighbours of one size travel through the kernel as one batch. An interface that was deleted and
+  /// made again is found by itself.
   bool send(std::span<const Bytes> datagrams);
 
   [[nodiscard]] const SenderCounters& counters() const { return counters_; }
@@ -38,7 +42,11 @@ class UdpSender {
   };
 
   void send_batch(const Line& line, std::span<const Bytes> batch);
+  void choose_interface();
+  void choose_interface_again();
 
+  std::string interface_;
+  Instant next_choice_;
   std::vector<Line> lines_;
   SenderCounters counters_;
 };

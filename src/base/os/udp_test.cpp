@@ -18,11 +18,35 @@ class Udp : public testing::Test {
  public:
   void SetUp() override {
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "making a network namespace needs root, or 'unshare -r'";
-    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
-    ASSERT_EQ(
-        std::system("ip link set lo up && ip link add second type veth peer name far && "
-                    "ip address add 192.0.2.1/24 dev second && ip link set far up && ip link set second up"),
-        0);
+    run("ip link set lo up");
+    plug_in();
+  }
+
+  static void run(const std::string& command) {
+    ASSERT_EQ(std::system(command.c_str()), 0) << command;  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+  }
+
+  static void plug_in(const std::string& options = "") {
+    run("ip link add second " + options +
+        " type veth peer name far && "
+        "ip address add 192.0.2.1/24 dev second && ip link set far up && ip link set second up");
+  }
+
+  /// Sends until something is heard, or for 20 s.
+  bool gets_through(UdpSender& sender, UdpReceiver& receiver) const {
+    for (const Instant deadline = local_now() + 20s; local_now() < deadline; receiver.wait(20ms)) {
+      sender.send(one);
+      if (receiver.drain([](ByteView, Instant) {}) > 0) return true;
+    }
+    return false;
+  }
+
+  static std::string await_warning(UdpReceiver& receiver) {
+    for (const Instant deadline = local_now() + 20s; !receiver.silence_warning() && local_now() < deadline;) {
+      receiver.wait(20ms);
+      receiver.drain([](ByteView, Instant) {});
+    }
+    return receiver.silence_warning().value_or("");
   }
 
   static std::vector<Bytes> collect(UdpReceiver& receiver, std::size_t count) {
@@ -77,6 +101,56 @@ TEST_F(Udp, AWrongInterfaceListsTheRealOnes) {
   EXPECT_THAT([&] { UdpReceiver({group, "sat0"}); }, lists_them);
   EXPECT_THAT([&] { UdpSender({{group}, "sat0"}); }, lists_them);
   EXPECT_THAT([&] { UdpReceiver({group, ""}); }, lists_them);  // No route leads to the group.
+}
+
+TEST_F(Udp, WithNoRouteTheCureIsToNameTheInterface) {
+  EXPECT_THAT(
+      [&] {
+        UdpReceiver({group, ""});
+      },
+      ThrowsMessage<InputError>(
+          AllOf(HasSubstr("no route"), HasSubstr("Name the interface"), HasSubstr("far"))));
+}
+
+TEST_F(Udp, BothEndsOutlastTheirInterface) {
+  UdpReceiver receiver({group, "second"});
+  UdpSender sender({{group}, "second"});
+  run("ip link delete second");
+  EXPECT_THAT(await_warning(receiver), HasSubstr("there is no interface 'second'"));
+  EXPECT_FALSE(sender.send(one));
+  plug_in();
+  EXPECT_TRUE(gets_through(sender, receiver));
+  EXPECT_FALSE(receiver.silence_warning());
+}
+
+TEST_F(Udp, AnInterfaceMayComeBackUnnoticedWithItsOldIndex) {
+  UdpReceiver receiver({.address = group, .interface = "second", .sources = {"192.0.2.1"}});
+  UdpSender sender({{group}, "second"});
+  const int index = find_interface("second").imr_ifindex;
+  run("ip link delete second");
+  plug_in("index " + std::to_string(index));
+  EXPECT_TRUE(gets_through(sender, receiver));
+}
+
+TEST_F(Udp, TheInterfaceThatTheRoutesChoseIsNamedAndKept) {
+  run("ip route add default dev second");
+  UdpReceiver receiver({group, ""});
+  EXPECT_THAT(await_warning(receiver), HasSubstr("routing table chose second"));
+  run("ip link delete second && ip route add default dev lo");
+  plug_in();
+  UdpSender sender({{group}, "second"});
+  EXPECT_TRUE(gets_through(sender, receiver));
+}
+
+TEST_F(Udp, ASourceSpecificJoinHearsOnlyItsSenders) {
+  run("for host in 2 3; do ip address add 192.0.2.$host/24 dev second; done");
+  UdpReceiver receiver({.address = group, .interface = "second", .sources = {"192.0.2.2", "192.0.2.3"}});
+  UdpSender({{group}, "192.0.2.1"}).send(another);
+  for (const char* source : {"192.0.2.2", "192.0.2.3"}) {
+    UdpSender({{group}, source}).send(one);
+    EXPECT_EQ(collect(receiver, 1), one);
+  }
+  EXPECT_THROW(UdpReceiver({.address = group, .interface = "lo", .sources = {"239.0.0.1"}}), InputError);
 }
 
 TEST_F(Udp, AQueuedDatagramDoesNotLookFresh) {

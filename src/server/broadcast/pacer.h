@@ -2,12 +2,14 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "server/broadcast/air_settings.h"
 
 namespace kestrel::broadcast {
 
-/// A token bucket that fills slower than the link by its own depth, so that no burst can pass the rate.
+/// A token bucket that fills slower than the link by its own depth, so that no burst can pass the rate. It
+/// decides how much the broadcaster may give out. The transmitter's SendQueue spaces the packets on the wire.
 class Pacer {
  public:
   explicit Pacer(const AirSettings& settings)
@@ -19,11 +21,13 @@ class Pacer {
   [[nodiscard]] double rate() const { return rate_; }
   [[nodiscard]] double packets_per_second() const { return rate_ / packet_bytes_; }
 
-  /// Returns the bytes of air that have gone unused since the last refill, because the bucket was full.
+  /// Returns the bytes of air that have gone unused since the last refill, because the sender was late.
   double refill(Instant now) {
-    fill_to(depth_, now);
-    batch_ = 0;
-    return std::exchange(spilled_, 0);
+    const double offered = tokens_ + rate_ * std::max(0.0, seconds(now - filled_));
+    tokens_ = std::min(depth_, offered);
+    spilled_ += offered - tokens_;
+    filled_ = std::max(filled_, now);
+    return std::max(0.0, std::exchange(spilled_, std::min(spilled_, 0.0)));
   }
   void empty(Instant now) {
     tokens_ = 0;
@@ -31,36 +35,30 @@ class Pacer {
   }
   [[nodiscard]] Instant refilled() const { return filled_; }
   [[nodiscard]] bool allows_packet() const { return tokens_ >= packet_bytes_; }
-  void spend(std::size_t bytes) {
-    tokens_ -= static_cast<double>(bytes);
-    batch_ += static_cast<double>(bytes);
+  void spend(std::size_t bytes) { tokens_ -= static_cast<double>(bytes); }
+  /// Counts all that was spent as having left at `time`, so that the next refill has the air since then.
+  /// A later time than the bucket's own holds the sender back, and an earlier one lets it work ahead.
+  void left_at(Instant time) {
+    const double tokens = rate_ * seconds(filled_ - time);
+    spilled_ += tokens_ - tokens;
+    tokens_ = tokens;
   }
-  /// Counts what was spent since the last refill as having left only `now`.
-  void left_at(Instant now) { fill_to(depth_ - batch_, now); }
 
-  /// When a batch will be ready. Batches are what let one machine serve a thousand receivers.
+  /// When to look again for something to send.
   [[nodiscard]] Instant next_batch() const { return filled_ + from_seconds(depth_ * 0.4 / rate_); }
 
  private:
   static constexpr double kDepthSeconds = 0.012;
   static constexpr double kTimingMargin = 0.997;
   static double link_rate(const AirSettings& settings) {
-    return static_cast<double>(settings.rate_bits_per_second) / 8;
-  }
-
-  void fill_to(double most, Instant now) {
-    const double offered = tokens_ + rate_ * std::max(0.0, seconds(now - filled_));
-    tokens_ = std::min(most, offered);
-    spilled_ += offered - tokens_;
-    filled_ = std::max(filled_, now);
+    return static_cast<double>(settings.rate_bits_per_second) / 8 / (1 + settings.encapsulation_overhead);
   }
 
   double packet_bytes_;
   double depth_;
   double rate_;
   double tokens_ = 0;
-  double batch_ = 0;
-  double spilled_ = 0;
+  double spilled_ = 0;  ///< Negative while more has been given out than has fallen due.
   Instant filled_;
 };
 

@@ -27,11 +27,10 @@ void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at) {
   state_->apply(entry, [&](const Changes& changes, const auto& write) {
     Replaced replaced;  // Freed outside the locks.
     const std::scoped_lock lock(store_mutex_);
-    transmitter_.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    transmitter_.commit([&](broadcast::Broadcaster& broadcaster) {
       replaced = write();
       broadcaster.committed(entry.commit, changes, replaced, alive_at, for_each_);
     });
-    transmitter_.wake();
   });
   if (entry.schema) publish_schema();
 }

@@ -7,7 +7,9 @@
 namespace kestrel::settings {
 namespace {
 
-std::string spelled(const config::Line& line) { return line.address.to_string() + " " + line.interface; }
+std::string spelled(const config::Line& line) {
+  return fmt::format("{} {} {}", line.address.to_string(), line.interface, fmt::join(line.sources, " "));
+}
 
 std::string with_contents(const std::filesystem::path& file) {
   return file.string() + (exists(file) ? "\n" + std::string(as_text(os::read_file(file))) : "");
@@ -27,6 +29,7 @@ FixedSettings fixed_settings_of(const ServerConfig& config) {
       {"air.group", air.multicast ? air.multicast->address.to_string() : ""},
       {"air.interface", air.multicast ? air.multicast->interface : ""},
       {"air.ttl", std::to_string(air.ttl)},
+      {"air.dscp", std::to_string(air.dscp)},
       {"air.destinations", ""},
       {"air.monitor", spelled(air.monitor)},
       {"air.link_delay_ms", std::to_string(air.link_delay.count())},

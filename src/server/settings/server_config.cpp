@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/config/shared_settings.h"
+#include "base/os/udp_sender.h"
 #include "base/record/limits.h"
 
 namespace kestrel::settings {
@@ -74,12 +75,30 @@ std::vector<ServerAddress> read_servers(const config::SettingsTable& root) {
   return servers;
 }
 
+std::size_t bytes_in_a_second(const broadcast::AirSettings& air) {
+  return static_cast<std::size_t>(static_cast<double>(air.rate_bits_per_second) / 8 /
+                                  (1 + air.encapsulation_overhead));
+}
+
+/// For new feeds alone: the file of a feed that is running must go on opening.
+void require_packets_within_rate(const config::SettingsTable& table, const broadcast::AirSettings& air) {
+  if (table.integer("max_packet_bytes", 0, kMaxPacketBytes, 0) <=
+      static_cast<std::int64_t>(bytes_in_a_second(air)))
+    return;
+  table.refuse("max_packet_bytes", fmt::format("one such packet is more than a second of air at {} bit/s. "
+                                               "Set it to {} or less, or raise rate_bits_per_s",
+                                               air.rate_bits_per_second, air.max_packet_bytes));
+}
+
 broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
   broadcast::AirSettings air;
   air.rate_bits_per_second =
       table.integer("rate_bits_per_s", 64'000, 10'000'000'000, air.rate_bits_per_second);
   air.max_packet_bytes =
       table.integer("max_packet_bytes", kMinPacketBytes, kMaxPacketBytes, air.max_packet_bytes);
+  air.encapsulation_overhead = table.real("encapsulation_overhead", 0, 0.25, air.encapsulation_overhead);
+  // No second may pass the rate, so the pacer gives up two packets of each.
+  air.max_packet_bytes = std::min(air.max_packet_bytes, bytes_in_a_second(air) / 4);
   air.terminal_cache_bytes =
       config::read_cache_bytes(table, "terminal_cache_bytes", air.terminal_cache_bytes);
   air.design_loss = table.real("design_loss", 0, 0.3, air.design_loss);
@@ -89,17 +108,23 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
 }
 
 AirConfig read_air(const config::SettingsTable& table) {
-  table.allow_only({"group", "interface", "ttl", "destinations", "monitor", "link_delay_ms",
-                    "rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes", "design_loss",
-                    "history_share", "hot_records"});
+  table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
+                    "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes",
+                    "design_loss", "history_share", "hot_records"});
   AirConfig air;
   air.settings = read_air_settings(table);
-  if (table.has("group")) air.multicast = config::Line{table.address("group"), table.text("interface", "lo")};
+  if (table.has("group")) {
+    air.multicast =
+        config::Line{table.address("group"), table.text("interface", "lo"), table.texts("sources")};
+  } else if (table.has("sources")) {
+    table.refuse("sources", "they belong to a `group`. A `monitor` has its own");
+  }
   if (air.multicast && !config::is_multicast(air.multicast->address.host)) {
     table.refuse("group", fmt::format("wanted a multicast address, found {}. Unicast goes in `destinations`",
                                       air.multicast->address.host));
   }
   air.ttl = static_cast<int>(table.integer("ttl", 0, 255, air.ttl));
+  air.dscp = static_cast<int>(table.integer("dscp", 0, os::kHighestDscp, air.dscp));
   air.destinations = table.addresses("destinations");
   air.link_delay = config::read_link_delay(table);
   if (!air.multicast && air.destinations.empty()) {
@@ -204,6 +229,7 @@ ServerConfig parse_feed_settings(std::string_view text, const std::filesystem::p
   root.allow_only({"checkpoint_interval_s", "servers", "air", "publishers", "forgotten_publishers"});
   ServerConfig config = read_shared_settings(root);
   config.listen_host = config.servers.front().host;
+  require_packets_within_rate(root.table("air"), config.air.settings);
   require_credentials(root, config);
   return config;
 }

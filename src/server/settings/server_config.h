@@ -28,6 +28,7 @@ struct AirConfig {
   broadcast::AirSettings settings;        ///< `popular_keys` is left for the server to read from its file.
   std::optional<config::Line> multicast;  ///< The group to send to.
   int ttl = 1;                            ///< For multicast.
+  int dscp = 0;
   std::vector<config::HostPort> destinations;  ///< Unicast copies, for relays.
   config::Line monitor;   ///< Where this server listens to the air. By default, `multicast`.
   Duration link_delay{};  ///< The least time from the sender to a monitor.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/config/listen_settings.h"
 #include "base/os/clock.h"
 #include "server/sequencer/timing.h"
 
@@ -19,7 +20,7 @@ Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, List
     : alone_(config.servers.size() == 1),
       highest_(highest),
       listeners_(std::move(listeners)),
-      socket_({os::UdpAddress::parse(config.air.monitor.address.to_string()), config.air.monitor.interface}),
+      socket_(config::listen_settings(config.air.monitor)),
       blocks_(config.feed, config.root_key, highest.get().key_serial) {
   if (const auto& warning = socket_.buffer_warning()) spdlog::warn("{}", *warning);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
@@ -50,12 +51,17 @@ Monitor::View Monitor::view() const {
 
 void Monitor::run(const std::stop_token& stop) {
   const Instant started = os::local_now();
+  std::optional<std::string> silence;
   while (!stop.stop_requested()) {
     socket_.wait(std::chrono::milliseconds(50));
     const Duration listened = os::local_now() - started;
     socket_.drain([&](ByteView datagram, Instant arrival) {
       if (const std::optional<wire::Block> block = blocks_.receive(datagram, arrival)) take(*block);
     });
+    if (silence != socket_.silence_warning()) {
+      silence = socket_.silence_warning();
+      if (silence) spdlog::warn("the monitor: {}", *silence);
+    }
     blocks_.expire(os::local_now());
     const std::scoped_lock lock(mutex_);
     counters_ = blocks_.counters();

@@ -1,6 +1,7 @@
 #include "server/uplink/transmitter.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -14,9 +15,14 @@ namespace {
 
 constexpr std::size_t kMostOverheardBlocks = 128;
 constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
+/// The air that is kept queued, against a poll that finds the Broadcaster in use. Every report waits this
+/// long.
+constexpr Duration kQueuedAhead = std::chrono::milliseconds(1);
+constexpr std::size_t kSlowJobThreads = 4;
+constexpr int kSenderNiceness = -10;
 
 os::SenderSettings sender_settings(const settings::AirConfig& air) {
-  os::SenderSettings settings{.hops = air.ttl};
+  os::SenderSettings settings{.hops = air.ttl, .dscp = air.dscp};
   if (air.multicast) {
     settings.destinations.push_back(os::UdpAddress::parse(air.multicast->address.to_string()));
     settings.interface = air.multicast->interface;
@@ -31,7 +37,7 @@ os::SenderSettings sender_settings(const settings::AirConfig& air) {
 
 class Transmitter::SlowJobs : public boost::asio::thread_pool {
  public:
-  SlowJobs() : thread_pool(2) {}  // One may train a model while the other codes pages.
+  SlowJobs() : thread_pool(kSlowJobThreads) {}
 };
 
 Transmitter::Transmitter(const settings::ServerConfig& config, peers::FoldedLog& warnings,
@@ -67,15 +73,27 @@ void Transmitter::with_broadcaster(const std::function<void(broadcast::Broadcast
   if (broadcaster_) action(*broadcaster_);
 }
 
+void Transmitter::commit(const std::function<void(broadcast::Broadcaster&)>& action) {
+  with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    // The shorter of the two, since one slow commit must not delay the report of a quick one.
+    poll(broadcaster, kQueuedAhead + std::ranges::min(last_commits_));
+    const Instant start = clock_();
+    action(broadcaster);
+    last_commits_ = {last_commits_.back(), clock_() - start};
+  });
+  wake();
+}
+
 void Transmitter::reload(const settings::ServerConfig& config) {
   const wire::SigningKey key = settings::read_signing_key(config);
   broadcast::AirSettings settings = config.air.settings;
   if (config.popularity_file) {
     settings.popular_keys = read_popular_keys(*config.popularity_file, 2 * settings.hot_records);
   }
-  const std::scoped_lock lock(mutex_, key_mutex_);
+  const std::scoped_lock lock(mutex_, key_mutex_, queue_mutex_);
   offered_key_ = key;
   settings_ = std::move(settings);
+  queue_.configure(settings_);
   rate_ = settings_.rate_bits_per_second;
   if (broadcaster_) broadcaster_->change_settings(settings_);
 }
@@ -114,29 +132,56 @@ void Transmitter::pass_on_overheard(broadcast::Broadcaster& broadcaster) {
     broadcaster.overheard({block.label, block.payload, block.arrival}, clock_());
 }
 
-void Transmitter::run(const std::stop_token& stop) {
+void Transmitter::poll(broadcast::Broadcaster& broadcaster, Duration ahead) {
+  const Instant now = clock_();
+  std::unique_lock lock(queue_mutex_);
+  broadcaster.left_at(queue_.free_at(now, ahead));
+  lock.unlock();
   std::vector<Bytes> datagrams;
-  Instant sent_at = clock_();
+  broadcaster.poll(now, datagrams);
+  report_interval_ = broadcaster.report_interval();
+  lock.lock();
+  queue_.add(std::move(datagrams), now);
+}
+
+std::optional<Instant> Transmitter::try_to_poll() {
+  std::unique_lock turn(turnstile_, std::try_to_lock);
+  if (!turn) return std::nullopt;
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  turn.unlock();
+  if (!lock) return std::nullopt;
+  if (!broadcaster_) return Instant::max();
+  pass_on_overheard(*broadcaster_);
+  poll(*broadcaster_, kQueuedAhead);
+  return broadcaster_->next_poll();
+}
+
+void Transmitter::send_due() {
+  std::unique_lock lock(queue_mutex_);
+  const std::vector<Bytes> datagrams = queue_.take(clock_());
+  lock.unlock();
+  if (datagrams.empty()) return;
+  if (!sender_.send(datagrams)) {
+    failed_sends_ = sender_.counters().failed;
+    warnings_.warn(sender_.counters().last_error);
+  }
+  lock.lock();
+  queue_.sent(clock_());
+}
+
+void Transmitter::run(const std::stop_token& stop) {
+  // Air is lost whenever this thread waits for a processor. An unprivileged server may be refused, and runs
+  // on.
+  setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kSenderNiceness);
   while (!stop.stop_requested()) {
-    Instant next = clock_() + kLongestSleep;
-    Instant polled_at;
-    with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-      pass_on_overheard(broadcaster);
-      broadcaster.left_at(sent_at);
-      polled_at = clock_();
-      broadcaster.poll(polled_at, datagrams);
-      next = std::min(next, broadcaster.next_poll());
-      report_interval_ = broadcaster.report_interval();
-    });
-    // A server that was paused in the middle of a poll may have a successor on the air by now.
-    if (clock_() - polled_at > kTakeoverTimeout) datagrams.clear();
-    if (!datagrams.empty() && !sender_.send(datagrams)) {
-      failed_sends_ = sender_.counters().failed;
-      warnings_.warn(sender_.counters().last_error);
-    }
-    sent_at = clock_();
-    datagrams.clear();
-    wakeup_.wait(stop, std::max(next, Instant()) - clock_());
+    send_due();  // First, so that a slow poll holds up nothing that is ready.
+    const std::optional<Instant> next_poll = try_to_poll();
+    send_due();
+    const Instant now = clock_();
+    std::unique_lock lock(queue_mutex_);
+    const Instant next = next_poll && !queue_.busy(now) ? std::max(*next_poll, now) : queue_.next_take(now);
+    lock.unlock();
+    wakeup_.wait(stop, std::min(next - now, kLongestSleep));
   }
 }
 

@@ -9,6 +9,7 @@
 #include "server/broadcast/broadcaster.h"
 #include "server/peers/folded_log.h"
 #include "server/settings/server_config.h"
+#include "server/uplink/send_queue.h"
 
 namespace kestrel::uplink {
 
@@ -26,6 +27,9 @@ class Transmitter {
 
   /// Runs `action` while nothing else uses the Broadcaster. Does nothing while none is attached.
   void with_broadcaster(const std::function<void(broadcast::Broadcaster&)>& action);
+  /// The same for applying a version, which may take milliseconds. Packets are queued beforehand for as long
+  /// as it is likely to take, so the air stays full and the version's report still finds the queue short.
+  void commit(const std::function<void(broadcast::Broadcaster&)>& action);
   /// Keeps a block for Broadcaster::overheard. It never waits for a version to be applied.
   void overhear(const wire::Block& block);
   /// Makes the thread poll at once.
@@ -46,6 +50,10 @@ class Transmitter {
   class SlowJobs;
 
   void run(const std::stop_token& stop);
+  /// Gives when to poll again, or nothing if the Broadcaster is in use.
+  std::optional<Instant> try_to_poll();
+  void poll(broadcast::Broadcaster& broadcaster, Duration ahead);
+  void send_due();
   void pass_on_overheard(broadcast::Broadcaster& broadcaster);
 
   FeedId feed_;
@@ -62,11 +70,15 @@ class Transmitter {
   wire::SigningKey offered_key_;
 
   /// Held while waiting for `mutex_`. Without it, a sender that is behind would take that again at once, and
-  /// keep versions from committing.
+  /// keep versions from committing. The sender itself waits for neither.
   std::mutex turnstile_;
   std::mutex mutex_;
   broadcast::AirSettings settings_;
   std::unique_ptr<broadcast::Broadcaster> broadcaster_;
+  std::array<Duration, 2> last_commits_{};  ///< How long each took.
+
+  std::mutex queue_mutex_;
+  SendQueue queue_;
 
   struct Overheard {
     wire::BlockLabel label;

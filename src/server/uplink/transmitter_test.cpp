@@ -31,7 +31,12 @@ class TransmitterTest : public testing::Test {
 
   Instant read_clock() {
     ++readings;
-    return time = time.load() + step.load();
+    return advance(step);
+  }
+
+  Instant advance(Duration span) {
+    const std::scoped_lock lock(advancing);
+    return time = time.load() + span;
   }
 
   /// Returns once the broadcaster has given out a report in that epoch.
@@ -71,6 +76,7 @@ class TransmitterTest : public testing::Test {
 
   os::ScratchFolder folder;
   os::UdpReceiver air{{os::UdpAddress::parse("127.0.0.1:0")}};
+  std::mutex advancing;
   std::atomic<Instant> time{Instant(1h)};
   std::atomic<Duration> step{1ms};
   std::atomic<int> readings = 0;
@@ -87,6 +93,30 @@ TEST_F(TransmitterTest, DropsWhatItMadeBeforeALongPause) {
   step = 1ms;
   send_in(2);
   EXPECT_EQ(first_epoch_on_air(), 2);
+}
+
+TEST_F(TransmitterTest, GoesOnSendingDuringASlowCommit) {
+  step = 0ms;
+  transmitter.attach(1, store);
+  transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    const Bytes large(1'000'000);
+    const Replaced replaced = store.apply({});
+    broadcaster.committed({.version = store.version(), .changes = large}, {}, replaced, time);
+    broadcaster.take_over(1, store.version() - 1, time);
+  });
+  advance(100ms);
+  std::size_t packets = 0;
+  const auto slow_commit = [&](broadcast::Broadcaster&) {
+    packets = 0;
+    for (int tick = 0; tick < 8; ++tick) {
+      advance(1ms);
+      for (const int before = readings; readings < before + 10;) std::this_thread::sleep_for(1ms);
+      const std::size_t arrived = air.drain([](ByteView, Instant) {});
+      if (tick > 0) packets += arrived;
+    }
+  };
+  for (int count = 0; count < 3; ++count) transmitter.commit(slow_commit);
+  EXPECT_NEAR(packets, 23, 1);  // 7 ms of air.
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ class SignalWatch {
     const auto note = [&](Instant& when, std::uint64_t count, std::uint64_t before) {
       if (count > before) when = now;
     };
-    note(datagram_, counters.datagrams, seen_.datagrams);
+    note(own_packet_, own_packets(counters), own_packets(seen_));
+    note(damaged_, counters.damaged, seen_.damaged);
     note(block_, counters.blocks - old_lineage, seen_.blocks - seen_old_lineage_);
     note(old_lineage_, old_lineage, seen_old_lineage_);
     note(other_feed_, counters.other_feed, seen_.other_feed);
@@ -42,14 +43,21 @@ class SignalWatch {
                      "the air is in a format that this release cannot read: upgrade the terminal"};
     }
     if (lately(other_feed_)) return Pending{Condition::kOtherFeed, "only another feed is on this line"};
-    if (lately(datagram_)) return std::nullopt;
+    if (lately(own_packet_)) return std::nullopt;
+    if (lately(damaged_))
+      return Pending{Condition::kNoSignal, "no signal: only foreign traffic is on this line"};
     return Pending{Condition::kNoSignal, "no signal"};
   }
 
  private:
+  static std::uint64_t own_packets(const wire::ReceiverCounters& counters) {
+    return counters.datagrams - counters.damaged - counters.other_feed - counters.unknown_format;
+  }
+
   wire::ReceiverCounters seen_;
   std::uint64_t seen_old_lineage_ = 0;
-  Instant datagram_;
+  Instant own_packet_;
+  Instant damaged_;
   Instant old_lineage_;
   Instant block_;
   Instant other_feed_;

@@ -43,7 +43,8 @@ Attempt<Answer> OpenRead::try_to_give() const {
     taken = Taken(core, now);
     return core.answer(id_, now);
   });
-  if (const auto* pending = std::get_if<core::Pending>(&outcome)) return to_progress(*pending);
+  if (const auto* pending = std::get_if<core::Pending>(&outcome))
+    return state_.silence.explain(to_progress(*pending));
   Answer answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), prefix_);
   if (std::optional<Progress> setback = final_check(state_, answer.stamp, taken, pinned_)) return *setback;
   return answer;

@@ -4,6 +4,7 @@
 #include "terminal/runtime/answer_order.h"
 #include "terminal/runtime/notifier.h"
 #include "terminal/runtime/shared_core.h"
+#include "terminal/runtime/silence_warnings.h"
 
 namespace kestrel::runtime {
 
@@ -12,6 +13,7 @@ struct SharedState {
   AnswerOrder order;
   SharedCore core;
   Notifier notifier;
+  SilenceWarnings silence;
 };
 
 }  // namespace kestrel::runtime

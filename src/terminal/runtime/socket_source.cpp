@@ -1,22 +1,24 @@
 #include "terminal/runtime/socket_source.h"
 
+#include "base/config/listen_settings.h"
 #include "terminal/runtime/translate.h"
 
 namespace kestrel::runtime {
 
-SocketSource::SocketSource(const std::vector<config::Line>& lines) {
-  for (const config::Line& line : lines) {
-    sockets_.emplace_back(
-        os::ListenSettings{os::UdpAddress::parse(line.address.to_string()), line.interface});
-  }
+SocketSource::SocketSource(const std::vector<config::Line>& lines, SilenceWarnings& silence)
+    : silence_(silence) {
+  for (const config::Line& line : lines) sockets_.emplace_back(config::listen_settings(line));
 }
 
 void SocketSource::drain(const PacketSink& sink) {
   std::uint8_t line = 0;
+  std::vector<std::string> warnings;
   for (os::UdpReceiver& socket : sockets_) {
     socket.drain([&](ByteView datagram, Instant arrival) { sink({datagram, to_boot_time(arrival), line}); });
+    if (const auto& warning = socket.silence_warning()) warnings.push_back(*warning);
     ++line;
   }
+  silence_.set(std::move(warnings));
 }
 
 std::uint64_t SocketSource::overflows() const {

@@ -4,13 +4,14 @@
 #include "base/config/address.h"
 #include "base/os/udp_receiver.h"
 #include "kestrel/packet_source.h"
+#include "terminal/runtime/silence_warnings.h"
 
 namespace kestrel::runtime {
 
 class SocketSource final : public PacketSource {
  public:
-  /// Throws InputError.
-  explicit SocketSource(const std::vector<config::Line>& lines);
+  /// It keeps `silence`, which must outlive it, up to date. Throws InputError.
+  SocketSource(const std::vector<config::Line>& lines, SilenceWarnings& silence);
 
   void drain(const PacketSink& sink) override;
   [[nodiscard]] std::uint64_t overflows() const override;
@@ -20,6 +21,7 @@ class SocketSource final : public PacketSource {
 
  private:
   std::vector<os::UdpReceiver> sockets_;
+  SilenceWarnings& silence_;
 };
 
 }  // namespace kestrel::runtime

@@ -55,12 +55,13 @@ class Running {
         {"local_drops", "Packets lost on this machine, not on the link", true, receiver_.overflows()});
     status.warnings = folder_.warnings();
     if (buffer_warning_) status.warnings.push_back(*buffer_warning_);
+    std::ranges::copy(state_.silence.get(), std::back_inserter(status.warnings));
   }
 
  private:
   std::unique_ptr<PacketSource> open_source(const config::TerminalConfig& config,
                                             const TerminalOptions& options) {
-    auto sockets = std::make_unique<runtime::SocketSource>(config.lines);
+    auto sockets = std::make_unique<runtime::SocketSource>(config.lines, state_.silence);
     buffer_warning_ = sockets->buffer_warning();
     if (!options.wrap_source) return sockets;
     std::unique_ptr<PacketSource> source = options.wrap_source(std::move(sockets));

@@ -22,6 +22,10 @@ constexpr std::string_view kAirSection = R"([air]
 # The link's rate and largest packet. Both count IP and UDP headers.
 rate_bits_per_s = {rate}
 max_packet_bytes = {packet}
+# What the link's framing adds to each packet, if the rate must cover that too. Often 0.02 to 0.1.
+# encapsulation_overhead = 0.05
+# The differentiated services code point of the air's packets.
+# dscp = 46
 # The least time from the sender to a listener.
 link_delay_ms = {delay}
 # The schedule counts on every terminal keeping this much.
@@ -39,6 +43,8 @@ constexpr std::string_view kMulticastRoute =
 group = {0}
 interface = {1}
 ttl = 1
+# The servers' addresses on that interface, so that listeners join for these senders alone.
+# sources = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
 # Unicast copies, for relays.
 # destinations = ["192.0.2.7:7701"]
 # Where servers listen, to prove that the air is heard. By default, the group.
@@ -78,7 +84,7 @@ link_delay_ms = {delay}
 [[lines]]
 address = {address}
 interface = {interface}
-)";
+{sources})";
 
 std::string toml_text(std::string_view text) {
   std::string quoted = "\"";
@@ -151,9 +157,13 @@ std::string server_heading_text(const settings::ServerConfig& config) {
 
 std::string terminal_settings_text(const settings::ServerConfig& config) {
   const config::Line line = config.air.multicast.value_or(config.air.monitor);
+  std::vector<std::string> sources;
+  std::ranges::transform(line.sources, std::back_inserter(sources), toml_text);
   return fmt::format(
-      kTerminalSettings, fmt::arg("format", config::kSettingsFormat),
-      fmt::arg("feed", config::feed_id_text(config.feed)), fmt::arg("root", to_hex(as_text(config.root_key))),
+      kTerminalSettings,
+      fmt::arg("sources", sources.empty() ? "" : fmt::format("sources = [{}]\n", fmt::join(sources, ", "))),
+      fmt::arg("format", config::kSettingsFormat), fmt::arg("feed", config::feed_id_text(config.feed)),
+      fmt::arg("root", to_hex(as_text(config.root_key))),
       fmt::arg("cache", config.air.settings.terminal_cache_bytes),
       fmt::arg("delay", std::chrono::duration<double, std::milli>(config.air.link_delay).count()),
       fmt::arg("address", toml_text(line.address.to_string())),

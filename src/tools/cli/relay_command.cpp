@@ -34,11 +34,16 @@ std::string describe_losses(const os::UdpReceiver& receiver, const relay::RelayQ
 
 void repeat_until_stopped(os::UdpReceiver& receiver, relay::RelayQueue& queue, os::UdpSender& sender) {
   std::string reported;
+  std::optional<std::string> silence;
   Instant next_report = os::local_now();
   while (!os::stop_requested()) {
     if (queue.empty()) receiver.wait(100ms);
     receiver.drain(
         [&](ByteView datagram, Instant arrival) { queue.add(datagram, arrival, os::local_now()); });
+    if (silence != receiver.silence_warning()) {
+      silence = receiver.silence_warning();
+      if (silence) spdlog::warn("{}", *silence);
+    }
     const Instant now = os::local_now();
     sender.send(queue.take(now));
     if (const std::string losses = describe_losses(receiver, queue, sender);
@@ -54,6 +59,7 @@ void repeat_until_stopped(os::UdpReceiver& receiver, relay::RelayQueue& queue, o
 struct RelayOptions {
   std::string listen;
   std::string listen_interface;
+  std::vector<std::string> sources;
   std::vector<std::string> destinations;
   os::SenderSettings sending;
   std::uint64_t rate = 40'000'000;
@@ -62,11 +68,15 @@ struct RelayOptions {
     app.add_option("--listen", listen, "The local address:port that the air is sent to, or a group")
         ->required();
     app.add_option("--listen-interface", listen_interface, "The interface on which to join a group");
+    app.add_option("--source", sources, "Join that group for this sender alone. May be repeated");
     app.add_option("--to", destinations, "A group:port or host:port to repeat it to. May be repeated")
         ->required();
     app.add_option("--interface", sending.interface, "The interface for outgoing multicast");
     app.add_option("--hops", sending.hops, "The multicast time to live")
         ->check(CLI::Range(0, 255))
+        ->capture_default_str();
+    app.add_option("--dscp", sending.dscp, "The differentiated services code point of what it sends")
+        ->check(CLI::Range(0, os::kHighestDscp))
         ->capture_default_str();
     app.add_option("--rate", rate, "The most bits in any second, IP and UDP headers included")
         ->check(CLI::Range(100'000.0, 1e10))
@@ -93,7 +103,7 @@ struct RelayOptions {
     os::catch_stop_signals();
     const os::UdpAddress source = os::UdpAddress::parse(listen);
     os::UdpSender sender(sending_from(source));
-    os::UdpReceiver receiver({source, listen_interface});
+    os::UdpReceiver receiver({.address = source, .interface = listen_interface, .sources = sources});
     if (receiver.buffer_warning()) spdlog::warn("{}", *receiver.buffer_warning());
     spdlog::info("repeating {} to {}", receiver.address().text(), fmt::join(destinations, ", "));
     relay::RelayQueue queue(rate);

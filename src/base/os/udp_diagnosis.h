@@ -1,0 +1,14 @@
+// Finds what on this machine may keep a listener from hearing anything.
+#pragma once
+
+#include <optional>
+
+#include "base/os/udp_address.h"
+
+namespace kestrel::os {
+
+/// Gives the likely causes and their cures, or nothing if no setting stands in the way. `interface` is a
+/// name, or empty for all of them. `routed` says that the routing table chose it.
+std::optional<std::string> diagnose_silence(UdpAddress address, const std::string& interface, bool routed);
+
+}  // namespace kestrel::os

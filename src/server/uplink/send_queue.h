@@ -1,0 +1,51 @@
+// Spaces packets evenly on the wire, so that a modulator's small queue never overflows. It owns no clock.
+#pragma once
+
+#include <deque>
+
+#include "base/record/bytes.h"
+#include "server/broadcast/air_settings.h"
+
+namespace kestrel::uplink {
+
+/// A queue behind a shallow token bucket. In any span it gives no more than the pacer's rate and one burst.
+class SendQueue {
+ public:
+  /// The least time between two takes that is worth waking for.
+  static constexpr Duration kTick = std::chrono::microseconds(500);
+
+  void configure(const broadcast::AirSettings& settings);
+
+  /// For Broadcaster::left_at: when the link counts as free, so that a poll at `now` fills the bucket's room
+  /// and `ahead` more.
+  [[nodiscard]] Instant free_at(Instant now, Duration ahead) const;
+  void add(std::vector<Bytes> datagrams, Instant now);
+
+  /// What may leave at once. Drops what was added more than kTakeoverTimeout ago: a server that was paused
+  /// may have a successor on the air by now.
+  std::vector<Bytes> take(Instant now);
+  /// Says when the last take had left, so that a sender which was held up does not then send a second burst.
+  void sent(Instant now);
+
+  /// Whether it is the rate that holds packets back, and not the broadcaster.
+  [[nodiscard]] bool busy(Instant now) const;
+  [[nodiscard]] Instant next_take(Instant now) const;
+
+ private:
+  struct Waiting {
+    Instant added;
+    Bytes datagram;
+  };
+
+  [[nodiscard]] Duration air_time(std::size_t bytes) const;
+
+  double rate_ = 1;
+  std::size_t max_packet_bytes_ = 0;
+  Duration burst_{};
+  Instant emptied_;              ///< The bucket holds the air since then, up to `burst_`.
+  Duration taken_{};             ///< The air of the last take.
+  std::deque<Waiting> waiting_;  ///< A poll adds no more than the pacer's depth beyond the bucket's room.
+  std::size_t waiting_bytes_ = 0;
+};
+
+}  // namespace kestrel::uplink

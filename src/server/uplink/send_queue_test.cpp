@@ -1,0 +1,113 @@
+#include "server/uplink/send_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "format/wire/last_second.h"
+#include "format/wire/packet.h"
+#include "server/broadcast/pacer.h"
+
+namespace kestrel::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A sender that always has more to send, into a shaper that is 2.5% faster than the link.
+class ShapedLink {
+ public:
+  explicit ShapedLink(broadcast::AirSettings settings) : settings_(std::move(settings)), pacer_(settings_) {
+    queue_.configure(settings_);
+  }
+
+  void poll(Duration ahead) {
+    pacer_.left_at(queue_.free_at(now, ahead));
+    unused_bytes += pacer_.refill(now);
+    for (; pacer_.allows_packet(); pacer_.spend(settings_.max_packet_bytes))
+      queue_.add({Bytes(settings_.max_packet_bytes - wire::kIpAndUdpHeaderBytes)}, now);
+  }
+
+  /// Sends after being held up for `delay`, and sleeps until the next take.
+  void send(Duration delay = {}) {
+    const std::size_t packets = queue_.take(now).size();
+    now += delay;
+    for (std::size_t packet = 0; packet < packets; ++packet) carry();
+    if (packets > 0) queue_.sent(now);
+    now = queue_.next_take(now);
+  }
+
+  [[nodiscard]] double share_used() const { return sent_bytes_ / (seconds(now - kStart) * pacer_.rate()); }
+  [[nodiscard]] Duration backlog() const { return queue_.free_at(now, {}) - now; }
+
+  static constexpr Instant kStart{1h};
+  Instant now = kStart;
+  double unused_bytes = 0;
+  double deepest_queue_bytes = 0;
+  double busiest_second_bits = 0;
+
+ private:
+  void carry() {
+    const double bytes =
+        static_cast<double>(settings_.max_packet_bytes) * (1 + settings_.encapsulation_overhead);
+    const double rate = static_cast<double>(settings_.rate_bits_per_second) / 8 * 1.025;
+    shaper_free_ = std::max(shaper_free_, now) + from_seconds(bytes / rate);
+    deepest_queue_bytes = std::max(deepest_queue_bytes, seconds(shaper_free_ - now) * rate);
+    second_.add(now, static_cast<std::size_t>(bytes));
+    busiest_second_bits = std::max(busiest_second_bits, 8 * static_cast<double>(second_.bytes(now)));
+    sent_bytes_ += static_cast<double>(settings_.max_packet_bytes);
+  }
+
+  broadcast::AirSettings settings_;
+  broadcast::Pacer pacer_;
+  SendQueue queue_;
+  Instant shaper_free_;
+  wire::LastSecond second_;
+  double sent_bytes_ = 0;
+};
+
+TEST(SendQueue, NeverPassesTheRateOrA16KbQueueHoweverItIsHeldUp) {
+  for (const broadcast::AirSettings& settings :
+       std::initializer_list<broadcast::AirSettings>{{},
+                                                     {.max_packet_bytes = 9000},
+                                                     {.encapsulation_overhead = 0.1},
+                                                     {.rate_bits_per_second = 64'000}}) {
+    ShapedLink link(settings);
+    std::mt19937 dice(1);  // NOLINT(cert-msc*)
+    const auto hold_up = [&] { return dice() % 2000 == 0 ? 1us * static_cast<int>(dice() % 20'000) : 0us; };
+    while (link.now < ShapedLink::kStart + 60s) {
+      link.poll(1ms + hold_up());
+      link.now += hold_up();
+      link.send(hold_up());
+    }
+    EXPECT_LE(link.deepest_queue_bytes, 16'000);
+    EXPECT_LE(link.busiest_second_bits, settings.rate_bits_per_second);
+    EXPECT_GT(link.share_used(), 0.95);
+  }
+}
+
+TEST(SendQueue, LosesNoAirToCommitsAndKeepsNoReportWaiting) {
+  ShapedLink link({});
+  link.poll(1ms);
+  link.unused_bytes = 0;
+  while (link.now < ShapedLink::kStart + 10s) {
+    link.poll(1ms + 6ms);
+    for (const Instant end = link.now + 6ms; link.now < end;) link.send();
+    EXPECT_LE(link.backlog(), 1ms);
+    for (const Instant end = link.now + 19ms; link.now < end; link.send()) link.poll(1ms);
+  }
+  EXPECT_GT(link.share_used(), 0.999);
+  EXPECT_LT(link.unused_bytes, 1500);
+}
+
+TEST(SendQueue, TellsThePacerOfAirThatALateSenderLost) {
+  ShapedLink link({});
+  link.poll(1ms);
+  link.send();
+  link.unused_bytes = 0;
+  link.now += 10ms;
+  link.poll(1ms);
+  EXPECT_NEAR(link.unused_bytes, 40'000, 3000);
+}
+
+}  // namespace
+}  // namespace kestrel::uplink
