@@ -1,11 +1,13 @@
 // kestrel inspect: measures live or recorded air.
 #include <spdlog/spdlog.h>
 
+#include "base/config/listen_settings.h"
 #include "base/config/terminal_config.h"
 #include "base/os/clock.h"
 #include "base/os/stop_signal.h"
 #include "base/os/udp_receiver.h"
 #include "tools/cli/subcommand.h"
+#include "tools/inspect/current_reader.h"
 #include "tools/inspect/survey_report.h"
 
 namespace kestrel::cli {
@@ -42,25 +44,17 @@ struct InspectOptions {
     app.add_flag("--json", json, "Print JSON");
   }
 
-  [[nodiscard]] inspect::AirSurvey survey_recording() const {
-    inspect::RecordingReader recording(from);
-    inspect::AirSurvey survey(recording.source());
-    recording.play([&](ByteView datagram, Instant arrival) { survey.add(datagram, arrival); });
-    return survey;
-  }
-
   [[nodiscard]] inspect::AirSurvey survey_live() const {
     const config::TerminalConfig config = config::load_terminal_config(config_file);
     if (line > config.lines.size()) throw InputError(config_file.string() + " has only one line");
-    const config::Line& chosen = config.lines[line - 1];
-    os::UdpReceiver receiver({os::UdpAddress::parse(chosen.address.to_string()), chosen.interface});
+    os::UdpReceiver receiver(config::listen_settings(config.lines[line - 1]));
     if (receiver.buffer_warning()) spdlog::warn("{}", *receiver.buffer_warning());
     const inspect::AirSource source{config.feed, config.root_key};
-    inspect::AirSurvey survey(source);
+    inspect::AirSurvey survey(std::make_unique<inspect::CurrentReader>(source));
     std::optional<inspect::RecordingWriter> recording;
     if (!record.empty()) recording.emplace(record, source);
     listen(receiver, survey, recording);
-    if (recording && survey.counters().datagrams > 0) recording->commit();
+    if (recording && survey.reception().packets > 0) recording->commit();
     return survey;
   }
 
@@ -78,6 +72,7 @@ struct InspectOptions {
         if (recording) recording->add(datagram, arrival);
       });
     }
+    if (const auto& warning = receiver.silence_warning()) spdlog::warn("{}", *warning);
     if (const auto drops = receiver.counters().kernel_drops; drops > 0) {
       spdlog::warn("this machine's kernel dropped {} packets or batches, so not all loss is the link's",
                    drops);
@@ -85,8 +80,8 @@ struct InspectOptions {
   }
 
   [[nodiscard]] int run() const {
-    const inspect::AirSurvey survey = from.empty() ? survey_live() : survey_recording();
-    if (survey.counters().blocks == 0) throw InputError(inspect::explain_silence(survey.counters()));
+    const inspect::AirSurvey survey = from.empty() ? survey_live() : inspect::survey_recording(from);
+    if (survey.reception().blocks == 0) throw InputError(inspect::explain_silence(survey.reception()));
     fmt::print("{}", json ? inspect::survey_as_json(survey) : inspect::survey_as_text(survey));
     return 0;
   }

@@ -1,12 +1,11 @@
-// Tallies what the air is spent on. It owns no socket or clock.
+// Tallies what the air is spent on.
 #pragma once
 
+#include <memory>
 #include <set>
 
-#include "format/wire/block_receiver.h"
 #include "format/wire/last_second.h"
 #include "tools/inspect/disk_timer.h"
-#include "tools/inspect/recording.h"
 
 namespace kestrel::inspect {
 
@@ -22,29 +21,34 @@ struct AirTally {
   Lineage lineage = 0;
   std::set<Epoch> epochs;
   std::set<Version> versions;  ///< Of the present lineage, those with a report heard.
-  std::optional<wire::BeaconFrame> beacon;
+  std::optional<BeaconAired> beacon;
   DiskTimer disks;
 };
 
 class AirSurvey {
  public:
-  explicit AirSurvey(const AirSource& source) : receiver_(source.feed, source.root_key, 0) {}
+  explicit AirSurvey(std::unique_ptr<AirReader> reader) : reader_(std::move(reader)) {}
 
   void add(ByteView datagram, Instant arrival);
 
   [[nodiscard]] const AirTally& tally() const { return tally_; }
-  [[nodiscard]] const wire::ReceiverCounters& counters() const { return receiver_.counters(); }
+  [[nodiscard]] Reception reception() const { return reader_->reception(); }
 
  private:
   void count_rate(std::size_t bytes, Instant arrival);
-  void count_block(const wire::Block& block, const wire::AirPacket& last_packet);
-  std::string_view count_frame(const wire::Frame& frame, std::size_t bytes, Instant arrival);
+  void count_block(const BlockAired& block, Instant arrival);
+  /// Gives the share that it belongs to.
+  std::string_view count_use(const AirUse& use, Instant arrival);
 
-  wire::BlockReceiver receiver_;
+  std::unique_ptr<AirReader> reader_;
   AirTally tally_;
   std::optional<Instant> start_;
   wire::LastSecond last_second_;
   std::set<std::pair<Version, std::uint32_t>> recent_parts_;
 };
+
+/// A recording holds whatever was on the line, so its format is the one that has more of the feed's blocks.
+/// Throws FormatError.
+AirSurvey survey_recording(const std::filesystem::path& file);
 
 }  // namespace kestrel::inspect

@@ -3,6 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/os/scratch_folder.h"
+#include "format/wire/block_encoder.h"
+#include "format/wire/frames.h"
+#include "tools/inspect/current_reader.h"
 #include "tools/inspect/survey_report.h"
 
 namespace kestrel::inspect {
@@ -39,10 +42,11 @@ TEST(AirSurvey, MeasuresARecording) {
   const os::ScratchFolder folder;
   record_air(folder.path() / "air");
   RecordingReader recording(folder.path() / "air");
-  AirSurvey survey(recording.source());
+  AirSurvey survey(std::make_unique<CurrentReader>(recording.source()));
   recording.play([&](ByteView datagram, Instant arrival) { survey.add(datagram, arrival); });
 
   const auto json = nlohmann::json::parse(survey_as_json(survey));
+  EXPECT_EQ(survey_as_json(survey_recording(folder.path() / "air")), survey_as_json(survey));
   double total = 0;
   for (const auto& share : json["shares"]) total += share.get<double>();
   EXPECT_NEAR(total, 1, 1e-9);

@@ -16,30 +16,24 @@ void DiskTimer::Airings::add(Version at, std::size_t size, Instant arrival) {
   bytes += size;
 }
 
-void DiskTimer::add(const wire::PageFrame& frame, std::size_t bytes, Instant arrival) {
-  pages_[{frame.group, frame.page}].add(frame.version, bytes, arrival);
+void DiskTimer::add(const PageAired& page, std::size_t bytes, Instant arrival) {
+  for (const std::uint8_t group : page.groups)
+    pages_[{group, page.page}].add(page.version, bytes / page.groups.size(), arrival);
 }
 
-void DiskTimer::add(const wire::RowsFrame& frame, std::size_t bytes, Instant arrival) {
-  if (frame.ids.empty() || frame.parts.empty()) return;
-  if (frame.parts.front().group == kKeyGroup) {
-    hot_bytes_ += bytes;
-    for (const RecordId id : frame.ids) hot_records_[id].add(frame.version, 0, arrival);
-    return;
-  }
-  for (const wire::RowsFrame::Part& part : frame.parts) {
-    pages_[{part.group, page_of(frame.ids.front())}].add(frame.version, bytes / frame.parts.size(), arrival);
-  }
+void DiskTimer::add(const HotRecordsAired& records, std::size_t bytes, Instant arrival) {
+  hot_bytes_ += bytes;
+  for (const RecordId id : records.ids) hot_records_[id].add(records.version, 0, arrival);
 }
 
-DiskTiming DiskTimer::timing(const wire::DiskPlan& disk) const {
+DiskTiming DiskTimer::timing(const AnnouncedDisk& disk) const {
   DiskTiming timing;
   const auto count = [&](const Airings& airings) {
     ++timing.heard;
     timing.bytes += airings.bytes;
     timing.intervals.add(airings.intervals);
   };
-  if (disk.kind == wire::DiskPlan::Kind::kHotRecords) {
+  if (disk.hot) {
     timing.bytes = hot_bytes_;
     for (const auto& [id, airings] : hot_records_) count(airings);
     return timing;

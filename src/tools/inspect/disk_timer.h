@@ -4,7 +4,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "format/wire/frames.h"
+#include "tools/inspect/air_reader.h"
 
 namespace kestrel::inspect {
 
@@ -29,11 +29,10 @@ struct DiskTiming {
 class DiskTimer {
  public:
   /// `bytes` is the frame's size on air.
-  void add(const wire::PageFrame& frame, std::size_t bytes, Instant arrival);
-  /// Rows with their keys belong to the hot disk. Rows without stand in for their page.
-  void add(const wire::RowsFrame& frame, std::size_t bytes, Instant arrival);
+  void add(const PageAired& page, std::size_t bytes, Instant arrival);
+  void add(const HotRecordsAired& records, std::size_t bytes, Instant arrival);
 
-  [[nodiscard]] DiskTiming timing(const wire::DiskPlan& disk) const;
+  [[nodiscard]] DiskTiming timing(const AnnouncedDisk& disk) const;
   /// Of any page.
   [[nodiscard]] Duration longest_interval() const;
 
@@ -47,7 +46,7 @@ class DiskTimer {
     void add(Version at, std::size_t size, Instant arrival);
   };
 
-  std::map<std::pair<GroupIndex, PageNumber>, Airings> pages_;
+  std::map<std::pair<std::uint8_t, PageNumber>, Airings> pages_;
   std::unordered_map<RecordId, Airings> hot_records_;
   std::uint64_t hot_bytes_ = 0;
 };

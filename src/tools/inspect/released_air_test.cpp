@@ -1,44 +1,77 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <isa-l/crc.h>
 
-#include "terminal/core/terminal_core.h"
-#include "tools/inspect/recording.h"
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/os/scratch_folder.h"
+#include "tools/inspect/survey_report.h"
 
 namespace kestrel::inspect {
 namespace {
 
-using namespace std::chrono_literals;
+using nlohmann::json;
 
-/// When the recording's first datagram arrived, and the feed's time then.
-std::pair<Instant, FeedTime> start_of(const std::filesystem::path& file) {
-  RecordingReader recording(file);
-  core::TerminalCore core({recording.source().feed, recording.source().root_key}, {}, Instant(), FeedTime());
-  std::optional<Instant> first;
-  Instant last;
-  recording.play([&](ByteView datagram, Instant arrival) {
-    first = first.value_or(arrival);
-    core.receive(datagram, last = arrival);
-  });
-  return {first.value(), core.status(last).time - (last - first.value())};
+std::filesystem::path first_release() { return std::filesystem::path(KESTREL_RELEASES) / "0.1.0/air"; }
+
+json figures_of(const std::filesystem::path& file) {
+  return json::parse(survey_as_json(survey_recording(file)));
 }
 
-TEST(ReleasedAir, GivesATerminalOfThisReleaseTheRightRecords) {
+/// The first release's recording, after `alter` has had each packet.
+json figures_after(const std::function<void(Bytes&)>& alter, std::optional<wire::PublicKey> root_key = {}) {
+  const os::ScratchFolder folder;
+  RecordingReader original(first_release());
+  RecordingWriter copy(folder.path() / "air",
+                       {original.source().feed, root_key.value_or(original.source().root_key)});
+  original.play([&](ByteView datagram, Instant arrival) {
+    Bytes packet(datagram.begin(), datagram.end());
+    alter(packet);
+    copy.add(packet, arrival);
+  });
+  copy.commit();
+  return figures_of(folder.path() / "air");
+}
+
+TEST(ReleasedAir, OpensWhole) {
   for (const auto& release : std::filesystem::directory_iterator(KESTREL_RELEASES)) {
-    RecordingReader recording(release.path() / "air");
-    auto [now, wall] = start_of(release.path() / "air");
-    core::TerminalCore core({recording.source().feed, recording.source().root_key}, {}, now, wall);
-    recording.play([&core, &latest = now](ByteView datagram, Instant arrival) {
-      core.receive(datagram, latest = arrival);
-      core.advance(arrival);
-      if (const auto floor = core.to_remember(arrival, FeedTime())) core.saved(*floor);
-    });
-    const core::Outcome outcome = core.answer(
-        core.open({.keys = {"K0002", "K0003", "K1000", "NEW"}, .fields = {{"bid", "name"}}}), now);
-    ASSERT_TRUE(std::holds_alternative<core::CoreAnswer>(outcome)) << std::get<core::Pending>(outcome).reason;
-    const std::vector<std::optional<Row>> expected{std::nullopt, Row{975, "Company 3"},
-                                                   Row{100'000, "Company 1000"},
-                                                   Row{150, "Listed after the checkpoint"}};
-    EXPECT_EQ(std::get<core::CoreAnswer>(outcome).records, expected) << release;
+    SCOPED_TRACE(release.path());
+    json figures = figures_of(release.path() / "air");
+    for (const char* fault : {"damaged", "unknown_format", "bad_signatures", "unreadable_blocks"})
+      EXPECT_EQ(figures["heard"][fault], 0) << fault;
+    EXPECT_EQ(figures["versions"]["missed"], 0);
+    EXPECT_EQ(figures["announced"]["records"], 1000);
+    EXPECT_FALSE(figures["shares"].contains("unknown_frames"));
+    for (const json& disk : figures["disks"]) EXPECT_EQ(disk["heard"], figures["announced"]["pages"]);
   }
+}
+
+TEST(ReleasedAir, GivesTheFiguresThatTheFirstReleaseGave) {
+  EXPECT_EQ(figures_of(first_release()), json::parse(std::ifstream(first_release() += ".json")));
+}
+
+TEST(ReleasedAir, IsRepairedFromItsParity) {
+  constexpr std::size_t kIndexOffset = 19;
+  json figures = figures_after([](Bytes& packet) { packet.back() ^= packet[kIndexOffset] == 0 ? 1U : 0U; });
+  EXPECT_GT(figures["heard"]["damaged"], 140);
+  EXPECT_EQ(figures["heard"]["blocks_repaired"], 148);
+  EXPECT_EQ(figures["shares"], figures_of(first_release())["shares"]);
+}
+
+TEST(ReleasedAir, IsRefusedUnderAnotherRootKey) {
+  json figures = figures_after([](Bytes&) {}, wire::public_key_of(wire::KeySeed{1}));
+  EXPECT_EQ(figures["heard"]["blocks"], 0);
+  EXPECT_GT(figures["heard"]["bad_signatures"], 0);
+}
+
+TEST(ReleasedAir, IsRefusedIfItsSignedBytesHaveChanged) {
+  json figures = figures_after([](Bytes& packet) {
+    packet[9] ^= 1U;  // The epoch.
+    const std::uint32_t checksum = ~crc32_iscsi(&packet[4], static_cast<int>(packet.size() - 4), ~0U);
+    std::memcpy(packet.data(), &checksum, sizeof checksum);
+  });
+  EXPECT_EQ(figures["heard"]["damaged"], 0);
+  EXPECT_EQ(figures["heard"]["blocks"], 0);
 }
 
 }  // namespace

@@ -18,10 +18,10 @@ double megabits(std::uint64_t bytes) { return static_cast<double>(bytes) * 8e-6;
 /// Null if nothing came round twice.
 Json measured(Duration span) { return span == Duration{} ? Json() : Json(seconds(span)); }
 
-Json describe_disk(const wire::DiskPlan& disk, const AirTally& tally) {
+Json describe_disk(const AnnouncedDisk& disk, const AirTally& tally) {
   const DiskTiming timing = tally.disks.timing(disk);
   Json json{{"kind", "hot_records"}};
-  if (disk.kind != wire::DiskPlan::Kind::kHotRecords) {
+  if (!disk.hot) {
     json = {{"kind", "pages"},
             {"group", disk.group},
             {"first_page", disk.first_page},
@@ -35,15 +35,13 @@ Json describe_disk(const wire::DiskPlan& disk, const AirTally& tally) {
   return json;
 }
 
-Json describe_beacon(const wire::BeaconFrame& beacon) {
-  Json json{{"records", beacon.record_count},
-            {"pages", beacon.page_count},
-            {"schema_version", beacon.schema.version},
-            {"cycle_s", seconds(beacon.cycle)},
-            {"report_interval_s", seconds(beacon.report_interval)},
-            {"marks", Json::array()}};
-  for (const wire::Mark& mark : beacon.marks) json["marks"].push_back(mark.version);
-  return json;
+Json describe_beacon(const BeaconAired& beacon) {
+  return {{"records", beacon.record_count},
+          {"pages", beacon.page_count},
+          {"schema_version", beacon.schema_version},
+          {"cycle_s", seconds(beacon.cycle)},
+          {"report_interval_s", seconds(beacon.report_interval)},
+          {"marks", beacon.marks}};
 }
 
 Json describe_versions(const std::set<Version>& versions) {
@@ -53,15 +51,15 @@ Json describe_versions(const std::set<Version>& versions) {
   return {{"first", first}, {"last", last}, {"missed", last - first + 1 - versions.size()}};
 }
 
-Json describe_counters(const wire::ReceiverCounters& counters, const AirTally& tally) {
-  return {{"packets", counters.datagrams},
+Json describe_counters(const Reception& counters, const AirTally& tally) {
+  return {{"packets", counters.packets},
           {"damaged", counters.damaged},
           {"other_feed", counters.other_feed},
           {"unknown_format", counters.unknown_format},
           {"blocks", counters.blocks},
           {"blocks_repaired", counters.blocks_repaired},
           {"blocks_lost", counters.blocks_lost},
-          {"bad_signatures", counters.bad_signature - counters.before_key},
+          {"bad_signatures", counters.bad_signatures},
           {"unreadable_blocks", tally.unreadable_blocks}};
 }
 
@@ -77,13 +75,12 @@ Json describe(const AirSurvey& survey) {
             {"cycle_s", measured(tally.disks.longest_interval())},
             {"shares", Json::object()},
             {"disks", Json::array()},
-            {"heard", describe_counters(survey.counters(), tally)}};
+            {"heard", describe_counters(survey.reception(), tally)}};
   std::multimap<std::uint64_t, std::string, std::greater<>> largest_first;
   for (const auto& [use, bytes] : tally.bytes_by_use) largest_first.emplace(bytes, use);
   for (const auto& [bytes, use] : largest_first) json["shares"][use] = share_of(bytes, tally);
   if (tally.beacon) {
-    for (const wire::DiskPlan& disk : tally.beacon->disks)
-      json["disks"].push_back(describe_disk(disk, tally));
+    for (const AnnouncedDisk& disk : tally.beacon->disks) json["disks"].push_back(describe_disk(disk, tally));
   }
   return json;
 }
@@ -143,13 +140,13 @@ std::string survey_as_text(const AirSurvey& survey) {
   return text;
 }
 
-std::string explain_silence(const wire::ReceiverCounters& counters) {
-  if (counters.datagrams == 0) return "no packets arrived: check the group, the interface and the sender";
-  if (counters.bad_signature > counters.before_key) return "the air is not signed under this feed's root key";
+std::string explain_silence(const Reception& counters) {
+  if (counters.packets == 0) return "no packets arrived: check the group, the interface and the sender";
+  if (counters.bad_signatures > 0) return "the air is not signed under this feed's root key";
   if (counters.unknown_format > 0) return "the air has a format that this release does not know";
   if (counters.other_feed > 0) return "the air belongs to another feed";
-  return fmt::format("{} packets arrived, {} of them damaged, and they completed no block",
-                     counters.datagrams, counters.damaged);
+  return fmt::format("{} packets arrived, {} of them damaged, and they completed no block", counters.packets,
+                     counters.damaged);
 }
 
 }  // namespace kestrel::inspect

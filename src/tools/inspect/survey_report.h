@@ -9,6 +9,6 @@ std::string survey_as_json(const AirSurvey& survey);
 std::string survey_as_text(const AirSurvey& survey);
 
 /// Why no block was heard, as a sentence.
-std::string explain_silence(const wire::ReceiverCounters& counters);
+std::string explain_silence(const Reception& counters);
 
 }  // namespace kestrel::inspect

@@ -1,0 +1,41 @@
+// Reads air format 1, which release 0.1.0 sent, so that its recordings still open. Nothing else reads it.
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "tools/inspect/air_reader.h"
+
+namespace kestrel::inspect::format1 {
+
+class BlockReader final : public AirReader {
+ public:
+  explicit BlockReader(const AirSource& source) : source_(source) {}
+
+  std::optional<BlockAired> receive(ByteView datagram, Instant arrival) override;
+  [[nodiscard]] Reception reception() const override { return reception_; }
+
+ private:
+  struct Packet;
+  struct Seal;
+  /// A block's id, its count of data packets and their size: a packet of another shape is gathered apart.
+  using Shape = std::tuple<std::uint64_t, std::size_t, std::size_t>;
+  struct Gathered {
+    std::map<std::uint8_t, Bytes> shards;
+    Instant last_arrival;
+    bool read = false;  ///< It stays for a while, to take its spare parity.
+  };
+
+  std::optional<Packet> read_packet(ByteView datagram);
+  std::optional<BlockAired> open(const Packet& packet, const Gathered& block);
+  bool verify(std::uint64_t block, const Seal& seal);
+  void forget_idle_blocks(Instant now);
+
+  AirSource source_;
+  std::optional<wire::PublicKey> key_;
+  std::uint32_t key_serial_ = 0;
+  std::map<Shape, Gathered> blocks_;
+  Reception reception_;
+};
+
+}  // namespace kestrel::inspect::format1
