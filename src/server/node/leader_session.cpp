@@ -67,6 +67,8 @@ sequencer::Entry LeaderSession::compose(const failover::Append& order) {
                                      std::max(entry.commit.time - state_machine.time(), Duration::zero()));
   entry.commit.silent_publishers =
       node_.publishers.silent(state_machine.silent_publishers(), now, node_.access.removed());
+  entry.commit.silent_scopes =
+      node_.publishers.scopes(entry.commit.silent_publishers, state_machine.store().schema());
   node_.transmitter.with_broadcaster([&](const broadcast::Broadcaster& broadcaster) {
     entry.commit.mark = broadcaster.wants_mark(entry.commit.time);
   });

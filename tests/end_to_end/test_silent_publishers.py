@@ -1,0 +1,54 @@
+"""A silent publisher is named in the answers that it could change, and in no others."""
+
+import pytest
+
+from harness import wait_until
+from server_rig import edit_settings
+
+RIGHTS = {
+    "keys": 'key_prefixes = ["K01"]',
+    "fields": 'fields = ["volume"]',
+    "both": 'key_prefixes = ["K02", "X"]\nfields = ["bid"]',
+}
+
+
+@pytest.fixture(scope="module")
+def terminal(make_module_feed, tmp_path_factory):
+    import kestrel
+
+    feed = make_module_feed("--publisher", ",".join(RIGHTS), start=False)
+    for name, rights in RIGHTS.items():
+        edit_settings(
+            feed.servers[0], f'^name = "{name}"', f'name = "{name}"\nsilence_deadline_ms = 100\n{rights}'
+        )
+    feed.start()
+    wait_until(lambda: len(feed.servers[0].status()["silent_publishers"]) == len(RIGHTS))
+    with kestrel.Terminal(feed.terminal_config, state_folder=tmp_path_factory.mktemp("state")) as opened:
+        yield opened
+
+
+@pytest.mark.parametrize(
+    "keys, fields, silent",
+    [
+        (["K0001"], ["bid"], []),
+        (["K0001", "K0100"], ["bid"], ["keys"]),
+        (["K0001"], None, ["fields"]),
+        (["K0200"], ["ask"], []),
+        (["K0200"], ["ask", "bid"], ["both"]),
+        (["X"], ["ask"], ["both", "fields"]),  # Either could list this absent key.
+    ],
+)
+def test_a_read_names_those_that_could_change_it(terminal, keys, fields, silent):
+    assert terminal.read(keys, fields).stamp.silent_publishers == silent
+
+
+@pytest.mark.parametrize("prefix, silent", [("K0", sorted(RIGHTS)), ("K010", ["fields", "keys"])])
+def test_a_scan_names_those_that_could_list_a_key(terminal, prefix, silent):
+    assert terminal.scan(prefix, ["ask"], limit=2).stamp.silent_publishers == silent
+
+
+def test_a_transaction_names_those_of_all_its_reads(terminal):
+    _, stamp = terminal.transact(
+        lambda reads: [reads.read([key], ["bid"]) for key in ("K0100", "K0200", "K0001")]
+    )
+    assert stamp.silent_publishers == ["both", "keys"]
