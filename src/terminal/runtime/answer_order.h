@@ -18,6 +18,14 @@ class AnswerOrder {
  public:
   [[nodiscard]] std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
 
+  /// Every version wakes every watch. They queue among themselves first, so a read waits for one, not for
+  /// all.
+  struct WatchLock {
+    std::unique_lock<std::mutex> turn;
+    std::unique_lock<std::mutex> order;
+  };
+  [[nodiscard]] WatchLock lock_for_watch() { return {std::unique_lock(watches_), lock()}; }
+
   /// Whether an answer may leave now. If so, no earlier version may follow.
   bool admit(const Stamp& stamp) {
     if (position_of(stamp) < latest_) return false;
@@ -42,6 +50,7 @@ class AnswerOrder {
   }
 
  private:
+  std::mutex watches_;
   std::mutex mutex_;
   Position latest_;
   std::thread::id holder_;

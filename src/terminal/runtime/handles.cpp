@@ -34,7 +34,7 @@ std::optional<WatchUpdate> changes_in(Answer answer, std::optional<Answer>& told
 }
 
 std::optional<WatchUpdate> news_of(Watch::Inner& watch) {
-  const auto lock = watch.state->order.lock();
+  const auto lock = watch.state->order.lock_for_watch();
   const bool was_live = watch.told && watch.told->readiness == Readiness::kLive;
   if (was_live && still_live_at(*watch.state, watch.told_position)) return {};
   runtime::Attempt<Answer> outcome = watch.read.try_to_give();

@@ -1,0 +1,38 @@
+#include "terminal/runtime/answer_order.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+
+namespace kestrel::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(AnswerOrder, AReadDoesNotQueueBehindEveryWatch) {
+  constexpr int kWatches = 100;
+  AnswerOrder order;
+  int served = 0;
+  std::latch started(kWatches);
+  std::vector<std::jthread> watches;
+  watches.reserve(kWatches);
+  auto held = order.lock();
+  for (int watch = 0; watch < kWatches; ++watch) {
+    watches.emplace_back([&] {
+      started.count_down();
+      const auto lock = order.lock_for_watch();
+      std::this_thread::sleep_for(10ms);
+      ++served;
+    });
+  }
+  started.wait();
+  std::this_thread::sleep_for(50ms);
+  held.unlock();
+  std::this_thread::sleep_for(5ms);
+  held.lock();
+  EXPECT_LT(served, kWatches / 2);
+  held.unlock();
+}
+
+}  // namespace
+}  // namespace kestrel::runtime
