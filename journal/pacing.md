@@ -40,3 +40,9 @@ small a queue.
 
 The few losses are probably the shaper's own late timers. A shaper modelled on the kernel's stamps of the same sender, in
 `test_links.py`, stays under 16 KB.
+
+## Many receivers on one machine
+
+The batching is now the relay's, or the bench link's. With a load average of 80, a relay gave 38.9 Mbit/s to 1,000 sockets
+in batches of 6 packets, on half a core, and dropped none. An earlier run, as busy, dropped 5% as too old. The bench ran
+260 terminals at 39.0 Mbit/s, with no packet above the rate and none dropped by the kernel.
