@@ -37,12 +37,6 @@ constexpr std::size_t previous_boundary(std::string_view text, std::size_t at) {
   return at;
 }
 
-/// From `at` up to and including the next space, or to the end.
-constexpr std::string_view spaced_word(std::string_view text, std::size_t at) {
-  const std::size_t space = text.find(' ', at);
-  return text.substr(at, space == std::string_view::npos ? space : space + 1 - at);
-}
-
 constexpr std::size_t common_prefix(std::string_view one, std::string_view other) {
   return static_cast<std::size_t>(std::ranges::mismatch(one, other).in1 - one.begin());
 }

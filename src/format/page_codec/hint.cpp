@@ -39,6 +39,20 @@ Guess Guesser::next(const std::int64_t* numbers, int row) {
       return beside_previous(remembered_ = row < 2 ? previous : std::min(remembered_, previous));
     case Hint::Kind::kSuccessor:
       return successor(row);
+    case Hint::Kind::kMean:
+      remembered_ =
+          row < 2 ? previous
+                  : wrapping_add(remembered_, wrapping_subtract(previous, remembered_) >> (row < 4 ? 1 : 2));
+      return beside_previous(remembered_);
+    case Hint::Kind::kLastNonZero:
+      remembered_ = previous != 0 ? previous : remembered_;
+      return {remembered_, static_cast<std::uint8_t>(bits::width_of(bits::magnitude_of(remembered_)))};
+    case Hint::Kind::kGeometric:
+      return beside_previous(scale(factor(own_, 1), factor(own_, 1), factor(own_, 2)));
+    case Hint::Kind::kGeometricInPairs:
+      return beside_previous(scale(factor(own_, 2), factor(own_, 2), factor(own_, 4)), 2);
+    case Hint::Kind::kScaledInPairs:
+      return beside_previous(scale(factor(own_, 2), factor(first_, 0), factor(first_, 2)), 2);
     case Hint::Kind::kScaled:
       return in_proportion(factor(first_, 0), factor(first_, 1));
     case Hint::Kind::kProduct:
@@ -51,12 +65,16 @@ Guess Guesser::next(const std::int64_t* numbers, int row) {
   return {};
 }
 
-Guess Guesser::beside_previous(std::int64_t number) const {
-  return {number, static_cast<std::uint8_t>(bits::width_of(distance(number, at(own_, 1))))};
+Guess Guesser::beside_previous(std::int64_t number, int back) const {
+  return {number, static_cast<std::uint8_t>(bits::width_of(distance(number, at(own_, back))))};
 }
 
-Guess Guesser::in_proportion(double now, double before) const {
-  return beside_previous(scale(static_cast<double>(at(own_, 1)), now, before));
+Guess Guesser::in_proportion(double now, double before) {
+  if (before != 0 && at(own_, 1) != 0) {
+    remembered_ = at(own_, 1);
+    basis_ = before;
+  }
+  return beside_previous(scale(static_cast<double>(remembered_), now, basis_));
 }
 
 Guess Guesser::typical_gap() const {

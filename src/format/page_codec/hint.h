@@ -7,13 +7,18 @@ namespace kestrel::page_codec {
 
 struct Hint {
   enum class Kind : std::uint8_t {
-    kHighest,       ///< The largest so far: "now", in a column of update times.
-    kLowest,        ///< The smallest so far.
-    kSuccessor,     ///< What followed the previous number when it last appeared: ladders that repeat.
-    kScaled,        ///< In the same proportion to `first` as in the row before.
-    kProduct,       ///< In the same proportion to `first` times `second` as in the row before.
-    kTypicalGap,    ///< `first`, plus the median of the last three gaps from it.
-    kInterpolated,  ///< On the line through the two recent rows that are nearest in `first`.
+    kHighest,           ///< The largest so far: "now", in a column of update times.
+    kLowest,            ///< The smallest so far.
+    kSuccessor,         ///< What followed the previous number when it last appeared: ladders that repeat.
+    kMean,              ///< A running mean: noise around a level.
+    kLastNonZero,       ///< For a column in which zero stands for nothing.
+    kGeometric,         ///< In the same proportion to the row before as that was to its own.
+    kGeometricInPairs,  ///< The same for every second row: calls and puts that alternate.
+    kScaled,            ///< In the same proportion to `first` as in the last row where neither was zero.
+    kScaledInPairs,     ///< In the same proportion to `first` as two rows before.
+    kProduct,           ///< As kScaled, for `first` times `second`.
+    kTypicalGap,        ///< `first`, plus the median of the last three gaps from it.
+    kInterpolated,      ///< On the line through the two recent rows that are nearest in `first`.
   };
   Kind kind = Kind::kHighest;
   int first = 0;  ///< Columns.
@@ -43,8 +48,8 @@ class Guesser {
 
  private:
   [[nodiscard]] std::int64_t at(int offset, int back) const { return numbers_[offset - back * stride_]; }
-  [[nodiscard]] Guess beside_previous(std::int64_t number) const;
-  [[nodiscard]] Guess in_proportion(double now, double before) const;
+  [[nodiscard]] Guess beside_previous(std::int64_t number, int back = 1) const;
+  Guess in_proportion(double now, double before);
   [[nodiscard]] Guess typical_gap() const;
   Guess successor(int row);
   Guess interpolated(int row);
@@ -55,9 +60,10 @@ class Guesser {
   int second_ = 0;
   int stride_ = 0;
   const std::int64_t* numbers_ = nullptr;
-  std::int64_t remembered_ = 0;  ///< The extreme so far, or the last guess.
+  std::int64_t remembered_ = 0;  ///< A number of an earlier row, or the last guess.
   std::uint64_t tolerance_ = 0;  ///< A larger miss means that the rows follow a new line.
   int line_start_ = 0;
+  double basis_ = 0;                           ///< What `remembered_` was in proportion to.
   std::array<std::uint8_t, 256> followers_{};  ///< By the hash of a number, the row that came after it.
 };
 

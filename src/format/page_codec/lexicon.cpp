@@ -1,15 +1,19 @@
 #include "format/page_codec/lexicon.h"
 
 #include "format/page_codec/list_io.h"
+#include "format/page_codec/text_column.h"
 
 namespace kestrel::page_codec {
 
-Lexicon::Lexicon(const std::vector<std::string>& words) : table_(std::bit_ceil(3 * words.size())) {
+Lexicon::Lexicon(const std::vector<std::string>& words) : table_(std::bit_ceil(2 * words.size())) {
+  starts_.reserve(words.size() + 1);
   for (const std::string& word : words) {
     characters_ += word;
     starts_.push_back(static_cast<std::uint32_t>(characters_.size()));
     table_[place_of(word)] = static_cast<std::uint16_t>(size());
   }
+  if (!words.empty()) characters_.append(TextColumn::kSlack, '\0');
+  characters_.shrink_to_fit();
 }
 
 Lexicon::Lexicon(Reader& in, std::size_t most_words)

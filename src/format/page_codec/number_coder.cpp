@@ -1,9 +1,16 @@
 #include "format/page_codec/number_coder.h"
 
+#include <numeric>
+
 namespace kestrel::page_codec {
 namespace {
 
 using Model = NumberModel;
+
+/// A step is stated as the place of its highest bit, and the bits below that.
+constexpr int kStepWidthBits = 6;
+/// How far the encoder looks ahead for a grid of the page's own.
+constexpr int kOwnGridRows = 48;
 
 /// Zero for no value, then an exact prediction, the shortcuts, and ever larger residuals.
 constexpr auto kOutcomes = [] {
@@ -24,12 +31,12 @@ constexpr auto kOutcomes = [] {
 /// that storing a trait may change anything in memory, but knows better about a local variable.
 class NumberCoder::Cell {
  public:
-  Cell(const NumberModel& model, Sheet& sheet, int row)
+  Cell(const NumberModel& model, const Grids& grids, Sheet& sheet, int row)
       : numbers(sheet.numbers(row)),
         traits(sheet.traits(row)),
         model_(model),
         layout_(sheet.layout),
-        grids_(model.grids),
+        grids_(grids.data()),
         own_number_(layout_.number(model.column)),
         own_traits_(layout_.trait(model.column, 0)),
         first_grid_trait_(model.grid_leader ? layout_.trait(*model.grid_leader, kGrain)
@@ -40,17 +47,12 @@ class NumberCoder::Cell {
   }
   [[nodiscard]] std::size_t grid_index() const { return grid_index_; }
   [[nodiscard]] const bits::Grid& grid() const { return grids_[grid_index_]; }
-  [[nodiscard]] bool is_regrid(std::size_t symbol) const {
-    return symbol - Model::kFirstRegrid < grids_.size();
-  }
+  static bool is_regrid(std::size_t symbol) { return symbol - Model::kFirstRegrid <= Model::kMaxGrids; }
   [[nodiscard]] std::int64_t predicted_steps(std::size_t choice) const {
     return grid().steps_near(model_.predictors[choice](numbers));
   }
 
-  void open() {
-    const std::size_t index = traits[first_grid_trait_];
-    set_grid(index < grids_.size() ? index : 0, false);
-  }
+  void open() { set_grid(traits[first_grid_trait_], false); }
 
   void set_grid(std::size_t index, bool regridded) {
     grid_index_ = index;
@@ -99,14 +101,20 @@ class NumberCoder::Cell {
  private:
   const NumberModel& model_;
   SheetShape layout_;
-  std::span<const bits::Grid> grids_;
+  const bits::Grid* grids_;
   std::ptrdiff_t own_number_;
   std::ptrdiff_t own_traits_;
   std::ptrdiff_t first_grid_trait_;
   std::size_t grid_index_ = 0;
 };
 
+constexpr NumberCoder::Grids NumberCoder::kFinestGrids = [] {
+  return std::apply([](auto... zeros) { return Grids{bits::Grid(zeros + 1)...}; },
+                    std::array<int, Model::kMaxGrids + 1>{});
+}();
+
 NumberCoder::NumberCoder(const NumberModel& model, Sheet& sheet) : model_(model), sheet_(sheet) {
+  std::ranges::copy(model.grids, grids_.begin());
   for (int row = -kRowsBack; row < 0; ++row)
     sheet.numbers(row)[sheet.layout.number(model.column)] = model.seed;
   for (std::size_t hint = 0; hint < model.hints.size(); ++hint) {
@@ -148,14 +156,45 @@ inline std::size_t NumberCoder::best_grid(int row, std::size_t current) const {
   return fits ? std::max(current, coarsest) : coarsest;
 }
 
-inline Symbol NumberCoder::encode_number(SymbolWriter& out, Cell& cell, int row) {
-  const Symbol shortcut = cell.find_shortcut();
-  if (const std::size_t grid = best_grid(row, cell.grid_index());
-      grid != cell.grid_index() && shortcut == Model::kAbsent) {
+/// A step that saves more on the coming rows, beside the `rival` step, than it costs to state. Or else zero.
+std::int64_t NumberCoder::own_step(int row, std::int64_t rival) const {
+  const int own = sheet_.layout.number(model_.column);
+  std::uint64_t divisor = 0;
+  std::uint64_t best = 0;
+  int best_saving = kStepWidthBits * 3;
+  for (int later = row, numbers = 0; later < std::min(sheet_.rows(), row + kOwnGridRows); ++later) {
+    const std::int64_t number = sheet_.numbers(later)[own];
+    if (number == 0 || (later > row && number == sheet_.numbers(later - 1)[own])) continue;
+    divisor = std::gcd(divisor, bits::magnitude_of(number));
+    if (divisor > INT64_MAX || divisor / 2 < static_cast<std::uint64_t>(rival)) break;
+    const auto width = static_cast<int>(bits::width_of(divisor));
+    const int saving = ++numbers * (width - static_cast<int>(bits::width_of(rival))) - width;
+    if (numbers > 2 && saving > best_saving) std::tie(best, best_saving) = std::pair(divisor, saving);
+  }
+  return static_cast<std::int64_t>(best);
+}
+
+inline void NumberCoder::choose_grid(SymbolWriter& out, Cell& cell, int row) {
+  std::size_t grid = cell.grid_index();
+  if (grid != Model::kMaxGrids || !cell.grid().holds(cell.number()))
+    grid = best_grid(row, grid < model_.grids.size() ? grid : 0);
+  if (const std::int64_t step = model_.own_grids ? own_step(row, grids_[grid].step()) : 0; step != 0) {
+    out.put(model_.tree, cell.traits, Model::kOwnGrid);
+    const unsigned bit_count = bits::width_of(step) - 1;
+    out.bits(bit_count, kStepWidthBits);
+    out.bits(bits::low_bits(step, bit_count), bit_count);
+    grids_.back() = bits::Grid(step);
+    cell.set_grid(Model::kMaxGrids, true);
+  } else if (grid != cell.grid_index()) {
     out.put(model_.tree, cell.traits, Model::kFirstRegrid + grid);
     cell.set_grid(grid, true);
   }
-  const bool on_grid = (on_grids_[row] >> cell.grid_index() & 1U) != 0;
+}
+
+inline Symbol NumberCoder::encode_number(SymbolWriter& out, Cell& cell, int row) {
+  const Symbol shortcut = cell.find_shortcut();
+  if (shortcut == Model::kAbsent) choose_grid(out, cell, row);
+  const bool on_grid = cell.grid().holds(cell.number());
   const std::int64_t steps = cell.grid().steps_to(cell.number());
   const auto spell = [&](std::size_t choice) {
     const std::int64_t residual = wrapping_subtract(steps, cell.predicted_steps(choice));
@@ -167,7 +206,7 @@ inline Symbol NumberCoder::encode_number(SymbolWriter& out, Cell& cell, int row)
 
 [[gnu::flatten]] void NumberCoder::encode(SymbolWriter& out, const Column& column, int begin, int end) {
   if (begin == 0) load(column);
-  Cell cell(model_, sheet_, begin);
+  Cell cell(model_, grids_, sheet_, begin);
   for (int row = begin; row < end; ++row) {
     cell.open();
     guess(cell, row);
@@ -180,13 +219,18 @@ inline Symbol NumberCoder::encode_number(SymbolWriter& out, Cell& cell, int row)
 [[gnu::flatten]] void NumberCoder::decode(SymbolReader& in, int begin, int end) {
   const ContextTree& tree = model_.tree;
   SymbolReader symbols = in;
-  Cell cell(model_, sheet_, begin);
+  Cell cell(model_, grids_, sheet_, begin);
   for (int row = begin; row < end; ++row) {
     cell.open();
     guess(cell, row);
     const ContextTree::Leaf* leaf = &tree.find(cell.traits);
     std::size_t symbol = symbols.get(tree, *leaf);
-    if (cell.is_regrid(symbol)) {
+    if (Cell::is_regrid(symbol)) {
+      if (symbol == Model::kOwnGrid) {
+        const auto bit_count = static_cast<unsigned>(symbols.bits(kStepWidthBits) % 63);
+        grids_.back() =
+            bits::Grid(static_cast<std::int64_t>(std::uint64_t{1} << bit_count | symbols.bits(bit_count)));
+      }
       cell.set_grid(symbol - Model::kFirstRegrid, true);
       leaf = &tree.find(cell.traits);
       symbol = symbols.get(tree, *leaf);

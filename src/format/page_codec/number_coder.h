@@ -21,14 +21,21 @@ class NumberCoder {
 
  private:
   class Cell;
+  /// The model's, then the finest in any places that are left, and last the page's own.
+  using Grids = std::array<bits::Grid, NumberModel::kMaxGrids + 1>;
+
+  static const Grids kFinestGrids;
 
   void load(const Column& column);
   void guess(const Cell& cell, int row);
   [[nodiscard]] std::size_t best_grid(int row, std::size_t current) const;
+  [[nodiscard]] std::int64_t own_step(int row, std::int64_t rival) const;
+  void choose_grid(SymbolWriter& out, Cell& cell, int row);
   Symbol encode_number(SymbolWriter& out, Cell& cell, int row);
 
   const NumberModel& model_;
   Sheet& sheet_;
+  Grids grids_ = kFinestGrids;
   std::array<Guesser, kMaxHints> guessers_;
   std::array<std::uint8_t, kSlotsPerPage> on_grids_;  ///< For each row, a bit for each grid that it lies on.
 };

@@ -56,6 +56,7 @@ void write_model(Writer& out, const NumberModel& model) {
   out.varint(model.grid_leader ? 1 : 0);
   if (model.grid_leader) out.varint(*model.grid_leader);
   out.varint(model.grid_run);
+  out.varint(model.own_grids ? 1 : 0);
   write_list(out, model.hints, [&](const Hint& hint) { write_hint(out, hint); });
   write_list(out, model.echoes, [&](int offset) { out.signed_varint(offset); });
   write_list(out, model.favourites, [&](std::int64_t number) { out.signed_varint(number); });
@@ -71,6 +72,7 @@ NumberModel read_number_model(Reader& in, const KnownCells& known) {
     throw FormatError("a column lacks the finest grid");
   if (read_up_to(in, true)) model.grid_leader = known.read_earlier_column(in, false);
   model.grid_run = in.bounded(kSlotsPerPage);
+  model.own_grids = read_up_to(in, true);
   model.hints = read_list(in, kMaxHints, [&] { return read_hint(in, known); });
   const std::size_t guesses = model.hints.size();
   model.echoes = read_list(in, NumberModel::kMaxEchoes, [&] { return known.read_number(in, guesses); });

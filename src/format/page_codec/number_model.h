@@ -39,7 +39,9 @@ struct NumberModel {
   // The symbols.
   static constexpr Symbol kAbsent = 0;
   static constexpr Symbol kFirstRegrid = 1;  ///< Changes the grid. Another symbol follows.
-  static constexpr Symbol kFirstEcho = kFirstRegrid + kMaxGrids;
+  /// Moves to a grid of the page's own. Its step follows, and then another symbol.
+  static constexpr Symbol kOwnGrid = kFirstRegrid + kMaxGrids;
+  static constexpr Symbol kFirstEcho = kOwnGrid + 1;
   static constexpr Symbol kFirstFavourite = kFirstEcho + kMaxEchoes;
   static constexpr Symbol kFirstResidual = kFirstFavourite + kMaxFavourites;  ///< In steps of the grid.
 
@@ -54,6 +56,7 @@ struct NumberModel {
   std::vector<bits::Grid> grids = {bits::Grid()};  ///< Ascending from 1.
   std::optional<int> grid_leader;  ///< The column whose grid is tried first, if not the row before's.
   std::size_t grid_run = 1;        ///< How many rows must lie on a coarser grid to move to it. 0: never.
+  bool own_grids = false;  ///< Whether to look for grids that only a run of rows has, such as a lot size.
   std::vector<Hint> hints;
   std::vector<int> echoes;               ///< The offsets of numbers that this one often equals.
   std::vector<std::int64_t> favourites;  ///< Frequent numbers, ascending.

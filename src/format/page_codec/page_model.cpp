@@ -32,6 +32,14 @@ Bytes write_page_model(const PageModel& model) {
     std::visit([&](const auto& held) { out.varint(held.column); }, column);
     std::visit([&](const auto& held) { write_model(out, held); }, column);
   });
+  std::vector<const Lexicon*> lists;
+  for (const ColumnModel& column : model.columns) {
+    const auto* texts = std::get_if<TextModel>(&column);
+    if (texts == nullptr) continue;
+    out.varint(texts->words.size() != 0 ? 1 : 0);
+    if (texts->words.size() != 0) lists.push_back(&texts->words);
+  }
+  write_word_lists(out, lists);
   return bytes;
 }
 
@@ -45,6 +53,12 @@ PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes) {
     if (model.textual[known.read_next_column(in)]) return read_text_model(in, known);
     return read_number_model(in, known);
   });
+  std::vector<Lexicon*> lists;
+  for (ColumnModel& column : model.columns) {
+    auto* texts = std::get_if<TextModel>(&column);
+    if (texts != nullptr && read_up_to(in, true)) lists.push_back(&texts->words);
+  }
+  read_word_lists(in, lists);
   if (!in.done() || (!model.columns.empty() && model.columns.size() != fields.size())) {
     throw FormatError("the page model does not match its fields");
   }

@@ -11,18 +11,18 @@ namespace kestrel::page_codec {
 /// One-byte summaries of a cell, which context trees ask about.
 enum CellTrait : std::uint8_t {
   kOutcome,  ///< How it was spelled. Zero for no value.
-  kLevel,    ///< A number's size, or a text's label.
+  kLevel,    ///< A number's size, or a text's label or first character.
   kChange,   ///< How it differs from the row before.
   kGrain,    ///< A number's grid, or a text's length.
   kCellTraits
 };
 
 /// Each row's traits begin with a few that belong to whichever cell is being coded.
-inline constexpr int kLocalTraits = 12;
+inline constexpr int kLocalTraits = 14;
 /// So do its numbers: the guesses of the column's hints.
 inline constexpr int kMaxHints = 2;
 inline constexpr int kLocalNumbers = kMaxHints;
-inline constexpr int kRowsBack = 4;
+inline constexpr int kRowsBack = 6;
 
 /// Where things lie in a sheet, relative to the current row.
 struct SheetShape {

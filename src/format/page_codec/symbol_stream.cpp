@@ -41,11 +41,18 @@ Bytes SymbolWriter::finish() const {
   return bytes;
 }
 
-double SymbolWriter::bit_count() const {
-  double bits = 0;
-  for (const Step& step : steps_)
-    bits += static_cast<float>(step.precision) - std::log2(static_cast<float>(step.size));
-  return bits;
+double SymbolWriter::bit_count() {
+  while (counted_steps_ < steps_.size()) {
+    // One logarithm serves as many sizes as a double can multiply.
+    double product = 1;
+    for (const std::size_t end = std::min(steps_.size(), counted_steps_ + 64); counted_steps_ < end;
+         ++counted_steps_) {
+      product *= steps_[counted_steps_].size;
+      counted_bits_ += steps_[counted_steps_].precision;
+    }
+    counted_bits_ -= std::log2(product);
+  }
+  return counted_bits_;
 }
 
 SymbolReader::SymbolReader(ByteView bytes) : next_(kNoWord.data()), end_(next_) {

@@ -48,7 +48,7 @@ class SymbolWriter {
   [[nodiscard]] Bytes finish() const;
 
   /// All that has been written, give or take the byte that finish() adds.
-  [[nodiscard]] double bit_count() const;
+  [[nodiscard]] double bit_count();
 
  private:
   /// A share of the range from 0 to 2 ^ `precision`.
@@ -66,6 +66,8 @@ class SymbolWriter {
 
   std::span<Examples> examples_;
   std::vector<Step> steps_;
+  std::size_t counted_steps_ = 0;
+  double counted_bits_ = 0;
 };
 
 /// Any bytes give some symbols, and never run out.

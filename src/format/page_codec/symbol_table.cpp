@@ -2,55 +2,86 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
+
+#include "format/bits/bit_stream.h"
 
 namespace kestrel::page_codec {
 
-SymbolTable::SymbolTable(const SymbolCounts& counts, std::uint32_t escape_parts) {
+namespace {
+
+// A table is written as its counts, rounded to ranks. Counts below 8 have a rank each, and then each doubling
+// has 4, which wastes about a 500th of a bit on each symbol.
+constexpr unsigned kMostRank = 4 * 30 + 3;
+constexpr unsigned kRankOrder = 1;
+
+constexpr std::uint64_t count_of(unsigned rank) {
+  return rank < 4 ? rank : std::uint64_t{4 + rank % 4} << (rank / 4 - 1);
+}
+
+constexpr unsigned rank_of(std::uint64_t count) {
+  if (count < 8) return static_cast<unsigned>(count);
+  const unsigned shift = bits::width_of(count) - 3;
+  return std::min(kMostRank, 4 * shift + static_cast<unsigned>(((count >> (shift - 1)) + 1) / 2));
+}
+
+Bytes spell_table(const SymbolCounts& counts, unsigned escape_bits) {
+  bits::BitWriter out;
+  out.golomb(counts.size() - std::ranges::count(counts, 0U), 2);
+  out.bits(escape_bits, 4);
+  std::int64_t last_rank = 0;
+  for (std::size_t symbol = 0, next = 0; symbol < counts.size(); ++symbol) {
+    if (counts[symbol] == 0) continue;
+    const std::int64_t rank = rank_of(counts[symbol]);
+    out.golomb(symbol - std::exchange(next, symbol + 1));
+    out.golomb(zigzag(rank - std::exchange(last_rank, rank)), kRankOrder);
+  }
+  return {out.bytes().begin(), out.bytes().end()};
+}
+
+}  // namespace
+
+SymbolTable::SymbolTable(const SymbolCounts& counts, unsigned escape_bits)
+    : SymbolTable(spell_table(counts, escape_bits)) {}
+
+SymbolTable::SymbolTable(Reader& in) : SymbolTable(in.sized()) {}
+
+SymbolTable::SymbolTable(ByteView spelled) : spelled_(spelled.begin(), spelled.end()) {
+  if (spelled.empty()) {
+    finish(0);
+    return;
+  }
+  bits::BitReader in(spelled);
+  std::vector<std::uint64_t> counts(in.bounded(kAlphabetSize, 2));
+  const std::uint64_t spare = kCertainty - counts.size() - (kCertainty / 2 >> in.bits(4));
+  std::size_t rank = 0;
+  for (std::size_t next = 0; std::uint64_t & count : counts) {
+    next += in.bounded(kAlphabetSize) + 1;
+    rank += unzigzag(in.golomb(kRankOrder));
+    if (next > kAlphabetSize || rank > kMostRank) throw FormatError("a symbol table overflows");
+    entries_.push_back({static_cast<Symbol>(next - 1), 0});
+    count = count_of(static_cast<unsigned>(rank));
+  }
   // Symbols seen once tell how often a new one comes (Good and Turing).
   const std::uint64_t unseen = std::ranges::count(counts, 1U) / 2 + 1;
   const std::uint64_t total = std::accumulate(counts.begin(), counts.end(), unseen);
-  const std::uint64_t seen = counts.size() - std::ranges::count(counts, 0U);
-  const std::uint64_t spare = kCertainty - seen - kCertainty / escape_parts;
   std::uint64_t counted = 0;
-  const auto used = [&] { return static_cast<std::uint16_t>(counted * spare / total + entries_.size()); };
-  for (std::size_t symbol = 0; symbol < counts.size(); ++symbol) {
-    if (counts[symbol] == 0) continue;
-    entries_.push_back({static_cast<Symbol>(symbol), used()});
-    counted += counts[symbol];
-  }
-  finish(used());
+  for (std::size_t entry = 0; entry < counts.size(); counted += counts[entry++])
+    entries_[entry].start = static_cast<std::uint16_t>(counted * spare / total + entry);
+  finish(static_cast<std::uint32_t>(counted * spare / total + counts.size()));
 }
 
-SymbolTable::SymbolTable(Reader& in) {
-  std::size_t used = 0;
-  std::size_t next_symbol = 0;
-  for (auto left = in.bounded(kAlphabetSize); left > 0; --left) {
-    const std::size_t symbol = next_symbol + in.bounded(kAlphabetSize);
-    entries_.push_back({static_cast<Symbol>(symbol), static_cast<std::uint16_t>(used)});
-    used += in.bounded(kCertainty) + 1;
-    if (symbol >= kAlphabetSize || used >= kCertainty) throw FormatError("a symbol table overflows");
-    next_symbol = symbol + 1;
-  }
-  finish(used);
-}
-
-void SymbolTable::write(Writer& out) const {
-  out.varint(entries_.size() - 2);
-  std::size_t next_symbol = 0;
-  for (const Entry* entry = entries_.data(); entry->symbol != kEscape; ++entry) {
-    out.varint(entry->symbol - next_symbol);
-    out.varint(share(entry).size - 1);
-    next_symbol = entry->symbol + 1;
-  }
-}
+void SymbolTable::write(Writer& out) const { out.text(as_text(spelled_)); }
 
 void SymbolTable::finish(std::uint32_t used) {
   entries_.push_back({kEscape, static_cast<std::uint16_t>(used)});
   entries_.push_back({kEscape, kCertainty});
   entries_.shrink_to_fit();
+  guide_.resize(std::bit_ceil(2 * entries_.size()));
+  guide_shift_ = kProbabilityBits - static_cast<unsigned>(std::countr_zero(guide_.size()));
   std::uint16_t entry = 0;
-  for (std::size_t step = 0; step < kGuideSize; ++step) {
-    while (entries_[entry + 1].start <= step * kGuideStep) ++entry;
+  for (std::size_t step = 0; step < guide_.size(); ++step) {
+    while (entries_[entry + 1].start <= step << guide_shift_) ++entry;
     guide_[step] = entry;
   }
 }

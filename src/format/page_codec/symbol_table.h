@@ -29,8 +29,8 @@ class SymbolTable {
  public:
   /// Holds the escape alone.
   SymbolTable() { finish(0); }
-  /// The escape gets at least one part in `escape_parts`, for data that drifts away from the sample.
-  SymbolTable(const SymbolCounts& counts, std::uint32_t escape_parts);
+  /// The escape gets at least one part in 2 ^ (`escape_bits` + 1), for data that drifts away from the sample.
+  SymbolTable(const SymbolCounts& counts, unsigned escape_bits);
   /// Throws FormatError.
   explicit SymbolTable(Reader& in);
   void write(Writer& out) const;
@@ -42,21 +42,23 @@ class SymbolTable {
   }
 
   [[nodiscard]] Share share_at(std::uint32_t point) const {
-    const Entry* found = &entries_[guide_[point / kGuideStep]];
+    const Entry* found = &entries_[guide_[point >> guide_shift_]];
     found += found[1].start <= point ? 1 : 0;
     while (found[1].start <= point) ++found;
     return share(found);
   }
 
-  [[nodiscard]] std::size_t heap_bytes() const { return entries_.capacity() * sizeof(Entry); }
+  [[nodiscard]] std::size_t heap_bytes() const {
+    return entries_.capacity() * sizeof(Entry) + guide_.size() * sizeof(std::uint16_t) + spelled_.size();
+  }
 
  private:
   struct Entry {
     Symbol symbol;
     std::uint16_t start;
   };
-  static constexpr std::size_t kGuideSize = 64;
-  static constexpr std::size_t kGuideStep = kCertainty / kGuideSize;
+
+  explicit SymbolTable(ByteView spelled);
 
   static Share share(const Entry* entry) {
     return {entry->symbol, entry->start, static_cast<std::uint16_t>(entry[1].start - entry->start)};
@@ -64,8 +66,10 @@ class SymbolTable {
   /// Gives the escape all that lies above `used`.
   void finish(std::uint32_t used);
 
-  std::vector<Entry> entries_;                     ///< By symbol, then the escape, then an end marker.
-  std::array<std::uint16_t, kGuideSize> guide_{};  ///< The entry at which each step of the range begins.
+  std::vector<Entry> entries_;        ///< By symbol, then the escape, then an end marker.
+  std::vector<std::uint16_t> guide_;  ///< The entry at which each equal step of the range begins.
+  unsigned guide_shift_ = 0;
+  Bytes spelled_;
 };
 
 }  // namespace kestrel::page_codec

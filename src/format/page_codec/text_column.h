@@ -65,6 +65,13 @@ class TextColumn {
   /// `text` lies outside this column.
   void append(std::string_view text) { std::ranges::copy(text, extend(text.size()).begin()); }
 
+  /// The same, if kSlack more bytes can be read after it. It may put a space first.
+  void append_padded(std::string_view text, bool spaced = false) {
+    char* const to = extend(text.size() + (spaced ? 1 : 0)).data();
+    *to = ' ';
+    copy_loosely(text.data(), text.size(), to + (spaced ? 1 : 0));
+  }
+
   /// Appends part of a finished row. `from` is on the scale of Cell::begin.
   void repeat(std::size_t from, std::size_t count) {
     char* const to = extend(count).data();

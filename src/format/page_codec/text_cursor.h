@@ -63,6 +63,13 @@ class TextCursor {
     note(TextModel::kOpened, opened);
     note(TextModel::kLastPart, 255);
     note(TextModel::kLastWord, 255);
+    note(TextModel::kSecondLastWord, 255);
+  }
+
+  void note_word(std::size_t word) {
+    note(TextModel::kSecondLastWord, traits_[TextModel::kLastWord]);
+    note_capped(TextModel::kLastWord, word);
+    note(TextModel::kLastPart, part::kWord);
   }
 
   /// Sets the traits for whatever comes after `so_far`.
@@ -96,7 +103,7 @@ class TextCursor {
     const TextColumn::Cell& cell = texts_.cell(row_);
     const bool present = opened != opening::kAbsent;
     const std::array<std::uint8_t, kCellTraits> traits = {
-        static_cast<std::uint8_t>(opened), static_cast<std::uint8_t>(present ? cell.label + 1 : 0),
+        static_cast<std::uint8_t>(opened), static_cast<std::uint8_t>(present ? level_of(cell) : 0),
         static_cast<std::uint8_t>(same ? 0 : 1), static_cast<std::uint8_t>(std::min(cell.size, 255U))};
     std::memcpy(traits_ + own_traits_, traits.data(), traits.size());
   }
@@ -112,6 +119,13 @@ class TextCursor {
   int follower_ = 0;  ///< The row after the last one that ended like the one above, or else 0.
 
  private:
+  /// Labels come first, and then printable characters.
+  [[nodiscard]] std::size_t level_of(const TextColumn::Cell& cell) const {
+    if (cell.label != 0 || cell.size == 0) return cell.label + 1;
+    const auto first = static_cast<std::uint8_t>(texts_.text(row_).front());
+    return opening::kMaxWholes + 2 + std::clamp<std::size_t>(first, ' ', 127) - ' ';
+  }
+
   int find_follower() {
     const unsigned shift = 64 - 8 * model_.habits.follow_bytes;
     const std::uint64_t ending = texts_.ending(row_ - 1) >> shift;

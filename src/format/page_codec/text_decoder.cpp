@@ -77,16 +77,26 @@ inline void TextDecoder::read_part(SymbolReader& in, Symbol symbol) {
     require(index < model_.pieces.size());
     PieceBuffer buffer;
     texts_.append(spell_piece(model_.pieces[index], sheet_, row_, buffer));
-  } else if (symbol == part::kMatch) {
+  } else {
     const std::size_t from = in.bits(bits::width_of(texts_.past().size()));
     const std::size_t count = part::kShortestMatch + read_length(in, symbol);
     require(from + count <= texts_.past().size());
     texts_.repeat_past(from, count);
-  } else {
-    const Symbol word = in.get(tree(TextModel::kWord), traits_);
-    require(word < model_.words.size());
-    texts_.append(model_.words[word]);
-    note_capped(TextModel::kLastWord, word);
+  }
+}
+
+bool TextDecoder::read_words(SymbolReader& in) {
+  for (;;) {
+    const Symbol symbol = in.get(tree(TextModel::kWord), traits_);
+    if (symbol < word::kFirstClass) return symbol == word::kEnd;
+    require(symbol < word::kFirstClass + kWordClasses);
+    const std::size_t index = read_word(symbol - word::kFirstClass, in);
+    require(index < model_.words.size());
+    const std::string_view word = model_.words[index];
+    const auto before = static_cast<char>(model_.prose ? traits_[TextModel::kLastLetter] : 0);
+    texts_.append_padded(word, implies_space(before, word.front()));
+    note_word(index);
+    look_after({texts_.draft().data(), texts_.draft().size()});
   }
 }
 
@@ -103,8 +113,8 @@ void TextDecoder::read_parts(SymbolReader& in, Symbol opened) {
     const std::size_t size = texts_.draft().size();
     look_after({texts_.draft().data(), size});
     const Symbol symbol = in.get(tree(TextModel::kPart), traits_);
-    read_part(in, symbol);
-    if (symbol >= part::kFirstSuffix) return;
+    if (symbol != part::kWord) read_part(in, symbol);
+    if (symbol == part::kWord ? read_words(in) : symbol >= part::kFirstSuffix) return;
     require(texts_.draft().size() > size);
     note_capped(TextModel::kLastPart, symbol);
   }
@@ -128,7 +138,7 @@ inline void TextDecoder::build(SymbolReader& in, Symbol opened) {
   } else {
     const std::size_t index = opened - opening::kFirstWhole;
     require(index < model_.wholes.size());
-    texts_.append(model_.wholes[index]);
+    texts_.append_padded(model_.wholes[index]);
   }
 }
 

@@ -31,6 +31,8 @@ class TextDecoder : TextCursor {
   void follow();
   void read_parts(SymbolReader& in, Symbol opened);
   void read_part(SymbolReader& in, Symbol symbol);
+  /// Returns whether they end the cell.
+  bool read_words(SymbolReader& in);
   void read_run(SymbolReader& in, std::size_t count);
 };
 

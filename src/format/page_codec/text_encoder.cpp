@@ -133,11 +133,16 @@ bool TextEncoder::is_suffix(std::size_t at) const {
 
 TextEncoder::Part TextEncoder::find_word(std::size_t at) const {
   if (model_.words.size() == 0) return {};
-  const std::string_view spaced = bits::spaced_word(text_, at);
-  if (const auto word = model_.words.find(spaced)) return {part::kWord, spaced.size(), *word};
-  const std::string_view token = text_.substr(at, bits::next_boundary(text_, at) - at);
-  const auto word = token.size() < spaced.size() ? model_.words.find(token) : std::nullopt;
-  return word ? Part{part::kWord, token.size(), *word} : Part();
+  const auto [begin, choices] = word_choices(text_, at, model_.prose);
+  for (const std::string_view choice : choices) {
+    const auto word = choice.empty() ? std::nullopt : model_.words.find(choice);
+    if (!word) continue;
+    // The space is better spelled by itself if a piece can follow it.
+    if (begin != at && find_piece(begin).size + 1 >= std::max<std::size_t>(choice.size(), 2)) break;
+    return {part::kWord, begin - at + choice.size(), *word};
+  }
+  const auto space = begin != at ? model_.words.find(" ") : std::nullopt;
+  return space && find_piece(begin).size != 0 ? Part{part::kWord, 1, *space} : Part();
 }
 
 std::size_t TextEncoder::match_place(std::size_t at) const {
@@ -160,13 +165,18 @@ TextEncoder::Part TextEncoder::find_stay(std::size_t at) const {
   return size < kShortestStay ? Part() : Part{static_cast<Symbol>(part::kFirstStay + size - 1), size};
 }
 
-TextEncoder::Part TextEncoder::find_part(std::size_t at) const {
+TextEncoder::Part TextEncoder::find_piece(std::size_t at) const {
   Part best;
   for (std::size_t index = 0; index < model_.pieces.size(); ++index) {
     if (pieces_[index].size() > best.size && text_.substr(at).starts_with(pieces_[index])) {
       best = {static_cast<Symbol>(part::kFirstPiece + index), pieces_[index].size()};
     }
   }
+  return best;
+}
+
+TextEncoder::Part TextEncoder::find_part(std::size_t at) const {
+  Part best = find_piece(at);
   const bool has_piece = best.size != 0;
   if (const Part word = find_word(at); word.size > best.size + (has_piece ? 1 : 0)) best = word;
   const Part match = find_match(at);
@@ -175,6 +185,12 @@ TextEncoder::Part TextEncoder::find_part(std::size_t at) const {
 
 void TextEncoder::write_symbol(SymbolWriter& out, std::size_t symbol, std::size_t at) {
   look_after(text_.substr(0, at));
+  if (std::exchange(in_words_, symbol == part::kWord)) {
+    if (in_words_) return;
+    const bool ends = symbol == part::kFirstSuffix;
+    out.put(tree(TextModel::kWord), traits_, ends ? word::kEnd : word::kOtherPart);
+    if (ends) return;
+  }
   out.put(tree(TextModel::kPart), traits_, symbol);
 }
 
@@ -187,8 +203,9 @@ void TextEncoder::write_length(SymbolWriter& out, Symbol part, std::size_t lengt
 void TextEncoder::write_part(SymbolWriter& out, const Part& chosen, std::size_t at) {
   write_symbol(out, chosen.symbol, at);
   if (chosen.symbol == part::kWord) {
-    out.put(tree(TextModel::kWord), traits_, chosen.source);
-    note_capped(TextModel::kLastWord, chosen.source);
+    out.choose(tree(TextModel::kWord), traits_,
+               [&](std::size_t) { return spell_word(chosen.source, word::kFirstClass); });
+    note_word(chosen.source);
   } else if (chosen.symbol == part::kMatch) {
     out.bits(chosen.source, bits::width_of(texts_.past().size()));
     write_length(out, part::kMatch, chosen.size - part::kShortestMatch);
@@ -225,6 +242,8 @@ Symbol TextEncoder::write_parts(SymbolWriter& out) {
     const bool may_start = at == written || bits::is_boundary(text_, at);
     if (may_start && is_suffix(at) && (at == written || at + 1 < text_.size())) break;
     Part chosen = may_start ? find_part(at) : Part();
+    // One character is not worth breaking a run of letters for.
+    if (chosen.symbol == part::kWord && chosen.size == 1 && at != written) chosen = {};
     if (const Part stay = find_stay(at);
         stay.size + (chosen.symbol == part::kMatch ? kMatchHandicap : 0) > chosen.size && stay.size != 0)
       chosen = stay;

@@ -37,6 +37,7 @@ class TextEncoder : TextCursor {
   [[nodiscard]] std::optional<Step> find_step(int back) const;
   [[nodiscard]] std::pair<std::size_t, std::size_t> find_prefix() const;
   [[nodiscard]] Part find_part(std::size_t at) const;
+  [[nodiscard]] Part find_piece(std::size_t at) const;
   [[nodiscard]] Part find_word(std::size_t at) const;
   [[nodiscard]] Part find_match(std::size_t at) const;
   [[nodiscard]] Part find_stay(std::size_t at) const;
@@ -45,6 +46,7 @@ class TextEncoder : TextCursor {
 
   std::string_view text_;
   bool prefers_following_ = false;
+  bool in_words_ = false;  ///< The last part was a word.
   std::array<PieceBuffer, part::kMaxPieces> piece_buffers_;
   std::array<std::string_view, part::kMaxPieces> pieces_;
   std::array<std::uint32_t, 512> match_starts_{};  ///< By the hash of a few characters, where they last were.

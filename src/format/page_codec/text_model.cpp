@@ -19,7 +19,7 @@ void write_model(Writer& out, const TextModel& model) {
   out.varint(habits.follow_bytes);
   out.varint(static_cast<unsigned>(model.check));
   model.wholes.write(out);
-  model.words.write(out);
+  out.varint(model.prose ? 1 : 0);
   write_list(out, model.pieces, [&](const Piece& piece) {
     for (const unsigned number : {static_cast<unsigned>(piece.form), piece.detail, piece.scale})
       out.varint(number);
@@ -34,7 +34,7 @@ TextModel read_text_model(Reader& in, const KnownCells& known) {
                   .habits = {flag(), flag(), flag(), flag(), flag(), flag(), read_up_to(in, 8U)},
                   .check = read_up_to(in, CheckRule::kGtin),
                   .wholes = Lexicon(in, opening::kMaxWholes),
-                  .words = Lexicon(in, kAlphabetSize)};
+                  .prose = flag()};
   model.pieces = read_list(in, part::kMaxPieces, [&] {
     Piece piece{.form = read_up_to(in, Piece::Form::kDate),
                 .detail = read_up_to(in, Piece::kMaxDetail),

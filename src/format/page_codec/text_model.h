@@ -5,6 +5,7 @@
 #include "format/page_codec/known_cells.h"
 #include "format/page_codec/lexicon.h"
 #include "format/page_codec/text_piece.h"
+#include "format/page_codec/words.h"
 
 namespace kestrel::page_codec {
 
@@ -37,7 +38,7 @@ inline constexpr std::size_t kMaxRun = 32;
 inline constexpr std::size_t kMaxStay = 256;
 inline constexpr std::size_t kShortestMatch = 5;
 
-inline constexpr Symbol kWord = 0;   ///< The word's number follows.
+inline constexpr Symbol kWord = 0;   ///< One or more listed words follow.
 inline constexpr Symbol kMatch = 1;  ///< Earlier text of this page. Its place and length follow.
 inline constexpr Symbol kFirstPiece = 2;
 inline constexpr Symbol kFirstRun = kFirstPiece + kMaxPieces;  ///< One or more letters, which follow.
@@ -48,6 +49,13 @@ inline constexpr Symbol kFirstLastRun = kFirstSuffix + kMaxRun;
 inline constexpr Symbol kRaw = kFirstLastRun + kMaxRun;  ///< A length, and the bytes as plain bits.
 inline constexpr Symbol kRawAsAbove = kRaw + 1;          ///< The same, with the length of the row above.
 }  // namespace part
+
+/// The symbols that follow part::kWord.
+namespace word {
+inline constexpr Symbol kEnd = 0;        ///< The cell ends.
+inline constexpr Symbol kOtherPart = 1;  ///< A part follows.
+inline constexpr Symbol kFirstClass = 2;
+}  // namespace word
 
 /// Which spellings the encoder tries. Each costs a column that gains nothing from it.
 struct TextHabits {
@@ -71,6 +79,7 @@ struct TextModel {
     kOpened,
     kLastPart,
     kLastWord,
+    kSecondLastWord,
     kPosition,
     kRoomAbove,  ///< How much longer the row above is.
     kLastLetter,
@@ -88,7 +97,9 @@ struct TextModel {
   TextHabits habits;
   CheckRule check = CheckRule::kNone;
   Lexicon wholes;
-  Lexicon words;
+  bool prose = false;  ///< Spaces before words are implied.
+
+  Lexicon words;  ///< Written apart from the rest, with those of other columns.
   std::vector<Piece> pieces;
   std::array<ContextTree, kRoles> trees;
 

@@ -155,6 +155,8 @@ page_codec::NumberModel train_numbers(const Training& training,
   for (const int echo : echoes)
     contest.vary([&](page_codec::NumberModel& model) { model.echoes.push_back(echo); }, 0.99);
   vary_grids(contest, training, trained);
+  if (!contest.best().grid_leader)
+    contest.vary([](page_codec::NumberModel& model) { model.own_grids = true; }, 0.98);
   return contest.finish();
 }
 

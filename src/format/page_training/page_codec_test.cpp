@@ -213,6 +213,61 @@ TEST(PageCodec, FindsWhatColumnsHaveInCommon) {
   EXPECT_LT(per_row(13), 0.1);
 }
 
+/// One column of 200 rows.
+Page page_of(bool textual, const std::function<Value()>& next_value) {
+  Page page = {Column(textual)};
+  for (std::size_t slot = 0; slot < 200; ++slot) page.front().set(slot, next_value());
+  return page;
+}
+
+/// Trains on all pages but the last, and gives the bits that each row of that one takes.
+double bits_per_row(const std::vector<Page>& pages) {
+  std::vector<ColumnRefs> sample;
+  for (const Page& page : std::span(pages).first(pages.size() - 1)) sample.push_back(refs_of(page));
+  const Field field{"field", pages.front().front().textual ? FieldType::kText : FieldType::kInt};
+  const page_codec::PageCodec codec = train_page_codec({field}, sample, DecodeBudget::kRelaxed, 60'000);
+  EXPECT_EQ(round_trip(codec, pages.back()), pages.back());
+  EXPECT_EQ(page_codec::PageCodec::parse({field}, codec.serialize()).serialize(), codec.serialize());
+  return 8 * static_cast<double>(codec.encode(refs_of(pages.back())).size()) / 200;
+}
+
+TEST(PageCodec, FindsALotSizeThatEachPageHasToItself) {
+  SampleTable table(15);
+  std::vector<Page> pages(60);
+  for (Page& page : pages)
+    page = page_of(false, [&, lot = 1000 + table.below(9000)] { return lot * table.below(256); });
+  EXPECT_LT(bits_per_row(pages), 8.6);
+}
+
+TEST(PageCodec, ProseCostsLittleMoreThanTheChoiceOfItsWords) {
+  SampleTable table(16);
+  std::vector<std::string> words(4096);
+  for (std::string& word : words) word = table.letters(4 + table.below(6), 'a', 26);
+  const auto sentence = [&] {
+    std::string text = words[table.below(4096)];
+    for (int count = 1; count < 10; ++count) text += (count == 4 ? ", " : " ") + words[table.below(4096)];
+    return text;
+  };
+  std::vector<Page> pages(40);
+  for (Page& page : pages) page = page_of(true, sentence);
+  EXPECT_LT(bits_per_row(pages), 10 * 13.0) << "each word is one of 2 ^ 12";
+}
+
+TEST(PageCodec, RoundTripsEveryMixOfListedWordsSpacesAndPunctuation) {
+  SampleTable table(17);
+  const std::array<std::string, 12> tokens = {"Fund", "Trust ", " ", ", ", ".", "-",
+                                              "2029", "S.A.",   "é", "&",  "x", "of "};
+  const auto jumble = [&] {
+    std::string text;
+    for (std::int64_t left = table.below(9); left > 0; --left)
+      text += tokens[table.below(std::ssize(tokens))];
+    return text;
+  };
+  std::vector<Page> pages(30);
+  for (Page& page : pages) page = page_of(true, jumble);
+  EXPECT_LT(bits_per_row(pages), 40);
+}
+
 TEST(PageCodec, TrainingIsDeterministicAndSurvivesSerializing) {
   const Bytes model = trained().serialize();
   EXPECT_EQ(train(24, DecodeBudget::kRelaxed).serialize(), model);

@@ -1,6 +1,7 @@
 #include "format/page_training/page_trainer.h"
 
 #include <numeric>
+#include <utility>
 
 #include "format/page_codec/row_order.h"
 #include "format/page_codec/segment.h"
@@ -21,6 +22,7 @@ constexpr std::size_t kTrialShare =
 constexpr std::size_t kMaxRelatives = 14;
 
 constexpr std::size_t kLeastColumnBytes = 16;
+constexpr double kNumberAppetite = 2;
 
 // Work is counted in well-predicted numbers, which take about 15 ns each. A text counts as three.
 constexpr double kWorkPerByte = 3;
@@ -93,19 +95,38 @@ std::vector<int> choose_order(const std::vector<Field>& fields, Sample& sample, 
   return orders[std::ranges::min_element(sizes) - sizes.begin()];
 }
 
+/// How much of the model a column can put to use, beside the others. Long text needs long lists of words.
+double appetite(const Sample& sample, int column) {
+  if (!sample.pages.front().columns[column]->textual) return kNumberAppetite;
+  double characters = 0;
+  double rows = 0;
+  for (const SamplePage& page : std::span(sample.pages).first(sample.few)) {
+    for (std::string_view above; const std::uint8_t slot : page.sheet.slots) {
+      const std::string_view text = page.columns[column]->text(slot);
+      characters += static_cast<double>(text.size() - bits::common_prefix(text, std::exchange(above, text)));
+      ++rows;
+    }
+  }
+  return kNumberAppetite + characters / rows;
+}
+
 page_codec::PageModel train_within(const std::vector<Field>& fields, Sample& sample, DecodeBudget budget,
                                    std::size_t bytes) {
   page_codec::PageModel model = page_codec::plain_model(fields);
   const std::vector<int> order = choose_order(fields, sample, budget);
+  std::vector<double> appetites;
+  for (const int column : order) appetites.push_back(appetite(sample, column));
   std::vector<page_codec::NumberModel> trained_numbers;
   for (std::size_t place = 0; place < order.size(); ++place) {
-    // Most columns need far less than an even share of what is left, so each may take twice that.
+    // Most columns need far less than their share of what is left, so each may take nearly twice that.
     const std::size_t left = bytes - std::min(bytes, page_codec::write_page_model(model).size());
-    const std::size_t allowance = 2 * left / (order.size() - place + 1);
+    const double all = std::reduce(appetites.begin() + static_cast<std::ptrdiff_t>(place), appetites.end());
+    const auto allowance =
+        static_cast<std::size_t>(static_cast<double>(left) * 2 * appetites[place] / (all + appetites[place]));
     const Training training{fields,   sample.pages, sample.few, budget, order[place], relatives(order, place),
                             allowance};
     if (model.textual[training.column]) {
-      model.columns.emplace_back(train_text(training));
+      model.columns.emplace_back(train_text(training, model.columns));
     } else {
       model.columns.emplace_back(trained_numbers.emplace_back(train_numbers(training, trained_numbers)));
     }
@@ -117,13 +138,13 @@ page_codec::PageModel train_segmented(const std::vector<Field>& fields,
                                       const std::vector<OfferedPage>& offered, DecodeBudget budget,
                                       std::size_t max_bytes, std::size_t segment_rows) {
   Sample sample = scattered(offered, segment_rows);
-  std::size_t aim = std::min<std::size_t>(max_bytes, 1 << 20) * 9 / 10;
-  for (int attempt = 0; attempt < 3 && !sample.pages.empty() && aim >= kLeastColumnBytes * fields.size();
+  std::size_t aim = std::min<std::size_t>(max_bytes, 1 << 20) * 19 / 20;
+  for (int attempt = 0; attempt < 4 && !sample.pages.empty() && aim >= kLeastColumnBytes * fields.size();
        ++attempt) {
     page_codec::PageModel model = train_within(fields, sample, budget, aim);
     model.segment_rows = segment_rows;
     if (page_codec::write_page_model(model).size() <= max_bytes) return model;
-    aim /= 3;
+    aim = attempt == 0 ? aim * 3 / 4 : aim / 3;
   }
   return page_codec::plain_model(fields);
 }

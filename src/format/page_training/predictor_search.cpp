@@ -39,6 +39,14 @@ std::vector<Candidate> own_candidates(const Training& training) {
           {{{{{own(1), 3}, {own(3), -1}, {}}}, 1}},
           {{{{{own(1), 2}, {own(2), 1}, {own(3), 1}}}, 2}},
           mean_of(own(1), own(2)),
+          sum_of({own(2), 3}, {own(4), -3}, {own(6), 1}),
+
+          {{{{{own(2), 3}, {own(6), -1}, {}}}, 1}},
+          mean_of(own(2), own(4)),
+          guessed(page_codec::Hint::Kind::kMean),
+          guessed(page_codec::Hint::Kind::kLastNonZero),
+          guessed(page_codec::Hint::Kind::kGeometric),
+          guessed(page_codec::Hint::Kind::kGeometricInPairs),
           guessed(page_codec::Hint::Kind::kHighest),
           guessed(page_codec::Hint::Kind::kLowest),
           guessed(page_codec::Hint::Kind::kSuccessor)};
@@ -57,6 +65,7 @@ void add_relatives(const Training& training, std::vector<Candidate>& candidates)
       }
     }
     candidates.push_back(guessed(page_codec::Hint::Kind::kScaled, other));
+    candidates.push_back(guessed(page_codec::Hint::Kind::kScaledInPairs, other));
     candidates.push_back(guessed(page_codec::Hint::Kind::kTypicalGap, other));
     if (!training.instant()) candidates.push_back(guessed(page_codec::Hint::Kind::kInterpolated, other));
     for (const int third : others) {

@@ -72,15 +72,15 @@ class SampleTable {
 
   std::int64_t below(std::int64_t count) { return static_cast<std::int64_t>(random_() % count); }
 
- private:
-  static constexpr std::int64_t kNow = 1'800'000'000'000'000'000;
-  static constexpr std::int64_t kDay = 86'400'000'000'000;
-
   std::string letters(std::int64_t count, int first, int kinds) {
     std::string text(count, ' ');
     for (char& letter : text) letter = static_cast<char>(first + below(kinds));
     return text;
   }
+
+ private:
+  static constexpr std::int64_t kNow = 1'800'000'000'000'000'000;
+  static constexpr std::int64_t kDay = 86'400'000'000'000;
 
   void start_family() {
     ticker_ = letters(4, 'A', 26);

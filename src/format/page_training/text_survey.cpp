@@ -9,7 +9,6 @@ namespace kestrel::page_training {
 namespace {
 
 constexpr std::size_t kCloselyRead = 1500;  ///< Cells, for the searches that try many things on each.
-constexpr std::size_t kMaxWordBytes = 32;
 
 using Counts = std::unordered_map<std::string_view, double>;
 
@@ -61,7 +60,7 @@ void TextSurvey::gather() {
 page_codec::CheckRule TextSurvey::find_check_rule() const {
   const std::size_t count = std::min(cells_.size(), kCloselyRead);
   std::map<page_codec::CheckRule, double> hits;
-  for (const Cell& cell : std::span(cells_).first(count)) {
+  for (const TextCell& cell : std::span(cells_).first(count)) {
     for (const auto rule : {page_codec::CheckRule::kLuhn, page_codec::CheckRule::kLuhnByPosition,
                             page_codec::CheckRule::kSedol, page_codec::CheckRule::kGtin}) {
       hits[rule] +=
@@ -76,7 +75,7 @@ page_codec::CheckRule TextSurvey::find_check_rule() const {
 bool TextSurvey::is_noise() const {
   std::array<double, 256> counts{};
   double total = 0;
-  for (const Cell& cell : std::span(cells_).first(std::min(cells_.size(), kCloselyRead))) {
+  for (const TextCell& cell : std::span(cells_).first(std::min(cells_.size(), kCloselyRead))) {
     for (const char character : cell.text) ++counts[static_cast<std::uint8_t>(character)];
     total += static_cast<double>(cell.text.size());
   }
@@ -87,31 +86,15 @@ bool TextSurvey::is_noise() const {
 
 page_codec::Lexicon TextSurvey::wholes() const {
   Counts counts;
-  for (const Cell& cell : cells_) ++counts[cell.text];
+  for (const TextCell& cell : cells_) ++counts[cell.text];
   const double least = counts.size() <= page_codec::opening::kMaxWholes ? 2 : 4;
   return lexicon_of(counts, page_codec::opening::kMaxWholes, least, training_.bytes / 3);
 }
 
-page_codec::Lexicon TextSurvey::words() const {
-  Counts counts;
-  for (const Cell& cell : cells_) {
-    for (std::size_t at = cell.shared; at < cell.text.size(); at = bits::next_boundary(cell.text, at)) {
-      const std::string_view spaced = bits::spaced_word(cell.text, at);
-      const std::string_view token = cell.text.substr(at, bits::next_boundary(cell.text, at) - at);
-      const bool starts_word = at == 0 || cell.text[at - 1] == ' ' || at == cell.shared;
-      const bool has_digit = std::ranges::any_of(spaced.substr(0, kMaxWordBytes), bits::is_digit);
-      if (starts_word && spaced.size() >= 3 && spaced.size() <= kMaxWordBytes && !has_digit) {
-        ++counts[spaced];
-      } else if (token.size() >= 2 && token.size() <= kMaxWordBytes && bits::is_letter(token.front())) {
-        ++counts[token];
-      }
-    }
-  }
-  // A short word must be frequent to beat its letters.
-  std::erase_if(counts, [](const auto& entry) {
-    return entry.second * (static_cast<double>(entry.first.size()) - 1.8) < 16;
-  });
-  return lexicon_of(counts, page_codec::kAlphabetSize, 3, training_.bytes / 2);
+bool TextSurvey::is_prose() const {
+  const auto spaced = std::ranges::count_if(
+      cells_, [](const TextCell& cell) { return cell.text.find(' ') != std::string_view::npos; });
+  return 4 * spaced > std::ssize(cells_);
 }
 
 std::vector<page_codec::Piece> TextSurvey::possible_pieces() const {
@@ -159,7 +142,7 @@ double TextSurvey::piece_score(const page_codec::Piece& piece, std::vector<std::
 
 std::vector<page_codec::Piece> TextSurvey::pieces() const {
   std::vector<std::string> unexplained;
-  for (const Cell& cell : std::span(cells_).first(std::min(cells_.size(), kCloselyRead))) {
+  for (const TextCell& cell : std::span(cells_).first(std::min(cells_.size(), kCloselyRead))) {
     unexplained.emplace_back(cell.text.substr(cell.shared, 200));
   }
   const double least_score = 0.02 * static_cast<double>(unexplained.size()) + 8;

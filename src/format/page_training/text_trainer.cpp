@@ -2,6 +2,7 @@
 
 #include "format/page_codec/text_encoder.h"
 #include "format/page_training/text_survey.h"
+#include "format/page_training/word_survey.h"
 
 namespace kestrel::page_training {
 namespace {
@@ -23,10 +24,12 @@ Learner learner_of(const Training& training, page_codec::TextModel& model) {
 
 }  // namespace
 
-page_codec::TextModel train_text(const Training& training) {
+page_codec::TextModel train_text(const Training& training, std::span<const page_codec::ColumnModel> trained) {
   const TextSurvey survey(training);
-  page_codec::TextModel first{
-      .column = training.column, .check = survey.check_rule(), .wholes = survey.wholes()};
+  page_codec::TextModel first{.column = training.column,
+                              .check = survey.check_rule(),
+                              .wholes = survey.wholes(),
+                              .prose = survey.is_prose()};
   first.habits.raw = survey.is_noise();
   Contest<page_codec::TextModel> contest(training, first, learner_of);
   if (first.habits.raw) return contest.finish();
@@ -41,9 +44,12 @@ page_codec::TextModel train_text(const Training& training) {
           kToAdd);
     }
   }
-  if (const page_codec::Lexicon words = survey.words(); words.size() != 0) {
-    contest.vary([&](page_codec::TextModel& model) { model.words = words; }, kToAdd);
+  for (page_codec::Lexicon& words :
+       word_lists(survey.cells(), first.prose, training.bytes * 7 / 10, trained)) {
+    contest.vary([&](page_codec::TextModel& model) { model.words = std::move(words); }, kToAdd);
   }
+  if (!contest.best().pieces.empty() && contest.best().words.size() != 0)
+    contest.vary([](page_codec::TextModel& model) { model.pieces.clear(); }, 1 / kToAdd);
   if (first.wholes.size() != 0) contest.vary([](page_codec::TextModel& model) { model.wholes = {}; }, kToAdd);
   for (const unsigned bytes : {8, 5}) {
     contest.vary([&](page_codec::TextModel& model) { model.habits.follow_bytes = bytes; },
@@ -56,7 +62,7 @@ page_codec::TextModel train_text(const Training& training) {
         &page_codec::TextHabits::suffixes, &page_codec::TextHabits::prefixes}) {
     contest.vary([&](page_codec::TextModel& model) { model.habits.*habit = false; }, to_drop);
   }
-  return contest.finish();
+  return contest.finish(bytes_of_words(contest.best().words, trained));
 }
 
 }  // namespace kestrel::page_training

@@ -38,10 +38,11 @@ std::vector<page_codec::TraitOffset> Training::traits(std::size_t local_traits) 
     for (int which = 0; which < page_codec::kCellTraits; ++which)
       offsets.push_back(layout().trait(other, which));
   }
-  for (int which = 0; which < page_codec::kCellTraits; ++which)
-    offsets.push_back(layout().trait(column, which, 1));
-  for (const int which : {page_codec::kOutcome, page_codec::kChange})
-    offsets.push_back(layout().trait(column, which, 2));
+
+  for (const int back : {1, 2}) {
+    for (int which = 0; which < page_codec::kCellTraits; ++which)
+      offsets.push_back(layout().trait(column, which, back));
+  }
   for (std::size_t local = 0; local < local_traits; ++local)
     offsets.push_back(static_cast<page_codec::TraitOffset>(local));
   return offsets;
@@ -53,15 +54,18 @@ double try_out(const Training& training, const Learner& learner) {
   return bits_taken(learner, training.other_pages());
 }
 
-void learn_fully(const Training& training, const Learner& learner) {
-  const std::vector<page_codec::Examples> gathered = gather(learner, training.pages);
-  std::size_t total = 1;
-  for (const page_codec::Examples& examples : gathered) total += examples.size();
-  for (const page_codec::Examples& examples : gathered) {
+void learn_fully(const Training& training, const Learner& learner, std::size_t bytes) {
+  std::vector<page_codec::Examples> gathered = gather(learner, training.pages);
+  std::ranges::stable_sort(gathered, {}, &page_codec::Examples::size);
+  // Small trees come first and leave most of their even share to the larger ones.
+  for (std::size_t left = gathered.size(); const page_codec::Examples& examples : gathered) {
     TreeLimits limits = training.instant() ? kInstantLimits : kRelaxedLimits;
-
-    limits.bytes = training.bytes * (examples.size() + total / gathered.size()) / (2 * total);
+    limits.bytes = bytes / left--;
     learn_tree(examples, limits);
+    Bytes written;
+    Writer out(written);
+    page_codec::write_tree(out, *examples.tree);
+    bytes -= std::min(bytes, written.size());
   }
   // What a cell tells the next depends on the choices that the new trees make.
   for (const page_codec::Examples& examples : gather(learner, training.pages)) recount_tree(examples);

@@ -52,7 +52,7 @@ struct Learner {
 /// Grows small trees on a few pages, and returns the bits that they take on others.
 double try_out(const Training& training, const Learner& learner);
 /// Grows the trees in full, and leaves the column's cells in every sheet.
-void learn_fully(const Training& training, const Learner& learner);
+void learn_fully(const Training& training, const Learner& learner, std::size_t bytes);
 
 /// Keeps the best of the variants of a model that it is shown.
 template <typename Model>
@@ -76,8 +76,10 @@ class Contest {
 
   [[nodiscard]] const Model& best() const { return best_; }
 
-  Model finish() {
-    learn_fully(training_, make_learner_(training_, best_));
+  /// `spent` is how many of the column's bytes are not left for its trees.
+  Model finish(std::size_t spent = 0) {
+    learn_fully(training_, make_learner_(training_, best_),
+                training_.bytes - std::min(training_.bytes, spent));
     return std::move(best_);
   }
 

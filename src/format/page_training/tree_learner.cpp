@@ -13,11 +13,11 @@ namespace {
 constexpr double kBitsPerEntry = 5;
 constexpr double kBitsPerLeaf = 60;
 
-constexpr std::uint32_t kLeafEscapeParts = 1024;
-constexpr std::uint32_t kFallbackEscapeParts = 4;
+constexpr unsigned kLeafEscapeBits = 9;
+constexpr unsigned kFallbackEscapeBits = 1;
 
-constexpr std::size_t kBytesPerEntry = 3;
-constexpr std::size_t kBytesPerLeaf = 6;
+constexpr std::size_t kWrittenBitsPerEntry = 9;
+constexpr std::size_t kBytesPerLeaf = 10;
 constexpr std::size_t kSearchedExamples = 2000;  ///< A split is sought among this many, and judged on all.
 
 using Members = std::vector<std::uint32_t>;
@@ -44,7 +44,7 @@ struct Fit {
   page_codec::SymbolCounts counts{};
 
   [[nodiscard]] std::size_t bytes() const {
-    return kBytesPerLeaf + kBytesPerEntry * (counts.size() - std::ranges::count(counts, 0U));
+    return kBytesPerLeaf + kWrittenBitsPerEntry * (counts.size() - std::ranges::count(counts, 0U)) / 8;
   }
 };
 
@@ -178,12 +178,12 @@ void set_tables(page_codec::ContextTree& tree, const std::vector<page_codec::Sym
   page_codec::SymbolCounts spread{};
   for (std::size_t leaf = 0; leaf < counts_by_leaf.size(); ++leaf) {
     const page_codec::SymbolCounts& counts = counts_by_leaf[leaf];
-    tree.leaves[leaf].table = page_codec::SymbolTable(counts, kLeafEscapeParts);
+    tree.leaves[leaf].table = page_codec::SymbolTable(counts, kLeafEscapeBits);
     // A symbol that is new to one leaf is likely to be one that many others have seen.
     for (std::size_t symbol = 0; symbol < spread.size(); ++symbol)
       spread[symbol] += counts[symbol] != 0 ? 1 : 0;
   }
-  if (tree.leaves.size() > 1) tree.fallback = page_codec::SymbolTable(spread, kFallbackEscapeParts);
+  if (tree.leaves.size() > 1) tree.fallback = page_codec::SymbolTable(spread, kFallbackEscapeBits);
 }
 
 void make_leaves(const std::vector<Bud>& buds, page_codec::ContextTree& tree) {

@@ -1,0 +1,116 @@
+#include "format/page_codec/words.h"
+
+#include <map>
+
+namespace kestrel::page_codec {
+namespace {
+
+constexpr std::size_t kMaxListedBytes = 8'000'000;
+constexpr unsigned kEscapeBits = 9;
+
+// All words are written once, in byte order. Each is the length that it shares with the one before, its other
+// letters and kEndOfWord, and then for each list its class plus one, or zero. Each role has a table of its
+// own.
+enum Role : std::uint8_t { kShared, kLetter, kFirstList };
+constexpr Symbol kEndOfWord = 256;
+
+using Spelled = std::vector<std::pair<std::size_t, Symbol>>;
+
+Spelled spell_lists(const std::map<std::string_view, std::vector<Symbol>>& classes_by_word) {
+  Spelled spelled;
+  for (std::string_view before; const auto& [word, classes] : classes_by_word) {
+    const std::size_t shared = bits::common_prefix(word, before);
+    spelled.emplace_back(kShared, shared);
+    for (const char letter : word.substr(shared))
+      spelled.emplace_back(kLetter, static_cast<std::uint8_t>(letter));
+    spelled.emplace_back(kLetter, kEndOfWord);
+    for (std::size_t role = kFirstList; const Symbol listed : classes) spelled.emplace_back(role++, listed);
+    before = word;
+  }
+  return spelled;
+}
+
+void read_next_word(SymbolReader& in, std::span<const ContextTree> tables, std::string& word) {
+  const std::size_t shared = in.get(tables[kShared], nullptr);
+  if (shared > word.size()) throw FormatError("a listed word is misspelled");
+  word.resize(shared);
+  for (Symbol letter = 0; (letter = in.get(tables[kLetter], nullptr)) != kEndOfWord;) {
+    if (word.size() == kLongestWord) throw FormatError("a listed word is too long");
+    word.push_back(static_cast<char>(letter));
+  }
+  if (word.empty()) throw FormatError("a listed word is empty");
+}
+
+}  // namespace
+
+WordChoices word_choices(std::string_view text, std::size_t at, bool prose) {
+  if (at >= text.size()) return {at};
+  const char before = at == 0 || !prose ? '\0' : text[at - 1];
+  if (implies_space(before, text[at])) return {at};
+  if (text[at] == ' ' && at + 1 < text.size() && implies_space(before, text[at + 1])) ++at;
+  const std::string_view rest = text.substr(at, kLongestWord + 1);
+  const std::string_view spaced = rest.substr(0, rest.find(' ', 1));
+  const std::string_view token = spaced.substr(0, bits::next_boundary(spaced, 0));
+  const auto between = [](std::string_view word, std::string_view shorter) {
+    return word.size() > shorter.size() && word.size() <= kLongestWord ? word : std::string_view();
+  };
+  return {at, {between(at == 0 ? rest : "", spaced), between(spaced, token), between(token, "")}};
+}
+
+Lexicon list_words(std::vector<std::string> words) {
+  for (std::size_t begin = kLoneWords, end = 0; begin < words.size(); begin = end) {
+    end = std::min(words.size(), begin + (std::size_t{1} << spell_word(begin).bit_count));
+    std::ranges::sort(std::span(words).subspan(begin, end - begin));
+  }
+  return Lexicon(words);
+}
+
+void write_word_lists(Writer& out, std::span<const Lexicon* const> lists) {
+  if (lists.empty()) return;
+  std::map<std::string_view, std::vector<Symbol>> classes_by_word;
+  for (std::size_t list = 0; list < lists.size(); ++list) {
+    for (std::size_t word = 0; word < lists[list]->size(); ++word)
+      classes_by_word.try_emplace((*lists[list])[word], lists.size()).first->second[list] =
+          spell_word(word, 1).symbol;
+  }
+  const Spelled spelled = spell_lists(classes_by_word);
+  std::vector<SymbolCounts> counts(kFirstList + lists.size());
+  for (const auto& [role, symbol] : spelled) ++counts[role][symbol];
+  std::vector<ContextTree> tables(counts.size());
+  for (std::size_t role = 0; role < tables.size(); ++role) {
+    tables[role].leaves.front().table = SymbolTable(counts[role], kEscapeBits);
+    tables[role].leaves.front().table.write(out);
+  }
+  SymbolWriter symbols;
+  for (const auto& [role, symbol] : spelled) symbols.put(tables[role], nullptr, symbol);
+  out.varint(classes_by_word.size());
+  out.text(as_text(symbols.finish()));
+}
+
+void read_word_lists(Reader& in, std::span<Lexicon* const> lists) {
+  if (lists.empty()) return;
+  std::vector<ContextTree> tables(kFirstList + lists.size());
+  for (ContextTree& table : tables) table.leaves.front().table = SymbolTable(in);
+  std::size_t left = in.bounded(kMaxListedBytes / lists.size());
+  SymbolReader symbols(in.sized());
+  std::vector<std::vector<std::pair<Symbol, std::string>>> listed(lists.size());
+  std::size_t bytes = 0;
+  for (std::string word; left > 0; --left) {
+    read_next_word(symbols, tables, word);
+    for (std::size_t list = 0; list < lists.size(); ++list) {
+      const Symbol word_class = symbols.get(tables[kFirstList + list], nullptr);
+      bytes += word_class == 0 ? 1 : sizeof word + word.size();
+      if (word_class != 0) listed[list].emplace_back(word_class, word);
+      if (bytes > kMaxListedBytes || listed[list].size() > kMaxWords)
+        throw FormatError("too many words are listed");
+    }
+  }
+  for (std::size_t list = 0; list < lists.size(); ++list) {
+    std::ranges::stable_sort(listed[list], {}, &std::pair<Symbol, std::string>::first);
+    std::vector<std::string> words;
+    for (auto& [word_class, word] : listed[list]) words.push_back(std::move(word));
+    *lists[list] = Lexicon(words);
+  }
+}
+
+}  // namespace kestrel::page_codec
