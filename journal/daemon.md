@@ -53,6 +53,20 @@ Beast has no reader for forms. We read mimetic's, and left it: it recurses on ne
 header 128 bytes at a time. Poco's is used, behind a check for the closing boundary: a form that is cut short must not be
 valued as a smaller portfolio.
 
+## Reads beside heavy watches
+
+Answers leave one at a time, under one lock, and every version wakes every watch. A read therefore queued behind all of them.
+Sharing equal watches would not help traders, whose portfolios differ, and a limit on their rate would still wake them together.
+Watches now queue for a lock of their own first, so only one competes with reads, in the libraries too.
+
+| HTTP read beside 200 unthrottled watches of 500 keys, full-size `market` | Before, p50 and p99 | After |
+|---|---|---|
+| 1 key | 158 and 779 ms | 3.6 and 11 ms |
+| 500 keys | 336 and 708 ms | 11 and 25 ms |
+
+Each is one run of `tools/time_interfaces.py` on a shared machine, at a load average of 90 to 140 before and near 70 after. The
+largest gap left is the 40 ms in which `kestrel` loads some 80 shared libraries, before it does anything.
+
 ## The seventh tab
 
 A browser opens six connections to a site, and each tab kept one for its stream. Closing the streams of hidden tabs would

@@ -1,10 +1,7 @@
-"""Times warm reads of keys never asked for before, through C++, Python and HTTP, on a running feed.
+"""Times warm reads through C++, Python, HTTP and the command line, on a `market` feed that it starts.
 
-    PYTHONPATH=build/python python3 tools/time_interfaces.py terminal.toml records.csv bid ask last
-
-The rows marked "again" repeat one list.
-Every key comes from the first column of the records file. The last column of the table counts those that an
-answer gave as absent, which only delistings should cause.
+Each read is of three prices of random keys, but the rows marked "again" repeat one list. The last two rows
+do that over HTTP beside many watches. "absent" counts unlisted keys, which only delistings should cause.
 """
 
 import argparse
@@ -12,19 +9,31 @@ import contextlib
 import csv
 import http.client
 import json
-import os
 import random
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import kestrel
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
-BUILD = Path(os.environ.get("KESTREL_BUILD", Path(__file__).resolve().parent.parent / "build"))
-READS_BY_SIZE = {1: 500, 500: 500, 50_000: 20}
+from rig.feed import Feed  # noqa: E402
+from rig.network import enter_network_namespace  # noqa: E402
+from rig.programs import BUILD, KESTREL, KESTREL_LAB, run, running, wait_until  # noqa: E402
+from rig.workload import air_options, record_options  # noqa: E402
+
+sys.path.append(str(BUILD / "python"))
+
+import kestrel  # noqa: E402
+
+FIELDS = ["bid", "ask", "last"]
+DAEMON = "127.0.0.1:7801"
+MARKET_SECONDS = 420
+WATCHES = 200
+READS_BY_SIZE = {1: 200, 500: 200, 50_000: 10}
 WARM_UP_READS = 3
 PAUSE_S = 0.005
 
@@ -33,8 +42,8 @@ Read = Callable[[list[str]], tuple[float, int]]
 
 
 @contextlib.contextmanager
-def through_cpp(config: str, fields: list[str]) -> Iterator[Read]:
-    command = [str(BUILD / "examples/time_reads"), config, *fields]
+def through_cpp(config: Path, state: Path) -> Iterator[Read]:
+    command = ["env", f"XDG_STATE_HOME={state}", str(BUILD / "examples/time_reads"), str(config), *FIELDS]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as program:
 
         def read(keys: list[str]) -> tuple[float, int]:
@@ -47,37 +56,53 @@ def through_cpp(config: str, fields: list[str]) -> Iterator[Read]:
 
 
 @contextlib.contextmanager
-def through_python(config: str, fields: list[str]) -> Iterator[Read]:
-    with kestrel.Terminal(config) as terminal:
+def through_python(config: Path, state: Path) -> Iterator[Read]:
+    with kestrel.Terminal(config, state_folder=state) as terminal:
 
         def read(keys: list[str]) -> tuple[float, int]:
             start = time.perf_counter()
-            answer = terminal.read(keys, fields, timeout=300)
+            answer = terminal.read(keys, FIELDS, timeout=300)
             return 1000 * (time.perf_counter() - start), sum(map(bool, answer.records.values()))
 
         yield read
 
 
-@contextlib.contextmanager
-def through_http(config: str, fields: list[str]) -> Iterator[Read]:
+def through_http() -> Read:
     """From sending the request to holding the reply's last byte. The caller's own JSON is not counted."""
-    command = [str(BUILD / "kestrel"), "terminal", "--config", config, "--listen", "127.0.0.1:7801"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as daemon:
-        assert daemon.stderr and any("Serving" in line for line in daemon.stderr)
-        connection = http.client.HTTPConnection("127.0.0.1", 7801)
+    connection = http.client.HTTPConnection(DAEMON)
 
-        def read(keys: list[str]) -> tuple[float, int]:
-            body = json.dumps({"keys": keys, "fields": fields, "timeout_ms": 300_000}).encode()
-            start = time.perf_counter()
-            connection.request("POST", "/v1/read", body)
-            reply = connection.getresponse().read()
-            milliseconds = 1000 * (time.perf_counter() - start)
-            return milliseconds, sum(bool(record["values"]) for record in json.loads(reply)["records"])
+    def read(keys: list[str]) -> tuple[float, int]:
+        body = json.dumps({"keys": keys, "fields": FIELDS, "timeout_ms": 300_000}).encode()
+        start = time.perf_counter()
+        connection.request("POST", "/v1/read", body)
+        reply = connection.getresponse().read()
+        milliseconds = 1000 * (time.perf_counter() - start)
+        return milliseconds, sum(bool(record["values"]) for record in json.loads(reply)["records"])
 
-        try:
-            yield read
-        finally:
-            daemon.terminate()
+    return read
+
+
+def through_cli(options: list[str]) -> Read:
+    """The whole life of a `kestrel read --csv` that asks the daemon."""
+
+    def read(keys: list[str]) -> tuple[float, int]:
+        start = time.perf_counter()
+        table = run(KESTREL, "read", *options, "--csv", "--fields", ",".join(FIELDS), "--", *keys).stdout
+        milliseconds = 1000 * (time.perf_counter() - start)
+        return milliseconds, sum(row["present"] == "1" for row in csv.DictReader(table.splitlines()))
+
+    return read
+
+
+@contextlib.contextmanager
+def watches(options: list[str], keys: tuple[str, ...]) -> Iterator[None]:
+    """Each is a process that follows its own 500 keys through the daemon, as fast as it may."""
+    command = [KESTREL, "read", *options, "--watch", "--interval", 0, "--json", "--fields", ",".join(FIELDS)]
+    with contextlib.ExitStack() as programs:
+        for _ in range(WATCHES):
+            programs.enter_context(running(*command, "--", *random.sample(keys, 500), log=Path("/dev/null")))
+        time.sleep(5)
+        yield
 
 
 def report(name: str, read: Read, reads: list[list[str]]) -> None:
@@ -104,20 +129,43 @@ def measure(name: str, read: Read, keys: tuple[str, ...]) -> None:
     report(f"{name}, again", read, [portfolio] * READS_BY_SIZE[500])
 
 
+def measure_all(config: Path, folder: Path, keys: tuple[str, ...]) -> None:
+    options = ["--config", str(config), "--state", str(folder / "daemon")]
+    with (
+        running(KESTREL, "terminal", *options, "--listen", DAEMON, log=folder / "daemon.log"),
+        through_cpp(config, folder / "cpp") as cpp,
+        through_python(config, folder / "python") as python,
+    ):
+        wait_until(lambda: "Serving" in (folder / "daemon.log").read_text(), "the daemon")
+        print(f"{'':14}{'keys':>8}{'p50 ms':>10}{'p99 ms':>10}{'max ms':>10}{'absent':>8}")
+        measure("C++", cpp, keys)
+        measure("Python", python, keys)
+        measure("HTTP", through_http(), keys)
+        measure("CLI", through_cli(options), keys)
+        with watches(options, keys):
+            for size in (1, 500):
+                report(
+                    f"{WATCHES} watches", through_http(), [random.sample(keys, size)] * READS_BY_SIZE[size]
+                )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("config")
-    parser.add_argument("records", type=Path)
-    parser.add_argument("fields", nargs="+")
-    options = parser.parse_args()
-    with options.records.open(newline="") as file:
-        keys = tuple(row[0] for row in csv.reader(file))[1:]
-    print(f"{'':14}{'keys':>8}{'p50 ms':>10}{'p99 ms':>10}{'max ms':>10}{'absent':>8}")
-    with tempfile.TemporaryDirectory() as state:
-        os.environ["XDG_STATE_HOME"] = state
-        for name, interface in (("C++", through_cpp), ("Python", through_python), ("HTTP", through_http)):
-            with interface(options.config, options.fields) as read:
-                measure(name, read, keys)
+    parser.add_argument("--scale", type=float, default=1, help="1 is 2 million records at 40 Mbit/s")
+    scale = parser.parse_args().scale
+    enter_network_namespace()
+    with tempfile.TemporaryDirectory(prefix="kestrel-interfaces-") as scratch:
+        folder, market = Path(scratch), Path(scratch, "market")
+        length = ["--seconds", 1, "--tail-seconds", MARKET_SECONDS, "--terminals", 1]
+        run(KESTREL_LAB, "generate", "market", "--out", market, "--scale", scale, *length)
+        with (market / "records.csv").open(newline="") as file:
+            keys = tuple(row[0] for row in csv.reader(file))[1:]
+        feed = Feed.create(folder / "feed", "--servers", 1, *record_options(market), *air_options(market))
+        play = [KESTREL_LAB, "play", market, "--to", f"127.0.0.1:{feed.servers[0].port}"]
+        with feed.running_locally(folder / "log"), running(*play, log=folder / "log") as player:
+            measure_all(feed.terminal_config, folder, keys)
+            if player.poll() is not None:
+                sys.exit("The updates ended before the reads did, so the last figures are too good.")
 
 
 if __name__ == "__main__":

@@ -222,7 +222,9 @@ def test_too_many_calls_are_refused_and_those_of_clients_that_left_are_cancelled
         for number, caller in enumerate(callers):
             caller.request("GET", f"/v1/{'read' if number % 10 else 'watch'}?key=A&timeout_ms=600000")
         wait_until(lambda: open_calls(deaf) == 1500)
-        assert [deaf.call(f"/v1/{path}?key=A")[0] for path in ("read", "watch")] == [429, 429]
+        for path in ("read", "watch"):
+            status, refusal = deaf.call(f"/v1/{path}?key=A")
+            assert (status, refusal["retry"]) == (429, True)
         for caller in callers[:-1]:
             caller.close()
         wait_until(lambda: open_calls(deaf) == 1)
