@@ -90,7 +90,9 @@ def test_a_broadcaster_with_a_slow_disk_is_replaced(make_feed, delay_ms, leads_e
     publisher = Publisher(standbys(feed))
     publisher.advance()
     with slow_disk(sick, delay_ms):
+        slowed_at = sick.status()["version"]
         successor = wait_for_successor(feed, sick)
+        assert successor.status()["version"] < slowed_at + 100, "it limped on until chance replaced it"
         publisher.advance(30)
         assert etcd_leader(feed) is not sick and feed.broadcaster() is not sick
     publisher.check(successor)

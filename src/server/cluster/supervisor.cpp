@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/os/clock.h"
 #include "base/os/waits.h"
 #include "server/cluster/disk_rule.h"
@@ -126,7 +129,9 @@ class Supervisor::Parts {
     const Instant began = os::local_now();
     const bool wrote = member_->client->commit(marker.request(), kProbeTimeout, copies).has_value();
     const Duration took = wrote ? os::local_now() - began : kProbeTimeout;
-    log_.note_commit_time(std::max(took, std::exchange(last_probe_, took)));
+    std::shift_right(probes_.begin(), probes_.end(), 1);
+    probes_.front() = took;
+    log_.note_commit_time(std::ranges::max(probes_));
     slow_spell_.note(took);
     if (took <= etcd_log::kSlowCommit) yield_not_before_ = {};
     return wrote;
@@ -138,7 +143,7 @@ class Supervisor::Parts {
     if (!slow_spell_.lasts() || os::local_now() < yield_not_before_) return;
     yield_not_before_ = os::local_now() + kYieldInterval;
     spdlog::warn("commits take {:.0f} ms: offering etcd's leadership to another member",
-                 1000 * seconds(last_probe_));
+                 1000 * seconds(probes_.front()));
     hand_over_leadership();
   }
 
@@ -183,7 +188,8 @@ class Supervisor::Parts {
   etcd_log::EtcdLog log_;
   std::unique_ptr<RunningMember> member_;
   bool open_ = false;  ///< The server has been given the member.
-  Duration last_probe_{};
+  std::array<Duration, 4>
+      probes_{};  ///< Newest first. On a starved machine, one or two may be quick by luck.
   etcd_log::SlowSpell slow_spell_;
   Instant yield_not_before_;
   std::jthread thread_;

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kDelaysKept = 64;
+constexpr Duration kDelaysKeptFor = 2s;
 constexpr std::size_t kDelaysNeeded = 8;
 /// A geostationary hop takes 240 ms or more.
 constexpr Duration kDistantDelay = 200ms;
@@ -33,7 +33,9 @@ void LinkHealth::heard(const sequencer::DeliveryWatermark& watermark, Version ne
     progress_ = news_ = now;
     fruitless_epochs_ = 0;
     const auto report = std::ranges::lower_bound(reports_, watermark.heard, {}, &Report::version);
-    if (report != reports_.end() && report->fresh) measure_delay(now - report->committed);
+    // A report that waited for a replay says nothing about distance.
+    if (report != reports_.end() && report->fresh && !mending_since_)
+      measure_delay(now - report->committed, now);
   }
   if (newest > newest_) news_ = now;
   heard_ = std::max(heard_, watermark.heard);
@@ -43,11 +45,12 @@ void LinkHealth::heard(const sequencer::DeliveryWatermark& watermark, Version ne
     reports_.pop_front();
 }
 
-void LinkHealth::measure_delay(Duration delay) {
-  delays_.push_back(delay);
-  if (delays_.size() > kDelaysKept) delays_.pop_front();
+void LinkHealth::measure_delay(Duration delay, Instant now) {
+  delays_.emplace_back(now, delay);
   if (delays_.size() < kDelaysNeeded) return;
-  std::vector<Duration> delays(delays_.begin(), delays_.end());
+  while (delays_.size() > kDelaysNeeded && now - delays_.front().first > kDelaysKeptFor) delays_.pop_front();
+  std::vector<Duration> delays;
+  for (const auto& [when, measured] : delays_) delays.push_back(measured);
   const auto lower_quartile = delays.begin() + std::ssize(delays) / 4;
   std::ranges::nth_element(delays, lower_quartile);
   delay_ = std::min(*lower_quartile, std::max(link_delay_, kMostDelay));

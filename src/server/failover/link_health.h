@@ -48,7 +48,7 @@ class LinkHealth {
   };
   static constexpr std::size_t kMostReports = 2 * kReplayableVersions;
 
-  void measure_delay(Duration delay);
+  void measure_delay(Duration delay, Instant now);
   /// By how much the reports up to `last` are late, if none left before `sent` and `news` was the last sign.
   [[nodiscard]] Duration overdue(Version last, Instant sent, Instant news, Instant now) const;
   /// Whether the monitors listen to a downlink, which fades, and not beside the servers. It is assumed at
@@ -58,7 +58,7 @@ class LinkHealth {
 
   Duration link_delay_;
   Duration delay_;
-  std::deque<Duration> delays_;
+  std::deque<std::pair<Instant, Duration>> delays_;
   std::deque<Kept> reports_;  ///< The unheard ones, after the few that a takeover would replay as well.
   Version heard_ = 0;
   Version newest_ = 0;

@@ -64,6 +64,7 @@ TEST_F(LinkHealthTest, SilenceBesideTheServersSoonEndsInAHandover) {
 }
 
 TEST_F(LinkHealthTest, MonitorsThatProveDistantAreAllowedAFade) {
+  hear_for_a_while(25ms);
   hear_for_a_while(275ms);
   EXPECT_EQ(wait_for(Verdict::kHandOver, false), sequencer::kFadePatience + 50ms);
 }
