@@ -3,6 +3,12 @@
 #include <poll.h>
 
 namespace kestrel::lab::link {
+namespace {
+
+constexpr Duration kDownlinkDelay = std::chrono::milliseconds(270);
+constexpr unsigned kDownlinkLosesOneIn = 100;
+
+}  // namespace
 
 Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os::UdpSender to_terminals,
            Duration tick, const std::filesystem::path& tap_file)
@@ -12,6 +18,8 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
       to_terminals_(std::move(to_terminals)),
       tap_(tap_file) {
   terminal_line_.emplace(profile.delay, tick, [this](auto packets, auto) { to_terminals_.send(packets); });
+  monitor_line_.emplace(kDownlinkDelay, std::chrono::milliseconds(5),
+                        [this](auto packets, auto) { send_to_monitors(packets); });
   tap_line_.emplace(Duration::zero(), std::chrono::milliseconds(50), [this](auto packets, auto arrivals) {
     for (std::size_t index = 0; index < packets.size(); ++index) {
       tap_.hear(as_text(packets[index]), arrivals[index]);
@@ -29,6 +37,7 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
 
 Link::~Link() {
   thread_ = {};
+  monitor_line_.reset();
   terminal_line_.reset();
   tap_line_.reset();
   totals_.busiest_second_bytes = limit_.busiest_second_bytes();
@@ -54,8 +63,17 @@ void Link::carry_waiting_packets() {
       if (!tap_line_->push(copy, at) || !terminal_line_->push(copy, at)) ++totals_.missed;
     });
   }
+  if (!distant_monitors_) return send_to_monitors(carried);
+  for (Bytes& packet : carried) {
+    if (monitor_losses_() % kDownlinkLosesOneIn != 0)
+      monitor_line_->push(std::move(packet), recording::now());
+  }
+}
+
+void Link::send_to_monitors(std::span<const Bytes> packets) {
+  const std::scoped_lock lock(monitors_mutex_);
   for (std::size_t listener = 0; listener < uplinks_.size(); ++listener) {
-    if ((deaf_ >> listener & 1U) == 0) uplinks_[listener].to_monitors.send(carried);
+    if ((deaf_ >> listener & 1U) == 0) uplinks_[listener].to_monitors.send(packets);
   }
 }
 

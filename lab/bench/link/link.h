@@ -1,6 +1,8 @@
 // Stands in for the satellite: it takes what servers send, holds it to the rate, taps it and repeats it.
 #pragma once
 
+#include <random>
+
 #include "base/os/udp_receiver.h"
 #include "base/os/udp_sender.h"
 #include "lab/bench/link/delay_line.h"
@@ -27,12 +29,15 @@ class Link {
 
   /// Each is a set of uplinks, one bit for each: those whose packets are lost, and those that hear nothing.
   void cut(unsigned unheard, unsigned deaf);
+  /// Distant monitors hear the air 270 ms late, and all lose the same 1% of it.
+  void move_monitors(bool distant) { distant_monitors_ = distant; }
   /// The uplink whose packet was carried last, and when.
   [[nodiscard]] std::size_t last_sender() const { return last_sender_; }
   [[nodiscard]] recording::Time last_carried() const { return last_carried_; }
 
  private:
   void carry_waiting_packets();
+  void send_to_monitors(std::span<const Bytes> packets);
   bool admit(ByteView packet, recording::Time at);
 
   std::size_t max_packet_bytes_;
@@ -45,6 +50,10 @@ class Link {
   std::atomic<unsigned> deaf_ = 0;
   std::atomic<std::size_t> last_sender_ = 0;
   std::atomic<recording::Time> last_carried_{};
+  std::atomic<bool> distant_monitors_ = false;
+  std::minstd_rand monitor_losses_;
+  std::mutex monitors_mutex_;
+  std::optional<DelayLine> monitor_line_;
   std::optional<DelayLine> terminal_line_;
   std::optional<DelayLine> tap_line_;
   std::jthread thread_;

@@ -31,6 +31,9 @@ const std::map<std::string, Faults::Maker>& Faults::makers() {
       {"cut-from-air", &Faults::cut_from_air},
       {"cut-all-from-air", &Faults::cut_all_from_air},
       {"deafen-monitor", &Faults::deafen_monitor},
+      {"cut-one-link", &Faults::cut_one_link},
+      {"distant-monitors", &Faults::distant_monitors},
+      {"slow-disk", &Faults::slow_disk},
       {"roll-back-disk", &Faults::roll_back_disk},
       {"empty-disk", &Faults::empty_disk},
       {"restart-terminal", &Faults::restart_terminal},
@@ -183,6 +186,51 @@ void Faults::deafen_monitor() {
   stage_.link().cut(0, deaf);
   stage_.pass(span);
   stage_.link().cut(0, 0);
+}
+
+void Faults::cut_one_link() {
+  const std::size_t servers = stage_.servers().size();
+  const std::size_t one = draw(2) == 0 ? broadcaster() : draw(servers);
+  const std::size_t other = (one + 1 + draw(servers - 1)) % servers;
+  const auto set_blocked = [&](bool blocked) {
+    stage_.network().set_blocked(one, other, blocked);
+    stage_.network().set_blocked(other, one, blocked);
+  };
+  const Duration span = draw_span(3, 20);
+  set_blocked(true);
+  announce(fmt::format("cut from each other for {:.1f} s", seconds(span)), {one, other});
+  stage_.pass(span);
+  set_blocked(false);
+}
+
+void Faults::distant_monitors() {
+  const std::size_t fades = 1 + draw(4);
+  stage_.record(recording::FaultMade{
+      recording::now(), fmt::format("every monitor behind a lossy downlink, with {} fades", fades)});
+  stage_.link().move_monitors(true);
+  for (std::size_t fade = 0; fade < fades; ++fade) {
+    stage_.pass(draw_span(3, 5));
+    stage_.link().cut(0, ~0U);
+    stage_.pass(draw_span(0.1, 1.5));
+    stage_.link().cut(0, 0);
+  }
+  stage_.pass(std::chrono::seconds(2));
+  stage_.link().move_monitors(false);
+}
+
+void Faults::slow_disk() {
+  const std::size_t server = draw(3) > 0 ? broadcaster() : draw(stage_.servers().size());
+  const auto delay = std::chrono::round<std::chrono::milliseconds>(draw_span(0.04, 0.4)).count();
+  const Duration span = draw_span(4, 15);
+  CommandLine command{"strace", "--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync",
+                      fmt::format("--inject=fsync,fdatasync:delay_exit={}ms", delay)};
+  for (const pid_t member : stage_.servers().process(server)->children())
+    command.push_back(fmt::format("--attach={}", member));
+  Process tracer(command, stage_.servers().data_folder(server).parent_path() / "strace.out");
+  announce(fmt::format("{} ms on each sync of its log for {:.1f} s", delay, seconds(span)), {server});
+  stage_.pass(span);
+  if (tracer.exit_status().value_or(0) != 0)
+    stage_.record_trouble("no disk was slowed: " + tracer.obituary());
 }
 
 // The dangerous order: one server falls behind, the other two acknowledge, and then one of those returns with

@@ -1,4 +1,5 @@
-// Kills, pauses, cuts and disk rollbacks. Each is undone, and the servers are back, before the next begins.
+// Kills, pauses, cuts, bad weather and bad disks. Each is undone, and the servers are back, before the next
+// begins.
 #pragma once
 
 #include <random>
@@ -36,6 +37,9 @@ class Faults {
   void cut_from_air();
   void cut_all_from_air();
   void deafen_monitor();
+  void cut_one_link();
+  void distant_monitors();
+  void slow_disk();
   void roll_back_disk();
   void empty_disk();
   void restart_terminal();
