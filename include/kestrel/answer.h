@@ -82,11 +82,19 @@ struct Record {
   bool operator==(const Record&) const = default;
 };
 
+/// The hardest way that any of an answer's records had to come. Only a snapshot has more than the first.
+enum class Route : std::uint8_t {
+  kHeld,     ///< The terminal held it, or took it from the air, as it stood at that version.
+  kUndone,   ///< It came later, and the terminal undid what had changed since.
+  kHistory,  ///< The same, with old versions from the air.
+};
+
 struct Answer {
   Stamp stamp;
   std::vector<FieldInfo> fields;  ///< In the order asked.
   std::vector<Record> records;    ///< One for each key asked, in the order asked.
   bool more = false;  ///< The prefix has keys past the limit. To go on, ask with `after` set to the last key.
+  Route route = Route::kHeld;
 
   /// Where a field stands in each record's cells. Throws Refused if it was not read.
   [[nodiscard]] std::size_t column(std::string_view field) const;

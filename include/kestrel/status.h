@@ -20,7 +20,7 @@ enum class Cause : std::uint8_t {
   kTuningIn,
   kCollecting,
   kSavingFloor,
-  kAwaitingMark,
+  kAwaitingMark,  ///< The time that a snapshot names has not come.
   kContended,  ///< Other calls on this terminal keep returning later versions first.
   // Stale.
   kNoSignal,
@@ -75,6 +75,8 @@ struct TerminalEvent {
     kGapAbandoned,  ///< The terminal skipped ahead. Every item is suspect until revalidated or reloaded.
     kNewLineage,    ///< The feed's history was replaced, and the cache dropped.
     kEventsLost,    ///< The listener fell behind, and events before this one were dropped.
+    /// Keys and the first group are served again. The gap stays open for the other groups.
+    kFirstGroupResumed,
   };
   Kind kind = Kind::kReadable;
   BootTime at;

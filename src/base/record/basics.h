@@ -54,5 +54,11 @@ class FormatError : public InputError {
   using InputError::InputError;
 };
 
+/// Bytes that are sound, but in a coding from a later release.
+class NewerFormat : public FormatError {
+ public:
+  using FormatError::FormatError;
+};
+
 }  // namespace record
 }  // namespace kestrel

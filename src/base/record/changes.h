@@ -1,6 +1,7 @@
 // What one version changed, in terms of pages and ids.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/record/value.h"
@@ -60,6 +61,17 @@ struct Edit {
 
   bool operator==(const Edit&) const = default;
 };
+
+/// The field of an edit that empties its whole slot. Such edits stand for removals, and are never coded.
+inline constexpr FieldIndex kEveryField = UINT16_MAX;
+
+/// Takes the leading edits that belong to one record.
+inline std::span<const Edit> take_record(std::span<const Edit>& edits) {
+  const auto end = std::ranges::find_if(edits, [&](const Edit& edit) { return edit.id != edits.front().id; });
+  const std::span<const Edit> record(edits.begin(), end);
+  edits = edits.subspan(record.size());
+  return record;
+}
 
 /// The net effect of one version. The members apply in this order, and each is sorted without repeats.
 struct Changes {

@@ -30,12 +30,18 @@ class Layout {
   Layout() = default;
   explicit Layout(const Schema& schema) : groups_(schema.groups), group_by_field_(schema.group_by_field()) {
     for (const Field& field : schema.fields) textual_.push_back(is_textual(field.type));
+    places_.resize(schema.fields.size());
+    for (const std::vector<FieldIndex>& group : groups_) {
+      for (std::size_t place = 0; place < group.size(); ++place) places_[group[place]] = static_cast<FieldIndex>(place);
+    }
   }
 
   [[nodiscard]] std::size_t group_count() const { return groups_.size(); }
   [[nodiscard]] std::size_t field_count() const { return group_by_field_.size(); }
   [[nodiscard]] const std::vector<FieldIndex>& fields(GroupIndex group) const { return groups_[group]; }
   [[nodiscard]] GroupIndex group_of(FieldIndex field) const { return group_by_field_[field]; }
+  /// Among the fields of its group.
+  [[nodiscard]] std::size_t place_of(FieldIndex field) const { return places_[field]; }
   [[nodiscard]] bool textual(FieldIndex field) const { return textual_[field]; }
   [[nodiscard]] GroupSet all_groups() const {
     return groups_.size() == 64 ? ~GroupSet{0} : only(groups_.size()) - 1;
@@ -63,6 +69,7 @@ class Layout {
  private:
   std::vector<std::vector<FieldIndex>> groups_;
   std::vector<GroupIndex> group_by_field_;
+  std::vector<FieldIndex> places_;
   std::vector<bool> textual_;
 };
 

@@ -23,15 +23,29 @@ inline constexpr std::size_t kMinPacketBytes = 576;  ///< IP and UDP headers inc
 inline constexpr std::size_t kMaxPacketBytes = 9000;
 inline constexpr std::size_t kMaxFrameBytes = 64 * 1024;
 inline constexpr std::size_t kMaxValuationBytes = 4096;  ///< For rules that are changed live, as JSON.
-inline constexpr std::size_t kMaxReportBytes = 4 * 1024 * 1024;
+/// It leaves room in a frame for a header, ids and a key range.
+inline constexpr std::size_t kMaxCodedPageBytes = kMaxFrameBytes - 4096;
+inline constexpr std::size_t kMaxReportBytes = 4 * 1024 * 1024;  ///< As the log codes it.
+/// On air a report is cut into pieces, and text that it repeats is then coded once in each.
+inline constexpr std::size_t kMaxSectionBytes = 16 * kMaxReportBytes;
 
 /// Reports stay ready for a replay while they are within both of these, or younger than kOnAirDeadline.
 inline constexpr Version kReplayableVersions = 16'384;
 inline constexpr std::size_t kReplayableBytes = 32 * 1024 * 1024;
 
-/// The most that a terminal spends on past reports, to bring forward the pages that were coded before them.
-constexpr std::size_t most_recent_report_bytes(std::size_t cache_bytes) {
-  return std::max(cache_bytes / 4, kMaxReportBytes / 8);
+inline constexpr Duration kLongestRepairWindow = std::chrono::seconds(60);
+
+// How a terminal's cache is shared out. The schedule counts on these, and states the outcome in its beacon.
+
+/// For the reports that repair covers.
+constexpr std::size_t most_repair_window_bytes(std::size_t cache_bytes) {
+  return std::min(cache_bytes / 14, kReplayableBytes / 2);
+}
+/// For the reports that come while a page is on its way, or that wait behind a missing one.
+constexpr std::size_t most_ring_bytes(std::size_t cache_bytes) { return cache_bytes / 2; }
+/// For the records of watches. A portfolio of 500 whole records takes about 200 KB, whatever the cache.
+constexpr std::size_t watch_allowance(std::size_t cache_bytes) {
+  return std::max(cache_bytes / 128, std::min<std::size_t>(cache_bytes / 4, 400'000));
 }
 
 inline constexpr Duration kOnAirDeadline = std::chrono::seconds(10);
@@ -45,8 +59,8 @@ constexpr Duration oldest_snapshot(Duration cycle) {
 
 static_assert(kLoadedSlotsPerPage <= kSlotsPerPage);
 static_assert(kMaxPages * kSlotsPerPage <= UINT32_MAX, "every record id fits 32 bits");
-static_assert(kSlotsPerPage * kMaxKeyBytes < kMaxFrameBytes, "a page of keys fits one frame");
-static_assert(2 * kMaxRecordBytes < kMaxFrameBytes, "a record fits one frame");
+static_assert(kSlotsPerPage * kMaxKeyBytes < kMaxCodedPageBytes, "a page of keys fits one frame");
+static_assert(2 * kMaxRecordBytes < kMaxCodedPageBytes, "a record fits one frame");
 
 }  // namespace record
 }  // namespace kestrel

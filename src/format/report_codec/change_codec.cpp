@@ -187,58 +187,39 @@ std::size_t write_edits(BitWriter& out, const Schema& schema, const std::vector<
   return cells;
 }
 
-/// Gives `edits` to `flush`, if there is one, whenever it has a few, and leaves the last of them there.
-void read_edits(BitReader& in, const Schema& schema, Allowance& allowance, std::vector<Edit>& edits,
-                const std::function<void()>& flush) {
-  constexpr std::size_t kEditsInPart = 96;
+/// Returns whether it read to their end.
+bool read_edits(BitReader& in, const Schema& schema, Allowance& allowance, std::vector<Edit>& edits, const RecordFilter& wanted) {
   std::array<std::byte, 64 * 1024> usual_room;  // NOLINT(*-member-init): only what is used may be touched
   std::pmr::monotonic_buffer_resource memory(usual_room.data(), usual_room.size());
   IdGaps gaps(&memory);
   const auto ids = gaps.read(in, allowance);
+  std::pmr::vector<std::uint32_t> chosen(&memory);
+  for (std::uint32_t record = 0; record < ids.size(); ++record) {
+    if (!wanted || wanted(ids[record])) chosen.push_back(record);
+  }
+  if (chosen.empty()) return ids.empty();
+
   const std::int64_t divide = gaps.set_divide();
+  const auto set_of = [&](std::size_t record) -> std::size_t { return gaps.gaps[record] < divide ? 1 : 0; };
   const std::size_t close = std::ranges::count_if(gaps.gaps, [&](std::int64_t gap) { return gap < divide; });
+  const bool needs_close = !wanted || std::ranges::any_of(chosen, set_of);
   std::array column_sets = {ColumnSetReader(in, schema, ids.size() - close, allowance, memory),
-                            ColumnSetReader(in, schema, close, allowance, memory)};
-  if (!flush) edits.reserve(column_sets[0].cells() + column_sets[1].cells());
-  for (std::size_t record = 0; record < ids.size(); ++record) {
-    if (flush && edits.size() >= kEditsInPart) flush();
+                            ColumnSetReader(in, schema, needs_close ? close : 0, allowance, memory)};
+  if (!wanted) edits.reserve(column_sets[0].cells() + column_sets[1].cells());
+  std::size_t passed = 0;
+  for (const std::size_t record : chosen) {
+    for (; passed < record; ++passed) column_sets[set_of(passed)].skip_record();
     FieldIndex last_field = kKeyField;
-    column_sets[gaps.gaps[record] < divide ? 1 : 0].read_record(
-        [&](FieldIndex field, bool relative) -> Value& {
-          if (field <= std::exchange(last_field, field))
-            throw FormatError("an edit repeats a field or changes a key");
-          Edit& edit = edits.emplace_back();
-          edit.id = ids[record];
-          edit.field = field;
-          edit.relative = relative;
-          return edit.value;
-        });
+    column_sets[set_of(passed++)].read_record([&](FieldIndex field, bool relative) -> Value& {
+      if (field <= std::exchange(last_field, field)) throw FormatError("an edit repeats a field or changes a key");
+      Edit& edit = edits.emplace_back();
+      edit.id = ids[record];
+      edit.field = field;
+      edit.relative = relative;
+      return edit.value;
+    });
   }
-}
-
-void clear(Changes& changes) {
-  changes.range_changes.clear();
-  changes.removals.clear();
-  changes.listings.clear();
-  changes.edits.clear();
-}
-
-/// Calls `flush`, if there is one, before the edits and among them.
-void read_changes(const Schema& schema, ByteView bytes, Changes& changes,
-                  const std::function<void()>& flush) {
-  clear(changes);
-  if (bytes.empty()) return;
-  BitReader in(bytes);
-  if (in.golomb() != kFormatVersion) throw FormatError("the changes have an unknown format version");
-  Allowance allowance(bytes.size());
-  read_range_changes(in, allowance, changes.range_changes);
-  std::ranges::copy(IdGaps().read(in, allowance), std::back_inserter(changes.removals));
-  read_listings(in, schema, allowance, changes.listings);
-  if (flush) flush();
-  read_edits(in, schema, allowance, changes.edits, flush);
-  while (in.bits_left() > 0) {
-    if (in.flag()) throw FormatError("bytes follow the changes");
-  }
+  return needs_close;
 }
 
 }  // namespace
@@ -257,17 +238,21 @@ Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<con
   return bytes;
 }
 
-void decode_changes(const Schema& schema, ByteView bytes, Changes& changes) {
-  read_changes(schema, bytes, changes, nullptr);
-}
-
-void decode_changes_in_parts(const Schema& schema, ByteView bytes, Changes& part,
-                             const std::function<void(const Changes&)>& take) {
-  read_changes(schema, bytes, part, [&] {
-    take(part);
-    clear(part);
-  });
-  take(part);
+void decode_changes(const Schema& schema, ByteView bytes, Changes& changes, const RecordFilter& wanted) {
+  changes.range_changes.clear();
+  changes.removals.clear();
+  changes.listings.clear();
+  changes.edits.clear();
+  if (bytes.empty()) return;
+  BitReader in(bytes);
+  if (in.golomb() != kFormatVersion) throw FormatError("the changes have an unknown format version");
+  Allowance allowance(bytes.size());
+  read_range_changes(in, allowance, changes.range_changes);
+  std::ranges::copy(IdGaps().read(in, allowance), std::back_inserter(changes.removals));
+  read_listings(in, schema, allowance, changes.listings);
+  for (const bool at_end = read_edits(in, schema, allowance, changes.edits, wanted); at_end && in.bits_left() > 0;) {
+    if (in.flag()) throw FormatError("bytes follow the changes");
+  }
 }
 
 }  // namespace kestrel::report_codec

@@ -12,13 +12,12 @@ namespace kestrel::report_codec {
 Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<const Value> previous = {},
                      const ForEach& for_each = nullptr);
 
+/// Picks the records whose edits are wanted. It is asked about each once, in order.
+using RecordFilter = std::function<bool(RecordId)>;
+
 /// Replaces `changes`, reusing its storage. `schema` may be later than the one that coded them.
 /// What comes back is sorted, within the limits and true to the schema's types, or FormatError is thrown.
-void decode_changes(const Schema& schema, ByteView bytes, Changes& changes);
-
-/// The same in small parts, which apply one after another: all but the edits, and then those, a few whole
-/// records at a time. `part` is storage to reuse. Parts may have been taken before FormatError is thrown.
-void decode_changes_in_parts(const Schema& schema, ByteView bytes, Changes& part,
-                             const std::function<void(const Changes&)>& take);
+/// With a filter it gives only the edits that are wanted, and stops once it has those.
+void decode_changes(const Schema& schema, ByteView bytes, Changes& changes, const RecordFilter& wanted = nullptr);
 
 }  // namespace kestrel::report_codec

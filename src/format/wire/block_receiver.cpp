@@ -1,28 +1,48 @@
 #include "format/wire/block_receiver.h"
 
 namespace kestrel::wire {
+namespace {
+
+/// Moves the frames to the start of the memory that they lie in.
+ByteView close_up(const std::vector<ByteView>& frames, Bytes& memory) {
+  std::size_t size = 0;
+  for (const ByteView frame : frames)
+    std::memmove(&memory[std::exchange(size, size + frame.size())], frame.data(), frame.size());
+  return ByteView(memory).first(size);
+}
+
+}  // namespace
 
 BlockReceiver::BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial)
     : feed_(feed), root_(root), key_serial_(least_key_serial) {}
 
-std::optional<Block> BlockReceiver::receive(ByteView datagram, Instant arrival) {
+Received BlockReceiver::receive(ByteView datagram, Instant arrival) {
   ++counters_.datagrams;
   const auto parsed = read_packet(datagram);
   if (const auto* fault = std::get_if<PacketFault>(&parsed)) {
-    ++(*fault == PacketFault::kDamaged ? counters_.damaged : counters_.unknown_format);
-    return std::nullopt;
+    if (*fault == PacketFault::kDamaged) ++counters_.damaged;
+    if (*fault == PacketFault::kUnknownFormat) ++counters_.unknown_format;
+    return {};
   }
   const auto& packet = std::get<AirPacket>(parsed);
   if (packet.feed_tag != feed_tag(feed_)) {
     ++counters_.other_feed;
-    return std::nullopt;
+    return {};
   }
-  std::optional<ShardSet> shards = collector_.add(packet, arrival);
+  if (channel_of(packet.block) == Channel::kRepair) return RepairPacket{packet.block, packet.shard};
+  std::optional<OpenBlock> shards = collector_.add(packet, arrival);
   counters_.blocks_lost = collector_.blocks_lost();
-  if (!shards) return std::nullopt;
-  const std::optional<Block> block = open(packet.block, shards->shards(), arrival);
-  collector_.recycle(std::move(*shards));
-  return block;
+  if (!shards) return {};
+  const std::optional<Block> block = open(*shards);
+  collector_.recycle(std::move(shards->shards));
+  return block ? Received(*block) : Received();
+}
+
+std::optional<Block> BlockReceiver::salvage(Instant now) {
+  while (const OpenBlock* shards = collector_.next_stalled(now)) {
+    if (std::optional<Block> block = open(*shards)) return block;
+  }
+  return std::nullopt;
 }
 
 void BlockReceiver::expire(Instant now) {
@@ -36,17 +56,51 @@ void BlockReceiver::shed(std::size_t bytes, Instant now) {
 
 std::size_t BlockReceiver::memory_bytes() const { return collector_.memory_bytes() + joined_.capacity(); }
 
-std::optional<Block> BlockReceiver::open(BlockId id, std::span<const Shard> shards, Instant arrival) {
-  const std::size_t rebuilt = join_shards(shards, joined_);
-  const auto block = parse_block(id, ByteView(joined_).first(shards.size() * shards.front().bytes.size()));
-  if (!block || !verify(id, *block)) {
+ShardFlags BlockReceiver::join(const OpenBlock& shards) {
+  const BlockShape shape = shards.shape;
+  const bool whole = shards.whole_shards == shape.data;
+  const std::size_t wanted = whole ? shape.data : shape.head;
+  std::vector<Shard> sources;
+  sources.reserve(wanted);
+  for (const Shard& shard : shards.shards.shards()) {
+    const bool for_head = shard.index >= shape.first_head_parity();
+    if (sources.size() < wanted && (shard.index < wanted || for_head != whole)) sources.push_back(shard);
+  }
+  if (sources.size() < wanted) return {};
+
+  const std::size_t size = shape.data * shards.shard_bytes;
+  if (joined_.size() < size) joined_ = Bytes(size);
+  const std::span data = std::span(joined_).first(size);
+  place_shards(shards.shards.shards(), data);
+  if (rebuild_shards(sources, data) > 0 && whole) ++counters_.blocks_repaired;
+  ShardFlags present = shards.present;
+  for (std::size_t index = 0; index < wanted; ++index) present.set(index);
+  return present;
+}
+
+std::optional<Block> BlockReceiver::open(const OpenBlock& shards) {
+  const ShardFlags present = join(shards);
+  if (present.none()) return std::nullopt;
+  const auto block =
+      parse_block(shards.id, shards.shape, ByteView(joined_).first(shards.shape.data * shards.shard_bytes));
+  if (!block || !verify(shards.id, *block)) {
     ++counters_.bad_signature;  // It stays unsettled, so the true block can still come, or the other line's.
     return std::nullopt;
   }
-  collector_.settle(id, arrival);
-  ++counters_.blocks;
-  if (rebuilt > 0) ++counters_.blocks_repaired;
-  return Block{block->label, block->payload, arrival};
+  const ShardFlags sound = sound_shards(*block, present);
+  const bool whole = sound.count() == shards.shape.data;
+  if (block->label.channel == Channel::kBulk) {
+    counters_.shards_due += shards.shape.data;
+    counters_.shards_missed += shards.shape.data - sound.count();
+  }
+  if (whole) collector_.settle(shards.id, shards.last_arrival);
+  if (block->cipher != 0) {
+    ++counters_.unknown_format;
+    return std::nullopt;
+  }
+  ++(whole ? counters_.blocks : counters_.blocks_salvaged);
+  return Block{block->label, whole ? block->payload : close_up(intact_frames(*block, sound), joined_),
+               shards.last_arrival};
 }
 
 bool BlockReceiver::verify(BlockId id, const SealedBlock& block) {

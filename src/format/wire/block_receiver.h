@@ -10,20 +10,32 @@ namespace kestrel::wire {
 
 struct Block {
   BlockLabel label;
-  ByteView payload;  ///< Good until the receiver's next call.
-  Instant arrival;   ///< Of the datagram that completed it.
+  ByteView payload;  ///< Whole frames that the signature vouches for. Good until the receiver's next call.
+  Instant arrival;   ///< Of its last datagram.
 };
+
+/// Nothing vouches for it yet. The row points into its datagram.
+struct RepairPacket {
+  BlockId id = 0;
+  ByteView row;
+};
+
+using Received = std::variant<std::monostate, Block, RepairPacket>;
 
 struct ReceiverCounters {
   std::uint64_t datagrams = 0;
   std::uint64_t damaged = 0;  ///< Truncated, or with a bad checksum.
   std::uint64_t other_feed = 0;
-  std::uint64_t unknown_format = 0;
-  std::uint64_t bad_signature = 0;  ///< Blocks, including those under an unknown or retired key.
-  std::uint64_t before_key = 0;     ///< Of those, the ones that only came before their key's certificate.
+  std::uint64_t unknown_format = 0;  ///< Packets of another format, and blocks under a cipher.
+  std::uint64_t bad_signature = 0;   ///< Blocks, including those under an unknown or retired key.
+  std::uint64_t before_key = 0;      ///< Of those, the ones that only came before their key's certificate.
   std::uint64_t blocks = 0;
   std::uint64_t blocks_repaired = 0;
   std::uint64_t blocks_lost = 0;
+  std::uint64_t blocks_salvaged = 0;  ///< Times that some frames were taken from a block that was not whole.
+  /// Of the data shards of the bulk blocks that were opened: all, and those that neither came nor were rebuilt.
+  std::uint64_t shards_due = 0;
+  std::uint64_t shards_missed = 0;
 };
 
 class BlockReceiver {
@@ -32,7 +44,9 @@ class BlockReceiver {
   BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial);
 
   /// Gives the block that this datagram completes, once, and only if its signature holds.
-  std::optional<Block> receive(ByteView datagram, Instant arrival);
+  Received receive(ByteView datagram, Instant arrival);
+  /// Gives what can be vouched for of the next block that has stopped short. Call until there is none.
+  std::optional<Block> salvage(Instant now);
 
   /// Gives up blocks that can no longer complete.
   void expire(Instant now);
@@ -44,7 +58,9 @@ class BlockReceiver {
   [[nodiscard]] const ReceiverCounters& counters() const { return counters_; }
 
  private:
-  std::optional<Block> open(BlockId id, std::span<const Shard> shards, Instant arrival);
+  /// Puts the data shards in `joined_`, rebuilding all of them or just the head, and says which are there.
+  ShardFlags join(const OpenBlock& shards);
+  std::optional<Block> open(const OpenBlock& shards);
   bool verify(BlockId id, const SealedBlock& block);
 
   FeedId feed_;

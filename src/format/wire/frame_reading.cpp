@@ -8,6 +8,7 @@ namespace kestrel::wire {
 namespace {
 
 constexpr std::size_t kMaxSpans = 16;
+constexpr std::size_t kLeastRowBytes = 64;
 
 /// Of things that take at least a byte each.
 std::size_t read_count(Reader& in, std::size_t most = SIZE_MAX) {
@@ -30,33 +31,73 @@ GroupIndex checked_group(std::uint8_t group) {
 GroupIndex read_group(Reader& in) { return checked_group(in.fixed<GroupIndex>()); }
 
 KeyRange read_range(Reader& in) {
-  KeyRange range{.lower = std::string(in.text())};
-  if (in.bounded(1) == 1) range.upper = in.text();
+  const auto bound = [&] { return std::string(as_text(in.raw(in.bounded(kMaxKeyBytes)))); };
+  KeyRange range{.lower = bound()};
+  if (in.bounded(1) == 1) range.upper = bound();
   return range;
 }
 
+/// Low enough that no sum of versions or offsets overflows.
+std::uint64_t read_position(Reader& in) { return in.bounded<std::uint64_t>(std::uint64_t{1} << 60U); }
+
+Section read_section(Reader& in) { return static_cast<Section>(in.bounded(kOtherSection)); }
+
+StreamId read_stream(Reader& in) {
+  const StreamId stream{.epoch = in.bounded<Epoch>(),
+                        .serial = in.bounded<std::uint32_t>(),
+                        .row_bytes = in.bounded<std::uint16_t>(kMaxPacketBytes)};
+  if (stream.row_bytes < kLeastRowBytes) throw FormatError("a stream's rows are too short");
+  return stream;
+}
+
 Frame read_report(Reader& in) {
-  const ReportFrame frame{.version = in.varint(),
-                          .part = in.bounded<std::uint32_t>(),
-                          .parts = in.bounded<std::uint32_t>(kMaxReportBytes),
+  const ReportFrame frame{.stream = read_stream(in),
+                          .section = read_section(in),
+                          .version = read_position(in),
+                          .offset = read_position(in),
+                          .size = in.bounded<std::uint32_t>(kMaxSectionBytes),
+                          .at = in.bounded<std::uint32_t>(),
                           .bytes = in.sized()};
-  if (frame.part >= frame.parts) throw FormatError("a report's part is past its count");
+  if (frame.version == 0 || frame.bytes.empty() || frame.at + frame.bytes.size() > frame.size)
+    throw FormatError("a report's part lies outside it");
+  return frame;
+}
+
+Frame read_repair(Reader& in) {
+  RepairFrame frame{.stream = read_stream(in)};
+  for (RepairWindow& window : frame.windows) {
+    window.first_row = in.bounded<std::uint64_t>((std::uint64_t{1} << 60U) / frame.stream.row_bytes);
+    window.end = window.first_row * frame.stream.row_bytes + in.bounded(kReplayableBytes);
+    window.classes = in.bounded<std::uint8_t>();
+    if (window.classes == 0) throw FormatError("a repair window has no classes");
+  }
+  frame.first_number = in.bounded<std::uint32_t>();
+  for (auto left = read_count(in); left > 0; --left) {
+    RepairFrame::Packet& packet = frame.packets.emplace_back(RepairFrame::Packet{read_section(in)});
+    packet.row_class = in.bounded<std::uint8_t>(frame.windows[packet.section].classes - 1U);
+    std::ranges::copy(in.raw(packet.digest.size()), packet.digest.begin());
+  }
   return frame;
 }
 
 Frame read_page(Reader& in) {
-  PageFrame frame{.version = in.varint(),
+  PageFrame frame{.version = read_position(in),
                   .page = in.bounded<PageNumber>(kMaxPages - 1),
                   .group = read_group(in),
+                  .first_slot = in.fixed<std::uint8_t>(),
+                  .end_slot = static_cast<std::uint16_t>(in.fixed<std::uint8_t>() + 1),
                   .model = in.fixed<ModelId>()};
+  const std::size_t slots = frame.end_slot - std::min(frame.first_slot, frame.end_slot);
+  if (slots == 0 || (frame.group == kKeyGroup && slots != kSlotsPerPage))
+    throw FormatError("a page has an impossible range of slots");
   if (frame.group == kKeyGroup) frame.range = read_range(in);
-  frame.coded = in.sized();
+  frame.coded = in.raw(in.bounded(kMaxCodedPageBytes));
   return frame;
 }
 
 Frame read_rows(Reader& in) {
   constexpr RecordId kLastId = kMaxPages * kSlotsPerPage - 1;
-  RowsFrame frame{.version = in.varint()};
+  RowsFrame frame{.version = read_position(in)};
   RecordId id = 0;
   for (auto left = read_count(in, kSlotsPerPage); left > 0; --left) {
     const auto step = in.bounded<RecordId>(kLastId - id);
@@ -72,7 +113,7 @@ Frame read_rows(Reader& in) {
 Frame read_model(Reader& in) { return ModelFrame{.group = read_group(in), .model = in.sized()}; }
 
 Frame read_window(Reader& in) {
-  WindowFrame frame{.version = in.varint(), .group = read_group(in), .first_page = read_page_bound(in)};
+  WindowFrame frame{.version = read_position(in), .group = read_group(in), .first_page = read_page_bound(in)};
   for (auto left = read_count(in, kMaxSpans); left > 0; --left) frame.span_starts.push_back(in.varint());
   const std::size_t pages = in.bounded(kMaxPages - frame.first_page);
   const ByteView packed = in.raw((pages + 1) / 2);
@@ -85,12 +126,18 @@ Frame read_window(Reader& in) {
 }
 
 Frame read_history(Reader& in) {
-  HistoryFrame frame{.mark = in.varint(), .version = in.varint(), .range = read_range(in)};
+  HistoryFrame frame{.group = read_group(in), .after = read_position(in)};
+  frame.through = frame.after + in.bounded<std::uint32_t>();
+  frame.part = in.bounded<std::uint32_t>();
+  frame.parts = in.bounded<std::uint32_t>();
+  if (frame.part >= frame.parts || (frame.parts > 1 && frame.through != frame.after + 1))
+    throw FormatError("a part of the history is out of place");
+  Version version = frame.after;
   for (auto left = read_count(in); left > 0; --left) {
-    Row& row = frame.displaced.emplace_back(in.text(), Row{}).second;
-    for (auto fields = read_count(in, kMaxFields); fields > 0; --fields) row.push_back(read_value(in));
+    version += in.bounded(frame.through - version);
+    if (version == frame.after) throw FormatError("an old value is outside its frame's versions");
+    frame.entries.push_back({version, in.sized()});
   }
-  frame.undo = in.sized();
   return frame;
 }
 
@@ -108,21 +155,21 @@ Frame read_beacon(Reader& in) {
   frame.schema = read_schema(schema);
   frame.cycle = read_duration(in);
   frame.report_interval = read_duration(in);
-  frame.repeat_delay = read_duration(in);
+  frame.replay_pending = in.bounded(1) == 1;
   frame.page_count = read_page_bound(in);
   frame.record_count = in.varint();
-  for (const std::uint8_t group : in.sized()) frame.keep_order.push_back(checked_group(group));
+  frame.cache_bytes = in.varint();
+  frame.page_budget = in.varint();
+  for (const std::uint8_t group : in.sized()) frame.cache_order.push_back(checked_group(group));
   for (auto left = read_count(in); left > 0; --left) frame.disks.push_back(read_disk(in));
-  for (auto left = read_count(in); left > 0; --left) {
-    frame.marks.push_back({.version = in.varint(), .time = read_feed_time(in)});
-  }
+  for (auto left = read_count(in, kMaxGroups); left > 0; --left) frame.history_after.push_back(in.varint());
   frame.latest = read_feed_time(in);
   return frame;
 }
 
 /// A frame's kind on air is one more than its place here, and in Frame.
 constexpr std::array kReaders{read_report, read_page,    read_rows,  read_model,
-                              read_window, read_history, read_beacon};
+                              read_window, read_history, read_beacon, read_repair};
 static_assert(kReaders.size() == std::variant_size_v<Frame>);
 
 }  // namespace

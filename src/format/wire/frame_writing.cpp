@@ -16,17 +16,44 @@ void put(Writer& out, Duration span) {
   out.varint(static_cast<std::uint64_t>(std::max(span, Duration{}).count()));
 }
 
+void put(Writer& out, const StreamId& stream) {
+  out.varint(stream.epoch);
+  out.varint(stream.serial);
+  out.varint(stream.row_bytes);
+}
+
 void put(Writer& out, const ReportFrame& frame) {
+  put(out, frame.stream);
+  out.varint(frame.section);
   out.varint(frame.version);
-  out.varint(frame.part);
-  out.varint(frame.parts);
+  out.varint(frame.offset);
+  out.varint(frame.size);
+  out.varint(frame.at);
   out.sized(frame.bytes);
+}
+
+void put(Writer& out, const RepairFrame& frame) {
+  put(out, frame.stream);
+  for (const RepairWindow& window : frame.windows) {
+    out.varint(window.first_row);
+    out.varint(window.end - window.first_row * frame.stream.row_bytes);
+    out.varint(window.classes);
+  }
+  out.varint(frame.first_number);
+  out.varint(frame.packets.size());
+  for (const RepairFrame::Packet& packet : frame.packets) {
+    out.varint(packet.section);
+    out.varint(packet.row_class);
+    out.raw(packet.digest);
+  }
 }
 
 void put(Writer& out, const PageFrame& frame) {
   out.varint(frame.version);
   out.varint(frame.page);
   out.fixed(frame.group);
+  out.fixed(static_cast<std::uint8_t>(frame.first_slot));
+  out.fixed(static_cast<std::uint8_t>(frame.end_slot - 1));
   out.fixed(frame.model);
   if (frame.group == kKeyGroup) put(out, frame.range);
   out.sized(frame.coded);
@@ -64,16 +91,17 @@ void put(Writer& out, const WindowFrame& frame) {
 }
 
 void put(Writer& out, const HistoryFrame& frame) {
-  out.varint(frame.mark);
-  out.varint(frame.version);
-  put(out, frame.range);
-  out.varint(frame.displaced.size());
-  for (const auto& [key, row] : frame.displaced) {
-    out.text(key);
-    out.varint(row.size());
-    for (const Value& value : row) write_value(out, value);
+  out.fixed(frame.group);
+  out.varint(frame.after);
+  out.varint(frame.through - frame.after);
+  out.varint(frame.part);
+  out.varint(frame.parts);
+  out.varint(frame.entries.size());
+  Version previous = frame.after;
+  for (const HistoryFrame::Entry& entry : frame.entries) {
+    out.varint(entry.version - std::exchange(previous, entry.version));
+    out.sized(entry.undo);
   }
-  out.sized(frame.undo);
 }
 
 void put(Writer& out, const DiskPlan& disk) {
@@ -92,17 +120,16 @@ void put(Writer& out, const BeaconFrame& frame) {
   out.sized(schema);
   put(out, frame.cycle);
   put(out, frame.report_interval);
-  put(out, frame.repeat_delay);
+  out.varint(frame.replay_pending ? 1 : 0);
   out.varint(frame.page_count);
   out.varint(frame.record_count);
-  out.sized(frame.keep_order);
+  out.varint(frame.cache_bytes);
+  out.varint(frame.page_budget);
+  out.sized(frame.cache_order);
   out.varint(frame.disks.size());
   for (const DiskPlan& disk : frame.disks) put(out, disk);
-  out.varint(frame.marks.size());
-  for (const Mark& mark : frame.marks) {
-    out.varint(mark.version);
-    out.fixed(mark.time.time_since_epoch().count());
-  }
+  out.varint(frame.history_after.size());
+  for (const Version version : frame.history_after) out.varint(version);
   out.fixed(frame.latest.time_since_epoch().count());
 }
 

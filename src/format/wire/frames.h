@@ -5,31 +5,72 @@
 
 #include "base/record/changes.h"
 #include "base/record/schema.h"
+#include "base/record/section.h"
+#include "format/wire/keys.h"
 
 namespace kestrel::wire {
 
 /// A hash of a serialized page model.
 using ModelId = std::uint32_t;
 
-/// One piece of a commit's bytes. A version is always cut the same way, whoever sends it.
-struct ReportFrame {
-  Version version = 0;
-  std::uint32_t part = 0;
-  std::uint32_t parts = 1;
-  ByteView bytes;
+/// Each section's reports, end to end, form a stream of bytes. A new broadcaster goes on with the streams that
+/// it has overheard, or else starts others under a new id. Equal ids and offsets always mean equal bytes.
+struct StreamId {
+  Epoch epoch = 0;  ///< In which they began.
+  std::uint32_t serial = 0;
+  std::uint16_t row_bytes = 1;  ///< Repair cuts the streams into rows of this size.
+
+  auto operator<=>(const StreamId&) const = default;
 };
 
-/// Every slot of one page, in one group.
+using StreamOffset = std::uint64_t;
+
+/// A part of one section of one version's report.
+struct ReportFrame {
+  StreamId stream;
+  Section section = kFirstSection;
+  Version version = 0;
+  StreamOffset offset = 0;  ///< Of the whole report.
+  std::uint32_t size = 0;   ///< Likewise.
+  std::uint32_t at = 0;     ///< Where this part lies in the report.
+  ByteView bytes;
+
+  [[nodiscard]] bool ends_report() const { return at + bytes.size() == size; }
+};
+
+/// What repair covers of one stream.
+struct RepairWindow {
+  std::uint64_t first_row = 0;
+  StreamOffset end = 0;      ///< Bytes from here on count as zeros.
+  std::uint8_t classes = 1;  ///< A packet sums the rows whose numbers leave one remainder by this.
+};
+
+/// Describes the repair packets that follow its block, and vouches for them.
+struct RepairFrame {
+  struct Packet {
+    Section section = kFirstSection;
+    std::uint8_t row_class = 0;
+    ShortDigest digest{};
+  };
+  StreamId stream;
+  BySection<RepairWindow> windows;
+  std::uint32_t first_number = 0;  ///< Of the first packet. The others follow it.
+  std::vector<Packet> packets;
+};
+
+/// One group's fields for a page's slots: all of them, or a slice where those would be too large.
 struct PageFrame {
   Version version = 0;
   PageNumber page = 0;
   GroupIndex group = 0;
+  std::uint16_t first_slot = 0;
+  std::uint16_t end_slot = kSlotsPerPage;
   ModelId model = 0;
-  KeyRange range;  ///< On air for the key group alone.
+  KeyRange range;  ///< On air for the key group alone, which is never sliced.
   ByteView coded;
 };
 
-/// Chosen records in some groups: hot ones with their keys, or those of a page that are due.
+/// Chosen records in some groups: hot ones with their keys, or those that have gone longest without a rewrite.
 struct RowsFrame {
   struct Part {
     GroupIndex group = 0;
@@ -54,28 +95,32 @@ struct WindowFrame {
   std::vector<Version> span_starts;  ///< At most 16.
   /// For each page, an index into `span_starts`: nothing changed after that version. Four bits each on air.
   std::vector<std::uint8_t> spans;
+
+  /// The version after which a page did not change. Nothing for a page outside the run.
+  [[nodiscard]] std::optional<Version> unchanged_since(PageNumber page) const {
+    if (page < first_page || page - first_page >= spans.size()) return std::nullopt;
+    return span_starts[spans[page - first_page]];
+  }
 };
 
-/// How the records of a key range stood at a mark, where they have changed between it and `version`.
+/// The old values of one group that the versions after `after`, up to `through`, replaced.
 struct HistoryFrame {
-  Version mark = 0;
-  Version version = 0;
-  KeyRange range;
-  /// Keys listed, removed or moved since the mark. Each row is the record at the mark, or empty if absent.
-  std::vector<std::pair<std::string, Row>> displaced;
-  /// Coded changes: absolute edits that give back every field edited since the mark in the other records.
-  ByteView undo;
-};
-
-struct Mark {
-  Version version = 0;
-  FeedTime time;
+  struct Entry {
+    Version version = 0;
+    ByteView undo;
+  };
+  GroupIndex group = 0;
+  Version after = 0;
+  Version through = 0;
+  std::uint32_t part = 0;  ///< A large version takes several frames, which hold no other.
+  std::uint32_t parts = 1;
+  std::vector<Entry> entries;  ///< By version. One that replaced nothing has none.
 };
 
 /// One disk of the schedule: some pages of one group, or the hot records.
 struct DiskPlan {
-  enum class Kind : std::uint8_t { kKeptPages, kHotRecords, kUnkeptPages };
-  Kind kind = Kind::kKeptPages;
+  enum class Kind : std::uint8_t { kCachedPages, kHotRecords, kUncachedPages };
+  Kind kind = Kind::kCachedPages;
   GroupIndex group = 0;
   PageNumber first_page = 0;
   PageNumber end_page = 0;
@@ -87,17 +132,27 @@ struct BeaconFrame {
   Schema schema;
   Duration cycle{};
   Duration report_interval{};
-  Duration repeat_delay{};  ///< How long after a report it may still come again. Zero if it will not.
+  bool replay_pending = false;  ///< The monitors have missed reports, so the servers will send those again.
   PageNumber page_count = 0;
   std::uint64_t record_count = 0;
-  std::vector<GroupIndex> keep_order;  ///< Terminals keep groups in this order, and low pages before high.
+  std::uint64_t cache_bytes = 0;        ///< The cache that the schedule counts on.
+  std::uint64_t page_budget = 0;        ///< Of that, what it counts on terminals having for pages.
+  std::vector<GroupIndex> cache_order;  ///< Terminals keep groups in this order, and low pages before high.
   std::vector<DiskPlan> disks;
-  std::vector<Mark> marks;  ///< Those with history on air, oldest first.
-  FeedTime latest;          ///< The stamp of the last commit, whose report may still be queued.
+  /// By group: the values that versions up to this one replaced will not air.
+  std::vector<Version> history_after;
+  FeedTime latest;  ///< The stamp of the last commit, whose report may still be queued.
 };
 
-using Frame =
-    std::variant<ReportFrame, PageFrame, RowsFrame, ModelFrame, WindowFrame, HistoryFrame, BeaconFrame>;
+/// What a page or a slice counts for in a beacon's page budget. A terminal should keep it in no more.
+inline std::size_t cached_bytes_of(const PageFrame& frame) {
+  constexpr std::size_t kEntryBytes = 20;
+  const std::size_t range = frame.range.lower.size() + (frame.range.upper ? frame.range.upper->size() : 0);
+  return kEntryBytes + frame.coded.size() + (frame.group == kKeyGroup ? kEntryBytes + range : 0);
+}
+
+using Frame = std::variant<ReportFrame, PageFrame, RowsFrame, ModelFrame, WindowFrame, HistoryFrame,
+                           BeaconFrame, RepairFrame>;
 
 /// Appends the frame's kind, length and body.
 void write_frame(Bytes& payload, const Frame& frame);

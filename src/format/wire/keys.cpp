@@ -5,6 +5,8 @@
 #include <openssl/sha.h>
 #include <sodium.h>
 
+#include <algorithm>
+
 namespace kestrel::wire {
 namespace {
 
@@ -46,6 +48,12 @@ Digest digest_of(std::initializer_list<ByteView> pieces) {
   Digest digest{};
   SHA256_Final(digest.data(), &state);
   return digest;
+}
+
+ShortDigest short_digest_of(ByteView bytes) {
+  ShortDigest half{};
+  std::copy_n(digest_of({bytes}).begin(), half.size(), half.begin());
+  return half;
 }
 
 Signer::Signer(const KeySeed& seed) {

@@ -27,6 +27,10 @@ using Digest = std::array<std::uint8_t, 32>;
 /// SHA-256 of the pieces joined.
 Digest digest_of(std::initializer_list<ByteView> pieces);
 
+/// The first half of that, which is enough against anybody who cannot choose the signed bytes.
+using ShortDigest = std::array<std::uint8_t, 16>;
+ShortDigest short_digest_of(ByteView bytes);
+
 class Signer {
  public:
   explicit Signer(const KeySeed& seed);

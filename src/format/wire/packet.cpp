@@ -1,24 +1,15 @@
 #include "format/wire/packet.h"
 
-#include <isa-l/crc.h>
-
 #include "base/record/limits.h"
+#include "format/wire/checksum.h"
 
 namespace kestrel::wire {
 namespace {
 
-using Checksum = std::uint32_t;
-
-Checksum checksum_of(ByteView datagram) {
-  const ByteView covered = datagram.subspan(sizeof(Checksum));
-  return ~crc32_iscsi(const_cast<std::uint8_t*>(covered.data()), static_cast<int>(covered.size()),
-                      ~Checksum{0});
-}
-
 bool is_possible(const AirPacket& packet) {
-  const std::size_t total = std::size_t{packet.data_packets} + packet.parity_packets;
-  return channel_of(packet.block) <= Channel::kBulk && packet.data_packets > 0 && total <= kMaxBlockPackets &&
-         packet.index < total;
+  const BlockShape& shape = packet.shape;
+  return shape.head > 0 && shape.head <= shape.data && shape.packets() <= kMaxBlockPackets &&
+         packet.index < shape.packets();
 }
 
 }  // namespace
@@ -31,11 +22,12 @@ Bytes write_packet(const AirPacket& packet) {
   out.fixed(kAirFormat);
   out.fixed(packet.feed_tag);
   out.fixed(packet.block);
-  out.fixed(packet.data_packets);
-  out.fixed(packet.parity_packets);
+  out.fixed(packet.shape.data);
+  out.fixed(packet.shape.parity);
+  out.fixed(packet.shape.head);
   out.fixed(packet.index);
   out.raw(packet.shard);
-  const Checksum checksum = checksum_of(datagram);
+  const Checksum checksum = checksum_of(ByteView(datagram).subspan(sizeof(Checksum)));
   std::memcpy(datagram.data(), &checksum, sizeof checksum);
   return datagram;
 }
@@ -43,16 +35,18 @@ Bytes write_packet(const AirPacket& packet) {
 std::variant<AirPacket, PacketFault> read_packet(ByteView datagram) {
   if (datagram.size() <= sizeof(Checksum)) return PacketFault::kDamaged;
   Reader in(datagram);
-  if (in.fixed<Checksum>() != checksum_of(datagram)) return PacketFault::kDamaged;
+  if (in.fixed<Checksum>() != checksum_of(datagram.subspan(sizeof(Checksum)))) return PacketFault::kDamaged;
   if (in.fixed<std::uint8_t>() != kAirFormat) return PacketFault::kUnknownFormat;
   if (datagram.size() <= kPacketHeaderBytes || datagram.size() > kMaxPacketBytes)
     return PacketFault::kDamaged;
   const AirPacket packet{.feed_tag = in.fixed<std::uint32_t>(),
                          .block = in.fixed<BlockId>(),
-                         .data_packets = in.fixed<std::uint8_t>(),
-                         .parity_packets = in.fixed<std::uint8_t>(),
+                         .shape = {.data = in.fixed<std::uint8_t>(),
+                                   .parity = in.fixed<std::uint8_t>(),
+                                   .head = in.fixed<std::uint8_t>()},
                          .index = in.fixed<std::uint8_t>(),
                          .shard = in.rest()};
+  if (channel_of(packet.block) > Channel::kRepair) return PacketFault::kUnknownChannel;
   if (!is_possible(packet)) return PacketFault::kDamaged;
   return packet;
 }

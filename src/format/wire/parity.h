@@ -10,12 +10,16 @@ struct Shard {
   ByteView bytes;
 };
 
-/// The parity shards, joined, of data that is a whole number of shards.
-Bytes make_parity(ByteView data, std::size_t shard_bytes, std::size_t parity_shards);
+/// The parity shards, joined, of data that is a whole number of shards. Their indexes start at `first_index`,
+/// which is no lower than that number.
+Bytes make_parity(ByteView data, std::size_t shard_bytes, std::size_t first_index, std::size_t count);
 
-/// Joins a block's data from as many distinct shards, of one size, as it has data shards.
-/// Gives how many it had to rebuild. `data` is reused: it grows if it must, and is never cut short.
-std::size_t join_shards(std::span<const Shard> shards, Bytes& data);
+/// Puts the data shards among `shards` in their places in `data`, which has room for them all.
+void place_shards(std::span<const Shard> shards, std::span<std::uint8_t> data);
+
+/// Given as many distinct shards as there are data shards, rebuilds the data shards that are not among them,
+/// in their places in `data`. Gives how many those were.
+std::size_t rebuild_shards(std::span<const Shard> shards, std::span<std::uint8_t> data);
 
 /// The least parity that loses a block with at most the chance `residual`, under independent `loss`.
 /// It stops where the block would pass kMaxBlockPackets.

@@ -5,27 +5,57 @@
 namespace kestrel::wire {
 namespace {
 
-constexpr Duration kSettledFor = std::chrono::seconds(10);
+using namespace std::chrono_literals;
+
+constexpr Duration kSettledFor = 10s;
 constexpr std::size_t kMaxSettledBlocks = 8192;
+
+/// Whether the time for all of a block's packets has passed, at the pace of those that came.
+bool has_stalled(const OpenBlock& block, Instant now) {
+  constexpr Duration kLateness = 50ms;
+  constexpr Duration kLongestWait = 1s;
+  const Duration spacing = (block.last_arrival - block.first_arrival) / std::max<std::size_t>(block.whole_shards, 1);
+  const std::size_t to_come = block.shape.first_head_parity() - block.packets_passed;
+  return now - block.last_arrival > kLateness + std::min<Duration>(spacing * (to_come + 2), kLongestWait);
+}
 
 }  // namespace
 
-std::optional<ShardSet> ShardCollector::add(const AirPacket& packet, Instant arrival) {
-  if (settled_.contains(packet.block)) return std::nullopt;
-  const auto block = find_or_open(packet);
+std::optional<OpenBlock> ShardCollector::add(const AirPacket& packet, Instant arrival) {
+  auto block = find_open(packet);
+  if (block == open_.end()) {
+    if (settled_.contains(packet.block)) return std::nullopt;
+    block = open_.insert(block, {.id = packet.block,
+                                 .shape = packet.shape,
+                                 .shard_bytes = packet.shard.size(),
+                                 .shards = ShardSet(packet.shape.data + packet.shape.head_parity()),
+                                 .first_arrival = arrival});
+    held_bytes_ += block->shards.memory_bytes();
+  }
   if (block->present[packet.index]) return std::nullopt;
   block->present.set(packet.index);
   block->last_arrival = arrival;
-  block->parity_packets = packet.parity_packets;
-  block->packets_passed = std::max<std::size_t>(block->packets_passed, packet.index + 1U);
+  block->salvaged = false;
   held_shards_ -= block->shards.room();
   held_bytes_ -= block->shards.memory_bytes();
   block->shards.add(packet.index, packet.shard, spares_);
   held_bytes_ += block->shards.memory_bytes();
   held_shards_ += block->shards.room();
-  if (block->shards.size() == block->data_packets) return close(block);
+  if (packet.index < packet.shape.first_head_parity()) {
+    block->packets_passed = std::max<std::size_t>(block->packets_passed, packet.index + 1U);
+    if (++block->whole_shards == packet.shape.data) return close(block);
+  }
   make_room();
   return std::nullopt;
+}
+
+const OpenBlock* ShardCollector::next_stalled(Instant now) {
+  const auto found = std::ranges::find_if(open_, [&](const OpenBlock& block) {
+    return block.shape.head_parity() > 0 && !block.salvaged && has_stalled(block, now);
+  });
+  if (found == open_.end()) return nullptr;
+  found->salvaged = true;
+  return &*found;
 }
 
 void ShardCollector::settle(BlockId block, Instant now) {
@@ -33,25 +63,10 @@ void ShardCollector::settle(BlockId block, Instant now) {
   if (settled_.size() > kMaxSettledBlocks) forget_oldest_settled();
 }
 
-void ShardCollector::expire(Instant now) {
-  for (std::size_t index = open_.size(); index-- > 0;) {
-    if (now - open_[index].last_arrival <= kPatience) continue;
-    close(open_.begin() + static_cast<std::ptrdiff_t>(index));
-    ++blocks_lost_;
-  }
-  if (open_.empty()) spares_.clear();
-  while (!settled_in_order_.empty() && now - settled_in_order_.front().first > kSettledFor)
-    forget_oldest_settled();
-}
-
-void ShardCollector::shed(std::size_t bytes, Instant now) {
-  constexpr std::size_t kReordered = 4;
-  constexpr Duration kStopped = std::chrono::milliseconds(400);
-  for (std::size_t index = 0; index < open_.size() && memory_bytes() > bytes;) {
-    const OpenBlock& block = open_[index];
-    const bool hopeless = block.packets_passed - block.shards.size() > block.parity_packets + kReordered ||
-                          now - block.last_arrival > kStopped;
-    if (!hopeless || channel_of(block.id) == Channel::kReport) {
+template <typename Test>
+void ShardCollector::give_up_if(const Test& test) {
+  for (std::size_t index = 0; index < open_.size();) {
+    if (!test(open_[index])) {
       ++index;
       continue;
     }
@@ -60,34 +75,41 @@ void ShardCollector::shed(std::size_t bytes, Instant now) {
   }
 }
 
+void ShardCollector::expire(Instant now) {
+  give_up_if([&](const OpenBlock& block) { return now - block.last_arrival > kPatience; });
+  if (open_.empty()) spares_.clear();
+  while (!settled_in_order_.empty() && now - settled_in_order_.front().first > kSettledFor)
+    forget_oldest_settled();
+}
+
+void ShardCollector::shed(std::size_t bytes, Instant now) {
+  give_up_if([&](const OpenBlock& block) {
+    const bool spent = block.shape.head_parity() > 0 ? block.salvaged : has_stalled(block, now - 400ms);
+    return channel_of(block.id) == Channel::kBulk && spent && memory_bytes() > bytes;
+  });
+}
+
 std::size_t ShardCollector::memory_bytes() const {
   constexpr std::size_t kBytesPerSettled = 56;
   std::size_t bytes = held_bytes_ + settled_.size() * kBytesPerSettled;
-  for (const OpenBlock& block : open_) bytes += block.data_packets * sizeof(Shard);
   for (const Bytes& spare : spares_) bytes += spare.capacity();
   return bytes + open_.capacity() * sizeof(OpenBlock);
 }
 
-ShardCollector::OpenBlocks::iterator ShardCollector::find_or_open(const AirPacket& packet) {
+ShardCollector::OpenBlocks::iterator ShardCollector::find_open(const AirPacket& packet) {
   // A packet of another shape is gathered apart, so it cannot shut out the true ones by coming first.
   const auto found = std::find_if(open_.rbegin(), open_.rend(), [&](const OpenBlock& block) {
-    return block.id == packet.block && block.data_packets == packet.data_packets &&
-           block.shard_bytes == packet.shard.size();
+    return block.id == packet.block && block.shape == packet.shape && block.shard_bytes == packet.shard.size();
   });
-  if (found != open_.rend()) return std::prev(found.base());
-  open_.push_back({.id = packet.block,
-                   .data_packets = packet.data_packets,
-                   .shard_bytes = packet.shard.size(),
-                   .shards = ShardSet(packet.data_packets)});
-  return std::prev(open_.end());
+  return found == open_.rend() ? open_.end() : std::prev(found.base());
 }
 
-ShardSet ShardCollector::close(OpenBlocks::iterator block) {
-  ShardSet shards = std::move(block->shards);
-  held_shards_ -= shards.room();
-  held_bytes_ -= shards.memory_bytes();
+OpenBlock ShardCollector::close(OpenBlocks::iterator block) {
+  OpenBlock closed = std::move(*block);
+  held_shards_ -= closed.shards.room();
+  held_bytes_ -= closed.shards.memory_bytes();
   open_.erase(block);
-  return shards;
+  return closed;
 }
 
 void ShardCollector::make_room() {

@@ -1,15 +1,28 @@
 // Gathers each block's shards until there are enough, within a bound on memory.
 #pragma once
 
-#include <bitset>
 #include <deque>
 #include <optional>
 #include <unordered_set>
 
-#include "format/wire/packet.h"
+#include "format/wire/block_seal.h"
 #include "format/wire/shard_set.h"
 
 namespace kestrel::wire {
+
+/// The shards of one block that have come.
+struct OpenBlock {
+  BlockId id = 0;
+  BlockShape shape;
+  std::size_t shard_bytes = 0;
+  ShardSet shards;
+  ShardFlags present;
+  std::size_t whole_shards = 0;    ///< Data, and parity over all of it.
+  std::size_t packets_passed = 0;  ///< One more than the highest index among those.
+  Instant first_arrival;
+  Instant last_arrival;
+  bool salvaged = false;  ///< Since its last shard came.
+};
 
 /// Packets are not yet verified here, so none of them moves a window or says what comes next.
 /// A false one can spoil the block that it names or push out the idlest block, and no more.
@@ -21,8 +34,11 @@ class ShardCollector {
   /// How long a block is kept without a new shard.
   static constexpr Duration kPatience = std::chrono::seconds(4);
 
-  /// Gives up the block's shards when this packet makes them enough.
-  std::optional<ShardSet> add(const AirPacket& packet, Instant arrival);
+  /// Gives up the block when this packet makes its shards enough.
+  std::optional<OpenBlock> add(const AirPacket& packet, Instant arrival);
+  /// A block with a manifest whose packets have stopped short, once. It stays open for a slower line, and the
+  /// pointer is good until the next call.
+  const OpenBlock* next_stalled(Instant now);
 
   /// Takes back the memory of shards that have been used.
   void recycle(ShardSet shards) { std::move(shards).retire(spares_); }
@@ -31,8 +47,8 @@ class ShardCollector {
   void settle(BlockId block, Instant now);
 
   void expire(Instant now);
-  /// Gives up blocks until those left take at most `bytes`, but only bulk blocks that have missed more than
-  /// their parity or have stopped coming. Only a slower line could still complete those.
+  /// Gives up bulk blocks that have stalled, until those left take at most `bytes`. Only a slower line could
+  /// still complete them.
   void shed(std::size_t bytes, Instant now);
 
   /// Blocks of which some packets came, but too few.
@@ -40,20 +56,12 @@ class ShardCollector {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  struct OpenBlock {
-    BlockId id = 0;
-    std::size_t data_packets = 0;
-    std::size_t shard_bytes = 0;
-    std::size_t parity_packets = 0;
-    std::size_t packets_passed = 0;  ///< One more than the highest index seen.
-    Instant last_arrival;
-    std::bitset<kMaxBlockPackets> present;
-    ShardSet shards;
-  };
   using OpenBlocks = std::vector<OpenBlock>;
 
-  OpenBlocks::iterator find_or_open(const AirPacket& packet);
-  ShardSet close(OpenBlocks::iterator block);
+  OpenBlocks::iterator find_open(const AirPacket& packet);
+  OpenBlock close(OpenBlocks::iterator block);
+  template <typename Test>
+  void give_up_if(const Test& test);
   void make_room();
   void forget_oldest_settled();
 

@@ -9,8 +9,8 @@ namespace kestrel::wire {
 
 class ShardSet {
  public:
-  /// It will be given at most `count` shards, of one size.
-  explicit ShardSet(std::size_t count) : count_(count) { shards_.reserve(count); }
+  /// It will be given about `count` shards, of one size.
+  explicit ShardSet(std::size_t count) : run_shards_(std::min(count, kShardsInARun)) { shards_.reserve(count); }
   ShardSet(ShardSet&&) = default;
   ShardSet& operator=(ShardSet&&) = default;
   ShardSet(const ShardSet&) = delete;
@@ -19,14 +19,14 @@ class ShardSet {
 
   /// Takes memory from `spares` while there is any.
   void add(std::uint8_t index, ByteView bytes, std::vector<Bytes>& spares) {
-    if (shards_.size() % kShardsInARun == 0) {
+    if (shards_.size() % run_shards_ == 0) {
       runs_.emplace_back();
-      if (count_ >= kShardsInARun && !spares.empty()) {
+      if (run_shards_ == kShardsInARun && !spares.empty()) {
         runs_.back().swap(spares.back());
         spares.pop_back();
       }
       runs_.back().clear();
-      runs_.back().reserve(std::min(kShardsInARun, count_) * bytes.size());
+      runs_.back().reserve(run_shards_ * bytes.size());
       bytes_ += runs_.back().capacity();
     }
     Writer(runs_.back()).raw(bytes);
@@ -34,14 +34,13 @@ class ShardSet {
   }
 
   [[nodiscard]] std::span<const Shard> shards() const { return shards_; }
-  [[nodiscard]] std::size_t size() const { return shards_.size(); }
   /// How many shards it has taken memory for.
-  [[nodiscard]] std::size_t room() const { return runs_.size() * std::min(kShardsInARun, count_); }
-  [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t room() const { return runs_.size() * run_shards_; }
+  [[nodiscard]] std::size_t memory_bytes() const { return bytes_ + shards_.capacity() * sizeof(Shard); }
 
   /// Leaves its memory in `spares`, up to what one large block takes.
   void retire(std::vector<Bytes>& spares) && {
-    for (; count_ >= kShardsInARun && !runs_.empty() && spares.size() < kMostSpares; runs_.pop_back())
+    for (; run_shards_ == kShardsInARun && !runs_.empty() && spares.size() < kMostSpares; runs_.pop_back())
       spares.push_back(std::move(runs_.back()));
   }
 
@@ -50,7 +49,7 @@ class ShardSet {
   static constexpr std::size_t kShardsInARun = 16;
   static constexpr std::size_t kMostSpares = 16;
 
-  std::size_t count_;
+  std::size_t run_shards_;
   std::size_t bytes_ = 0;
   std::vector<Bytes> runs_;
   std::vector<Shard> shards_;

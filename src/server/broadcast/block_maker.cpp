@@ -1,23 +1,24 @@
 #include "server/broadcast/block_maker.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/record/limits.h"
 
 namespace kestrel::broadcast {
 namespace {
 
-// A lost report stalls a terminal until its second chance, and there are forty a second.
-constexpr double kReportResidual = 2e-7;
-// A lost bulk block costs a read one more turn of the disk. Bursts survive interleaving in part, and they
-// act on a block like a higher independent loss.
-constexpr double kBulkResidual = 1e-5;
-constexpr double kBurstAllowance = 2.6;
+// A lost report stalls a terminal until repair brings it, and there are forty a second.
+constexpr double kReportResidual = 2e-5;
+// A page that is lost costs a cold read one more turn of its disk, so bulk blocks bear this much more loss than
+// is usual. That also covers the bursts that interleaving spreads.
+constexpr double kBulkLossMargin = 0.04;
+constexpr double kBulkResidual = 2e-4;
 constexpr std::size_t kMostParity = 100;
-constexpr std::size_t kMostParityForBursts = 7;
+constexpr std::size_t kMostHeadParity = 12;
 
-static_assert((wire::kMaxBlockPackets - kMostParity) * (kMinPacketBytes - 100) > kMaxFrameBytes,
+static_assert((wire::kMaxBlockPackets - kMostParity - kMostHeadParity) *
+                      (wire::shard_bytes_in(kMinPacketBytes) - wire::kManifestEntryBytes) >
+                  kMaxFrameBytes + wire::seal_bytes(true),
               "the largest frame fits a block at the smallest packet size");
 
 }  // namespace
@@ -35,34 +36,42 @@ void BlockMaker::configure(const wire::SigningKey& key, const AirSettings& setti
     const auto sized = [&](double loss, double residual) {
       return static_cast<std::uint8_t>(std::min(kMostParity, wire::parity_for(data, loss, residual)));
     };
-    parity_[static_cast<std::size_t>(wire::Channel::kReport)][data] =
-        sized(settings.design_loss, kReportResidual);
+    parity_[static_cast<std::size_t>(wire::Channel::kReport)][data] = sized(settings.design_loss, kReportResidual);
     parity_[static_cast<std::size_t>(wire::Channel::kBulk)][data] =
-        sized(settings.design_loss * kBurstAllowance, kBulkResidual);
+        sized(settings.design_loss + kBulkLossMargin, kBulkResidual);
+  }
+}
+
+wire::BlockShape BlockMaker::with_parity(wire::Channel channel, wire::BlockShape shape) const {
+  shape.parity = parity_[static_cast<std::size_t>(channel)][shape.data];
+  return shape;
+}
+
+wire::BlockShape BlockMaker::largest_within(wire::Channel channel, double packets) const {
+  // One short of the most, because parity that reaches the most may have been cut to fit.
+  const auto total = static_cast<std::size_t>(std::clamp<double>(packets, 1, wire::kMaxBlockPackets - 1));
+  for (std::size_t data = total;; --data) {
+    const wire::BlockShape shape = with_parity(channel, encoder_.shape_of(channel, data));
+    if (data == 1 || shape.packets() <= total) return shape;
   }
 }
 
 std::size_t BlockMaker::capacity(wire::Channel channel, double packets) const {
-  // One short of the most, because parity that reaches the most may have been cut to fit.
-  const auto total = static_cast<std::size_t>(std::clamp<double>(packets, 1, wire::kMaxBlockPackets - 1));
-  std::size_t data = total;
-  while (data > 1 && data + parity(channel, data) > total) --data;
-  return encoder_.capacity(data);
+  return encoder_.capacity(largest_within(channel, packets));
 }
 
-double BlockMaker::efficiency() const {
-  return static_cast<double>(capacity(wire::Channel::kBulk, wire::kMaxBlockPackets)) /
-         static_cast<double>((wire::kMaxBlockPackets - 1) * packet_bytes_);
+double BlockMaker::efficiency(wire::Channel channel, double packets) const {
+  const wire::BlockShape shape = largest_within(channel, packets);
+  return static_cast<double>(encoder_.capacity(shape)) / static_cast<double>(shape.packets() * packet_bytes_);
 }
 
-std::vector<Bytes> BlockMaker::seal(wire::Channel channel, ByteView payload, bool with_certificate,
-                                    double burst_share) {
+SealedPackets BlockMaker::seal(wire::Channel channel, ByteView payload, bool with_certificate) {
   label_.channel = channel;
   label_.with_certificate = with_certificate;
-  const std::size_t data = encoder_.data_packets_for(payload.size(), with_certificate);
-  const auto for_bursts = static_cast<std::size_t>(std::lround(burst_share * static_cast<double>(data + 2)));
-  const std::size_t wanted = std::max(parity(channel, data), std::min(for_bursts, kMostParityForBursts));
-  return encoder_.encode(label_, payload, std::min(wanted, wire::kMaxBlockPackets - data));
+  const wire::BlockShape bare = encoder_.shape_for(label_, payload.size());
+  const std::size_t parity =
+      std::min<std::size_t>(with_parity(channel, bare).parity, wire::kMaxBlockPackets - bare.packets());
+  return {encoder_.encode(label_, payload, parity), bare.data};
 }
 
 }  // namespace kestrel::broadcast

@@ -8,6 +8,11 @@
 
 namespace kestrel::broadcast {
 
+struct SealedPackets {
+  std::vector<Bytes> datagrams;
+  std::size_t data_packets = 0;
+};
+
 class BlockMaker {
  public:
   BlockMaker(FeedId feed, Lineage lineage, const wire::SigningKey& key, const AirSettings& settings);
@@ -16,26 +21,29 @@ class BlockMaker {
   void configure(const wire::SigningKey& key, const AirSettings& settings);
   void set_epoch(Epoch epoch) { label_.epoch = epoch; }
   void set_schema_version(std::uint32_t version) { label_.schema_version = version; }
+  [[nodiscard]] std::uint32_t schema_version() const { return label_.schema_version; }
+  [[nodiscard]] Epoch epoch() const { return label_.epoch; }
   [[nodiscard]] Lineage lineage() const { return label_.lineage; }
+  [[nodiscard]] std::size_t shard_bytes() const { return wire::shard_bytes_in(packet_bytes_); }
 
   /// The payload of a block that has about `packets`, parity included.
   [[nodiscard]] std::size_t capacity(wire::Channel channel, double packets) const;
-  /// The share of a full block's air that is payload.
-  [[nodiscard]] double efficiency() const;
+  /// The share of such a block's air that is payload.
+  [[nodiscard]] double efficiency(wire::Channel channel, double packets) const;
 
-  /// `burst_share` is the part of a small block that one burst of loss may take.
-  std::vector<Bytes> seal(wire::Channel channel, ByteView payload, bool with_certificate,
-                          double burst_share = 0);
+  SealedPackets seal(wire::Channel channel, ByteView payload, bool with_certificate);
+  [[nodiscard]] std::uint32_t next_repair_number() const { return repair_packets_; }
+  Bytes wrap_repair(ByteView row) { return encoder_.encode_repair(label_.epoch, repair_packets_++, row); }
 
  private:
-  [[nodiscard]] std::size_t parity(wire::Channel channel, std::size_t data_packets) const {
-    return parity_[static_cast<std::size_t>(channel)][data_packets];
-  }
+  [[nodiscard]] wire::BlockShape with_parity(wire::Channel channel, wire::BlockShape shape) const;
+  [[nodiscard]] wire::BlockShape largest_within(wire::Channel channel, double packets) const;
 
   wire::BlockLabel label_;
   wire::BlockEncoder encoder_;
   std::size_t packet_bytes_ = 0;
   std::array<std::array<std::uint8_t, wire::kMaxBlockPackets + 1>, 2> parity_{};
+  std::uint32_t repair_packets_ = 0;
 };
 
 }  // namespace kestrel::broadcast

@@ -1,7 +1,9 @@
 #include "server/broadcast/broadcaster.h"
 
+#include "format/report_codec/section_codec.h"
 #include "server/broadcast/bulk_channel.h"
 #include "server/broadcast/pacer.h"
+#include "server/broadcast/repair_plan.h"
 #include "server/broadcast/report_channel.h"
 #include "server/broadcast/schedule.h"
 
@@ -12,17 +14,17 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReplanInterval = 250ms;
 constexpr Duration kShortestReportInterval = 25ms;
-/// While first reads are close to their target, larger reports save a third of their parity, for some age.
-constexpr Duration kThriftyReportInterval = 40ms;
 constexpr Duration kLongestReportInterval = 100ms;
 constexpr double kPacketsPerReportInterval = 80;
-/// The most of the air that the parity of reports takes, out of what their changes leave.
-constexpr double kReportParityShare = 0.12;
+/// The most of the air that the signatures and parity of reports take, out of what their changes leave.
+constexpr double kReportOverheadShare = 0.12;
 constexpr Duration kShortestBeaconInterval = 250ms;
 constexpr Duration kLongestBeaconInterval = 2s;
 constexpr double kBeaconShare = 0.02;
 /// For this long after the signing key may have changed, every block carries its certificate.
 constexpr Duration kCertifyingSpan = 2s;
+/// Reports that the monitors have not heard for this long will be sent again.
+constexpr Duration kUnheardForTooLong = 1100ms;
 
 /// Reports never take this share of the air, so the cycle turns under any load.
 constexpr double kBulkFloor = 0.045;
@@ -36,8 +38,8 @@ static_assert(2 * kMostBacklog + 2 * kLongestHold + 10 * kTakeoverTimeout < kOnA
 /// The share of that backlog which one report may fill.
 constexpr double kLargestReportShare = 0.75;
 static_assert(kLargestReportShare * (1 - kBulkFloor) < 1 - kHighestBulkFloor);
-/// Above this share of the air for changes, a second copy of each does not fit.
-constexpr double kMostLoadWithRepeats = 0.36;
+/// Frames of pages are at most about this large. A lost packet costs its frame, and a read decodes its frame.
+constexpr std::size_t kMostFrameTarget = 16'000;
 
 }  // namespace
 
@@ -49,74 +51,86 @@ struct Broadcaster::Parts {
         settings(std::move(air)),
         pacer(settings),
         maker(feed, lineage, key, settings),
-        schedule(store, executor) {}
+        schedule(store, executor) {
+    size_blocks(pacer.rate());
+  }
 
-  [[nodiscard]] double payload_rate() const { return pacer.rate() * maker.efficiency(); }
+  /// What reports could carry if they had the whole link.
+  [[nodiscard]] double payload_rate() const { return pacer.rate() * report_efficiency; }
   [[nodiscard]] double report_rate() const { return payload_rate() * (1 - kBulkFloor); }
+  [[nodiscard]] double change_rate() const {
+    return recent_changes[kFirstSection].per_second() + recent_changes[kOtherSection].per_second();
+  }
+  [[nodiscard]] std::size_t backlog_bytes() const { return reports ? reports->backlog_bytes() : 0; }
+  [[nodiscard]] Duration backlog() const { return from_seconds(static_cast<double>(backlog_bytes()) / report_rate()); }
+
   [[nodiscard]] double bulk_floor() const {
-    const double haste =
-        repeating ? 0 : bulk.haste(reports_queued - static_cast<double>(reports.backlog_bytes()));
-    return std::clamp(haste / (1 + haste), kBulkFloor, kHighestBulkFloor);
+    // From its coding to its arrival, a page waits for the blocks in flight, its own, and one more frame.
+    const auto ahead = static_cast<double>(bulk.bytes_in_flight() + bulk.capacity() + kMaxFrameBytes / 2);
+    const double overtaking = 0.6 * static_cast<double>(most_ring_bytes(settings.terminal_cache_bytes));
+    return std::clamp(ahead / (ahead + overtaking), kBulkFloor, kHighestBulkFloor);
   }
-  /// How many bytes of reports may overtake a page. A slow link is safe for any cache.
-  [[nodiscard]] double most_overtaking() const {
-    const auto kept = [](std::size_t cache_bytes) {
-      return 0.6 * static_cast<double>(most_recent_report_bytes(cache_bytes));
-    };
-    return std::clamp(2 * payload_rate(), kept(0), kept(settings.terminal_cache_bytes));
-  }
-  [[nodiscard]] double load() const { return changes.per_second() / payload_rate(); }
 
   [[nodiscard]] Duration report_interval() const {
     return std::clamp(from_seconds(kPacketsPerReportInterval / pacer.packets_per_second()),
-                      air_is_short ? kThriftyReportInterval : kShortestReportInterval,
-                      kLongestReportInterval);
+                      kShortestReportInterval, kLongestReportInterval);
   }
 
-  [[nodiscard]] ReportPace report_pace() const {
-    return {pacer.rate() * kReportParityShare * std::max(1 - load(), 0.25),
-            std::min(report_interval(), kThriftyReportInterval) * 4 / 5,
-            maker.capacity(wire::Channel::kReport, pacer.packets_per_second() * seconds(kLongestHold))};
+  void size_blocks(double bulk_rate) {
+    const double report_packets = pacer.packets_per_second() * seconds(kLongestHold);
+    report_efficiency = maker.efficiency(wire::Channel::kReport, wire::kMaxBlockPackets);
+    bulk.set_rate(bulk_rate / static_cast<double>(settings.max_packet_bytes), maker);
+    RepairLoad load{.link = payload_rate(), .first_read_wait = schedule.first_read_wait()};
+    for (const Section section : kSections)
+      load.reports[section] = std::max(recent_changes[section].per_second(), steady_changes[section].per_second());
+    // The frame that describes repair is not counted, so there is room for it to spare.
+    pace = {pacer.rate() * kReportOverheadShare * std::max(1 - change_rate() / payload_rate(), 0.25),
+            report_interval(), maker.capacity(wire::Channel::kReport, std::min(report_packets, 240.0)),
+            plan_repair(settings, load)};
+  }
+
+  [[nodiscard]] AirBudget budget(double bulk_rate) const {
+    AirBudget budget{.whole = pacer.rate() * bulk.efficiency(), .free = bulk_rate * bulk.efficiency()};
+    // Open blocks are a little over half full on average, and the one that completes is there twice more.
+    budget.reception_bytes = 0.6 * static_cast<double>(bulk.bytes_in_flight()) + 2.0 * static_cast<double>(bulk.capacity());
+    for (const Section section : kSections) {
+      const double rate = budget.change_rate[section] = steady_changes[section].per_second();
+      const RepairPlan& plan = pace.repair[section];
+      budget.ring[section] = std::min(seconds(plan.window), static_cast<double>(plan.window_bytes) / (rate + 1));
+      budget.reception_bytes += rate * std::max(budget.ring[section], 2.0);
+    }
+    return budget;
   }
 
   void replan(Instant now) {
-    for (Meter* meter : {&changes, &report_air, &unused_air}) meter->settle(now - planned);
-    planned = now;
-    repeating = load() < kMostLoadWithRepeats;
+    const Duration elapsed = now - std::exchange(planned, now);
+    for (Meter* meter : {&report_air, &unused_air}) meter->settle(elapsed);
+    for (const Section section : kSections) {
+      recent_changes[section].settle(elapsed);
+      steady_changes[section].settle(elapsed);
+    }
     // A standby measures no air, but must have a plan ready.
-    const double reports_take = sending ? report_air.per_second() : 1.7 * changes.per_second();
-    // A sender that is short of processor time has less air, and must not announce periods that it cannot
-    // keep.
+    const double repair = pace.repair[kFirstSection].bytes_per_second + pace.repair[kOtherSection].bytes_per_second;
+    const double reports_take =
+        reports ? report_air.per_second() : (change_rate() + repair) / report_efficiency + pace.overhead_rate / 2;
+    if (!reports) report_air.assume(reports_take);
+    // A sender that is short of processor time has less air, and must not announce periods that it cannot keep.
     const double reached = pacer.rate() - std::min(unused_air.per_second(), pacer.rate() / 2);
-    const double bulk_rate = std::max(reached - reports_take, pacer.rate() * kBulkFloor);
-    bulk.set_rate(bulk_rate / static_cast<double>(settings.max_packet_bytes), maker);
-    const double repeats = repeating ? changes.per_second() : 0;
-    const AirBudget budget{
-        .whole = payload_rate(),
-        .free = std::max(bulk_rate * maker.efficiency() - repeats, payload_rate() * kBulkFloor),
-        .changes = changes.per_second(),
-        .waiting = repeats * seconds(repeat_delay())};
-    schedule.replan(now, settings, budget, sending);
-    air_is_short = schedule.first_read_wait() > (air_is_short ? 14s : 16s);
-    pace = report_pace();
+    const double bulk_rate = std::max(reached - reports_take, pacer.rate() * bulk_floor());
+    size_blocks(bulk_rate);
+    bulk_transit = from_seconds(static_cast<double>(bulk.bytes_in_flight() + 2 * bulk.capacity()) / bulk_rate);
+    schedule.replan(now, settings, budget(bulk_rate), reports.has_value());
   }
 
   /// Throws out the bulk blocks that are on their way, and has what they held aired again.
   void abandon_bulk() {
-    if (sending) schedule.interrupted();
+    if (reports) schedule.interrupted(last_sent - bulk_transit);
     bulk.clear();
   }
 
-  [[nodiscard]] Duration repeat_delay() const {
-    return repeating ? kRepeatAfter + kInterleaveSpan + 200ms : Duration::zero();
-  }
-
-  [[nodiscard]] Duration replay_delay(Instant now) const {
-    const Duration unheard = heard ? reports.age_after(*heard, now) - backlog() : Duration::zero();
-    return unheard > kRepeatAfter ? unheard + kOnAirDeadline : Duration::zero();
-  }
-  [[nodiscard]] Duration backlog() const {
-    return from_seconds(static_cast<double>(reports.backlog_bytes()) / report_rate());
+  [[nodiscard]] bool replay_pending(Instant now) const {
+    const ReportJournal::Entry* unheard = heard ? journal.from(*heard + 1) : nullptr;
+    return unheard != nullptr && now - unheard->committed - backlog() > kUnheardForTooLong;
   }
 
   bool write_beacon(Instant now, Bytes& payload, Version sent) {
@@ -124,80 +138,70 @@ struct Broadcaster::Parts {
     wire::BeaconFrame beacon{.version = sent,
                              .schema = store.schema(),
                              .report_interval = report_interval(),
-                             .repeat_delay = std::max(repeat_delay(), replay_delay(now)),
+                             .replay_pending = replay_pending(now),
                              .page_count = store.page_count(),
                              .record_count = store.record_count(),
+                             .cache_bytes = settings.terminal_cache_bytes,
                              .latest = latest};
-    schedule.describe(now, beacon);
+    schedule.describe(beacon);
     wire::write_frame(payload, beacon);
-    beacon_due =
-        now + std::clamp(from_seconds(static_cast<double>(payload.size()) / (payload_rate() * kBeaconShare)),
-                         kShortestBeaconInterval, kLongestBeaconInterval);
+    beacon_due = now + std::clamp(from_seconds(static_cast<double>(payload.size()) / (payload_rate() * kBeaconShare)),
+                                  kShortestBeaconInterval, kLongestBeaconInterval);
     return true;
   }
 
-  std::optional<Bytes> take_bulk_packet(Instant now) {
-    const auto next_frame = [&](Bytes& frame) {
-      if (!repeating) reports.drop_repeats();
-      if (!reports.write_repeat(now, frame)) return schedule.next_frame(now, frame_target(), frame);
-      repeat_bytes += frame.size();
-      return true;
-    };
-    return bulk.take_packet(maker, next_frame, reports_queued + most_overtaking());
-  }
-
-  [[nodiscard]] std::size_t frame_target() const {
-    return std::min<std::size_t>(bulk.capacity() / 3, 40'000);
+  std::optional<Bytes> take_report_packet(Instant now) {
+    std::optional<ReportChannel::Packet> packet = reports->take_packet(now, pace, [&](Bytes& payload, Version sent) {
+      return write_beacon(now, payload, sent) || now < certify_until;
+    });
+    if (!packet) return std::nullopt;
+    const std::size_t bytes = wire::air_bytes(packet->datagram);
+    report_air.add(bytes);
+    (packet->repair ? repair_bytes : report_bytes) += bytes;
+    const double floor = bulk_floor();
+    bulk_owed += static_cast<double>(bytes) * floor / (1 - floor);
+    return std::move(packet->datagram);
   }
 
   std::optional<Bytes> take_packet(Instant now) {
-    if (bulk_owed < static_cast<double>(settings.max_packet_bytes)) {
-      reports.prepare(now, pace, maker, [&](Bytes& payload, Version sent) {
-        return write_beacon(now, payload, sent) || now < certify_until;
-      });
-      if (std::optional<Bytes> packet = reports.take_packet(now)) {
-        const std::size_t bytes = packet->size() + wire::kIpAndUdpHeaderBytes;
-        report_air.add(bytes);
-        report_bytes += bytes;
-        const double floor = bulk_floor();
-        bulk_owed += static_cast<double>(bytes) * floor / (1 - floor);
-        return packet;
-      }
-    }
-    const bool was_owed = bulk_owed >= static_cast<double>(settings.max_packet_bytes);
+    const bool owed = bulk_owed >= static_cast<double>(settings.max_packet_bytes);
+    if (std::optional<Bytes> packet = owed ? std::nullopt : take_report_packet(now)) return packet;
     bulk_owed = std::max(0.0, bulk_owed - static_cast<double>(settings.max_packet_bytes));
-    std::optional<Bytes> packet = take_bulk_packet(now);
-    return !packet && was_owed ? take_packet(now) : packet;
+    const std::size_t target = std::min(bulk.capacity() / 3, kMostFrameTarget);
+    std::optional<Bytes> packet =
+        bulk.take_packet(maker, [&](Bytes& frame) { return schedule.next_frame(now, target, frame); }, now);
+    return !packet && owed ? take_report_packet(now) : packet;
   }
 
   const store::Store& store;
+  Layout layout;
   wire::SigningKey key;
   AirSettings settings;
   Pacer pacer;
   BlockMaker maker;
-  ReportChannel reports;
+  ReportJournal journal;
+  std::optional<ReportChannel> reports;  ///< While it is the sender.
   BulkChannel bulk;
   Schedule schedule;
 
-  bool sending = false;
-  bool repeating = true;
-  bool air_is_short = false;
   bool stopped_by_rate = false;  ///< The last poll had more to send.
   Instant last_commit;
+  Instant last_sent;
   FeedTime latest;
   std::optional<Version> heard;
   Instant planned;
   Instant certify_until;
   Instant beacon_due;
-  std::uint32_t schema_version = 0;
   double bulk_owed = 0;
-  double reports_queued = 0;  ///< Bytes, since the start.
-  Meter changes{1s};
-  Meter report_air{1s};
+  Duration bulk_transit{};
+  double report_efficiency = 1;
+  BySection<Meter> recent_changes{Meter(2s), Meter(2s)};
+  BySection<Meter> steady_changes{Meter(12s), Meter(12s)};
+  Meter report_air{4s};
   Meter unused_air{10s};
-  ReportPace pace = report_pace();
+  ReportPace pace;
   std::uint64_t report_bytes = 0;
-  std::uint64_t repeat_bytes = 0;
+  std::uint64_t repair_bytes = 0;
 };
 
 Broadcaster::Broadcaster(FeedId feed, Lineage lineage, const wire::SigningKey& key, AirSettings settings,
@@ -208,24 +212,33 @@ Broadcaster::~Broadcaster() = default;
 
 void Broadcaster::committed(const Commit& commit, const Changes& changes, const Replaced& replaced,
                             Instant now, const ForEach& for_each) {
-  parts_->last_commit = now;
-  parts_->latest = commit.time;
-  const std::size_t bytes = parts_->reports.add(commit, now);
-  parts_->changes.add(bytes);
-  parts_->reports_queued += static_cast<double>(bytes);
-  parts_->schedule.committed(commit, changes, replaced, now, for_each);
-  if (std::exchange(parts_->schema_version, commit.schema_version) != commit.schema_version) {
-    parts_->maker.set_schema_version(commit.schema_version);
-    parts_->beacon_due = {};
+  Parts& parts = *parts_;
+  parts.last_commit = now;
+  parts.latest = commit.time;
+  const Schema& schema = parts.store.schema();
+  if (parts.maker.schema_version() != schema.version) {
+    parts.layout = Layout(schema);
+    parts.maker.set_schema_version(schema.version);
+    parts.beacon_due = {};
   }
+  const BySection<std::size_t> sizes = parts.journal.add(
+      commit.version, report_codec::encode_sections(schema, parts.layout, commit, changes, replaced, for_each), now);
+  for (const Section section : kSections) {
+    parts.recent_changes[section].add(sizes[section]);
+    parts.steady_changes[section].add(sizes[section]);
+  }
+  parts.schedule.committed(parts.layout, changes, replaced, now, for_each);
 }
 
 void Broadcaster::overheard(const wire::Block& block, Instant now) {
-  if (parts_->sending || block.label.lineage != parts_->maker.lineage()) return;
+  if (parts_->reports || block.label.lineage != parts_->maker.lineage()) return;
   try {
     for (Reader payload(block.payload); !payload.done();) {
-      if (const std::optional<wire::Frame> frame = wire::read_frame(payload))
-        parts_->schedule.overheard(*frame, now);
+      const std::size_t before = payload.remaining();
+      const std::optional<wire::Frame> frame = wire::read_frame(payload);
+      if (!frame) continue;
+      if (const auto* report = std::get_if<wire::ReportFrame>(&*frame)) parts_->journal.overheard(*report, block.label.epoch);
+      parts_->schedule.overheard(*frame, before - payload.remaining(), now - parts_->bulk_transit);
     }
   } catch (const FormatError&) {
     // Following the sender only saves time after a takeover, so the rest of this block can go unread.
@@ -235,42 +248,41 @@ void Broadcaster::overheard(const wire::Block& block, Instant now) {
 
 void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
   stand_down();
-  parts_->sending = true;
-  parts_->maker.set_epoch(epoch);
-  parts_->pacer.empty(now);
-  parts_->reports.open(heard);
-  parts_->schedule.start(now);
-  parts_->beacon_due = {};
-  parts_->certify_until = now + kCertifyingSpan;
+  Parts& parts = *parts_;
+  parts.maker.set_epoch(epoch);
+  parts.pacer.empty(now);
+  parts.reports.emplace(parts.journal, parts.maker, heard, now);
+  parts.schedule.start(now);
+  parts.replan(now);
+  parts.beacon_due = {};
+  parts.certify_until = now + kCertifyingSpan;
 }
 
 void Broadcaster::stand_down() {
   parts_->abandon_bulk();
-  parts_->reports.close();
-  parts_->sending = false;
+  parts_->reports.reset();
 }
 
 void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
   Parts& parts = *parts_;
   if (now - parts.planned >= kReplanInterval) parts.replan(now);
-  const bool was_short = parts.stopped_by_rate;
+  const bool was_short = std::exchange(parts.stopped_by_rate, false);
   const double spilled = parts.pacer.refill(now);
-  parts.stopped_by_rate = false;
-  if (!parts.sending || now - parts.last_commit > kTakeoverTimeout) return;
+  if (!parts.reports || now - parts.last_commit > kTakeoverTimeout) return;
+  parts.last_sent = now;
   if (was_short)
-    parts.unused_air.add(
-        static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
+    parts.unused_air.add(static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
   while (parts.pacer.allows_packet()) {
     std::optional<Bytes> packet = parts.take_packet(now);
     if (!packet) break;
-    parts.pacer.spend(packet->size() + wire::kIpAndUdpHeaderBytes);
+    parts.pacer.spend(wire::air_bytes(*packet));
     datagrams.push_back(std::move(*packet));
   }
   parts.stopped_by_rate = !parts.pacer.allows_packet();
 }
 
 Instant Broadcaster::next_poll() const {
-  return parts_->sending ? parts_->pacer.next_batch() : parts_->planned + kReplanInterval;
+  return parts_->reports ? parts_->pacer.next_batch() : parts_->planned + kReplanInterval;
 }
 
 void Broadcaster::heard(Version version) { parts_->heard = version; }
@@ -279,31 +291,30 @@ void Broadcaster::left_at(Instant time) { parts_->pacer.left_at(time); }
 
 Duration Broadcaster::report_interval() const { return parts_->report_interval(); }
 
-bool Broadcaster::wants_mark(FeedTime time) const { return parts_->schedule.history().wants_mark(time); }
-
 std::size_t Broadcaster::largest_report() const {
-  return std::min(kMaxReportBytes, static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog) *
-                                                            kLargestReportShare));
+  return std::min(kMaxReportBytes,
+                  static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog) * kLargestReportShare));
 }
 
 std::size_t Broadcaster::report_room() const {
   const auto most =
       static_cast<std::size_t>(parts_->payload_rate() * (1 - parts_->bulk_floor()) * seconds(kMostBacklog));
-  return std::min(largest_report(), most - std::min(most, parts_->reports.backlog_bytes()));
+  return std::min(largest_report(), most - std::min(most, parts_->backlog_bytes()));
 }
 
 void Broadcaster::change_settings(AirSettings settings) {
-  const bool smaller_packets = settings.max_packet_bytes < parts_->settings.max_packet_bytes;
-  parts_->settings = std::move(settings);
-  const Instant refilled = parts_->pacer.refilled();
-  parts_->pacer = Pacer(parts_->settings);
-  parts_->pacer.empty(refilled);
-  parts_->maker.configure(parts_->key, parts_->settings);
-  parts_->pace = parts_->report_pace();
+  Parts& parts = *parts_;
+  const bool smaller_packets = settings.max_packet_bytes < parts.settings.max_packet_bytes;
+  parts.settings = std::move(settings);
+  const Instant refilled = parts.pacer.refilled();
+  parts.pacer = Pacer(parts.settings);
+  parts.pacer.empty(refilled);
+  parts.maker.configure(parts.key, parts.settings);
+  parts.size_blocks(parts.pacer.rate());
   if (!smaller_packets) return;
-  // The payload that is being gathered may no longer fit one block.
-  parts_->abandon_bulk();
-  parts_->bulk.set_rate(parts_->pacer.packets_per_second(), parts_->maker);
+  // What is queued no longer fits a packet, and neither do the streams' rows.
+  parts.abandon_bulk();
+  if (parts.reports) parts.reports.emplace(parts.journal, parts.maker, parts.reports->sent(), refilled);
 }
 
 void Broadcaster::change_key(const wire::SigningKey& key) {
@@ -315,18 +326,20 @@ void Broadcaster::change_key(const wire::SigningKey& key) {
 AirStatus Broadcaster::status() const {
   const Parts& parts = *parts_;
   wire::BeaconFrame plan;
-  parts.schedule.describe(parts.planned, plan);
-  AirStatus status{.sending = parts.sending,
+  parts.schedule.describe(plan);
+  AirStatus status{.sending = parts.reports.has_value(),
                    .cycle = plan.cycle,
                    .backlog = parts.backlog(),
                    .disks = std::move(plan.disks),
-                   .marks = std::move(plan.marks),
-                   .second_chances = parts.repeating,
-                   .bytes_sent = {{"reports", parts.report_bytes}, {"second_chances", parts.repeat_bytes}}};
-  for (std::size_t use = 0; use < Schedule::kUseCount; ++use) {
-    status.bytes_sent.emplace_back(Schedule::kUseNames[use],
-                                   parts.schedule.bytes_sent(static_cast<Schedule::Use>(use)));
+                   .page_budget = plan.page_budget,
+                   .bytes_sent = {{"reports", parts.report_bytes}, {"repair", parts.repair_bytes}}};
+  const AirBudget budget = parts.budget(0);
+  for (const Section section : kSections) {
+    status.repair[section] = {from_seconds(budget.ring[section]),
+                              parts.pace.repair[section].bytes_per_second / (budget.change_rate[section] + 1)};
   }
+  for (std::size_t use = 0; use < Schedule::kUseCount; ++use)
+    status.bytes_sent.emplace_back(Schedule::kUseNames[use], parts.schedule.bytes_sent(static_cast<Schedule::Use>(use)));
   return status;
 }
 

@@ -7,17 +7,23 @@
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
 #include "server/broadcast/air_settings.h"
+#include "server/broadcast/executor.h"
 #include "server/store/store.h"
 
 namespace kestrel::broadcast {
+
+struct RepairStatus {
+  Duration window{};
+  double speed = 0;  ///< The seconds of a gap that are repaired in one second.
+};
 
 struct AirStatus {
   bool sending = false;
   Duration cycle{};
   Duration backlog{};  ///< How long the reports still queued will take to send.
   std::vector<wire::DiskPlan> disks;
-  std::vector<wire::Mark> marks;
-  bool second_chances = false;
+  std::uint64_t page_budget = 0;  ///< What the schedule counts on terminals having for pages.
+  BySection<RepairStatus> repair;
   std::vector<std::pair<std::string, std::uint64_t>> bytes_sent;  ///< By use, since start.
 };
 
@@ -25,9 +31,6 @@ struct AirStatus {
 /// Calls must not overlap each other or a change to the store.
 class Broadcaster {
  public:
-  /// Runs a slow job that touches nothing shared, on another thread or at once.
-  using Executor = std::function<void(std::function<void()>)>;
-
   /// `store` must outlive the broadcaster. Make a new one when the store is replaced from a checkpoint.
   Broadcaster(FeedId feed, Lineage lineage, const wire::SigningKey& key, AirSettings settings,
               const store::Store& store, const Executor& executor);
@@ -37,8 +40,8 @@ class Broadcaster {
   void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
                  const ForEach& for_each = nullptr);
 
-  /// Call on a standby with each block that its monitor hears. It learns the sender's models and its place
-  /// in the schedule, so that a takeover does not disturb the cycle.
+  /// Call on a standby with each block that its monitor hears. It learns the sender's models, streams and place
+  /// in the schedule, so that a takeover disturbs neither repair nor the cycle.
   void overheard(const wire::Block& block, Instant now);
 
   /// Starts sending, with the reports after `heard`, as far back as limits.h says that they are kept.
@@ -57,8 +60,6 @@ class Broadcaster {
 
   /// How often to commit an entry, empty or not.
   [[nodiscard]] Duration report_interval() const;
-  /// Whether the next commit, stamped `time`, should be a mark.
-  [[nodiscard]] bool wants_mark(FeedTime time) const;
   /// The most bytes of changes that one commit may ever have on this link.
   [[nodiscard]] std::size_t largest_report() const;
   /// The most that the next commit may have without risk to the on-air deadline or the disks' share.

@@ -8,45 +8,42 @@
 
 namespace kestrel::broadcast {
 
-/// The time over which one block's packets are sent.
-inline constexpr Duration kInterleaveSpan = std::chrono::milliseconds(700);
+/// The time over which one block's packets are sent. Terminals hold half of what is in flight.
+inline constexpr Duration kInterleaveSpan = std::chrono::milliseconds(500);
 
 class BulkChannel {
  public:
-  /// Appends the next frame, or returns false if there is nothing to send.
+  /// Appends the next frame, or returns false if none is ready.
   using FrameSource = std::function<bool(Bytes& frame)>;
 
   /// Sizes the blocks for the packets a second that reports leave free.
   void set_rate(double packets_per_second, const BlockMaker& maker);
   [[nodiscard]] std::size_t capacity() const { return capacity_; }
+  /// The share of the channel's air that is payload.
+  [[nodiscard]] double efficiency() const { return efficiency_; }
+  /// The payload that is on its way at any time.
+  [[nodiscard]] std::size_t bytes_in_flight() const { return depth_ * capacity_; }
 
-  /// A frame that is written now should be wholly on air before `deadline` bytes of reports are.
-  std::optional<Bytes> take_packet(BlockMaker& maker, const FrameSource& source, double deadline);
-  /// The bytes that the channel must send for each byte of reports to meet its deadlines. Zero while blocks
-  /// are interleaved, since they are then quick.
-  [[nodiscard]] double haste(double reports_sent) const;
+  std::optional<Bytes> take_packet(BlockMaker& maker, const FrameSource& source, Instant now);
   void clear();
 
  private:
   struct Sending {
     std::vector<Bytes> packets;
-    double deadline = 0;
     std::size_t sent = 0;
   };
 
-  /// Adds frames to the next block until it has `bytes` or is full.
-  void fill(std::size_t bytes, const FrameSource& source, double deadline);
-  void start_block(BlockMaker& maker, const FrameSource& source, double deadline);
+  /// Adds frames to the next block, and says whether it is full.
+  bool fill(const FrameSource& source, Instant now);
 
   std::size_t depth_ = 1;
   std::size_t capacity_ = 0;
+  double efficiency_ = 1;
   std::deque<Sending> blocks_;  ///< Oldest first.
   std::size_t turn_ = 0;
   Bytes payload_;
+  Instant payload_begun_;
   Bytes left_over_;  ///< A frame that did not fit `payload_`.
-  double payload_deadline_ = 0;
-  double left_over_deadline_ = 0;
-  std::size_t sent_since_start_ = 0;
 };
 
 }  // namespace kestrel::broadcast

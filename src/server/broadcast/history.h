@@ -1,45 +1,78 @@
-// Chooses the marks, and airs their old versions within a fixed share of the air.
+// Keeps the old values that each version replaced, and airs them within a fixed share of the air.
 #pragma once
 
 #include <deque>
 
-#include "base/record/commit.h"
-#include "server/broadcast/mark_history.h"
-#include "server/broadcast/models.h"
+#include "base/record/layout.h"
+#include "server/broadcast/executor.h"
 
 namespace kestrel::broadcast {
 
+/// Each old value airs once as soon as it can, and again in a loop while there is air to spare. If a group's
+/// old values come faster than they can air, it keeps them for as long as it can still air them in time, and
+/// then starts afresh. So some snapshots are served, where keeping up with all would serve none.
 class History {
  public:
-  explicit History(Models::Executor executor) : executor_(std::move(executor)) {}
+  explicit History(Executor executor) : executor_(std::move(executor)) {}
 
-  void committed(const Commit& commit, const Changes& changes, const Replaced& replaced);
+  void committed(const Schema& schema, const Layout& layout, Version version, const Changes& changes,
+                 const Replaced& replaced, Instant now);
 
-  /// Spaces the marks, and drops old ones, so that a pass over their history stays well within a cycle.
-  /// Rates are in bytes a second.
-  void adapt(Duration cycle, double air_rate, double change_rate);
+  /// `air` is in bytes a second. The `urgent` groups come first: terminals have no old pages of those to read.
+  void replan(Instant now, Duration life, double air, GroupSet urgent, bool sending);
 
-  /// Marks fall on whole multiples of an interval that divides a minute, so every whole minute has one.
-  [[nodiscard]] bool wants_mark(FeedTime time) const;
-  [[nodiscard]] std::vector<wire::Mark> marks() const;
-
-  /// Writes the next frame, unless every mark has just finished a pass. Marks get equal air.
-  bool write_next(const store::Store& store, std::size_t target_bytes, Bytes& out);
+  /// The next frame, of about `target_bytes`, or nothing if none is due.
+  std::optional<Bytes> next(Instant now, std::size_t target_bytes);
+  /// By group: the values that versions up to this one replaced will not air.
+  [[nodiscard]] std::vector<Version> kept_after() const;
 
  private:
-  struct Airing {
-    MarkHistory history;
-    std::size_t bytes_sent = 0;
-    FeedTime pass_started;
-    bool between_passes = true;
+  /// One part of the old values of one version.
+  struct Entry {
+    Version version = 0;
+    Instant committed;
+    std::uint32_t part = 0;
+    std::uint32_t parts = 1;
+    Bytes undo;
+  };
+  /// A place in a series. Every version up to `version` has been covered, and `part` parts of the next.
+  struct Cursor {
+    Version version = 0;
+    std::uint32_t part = 0;
+    Instant passed;  ///< When it last reached the end.
+  };
+  struct Series {
+    Version after = 0;
+    Version through = 0;
+    std::deque<Entry> entries;
+    bool recording = true;
+    std::size_t unaired_bytes = 0;
+    Cursor fresh;
+    Cursor loop;
+    std::size_t looped_bytes = 0;
+  };
+  struct Coding {
+    Version version = 0;
+    Instant committed;
+    GroupSet groups = 0;
+    std::optional<Job<std::vector<std::vector<Bytes>>>> parts;  ///< By group. None if nothing changed.
   };
 
-  void drop_oldest();
+  void collect();
+  [[nodiscard]] std::vector<GroupIndex> by_urgency() const;
+  /// Writes what follows the cursor, up to `through`, and moves it on.
+  Bytes write(GroupIndex group, Cursor& cursor, Version through, std::size_t target_bytes, Instant now);
+  std::optional<Bytes> next_fresh(Instant now, std::size_t target_bytes);
+  std::optional<Bytes> next_looped(Instant now, std::size_t target_bytes);
 
-  Models::Executor executor_;
-  std::deque<Airing> marks_;  ///< Oldest first.
-  Duration interval_ = std::chrono::minutes(1);
-  FeedTime latest_;
+  Executor executor_;
+  std::shared_ptr<const Schema> schema_;
+  std::deque<Coding> codings_;
+  std::vector<Series> groups_;
+  Version latest_ = 0;
+  GroupSet urgent_ = 0;
+  double air_ = 0;
+  Instant planned_;
 };
 
 }  // namespace kestrel::broadcast

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "format/report_codec/edit_log.h"
-
 namespace kestrel::broadcast {
 namespace {
 
@@ -15,7 +13,7 @@ constexpr std::size_t kLeastChanges = 4;
 
 void HotRecords::count_changes(const Changes& changes) {
   for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
-    const RecordId id = report_codec::take_record(edits).front().id;
+    const RecordId id = take_record(edits).front().id;
     if (page_of(id) >= changes_.size()) changes_.resize(page_of(id) + 1);
     std::uint8_t& count = changes_[page_of(id)][slot_of(id)];
     if (count < UINT8_MAX && ++count == kLeastChanges) busy_.push_back(id);

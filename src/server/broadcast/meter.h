@@ -13,18 +13,25 @@ class Meter {
 
   void add(std::size_t amount) { pending_ += static_cast<double>(amount); }
 
-  /// Folds in what was added during `elapsed`.
+  /// Folds in what was added during `elapsed`. At first the rate is the plain mean, so it need not climb from zero.
   void settle(Duration elapsed) {
     if (elapsed <= Duration::zero()) return;
-    const double weight = -std::expm1(-seconds(elapsed) / memory_);
+    const double span = seconds(std::min(elapsed, kLongestStep));
+    metered_ += span;
+    const double weight = std::max(-std::expm1(-span / memory_), span / metered_);
     rate_ += weight * (pending_ / seconds(elapsed) - rate_);
     pending_ = 0;
   }
+  /// For a rate that is not being measured.
+  void assume(double rate) { rate_ = rate; }
 
   [[nodiscard]] double per_second() const { return rate_; }
 
  private:
+  static constexpr Duration kLongestStep = std::chrono::seconds(1);
+
   double memory_;
+  double metered_ = 0;
   double pending_ = 0;
   double rate_ = 0;
 };

@@ -8,22 +8,25 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kSamplePages = 300;
+/// A group is trained again once a record takes this much more than its least.
+constexpr double kMostDrift = 1.015;
+/// Data can also change in ways that a model could gain from, without costing more.
 constexpr Duration kLongestBetweenTrainings = 15min;
-// A new model makes every terminal replace its pages of that group, so it has to be worth something.
-constexpr double kWorthwhileSize = 0.98;
+/// A terminal holds both models until it has replaced every page, so a new one has to be worth something.
+constexpr double kWorthwhileSize = 0.993;
 
 std::vector<store::PagePointer> sample_pages(const store::Store& store, std::size_t offset) {
   std::vector<store::PagePointer> sample;
   const std::size_t stride = store.page_count() / kSamplePages + 1;
   for (std::size_t number = offset * stride / 2; number < store.page_count(); number += stride) {
-    if (store::PagePointer page = store.page(static_cast<PageNumber>(number)))
-      sample.push_back(std::move(page));
+    if (store::PagePointer page = store.page(static_cast<PageNumber>(number))) sample.push_back(std::move(page));
   }
   return sample;
 }
 
 struct Training {
   Schema schema;
+  GroupSet groups = 0;
   std::vector<store::PagePointer> sample;
   std::vector<store::PagePointer> held_out;
   std::vector<GroupModel> current;
@@ -39,26 +42,27 @@ struct Training {
   }
 
   [[nodiscard]] GroupModel best_for(GroupIndex group) const {
+    using page_training::DecodeBudget;
     std::vector<ColumnRefs> columns;
     ColumnRefs keys;
     for (const store::PagePointer& page : sample) {
       columns.push_back(columns_of(*page, schema.groups[group]));
       keys.push_back(page->keys());
     }
-    const page_training::DecodeBudget budget =
-        group <= kFirstGroup ? page_training::DecodeBudget::kInstant : page_training::DecodeBudget::kRelaxed;
-    GroupModel fresh = tried(group, {group, page_training::train_page_codec(schema.fields_of(group), columns,
-                                                                            budget, max_model_bytes, keys)});
+    const DecodeBudget budget = group <= kFirstGroup ? DecodeBudget::kInstant : DecodeBudget::kRelaxed;
+    GroupModel fresh = tried(
+        group, {group, page_training::train_page_codec(schema.fields_of(group), columns, budget, max_model_bytes, keys)});
     if (group >= current.size()) return fresh;
     GroupModel old = tried(group, current[group]);
     return fresh.bytes_per_page < old.bytes_per_page * kWorthwhileSize ? fresh : old;
   }
 
-  std::vector<GroupModel> operator()() const {
+  /// It lets go of its pages as it ends, so that the store need not copy them to write.
+  std::vector<GroupModel> operator()() {
     std::vector<GroupModel> models;
-    for (std::size_t group = 0; group < schema.groups.size(); ++group) {
-      models.push_back(best_for(static_cast<GroupIndex>(group)));
-    }
+    for (std::size_t group = 0; group < schema.groups.size(); ++group)
+      models.push_back((groups & only(group)) != 0 ? best_for(static_cast<GroupIndex>(group)) : current[group]);
+    *this = {};
     return models;
   }
 };
@@ -72,36 +76,42 @@ ColumnRefs columns_of(const store::Page& page, const std::vector<FieldIndex>& fi
   return columns;
 }
 
-bool Models::due(Instant now, bool sending) const {
-  if (models_.size() < store_.schema().groups.size()) return true;
-  const bool grown = store_.record_count() > 2 * trained_records_ + kSlotsPerPage;
-  return sending && now - trained_at_ > (grown ? Duration(2s) : retrain_after_);
+GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
+  results_.resize(store_.schema().groups.size());
+  const std::size_t records = store_.record_count();
+  GroupSet groups = 0;
+  for (std::size_t group = 0; group < results_.size(); ++group) {
+    Results& results = results_[group];
+    const double record_bytes = group < bytes.size() ? bytes[group] / static_cast<double>(records + 1) : 0;
+    if (results.least_record_bytes == 0 || record_bytes < results.least_record_bytes)
+      results.least_record_bytes = record_bytes;
+    const bool outdated = record_bytes > results.least_record_bytes * kMostDrift ||
+                          records > 2 * results.records + kSlotsPerPage ||
+                          now - results.trained > kLongestBetweenTrainings;
+    if (group < models_.size() && !(sending && outdated && now >= rested_)) continue;
+    groups |= only(group);
+    results = {.records = records, .trained = now};
+  }
+  return groups;
 }
 
-bool Models::maintain(Instant now, bool sending, std::size_t max_model_bytes) {
-  if (!training_.valid() && due(now, sending)) {
-    if (now - trained_at_ > retrain_after_ && !models_.empty()) {
-      retrain_after_ = std::min(2 * retrain_after_, kLongestBetweenTrainings);
-    }
-    trained_at_ = now;
-    trained_records_ = store_.record_count();
-    auto job = std::make_shared<std::packaged_task<std::vector<GroupModel>()>>(Training{
-        store_.schema(), sample_pages(store_, 0), sample_pages(store_, 1), models_, max_model_bytes});
-    training_ = job->get_future();
-    executor_([job] { (*job)(); });
+bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes) {
+  if (const GroupSet groups = training_ ? 0 : due(now, sending, bytes); groups != 0) {
+    training_began_ = now;
+    training_.emplace(executor_, Training{store_.schema(), groups, sample_pages(store_, 0),
+                                          sample_pages(store_, 1), models_, max_model_bytes});
   }
-  if (!training_.valid() || training_.wait_for(0s) != std::future_status::ready) return false;
-  std::vector<GroupModel> trained = training_.get();
+  if (!training_ || !training_->done()) return false;
+  std::vector<GroupModel> trained = std::exchange(training_, std::nullopt)->take();
+  rested_ = now + 2s + 2 * (now - training_began_);
   const bool changed = !std::ranges::equal(trained, models_, {}, &GroupModel::id, &GroupModel::id);
   models_ = std::move(trained);
   return changed;
 }
 
 void Models::adopt(const wire::ModelFrame& frame) {
-  if (frame.group >= models_.size() || models_[frame.group].id == wire::model_id(frame.group, frame.model))
-    return;
-  GroupModel adopted(frame.group,
-                     page_codec::PageCodec::parse(store_.schema().fields_of(frame.group), frame.model));
+  if (frame.group >= models_.size() || models_[frame.group].id == wire::model_id(frame.group, frame.model)) return;
+  GroupModel adopted(frame.group, page_codec::PageCodec::parse(store_.schema().fields_of(frame.group), frame.model));
   adopted.bytes_per_page = models_[frame.group].bytes_per_page;
   models_[frame.group] = std::move(adopted);
 }

@@ -1,11 +1,11 @@
 // Each group's page model: trained in the background, or adopted from the server that is sending.
 #pragma once
 
-#include <functional>
-#include <future>
+#include <optional>
 
 #include "format/page_codec/page_codec.h"
 #include "format/wire/frames.h"
+#include "server/broadcast/executor.h"
 #include "server/store/store.h"
 
 namespace kestrel::broadcast {
@@ -25,12 +25,11 @@ ColumnRefs columns_of(const store::Page& page, const std::vector<FieldIndex>& fi
 
 class Models {
  public:
-  using Executor = std::function<void(std::function<void()>)>;
   Models(const store::Store& store, Executor executor) : store_(store), executor_(std::move(executor)) {}
 
-  /// Starts training when it is due and collects what has finished. Returns whether a model changed.
-  /// Only the sender replaces models that it already has.
-  bool maintain(Instant now, bool sending, std::size_t max_model_bytes);
+  /// Starts training where it is due and collects what has finished. Returns whether a model changed. Only the
+  /// sender replaces a model, when the `bytes` that its group takes on air have drifted up.
+  bool maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes);
   void adopt(const wire::ModelFrame& frame);
 
   /// The groups that have a model. The rest cannot air yet.
@@ -38,15 +37,22 @@ class Models {
   [[nodiscard]] const GroupModel& of(GroupIndex group) const { return models_[group]; }
 
  private:
-  [[nodiscard]] bool due(Instant now, bool sending) const;
+  /// What a group has cost since it was last trained.
+  struct Results {
+    double least_record_bytes = 0;
+    std::size_t records = 0;  ///< At that training.
+    Instant trained;
+  };
+
+  GroupSet due(Instant now, bool sending, std::span<const double> bytes);
 
   const store::Store& store_;
   Executor executor_;
   std::vector<GroupModel> models_;
-  std::future<std::vector<GroupModel>> training_;
-  Instant trained_at_;
-  Duration retrain_after_ = std::chrono::seconds(30);
-  std::size_t trained_records_ = 0;
+  std::vector<Results> results_;
+  std::optional<Job<std::vector<GroupModel>>> training_;
+  Instant training_began_;
+  Instant rested_;
 };
 
 }  // namespace kestrel::broadcast

@@ -1,223 +1,208 @@
 #include "server/broadcast/page_disks.h"
 
-#include "format/report_codec/edit_log.h"
-
 namespace kestrel::broadcast {
+namespace {
 
 using namespace std::chrono_literals;
 
-namespace {
+/// Pages are chosen for this much air at a time, and no oftener while none is due.
+constexpr Duration kChoiceSpan = 150ms;
+/// When the air allows, pages go this early in their periods.
+constexpr double kLeastUrgency = 0.8;
+// Larger pages are mostly noise, which is quick to code and costly to keep.
+constexpr std::size_t kMostRememberedBytes = 8192;
 
-// From writing a frame to the end of its block.
-constexpr Duration kInFlight = 1500ms;
-// Keys and prices leave the unkept disk once a turn of it takes the first, and return below the second.
-constexpr double kHurryAboveSeconds = 85;
-constexpr double kHurryDownToSeconds = 65;
+/// Roughly its bytes in a report.
+std::size_t weight_of(const Edit& edit) {
+  const auto* text = std::get_if<std::string>(&edit.value);
+  return 2 + (text != nullptr ? text->size() * 2 / 3 : 0);
+}
 
 }  // namespace
 
-void PageDisks::count_rewrites(const Layout& layout, const Changes& changes, Instant now) {
-  rewrites_.resize(layout.group_count(), Meter(2s));
-  for (auto& [group, order] : unpaged_) {
-    for (const RecordId id : changes.removals) order.remove(id);
-    for (const Listing& listing : changes.listings) order.aired(listing.id, now);
+void PageDisks::committed(const Layout& layout, const Changes& changes, Instant now) {
+  edits_.resize(layout.group_count(), Meter(10s));
+  for (const Edit& edit : changes.edits) edits_[layout.group_of(edit.field)].add(weight_of(edit));
+  for (Meter& meter : edits_) meter.add(changes.listings.size() * 8 + changes.removals.size() * 2);
+  rows_.committed(layout, changes, now);
+}
+
+void PageDisks::overheard(const wire::Frame& frame, std::size_t frame_bytes, Instant now) {
+  if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) rows_.overheard(*rows, now);
+  if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
+    if (std::ranges::is_permutation(beacon->cache_order, demand_.order)) demand_.order = beacon->cache_order;
   }
-  for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
-    const std::span<const Edit> record = report_codec::take_record(edits);
-    for (GroupSet whole = layout.restated_by(record); whole != 0;) {
-      const GroupIndex group = take_lowest(whole);
-      rewrites_[group].add(1);
-      if (const auto found = unpaged_.find(group); found != unpaged_.end())
-        found->second.aired(record.front().id, now);
-    }
+  if (const auto* page = std::get_if<wire::PageFrame>(&frame)) {
+    ledger_.measure(*page, frame_bytes);
+    ledger_.overheard(*page, now);
   }
 }
 
-void PageDisks::overheard(const wire::PageFrame& frame) {
-  forecast_.aired(frame.group, frame.page, frame.coded.size());
-  for (const wire::DiskPlan& disk : senders_plan_) {
-    if (disk.kind == wire::DiskPlan::Kind::kHotRecords || disk.group != frame.group) continue;
-    if (frame.page < disk.first_page || frame.page >= disk.end_page) continue;
-    if (disk.kind == wire::DiskPlan::Kind::kUnkeptPages && !hurried(frame.group)) {
-      unkept_turn_.resume_after(frame.page);
-    } else if (frame.group < kept_turns_.size()) {
-      kept_turns_[frame.group].turn.resume_after(frame.page);
-    }
-  }
+void PageDisks::retract_since(Instant time) {
+  ledger_.retract_since(time);
+  rows_.retract_since(time);
+  slices_.clear();
 }
 
-void PageDisks::overheard(const wire::RowsFrame& frame, Instant now) {
-  for (const wire::RowsFrame::Part& part : frame.parts) {
-    const auto found = unpaged_.find(part.group);
-    if (found == unpaged_.end()) continue;
-    for (const RecordId id : frame.ids) found->second.aired(id, now);
+void PageDisks::measure_demand(Instant now, const AirSettings& settings, const DiskBudget& budget) {
+  edits_.resize(std::max(edits_.size(), ledger_.group_count()), Meter(10s));
+  BySection<double> weights{};
+  for (std::size_t group = 0; group < edits_.size(); ++group) {
+    edits_[group].settle(now - planned_);
+    weights[section_of(static_cast<GroupIndex>(group))] += edits_[group].per_second();
   }
+  rows_.settle(now - planned_);
+  demand_.groups.resize(ledger_.group_count());
+  for (std::size_t index = 0; index < demand_.groups.size(); ++index) {
+    const auto group = static_cast<GroupIndex>(index);
+    const Section section = section_of(group);
+    const std::optional<double> as_rows = rows_.share_to_air(
+        group, ledger_.bytes(group), periods_.uncached, static_cast<double>(settings.terminal_cache_bytes), now);
+    demand_.groups[group] = {
+        .bytes = ledger_.bytes(group) * as_rows.value_or(1),
+        .cached_bytes = ledger_.cached_bytes(group),
+        .change_rate = budget.change_rate[section] * edits_[group].per_second() / (weights[section] + 1),
+        .ring = budget.ring[section],
+        .cacheable = !as_rows};
+  }
+  demand_.order = broadcast::cache_order(demand_.groups, std::move(demand_.order));
+  demand_.air = std::max(budget.air - layout_.fringe_air, budget.air / 2);
+  demand_.room = budget.room;
+  demand_.first_read_weight = settings.first_read_weight;
+  demand_.warm_up = seconds(settings.warm_up);
 }
 
-void PageDisks::go_back() {
-  unkept_turn_.go_back(seconds(kInFlight) / periods_.unkept);
-  for (std::size_t group = 0; group < std::min(kept_turns_.size(), periods_.kept.size()); ++group) {
-    kept_turns_[group].turn.go_back(seconds(kInFlight) / periods_.kept[group]);
+void PageDisks::announce(Instant now) {
+  announced_ = layout_.disks;
+  for (wire::DiskPlan& disk : announced_) disk.period = from_seconds(seconds(disk.period) * stretch_);
+  for (const GroupIndex group : demand_.order) {
+    if (demand_.groups[group].cacheable) continue;
+    announced_.push_back({wire::DiskPlan::Kind::kUncachedPages, group, 0, ledger_.page_count(),
+                          std::max(rows_.longest_wait(group, now), uncached_period())});
   }
-  for (const AiredRows& rows : std::exchange(rows_in_flight_, {})) {
-    const auto order = unpaged_.find(rows.group);
-    for (std::size_t at = 0; order != unpaged_.end() && at < rows.ids.size(); ++at)
-      order->second.unaired(rows.ids[at]);
-  }
+  cycle_ = ledger_.longest_wait(now);
+  for (const wire::DiskPlan& disk : announced_) cycle_ = std::max(cycle_, disk.period);
 }
 
-GroupSet PageDisks::unpaged() const {
+void PageDisks::replan(Instant now, const AirSettings& settings, const DiskBudget& budget, bool sending) {
+  ledger_.take_stock(now);
+  if (ledger_.group_count() > 0) {
+    measure_demand(now, settings, budget);
+    periods_ = choose_periods(demand_);
+    layout_ = lay_out_disks(ledger_, demand_, periods_);
+    ledger_.set_disks(layout_.disks);
+    if (sending) ledger_.start_sending(now);
+    announce(now);
+  }
+  planned_ = now;
+}
+
+std::vector<double> PageDisks::bytes() const {
+  std::vector<double> bytes;
+  for (std::size_t group = 0; group < ledger_.group_count(); ++group)
+    bytes.push_back(ledger_.bytes(static_cast<GroupIndex>(group)));
+  return bytes;
+}
+
+GroupSet PageDisks::uncached_groups() const {
   GroupSet groups = 0;
-  for (const auto& [group, order] : unpaged_) groups |= only(group);
+  for (std::size_t group = 0; group < periods_.cached_share.size(); ++group)
+    groups |= periods_.cached_share[group] < 1 ? only(group) : 0;
   return groups;
 }
 
-void PageDisks::choose_unpaged(Instant now, double cache_bytes) {
-  for (std::size_t index = kFirstGroup; index < std::min(rewrites_.size(), models_.count()); ++index) {
-    const auto group = static_cast<GroupIndex>(index);
-    rewrites_[group].settle(now - assigned_);
-    const double rewrites_per_turn =
-        rewrites_[group].per_second() * periods_.unkept / static_cast<double>(store_.record_count() + 1);
-    if (rewrites_per_turn < 0.2) unpaged_.erase(group);
-    // Rows cannot be kept as pages can, so this pays only where most of the group would not be kept anyway.
-    if (unpaged_.contains(group) || rewrites_per_turn < 1 || forecast_.group_bytes(group) < 2 * cache_bytes)
-      continue;
-    AiringOrder& order = unpaged_[group];
-    for (PageNumber number = 0; number < store_.page_count(); ++number) {
-      const store::PagePointer page = store_.page(number);
-      for (std::size_t slot = 0; page && slot < page->columns[kKeyField]->size(); ++slot) {
-        if (page->columns[kKeyField]->present[slot] != 0) order.aired(record_id(number, slot), now);
-      }
-    }
-  }
-}
-
-void PageDisks::assign(Instant now, double room, double cache_bytes) {
-  forecast_.update(now, room, unpaged(),
-                   std::min<Duration>(from_seconds(periods_.unkept * 1.25) + 2s, 10min));
-  kept_turns_.resize(forecast_.keep_order().size());
-  choose_unpaged(now, cache_bytes);
-  assigned_ = now;
-}
-
-void PageDisks::set_air(double air) {
-  loads_ = forecast_.loads();
-  periods_ = choose_periods(loads_, air);
-  const bool slow = periods_.unkept > (hurried_ != 0 ? kHurryDownToSeconds : kHurryAboveSeconds);
-  hurried_ = slow ? (only(kKeyGroup) | only(kFirstGroup)) & ~unpaged() : 0;
-  if (!slow) return;
-  for (std::size_t group = 0; group < loads_.kept.size(); ++group) {
-    if (!hurried(static_cast<GroupIndex>(group))) continue;
-    const double bytes = forecast_.group_bytes(static_cast<GroupIndex>(group));
-    const double moved = bytes - std::exchange(loads_.kept[group].bytes, bytes);
-    loads_.unkept_bytes = std::max(0.0, loads_.unkept_bytes - moved);
-  }
-  periods_ = choose_periods(loads_, air);
-}
-
-PageNumber PageDisks::kept_turn_end(GroupIndex group) const {
-  return hurried(group) ? kMaxPages : forecast_.kept_end(group);
-}
-
-void PageDisks::add_places(PageNumber page, GroupSet groups, bool kept,
-                           std::vector<PagePlace>& places) const {
-  if (page >= store_.page_count() || store_.peek(page) == nullptr) return;
-  for (groups &= ~unpaged(); groups != 0;) {
-    const GroupIndex group = take_lowest(groups);
-    if (group >= std::min(models_.count(), kept_turns_.size())) return;
-    if (kept == (page < kept_turn_end(group))) places.push_back({group, page});
-  }
-}
-
-Duration PageDisks::step(Turn& turn, GroupSet groups, bool kept, double period, FrameQueue& out) {
-  constexpr double kSecondsAhead = 0.05;
-  std::vector<PagePlace> places;
-  for (const PageNumber page : turn.look_ahead(store_.page_count(), kSecondsAhead / period))
-    add_places(page, groups, kept, places);
-  if (!places.empty()) coder_.code_ahead(places);
-
-  const auto [page, share] = turn.step(store_.page_count());
-  places.clear();
-  add_places(page, groups, kept, places);
+void PageDisks::choose_slices(Instant now, std::size_t target_bytes) {
+  // Rows take whatever air the pages leave, so then no page goes early.
+  const double least_urgency =
+      rows_.empty() ? kLeastUrgency
+                    : std::max(1.0, seconds(rows_.longest_wait(rows_.most_overdue(now), now)) / periods_.uncached);
+  const std::vector<PagePlace> places = ledger_.most_overdue(now, demand_.air * seconds(kChoiceSpan), least_urgency);
+  double urgency = 0;
+  double bytes = 0;
   for (const PagePlace place : places) {
-    const CodedPage coded = coder_.code(place);
-    writer_.write_page(place, coded, out);
-    forecast_.aired(place.group, place.page, coded.bytes.size());
-    if (!kept && !unpaged_.empty()) unpaged_credit_ += static_cast<double>(coded.bytes.size());
-  }
-  return from_seconds(period * share);
-}
-
-Duration PageDisks::step_kept(FrameQueue& out) {
-  const auto next = std::ranges::min_element(kept_turns_, {}, &KeptTurn::due);
-  const auto group = static_cast<GroupIndex>(next - kept_turns_.begin());
-  next->due +=
-      kept_turn_end(group) == 0 ? 250ms : step(next->turn, only(group), true, periods_.kept[group], out);
-  const Duration pause = std::ranges::min_element(kept_turns_, {}, &KeptTurn::due)->due;
-  for (KeptTurn& turn : kept_turns_) turn.due -= pause;
-  return pause;
-}
-
-Duration PageDisks::step_unkept(FrameQueue& out) {
-  if (loads_.unkept_bytes == 0) return from_seconds(periods_.unkept);
-  return step(unkept_turn_, ~GroupSet{0}, false, periods_.unkept, out);
-}
-
-bool PageDisks::write_unpaged(Instant now, std::size_t target_bytes, FrameQueue& out) {
-  const auto oldest = std::ranges::max_element(
-      unpaged_, {}, [&](const auto& entry) { return entry.second.longest_wait(now); });
-  if (oldest == unpaged_.end()) return false;
-  auto& [group, order] = *oldest;
-  double unpaged_bytes = 0;
-  for (const auto& entry : unpaged_) unpaged_bytes += forecast_.group_bytes(entry.first);
-  const double paged_share = std::max(0.0, loads_.unkept_bytes / unpaged_bytes - 1);
-  if (paged_share > 1e-6 && unpaged_credit_ < 0) return false;
-
-  const double row_bytes = forecast_.group_bytes(group) / static_cast<double>(store_.record_count() + 1);
-  const auto rows = std::clamp<std::size_t>(
-      static_cast<std::size_t>(static_cast<double>(target_bytes) / row_bytes), 1, kSlotsPerPage);
-  std::vector<RecordId> ids;
-  for (std::size_t left = std::min(rows, order.size()); left > 0; --left) {
-    const RecordId id = order.oldest();
-    if (page_of(id) < store_.page_count() && store_.page(page_of(id))) {
-      ids.push_back(id);
-      order.aired(id, now);
-    } else {
-      order.remove(id);
+    const store::Page* page = store_.peek(place.page);
+    if (page == nullptr) continue;
+    urgency = std::max(urgency, ledger_.urgency(place, now));
+    bytes += ledger_.bytes(place);
+    const double rows = static_cast<double>(page->slot_count() * target_bytes) / ledger_.bytes(place);
+    const std::size_t width = place.group == kKeyGroup || rows >= static_cast<double>(page->slot_count())
+                                  ? kSlotsPerPage
+                                  : std::bit_floor(static_cast<std::size_t>(std::max(rows, 1.0)));
+    for (std::size_t first = 0, end = 0; end < kSlotsPerPage; first = end) {
+      end = first + width < page->slot_count() ? first + width : kSlotsPerPage;
+      slices_.emplace_back(place.group,
+                           Slice{place.page, static_cast<std::uint16_t>(first), static_cast<std::uint16_t>(end)});
     }
   }
-  std::ranges::sort(ids);
-  writer_.write_rows(ids, only(group), out);
-  rows_in_flight_.push_back({now, group, ids});
-  while (now - rows_in_flight_.front().at > kInFlight) rows_in_flight_.pop_front();
-  unpaged_credit_ -= row_bytes * static_cast<double>(ids.size()) * paged_share;
-  return !ids.empty();
+  if (bytes > 0) stretch_ += (std::clamp(urgency, kLeastUrgency, 2.0) - stretch_) * 0.05;
+  chosen_ = bytes >= demand_.air * seconds(kChoiceSpan) ? Instant() : now;
 }
 
-std::vector<wire::DiskPlan> PageDisks::plan(Instant now) const {
-  std::vector<wire::DiskPlan> disks;
-  const PageNumber end = store_.page_count();
-  for (const GroupIndex group : forecast_.keep_order()) {
-    if (group >= periods_.kept.size()) continue;
-    if (const auto found = unpaged_.find(group); found != unpaged_.end()) {
-      disks.push_back({wire::DiskPlan::Kind::kUnkeptPages, group, 0, end, found->second.longest_wait(now)});
-      continue;
-    }
-    const PageNumber split = std::min(forecast_.kept_end(group), end);
-    if (split > 0)
-      disks.push_back(
-          {wire::DiskPlan::Kind::kKeptPages, group, 0, split, from_seconds(periods_.kept[group])});
-    const double period = hurried(group) ? periods_.kept[group] : periods_.unkept;
-    if (split < end)
-      disks.push_back({wire::DiskPlan::Kind::kUnkeptPages, group, split, end, from_seconds(period)});
+PageDisks::Remembered& PageDisks::remembered(PagePlace place) {
+  remembered_.resize(std::max<std::size_t>(remembered_.size(), place.group + 1));
+  std::vector<Remembered>& pages = remembered_[place.group];
+  pages.resize(std::max<std::size_t>(pages.size(), place.page + 1));
+  return pages[place.page];
+}
+
+FrameWork PageDisks::next_slices(Instant now, std::size_t target_bytes) {
+  struct Part {
+    store::PagePointer page;
+    Slice slice;
+    Bytes known;
+  };
+  const GroupCoder coder(store_, models_, slices_.front().first);
+  std::vector<Part> parts;
+  double bytes = 0;
+  for (; !slices_.empty() && slices_.front().first == coder.group && bytes < static_cast<double>(target_bytes);
+       slices_.pop_front()) {
+    const Slice slice = slices_.front().second;
+    const PagePlace place{coder.group, slice.page};
+    store::PagePointer page = store_.page(slice.page);
+    if (!page || slice.page >= ledger_.page_count()) continue;
+    if (slice.end_slot == kSlotsPerPage) ledger_.sending(place, now);
+    const bool whole = slice.first_slot == 0 && slice.end_slot == kSlotsPerPage;
+    const Remembered& last = remembered(place);
+    const bool unchanged = whole && last.model == coder.model && page->changed_at[coder.group] <= last.version;
+    bytes += whole ? ledger_.bytes(place) : static_cast<double>(target_bytes);
+    parts.push_back({std::move(page), slice, unchanged ? last.coded : Bytes()});
   }
-  return disks;
+  auto code = [coder, version = store_.version(), parts = std::move(parts)]() mutable {
+    std::vector<Bytes> frames;
+    for (const Part& part : std::exchange(parts, {})) write_slice(coder, version, *part.page, part.slice, part.known, frames);
+    return frames;
+  };
+  return {std::move(code), bytes};
 }
 
-Duration PageDisks::cycle(Instant now) const {
-  Duration cycle = kMinCycle;
-  for (const wire::DiskPlan& disk : plan(now)) cycle = std::max(cycle, disk.period);
-  return cycle;
+FrameWork PageDisks::next_rows(Instant now, std::size_t target_bytes) {
+  const GroupIndex group = rows_.most_overdue(now);
+  const double row_bytes = ledger_.bytes(group) / static_cast<double>(store_.record_count() + 1);
+  const auto count = static_cast<std::size_t>(std::clamp<double>(static_cast<double>(target_bytes) / row_bytes, 1, kSlotsPerPage));
+  return {[rows = RowChoice(store_, rows_.take(group, count, now)), coder = GroupCoder(store_, models_, group)] {
+            return write_rows(rows, {&coder, 1});
+          },
+          row_bytes * static_cast<double>(count)};
+}
+
+std::optional<FrameWork> PageDisks::next(Instant now, std::size_t target_bytes) {
+  if (slices_.empty() && now - chosen_ >= kChoiceSpan / 2) choose_slices(now, target_bytes);
+  if (!slices_.empty()) return next_slices(now, target_bytes);
+  if (!rows_.empty()) return next_rows(now, target_bytes);
+  return std::nullopt;
+}
+
+void PageDisks::coded(ByteView frame) {
+  Reader in(frame);
+  const std::optional<wire::Frame> parsed = wire::read_frame(in);
+  const auto* page = std::get_if<wire::PageFrame>(&parsed.value());
+  if (page == nullptr) return;
+  ledger_.measure(*page, frame.size());
+  const store::Page* now = store_.peek(page->page);
+  Remembered& last = remembered({page->group, page->page});
+  const bool steady = now != nullptr && now->changed_at[page->group] <= last.version && page->first_slot == 0 &&
+                      page->end_slot == kSlotsPerPage && page->coded.size() <= kMostRememberedBytes;
+  last = {page->version, page->model, steady ? Bytes(page->coded.begin(), page->coded.end()) : Bytes()};
 }
 
 }  // namespace kestrel::broadcast

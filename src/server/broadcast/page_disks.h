@@ -1,92 +1,80 @@
-// The disks of current values: which pages are on which, how fast each turns, and what airs next on it.
+// The disks of current values: which pages are on which, how fast each turns, and what airs next.
 #pragma once
 
-#include <map>
-
-#include "server/broadcast/airing_order.h"
-#include "server/broadcast/cache_forecast.h"
-#include "server/broadcast/page_writer.h"
-#include "server/broadcast/turn.h"
+#include "server/broadcast/air_settings.h"
+#include "server/broadcast/disk_layout.h"
+#include "server/broadcast/frame_work.h"
+#include "server/broadcast/page_frames.h"
+#include "server/broadcast/row_disks.h"
 
 namespace kestrel::broadcast {
 
+/// What the rest of the air leaves for the disks.
+struct DiskBudget {
+  double air = 1;                  ///< Bytes a second.
+  double room = 0;                 ///< In a terminal's cache.
+  BySection<double> change_rate{};  ///< Bytes a second of reports.
+  BySection<double> ring{};        ///< The seconds of them that terminals hold.
+};
+
 class PageDisks {
  public:
-  PageDisks(const store::Store& store, const Models& models, Models::Executor executor)
-      : store_(store),
-        models_(models),
-        forecast_(store, models),
-        coder_(store, models, std::move(executor)) {}
+  /// Both must outlive it.
+  PageDisks(const store::Store& store, const Models& models)
+      : store_(store), models_(models), ledger_(store, models), rows_(store) {}
 
-  /// Call both with each version. They may run together.
-  void forecast_changes(const Changes& changes) { forecast_.committed(changes); }
-  void count_rewrites(const Layout& layout, const Changes& changes, Instant now);
+  void committed(const Layout& layout, const Changes& changes, Instant now);
+  void overheard(const wire::Frame& frame, std::size_t frame_bytes, Instant now);
+  void replan(Instant now, const AirSettings& settings, const DiskBudget& budget, bool sending);
+  /// Has what was sent from this time on aired again, since its blocks may not have been finished.
+  void retract_since(Instant time);
 
-  /// Follows another server's disks.
-  void overheard(const wire::PageFrame& frame);
-  void overheard(const wire::RowsFrame& frame, Instant now);
-  void overheard(const wire::BeaconFrame& frame) { senders_plan_ = frame.disks; }
+  /// About `target_bytes` of what is most overdue, if anything is. No slice is to be larger.
+  std::optional<FrameWork> next(Instant now, std::size_t target_bytes);
+  /// Call with each frame that such work gave.
+  void coded(ByteView frame);
 
-  /// Goes back over what may still have been on its way when sending stopped.
-  void go_back();
-
-  /// Moves pages between disks. `room` is what terminals have for pages, out of `cache_bytes`.
-  void assign(Instant now, double room, double cache_bytes);
-  /// `air` is in bytes a second.
-  void set_air(double air);
-
-  /// Each takes one step of a turn, which may air nothing, and returns the time until the next is due.
-  Duration step_kept(FrameQueue& out);
-  Duration step_unkept(FrameQueue& out);
-  /// Airs the records that have gone longest without a rewrite, if their groups are owed air.
-  bool write_unpaged(Instant now, std::size_t target_bytes, FrameQueue& out);
-
-  [[nodiscard]] const CacheForecast& forecast() const { return forecast_; }
-
-  [[nodiscard]] Duration unkept_period() const { return from_seconds(periods_.unkept); }
-  [[nodiscard]] Duration cycle(Instant now) const;
-  [[nodiscard]] std::vector<wire::DiskPlan> plan(Instant now) const;
+  [[nodiscard]] const std::vector<GroupIndex>& cache_order() const { return demand_.order; }
+  [[nodiscard]] const std::vector<wire::DiskPlan>& disks() const { return announced_; }
+  /// By group.
+  [[nodiscard]] std::vector<double> bytes() const;
+  [[nodiscard]] GroupSet uncached_groups() const;
+  [[nodiscard]] Duration uncached_period() const { return from_seconds(periods_.uncached); }
+  /// The longest that any item has waited or is expected to.
+  [[nodiscard]] Duration cycle() const { return cycle_; }
 
  private:
-  struct KeptTurn {
-    Turn turn;
-    Duration due{};  ///< From the next step of any kept disk.
+  /// A page's coded bytes, kept while it seems not to change.
+  struct Remembered {
+    Version version = 0;
+    wire::ModelId model = 0;
+    Bytes coded;
   };
 
-  /// Takes one step of a disk of these groups, and returns the time that it stands for.
-  Duration step(Turn& turn, GroupSet groups, bool kept, double period, FrameQueue& out);
-  /// Lists the groups of a page that are on such a disk.
-  void add_places(PageNumber page, GroupSet groups, bool kept, std::vector<PagePlace>& places) const;
-  /// A group's pages below this air on its kept disk's turn.
-  [[nodiscard]] PageNumber kept_turn_end(GroupIndex group) const;
-  [[nodiscard]] bool hurried(GroupIndex group) const { return (hurried_ & only(group)) != 0; }
-  [[nodiscard]] GroupSet unpaged() const;
-  void choose_unpaged(Instant now, double cache_bytes);
+  void measure_demand(Instant now, const AirSettings& settings, const DiskBudget& budget);
+  void announce(Instant now);
+  void choose_slices(Instant now, std::size_t target_bytes);
+  [[nodiscard]] FrameWork next_slices(Instant now, std::size_t target_bytes);
+  [[nodiscard]] FrameWork next_rows(Instant now, std::size_t target_bytes);
+  Remembered& remembered(PagePlace place);
 
   const store::Store& store_;
   const Models& models_;
-  CacheForecast forecast_;
-  PageCoder coder_;
-  PageWriter writer_{store_, models_};
-  DiskLoads loads_;
-  Periods periods_;
-  /// Groups whose unkept pages air with their kept ones, since the unkept disk is too slow for them.
-  GroupSet hurried_ = 0;
-  std::vector<KeptTurn> kept_turns_;  ///< By group.
-  Turn unkept_turn_;
-  std::vector<wire::DiskPlan> senders_plan_;
+  PageLedger ledger_;
+  RowDisks rows_;
+  std::vector<Meter> edits_;  ///< By group: their weight, which stands for their bytes.
+  Instant planned_;
+  Instant chosen_;
 
-  /// Groups that are rewritten whole so fast that they air as rows rather than pages.
-  std::map<GroupIndex, AiringOrder> unpaged_;
-  struct AiredRows {
-    Instant at;
-    GroupIndex group = 0;
-    std::vector<RecordId> ids;
-  };
-  std::deque<AiredRows> rows_in_flight_;
-  std::vector<Meter> rewrites_;
-  double unpaged_credit_ = 0;  ///< Bytes that they are owed, against the unkept pages.
-  Instant assigned_;
+  Demand demand_;
+  Periods periods_;
+  DiskLayout layout_;
+  std::vector<wire::DiskPlan> announced_;
+  double stretch_ = 1;  ///< The real periods over the planned ones.
+  Duration cycle_{};
+
+  std::deque<std::pair<GroupIndex, Slice>> slices_;  ///< To be coded next.
+  std::vector<std::vector<Remembered>> remembered_;  ///< By group, then page.
 };
 
 }  // namespace kestrel::broadcast

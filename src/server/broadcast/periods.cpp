@@ -1,74 +1,99 @@
 #include "server/broadcast/periods.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <tuple>
 
-#include "base/record/schema.h"
+#include "base/record/section.h"
 
 namespace kestrel::broadcast {
 namespace {
 
-// A wait is a period plus about a second of interleaving and tuning in, against targets of 20 s for a cold
-// terminal's prices, 45 s for its whole records, and 20 s for a warm terminal's.
-constexpr double kPricesTarget = 18.3;
-constexpr double kRecordsTarget = 43;
-constexpr double kUnkeptTarget = 18.7;
-// A terminal reads at full speed only once it has heard every kept page, which should take under a minute.
-constexpr double kLongestKeptPeriod = 56;
-constexpr double kShortestKeptPeriod = 1;
-constexpr double kShortestUnkeptPeriod = 0.5;
-// Once warm terminals wait less than this, cold ones get a share of what is spare.
-constexpr double kShortWait = 1.5;
+/// A wait for the first group from power-on, beside one for whole records. It is the commoner read.
+constexpr double kFirstGroupWeight = 1.3;
+/// From the coding of a page to its arrival.
+constexpr double kTransit = 1;
+/// An edit that outlives the ring takes about this many times its size on air.
+constexpr double kLogExpansion = 2;
 
-/// A kept disk's period when the unkept disk has `wait`. `slack` from 0 to 1 gives up the target for records.
-double kept_period(const KeptDisk& disk, std::size_t group, double wait, double slack, double air) {
-  const bool prices = group <= kFirstGroup;
-  if (wait > kUnkeptTarget) {
-    // Nothing can be read without its key, so these stay quick while that costs a small part of the air.
-    return prices ? std::min(wait * kPricesTarget / kUnkeptTarget,
-                             std::max(kLongestKeptPeriod, 5 * disk.bytes / air))
-                  : std::max(kLongestKeptPeriod, wait);
+/// What is searched over: the periods of the first section and of the slowest cached group, and a factor that
+/// makes busy groups turn faster than that, by the square-root rule.
+using Choice = std::array<double, 3>;
+
+double period_of(const GroupLoad& load, GroupIndex group, const Choice& choice) {
+  const auto [first, slowest, busy] = choice;
+  const double by_activity = busy * std::sqrt(load.bytes / std::max(load.change_rate, 1e-9));
+  const double period = section_of(group) == kFirstSection ? first : slowest;
+  return std::max(kShortestPeriod, std::min(period, std::max(load.ring - kTransit, by_activity)));
+}
+
+/// A page needs every edit since it aired. The ring has the recent ones, and the rest are extra.
+double extra_bytes(const GroupLoad& load, double period) {
+  const double beyond = std::max(0.0, period + kTransit - load.ring);
+  return load.change_rate * kLogExpansion * beyond * beyond / (2 * period);
+}
+
+/// Fills in `periods`, and returns what their waits cost. It is infinite if they need more than the air.
+double cost_of(const Demand& demand, const Choice& choice, Periods& periods) {
+  double room = demand.room;
+  double air = demand.air;
+  double uncached_bytes = 0;
+  double slowest = 0;
+  for (const GroupIndex group : demand.order) {
+    const GroupLoad& load = demand.groups[group];
+    const double period = periods.cached[group] = period_of(load, group, choice);
+    const double needs = load.cached_bytes + extra_bytes(load, period);
+    const double share = !load.cacheable || room <= 0 ? 0 : room >= needs ? 1 : room / needs;
+    periods.cached_share[group] = share;
+    if (load.cacheable) room -= needs;
+    air -= share * load.bytes / period;
+    uncached_bytes += (1 - share) * load.bytes;
+    if (share > 0) slowest = std::max(slowest, period);
   }
-  const double target =
-      prices ? kPricesTarget : kRecordsTarget + slack * (kLongestKeptPeriod - kRecordsTarget);
-  // Logs take half a period's changes from the cache, and push as many bytes onto the unkept disk. At this
-  // period, turning faster would cost that disk as much in air as it saved it in bytes.
-  const double balanced = std::sqrt(2 * disk.bytes * wait / std::max(disk.log_rate, 1e-9));
-  return std::max(kShortestKeptPeriod,
-                  std::min(balanced, target * std::sqrt(std::min(1.0, wait / kShortWait))));
-}
+  if (air <= 0) return INFINITY;
+  periods.spare_room = std::max(room, 0.0);
+  periods.uncached = uncached_bytes > 0 ? std::max(kShortestPeriod, uncached_bytes / air) : 0;
 
-/// The air that these periods need falls as `pressure` rises. It is the unkept disk's period, except that it
-/// pauses at that disk's target for one unit while the kept disks slow down.
-Periods periods_at(double pressure, const DiskLoads& loads, double air) {
-  const double slack = std::clamp(pressure - kUnkeptTarget, 0.0, 1.0);
-  const double wait = slack < 1 ? std::min(pressure, kUnkeptTarget) : pressure - 1;
-  Periods periods{.unkept = std::max(wait, kShortestUnkeptPeriod)};
-  for (const KeptDisk& disk : loads.kept)
-    periods.kept.push_back(kept_period(disk, periods.kept.size(), wait, slack, air));
-  return periods;
-}
-
-bool fits(double pressure, const DiskLoads& loads, double air) {
-  const Periods periods = periods_at(pressure, loads, air);
-  double needed = loads.unkept_bytes / periods.unkept;
-  for (std::size_t group = 0; group < loads.kept.size(); ++group)
-    needed += loads.kept[group].bytes / periods.kept[group];
-  return needed <= air;
+  // What is not cached can be taken only once its key is known.
+  const double keys = periods.cached_share[kKeyGroup] < 1 ? std::max(periods.cached[kKeyGroup], periods.uncached)
+                                                          : periods.cached[kKeyGroup];
+  const double cold = std::max(slowest, keys + periods.uncached);
+  const bool first_cached = demand.groups.size() <= kFirstGroup || periods.cached_share[kFirstGroup] == 1;
+  const double cold_first = std::max(choice[0], first_cached ? keys : keys + periods.uncached);
+  const double warm = periods.uncached > 0 ? periods.uncached + kTransit : 0;
+  return demand.first_read_weight * std::max(warm, cold - demand.warm_up) + kFirstGroupWeight * cold_first + cold;
 }
 
 }  // namespace
 
-bool meets_targets(const DiskLoads& loads, double air) { return fits(kUnkeptTarget, loads, air); }
+Periods choose_periods(const Demand& demand) {
+  double bytes = 0;
+  for (const GroupLoad& load : demand.groups) bytes += load.bytes;
+  const double flat = std::max(kShortestPeriod, bytes / demand.air);
 
-Periods choose_periods(const DiskLoads& loads, double air) {
-  double too_little = 0;
-  double enough = 1e6;
-  for (int step = 0; step < 50; ++step) {
-    const double pressure = (too_little + enough) / 2;
-    (fits(pressure, loads, air) ? enough : too_little) = pressure;
+  Periods periods{.cached = std::vector<double>(demand.groups.size()),
+                  .cached_share = std::vector<double>(demand.groups.size())};
+  Choice best{2 * flat, 2 * flat, 2 * flat};
+  double least = cost_of(demand, best, periods);
+  // A grid in logarithms, ever finer around the best point. The cost has ridges that descent would stop on.
+  Choice centre{flat / 4, flat, std::sqrt(flat)};
+  for (const double step : {2.0, 1.25, 1.07, 1.02}) {
+    std::array<double, 9> factors{};
+    for (std::size_t at = 0; at < factors.size(); ++at) factors[at] = std::pow(step, static_cast<double>(at) - 4);
+    for (const double first : factors) {
+      for (const double slowest : factors) {
+        for (const double busy : factors) {
+          const Choice choice{centre[0] * first, centre[1] * slowest, centre[2] * busy};
+          const double cost = cost_of(demand, choice, periods);
+          if (cost < least) std::tie(least, best) = std::pair(cost, choice);
+        }
+      }
+    }
+    centre = best;
   }
-  return periods_at(enough, loads, air);
+  cost_of(demand, best, periods);
+  return periods;
 }
 
 }  // namespace kestrel::broadcast

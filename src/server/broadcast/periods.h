@@ -1,4 +1,4 @@
-// Divides the air among the page disks.
+// Chooses what terminals are to cache and how fast each disk turns, so that their waits cost least.
 #pragma once
 
 #include <vector>
@@ -7,28 +7,35 @@
 
 namespace kestrel::broadcast {
 
-/// The pages of one group that terminals keep.
-struct KeptDisk {
-  double bytes = 0;
-  double log_rate = 0;  ///< The bytes a second that changes add to a terminal's logs of them.
+// Amounts are in bytes, rates in bytes a second and times in seconds.
+
+struct GroupLoad {
+  double bytes = 0;         ///< On air, in one turn.
+  double cached_bytes = 0;  ///< In a terminal.
+  double change_rate = 0;   ///< Its part of the reports.
+  double ring = 0;          ///< How far back terminals hold its reports anyway, for repair.
+  bool cacheable = true;
 };
 
-struct DiskLoads {
-  std::vector<KeptDisk> kept;  ///< By group.
-  double unkept_bytes = 0;     ///< What terminals' caches cannot hold.
+struct Demand {
+  std::vector<GroupLoad> groups;
+  std::vector<GroupIndex> order;  ///< In which terminals keep them.
+  double air = 1;
+  double room = 0;  ///< What a terminal has for pages, and for edits older than its ring.
+  double first_read_weight = 1;
+  double warm_up = 0;
 };
 
-/// In seconds.
 struct Periods {
-  std::vector<double> kept;  ///< By group. They bound a cold terminal's reads.
-  double unkept = 1;         ///< It bounds every first read of a warm terminal.
+  std::vector<double> cached;        ///< By group.
+  std::vector<double> cached_share;  ///< By group: from 0 to 1, of its bytes.
+  double uncached = 0;               ///< Zero if everything is cached.
+  double spare_room = 0;
 };
 
-/// Whether `air` bytes a second can turn every disk within its target.
-bool meets_targets(const DiskLoads& loads, double air);
+/// Turning faster than this would cost terminals more processor time than it saved them in waiting.
+inline constexpr double kShortestPeriod = 1;
 
-/// The periods that give a warm terminal the shortest wait while the kept disks meet their targets. If the
-/// unkept disk would miss its own, the kept disks slow down first.
-Periods choose_periods(const DiskLoads& loads, double air);
+Periods choose_periods(const Demand& demand);
 
 }  // namespace kestrel::broadcast

@@ -1,135 +1,118 @@
 #include "server/broadcast/report_channel.h"
 
-#include <algorithm>
-
-#include "base/record/limits.h"
-#include "format/wire/frames.h"
-
 namespace kestrel::broadcast {
 namespace {
 
-using namespace std::chrono_literals;
+/// A report is always cut the same way, whoever sends it.
+constexpr std::size_t kPartBytes = 16 * 1024;
+constexpr std::size_t kMostRepairPacketsInBlock = 128;
 
-constexpr std::size_t kPieceBytes = 16 * 1024;
-// A block's packets are spaced out, so that one burst of loss takes few of them. Its data and enough parity
-// for ordinary loss come before the next report, because a terminal that hears that one first has a gap.
-
-constexpr Duration kTrailingSpan = 30ms;
-// Seven times the mean of the bursts that satellite links show. A longer one needs the second chance.
-constexpr Duration kLongestBurst = 17ms;
-// Terminals have stopped waiting for a second chance that is this late.
-constexpr Duration kRepeatTooLate = kRepeatAfter + 1s;
+// Shares of the interval between versions. The data leaves almost at once, for the sake of freshness. Parity is
+// spread, so that one burst takes little of it, but ends before the next report, which would show a gap.
+constexpr double kDataSpan = 0.12;
+constexpr double kParitySpan = 0.5;
+constexpr double kRepairSpan = 0.7;
 
 }  // namespace
 
-std::size_t ReportChannel::add(const Commit& commit, Instant now) {
-  Bytes bytes;
-  Writer out(bytes);
-  write_commit(out, commit);
-  const auto parts = static_cast<std::uint32_t>((bytes.size() + kPieceBytes - 1) / kPieceBytes);
-  for (std::uint32_t part = 0; part < parts; ++part) {
-    const ByteView rest = ByteView(bytes).subspan(part * kPieceBytes);
-    auto frame = std::make_shared<Bytes>();
-    wire::write_frame(*frame, wire::ReportFrame{commit.version, part, parts,
-                                                rest.first(std::min(rest.size(), kPieceBytes))});
-    kept_.push_back({commit.version, part + 1 == parts, now, std::move(frame)});
-    kept_bytes_ += kept_.back().frame->size();
-    if (open_) queue(kept_.back());
-  }
-  // Kept by amount too, because a long outage must not empty what a takeover has to replay.
-  while (now - kept_.front().at > kOnAirDeadline &&
-         (commit.version - kept_.front().version > kReplayableVersions || kept_bytes_ > kReplayableBytes)) {
-    kept_bytes_ -= kept_.front().frame->size();
-    kept_.pop_front();
-  }
-  return bytes.size();
-}
-
-Duration ReportChannel::age_after(Version version, Instant now) const {
-  const auto first = std::ranges::upper_bound(kept_, version, {}, &Piece::version);
-  return first == kept_.end() ? Duration::zero() : now - first->at;
-}
-
-void ReportChannel::queue(const Piece& piece) {
-  waiting_.push_back(piece);
-  backlog_bytes_ += piece.frame->size();
-}
-
-void ReportChannel::open(Version heard) {
-  close();
-  open_ = true;
-  for (const Piece& piece : kept_) {
-    if (piece.version > heard) queue(piece);
-  }
-  sent_ = 0;
-}
-
-void ReportChannel::close() {
-  open_ = false;
-  waiting_.clear();
-  repeats_.clear();
-  front_.clear();
-  trailing_.clear();
-  backlog_bytes_ = 0;
-}
-
-void ReportChannel::prepare(Instant now, const ReportPace& pace, BlockMaker& maker,
-                            const BeaconWriter& beacon) {
-  if (waiting_.empty() || !front_.empty()) return;
-  if (now < hold_until_ && backlog_bytes_ < pace.capacity) return;
-
-  Bytes payload;
-  const bool with_certificate = beacon(payload, sent_);
-  do {
-    Piece piece = std::move(waiting_.front());
-    waiting_.pop_front();
-    backlog_bytes_ -= piece.frame->size();
-    Writer(payload).raw(*piece.frame);
-    if (piece.last) sent_ = piece.version;
-    piece.at = now;
-    repeats_.push_back(std::move(piece));
-  } while (!waiting_.empty() && payload.size() + waiting_.front().frame->size() <= pace.capacity);
-  std::vector<Bytes> packets = maker.seal(wire::Channel::kReport, payload, with_certificate,
-                                          seconds(kLongestBurst) / seconds(pace.front_span));
-  const std::size_t overhead = packets.size() * packets.front().size() - payload.size();
-  hold_until_ = now + std::min(from_seconds(static_cast<double>(overhead) / pace.parity_rate), kLongestHold);
-  const std::size_t data_packets = packets.size() - overhead / packets.front().size();
-  spread(std::move(packets), data_packets, pace.front_span, now);
-  while (now - repeats_.front().at > kRepeatTooLate) repeats_.pop_front();
-}
-
-void ReportChannel::spread(std::vector<Bytes> packets, std::size_t data_packets, Duration front_span,
-                           Instant now) {
-  const std::size_t trailing = (packets.size() - data_packets + 1) / 2;
-  const std::size_t front = packets.size() - trailing;
-  for (std::size_t index = 0; index < packets.size(); ++index) {
-    backlog_bytes_ += packets[index].size();
-    if (index < front) {
-      front_.emplace_back(now + front_span * index / front, std::move(packets[index]));
-    } else {
-      trailing_.emplace(now + front_span + kTrailingSpan * (index - front + 1) / trailing,
-                        std::move(packets[index]));
+ReportChannel::ReportChannel(ReportJournal& journal, BlockMaker& maker, Version heard, Instant now)
+    : journal_(journal), maker_(maker), next_{heard + 1} {
+  journal.choose_streams(maker.epoch(), next_.version, maker.shard_bytes());
+  repair_.assign(kSections.size(), RepairSource(journal.stream().row_bytes, now));
+  // The window goes on from where the last sender left it.
+  for (const ReportJournal::Entry& entry : journal.entries()) {
+    for (const Section section : kSections) {
+      const std::int64_t offset = journal.offset(entry, section);
+      const bool recent = now - entry.committed < kLongestRepairWindow;
+      if (entry.version <= heard && offset >= 0 && recent)
+        repair_[section].add(offset, entry.records[section], entry.committed);
     }
   }
 }
 
-std::optional<Bytes> ReportChannel::take_packet(Instant now) {
-  std::optional<Bytes> packet;
-  if (!trailing_.empty() && trailing_.begin()->first <= now) {
-    packet = std::move(trailing_.extract(trailing_.begin()).mapped());
-  } else if (!front_.empty() && front_.front().first <= now) {
-    packet = std::move(front_.front().second);
-    front_.pop_front();
-  }
-  if (packet) backlog_bytes_ -= packet->size();
-  return packet;
+std::size_t ReportChannel::backlog_bytes() const {
+  return journal_.bytes_from(next_.version) - sealed_of_next_ + queued_bytes_;
 }
 
-bool ReportChannel::write_repeat(Instant now, Bytes& payload) {
-  if (repeats_.empty() || now - repeats_.front().at < kRepeatAfter) return false;
-  Writer(payload).raw(*repeats_.front().frame);
-  repeats_.pop_front();
-  return true;
+void ReportChannel::write_reports(std::size_t capacity, Bytes& payload) {
+  for (bool first = true; const ReportJournal::Entry* entry = journal_.from(next_.version); first = false) {
+    if (entry->version != next_.version) {
+      next_ = {entry->version};
+      sealed_of_next_ = 0;
+    }
+    const Bytes& record = entry->records[next_.section];
+    const ByteView part = ByteView(record).subspan(next_.at, std::min(kPartBytes, record.size() - next_.at));
+    if (!first && payload.size() + part.size() > capacity) return;
+    const auto offset = static_cast<wire::StreamOffset>(journal_.offset(*entry, next_.section));
+    wire::write_frame(payload, wire::ReportFrame{journal_.stream(), next_.section, next_.version, offset,
+                                                 static_cast<std::uint32_t>(record.size()),
+                                                 static_cast<std::uint32_t>(next_.at), part});
+    repair_[next_.section].add(offset + next_.at, part, entry->committed);
+    next_.at += part.size();
+    sealed_of_next_ += part.size();
+    if (next_.at < record.size()) continue;
+    if (next_.section == kFirstSection) {
+      next_ = {next_.version, kOtherSection};
+    } else {
+      sent_ = std::exchange(next_, {next_.version + 1}).version;
+      sealed_of_next_ = 0;
+    }
+  }
+}
+
+std::vector<Bytes> ReportChannel::write_repair(Instant now, const ReportPace& pace, Bytes& payload) {
+  wire::RepairFrame frame{.stream = journal_.stream(), .first_number = maker_.next_repair_number()};
+  std::vector<Bytes> datagrams;
+  for (const Section section : kSections) {
+    RepairSource& source = repair_[section];
+    const std::size_t due = std::min(source.advance(pace.repair[section], now), kMostRepairPacketsInBlock);
+    frame.windows[section] = source.window();
+    for (std::size_t made = 0; made < due; ++made) {
+      const auto [row_class, row] =
+          source.make(wire::block_id(maker_.epoch(), wire::Channel::kRepair, maker_.next_repair_number()));
+      frame.packets.push_back({section, row_class, wire::short_digest_of(row)});
+      datagrams.push_back(maker_.wrap_repair(row));
+    }
+  }
+  wire::write_frame(payload, frame);
+  return datagrams;
+}
+
+void ReportChannel::queue(std::span<Bytes> datagrams, bool repair, Instant from, Duration span) {
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    queued_bytes_ += datagrams[index].size();
+    queued_.emplace(from + span * index / datagrams.size(), Packet{std::move(datagrams[index]), repair});
+  }
+}
+
+void ReportChannel::seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon) {
+  Bytes payload;
+  const bool with_certificate = beacon(payload, sent_);
+  before_block_ = next_.version - 1;
+  const std::size_t waiting = backlog_bytes();
+  write_reports(pace.capacity, payload);
+  const std::size_t reports = waiting - backlog_bytes();
+  std::vector<Bytes> repair = write_repair(now, pace, payload);
+  auto [datagrams, data_packets] = maker_.seal(wire::Channel::kReport, payload, with_certificate);
+  const std::size_t overhead = datagrams.size() * wire::air_bytes(datagrams.front()) - reports;
+  hold_until_ = now + std::min(from_seconds(static_cast<double>(overhead) / pace.overhead_rate), kLongestHold);
+
+  const auto share = [&](double part) { return from_seconds(seconds(pace.interval) * part); };
+  queue(std::span(datagrams).first(data_packets), false, now, share(kDataSpan));
+  queue(std::span(datagrams).subspan(data_packets), false, now + share(kDataSpan), share(kParitySpan));
+  queue(repair, true, now + share(kDataSpan), share(kRepairSpan));
+}
+
+std::optional<ReportChannel::Packet> ReportChannel::take_packet(Instant now, const ReportPace& pace,
+                                                                const BeaconWriter& beacon) {
+  const std::size_t waiting = backlog_bytes() - queued_bytes_;
+  const bool block_due = waiting > 0 && (now >= hold_until_ || waiting >= pace.capacity);
+  if (block_due && queued_.empty()) seal_block(now, pace, beacon);
+  // The rest of one block makes way for the next.
+  if (queued_.empty() || (queued_.begin()->first > now && !block_due)) return std::nullopt;
+  Packet packet = std::move(queued_.extract(queued_.begin()).mapped());
+  queued_bytes_ -= packet.datagram.size();
+  return packet;
 }
 
 }  // namespace kestrel::broadcast

@@ -69,9 +69,7 @@ sequencer::Entry LeaderSession::compose(const failover::Append& order) {
       node_.publishers.silent(state_machine.silent_publishers(), now, node_.access.removed());
   entry.commit.silent_scopes =
       node_.publishers.scopes(entry.commit.silent_publishers, state_machine.store().schema());
-  node_.transmitter.with_broadcaster([&](const broadcast::Broadcaster& broadcaster) {
-    entry.commit.mark = broadcaster.wants_mark(entry.commit.time);
-  });
+  
   if (sequencer::Controls wanted = wanted_controls(); wanted != state_machine.controls())
     entry.controls = std::move(wanted);
   entry.watermark = node_.monitor.view().watermark;

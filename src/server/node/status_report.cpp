@@ -20,6 +20,10 @@ Json disk_json(const wire::DiskPlan& disk) {
           {"period_s", seconds(disk.period)}};
 }
 
+Json repair_json(const broadcast::RepairStatus& repair) {
+  return {{"window_s", seconds(repair.window)}, {"speed", repair.speed}};
+}
+
 Json air_json(uplink::Transmitter& transmitter) {
   broadcast::AirStatus air;
   std::size_t room = 0;
@@ -32,8 +36,8 @@ Json air_json(uplink::Transmitter& transmitter) {
             {"cycle_s", seconds(air.cycle)},
             {"backlog_s", seconds(air.backlog)},
             {"room_bytes", room},
-            {"marks", air.marks.size()},
-            {"second_chances", air.second_chances},
+            {"page_budget_bytes", air.page_budget},
+{"repair", {{"first_group", repair_json(air.repair[kFirstSection])}, {"other_groups", repair_json(air.repair[kOtherSection])}}},
             {"key_serial", transmitter.key_serial()},
             {"failed_sends", transmitter.failed_sends()},
             {"bytes_sent", Json::object()},

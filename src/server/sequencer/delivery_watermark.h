@@ -2,7 +2,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+
 
 #include "format/wire/frames.h"
 
@@ -36,6 +36,8 @@ inline DeliveryWatermark read_watermark(Reader& in) {
 class ReportTally {
  public:
   void receive(const wire::ReportFrame& frame);
+  /// For a section of a report that is whole, perhaps through repair.
+  void receive(Section section, Version version);
   void merge(const DeliveryWatermark& other);
 
   [[nodiscard]] const DeliveryWatermark& watermark() const { return watermark_; }
@@ -44,8 +46,8 @@ class ReportTally {
 
  private:
   struct Parts {
-    std::uint32_t wanted = 0;
-    std::set<std::uint32_t> received;
+    BySection<std::map<std::uint32_t, std::size_t>> sizes;  ///< By their places in the report.
+    BySection<bool> whole{};
   };
   static constexpr std::size_t kMostWaitingReports = 4096;
 

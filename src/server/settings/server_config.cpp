@@ -104,13 +104,24 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
   air.design_loss = table.real("design_loss", 0, 0.3, air.design_loss);
   air.history_share = table.real("history_share", 0, 0.5, air.history_share);
   air.hot_records = table.integer("hot_records", 0, 1'000'000, air.hot_records);
+  const auto span = [&](std::string_view name, double least, double most, Duration usual) {
+    return from_seconds(table.real(name, least, most, seconds(usual)));
+  };
+  air.hot_period = span("hot_period_s", 1, 600, air.hot_period);
+  air.hot_share = table.real("hot_share", 0.001, 0.25, air.hot_share);
+  air.repair_window = span("repair_window_s", 1, seconds(kLongestRepairWindow), air.repair_window);
+  air.repair_share = table.real("repair_share", 0.01, 0.5, air.repair_share);
+  air.first_repair_speed = table.real("first_repair_speed", 0.1, 20, air.first_repair_speed);
+  air.other_repair_speed = table.real("other_repair_speed", 0.1, 20, air.other_repair_speed);
+  air.first_read_weight = table.real("first_read_weight", 0.1, 1000, air.first_read_weight);
+  air.warm_up = span("warm_up_s", 0, 3600, air.warm_up);
   return air;
 }
 
 AirConfig read_air(const config::SettingsTable& table) {
   table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
                     "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes",
-                    "design_loss", "history_share", "hot_records"});
+                    "design_loss", "history_share", "hot_records", "hot_period_s", "hot_share", "repair_window_s", "repair_share", "first_repair_speed", "other_repair_speed", "first_read_weight", "warm_up_s"});
   AirConfig air;
   air.settings = read_air_settings(table);
   if (table.has("group")) {

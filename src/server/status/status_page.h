@@ -72,7 +72,7 @@ function show(status) {
   document.getElementById("tables").replaceChildren(
     table("Feed", [["version", number(status.version)], ["heard", number(status.heard)],
                    ["records", number(status.records)], ["cycle", span(air.cycle_s)],
-                   ["backlog", span(air.backlog_s)], ["marks on air", air.marks],
+                   ["backlog", span(air.backlog_s)], ["repair window", span(air.repair.other_groups.window_s)],
                    ["silent publishers", status.silent_publishers.join(", ") || "none"]]),
     table("Servers", [...status.servers.map(server),
                       ["lineage, epoch", `${status.lineage}, ${status.epoch}`],

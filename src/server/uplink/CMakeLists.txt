@@ -1,1 +1,1 @@
-kestrel_part(uplink LINKS kestrel_csv kestrel_peers)
+kestrel_part(uplink LINKS kestrel_repair kestrel_csv kestrel_peers)

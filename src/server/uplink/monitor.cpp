@@ -31,6 +31,7 @@ void Monitor::listen_for(Lineage lineage) {
   if (lineage == lineage_) return;
   lineage_ = lineage;
   own_epoch_ = 0;
+  reports_ = {};
   tally_ = {};
 }
 
@@ -56,8 +57,12 @@ void Monitor::run(const std::stop_token& stop) {
     socket_.wait(std::chrono::milliseconds(50));
     const Duration listened = os::local_now() - started;
     socket_.drain([&](ByteView datagram, Instant arrival) {
-      if (const std::optional<wire::Block> block = blocks_.receive(datagram, arrival)) take(*block);
+      const wire::Received received = blocks_.receive(datagram, arrival);
+      if (const auto* block = std::get_if<wire::Block>(&received)) take(*block);
+      const auto* packet = std::get_if<wire::RepairPacket>(&received);
+      if (packet != nullptr && count(*packet, arrival)) listeners_.on_heard();
     });
+    while (const std::optional<wire::Block> block = blocks_.salvage(os::local_now())) take(*block);
     if (silence != socket_.silence_warning()) {
       silence = socket_.silence_warning();
       if (silence) spdlog::warn("the monitor: {}", *silence);
@@ -81,6 +86,27 @@ bool Monitor::counts(const wire::BlockLabel& label) const {
   return vouching_ && label.lineage == lineage_ && label.epoch > own_epoch_;
 }
 
+void Monitor::count_repaired(Instant now) {
+  for (const Section section : kSections) {
+    repair::ReportStream& stream = reports_.stream(section);
+    const repair::Patience patience{.for_repair = kOnAirDeadline, .out_of_memory = stream.waiting_bytes() > kReplayableBytes};
+    do {
+      while (const std::optional<repair::StreamRecord> record = stream.next()) {
+        tally_.receive(section, record->version);
+        stream.advance(*record, now);
+      }
+    } while (stream.give_up(patience, now));
+    stream.discard_before(std::min(stream.cursor(), stream.window_start()));
+  }
+}
+
+bool Monitor::count(const wire::RepairPacket& packet, Instant arrival) {
+  const std::scoped_lock lock(mutex_);
+  const Version before = tally_.watermark().heard;
+  if (vouching_ && wire::epoch_of(packet.id) > own_epoch_ && reports_.take(packet)) count_repaired(arrival);
+  return tally_.watermark().heard > before;
+}
+
 bool Monitor::count(const wire::Block& block) {
   const std::scoped_lock lock(mutex_);
   if (block.label.lineage != lineage_) return false;
@@ -88,9 +114,11 @@ bool Monitor::count(const wire::Block& block) {
   try {
     for (Reader payload(block.payload); !payload.done();) {
       const std::optional<wire::Frame> frame = wire::read_frame(payload);
-      if (const auto* report = frame ? std::get_if<wire::ReportFrame>(&*frame) : nullptr)
-        tally_.receive(*report);
+      if (!frame) continue;
+      reports_.take(*frame, block);
+      if (const auto* report = std::get_if<wire::ReportFrame>(&*frame)) tally_.receive(*report);
     }
+    count_repaired(block.arrival);
   } catch (const FormatError& error) {
     spdlog::debug("a terminal could not read this block either: {}", error.what());
   }

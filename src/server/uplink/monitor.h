@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/os/udp_receiver.h"
-#include "format/wire/block_receiver.h"
+#include "format/repair/report_receiver.h"
 #include "server/sequencer/delivery_watermark.h"
 #include "server/settings/server_config.h"
 #include "server/uplink/highest_air.h"
@@ -49,6 +49,9 @@ class Monitor {
   [[nodiscard]] bool counts(const wire::BlockLabel& label) const;
   /// Says whether more is now heard.
   bool count(const wire::Block& block);
+  bool count(const wire::RepairPacket& packet, Instant arrival);
+  /// Counts the reports that have become whole in order, and lets go of those that repair no longer needs.
+  void count_repaired(Instant now);
 
   bool alone_;
   HighestAir& highest_;
@@ -60,6 +63,7 @@ class Monitor {
   mutable std::mutex mutex_;
   Lineage lineage_ = 0;
   Epoch own_epoch_ = 0;
+  repair::ReportReceiver reports_;
   sequencer::ReportTally tally_;
   bool has_listened_ = false;
   wire::ReceiverCounters counters_;

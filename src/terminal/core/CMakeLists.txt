@@ -1,3 +1,1 @@
-kestrel_part(core
-  LINKS kestrel_page_codec kestrel_page_logs kestrel_wire
-  TEST_LINKS kestrel_broadcast kestrel_store)
+kestrel_part(core LINKS kestrel_page_codec kestrel_repair kestrel_report_codec TEST_LINKS kestrel_broadcast)

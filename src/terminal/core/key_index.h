@@ -5,7 +5,7 @@
 #include <array>
 #include <functional>
 #include <optional>
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "base/record/basics.h"
@@ -16,10 +16,10 @@ namespace kestrel::core {
 /// a tie.
 class KeyIndex {
  public:
-  using LowerOf = std::function<std::string_view(PageNumber)>;
-  static constexpr std::size_t kBytesPerPage = 16;
+  using LowerOf = std::function<std::string(PageNumber)>;
 
   void insert(PageNumber page, const LowerOf& lower_of) {
+    entries_.reserve(entries_.size() / 256 * 256 + 256);
     entries_.insert(after(lower_of(page), lower_of), {start_of(lower_of(page)), page});
   }
   void erase(PageNumber page, const LowerOf& lower_of) {
@@ -28,7 +28,7 @@ class KeyIndex {
     entries_.erase(std::prev(found.base()));
   }
   void clear() { entries_.clear(); }
-  [[nodiscard]] std::size_t size() const { return entries_.size(); }
+  [[nodiscard]] std::size_t memory_bytes() const { return entries_.capacity() * sizeof(Entry); }
 
   /// The last page whose lower bound is not above `key`.
   [[nodiscard]] std::optional<PageNumber> last_up_to(std::string_view key, const LowerOf& lower_of) const {
@@ -42,7 +42,6 @@ class KeyIndex {
     Start start{};
     PageNumber page = 0;
   };
-  static_assert(sizeof(Entry) == kBytesPerPage);
 
   static Start start_of(std::string_view key) {
     Start start{};

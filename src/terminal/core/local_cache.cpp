@@ -1,25 +1,17 @@
-// Keeping the local cache current. replica_supply.cpp has the half that serves reads.
 #include "terminal/core/local_cache.h"
 
-#include "format/report_codec/change_codec.h"
-
 namespace kestrel::core {
-namespace {
 
-using namespace std::chrono_literals;
-
-// A cold terminal holds rows until their models come, and has the memory to keep reports for that long.
-constexpr Duration kColdReportSpan = 6s;
-constexpr std::size_t kMostListingsKept = 4096;
-constexpr Version kVersionsBetweenSweeps = 1024;
-
-}  // namespace
-
-LocalCache::LocalCache(Schema schema, ForEach for_each)
-    : schema_(std::make_shared<const Schema>(std::move(schema))),
+LocalCache::LocalCache(Schema schema, repair::ReportReceiver& reports, const CoreSettings& settings)
+    : cache_bytes_(settings.cache_bytes),
+      schema_(std::make_shared<const Schema>(std::move(schema))),
       layout_(*schema_),
-      for_each_(std::move(for_each)) {
-  pages_.set_keep_order({});
+      rings_{ReportRing(kFirstSection, reports.stream(kFirstSection), schema_, settings.for_each),
+             ReportRing(kOtherSection, reports.stream(kOtherSection), schema_, settings.for_each)},
+      pages_(layout_, reader_, rings_, cache_bytes_),
+      policy_(layout_, reader_, pages_, rings_, cache_bytes_, settings.for_each),
+      lookup_(reader_, pages_, rings_, settings.for_each) {
+  policy_.hear({});
 }
 
 void LocalCache::hear(const wire::BeaconFrame& beacon) {
@@ -34,100 +26,123 @@ void LocalCache::hear(const wire::BeaconFrame& beacon) {
     schema_ = std::make_shared<const Schema>(later);
     layout_ = Layout(later);
   }
-  pages_.set_keep_order(beacon.keep_order);
-  disks_ = beacon.disks;
+  policy_.hear(beacon);
 }
 
-void LocalCache::apply(Commit commit) {
-  // A split or a merge can bring a key that was waiting for its page into one that is held.
+void LocalCache::apply(Section section, const repair::StreamRecord& record, const std::optional<Commit>& heading) {
+  ReportRing& ring = rings_[section];
+  ReportRing::Entry entry{record, 0, heading ? heading->time : FeedTime()};
+  Bytes scratch;
+  report_codec::SectionReader reader(section, ring.stream().body(record, scratch));
+  for (report_codec::Piece piece; reader.next(piece);) entry.groups |= piece.groups;
+  if (record.version > CachedPage::kMostVersion) throw FormatError("a report's version is out of range");
+  if (record.version != ring.head() + 1) skip_to(section, record.version - 1);
+
+  // Most reports are never decoded: only those that change a range or list a key, and those that a read wants.
+  TrackedItems& items = tracked_.items();
+  const GroupSet groups = groups_of(section);
   bool ranges_changed = false;
-  report_codec::decode_changes_in_parts(*schema_, commit.changes, changes_, [&](const Changes& part) {
-    pages_.apply(commit.version, part);
-    tracked_.apply(part);
-    for (const RangeChange& range_change : part.range_changes) recent_.add(commit.version, range_change);
-    ranges_changed = ranges_changed || !part.range_changes.empty();
-  });
-  recent_.add(commit, pages_.finish(commit.version));
-  if (changes_.listings.capacity() > kMostListingsKept) changes_ = {};
-  head_ = std::move(commit);
-  head_.changes = Bytes();
-  if (ranges_changed) complete_all();
-  if (head_.version % kVersionsBetweenSweeps == 0) {
-    reader_.forget_models([&](GroupIndex group, wire::ModelId model) { return pages_.uses(group, model); });
-  }
+  ring.each_piece(
+      entry, only(kKeyGroup) | (items.groups() & groups),
+      [&](RecordId id, GroupSet touched) { return items.wants(id, touched & groups); },
+      [&](const Changes& changes) {
+        for (const RangeChange& change : changes.range_changes) {
+          pages_.apply(section, record.version, change);
+          ring.note(record.version, change);
+          ranges_changed = true;
+        }
+        if (section == kFirstSection) tracked_.keys().apply(changes);
+        items.apply(section, changes);
+      });
+  ring.push(entry);
+  if (heading) head_ = *heading;
+  // A split or a merge can bring a key that was waiting for its page into one that is cached.
+  if (ranges_changed && tracked_.keys().any_unknown()) tracked_.retry();
 }
 
-void LocalCache::skip_to(Version version) {
-  pages_.suspect_all(head_.version);
-  tracked_.shed(0);  // Nobody is waiting for those that no read holds.
-  tracked_.forget_values();
-  recent_.restart(version);
-  head_ = {.version = version};
-  resumed_ = version;
+void LocalCache::skip_to(Section section, Version version) {
+  tracked_.catch_up();
+  tracked_.keys().shed(0);  // Nobody is waiting for those that no read holds.
+  tracked_.items().suspect(section);
+  if (section == kFirstSection) tracked_.keys().forget_places();
+  policy_.empty_ring(section);
+  pages_.suspect_before(section, version);
+  rings_[section].skip_to(version);
+  tracked_.retry();
+}
+
+bool LocalCache::scan_needs(const wire::PageFrame& frame) const {
+  return frame.group == kKeyGroup &&
+         std::ranges::any_of(scan_needs_, [&](const std::string& key) { return frame.range.contains(key); });
 }
 
 bool LocalCache::take(const wire::PageFrame& frame) {
-  if (frame.group >= layout_.group_count() || frame.page >= kMaxPages) return true;
-  recent_.expect(frame.version);
-  const bool for_scan = scan_needs(frame);
-  const bool kept = for_scan || pages_.wants(frame);
-  const bool needed = reads_need(frame.group, frame.page, frame.range);
-  if (!kept && !needed) return true;
-  if (frame.version > head_.version || (!kept && !reader_.knows(frame.model))) return false;
-  if (!recent_.reaches(frame.version)) return true;
-
-  const RangeChange* range_change = recent_.range_change_after(frame.version, frame.page);
-  if (range_change != nullptr && range_change->kind == RangeChange::Kind::kClosed) return true;
-  const KeyRange* latest_range = range_change != nullptr ? &range_change->range : &frame.range;
-  const KeyRange* range = frame.group == kKeyGroup ? latest_range : nullptr;
-  if (!kept) {
-    passing_.refill(frame.model, range, frame.coded);
-    supply({frame.group, frame.page, &passing_, frame.version});
-    return true;
+  if (frame.group >= layout_.group_count()) return true;
+  policy_.expect(section_of(frame.group), frame.version);
+  const bool is_new = pages_.usable(frame.group, record_id(frame.page, frame.first_slot)) == nullptr;
+  // A page that can be read is not given up for one whose model has not come, or is in a later coding.
+  const bool decodable = reader_.knows(reader_.number_of(frame.group, frame.model));
+  const bool for_scan = is_new && scan_needs(frame);
+  if (for_scan || ((is_new || decodable) && policy_.admits(frame))) {
+    const wire::DiskPlan* disk = policy_.disk_of(frame.group, frame.page);
+    pages_.put(frame, disk != nullptr ? disk->period : Duration());
+    if (is_new && frame.first_slot == 0) ++pages_loaded_;
   }
-  if (!holds(frame)) ++pages_loaded_;
-  const HeldPage& page = pages_.put(frame, range);
-  if (needed && reader_.can_read(page)) supply({frame.group, frame.page, &page});
   if (for_scan) {
     scanned_pages_.insert(frame.page);
-    pages_.protect(scanned_pages_);
+    policy_.protect(scanned_pages_);
   }
-  return true;
+  return tracked_.take(frame);
+}
+
+bool LocalCache::take(const wire::RowsFrame& frame) {
+  for (const wire::RowsFrame::Part& part : frame.parts) policy_.expect(section_of(part.group), frame.version);
+  return tracked_.take(frame);
 }
 
 void LocalCache::take(const wire::WindowFrame& frame) {
-  if (frame.group >= layout_.group_count() || frame.version < resumed_) return;
-  for (const PageNumber number : pages_.revalidate(frame)) {
-    ++pages_revalidated_;
-    const HeldPage* page = pages_.readable(frame.group, number);
-    if (page == nullptr) continue;
-    const bool ranged = frame.group == kKeyGroup && tracked_.any_unresolved();
-    if (reads_need(frame.group, number, ranged ? page->range() : KeyRange{}))
-      supply({frame.group, number, page});
+  if (frame.group >= layout_.group_count()) return;
+  tracked_.items().revalidate(frame);
+  const std::size_t cleared = pages_.revalidate(frame);
+  pages_revalidated_ += cleared;
+  if (cleared > 0) tracked_.retry();
+}
+
+bool LocalCache::take(const wire::ModelFrame& frame) {
+  const bool is_new = reader_.learn(*schema_, frame);
+  if (is_new) tracked_.retry();
+  return is_new;
+}
+
+void LocalCache::protect(std::set<PageNumber> pages, std::vector<std::string> needed) {
+  scanned_pages_ = std::move(pages);
+  scan_needs_ = std::move(needed);
+  // A page that has come since a scan asked for it must stay until the scan looks again.
+  for (const std::string& key : scan_needs_) {
+    if (const std::optional<PageNumber> page = pages_.page_for(key)) scanned_pages_.insert(*page);
   }
+  policy_.protect(scanned_pages_);
 }
 
-void LocalCache::take(const wire::ModelFrame& frame) {
-  if (reader_.learn(*schema_, frame)) complete_all();
+std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
+  const std::size_t keys = tracked_.keys().size();
+  return keys == 0 ? 0 : tracked_.memory_bytes() / keys * (keys - std::min(unwatched, keys - tracked_.keys().released()));
 }
 
-std::size_t LocalCache::unevictable_bytes() const {
-  return reader_.memory_bytes() + pages_.logs().recent_bytes() + tracked_.memory_bytes();
+std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {
+  return reader_.memory_bytes() + tracked_bytes(unwatched) + policy_.memory_bytes();
 }
 
-void LocalCache::fit(std::size_t bytes, std::size_t cache_bytes) {
-  // While the cache has room to spare, reports stay longer, for rows that wait for their models.
-  const bool cold = pages_.memory_bytes() < bytes / 2;
-  const FeedTime recent = head_.time - (cold ? kColdReportSpan : page_logs::kRecentReportSpan);
-  if (const std::optional<Version> old = recent_.trim(recent, cache_bytes)) pages_.settle(*old);
-  tracked_.shed(page_logs::read_allowance(cache_bytes) / 2);
-  // Losing a page that the schedule counts on makes reads wait for a slow disk, so logs give way before that.
-  const std::size_t headroom = page_logs::read_allowance(cache_bytes) / 3;
-  if (memory_bytes() + headroom > bytes) {
-    const std::size_t short_by = memory_bytes() + headroom - bytes;
-    if (pages_.spare_bytes(disks_, short_by).value_or(short_by) < short_by) pages_.fold_some();
+void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
+  // Keys that were read lately are kept current too, with what the watches leave of their allowance.
+  TrackedKeys& keys = tracked_.keys();
+  if (keys.released() > 0) {
+    const std::size_t key_bytes = tracked_.memory_bytes() / keys.size();
+    const std::size_t watched = tracked_bytes(unwatched) - keys.released() * key_bytes;
+    const std::size_t allowance = watch_allowance(cache_bytes_);
+    keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
-  pages_.fit(bytes - std::min(bytes, unevictable_bytes()));
+  policy_.fit(bytes - std::min(bytes, reader_.memory_bytes() + tracked_bytes(unwatched)), now);
 }
 
 }  // namespace kestrel::core

@@ -2,99 +2,128 @@
 
 #include <fmt/format.h>
 
+#include "terminal/core/current_read.h"
+
 namespace kestrel::core {
+namespace {
+
+/// A beacon overtakes the old values that were queued before it, and a new broadcaster may have others.
+constexpr Duration kOutlivedGrace = std::chrono::seconds(3);
+
+}  // namespace
 
 ReadId OpenReads::add(Query query) {
-  if (query.prefix && query.pin) throw InputError("a pinned snapshot cannot scan by prefix");
   const std::size_t count = query.prefix ? query.limit : query.keys.size();
-  const std::size_t most = most_bytes_ / (TrackedRecords::kEntryBytes + 64);
+  const std::size_t most = most_bytes_ / TrackedKeys::kRecordBytes;
   if (count > most) {
-    throw InputError(
-        fmt::format("a read of {} records cannot fit this cache, which has room for {}", count, most));
+    throw InputError(fmt::format("a read of {} records cannot fit this cache, which has room for {}", count, most));
   }
-  reads_.emplace(++last_id_, Read(std::move(query)));
+  reads_.emplace(++last_id_, Open{std::make_unique<CurrentRead>(std::move(query))});
   return last_id_;
 }
 
 void OpenReads::close(ReadId id, LocalCache* cache) {
-  auto read = reads_.extract(id);
-  if (!read || cache == nullptr) return;
-  read.mapped().detach(*cache);
-  if (read.mapped().query().prefix) protect_scans(*cache);
+  auto open = reads_.extract(id);
+  if (!open || cache == nullptr) return;
+  open.mapped().read->detach(cache);
+  if (open.mapped().read->query().prefix) protect_scans(*cache);
 }
 
-Read& OpenReads::refresh(ReadId id, LocalCache* cache) {
+Read& OpenReads::find(ReadId id) {
   const auto found = reads_.find(id);
   if (found == reads_.end()) throw InputError("the read is not open");
-  Read& read = found->second;
-  if (cache == nullptr) return read;
-  read.attach(*cache);
-  read.decode_slice(*cache);
-  follow_pin(read, *cache);
-  if (read.query().prefix) protect_scans(*cache);
-  return read;
+  return *found->second.read;
 }
 
-void OpenReads::follow_pin(Read& read, LocalCache& cache) {
-  const Pin* pin = read.query().pin ? pins_.find(*read.query().pin) : nullptr;
-  if (pin == nullptr || !pin->mark || !pin->aborted.empty() || !read.refusal().empty()) return;
-  if (!read.pinned()) read.pin_to(pin->mark->version);
-  read.capture(cache);
+bool OpenReads::work(Open& open, LocalCache& cache) {
+  const std::optional<PinId> pin_id = open.read->query().pin;
+  const Pin* pin = pin_id ? pins_.find(*pin_id) : nullptr;
+  if (pin_id && (pin == nullptr || !pin->aborted.empty())) return false;
+  const bool more = open.read->work(cache);
+  if (open.read->query().prefix) protect_scans(cache);
+  return more;
+}
+
+bool OpenReads::work(ReadId id, LocalCache* cache) {
+  const Query& query = find(id).query();
+  if (cache == nullptr) return false;
+  Open& open = reads_.at(id);
+  const Pin* pin = query.pin ? pins_.find(*query.pin) : nullptr;
+  if (pin == nullptr || !pin->version || open.pinned != nullptr || !open.read->refusal().empty()) return work(open, *cache);
+
+  // Until its pin had a version it collected as any read does. The records that it has are not let go until
+  // the pinned read has had its chance to take them.
+  auto pinned = std::make_unique<PinnedRead>(query, pin->version->version);
+  open.pinned = pinned.get();
+  const std::unique_ptr<Read> before = std::exchange(open.read, std::move(pinned));
+  bool more = work(open, *cache);
+  while (more && before->tracked() > 0) more = work(open, *cache);
+  before->detach(cache);
+  return more;
 }
 
 void OpenReads::protect_scans(LocalCache& cache) {
   std::set<PageNumber> pages;
   std::vector<std::string> needed;
-  for (const auto& [id, read] : reads_) {
-    pages.insert(read.scanned_pages().begin(), read.scanned_pages().end());
-    if (read.scan_needs()) needed.push_back(*read.scan_needs());
+  for (const auto& [id, open] : reads_) {
+    const ScanNeeds& needs = open.read->scan_needs();
+    pages.insert(needs.pages.begin(), needs.pages.end());
+    if (needs.key) needed.push_back(*needs.key);
   }
   cache.protect(std::move(pages), std::move(needed));
 }
 
-void OpenReads::maintain(LocalCache& cache) {
-  for (auto& [id, read] : reads_) {
-    // A scan is redone only when it is asked for its answer.
-    if (!read.query().prefix) refresh(id, &cache);
-    if (read.newly_in_hand(cache)) ++completions_;
-  }
-  for (auto read = reads_.end(); read != reads_.begin();) {
-    if (cache.tracked().memory_bytes() + memory_bytes() <= most_bytes_) return;
-    cache.tracked().shed(0);
-    if (cache.tracked().memory_bytes() + memory_bytes() <= most_bytes_) return;
-    (--read)->second.refuse(
-        cache, "the open reads and watches want more records than this terminal's cache can hold");
+void OpenReads::refuse_excess(LocalCache& cache) {
+  const auto too_much = [&] {
+    std::size_t bytes = cache.tracked().memory_bytes();
+    for (const auto& [id, open] : reads_) bytes += open.read->memory_bytes();
+    return bytes > most_bytes_;
+  };
+  for (auto open = reads_.rbegin(); open != reads_.rend() && too_much(); ++open) {
+    cache.tracked().keys().shed(0);
+    if (too_much())
+      open->second.read->refuse(cache, "the open reads and watches want more records than this terminal's cache can hold");
   }
 }
 
-void OpenReads::committed(LocalCache& cache, bool answerable) {
-  if (!cache.head().mark) return;
-  pins_.pass_mark(cache.head(), [&](PinId pin) {
-    bool has_read = false;
-    for (auto& [id, read] : reads_) {
-      if (read.query().pin != pin) continue;
-      if (!refresh(id, &cache).in_hand(cache)) return false;
-      has_read = true;
-    }
-    return has_read && answerable;
-  });
-  maintain(cache);
+void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now) {
+  cache.tracked().catch_up();
+  for (auto& [id, open] : reads_) {
+    // A scan of the newest version is redone only when it is asked for its answer.
+    if (!open.read->query().prefix || open.pinned != nullptr) work(open, cache);
+    if (open.read->newly_in_hand(cache)) ++completions_;
+    const bool outlived = open.pinned != nullptr && open.pinned->outlived(beacon);
+    open.outlived_since = outlived ? std::optional(open.outlived_since.value_or(now)) : std::nullopt;
+  }
+  refuse_excess(cache);
+  
 }
 
-void OpenReads::take(LocalCache& cache, const wire::HistoryFrame& frame) {
-  for (auto& [id, read] : reads_) {
-    if (read.pinned() && !read.pinned()->complete()) read.pinned()->take(*cache.schema(), frame);
+bool OpenReads::outlived(ReadId id, Instant now) const {
+  const std::optional<Instant> since = reads_.at(id).outlived_since;
+  return since && now - *since > kOutlivedGrace;
+}
+
+void OpenReads::take(const LocalCache& cache, const wire::HistoryFrame& frame) {
+  for (auto& [id, open] : reads_) {
+    if (open.pinned != nullptr) open.pinned->take(cache, frame);
   }
 }
 
 void OpenReads::forget_cache() {
-  for (auto& [id, read] : reads_) read.forget_cache();
-  pins_.abort_marked("the feed has started a new lineage");
+  for (auto& [id, open] : reads_) open.read->detach(nullptr);
+  pins_.abort_if([](const Commit&) { return true; }, "the feed has started a new lineage");
+}
+
+std::size_t OpenReads::unwatched_keys() const {
+  std::size_t keys = 0;
+  for (const auto& [id, open] : reads_) keys += open.read->query().watch ? 0 : open.read->tracked();
+  return keys;
 }
 
 std::size_t OpenReads::memory_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& [id, read] : reads_) bytes += read.memory_bytes();
+  for (const auto& [id, open] : reads_) bytes += open.read->query().watch ? open.read->memory_bytes() : 0;
   return bytes;
 }
 

@@ -1,43 +1,56 @@
-// The terminal's open reads and pins, kept attached to whichever local cache is current.
+// A terminal's open reads and its pins, kept in step with its cache.
 #pragma once
 
+#include "terminal/core/pinned_read.h"
 #include "terminal/core/pins.h"
-#include "terminal/core/read.h"
 
 namespace kestrel::core {
 
 class OpenReads {
  public:
-  /// Open reads may take this much of the cache between them.
+  /// Reads may have the cache track `most_bytes` of records.
   explicit OpenReads(std::size_t most_bytes) : most_bytes_(most_bytes) {}
 
-  /// Throws InputError.
+  /// Throws InputError if it could not fit.
   ReadId add(Query query);
-  /// Here and in refresh(), `local cache` may be null.
+  /// The cache is null while there is none.
   void close(ReadId id, LocalCache* cache);
-  /// Brings a read up to date with the local cache. Throws InputError if it is not open.
-  Read& refresh(ReadId id, LocalCache* cache);
-  [[nodiscard]] Pins& pins() { return pins_; }
-
-  /// Call after each batch of frames. Refuses the newest reads while they take too much of the cache.
-  void maintain(LocalCache& cache);
-  /// `answerable` says whether a snapshot may be taken at this commit.
-  void committed(LocalCache& cache, bool answerable);
-  void take(LocalCache& cache, const wire::HistoryFrame& frame);
+  /// Throws InputError if it is not open. The reference is good until the next call for that read.
+  Read& find(ReadId id);
+  /// Does a little of a read's work, and returns whether more is left.
+  bool work(ReadId id, LocalCache* cache);
+  /// Does a little for each, and refuses the newest while they take too much. Call before the rings are trimmed.
+  void maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now);
+  void take(const LocalCache& cache, const wire::HistoryFrame& frame);
+  /// For when the cache has been replaced.
   void forget_cache();
-  /// How many times maintain() has found that a read has all its records at last.
+
+  [[nodiscard]] Pins& pins() { return pins_; }
+  [[nodiscard]] const Pins& pins() const { return pins_; }
+  /// Whether a pinned read has waited in vain for old values that have left the air.
+  [[nodiscard]] bool outlived(ReadId id, Instant now) const;
   [[nodiscard]] std::uint64_t completions() const { return completions_; }
+  /// How many tracked keys belong to reads that are not watches.
+  [[nodiscard]] std::size_t unwatched_keys() const;
+  /// What watches hold besides their tracked keys.
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  void follow_pin(Read& read, LocalCache& cache);
+  struct Open {
+    std::unique_ptr<Read> read;
+    PinnedRead* pinned = nullptr;  ///< The same, once its pin has a version that it has to go back to.
+    std::optional<Instant> outlived_since;
+  };
+
+  bool work(Open& open, LocalCache& cache);
   void protect_scans(LocalCache& cache);
+  void refuse_excess(LocalCache& cache);
 
   std::size_t most_bytes_;
-  std::map<ReadId, Read> reads_;
+  std::map<ReadId, Open> reads_;
   ReadId last_id_ = 0;
-  std::uint64_t completions_ = 0;
   Pins pins_;
+  std::uint64_t completions_ = 0;
 };
 
 }  // namespace kestrel::core

@@ -1,310 +1,251 @@
 #include "terminal/core/page_cache.h"
 
 namespace kestrel::core {
+namespace {
 
-void PageCache::set_keep_order(const std::vector<GroupIndex>& order) {
-  groups_.resize(layout_.group_count());
-  order_.clear();
-  GroupSet left = layout_.all_groups();
-  for (const GroupIndex group : order) {
-    if (group >= groups_.size() || (left & only(group)) == 0) continue;
-    order_.push_back(group);
-    left &= ~only(group);
-  }
-  while (left != 0) order_.push_back(take_lowest(left));
+// A page of keys is stored after its range: two sizes, the lower bound, and the upper if there is one.
+constexpr std::size_t kRangeSizesBytes = 2;
+static_assert(kMaxKeyBytes < UINT8_MAX && kMaxCodedPageBytes + kRangeSizesBytes + 2 * kMaxKeyBytes <= UINT16_MAX);
+
+Bytes write_range(const KeyRange& range) {
+  Bytes bytes{static_cast<std::uint8_t>(range.lower.size()),
+              static_cast<std::uint8_t>(range.upper ? range.upper->size() + 1 : 0)};
+  Writer(bytes).raw(as_bytes(range.lower));
+  if (range.upper) Writer(bytes).raw(as_bytes(*range.upper));
+  return bytes;
 }
 
-const HeldPage* PageCache::find(GroupIndex group, PageNumber page) const {
-  if (page >= groups_[group].size()) return nullptr;
-  const HeldPage& held = groups_[group][page];
-  return held.held() ? &held : nullptr;
+std::size_t range_bytes(ByteView stored) { return kRangeSizesBytes + stored[0] + std::max<std::size_t>(stored[1], 1) - 1; }
+
+PageArena::Lane lane_of(GroupIndex group, Duration period) {
+  return group * 64U + static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(seconds(period))));
 }
 
-const HeldPage* PageCache::readable(GroupIndex group, PageNumber page) const {
-  const HeldPage* held = find(group, page);
-  return held != nullptr && held->current() && reader_.can_read(*held) ? held : nullptr;
+}  // namespace
+
+const CachedPage* PageCache::usable(GroupIndex group, RecordId id) const {
+  const CachedPage* cached = tables_[group].find(id);
+  if (cached == nullptr || cached->suspect) return nullptr;
+  if (reader_.knows(cached->model) || cached->size == 0) return cached;
+  Bytes scratch;
+  return group == kKeyGroup && image(group, page_of(id), *cached, scratch).coded.empty() ? cached : nullptr;
+}
+
+PageImage PageCache::image(GroupIndex group, PageNumber page, const CachedPage& cached, Bytes& scratch) const {
+  const ByteView stored = arena_.read(cached.location, cached.size, scratch);
+  return {group, cached.model, cached.first_slot, stored.subspan(group == kKeyGroup ? range_bytes(stored) : 0),
+          tables_[group].log_of(page, cached)};
+}
+
+KeyRange PageCache::range_of(PageNumber page) const {
+  const CachedPage& cached = *tables_[kKeyGroup].find(record_id(page, 0));
+  Bytes scratch;
+  const ByteView stored =
+      arena_.read(cached.location, std::min<std::size_t>(cached.size, kRangeSizesBytes + 2 * kMaxKeyBytes), scratch);
+  KeyRange range{std::string(as_text(stored.subspan(kRangeSizesBytes, stored[0])))};
+  if (stored[1] != 0) range.upper = as_text(stored.subspan(kRangeSizesBytes + stored[0], stored[1] - 1U));
+  return range;
 }
 
 KeyIndex::LowerOf PageCache::lower_of() const {
-  return [this](PageNumber page) { return groups_[kKeyGroup][page].lower(); };
+  return [this](PageNumber page) { return range_of(page).lower; };
 }
 
 std::optional<PageNumber> PageCache::page_for(std::string_view key) const {
   const std::optional<PageNumber> page = key_index_.last_up_to(key, lower_of());
-  const HeldPage* held = page ? readable(kKeyGroup, *page) : nullptr;
-  return held != nullptr && held->range().contains(key) ? page : std::nullopt;
+  return page && usable(kKeyGroup, record_id(*page, 0)) != nullptr && range_of(*page).contains(key) ? page : std::nullopt;
 }
 
-void PageCache::unregister(GroupIndex group, PageNumber number) {
-  const HeldPage& page = groups_[group][number];
-  if (!page.held()) return;
-  bytes_ -= page.heap();
-  --(page.current() ? current_ : suspect_);
-  if (group != kKeyGroup || !page.current()) return;
-  key_index_.erase(number, lower_of());
-  bytes_ -= KeyIndex::kBytesPerPage;
+void PageCache::set_indexed(PageNumber page, bool indexed) {
+  CachedPage* cached = tables_[kKeyGroup].find(record_id(page, 0));
+  if (cached == nullptr || cached->indexed == indexed) return;
+  cached->indexed = indexed;
+  indexed ? key_index_.insert(page, lower_of()) : key_index_.erase(page, lower_of());
 }
 
-void PageCache::register_page(GroupIndex group, PageNumber number) {
-  const HeldPage& page = groups_[group][number];
-  bytes_ += page.heap();
-  ++(page.current() ? current_ : suspect_);
-  if (group != kKeyGroup || !page.current()) return;
-  key_index_.insert(number, lower_of());
-  bytes_ += KeyIndex::kBytesPerPage;
-}
-
-HeldPage& PageCache::vacate(GroupIndex group, PageNumber number) {
-  std::vector<HeldPage>& pages = groups_[group];
-  if (number >= pages.size()) {
-    bytes_ += (number + 1 - pages.size()) * page_logs::kCacheEntryBytes;
-    // Room that is reserved and never touched takes no memory.
-    if (number >= pages.capacity()) pages.reserve(std::max<std::size_t>(2 * std::size_t{number}, 16'384));
-    pages.resize(number + 1);
+void PageCache::store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range, ByteView coded,
+                      Duration period) {
+  const Bytes bounds = range != nullptr ? write_range(*range) : Bytes();
+  const bool to_be_indexed = cached.indexed;
+  if (range != nullptr) {
+    const CachedPage* old = tables_[group].find(record_id(page, 0));
+    cached.indexed = old != nullptr && old->indexed && range_of(page).lower == range->lower;
+    if (!cached.indexed) set_indexed(page, false);
   }
-  unregister(group, number);
-  return pages[number];
+  cached.logged = false;
+  cached.size = static_cast<std::uint16_t>(bounds.size() + coded.size());
+  cached.location = arena_.add(lane_of(group, period), {bounds, coded});
+  tables_[group].put(page, cached, arena_);
+  if (range != nullptr) set_indexed(page, to_be_indexed);
 }
 
-void PageCache::put(GroupIndex group, PageNumber number, HeldPage page) {
-  vacate(group, number) = std::move(page);
-  register_page(group, number);
-  logs_.shelves(group).start(number, latest_);
+void PageCache::store(const wire::PageFrame& frame, const KeyRange& range, bool suspect, Duration period) {
+  if (frame.version > CachedPage::kMostVersion) throw FormatError("a page's version is out of range");
+  const bool keys = frame.group == kKeyGroup;
+  store(frame.group, frame.page,
+        {.version = frame.version,
+         .first_slot = frame.first_slot,
+         .last_slot = frame.end_slot - 1U,
+         .suspect = suspect,
+         .indexed = keys && !suspect,
+         .model = reader_.number_of(frame.group, frame.model)},
+        keys ? &range : nullptr, frame.coded, period);
 }
 
-const HeldPage& PageCache::put(const wire::PageFrame& frame, const KeyRange* range) {
-  vacate(frame.group, frame.page).refill(frame.model, range, frame.coded);
-  logs_.shelves(frame.group).start(frame.page, frame.version);
-  register_page(frame.group, frame.page);
-  return groups_[frame.group][frame.page];
+void PageCache::put(const wire::PageFrame& frame, Duration period) {
+  const ReportRing& ring = rings_[section_of(frame.group)];
+  if (frame.version < ring.resumed()) return store(frame, frame.range, true, period);
+  const RangeChange* change = ring.range_change_after(frame.version, frame.page);
+  if (frame.version < ring.tail() || (change != nullptr && change->kind == RangeChange::Kind::kClosed)) return;
+  store(frame, change != nullptr ? change->range : frame.range, false, period);
 }
 
-void PageCache::drop(GroupIndex group, PageNumber number) {
-  std::vector<HeldPage>& pages = groups_[group];
-  if (number >= pages.size()) return;
-  unregister(group, number);
-  pages[number] = {};
-  logs_.shelves(group).stop(number);
-  for (; !pages.empty() && !pages.back().held(); pages.pop_back()) bytes_ -= page_logs::kCacheEntryBytes;
+void PageCache::put_suspect(const wire::PageFrame& frame, const EditLog& log) {
+  store(frame, frame.range, true, {});
+  log.each_edit([&](Edit edit) {
+    if (edit.id < frame.first_slot || edit.id >= frame.end_slot) throw FormatError("a log has another slice's slot");
+    edit.id = record_id(frame.page, edit.id);
+    tables_[frame.group].log({&edit, 1});
+  });
 }
 
-void PageCache::fit(std::size_t bytes) {
-  budget_ = bytes;
-  if (memory_bytes() <= budget_) return;
-  for (auto group = order_.rbegin(); live_bytes() > budget_ && group != order_.rend(); ++group) {
-    for (std::size_t end = groups_[*group].size(); end > 0 && live_bytes() > budget_;) {
-      const auto last = static_cast<PageNumber>(end - 1);
-      if (*group != kKeyGroup || !protected_.contains(last)) drop(*group, last);
-      end = std::min<std::size_t>(last, groups_[*group].size());
-    }
-  }
-  logs_.tidy();
+void PageCache::replace(GroupIndex group, PageNumber page, CachedPage old, Version version, ModelNumber model,
+                        ByteView coded) {
+  if (coded.size() > kMaxCodedPageBytes) return erase(group, page);
+  const KeyRange range = group == kKeyGroup ? range_of(page) : KeyRange{};
+  old.version = version;
+  old.model = model;
+  store(group, page, old, group == kKeyGroup ? &range : nullptr, coded);
 }
 
-std::optional<std::size_t> PageCache::spare_bytes(const std::vector<wire::DiskPlan>& disks,
-                                                  std::size_t most) const {
-  std::size_t bytes = 0;
-  for (const wire::DiskPlan& disk : disks) {
-    if (disk.kind == wire::DiskPlan::Kind::kHotRecords || disk.group >= groups_.size()) continue;
-    const std::vector<HeldPage>& pages = groups_[disk.group];
-    if (disk.kind == wire::DiskPlan::Kind::kKeptPages) {
-      if (pages.size() < disk.end_page - disk.end_page / 32) return std::nullopt;
+void PageCache::erase(GroupIndex group, PageNumber page) {
+  if (group == kKeyGroup) set_indexed(page, false);
+  tables_[group].erase(page, 0, kSlotsPerPage, arena_);
+}
+
+void PageCache::set_range(PageNumber page, const KeyRange& range) {
+  set_indexed(page, false);
+  CachedPage& cached = *tables_[kKeyGroup].find(record_id(page, 0));
+  Bytes scratch;
+  const ByteView stored = arena_.read(cached.location, cached.size, scratch);
+  const ByteView coded = stored.subspan(range_bytes(stored));
+  const Bytes bounds = write_range(range);
+  const PageArena::Location moved = arena_.add(lane_of(kKeyGroup, {}), {bounds, coded});
+  arena_.remove(std::exchange(cached.location, moved), cached.size);
+  cached.size = static_cast<std::uint16_t>(bounds.size() + coded.size());
+  set_indexed(page, true);
+}
+
+void PageCache::apply(Section section, Version version, const RangeChange& change) {
+  for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    const std::span cached = tables_[group].overlapping(change.page);
+    if (std::ranges::any_of(cached, [&](const CachedPage& page) { return page.version >= version; })) continue;
+    if (change.kind == RangeChange::Kind::kOpened) {
+      store({.version = version - 1, .page = change.page, .group = group}, change.range, false, {});
+    } else if (group != kKeyGroup || cached.empty() || cached.front().suspect) {
       continue;
-    }
-    for (PageNumber number = disk.first_page; number < pages.size() && bytes < most; ++number) {
-      bytes += page_logs::kCacheEntryBytes + pages[number].heap() + logs_.shelves(disk.group).size(number);
+    } else if (change.kind == RangeChange::Kind::kResized) {
+      set_range(change.page, change.range);
+    } else {
+      // Its pages stay until the version leaves the ring, for snapshots from before it.
+      set_indexed(change.page, false);
     }
   }
+}
+
+void PageCache::fold_logs_near(GroupIndex group, PageNumber page) {
+  std::vector<std::pair<PageNumber, CachedPage>> logged;
+  const PageNumber first = page - page % PageTable::kPagesOnShelf;
+  tables_[group].each(
+      [&](PageNumber number, CachedPage& cached) {
+        if (cached.logged) logged.emplace_back(number, cached);
+      },
+      first, first + PageTable::kPagesOnShelf);
+  Bytes scratch;
+  for (const auto& [number, cached] : logged) {
+    if (tables_[group].find(record_id(number, cached.first_slot)) == nullptr) continue;
+    const auto recoded = reader_.recoded(image(group, number, cached, scratch));
+    recoded ? replace(group, number, cached, cached.version, recoded->first, recoded->second) : erase(group, number);
+  }
+}
+
+void PageCache::log(GroupIndex group, Version version, std::span<const Edit> record) {
+  const CachedPage* cached = tables_[group].find(record.front().id);
+  if (cached == nullptr || cached->suspect || cached->version >= version) return;
+  if (tables_[group].log(record)) fold_logs_near(group, page_of(record.front().id));
+}
+
+void PageCache::suspect_before(Section section, Version version) {
+  std::vector<PageNumber> still_good;
+  for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    tables_[group].each([&](PageNumber page, CachedPage& cached) {
+      cached.version = version_of(group, cached);
+      cached.suspect = cached.suspect || cached.version < version;
+      if (cached.indexed && !cached.suspect) still_good.push_back(page);
+      cached.indexed = false;
+    });
+  }
+  if (section != section_of(kKeyGroup)) return;
+  key_index_.clear();
+  for (const PageNumber page : still_good) set_indexed(page, true);
+}
+
+std::size_t PageCache::revalidate(const wire::WindowFrame& window) {
+  const ReportRing& ring = rings_[section_of(window.group)];
+  PageTable& table = tables_[window.group];
+  if (table.suspect_pages() == 0 || window.version < ring.tail() || window.version > CachedPage::kMostVersion) return 0;
+  std::vector<PageNumber> cleared;
+  table.each(
+      [&](PageNumber page, CachedPage& cached) {
+        if (!cached.suspect || window.unchanged_since(page) > Version{cached.version} || window.version < cached.version) return;
+        cached.suspect = false;
+        cached.version = window.version;
+        cleared.push_back(page);
+      },
+      window.first_page, window.first_page + static_cast<PageNumber>(window.spans.size()));
+  for (const PageNumber page : window.group == kKeyGroup ? cleared : std::vector<PageNumber>()) {
+    const RangeChange* change = ring.range_change_after(window.version, page);
+    if (change == nullptr) set_indexed(page, true);
+    if (change != nullptr && change->kind != RangeChange::Kind::kClosed) set_range(page, change->range);
+  }
+  return cleared.size();
+}
+
+void PageCache::compact() {
+  Bytes scratch;
+  for (std::size_t group = 0; group < layout_.group_count(); ++group) {
+    // Chunks grow emptier as their pages move, so the choice is made first.
+    std::vector<CachedPage*> stranded;
+    tables_[group].each([&](PageNumber, CachedPage& cached) {
+      if (arena_.is_stranded(cached.location, cached.size)) stranded.push_back(&cached);
+    });
+    for (CachedPage* cached : stranded) {
+      const PageArena::Location moved = arena_.add(lane_of(static_cast<GroupIndex>(group), {}),
+                                                   {arena_.read(cached->location, cached->size, scratch)});
+      arena_.remove(std::exchange(cached->location, moved), cached->size);
+    }
+  }
+}
+
+void PageCache::forget_unused_models() {
+  if (!reader_.has_old_models()) return;
+  std::vector<bool> used(reader_.model_count());
+  for (const PageTable& table : tables_) table.each([&](PageNumber, const CachedPage& cached) { used[cached.model] = true; });
+  reader_.forget_models(used);
+}
+
+std::size_t PageCache::log_bytes() const {
+  std::size_t bytes = 0;
+  for (std::size_t group = 0; group < layout_.group_count(); ++group) bytes += tables_[group].log_bytes();
   return bytes;
 }
 
-bool PageCache::fold(GroupIndex group, PageNumber number) {
-  std::optional<HeldPage> fresh = reader_.folded(group, {groups_[group][number], logs_.of(group, number)});
-  if (fresh) put(group, number, std::move(*fresh));
-  return fresh.has_value();
-}
-
-void PageCache::fold_some() {
-  constexpr std::size_t kMostLookedAt = 256;
-  constexpr std::size_t kMostFolded = 8;
-  constexpr std::size_t kShortestLog = 256;
-  for (std::size_t looked = 0, folded = 0; looked < kMostLookedAt && folded < kMostFolded; ++looked) {
-    const auto group = static_cast<GroupIndex>(++fold_cursor_ % groups_.size());
-    if (groups_[group].empty()) continue;
-    const auto number = static_cast<PageNumber>(fold_cursor_ / groups_.size() % groups_[group].size());
-    const HeldPage& page = groups_[group][number];
-    if (!page.current() || logs_.shelves(group).size(number) < std::max(kShortestLog, page.body().size() / 8))
-      continue;
-    fold(group, number);
-    ++folded;
-  }
-}
-
-bool PageCache::has_room_for(GroupIndex group, PageNumber page, std::size_t coded_bytes) const {
-  const std::size_t held = groups_[group].size();
-  if (page < held) return true;
-  if (live_bytes() + (page - held) * page_logs::kCacheEntryBytes + page_logs::kCacheEntryBytes +
-          coded_bytes <=
-      budget_)
-    return true;
-  const auto later = std::ranges::find(order_, group) + 1;
-  return std::any_of(later, order_.end(), [&](GroupIndex other) { return !groups_[other].empty(); });
-}
-
-// Neighbours air in order, and the memory that they land on is cold.
-void PageCache::prefetch_after(GroupIndex group, PageNumber number) const {
-  constexpr std::size_t kLine = 64;
-  const std::vector<HeldPage>& pages = groups_[group];
-  if (number + 2 >= pages.size()) return;
-  if (!page_logs::worth_dropping(logs_.shelves(group).size(number + 2))) return;
-  const ByteView body = pages[number + 2].body();
-  for (std::size_t at = 0; at < body.size(); at += kLine) __builtin_prefetch(&body[at], 1);
-}
-
-bool PageCache::wants(const wire::PageFrame& frame) const {
-  prefetch_after(frame.group, frame.page);
-  const HeldPage* held = find(frame.group, frame.page);
-  if (held == nullptr || !held->current()) return has_room_for(frame.group, frame.page, frame.coded.size());
-  if (held->model() == frame.model)
-    return page_logs::worth_dropping(logs_.shelves(frame.group).size(frame.page));
-  return reader_.knows(frame.model) || !reader_.can_read(*held);
-}
-
-void PageCache::apply_range_changes(const std::vector<RangeChange>& range_changes) {
-  // Ranges may pass through each other, so all leave the index before any returns.
-  std::vector<std::pair<PageNumber, HeldPage>> key_pages;
-  for (const RangeChange& range_change : range_changes) {
-    if (range_change.kind == RangeChange::Kind::kResized) {
-      if (const HeldPage* keys = find(kKeyGroup, range_change.page); keys != nullptr && keys->current()) {
-        unregister(kKeyGroup, range_change.page);
-        key_pages.emplace_back(range_change.page, std::exchange(groups_[kKeyGroup][range_change.page], {}));
-        key_pages.back().second.set_range(range_change.range);
-      } else {
-        drop(kKeyGroup, range_change.page);
-      }
-      continue;
-    }
-    for (const GroupIndex group : order_) {
-      drop(group, range_change.page);
-      if (range_change.kind == RangeChange::Kind::kClosed || !has_room_for(group, range_change.page, 0))
-        continue;
-      if (group == kKeyGroup) {
-        key_pages.emplace_back(range_change.page, HeldPage(0, &range_change.range, {}));
-        logs_.shelves(group).start(range_change.page, latest_);
-      } else {
-        put(group, range_change.page, HeldPage(0, nullptr, {}));
-      }
-    }
-  }
-  for (auto& [number, page] : key_pages) {
-    vacate(kKeyGroup, number) = std::move(page);
-    register_page(kKeyGroup, number);
-  }
-}
-
-void PageCache::apply(Version version, const Changes& changes) {
-  latest_ = version - 1;
-  if (!changes.range_changes.empty()) apply_range_changes(changes.range_changes);
-  logs_.add(version, changes);
-}
-
-std::size_t PageCache::finish(Version version) {
-  latest_ = version;
-  return logs_.finish();
-}
-
-void PageCache::settle(Version version) {
-  for (const GroupIndex group : order_) {
-    const std::vector<HeldPage>& pages = groups_[group];
-    std::vector<PageNumber> spoiled;
-    std::vector<std::pair<PageNumber, std::size_t>> merged;
-    const auto admits = [&](PageNumber number) {
-      // No window will clear a suspect page that has changed.
-      const bool admitted = suspect_ == 0 || pages[number].current();
-      if (!admitted) spoiled.push_back(number);
-      return admitted;
-    };
-    logs_.settle(group, version,
-                 {admits, [&](PageNumber number, std::size_t size) { merged.emplace_back(number, size); }});
-    for (const auto& [number, size] : merged) {
-      if (page_logs::outweighs(size, pages[number].body().size()) && !fold(group, number) &&
-          page_logs::outweighs(size, kMaxFrameBytes))
-        spoiled.push_back(number);
-    }
-    for (const PageNumber number : spoiled) drop(group, number);
-  }
-}
-
-std::uint32_t PageCache::gap_after(Version version) {
-  if (suspect_ == 0) before_gap_.clear();
-  auto found = std::ranges::find(before_gap_, version);
-  if (found == before_gap_.end()) found = before_gap_.insert(found, version);
-  return static_cast<std::uint32_t>(found - before_gap_.begin() + 1);
-}
-
-void PageCache::put_suspect(GroupIndex group, PageNumber number, HeldPage page, page_logs::LogPiece log,
-                            Version good_until) {
-  page.set_gap(gap_after(good_until));
-  put(group, number, std::move(page));
-  logs_.shelves(group).restore(number, log);
-}
-
-void PageCache::suspect_all(Version version) {
-  constexpr std::size_t kMostGaps = 256;
-  settle(version);
-  const bool too_many = before_gap_.size() >= kMostGaps;
-  for (std::size_t group = 0; too_many && group < groups_.size(); ++group) {
-    for (PageNumber number = 0; number < groups_[group].size(); ++number) {
-      if (groups_[group][number].gap() != 0) drop(static_cast<GroupIndex>(group), number);
-    }
-  }
-  const std::uint32_t gap = gap_after(version);
-  for (std::vector<HeldPage>& pages : groups_) {
-    for (HeldPage& page : pages) {
-      if (page.current()) page.set_gap(gap);
-    }
-  }
-  suspect_ += std::exchange(current_, 0);
-  bytes_ -= key_index_.size() * KeyIndex::kBytesPerPage;
-  key_index_.clear();
-}
-
-std::vector<PageNumber> PageCache::revalidate(const wire::WindowFrame& window) {
-  std::vector<PageNumber> cleared;
-  for (std::size_t at = 0; at < window.spans.size() && suspect_ > 0; ++at) {
-    const auto number = static_cast<PageNumber>(window.first_page + at);
-    const HeldPage* page = find(window.group, number);
-    if (page == nullptr || page->current() || window.spans[at] >= window.span_starts.size()) continue;
-    if (window.span_starts[window.spans[at]] > before_gap_[page->gap() - 1]) continue;
-    unregister(window.group, number);
-    groups_[window.group][number].set_gap(0);
-    register_page(window.group, number);
-    cleared.push_back(number);
-  }
-  return cleared;
-}
-
-void PageCache::each_page(
-    Version version,
-    const std::function<void(GroupIndex, PageNumber, const LoggedPage&, Version)>& visit) const {
-  for (const GroupIndex group : order_) {
-    for (PageNumber number = 0; number < groups_[group].size(); ++number) {
-      const HeldPage* page = find(group, number);
-      if (page == nullptr) continue;
-      if (page->current()) {
-        visit(group, number, {*page, logs_.of(group, number)}, version);
-        continue;
-      }
-      // A suspect page's log stops at its gap.
-      const page_logs::PageLog log{layout_.fields(group).front(), {logs_.shelves(group).piece(number)}};
-      visit(group, number, {*page, log}, before_gap_[page->gap() - 1]);
-    }
-  }
-}
-
-bool PageCache::uses(GroupIndex group, wire::ModelId model) const {
-  return std::ranges::any_of(groups_[group],
-                             [&](const HeldPage& page) { return page.held() && page.model() == model; });
+std::size_t PageCache::memory_bytes() const {
+  std::size_t bytes = arena_.memory_bytes() + key_index_.memory_bytes();
+  for (std::size_t group = 0; group < layout_.group_count(); ++group) bytes += tables_[group].memory_bytes();
+  return bytes;
 }
 
 }  // namespace kestrel::core

@@ -1,18 +1,24 @@
-// Turns held pages back into values, with the models that the air has supplied.
+// Turns pages back into values, with the models that the air has supplied.
 #pragma once
 
 #include <functional>
-#include <map>
 
 #include "format/page_codec/page_codec.h"
-#include "terminal/core/held_page.h"
+#include "format/wire/frames.h"
+#include "terminal/core/edit_log.h"
 
 namespace kestrel::core {
 
-/// A page, and what has changed in it since it was coded.
-struct LoggedPage {
-  const HeldPage& held;
-  page_logs::PageLog log;
+/// The reader's own short name for a model, which it may not have heard yet.
+using ModelNumber = std::uint16_t;
+
+/// A page's coded bytes, and what has changed in it since.
+struct PageImage {
+  GroupIndex group = 0;
+  ModelNumber model = 0;
+  std::size_t first_slot = 0;
+  ByteView coded;  ///< None for a page without records.
+  EditLog log;
 };
 
 class PageReader {
@@ -20,50 +26,48 @@ class PageReader {
   /// `layout` must outlive the reader, and may grow.
   explicit PageReader(const Layout& layout) : layout_(layout) {}
 
-  /// Returns whether the model is new. Throws FormatError.
+  /// Throws FormatError if there are too many.
+  ModelNumber number_of(GroupIndex group, wire::ModelId id);
+  [[nodiscard]] wire::ModelId id_of(ModelNumber model) const { return models_[model].id; }
+  /// Returns whether the model is new. Throws FormatError, or NewerFormat.
   bool learn(const Schema& schema, const wire::ModelFrame& frame);
-  /// Forgets the models that `used` does not claim, apart from each group's newest.
-  void forget_models(const std::function<bool(GroupIndex, wire::ModelId)>& used);
+  [[nodiscard]] bool knows(ModelNumber model) const { return models_[model].codec.has_value(); }
+  /// Whether a group has had a model that has been replaced.
+  [[nodiscard]] bool has_old_models() const;
+  /// Forgets those that `used` does not flag, apart from each group's newest.
+  void forget_models(const std::vector<bool>& used);
   void each_model(const std::function<void(const wire::ModelFrame&)>& visit) const;
-
-  [[nodiscard]] bool knows(wire::ModelId model) const { return models_.contains(model); }
-  [[nodiscard]] bool can_read(const HeldPage& page) const {
-    return knows(page.model()) || page.coded().empty();
-  }
+  [[nodiscard]] std::size_t model_count() const { return models_.size(); }
   [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
 
-  // These may run on several threads at once. Columns are good until the same thread's next call.
+  // These may run on several threads at once, and throw FormatError. Columns are good until the same thread's
+  // next call.
 
-  /// Decodes coded rows, without any log.
-  std::vector<Column>& decode(GroupIndex group, wire::ModelId model, ByteView coded,
-                              std::size_t rows = kSlotsPerPage, std::size_t first = 0) const;
-  /// Every row of a page, with its log applied.
-  std::vector<Column>& columns(GroupIndex group, const LoggedPage& page) const;
+  /// Every row, with the log applied.
+  [[nodiscard]] std::vector<Column>& columns(const PageImage& page) const;
   /// The slot of each key in a page of keys, or nothing where it is absent.
-  [[nodiscard]] std::vector<std::optional<std::size_t>> slots_of(
-      const LoggedPage& page, const std::vector<std::string_view>& keys) const;
-  /// The group's values for each of some ascending slots, one item after another.
-  [[nodiscard]] std::vector<Value> items_at(GroupIndex group, const LoggedPage& page,
-                                            const std::vector<std::size_t>& slots) const;
-
-  /// The page with its log folded in. Nothing if its group has no model yet.
-  std::optional<HeldPage> folded(GroupIndex group, const LoggedPage& page);
-
-  /// Copies a row of decoded columns into a record.
-  void take_row(GroupIndex group, const std::vector<Column>& columns, std::size_t at, Row& row) const;
+  [[nodiscard]] std::vector<std::optional<std::size_t>> slots_of(const PageImage& page,
+                                                                 std::span<const std::string_view> keys) const;
+  /// The group's values for each of some ascending slots.
+  [[nodiscard]] std::vector<std::vector<Value>> items_at(const PageImage& page, std::span<const std::size_t> slots) const;
+  /// The page coded afresh with its log, by its own model or a newer one. Nothing if its group has none yet.
+  [[nodiscard]] std::optional<std::pair<ModelNumber, Bytes>> recoded(const PageImage& page) const;
 
  private:
   struct Model {
     GroupIndex group = 0;
-    page_codec::PageCodec codec;
+    wire::ModelId id = 0;
+    std::optional<page_codec::PageCodec> codec;
+    bool in_use = true;
+    bool newest = false;
   };
 
-  [[nodiscard]] std::optional<std::size_t> find(const LoggedPage& page, std::string_view key) const;
-  [[nodiscard]] const page_codec::PageCodec& codec(GroupIndex group, wire::ModelId model) const;
+  std::vector<Column>& decode(const PageImage& page, std::size_t rows, std::size_t first) const;
+  [[nodiscard]] std::optional<std::size_t> find(const PageImage& page, std::string_view key) const;
+  [[nodiscard]] std::size_t place_of(GroupIndex group, FieldIndex field) const;
 
   const Layout& layout_;
-  std::map<wire::ModelId, Model> models_;
-  std::map<GroupIndex, wire::ModelId> newest_;
+  std::vector<Model> models_;
   std::size_t memory_bytes_ = 0;
 };
 

@@ -5,51 +5,59 @@
 namespace kestrel::core {
 namespace {
 
-constexpr const char* kMissed =
-    "the terminal was not listening at the time that the snapshot names, or it has passed";
+constexpr const char* kMissed = "the terminal was not listening at the time that the snapshot names, or it has passed";
 
 }  // namespace
 
-PinId Pins::add(std::optional<FeedTime> named_time) {
-  pins_[++last_id_] = {.named_time = named_time,
-                       .aborted = named_time && *named_time <= unseen_until_ ? kMissed : ""};
+PinId Pins::add(PinStart start, const ReportRing* ring, Version floor) {
+  Pin& pin = pins_[++last_id_] = {start};
+  if (!start.time || ring == nullptr || ring->entries().empty() || ring->entries().back().time < *start.time) return last_id_;
+  const auto first = std::ranges::lower_bound(ring->entries(), *start.time, {}, &ReportRing::Entry::time);
+  if (first != ring->entries().begin() && first->record.version >= floor) {
+    pin.version = ring->heading(*first);
+  } else {
+    pin.aborted = kMissed;
+  }
   return last_id_;
 }
 
-const Pin* Pins::find(PinId id) const {
+Pin* Pins::find(PinId id) {
   const auto found = pins_.find(id);
   return found == pins_.end() ? nullptr : &found->second;
 }
 
-void Pins::pass_mark(const Commit& mark, const std::function<bool(PinId)>& ready) {
-  unseen_until_ = mark.time;
+void Pins::committed(const Commit& commit, bool after_skip) {
   for (auto& [id, pin] : pins_) {
-    if (pin.mark || !pin.aborted.empty()) continue;
-    if (pin.named_time ? mark.time >= *pin.named_time : ready(id)) pin.mark = mark;
-  }
-}
-
-void Pins::resume(FeedTime time) {
-  // A later mark would give this terminal other numbers than the rest, which defeats naming a time.
-  unseen_until_ = time - Duration(1);
-  for (auto& [id, pin] : pins_) {
-    if (!pin.mark && pin.named_time && *pin.named_time <= unseen_until_) pin.aborted = kMissed;
-  }
-}
-
-void Pins::hear(const wire::BeaconFrame& beacon) {
-  for (auto& [id, pin] : pins_) {
-    if (!pin.mark || !pin.aborted.empty() || beacon.version < pin.mark->version) continue;
-    if (std::ranges::find(beacon.marks, pin.mark->version, &wire::Mark::version) == beacon.marks.end()) {
-      pin.aborted = "the snapshot's old versions have left the air";
+    if (pin.version || !pin.aborted.empty() || !pin.start.time || commit.time < *pin.start.time) continue;
+    // A later version would give this terminal other numbers than the rest, which defeats naming a time.
+    if (after_skip && commit.time != *pin.start.time) {
+      pin.aborted = kMissed;
+    } else {
+      pin.version = commit;
     }
   }
 }
 
-void Pins::abort_marked(const std::string& reason) {
+void Pins::start_at(const Commit& commit) {
   for (auto& [id, pin] : pins_) {
-    if (pin.mark && pin.aborted.empty()) pin.aborted = reason;
+    if (!pin.version && !pin.start.time && !pin.start.with_first_answer) pin.version = commit;
   }
+}
+
+void Pins::abort_if(const std::function<bool(const Commit&)>& test, const std::string& reason) {
+  for (auto& [id, pin] : pins_) {
+    if (pin.version && pin.aborted.empty() && test(*pin.version)) pin.aborted = reason;
+  }
+}
+
+std::vector<Version> Pins::versions(Version head, FeedTime latest) const {
+  std::vector<Version> versions;
+  for (const auto& [id, pin] : pins_) {
+    if (!pin.aborted.empty()) continue;
+    if (pin.version) versions.push_back(pin.version->version);
+    if (!pin.version && pin.start.time && *pin.start.time <= latest) versions.push_back(head);
+  }
+  return versions;
 }
 
 }  // namespace kestrel::core

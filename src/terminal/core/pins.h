@@ -1,40 +1,42 @@
-// Pinned snapshots: which mark each has, and whether it can still be read.
+// Pinned snapshots: which version each has, and whether it can still be read.
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "base/record/commit.h"
-#include "format/wire/frames.h"
+#include "terminal/core/report_ring.h"
 #include "terminal/core/terminal_types.h"
 
 namespace kestrel::core {
 
 struct Pin {
-  std::optional<FeedTime> named_time;
-  std::optional<Commit> mark;
-  std::string aborted;  ///< The reason, once it has.
+  PinStart start;
+  std::optional<Commit> version;  ///< Its heading, once it has one.
+  std::string aborted;            ///< The reason, once it has.
 };
 
 class Pins {
  public:
-  PinId add(std::optional<FeedTime> named_time);
+  /// `ring` is the first section's, if there is one. No version before `floor` may be pinned.
+  PinId add(PinStart start, const ReportRing* ring, Version floor);
   void remove(PinId id) { pins_.erase(id); }
   /// Null if there is no such pin.
-  [[nodiscard]] const Pin* find(PinId id) const;
+  [[nodiscard]] Pin* find(PinId id);
 
-  /// Call with each mark that is applied. `ready` says whether a pin without a time should take it.
-  void pass_mark(const Commit& mark, const std::function<bool(PinId)>& ready);
-  /// Call with the first commit after versions were skipped, among which there may have been marks.
-  void resume(FeedTime time);
-  /// Aborts the pins whose marks have left the air.
-  void hear(const wire::BeaconFrame& beacon);
-  void abort_marked(const std::string& reason);
+  /// Call with each commit that is applied. `after_skip` says that the one before it is not known.
+  void committed(const Commit& commit, bool after_skip);
+  /// Gives this version to the pins that wait for nothing but the terminal's being live.
+  void start_at(const Commit& commit);
+  /// Aborts the pins that have a version, and for which `test` holds.
+  void abort_if(const std::function<bool(const Commit&)>& test, const std::string& reason);
+
+  [[nodiscard]] bool empty() const { return pins_.empty(); }
+  /// The versions that pins have, and `head` if one names a time after that and up to `latest`.
+  [[nodiscard]] std::vector<Version> versions(Version head, FeedTime latest) const;
 
  private:
   std::map<PinId, Pin> pins_;
   PinId last_id_ = 0;
-  FeedTime unseen_until_;  ///< No mark up to this time can be pinned any more.
 };
 
 }  // namespace kestrel::core

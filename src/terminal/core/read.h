@@ -1,70 +1,80 @@
-// One open query: the records that it holds in the local cache, and its answer once they are all in hand.
+// One open query. It is read either at the newest version or at a snapshot's.
 #pragma once
 
+#include "terminal/core/field_choice.h"
 #include "terminal/core/local_cache.h"
-#include "terminal/core/pinned_rows.h"
-#include "terminal/core/terminal_types.h"
 
 namespace kestrel::core {
+
+/// What a read still lacks.
+struct Shortfall {
+  std::size_t records_held = 0;
+  std::size_t records_wanted = 0;
+  std::vector<ItemPlace> sample;  ///< A few of the items. A key that is not known stands for every page.
+  bool keys_unknown = false;
+  bool needs_history = false;
+};
+
+/// The pages of keys that a scan has read, and the key whose page it needs next.
+struct ScanNeeds {
+  std::set<PageNumber> pages;
+  std::optional<std::string> key;
+};
 
 class Read {
  public:
   explicit Read(Query query) : query_(std::move(query)) {}
+  Read(const Read&) = delete;
+  Read& operator=(const Read&) = delete;
+  virtual ~Read() = default;
 
   [[nodiscard]] const Query& query() const { return query_; }
+  /// Nothing until it has met a schema.
+  [[nodiscard]] const std::optional<FieldChoice>& choice() const { return choice_; }
+  [[nodiscard]] const ScanNeeds& scan_needs() const { return scan_needs_; }
   /// Why it can never be answered, if so.
   [[nodiscard]] const std::string& refusal() const { return refusal_; }
-  void refuse(LocalCache& cache, std::string reason);
+  void refuse(LocalCache& cache, std::string reason) {
+    detach(&cache);
+    refusal_ = std::move(reason);
+  }
 
-  /// Takes hold of its records, or adjusts to a new schema or to a scan's keys having changed.
-  void attach(LocalCache& cache);
-  void detach(LocalCache& cache);
-  /// For when the local cache has been replaced.
-  void forget_cache();
-
-  /// Takes the next few records from the kept pages, until it has tried for all.
-  void decode_slice(LocalCache& cache);
-  [[nodiscard]] bool decoding() const { return !undecoded_.empty(); }
-
-  /// Whether every record is in hand at the local cache's version.
-  [[nodiscard]] bool in_hand(LocalCache& cache);
+  /// Does a few milliseconds of what can be done now, and returns whether more is left.
+  virtual bool work(LocalCache& cache) = 0;
+  /// Lets go of all that it holds in the cache. That is null if it is being replaced.
+  virtual void detach(LocalCache* cache) = 0;
+  /// Whether it has all its records.
+  [[nodiscard]] virtual bool in_hand(LocalCache& cache) = 0;
   /// Whether it has come to be in hand since the last call.
-  bool newly_in_hand(LocalCache& cache);
-  void pin_to(Version mark) { pinned_.emplace(mark, entries_); }
-  [[nodiscard]] std::optional<PinnedRows>& pinned() { return pinned_; }
-  void capture(LocalCache& cache);
+  bool newly_in_hand(LocalCache& cache) { return std::exchange(awaited_, !in_hand(cache)) && !awaited_; }
 
-  [[nodiscard]] Pending progress(const LocalCache& cache, const wire::BeaconFrame& beacon) const;
-  /// Fills in the schema, the fields, the keys and the records.
-  void write_records(const LocalCache& cache, CoreAnswer& answer) const;
+  [[nodiscard]] virtual Shortfall shortfall() const = 0;
+  /// Fills in the keys and the records.
+  virtual void write_records(const Layout& layout, CoreAnswer& answer) const = 0;
+  /// How many keys or items it has the cache track.
+  [[nodiscard]] virtual std::size_t tracked() const = 0;
+  /// What it holds besides those.
+  [[nodiscard]] virtual std::size_t memory_bytes() const = 0;
 
-  /// The pages of keys that a scan has read, and the key whose page it needs next.
-  [[nodiscard]] const std::set<PageNumber>& scanned_pages() const { return scanned_pages_; }
-  [[nodiscard]] const std::optional<std::string>& scan_needs() const { return scan_needs_; }
-  [[nodiscard]] std::size_t memory_bytes() const;
+ protected:
+  static constexpr std::size_t kSampled = 32;
+
+  /// Returns false, having refused, if the schema lacks a field.
+  bool choose_fields(const LocalCache& cache) {
+    refusal_ = choice_.emplace(query_, cache.schema(), cache.layout()).refusal;
+    return refusal_.empty();
+  }
+  void forget_fields() { choice_.reset(); }
+  void set_scan_needs(ScanNeeds needs) { scan_needs_ = std::move(needs); }
+  /// A few milliseconds, so that a large read does not keep the receiver or a watch waiting.
+  [[nodiscard]] std::size_t records_at_once() const { return choice_->needs_other_section() ? 256 : 2048; }
 
  private:
-  void choose_fields(const LocalCache& cache);
-  void hold(LocalCache& cache, const std::vector<std::string>& keys);
-  void rescan(LocalCache& cache);
-
   Query query_;
+  std::optional<FieldChoice> choice_;
+  ScanNeeds scan_needs_;
   std::string refusal_;
-  std::shared_ptr<const Schema> schema_;
-  std::vector<FieldIndex> fields_;
-  GroupSet groups_ = 0;
-  std::vector<LocalCache::Entry*> entries_;
-  std::vector<LocalCache::Entry*>
-      undecoded_;            ///< Those that the kept pages have not been asked for, last key first.
-  std::size_t lacking_ = 0;  ///< The place of the last entry that was found lacking.
   bool awaited_ = true;
-  std::uint64_t in_hand_at_ = 0;   ///< The tracked records' generation.
-  std::uint64_t captured_at_ = 0;  ///< Likewise.
-  std::optional<PinnedRows> pinned_;
-  std::set<PageNumber> scanned_pages_;
-  std::optional<std::string> scan_needs_;
-  std::optional<Version> scanned_at_;
-  bool more_ = false;  ///< The scan found keys past its limit.
 };
 
 }  // namespace kestrel::core

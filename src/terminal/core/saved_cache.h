@@ -1,16 +1,21 @@
-// A local cache as pieces for a file, and back.
+// A terminal's pages as pieces of a file. All that comes back is suspect until the air revalidates it.
 #pragma once
 
 #include "terminal/core/local_cache.h"
 
 namespace kestrel::core {
 
-void save_local_cache(FeedId feed, Lineage lineage, const LocalCache& cache,
-                      const std::function<void(ByteView)>& write);
+void save_local_cache(FeedId feed, Lineage lineage, const LocalCache& cache, const std::function<void(ByteView)>& write);
 
-/// Starts a local cache from the first piece. Null if the piece is of another feed. Throws FormatError.
-std::unique_ptr<LocalCache> begin_local_cache(const CoreSettings& settings, ByteView piece, Lineage& lineage);
-/// Adds a later piece, as suspect. Throws FormatError.
+struct SavedHeading {
+  Lineage lineage = 0;
+  Schema schema;
+};
+
+// These throw FormatError.
+
+/// Reads the first piece. Gives nothing if it is of another feed, or from an earlier release.
+std::optional<SavedHeading> read_saved_heading(FeedId feed, ByteView piece);
 void restore_piece(ByteView piece, LocalCache& cache);
 
 }  // namespace kestrel::core

@@ -1,6 +1,8 @@
 // Says what is on the line when no reports come from it.
 #pragma once
 
+#include <cmath>
+
 #include "terminal/core/terminal_types.h"
 
 namespace kestrel::core {
@@ -19,9 +21,16 @@ class SignalWatch {
     note(other_feed_, counters.other_feed, seen_.other_feed);
     note(unknown_format_, counters.unknown_format, seen_.unknown_format);
     note(wrong_key_, counters.bad_signature - counters.before_key, seen_.bad_signature - seen_.before_key);
+    // A page takes about three packets, and the mean is over the last few thousand.
+    const auto due = static_cast<double>(counters.shards_due - seen_.shards_due);
+    const double missed = static_cast<double>(counters.shards_missed - seen_.shards_missed) / std::max(due, 1.0);
+    page_loss_ += (1 - std::pow(1 - missed, 3) - page_loss_) * std::min(1.0, due / 8000);
     seen_ = counters;
     seen_old_lineage_ = old_lineage;
   }
+
+  /// The share of the pages on air that have lately been lost.
+  [[nodiscard]] double page_loss() const { return page_loss_; }
 
   /// Nothing if the line seems sound.
   [[nodiscard]] std::optional<Pending> trouble(Instant now) const {
@@ -58,6 +67,8 @@ class SignalWatch {
   std::uint64_t seen_old_lineage_ = 0;
   Instant own_packet_;
   Instant damaged_;
+  double page_loss_ = 0;
+  Instant datagram_;
   Instant old_lineage_;
   Instant block_;
   Instant other_feed_;

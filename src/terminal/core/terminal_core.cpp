@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "terminal/core/expected_wait.h"
 #include "terminal/core/open_reads.h"
 #include "terminal/core/saved_cache.h"
 #include "terminal/core/signal_watch.h"
@@ -18,6 +19,9 @@ constexpr Duration kFloorLead = 4s;
 constexpr Duration kFloorHeadStart = 500ms;
 /// How long a terminal that has just started calls silence "tuning in".
 constexpr Duration kPatienceAtStart = 2s;
+/// A portfolio can be read with any cache.
+constexpr std::size_t kLeastRoomForReads = 400'000;
+constexpr const char* kNewerCoding = "the air is in a later coding than this release can read: upgrade the terminal";
 
 }  // namespace
 
@@ -29,18 +33,16 @@ struct TerminalCore::Parts final : TunerListener {
         started(now),
         clock(settings, remembered, now, wall),
         tuner(settings, remembered, clock, *this),
-        reads(std::max<std::size_t>(settings.cache_bytes / 4 * 3, page_logs::read_allowance(0))) {}
+        reads(std::max<std::size_t>(settings.cache_bytes / 4 * 3, kLeastRoomForReads)) {}
 
   void on_reset() override {
     reads.forget_cache();
     last_stamp = {};
   }
-  void on_beacon(const wire::BeaconFrame& beacon) override { reads.pins().hear(beacon); }
   void on_history(const wire::HistoryFrame& frame) override { reads.take(*tuner.cache(), frame); }
   void on_commit(const Commit& commit, bool after_skip) override {
     last_stamp = commit.time;
-    if (after_skip) reads.pins().resume(commit.time);
-    reads.committed(*tuner.cache(), past_start(commit.time));
+    reads.pins().committed(commit, after_skip);
   }
 
   /// Null until a beacon has been heard, because a saved cache may lack fields that the feed has gained.
@@ -60,11 +62,12 @@ struct TerminalCore::Parts final : TunerListener {
     const std::optional<Pending> trouble = signal.trouble(now);
     if (trouble && (trouble->condition != Condition::kNoSignal || now - started > kPatienceAtStart))
       return *trouble;
-    if (clock.heard() && tuner.sequence().silent(now))
+    if (clock.heard() && tuner.silent(now))
       return {Condition::kNoSignal, "no new version has come for too long"};
+    if (tuner.outdated(now)) return {Condition::kUnknownFormat, kNewerCoding};
     // What aired before a terminal began to listen was not missed.
     if (!clock.heard() || last_stamp <= clock.earliest_answer()) return {Condition::kTuningIn, "tuning in"};
-    return {Condition::kGap, "a version was missed: waiting for its second chance"};
+    return {Condition::kGap, "a version was missed: repairing it from the air"};
   }
 
   /// Why a version with this stamp cannot be vouched for as fresh, if so.
@@ -99,9 +102,15 @@ struct TerminalCore::Parts final : TunerListener {
             age, cure)};
   }
 
-  /// Why nothing can be served now, if so.
-  [[nodiscard]] std::optional<Pending> hindrance(Instant now) const {
-    if (tuner.sequence().in_gap(now) || !tuner.at_commit() || !clock.heard()) return reception_trouble(now);
+  /// Whether the other section is at the first one's version.
+  [[nodiscard]] bool sections_level() const {
+    return tuner.at_report(kOtherSection) && tuner.cache()->ring(kOtherSection).head() == tuner.cache()->head().version;
+  }
+
+  /// Why nothing can be served now, if so: of keys and the first group, or of all groups.
+  [[nodiscard]] std::optional<Pending> hindrance(Instant now, bool all_groups = false) const {
+    if (tuner.gap(now) == Gap::kBoth || !tuner.at_report(kFirstSection) || !clock.heard() || (all_groups && !sections_level()))
+      return reception_trouble(now);
     const Commit& head = tuner.cache()->head();
     if (std::optional<Pending> trouble = clock_trouble(head.time, now)) return trouble;
     if (!past_start(head.time))
@@ -116,64 +125,82 @@ struct TerminalCore::Parts final : TunerListener {
   }
 
   [[nodiscard]] CoreAnswer answer_at(const Commit& commit, const Read& read, Instant now) const {
-    CoreAnswer answer{tuner.lineage(),          commit.version,      commit.time, clock.age(commit.time, now),
-                      commit.silent_publishers, commit.silent_scopes};
-    read.write_records(*tuner.cache(), answer);
+    CoreAnswer answer{tuner.lineage(), commit.version, commit.time, clock.age(commit.time, now),
+                      commit.silent_publishers, commit.silent_scopes, read.choice()->schema, read.choice()->fields};
+    read.write_records(tuner.cache()->layout(), answer);
     return answer;
   }
 
-  /// Why a pinned read will never be answered, if so. One that has its rows no longer needs the air.
-  [[nodiscard]] std::optional<Pending> doom(Read& read, const Pin* pin, Instant now) const {
+  /// Starts the pins that wait for the terminal to be live, and ends those that have grown too old.
+  void tend_pins(Instant now) {
+    if (reads.pins().empty()) return;
+    if (!hindrance(now)) reads.pins().start_at(tuner.cache()->head());
+    reads.pins().abort_if([&](const Commit& commit) { return clock.age(commit.time, now) > oldest_allowed(); },
+                          "the snapshot is older than two cycles");
+    reads.pins().abort_if([&](const Commit& commit) { return !past_start(commit.time); },
+                          "the snapshot names a time before this terminal's start");
+    if (LocalCache* cache = tuner.cache())
+      cache->policy().hold_for(reads.pins().versions(cache->ring(kFirstSection).head(), tuner.beacon().latest));
+  }
+
+  [[nodiscard]] ReadLoad read_load() const { return {reads.memory_bytes(), reads.unwatched_keys(), !reads.pins().empty()}; }
+
+  /// A watch takes its memory between two batches of packets, so it makes its own room.
+  bool work(ReadId id, Instant now) {
+    const bool more = reads.work(id, heard_cache());
+    if (const ReadLoad load = read_load(); tuner.memory_bytes(load) > settings.cache_bytes) tuner.fit(now, load);
+    return more;
+  }
+
+  /// Why a read will never be answered, if so.
+  std::optional<Pending> doom(ReadId id, Instant now) {
+    const Read& read = reads.find(id);
+    if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
+    if (!read.query().pin) return std::nullopt;
+    const Pin* pin = reads.pins().find(*read.query().pin);
     if (pin == nullptr) return Pending{Condition::kAborted, "the snapshot has been released"};
-    if (!pin->aborted.empty() && !(read.pinned() && read.pinned()->complete()))
-      return Pending{Condition::kAborted, pin->aborted};
-    if (!pin->mark) return std::nullopt;
-    if (clock.age(pin->mark->time, now) > oldest_allowed()) {
-      return Pending{Condition::kAborted, "the snapshot is older than two cycles"};
-    }
-    if (!past_start(pin->mark->time))
-      return Pending{Condition::kAborted, "the snapshot names a time before this terminal's start"};
+    if (!pin->aborted.empty()) return Pending{Condition::kAborted, pin->aborted};
+    if (reads.outlived(id, now)) return Pending{Condition::kAborted, "the snapshot's old versions have left the air"};
     return std::nullopt;
   }
 
-  /// A read takes its memory between two batches of packets, so it makes its own room.
-  Read& refresh(ReadId id, Instant now) {
-    Read& read = reads.refresh(id, heard_cache());
-    const std::size_t read_bytes = reads.memory_bytes();
-    if (tuner.cache() != nullptr && tuner.memory_bytes() + read_bytes > settings.cache_bytes)
-      tuner.fit(now, read_bytes);
-    return read;
+  [[nodiscard]] Pending progress(const Read& read, const std::optional<Pending>& hindered, bool in_hand, Instant now) const {
+    Pending pending = heard_cache() != nullptr ? describe_wait(read, tuner.beacon(), signal.page_loss())
+                                               : Pending{.records_wanted = read.query().keys.size()};
+    if (in_hand) pending.expected_wait = {};
+    if (hindered) {
+      std::tie(pending.condition, pending.reason) = std::tie(hindered->condition, hindered->reason);
+    } else if (in_hand) {
+      pending.condition = Condition::kAwaitingTime;
+      pending.reason = "waiting for the time that the snapshot names";
+    } else if (tuner.outdated(now)) {
+      pending.condition = Condition::kUnknownFormat;
+      pending.reason = kNewerCoding;
+    }
+    return pending;
   }
 
   Outcome answer(ReadId id, Instant now) {
-    LocalCache* cache = heard_cache();
-    Read& read = refresh(id, now);
-    while (cache != nullptr && read.decoding()) refresh(id, now);
-    if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
-    const Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
-    if (std::optional<Pending> doomed = read.query().pin ? doom(read, pin, now) : std::nullopt)
-      return *doomed;
-
     tuner.check_gap(now);
-    const std::optional<Pending> hindered = hindrance(now);
-    const bool in_hand = cache != nullptr && read.in_hand(*cache);
-    if (!hindered && pin == nullptr && in_hand) {
-      returned = {tuner.lineage(), cache->head().version};
-      return answer_at(cache->head(), read, now);
-    }
-    if (!hindered && read.pinned() && read.pinned()->complete()) return answer_at(*pin->mark, read, now);
+    tend_pins(now);
+    while (work(id, now)) continue;
+    if (std::optional<Pending> doomed = doom(id, now)) return *doomed;
 
-    Pending pending = cache != nullptr ? read.progress(*cache, tuner.beacon()) : Pending{};
-    if (cache == nullptr) pending.records_wanted = read.query().keys.size();
-    if (hindered) {
-      pending.condition = hindered->condition;
-      pending.reason = hindered->reason;
-      if (in_hand) pending.expected_wait = {};
-    } else if (pin != nullptr && !pin->mark && in_hand) {
-      pending.condition = Condition::kAwaitingMark;
-      pending.reason = "waiting for the next mark";
+    Read& read = reads.find(id);
+    LocalCache* cache = heard_cache();
+    const std::optional<Pending> hindered = hindrance(now, read.choice() && read.choice()->needs_other_section());
+    const bool in_hand = cache != nullptr && read.in_hand(*cache);
+    Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
+    if (hindered || !in_hand || (pin != nullptr && !pin->version && !pin->start.with_first_answer))
+      return progress(read, hindered, in_hand, now);
+    if (pin != nullptr && pin->version) return answer_at(*pin->version, read, now);
+    if (pin != nullptr) {
+      pin->version = cache->head();
+      tend_pins(now);
+    } else {
+      returned = {tuner.lineage(), cache->head().version};
     }
-    return pending;
+    return answer_at(cache->head(), read, now);
   }
 
   /// A held page that does not decode means that the sender or the saved cache is at fault.
@@ -216,14 +243,16 @@ void TerminalCore::receive(ByteView datagram, Instant arrival) { parts_->tuner.r
 void TerminalCore::advance(Instant now) {
   Parts& parts = *parts_;
   parts.advanced = now;
+  parts.tuner.advance(now, parts.read_load());
   parts.signal.observe(parts.tuner.receiver().counters(), parts.tuner.old_lineage_blocks(), now);
+  parts.tend_pins(now);
   parts.resetting_on_bad_data(now, [&] {
-    if (LocalCache* cache = parts.heard_cache()) parts.reads.maintain(*cache);
+    if (LocalCache* cache = parts.heard_cache()) parts.reads.maintain(*cache, parts.tuner.beacon(), now);
+    parts.tuner.fit(now, parts.read_load());
   });
-  parts.tuner.advance(now, parts.reads.memory_bytes());
 }
 
-std::vector<CoreEvent> TerminalCore::take_events() { return parts_->tuner.take_events(); }
+std::vector<CoreEvent> TerminalCore::take_events() { return parts_->tuner.gaps().take_events(); }
 
 std::shared_ptr<const Schema> TerminalCore::schema() const {
   const LocalCache* cache = parts_->heard_cache();
@@ -241,22 +270,29 @@ CoreStatus TerminalCore::status(Instant now) const {
                     .cycle = tuner.beacon().cycle,
                     .clock_skew = parts_->clock.skew(),
                     .record_count = tuner.beacon().record_count,
-                    .cache_bytes = tuner.memory_bytes() + parts_->reads.memory_bytes(),
-                    .gaps = tuner.gaps(),
-                    .gaps_abandoned = tuner.gaps_abandoned(),
+                    .cache_bytes = tuner.memory_bytes(parts_->read_load()),
+                    .planned_cache_bytes = tuner.beacon().cache_bytes,
+                    .page_loss = parts_->signal.page_loss(),
+                    .all_groups_live = hindrance.condition == Condition::kLive && parts_->sections_level(),
+                    .gaps = tuner.gaps().gaps(),
+                    .gaps_abandoned = tuner.gaps().gaps_abandoned(),
                     .contradictions = tuner.contradictions(),
                     .reads_completed = parts_->reads.completions(),
                     .receiver = tuner.receiver().counters()};
   const LocalCache* cache = tuner.cache();
   if (cache == nullptr) return status;
-  if (tuner.at_commit()) {
+  if (tuner.at_report(kFirstSection)) {
     status.version = cache->head().version;
     status.time = cache->head().time;
     status.age = parts_->clock.age(status.time, now);
   }
   status.pages_on_air = tuner.beacon().page_count * cache->layout().group_count();
-  status.pages_held = cache->pages().pages_current();
-  status.pages_suspect = cache->pages().pages_suspect();
+  status.page_bytes = cache->pages().page_bytes();
+  for (GroupSet groups = cache->layout().all_groups(); groups != 0;) {
+    const PageTable& table = cache->pages().table(take_lowest(groups));
+    status.pages_held += table.pages();
+    status.pages_suspect += table.suspect_pages();
+  }
   status.pages_revalidated = cache->pages_revalidated();
   status.pages_loaded = cache->pages_loaded();
   return status;
@@ -270,7 +306,7 @@ ReadId TerminalCore::open(Query query) {
 
 bool TerminalCore::prepare(ReadId read) {
   return parts_->resetting_on_bad_data(parts_->advanced,
-                                       [&] { return parts_->refresh(read, parts_->advanced).decoding(); });
+                                       [&] { return parts_->work(read, parts_->advanced); });
 }
 
 Outcome TerminalCore::answer(ReadId read, Instant now) {
@@ -279,13 +315,20 @@ Outcome TerminalCore::answer(ReadId read, Instant now) {
 
 void TerminalCore::close(ReadId read) { parts_->reads.close(read, parts_->tuner.cache()); }
 
-PinId TerminalCore::pin(std::optional<FeedTime> time) { return parts_->reads.pins().add(time); }
+PinId TerminalCore::pin(PinStart start, Instant now) {
+  Parts& parts = *parts_;
+  const LocalCache* cache = parts.heard_cache();
+  const Version floor = parts.returned.first == parts.tuner.lineage() ? parts.returned.second : 0;
+  const PinId id = parts.reads.pins().add(start, cache != nullptr ? &cache->ring(kFirstSection) : nullptr, floor);
+  parts.tend_pins(now);
+  return id;
+}
 
 void TerminalCore::unpin(PinId pin) { parts_->reads.pins().remove(pin); }
 
 std::optional<Remembered> TerminalCore::to_remember(Instant now, FeedTime wall) const {
   const Parts& parts = *parts_;
-  if (!parts.tuner.at_commit() || !parts.clock.agreed()) return std::nullopt;
+  if (!parts.tuner.at_report(kFirstSection) || !parts.clock.agreed()) return std::nullopt;
   const FeedTime time = parts.tuner.cache()->head().time;
   // Until the old floor is passed nothing is answered, and saving would only push it further off.
   if (!parts.past_start(time + kFloorHeadStart)) return std::nullopt;
@@ -310,13 +353,12 @@ void TerminalCore::restore_cache(ByteView piece) {
   const Parts::Restore stage = std::exchange(parts.restore, Parts::Restore::kIgnoring);
   if (stage == Parts::Restore::kIgnoring) return;
   if (stage == Parts::Restore::kNotBegun) {
-    Lineage lineage = 0;
-    std::unique_ptr<LocalCache> cache = begin_local_cache(parts.settings, piece, lineage);
-    if (!cache || lineage < parts.tuner.lineage()) return;
-    parts.tuner.resume(lineage, std::move(cache));
+    std::optional<SavedHeading> heading = read_saved_heading(parts.settings.feed, piece);
+    if (!heading || heading->lineage < parts.tuner.lineage()) return;
+    parts.tuner.resume(heading->lineage, std::move(heading->schema));
   } else {
     restore_piece(piece, *parts.tuner.cache());
-    parts.tuner.advance(parts.started, 0);
+    parts.tuner.fit(parts.started, {});
   }
   parts.restore = Parts::Restore::kTaking;
 }

@@ -37,13 +37,12 @@ class TerminalCore {
   /// answer() does whatever remains, so this only lets a caller share the core with others meanwhile.
   bool prepare(ReadId read);
   /// The answer at the newest version, or why there is none yet. Cheap while there is none.
-  /// May be asked again for later answers. A pinned read answers at its mark.
+  /// May be asked again for later answers. A pinned read answers at its pin's version.
   Outcome answer(ReadId read, Instant now);
   void close(ReadId read);
 
-  /// Pins the first mark at or after `time` that the terminal is still to pass. Without a time, it pins the
-  /// first mark after the pin's first read has its records in hand.
-  PinId pin(std::optional<FeedTime> time);
+  /// A snapshot. Its version is no older than any that the terminal has returned so far.
+  PinId pin(PinStart start, Instant now);
   void unpin(PinId pin);
 
   /// What to save, if it is time to. Answers are held back unless saved() has covered them.

@@ -7,6 +7,7 @@
 
 #include "base/record/for_each.h"
 #include "base/record/schema.h"
+#include "base/record/section.h"
 #include "base/record/write_scope.h"
 #include "format/wire/block_receiver.h"
 
@@ -40,7 +41,21 @@ struct Query {
   std::string after;                  ///< A prefix gives only later keys than this.
   /// By name. Nothing means whole records.
   std::optional<std::vector<std::string>> fields;
-  std::optional<PinId> pin;  ///< Not with a prefix.
+  std::optional<PinId> pin;
+  bool watch = false;  ///< It stays open, so its records count against the cache.
+};
+
+/// Which version a pin takes. By default that is the terminal's own, as soon as it is live.
+struct PinStart {
+  std::optional<FeedTime> time;    ///< The first version stamped at or after this.
+  bool with_first_answer = false;  ///< The version at which the first of its reads is answered.
+};
+
+/// The hardest way that any of an answer's records had to come.
+enum class Route : std::uint8_t {
+  kHeld,     ///< From pages no later than the answer's version, and the reports up to it.
+  kRing,     ///< From later pages, with the changes since undone by the terminal's own reports.
+  kHistory,  ///< The same, with old values from the air.
 };
 
 struct CoreAnswer {
@@ -56,6 +71,7 @@ struct CoreAnswer {
   /// For each key: one value for each of `fields`, or nothing if the key is absent at this version.
   std::vector<std::optional<std::vector<Value>>> records;
   bool more = false;  ///< The prefix has keys past the limit.
+  Route route = Route::kHeld;
 };
 
 enum class Condition : std::uint8_t {
@@ -64,7 +80,7 @@ enum class Condition : std::uint8_t {
   kTuningIn,     ///< No beacon yet, or no version later than the start plus the clock bound.
   kCollecting,   ///< Some items have not come by yet.
   kSavingFloor,  ///< The floor on disk does not cover the answer yet.
-  kAwaitingMark,
+  kAwaitingTime,  ///< The time that a pin names has not come.
   // Stale.
   kNoSignal,
   kUnknownFormat,
@@ -75,7 +91,7 @@ enum class Condition : std::uint8_t {
   kClockSkew,   ///< The wall clock and the feed disagree by more than two cycles, or the bound exceeds them.
   kOldLineage,  ///< Only a lineage below the terminal's is on air.
   // Final for this read.
-  kAborted,  ///< The pin's mark has left the air, grown too old or been missed, or the lineage changed.
+  kAborted,  ///< The pin's version is too old or was missed, its old values have left the air, or the lineage changed.
   kRefused,  ///< An unknown field, or more than the cache can hold.
 };
 
@@ -92,6 +108,7 @@ using Outcome = std::variant<CoreAnswer, Pending>;
 struct CoreEvent {
   enum class Kind : std::uint8_t {
     kGapOpened,     ///< Nothing is served from here on.
+    kFirstGroupResumed,  ///< Keys and the first group are served again, while the gap stays open for the rest.
     kGapRepaired,   ///< Every missed report arrived, and the whole cache is good.
     kGapAbandoned,  ///< The terminal skipped ahead. Every item is suspect until revalidated or reloaded.
     kNewLineage,    ///< The cache was dropped.
@@ -117,6 +134,10 @@ struct CoreStatus {
   std::size_t pages_held = 0;      ///< Those that are current.
   std::size_t pages_suspect = 0;
   std::size_t cache_bytes = 0;
+  std::size_t page_bytes = 0;            ///< Of those, the pages' own.
+  std::size_t planned_cache_bytes = 0;  ///< What the schedule counts on.
+  double page_loss = 0;                 ///< The share of the pages on air that have lately been lost.
+  bool all_groups_live = false;         ///< `condition` speaks of keys and the first group.
   std::uint64_t gaps = 0;
   std::uint64_t gaps_abandoned = 0;
   std::uint64_t contradictions = 0;  ///< Times that signed data made no sense, and the cache was dropped.

@@ -1,46 +1,38 @@
 #include "terminal/core/tuner.h"
 
-#include "base/record/limits.h"
-
 namespace kestrel::core {
 namespace {
 
-constexpr Duration kLongestDeferral = std::chrono::seconds(6);
-constexpr std::size_t kMostEvents = 1000;
+using namespace std::chrono_literals;
 
-std::size_t most_waiting_bytes(std::size_t cache_bytes) {
-  return std::max(cache_bytes / 8, 2 * kMaxReportBytes);
-}
+constexpr Duration kShortestSilence = 600ms;
+constexpr Duration kLongestDeferral = 6s;
+/// A newer coding is heard again at least this often.
+constexpr Duration kOutdatedFor = 10s;
 
 }  // namespace
 
-Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock,
-             TunerListener& listener)
-    : cache_bytes_(settings.cache_bytes),
-      for_each_(settings.for_each),
+Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock, TunerListener& listener)
+    : settings_(settings),
       clock_(clock),
       listener_(listener),
       receiver_(settings.feed, settings.root_key, remembered.key_serial),
-      lineage_(remembered.lineage),
-      sequence_(most_waiting_bytes(cache_bytes_)) {}
+      lineage_(remembered.lineage) {}
 
-void Tuner::resume(Lineage lineage, std::unique_ptr<LocalCache> cache) {
+LocalCache& Tuner::resume(Lineage lineage, Schema schema) {
   lineage_ = lineage;
-  cache_ = std::move(cache);
-  sequence_.resume_after(cache_->head().version);
+  cache_ = std::make_unique<LocalCache>(std::move(schema), reports_, settings_);
+  return *cache_;
 }
 
 void Tuner::reset(Instant now) {
-  const bool had_cache = cache_ != nullptr;
   listener_.on_reset();
-  cache_.reset();
+  if (std::exchange(cache_, nullptr) != nullptr) gaps_.cache_dropped(now);
   beacon_ = {};
-  sequence_ = ReportSequence(most_waiting_bytes(cache_bytes_));
+  reports_ = {};
   deferred_.clear();
   deferred_bytes_ = 0;
-  at_commit_ = false;
-  in_gap_ = false;
-  if (had_cache) note(CoreEvent::Kind::kNewLineage, now);
+  at_report_ = begun_ = {};
 }
 
 void Tuner::start_again(Instant now) {
@@ -48,174 +40,179 @@ void Tuner::start_again(Instant now) {
   reset(now);
 }
 
-void Tuner::receive(ByteView datagram, Instant arrival) {
-  const std::optional<wire::Block> block = receiver_.receive(datagram, arrival);
-  if (!block) return;
-  if (block->label.lineage < lineage_) {
-    ++old_lineage_blocks_;
-    return;
-  }
-  if (block->label.lineage > lineage_) {
-    reset(arrival);
-    lineage_ = block->label.lineage;
-    clock_.begin_lineage();
-  }
+void Tuner::guarded(Instant now, const std::function<void()>& action) {
   try {
-    take_block(*block);
+    action();
   } catch (const FormatError&) {
-    // The block is signed, so the sender is at fault, and a frame may have been half applied.
-    start_again(arrival);
-  }
-}
-
-void Tuner::take_block(const wire::Block& block) {
-  // Silence that has ended is still a gap, and the record of events must show it.
-  check_gap(block.arrival);
-  for (Reader payload(block.payload); !payload.done();) {
-    const std::optional<wire::Frame> frame = wire::read_frame(payload);
-    // Old versions may name a field whose beacon was lost. They will air again.
-    const bool ahead = cache_ && block.label.schema_version > cache_->schema()->version;
-    if (frame && !(ahead && std::holds_alternative<wire::HistoryFrame>(*frame)))
-      take_frame(*frame, block.arrival);
-  }
-  check_gap(block.arrival);
-}
-
-void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
-  if (!cache_) cache_ = std::make_unique<LocalCache>(beacon.schema, for_each_);
-  // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
-  if (beacon.version != 0 && beacon.version < beacon_.version) return;
-  beacon_ = beacon;
-  clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon.cycle));
-  cache_->hear(beacon);
-  sequence_.hear(beacon, arrival);
-  listener_.on_beacon(beacon);
-  apply_reports(arrival);
-}
-
-void Tuner::take_frame(const wire::Frame& frame, Instant arrival) {
-  if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) take_beacon(*beacon, arrival);
-  if (!cache_) return;
-  if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) {
-    sequence_.offer(*report, arrival);
-    apply_reports(arrival);
-  } else if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) {
-    cache_->take(*model);
-    retry_deferred(arrival, true);
-  } else if (const auto* history = std::get_if<wire::HistoryFrame>(&frame)) {
-    listener_.on_history(*history);
-  } else if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) {
-    cache_->take(*window);
-  } else if (const auto* page = std::get_if<wire::PageFrame>(&frame)) {
-    // During a gap, a page that could only shorten a log is not worth the memory that waiting takes.
-    const bool only_refreshes = page->version > cache_->head().version && cache_->holds(*page);
-    if (!only_refreshes && !cache_->take(*page)) defer(frame, page->version, arrival);
-  } else if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) {
-    if (!cache_->take(*rows)) defer(frame, rows->version, arrival);
-  }
-}
-
-void Tuner::defer(const wire::Frame& frame, Version version, Instant arrival) {
-  // A cache that is still filling can spare more.
-  const bool cold = cache_->memory_bytes() < cache_bytes_ / 2;
-  if (deferred_bytes_ > (cold ? cache_bytes_ / 4 : cache_bytes_ / 64 + kMaxFrameBytes)) return;
-  Deferred& deferred = deferred_.emplace_back(Deferred{.version = version, .arrival = arrival});
-  wire::write_frame(deferred.frame, frame);
-  deferred_bytes_ += deferred.frame.size();
-}
-
-void Tuner::retry_deferred(Instant now, bool new_model) {
-  std::erase_if(deferred_, [&](Deferred& deferred) {
-    const bool expired = now - deferred.arrival > kLongestDeferral;
-    if (!expired && !new_model && deferred.version > cache_->head().version) return false;
-    if (!expired) {
-      Reader in(deferred.frame);
-      const wire::Frame frame = wire::read_frame(in).value();
-      const auto* page = std::get_if<wire::PageFrame>(&frame);
-      if (!(page != nullptr ? cache_->take(*page) : cache_->take(std::get<wire::RowsFrame>(frame)))) {
-        // If its version has come, only a model can change anything.
-        if (deferred.version <= cache_->head().version) deferred.version = UINT64_MAX;
-        return false;
-      }
-    }
-    deferred_bytes_ -= deferred.frame.size();
-    return true;
-  });
-}
-
-void Tuner::apply_reports(Instant now) {
-  const Version before = cache_->head().version;
-  while (const std::optional<Bytes> bytes = sequence_.next()) {
-    Reader in(*bytes);
-    Commit commit = read_commit(in);
-    if (commit.version != *sequence_.applied() + 1)
-      throw FormatError("a report has another version's commit");
-    if (commit.schema_version > cache_->schema()->version) break;
-    if (commit.version != cache_->head().version + 1) cache_->skip_to(commit.version - 1);
-
-    cache_->apply(std::move(commit));
-    sequence_.advance();
-    last_report_ = now;
-    listener_.on_commit(cache_->head(), !std::exchange(at_commit_, true));
-  }
-  if (sequence_.skip_lost(now)) {
-    if (!std::exchange(in_gap_, true)) note(CoreEvent::Kind::kGapOpened, now);
-    cache_->skip_to(*sequence_.applied());
-    at_commit_ = false;
-    in_gap_ = false;
-    note(CoreEvent::Kind::kGapAbandoned, now);
-    apply_reports(now);
-  }
-  if (cache_->head().version != before) retry_deferred(now, false);
-}
-
-void Tuner::advance(Instant now, std::size_t other_bytes) {
-  receiver_.expire(now);
-  if (!cache_) return;
-  try {
-    check_gap(now);
-    if (sequence_.missing()) apply_reports(now);
-    fit(now, other_bytes);
-  } catch (const FormatError&) {
+    // What was read is signed, so the sender is at fault, and a frame may have been half applied.
     start_again(now);
   }
 }
 
-void Tuner::fit(Instant now, std::size_t other_bytes) {
-  const auto room = [&](std::size_t taken) {
-    return cache_bytes_ - std::min(cache_bytes_, other_bytes + taken);
+void Tuner::receive(ByteView datagram, Instant arrival) {
+  const wire::Received received = receiver_.receive(datagram, arrival);
+  if (const auto* block = std::get_if<wire::Block>(&received)) take_block(*block);
+  const auto* packet = std::get_if<wire::RepairPacket>(&received);
+  if (packet == nullptr || !cache_ || !reports_.take(*packet)) return;
+  guarded(arrival, [&] { apply_reports(arrival); });
+}
+
+void Tuner::take_block(const wire::Block& block) {
+  if (block.label.lineage < lineage_) {
+    ++old_lineage_blocks_;
+    return;
+  }
+  if (block.label.lineage > lineage_) {
+    reset(block.arrival);
+    lineage_ = block.label.lineage;
+    clock_.begin_lineage();
+  }
+  // Silence that has ended is still a gap, and the record of events must show it.
+  check_gap(block.arrival);
+  guarded(block.arrival, [&] {
+    for (Reader payload(block.payload); !payload.done();) {
+      if (const std::optional<wire::Frame> frame = wire::read_frame(payload)) take_frame(*frame, block);
+    }
+    if (cache_ && block.label.channel == wire::Channel::kReport) apply_reports(block.arrival);
+  });
+}
+
+void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
+  if (!cache_) resume(lineage_, beacon.schema);
+  // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
+  if (beacon.version != 0 && beacon.version < beacon_.version && beacon.latest <= beacon_.latest) return;
+  beacon_ = beacon;
+  clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon.cycle));
+  cache_->hear(beacon);
+}
+
+void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
+  if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) take_beacon(*beacon, block.arrival);
+  // A saved cache may lack fields that the feed has gained.
+  if (!cache_ || beacon_.schema.fields.empty()) return;
+  reports_.take(frame, block);
+  if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) take_model(*model, block.arrival);
+  if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) cache_->take(*window);
+  // Old values may name a field whose beacon was lost.
+  const auto* history = std::get_if<wire::HistoryFrame>(&frame);
+  if (history != nullptr && block.label.schema_version <= cache_->schema()->version) listener_.on_history(*history);
+  take_values(frame, block.arrival);
+}
+
+void Tuner::take_model(const wire::ModelFrame& model, Instant arrival) {
+  try {
+    if (!cache_->take(model)) return;
+  } catch (const NewerFormat&) {
+    newer_coding_ = arrival;
+    return;
+  }
+  deferred_bytes_ = 0;
+  for (const Deferred& deferred : std::exchange(deferred_, {})) {
+    Reader in(deferred.frame);
+    take_values(wire::read_frame(in).value(), deferred.arrival);
+  }
+}
+
+void Tuner::take_values(const wire::Frame& frame, Instant arrival) {
+  const auto* page = std::get_if<wire::PageFrame>(&frame);
+  const auto* rows = std::get_if<wire::RowsFrame>(&frame);
+  if ((page == nullptr || cache_->take(*page)) && (rows == nullptr || cache_->take(*rows))) return;
+  if (deferred_bytes_ > settings_.cache_bytes / 32 + kMaxFrameBytes) return;
+  wire::write_frame(deferred_.emplace_back(Deferred{.arrival = arrival}).frame, frame);
+  deferred_bytes_ += deferred_.back().frame.size();
+}
+
+bool Tuner::apply_next(Section section, Instant now) {
+  repair::ReportStream& stream = reports_.stream(section);
+  const std::optional<repair::StreamRecord> record = stream.next();
+  // While both sections of a version are on their way, the first waits, so that they move together.
+  const Version limit = section == kFirstSection ? reports_.latest_sent() : reports_.stream(kFirstSection).taken();
+  if (!record || record->version > limit) return false;
+  const bool skips = record->version != cache_->ring(section).head() + 1;
+  try {
+    std::optional<Commit> heading;
+    Bytes scratch;
+    if (section == kFirstSection) heading = report_codec::SectionReader(section, stream.body(*record, scratch)).heading();
+    if (heading && heading->version != record->version) throw FormatError("a report has another version's heading");
+    if (heading && heading->schema_version > cache_->schema()->version) return false;
+    if (!heading && !at_report_[kFirstSection]) throw NewerFormat("its schema is not known");
+    if (skips && begun_[section]) gaps_.skipped(section, now, cache_->head().version);
+    cache_->apply(section, *record, heading);
+    const bool after_skip = !std::exchange(at_report_[section], true) || skips;
+    if (heading) listener_.on_commit(*heading, after_skip);
+    if (heading) last_report_ = now;
+    begun_[section] = true;
+  } catch (const NewerFormat&) {
+    // The cache is kept, and windows can clear it once the air is readable again.
+    newer_coding_ = now;
+    if (begun_[section]) gaps_.skipped(section, now, cache_->head().version);
+    at_report_[section] = false;
+    cache_->skip_to(section, record->version);
+  }
+  stream.advance(*record, now);
+  return true;
+}
+
+void Tuner::apply_reports(Instant now) {
+  for (bool moved = true; moved;) {
+    moved = apply_next(kFirstSection, now);
+    moved = apply_next(kOtherSection, now) || moved;
+  }
+  check_gap(now);
+}
+
+repair::Patience Tuner::patience(Section section, const ReadLoad& reads) const {
+  // Pages are taken during a gap too, so after a turn of its disks a section has no need of repair.
+  Duration turn = reads.pinned ? kLongestRepairWindow : kMinCycle;
+  for (const wire::DiskPlan& disk : beacon_.disks) {
+    if (disk.kind != wire::DiskPlan::Kind::kHotRecords && section_of(disk.group) == section) turn = std::max(turn, disk.period);
+  }
+  std::size_t waiting = 0;
+  for (const Section each : kSections) waiting += reports_.stream(each).waiting_bytes();
+  return {std::min(turn, kLongestRepairWindow), beacon_.replay_pending, waiting > most_ring_bytes(settings_.cache_bytes)};
+}
+
+void Tuner::advance(Instant now, const ReadLoad& reads) {
+  while (const std::optional<wire::Block> block = receiver_.salvage(now)) take_block(*block);
+  receiver_.expire(now);
+  for (; !deferred_.empty() && now - deferred_.front().arrival > kLongestDeferral; deferred_.pop_front())
+    deferred_bytes_ -= deferred_.front().frame.size();
+  if (!cache_) return;
+  guarded(now, [&] {
+    check_gap(now);
+    for (const Section section : kSections) {
+      while (reports_.stream(section).give_up(patience(section, reads), now)) apply_reports(now);
+    }
+  });
+}
+
+void Tuner::fit(Instant now, const ReadLoad& reads) {
+  if (!cache_) return;
+  const auto room = [&](std::size_t taken) { return settings_.cache_bytes - std::min(settings_.cache_bytes, taken); };
+  const std::size_t total = memory_bytes(reads);
+  // Evicting a page that the schedule counts on costs a disk's turn, so the remains of blocks go first.
+  const std::size_t comfortable = total + settings_.cache_bytes / 64;
+  if (comfortable > settings_.cache_bytes) receiver_.shed(room(comfortable - receiver_.memory_bytes()), now);
+  cache_->fit(room(receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes), reads.unwatched_keys, now);
+}
+
+std::size_t Tuner::memory_bytes(const ReadLoad& reads) const {
+  return receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes +
+         (cache_ ? cache_->memory_bytes(reads.unwatched_keys) : 0);
+}
+
+bool Tuner::silent(Instant now) const {
+  return begun_[kFirstSection] && now - reports_.last_news() > std::max(kShortestSilence, 6 * beacon_.report_interval);
+}
+
+Gap Tuner::gap(Instant now) const {
+  const auto behind = [&](Section section) {
+    return begun_[section] && (!at_report_[section] || cache_->ring(section).head() < reports_.latest_sent());
   };
-  // Evicting a page that the schedule counts on costs a slow disk's turn, so broken blocks go first.
-  receiver_.shed(room(memory_bytes() - receiver_.memory_bytes()), now);
-  cache_->fit(room(buffer_bytes()), cache_bytes_);
+  if (silent(now) || behind(kFirstSection)) return Gap::kBoth;
+  return behind(kOtherSection) ? Gap::kOtherSection : Gap::kNone;
 }
 
-std::size_t Tuner::buffer_bytes() const {
-  return receiver_.memory_bytes() + sequence_.memory_bytes() + deferred_bytes_;
-}
-
-std::size_t Tuner::memory_bytes() const { return buffer_bytes() + (cache_ ? cache_->memory_bytes() : 0); }
-
-bool Tuner::check_gap(Instant now) {
-  const bool gap = sequence_.in_gap(now);
-  if (std::exchange(in_gap_, gap) != gap)
-    note(gap ? CoreEvent::Kind::kGapOpened : CoreEvent::Kind::kGapRepaired, now);
-  return gap;
-}
-
-void Tuner::note(CoreEvent::Kind kind, Instant now) {
-  if (kind == CoreEvent::Kind::kGapOpened) ++gaps_;
-  if (kind == CoreEvent::Kind::kGapAbandoned) ++gaps_abandoned_;
-  if (events_.size() == kMostEvents) events_.pop_front();
-  // Packets that waited in the socket arrived before the clock that opened the gap.
-  last_event_ = std::max(last_event_, now);
-  events_.push_back({kind, last_event_, cache_ ? cache_->head().version : 0});
-}
-
-std::vector<CoreEvent> Tuner::take_events() {
-  std::vector<CoreEvent> events(events_.begin(), events_.end());
-  events_.clear();
-  return events;
-}
+bool Tuner::outdated(Instant now) const { return newer_coding_ && now - *newer_coding_ < kOutdatedFor; }
 
 }  // namespace kestrel::core

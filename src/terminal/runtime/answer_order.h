@@ -26,9 +26,10 @@ class AnswerOrder {
   };
   [[nodiscard]] WatchLock lock_for_watch() { return {std::unique_lock(watches_), lock()}; }
 
+  [[nodiscard]] bool allows(const Stamp& stamp) const { return position_of(stamp) >= latest_; }
   /// Whether an answer may leave now. If so, no earlier version may follow.
   bool admit(const Stamp& stamp) {
-    if (position_of(stamp) < latest_) return false;
+    if (!allows(stamp)) return false;
     latest_ = position_of(stamp);
     return true;
   }

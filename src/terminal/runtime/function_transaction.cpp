@@ -1,8 +1,9 @@
 #include "terminal/runtime/function_transaction.h"
 
 #include <algorithm>
-#include <set>
 
+
+#include "terminal/runtime/pinned_transaction.h"
 #include "terminal/runtime/translate.h"
 
 namespace kestrel::runtime {
@@ -10,6 +11,9 @@ namespace {
 
 constexpr Duration kShortestReservation = std::chrono::milliseconds(20);
 constexpr Duration kLongestReservation = std::chrono::seconds(1);
+
+/// One wait is what any step may need, and a second may be bad luck.
+constexpr std::size_t kMostOvertakenWaits = 2;
 
 /// Unwinds the function. Not a std::exception, so that its own handlers let it by.
 struct Miss {};
@@ -32,6 +36,7 @@ Stamp FunctionTransaction::run(const std::function<void(Transaction&)>& function
     const Instant started = os::local_now();
     Attempt<Stamp> outcome = run_once(function) ? commit() : moved_on();
     if (auto* stamp = std::get_if<Stamp>(&outcome)) return std::move(*stamp);
+    if (std::optional<Stamp> stamp = waiting_step_ > 0 ? stop_chasing(function, wait) : std::nullopt) return *stamp;
     const Progress& setback = std::get<Progress>(outcome);
     if (setback.cause == Cause::kContended) {
       reservation = std::clamp(2 * (os::local_now() - started), kShortestReservation, kLongestReservation);
@@ -41,9 +46,22 @@ Stamp FunctionTransaction::run(const std::function<void(Transaction&)>& function
   }
 }
 
+std::optional<Stamp> FunctionTransaction::stop_chasing(const std::function<void(Transaction&)>& function, const Wait& wait) {
+  if (overtaken_waits_[waiting_step_] == kMostOvertakenWaits) {
+    throw Unavailable({Readiness::kWaiting, Cause::kContended,
+                       "what the function reads keeps moving before it has aired, and later answers have left this "
+                       "terminal, so it may not finish at an older version: use with_snapshot, which will"});
+  }
+  PinnedTransaction pinned(shared_, wait);
+  std::optional<Stamp> stamp = pinned.run(function);
+  if (pinned.overtaken()) ++overtaken_waits_[waiting_step_];
+  return stamp;
+}
+
 bool FunctionTransaction::run_once(const std::function<void(Transaction&)>& function) {
   next_step_ = 0;
   missed_ = false;
+  waiting_step_ = 0;
   try {
     function(*this);
     if (next_step_ == 0) read({});  // Even a function that reads nothing gets a version.
@@ -58,7 +76,7 @@ bool FunctionTransaction::run_once(const std::function<void(Transaction&)>& func
 const Answer& FunctionTransaction::read(const Request& request) {
   if (missed_) throw Miss{};
   if (next_step_ < steps_.size() && steps_[next_step_].request == request) return steps_[next_step_++].answer;
-  Step fresh{request, std::make_unique<OpenRead>(state_, request)};
+  Step fresh{request, std::make_unique<OpenRead>(state_, to_query(request))};
   missed_ = !fill(fresh, steps_.empty());
   if (next_step_ == steps_.size()) steps_.emplace_back();
   steps_[next_step_] = std::move(fresh);
@@ -73,6 +91,7 @@ bool FunctionTransaction::fill(Step& step, bool first) {
   });
   if (const auto* pending = std::get_if<core::Pending>(&outcome)) {
     to_progress(*pending);  // Throws if the read is refused.
+    if (pending->condition == core::Condition::kCollecting) waiting_step_ = next_step_;
     return false;
   }
   step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), step.request.prefix);
@@ -108,12 +127,8 @@ Attempt<Stamp> FunctionTransaction::commit() {
   const auto lock = state_.order.lock();
   if (state_.order.reserved_by_another()) return contended();
   Stamp stamp = stamp_;
-  std::set<std::string> silent;
-  for (std::size_t step = 0; step < next_step_; ++step) {
-    const std::vector<std::string>& names = steps_[step].answer.stamp.silent_publishers;
-    silent.insert(names.begin(), names.end());
-  }
-  stamp.silent_publishers.assign(silent.begin(), silent.end());
+  stamp.silent_publishers.clear();
+  for (std::size_t step = 0; step < next_step_; ++step) add_silent_publishers(steps_[step].answer.stamp, stamp);
   if (std::optional<Progress> setback = final_check(state_, stamp, taken_)) return *setback;
   return stamp;
 }

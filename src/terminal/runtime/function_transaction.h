@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "terminal/runtime/final_check.h"
 #include "terminal/runtime/open_read.h"
@@ -10,7 +11,7 @@ namespace kestrel::runtime {
 
 class FunctionTransaction final : public Transaction {
  public:
-  explicit FunctionTransaction(SharedState& state) : state_(state) {}
+  explicit FunctionTransaction(std::shared_ptr<SharedState> state) : shared_(std::move(state)), state_(*shared_) {}
   ~FunctionTransaction() override;
 
   Stamp run(const std::function<void(Transaction&)>& function, const Wait& wait);
@@ -31,11 +32,17 @@ class FunctionTransaction final : public Transaction {
   /// Answers every step at one version.
   Attempt<std::monostate> refill(Duration reservation);
   Attempt<Stamp> commit();
+  /// For when a later step has to wait for the air, during which the earlier ones may change. Gives the stamp if
+  /// the function could finish at the present version instead. Throws Unavailable if it seems never to finish.
+  std::optional<Stamp> stop_chasing(const std::function<void(Transaction&)>& function, const Wait& wait);
 
+  std::shared_ptr<SharedState> shared_;
   SharedState& state_;
   std::deque<Step> steps_;
   std::size_t next_step_ = 0;
   bool missed_ = false;
+  std::size_t waiting_step_ = 0;  ///< The one at which this run had to wait for the air, if not the first.
+  std::map<std::size_t, std::size_t> overtaken_waits_;  ///< By step.
   Stamp stamp_;  ///< Of this run's answers.
   Taken taken_;
 };

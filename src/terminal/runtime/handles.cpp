@@ -63,16 +63,16 @@ std::optional<WatchUpdate> Watch::next(const Wait& wait) const {
   return runtime::Waiter(inner_->state->notifier, wait).until_some([this] { return news_of(*inner_); });
 }
 
-Snapshot::Inner::Inner(std::shared_ptr<runtime::SharedState> shared, std::optional<Timestamp> time)
+Snapshot::Inner::Inner(std::shared_ptr<runtime::SharedState> shared, core::PinStart start)
     : state(std::move(shared)),
-      pin(state->core.use([&](core::TerminalCore& core, Instant) { return core.pin(time); })) {}
+      pin(state->core.use([&](core::TerminalCore& core, Instant now) { return core.pin(start, now); })) {}
 
 Snapshot::Inner::~Inner() {
   state->core.use_if_open([this](core::TerminalCore& core) { core.unpin(pin); });
 }
 
 Answer Snapshot::read(const Request& request, const Wait& wait) const {
-  return runtime::OpenRead(*inner_->state, request, inner_->pin).give(wait);
+  return runtime::OpenRead(*inner_->state, runtime::to_query(request, inner_->pin)).give(wait);
 }
 
 std::vector<TerminalEvent> EventStream::next(const Wait& wait) {

@@ -2,12 +2,13 @@
 #pragma once
 
 #include "terminal/runtime/open_read.h"
+#include "terminal/runtime/translate.h"
 
 namespace kestrel {
 
 struct Watch::Inner {
   Inner(std::shared_ptr<runtime::SharedState> shared, const Request& request, Delivery wanted)
-      : state(std::move(shared)), read(*state, request), delivery(wanted) {}
+      : state(std::move(shared)), read(*state, runtime::to_watch_query(request)), delivery(wanted) {}
 
   std::shared_ptr<runtime::SharedState> state;
   runtime::OpenRead read;
@@ -19,7 +20,7 @@ struct Watch::Inner {
 };
 
 struct Snapshot::Inner {
-  Inner(std::shared_ptr<runtime::SharedState> shared, std::optional<Timestamp> time);
+  Inner(std::shared_ptr<runtime::SharedState> shared, core::PinStart start);
   Inner(const Inner&) = delete;
   Inner& operator=(const Inner&) = delete;
   ~Inner();

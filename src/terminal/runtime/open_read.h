@@ -9,7 +9,7 @@ namespace kestrel::runtime {
 class OpenRead {
  public:
   /// `state` outlives it. Throws Refused.
-  OpenRead(SharedState& state, const Request& request, std::optional<core::PinId> pin = {});
+  OpenRead(SharedState& state, core::Query query);
   OpenRead(const OpenRead&) = delete;
   OpenRead& operator=(const OpenRead&) = delete;
   ~OpenRead();

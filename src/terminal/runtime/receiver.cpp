@@ -16,6 +16,8 @@ TerminalEvent::Kind to_public(core::CoreEvent::Kind kind) {
   switch (kind) {
     case core::CoreEvent::Kind::kGapOpened:
       return TerminalEvent::Kind::kGapOpened;
+    case core::CoreEvent::Kind::kFirstGroupResumed:
+      return TerminalEvent::Kind::kFirstGroupResumed;
     case core::CoreEvent::Kind::kGapRepaired:
       return TerminalEvent::Kind::kGapRepaired;
     case core::CoreEvent::Kind::kGapAbandoned:

@@ -15,8 +15,7 @@ namespace {
 
 using runtime::SharedState;
 
-constexpr Duration kFirstPinPause = std::chrono::seconds(1);
-constexpr Duration kLongestPinPause = std::chrono::seconds(16);
+constexpr Duration kPauseAfterAbort = std::chrono::milliseconds(100);
 
 config::TerminalConfig configure(const std::filesystem::path& file, const TerminalOptions& options) {
   config::TerminalConfig config = config::load_terminal_config(file);
@@ -128,11 +127,11 @@ void Terminal::close() {
 }
 
 Answer Terminal::read(const Request& request, const Wait& wait) {
-  return runtime::OpenRead(*inner_->state, request).give(wait);
+  return runtime::OpenRead(*inner_->state, runtime::to_query(request)).give(wait);
 }
 
 Stamp Terminal::transact(const std::function<void(Transaction&)>& function, const Wait& wait) {
-  return runtime::FunctionTransaction(*inner_->state).run(function, wait);
+  return runtime::FunctionTransaction(inner_->state).run(function, wait);
 }
 
 Watch Terminal::watch(const Request& request, Delivery delivery) {
@@ -140,21 +139,20 @@ Watch Terminal::watch(const Request& request, Delivery delivery) {
 }
 
 Snapshot Terminal::pin(std::optional<Timestamp> time) {
-  return Snapshot(std::make_shared<Snapshot::Inner>(inner_->state, time));
+  return Snapshot(std::make_shared<Snapshot::Inner>(inner_->state, core::PinStart{time}));
 }
 
 void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
-  for (Duration longest = kFirstPinPause;; longest = std::min(2 * longest, kLongestPinPause)) {
+  for (;;) {
     try {
-      function(pin());
-      return;
-    } catch (const Aborted& aborted) {
-      // One fade aborts every pin in its region. A random pause spreads their retries over several marks.
-      const auto resume = Wait::Clock::now() + runtime::random_span(longest);
+      return function(Snapshot(std::make_shared<Snapshot::Inner>(inner_->state, core::PinStart{.with_first_answer = true})));
+    } catch (const Aborted&) {
+      // The function may be aborting by itself, through a snapshot of its own, so this must not spin.
+      const auto resume = Wait::Clock::now() + kPauseAfterAbort;
       if (resume >= wait.deadline) throw;
       runtime::Waiter(inner_->state->notifier, wait).until([&]() -> runtime::Attempt<std::monostate> {
         if (Wait::Clock::now() >= resume) return std::monostate{};
-        return Progress{Readiness::kWaiting, Cause::kAwaitingMark, aborted.what()};
+        return Progress{Readiness::kWaiting, Cause::kCollecting, "the snapshot aborted, and is starting again"};
       });
     }
   }

@@ -1,5 +1,7 @@
 #include "terminal/runtime/translate.h"
 
+#include <set>
+
 namespace kestrel::runtime {
 namespace {
 
@@ -47,7 +49,7 @@ std::pair<Readiness, Cause> classify(const core::Pending& pending) {
       return {Readiness::kWaiting, Cause::kCollecting};
     case core::Condition::kSavingFloor:
       return {Readiness::kWaiting, Cause::kSavingFloor};
-    case core::Condition::kAwaitingMark:
+    case core::Condition::kAwaitingTime:
       return {Readiness::kWaiting, Cause::kAwaitingMark};
     case core::Condition::kNoSignal:
       return {Readiness::kStale, Cause::kNoSignal};
@@ -81,6 +83,10 @@ std::vector<Reading> readings_of(const core::CoreStatus& status) {
       {"pages_held", "Pages in the cache that are current", false, status.pages_held},
       {"pages_suspect", "Pages in the cache that await revalidation", false, status.pages_suspect},
       {"cache_bytes", "Memory that the cache uses", false, status.cache_bytes},
+      {"page_bytes", "Of that, what the pages themselves take", false, status.page_bytes},
+      {"planned_cache_bytes", "The cache that the feed's schedule counts on", false, status.planned_cache_bytes},
+      {"pages_lost_per_million", "Of the pages lately on air, those that packet loss spoiled", false,
+       static_cast<std::uint64_t>(status.page_loss * 1e6)},
       {"pages_loaded", "Missing or suspect pages taken from the air", true, status.pages_loaded},
       {"pages_revalidated", "Suspect pages cleared without a reload", true, status.pages_revalidated},
       {"gaps", "Times that a version was missed or the air fell silent", true, status.gaps},
@@ -94,6 +100,7 @@ std::vector<Reading> readings_of(const core::CoreStatus& status) {
       {"blocks", "Blocks received and verified", true, heard.blocks},
       {"blocks_repaired", "Blocks that needed their parity", true, heard.blocks_repaired},
       {"blocks_lost", "Blocks that lost more than their parity could repair", true, heard.blocks_lost},
+      {"blocks_salvaged", "Times that a lost block's sound pages were used", true, heard.blocks_salvaged},
       {"blocks_bad_signature", "Blocks under a wrong, unknown or retired key", true, heard.bad_signature},
   };
 }
@@ -115,13 +122,18 @@ bool could_change(const WriteScope& scope, const core::CoreAnswer& answer,
 core::Query to_query(const Request& request, std::optional<core::PinId> pin) {
   if (request.prefix && !request.keys.empty()) throw Refused("a request takes keys or a prefix, not both");
   if (!request.prefix && !request.after.empty()) throw Refused("`after` continues a prefix, so it needs one");
-  if (request.prefix && pin) throw Refused("a pinned snapshot reads keys, not a prefix");
   return {.keys = request.keys,
           .prefix = request.prefix,
           .limit = request.limit,
           .after = request.after,
           .fields = request.fields,
           .pin = pin};
+}
+
+core::Query to_watch_query(const Request& request) {
+  core::Query query = to_query(request);
+  query.watch = true;
+  return query;
 }
 
 Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& prefix) {
@@ -133,6 +145,8 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
   const std::vector<GroupIndex> groups = answer.schema->group_by_field();
   for (const FieldIndex field : answer.fields) out.fields.push_back(describe(*answer.schema, groups, field));
   out.more = answer.more;
+  out.route = static_cast<Route>(answer.route);
+  static_assert(static_cast<Route>(core::Route::kHistory) == Route::kHistory);
   out.records.resize(answer.keys.size());
   for (std::size_t row = 0; row < out.records.size(); ++row) {
     Record& record = out.records[row];
@@ -147,6 +161,12 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
     }
   }
   return out;
+}
+
+void add_silent_publishers(const Stamp& read, Stamp& transaction) {
+  std::set<std::string> names(read.silent_publishers.begin(), read.silent_publishers.end());
+  names.insert(transaction.silent_publishers.begin(), transaction.silent_publishers.end());
+  transaction.silent_publishers.assign(names.begin(), names.end());
 }
 
 FeedInfo to_feed_info(const Schema& schema) {

@@ -11,7 +11,10 @@ namespace kestrel::inspect {
 /// One piece of a version's report. The same piece heard again is a repeat.
 struct ReportAired {
   Version version = 0;
-  std::uint32_t part = 0;
+  std::uint64_t part = 0;
+  std::uint8_t section = 0;
+
+  auto operator<=>(const ReportAired&) const = default;
 };
 
 /// A page, or some of its records, in each of these groups.
@@ -42,7 +45,7 @@ struct BeaconAired {
   PageNumber page_count = 0;
   std::uint64_t record_count = 0;
   std::vector<AnnouncedDisk> disks;
-  std::vector<Version> marks;
+  std::vector<Version> marks;  ///< Only format 1 has them.
 };
 
 /// Some bytes of the air, and what they said if a survey counts that.
@@ -50,6 +53,7 @@ struct AirUse {
   std::string_view name;  ///< A literal. It names a share in the survey.
   std::size_t bytes = 0;
   std::variant<std::monostate, ReportAired, PageAired, HotRecordsAired, BeaconAired> fact;
+  std::size_t bytes_beside = 0;  ///< Of the packets outside the block that it vouches for.
 };
 
 /// A block whose signature holds.

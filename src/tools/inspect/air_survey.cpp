@@ -51,7 +51,7 @@ void AirSurvey::count_block(const BlockAired& block, Instant arrival) {
   tally_.epochs.insert(block.epoch);
   tally_.block_bytes += block.bytes;
   if (!block.readable) ++tally_.unreadable_blocks;
-  for (const AirUse& use : block.uses) tally_.bytes_by_use[count_use(use, arrival)] += use.bytes;
+  for (const AirUse& use : block.uses) tally_.bytes_by_use[count_use(use, arrival)] += use.bytes + use.bytes_beside;
 }
 
 std::string_view AirSurvey::count_use(const AirUse& use, Instant arrival) {
@@ -60,7 +60,7 @@ std::string_view AirSurvey::count_use(const AirUse& use, Instant arrival) {
   if (const auto* beacon = std::get_if<BeaconAired>(&use.fact)) tally_.beacon = *beacon;
   if (const auto* report = std::get_if<ReportAired>(&use.fact)) {
     tally_.versions.insert(report->version);
-    if (!recent_parts_.emplace(report->version, report->part).second) return "repeated_reports";
+    if (!recent_parts_.insert(*report).second) return "repeated_reports";
     if (recent_parts_.size() > kRecentParts) recent_parts_.erase(recent_parts_.begin());
   }
   return use.name;

@@ -44,7 +44,7 @@ class AirSurvey {
   AirTally tally_;
   std::optional<Instant> start_;
   wire::LastSecond last_second_;
-  std::set<std::pair<Version, std::uint32_t>> recent_parts_;
+  std::set<ReportAired> recent_parts_;
 };
 
 /// A recording holds whatever was on the line, so its format is the one that has more of the feed's blocks.

@@ -6,7 +6,11 @@ namespace kestrel::inspect {
 namespace {
 
 AirUse use_of(const wire::ReportFrame& frame) {
-  return {.name = "reports", .fact = ReportAired{frame.version, frame.part}};
+  return {.name = "reports", .fact = ReportAired{frame.version, frame.offset + frame.at, frame.section}};
+}
+AirUse use_of(const wire::RepairFrame& frame) {
+  const std::size_t packet = wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes + frame.stream.row_bytes;
+  return {.name = "repair", .bytes_beside = frame.packets.size() * packet};
 }
 AirUse use_of(const wire::PageFrame& frame) {
   return {.name = "pages", .fact = PageAired{frame.version, frame.page, {frame.group}}};
@@ -32,23 +36,25 @@ AirUse use_of(const wire::BeaconFrame& frame) {
     beacon.disks.push_back({disk.kind == wire::DiskPlan::Kind::kHotRecords, disk.group, disk.first_page,
                             disk.end_page, disk.period});
   }
-  for (const wire::Mark& mark : frame.marks) beacon.marks.push_back(mark.version);
+  
   return {.name = "beacons", .fact = std::move(beacon)};
 }
 
 BlockAired describe_framing(const wire::Block& block, const wire::AirPacket& packet) {
-  const std::size_t packets = std::size_t{packet.data_packets} + packet.parity_packets;
+  const wire::BlockShape shape = packet.shape;
+  const std::size_t packets = shape.packets();
   const std::size_t headers = packets * (wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes);
   const std::size_t shard = packet.shard.size();
-  const std::size_t seal = wire::seal_bytes(block.label.with_certificate);
+  const std::size_t seal = wire::seal_bytes(block.label.with_certificate) +
+                           std::size_t{shape.data} * wire::kManifestEntryBytes - std::size_t{shape.head} * wire::kManifestEntryBytes;
   const bool reports = block.label.channel == wire::Channel::kReport;
   return {block.label.lineage,
           block.label.epoch,
           headers + packets * shard,
           {{"headers", headers},
-           {reports ? "report_parity" : "bulk_parity", packet.parity_packets * shard},
+           {reports ? "report_parity" : "bulk_parity", (packets - shape.data) * shard},
            {"signatures", seal},
-           {"padding", packet.data_packets * shard - seal - block.payload.size()}}};
+           {"padding", shape.data * shard - seal - block.payload.size()}}};
 }
 
 AirUse read_use(Reader& payload) {
@@ -63,14 +69,16 @@ AirUse read_use(Reader& payload) {
 }  // namespace
 
 std::optional<BlockAired> CurrentReader::receive(ByteView datagram, Instant arrival) {
-  const std::optional<wire::Block> block = receiver_.receive(datagram, arrival);
-  if (!block) return std::nullopt;
+  const wire::Received received = receiver_.receive(datagram, arrival);
+  const auto* block = std::get_if<wire::Block>(&received);
+  if (block == nullptr) return std::nullopt;
   BlockAired aired = describe_framing(*block, std::get<wire::AirPacket>(wire::read_packet(datagram)));
   try {
     for (Reader payload(block->payload); !payload.done();) aired.uses.push_back(read_use(payload));
   } catch (const FormatError&) {
     aired.readable = false;
   }
+  for (const AirUse& use : aired.uses) aired.bytes += use.bytes_beside;
   receiver_.expire(arrival);
   return aired;
 }

@@ -116,9 +116,9 @@ std::optional<BlockReader::Packet> BlockReader::read_packet(ByteView datagram) {
 std::optional<BlockAired> BlockReader::open(const Packet& packet, const Gathered& block) {
   std::vector<wire::Shard> shards;
   for (const auto& [index, bytes] : block.shards) shards.push_back({index, bytes});
-  Bytes joined;
-  const std::size_t rebuilt = wire::join_shards(shards, joined);
-  joined.resize(shards.size() * packet.shard.size());
+  Bytes joined(shards.size() * packet.shard.size());
+  wire::place_shards(shards, joined);
+  const std::size_t rebuilt = wire::rebuild_shards(shards, joined);
   std::optional<Seal> seal;
   try {
     seal.emplace(joined);

@@ -1,1 +1,0 @@
-kestrel_part(page_logs LINKS kestrel_report_codec)

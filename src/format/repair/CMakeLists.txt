@@ -1,0 +1,1 @@
+kestrel_part(repair LINKS kestrel_wire)

@@ -1,0 +1,53 @@
+// Both sections' streams, and the repair packets that signed frames have vouched for.
+#pragma once
+
+#include <deque>
+
+#include "base/record/section.h"
+#include "format/repair/report_stream.h"
+#include "format/wire/block_receiver.h"
+
+namespace kestrel::repair {
+
+/// For one lineage.
+class ReportReceiver {
+ public:
+  /// Takes report and repair frames, and a beacon's word on what has been sent. It ignores other frames.
+  void take(const wire::Frame& frame, const wire::Block& block);
+  /// It is used only if a frame gives its digest, so a false one does nothing. Says whether it was.
+  bool take(const wire::RepairPacket& packet);
+
+  [[nodiscard]] ReportStream& stream(Section section) { return streams_[section]; }
+  [[nodiscard]] const ReportStream& stream(Section section) const { return streams_[section]; }
+  /// The highest version known to have been sent whole.
+  [[nodiscard]] Version latest_sent() const { return latest_sent_; }
+  /// When anything of a version past that one last came.
+  [[nodiscard]] Instant last_news() const { return last_news_; }
+  /// Without the streams'.
+  [[nodiscard]] std::size_t own_bytes() const;
+
+ private:
+  struct Announced {
+    wire::StreamId stream;
+    Section section = kFirstSection;
+    RowSum sum;
+    wire::ShortDigest digest{};
+  };
+  struct Early {
+    wire::BlockId id = 0;
+    Bytes row;
+  };
+
+  void take(const wire::RepairFrame& frame, Epoch epoch);
+  /// False if no frame has announced it.
+  bool use(const wire::RepairPacket& packet);
+  void learn_of(Version version, Instant arrival);
+
+  BySection<ReportStream> streams_;
+  std::deque<Announced> announced_;
+  std::deque<Early> early_;  ///< Packets whose frame may still be waiting for parity.
+  Version latest_sent_ = 0;
+  Instant last_news_;
+};
+
+}  // namespace kestrel::repair

@@ -1,0 +1,137 @@
+#include "format/repair/report_stream.h"
+
+#include "base/record/limits.h"
+#include "format/repair/stream_decoder.h"
+#include "format/repair/stream_record.h"
+
+namespace kestrel::repair {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// How late a report may be by itself: through reordering, or on a second line that lags the first.
+constexpr Duration kLateness = 500ms;
+/// A replay is promised for as long as the monitors are deaf, but this receiver may have had a fade of its own.
+constexpr Duration kLongestWaitForReplay = kOnAirDeadline + 2s;
+
+}  // namespace
+
+ReportStream::ReportStream() = default;
+ReportStream::ReportStream(ReportStream&&) noexcept = default;
+ReportStream& ReportStream::operator=(ReportStream&&) noexcept = default;
+ReportStream::~ReportStream() = default;
+
+/// The reports already taken keep their positions, just below the new stream.
+void ReportStream::change_stream(const wire::ReportFrame& frame) {
+  auto decoder = std::make_unique<StreamDecoder>(frame.stream.row_bytes, cursor_);
+  if (decoder_) decoder->copy_before(cursor_, *decoder_);
+  decoder_ = std::move(decoder);
+  id_ = frame.stream;
+  window_ = {};
+  starts_.clear();
+  damaged_ = false;
+  // Otherwise the reports that this receiver lacks may still be at the new stream's start.
+  if (taken_ == 0 || frame.version <= taken_ + 1) cursor_ = decoder_->buffer().position_of(frame.offset);
+}
+
+void ReportStream::take(const wire::ReportFrame& frame, Epoch epoch, Instant arrival) {
+  if (!decoder_ && frame.at != 0) return;
+  if (!decoder_ || (frame.stream != id_ && std::pair(epoch, frame.stream) > std::pair(epoch_, id_)))
+    change_stream(frame);
+  if (frame.stream != id_) return;
+  epoch_ = std::max(epoch_, epoch);
+  const Position start = decoder_->buffer().position_of(frame.offset);
+  decoder_->write(start + frame.at, frame.bytes);
+  if (start > cursor_) starts_.try_emplace(frame.version, Start{start, arrival});
+  if (start == cursor_) advanced_ = arrival;
+}
+
+bool ReportStream::take(const wire::StreamId& id, const wire::RepairWindow& window) {
+  if (!decoder_ || id != id_) return false;
+  window_ = window;
+  if (decoder_->needs(window)) {
+    // Equations about rows that have left the window unsolved would pile up.
+    const std::uint64_t window_bytes = window.end - window.first_row * id_.row_bytes;
+    if (decoder_->equation_bytes() > 3 * window_bytes + kMaxFrameBytes) decoder_->forget_equations();
+    return true;
+  }
+  // A late frame from a slower line has an older window, which says nothing of the newest holes.
+  if (decoder_->first_missing(cursor_) <= decoder_->buffer().position_of(window.end)) decoder_->forget_equations();
+  return false;
+}
+
+void ReportStream::take(const wire::StreamId& id, const RowSum& sum, ByteView packet) {
+  if (decoder_ && id == id_) decoder_->add(sum, packet);
+}
+
+bool ReportStream::wants_repair() const { return decoder_ && decoder_->needs(window_); }
+
+std::optional<StreamRecord> ReportStream::record_at_cursor() {
+  const auto present = static_cast<std::size_t>(decoder_->first_missing(cursor_) - cursor_);
+  if (damaged_ || present < kLeastRecordBytes) return std::nullopt;
+  Bytes scratch;
+  const auto size = Reader(decoder_->buffer().read(cursor_, sizeof(RecordSize), scratch)).fixed<RecordSize>();
+  damaged_ = size < kLeastRecordBytes || size > kMaxSectionBytes;
+  if (damaged_ || size > present) return std::nullopt;
+  const ByteView record = decoder_->buffer().read(cursor_, size, scratch);
+  damaged_ = !is_intact(record);
+  if (damaged_) return std::nullopt;
+  return StreamRecord{open_record(record).first, cursor_, size};
+}
+
+std::optional<StreamRecord> ReportStream::next() {
+  if (!decoder_) return std::nullopt;
+  std::optional<StreamRecord> record = record_at_cursor();
+  for (; record && record->version <= taken_; record = record_at_cursor()) cursor_ += record->size;
+  return record;
+}
+
+void ReportStream::advance(const StreamRecord& record, Instant now) {
+  taken_ = record.version;
+  cursor_ = record.position + record.size;
+  advanced_ = now;
+}
+
+bool ReportStream::repairable() const {
+  if (damaged_ || !wants_repair()) return false;
+  const Position missing = decoder_->first_missing(cursor_);
+  return missing >= window_start() || decoder_->is_solving(missing);
+}
+
+bool ReportStream::give_up(const Patience& patience, Instant now) {
+  while (!starts_.empty() && starts_.begin()->second.position <= cursor_) starts_.erase(starts_.begin());
+  if (starts_.empty() || next()) return false;
+  const auto [resumes, noticed] = starts_.begin()->second;
+  const Duration waited = now - std::max(noticed, advanced_);
+  const bool hopeful = now - noticed <= kLateness || (repairable() && waited <= patience.for_repair) ||
+                       (patience.replay_pending && waited <= kLongestWaitForReplay);
+  if (hopeful && !patience.out_of_memory) return false;
+  cursor_ = resumes;
+  damaged_ = false;
+  return true;
+}
+
+ByteView ReportStream::body(const StreamRecord& record, Bytes& scratch) const {
+  return open_record(decoder_->buffer().read(record.position, record.size, scratch)).second;
+}
+
+Position ReportStream::window_start() const {
+  return decoder_ ? decoder_->buffer().row_start(window_.first_row) : cursor_;
+}
+
+std::size_t ReportStream::waiting_bytes() const {
+  if (starts_.empty()) return 0;
+  const Position first = std::max(starts_.begin()->second.position, cursor_);
+  return static_cast<std::size_t>(std::max<Position>(starts_.rbegin()->second.position - first, 0));
+}
+
+void ReportStream::discard_before(Position position) {
+  if (decoder_) decoder_->discard_before(position);
+}
+
+std::size_t ReportStream::memory_bytes() const {
+  constexpr std::size_t kBytesPerStart = 64;
+  return (decoder_ ? decoder_->memory_bytes() : 0) + starts_.size() * kBytesPerStart;
+}
+
+}  // namespace kestrel::repair

@@ -1,0 +1,81 @@
+// One section's reports in order: from the air as they come, from repair, or after giving up on a hole.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "format/repair/window_code.h"
+
+namespace kestrel::repair {
+
+class StreamDecoder;
+
+/// Where a whole report lies in its stream.
+struct StreamRecord {
+  Version version = 0;
+  Position position = 0;
+  std::uint32_t size = 0;
+};
+
+/// How long to wait for a missing report.
+struct Patience {
+  Duration for_repair{};          ///< While repair may still bring it.
+  bool replay_pending = false;    ///< The servers will send it again.
+  bool out_of_memory = false;  ///< Nothing more may be held behind it.
+};
+
+class ReportStream {
+ public:
+  ReportStream();
+  ReportStream(ReportStream&&) noexcept;
+  ReportStream& operator=(ReportStream&&) noexcept;
+  ~ReportStream();
+
+  /// `epoch` is that of the frame's block.
+  void take(const wire::ReportFrame& frame, Epoch epoch, Instant arrival);
+  /// Says whether this stream wants the repair packets over that window.
+  bool take(const wire::StreamId& id, const wire::RepairWindow& window);
+  void take(const wire::StreamId& id, const RowSum& sum, ByteView packet);
+  [[nodiscard]] bool wants_repair() const;
+
+  /// The first report after taken(), if it is whole. It is a later one only if those between were given up.
+  std::optional<StreamRecord> next();
+  void advance(const StreamRecord& record, Instant now);
+  /// Zero until there has been one.
+  [[nodiscard]] Version taken() const { return taken_; }
+  /// Stops waiting for what next() lacks if it is time to, and says whether it did.
+  bool give_up(const Patience& patience, Instant now);
+
+  /// Any number of threads may call this at once.
+  [[nodiscard]] ByteView body(const StreamRecord& record, Bytes& scratch) const;
+  /// Where the bytes that repair needs start.
+  [[nodiscard]] Position window_start() const;
+  [[nodiscard]] Position cursor() const { return cursor_; }
+  /// What has come past the cursor.
+  [[nodiscard]] std::size_t waiting_bytes() const;
+  /// Frees the bytes below a position, which must not be past the cursor.
+  void discard_before(Position position);
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  struct Start {
+    Position position = 0;
+    Instant heard;
+  };
+
+  void change_stream(const wire::ReportFrame& frame);
+  std::optional<StreamRecord> record_at_cursor();
+  [[nodiscard]] bool repairable() const;
+
+  wire::StreamId id_;
+  Epoch epoch_ = 0;  ///< The latest in which that stream has been heard.
+  std::unique_ptr<StreamDecoder> decoder_;
+  wire::RepairWindow window_;
+  Position cursor_ = 0;  ///< The start of the first report that has not been taken.
+  Version taken_ = 0;
+  Instant advanced_;
+  bool damaged_ = false;             ///< The bytes at the cursor are no report.
+  std::map<Version, Start> starts_;  ///< Of the reports past the cursor of which a part has been heard.
+};
+
+}  // namespace kestrel::repair

@@ -1,0 +1,42 @@
+// A stretch of one stream's bytes, which may have holes.
+#pragma once
+
+#include <map>
+
+#include "base/record/bytes.h"
+
+namespace kestrel::repair {
+
+/// A place in the buffer. A stream's offset 0 is at the buffer's origin, and an earlier stream may lie below.
+using Position = std::int64_t;
+
+class StreamBuffer {
+ public:
+  StreamBuffer(std::size_t row_bytes, Position origin);
+
+  [[nodiscard]] std::size_t row_bytes() const { return row_bytes_; }
+  [[nodiscard]] Position position_of(std::uint64_t offset) const { return origin_ + static_cast<Position>(offset); }
+  [[nodiscard]] Position row_start(std::uint64_t row) const { return position_of(row * row_bytes_); }
+
+  void write(Position at, ByteView bytes);
+  /// Bytes that have been written. They are gathered in `scratch` if they do not lie together, which those of
+  /// one row always do.
+  [[nodiscard]] ByteView read(Position at, std::size_t size, Bytes& scratch) const;
+  /// Frees what it can below `position`.
+  void discard_before(Position position);
+
+  [[nodiscard]] std::size_t memory_bytes() const { return chunks_.size() * (chunk_bytes_ + kBytesPerChunk); }
+
+ private:
+  static constexpr std::size_t kBytesPerChunk = 96;
+
+  /// Where the chunk that holds a position starts.
+  [[nodiscard]] Position chunk_of(Position at) const;
+
+  std::size_t row_bytes_;
+  std::size_t chunk_bytes_;
+  Position origin_;
+  std::map<Position, Bytes> chunks_;
+};
+
+}  // namespace kestrel::repair

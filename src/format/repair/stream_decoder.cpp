@@ -1,0 +1,87 @@
+#include "format/repair/stream_decoder.h"
+
+#include "format/wire/galois.h"
+
+namespace kestrel::repair {
+
+void StreamDecoder::write(Position at, ByteView bytes) {
+  const Position end = at + std::ssize(bytes);
+  const Position from = first_missing(std::max(at, discarded_));
+  if (from >= end) return;
+  buffer_.write(from, bytes.subspan(from - at));
+  present_.add(Stretch(from, end));
+}
+
+void StreamDecoder::copy_before(Position end, const StreamDecoder& other) {
+  constexpr Position kBytesAtOnce = 64 * 1024;
+  Bytes scratch;
+  for (const Stretch& stretch : other.present_) {
+    const Position to = std::min(stretch.upper(), end);
+    for (Position at = stretch.lower(); at < to; at += kBytesAtOnce)
+      write(at, other.buffer_.read(at, static_cast<std::size_t>(std::min(kBytesAtOnce, to - at)), scratch));
+  }
+}
+
+Position StreamDecoder::first_missing(Position from) const {
+  const auto found = present_.find(from);
+  return found == present_.end() ? from : found->upper();
+}
+
+void StreamDecoder::discard_before(Position position) {
+  if (position <= discarded_) return;
+  present_.erase(Stretch(std::exchange(discarded_, position), position));
+  buffer_.discard_before(position);
+}
+
+bool StreamDecoder::needs(const wire::RepairWindow& window) const {
+  const Position start = buffer_.row_start(window.first_row);
+  return start >= discarded_ && first_missing(start) < buffer_.position_of(window.end);
+}
+
+std::size_t StreamDecoder::missing_prefix(std::uint64_t row, std::size_t bytes) const {
+  const Position start = buffer_.row_start(row);
+  const auto last = present_.find(start + static_cast<Position>(bytes) - 1);
+  return last == present_.end() ? bytes : static_cast<std::size_t>(std::max<Position>(last->lower() - start, 0));
+}
+
+void StreamDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum) {
+  system.add(terms, std::move(sum),
+             [this](Unknown unknown, ByteView bytes) { write(buffer_.row_start(unknown.row), bytes); });
+}
+
+void StreamDecoder::substitute(LinearSystem& system) {
+  Bytes unused;
+  for (const Unknown unknown : system.unknowns()) {
+    if (missing_prefix(unknown.row, unknown.bytes) != 0) continue;
+    Bytes value(buffer_.row_bytes());
+    wire::add_multiple(1, buffer_.read(buffer_.row_start(unknown.row), unknown.bytes, unused), value);
+    solve(system, std::array{LinearSystem::Term{unknown, 1}}, std::move(value));
+  }
+}
+
+void StreamDecoder::add(const RowSum& sum, ByteView packet) {
+  if (packet.size() != buffer_.row_bytes() || !needs(sum.window)) return;
+  LinearSystem& system = systems_[{sum.window.classes, sum.row_class}];
+  substitute(system);
+  std::vector<LinearSystem::Term> terms;
+  Bytes rest = sum_rows(buffer_, sum, [&](std::uint64_t row, std::size_t bytes) {
+    const std::size_t missing = missing_prefix(row, bytes);
+    if (missing > 0) terms.push_back({{row, missing}, coefficient(sum.packet, row)});
+    return missing;
+  });
+  wire::add_multiple(1, packet, rest);
+  if (!terms.empty()) solve(system, terms, std::move(rest));
+}
+
+bool StreamDecoder::is_solving(Position position) const {
+  const auto row = static_cast<std::uint64_t>(position - buffer_.position_of(0)) / buffer_.row_bytes();
+  return std::ranges::any_of(systems_, [&](const auto& system) { return system.second.involves(row); });
+}
+
+std::size_t StreamDecoder::equation_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [name, system] : systems_) bytes += system.memory_bytes();
+  return bytes;
+}
+
+}  // namespace kestrel::repair

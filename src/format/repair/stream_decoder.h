@@ -1,0 +1,50 @@
+// The bytes of one stream that a receiver has, and the repair of those that it lacks.
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <boost/icl/right_open_interval.hpp>
+
+#include "format/repair/linear_system.h"
+#include "format/repair/window_code.h"
+
+namespace kestrel::repair {
+
+class StreamDecoder {
+ public:
+  StreamDecoder(std::size_t row_bytes, Position origin) : buffer_(row_bytes, origin) {}
+
+  [[nodiscard]] const StreamBuffer& buffer() const { return buffer_; }
+  void write(Position at, ByteView bytes);
+  /// Takes what another has below `end`.
+  void copy_before(Position end, const StreamDecoder& other);
+  /// The first position from this one on whose byte is missing.
+  [[nodiscard]] Position first_missing(Position from) const;
+  /// Repair needs the rest of its window, so it is of no use while this is past the window's start.
+  void discard_before(Position position);
+
+  /// Whether repair over this window has anything to give, and can be used.
+  [[nodiscard]] bool needs(const wire::RepairWindow& window) const;
+  void add(const RowSum& sum, ByteView packet);
+  /// Whether repair that has already come bears on the byte at this position.
+  [[nodiscard]] bool is_solving(Position position) const;
+  void forget_equations() { systems_.clear(); }
+
+  [[nodiscard]] std::size_t equation_bytes() const;
+  [[nodiscard]] std::size_t memory_bytes() const { return buffer_.memory_bytes() + equation_bytes(); }
+
+ private:
+  using Stretch = boost::icl::right_open_interval<Position>;
+
+  /// How many of a row's first `bytes` it takes to include every missing one.
+  [[nodiscard]] std::size_t missing_prefix(std::uint64_t row, std::size_t bytes) const;
+  void solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum);
+  /// Tells a system of its unknowns that have come some other way.
+  void substitute(LinearSystem& system);
+
+  StreamBuffer buffer_;
+  boost::icl::interval_set<Position, std::less, Stretch> present_;
+  Position discarded_ = std::numeric_limits<Position>::min();
+  std::map<std::pair<std::uint8_t, std::uint8_t>, LinearSystem> systems_;  ///< By count of classes, and class.
+};
+
+}  // namespace kestrel::repair

@@ -1,0 +1,51 @@
+// A version's changes as they air: two sections that each stand alone, in pieces of bounded size.
+#pragma once
+
+#include "base/record/commit.h"
+#include "base/record/section.h"
+#include "format/report_codec/change_codec.h"
+
+namespace kestrel::report_codec {
+
+/// The first section has the commit's heading, and all that happens to keys and the first group. The other has
+/// the remaining groups, where a listing is a removal followed by edits. Equal arguments give equal bytes.
+BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, const Commit& commit,
+                                 const Changes& changes, const Replaced& replaced,
+                                 const ForEach& for_each = nullptr);
+
+/// Changes that decode by themselves, and apply after those of the piece before.
+struct Piece {
+  RecordId first = 0;  ///< It names no record outside these two.
+  RecordId last = 0;
+  GroupSet groups = 0;  ///< Those that it changes, and the key's too if it changes a range or empties a slot.
+  ByteView coded;
+};
+
+/// Reads a section from bytes that outlive it. Throws FormatError, and NewerFormat for a later coding.
+class SectionReader {
+ public:
+  SectionReader(Section section, ByteView body);
+
+  /// Without changes. Only the first section has one.
+  [[nodiscard]] Commit heading() const;
+  bool next(Piece& piece);
+
+ private:
+  Reader in_;
+  ByteView heading_;
+};
+
+/// Gives each of a piece's changes as edits of a slot: kEveryField empties it, and the key is a field.
+template <typename Visit>
+void each_slot_edit(const Changes& changes, const Visit& visit) {
+  for (const RecordId id : changes.removals) visit(Edit{id, kEveryField});
+  for (const auto& [id, row] : changes.listings) {
+    visit(Edit{id, kEveryField});
+    for (std::size_t field = 0; field < row.size(); ++field) {
+      if (has_value(row[field])) visit(Edit{id, static_cast<FieldIndex>(field), false, row[field]});
+    }
+  }
+  for (const Edit& edit : changes.edits) visit(edit);
+}
+
+}  // namespace kestrel::report_codec

@@ -1,0 +1,94 @@
+#include "format/report_codec/undo_codec.h"
+
+#include <map>
+
+namespace kestrel::report_codec {
+namespace {
+
+/// A record's old values are never parted, and may pass this.
+constexpr std::size_t kMostBytesInPart = 16 * 1024;
+constexpr std::size_t kMostEditsInPart = 8192;
+
+std::vector<KeyUndo> displaced_keys(const Changes& changes, const Replaced& replaced) {
+  std::map<std::string_view, std::optional<RecordId>> ids;
+  for (std::size_t at = 0; at < changes.removals.size(); ++at)
+    ids.emplace(std::get<std::string>(replaced.removed[at][kKeyField]), changes.removals[at]);
+  for (const Listing& listing : changes.listings) ids.try_emplace(std::get<std::string>(listing.row[kKeyField]));
+  std::vector<KeyUndo> keys;
+  for (const auto& [key, id] : ids) keys.push_back({std::string(key), id});
+  return keys;
+}
+
+void encode_keys(const std::vector<KeyUndo>& keys, std::vector<Bytes>& parts) {
+  for (const auto& [key, id] : keys) {
+    if (parts.empty() || parts.back().size() >= kMostBytesInPart) parts.emplace_back();
+    Writer out(parts.back());
+    out.text(key);
+    out.varint(id ? *id + std::uint64_t{1} : 0);
+  }
+}
+
+std::size_t text_bytes(std::span<const Edit> edits) {
+  std::size_t bytes = 0;
+  for (const Edit& edit : edits) {
+    if (const auto* text = std::get_if<std::string>(&edit.value)) bytes += text->size();
+  }
+  return bytes;
+}
+
+void encode_edits(const Schema& schema, std::span<const Edit> edits, std::vector<Bytes>& parts) {
+  const bool one_record = edits.front().id == edits.back().id;
+  if (one_record || (edits.size() <= kMostEditsInPart && text_bytes(edits) <= 4 * kMostBytesInPart)) {
+    Bytes coded = encode_changes(schema, {.edits = {edits.begin(), edits.end()}});
+    if (one_record || coded.size() <= kMostBytesInPart) return parts.push_back(std::move(coded));
+  }
+  const RecordId middle = std::max(edits[edits.size() / 2].id, edits.front().id + 1);
+  const auto cut = std::ranges::lower_bound(edits, middle, {}, &Edit::id);
+  encode_edits(schema, {edits.begin(), cut}, parts);
+  encode_edits(schema, {cut, edits.end()}, parts);
+}
+
+}  // namespace
+
+std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Replaced& replaced, GroupSet groups) {
+  std::vector<Undo> undo(layout.group_count());
+  if ((groups & only(kKeyGroup)) != 0) undo[kKeyGroup].keys = displaced_keys(changes, replaced);
+  const auto add = [&](RecordId id, FieldIndex field, const Value& value) {
+    const GroupIndex group = layout.group_of(field);
+    if ((groups & only(group)) != 0) undo[group].edits.push_back({id, field, false, value});
+  };
+  for (std::size_t at = 0; at < changes.edits.size(); ++at)
+    add(changes.edits[at].id, changes.edits[at].field, replaced.edited[at]);
+  for (std::size_t at = 0; at < changes.removals.size(); ++at) {
+    const Row& row = replaced.removed[at];
+    for (std::size_t field = kKeyField + 1; field < layout.field_count(); ++field)
+      add(changes.removals[at], static_cast<FieldIndex>(field), field < row.size() ? row[field] : Value());
+  }
+  return undo;
+}
+
+std::vector<Bytes> encode_undo(const Schema& schema, GroupIndex group, Undo undo) {
+  std::vector<Bytes> parts;
+  if (group == kKeyGroup) encode_keys(undo.keys, parts);
+  if (!std::ranges::is_sorted(undo.edits, {}, &Edit::id)) std::ranges::stable_sort(undo.edits, {}, &Edit::id);
+  if (!undo.edits.empty()) encode_edits(schema, undo.edits, parts);
+  return parts;
+}
+
+Undo decode_undo(const Schema& schema, GroupIndex group, ByteView part, const RecordFilter& wanted) {
+  Undo undo;
+  if (group != kKeyGroup) {
+    Changes changes;
+    decode_changes(schema, part, changes, wanted);
+    if (std::ranges::any_of(changes.edits, &Edit::relative)) throw FormatError("an old value is a difference");
+    undo.edits = std::move(changes.edits);
+    return undo;
+  }
+  for (Reader in(part); !in.done();) {
+    KeyUndo& key = undo.keys.emplace_back(KeyUndo{std::string(in.text())});
+    if (const auto id = in.bounded<RecordId>(kMaxPages * kSlotsPerPage); id != 0) key.id = id - 1;
+  }
+  return undo;
+}
+
+}  // namespace kestrel::report_codec

@@ -1,0 +1,104 @@
+#include "server/broadcast/page_frames.h"
+
+#include <algorithm>
+
+namespace kestrel::broadcast {
+namespace {
+
+/// Versions from the present back to the first, each span about 2.3 times as long as the one before.
+std::vector<Version> span_starts(Version version) {
+  std::vector<Version> starts{version};
+  for (Version span = 80; starts.size() < 15 && span < version; span = span * 7 / 3)
+    starts.push_back(version - span);
+  starts.push_back(0);
+  return starts;
+}
+
+/// Codes `count` records as if they were a page. `place` gives each one's page and slot.
+template <typename Place>
+Bytes code_gathered(const GroupCoder& coder, std::size_t count, const Place& place) {
+  std::vector<Column> gathered;
+  for (std::size_t row = 0; row < count; ++row) {
+    const auto [page, slot] = place(row);
+    for (std::size_t at = 0; at < coder.fields.size(); ++at) {
+      const Column& source = *page->columns[coder.fields[at]];
+      if (row == 0) gathered.emplace_back(source.textual);
+      gathered[at].set(row, source.get(slot));
+    }
+  }
+  ColumnRefs columns;
+  for (const Column& column : gathered) columns.push_back(&column);
+  return coder.codec.encode(columns);
+}
+
+Bytes code_slice(const GroupCoder& coder, const store::Page& page, Slice slice) {
+  if (slice.first_slot >= page.slot_count()) return {};
+  const std::size_t end = std::min<std::size_t>(slice.end_slot, page.slot_count());
+  if (slice.first_slot == 0 && end == page.slot_count()) return coder.codec.encode(columns_of(page, coder.fields), page.keys());
+  return code_gathered(coder, end - slice.first_slot,
+                       [&](std::size_t row) { return std::pair(&page, slice.first_slot + row); });
+}
+
+void write_some_rows(const RowChoice& rows, std::size_t first, std::size_t count,
+                     std::span<const GroupCoder> coders, std::vector<Bytes>& frames) {
+  const std::span ids = std::span(rows.ids).subspan(first, count);
+  wire::RowsFrame frame{rows.version, {ids.begin(), ids.end()}};
+  std::vector<Bytes> coded;
+  coded.reserve(coders.size());
+  std::size_t bytes = 0;
+  for (const GroupCoder& coder : coders) {
+    coded.push_back(code_gathered(
+        coder, count, [&](std::size_t row) { return std::pair(rows.pages[first + row].get(), slot_of(ids[row])); }));
+    bytes += coded.back().size();
+    frame.parts.push_back({coder.group, coder.model, coded.back()});
+  }
+  if (bytes <= kMaxCodedPageBytes || count == 1) return wire::write_frame(frames.emplace_back(), frame);
+  write_some_rows(rows, first, count / 2, coders, frames);
+  write_some_rows(rows, first + count / 2, count - count / 2, coders, frames);
+}
+
+}  // namespace
+
+void write_slice(const GroupCoder& coder, Version version, const store::Page& page, Slice slice, ByteView known,
+                 std::vector<Bytes>& frames) {
+  const Bytes fresh = known.empty() ? code_slice(coder, page, slice) : Bytes();
+  if (fresh.size() > kMaxCodedPageBytes) {
+    const std::size_t end = std::min<std::size_t>(slice.end_slot, page.slot_count());
+    const auto middle = static_cast<std::uint16_t>(slice.first_slot + std::bit_ceil(end - slice.first_slot) / 2);
+    write_slice(coder, version, page, {slice.page, slice.first_slot, middle}, {}, frames);
+    write_slice(coder, version, page, {slice.page, middle, slice.end_slot}, {}, frames);
+    return;
+  }
+  wire::write_frame(frames.emplace_back(),
+                    wire::PageFrame{version, slice.page, coder.group, slice.first_slot, slice.end_slot, coder.model,
+                                    coder.group == kKeyGroup ? page.range : KeyRange{}, known.empty() ? fresh : known});
+}
+
+RowChoice::RowChoice(const store::Store& store, std::vector<RecordId> chosen)
+    : version(store.version()), ids(std::move(chosen)) {
+  std::erase_if(ids, [&](RecordId id) { return store.peek(page_of(id)) == nullptr; });
+  std::ranges::sort(ids);
+  for (const RecordId id : ids) pages.push_back(store.page(page_of(id)));
+}
+
+std::vector<Bytes> write_rows(const RowChoice& rows, std::span<const GroupCoder> coders) {
+  std::vector<Bytes> frames;
+  if (!rows.ids.empty()) write_some_rows(rows, 0, rows.ids.size(), coders, frames);
+  return frames;
+}
+
+Bytes write_window(const store::Store& store, GroupIndex group, PageNumber first, PageNumber end) {
+  wire::WindowFrame frame{store.version(), group, first, span_starts(store.version())};
+  for (PageNumber number = first; number < end; ++number) {
+    const store::Page* page = store.peek(number);
+    const Version changed_at = page != nullptr ? page->changed_at[group] : store.version();
+    const auto unchanged =
+        std::ranges::count_if(frame.span_starts, [&](Version start) { return start >= changed_at; });
+    frame.spans.push_back(static_cast<std::uint8_t>(std::max<std::ptrdiff_t>(unchanged, 1) - 1));
+  }
+  Bytes bytes;
+  wire::write_frame(bytes, frame);
+  return bytes;
+}
+
+}  // namespace kestrel::broadcast

@@ -1,0 +1,43 @@
+// Codes pages and rows as frames, from snapshots, so that it can be done off the sending thread.
+#pragma once
+
+#include "server/broadcast/models.h"
+
+namespace kestrel::broadcast {
+
+/// One group's model and fields, as they were when the work was given out.
+struct GroupCoder {
+  GroupCoder(const store::Store& store, const Models& models, GroupIndex index)
+      : group(index), fields(store.schema().groups[index]), codec(models.of(index).codec), model(models.of(index).id) {}
+
+  GroupIndex group;
+  std::vector<FieldIndex> fields;
+  page_codec::PageCodec codec;
+  wire::ModelId model;
+};
+
+/// Some slots of a page, or all.
+struct Slice {
+  PageNumber page = 0;
+  std::uint16_t first_slot = 0;
+  std::uint16_t end_slot = kSlotsPerPage;
+};
+
+/// One frame, or several if the slice turns out to be too large for one. `known` may hold its coded bytes.
+void write_slice(const GroupCoder& coder, Version version, const store::Page& page, Slice slice, ByteView known,
+                 std::vector<Bytes>& frames);
+
+/// Records of live pages, by ascending id, with those pages.
+struct RowChoice {
+  RowChoice(const store::Store& store, std::vector<RecordId> chosen);
+
+  Version version;
+  std::vector<RecordId> ids;
+  std::vector<store::PagePointer> pages;  ///< One for each id.
+};
+
+std::vector<Bytes> write_rows(const RowChoice& rows, std::span<const GroupCoder> coders);
+
+Bytes write_window(const store::Store& store, GroupIndex group, PageNumber first, PageNumber end);
+
+}  // namespace kestrel::broadcast

@@ -1,0 +1,21 @@
+// How much of the air and of a terminal's cache repair gets, under the present load.
+#pragma once
+
+#include "base/record/section.h"
+#include "server/broadcast/air_settings.h"
+#include "server/broadcast/repair_source.h"
+
+namespace kestrel::broadcast {
+
+/// Rates are in bytes a second.
+struct RepairLoad {
+  double link = 1;
+  BySection<double> reports{};  ///< The higher of their recent rate and their rate over the window.
+  Duration first_read_wait{};
+};
+
+/// Repair shrinks as reports fill the air, and as first reads come to need it, but never stops. The first
+/// section is served first.
+BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad& load);
+
+}  // namespace kestrel::broadcast

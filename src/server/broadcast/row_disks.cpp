@@ -1,0 +1,84 @@
+#include "server/broadcast/row_disks.h"
+
+namespace kestrel::broadcast {
+
+using namespace std::chrono_literals;
+
+void RowDisks::committed(const Layout& layout, const Changes& changes, Instant now) {
+  rewrites_.resize(layout.group_count(), Meter(2s));
+  for (auto& [group, order] : orders_) {
+    for (const RecordId id : changes.removals) order.remove(id);
+    for (const Listing& listing : changes.listings) order.aired(listing.id, now);
+  }
+  for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
+    const std::span<const Edit> record = take_record(edits);
+    for (GroupSet whole = layout.restated_by(record); whole != 0;) {
+      const GroupIndex group = take_lowest(whole);
+      rewrites_[group].add(1);
+      if (const auto found = orders_.find(group); found != orders_.end()) found->second.aired(record.front().id, now);
+    }
+  }
+}
+
+void RowDisks::overheard(const wire::RowsFrame& frame, Instant now) {
+  for (const wire::RowsFrame::Part& part : frame.parts) {
+    const auto found = orders_.find(part.group);
+    if (found == orders_.end()) continue;
+    for (const RecordId id : frame.ids) found->second.aired(id, now);
+  }
+}
+
+void RowDisks::settle(Duration elapsed) {
+  for (Meter& meter : rewrites_) meter.settle(elapsed);
+}
+
+std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, double turn_seconds,
+                                             double cache_bytes, Instant now) {
+  const double rate = group < rewrites_.size() ? rewrites_[group].per_second() : 0;
+  const double rewrites_per_turn = rate * turn_seconds / static_cast<double>(store_.record_count() + 1);
+  if (rewrites_per_turn < 0.2) orders_.erase(group);
+  // Rows cannot be cached as pages can, so this pays only where most of the group would not be cached anyway.
+  if (!orders_.contains(group) && rewrites_per_turn >= 1 && bytes >= 2 * cache_bytes) {
+    AiringOrder& order = orders_[group];
+    for (PageNumber number = 0; number < store_.page_count(); ++number) {
+      const store::Page* page = store_.peek(number);
+      for (std::size_t slot = 0; page != nullptr && slot < page->slot_count(); ++slot) {
+        if (page->holds(slot)) order.aired(record_id(number, slot), now);
+      }
+    }
+  }
+  if (!orders_.contains(group)) return std::nullopt;
+  // Exact if rewrites fall on records at random.
+  return rewrites_per_turn / std::expm1(std::min(rewrites_per_turn, 2.5));
+}
+
+GroupIndex RowDisks::most_overdue(Instant now) const {
+  return std::ranges::max_element(orders_, {}, [&](const auto& entry) { return entry.second.longest_wait(now); })->first;
+}
+
+std::vector<RecordId> RowDisks::take(GroupIndex group, std::size_t count, Instant now) {
+  AiringOrder& order = orders_.at(group);
+  std::vector<RecordId> ids;
+  for (std::size_t left = std::min(count, order.size()); left > 0; --left) {
+    const RecordId id = order.oldest();
+    if (store_.peek(page_of(id)) == nullptr) {
+      order.remove(id);
+      continue;
+    }
+    ids.push_back(id);
+    order.aired(id, now);
+  }
+  sent_.push_back({now, group, ids});
+  while (now - sent_.front().at > 1min) sent_.pop_front();
+  return ids;
+}
+
+void RowDisks::retract_since(Instant time) {
+  for (; !sent_.empty() && sent_.back().at >= time; sent_.pop_back()) {
+    const auto order = orders_.find(sent_.back().group);
+    if (order == orders_.end()) continue;
+    for (const RecordId id : sent_.back().ids) order->second.unaired(id);
+  }
+}
+
+}  // namespace kestrel::broadcast

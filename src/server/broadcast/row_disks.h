@@ -1,0 +1,51 @@
+// Airs as rows the groups that publishers rewrite whole, faster than a disk could turn.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "format/wire/frames.h"
+#include "server/broadcast/airing_order.h"
+#include "server/broadcast/meter.h"
+#include "server/store/store.h"
+
+namespace kestrel::broadcast {
+
+/// Each rewrite is an airing, so these disks carry only the records that have gone longest without one.
+class RowDisks {
+ public:
+  explicit RowDisks(const store::Store& store) : store_(store) {}
+
+  void committed(const Layout& layout, const Changes& changes, Instant now);
+  void overheard(const wire::RowsFrame& frame, Instant now);
+  void settle(Duration elapsed);
+
+  /// Decides whether a group of `bytes` airs as rows, and returns how much of it one turn must then carry.
+  std::optional<double> share_to_air(GroupIndex group, double bytes, double turn_seconds, double cache_bytes,
+                                     Instant now);
+  [[nodiscard]] bool empty() const { return orders_.empty(); }
+  [[nodiscard]] Duration longest_wait(GroupIndex group, Instant now) const {
+    return orders_.at(group).longest_wait(now);
+  }
+  /// The group whose oldest record has waited longest. Not while empty().
+  [[nodiscard]] GroupIndex most_overdue(Instant now) const;
+
+  /// Up to `count` of its oldest records, which now count as aired.
+  std::vector<RecordId> take(GroupIndex group, std::size_t count, Instant now);
+  /// Takes back the airings from this time on, whose blocks may not have been finished.
+  void retract_since(Instant time);
+
+ private:
+  struct Sent {
+    Instant at;
+    GroupIndex group = 0;
+    std::vector<RecordId> ids;
+  };
+
+  const store::Store& store_;
+  std::map<GroupIndex, AiringOrder> orders_;
+  std::vector<Meter> rewrites_;  ///< By group.
+  std::deque<Sent> sent_;
+};
+
+}  // namespace kestrel::broadcast

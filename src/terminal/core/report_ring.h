@@ -1,0 +1,78 @@
+// One section's recent reports, as they aired. They are both the pages' log and the memory that repair needs.
+#pragma once
+
+#include <deque>
+
+#include "format/repair/report_stream.h"
+#include "format/report_codec/section_codec.h"
+
+namespace kestrel::core {
+
+/// Which edits a scan of the ring gives.
+struct EditQuery {
+  std::vector<Version> after;  ///< By group. Reports up to this are of no interest for it.
+  Version through = 0;
+  /// Whether a record's edits are wanted from a version that changes these groups. Many threads call it at once.
+  std::function<bool(RecordId, Version, GroupSet)> wants;
+};
+
+/// It has every version after tail(), up to head(), and decodes them only when asked.
+class ReportRing {
+ public:
+  struct Entry {
+    repair::StreamRecord record;
+    GroupSet groups = 0;  ///< All that its pieces name.
+    FeedTime time;
+  };
+
+  /// `stream` holds the bytes. It must outlive the ring, and so must `schema`, which may grow.
+  ReportRing(Section section, repair::ReportStream& stream, const std::shared_ptr<const Schema>& schema, ForEach for_each)
+      : section_(section), stream_(stream), schema_(schema), for_each_(std::move(for_each)) {}
+
+  [[nodiscard]] Version head() const { return tail_ + entries_.size(); }
+  [[nodiscard]] Version tail() const { return tail_; }
+  /// The version after the latest hole, or after which listening began.
+  [[nodiscard]] Version resumed() const { return resumed_; }
+  [[nodiscard]] const std::deque<Entry>& entries() const { return entries_; }
+  [[nodiscard]] const repair::ReportStream& stream() const { return stream_; }
+
+  void push(const Entry& entry) { entries_.push_back(entry); }
+  void note(Version version, const RangeChange& change) { range_changes_.emplace_back(version, change); }
+  /// Lets the oldest report go, and gives the pages that it closed for good.
+  std::vector<PageNumber> pop();
+  /// Only when it is empty.
+  void skip_to(Version version);
+  /// Frees the bytes that no entry needs. Those that repair needs stay unless `all`.
+  void release_bytes(bool all);
+
+  /// The last change to a page's range after a version, or null.
+  [[nodiscard]] const RangeChange* range_change_after(Version version, PageNumber page) const;
+  [[nodiscard]] Commit heading(const Entry& entry) const;
+
+  // These throw FormatError.
+
+  /// Visits each piece of one report that `groups` cares for, with only the edits that `wants` picks.
+  void each_piece(const Entry& entry, GroupSet groups, const std::function<bool(RecordId, GroupSet)>& wants,
+                  const std::function<void(Changes&)>& visit) const;
+  /// Visits the edits to slots that a query asks for, in order.
+  void each_edit(const EditQuery& query, const std::function<void(Version, const Edit&)>& visit) const;
+  /// Visits the removals and listings of the versions after `after`, up to `through`, in order.
+  void each_key_change(Version after, Version through, const std::function<void(Version, const Changes&)>& visit) const;
+
+  /// The bytes of its reports.
+  [[nodiscard]] std::size_t report_bytes() const;
+  /// Without those, which the stream counts.
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  Section section_;
+  repair::ReportStream& stream_;
+  const std::shared_ptr<const Schema>& schema_;
+  ForEach for_each_;
+  Version tail_ = 0;
+  Version resumed_ = 0;
+  std::deque<Entry> entries_;
+  std::deque<std::pair<Version, RangeChange>> range_changes_;
+};
+
+}  // namespace kestrel::core

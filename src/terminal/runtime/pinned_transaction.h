@@ -1,0 +1,34 @@
+// Runs a caller's function at one version, however long its reads take, for as long as the terminal's floor allows.
+#pragma once
+
+#include <deque>
+
+#include "terminal/runtime/final_check.h"
+#include "terminal/runtime/handles.h"
+
+namespace kestrel::runtime {
+
+class PinnedTransaction final : public Transaction {
+ public:
+  /// `wait` must outlive it.
+  PinnedTransaction(const std::shared_ptr<SharedState>& state, const Wait& wait) : pin_(state, {}), wait_(wait) {}
+
+  /// Nothing if the snapshot aborted, or was overtaken.
+  std::optional<Stamp> run(const std::function<void(Transaction&)>& function);
+  const Answer& read(const Request& request) override;
+  /// Whether a later version left the terminal first.
+  [[nodiscard]] bool overtaken() const { return overtaken_; }
+
+ private:
+  Attempt<Stamp> commit();
+  [[noreturn]] void give_up();
+
+  Snapshot::Inner pin_;
+  const Wait& wait_;
+  std::deque<Answer> answers_;
+  Instant answered_;
+  bool given_up_ = false;
+  bool overtaken_ = false;
+};
+
+}  // namespace kestrel::runtime
