@@ -1,16 +1,15 @@
-#include "format/report_codec/edit_log.h"
+#include "terminal/core/edit_log.h"
 
 #include <gtest/gtest.h>
 
-namespace kestrel::report_codec {
+namespace kestrel::core {
 namespace {
 
 constexpr std::int64_t kNow = 1'800'000'000'000'000'000;
 
-std::vector<Edit> read_all(ByteView log, LogBasis basis, PageNumber page) {
+std::vector<Edit> read_all(const EditLog& log, PageNumber page) {
   std::vector<Edit> edits;
-  EditLogReader in(log, basis, page);
-  for (Edit edit; in.next(edit);) edits.push_back(edit);
+  log.each_edit([&](const Edit& edit) { edits.emplace_back(edit).id = record_id(page, edit.id); });
   return edits;
 }
 
@@ -25,15 +24,14 @@ TEST(EditLog, GivesBackEveryKindOfEditAcrossWriters) {
                                 {id, 2, false, std::string()},
                                 {id, 255},
                                 {record_id(3, 0), 9, false, std::string("text")}};
-  const LogBasis basis{kNow, 2};
   for (std::size_t split = 0; split < edits.size(); ++split) {
-    Bytes log;
+    EditLog log;
     for (const auto part : {std::span(edits).first(split), std::span(edits).subspan(split)}) {
-      append_edits(part, basis, log);
+      log.append(part);
     }
-    EXPECT_EQ(read_all(log, basis, 3), edits) << split;
+    EXPECT_EQ(read_all(log, 3), edits) << split;
   }
 }
 
 }  // namespace
-}  // namespace kestrel::report_codec
+}  // namespace kestrel::core

@@ -1,4 +1,4 @@
-// A market so large for its link that a turn of the unkept disk takes minutes.
+// A market so large for its link that a turn of the uncached disk takes minutes.
 #include <algorithm>
 
 #include "terminal/core/test_rig.h"

@@ -6,7 +6,6 @@ namespace kestrel::terminal_testing {
 namespace {
 
 using Recording = std::vector<std::pair<Instant, Bytes>>;
-using SavedCache = std::vector<Bytes>;
 
 const core::Query kFirstKey{.keys = {numbered_key(0)}};
 
@@ -19,24 +18,13 @@ Recording record(Rig& rig, const std::function<void()>& action) {
   return air;
 }
 
-SavedCache save_cache(const Rig& rig) {
-  SavedCache pieces;
-  rig.terminal->save_cache([&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
-  return pieces;
-}
-
-void restart_with(Rig& rig, const SavedCache& cache) {
-  rig.power_on();
-  for (const Bytes& piece : cache) rig.terminal->restore_cache(piece);
-}
-
 /// Restarts the terminal with its clock set back to the start of the recording, and plays that to it. So its
 /// clock is exactly as slow as its link is late, and it can notice neither. The rig cannot run on afterwards.
 std::optional<core::CoreAnswer> first_answer_in_replay(Rig& rig, const Recording& air,
                                                        const core::Query& query,
                                                        const SavedCache& cache = {}) {
   rig.now = air.front().first;
-  restart_with(rig, cache);
+  rig.restart_with(cache);
   const core::ReadId read = rig.terminal->open(query);
   for (const auto& [arrival, datagram] : air) {
     rig.now = arrival;
@@ -97,18 +85,18 @@ TEST_F(Restart, NoAnswerIsLaterThanTheFloorOnDisk) {
 
 TEST_F(Restart, NeitherTheAirNorASavedCacheLeadsBackToALowerLineage) {
   ASSERT_TRUE(rig.read(kFirstKey, 20s));
-  const SavedCache cache = save_cache(rig);
+  const SavedCache cache = rig.save_cache();
   ++rig.remembered.lineage;
-  restart_with(rig, cache);
+  rig.restart_with(cache);
   EXPECT_FALSE(rig.read(kFirstKey, 20s));
 }
 
-TEST_F(Restart, ASnapshotCannotNameAMarkThatAnEarlierRunMayHavePassed) {
+TEST_F(Restart, ASnapshotCannotNameATimeThatAnEarlierRunMayHavePassed) {
   rig.run(10s);
   const FeedTime minute = std::chrono::ceil<std::chrono::minutes>(rig.wall() + 2s);
   rig.run(minute - rig.wall() - 1s);
   rig.power_on();
-  EXPECT_FALSE(rig.read({.keys = kFirstKey.keys, .pin = rig.terminal->pin(minute)}, 20s));
+  EXPECT_FALSE(rig.read({.keys = kFirstKey.keys, .pin = rig.pin({minute})}, 20s));
   EXPECT_EQ(rig.pending.condition, core::Condition::kAborted);
 }
 
@@ -131,7 +119,7 @@ TEST(Contradiction, DropsTheCacheButNotTheLastVersionReturned) {
 TEST(PinnedSnapshot, ExpiresAfterTwoCyclesEvenWithItsRecordsInHand) {
   Rig rig(loaded_store(100));
   const core::ReadId read =
-      rig.terminal->open({.keys = kFirstKey.keys, .pin = rig.terminal->pin(std::nullopt)});
+      rig.terminal->open({.keys = kFirstKey.keys, .pin = rig.pin()});
   ASSERT_TRUE(rig.await(read, 90s));
   rig.run(2 * rig.terminal->status(rig.now).cycle);
   EXPECT_FALSE(rig.await(read, 0s));
@@ -185,9 +173,7 @@ class SuspectPages : public testing::Test {
     std::vector<Command> commands;
     for (std::size_t page = first_page; page < end_page; ++page)
       commands.push_back({Command::Kind::kSet, name_on(page).keys[0], {{kName, kNewName}}});
-    rig.traffic = [&] { return std::exchange(commands, {}); };
-    while (!commands.empty()) rig.run(5ms);
-    rig.traffic = [] { return std::vector<Command>(); };
+    rig.commit_now(std::move(commands));
   }
 
   void lose_a_renaming_of_every_page() {
@@ -213,7 +199,7 @@ TEST_F(SuspectPages, NoWindowClearsAPageThatChangedInTheFirstVersionMissed) {
   std::vector<SavedCache> caches;
   for (std::size_t page = 0; page < kPages; ++page) {
     while (rig.terminal->status(rig.now).version < rig.store.version()) rig.run(5ms);
-    caches.push_back(save_cache(rig));
+    caches.push_back(rig.save_cache());
     rename(page, page + 1);
   }
   const Recording air = record(rig, [&] { rig.run(6s); });
@@ -228,7 +214,7 @@ TEST_F(SuspectPages, NoWindowClearsAPageThatChangedInTheFirstVersionMissed) {
 
 TEST_F(SuspectPages, StaySuspectThroughASaveAndARestart) {
   lose_a_renaming_of_every_page();
-  restart_with(rig, save_cache(rig));
+  rig.restart_with(rig.save_cache());
   rig.run(8s);
   read_every_page();
 }

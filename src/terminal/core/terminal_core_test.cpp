@@ -32,22 +32,6 @@ void churn(Rig& rig) {
   };
 }
 
-/// Records with `bytes` of noise each, which no codec can shrink.
-std::string noise(std::mt19937_64& random, std::size_t bytes) {
-  std::string text(bytes, ' ');
-  for (char& character : text) character = static_cast<char>(random());
-  return text;
-}
-
-store::Store noisy_store(std::size_t records, std::size_t bytes) {
-  store::StoreBuilder builder(quote_schema());
-  std::mt19937_64 random(2);  // NOLINT(cert-*): tests must repeat
-  for (std::size_t number = 0; number < records; ++number) {
-    builder.add({numbered_key(number), std::int64_t{1}, Value(), noise(random, bytes)});
-  }
-  return builder.finish();
-}
-
 std::vector<core::CoreEvent::Kind> kinds(const std::vector<core::CoreEvent>& events) {
   std::vector<core::CoreEvent::Kind> result;
   result.reserve(events.size());
@@ -111,7 +95,7 @@ TEST(Terminal, LosesNoTurnWhenTheSameServerTakesOverAgain) {
   ASSERT_FALSE(rig.await(read, 3s));
   const std::vector<wire::DiskPlan> disks = rig.broadcaster.status().disks;
   const Duration turn =
-      std::ranges::find(disks, wire::DiskPlan::Kind::kUnkeptPages, &wire::DiskPlan::kind)->period;
+      std::ranges::find(disks, wire::DiskPlan::Kind::kUncachedPages, &wire::DiskPlan::kind)->period;
   rig.broadcaster.take_over(2, rig.store.version() - 2, rig.now);
   EXPECT_TRUE(rig.await(read, turn - 500ms));
 }
@@ -180,12 +164,10 @@ TEST(Terminal, RevalidatesWhatALongOutageLeftUnchanged) {
 TEST(Terminal, RestartsFromItsSavedCacheAndSeesADeletionThatItMissed) {
   Rig rig(noisy_store(kRecords, 100), 4'000'000, 1'000'000);
   rig.run(80s);
-  std::vector<Bytes> pieces;
-  rig.terminal->save_cache([&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+  const SavedCache cache = rig.save_cache();
   rig.traffic = [] { return std::vector{delete_key(numbered_key(5))}; };
   rig.black_out(30s);
-  rig.power_on();
-  for (const Bytes& piece : pieces) rig.terminal->restore_cache(piece);
+  rig.restart_with(cache);
   EXPECT_TRUE(rig.read({.keys = {numbered_key(5000), numbered_key(15'000)}}, 5s));
   const auto answer = rig.read({.keys = {numbered_key(5)}}, 30s);
   ASSERT_TRUE(answer);
@@ -195,7 +177,7 @@ TEST(Terminal, RestartsFromItsSavedCacheAndSeesADeletionThatItMissed) {
 TEST(Terminal, FinishesAPinnedSnapshotInALaterCycleAndAcrossAGap) {
   Rig rig(loaded_store(kRecords / 2, 2), 4'000'000, 20'000'000);
   churn(rig);
-  const core::PinId pin = rig.terminal->pin(std::nullopt);
+  const core::PinId pin = rig.pin();
   const auto first = rig.read({.keys = rig.some_keys(250, kRecords), .pin = pin}, 90s);
   ASSERT_TRUE(first) << rig.pending.reason;
   rig.black_out(rig.terminal->status(rig.now).cycle + 100ms);
@@ -213,11 +195,11 @@ TEST(Terminal, PinsTheMarkOfAWholeMinuteAndRefusesOneThatHasPassed) {
   tick_prices(rig);
   rig.run(10s);
   const FeedTime minute = std::chrono::ceil<std::chrono::minutes>(rig.wall());
-  const auto answer = rig.read({.keys = rig.some_keys(100, kRecords), .pin = rig.terminal->pin(minute)}, 90s);
+  const auto answer = rig.read({.keys = rig.some_keys(100, kRecords), .pin = rig.pin({minute})}, 90s);
   ASSERT_TRUE(answer) << rig.pending.reason;
   EXPECT_GE(answer->time, minute);
   EXPECT_LT(answer->time, minute + 110ms);
-  EXPECT_FALSE(rig.read({.keys = {"any"}, .pin = rig.terminal->pin(minute)}, 90s));
+  EXPECT_FALSE(rig.read({.keys = {"any"}, .pin = rig.pin({minute})}, 90s));
   EXPECT_EQ(rig.pending.condition, core::Condition::kAborted);
 }
 
@@ -244,16 +226,14 @@ TEST(Terminal, RefusesAnUnknownFieldAndAReadThatCannotFit) {
 TEST(Terminal, ReadsAFieldThatWasAddedAfterItsCacheWasSaved) {
   Rig rig(loaded_store(100));
   rig.run(5s);
-  std::vector<Bytes> pieces;
-  rig.terminal->save_cache([&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+  const SavedCache cache = rig.save_cache();
   Schema later = rig.store.schema();
   ++later.version;
   later.fields.push_back({"volume", FieldType::kInt});
   later.groups.push_back({4});
   rig.store.extend_schema(later);
   rig.black_out(5s);
-  rig.power_on();
-  for (const Bytes& piece : pieces) rig.terminal->restore_cache(piece);
+  rig.restart_with(cache);
   EXPECT_TRUE(rig.read({.keys = {numbered_key(1)}, .fields = {{"volume"}}}, 30s)) << rig.pending.reason;
 }
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "format/report_codec/change_codec.h"
 #include "server/broadcast/broadcaster.h"
@@ -14,6 +15,29 @@ namespace kestrel::terminal_testing {
 
 using namespace std::chrono_literals;
 using namespace store_testing;
+
+using SavedCache = std::vector<Bytes>;
+
+/// Text that no codec can shrink.
+inline std::string noise(std::mt19937_64& random, std::size_t bytes) {
+  std::string text(bytes, ' ');
+  for (char& character : text) character = static_cast<char>(random());
+  return text;
+}
+
+/// Records with `bytes` of noise each.
+inline store::Store noisy_store(std::size_t records, std::size_t bytes) {
+  store::StoreBuilder builder(quote_schema());
+  std::mt19937_64 random(2);  // NOLINT(cert-*): tests must repeat
+  for (std::size_t number = 0; number < records; ++number) {
+    builder.add({numbered_key(number), std::int64_t{1}, Value(), noise(random, bytes)});
+  }
+  return builder.finish();
+}
+
+inline Command set_name(std::string key, std::string name) {
+  return {Command::Kind::kSet, std::move(key), {{kName, std::move(name)}}};
+}
 
 class Rig {
  public:
@@ -68,11 +92,33 @@ class Rig {
     }
   }
 
-  std::optional<core::CoreAnswer> read(core::Query query, Duration most) {
-    const core::ReadId id = terminal->open(std::move(query));
+  std::optional<core::CoreAnswer> read(const core::Query& query, Duration most) {
+    const core::ReadId id = terminal->open(query);
     std::optional<core::CoreAnswer> answer = await(id, most);
+    if (answer && query.prefix) check_scan(query, *answer);
     terminal->close(id);
     return answer;
+  }
+
+  core::PinId pin(core::PinStart start = {}) { return terminal->pin(start, now); }
+  [[nodiscard]] core::CoreStatus status() const { return terminal->status(now); }
+
+  /// Commits one version with these commands, in place of the traffic.
+  void commit_now(std::vector<Command> commands) {
+    const auto usual = std::exchange(traffic, [&] { return std::exchange(commands, {}); });
+    while (!commands.empty()) run(5ms);
+    traffic = usual;
+  }
+
+  [[nodiscard]] SavedCache save_cache() const {
+    SavedCache pieces;
+    terminal->save_cache([&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+    return pieces;
+  }
+
+  void restart_with(const SavedCache& cache) {
+    power_on();
+    for (const Bytes& piece : cache) terminal->restore_cache(piece);
   }
 
   std::vector<std::string> some_keys(std::size_t count, std::size_t below) {
@@ -98,30 +144,54 @@ class Rig {
  private:
   void commit() {
     store::Planner planner(store);
-    planner.add({.commands = traffic()});
+    const Batch batch{.commands = traffic()};
+    for (const Command& command : batch.commands)
+      replaced_[command.key].try_emplace(store.version() + 1, row_at(command.key, store.version()));
+    planner.add(batch);
     const store::Plan plan = planner.plan();
     const Commit commit{store.version() + 1,
                         wall(),
                         store.schema().version,
-                        broadcaster.wants_mark(wall()),
+                        false,
                         {},
                         report_codec::encode_changes(store.schema(), plan.changes, plan.previous)};
     Changes changes;
     report_codec::decode_changes(store.schema(), commit.changes, changes);
     broadcaster.committed(commit, changes, store.apply(changes), now);
     last_commit_ = now;
-    versions_.emplace(commit.version, std::pair(commit.mark, store));
-    if (const auto old = versions_.find(commit.version - 20); old != versions_.end() && !old->second.first)
-      versions_.erase(old);
+  }
+
+  /// Empty if the key was absent.
+  [[nodiscard]] Row row_at(const std::string& key, Version version) const {
+    if (const auto rows = replaced_.find(key); rows != replaced_.end()) {
+      if (const auto next = rows->second.upper_bound(version); next != rows->second.end()) return next->second;
+    }
+    const std::optional<RecordId> id = store.find(key);
+    return id ? store.row(*id) : Row();
+  }
+
+  void check_scan(const core::Query& query, const core::CoreAnswer& answer) const {
+    std::set<std::string> ever;
+    for (const auto& [key, rows] : replaced_) ever.insert(key);
+    for (RecordId id = 0; id < record_id(store.page_count(), 0); ++id) {
+      if (const Row row = store.row(id); !row.empty()) ever.insert(std::get<std::string>(row[kKeyField]));
+    }
+    std::vector<std::string> keys;
+    std::ranges::copy_if(ever, std::back_inserter(keys), [&](const std::string& key) {
+      return key.starts_with(query.prefix.value()) && key > query.after && !row_at(key, answer.version).empty();
+    });
+    EXPECT_EQ(answer.more, keys.size() > query.limit);
+    keys.resize(std::min(keys.size(), query.limit));
+    EXPECT_EQ(answer.keys, keys);
   }
 
   void check(const core::CoreAnswer& answer) const {
-    const store::Store& model = versions_.at(answer.version).second;
+    ASSERT_EQ(status().contradictions, 0U);
+    ASSERT_LE(answer.version, store.version());
     for (std::size_t at = 0; at < answer.keys.size(); ++at) {
-      const std::optional<RecordId> id = model.find(answer.keys[at]);
-      ASSERT_EQ(id.has_value(), answer.records[at].has_value()) << answer.keys[at];
-      if (!id) continue;
-      Row row = model.row(*id);
+      Row row = row_at(answer.keys[at], answer.version);
+      ASSERT_EQ(!row.empty(), answer.records[at].has_value()) << answer.keys[at];
+      if (row.empty()) continue;
       row.resize(answer.schema->fields.size());
       for (std::size_t field = 0; field < answer.fields.size(); ++field) {
         ASSERT_EQ(row[answer.fields[field]], answer.records[at]->at(field)) << answer.keys[at];
@@ -130,8 +200,8 @@ class Rig {
   }
 
   Instant last_commit_;
-  /// Whether each is a mark, and the records then. Marks and the latest few are kept.
-  std::map<Version, std::pair<bool, store::Store>> versions_;
+  /// For each key, the row that it had before each version that named it.
+  std::map<std::string, std::map<Version, Row>> replaced_;
 };
 
 }  // namespace kestrel::terminal_testing

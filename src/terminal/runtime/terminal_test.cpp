@@ -224,19 +224,19 @@ TEST(Terminal, AWatchSkipsAheadAndTellsOfStalenessAndRecovery) {
               testing::IsSupersetOf({TerminalEvent::Kind::kReadable, TerminalEvent::Kind::kGapOpened}));
 }
 
-TEST(Terminal, ASnapshotStaysAtItsMarkAndIsPinnedAgainAfterAnAbort) {
+TEST(Terminal, ASnapshotStaysAtItsVersionAndIsPinnedAgainAfterAnAbort) {
   TestFeed feed;
   Terminal terminal(feed.file(), feed.options());
   const std::uint64_t before = terminal.read(moving_bids(), kPatience).stamp.version;
   int runs = 0;
   terminal.with_snapshot(
       [&](const Snapshot& snapshot) {
-        if (++runs == 1) throw Aborted("as if the mark had left the air");
-        const std::uint64_t mark = snapshot.read(bids({numbered_key(0)}), kPatience).stamp.version;
-        EXPECT_GE(mark, before);
-        while (terminal.read(moving_bids(), kPatience).stamp.version < mark + 3)
+        if (++runs == 1) throw Aborted("as if its old versions had left the air");
+        const std::uint64_t pinned = snapshot.read(bids({numbered_key(0)}), kPatience).stamp.version;
+        EXPECT_GE(pinned, before);
+        while (terminal.read(moving_bids(), kPatience).stamp.version < pinned + 3)
           std::this_thread::sleep_for(10ms);
-        expect_bids_at(snapshot.read(moving_bids(), kPatience), mark);
+        expect_bids_at(snapshot.read(moving_bids(), kPatience), pinned);
       },
       kPatience);
   EXPECT_GE(runs, 2);

@@ -86,7 +86,7 @@ class TestFeed {
     committed_ = os::local_now();
     const FeedTime time = wall_at_start_ + (committed_ - started_);
     const Commit entry{version, time,
-                       1,       broadcaster_.wants_mark(time),
+                       1,       false,
                        {},      report_codec::encode_changes(store_.schema(), plan.changes)};
     broadcaster_.committed(entry, plan.changes, store_.apply(plan.changes), committed_);
   }
