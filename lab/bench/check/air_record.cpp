@@ -1,5 +1,6 @@
 #include "lab/bench/check/air_record.h"
 
+#include <boost/icl/interval_set.hpp>
 #include <numeric>
 
 #include "lab/bench/check/cycle_meter.h"
@@ -32,6 +33,7 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
   recording::read_events(
       tap_log, add_block, add_packet,
       [&](const recording::ReportAired& report) { add_report(report, carrier, findings); },
+      [&](const recording::RepairAired& repair) { repairs_.push_back(repair); },
       [&](const recording::PageAired& page) { meter.aired(page, carrier.at); },
       [&](const recording::RowsAired& rows) { meter.aired(rows, carrier.at); },
       [&](const recording::BeaconAired& beacon) {
@@ -50,21 +52,20 @@ AirRecord::Block& AirRecord::block(std::uint32_t number) {
 
 void AirRecord::add_report(const recording::ReportAired& report, const recording::BlockAired& carrier,
                            Findings& findings) {
-  std::vector<Part>& parts = reports_.try_emplace(report.version, report.parts).first->second;
-  const bool cut_alike = parts.size() == report.parts && report.part < report.parts;
-  if (!cut_alike || (!parts[report.part].blocks.empty() && parts[report.part].bytes != report.bytes)) {
+  Section& section = sections_.try_emplace({report.version, report.section}, report.size).first->second;
+  Part& part = section.parts.try_emplace({report.begin, report.end}, report.bytes).first->second;
+  if (section.size != report.size || part.bytes != report.bytes) {
     findings.broke(Promise::kNoRewind, carrier.at,
                    fmt::format("version {} aired in two forms", report.version));
     return;
   }
-  parts[report.part].bytes = report.bytes;
-  parts[report.part].blocks.push_back(carrier.block);
+  part.blocks.push_back(carrier.block);
   if (newest_.empty() || report.version > newest_.back().version) {
     newest_.push_back({report.version, carrier.at, report.stamp});
   }
 }
 
-recording::Time AirRecord::aired(std::uint64_t version) const { return receivable(version, {}); }
+recording::Time AirRecord::aired(std::uint64_t version) const { return std::max(reception(version, 0, {}).whole, reception(version, 1, {}).whole); }
 
 recording::Time AirRecord::first_seen(std::uint64_t version) const {
   const auto found = std::ranges::lower_bound(newest_, version, {}, &Sighting::version);
@@ -93,28 +94,47 @@ Losses AirRecord::losses(const std::vector<workload::Digest>& dropped) const {
   return losses;
 }
 
-bool AirRecord::survives(const Block& block, const Losses& losses) {
+bool AirRecord::keeps(const Block& block, std::uint32_t packets, const Losses& losses) {
   const auto lost = losses.find(block.aired.block);
-  return lost == losses.end() || block.packets >= block.aired.packets_needed + lost->second;
+  return lost == losses.end() || block.packets >= packets + lost->second;
 }
 
-recording::Time AirRecord::receivable(std::uint64_t version, const Losses& losses) const {
-  const auto report = reports_.find(version);
-  if (report == reports_.end()) return recording::Time::max();
-  recording::Time whole;
-  for (const Part& part : report->second) {
-    const auto first = std::ranges::find_if(
-        part.blocks, [&](std::uint32_t number) { return survives(blocks_[number], losses); });
-    if (first == part.blocks.end()) return recording::Time::max();
-    whole = std::max(whole, blocks_[*first].aired.at);
+AirRecord::Reception AirRecord::reception(std::uint64_t version, const Losses& losses) const {
+  return reception(version, 0, losses);
+}
+
+AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t section, const Losses& losses) const {
+  const auto aired = sections_.find({version, section});
+  if (aired == sections_.end()) return {.lost_bytes = UINT32_MAX};
+  std::vector<std::pair<recording::Time, std::pair<std::uint32_t, std::uint32_t>>> heard;
+  for (const auto& [span, part] : aired->second.parts) {
+    for (const std::uint32_t number : part.blocks) {
+      const Block& carrier = blocks_[number];
+      if (keeps(carrier, carrier.aired.packets_needed, losses)) heard.emplace_back(carrier.aired.at, span);
+    }
   }
-  return whole;
+  std::ranges::sort(heard);
+  boost::icl::interval_set<std::uint32_t> held;
+  for (const auto& [at, span] : heard) {
+    held.add(boost::icl::interval<std::uint32_t>::right_open(span.first, span.second));
+    if (held.size() == aired->second.size) return {.whole = at};
+  }
+  return {.lost_bytes = aired->second.size - held.size()};
+}
+
+recording::Time AirRecord::repairable(std::uint64_t version, std::uint64_t bytes, const Losses& losses) const {
+  auto repair = std::ranges::lower_bound(repairs_, first_seen(version), {}, &recording::RepairAired::at);
+  for (std::uint64_t heard = 0; repair != repairs_.end(); ++repair) {
+    if (!losses.contains(repair->block)) heard += repair->bytes;
+    if (heard >= bytes) return repair->at;
+  }
+  return recording::Time::max();
 }
 
 bool AirRecord::could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const {
   return std::ranges::any_of(blocks_, [&](const Block& block) {
     return block.aired.revalidates && block.aired.at >= from && block.aired.at <= to &&
-           survives(block, losses);
+           keeps(block, block.aired.packets_for_some, losses);
   });
 }
 

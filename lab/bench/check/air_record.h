@@ -28,8 +28,14 @@ class AirRecord {
 
   /// `dropped` holds a packet once for each time that it was dropped.
   [[nodiscard]] Losses losses(const std::vector<workload::Digest>& dropped) const;
-  /// The earliest that a terminal with these losses could have had the whole report, or Time::max().
-  [[nodiscard]] recording::Time receivable(std::uint64_t version, const Losses& losses) const;
+  /// What a terminal with these losses could have had of a version's first section.
+  struct Reception {
+    recording::Time whole = recording::Time::max();  ///< When it had all of it without repair, if ever.
+    std::uint64_t lost_bytes = 0;
+  };
+  [[nodiscard]] Reception reception(std::uint64_t version, const Losses& losses) const;
+  /// The earliest that it could have heard so many bytes of repair after a version aired, or Time::max().
+  [[nodiscard]] recording::Time repairable(std::uint64_t version, std::uint64_t bytes, const Losses& losses) const;
   /// Whether it could rebuild anything in this span that can clear a suspect item.
   [[nodiscard]] bool could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const;
 
@@ -55,16 +61,22 @@ class AirRecord {
     workload::Digest bytes = 0;
     std::vector<std::uint32_t> blocks;
   };
+  struct Section {
+    std::uint32_t size = 0;
+    std::map<std::pair<std::uint32_t, std::uint32_t>, Part> parts;  ///< By where they begin and end.
+  };
 
   Block& block(std::uint32_t number);
   void add_report(const recording::ReportAired& report, const recording::BlockAired& carrier,
                   Findings& findings);
-  [[nodiscard]] static bool survives(const Block& block, const Losses& losses);
+  [[nodiscard]] Reception reception(std::uint64_t version, std::uint32_t section, const Losses& losses) const;
+  [[nodiscard]] static bool keeps(const Block& block, std::uint32_t packets, const Losses& losses);
 
   std::uint64_t lineage_ = 0;
   std::vector<Block> blocks_;
   absl::flat_hash_map<workload::Digest, Packet> packets_;
-  std::map<std::uint64_t, std::vector<Part>> reports_;
+  std::map<std::pair<std::uint64_t, std::uint32_t>, Section> sections_;  ///< By version and number.
+  std::vector<recording::RepairAired> repairs_;
   std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
   std::uint32_t epoch_ = 0;
   std::uint64_t takeovers_ = 0;

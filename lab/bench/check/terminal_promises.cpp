@@ -30,7 +30,7 @@ class Judge {
     std::ranges::sort(answers, {}, [](const recording::Answered* answer) {
       return std::pair(made_at(*answer), answer->version);
     });
-    std::map<std::pair<recording::Purpose, std::uint32_t>, std::uint64_t> marks;
+    std::map<std::pair<recording::Purpose, std::uint32_t>, std::uint64_t> pins;
     for (const recording::Answered* answer : answers) {
       if (answer->step == recording::Step::kSecond) {
         if (marks[{answer->ask.purpose, answer->ask.id}] != answer->version)
@@ -62,13 +62,13 @@ class Judge {
     }
   }
 
-  /// A pinned snapshot is exempt: no later version, missed or not, bears on its mark.
+  /// A pinned snapshot is exempt: no later version, missed or not, bears on its own.
   void gaps(const Life& life, const recording::Answered& answer) {
     if (answer.step != recording::Step::kWhole) return;
     const recording::Time at = made_at(answer);
     const auto gap = std::ranges::upper_bound(life.gaps, at, {}, &Gap::told);
     const auto silence = std::ranges::upper_bound(life.silences, at - kLongestSilence, {}, &Spell::from);
-    if (gap != life.gaps.begin() && at < std::prev(gap)->open_until) {
+    if (gap != life.gaps.begin() && at < std::prev(gap)->open_until && !spared(*std::prev(gap), answer)) {
       broke(Promise::kNothingAfterGap, answer, "a gap was open");
     } else if (silence != life.silences.begin() && at < std::prev(silence)->to) {
       broke(Promise::kNothingAfterGap, answer, "it had been given no packet for 2 s");
@@ -83,8 +83,11 @@ class Judge {
       const auto& [step, after_gap] = life.steps[index];
       if (after_gap) continue;
       recording::Time later_heard = recording::Time::max();
+      std::uint64_t lost_bytes = 0;
       for (auto version = step.version; version > life.steps[index - 1].readable.version; --version) {
-        const recording::Time heard = evidence_.air.receivable(version, losses_);
+        const AirRecord::Reception direct = evidence_.air.reception(version, losses_);
+        lost_bytes += direct.lost_bytes;
+        const recording::Time heard = std::min(direct.whole, evidence_.air.repairable(version, std::max<std::uint64_t>(lost_bytes, 1), losses_));
         const Duration slack = evidence_.link.jitter + evidence_.link.reorder_delay + kOneDrain;
         if (heard == recording::Time::max() || heard - slack > later_heard) {
           findings_.broke(
@@ -92,12 +95,19 @@ class Judge {
               fmt::format("terminal {} missed version {} and opened no gap", terminal_.number, version));
           break;
         }
-        later_heard = std::min(later_heard, heard);
+        later_heard = std::min(later_heard, direct.whole);
       }
     }
   }
 
  private:
+  /// Prices have their own section, so a gap in the other does not bear on them.
+  [[nodiscard]] bool spared(const Gap& gap, const recording::Answered& answer) const {
+    const recording::Time at = made_at(answer);
+    return terminal_.portfolios.at(answer.ask.portfolio).shape.prices &&
+           std::ranges::any_of(gap.prices_whole, [at](const Spell& spell) { return spell.from <= at && at < spell.to; });
+  }
+
   bool revalidated(const Gap& gap, const recording::Answered& answer) {
     if (gap.repaired || gap.open.to == recording::Time::max() || answer.hints.empty() || cleared_ == &gap)
       return true;

@@ -38,6 +38,12 @@ struct LogReader {
   void operator()(const recording::GapOpened& gap) {
     after_gap = true;
     if (!in_gap()) life().gaps.push_back({{gap.at}, gap.told});
+    std::vector<Spell>& whole = life().gaps.back().prices_whole;
+    if (!whole.empty()) whole.back().to = std::min(whole.back().to, gap.told);
+  }
+  void operator()(const recording::PricesResumed& resumed) {
+    after_gap = true;
+    if (in_gap()) life().gaps.back().prices_whole.push_back({resumed.at});
   }
   void operator()(const recording::GapClosed& gap) {
     after_gap = true;

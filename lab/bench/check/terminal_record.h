@@ -17,6 +17,7 @@ struct Gap {
   bool repaired = false;
   recording::Time
       open_until;  ///< For certain. A gap that was never seen to close may have closed unrecorded.
+  std::vector<Spell> prices_whole;  ///< When only other groups lacked a version.
 };
 
 /// A read that was repeated because a gap opened. It is open until its answer.

@@ -128,6 +128,7 @@ Request Asker::followers(const Holding& holding, const Answer& answer) const {
 }
 
 void Asker::add_records(recording::Answered& answered, const Answer& answer) const {
+  answered.route = std::max(answered.route, static_cast<std::uint8_t>(answer.route));
   std::vector<std::size_t> fields;
   for (const FieldInfo& field : answer.fields) fields.push_back(layout_.index_of(field.name));
   for (const Record& record : answer.records) {

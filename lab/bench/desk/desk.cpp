@@ -21,6 +21,8 @@ recording::Event recorded(const TerminalEvent& event) {
       return recording::Readable{at, event.version};
     case TerminalEvent::Kind::kGapOpened:
       return recording::GapOpened{at, recording::now()};
+    case TerminalEvent::Kind::kFirstGroupResumed:
+      return recording::PricesResumed{at};
     case TerminalEvent::Kind::kEventsLost:
       return recording::EventsLost{};
     default:
@@ -138,8 +140,8 @@ void Desk::listen() {
       if (news.empty() && in_gap) log_.write(recording::StillInGap{asked});
       for (const TerminalEvent& event : news) {
         log_.write(recorded(event));
-        in_gap = event.kind == TerminalEvent::Kind::kGapOpened;
-        if (in_gap) start_probes();
+        if (event.kind == TerminalEvent::Kind::kGapOpened) start_probes();
+        in_gap = event.kind == TerminalEvent::Kind::kGapOpened || event.kind == TerminalEvent::Kind::kFirstGroupResumed || (in_gap && event.kind == TerminalEvent::Kind::kReadable);
       }
     }
   } catch (const Cancelled&) {

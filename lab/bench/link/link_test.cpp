@@ -39,7 +39,7 @@ TEST(RateLimit, DropsABurstThatOutrunsItsQueue) {
 TEST(Tap, ReadsABlockOfTheProductsWithDataPacketsMissing) {
   const Bytes filler(5000, 7);
   Bytes payload;
-  wire::write_frame(payload, wire::ReportFrame{300, 1, 2, filler});
+  wire::write_frame(payload, wire::ReportFrame{.version = 300, .size = 6000, .at = 1000, .bytes = filler});
   wire::write_frame(payload,
                     wire::PageFrame{.version = 300, .page = 9, .range = {"A", "C"}, .coded = filler});
   wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);

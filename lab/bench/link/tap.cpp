@@ -5,7 +5,8 @@
 namespace kestrel::lab::link {
 namespace {
 
-constexpr std::size_t kPacketHeader = 20;
+constexpr std::size_t kPacketHeader = 21;
+constexpr std::size_t kManifestEntry = 18;
 constexpr Duration kBlockLife = std::chrono::seconds(10);
 
 /// Throws std::out_of_range at the end of its bytes.
@@ -68,11 +69,20 @@ std::string rebuild(std::map<std::size_t, std::string>& shards) {
 }
 
 recording::ReportAired read_report(Cursor body) {
-  recording::ReportAired report{body.varint(), body.count(), body.count()};
+  for (int of_stream_id = 0; of_stream_id < 3; ++of_stream_id) body.varint();
+  recording::ReportAired report;
+  report.section = body.count();
+  report.version = body.varint();
+  body.varint();
+  report.size = body.count();
+  report.begin = body.count();
   const std::string_view bytes = body.sized();
+  report.end = report.begin + static_cast<std::uint32_t>(bytes.size());
   report.bytes = workload::digest_text(bytes);
-  if (report.part > 0) return report;
+  if (report.section > 0 || report.begin > 0) return report;
   Cursor commit(bytes);
+  commit.take(1);
+  commit.varint();
   commit.varint();
   report.stamp = recording::Time(Duration(commit.little_endian(8)));
   return report;
@@ -81,13 +91,14 @@ recording::ReportAired read_report(Cursor body) {
 std::string read_page(Cursor body, std::vector<recording::Event>& events) {
   body.varint();
   recording::PageAired page{.page = body.count(), .group = static_cast<std::uint32_t>(body.little_endian(1))};
-  body.take(4);
+  const bool first_slice = body.little_endian(1) == 0;
+  body.take(5);
   if (page.group == 0) {
     page.has_range = true;
     page.lower = body.sized();
     if (body.varint() == 1) page.upper = body.sized();
   }
-  events.emplace_back(page);
+  if (first_slice) events.emplace_back(page);
   return "group_" + std::to_string(page.group);
 }
 
@@ -105,7 +116,7 @@ std::string read_rows(Cursor body, std::vector<recording::Event>& events) {
 
 /// Gives the frame's use of the air.
 std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::Event>& events) {
-  enum : std::uint8_t { kReport = 1, kPage, kRows, kModel, kWindow, kHistory, kBeacon };
+  enum : std::uint8_t { kReport = 1, kPage, kRows, kModel, kWindow, kHistory, kBeacon, kRepair };
   switch (kind) {
     case kReport:
       events.emplace_back(read_report(body));
@@ -125,6 +136,8 @@ std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::E
       body.sized();
       events.emplace_back(recording::BeaconAired{Duration(body.varint())});
       return "beacon";
+    case kRepair:
+      return "repair";
     default:
       return "other";
   }
@@ -147,13 +160,16 @@ void Tap::hear(std::string_view packet, recording::Time at) {
 void Tap::take_packet(std::string_view packet, recording::Time at) {
   Cursor header(packet);
   header.take(4);
-  if (header.little_endian(1) != 1) throw std::out_of_range("another format");
+  if (header.little_endian(1) != 2) throw std::out_of_range("another format");
   header.take(4);
   const auto epoch = static_cast<std::uint32_t>(header.little_endian(4));
-  header.take(4);
+  header.take(3);
+  const bool is_repair = header.little_endian(1) == 2;
   const auto needed = static_cast<std::uint32_t>(header.little_endian(1));
-  header.take(1);
+  const std::size_t parity = header.little_endian(1);
+  const auto head = static_cast<std::uint32_t>(header.little_endian(1));
   const std::size_t index = header.little_endian(1);
+  if (is_repair) return take_repair(packet, at);
   if (index >= needed) parity_bytes_ += packet.size() + kIpAndUdpBytes;
 
   const std::string identity = std::string(packet.substr(5, 13)) + std::to_string(packet.size());
@@ -161,6 +177,7 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   OpenBlock& block = entry->second;
   if (is_new) block.number = block_count_++;
   block.last_heard = at;
+  if (index >= needed + parity) return;  // The head's own parity cannot make a block whole.
   log_.write(recording::PacketAired{workload::digest_text(packet), block.number});
   if (block.read) return;
   block.shards.emplace(index, packet.substr(kPacketHeader));
@@ -168,23 +185,31 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   const std::string bytes = rebuild(block.shards);
   block.read = true;
   block.shards.clear();
-  read_block({.block = block.number, .at = at, .packets_needed = needed, .epoch = epoch}, bytes);
+  read_block({.block = block.number, .at = at, .packets_needed = needed, .epoch = epoch, .packets_for_some = head < needed ? 1 : needed}, bytes, needed - head);
 }
 
-void Tap::read_block(recording::BlockAired block, std::string_view bytes) {
+void Tap::take_repair(std::string_view packet, recording::Time at) {
+  frame_bytes_["repair"] += packet.size() + kIpAndUdpBytes;
+  log_.write(recording::PacketAired{workload::digest_text(packet), block_count_});
+  log_.write(recording::RepairAired{block_count_++, at, static_cast<std::uint32_t>(packet.size() - kPacketHeader)});
+}
+
+void Tap::read_block(recording::BlockAired block, std::string_view bytes, std::size_t listed_shards) {
   Cursor seal(bytes);
   seal.take(64);
   block.lineage = seal.little_endian(8);
   seal.take(8);
   const std::size_t length = seal.little_endian(4);
+  seal.take(1);
   if (seal.little_endian(1) == 1) seal.take(96);
+  seal.take(listed_shards * kManifestEntry);
   std::vector<recording::Event> frames;
   for (Cursor payload(seal.take(length)); payload.more();) {
     const std::uint64_t kind = payload.little_endian(1);
     const std::string_view body = payload.sized();
     const std::string use = read_frame(kind, Cursor(body), frames);
     frame_bytes_[use] += body.size();
-    block.revalidates = block.revalidates || (use != "reports" && use != "beacon" && use != "models");
+    block.revalidates = block.revalidates || (use != "reports" && use != "beacon" && use != "models" && use != "repair");
   }
   log_.write(block);
   for (const recording::Event& frame : frames) log_.write(frame);

@@ -24,7 +24,8 @@ class Tap {
   };
 
   void take_packet(std::string_view packet, recording::Time at);
-  void read_block(recording::BlockAired block, std::string_view bytes);
+  void take_repair(std::string_view packet, recording::Time at);
+  void read_block(recording::BlockAired block, std::string_view bytes, std::size_t listed_shards);
 
   recording::EventWriter log_;
   std::map<std::string, OpenBlock, std::less<>> blocks_;  ///< By the header's bytes that they have in common.

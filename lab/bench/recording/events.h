@@ -98,6 +98,7 @@ struct Answered {
   workload::Digest digest = 0;  ///< Of every record's digest, in order.
   std::string hints;            ///< One byte of each record's digest, to name the keys that are wrong.
   Duration paused{};            ///< By the bench itself, over all tries.
+  std::uint8_t route = 0;       ///< As the library numbers them.
 
   void add(workload::Digest record) {
     digest = workload::combine(record, digest);
@@ -124,6 +125,10 @@ struct Readable {
 struct GapOpened {
   Time at;
   Time told;  ///< When the program had the event in hand.
+};
+/// In a gap: only the other groups still lack a version, until the next GapOpened.
+struct PricesResumed {
+  Time at;
 };
 struct GapClosed {
   Time at;
@@ -192,14 +197,23 @@ struct BlockAired {
   std::uint64_t lineage = 0;
   std::uint32_t epoch = 0;
   bool revalidates = false;  ///< It carries pages, rows, windows or history.
+  std::uint32_t packets_for_some = 0;  ///< With fewer, none of its frames can be vouched for.
+};
+/// A packet that is no block: one equation over the reports before it.
+struct RepairAired {
+  std::uint32_t block = 0;
+  Time at;
+  std::uint32_t bytes = 0;
 };
 // These four are the frames of the last block.
 struct ReportAired {
   std::uint64_t version = 0;
-  std::uint32_t part = 0;
-  std::uint32_t parts = 1;
+  std::uint32_t section = 0;
+  std::uint32_t size = 0;  ///< Of the section, of which this part lies from `begin` to `end`.
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
   workload::Digest bytes = 0;
-  Time stamp;  ///< The feed's own time for the version. Only in the first part.
+  Time stamp;  ///< The feed's own time for the version. Only in the first section's first part.
 };
 struct PageAired {
   std::uint32_t page = 0;
@@ -231,6 +245,6 @@ using Event = std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Po
                            Answered, PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost,
                            PacketsDropped, SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack,
                            PacketAired, BlockAired, ReportAired, PageAired, BeaconAired, AirTotals,
-                           ServersBack, RowsAired, StillInGap, ProbeBegan>;
+                           ServersBack, RowsAired, StillInGap, ProbeBegan, PricesResumed, RepairAired>;
 
 }  // namespace kestrel::lab::recording
