@@ -33,7 +33,7 @@ class Judge {
     std::map<std::pair<recording::Purpose, std::uint32_t>, std::uint64_t> pins;
     for (const recording::Answered* answer : answers) {
       if (answer->step == recording::Step::kSecond) {
-        if (marks[{answer->ask.purpose, answer->ask.id}] != answer->version)
+        if (pins[{answer->ask.purpose, answer->ask.id}] != answer->version)
           broke(Promise::kOneVersion, *answer, "its pin moved");
         continue;
       }
@@ -47,7 +47,7 @@ class Judge {
         floors.emplace_back(from, answer->version);
       }
       if (answer->step == recording::Step::kFirst)
-        marks[{answer->ask.purpose, answer->ask.id}] = answer->version;
+        pins[{answer->ask.purpose, answer->ask.id}] = answer->version;
     }
   }
 

@@ -28,7 +28,9 @@ class WaitFigures {
   Histogram ages_;
   std::uint64_t from_old_versions_ = 0;
   std::uint64_t pins_aborted_ = 0;
-\1  std::array<std::uint64_t, 3> pins_by_route_{};\n  std::uint64_t interrupted_ = 0;
+  std::uint64_t pins_finished_ = 0;
+  std::array<std::uint64_t, 3> pins_by_route_{};
+  std::uint64_t interrupted_ = 0;
 };
 
 }  // namespace kestrel::lab::check
