@@ -19,11 +19,14 @@ void check_shape(const core::Query& query, const core::CoreAnswer& answer, const
   std::vector<std::string> all;
   for (const Field& field : fields) all.push_back(field.name);
   require(given == query.fields.value_or(all), "P2: the fields are not those asked for");
-  const auto keys =
-      query.prefix ? chronicle.keys_with(*query.prefix, query.limit, answer.version) : query.keys;
+  auto keys =
+      query.prefix ? chronicle.keys_with(*query.prefix, query.after, query.limit + 1, answer.version) : query.keys;
+  const bool more = query.prefix && keys.size() > query.limit;
+  if (more) keys.pop_back();
   require(answer.keys == keys && answer.records.size() == keys.size(),
           "P2: {} keys at version {}, and not the {} right ones", answer.keys.size(), answer.version,
           keys.size());
+  require(answer.more == more, "P2: the prefix is wrongly said to have {} keys", more ? "no more" : "more");
 }
 
 void check_values(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle) {
@@ -52,29 +55,33 @@ void Auditor::started(const core::Remembered& remembered) {
   tap_ = Tap(remembered.key_serial);
   pins_.clear();
   settled_lineage_ = 1;
-  gap_open_ = false;
+  gap_open_ = {};
 }
 
 void Auditor::told(const core::CoreEvent& event) {
-  gap_open_ = event.kind == core::CoreEvent::Kind::kGapOpened;
+  gap_open_[kFirstSection] = event.kind == core::CoreEvent::Kind::kGapOpened;
+  gap_open_[kOtherSection] = gap_open_[kFirstSection] || event.kind == core::CoreEvent::Kind::kFirstGroupResumed;
   if (event.kind != core::CoreEvent::Kind::kNewLineage) return;
   // A terminal also starts afresh when signed data contradicts itself, which would hide a bug at either end.
   require(std::exchange(settled_lineage_, settled_lineage_ + 1) < tap_.lineage(),
           "the cache was dropped without a new lineage");
 }
 
-void Auditor::pinned(core::PinId pin, std::optional<FeedTime> time) {
-  pins_[pin] = {floor_, time.value_or(FeedTime{})};
+void Auditor::pinned(core::PinId pin, const core::PinStart& start) {
+  pins_[pin] = {start, floor_, {tap_.lineage(), tap_.newest_report()}};
 }
 
 void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Time now) {
   const auto found = truth_.find(answer.lineage);
   require(found != truth_.end() && answer.version <= found->second.head() &&
-              answer.time == found->second.moment(answer.version).time,
+              answer.time == found->second.time(answer.version),
           "P2: version {} of lineage {} was not committed at that time", answer.version, answer.lineage);
   check_shape(query, answer, found->second);
   check_values(query, answer, found->second);
-  check_order(query, answer, found->second);
+  const Position position{answer.lineage, answer.version};
+  if (query.pin) check_pin(pins_.at(*query.pin), answer, found->second, now);
+  require(query.pin || position >= floor_, "P3: version {} after version {}", answer.version, floor_.second);
+  floor_ = std::max(floor_, position);
   check_age(answer, now);
   require(answer.lineage >= tap_.lineage(), "P3: an answer from lineage {} after a later one was heard",
           answer.lineage);
@@ -82,20 +89,19 @@ void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Ti
   settled_lineage_ = answer.lineage;
 }
 
-void Auditor::check_order(const core::Query& query, const core::CoreAnswer& answer,
-                          const Chronicle& chronicle) {
+void Auditor::check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicle& chronicle, Time now) const {
   const Position position{answer.lineage, answer.version};
-  if (!query.pin) {
-    require(position >= floor_, "P3: version {} after version {}", answer.version, floor_.second);
+  require(position >= pin.floor, "P3: version {} was pinned after version {}", answer.version, pin.floor.second);
+  require(pin.taken.value_or(position) == position, "P2: a pin moved to version {}", answer.version);
+  if (pin.start.time) {
+    require(answer.time >= *pin.start.time && chronicle.time(answer.version - 1) < *pin.start.time,
+            "P2: version {} is not the first at its pin's time", answer.version);
   } else {
-    Pin& pin = pins_.at(*query.pin);
-    require(chronicle.moment(answer.version).mark, "P2: pinned version {} is no mark", answer.version);
-    require(position >= pin.floor && answer.time >= pin.not_before, "P3: mark {} is too early for its pin",
-            answer.version);
-    require(pin.mark.value_or(position) == position, "P2: a pin moved to version {}", answer.version);
-    pin.mark = position;
+    require(position >= pin.newest_heard, "P5: version {} was pinned after report {} was heard", answer.version,
+            pin.newest_heard.second);
   }
-  floor_ = std::max(floor_, position);
+  if (pin.start.with_first_answer && !pin.taken) check_gap(answer, now);
+  pin.taken = position;
 }
 
 void Auditor::check_age(const core::CoreAnswer& answer, Time now) const {
@@ -108,7 +114,10 @@ void Auditor::check_age(const core::CoreAnswer& answer, Time now) const {
 }
 
 void Auditor::check_gap(const core::CoreAnswer& answer, Time now) const {
-  require(!gap_open_, "P5: an answer during a gap that the terminal announced");
+  const Layout layout(*answer.schema);
+  for (const FieldIndex field : answer.fields)
+    require(!gap_open_[section_of(layout.group_of(field))], "P5: field {} is served during a gap in its group", field);
+  require(!gap_open_[kFirstSection], "P5: an answer during a gap that the terminal announced");
   require(answer.version >= tap_.newest_report(), "P5: an answer at version {} after report {} was heard",
           answer.version, tap_.newest_report());
   require(now - tap_.last_block() <= kLongestUnnoticedSilence, "P5: an answer after {:.3f} s of silence",

@@ -17,19 +17,20 @@ class Auditor {
   void received(ByteView datagram, Time arrival) { tap_.hear(datagram, arrival); }
   void advance(Time now) { tap_.advance(now); }
   void told(const core::CoreEvent& event);
-  void pinned(core::PinId pin, std::optional<FeedTime> time);
+  void pinned(core::PinId pin, const core::PinStart& start);
 
   void check(const core::Query& query, const core::CoreAnswer& answer, Time now);
 
  private:
   using Position = std::pair<Lineage, Version>;
   struct Pin {
+    core::PinStart start;
     Position floor;
-    FeedTime not_before;
-    std::optional<Position> mark;
+    Position newest_heard;
+    std::optional<Position> taken;
   };
 
-  void check_order(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle);
+  void check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicle& chronicle, Time now) const;
   void check_age(const core::CoreAnswer& answer, Time now) const;
   void check_gap(const core::CoreAnswer& answer, Time now) const;
 
@@ -39,7 +40,7 @@ class Auditor {
   Position floor_;
   std::map<core::PinId, Pin> pins_;
   Lineage settled_lineage_ = 1;  ///< The least that the cache can belong to.
-  bool gap_open_ = false;
+  BySection<bool> gap_open_{};
 };
 
 }  // namespace kestrel::lab::simulate

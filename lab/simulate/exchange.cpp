@@ -109,7 +109,6 @@ void Exchange::commit(SimulatedServer& server, Time now) {
   Chronicle& history = truth_.rbegin()->second;
   sequencer::Entry entry{.schema = std::exchange(next_schema_, std::nullopt),
                          .commit = {.version = history.head() + 1, .time = kBeginning + now + 1ns}};
-  entry.commit.mark = server.broadcaster().wants_mark(entry.commit.time);
   Batch batch = publishers_(history);
   store::Planner planner(server.store());
   planner.add(batch);
@@ -121,12 +120,12 @@ void Exchange::commit(SimulatedServer& server, Time now) {
   }
   if (entry.schema) history.extend_schema(*entry.schema);
   entry.commit.schema_version = history.schema().version;
-  history.commit(batch, {entry.commit.time, entry.commit.mark});
+  history.commit(batch, entry.commit.time);
   server.apply(log_[history.head()] = std::move(entry), now);
 
   last_sign_of_life_ = now;
   next_commit_ = now + server.broadcaster().report_interval();
-  if (kBeginning + now - history.moment(checkpoints_.back().version()).time < kCheckpointInterval) return;
+  if (kBeginning + now - history.time(checkpoints_.back().version()) < kCheckpointInterval) return;
   checkpoints_.push_back(server.store());
   if (checkpoints_.size() > 2) checkpoints_.pop_front();
 }
@@ -156,10 +155,11 @@ void Exchange::listen(const std::vector<Bytes>& air, Time now) {
       }
     }
   }
+  tap_.advance(now);
   for (; tap_.lineage() == lineage() && tap_.has_report(heard_ + 1); ++heard_) last_hearing_ = now;
   if (heard_ == chronicle().head()) return;
   // Admission allows for one takeover. Past that the promise rests on the acknowledgement, which waits.
-  const Time committed = chronicle().moment(heard_ + 1).time - kBeginning;
+  const Time committed = chronicle().time(heard_ + 1) - kBeginning;
   const bool excused = takeovers_.size() > 1 && takeovers_[takeovers_.size() - 2] > committed;
   require(now - (excused ? takeovers_.back() : committed) <= kOnAirDeadline,
           "P1: version {} is not on air after 10 s", heard_ + 1);

@@ -39,6 +39,7 @@ class WarmTerminal : public testing::Test, public Story {
 TEST_F(WarmTerminal, ServesNothingUntilEveryMissedVersionIsCovered) {
   const Version base = head();
   fate = [&](const wire::Frame& frame) -> std::optional<Duration> {
+    if (std::holds_alternative<wire::RepairFrame>(frame)) return kLost;
     if (report_version(frame) == base + 4) return 800ms;
     return report_version(frame) == base + 3 ? 300ms : 0ms;
   };
@@ -109,7 +110,7 @@ TEST_F(WarmTerminal, NoticesTheLossOfTheLastUpdateBeforeAQuietSpell) {
   const std::size_t place = listed_key();
   const Version last = head() + 1;
   next_batch.commands.push_back({Command::Kind::kDelete, query.keys[place]});
-  fate = [&](const wire::Frame& frame) { return report_version(frame) == last ? kLost : kOnTime; };
+  fate = [&](const wire::Frame& frame) { return report_version(frame) == last || std::holds_alternative<wire::RepairFrame>(frame) ? kLost : kOnTime; };
   run_until_heard(last + 1);
   EXPECT_EQ(condition(), core::Condition::kGap);
   EXPECT_FALSE(await_answer(15s).records[place]);
@@ -250,7 +251,7 @@ TEST_F(WarmTerminal, NeverMixesHistoriesAcrossARestore) {
 }
 
 TEST_F(WarmTerminal, APinnedSnapshotEndsWithItsLineage) {
-  query.pin = desk.pin(std::nullopt);
+  query.pin = desk.pin({}, now);
   reopen();
   await_answer(15s);
   exchange.restore(now + 1s);
@@ -262,9 +263,9 @@ TEST_F(WarmTerminal, APinnedSnapshotEndsWithItsLineage) {
 TEST_F(WarmTerminal, KeepsItsCacheWhenOldVersionsNameAFieldThatItHasNotHeardOf) {
   updates_per_version = 0;
   const std::string key = query.keys[listed_key()];
-  query.pin = desk.pin(std::nullopt);
+  query.pin = desk.pin({}, now);
   reopen();
-  const Version mark = await_answer(15s).version;
+  const Version pinned = await_answer(15s).version;
   const Time history_returns = now + 1500ms;
   fate = [&](const wire::Frame& frame) {
     const bool withheld = std::holds_alternative<wire::HistoryFrame>(frame) && now < history_returns;
@@ -279,7 +280,7 @@ TEST_F(WarmTerminal, KeepsItsCacheWhenOldVersionsNameAFieldThatItHasNotHeardOf) 
   next_batch.commands.push_back({.key = key, .fields = {{wider.fields.size() - 1, 1}}});
   run(3s);
   fate = nullptr;
-  EXPECT_EQ(await_answer(5s).version, mark);
+  EXPECT_EQ(await_answer(5s).version, pinned);
 }
 
 TEST_F(ColdTerminal, ShowsItsProgressAndTheExpectedWait) {

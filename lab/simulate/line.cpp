@@ -5,7 +5,7 @@
 namespace kestrel::lab::simulate {
 
 Weather Weather::draw(Dice& dice) {
-  return {.loss = dice.pick({0.0, 0.01, 0.01, 0.05, 0.15}),
+  return {.loss = dice.pick({0.0, 0.01, 0.01, 0.05, 0.1, 0.15}),
           .burst_loss = dice.maybe(0.003, 0.1),
           .burst_length = dice.span(2ms, 400ms),
           .reordered = dice.maybe(0.001, 0.2),

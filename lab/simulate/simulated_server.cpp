@@ -17,9 +17,11 @@ void SimulatedServer::apply(const sequencer::Entry& entry, Time now) {
 }
 
 void SimulatedServer::poll(Time now, std::vector<Bytes>& datagrams) {
-  if (!jobs_.empty() && dice_.chance(0.2)) {
-    jobs_.front()();
-    jobs_.pop_front();
+  // As with several threads, a job may overtake an earlier one.
+  for (std::size_t left = dice_.chance(0.5) ? dice_.below(2 * jobs_.size() + 1) : 0; left > 0 && !jobs_.empty(); --left) {
+    const auto job = jobs_.begin() + static_cast<std::ptrdiff_t>(dice_.count(1, jobs_.size()) - 1);
+    (*job)();
+    jobs_.erase(job);
   }
   if (clock(now) >= broadcaster_.next_poll() || dice_.chance(0.5)) broadcaster_.poll(clock(now), datagrams);
 }

@@ -24,6 +24,8 @@ void SimulatedTerminal::advance(Time now) {
   core_->advance(local(now));
   auditor_.advance(now);
   pass_on_events();
+  const std::size_t used = status(now).cache_bytes;
+  require(used <= settings_.cache_bytes, "a cache of {} bytes holds {}", settings_.cache_bytes, used);
   if (writing_ && now >= writing_->first) {
     written_.push_back(writing_->second);
     core_->saved(written_.back());
@@ -53,9 +55,9 @@ void SimulatedTerminal::close(core::ReadId read) {
   reads_.erase(read);
 }
 
-core::PinId SimulatedTerminal::pin(std::optional<FeedTime> time) {
-  const core::PinId id = core_->pin(time);
-  auditor_.pinned(id, time);
+core::PinId SimulatedTerminal::pin(const core::PinStart& start, Time now) {
+  const core::PinId id = core_->pin(start, local(now));
+  auditor_.pinned(id, start);
   return id;
 }
 

@@ -22,14 +22,14 @@ class SimulatedTerminal {
                     const TerminalClocks& desk_clocks, Time now);
 
   void receive(ByteView datagram, Time arrival);
-  /// Runs the timers and the disk, whose writes take a while.
+  /// Runs the timers and the disk, whose writes take a while. Throws Violation if the cache is overrun.
   void advance(Time now);
 
   core::ReadId open(const core::Query& query);
   /// Every answer is audited.
   core::Outcome ask(core::ReadId read, Time now);
   void close(core::ReadId read);
-  core::PinId pin(std::optional<FeedTime> time);
+  core::PinId pin(const core::PinStart& start, Time now);
 
   void save_cache();
   /// Loses every read and pin, and a write that was under way. The last saved cache is restored, if any.

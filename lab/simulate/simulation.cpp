@@ -171,9 +171,9 @@ class Run {
         waiting = {unfinished->pinned, fmt::format("terminal {} is {}", index, unfinished->description)};
       }
       if (hopeless && (!waiting || waiting->pinned)) return hopeless;
-      // A pin may wait a minute for its mark, and may have to start again once.
+      // A pin may wait for its time, and may have to start again.
       cycle = std::max(cycle, exchange_.tap().cycle());
-      if (!waiting || now_ - start > 130s + 6 * std::min<Duration>(cycle, 200s)) return waiting;
+      if (!waiting || now_ - start > 60s + 6 * std::min<Duration>(cycle, 200s)) return waiting;
     }
   }
 

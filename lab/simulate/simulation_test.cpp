@@ -28,7 +28,7 @@ class Audit : public testing::Test {
     for (std::int64_t version = 1; version <= 3; ++version) {
       chronicle.commit(
           {.commands = {{.key = "A", .fields = {{1, version}}}, {.key = "B", .fields = {{1, version}}}}},
-          {kBeginning + version * 100ms});
+          kBeginning + version * 100ms);
     }
     hear(wire::BeaconFrame{.schema = *schema, .cycle = 5s});
   }
@@ -79,7 +79,7 @@ TEST_F(Audit, CatchesAStaleAnswer) { expect_caught(answer_at(3), 11s, "P4"); }
 
 TEST_F(Audit, CatchesAnAnswerInAGap) {
   expect_caught(answer_at(1), 2s, "P5");
-  hear(wire::ReportFrame{.version = 3});
+  for (const Section section : kSections) hear(wire::ReportFrame{.section = section, .version = 3, .size = 1, .bytes = as_bytes("x")});
   expect_caught(answer_at(1), 300ms, "P5");
 }
 

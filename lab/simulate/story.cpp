@@ -50,18 +50,20 @@ void Story::step() {
 
 void Story::carry(const Bytes& datagram) {
   const auto block = tap_.hear(datagram, now);
+  taken_apart_ = taken_apart_ || fate;
+  // Keeps pace with the sender's block numbers, so that none is used twice. Repair depends on its epoch.
+  if (block && !taken_apart_) encoder_.encode(block->label, {}, 0);
   if (deaf) return;
-  if (!fate) in_flight.emplace(now, datagram);
-  if (!fate || !block) return;
-  wire::BlockLabel label = block->label;
-  label.epoch += 1000;  // Keeps these blocks' ids apart from the sender's own.
+  const wire::Channel channel = wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
+  if (!taken_apart_ || channel == wire::Channel::kRepair) in_flight.emplace(now, datagram);
+  if (!taken_apart_ || !block) return;
   for (Reader payload(block->payload); !payload.done();) {
     const auto frame = wire::read_frame(payload);
-    const auto delay = frame ? fate(*frame) : std::nullopt;
+    const auto delay = frame && fate ? fate(*frame) : 0s;
     if (!frame || !delay) continue;
     Bytes alone;
     wire::write_frame(alone, *frame);
-    for (Bytes& packet : encoder_.encode(label, alone, 0)) in_flight.emplace(now + *delay, std::move(packet));
+    for (Bytes& packet : encoder_.encode(block->label, alone, 0)) in_flight.emplace(now + *delay, std::move(packet));
   }
 }
 

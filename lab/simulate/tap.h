@@ -18,10 +18,10 @@ class Tap {
 
   std::optional<wire::Block> hear(ByteView datagram, Time now);
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
-  void advance(Time now) { receiver_.expire(Instant(now)); }
+  void advance(Time now);
 
   [[nodiscard]] Lineage lineage() const { return lineage_; }
-  /// Whether every part of this version's report has come, in the highest lineage heard.
+  /// Whether every part of this version's report has come, in the highest lineage heard. Repair is left out.
   [[nodiscard]] bool has_report(Version version) const { return whole_.contains(version); }
   /// Of those that came after a beacon. Without a schema a terminal makes nothing of a report.
   [[nodiscard]] Version newest_report() const { return newest_report_; }
@@ -33,11 +33,20 @@ class Tap {
   [[nodiscard]] std::int64_t page_lag() const { return page_lag_; }
 
  private:
+  /// The parts of one section of a report that have come.
+  struct Parts {
+    std::set<std::uint32_t> starts;
+    std::size_t bytes = 0;
+    bool whole = false;
+  };
+
+  void note(const wire::Block& block, Time arrival);
   void note(const wire::Frame& frame);
+  void note(const wire::ReportFrame& report);
 
   wire::BlockReceiver receiver_;
   Lineage lineage_ = 0;
-  std::map<Version, std::set<std::uint32_t>> parts_;
+  std::map<Version, BySection<Parts>> parts_;
   std::set<Version> whole_;
   Time last_block_{};
   Version newest_report_ = 0;

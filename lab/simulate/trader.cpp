@@ -6,6 +6,7 @@ namespace {
 constexpr std::size_t kMostErrands = 5;
 
 constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix answers", "pinned answers"};
+constexpr std::array<const char*, 3> kRouteNames{"pinned answers from held pages", "pinned answers from the ring", "pinned answers from history"};
 
 }  // namespace
 
@@ -13,7 +14,7 @@ void Trader::browse(const Schema& schema, Time now, Duration step) {
   if (!dice_.happens(step, 1500ms)) return;
   if (errands_.size() < kMostErrands) {
     errands_.push_back(
-        plan(dice_.pick({Kind::kDeclared, Kind::kDeclared, Kind::kPrefix, Kind::kPinned}), schema, now));
+        plan(dice_.pick({Kind::kDeclared, Kind::kDeclared, Kind::kPrefix, Kind::kPinned, Kind::kPinned}), schema, now));
   } else if (dice_.chance(0.2)) {
     errands_.front().steps = 0;  // Gives up, in whatever state the read is.
   }
@@ -21,25 +22,31 @@ void Trader::browse(const Schema& schema, Time now, Duration step) {
 
 Trader::Errand Trader::plan(Kind kind, const Schema& schema, Time now) {
   Errand errand{.kind = kind, .query = draw_query(kind, schema), .steps = dice_.count(1, 60)};
-  if (kind == Kind::kPrefix && desk_.settings().cache_bytes >= kAmpleCacheBytes && dice_.chance(0.4)) {
+  if (kind != Kind::kDeclared && desk_.settings().cache_bytes >= kAmpleCacheBytes && dice_.chance(0.4)) {
     // The whole feed, so that no wrong page can lie unseen.
-    return {.kind = kind, .query = {.prefix = "", .limit = 30'000}};
+    errand = {.kind = kind, .query = {.prefix = "", .limit = 30'000}};
   }
   if (kind != Kind::kPinned) return errand;
   errand.steps = 2 + dice_.below(3);
-  errand.query.pin =
-      desk_.pin(dice_.chance(0.3) ? std::optional(kBeginning + now + dice_.up_to(10s) - 3s) : std::nullopt);
+  errand.query.pin = desk_.pin(draw_start(now), now);
+  if (!insisting_ && dice_.chance(0.3)) errand.next_ask = now + dice_.span(10ms, 10s);
   return errand;
+}
+
+core::PinStart Trader::draw_start(Time now) {
+  if (dice_.chance(0.3)) return {.time = kBeginning + now + dice_.up_to(10s) - 3s};
+  return {.with_first_answer = dice_.chance(0.3)};
 }
 
 core::Query Trader::draw_query(Kind kind, const Schema& schema) {
   // Small enough that no cache may refuse all the errands together.
   const std::size_t most =
       std::clamp<std::size_t>(desk_.settings().cache_bytes / 40 / (traffic_.record_bytes() + 600), 1, 300);
-  core::Query query{.limit = dice_.count(1, most)};
+  core::Query query{.limit = dice_.count(1, most), .watch = kind != Kind::kPinned && dice_.chance(0.3)};
   const std::size_t first = traffic_.any_number(dice_);
-  if (kind == Kind::kPrefix) {
+  if (kind == Kind::kPrefix || (kind == Kind::kPinned && dice_.chance(0.4))) {
     query.prefix = traffic_.key(first).substr(0, dice_.below(9));
+    if (dice_.chance(0.3)) query.after = traffic_.key(first);
   } else {
     const bool neighbours = dice_.chance(0.3);
     for (std::size_t index = 0; index < query.limit; ++index) {
@@ -74,12 +81,13 @@ bool Trader::pursue(Errand& errand, Time now) {
   if (const auto* pending = std::get_if<core::Pending>(&outcome))
     return !accept_failure(errand, *pending, now);
   ++tally_[kAnswerNames.at(static_cast<std::size_t>(errand.kind))];
+  if (errand.query.pin) ++tally_[kRouteNames.at(static_cast<std::size_t>(std::get<core::CoreAnswer>(outcome).route))];
   if (errand.kind == Kind::kPinned && dice_.chance(0.8)) {
     desk_.close(*std::exchange(errand.read, std::nullopt));
     const auto pin = errand.query.pin;
     errand.query = draw_query(errand.kind, traffic_.first_schema());
     errand.query.pin = pin;
-    if (!insisting_) errand.next_ask += dice_.span(10ms, 5s);
+    if (!insisting_) errand.next_ask += dice_.span(10ms, 15s);
   }
   return --errand.steps > 0;
 }

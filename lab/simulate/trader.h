@@ -1,4 +1,4 @@
-// Asks one desk for random reads: declared, by prefix and pinned.
+// Asks one desk for random reads: by key and by prefix, pinned or not.
 #pragma once
 
 #include <list>
@@ -49,6 +49,7 @@ class Trader {
   };
 
   Errand plan(Kind kind, const Schema& schema, Time now);
+  core::PinStart draw_start(Time now);
   core::Query draw_query(Kind kind, const Schema& schema);
   /// Gives whether the errand goes on.
   bool pursue(Errand& errand, Time now);

@@ -3,12 +3,12 @@
 namespace kestrel::lab::simulate {
 
 Chronicle::Chronicle(Schema schema, const std::vector<Row>& rows)
-    : schema_(std::move(schema)), moments_{{kBeginning}} {
+    : schema_(std::move(schema)), times_{kBeginning} {
   for (const Row& row : rows) rows_[std::get<std::string>(row[kKeyField])][0] = row;
 }
 
-void Chronicle::commit(const Batch& batch, const Moment& moment) {
-  moments_.push_back(moment);
+void Chronicle::commit(const Batch& batch, FeedTime time) {
+  times_.push_back(time);
   for (const Command& command : batch.commands) {
     Row next;
     if (command.kind == Command::Kind::kSet) {
@@ -23,7 +23,7 @@ void Chronicle::commit(const Batch& batch, const Moment& moment) {
 
 void Chronicle::rewind(Version version, Schema schema) {
   schema_ = std::move(schema);
-  moments_.resize(version + 1);
+  times_.resize(version + 1);
   for (auto& [key, versions] : rows_) versions.erase(versions.upper_bound(version), versions.end());
 }
 
@@ -35,12 +35,12 @@ const Row& Chronicle::row(const std::string& key, Version version) const {
   return later == found->second.begin() ? absent : std::prev(later)->second;
 }
 
-std::vector<std::string> Chronicle::keys_with(const std::string& prefix, std::size_t limit,
+std::vector<std::string> Chronicle::keys_with(const std::string& prefix, const std::string& after, std::size_t limit,
                                               Version version) const {
   std::vector<std::string> keys;
   for (auto entry = rows_.lower_bound(prefix); entry != rows_.end() && entry->first.starts_with(prefix);
        ++entry) {
-    if (keys.size() < limit && !row(entry->first, version).empty()) keys.push_back(entry->first);
+    if (keys.size() < limit && entry->first > after && !row(entry->first, version).empty()) keys.push_back(entry->first);
   }
   return keys;
 }

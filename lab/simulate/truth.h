@@ -11,30 +11,25 @@ namespace kestrel::lab::simulate {
 
 class Chronicle {
  public:
-  struct Moment {
-    FeedTime time;
-    bool mark = false;
-  };
-
   Chronicle(Schema schema, const std::vector<Row>& rows);
 
   /// Takes sets and deletes.
-  void commit(const Batch& batch, const Moment& moment);
+  void commit(const Batch& batch, FeedTime time);
   void extend_schema(Schema schema) { schema_ = std::move(schema); }
   /// Forgets all that came after `version`.
   void rewind(Version version, Schema schema);
 
   [[nodiscard]] const Schema& schema() const { return schema_; }
-  [[nodiscard]] Version head() const { return moments_.size() - 1; }
-  [[nodiscard]] const Moment& moment(Version version) const { return moments_.at(version); }
+  [[nodiscard]] Version head() const { return times_.size() - 1; }
+  [[nodiscard]] FeedTime time(Version version) const { return times_.at(version); }
   /// Empty if the key is absent.
   [[nodiscard]] const Row& row(const std::string& key, Version version) const;
-  [[nodiscard]] std::vector<std::string> keys_with(const std::string& prefix, std::size_t limit,
+  [[nodiscard]] std::vector<std::string> keys_with(const std::string& prefix, const std::string& after, std::size_t limit,
                                                    Version version) const;
 
  private:
   Schema schema_;
-  std::vector<Moment> moments_;
+  std::vector<FeedTime> times_;
   std::map<std::string, std::map<Version, Row>> rows_;
 };
 
