@@ -20,7 +20,6 @@ struct Stretch {
 struct Gap {
   Stretch open;
   bool abandoned = false;
-  Version stuck_at = 0;  ///< In the model: the terminal's version when it opened.
 
   /// Shorter ones come when a report is overtaken by the next.
   [[nodiscard]] bool is_long() const { return open.end - open.start > std::chrono::milliseconds(100); }

@@ -2,13 +2,8 @@
 
 #include <algorithm>
 
-#include "base/record/commit.h"
-
 namespace kestrel::lab::crowd {
 namespace {
-
-/// A page that a stalled sender has held up for this long finds the reports that followed it gone.
-constexpr Duration kLatestUsablePage = std::chrono::milliseconds(2500);
 
 /// Files one frame in the map.
 struct Filing {
@@ -16,32 +11,28 @@ struct Filing {
   std::uint32_t block;
   Duration at;
   bool warming;
+  std::uint8_t first_shard;
+  std::uint8_t last_shard;
 
-  void add(PageNumber page, GroupIndex group, const AirMap::Chance& chance) const {
+  void add(PageNumber page, GroupIndex group, Version version, Version unchanged_since) const {
     if (group >= map.chances.size()) map.chances.resize(group + 1U);
     if (page >= map.chances[group].size()) map.chances[group].resize(page + 1U);
-    map.chances[group][page].push_back(chance);
+    map.chances[group][page].push_back({block, version, unchanged_since, first_shard, last_shard});
   }
 
   void operator()(const wire::ReportFrame& report) const {
-    map.blocks[block].news.emplace_back(wire::ReportFrame{report.version, report.part, report.parts});
     const Version newest = map.newest_aired.empty() ? 0 : map.newest_aired.back().second;
-    if (report.part + 1 == report.parts && report.version > newest)
+    if (report.section == kSections.back() && report.ends_report() && report.version > newest)
       map.newest_aired.emplace_back(at, report.version);
-    if (report.parts > 1) return;
-    Reader in(report.bytes);
-    map.first_packets_time = std::max(map.first_packets_time, read_commit(in).time - at);
   }
   void operator()(const wire::BeaconFrame& beacon) const {
-    map.blocks[block].news.emplace_back(std::make_unique<const wire::BeaconFrame>(beacon));
+    map.first_packets_time = std::max(map.first_packets_time, beacon.latest - at);
     map.disks[at] = beacon.disks;
     if (warming) map.beacon = beacon;
   }
   void operator()(const wire::PageFrame& page) const {
-    const auto aired =
-        std::ranges::lower_bound(map.newest_aired, page.version, {}, &std::pair<Duration, Version>::second);
-    if (aired == map.newest_aired.end() || at - aired->first < kLatestUsablePage)
-      add(page.page, page.group, {block, page.version});
+    if (page.first_slot == 0 && page.end_slot == kSlotsPerPage)
+      add(page.page, page.group, page.version, AirMap::Chance::kWholePage);
     if (page.group != kKeyGroup) return;
     auto& pages = map.pages_by_lower_key;
     if (warming || pages.contains(page.range.lower)) pages[page.range.lower] = page.page;
@@ -50,7 +41,7 @@ struct Filing {
   }
   void operator()(const wire::WindowFrame& window) const {
     for (PageNumber page = window.first_page; const std::uint8_t span : window.spans)
-      add(page++, window.group, {block, window.version, window.span_starts.at(span)});
+      add(page++, window.group, window.version, window.span_starts.at(span));
   }
   void operator()(const auto& /*other*/) const {}
 };
@@ -64,13 +55,16 @@ class Mapper {
     auto parsed = wire::read_packet(datagram);
     auto* packet = std::get_if<wire::AirPacket>(&parsed);
     if (packet == nullptr || packet->feed_tag != wire::feed_tag(feed_)) return;
-    packet->shard = {};
-    const auto [place, is_new] = places_.try_emplace(packet->block, map_.blocks.size());
+    const ByteView shard = std::exchange(packet->shard, {});
+    const auto [place, is_new] = map_.places.try_emplace(packet->block, map_.blocks.size());
     if (is_new) map_.blocks.push_back({*packet});
     map_.packets.push_back({place->second, packet->index});
     map_.arrivals.push_back(at);
     map_.digests.push_back(workload::digest_text(as_text(datagram)));
-    if (const auto block = receiver_.receive(datagram, Instant(at))) file(*block, place->second, at);
+    const wire::Received received = receiver_.receive(datagram, Instant(at));
+    if (const auto* block = std::get_if<wire::Block>(&received)) file(*block, place->second, shard.size(), at);
+    if (is_new && std::holds_alternative<wire::RepairPacket>(received))
+      map_.blocks.back().contents.assign(shard.begin(), shard.end());
   }
 
   AirMap finish() {
@@ -81,21 +75,31 @@ class Mapper {
   }
 
  private:
-  void file(const wire::Block& block, std::uint32_t place, Duration at) {
+  void file(const wire::Block& block, std::uint32_t place, std::size_t shard_bytes, Duration at) {
     if (map_.lineage != 0 && map_.lineage != block.label.lineage)
       throw InputError("the recording has two lineages");
     map_.lineage = block.label.lineage;
-    map_.blocks[place].whole_at = at;
-    for (Reader payload(block.payload); !payload.done();) {
-      if (const auto frame = wire::read_frame(payload))
-        std::visit(Filing{map_, place, at, at < warm_up_}, *frame);
+    AirMap::Block& filed = map_.blocks[place];
+    if (filed.whole_at != Duration{}) return;
+    filed.whole_at = at;
+    const bool has_reports = block.label.channel == wire::Channel::kReport;
+    if (has_reports) filed.contents.assign(block.payload.begin(), block.payload.end());
+    const wire::BlockShape shape = filed.header.shape;
+    const std::size_t end = wire::seal_bytes(block.label.with_certificate) +
+                            (shape.data - shape.head) * wire::kManifestEntryBytes + block.payload.size();
+    const auto shard_at = [&](std::size_t left) { return static_cast<std::uint8_t>((end - left) / shard_bytes); };
+    for (Reader payload(has_reports ? filed.contents : block.payload); !payload.done();) {
+      const std::uint8_t first_shard = shard_at(payload.remaining());
+      const auto frame = wire::read_frame(payload);
+      if (!frame) continue;
+      std::visit(Filing{map_, place, at, at < warm_up_, first_shard, shard_at(payload.remaining() + 1)}, *frame);
+      if (has_reports) filed.frames.push_back(*frame);
     }
   }
 
   FeedId feed_;
   Duration warm_up_;
   wire::BlockReceiver receiver_;
-  std::map<wire::BlockId, std::uint32_t> places_;
   AirMap map_;
 };
 

@@ -1,8 +1,8 @@
 // A recorded air reduced to what decides a terminal's gaps and waits: packets, blocks and what each airs.
 #pragma once
 
+#include <deque>
 #include <map>
-#include <memory>
 
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
@@ -19,15 +19,21 @@ struct RecordedAir {
 
 RecordedAir load_air(const std::filesystem::path& file, Duration longest);
 
+/// Frames point into its blocks, so it can only be moved.
 struct AirMap {
+  AirMap() = default;
+  AirMap(AirMap&&) = default;
+  AirMap& operator=(AirMap&&) = default;
+  ~AirMap() = default;
+
   struct Packet {
     std::uint32_t block = 0;
     std::uint8_t index = 0;
   };
   struct Block {
     wire::AirPacket header;  ///< With no shard.
-    std::vector<std::variant<wire::ReportFrame, std::unique_ptr<const wire::BeaconFrame>>>
-        news;             ///< Reports have no bytes.
+    Bytes contents;          ///< The payload of a block of reports, or the row of a repair packet.
+    std::vector<wire::Frame> frames;  ///< Of that payload.
     Duration whole_at{};  ///< For a terminal that loses nothing.
   };
   /// A way to get a page's group: the page itself, or a window that clears a copy held since some version.
@@ -36,9 +42,11 @@ struct AirMap {
     std::uint32_t block = 0;
     Version version = 0;
     Version unchanged_since = kWholePage;
+    std::uint8_t first_shard = 0;  ///< With `last_shard`: where its frame lies in the block.
+    std::uint8_t last_shard = 0;
   };
 
-  /// Empty if the page never airs in this group.
+  /// Empty if the page never airs whole in this group.
   [[nodiscard]] std::span<const Chance> chances_of(PageNumber page, GroupIndex group) const;
   [[nodiscard]] const std::vector<wire::DiskPlan>& disks_at(Duration at) const;
 
@@ -47,7 +55,8 @@ struct AirMap {
   std::vector<Duration> arrivals;  ///< Of each packet.
   std::vector<workload::Digest>
       digests;  ///< Of each packet, as the bench's terminals name those that they drop.
-  std::vector<Block> blocks;
+  std::deque<Block> blocks;
+  std::map<wire::BlockId, std::uint32_t> places;  ///< In `blocks`.
   std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of `whole_at`.
   std::vector<std::pair<Duration, Version>> newest_aired;  ///< Each time that it rose.
   std::map<Duration, std::vector<wire::DiskPlan>> disks;   ///< From each beacon.
@@ -55,7 +64,7 @@ struct AirMap {
   /// Only pages that last from the warm-up to the end. They stand in for neighbours that come and go.
   std::map<std::string, PageNumber> pages_by_lower_key;
   wire::BeaconFrame beacon;     ///< The last of the warm-up.
-  FeedTime first_packets_time;  ///< Judged from the report that came soonest.
+  FeedTime first_packets_time;  ///< Judged from the beacon that came soonest.
 };
 
 /// Both throw InputError unless the air has one lineage, and a whole turn of keys within `warm_up`.

@@ -18,18 +18,16 @@ constexpr std::size_t kExamples = 10;
 /// Puts a real terminal's reads to the model.
 class Twin {
  public:
-  Twin(const AirMap& air, const RealTerminal& real) : air_(air), real_(real) {
+  Twin(const AirMap& air, const RealTerminal& real) : air_(air), real_(real), standing_(real.standing ? Needs(air, real.standing->keys, !real.standing->prices) : Needs(air, {}, true)) {
     for (const recording::Portfolio& portfolio : real.asked_for)
       needs_.emplace_back(air, portfolio.keys, !portfolio.prices);
-    if (real.standing) standing_.emplace(air, real.standing->keys, !real.standing->prices);
   }
 
   [[nodiscard]] Account play(const LostPackets& lost) const {
     const Hearing hearing = listen(air_, lost, real_.in_step);
     Account account{
         .watched = real_.account.watched, .reads = real_.account.reads, .unnoticed = hearing.unnoticed};
-    for (const Gap& gap : hearing.gaps)
-      account.add(gap, standing_ ? standing_->outage_end(hearing, gap) : gap.open.end);
+    standing_.add_gaps(hearing, account);
     for (std::size_t read = 0; read < needs_.size(); ++read)
       account.reads[read].wait = needs_[read].wait(hearing, account.reads[read].asked);
     return account;
@@ -39,7 +37,7 @@ class Twin {
   const AirMap& air_;
   const RealTerminal& real_;
   std::vector<Needs> needs_;
-  std::optional<Needs> standing_;
+  Needs standing_;
 };
 
 /// Counts where a process and its twin on the same packets agree. Any thread may add to it.

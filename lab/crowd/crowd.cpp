@@ -79,15 +79,14 @@ class Crowd {
     const Duration asked = settings_.warm_up + kTick * random.below(settings_.asking / kTick);
     const Hearing hearing = listen(map_, losses_of(number), watched_.start);
     const auto& [prices, records] = needs_[portfolio];
-    const Experience modelled{hearing.gaps.size(), hearing.skips.size(), prices.wait(hearing, asked),
+    const Experience modelled{hearing.gaps_counted, hearing.gaps_abandoned, prices.wait(hearing, asked),
                               records.wait(hearing, asked)};
     members_[number] = {{asked, &settings_.portfolios[portfolio]}, modelled};
     Account account{
         .watched = watched_,
-
         .reads = {{kNewPrices, asked, modelled.prices_wait}, {kNewRecords, asked, modelled.records_wait}},
         .unnoticed = hearing.unnoticed};
-    for (const Gap& gap : hearing.gaps) account.add(gap, prices.outage_end(hearing, gap));
+    prices.add_gaps(hearing, account);
     tally_.add(account);
   }
 

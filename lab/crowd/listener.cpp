@@ -3,101 +3,137 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/record/limits.h"
-#include "format/wire/shard_collector.h"
-#include "terminal/core/report_sequence.h"
+#include "terminal/core/tuner.h"
 
 namespace kestrel::lab::crowd {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Enough of the warm-up to fall into step with the reports and their second chances.
-constexpr Duration kRunUp = 4s;
+/// Enough of the warm-up to fill the usual window of repair.
+constexpr Duration kRunUp = 20s;
 constexpr Duration kLongestUnnoticedSilence = 1s;
+
+/// The data shards of a block that stopped short which a terminal can use. None unless it can rebuild the head.
+wire::ShardFlags usable_shards(const wire::OpenBlock& block) {
+  wire::ShardFlags shards = block.present;
+  std::size_t for_head = (shards >> block.shape.first_head_parity()).count();
+  for (std::size_t index = 0; index < block.shape.head; ++index) {
+    for_head += shards[index] ? 1 : 0;
+    shards.set(index);
+  }
+  return for_head >= block.shape.head ? shards : wire::ShardFlags();
+}
 
 class Listener {
  public:
-  Listener(const AirMap& air, Duration warm_up)
-      : air_(air), warm_up_(warm_up), due_(air.newest_aired.begin()) {
+  Listener(const AirMap& air, Duration warm_up) : air_(air), warm_up_(warm_up), due_(air.newest_aired.begin()) {
     hearing_.completed.assign(air.blocks.size(), kNever);
   }
 
   void receive(AirMap::Packet packet, Duration at) {
     const AirMap::Block& block = air_.blocks[packet.block];
     wire::AirPacket header = block.header;
+    if (wire::channel_of(header.block) == wire::Channel::kRepair) {
+      if (reports_.take(wire::RepairPacket{header.block, block.contents})) apply_reports(at);
+      return;
+    }
     header.index = packet.index;
     if (!collector_.add(header, Instant(at))) return;
     collector_.settle(header.block, Instant(at));
     hearing_.completed[packet.block] = at;
     note_gap(at);
-    for (const auto& news : block.news) {
-      std::visit([&](const auto& frame) { take(frame, at); }, news);
-      apply_reports(at);
-    }
-    note_gap(at);
+    const wire::Block labelled{.label = {.epoch = wire::epoch_of(header.block)}, .arrival = Instant(at)};
+    for (const wire::Frame& frame : block.frames) take(frame, labelled);
+    if (!block.frames.empty()) apply_reports(at);
   }
 
   void tick(Duration now) {
+    while (const wire::OpenBlock* block = collector_.next_stalled(Instant(now)))
+      hearing_.salvaged[air_.places.at(block->id)] = {now, usable_shards(*block)};
     collector_.expire(Instant(now));
-    if (sequence_.missing()) apply_reports(now);
+    if (beacon_ == nullptr) return;
     note_gap(now);
+    for (const Section section : kSections) {
+      repair::ReportStream& stream = reports_.stream(section);
+      while (stream.taken() < reports_.latest_sent() &&
+             stream.give_up(core::patience_for(section, *beacon_, reports_, beacon_->cache_bytes, {}), Instant(now))) {
+        apply_reports(now);
+      }
+      stream.discard_before(std::min(stream.cursor(), stream.window_start()));
+    }
   }
 
-  Hearing finish() { return std::move(hearing_); }
+  Hearing finish() {
+    hearing_.gaps_counted = record_.gaps();
+    hearing_.gaps_abandoned = record_.gaps_abandoned();
+    return std::move(hearing_);
+  }
 
  private:
-  void take(const std::unique_ptr<const wire::BeaconFrame>& beacon, Duration now) {
-    if (beacon->version != 0 && beacon->version < beacon_version_) return;
-    beacon_version_ = beacon->version;
-    sequence_.hear(*beacon, Instant(now));
+  void take(const wire::Frame& frame, const wire::Block& block) {
+    if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) beacon_ = beacon;
+    if (beacon_ == nullptr) return;
+    reports_.take(frame, block);
+    const auto* report = std::get_if<wire::ReportFrame>(&frame);
+    if (report != nullptr && report->section == kSections.back() && report->ends_report())
+      must_reach_ = std::max(must_reach_, report->version);
   }
 
-  /// A report's bytes are its version, so that what comes out can be checked.
-  void take(wire::ReportFrame report, Duration now) {
-    report.bytes = {reinterpret_cast<const std::uint8_t*>(&report.version), sizeof report.version};
-    sequence_.offer(report, Instant(now));
-    if (report.part + 1 == report.parts) must_reach_ = std::max(must_reach_, report.version);
+  bool apply_next(Section section, Duration now) {
+    repair::ReportStream& stream = reports_.stream(section);
+    const std::optional<repair::StreamRecord> record = stream.next();
+    const Version limit = section == kFirstSection ? reports_.latest_sent() : reports_.stream(kFirstSection).taken();
+    if (!record || record->version > limit) return false;
+    if (record->version != stream.taken() + 1 && stream.taken() != 0 && now >= warm_up_) {
+      hearing_.skips[section].push_back({now, stream.taken(), record->version - 1});
+      record_.skipped(section, Instant(now), 0);
+      for (const Section each : std::span(kSections).subspan(section)) {
+        set_open(each, true, now);
+        hearing_.gaps[each].back().abandoned = true;
+      }
+    }
+    stream.advance(*record, Instant(now));
+    return true;
   }
 
   void apply_reports(Duration now) {
-    for (;;) {
-      for (; const auto commit = sequence_.next(); sequence_.advance()) {
-        const auto version = Reader(*commit).fixed<Version>();
-        if (applied_ != 0 && version != applied_ + 1) ++hearing_.unnoticed;
-        applied_ = version;
-      }
-      if (!sequence_.skip_lost(Instant(now))) return;
-      const Version from = std::exchange(applied_, sequence_.applied().value_or(0));
-      if (now < warm_up_) continue;
-      hearing_.skips.push_back({now, from, applied_});
-      if (!in_gap()) hearing_.gaps.push_back({{now}});
-      hearing_.gaps.back().open.end = now;
-      hearing_.gaps.back().abandoned = true;
+    for (bool moved = true; moved;) {
+      moved = apply_next(kFirstSection, now);
+      moved = apply_next(kOtherSection, now) || moved;
     }
+    note_gap(now);
   }
 
-  [[nodiscard]] bool in_gap() const {
-    return !hearing_.gaps.empty() && hearing_.gaps.back().open.end == kNever;
+  void set_open(Section section, bool open, Duration now) {
+    std::vector<Gap>& gaps = hearing_.gaps[section];
+    const bool was_open = !gaps.empty() && gaps.back().open.end == kNever;
+    if (open && !was_open) gaps.push_back({{now}});
+    if (!open && was_open) gaps.back().open.end = now;
   }
 
   void note_gap(Duration now) {
-    if (now < warm_up_) return;
-    const bool gap = sequence_.in_gap(Instant(now));
-    if (gap && !in_gap()) hearing_.gaps.push_back({{now}, false, applied_});
-    if (!gap && in_gap()) hearing_.gaps.back().open.end = now;
-    for (; due_ != air_.newest_aired.end() && now - due_->first > kLongestUnnoticedSilence; ++due_) {
+    if (now < warm_up_ || beacon_ == nullptr) return;
+    for (; due_ != air_.newest_aired.end() && now - due_->first > kLongestUnnoticedSilence; ++due_)
       must_reach_ = std::max(must_reach_, due_->second);
+    bool open = core::is_silent(*beacon_, reports_, Instant(now));
+    core::Gap gap = core::Gap::kNone;
+    for (const Section section : kSections) {
+      const Version taken = reports_.stream(section).taken();
+      open = open || taken < reports_.latest_sent();
+      set_open(section, open, now);
+      if (open) gap = std::max(gap, section == kFirstSection ? core::Gap::kBoth : core::Gap::kOtherSection);
+      if (!open && taken < must_reach_) ++hearing_.unnoticed;
     }
-    if (!gap && applied_ < must_reach_) ++hearing_.unnoticed;
+    record_.observe(gap, Instant(now), 0);
   }
 
   const AirMap& air_;
   Duration warm_up_;
   wire::ShardCollector collector_;
-  core::ReportSequence sequence_{2 * kMaxReportBytes};
-  Version applied_ = 0;
-  Version beacon_version_ = 0;
+  repair::ReportReceiver reports_;
+  const wire::BeaconFrame* beacon_ = nullptr;
+  core::GapRecord record_;
   /// It has heard this version's report, or had a second to notice that it has not.
   Version must_reach_ = 0;
   std::vector<std::pair<Duration, Version>>::const_iterator due_;
@@ -109,6 +145,15 @@ std::uint32_t first_packet_at(const AirMap& air, Duration at) {
 }
 
 }  // namespace
+
+Duration Hearing::arrival(const AirMap::Chance& chance) const {
+  const auto found = salvaged.find(chance.block);
+  if (found == salvaged.end()) return completed[chance.block];
+  for (std::size_t shard = chance.first_shard; shard <= chance.last_shard; ++shard) {
+    if (!found->second.shards[shard]) return completed[chance.block];
+  }
+  return found->second.at;
+}
 
 LostPackets draw_losses(const AirMap& air, workload::Weather weather, Duration from, Duration zero) {
   const std::uint32_t first = first_packet_at(air, from);

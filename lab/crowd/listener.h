@@ -1,4 +1,4 @@
-// One terminal's repair and gap logic, as shipped, run on packets without their contents.
+// One terminal's repair and gap logic, as shipped. Only reports and their repair have contents.
 #pragma once
 
 #include "lab/crowd/account.h"
@@ -24,14 +24,27 @@ struct Hearing {
     Version to = 0;
   };
 
+  /// What was had of a block that stopped short.
+  struct Salvage {
+    Duration at{};
+    wire::ShardFlags shards;
+  };
+
+  /// When that frame came, or kNever.
+  [[nodiscard]] Duration arrival(const AirMap::Chance& chance) const;
+
   std::vector<Duration> completed;  ///< By block.
-  std::vector<Gap> gaps;
-  std::vector<Skip> skips;
+  std::map<std::uint32_t, Salvage> salvaged;
+  /// While each section is not served. The other section waits for the first too.
+  BySection<std::vector<Gap>> gaps;
+  BySection<std::vector<Skip>> skips;
+  std::uint64_t gaps_counted = 0;  ///< These two as a terminal's status counts them.
+  std::uint64_t gaps_abandoned = 0;
   /// Times that it was willing to answer, though it had passed over a version or fallen behind the air.
   std::uint64_t unnoticed = 0;
 };
 
-/// Starts with a few seconds without loss before `from`, and plays to the end of the air.
+/// Starts with a stretch without loss before `from`, and plays to the end of the air.
 Hearing listen(const AirMap& air, const LostPackets& lost, Duration from);
 
 }  // namespace kestrel::lab::crowd

@@ -12,7 +12,7 @@ namespace {
 /// Terminals keep the pages of a group that are below this.
 PageNumber kept_end(const std::vector<wire::DiskPlan>& disks, GroupIndex group) {
   const auto disk = std::ranges::find_if(disks, [&](const wire::DiskPlan& plan) {
-    return plan.kind == wire::DiskPlan::Kind::kKeptPages && plan.group == group;
+    return plan.kind == wire::DiskPlan::Kind::kCachedPages && plan.group == group;
   });
   return disk == disks.end() ? 0 : disk->end_page;
 }
@@ -30,17 +30,8 @@ std::map<PageNumber, Duration> kept_ends(const AirMap& air, GroupIndex group, Du
   return ends;
 }
 
-/// A page that is ahead of a terminal in a gap must wait, and there is room for only a moment's worth.
-bool is_crowded_out(const Hearing& hearing, const AirMap::Chance& chance) {
-  constexpr Duration kRoom = std::chrono::seconds(1);  // With the blocks that were already on their way.
-  const Duration at = hearing.completed[chance.block];
-  const auto gap =
-      std::ranges::upper_bound(hearing.gaps, at, {}, [](const Gap& each) { return each.open.end; });
-  return gap != hearing.gaps.end() && at - gap->open.start > kRoom && chance.version > gap->stuck_at;
-}
-
-Duration outside_gaps(const Hearing& hearing, Duration at) {
-  for (const Gap& gap : hearing.gaps) {
+Duration outside_gaps(const std::vector<Gap>& gaps, Duration at) {
+  for (const Gap& gap : gaps) {
     if (at >= gap.open.start && at < gap.open.end) at = gap.open.end;
   }
   return at;
@@ -49,7 +40,7 @@ Duration outside_gaps(const Hearing& hearing, Duration at) {
 }  // namespace
 
 Needs::Needs(const AirMap& air, const std::vector<std::string>& keys, bool whole)
-    : air_(air), groups_(whole ? air.beacon.schema.groups.size() : kFirstGroup + 1) {
+    : air_(air), groups_(whole ? air.beacon.schema.groups.size() : kFirstGroup + 1), section_(section_of(groups_ - 1)) {
   std::set<PageNumber> pages;
   for (const std::string& key : keys)
     pages.insert(std::prev(air.pages_by_lower_key.upper_bound(key))->second);
@@ -68,17 +59,14 @@ Duration Needs::first_chance(std::span<const AirMap::Chance> chances, const Hear
     return air_.blocks[chance.block].whole_at < since - wire::ShardCollector::kPatience;
   });
   for (const AirMap::Chance& chance : std::ranges::subrange(first, chances.end())) {
-    const bool serves = chance.unchanged_since == AirMap::Chance::kWholePage
-                            ? !is_crowded_out(hearing, chance)
-                            : (held && chance.unchanged_since <= *held);
-    const Duration at = hearing.completed[chance.block];
+    const bool serves = chance.unchanged_since == AirMap::Chance::kWholePage || (held && chance.unchanged_since <= *held);
+    const Duration at = hearing.arrival(chance);
     if (serves && chance.version >= least && at != kNever && at >= since) return at;
   }
   return kNever;
 }
 
-Duration Needs::all_in_hand(const Hearing& hearing, Duration asked,
-                            std::span<const Hearing::Skip> skips) const {
+Duration Needs::all_in_hand(const Hearing& hearing, Duration asked, Duration by) const {
   Duration last = asked;
   for (GroupIndex group = 0; group < groups_; ++group) {
     const auto ends = kept_ends(air_, group, asked, pages_.empty() ? 0 : pages_.back());
@@ -89,9 +77,14 @@ Duration Needs::all_in_hand(const Hearing& hearing, Duration asked,
       if (in_hand > asked)
         in_hand = std::min(in_hand, first_chance(chances, hearing, asked, 0, std::nullopt));
       std::optional<Version> held;
-      for (const Hearing::Skip& skip : skips) {
+      for (const Hearing::Skip& skip : hearing.skips[section_of(group)]) {
+        if (skip.at > by) break;
         if (in_hand <= skip.at) held = skip.from;
-        if (held || skip.at >= asked) in_hand = first_chance(chances, hearing, skip.at, skip.to, held);
+        if (!held && skip.at < asked) continue;
+        // Pages are taken during a gap too, but a window clears only what has become suspect.
+        const Duration listening = kept == ends.end() ? asked : Duration{};
+        in_hand = std::min(first_chance(chances, hearing, listening, skip.to, std::nullopt),
+                           first_chance(chances, hearing, skip.at, skip.to, held));
       }
       last = std::max(last, in_hand);
     }
@@ -100,20 +93,21 @@ Duration Needs::all_in_hand(const Hearing& hearing, Duration asked,
 }
 
 Duration Needs::wait(const Hearing& hearing, Duration asked) const {
-  // Each skip before the answer makes every page suspect again.
-  const auto later = std::ranges::upper_bound(hearing.skips, asked, {}, &Hearing::Skip::at);
-  for (std::size_t skips = later - hearing.skips.begin();; ++skips) {
-    const Duration ready =
-        outside_gaps(hearing, all_in_hand(hearing, asked, std::span(hearing.skips).first(skips)));
-    if (skips == hearing.skips.size() || hearing.skips[skips].at > ready)
-      return ready == kNever ? kNever : ready - asked;
+  // Each skip before the answer makes pages suspect again.
+  for (Duration by = asked;;) {
+    const Duration ready = outside_gaps(hearing.gaps[section_], all_in_hand(hearing, asked, by));
+    if (ready == kNever) return kNever;
+    const auto intervenes = [&](const Hearing::Skip& skip) { return skip.at > by && skip.at <= ready; };
+    if (std::ranges::none_of(hearing.skips | std::views::join, intervenes)) return ready - asked;
+    by = ready;
   }
 }
 
-Duration Needs::outage_end(const Hearing& hearing, const Gap& gap) const {
-  if (!gap.abandoned) return gap.open.end;
-  const Duration reload = wait(hearing, gap.open.end);
-  return reload == kNever ? kNever : gap.open.end + reload;
+void Needs::add_gaps(const Hearing& hearing, Account& account) const {
+  for (const Gap& gap : hearing.gaps[section_]) {
+    const Duration reload = gap.abandoned && gap.open.end != kNever ? wait(hearing, gap.open.end) : Duration{};
+    account.add(gap, reload == kNever ? kNever : gap.open.end + reload);
+  }
 }
 
 }  // namespace kestrel::lab::crowd

@@ -14,18 +14,19 @@ class Needs {
   /// kNever if the recording ends first. The model assumes that a terminal holds exactly the pages that
   /// the beacon tells it to keep, and that it gets no help from the hot disk.
   [[nodiscard]] Duration wait(const Hearing& hearing, Duration asked) const;
-  /// For a standing portfolio, which is in hand until a gap is abandoned.
-  [[nodiscard]] Duration outage_end(const Hearing& hearing, const Gap& gap) const;
+  /// Adds the gaps and outages of a standing portfolio, which is in hand until a gap is abandoned.
+  void add_gaps(const Hearing& hearing, Account& account) const;
 
  private:
-  [[nodiscard]] Duration all_in_hand(const Hearing& hearing, Duration asked,
-                                     std::span<const Hearing::Skip> skips) const;
+  /// Counts the skips up to the time `by`.
+  [[nodiscard]] Duration all_in_hand(const Hearing& hearing, Duration asked, Duration by) const;
   [[nodiscard]] Duration first_chance(std::span<const AirMap::Chance> chances, const Hearing& hearing,
                                       Duration since, Version least, std::optional<Version> held) const;
 
   const AirMap& air_;
   std::vector<PageNumber> pages_;  ///< Ascending.
   GroupIndex groups_;
+  Section section_;  ///< The last that it needs.
 };
 
 }  // namespace kestrel::lab::crowd

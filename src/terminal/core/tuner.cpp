@@ -161,15 +161,16 @@ void Tuner::apply_reports(Instant now) {
   check_gap(now);
 }
 
-repair::Patience Tuner::patience(Section section, const ReadLoad& reads) const {
+repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports,
+                              std::size_t cache_bytes, const ReadLoad& reads) {
   // Pages are taken during a gap too, so after a turn of its disks a section has no need of repair.
   Duration turn = reads.pinned ? kLongestRepairWindow : kMinCycle;
-  for (const wire::DiskPlan& disk : beacon_.disks) {
+  for (const wire::DiskPlan& disk : beacon.disks) {
     if (disk.kind != wire::DiskPlan::Kind::kHotRecords && section_of(disk.group) == section) turn = std::max(turn, disk.period);
   }
   std::size_t waiting = 0;
-  for (const Section each : kSections) waiting += reports_.stream(each).waiting_bytes();
-  return {std::min(turn, kLongestRepairWindow), beacon_.replay_pending, waiting > most_ring_bytes(settings_.cache_bytes)};
+  for (const Section each : kSections) waiting += reports.stream(each).waiting_bytes();
+  return {std::min(turn, kLongestRepairWindow), beacon.replay_pending, waiting > most_ring_bytes(cache_bytes)};
 }
 
 void Tuner::advance(Instant now, const ReadLoad& reads) {
@@ -181,7 +182,7 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
   guarded(now, [&] {
     check_gap(now);
     for (const Section section : kSections) {
-      while (reports_.stream(section).give_up(patience(section, reads), now)) apply_reports(now);
+      while (reports_.stream(section).give_up(patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now)) apply_reports(now);
     }
   });
 }
@@ -201,9 +202,11 @@ std::size_t Tuner::memory_bytes(const ReadLoad& reads) const {
          (cache_ ? cache_->memory_bytes(reads.unwatched_keys) : 0);
 }
 
-bool Tuner::silent(Instant now) const {
-  return begun_[kFirstSection] && now - reports_.last_news() > std::max(kShortestSilence, 6 * beacon_.report_interval);
+bool is_silent(const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports, Instant now) {
+  return now - reports.last_news() > std::max(kShortestSilence, 6 * beacon.report_interval);
 }
+
+bool Tuner::silent(Instant now) const { return begun_[kFirstSection] && is_silent(beacon_, reports_, now); }
 
 Gap Tuner::gap(Instant now) const {
   const auto behind = [&](Section section) {

@@ -25,6 +25,12 @@ struct ReadLoad {
   bool pinned = false;             ///< Repair is then worth waiting for even where reloading would be quicker.
 };
 
+/// How long a terminal waits for a section's missing report.
+repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports,
+                              std::size_t cache_bytes, const ReadLoad& reads);
+/// Whether the air has been without news past the deadline.
+bool is_silent(const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports, Instant now);
+
 class Tuner {
  public:
   Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock, TunerListener& listener);
@@ -49,7 +55,6 @@ class Tuner {
   [[nodiscard]] const wire::BlockReceiver& receiver() const { return receiver_; }
   [[nodiscard]] std::size_t memory_bytes(const ReadLoad& reads) const;
 
-  /// Whether the air has been without news past the deadline.
   [[nodiscard]] bool silent(Instant now) const;
   [[nodiscard]] Gap gap(Instant now) const;
   /// Notes the start or the end of a gap.
@@ -77,7 +82,6 @@ class Tuner {
   void take_values(const wire::Frame& frame, Instant arrival);
   void apply_reports(Instant now);
   bool apply_next(Section section, Instant now);
-  [[nodiscard]] repair::Patience patience(Section section, const ReadLoad& reads) const;
   /// Starts again if the action finds that signed data contradicts itself.
   void guarded(Instant now, const std::function<void()>& action);
 
