@@ -35,7 +35,10 @@ void StreamDecoder::discard_before(Position position) {
 
 bool StreamDecoder::needs(const wire::RepairWindow& window) const {
   const Position start = buffer_.row_start(window.first_row);
-  return start >= discarded_ && first_missing(start) < buffer_.position_of(window.end);
+  const Position end = buffer_.position_of(window.end);
+  // A late frame's window, or a new sender's, may start among rows that are gone. They are solved for too.
+  const Position kept = std::max(start, discarded_);
+  return kept - start <= (end - start) / 2 && first_missing(kept) < end;
 }
 
 std::size_t StreamDecoder::missing_prefix(std::uint64_t row, std::size_t bytes) const {

@@ -19,7 +19,7 @@ class StreamDecoder {
   void copy_before(Position end, const StreamDecoder& other);
   /// The first position from this one on whose byte is missing.
   [[nodiscard]] Position first_missing(Position from) const;
-  /// Repair needs the rest of its window, so it is of no use while this is past the window's start.
+  /// Repair is slower while this is past its window's start, and of no use past the middle.
   void discard_before(Position position);
 
   /// Whether repair over this window has anything to give, and can be used.

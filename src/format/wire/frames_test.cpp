@@ -9,6 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr StreamId kStream{.epoch = 3, .serial = 1, .row_bytes = 100};
+
 Bytes written(const Frame& frame) {
   Bytes bytes;
   write_frame(bytes, frame);
@@ -20,20 +22,22 @@ std::vector<Frame> one_of_each() {
   const Schema schema{.fields = {{.name = "key"}, {.name = "bid", .type = FieldType::kInt}},
                       .groups = {{0}, {1}}};
   return {
-      ReportFrame{.version = 1ULL << 40U, .part = 2, .parts = 3, .bytes = coded},
+      ReportFrame{kStream, kOtherSection, 1ULL << 40U, 300, 9, 4, coded},
       PageFrame{.version = 7, .page = 300, .group = 0, .model = 99, .range = {"a", "b"}, .coded = coded},
       RowsFrame{.version = 7, .ids = {0, 5, 70'000}, .parts = {{0, 1, coded}, {2, 3, {}}}},
       ModelFrame{.group = 3, .model = coded},
       WindowFrame{.version = 9, .group = 1, .first_page = 4, .span_starts = {8, 2}, .spans = {1, 0, 1}},
-      HistoryFrame{.mark = 3, .version = 9, .displaced = {{"a", {}}, {"b", {"b", -5, {}}}}, .undo = coded},
+      HistoryFrame{.group = 2, .after = 3, .through = 9, .entries = {{5, coded}, {9, as_bytes("u")}}},
       BeaconFrame{.version = 9,
                   .schema = schema,
                   .cycle = 40s,
                   .report_interval = 25ms,
                   .page_count = 5,
-                  .keep_order = {0, 1},
+                  .cache_order = {0, 1},
                   .disks = {{.group = 1, .end_page = 5, .period = 19s}},
-                  .marks = {{3, FeedTime(5s)}}},
+                  .history_after = {3, 4},
+                  .latest = FeedTime(5s)},
+      RepairFrame{kStream, {{{2, 250, 4}, {0, 7, 1}}}, 6, {{kFirstSection, 3, {0xAA}}}},
   };
 }
 
@@ -48,17 +52,22 @@ TEST(Frames, ComeBackAsWritten) {
 
 TEST(Frames, FollowTheDocumentedLayout) {
   const std::vector<Frame> frames = one_of_each();
-  EXPECT_EQ(written(frames[1]),
-            (Bytes{2, 19, 7, 0xAC, 2, 0, 99, 0, 0, 0, 1, 'a', 1, 1, 'b', 5, 'c', 'o', 'd', 'e', 'd'}));
+  EXPECT_EQ(written(frames[1]), (Bytes{2, 21,  7, 0xAC, 2,   0, 0,   255, 99,  0,   0,  0,
+                                       1, 'a', 1, 1,    'b', 5, 'c', 'o', 'd', 'e', 'd'}));
   EXPECT_EQ(written(frames[4]), (Bytes{5, 9, 9, 1, 4, 2, 8, 2, 3, 0x01, 0x01}));
+  EXPECT_EQ(written(frames[0]), (Bytes{1,    20,   3, 1, 100, 1, 0x80, 0x80, 0x80, 0x80, 0x80,
+                                       0x20, 0xAC, 2, 9, 4,   5, 'c',  'o',  'd',  'e',  'd'}));
+  EXPECT_EQ(written(frames[5]), (Bytes{6, 16, 2, 3, 6, 0, 1, 2, 2, 5, 'c', 'o', 'd', 'e', 'd', 4, 1, 'u'}));
+  Bytes repair{8, 29, 3, 1, 100, 2, 50, 4, 0, 7, 1, 6, 1, 0, 3, 0xAA};
+  repair.resize(repair.size() + 15);
+  EXPECT_EQ(written(frames[7]), repair);
   const Bytes packet = write_packet({.feed_tag = feed_tag(0x1'0000'0003),
                                      .block = block_id(7, Channel::kBulk, 0xFF01'0203),
-                                     .data_packets = 4,
-                                     .parity_packets = 2,
+                                     .shape = {.data = 4, .parity = 2, .head = 3},
                                      .index = 5,
                                      .shard = as_bytes("x")});
   EXPECT_EQ(Bytes(packet.begin() + 4, packet.end()),
-            (Bytes{1, 2, 0, 0, 0, 7, 0, 0, 0, 3, 2, 1, 1, 4, 2, 5, 'x'}));
+            (Bytes{2, 2, 0, 0, 0, 7, 0, 0, 0, 3, 2, 1, 1, 4, 2, 3, 5, 'x'}));
 }
 
 TEST(Frames, UnknownKindsAndAddedFieldsAreSkipped) {
@@ -84,8 +93,15 @@ TEST(Frames, ABodyCutShortIsRefused) {
 
 TEST(Frames, ImpossibleValuesAreRefused) {
   for (const Frame& frame : std::vector<Frame>{
-           ReportFrame{.part = 1, .parts = 1}, PageFrame{.page = 1U << 20U}, PageFrame{.group = 64},
-           RowsFrame{.ids = {4, 4}}, RowsFrame{.ids = {4, 3}}, WindowFrame{.spans = {0}}}) {
+           ReportFrame{.stream = kStream, .version = 1, .size = 2, .at = 2, .bytes = as_bytes("x")},
+           ReportFrame{.version = 1, .size = 1, .bytes = as_bytes("x")},
+           RepairFrame{.stream = kStream, .windows = {{{.classes = 0}}}},
+           RepairFrame{.stream = kStream, .packets = {{.row_class = 1}}},
+           HistoryFrame{.through = 1, .part = 1}, HistoryFrame{.through = 2, .parts = 2},
+           HistoryFrame{.through = 1, .entries = {{2}}}, HistoryFrame{.through = 1, .entries = {{0}}},
+           PageFrame{.first_slot = 1}, PageFrame{.group = 1, .first_slot = 9, .end_slot = 9},
+           PageFrame{.page = 1U << 20U}, PageFrame{.group = 64}, RowsFrame{.ids = {4, 4}},
+           RowsFrame{.ids = {4, 3}}, WindowFrame{.spans = {0}}}) {
     const Bytes bytes = written(frame);
     Reader in(bytes);
     EXPECT_THROW(read_frame(in), FormatError);

@@ -1,0 +1,340 @@
+#include "format/repair/report_receiver.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "format/repair/stream_record.h"
+
+namespace kestrel::repair {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kInterval = 25ms;
+constexpr std::uint16_t kRowBytes = 200;
+constexpr std::size_t kPartBytes = 700;
+constexpr Version kWindowVersions = 200;
+
+/// One version on air: its report's parts, the frame that describes repair, and that repair.
+struct Aired {
+  Epoch epoch = 0;
+  std::vector<wire::Frame> frames;
+  std::vector<std::pair<wire::BlockId, Bytes>> repair;
+};
+
+/// Sends the first section alone.
+class Sender {
+ public:
+  explicit Sender(wire::StreamId id) : epoch(id.epoch), id_(id), buffer_(id.row_bytes, 0) {}
+
+  /// `record` must outlive the result.
+  Aired send(Version version, ByteView record) {
+    Aired aired{.epoch = epoch};
+    for (std::size_t at = 0; at < record.size(); at += kPartBytes) {
+      aired.frames.emplace_back(wire::ReportFrame{
+          id_, kFirstSection, version, end_, static_cast<std::uint32_t>(record.size()),
+          static_cast<std::uint32_t>(at), record.subspan(at, std::min(kPartBytes, record.size() - at))});
+    }
+    starts_.push_back(end_);
+    buffer_.write(buffer_.position_of(std::exchange(end_, end_ + record.size())), record);
+    add_repair(aired);
+    return aired;
+  }
+
+  Epoch epoch;
+  std::uint8_t classes = 2;
+  std::size_t packets = 6;
+  std::size_t window_versions = kWindowVersions;
+
+ private:
+  void add_repair(Aired& aired) {
+    const wire::StreamOffset start = starts_[starts_.size() - std::min(starts_.size(), window_versions)];
+    const wire::RepairWindow window{start / id_.row_bytes, end_, classes};
+    wire::RepairFrame frame{.stream = id_, .windows = {window}, .first_number = made_};
+    for (std::size_t count = 0; count < packets; ++count, ++made_) {
+      const RowSum sum{window, static_cast<std::uint8_t>(made_ % classes),
+                       wire::block_id(epoch, wire::Channel::kRepair, made_)};
+      const Bytes& row = aired.repair.emplace_back(sum.packet, sum_rows(buffer_, sum)).second;
+      frame.packets.push_back({kFirstSection, sum.row_class, wire::short_digest_of(row)});
+    }
+    aired.frames.emplace_back(std::move(frame));
+  }
+
+  wire::StreamId id_;
+  StreamBuffer buffer_;
+  std::vector<wire::StreamOffset> starts_;
+  wire::StreamOffset end_ = 0;
+  std::uint32_t made_ = 0xFF'FF00;  // Packet numbers wrap soon.
+};
+
+class Repair : public testing::Test {
+ public:
+  Bytes noise(std::size_t size) {
+    Bytes bytes(size);
+    for (std::uint8_t& byte : bytes) byte = static_cast<std::uint8_t>(random());
+    return bytes;
+  }
+  bool chance(double of) { return std::bernoulli_distribution(of)(random); }
+
+  Aired next() {
+    now += kInterval;
+    bodies.push_back(noise(least_body + random() % (most_body - least_body + 1)));
+    return sender.send(bodies.size(), records.emplace_back(make_record(bodies.size(), bodies.back())));
+  }
+
+  void hear_frames(const Aired& aired) {
+    for (const wire::Frame& frame : aired.frames)
+      receiver.take(frame, {.label = {.epoch = aired.epoch}, .arrival = now});
+  }
+  void hear_repair(const Aired& aired, double loss = 0) {
+    for (const auto& [id, row] : aired.repair) {
+      if (!chance(loss)) receiver.take(wire::RepairPacket{id, row});
+    }
+  }
+  void hear(const Aired& aired) {
+    hear_frames(aired);
+    hear_repair(aired);
+    deliver();
+  }
+  void run(std::size_t versions) {
+    while (versions-- > 0) hear(next());
+  }
+  void fade(std::size_t versions) {
+    while (versions-- > 0) next();
+  }
+
+  /// Takes what is ready, and keeps no more than a terminal must.
+  void deliver() {
+    do {
+      while (const std::optional<StreamRecord> record = stream().next()) take(*record);
+    } while (stream().give_up(patience, now));
+    stream().discard_before(std::min(stream().cursor(), stream().window_start()));
+  }
+  void take(const StreamRecord& record) {
+    Bytes scratch;
+    EXPECT_GT(record.version, stream().taken());
+    EXPECT_TRUE(std::ranges::equal(stream().body(record, scratch), bodies.at(record.version - 1)));
+    stream().advance(record, now);
+    ++delivered;
+  }
+
+  ReportStream& stream() { return receiver.stream(kFirstSection); }
+  [[nodiscard]] std::size_t missing() const { return bodies.size() - delivered; }
+
+  std::mt19937 random{7};  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable on purpose
+  std::size_t least_body = 0;
+  std::size_t most_body = 600;
+  Instant now;
+  std::deque<Bytes> bodies;
+  std::deque<Bytes> records;
+  Sender sender{{.epoch = 1, .serial = 1, .row_bytes = kRowBytes}};
+  ReportReceiver receiver;
+  Patience patience{.for_repair = 20s};
+  std::size_t delivered = 0;
+};
+
+TEST_F(Repair, AClearSkyNeedsNoneAndKeepsOnlyTheWindow) {
+  for (int version = 0; version < 2000; ++version) {
+    run(1);
+    ASSERT_EQ(missing(), 0);
+    ASSERT_FALSE(stream().wants_repair());
+  }
+  EXPECT_LT(stream().memory_bytes(), kWindowVersions * 350 + 40'000);
+  EXPECT_EQ(receiver.own_bytes(), 0);
+}
+
+TEST_F(Repair, MendsRandomLossWhateverTheSizeOfReports) {
+  run(1);
+  for (const std::size_t most : {0, 30, 600, 1500}) {
+    most_body = most;
+    for (int version = 0; version < 1000; ++version) {
+      const Aired aired = next();
+      if (!chance(0.2)) hear_frames(aired);
+      hear_repair(aired, 0.2);
+      deliver();
+    }
+    run(40);
+    ASSERT_EQ(missing(), 0) << most;
+  }
+}
+
+TEST_F(Repair, MendsLostPartsOfLargeReports) {
+  most_body = 5000;
+  run(1);
+  for (int version = 0; version < 400; ++version) {
+    Aired aired = next();
+    std::erase_if(aired.frames, [&](const wire::Frame&) { return chance(0.1); });
+    hear(aired);
+  }
+  run(40);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Repair, AGapInsideTheWindowCostsAboutItsOwnRows) {
+  least_body = most_body = 390;
+  for (const std::size_t gap : {1, 2, 10, 60, 150, 190}) {
+    run(kWindowVersions);
+    fade(gap);
+    const std::size_t rows = gap * records.back().size() / kRowBytes + 2;
+    run(rows / sender.packets + 2);
+    ASSERT_EQ(missing(), 0) << gap;
+  }
+}
+
+TEST_F(Repair, MendsBurstsThatComeBeforeTheLastIsMended) {
+  run(1);
+  for (int burst = 0; burst < 100; ++burst) {
+    fade(random() % 40);
+    run(1 + random() % 40);
+    sender.classes = 1U << (burst / 25);
+  }
+  run(100);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Repair, AGapPastTheWindowIsGivenUpPromptlyAndLaterOnesAreMended) {
+  run(10);
+  fade(2 * kWindowVersions);
+  run(22);
+  EXPECT_EQ(stream().taken(), bodies.size());
+  const std::size_t lost = missing();
+  EXPECT_LE(lost, 2 * kWindowVersions);
+  fade(20);
+  run(100);
+  EXPECT_EQ(missing(), lost);
+}
+
+TEST_F(Repair, WaitsForAPromisedReplayButNotWithoutMemory) {
+  sender.packets = 0;
+  sender.window_versions = 1;
+  patience.replay_pending = true;
+  run(10);
+  const Aired replayed = next();
+  run(200);
+  EXPECT_EQ(stream().taken(), 10);
+  hear(replayed);
+  EXPECT_EQ(missing(), 0);
+  fade(1);
+  patience.out_of_memory = true;
+  run(1);
+  EXPECT_EQ(stream().taken(), bodies.size());
+}
+
+TEST_F(Repair, AReceiverThatJoinsMidstreamStartsAtOnceAndMendsAnEarlyLoss) {
+  fade(1000);
+  run(1);
+  EXPECT_EQ(stream().taken(), 1001);
+  fade(5);
+  run(100);
+  EXPECT_EQ(missing(), 1000);
+}
+
+TEST_F(Repair, BearsReorderingAndRepeats) {
+  run(1);
+  for (int round = 0; round < 200; ++round) {
+    std::vector<Aired> air;
+    for (int version = 0; version < 8; ++version) {
+      const Aired aired = next();
+      for (std::size_t copies = random() % 3; copies > 0; --copies) air.push_back(aired);
+    }
+    std::ranges::shuffle(air, random);
+    for (const Aired& aired : air) hear(aired);
+  }
+  run(40);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Repair, UsesPacketsThatComeBeforeTheirFrame) {
+  run(10);
+  fade(50);
+  for (int version = 0; version < 20; ++version) {
+    const Aired aired = next();
+    hear_repair(aired);
+    hear_frames(aired);
+    deliver();
+  }
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Repair, ForgedPacketsChangeNothing) {
+  run(10);
+  fade(50);
+  for (int version = 0; version < 20; ++version) {
+    const Aired aired = next();
+    const auto forge = [&] {
+      for (const auto& [id, row] : aired.repair) {
+        receiver.take(wire::RepairPacket{id, noise(row.size())});
+        receiver.take(wire::RepairPacket{id, noise(1 + random() % 400)});
+        receiver.take(wire::RepairPacket{id + (wire::BlockId{1} << 32U), row});
+      }
+    };
+    forge();
+    hear_frames(aired);
+    forge();
+    hear_repair(aired);
+    deliver();
+    ASSERT_LT(receiver.own_bytes(), 64'000);
+  }
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Repair, GoesOnUnderANewSenderOfTheSameStream) {
+  run(300);
+  fade(150);
+  run(20);
+  ASSERT_GT(missing(), 0);
+  ++sender.epoch;
+  run(25);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Repair, KeepsItsProgressWhenANewSendersWindowStartsEarlier) {
+  run(400);
+  fade(150);
+  run(30);
+  ASSERT_GT(missing(), 0);
+  ++sender.epoch;
+  sender.window_versions += 30;
+  run(45);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Repair, FollowsAChangeOfStreamAndIgnoresTheOldOne) {
+  run(100);
+  Sender deposed = std::exchange(sender, Sender({.epoch = 2, .serial = 1, .row_bytes = 128}));
+  for (Version version = 96; version <= 100; ++version) hear(sender.send(version, records[version - 1]));
+  run(5);
+  const Bytes stale = make_record(106, noise(50));
+  hear(deposed.send(106, stale));
+  fade(10);
+  run(20);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Repair, MendsTheLostStartOfANewStream) {
+  run(100);
+  sender = Sender({.epoch = 2, .serial = 1, .row_bytes = 300});
+  for (Version version = 96; version <= 100; ++version) sender.send(version, records[version - 1]);
+  fade(30);
+  run(20);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Repair, NeverDeliversAReportThatFailsItsChecksum) {
+  run(10);
+  const Aired aired = next();
+  records.back().back() ^= 1U;
+  hear(aired);
+  run(22);
+  EXPECT_EQ(stream().taken(), bodies.size());
+  EXPECT_EQ(missing(), 1);
+}
+
+TEST(WindowCode, CoefficientsAreAsDocumented) {
+  EXPECT_THAT((std::array{coefficient(0, 0), coefficient(wire::block_id(7, wire::Channel::kRepair, 1), 2)}),
+              testing::ElementsAre(1, 210));
+}
+
+}  // namespace
+}  // namespace kestrel::repair
