@@ -79,7 +79,10 @@ struct Broadcaster::Parts {
   void size_blocks(double bulk_rate) {
     const double report_packets = pacer.packets_per_second() * seconds(kLongestHold);
     report_efficiency = maker.efficiency(wire::Channel::kReport, wire::kMaxBlockPackets);
-    bulk.set_rate(bulk_rate / static_cast<double>(settings.max_packet_bytes), maker);
+    // A terminal holds the blocks in flight within its cache, so a small one limits how far they are spread.
+    const double spread_rate =
+        std::min(bulk_rate, static_cast<double>(settings.terminal_cache_bytes) / 4 / seconds(kInterleaveSpan));
+    bulk.set_rate(spread_rate / static_cast<double>(settings.max_packet_bytes), maker);
     RepairLoad load{.link = payload_rate(), .first_read_wait = schedule.first_read_wait()};
     for (const Section section : kSections)
       load.reports[section] = std::max(recent_changes[section].per_second(), steady_changes[section].per_second());

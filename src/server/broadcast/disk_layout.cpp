@@ -52,7 +52,8 @@ DiskLayout lay_out_disks(const PageLedger& ledger, const Demand& demand, const P
     if (!demand.groups[group].cacheable) continue;
     const double period = periods.cached[group];
     PageNumber end = end_of_share(ledger, group, periods.cached_share[group]);
-    add(Kind::kUncachedPages, group, end, ledger.page_count(), periods.uncached);
+    add(Kind::kUncachedPages, group, end, ledger.page_count(),
+        group <= kFirstGroup ? periods.uncached_first[group] : periods.uncached);
     for (; end > 0 && fringe_period * 1.5 < period; fringe_period *= 2) {
       PageNumber first = end;
       for (; first > 0 && depth < fringe_period * demand.air * kFringeShare; --first) {

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 constexpr Duration kChoiceSpan = 150ms;
 /// When the air allows, pages go this early in their periods.
 constexpr double kLeastUrgency = 0.8;
+/// A longer wait comes from an outage. Announcing it as the cycle would let terminals call old versions fresh.
+constexpr int kMostTurnsWaited = 3;
 // Larger pages are mostly noise, which is quick to code and costly to keep.
 constexpr std::size_t kMostRememberedBytes = 8192;
 
@@ -80,8 +82,9 @@ void PageDisks::announce(Instant now) {
     announced_.push_back({wire::DiskPlan::Kind::kUncachedPages, group, 0, ledger_.page_count(),
                           std::max(rows_.longest_wait(group, now), uncached_period())});
   }
-  cycle_ = ledger_.longest_wait(now);
-  for (const wire::DiskPlan& disk : announced_) cycle_ = std::max(cycle_, disk.period);
+  Duration slowest{};
+  for (const wire::DiskPlan& disk : announced_) slowest = std::max(slowest, disk.period);
+  cycle_ = std::clamp(ledger_.longest_wait(now), slowest, kMostTurnsWaited * slowest);
 }
 
 void PageDisks::replan(Instant now, const AirSettings& settings, const DiskBudget& budget, bool sending) {

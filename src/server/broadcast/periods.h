@@ -1,6 +1,7 @@
 // Chooses what terminals are to cache and how fast each disk turns, so that their waits cost least.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/record/basics.h"
@@ -30,6 +31,8 @@ struct Periods {
   std::vector<double> cached;        ///< By group.
   std::vector<double> cached_share;  ///< By group: from 0 to 1, of its bytes.
   double uncached = 0;               ///< Zero if everything is cached.
+  /// The same for pages of keys and of the first group, by group. Neither is longer.
+  std::array<double, 2> uncached_first{};
   double spare_room = 0;
 };
 

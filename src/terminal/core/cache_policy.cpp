@@ -15,6 +15,8 @@ constexpr Duration kCompactInterval = 2s;
 constexpr Duration kModelSweepInterval = 10s;
 /// The ring always reaches back this far, for pages that are on their way.
 constexpr Duration kUsualLag = 1500ms;
+/// Without any ring no page could be brought up to date, and so no read could end.
+constexpr std::size_t kLeastRingBytes = 128'000;
 /// Logs that take more than this share of the reports that they replace save too little.
 constexpr double kWorthSpilling = 0.85;
 
@@ -212,7 +214,7 @@ void CachePolicy::fit(std::size_t bytes, Instant now) {
   spill(std::max(budget_, ring_share(4)), Keep::kPagesInFlight);
   evict(budget_, false);
   spill(budget_, Keep::kPagesInFlight);
-  spill(std::max(budget_, cache_bytes_ / 2), Keep::kNothing);
+  spill(std::max({budget_, cache_bytes_ / 2, kLeastRingBytes}), Keep::kNothing);
 }
 
 }  // namespace kestrel::core

@@ -1,36 +1,9 @@
 #include <algorithm>
 
-#include "terminal/core/test_rig.h"
+#include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
 namespace {
-
-constexpr std::size_t kRecords = 20'000;
-
-void tick_prices(Rig& rig, std::size_t per_version = 10) {
-  rig.traffic = [&rig, per_version] {
-    std::vector<Command> commands;
-    for (const std::string& key : rig.some_keys(per_version, kRecords)) {
-      commands.push_back(set_bid(key, static_cast<std::int64_t>(rig.random() % 100'000)));
-    }
-    return commands;
-  };
-}
-
-/// Lists and delists runs of keys, so that pages split and merge, among price changes.
-void churn(Rig& rig) {
-  rig.traffic = [&rig] {
-    std::vector<Command> commands;
-    const std::size_t first = rig.random() % kRecords;
-    const bool listing = rig.random() % 2 == 0;
-    for (std::size_t number = first; number < first + (rig.random() % 20 == 0 ? 300 : 2); ++number) {
-      commands.push_back(listing ? set_bid(numbered_key(number), 1) : delete_key(numbered_key(number)));
-    }
-    for (const std::string& key : rig.some_keys(5, kRecords))
-      commands.push_back(set_bid(key, static_cast<std::int64_t>(first)));
-    return commands;
-  };
-}
 
 std::vector<core::CoreEvent::Kind> kinds(const std::vector<core::CoreEvent>& events) {
   std::vector<core::CoreEvent::Kind> result;
@@ -129,9 +102,9 @@ TEST(Terminal, RepairsAOneSecondGapWithoutReloading) {
   const std::uint64_t loaded = rig.terminal->status(rig.now).pages_loaded;
   rig.terminal->take_events();
   rig.black_out(1s);
-  EXPECT_FALSE(rig.await(watch, 500ms));
+  EXPECT_FALSE(rig.await(watch, 100ms));
   EXPECT_EQ(rig.pending.condition, core::Condition::kGap);
-  EXPECT_TRUE(rig.await(watch, 1500ms));
+  EXPECT_TRUE(rig.await(watch, 900ms));
   EXPECT_EQ(kinds(rig.terminal->take_events()),
             (std::vector{core::CoreEvent::Kind::kGapOpened, core::CoreEvent::Kind::kGapRepaired}));
   EXPECT_EQ(rig.terminal->status(rig.now).pages_loaded, loaded);
@@ -190,7 +163,7 @@ TEST(Terminal, FinishesAPinnedSnapshotInALaterCycleAndAcrossAGap) {
   EXPECT_EQ(rig.pending.condition, core::Condition::kAborted);
 }
 
-TEST(Terminal, PinsTheMarkOfAWholeMinuteAndRefusesOneThatHasPassed) {
+TEST(Terminal, PinsTheFirstVersionOfATimeUntilALaterOneHasBeenReturned) {
   Rig rig(loaded_store(kRecords));
   tick_prices(rig);
   rig.run(10s);
@@ -199,19 +172,16 @@ TEST(Terminal, PinsTheMarkOfAWholeMinuteAndRefusesOneThatHasPassed) {
   ASSERT_TRUE(answer) << rig.pending.reason;
   EXPECT_GE(answer->time, minute);
   EXPECT_LT(answer->time, minute + 110ms);
+  rig.run(500ms);
+  EXPECT_EQ(rig.read({.keys = answer->keys, .pin = rig.pin({minute})}, 0s).value().version, answer->version);
+  ASSERT_TRUE(rig.read({}, 1s));
   EXPECT_FALSE(rig.read({.keys = {"any"}, .pin = rig.pin({minute})}, 90s));
   EXPECT_EQ(rig.pending.condition, core::Condition::kAborted);
 }
 
 TEST(Terminal, CollectsRecordsThatAreRewrittenFasterThanADiskCouldTurn) {
   Rig rig(noisy_store(kRecords, 200), 1'800'000, 2'000'000);
-  rig.traffic = [&] {
-    std::vector<Command> commands;
-    for (const std::string& key : rig.some_keys(80, kRecords)) {
-      commands.push_back({Command::Kind::kSet, key, {{kName, noise(rig.random, 200)}}});
-    }
-    return commands;
-  };
+  rename_too(rig, 80, 200);
   rig.run(60s);
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 80s)) << "a plain disk would take over 100 s";
 }

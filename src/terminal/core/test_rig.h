@@ -66,7 +66,7 @@ class Rig {
       for (const Bytes& datagram : datagrams) {
         sent.emplace_back(now, datagram.size() + wire::kIpAndUdpHeaderBytes);
         tap(datagram);
-        if (!std::bernoulli_distribution(loss)(random)) terminal->receive(datagram, now);
+        if (!std::bernoulli_distribution(loss)(random) && !drops(datagram)) terminal->receive(datagram, now);
       }
       terminal->advance(now);
       if (const auto due = terminal->to_remember(now, wall())) terminal->saved(remembered = *due);
@@ -136,6 +136,7 @@ class Rig {
   std::unique_ptr<core::TerminalCore> terminal;
   std::function<std::vector<Command>()> traffic = [] { return std::vector<Command>(); };
   std::function<void(ByteView)> tap = [](ByteView) {};  ///< Sees every datagram sent.
+  std::function<bool(ByteView)> drops = [](ByteView) { return false; };
   double loss = 0.01;
   std::mt19937_64 random{1};  // NOLINT(cert-*): tests must repeat
   core::Pending pending;

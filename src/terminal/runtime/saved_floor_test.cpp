@@ -13,5 +13,30 @@ TEST(SavedFloor, HoldsBackEveryAnswerUpToIt) {
   EXPECT_GT(answer.stamp.time.time_since_epoch(), floor.time_since_epoch());
 }
 
+TEST(SavedFloor, OutlastsACacheOfAnEarlierFormat) {
+  TestFeed feed;
+  const FeedTime floor = os::wall_now() + std::chrono::seconds(3);
+  {
+    runtime::StateFolder folder(feed.state("floor").parent_path(), TestFeed::kFeed);
+    folder.save_floor({.lineage = 1, .floor = floor});
+    Bytes heading;
+    Writer out(heading);
+    out.varint(1);
+    out.fixed(TestFeed::kFeed);
+    out.varint(1);
+    write_schema(out, store_testing::quote_schema());
+    folder.save_cache([&](os::CheckedFileWriter& file) {
+      file.append(heading);
+      file.append(Bytes(100, 0xFF));  // Stands for its pages, which must go unread.
+    });
+  }
+  Terminal terminal(feed.file(), feed.options());
+  EXPECT_THAT(terminal.status().warnings, testing::Each(testing::Not(testing::HasSubstr("saved"))));
+  const Answer answer = terminal.read(moving_bids(), kPatience);
+  expect_bids_at(answer, answer.stamp.version);
+  EXPECT_GT(answer.stamp.time.time_since_epoch(), floor.time_since_epoch());
+  EXPECT_EQ(terminal.status().reading("pages_revalidated"), 0);
+}
+
 }  // namespace
 }  // namespace kestrel::client_testing

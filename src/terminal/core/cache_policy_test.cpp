@@ -1,0 +1,123 @@
+// What a terminal keeps when memory is short, when pages miss their airings, and when they come in slices.
+#include "terminal/core/test_traffic.h"
+
+namespace kestrel::terminal_testing {
+namespace {
+
+core::Query some_bids(Rig& rig) { return {.keys = rig.some_keys(500, kRecords), .fields = {{"bid"}}}; }
+
+void run_within_cache(Rig& rig, Duration span) {
+  for (const Instant end = rig.now + span; rig.now < end;) {
+    rig.run(5ms);
+    ASSERT_LE(rig.status().cache_bytes, rig.settings.cache_bytes);
+  }
+}
+
+void miss_every_page(Rig& rig) {
+  rig.drops = [](ByteView datagram) {
+    return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) == wire::Channel::kBulk;
+  };
+}
+
+TEST(CachePolicy, ASmallerCacheThanPlannedKeepsPricesAndGivesUpNames) {
+  Rig rig(noisy_store(kRecords, 100), 4'000'000);
+  rig.settings.cache_bytes = 1'000'000;
+  rig.power_on();
+  tick_prices(rig);
+  run_within_cache(rig, 30s);
+  EXPECT_LT(rig.status().pages_held, rig.status().pages_on_air);
+  EXPECT_GT(rig.status().page_bytes, rig.settings.cache_bytes / 3);
+  EXPECT_TRUE(rig.read(some_bids(rig), 0s));
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 3 * rig.status().cycle));
+}
+
+TEST(CachePolicy, TheLeastCacheAnswersUnderHeavyTraffic) {
+  Rig rig(noisy_store(kRecords, 100), 256'000, 2'000'000);
+  churn(rig);
+  rename_too(rig, 20, 100);
+  run_within_cache(rig, 20s);
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(200, kRecords)}, 4 * rig.status().cycle)) << rig.pending.reason;
+}
+
+TEST(CachePolicy, ALargeReadEvictsNothing) {
+  Rig rig(noisy_store(kRecords, 100), 3'000'000);
+  tick_prices(rig);
+  rig.run(40s);
+  ASSERT_GT(rig.status().cache_bytes, 2'000'000U);
+  const std::size_t held = rig.status().pages_held;
+  ASSERT_TRUE(rig.read({.keys = rig.some_keys(7000, kRecords), .fields = {{"bid"}}}, 0s)) << rig.pending.reason;
+  run_within_cache(rig, 100ms);
+  EXPECT_GE(rig.status().pages_held, held);
+}
+
+// The reports that go by take several times the cache, so the pages last only by being coded afresh.
+TEST(CachePolicy, PagesThatNeverAirAgainAreRecodedAndStayCurrent) {
+  Rig rig(noisy_store(kRecords, 100), 3'600'000);
+  rig.loss = 0;
+  rig.run(30s);
+  ASSERT_EQ(rig.status().pages_held, rig.status().pages_on_air);
+  miss_every_page(rig);
+  tick_prices(rig);
+  rename_too(rig, 30, 100);
+  for (int round = 0; round < 10; ++round) {
+    run_within_cache(rig, 8s);
+    ASSERT_EQ(rig.status().pages_held, rig.status().pages_on_air) << round;
+    ASSERT_TRUE(rig.read({.keys = rig.some_keys(300, kRecords)}, 100ms)) << round;
+  }
+}
+
+TEST(CachePolicy, PagesThatNeverAirAgainFollowSplitsAndMergesThroughTheirLogs) {
+  Rig rig(loaded_store(kRecords / 2, 2));
+  rig.loss = 0;
+  rig.run(10s);
+  miss_every_page(rig);
+  churn(rig);
+  for (int round = 0; round < 12; ++round) {
+    run_within_cache(rig, 5s);
+    ASSERT_TRUE(rig.read({.keys = rig.some_keys(1000, kRecords)}, 100ms)) << round;
+  }
+  EXPECT_TRUE(rig.read({.prefix = "K0001", .limit = 5000}, 100ms));
+}
+
+/// A page of these names is many times larger than a frame.
+class SlicedPages : public testing::Test {
+ public:
+  static constexpr std::size_t kWideRecords = 1000;
+  static constexpr std::size_t kNameBytes = 2000;
+
+  SlicedPages() { rig.run(30s); }
+
+  core::Query some_records() { return {.keys = rig.some_keys(300, kWideRecords + 100)}; }
+
+  Rig rig{noisy_store(kWideRecords, kNameBytes), 8'000'000};
+};
+
+TEST_F(SlicedPages, AreCachedAndFollowChangesOfSize) {
+  rig.traffic = [this] {
+    const std::vector<std::string> keys = rig.some_keys(2, kWideRecords + 100);
+    if (rig.random() % 4 == 0) return std::vector{delete_key(keys[0])};
+    return std::vector{set_name(keys[1], noise(rig.random, rig.random() % (2 * kNameBytes)))};
+  };
+  rig.loss = 0;
+  for (int round = 0; round < 40; ++round) {
+    ASSERT_TRUE(rig.read(some_records(), 100ms)) << round << ": " << rig.pending.reason;
+    rig.run(1s);
+  }
+}
+
+TEST_F(SlicedPages, AreSavedWithTheirChangesAndRevalidated) {
+  miss_every_page(rig);
+  rename_too(rig, 1, 10, kWideRecords);
+  rig.run(3s);
+  rig.traffic = [] { return std::vector<Command>(); };
+  rig.run(10s);
+  const SavedCache cache = rig.save_cache();
+  rig.drops = [](ByteView) { return false; };
+  rig.remembered = {};
+  rig.restart_with(cache);
+  EXPECT_TRUE(rig.read(some_records(), 3500ms)) << rig.pending.reason;
+  EXPECT_GT(rig.status().pages_revalidated, 50U);
+}
+
+}  // namespace
+}  // namespace kestrel::terminal_testing

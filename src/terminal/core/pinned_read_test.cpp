@@ -1,0 +1,215 @@
+// Snapshots by each route. The rig holds every answer against its model, at the answer's own version.
+#include "terminal/core/test_traffic.h"
+
+namespace kestrel::terminal_testing {
+namespace {
+
+using core::Route;
+
+/// A warm terminal that holds keys and prices, and few of the names.
+class Snapshots : public testing::Test {
+ public:
+  static constexpr std::size_t kCacheBytes = 1'500'000;
+  static constexpr std::uint64_t kRate = 4'000'000;
+  static constexpr std::size_t kFirst = 19'000;  ///< No name from here on is cached.
+
+  Snapshots() { rig.run(25s); }
+
+  void stop_history() {
+    rig.broadcaster.change_settings(
+        {.rate_bits_per_second = kRate, .terminal_cache_bytes = kCacheBytes, .history_share = 0});
+    rig.run(1s);
+  }
+
+  void pin_now() {
+    pin = rig.pin();
+    version = rig.status().version;
+  }
+
+  /// Starts again without a cache, so that nearly every page comes after the pin.
+  void pin_cold() {
+    rig.remembered = {};
+    rig.settings.clock_bound = 10ms;
+    rig.power_on();
+    while (rig.status().condition != core::Condition::kLive) rig.run(5ms);
+    pin_now();
+  }
+
+  /// Moves each bid by a little, which a report gives as a difference.
+  void nudge_bids() {
+    rig.traffic = [this] {
+      std::vector<Command> commands;
+      for (const std::string& key : keys(kFirst, 50))
+        commands.push_back(set_bid(key, 1'000'000 + static_cast<std::int64_t>(rig.store.version())));
+      return commands;
+    };
+    rig.run(1s);
+  }
+
+  /// Removes keys, gives their slots to others, lists one of them again, and splits a page.
+  void reshape() {
+    std::vector<Command> removals;
+    std::vector<Command> listings{set_name(numbered_key(kFirst), "Back")};
+    for (const std::string& key : keys(kFirst, 20)) removals.push_back(delete_key(key));
+    for (const std::string& key : keys(kFirst, 300)) listings.push_back(set_bid(key + "+", 5));
+    rig.commit_now(removals);
+    rig.commit_now(listings);
+  }
+
+  static std::vector<std::string> keys(std::size_t first, std::size_t count) {
+    std::vector<std::string> keys;
+    while (keys.size() < count) keys.push_back(numbered_key(first + keys.size()));
+    return keys;
+  }
+
+  static core::Query old_and_new_keys() {
+    core::Query query{.keys = keys(kFirst, 400)};
+    for (const std::string& key : keys(kFirst, 40)) query.keys.push_back(key + "+");
+    return query;
+  }
+
+  std::optional<Route> route_of(core::Query query, Duration most) {
+    query.pin = pin;
+    const std::optional<core::CoreAnswer> answer = rig.read(query, most);
+    if (!answer) return std::nullopt;
+    EXPECT_EQ(answer->version, version);
+    return answer->route;
+  }
+
+  Rig rig{noisy_store(kRecords, 150), kCacheBytes, kRate};
+  core::PinId pin = 0;
+  Version version = 0;
+};
+
+TEST_F(Snapshots, StartAtOnceAndAreAnsweredFromHeldPagesWhileThoseChange) {
+  stop_history();
+  tick_prices(rig, 20);
+  pin_now();
+  for (int step = 0; step < 4; ++step) {
+    EXPECT_EQ(route_of({.keys = rig.some_keys(500, 2 * kRecords), .fields = {{"bid"}}}, 0s), Route::kHeld);
+    EXPECT_EQ(route_of({.prefix = "K0001", .limit = 700, .fields = {{"bid"}}}, 0s), Route::kHeld);
+    rig.run(1s);
+  }
+}
+
+TEST_F(Snapshots, UndoDifferencesFromTheRingWithNoHistoryOnAir) {
+  stop_history();
+  nudge_bids();
+  pin_cold();
+  rig.run(3s);
+  EXPECT_EQ(route_of({.keys = keys(kFirst, 100)}, 15s), Route::kRing) << rig.pending.reason;
+  EXPECT_EQ(route_of({.prefix = "K00019", .fields = {{"bid"}}}, 5s), Route::kRing) << rig.pending.reason;
+}
+
+TEST_F(Snapshots, TakeAReplacedTextFromHistory) {
+  pin_now();
+  for (const char* name : {"Second", "Third"}) rig.commit_now({set_name(numbered_key(kFirst), name)});
+  rig.run(1s);
+  EXPECT_EQ(route_of({.keys = keys(kFirst, 100)}, 15s), Route::kHistory) << rig.pending.reason;
+}
+
+TEST_F(Snapshots, AbortIfAReplacedTextIsNotOnAir) {
+  stop_history();
+  pin_now();
+  rig.commit_now({set_name(numbered_key(kFirst), "Second")});
+  rig.run(1s);
+  EXPECT_FALSE(route_of({.keys = keys(kFirst, 100)}, 60s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kAborted);
+}
+
+TEST_F(Snapshots, SayEarlyThatWhatTheyNeedHasLeftTheAir) {
+  stop_history();
+  pin_cold();
+  reshape();
+  rig.run(1s);
+  EXPECT_FALSE(route_of({.keys = {numbered_key(kFirst + 1)}}, 6s));
+  EXPECT_EQ(rig.pending.reason, "the snapshot's old versions have left the air");
+}
+
+TEST_F(Snapshots, SeeNoLaterListingOrRemovalInAWarmCache) {
+  pin_now();
+  reshape();
+  rig.run(1s);
+  EXPECT_EQ(route_of(old_and_new_keys(), 15s), Route::kHistory) << rig.pending.reason;
+  EXPECT_TRUE(route_of({.prefix = "K00019", .limit = 350, .fields = {{"bid"}}}, 5s)) << rig.pending.reason;
+}
+
+TEST_F(Snapshots, SeeNoLaterListingOrRemovalFromLaterPages) {
+  pin_cold();
+  reshape();
+  rig.run(3s);
+  EXPECT_EQ(route_of({.prefix = "K00019", .limit = 350, .after = numbered_key(kFirst + 5), .fields = {{"bid"}}}, 5s),
+            Route::kHistory)
+      << rig.pending.reason;
+  EXPECT_EQ(route_of(old_and_new_keys(), 15s), Route::kHistory) << rig.pending.reason;
+}
+
+TEST_F(Snapshots, NeverUndoAcrossAGapThatWasNotRepaired) {
+  nudge_bids();
+  pin_now();
+  rig.drops = [](ByteView datagram) {
+    return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) == wire::Channel::kRepair;
+  };
+  rig.broadcaster.change_settings(
+      {.rate_bits_per_second = kRate, .terminal_cache_bytes = kCacheBytes, .repair_window = 1s});
+  rig.black_out(3s);
+  while (rig.status().gaps_abandoned == 0) rig.run(5ms);
+  rig.drops = [](ByteView) { return false; };
+  EXPECT_EQ(route_of({.keys = keys(kFirst, 100), .fields = {{"bid"}}}, 15s), Route::kHistory) << rig.pending.reason;
+}
+
+TEST_F(Snapshots, OneThatNamesATimeSurvivesAFadeAcrossIt) {
+  tick_prices(rig);
+  const FeedTime time = rig.wall() + 6s;
+  pin = rig.pin({time});
+  rig.run(1s);
+  rig.black_out(10s);
+  const auto answer = rig.read({.keys = rig.some_keys(500, kRecords), .fields = {{"bid"}}, .pin = pin}, 15s);
+  ASSERT_TRUE(answer) << rig.pending.reason;
+  EXPECT_GE(answer->time, time);
+  EXPECT_LT(answer->time, time + rig.broadcaster.report_interval());
+}
+
+TEST_F(Snapshots, OneThatNamesATimeAbortsIfThatVersionWasSkipped) {
+  pin = rig.pin({rig.wall() + 2s});
+  rig.black_out(70s);
+  EXPECT_FALSE(route_of({.keys = keys(0, 1)}, 30s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kAborted);
+}
+
+TEST_F(Snapshots, OneThatStartsWithItsFirstAnswerKeepsThatVersion) {
+  tick_prices(rig);
+  pin = rig.pin({.with_first_answer = true});
+  const Version pinned_at = rig.store.version();
+  version = rig.read({.keys = keys(kFirst, 500), .pin = pin}, 30s).value().version;
+  EXPECT_GT(version, pinned_at);
+  rig.run(1s);
+  EXPECT_TRUE(route_of({.keys = rig.some_keys(500, kRecords)}, 15s)) << rig.pending.reason;
+}
+
+/// The parameter is the terminal's cache, from far less than the schedule counts on to room for everything.
+class BusySnapshots : public testing::TestWithParam<std::size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Terminal, BusySnapshots, testing::Values(256'000, 1'500'000, 8'000'000),
+                         testing::PrintToStringParamName());
+
+TEST_P(BusySnapshots, FinishThroughSplitsMergesRenamingsAndFades) {
+  Rig rig(noisy_store(kRecords, 150), std::max<std::size_t>(GetParam(), 1'500'000));
+  rig.settings.cache_bytes = GetParam();
+  rig.power_on();
+  churn(rig);
+  rename_too(rig, 2, 150);
+  rig.run(20s);
+  for (std::size_t round = 0; round < 8; ++round) {
+    const core::PinId pin = rig.pin();
+    rig.run(round * 100ms);
+    if (round % 2 == 1) rig.black_out(1s);
+    const core::Query query = round % 4 < 2 ? core::Query{.keys = rig.some_keys(300, kRecords), .pin = pin}
+                                            : core::Query{.prefix = "K0001", .limit = 300, .pin = pin};
+    EXPECT_TRUE(rig.read(query, 60s)) << round << ": " << rig.pending.reason;
+    rig.terminal->unpin(pin);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::terminal_testing
