@@ -21,7 +21,7 @@ enum class Cause : std::uint8_t {
   kCollecting,
   kSavingFloor,
   kAwaitingMark,  ///< The time that a snapshot names has not come.
-  kContended,  ///< Other calls on this terminal keep returning later versions first.
+  kContended,     ///< Other calls on this terminal keep returning later versions first.
   // Stale.
   kNoSignal,
   kUnknownFormat,

@@ -62,7 +62,8 @@ class Mapper {
     map_.arrivals.push_back(at);
     map_.digests.push_back(workload::digest_text(as_text(datagram)));
     const wire::Received received = receiver_.receive(datagram, Instant(at));
-    if (const auto* block = std::get_if<wire::Block>(&received)) file(*block, place->second, shard.size(), at);
+    if (const auto* block = std::get_if<wire::Block>(&received))
+      file(*block, place->second, shard.size(), at);
     if (is_new && std::holds_alternative<wire::RepairPacket>(received))
       map_.blocks.back().contents.assign(shard.begin(), shard.end());
   }
@@ -87,12 +88,15 @@ class Mapper {
     const wire::BlockShape shape = filed.header.shape;
     const std::size_t end = wire::seal_bytes(block.label.with_certificate) +
                             (shape.data - shape.head) * wire::kManifestEntryBytes + block.payload.size();
-    const auto shard_at = [&](std::size_t left) { return static_cast<std::uint8_t>((end - left) / shard_bytes); };
+    const auto shard_at = [&](std::size_t left) {
+      return static_cast<std::uint8_t>((end - left) / shard_bytes);
+    };
     for (Reader payload(has_reports ? filed.contents : block.payload); !payload.done();) {
       const std::uint8_t first_shard = shard_at(payload.remaining());
       const auto frame = wire::read_frame(payload);
       if (!frame) continue;
-      std::visit(Filing{map_, place, at, at < warm_up_, first_shard, shard_at(payload.remaining() + 1)}, *frame);
+      std::visit(Filing{map_, place, at, at < warm_up_, first_shard, shard_at(payload.remaining() + 1)},
+                 *frame);
       if (has_reports) filed.frames.push_back(*frame);
     }
   }

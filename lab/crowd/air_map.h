@@ -31,10 +31,10 @@ struct AirMap {
     std::uint8_t index = 0;
   };
   struct Block {
-    wire::AirPacket header;  ///< With no shard.
-    Bytes contents;          ///< The payload of a block of reports, or the row of a repair packet.
+    wire::AirPacket header;           ///< With no shard.
+    Bytes contents;                   ///< The payload of a block of reports, or the row of a repair packet.
     std::vector<wire::Frame> frames;  ///< Of that payload.
-    Duration whole_at{};  ///< For a terminal that loses nothing.
+    Duration whole_at{};              ///< For a terminal that loses nothing.
   };
   /// A way to get a page's group: the page itself, or a window that clears a copy held since some version.
   struct Chance {
@@ -56,7 +56,7 @@ struct AirMap {
   std::vector<workload::Digest>
       digests;  ///< Of each packet, as the bench's terminals name those that they drop.
   std::deque<Block> blocks;
-  std::map<wire::BlockId, std::uint32_t> places;  ///< In `blocks`.
+  std::map<wire::BlockId, std::uint32_t> places;           ///< In `blocks`.
   std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of `whole_at`.
   std::vector<std::pair<Duration, Version>> newest_aired;  ///< Each time that it rose.
   std::map<Duration, std::vector<wire::DiskPlan>> disks;   ///< From each beacon.

@@ -18,7 +18,11 @@ constexpr std::size_t kExamples = 10;
 /// Puts a real terminal's reads to the model.
 class Twin {
  public:
-  Twin(const AirMap& air, const RealTerminal& real) : air_(air), real_(real), standing_(real.standing ? Needs(air, real.standing->keys, !real.standing->prices) : Needs(air, {}, true)) {
+  Twin(const AirMap& air, const RealTerminal& real)
+      : air_(air),
+        real_(real),
+        standing_(real.standing ? Needs(air, real.standing->keys, !real.standing->prices)
+                                : Needs(air, {}, true)) {
     for (const recording::Portfolio& portfolio : real.asked_for)
       needs_.emplace_back(air, portfolio.keys, !portfolio.prices);
   }

@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 constexpr Duration kRunUp = 20s;
 constexpr Duration kLongestUnnoticedSilence = 1s;
 
-/// The data shards of a block that stopped short which a terminal can use. None unless it can rebuild the head.
+/// The data shards of a block that stopped short which a terminal can use. None unless it can rebuild the
+/// head.
 wire::ShardFlags usable_shards(const wire::OpenBlock& block) {
   wire::ShardFlags shards = block.present;
   std::size_t for_head = (shards >> block.shape.first_head_parity()).count();
@@ -27,7 +28,8 @@ wire::ShardFlags usable_shards(const wire::OpenBlock& block) {
 
 class Listener {
  public:
-  Listener(const AirMap& air, Duration warm_up) : air_(air), warm_up_(warm_up), due_(air.newest_aired.begin()) {
+  Listener(const AirMap& air, Duration warm_up)
+      : air_(air), warm_up_(warm_up), due_(air.newest_aired.begin()) {
     hearing_.completed.assign(air.blocks.size(), kNever);
   }
 
@@ -57,7 +59,8 @@ class Listener {
     for (const Section section : kSections) {
       repair::ReportStream& stream = reports_.stream(section);
       while (stream.taken() < reports_.latest_sent() &&
-             stream.give_up(core::patience_for(section, *beacon_, reports_, beacon_->cache_bytes, {}), Instant(now))) {
+             stream.give_up(core::patience_for(section, *beacon_, reports_, beacon_->cache_bytes, {}),
+                            Instant(now))) {
         apply_reports(now);
       }
       stream.discard_before(std::min(stream.cursor(), stream.window_start()));
@@ -83,7 +86,8 @@ class Listener {
   bool apply_next(Section section, Duration now) {
     repair::ReportStream& stream = reports_.stream(section);
     const std::optional<repair::StreamRecord> record = stream.next();
-    const Version limit = section == kFirstSection ? reports_.latest_sent() : reports_.stream(kFirstSection).taken();
+    const Version limit =
+        section == kFirstSection ? reports_.latest_sent() : reports_.stream(kFirstSection).taken();
     if (!record || record->version > limit) return false;
     if (record->version != stream.taken() + 1 && stream.taken() != 0 && now >= warm_up_) {
       hearing_.skips[section].push_back({now, stream.taken(), record->version - 1});

@@ -40,7 +40,9 @@ Duration outside_gaps(const std::vector<Gap>& gaps, Duration at) {
 }  // namespace
 
 Needs::Needs(const AirMap& air, const std::vector<std::string>& keys, bool whole)
-    : air_(air), groups_(whole ? air.beacon.schema.groups.size() : kFirstGroup + 1), section_(section_of(groups_ - 1)) {
+    : air_(air),
+      groups_(whole ? air.beacon.schema.groups.size() : kFirstGroup + 1),
+      section_(section_of(groups_ - 1)) {
   std::set<PageNumber> pages;
   for (const std::string& key : keys)
     pages.insert(std::prev(air.pages_by_lower_key.upper_bound(key))->second);
@@ -59,7 +61,8 @@ Duration Needs::first_chance(std::span<const AirMap::Chance> chances, const Hear
     return air_.blocks[chance.block].whole_at < since - wire::ShardCollector::kPatience;
   });
   for (const AirMap::Chance& chance : std::ranges::subrange(first, chances.end())) {
-    const bool serves = chance.unchanged_since == AirMap::Chance::kWholePage || (held && chance.unchanged_since <= *held);
+    const bool serves =
+        chance.unchanged_since == AirMap::Chance::kWholePage || (held && chance.unchanged_since <= *held);
     const Duration at = hearing.arrival(chance);
     if (serves && chance.version >= least && at != kNever && at >= since) return at;
   }
@@ -105,7 +108,8 @@ Duration Needs::wait(const Hearing& hearing, Duration asked) const {
 
 void Needs::add_gaps(const Hearing& hearing, Account& account) const {
   for (const Gap& gap : hearing.gaps[section_]) {
-    const Duration reload = gap.abandoned && gap.open.end != kNever ? wait(hearing, gap.open.end) : Duration{};
+    const Duration reload =
+        gap.abandoned && gap.open.end != kNever ? wait(hearing, gap.open.end) : Duration{};
     account.add(gap, reload == kNever ? kNever : gap.open.end + reload);
   }
 }

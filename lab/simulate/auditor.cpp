@@ -19,8 +19,8 @@ void check_shape(const core::Query& query, const core::CoreAnswer& answer, const
   std::vector<std::string> all;
   for (const Field& field : fields) all.push_back(field.name);
   require(given == query.fields.value_or(all), "P2: the fields are not those asked for");
-  auto keys =
-      query.prefix ? chronicle.keys_with(*query.prefix, query.after, query.limit + 1, answer.version) : query.keys;
+  auto keys = query.prefix ? chronicle.keys_with(*query.prefix, query.after, query.limit + 1, answer.version)
+                           : query.keys;
   const bool more = query.prefix && keys.size() > query.limit;
   if (more) keys.pop_back();
   require(answer.keys == keys && answer.records.size() == keys.size(),
@@ -60,7 +60,8 @@ void Auditor::started(const core::Remembered& remembered) {
 
 void Auditor::told(const core::CoreEvent& event) {
   gap_open_[kFirstSection] = event.kind == core::CoreEvent::Kind::kGapOpened;
-  gap_open_[kOtherSection] = gap_open_[kFirstSection] || event.kind == core::CoreEvent::Kind::kFirstGroupResumed;
+  gap_open_[kOtherSection] =
+      gap_open_[kFirstSection] || event.kind == core::CoreEvent::Kind::kFirstGroupResumed;
   if (event.kind != core::CoreEvent::Kind::kNewLineage) return;
   // A terminal also starts afresh when signed data contradicts itself, which would hide a bug at either end.
   require(std::exchange(settled_lineage_, settled_lineage_ + 1) < tap_.lineage(),
@@ -89,16 +90,18 @@ void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Ti
   settled_lineage_ = answer.lineage;
 }
 
-void Auditor::check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicle& chronicle, Time now) const {
+void Auditor::check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicle& chronicle,
+                        Time now) const {
   const Position position{answer.lineage, answer.version};
-  require(position >= pin.floor, "P3: version {} was pinned after version {}", answer.version, pin.floor.second);
+  require(position >= pin.floor, "P3: version {} was pinned after version {}", answer.version,
+          pin.floor.second);
   require(pin.taken.value_or(position) == position, "P2: a pin moved to version {}", answer.version);
   if (pin.start.time) {
     require(answer.time >= *pin.start.time && chronicle.time(answer.version - 1) < *pin.start.time,
             "P2: version {} is not the first at its pin's time", answer.version);
   } else {
-    require(position >= pin.newest_heard, "P5: version {} was pinned after report {} was heard", answer.version,
-            pin.newest_heard.second);
+    require(position >= pin.newest_heard, "P5: version {} was pinned after report {} was heard",
+            answer.version, pin.newest_heard.second);
   }
   if (pin.start.with_first_answer && !pin.taken) check_gap(answer, now);
   pin.taken = position;
@@ -116,7 +119,8 @@ void Auditor::check_age(const core::CoreAnswer& answer, Time now) const {
 void Auditor::check_gap(const core::CoreAnswer& answer, Time now) const {
   const Layout layout(*answer.schema);
   for (const FieldIndex field : answer.fields)
-    require(!gap_open_[section_of(layout.group_of(field))], "P5: field {} is served during a gap in its group", field);
+    require(!gap_open_[section_of(layout.group_of(field))],
+            "P5: field {} is served during a gap in its group", field);
   require(!gap_open_[kFirstSection], "P5: an answer during a gap that the terminal announced");
   require(answer.version >= tap_.newest_report(), "P5: an answer at version {} after report {} was heard",
           answer.version, tap_.newest_report());

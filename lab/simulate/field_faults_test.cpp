@@ -110,7 +110,10 @@ TEST_F(WarmTerminal, NoticesTheLossOfTheLastUpdateBeforeAQuietSpell) {
   const std::size_t place = listed_key();
   const Version last = head() + 1;
   next_batch.commands.push_back({Command::Kind::kDelete, query.keys[place]});
-  fate = [&](const wire::Frame& frame) { return report_version(frame) == last || std::holds_alternative<wire::RepairFrame>(frame) ? kLost : kOnTime; };
+  fate = [&](const wire::Frame& frame) {
+    return report_version(frame) == last || std::holds_alternative<wire::RepairFrame>(frame) ? kLost
+                                                                                             : kOnTime;
+  };
   run_until_heard(last + 1);
   EXPECT_EQ(condition(), core::Condition::kGap);
   EXPECT_FALSE(await_answer(15s).records[place]);

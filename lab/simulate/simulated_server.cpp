@@ -18,7 +18,8 @@ void SimulatedServer::apply(const sequencer::Entry& entry, Time now) {
 
 void SimulatedServer::poll(Time now, std::vector<Bytes>& datagrams) {
   // As with several threads, a job may overtake an earlier one.
-  for (std::size_t left = dice_.chance(0.5) ? dice_.below(2 * jobs_.size() + 1) : 0; left > 0 && !jobs_.empty(); --left) {
+  for (std::size_t left = dice_.chance(0.5) ? dice_.below(2 * jobs_.size() + 1) : 0;
+       left > 0 && !jobs_.empty(); --left) {
     const auto job = jobs_.begin() + static_cast<std::ptrdiff_t>(dice_.count(1, jobs_.size()) - 1);
     (*job)();
     jobs_.erase(job);

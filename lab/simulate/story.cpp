@@ -54,7 +54,8 @@ void Story::carry(const Bytes& datagram) {
   // Keeps pace with the sender's block numbers, so that none is used twice. Repair depends on its epoch.
   if (block && !taken_apart_) encoder_.encode(block->label, {}, 0);
   if (deaf) return;
-  const wire::Channel channel = wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
+  const wire::Channel channel =
+      wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
   if (!taken_apart_ || channel == wire::Channel::kRepair) in_flight.emplace(now, datagram);
   if (!taken_apart_ || !block) return;
   for (Reader payload(block->payload); !payload.done();) {
@@ -63,7 +64,8 @@ void Story::carry(const Bytes& datagram) {
     if (!frame || !delay) continue;
     Bytes alone;
     wire::write_frame(alone, *frame);
-    for (Bytes& packet : encoder_.encode(block->label, alone, 0)) in_flight.emplace(now + *delay, std::move(packet));
+    for (Bytes& packet : encoder_.encode(block->label, alone, 0))
+      in_flight.emplace(now + *delay, std::move(packet));
   }
 }
 

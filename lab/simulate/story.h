@@ -36,8 +36,8 @@ class Story {
   core::ReadId read = 0;
   core::Outcome outcome = core::Pending{};
 
-  /// Once set, the air is taken apart and each frame travels in a block of its own. Repair packets go on as they
-  /// are, and are of no use without their frame.
+  /// Once set, the air is taken apart and each frame travels in a block of its own. Repair packets go on as
+  /// they are, and are of no use without their frame.
   Fate fate;
   bool deaf = false;
   bool paused = false;  ///< The terminal does nothing, and what arrives queues in `in_flight`.

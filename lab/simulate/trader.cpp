@@ -6,7 +6,8 @@ namespace {
 constexpr std::size_t kMostErrands = 5;
 
 constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix answers", "pinned answers"};
-constexpr std::array<const char*, 3> kRouteNames{"pinned answers from held pages", "pinned answers from the ring", "pinned answers from history"};
+constexpr std::array<const char*, 3> kRouteNames{
+    "pinned answers from held pages", "pinned answers from the ring", "pinned answers from history"};
 
 }  // namespace
 
@@ -14,7 +15,8 @@ void Trader::browse(const Schema& schema, Time now, Duration step) {
   if (!dice_.happens(step, 1500ms)) return;
   if (errands_.size() < kMostErrands) {
     errands_.push_back(
-        plan(dice_.pick({Kind::kDeclared, Kind::kDeclared, Kind::kPrefix, Kind::kPinned, Kind::kPinned}), schema, now));
+        plan(dice_.pick({Kind::kDeclared, Kind::kDeclared, Kind::kPrefix, Kind::kPinned, Kind::kPinned}),
+             schema, now));
   } else if (dice_.chance(0.2)) {
     errands_.front().steps = 0;  // Gives up, in whatever state the read is.
   }
@@ -81,7 +83,8 @@ bool Trader::pursue(Errand& errand, Time now) {
   if (const auto* pending = std::get_if<core::Pending>(&outcome))
     return !accept_failure(errand, *pending, now);
   ++tally_[kAnswerNames.at(static_cast<std::size_t>(errand.kind))];
-  if (errand.query.pin) ++tally_[kRouteNames.at(static_cast<std::size_t>(std::get<core::CoreAnswer>(outcome).route))];
+  if (errand.query.pin)
+    ++tally_[kRouteNames.at(static_cast<std::size_t>(std::get<core::CoreAnswer>(outcome).route))];
   if (errand.kind == Kind::kPinned && dice_.chance(0.8)) {
     desk_.close(*std::exchange(errand.read, std::nullopt));
     const auto pin = errand.query.pin;

@@ -24,8 +24,8 @@ class Chronicle {
   [[nodiscard]] FeedTime time(Version version) const { return times_.at(version); }
   /// Empty if the key is absent.
   [[nodiscard]] const Row& row(const std::string& key, Version version) const;
-  [[nodiscard]] std::vector<std::string> keys_with(const std::string& prefix, const std::string& after, std::size_t limit,
-                                                   Version version) const;
+  [[nodiscard]] std::vector<std::string> keys_with(const std::string& prefix, const std::string& after,
+                                                   std::size_t limit, Version version) const;
 
  private:
   Schema schema_;

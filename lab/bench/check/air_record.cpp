@@ -65,7 +65,9 @@ void AirRecord::add_report(const recording::ReportAired& report, const recording
   }
 }
 
-recording::Time AirRecord::aired(std::uint64_t version) const { return std::max(reception(version, 0, {}).whole, reception(version, 1, {}).whole); }
+recording::Time AirRecord::aired(std::uint64_t version) const {
+  return std::max(reception(version, 0, {}).whole, reception(version, 1, {}).whole);
+}
 
 recording::Time AirRecord::first_seen(std::uint64_t version) const {
   const auto found = std::ranges::lower_bound(newest_, version, {}, &Sighting::version);
@@ -103,7 +105,8 @@ AirRecord::Reception AirRecord::reception(std::uint64_t version, const Losses& l
   return reception(version, 0, losses);
 }
 
-AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t section, const Losses& losses) const {
+AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t section,
+                                          const Losses& losses) const {
   const auto aired = sections_.find({version, section});
   if (aired == sections_.end()) return {.lost_bytes = UINT32_MAX};
   std::vector<std::pair<recording::Time, std::pair<std::uint32_t, std::uint32_t>>> heard;
@@ -122,7 +125,8 @@ AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t s
   return {.lost_bytes = aired->second.size - held.size()};
 }
 
-recording::Time AirRecord::repairable(std::uint64_t version, std::uint64_t bytes, const Losses& losses) const {
+recording::Time AirRecord::repairable(std::uint64_t version, std::uint64_t bytes,
+                                      const Losses& losses) const {
   auto repair = std::ranges::lower_bound(repairs_, first_seen(version), {}, &recording::RepairAired::at);
   for (std::uint64_t heard = 0; repair != repairs_.end(); ++repair) {
     if (!losses.contains(repair->block)) heard += repair->bytes;

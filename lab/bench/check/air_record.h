@@ -35,7 +35,8 @@ class AirRecord {
   };
   [[nodiscard]] Reception reception(std::uint64_t version, const Losses& losses) const;
   /// The earliest that it could have heard so many bytes of repair after a version aired, or Time::max().
-  [[nodiscard]] recording::Time repairable(std::uint64_t version, std::uint64_t bytes, const Losses& losses) const;
+  [[nodiscard]] recording::Time repairable(std::uint64_t version, std::uint64_t bytes,
+                                           const Losses& losses) const;
   /// Whether it could rebuild anything in this span that can clear a suspect item.
   [[nodiscard]] bool could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const;
 

@@ -55,7 +55,8 @@ class CheckTest : public testing::Test {
     const auto block = static_cast<std::uint32_t>(version);
     tap.insert(tap.end(), {recording::PacketAired{version, block},
                            recording::BlockAired{block, at(block), 1, 1, 1, version % 10 == 0, 1},
-                           recording::ReportAired{version, 0, 1, 0, 1, bytes}, recording::ReportAired{version, 1, 1, 0, 1, bytes}});
+                           recording::ReportAired{version, 0, 1, 0, 1, bytes},
+                           recording::ReportAired{version, 1, 1, 0, 1, bytes}});
     if (version % 10 == 0) tap.emplace_back(recording::PageAired{0, 0, true});
   }
 

@@ -87,7 +87,8 @@ class Judge {
       for (auto version = step.version; version > life.steps[index - 1].readable.version; --version) {
         const AirRecord::Reception direct = evidence_.air.reception(version, losses_);
         lost_bytes += direct.lost_bytes;
-        const recording::Time heard = std::min(direct.whole, evidence_.air.repairable(version, std::max<std::uint64_t>(lost_bytes, 1), losses_));
+        const recording::Time heard = std::min(
+            direct.whole, evidence_.air.repairable(version, std::max<std::uint64_t>(lost_bytes, 1), losses_));
         const Duration slack = evidence_.link.jitter + evidence_.link.reorder_delay + kOneDrain;
         if (heard == recording::Time::max() || heard - slack > later_heard) {
           findings_.broke(
@@ -105,7 +106,8 @@ class Judge {
   [[nodiscard]] bool spared(const Gap& gap, const recording::Answered& answer) const {
     const recording::Time at = made_at(answer);
     return terminal_.portfolios.at(answer.ask.portfolio).shape.prices &&
-           std::ranges::any_of(gap.prices_whole, [at](const Spell& spell) { return spell.from <= at && at < spell.to; });
+           std::ranges::any_of(gap.prices_whole,
+                               [at](const Spell& spell) { return spell.from <= at && at < spell.to; });
   }
 
   bool revalidated(const Gap& gap, const recording::Answered& answer) {

@@ -99,7 +99,8 @@ void WaitFigures::describe(Result& result) const {
   for (const char* kind : {"power_on_watchlist", "tuning_in"}) result["other_wait_s"][kind] = summary(kind);
   result["answer_age_s"] = ages_.summary(kUnit);
   result["answers_from_old_versions"] = from_old_versions_;
-  result["pins_answered_from"] = {{"held_pages", pins_by_route_[0]}, {"ring", pins_by_route_[1]}, {"history", pins_by_route_[2]}};
+  result["pins_answered_from"] = {
+      {"held_pages", pins_by_route_[0]}, {"ring", pins_by_route_[1]}, {"history", pins_by_route_[2]}};
   result["aborted_share"] = share(pins_aborted_, pins_aborted_ + pins_finished_);
   result["terminals"]["reads_cut_short_by_restarts"] = interrupted_;
   result["terminals"]["reads_refused_at_first"] = refusals_;

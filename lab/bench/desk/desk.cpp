@@ -141,7 +141,9 @@ void Desk::listen() {
       for (const TerminalEvent& event : news) {
         log_.write(recorded(event));
         if (event.kind == TerminalEvent::Kind::kGapOpened) start_probes();
-        in_gap = event.kind == TerminalEvent::Kind::kGapOpened || event.kind == TerminalEvent::Kind::kFirstGroupResumed || (in_gap && event.kind == TerminalEvent::Kind::kReadable);
+        in_gap = event.kind == TerminalEvent::Kind::kGapOpened ||
+                 event.kind == TerminalEvent::Kind::kFirstGroupResumed ||
+                 (in_gap && event.kind == TerminalEvent::Kind::kReadable);
       }
     }
   } catch (const Cancelled&) {

@@ -185,13 +185,19 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   const std::string bytes = rebuild(block.shards);
   block.read = true;
   block.shards.clear();
-  read_block({.block = block.number, .at = at, .packets_needed = needed, .epoch = epoch, .packets_for_some = head < needed ? 1 : needed}, bytes, needed - head);
+  read_block({.block = block.number,
+              .at = at,
+              .packets_needed = needed,
+              .epoch = epoch,
+              .packets_for_some = head < needed ? 1 : needed},
+             bytes, needed - head);
 }
 
 void Tap::take_repair(std::string_view packet, recording::Time at) {
   frame_bytes_["repair"] += packet.size() + kIpAndUdpBytes;
   log_.write(recording::PacketAired{workload::digest_text(packet), block_count_});
-  log_.write(recording::RepairAired{block_count_++, at, static_cast<std::uint32_t>(packet.size() - kPacketHeader)});
+  log_.write(
+      recording::RepairAired{block_count_++, at, static_cast<std::uint32_t>(packet.size() - kPacketHeader)});
 }
 
 void Tap::read_block(recording::BlockAired block, std::string_view bytes, std::size_t listed_shards) {
@@ -209,7 +215,8 @@ void Tap::read_block(recording::BlockAired block, std::string_view bytes, std::s
     const std::string_view body = payload.sized();
     const std::string use = read_frame(kind, Cursor(body), frames);
     frame_bytes_[use] += body.size();
-    block.revalidates = block.revalidates || (use != "reports" && use != "beacon" && use != "models" && use != "repair");
+    block.revalidates =
+        block.revalidates || (use != "reports" && use != "beacon" && use != "models" && use != "repair");
   }
   log_.write(block);
   for (const recording::Event& frame : frames) log_.write(frame);

@@ -196,7 +196,7 @@ struct BlockAired {
   std::uint32_t packets_needed = 0;
   std::uint64_t lineage = 0;
   std::uint32_t epoch = 0;
-  bool revalidates = false;  ///< It carries pages, rows, windows or history.
+  bool revalidates = false;            ///< It carries pages, rows, windows or history.
   std::uint32_t packets_for_some = 0;  ///< With fewer, none of its frames can be vouched for.
 };
 /// A packet that is no block: one equation over the reports before it.

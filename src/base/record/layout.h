@@ -32,7 +32,8 @@ class Layout {
     for (const Field& field : schema.fields) textual_.push_back(is_textual(field.type));
     places_.resize(schema.fields.size());
     for (const std::vector<FieldIndex>& group : groups_) {
-      for (std::size_t place = 0; place < group.size(); ++place) places_[group[place]] = static_cast<FieldIndex>(place);
+      for (std::size_t place = 0; place < group.size(); ++place)
+        places_[group[place]] = static_cast<FieldIndex>(place);
     }
   }
 

@@ -14,7 +14,9 @@ inline constexpr std::array kSections{kFirstSection, kOtherSection};
 template <typename Thing>
 using BySection = std::array<Thing, kSections.size()>;
 
-constexpr Section section_of(GroupIndex group) { return group <= kFirstGroup ? kFirstSection : kOtherSection; }
+constexpr Section section_of(GroupIndex group) {
+  return group <= kFirstGroup ? kFirstSection : kOtherSection;
+}
 
 constexpr GroupSet groups_of(Section section) {
   constexpr GroupSet kFirst = only(kKeyGroup) | only(kFirstGroup);

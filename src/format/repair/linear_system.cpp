@@ -31,7 +31,8 @@ void LinearSystem::add(std::span<const Term> terms, Bytes sum, const Solved& sol
   Equation given{.sum = std::move(sum)};
   for (const auto& [unknown, coefficient] : terms) {
     const std::size_t column = column_of(unknown);
-    given.coefficients.resize(std::max(given.coefficients.size(), (column / kColumnsAtOnce + 1) * kColumnsAtOnce));
+    given.coefficients.resize(
+        std::max(given.coefficients.size(), (column / kColumnsAtOnce + 1) * kColumnsAtOnce));
     given.coefficients[column] = coefficient;
   }
   for (const Equation& equation : equations_) given.add(given.at(equation.pivot), equation);
@@ -75,7 +76,8 @@ std::size_t LinearSystem::memory_bytes() const {
   constexpr std::size_t kBytesPerColumn = 80;
   if (equations_.empty()) return 0;
   return by_column_.size() * kBytesPerColumn +
-         equations_.size() * (sizeof(Equation) + equations_.back().sum.size() + by_column_.size() + kColumnsAtOnce);
+         equations_.size() *
+             (sizeof(Equation) + equations_.back().sum.size() + by_column_.size() + kColumnsAtOnce);
 }
 
 }  // namespace kestrel::repair

@@ -31,7 +31,8 @@ void ReportReceiver::take(const wire::Frame& frame, const wire::Block& block) {
 
 void ReportReceiver::take(const wire::RepairFrame& frame, Epoch epoch) {
   BySection<bool> wanted{};
-  for (const Section section : kSections) wanted[section] = streams_[section].take(frame.stream, frame.windows[section]);
+  for (const Section section : kSections)
+    wanted[section] = streams_[section].take(frame.stream, frame.windows[section]);
   if (wanted == BySection<bool>{}) {
     announced_.clear();
     early_.clear();
@@ -48,8 +49,9 @@ void ReportReceiver::take(const wire::RepairFrame& frame, Epoch epoch) {
 }
 
 bool ReportReceiver::use(const wire::RepairPacket& packet) {
-  const auto found = std::find_if(announced_.rbegin(), announced_.rend(),
-                                  [&](const Announced& announced) { return announced.sum.packet == packet.id; });
+  const auto found = std::find_if(announced_.rbegin(), announced_.rend(), [&](const Announced& announced) {
+    return announced.sum.packet == packet.id;
+  });
   if (found == announced_.rend()) return false;
   if (wire::short_digest_of(packet.row) == found->digest) {
     streams_[found->section].take(found->stream, found->sum, packet.row);
@@ -69,7 +71,7 @@ bool ReportReceiver::take(const wire::RepairPacket& packet) {
 std::size_t ReportReceiver::own_bytes() const {
   std::size_t bytes = announced_.size() * sizeof(Announced);
   for (const Early& packet : early_) bytes += sizeof packet + packet.row.size();
-  
+
   return bytes;
 }
 

@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 
 /// How late a report may be by itself: through reordering, or on a second line that lags the first.
 constexpr Duration kLateness = 500ms;
-/// A replay is promised for as long as the monitors are deaf, but this receiver may have had a fade of its own.
+/// A replay is promised for as long as the monitors are deaf, but this receiver may have had a fade of its
+/// own.
 constexpr Duration kLongestWaitForReplay = kOnAirDeadline + 2s;
 
 }  // namespace
@@ -56,7 +57,8 @@ bool ReportStream::take(const wire::StreamId& id, const wire::RepairWindow& wind
     return true;
   }
   // A late frame from a slower line has an older window, which says nothing of the newest holes.
-  if (decoder_->first_missing(cursor_) <= decoder_->buffer().position_of(window.end)) decoder_->forget_equations();
+  if (decoder_->first_missing(cursor_) <= decoder_->buffer().position_of(window.end))
+    decoder_->forget_equations();
   return false;
 }
 

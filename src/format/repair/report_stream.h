@@ -19,9 +19,9 @@ struct StreamRecord {
 
 /// How long to wait for a missing report.
 struct Patience {
-  Duration for_repair{};          ///< While repair may still bring it.
-  bool replay_pending = false;    ///< The servers will send it again.
-  bool out_of_memory = false;  ///< Nothing more may be held behind it.
+  Duration for_repair{};        ///< While repair may still bring it.
+  bool replay_pending = false;  ///< The servers will send it again.
+  bool out_of_memory = false;   ///< Nothing more may be held behind it.
 };
 
 class ReportStream {

@@ -15,7 +15,9 @@ class StreamBuffer {
   StreamBuffer(std::size_t row_bytes, Position origin);
 
   [[nodiscard]] std::size_t row_bytes() const { return row_bytes_; }
-  [[nodiscard]] Position position_of(std::uint64_t offset) const { return origin_ + static_cast<Position>(offset); }
+  [[nodiscard]] Position position_of(std::uint64_t offset) const {
+    return origin_ + static_cast<Position>(offset);
+  }
   [[nodiscard]] Position row_start(std::uint64_t row) const { return position_of(row * row_bytes_); }
 
   void write(Position at, ByteView bytes);

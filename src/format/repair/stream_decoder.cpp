@@ -44,7 +44,8 @@ bool StreamDecoder::needs(const wire::RepairWindow& window) const {
 std::size_t StreamDecoder::missing_prefix(std::uint64_t row, std::size_t bytes) const {
   const Position start = buffer_.row_start(row);
   const auto last = present_.find(start + static_cast<Position>(bytes) - 1);
-  return last == present_.end() ? bytes : static_cast<std::size_t>(std::max<Position>(last->lower() - start, 0));
+  return last == present_.end() ? bytes
+                                : static_cast<std::size_t>(std::max<Position>(last->lower() - start, 0));
 }
 
 void StreamDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum) {

@@ -44,7 +44,8 @@ class StreamDecoder {
   StreamBuffer buffer_;
   boost::icl::interval_set<Position, std::less, Stretch> present_;
   Position discarded_ = std::numeric_limits<Position>::min();
-  std::map<std::pair<std::uint8_t, std::uint8_t>, LinearSystem> systems_;  ///< By count of classes, and class.
+  std::map<std::pair<std::uint8_t, std::uint8_t>, LinearSystem>
+      systems_;  ///< By count of classes, and class.
 };
 
 }  // namespace kestrel::repair

@@ -21,7 +21,8 @@ Bytes sum_rows(const StreamBuffer& buffer, const RowSum& sum, const LeftOut& lef
        row * row_bytes < end; row += classes) {
     const std::size_t to = std::min<std::uint64_t>(row_bytes, end - row * row_bytes);
     const std::size_t from = left_out ? left_out(row, to) : 0;
-    const ByteView bytes = buffer.read(buffer.row_start(row) + static_cast<Position>(from), to - from, unused);
+    const ByteView bytes =
+        buffer.read(buffer.row_start(row) + static_cast<Position>(from), to - from, unused);
     if (bytes.size() == row_bytes) {
       factors.push_back(coefficient(sum.packet, row));
       whole_rows.push_back(bytes.data());

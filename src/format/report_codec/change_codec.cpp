@@ -188,7 +188,8 @@ std::size_t write_edits(BitWriter& out, const Schema& schema, const std::vector<
 }
 
 /// Returns whether it read to their end.
-bool read_edits(BitReader& in, const Schema& schema, Allowance& allowance, std::vector<Edit>& edits, const RecordFilter& wanted) {
+bool read_edits(BitReader& in, const Schema& schema, Allowance& allowance, std::vector<Edit>& edits,
+                const RecordFilter& wanted) {
   std::array<std::byte, 64 * 1024> usual_room;  // NOLINT(*-member-init): only what is used may be touched
   std::pmr::monotonic_buffer_resource memory(usual_room.data(), usual_room.size());
   IdGaps gaps(&memory);
@@ -211,7 +212,8 @@ bool read_edits(BitReader& in, const Schema& schema, Allowance& allowance, std::
     for (; passed < record; ++passed) column_sets[set_of(passed)].skip_record();
     FieldIndex last_field = kKeyField;
     column_sets[set_of(passed++)].read_record([&](FieldIndex field, bool relative) -> Value& {
-      if (field <= std::exchange(last_field, field)) throw FormatError("an edit repeats a field or changes a key");
+      if (field <= std::exchange(last_field, field))
+        throw FormatError("an edit repeats a field or changes a key");
       Edit& edit = edits.emplace_back();
       edit.id = ids[record];
       edit.field = field;
@@ -250,7 +252,8 @@ void decode_changes(const Schema& schema, ByteView bytes, Changes& changes, cons
   read_range_changes(in, allowance, changes.range_changes);
   std::ranges::copy(IdGaps().read(in, allowance), std::back_inserter(changes.removals));
   read_listings(in, schema, allowance, changes.listings);
-  for (const bool at_end = read_edits(in, schema, allowance, changes.edits, wanted); at_end && in.bits_left() > 0;) {
+  for (const bool at_end = read_edits(in, schema, allowance, changes.edits, wanted);
+       at_end && in.bits_left() > 0;) {
     if (in.flag()) throw FormatError("bytes follow the changes");
   }
 }

@@ -18,6 +18,7 @@ using RecordFilter = std::function<bool(RecordId)>;
 /// Replaces `changes`, reusing its storage. `schema` may be later than the one that coded them.
 /// What comes back is sorted, within the limits and true to the schema's types, or FormatError is thrown.
 /// With a filter it gives only the edits that are wanted, and stops once it has those.
-void decode_changes(const Schema& schema, ByteView bytes, Changes& changes, const RecordFilter& wanted = nullptr);
+void decode_changes(const Schema& schema, ByteView bytes, Changes& changes,
+                    const RecordFilter& wanted = nullptr);
 
 }  // namespace kestrel::report_codec

@@ -37,12 +37,13 @@ class ColumnSetReader {
     ++record_;
   }
 
- /// Passes over the next record. A reader that was made for no records can pass over any number.
+  /// Passes over the next record. A reader that was made for no records can pass over any number.
   void skip_record() {
     for (std::size_t word = 0; word < masks_.size(); ++word) {
       for (auto mask = static_cast<std::uint64_t>(masks_[word][record_]); mask != 0; mask &= mask - 1) {
         CodedColumn& column = columns_[word * kColumnsPerMask + std::countr_zero(mask)];
-        if (!column.residuals.empty()) column.latest = wrapping_add(*column.base, column.residuals[column.next]);
+        if (!column.residuals.empty())
+          column.latest = wrapping_add(*column.base, column.residuals[column.next]);
         ++column.next;
       }
     }

@@ -13,8 +13,8 @@ struct PlainPiece {
   GroupSet groups = 0;
 };
 
-/// Takes changes in the order in which they apply, each with the groups that feel it. It never parts the edits
-/// of one record.
+/// Takes changes in the order in which they apply, each with the groups that feel it. It never parts the
+/// edits of one record.
 class PieceCutter {
  public:
   explicit PieceCutter(std::size_t most_plain_bytes) : most_bytes_(most_plain_bytes) {}
@@ -22,7 +22,9 @@ class PieceCutter {
   void add(const RangeChange& change, GroupSet groups) {
     piece_for(record_id(change.page, 0), 2 * kMaxKeyBytes, groups).changes.range_changes.push_back(change);
   }
-  void add_removal(RecordId id, GroupSet groups) { piece_for(id, sizeof id, groups).changes.removals.push_back(id); }
+  void add_removal(RecordId id, GroupSet groups) {
+    piece_for(id, sizeof id, groups).changes.removals.push_back(id);
+  }
   void add(Listing listing, GroupSet groups) {
     std::size_t bytes = 0;
     for (const Value& value : listing.row) bytes += plain_bytes(value);

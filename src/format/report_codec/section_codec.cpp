@@ -22,7 +22,8 @@ class SectionCutter {
     if (section_ == kFirstSection) {
       for (const Listing& listing : changes.listings) add_listing(listing);
     }
-    std::span<const Listing> as_edits = section_ == kFirstSection ? std::span<const Listing>() : changes.listings;
+    std::span<const Listing> as_edits =
+        section_ == kFirstSection ? std::span<const Listing>() : changes.listings;
     for (std::span<const Edit> edits = changes.edits; !edits.empty() || !as_edits.empty();) {
       if (edits.empty() || (!as_edits.empty() && as_edits.front().id < edits.front().id)) {
         add_as_edits(as_edits.front());
@@ -64,7 +65,8 @@ class SectionCutter {
   void add_as_edits(const Listing& listing) {
     for (std::size_t field = 0; field < listing.row.size(); ++field) {
       if (own_group(field) == 0 || !has_value(listing.row[field])) continue;
-      cutter_.add({listing.id, static_cast<FieldIndex>(field), false, listing.row[field]}, {}, own_group(field));
+      cutter_.add({listing.id, static_cast<FieldIndex>(field), false, listing.row[field]}, {},
+                  own_group(field));
     }
   }
 
@@ -74,7 +76,8 @@ class SectionCutter {
     for (std::size_t at = 0; at < record.size(); ++at) {
       const GroupSet group = own_group(record[at].field);
       if (group == 0) continue;
-      const bool may_be_difference = (group & restated) == 0 && std::holds_alternative<std::int64_t>(previous[at]);
+      const bool may_be_difference =
+          (group & restated) == 0 && std::holds_alternative<std::int64_t>(previous[at]);
       Edit edit{record[at].id, record[at].field, false, record[at].relative ? previous[at] : Value()};
       record[at].apply_to(edit.value);
       cutter_.add(std::move(edit), may_be_difference ? previous[at] : Value(), group);
@@ -145,7 +148,10 @@ Commit SectionReader::heading() const {
 
 bool SectionReader::next(Piece& piece) {
   if (in_.done()) return false;
-  piece = {.first = in_.bounded<RecordId>(), .last = in_.bounded<RecordId>(), .groups = in_.varint(), .coded = in_.sized()};
+  piece = {.first = in_.bounded<RecordId>(),
+           .last = in_.bounded<RecordId>(),
+           .groups = in_.varint(),
+           .coded = in_.sized()};
   return true;
 }
 

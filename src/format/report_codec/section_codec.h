@@ -7,8 +7,9 @@
 
 namespace kestrel::report_codec {
 
-/// The first section has the commit's heading, and all that happens to keys and the first group. The other has
-/// the remaining groups, where a listing is a removal followed by edits. Equal arguments give equal bytes.
+/// The first section has the commit's heading, and all that happens to keys and the first group. The other
+/// has the remaining groups, where a listing is a removal followed by edits. Equal arguments give equal
+/// bytes.
 BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, const Commit& commit,
                                  const Changes& changes, const Replaced& replaced,
                                  const ForEach& for_each = nullptr);

@@ -13,7 +13,8 @@ std::vector<KeyUndo> displaced_keys(const Changes& changes, const Replaced& repl
   std::map<std::string_view, std::optional<RecordId>> ids;
   for (std::size_t at = 0; at < changes.removals.size(); ++at)
     ids.emplace(std::get<std::string>(replaced.removed[at][kKeyField]), changes.removals[at]);
-  for (const Listing& listing : changes.listings) ids.try_emplace(std::get<std::string>(listing.row[kKeyField]));
+  for (const Listing& listing : changes.listings)
+    ids.try_emplace(std::get<std::string>(listing.row[kKeyField]));
   std::vector<KeyUndo> keys;
   for (const auto& [key, id] : ids) keys.push_back({std::string(key), id});
   return keys;
@@ -50,7 +51,8 @@ void encode_edits(const Schema& schema, std::span<const Edit> edits, std::vector
 
 }  // namespace
 
-std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Replaced& replaced, GroupSet groups) {
+std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Replaced& replaced,
+                          GroupSet groups) {
   std::vector<Undo> undo(layout.group_count());
   if ((groups & only(kKeyGroup)) != 0) undo[kKeyGroup].keys = displaced_keys(changes, replaced);
   const auto add = [&](RecordId id, FieldIndex field, const Value& value) {
@@ -80,7 +82,8 @@ Undo decode_undo(const Schema& schema, GroupIndex group, ByteView part, const Re
   if (group != kKeyGroup) {
     Changes changes;
     decode_changes(schema, part, changes, wanted);
-    if (std::ranges::any_of(changes.edits, &Edit::relative)) throw FormatError("an old value is a difference");
+    if (std::ranges::any_of(changes.edits, &Edit::relative))
+      throw FormatError("an old value is a difference");
     undo.edits = std::move(changes.edits);
     return undo;
   }

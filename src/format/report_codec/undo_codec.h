@@ -1,8 +1,8 @@
 // The old values that one version replaced, a group at a time.
 #pragma once
 
-#include "format/report_codec/change_codec.h"
 #include "base/record/layout.h"
+#include "format/report_codec/change_codec.h"
 
 namespace kestrel::report_codec {
 
@@ -24,7 +24,8 @@ struct Undo {
 };
 
 /// By group. Those that are not in `groups` are left empty.
-std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Replaced& replaced, GroupSet groups);
+std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Replaced& replaced,
+                          GroupSet groups);
 
 /// In parts that each decode alone and fit a frame.
 std::vector<Bytes> encode_undo(const Schema& schema, GroupIndex group, Undo undo);

@@ -42,8 +42,9 @@ void BlockEncoder::change_packet_bytes(std::size_t max_packet_bytes) {
 BlockShape BlockEncoder::shape_of(Channel channel, std::size_t data_packets) const {
   const bool with_manifest = channel == Channel::kBulk && data_packets >= kLeastPacketsWithManifest;
   const std::size_t head =
-      with_manifest ? divide_rounding_up(seal_bytes(true) + data_packets * kManifestEntryBytes, full_shard_bytes_)
-                    : data_packets;
+      with_manifest
+          ? divide_rounding_up(seal_bytes(true) + data_packets * kManifestEntryBytes, full_shard_bytes_)
+          : data_packets;
   return {.data = static_cast<std::uint8_t>(data_packets), .head = static_cast<std::uint8_t>(head)};
 }
 
@@ -63,7 +64,8 @@ BlockShape BlockEncoder::shape_for(const BlockLabel& label, std::size_t payload_
 std::vector<Bytes> BlockEncoder::encode(const BlockLabel& label, ByteView payload,
                                         std::size_t parity_packets) {
   BlockShape shape = shape_for(label, payload.size());
-  if (shape.packets() + parity_packets > kMaxBlockPackets) throw std::length_error("a block has too many packets");
+  if (shape.packets() + parity_packets > kMaxBlockPackets)
+    throw std::length_error("a block has too many packets");
   shape.parity = static_cast<std::uint8_t>(parity_packets);
   const std::size_t shard_bytes =
       shape.data >= kLeastFullSizePackets

@@ -23,8 +23,8 @@ class BlockEncoder {
   [[nodiscard]] BlockShape shape_for(const BlockLabel& label, std::size_t payload_bytes) const;
 
   /// Data packets, then parity, with the head's own parity spread among them. All have one size. Blocks of
-  /// three or more data packets use full-size packets, so that the kernel can send them in batches. Blocks are
-  /// numbered in each channel. Throws std::length_error past kMaxBlockPackets.
+  /// three or more data packets use full-size packets, so that the kernel can send them in batches. Blocks
+  /// are numbered in each channel. Throws std::length_error past kMaxBlockPackets.
   std::vector<Bytes> encode(const BlockLabel& label, ByteView payload, std::size_t parity_packets);
   /// The datagram of one row of repair.
   [[nodiscard]] Bytes encode_repair(Epoch epoch, std::uint32_t number, ByteView row) const;

@@ -37,7 +37,8 @@ std::optional<std::size_t> frame_size(ByteView bytes) {
   }
 }
 
-void write_manifest(std::span<std::uint8_t> block, BlockShape shape, std::size_t manifest_at, ByteView payload) {
+void write_manifest(std::span<std::uint8_t> block, BlockShape shape, std::size_t manifest_at,
+                    ByteView payload) {
   const std::size_t shard_bytes = block.size() / shape.data;
   const std::size_t payload_at = manifest_at + (shape.data - shape.head) * kManifestEntryBytes;
   Bytes manifest;
@@ -85,7 +86,8 @@ Bytes seal_block(const BlockSigner& signer, BlockId id, const BlockLabel& label,
 
 std::optional<SealedBlock> parse_block(BlockId id, BlockShape shape, ByteView bytes) {
   if (bytes.size() < seal_bytes(false)) return std::nullopt;
-  SealedBlock block{.label = {.channel = channel_of(id), .epoch = epoch_of(id)}, .shape = shape, .bytes = bytes};
+  SealedBlock block{
+      .label = {.channel = channel_of(id), .epoch = epoch_of(id)}, .shape = shape, .bytes = bytes};
   Reader in(bytes);
   fill(block.signature, in);
   block.label.lineage = in.fixed<Lineage>();
@@ -96,7 +98,8 @@ std::optional<SealedBlock> parse_block(BlockId id, BlockShape shape, ByteView by
   block.label.with_certificate = in.fixed<std::uint8_t>() != 0;
   const std::size_t manifest_bytes = (shape.data - shape.head) * kManifestEntryBytes;
   const std::size_t payload_at = seal_bytes(block.label.with_certificate) + manifest_bytes;
-  if (payload_at > shape.head * shard_bytes_of(block) || payload_at + length > bytes.size()) return std::nullopt;
+  if (payload_at > shape.head * shard_bytes_of(block) || payload_at + length > bytes.size())
+    return std::nullopt;
   if (block.label.with_certificate) {
     fill(block.key, in);
     fill(block.certificate, in);
@@ -114,10 +117,11 @@ ShardFlags sound_shards(const SealedBlock& block, const ShardFlags& present) {
   const std::size_t shard_bytes = shard_bytes_of(block);
   ShardFlags sound;
   for (std::size_t shard = 0; shard < block.shape.data; ++shard) {
-    sound[shard] = shard < block.shape.head ||
-                   (present[shard] &&
-                    std::ranges::equal(manifest_entry(block, shard).raw(sizeof(ShortDigest)),
-                                       short_digest_of(block.bytes.subspan(shard * shard_bytes, shard_bytes))));
+    sound[shard] =
+        shard < block.shape.head ||
+        (present[shard] &&
+         std::ranges::equal(manifest_entry(block, shard).raw(sizeof(ShortDigest)),
+                            short_digest_of(block.bytes.subspan(shard * shard_bytes, shard_bytes))));
   }
   return sound;
 }

@@ -168,7 +168,7 @@ Frame read_beacon(Reader& in) {
 }
 
 /// A frame's kind on air is one more than its place here, and in Frame.
-constexpr std::array kReaders{read_report, read_page,    read_rows,  read_model,
+constexpr std::array kReaders{read_report, read_page,    read_rows,   read_model,
                               read_window, read_history, read_beacon, read_repair};
 static_assert(kReaders.size() == std::variant_size_v<Frame>);
 

@@ -13,8 +13,9 @@ namespace kestrel::wire {
 /// A hash of a serialized page model.
 using ModelId = std::uint32_t;
 
-/// Each section's reports, end to end, form a stream of bytes. A new broadcaster goes on with the streams that
-/// it has overheard, or else starts others under a new id. Equal ids and offsets always mean equal bytes.
+/// Each section's reports, end to end, form a stream of bytes. A new broadcaster goes on with the streams
+/// that it has overheard, or else starts others under a new id. Equal ids and offsets always mean equal
+/// bytes.
 struct StreamId {
   Epoch epoch = 0;  ///< In which they began.
   std::uint32_t serial = 0;
@@ -70,7 +71,8 @@ struct PageFrame {
   ByteView coded;
 };
 
-/// Chosen records in some groups: hot ones with their keys, or those that have gone longest without a rewrite.
+/// Chosen records in some groups: hot ones with their keys, or those that have gone longest without a
+/// rewrite.
 struct RowsFrame {
   struct Part {
     GroupIndex group = 0;

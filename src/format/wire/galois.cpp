@@ -39,7 +39,8 @@ void multiply_rows(ByteView matrix, std::span<const std::uint8_t* const> inputs,
 void add_multiple(std::uint8_t factor, ByteView row, std::span<std::uint8_t> sum) {
   if (factor == 0 || row.empty()) return;
   std::uint8_t* output = sum.data();
-  ec_encode_data_update(static_cast<int>(row.size()), 1, 1, 0, const_cast<std::uint8_t*>(tables()[factor].data()),
+  ec_encode_data_update(static_cast<int>(row.size()), 1, 1, 0,
+                        const_cast<std::uint8_t*>(tables()[factor].data()),
                         const_cast<std::uint8_t*>(row.data()), &output);
 }
 

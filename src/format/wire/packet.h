@@ -19,8 +19,8 @@ constexpr std::size_t shard_bytes_in(std::size_t packet_bytes) {
   return packet_bytes - kIpAndUdpHeaderBytes - kPacketHeaderBytes;
 }
 
-/// Report blocks are small and urgent, and bulk blocks are large and interleaved. A repair packet is no block:
-/// a report block describes it and vouches for it.
+/// Report blocks are small and urgent, and bulk blocks are large and interleaved. A repair packet is no
+/// block: a report block describes it and vouches for it.
 enum class Channel : std::uint8_t { kReport, kBulk, kRepair };
 
 /// A block's epoch, its 24-bit number and its channel, from the low bits up.

@@ -68,7 +68,8 @@ Bytes make_parity(ByteView data, std::size_t shard_bytes, std::size_t first_inde
 
 void place_shards(std::span<const Shard> shards, std::span<std::uint8_t> data) {
   for (const auto& [index, bytes] : shards) {
-    if (index * bytes.size() < data.size()) std::memcpy(&data[index * bytes.size()], bytes.data(), bytes.size());
+    if (index * bytes.size() < data.size())
+      std::memcpy(&data[index * bytes.size()], bytes.data(), bytes.size());
   }
 }
 

@@ -14,7 +14,8 @@ constexpr std::size_t kMaxSettledBlocks = 8192;
 bool has_stalled(const OpenBlock& block, Instant now) {
   constexpr Duration kLateness = 50ms;
   constexpr Duration kLongestWait = 1s;
-  const Duration spacing = (block.last_arrival - block.first_arrival) / std::max<std::size_t>(block.whole_shards, 1);
+  const Duration spacing =
+      (block.last_arrival - block.first_arrival) / std::max<std::size_t>(block.whole_shards, 1);
   const std::size_t to_come = block.shape.first_head_parity() - block.packets_passed;
   return now - block.last_arrival > kLateness + std::min<Duration>(spacing * (to_come + 2), kLongestWait);
 }
@@ -99,7 +100,8 @@ std::size_t ShardCollector::memory_bytes() const {
 ShardCollector::OpenBlocks::iterator ShardCollector::find_open(const AirPacket& packet) {
   // A packet of another shape is gathered apart, so it cannot shut out the true ones by coming first.
   const auto found = std::find_if(open_.rbegin(), open_.rend(), [&](const OpenBlock& block) {
-    return block.id == packet.block && block.shape == packet.shape && block.shard_bytes == packet.shard.size();
+    return block.id == packet.block && block.shape == packet.shape &&
+           block.shard_bytes == packet.shard.size();
   });
   return found == open_.rend() ? open_.end() : std::prev(found.base());
 }

@@ -10,7 +10,9 @@ namespace kestrel::wire {
 class ShardSet {
  public:
   /// It will be given about `count` shards, of one size.
-  explicit ShardSet(std::size_t count) : run_shards_(std::min(count, kShardsInARun)) { shards_.reserve(count); }
+  explicit ShardSet(std::size_t count) : run_shards_(std::min(count, kShardsInARun)) {
+    shards_.reserve(count);
+  }
   ShardSet(ShardSet&&) = default;
   ShardSet& operator=(ShardSet&&) = default;
   ShardSet(const ShardSet&) = delete;

@@ -12,9 +12,9 @@ struct AirSettings {
   std::uint64_t rate_bits_per_second = 40'000'000;  ///< Counts IP and UDP headers.
   std::size_t max_packet_bytes = 1500;              ///< Likewise.
   double encapsulation_overhead = 0;  ///< What the link adds to each byte. It comes out of the rate.
-  std::size_t terminal_cache_bytes = 64'000'000;    ///< The schedule counts on terminals keeping this much.
-  double design_loss = 0.01;                        ///< The usual packet loss, which parity is sized for.
-  double history_share = 0.05;                      ///< Of the air, for old versions.
+  std::size_t terminal_cache_bytes = 64'000'000;  ///< The schedule counts on terminals keeping this much.
+  double design_loss = 0.01;                      ///< The usual packet loss, which parity is sized for.
+  double history_share = 0.05;                    ///< Of the air, for old versions.
 
   Duration repair_window = std::chrono::seconds(17);  ///< About the longest gap that is repaired.
   double repair_share = 0.15;                         ///< The most of the air that repair takes.

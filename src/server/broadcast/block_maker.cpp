@@ -9,8 +9,8 @@ namespace {
 
 // A lost report stalls a terminal until repair brings it, and there are forty a second.
 constexpr double kReportResidual = 2e-5;
-// A page that is lost costs a cold read one more turn of its disk, so bulk blocks bear this much more loss than
-// is usual. That also covers the bursts that interleaving spreads.
+// A page that is lost costs a cold read one more turn of its disk, so bulk blocks bear this much more loss
+// than is usual. That also covers the bursts that interleaving spreads.
 constexpr double kBulkLossMargin = 0.04;
 constexpr double kBulkResidual = 2e-4;
 constexpr std::size_t kMostParity = 100;
@@ -36,7 +36,8 @@ void BlockMaker::configure(const wire::SigningKey& key, const AirSettings& setti
     const auto sized = [&](double loss, double residual) {
       return static_cast<std::uint8_t>(std::min(kMostParity, wire::parity_for(data, loss, residual)));
     };
-    parity_[static_cast<std::size_t>(wire::Channel::kReport)][data] = sized(settings.design_loss, kReportResidual);
+    parity_[static_cast<std::size_t>(wire::Channel::kReport)][data] =
+        sized(settings.design_loss, kReportResidual);
     parity_[static_cast<std::size_t>(wire::Channel::kBulk)][data] =
         sized(settings.design_loss + kBulkLossMargin, kBulkResidual);
   }

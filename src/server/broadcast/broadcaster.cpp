@@ -62,7 +62,9 @@ struct Broadcaster::Parts {
     return recent_changes[kFirstSection].per_second() + recent_changes[kOtherSection].per_second();
   }
   [[nodiscard]] std::size_t backlog_bytes() const { return reports ? reports->backlog_bytes() : 0; }
-  [[nodiscard]] Duration backlog() const { return from_seconds(static_cast<double>(backlog_bytes()) / report_rate()); }
+  [[nodiscard]] Duration backlog() const {
+    return from_seconds(static_cast<double>(backlog_bytes()) / report_rate());
+  }
 
   [[nodiscard]] double bulk_floor() const {
     // From its coding to its arrival, a page waits for the blocks in flight, its own, and one more frame.
@@ -80,12 +82,13 @@ struct Broadcaster::Parts {
     const double report_packets = pacer.packets_per_second() * seconds(kLongestHold);
     report_efficiency = maker.efficiency(wire::Channel::kReport, wire::kMaxBlockPackets);
     // A terminal holds the blocks in flight within its cache, so a small one limits how far they are spread.
-    const double spread_rate =
-        std::min(bulk_rate, static_cast<double>(settings.terminal_cache_bytes) / 4 / seconds(kInterleaveSpan));
+    const double spread_rate = std::min(
+        bulk_rate, static_cast<double>(settings.terminal_cache_bytes) / 4 / seconds(kInterleaveSpan));
     bulk.set_rate(spread_rate / static_cast<double>(settings.max_packet_bytes), maker);
     RepairLoad load{.link = payload_rate(), .first_read_wait = schedule.first_read_wait()};
     for (const Section section : kSections)
-      load.reports[section] = std::max(recent_changes[section].per_second(), steady_changes[section].per_second());
+      load.reports[section] =
+          std::max(recent_changes[section].per_second(), steady_changes[section].per_second());
     // The frame that describes repair is not counted, so there is room for it to spare.
     pace = {pacer.rate() * kReportOverheadShare * std::max(1 - change_rate() / payload_rate(), 0.25),
             report_interval(), maker.capacity(wire::Channel::kReport, std::min(report_packets, 240.0)),
@@ -95,11 +98,13 @@ struct Broadcaster::Parts {
   [[nodiscard]] AirBudget budget(double bulk_rate) const {
     AirBudget budget{.whole = pacer.rate() * bulk.efficiency(), .free = bulk_rate * bulk.efficiency()};
     // Open blocks are a little over half full on average, and the one that completes is there twice more.
-    budget.reception_bytes = 0.6 * static_cast<double>(bulk.bytes_in_flight()) + 2.0 * static_cast<double>(bulk.capacity());
+    budget.reception_bytes =
+        0.6 * static_cast<double>(bulk.bytes_in_flight()) + 2.0 * static_cast<double>(bulk.capacity());
     for (const Section section : kSections) {
       const double rate = budget.change_rate[section] = steady_changes[section].per_second();
       const RepairPlan& plan = pace.repair[section];
-      budget.ring[section] = std::min(seconds(plan.window), static_cast<double>(plan.window_bytes) / (rate + 1));
+      budget.ring[section] =
+          std::min(seconds(plan.window), static_cast<double>(plan.window_bytes) / (rate + 1));
       budget.reception_bytes += rate * std::max(budget.ring[section], 2.0);
     }
     return budget;
@@ -113,15 +118,19 @@ struct Broadcaster::Parts {
       steady_changes[section].settle(elapsed);
     }
     // A standby measures no air, but must have a plan ready.
-    const double repair = pace.repair[kFirstSection].bytes_per_second + pace.repair[kOtherSection].bytes_per_second;
-    const double reports_take =
-        reports ? report_air.per_second() : (change_rate() + repair) / report_efficiency + pace.overhead_rate / 2;
+    const double repair =
+        pace.repair[kFirstSection].bytes_per_second + pace.repair[kOtherSection].bytes_per_second;
+    const double reports_take = reports
+                                    ? report_air.per_second()
+                                    : (change_rate() + repair) / report_efficiency + pace.overhead_rate / 2;
     if (!reports) report_air.assume(reports_take);
-    // A sender that is short of processor time has less air, and must not announce periods that it cannot keep.
+    // A sender that is short of processor time has less air, and must not announce periods that it cannot
+    // keep.
     const double reached = pacer.rate() - std::min(unused_air.per_second(), pacer.rate() / 2);
     const double bulk_rate = std::max(reached - reports_take, pacer.rate() * bulk_floor());
     size_blocks(bulk_rate);
-    bulk_transit = from_seconds(static_cast<double>(bulk.bytes_in_flight() + 2 * bulk.capacity()) / bulk_rate);
+    bulk_transit =
+        from_seconds(static_cast<double>(bulk.bytes_in_flight() + 2 * bulk.capacity()) / bulk_rate);
     schedule.replan(now, settings, budget(bulk_rate), reports.has_value());
   }
 
@@ -148,15 +157,17 @@ struct Broadcaster::Parts {
                              .latest = latest};
     schedule.describe(beacon);
     wire::write_frame(payload, beacon);
-    beacon_due = now + std::clamp(from_seconds(static_cast<double>(payload.size()) / (payload_rate() * kBeaconShare)),
-                                  kShortestBeaconInterval, kLongestBeaconInterval);
+    beacon_due =
+        now + std::clamp(from_seconds(static_cast<double>(payload.size()) / (payload_rate() * kBeaconShare)),
+                         kShortestBeaconInterval, kLongestBeaconInterval);
     return true;
   }
 
   std::optional<Bytes> take_report_packet(Instant now) {
-    std::optional<ReportChannel::Packet> packet = reports->take_packet(now, pace, [&](Bytes& payload, Version sent) {
-      return write_beacon(now, payload, sent) || now < certify_until;
-    });
+    std::optional<ReportChannel::Packet> packet =
+        reports->take_packet(now, pace, [&](Bytes& payload, Version sent) {
+          return write_beacon(now, payload, sent) || now < certify_until;
+        });
     if (!packet) return std::nullopt;
     const std::size_t bytes = wire::air_bytes(packet->datagram);
     report_air.add(bytes);
@@ -171,8 +182,8 @@ struct Broadcaster::Parts {
     if (std::optional<Bytes> packet = owed ? std::nullopt : take_report_packet(now)) return packet;
     bulk_owed = std::max(0.0, bulk_owed - static_cast<double>(settings.max_packet_bytes));
     const std::size_t target = std::min(bulk.capacity() / 3, kMostFrameTarget);
-    std::optional<Bytes> packet =
-        bulk.take_packet(maker, [&](Bytes& frame) { return schedule.next_frame(now, target, frame); }, now);
+    std::optional<Bytes> packet = bulk.take_packet(
+        maker, [&](Bytes& frame) { return schedule.next_frame(now, target, frame); }, now);
     return !packet && owed ? take_report_packet(now) : packet;
   }
 
@@ -225,7 +236,8 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
     parts.beacon_due = {};
   }
   const BySection<std::size_t> sizes = parts.journal.add(
-      commit.version, report_codec::encode_sections(schema, parts.layout, commit, changes, replaced, for_each), now);
+      commit.version,
+      report_codec::encode_sections(schema, parts.layout, commit, changes, replaced, for_each), now);
   for (const Section section : kSections) {
     parts.recent_changes[section].add(sizes[section]);
     parts.steady_changes[section].add(sizes[section]);
@@ -240,7 +252,8 @@ void Broadcaster::overheard(const wire::Block& block, Instant now) {
       const std::size_t before = payload.remaining();
       const std::optional<wire::Frame> frame = wire::read_frame(payload);
       if (!frame) continue;
-      if (const auto* report = std::get_if<wire::ReportFrame>(&*frame)) parts_->journal.overheard(*report, block.label.epoch);
+      if (const auto* report = std::get_if<wire::ReportFrame>(&*frame))
+        parts_->journal.overheard(*report, block.label.epoch);
       parts_->schedule.overheard(*frame, before - payload.remaining(), now - parts_->bulk_transit);
     }
   } catch (const FormatError&) {
@@ -274,7 +287,8 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
   if (!parts.reports || now - parts.last_commit > kTakeoverTimeout) return;
   parts.last_sent = now;
   if (was_short)
-    parts.unused_air.add(static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
+    parts.unused_air.add(
+        static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
   while (parts.pacer.allows_packet()) {
     std::optional<Bytes> packet = parts.take_packet(now);
     if (!packet) break;
@@ -295,8 +309,8 @@ void Broadcaster::left_at(Instant time) { parts_->pacer.left_at(time); }
 Duration Broadcaster::report_interval() const { return parts_->report_interval(); }
 
 std::size_t Broadcaster::largest_report() const {
-  return std::min(kMaxReportBytes,
-                  static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog) * kLargestReportShare));
+  return std::min(kMaxReportBytes, static_cast<std::size_t>(parts_->report_rate() * seconds(kMostBacklog) *
+                                                            kLargestReportShare));
 }
 
 std::size_t Broadcaster::report_room() const {
@@ -338,11 +352,13 @@ AirStatus Broadcaster::status() const {
                    .bytes_sent = {{"reports", parts.report_bytes}, {"repair", parts.repair_bytes}}};
   const AirBudget budget = parts.budget(0);
   for (const Section section : kSections) {
-    status.repair[section] = {from_seconds(budget.ring[section]),
-                              parts.pace.repair[section].bytes_per_second / (budget.change_rate[section] + 1)};
+    status.repair[section] = {
+        from_seconds(budget.ring[section]),
+        parts.pace.repair[section].bytes_per_second / (budget.change_rate[section] + 1)};
   }
   for (std::size_t use = 0; use < Schedule::kUseCount; ++use)
-    status.bytes_sent.emplace_back(Schedule::kUseNames[use], parts.schedule.bytes_sent(static_cast<Schedule::Use>(use)));
+    status.bytes_sent.emplace_back(Schedule::kUseNames[use],
+                                   parts.schedule.bytes_sent(static_cast<Schedule::Use>(use)));
   return status;
 }
 

@@ -40,8 +40,8 @@ class Broadcaster {
   void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
                  const ForEach& for_each = nullptr);
 
-  /// Call on a standby with each block that its monitor hears. It learns the sender's models, streams and place
-  /// in the schedule, so that a takeover disturbs neither repair nor the cycle.
+  /// Call on a standby with each block that its monitor hears. It learns the sender's models, streams and
+  /// place in the schedule, so that a takeover disturbs neither repair nor the cycle.
   void overheard(const wire::Block& block, Instant now);
 
   /// Starts sending, with the reports after `heard`, as far back as limits.h says that they are kept.

@@ -14,7 +14,8 @@ constexpr Duration kLongestFill = std::chrono::milliseconds(100);
 
 void BulkChannel::set_rate(double packets_per_second, const BlockMaker& maker) {
   const double packets = std::max(kLeastBlockPackets, packets_per_second * seconds(kInterleaveSpan));
-  depth_ = static_cast<std::size_t>(std::clamp(packets / wire::kMaxBlockPackets + 0.5, 1.0, kMostInterleaved));
+  depth_ =
+      static_cast<std::size_t>(std::clamp(packets / wire::kMaxBlockPackets + 0.5, 1.0, kMostInterleaved));
   capacity_ = maker.capacity(wire::Channel::kBulk, packets);
   efficiency_ = maker.efficiency(wire::Channel::kBulk, packets);
 }
@@ -32,10 +33,12 @@ bool BulkChannel::fill(const FrameSource& source, Instant now) {
 std::optional<Bytes> BulkChannel::take_packet(BlockMaker& maker, const FrameSource& source, Instant now) {
   // Blocks start evenly staggered, which halves what a terminal buffers. The next is filled only once the
   // newest is half way to that point, so that its pages are fresh.
-  const double progress =
-      blocks_.empty() ? 1 : static_cast<double>(blocks_.back().sent * depth_) / static_cast<double>(blocks_.back().packets.size());
+  const double progress = blocks_.empty() ? 1
+                                          : static_cast<double>(blocks_.back().sent * depth_) /
+                                                static_cast<double>(blocks_.back().packets.size());
   const bool full = progress >= 0.5 && fill(source, now);
-  if (blocks_.size() < depth_ && progress >= 1 && !payload_.empty() && (full || now - payload_begun_ >= kLongestFill)) {
+  if (blocks_.size() < depth_ && progress >= 1 && !payload_.empty() &&
+      (full || now - payload_begun_ >= kLongestFill)) {
     blocks_.push_back({maker.seal(wire::Channel::kBulk, payload_, true).datagrams});
     payload_.clear();
   }

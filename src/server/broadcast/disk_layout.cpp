@@ -35,7 +35,8 @@ std::vector<GroupIndex> cache_order(const std::vector<GroupLoad>& groups, std::v
     return groups[group].change_rate / std::max(groups[group].bytes, 1.0) + kNegligible;
   };
   for (std::size_t at = kFirstGroup + 1; at + 1 < previous.size(); ++at) {
-    if (activity(previous[at]) > kClearly * activity(previous[at + 1])) std::swap(previous[at], previous[at + 1]);
+    if (activity(previous[at]) > kClearly * activity(previous[at + 1]))
+      std::swap(previous[at], previous[at + 1]);
   }
   return previous;
 }

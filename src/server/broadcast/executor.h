@@ -22,7 +22,9 @@ class Job {
     });
   }
 
-  [[nodiscard]] bool done() const { return result_.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
+  [[nodiscard]] bool done() const {
+    return result_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  }
   /// Once, when it is done.
   Result take() { return result_.get(); }
 

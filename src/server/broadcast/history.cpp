@@ -22,7 +22,8 @@ void History::committed(const Schema& schema, const Layout& layout, Version vers
                         const Replaced& replaced, Instant now) {
   if (!schema_ || schema_->version != schema.version) schema_ = std::make_shared<const Schema>(schema);
   latest_ = version;
-  groups_.resize(layout.group_count(), {.after = version - 1, .through = version - 1, .fresh = {version - 1}});
+  groups_.resize(layout.group_count(),
+                 {.after = version - 1, .through = version - 1, .fresh = {version - 1}});
   Coding coding{version, now};
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     if (air_ <= 0 || codings_.size() >= kMostCodings) groups_[group].recording = false;
@@ -34,7 +35,8 @@ void History::committed(const Schema& schema, const Layout& layout, Version vers
     coding.parts.emplace(executor_, [schema = schema_, undo = std::move(undo)]() mutable {
       std::vector<std::vector<Bytes>> parts;
       for (report_codec::Undo& group : std::exchange(undo, {}))
-        parts.push_back(report_codec::encode_undo(*schema, static_cast<GroupIndex>(parts.size()), std::move(group)));
+        parts.push_back(
+            report_codec::encode_undo(*schema, static_cast<GroupIndex>(parts.size()), std::move(group)));
       return parts;
     });
   }
@@ -43,9 +45,11 @@ void History::committed(const Schema& schema, const Layout& layout, Version vers
 }
 
 void History::collect() {
-  for (; !codings_.empty() && (!codings_.front().parts || codings_.front().parts->done()); codings_.pop_front()) {
+  for (; !codings_.empty() && (!codings_.front().parts || codings_.front().parts->done());
+       codings_.pop_front()) {
     Coding& coding = codings_.front();
-    std::vector<std::vector<Bytes>> parts = coding.parts ? coding.parts->take() : std::vector<std::vector<Bytes>>();
+    std::vector<std::vector<Bytes>> parts =
+        coding.parts ? coding.parts->take() : std::vector<std::vector<Bytes>>();
     parts.resize(groups_.size());
     for (GroupSet left = coding.groups; left != 0;) {
       const GroupIndex group = take_lowest(left);
@@ -55,7 +59,8 @@ void History::collect() {
       const auto count = static_cast<std::uint32_t>(parts[group].size());
       for (std::uint32_t part = 0; part < count; ++part) {
         series.unaired_bytes += parts[group][part].size();
-        series.entries.push_back({coding.version, coding.committed, part, count, std::move(parts[group][part])});
+        series.entries.push_back(
+            {coding.version, coding.committed, part, count, std::move(parts[group][part])});
       }
     }
   }
@@ -64,7 +69,8 @@ void History::collect() {
 std::vector<GroupIndex> History::by_urgency() const {
   std::vector<GroupIndex> order(groups_.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_partition(order, [&](GroupIndex group) { return ((urgent_ | only(kKeyGroup)) & only(group)) != 0; });
+  std::ranges::stable_partition(
+      order, [&](GroupIndex group) { return ((urgent_ | only(kKeyGroup)) & only(group)) != 0; });
   return order;
 }
 
@@ -80,7 +86,8 @@ void History::replan(Instant now, Duration life, double air, GroupSet urgent, bo
   double ahead = 0;  // The bytes that must air before this group's newest.
   for (const GroupIndex group : by_urgency()) {
     Series& series = groups_[group];
-    for (; !series.entries.empty() && now - series.entries.front().committed > life; series.entries.pop_front())
+    for (; !series.entries.empty() && now - series.entries.front().committed > life;
+         series.entries.pop_front())
       series.after = series.entries.front().version;
     if (series.fresh.version < series.after) series.recording = false;
     ahead += static_cast<double>(series.unaired_bytes);
@@ -90,13 +97,15 @@ void History::replan(Instant now, Duration life, double air, GroupSet urgent, bo
   }
 }
 
-Bytes History::write(GroupIndex group, Cursor& cursor, Version through, std::size_t target_bytes, Instant now) {
+Bytes History::write(GroupIndex group, Cursor& cursor, Version through, std::size_t target_bytes,
+                     Instant now) {
   const Series& series = groups_[group];
   if (cursor.version < series.after) cursor = {series.after, 0, cursor.passed};
   auto entry = std::ranges::upper_bound(series.entries, cursor.version, {}, &Entry::version) + cursor.part;
   wire::HistoryFrame frame{.group = group, .after = cursor.version, .through = through};
   if (entry != series.entries.end() && entry->version == cursor.version + 1 && entry->parts > 1) {
-    frame = {group, cursor.version, entry->version, entry->part, entry->parts, {{entry->version, entry->undo}}};
+    frame = {group,       cursor.version, entry->version,
+             entry->part, entry->parts,   {{entry->version, entry->undo}}};
   } else {
     for (std::size_t bytes = 0; entry != series.entries.end() && entry->version <= through; ++entry) {
       if (entry->parts > 1 || (bytes > 0 && bytes + entry->undo.size() > target_bytes)) {
@@ -111,7 +120,8 @@ Bytes History::write(GroupIndex group, Cursor& cursor, Version through, std::siz
   if (cursor.part == 0) cursor.version = frame.through;
   if (cursor.version == through) cursor.passed = now;
   if (&cursor == &series.fresh) {
-    for (const wire::HistoryFrame::Entry& aired : frame.entries) groups_[group].unaired_bytes -= aired.undo.size();
+    for (const wire::HistoryFrame::Entry& aired : frame.entries)
+      groups_[group].unaired_bytes -= aired.undo.size();
   }
   Bytes bytes;
   wire::write_frame(bytes, frame);
@@ -137,7 +147,8 @@ std::optional<Bytes> History::next_looped(Instant now, std::size_t target_bytes)
     if (due && (next == nullptr || series.looped_bytes < next->looped_bytes)) next = &series;
   }
   if (next == nullptr) return std::nullopt;
-  Bytes frame = write(static_cast<GroupIndex>(next - groups_.data()), next->loop, next->fresh.version, target_bytes, now);
+  Bytes frame = write(static_cast<GroupIndex>(next - groups_.data()), next->loop, next->fresh.version,
+                      target_bytes, now);
   if (next->loop.version == next->fresh.version) next->loop.version = 0;
   for (Series& series : groups_) series.looped_bytes = std::max(series.looped_bytes, next->looped_bytes);
   next->looped_bytes += frame.size();

@@ -18,7 +18,8 @@ class History {
   void committed(const Schema& schema, const Layout& layout, Version version, const Changes& changes,
                  const Replaced& replaced, Instant now);
 
-  /// `air` is in bytes a second. The `urgent` groups come first: terminals have no old pages of those to read.
+  /// `air` is in bytes a second. The `urgent` groups come first: terminals have no old pages of those to
+  /// read.
   void replan(Instant now, Duration life, double air, GroupSet urgent, bool sending);
 
   /// The next frame, of about `target_bytes`, or nothing if none is due.

@@ -10,9 +10,11 @@ constexpr std::size_t kMostRowsInFrame = 128;
 
 }  // namespace
 
-void HotDisk::replan(Instant now, const AirSettings& settings, double air, double market_bytes, Duration cycle) {
+void HotDisk::replan(Instant now, const AirSettings& settings, double air, double market_bytes,
+                     Duration cycle) {
   // Scattered records code less tightly than a page of neighbours.
-  if (measured_ == 0) record_bytes_ = std::max(1.0, 1.5 * market_bytes / static_cast<double>(store_.record_count() + 1));
+  if (measured_ == 0)
+    record_bytes_ = std::max(1.0, 1.5 * market_bytes / static_cast<double>(store_.record_count() + 1));
   const bool modelled = models_.count() == store_.schema().groups.size();
   if (modelled && now - chosen_ > (hot_.ids().empty() ? 2s : kChoiceInterval)) {
     // It carries fewer records rather than take more than a few of its usual periods, or much of a cycle.
@@ -21,8 +23,8 @@ void HotDisk::replan(Instant now, const AirSettings& settings, double air, doubl
     hot_.choose(store_, settings.popular_keys, std::min(settings.hot_records, affordable));
     chosen_ = now;
   }
-  const Duration period =
-      std::max(settings.hot_period, from_seconds(static_cast<double>(hot_.ids().size()) * record_bytes_ / air));
+  const Duration period = std::max(
+      settings.hot_period, from_seconds(static_cast<double>(hot_.ids().size()) * record_bytes_ / air));
   period_ = modelled && !hot_.ids().empty() && period * 3 / 2 < cycle ? std::optional(period) : std::nullopt;
 }
 
@@ -34,8 +36,8 @@ FrameWork HotDisk::next(std::size_t target_bytes) {
   const std::vector<RecordId>& hot = hot_.ids();
   if (cursor_ >= hot.size()) cursor_ = 0;
   const auto wanted = static_cast<std::size_t>(static_cast<double>(target_bytes) / record_bytes_);
-  const std::span ids =
-      std::span(hot).subspan(cursor_, std::min(std::clamp<std::size_t>(wanted, 1, kMostRowsInFrame), hot.size() - cursor_));
+  const std::span ids = std::span(hot).subspan(
+      cursor_, std::min(std::clamp<std::size_t>(wanted, 1, kMostRowsInFrame), hot.size() - cursor_));
   cursor_ += ids.size();
   std::vector<GroupCoder> coders;
   for (std::size_t group = 0; group < models_.count(); ++group)

@@ -13,7 +13,8 @@ class Meter {
 
   void add(std::size_t amount) { pending_ += static_cast<double>(amount); }
 
-  /// Folds in what was added during `elapsed`. At first the rate is the plain mean, so it need not climb from zero.
+  /// Folds in what was added during `elapsed`. At first the rate is the plain mean, so it need not climb from
+  /// zero.
   void settle(Duration elapsed) {
     if (elapsed <= Duration::zero()) return;
     const double span = seconds(std::min(elapsed, kLongestStep));

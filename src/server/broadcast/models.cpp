@@ -19,7 +19,8 @@ std::vector<store::PagePointer> sample_pages(const store::Store& store, std::siz
   std::vector<store::PagePointer> sample;
   const std::size_t stride = store.page_count() / kSamplePages + 1;
   for (std::size_t number = offset * stride / 2; number < store.page_count(); number += stride) {
-    if (store::PagePointer page = store.page(static_cast<PageNumber>(number))) sample.push_back(std::move(page));
+    if (store::PagePointer page = store.page(static_cast<PageNumber>(number)))
+      sample.push_back(std::move(page));
   }
   return sample;
 }
@@ -50,8 +51,8 @@ struct Training {
       keys.push_back(page->keys());
     }
     const DecodeBudget budget = group <= kFirstGroup ? DecodeBudget::kInstant : DecodeBudget::kRelaxed;
-    GroupModel fresh = tried(
-        group, {group, page_training::train_page_codec(schema.fields_of(group), columns, budget, max_model_bytes, keys)});
+    GroupModel fresh = tried(group, {group, page_training::train_page_codec(schema.fields_of(group), columns,
+                                                                            budget, max_model_bytes, keys)});
     if (group >= current.size()) return fresh;
     GroupModel old = tried(group, current[group]);
     return fresh.bytes_per_page < old.bytes_per_page * kWorthwhileSize ? fresh : old;
@@ -61,7 +62,8 @@ struct Training {
   std::vector<GroupModel> operator()() {
     std::vector<GroupModel> models;
     for (std::size_t group = 0; group < schema.groups.size(); ++group)
-      models.push_back((groups & only(group)) != 0 ? best_for(static_cast<GroupIndex>(group)) : current[group]);
+      models.push_back((groups & only(group)) != 0 ? best_for(static_cast<GroupIndex>(group))
+                                                   : current[group]);
     *this = {};
     return models;
   }
@@ -110,8 +112,10 @@ bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, 
 }
 
 void Models::adopt(const wire::ModelFrame& frame) {
-  if (frame.group >= models_.size() || models_[frame.group].id == wire::model_id(frame.group, frame.model)) return;
-  GroupModel adopted(frame.group, page_codec::PageCodec::parse(store_.schema().fields_of(frame.group), frame.model));
+  if (frame.group >= models_.size() || models_[frame.group].id == wire::model_id(frame.group, frame.model))
+    return;
+  GroupModel adopted(frame.group,
+                     page_codec::PageCodec::parse(store_.schema().fields_of(frame.group), frame.model));
   adopted.bytes_per_page = models_[frame.group].bytes_per_page;
   models_[frame.group] = std::move(adopted);
 }

@@ -27,8 +27,8 @@ class Models {
  public:
   Models(const store::Store& store, Executor executor) : store_(store), executor_(std::move(executor)) {}
 
-  /// Starts training where it is due and collects what has finished. Returns whether a model changed. Only the
-  /// sender replaces a model, when the `bytes` that its group takes on air have drifted up.
+  /// Starts training where it is due and collects what has finished. Returns whether a model changed. Only
+  /// the sender replaces a model, when the `bytes` that its group takes on air have drifted up.
   bool maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes);
   void adopt(const wire::ModelFrame& frame);
 

@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 constexpr Duration kChoiceSpan = 150ms;
 /// When the air allows, pages go this early in their periods.
 constexpr double kLeastUrgency = 0.8;
-/// A longer wait comes from an outage. Announcing it as the cycle would let terminals call old versions fresh.
+/// A longer wait comes from an outage. Announcing it as the cycle would let terminals call old versions
+/// fresh.
 constexpr int kMostTurnsWaited = 3;
 // Larger pages are mostly noise, which is quick to code and costly to keep.
 constexpr std::size_t kMostRememberedBytes = 8192;
@@ -58,8 +59,9 @@ void PageDisks::measure_demand(Instant now, const AirSettings& settings, const D
   for (std::size_t index = 0; index < demand_.groups.size(); ++index) {
     const auto group = static_cast<GroupIndex>(index);
     const Section section = section_of(group);
-    const std::optional<double> as_rows = rows_.share_to_air(
-        group, ledger_.bytes(group), periods_.uncached, static_cast<double>(settings.terminal_cache_bytes), now);
+    const std::optional<double> as_rows =
+        rows_.share_to_air(group, ledger_.bytes(group), periods_.uncached,
+                           static_cast<double>(settings.terminal_cache_bytes), now);
     demand_.groups[group] = {
         .bytes = ledger_.bytes(group) * as_rows.value_or(1),
         .cached_bytes = ledger_.cached_bytes(group),
@@ -117,9 +119,11 @@ GroupSet PageDisks::uncached_groups() const {
 void PageDisks::choose_slices(Instant now, std::size_t target_bytes) {
   // Rows take whatever air the pages leave, so then no page goes early.
   const double least_urgency =
-      rows_.empty() ? kLeastUrgency
-                    : std::max(1.0, seconds(rows_.longest_wait(rows_.most_overdue(now), now)) / periods_.uncached);
-  const std::vector<PagePlace> places = ledger_.most_overdue(now, demand_.air * seconds(kChoiceSpan), least_urgency);
+      rows_.empty()
+          ? kLeastUrgency
+          : std::max(1.0, seconds(rows_.longest_wait(rows_.most_overdue(now), now)) / periods_.uncached);
+  const std::vector<PagePlace> places =
+      ledger_.most_overdue(now, demand_.air * seconds(kChoiceSpan), least_urgency);
   double urgency = 0;
   double bytes = 0;
   for (const PagePlace place : places) {
@@ -133,8 +137,8 @@ void PageDisks::choose_slices(Instant now, std::size_t target_bytes) {
                                   : std::bit_floor(static_cast<std::size_t>(std::max(rows, 1.0)));
     for (std::size_t first = 0, end = 0; end < kSlotsPerPage; first = end) {
       end = first + width < page->slot_count() ? first + width : kSlotsPerPage;
-      slices_.emplace_back(place.group,
-                           Slice{place.page, static_cast<std::uint16_t>(first), static_cast<std::uint16_t>(end)});
+      slices_.emplace_back(
+          place.group, Slice{place.page, static_cast<std::uint16_t>(first), static_cast<std::uint16_t>(end)});
     }
   }
   if (bytes > 0) stretch_ += (std::clamp(urgency, kLeastUrgency, 2.0) - stretch_) * 0.05;
@@ -157,7 +161,8 @@ FrameWork PageDisks::next_slices(Instant now, std::size_t target_bytes) {
   const GroupCoder coder(store_, models_, slices_.front().first);
   std::vector<Part> parts;
   double bytes = 0;
-  for (; !slices_.empty() && slices_.front().first == coder.group && bytes < static_cast<double>(target_bytes);
+  for (;
+       !slices_.empty() && slices_.front().first == coder.group && bytes < static_cast<double>(target_bytes);
        slices_.pop_front()) {
     const Slice slice = slices_.front().second;
     const PagePlace place{coder.group, slice.page};
@@ -166,13 +171,15 @@ FrameWork PageDisks::next_slices(Instant now, std::size_t target_bytes) {
     if (slice.end_slot == kSlotsPerPage) ledger_.sending(place, now);
     const bool whole = slice.first_slot == 0 && slice.end_slot == kSlotsPerPage;
     const Remembered& last = remembered(place);
-    const bool unchanged = whole && last.model == coder.model && page->changed_at[coder.group] <= last.version;
+    const bool unchanged =
+        whole && last.model == coder.model && page->changed_at[coder.group] <= last.version;
     bytes += whole ? ledger_.bytes(place) : static_cast<double>(target_bytes);
     parts.push_back({std::move(page), slice, unchanged ? last.coded : Bytes()});
   }
   auto code = [coder, version = store_.version(), parts = std::move(parts)]() mutable {
     std::vector<Bytes> frames;
-    for (const Part& part : std::exchange(parts, {})) write_slice(coder, version, *part.page, part.slice, part.known, frames);
+    for (const Part& part : std::exchange(parts, {}))
+      write_slice(coder, version, *part.page, part.slice, part.known, frames);
     return frames;
   };
   return {std::move(code), bytes};
@@ -181,11 +188,13 @@ FrameWork PageDisks::next_slices(Instant now, std::size_t target_bytes) {
 FrameWork PageDisks::next_rows(Instant now, std::size_t target_bytes) {
   const GroupIndex group = rows_.most_overdue(now);
   const double row_bytes = ledger_.bytes(group) / static_cast<double>(store_.record_count() + 1);
-  const auto count = static_cast<std::size_t>(std::clamp<double>(static_cast<double>(target_bytes) / row_bytes, 1, kSlotsPerPage));
-  return {[rows = RowChoice(store_, rows_.take(group, count, now)), coder = GroupCoder(store_, models_, group)] {
-            return write_rows(rows, {&coder, 1});
-          },
-          row_bytes * static_cast<double>(count)};
+  const auto count = static_cast<std::size_t>(
+      std::clamp<double>(static_cast<double>(target_bytes) / row_bytes, 1, kSlotsPerPage));
+  return {
+      [rows = RowChoice(store_, rows_.take(group, count, now)), coder = GroupCoder(store_, models_, group)] {
+        return write_rows(rows, {&coder, 1});
+      },
+      row_bytes * static_cast<double>(count)};
 }
 
 std::optional<FrameWork> PageDisks::next(Instant now, std::size_t target_bytes) {
@@ -203,8 +212,9 @@ void PageDisks::coded(ByteView frame) {
   ledger_.measure(*page, frame.size());
   const store::Page* now = store_.peek(page->page);
   Remembered& last = remembered({page->group, page->page});
-  const bool steady = now != nullptr && now->changed_at[page->group] <= last.version && page->first_slot == 0 &&
-                      page->end_slot == kSlotsPerPage && page->coded.size() <= kMostRememberedBytes;
+  const bool steady = now != nullptr && now->changed_at[page->group] <= last.version &&
+                      page->first_slot == 0 && page->end_slot == kSlotsPerPage &&
+                      page->coded.size() <= kMostRememberedBytes;
   last = {page->version, page->model, steady ? Bytes(page->coded.begin(), page->coded.end()) : Bytes()};
 }
 

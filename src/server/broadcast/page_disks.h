@@ -11,10 +11,10 @@ namespace kestrel::broadcast {
 
 /// What the rest of the air leaves for the disks.
 struct DiskBudget {
-  double air = 1;                  ///< Bytes a second.
-  double room = 0;                 ///< In a terminal's cache.
+  double air = 1;                   ///< Bytes a second.
+  double room = 0;                  ///< In a terminal's cache.
   BySection<double> change_rate{};  ///< Bytes a second of reports.
-  BySection<double> ring{};        ///< The seconds of them that terminals hold.
+  BySection<double> ring{};         ///< The seconds of them that terminals hold.
 };
 
 class PageDisks {

@@ -34,7 +34,8 @@ Bytes code_gathered(const GroupCoder& coder, std::size_t count, const Place& pla
 Bytes code_slice(const GroupCoder& coder, const store::Page& page, Slice slice) {
   if (slice.first_slot >= page.slot_count()) return {};
   const std::size_t end = std::min<std::size_t>(slice.end_slot, page.slot_count());
-  if (slice.first_slot == 0 && end == page.slot_count()) return coder.codec.encode(columns_of(page, coder.fields), page.keys());
+  if (slice.first_slot == 0 && end == page.slot_count())
+    return coder.codec.encode(columns_of(page, coder.fields), page.keys());
   return code_gathered(coder, end - slice.first_slot,
                        [&](std::size_t row) { return std::pair(&page, slice.first_slot + row); });
 }
@@ -47,8 +48,9 @@ void write_some_rows(const RowChoice& rows, std::size_t first, std::size_t count
   coded.reserve(coders.size());
   std::size_t bytes = 0;
   for (const GroupCoder& coder : coders) {
-    coded.push_back(code_gathered(
-        coder, count, [&](std::size_t row) { return std::pair(rows.pages[first + row].get(), slot_of(ids[row])); }));
+    coded.push_back(code_gathered(coder, count, [&](std::size_t row) {
+      return std::pair(rows.pages[first + row].get(), slot_of(ids[row]));
+    }));
     bytes += coded.back().size();
     frame.parts.push_back({coder.group, coder.model, coded.back()});
   }
@@ -59,19 +61,21 @@ void write_some_rows(const RowChoice& rows, std::size_t first, std::size_t count
 
 }  // namespace
 
-void write_slice(const GroupCoder& coder, Version version, const store::Page& page, Slice slice, ByteView known,
-                 std::vector<Bytes>& frames) {
+void write_slice(const GroupCoder& coder, Version version, const store::Page& page, Slice slice,
+                 ByteView known, std::vector<Bytes>& frames) {
   const Bytes fresh = known.empty() ? code_slice(coder, page, slice) : Bytes();
   if (fresh.size() > kMaxCodedPageBytes) {
     const std::size_t end = std::min<std::size_t>(slice.end_slot, page.slot_count());
-    const auto middle = static_cast<std::uint16_t>(slice.first_slot + std::bit_ceil(end - slice.first_slot) / 2);
+    const auto middle =
+        static_cast<std::uint16_t>(slice.first_slot + std::bit_ceil(end - slice.first_slot) / 2);
     write_slice(coder, version, page, {slice.page, slice.first_slot, middle}, {}, frames);
     write_slice(coder, version, page, {slice.page, middle, slice.end_slot}, {}, frames);
     return;
   }
-  wire::write_frame(frames.emplace_back(),
-                    wire::PageFrame{version, slice.page, coder.group, slice.first_slot, slice.end_slot, coder.model,
-                                    coder.group == kKeyGroup ? page.range : KeyRange{}, known.empty() ? fresh : known});
+  wire::write_frame(
+      frames.emplace_back(),
+      wire::PageFrame{version, slice.page, coder.group, slice.first_slot, slice.end_slot, coder.model,
+                      coder.group == kKeyGroup ? page.range : KeyRange{}, known.empty() ? fresh : known});
 }
 
 RowChoice::RowChoice(const store::Store& store, std::vector<RecordId> chosen)

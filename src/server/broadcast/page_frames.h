@@ -8,7 +8,10 @@ namespace kestrel::broadcast {
 /// One group's model and fields, as they were when the work was given out.
 struct GroupCoder {
   GroupCoder(const store::Store& store, const Models& models, GroupIndex index)
-      : group(index), fields(store.schema().groups[index]), codec(models.of(index).codec), model(models.of(index).id) {}
+      : group(index),
+        fields(store.schema().groups[index]),
+        codec(models.of(index).codec),
+        model(models.of(index).id) {}
 
   GroupIndex group;
   std::vector<FieldIndex> fields;
@@ -24,8 +27,8 @@ struct Slice {
 };
 
 /// One frame, or several if the slice turns out to be too large for one. `known` may hold its coded bytes.
-void write_slice(const GroupCoder& coder, Version version, const store::Page& page, Slice slice, ByteView known,
-                 std::vector<Bytes>& frames);
+void write_slice(const GroupCoder& coder, Version version, const store::Page& page, Slice slice,
+                 ByteView known, std::vector<Bytes>& frames);
 
 /// Records of live pages, by ascending id, with those pages.
 struct RowChoice {

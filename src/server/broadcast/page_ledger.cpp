@@ -86,12 +86,14 @@ double PageLedger::urgency(PagePlace place, Instant now) const {
   return seconds(now - airing.aired) / airing.period;
 }
 
-std::vector<PagePlace> PageLedger::most_overdue(Instant now, double bytes_wanted, double least_urgency) const {
+std::vector<PagePlace> PageLedger::most_overdue(Instant now, double bytes_wanted,
+                                                double least_urgency) const {
   std::vector<std::pair<double, PagePlace>> due;
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (PagePlace place{static_cast<GroupIndex>(group), 0}; place.page < page_count_; ++place.page) {
       if (!on_a_disk(groups_[group].pages[place.page], place.page)) continue;
-      if (const double waited = urgency(place, now); waited >= least_urgency) due.emplace_back(-waited, place);
+      if (const double waited = urgency(place, now); waited >= least_urgency)
+        due.emplace_back(-waited, place);
     }
   }
   std::vector<PagePlace> chosen;

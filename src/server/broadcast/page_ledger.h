@@ -30,13 +30,14 @@ class PageLedger {
   [[nodiscard]] double cached_bytes(PagePlace place) const;
   [[nodiscard]] double cached_bytes(GroupIndex group) const { return groups_[group].cached_bytes; }
 
-  /// A page that moves to a slower disk airs once more on time, since terminals may only now have room for it.
+  /// A page that moves to a slower disk airs once more on time, since terminals may only now have room for
+  /// it.
   void set_disks(const std::vector<wire::DiskPlan>& disks);
 
   /// Gives the pages that have not been heard of a place in their turns, after those that have.
   void start_sending(Instant now);
-  /// About `bytes` of the pages that have waited the largest share of their periods, and at least `urgency` of
-  /// them. They come in order of place.
+  /// About `bytes` of the pages that have waited the largest share of their periods, and at least `urgency`
+  /// of them. They come in order of place.
   [[nodiscard]] std::vector<PagePlace> most_overdue(Instant now, double bytes, double urgency) const;
   [[nodiscard]] double urgency(PagePlace place, Instant now) const;
 

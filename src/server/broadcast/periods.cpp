@@ -34,8 +34,8 @@ double extra_bytes(const GroupLoad& load, double period) {
   return load.change_rate * kLogExpansion * beyond * beyond / (2 * period);
 }
 
-/// Keys and a first group that are not cached turn faster by the square-root rule, so that they do not wait for
-/// whole records. That fades out as they grow to a quarter of the rest, where it would gain little.
+/// Keys and a first group that are not cached turn faster by the square-root rule, so that they do not wait
+/// for whole records. That fades out as they grow to a quarter of the rest, where it would gain little.
 void share_uncached_air(const std::array<double, 2>& first, double other, double air, Periods& periods) {
   std::array<double, 2> ratios{1, 1};
   double bytes = other;
@@ -44,7 +44,9 @@ void share_uncached_air(const std::array<double, 2>& first, double other, double
       ratios[group] = std::max(std::sqrt(first[group] / other), 4 * first[group] / other);
     bytes += first[group] / ratios[group];
   }
-  const auto period = [&](double ratio) { return bytes > 0 ? std::max(kShortestPeriod, ratio * bytes / air) : 0; };
+  const auto period = [&](double ratio) {
+    return bytes > 0 ? std::max(kShortestPeriod, ratio * bytes / air) : 0;
+  };
   periods.uncached = period(1);
   std::ranges::transform(ratios, periods.uncached_first.begin(), period);
 }
@@ -64,7 +66,8 @@ double cost_of(const Demand& demand, const Choice& choice, Periods& periods) {
     periods.cached_share[group] = share;
     if (load.cacheable) room -= needs;
     air -= share * load.bytes / period;
-    (load.cacheable && group <= kFirstGroup ? uncached_first[group] : uncached_other) += (1 - share) * load.bytes;
+    (load.cacheable && group <= kFirstGroup ? uncached_first[group] : uncached_other) +=
+        (1 - share) * load.bytes;
     if (share > 0) slowest = std::max(slowest, period);
   }
   if (air <= 0) return INFINITY;
@@ -72,13 +75,16 @@ double cost_of(const Demand& demand, const Choice& choice, Periods& periods) {
   share_uncached_air(uncached_first, uncached_other, air, periods);
 
   // What is not cached can be taken only once its key is known.
-  const double keys = periods.cached_share[kKeyGroup] < 1 ? std::max(periods.cached[kKeyGroup], periods.uncached_first[kKeyGroup])
-                                                          : periods.cached[kKeyGroup];
+  const double keys = periods.cached_share[kKeyGroup] < 1
+                          ? std::max(periods.cached[kKeyGroup], periods.uncached_first[kKeyGroup])
+                          : periods.cached[kKeyGroup];
   const double cold = std::max(slowest, keys + periods.uncached);
   const bool first_cached = demand.groups.size() <= kFirstGroup || periods.cached_share[kFirstGroup] == 1;
-  const double cold_first = std::max(choice[0], first_cached ? keys : keys + periods.uncached_first[kFirstGroup]);
+  const double cold_first =
+      std::max(choice[0], first_cached ? keys : keys + periods.uncached_first[kFirstGroup]);
   const double warm = periods.uncached > 0 ? periods.uncached + kTransit : 0;
-  return demand.first_read_weight * std::max(warm, cold - demand.warm_up) + kFirstGroupWeight * cold_first + cold;
+  return demand.first_read_weight * std::max(warm, cold - demand.warm_up) + kFirstGroupWeight * cold_first +
+         cold;
 }
 
 }  // namespace
@@ -96,7 +102,8 @@ Periods choose_periods(const Demand& demand) {
   Choice centre{flat / 4, flat, std::sqrt(flat)};
   for (const double step : {2.0, 1.25, 1.07, 1.02}) {
     std::array<double, 9> factors{};
-    for (std::size_t at = 0; at < factors.size(); ++at) factors[at] = std::pow(step, static_cast<double>(at) - 4);
+    for (std::size_t at = 0; at < factors.size(); ++at)
+      factors[at] = std::pow(step, static_cast<double>(at) - 4);
     for (const double first : factors) {
       for (const double slowest : factors) {
         for (const double busy : factors) {

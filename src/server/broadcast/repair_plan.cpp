@@ -46,7 +46,8 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
     const double rate = std::max(air[section], load.link * kLeastShare);
     // A window that slides faster than repair comes can only mend gaps much shorter than itself.
     const double useful = std::clamp(rate / std::max(load.reports[section], 1.0), 0.25, 1.0);
-    plans[section] = {settings.repair_window, static_cast<std::size_t>((memory[section] + spare) * useful), rate};
+    plans[section] = {settings.repair_window, static_cast<std::size_t>((memory[section] + spare) * useful),
+                      rate};
   }
   return plans;
 }

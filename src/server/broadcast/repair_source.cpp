@@ -25,7 +25,8 @@ void RepairSource::choose_classes() {
 }
 
 std::size_t RepairSource::advance(const RepairPlan& plan, Instant now) {
-  const double due = seconds(std::min(now - std::exchange(credited_, now), kTakeoverTimeout)) * plan.bytes_per_second;
+  const double due =
+      seconds(std::min(now - std::exchange(credited_, now), kTakeoverTimeout)) * plan.bytes_per_second;
   if (starts_.empty()) return 0;
   const auto too_old = [&](const std::pair<Instant, wire::StreamOffset>& start) {
     return starts_.back().first - start.first > plan.window || window_.end - start.second > plan.window_bytes;

@@ -7,8 +7,8 @@ namespace {
 constexpr std::size_t kPartBytes = 16 * 1024;
 constexpr std::size_t kMostRepairPacketsInBlock = 128;
 
-// Shares of the interval between versions. The data leaves almost at once, for the sake of freshness. Parity is
-// spread, so that one burst takes little of it, but ends before the next report, which would show a gap.
+// Shares of the interval between versions. The data leaves almost at once, for the sake of freshness. Parity
+// is spread, so that one burst takes little of it, but ends before the next report, which would show a gap.
 constexpr double kDataSpan = 0.12;
 constexpr double kParitySpan = 0.5;
 constexpr double kRepairSpan = 0.7;
@@ -95,7 +95,8 @@ void ReportChannel::seal_block(Instant now, const ReportPace& pace, const Beacon
   std::vector<Bytes> repair = write_repair(now, pace, payload);
   auto [datagrams, data_packets] = maker_.seal(wire::Channel::kReport, payload, with_certificate);
   const std::size_t overhead = datagrams.size() * wire::air_bytes(datagrams.front()) - reports;
-  hold_until_ = now + std::min(from_seconds(static_cast<double>(overhead) / pace.overhead_rate), kLongestHold);
+  hold_until_ =
+      now + std::min(from_seconds(static_cast<double>(overhead) / pace.overhead_rate), kLongestHold);
 
   const auto share = [&](double part) { return from_seconds(seconds(pace.interval) * part); };
   queue(std::span(datagrams).first(data_packets), false, now, share(kDataSpan));

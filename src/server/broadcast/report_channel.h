@@ -56,9 +56,9 @@ class ReportChannel {
   ReportJournal& journal_;
   BlockMaker& maker_;
   Place next_;
-  std::size_t sealed_of_next_ = 0;  ///< The bytes of that version that are already in blocks.
-  Version sent_ = 0;          ///< The last that this channel has put in blocks whole, if any.
-  Version before_block_ = 0;  ///< The last of which the newest block holds nothing.
+  std::size_t sealed_of_next_ = 0;    ///< The bytes of that version that are already in blocks.
+  Version sent_ = 0;                  ///< The last that this channel has put in blocks whole, if any.
+  Version before_block_ = 0;          ///< The last of which the newest block holds nothing.
   std::vector<RepairSource> repair_;  ///< By section.
   std::multimap<Instant, Packet> queued_;
   std::size_t queued_bytes_ = 0;

@@ -31,7 +31,8 @@ const ReportJournal::Entry* ReportJournal::from(Version version) const {
 std::size_t ReportJournal::bytes_from(Version version) const {
   const Entry* entry = from(version);
   std::int64_t bytes = 0;
-  for (const Section section : kSections) bytes += entry != nullptr ? ends_[section] - entry->starts[section] : 0;
+  for (const Section section : kSections)
+    bytes += entry != nullptr ? ends_[section] - entry->starts[section] : 0;
   return static_cast<std::size_t>(bytes);
 }
 
@@ -42,15 +43,17 @@ void ReportJournal::overheard(const wire::ReportFrame& frame, Epoch epoch) {
   if (std::exchange(stream_, frame.stream) != frame.stream) placed_ = {};
   const Bytes& record = entry->records[frame.section];
   origins_[frame.section] = entry->starts[frame.section] - static_cast<std::int64_t>(frame.offset);
-  placed_[frame.section] =
-      record.size() == frame.size && std::equal(frame.bytes.begin(), frame.bytes.end(), record.begin() + frame.at);
+  placed_[frame.section] = record.size() == frame.size &&
+                           std::equal(frame.bytes.begin(), frame.bytes.end(), record.begin() + frame.at);
 }
 
 void ReportJournal::choose_streams(Epoch epoch, Version first, std::size_t most_row_bytes) {
   epoch_ = epoch;
   const Entry* entry = from(first);
   const BySection<std::int64_t>& starts = entry != nullptr ? entry->starts : ends_;
-  const auto goes_on = [&](Section section) { return placed_[section] && starts[section] >= origins_[section]; };
+  const auto goes_on = [&](Section section) {
+    return placed_[section] && starts[section] >= origins_[section];
+  };
   if (stream_ && stream_->row_bytes <= most_row_bytes && std::ranges::all_of(kSections, goes_on)) return;
   stream_ = {epoch, ++streams_started_, static_cast<std::uint16_t>(most_row_bytes)};
   origins_ = starts;

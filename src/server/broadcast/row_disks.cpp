@@ -15,7 +15,8 @@ void RowDisks::committed(const Layout& layout, const Changes& changes, Instant n
     for (GroupSet whole = layout.restated_by(record); whole != 0;) {
       const GroupIndex group = take_lowest(whole);
       rewrites_[group].add(1);
-      if (const auto found = orders_.find(group); found != orders_.end()) found->second.aired(record.front().id, now);
+      if (const auto found = orders_.find(group); found != orders_.end())
+        found->second.aired(record.front().id, now);
     }
   }
 }
@@ -53,7 +54,9 @@ std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, dou
 }
 
 GroupIndex RowDisks::most_overdue(Instant now) const {
-  return std::ranges::max_element(orders_, {}, [&](const auto& entry) { return entry.second.longest_wait(now); })->first;
+  return std::ranges::max_element(orders_, {},
+                                  [&](const auto& entry) { return entry.second.longest_wait(now); })
+      ->first;
 }
 
 std::vector<RecordId> RowDisks::take(GroupIndex group, std::size_t count, Instant now) {

@@ -54,13 +54,15 @@ double Schedule::room_for_pages(const AirSettings& settings, const AirBudget& bu
   for (std::size_t group = 0; group < models_.count(); ++group)
     models += static_cast<double>(models_.of(static_cast<GroupIndex>(group)).codec.memory_bytes());
   const auto cache = static_cast<double>(settings.terminal_cache_bytes);
-  return cache - models - budget.reception_bytes - static_cast<double>(watch_allowance(settings.terminal_cache_bytes));
+  return cache - models - budget.reception_bytes -
+         static_cast<double>(watch_allowance(settings.terminal_cache_bytes));
 }
 
 void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget& budget, bool sending) {
   for (Account& use : uses_) use.meter.settle(now - planned_);
   const std::vector<double> bytes = disks_.bytes();
-  const auto model_bytes = static_cast<std::size_t>(std::clamp(budget.whole * kModelSeconds, 2048.0, 60'000.0));
+  const auto model_bytes =
+      static_cast<std::size_t>(std::clamp(budget.whole * kModelSeconds, 2048.0, 60'000.0));
   if (models_.maintain(now, sending, bytes, model_bytes)) uses_[kModels].due = now - kMostLag;
 
   const auto share_of_air = [&](double share) {
@@ -69,13 +71,17 @@ void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget&
   free_air_ = budget.free;
   history_air_ = share_of_air(settings.history_share);
   history_.replan(now, oldest_snapshot(cycle_), history_air_, disks_.uncached_groups(), sending);
-  hot_.replan(now, settings, std::max(1.0, share_of_air(settings.hot_share)), std::reduce(bytes.begin(), bytes.end()), cycle_);
+  hot_.replan(now, settings, std::max(1.0, share_of_air(settings.hot_share)),
+              std::reduce(bytes.begin(), bytes.end()), cycle_);
 
   const auto used = [&](Use use) { return uses_[use].meter.per_second(); };
-  const double others = used(kModels) + used(kWindows) + hot_.rate() + (sending ? used(kHistory) : history_air_);
+  const double others =
+      used(kModels) + used(kWindows) + hot_.rate() + (sending ? used(kHistory) : history_air_);
   page_budget_ = std::max(0.0, room_for_pages(settings, budget));
-  disks_.replan(now, settings,
-                {std::max(budget.free - others, budget.free / 2), page_budget_, budget.change_rate, budget.ring}, sending);
+  disks_.replan(
+      now, settings,
+      {std::max(budget.free - others, budget.free / 2), page_budget_, budget.change_rate, budget.ring},
+      sending);
 
   model_period_ = std::min(settings.hot_period, cycle_ / 5);
   // Snapshots live for two cycles, so a cycle that fell at once would abort them.
@@ -101,7 +107,8 @@ void Schedule::work_ahead(Instant now, std::size_t target_bytes) {
     auto* const next = std::ranges::min_element(uses_.begin(), &uses_[kPages], {}, &Account::due);
     const std::size_t given = coding_.size();
     if (next->due <= now) {
-      next->due = std::max(next->due, now - kMostLag) + serve(static_cast<Use>(next - uses_.begin()), now, target_bytes);
+      next->due = std::max(next->due, now - kMostLag) +
+                  serve(static_cast<Use>(next - uses_.begin()), now, target_bytes);
     } else if (std::optional<FrameWork> work = disks_.next(now, target_bytes)) {
       give_out(kPages, std::move(*work));
     } else {
@@ -168,8 +175,8 @@ Duration Schedule::write_window() {
   const auto first = static_cast<PageNumber>(window_cursor_ % runs * kPagesInWindow);
   ready(kWindows, broadcast::write_window(store_, static_cast<GroupIndex>(window_cursor_ / runs), first,
                                           std::min(first + kPagesInWindow, store_.page_count())));
-  return std::max<Duration>(kWindowPeriod / count,
-                            from_seconds(static_cast<double>(frames_.back().size()) / (free_air_ * kWindowsShare)));
+  return std::max<Duration>(kWindowPeriod / count, from_seconds(static_cast<double>(frames_.back().size()) /
+                                                                (free_air_ * kWindowsShare)));
 }
 
 Duration Schedule::write_history(Instant now, std::size_t target_bytes) {

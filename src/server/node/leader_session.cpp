@@ -69,7 +69,7 @@ sequencer::Entry LeaderSession::compose(const failover::Append& order) {
       node_.publishers.silent(state_machine.silent_publishers(), now, node_.access.removed());
   entry.commit.silent_scopes =
       node_.publishers.scopes(entry.commit.silent_publishers, state_machine.store().schema());
-  
+
   if (sequencer::Controls wanted = wanted_controls(); wanted != state_machine.controls())
     entry.controls = std::move(wanted);
   entry.watermark = node_.monitor.view().watermark;

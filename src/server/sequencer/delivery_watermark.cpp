@@ -28,7 +28,8 @@ void ReportTally::merge(const DeliveryWatermark& other) {
 void ReportTally::advance() {
   while (!waiting_.empty()) {
     const auto& [version, parts] = *waiting_.begin();
-    if (version == watermark_.heard + 1 && parts.whole[kFirstSection] && parts.whole[kOtherSection]) ++watermark_.heard;
+    if (version == watermark_.heard + 1 && parts.whole[kFirstSection] && parts.whole[kOtherSection])
+      ++watermark_.heard;
     if (version > watermark_.heard) return;
     waiting_.erase(waiting_.begin());
   }

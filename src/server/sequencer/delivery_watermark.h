@@ -3,7 +3,6 @@
 
 #include <map>
 
-
 #include "format/wire/frames.h"
 
 namespace kestrel::sequencer {

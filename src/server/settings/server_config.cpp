@@ -119,9 +119,29 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
 }
 
 AirConfig read_air(const config::SettingsTable& table) {
-  table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
-                    "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes",
-                    "design_loss", "history_share", "hot_records", "hot_period_s", "hot_share", "repair_window_s", "repair_share", "first_repair_speed", "other_repair_speed", "first_read_weight", "warm_up_s"});
+  table.allow_only({"group",
+                    "interface",
+                    "sources",
+                    "ttl",
+                    "dscp",
+                    "encapsulation_overhead",
+                    "destinations",
+                    "monitor",
+                    "link_delay_ms",
+                    "rate_bits_per_s",
+                    "max_packet_bytes",
+                    "terminal_cache_bytes",
+                    "design_loss",
+                    "history_share",
+                    "hot_records",
+                    "hot_period_s",
+                    "hot_share",
+                    "repair_window_s",
+                    "repair_share",
+                    "first_repair_speed",
+                    "other_repair_speed",
+                    "first_read_weight",
+                    "warm_up_s"});
   AirConfig air;
   air.settings = read_air_settings(table);
   if (table.has("group")) {

@@ -89,7 +89,8 @@ bool Monitor::counts(const wire::BlockLabel& label) const {
 void Monitor::count_repaired(Instant now) {
   for (const Section section : kSections) {
     repair::ReportStream& stream = reports_.stream(section);
-    const repair::Patience patience{.for_repair = kOnAirDeadline, .out_of_memory = stream.waiting_bytes() > kReplayableBytes};
+    const repair::Patience patience{.for_repair = kOnAirDeadline,
+                                    .out_of_memory = stream.waiting_bytes() > kReplayableBytes};
     do {
       while (const std::optional<repair::StreamRecord> record = stream.next()) {
         tally_.receive(section, record->version);

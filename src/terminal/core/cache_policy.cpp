@@ -30,14 +30,18 @@ void CachePolicy::hear(const wire::BeaconFrame& beacon) {
   }
   while (left != 0) order_.push_back(take_lowest(left));
   disks_ = beacon.disks;
-  std::erase_if(disks_, [](const wire::DiskPlan& disk) { return disk.kind == wire::DiskPlan::Kind::kHotRecords; });
+  std::erase_if(disks_,
+                [](const wire::DiskPlan& disk) { return disk.kind == wire::DiskPlan::Kind::kHotRecords; });
   // Pages that are newer than the beacon belong with the last ones that it knows.
-  for (wire::DiskPlan& disk : disks_) disk.end_page = disk.end_page >= beacon.page_count ? kMaxPages : disk.end_page;
+  for (wire::DiskPlan& disk : disks_)
+    disk.end_page = disk.end_page >= beacon.page_count ? kMaxPages : disk.end_page;
   report_interval_ = std::max<Duration>(beacon.report_interval, 1ms);
   cycle_ = std::max(beacon.cycle, kMinCycle);
 }
 
-Version CachePolicy::versions_in(Duration span) const { return static_cast<Version>(span / report_interval_); }
+Version CachePolicy::versions_in(Duration span) const {
+  return static_cast<Version>(span / report_interval_);
+}
 
 const wire::DiskPlan* CachePolicy::disk_of(GroupIndex group, PageNumber page) const {
   const auto found = std::ranges::find_if(disks_, [&](const wire::DiskPlan& disk) {
@@ -70,7 +74,9 @@ bool CachePolicy::admits(const wire::PageFrame& frame) const {
     if (cached.version > frame.version) return false;
     if (cached.suspect) continue;
     const Version version = pages_.version_of(frame.group, cached);
-    const auto needs_old = [&](Version hold) { return hold >= holds_from_ && version <= hold && hold < frame.version; };
+    const auto needs_old = [&](Version hold) {
+      return hold >= holds_from_ && version <= hold && hold < frame.version;
+    };
     if (frame.version < ring.resumed() || std::ranges::any_of(holds_, needs_old)) return false;
   }
   if (!old.empty()) return true;
@@ -79,19 +85,23 @@ bool CachePolicy::admits(const wire::PageFrame& frame) const {
   if (!planned(frame.group, frame.page)) return needed + cache_bytes_ / 32 <= budget_;
   if (needed <= budget_) return true;
   const auto rank = std::ranges::find(order_, frame.group);
-  return rank != order_.end() &&
-         (pages_.table(frame.group).last_before(kMaxPages) > frame.page ||
-          std::any_of(rank + 1, order_.end(), [&](GroupIndex group) { return pages_.table(group).last_before(kMaxPages); }));
+  return rank != order_.end() && (pages_.table(frame.group).last_before(kMaxPages) > frame.page ||
+                                  std::any_of(rank + 1, order_.end(), [&](GroupIndex group) {
+                                    return pages_.table(group).last_before(kMaxPages);
+                                  }));
 }
 
 bool CachePolicy::must_keep(Section section, Keep keep) const {
   const ReportRing& ring = rings_[section];
   if (ring.entries().empty()) return true;
   const repair::StreamRecord& oldest = ring.entries().front().record;
-  const bool in_flight = ring.head() - oldest.version < std::max(static_cast<Version>(lag_[section]), versions_in(kUsualLag));
+  const bool in_flight =
+      ring.head() - oldest.version < std::max(static_cast<Version>(lag_[section]), versions_in(kUsualLag));
   const bool in_window = oldest.position + oldest.size > ring.stream().window_start();
-  const bool held = std::ranges::any_of(holds_, [&](Version hold) { return hold >= holds_from_ && hold == ring.tail(); });
-  return (in_flight && keep < Keep::kNothing) || (in_window && keep < Keep::kPagesInFlight) || (held && keep < Keep::kWindow);
+  const bool held =
+      std::ranges::any_of(holds_, [&](Version hold) { return hold >= holds_from_ && hold == ring.tail(); });
+  return (in_flight && keep < Keep::kNothing) || (in_window && keep < Keep::kPagesInFlight) ||
+         (held && keep < Keep::kWindow);
 }
 
 GroupSet CachePolicy::late_groups(const ReportRing::Entry& entry) const {
@@ -108,7 +118,8 @@ void CachePolicy::pop(Section section) {
   const ReportRing::Entry entry = ring.entries().front();
   const std::size_t before = pages_.log_bytes();
   log_report(layout_, ring, entry, late_groups(entry) & groups_of(section), pages_);
-  const double growth = (static_cast<double>(pages_.log_bytes()) - static_cast<double>(before)) / entry.record.size;
+  const double growth =
+      (static_cast<double>(pages_.log_bytes()) - static_cast<double>(before)) / entry.record.size;
   log_growth_[section] += (std::clamp(growth, 0.0, 4.0) - log_growth_[section]) / 16;
   for (const PageNumber page : ring.pop()) {
     for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
@@ -130,7 +141,8 @@ void CachePolicy::empty_ring(Section section) {
 void CachePolicy::trim(Section section) {
   ReportRing& ring = rings_[section];
   while (!must_keep(section, Keep::kAllThatIsOfUse) &&
-         ((late_groups(ring.entries().front()) & groups_of(section)) == 0 || ring.entries().size() > versions_in(2 * cycle_))) {
+         ((late_groups(ring.entries().front()) & groups_of(section)) == 0 ||
+          ring.entries().size() > versions_in(2 * cycle_))) {
     pop(section);
   }
   ring.release_bytes(false);
@@ -156,7 +168,8 @@ void CachePolicy::recode_overdue(Instant now) {
   for (auto group = order_.rbegin(); group != order_.rend(); ++group) {
     const ReportRing& ring = rings_[section_of(*group)];
     Version target = ring.head();
-    for (const Version hold : holds_) target = hold >= std::max(holds_from_, ring.tail()) ? std::min(target, hold) : target;
+    for (const Version hold : holds_)
+      target = hold >= std::max(holds_from_, ring.tail()) ? std::min(target, hold) : target;
     const wire::DiskPlan* disk = disk_of(*group, 0);
     const Version usual_age = versions_in((disk != nullptr ? disk->period : cycle_) + kUsualLag);
     // Only a group that fills much of the ring is worth it.
@@ -206,7 +219,8 @@ void CachePolicy::fit(std::size_t bytes, Instant now) {
   if (memory_bytes() <= budget_) return;
 
   // A snapshot can still finish from old versions on air, but an evicted page makes every read wait.
-  const auto oldest_hold = std::ranges::min_element(holds_, {}, [&](Version hold) { return hold >= holds_from_ ? hold : kNever; });
+  const auto oldest_hold =
+      std::ranges::min_element(holds_, {}, [&](Version hold) { return hold >= holds_from_ ? hold : kNever; });
   if (oldest_hold != holds_.end() && *oldest_hold + versions_in(kUsualLag) < rings_[kFirstSection].head())
     holds_from_ = std::max(holds_from_, *oldest_hold + 1);
   const auto ring_share = [&](std::size_t divisor) { return pages_.memory_bytes() + cache_bytes_ / divisor; };

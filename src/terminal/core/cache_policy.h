@@ -13,7 +13,12 @@ class CachePolicy {
   /// All must outlive it.
   CachePolicy(const Layout& layout, const PageReader& reader, PageCache& pages, BySection<ReportRing>& rings,
               std::size_t cache_bytes, ForEach for_each)
-      : layout_(layout), reader_(reader), pages_(pages), rings_(rings), cache_bytes_(cache_bytes), for_each_(std::move(for_each)) {}
+      : layout_(layout),
+        reader_(reader),
+        pages_(pages),
+        rings_(rings),
+        cache_bytes_(cache_bytes),
+        for_each_(std::move(for_each)) {}
 
   void hear(const wire::BeaconFrame& beacon);
   /// The disk that a page is on, or null.
@@ -23,7 +28,8 @@ class CachePolicy {
   void hold_for(std::vector<Version> versions) { holds_ = std::move(versions); }
   /// Pages of keys that stay whatever their place in the order.
   void protect(std::set<PageNumber> key_pages) { protected_ = std::move(key_pages); }
-  /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the next.
+  /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the
+  /// next.
   void expect(Section section, Version version);
   /// Whether an airing is to be kept.
   [[nodiscard]] bool admits(const wire::PageFrame& frame) const;
@@ -43,7 +49,8 @@ class CachePolicy {
   void pop(Section section);
   /// Lets reports go that no page needs, or that are older than any page should be.
   void trim(Section section);
-  /// Moves reports to logs while memory is over `bytes`. With kAllThatIsOfUse it stops when that saves nothing.
+  /// Moves reports to logs while memory is over `bytes`. With kAllThatIsOfUse it stops when that saves
+  /// nothing.
   void spill(std::size_t bytes, Keep keep);
   /// Codes afresh some of the oldest pages, if they have missed their airings.
   void recode_overdue(Instant now);
@@ -66,8 +73,8 @@ class CachePolicy {
   std::vector<Version> holds_;
   Version holds_from_ = 0;  ///< Earlier ones have been given up for want of memory.
   std::set<PageNumber> protected_;
-  BySection<double> lag_{};          ///< In versions: how late pages have lately come.
-  BySection<double> log_growth_{};   ///< For each byte of report that has lately been moved to logs.
+  BySection<double> lag_{};         ///< In versions: how late pages have lately come.
+  BySection<double> log_growth_{};  ///< For each byte of report that has lately been moved to logs.
   std::size_t budget_ = 0;
   Instant trimmed_;
   Instant recoded_;

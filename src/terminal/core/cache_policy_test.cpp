@@ -15,7 +15,8 @@ void run_within_cache(Rig& rig, Duration span) {
 
 void miss_every_page(Rig& rig) {
   rig.drops = [](ByteView datagram) {
-    return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) == wire::Channel::kBulk;
+    return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
+           wire::Channel::kBulk;
   };
 }
 
@@ -45,7 +46,8 @@ TEST(CachePolicy, ALargeReadEvictsNothing) {
   rig.run(40s);
   ASSERT_GT(rig.status().cache_bytes, 2'000'000U);
   const std::size_t held = rig.status().pages_held;
-  ASSERT_TRUE(rig.read({.keys = rig.some_keys(7000, kRecords), .fields = {{"bid"}}}, 0s)) << rig.pending.reason;
+  ASSERT_TRUE(rig.read({.keys = rig.some_keys(7000, kRecords), .fields = {{"bid"}}}, 0s))
+      << rig.pending.reason;
   run_within_cache(rig, 100ms);
   EXPECT_GE(rig.status().pages_held, held);
 }

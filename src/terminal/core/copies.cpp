@@ -46,7 +46,8 @@ void roll_forward(const ReportRing& ring, std::span<KeyCopy> copies, Version tar
                          for (const auto& [id, row] : changes.listings) {
                            const auto& key = std::get<std::string>(row[kKeyField]);
                            for (KeyCopy& copy : std::ranges::equal_range(copies, key, {}, &KeyCopy::key)) {
-                             if (copy.version < version) std::tie(copy.id, copy.version) = std::pair(id, version);
+                             if (copy.version < version)
+                               std::tie(copy.id, copy.version) = std::pair(id, version);
                            }
                          }
                        });

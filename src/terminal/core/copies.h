@@ -20,8 +20,8 @@ struct KeyCopy {
   std::optional<RecordId> id;
 };
 
-// Each copy must be of the ring's section, from its tail up to `target`, which it must have reached. Both sort
-// the copies, and throw FormatError.
+// Each copy must be of the ring's section, from its tail up to `target`, which it must have reached. Both
+// sort the copies, and throw FormatError.
 void roll_forward(const Layout& layout, const ReportRing& ring, std::span<ItemCopy> copies, Version target);
 void roll_forward(const ReportRing& ring, std::span<KeyCopy> copies, Version target);
 

@@ -36,7 +36,8 @@ bool CurrentRead::work(LocalCache& cache) {
     scanned_at_.reset();
     std::vector<Entry*> entries;
     entries.reserve(query().keys.size());
-    for (const std::string& key : query().keys) entries.push_back(&cache.tracked().keys().hold(key, choice()->groups));
+    for (const std::string& key : query().keys)
+      entries.push_back(&cache.tracked().keys().hold(key, choice()->groups));
     hold(cache, std::move(entries));
   }
   if (query().prefix) rescan(cache);
@@ -104,6 +105,8 @@ void CurrentRead::write_records(const Layout& layout, CoreAnswer& answer) const 
   }
 }
 
-std::size_t CurrentRead::memory_bytes() const { return entries_.size() * (sizeof(Entry*) + sizeof(std::string)); }
+std::size_t CurrentRead::memory_bytes() const {
+  return entries_.size() * (sizeof(Entry*) + sizeof(std::string));
+}
 
 }  // namespace kestrel::core

@@ -44,10 +44,12 @@ void append_edits(std::span<const Edit> edits, std::int64_t anchor, Bytes& log) 
   FieldIndex next_field = 0;
   std::int64_t nearby = anchor;
   for (const Edit& edit : edits) {
-    const bool new_slot = std::exchange(slot, slot_of(edit.id)) != slot_of(edit.id) || edit.field < next_field;
+    const bool new_slot =
+        std::exchange(slot, slot_of(edit.id)) != slot_of(edit.id) || edit.field < next_field;
     if (new_slot) std::tie(next_field, nearby) = std::pair(FieldIndex{0}, anchor);
     const Kind kind = kind_of(edit, nearby);
-    const std::uint64_t skipped = kind == kEmptySlot ? 0 : edit.field - std::exchange(next_field, edit.field + 1);
+    const std::uint64_t skipped =
+        kind == kEmptySlot ? 0 : edit.field - std::exchange(next_field, edit.field + 1);
     out.varint(skipped << kSkipShift | static_cast<unsigned>(kind) << kKindShift | (new_slot ? 1U : 0U));
     if (new_slot) out.fixed(static_cast<std::uint8_t>(slot));
     if (kind == kText) out.text(std::get<std::string>(edit.value));

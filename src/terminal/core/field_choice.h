@@ -10,7 +10,8 @@
 namespace kestrel::core {
 
 struct FieldChoice {
-  FieldChoice(const Query& query, std::shared_ptr<const Schema> known, const Layout& layout) : schema(std::move(known)) {
+  FieldChoice(const Query& query, std::shared_ptr<const Schema> known, const Layout& layout)
+      : schema(std::move(known)) {
     if (!query.fields) {
       fields.resize(schema->fields.size());
       std::iota(fields.begin(), fields.end(), 0);

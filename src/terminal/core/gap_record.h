@@ -15,10 +15,11 @@ class GapRecord {
   void observe(Gap gap, Instant now, Version version) {
     const Gap before = std::exchange(gap_, gap);
     if (gap > before) note(CoreEvent::Kind::kGapOpened, now, version);
-    
+
     if (gap == Gap::kOtherSection && gap != before) note(CoreEvent::Kind::kFirstGroupResumed, now, version);
     if (gap != Gap::kNone || before == Gap::kNone) return;
-    note(std::exchange(skipped_, false) ? CoreEvent::Kind::kGapAbandoned : CoreEvent::Kind::kGapRepaired, now, version);
+    note(std::exchange(skipped_, false) ? CoreEvent::Kind::kGapAbandoned : CoreEvent::Kind::kGapRepaired, now,
+         version);
   }
 
   /// A section has gone on without some versions.

@@ -13,10 +13,13 @@ class IdFilter {
  public:
   /// With `count` ids in it, it passes about one other in fifty.
   explicit IdFilter(std::size_t count = 0)
-      : words_(std::bit_ceil(std::max<std::size_t>(count * 3 / 4, 8))), shift_(32 - 6 - std::countr_zero(words_.size())) {}
+      : words_(std::bit_ceil(std::max<std::size_t>(count * 3 / 4, 8))),
+        shift_(32 - 6 - std::countr_zero(words_.size())) {}
 
   void add(RecordId id) { words_[bit_of(id) / 64] |= std::uint64_t{1} << bit_of(id) % 64; }
-  [[nodiscard]] bool may_have(RecordId id) const { return (words_[bit_of(id) / 64] >> bit_of(id) % 64 & 1U) != 0; }
+  [[nodiscard]] bool may_have(RecordId id) const {
+    return (words_[bit_of(id) / 64] >> bit_of(id) % 64 & 1U) != 0;
+  }
   [[nodiscard]] std::size_t capacity() const { return words_.size() * 4 / 3; }
   [[nodiscard]] std::size_t memory_bytes() const { return words_.size() * sizeof(std::uint64_t); }
 

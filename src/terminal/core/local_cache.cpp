@@ -29,7 +29,8 @@ void LocalCache::hear(const wire::BeaconFrame& beacon) {
   policy_.hear(beacon);
 }
 
-void LocalCache::apply(Section section, const repair::StreamRecord& record, const std::optional<Commit>& heading) {
+void LocalCache::apply(Section section, const repair::StreamRecord& record,
+                       const std::optional<Commit>& heading) {
   ReportRing& ring = rings_[section];
   ReportRing::Entry entry{record, 0, heading ? heading->time : FeedTime()};
   Bytes scratch;
@@ -38,7 +39,8 @@ void LocalCache::apply(Section section, const repair::StreamRecord& record, cons
   if (record.version > CachedPage::kMostVersion) throw FormatError("a report's version is out of range");
   if (record.version != ring.head() + 1) skip_to(section, record.version - 1);
 
-  // Most reports are never decoded: only those that change a range or list a key, and those that a read wants.
+  // Most reports are never decoded: only those that change a range or list a key, and those that a read
+  // wants.
   TrackedItems& items = tracked_.items();
   const GroupSet groups = groups_of(section);
   bool ranges_changed = false;
@@ -126,7 +128,9 @@ void LocalCache::protect(std::set<PageNumber> pages, std::vector<std::string> ne
 
 std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
   const std::size_t keys = tracked_.keys().size();
-  return keys == 0 ? 0 : tracked_.memory_bytes() / keys * (keys - std::min(unwatched, keys - tracked_.keys().released()));
+  return keys == 0 ? 0
+                   : tracked_.memory_bytes() / keys *
+                         (keys - std::min(unwatched, keys - tracked_.keys().released()));
 }
 
 std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {

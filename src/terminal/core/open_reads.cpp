@@ -16,7 +16,8 @@ ReadId OpenReads::add(Query query) {
   const std::size_t count = query.prefix ? query.limit : query.keys.size();
   const std::size_t most = most_bytes_ / TrackedKeys::kRecordBytes;
   if (count > most) {
-    throw InputError(fmt::format("a read of {} records cannot fit this cache, which has room for {}", count, most));
+    throw InputError(
+        fmt::format("a read of {} records cannot fit this cache, which has room for {}", count, most));
   }
   reads_.emplace(++last_id_, Open{std::make_unique<CurrentRead>(std::move(query))});
   return last_id_;
@@ -49,7 +50,8 @@ bool OpenReads::work(ReadId id, LocalCache* cache) {
   if (cache == nullptr) return false;
   Open& open = reads_.at(id);
   const Pin* pin = query.pin ? pins_.find(*query.pin) : nullptr;
-  if (pin == nullptr || !pin->version || open.pinned != nullptr || !open.read->refusal().empty()) return work(open, *cache);
+  if (pin == nullptr || !pin->version || open.pinned != nullptr || !open.read->refusal().empty())
+    return work(open, *cache);
 
   // Until its pin had a version it collected as any read does. The records that it has are not let go until
   // the pinned read has had its chance to take them.
@@ -82,7 +84,8 @@ void OpenReads::refuse_excess(LocalCache& cache) {
   for (auto open = reads_.rbegin(); open != reads_.rend() && too_much(); ++open) {
     cache.tracked().keys().shed(0);
     if (too_much())
-      open->second.read->refuse(cache, "the open reads and watches want more records than this terminal's cache can hold");
+      open->second.read->refuse(
+          cache, "the open reads and watches want more records than this terminal's cache can hold");
   }
 }
 
@@ -96,7 +99,6 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
     open.outlived_since = outlived ? std::optional(open.outlived_since.value_or(now)) : std::nullopt;
   }
   refuse_excess(cache);
-  
 }
 
 bool OpenReads::outlived(ReadId id, Instant now) const {

@@ -19,7 +19,8 @@ class OpenReads {
   Read& find(ReadId id);
   /// Does a little of a read's work, and returns whether more is left.
   bool work(ReadId id, LocalCache* cache);
-  /// Does a little for each, and refuses the newest while they take too much. Call before the rings are trimmed.
+  /// Does a little for each, and refuses the newest while they take too much. Call before the rings are
+  /// trimmed.
   void maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now);
   void take(const LocalCache& cache, const wire::HistoryFrame& frame);
   /// For when the cache has been replaced.

@@ -30,8 +30,9 @@ void PageArena::extend(End& end) {
   }
   const std::uint32_t index = free_.back();
   free_.pop_back();
-  chunks_[index] = {.bytes = std::make_unique_for_overwrite<std::uint8_t[]>(chunk_bytes_),  // NOLINT(*-c-arrays)
-                    .filling = true};
+  chunks_[index] = {
+      .bytes = std::make_unique_for_overwrite<std::uint8_t[]>(chunk_bytes_),  // NOLINT(*-c-arrays)
+      .filling = true};
   if (end.chunk != kNone) {
     chunks_[end.chunk].next = index;
     chunks_[end.chunk].filling = false;
@@ -95,8 +96,8 @@ std::size_t PageArena::wasted_bytes() const {
 
 std::size_t PageArena::memory_bytes() const {
   constexpr std::size_t kHeapHeaderBytes = 16;
-  return (chunks_.size() - free_.size()) * (chunk_bytes_ + kHeapHeaderBytes) + chunks_.capacity() * sizeof(Chunk) +
-         free_.capacity() * sizeof(std::uint32_t);
+  return (chunks_.size() - free_.size()) * (chunk_bytes_ + kHeapHeaderBytes) +
+         chunks_.capacity() * sizeof(Chunk) + free_.capacity() * sizeof(std::uint32_t);
 }
 
 }  // namespace kestrel::core

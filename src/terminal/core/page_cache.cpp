@@ -5,7 +5,8 @@ namespace {
 
 // A page of keys is stored after its range: two sizes, the lower bound, and the upper if there is one.
 constexpr std::size_t kRangeSizesBytes = 2;
-static_assert(kMaxKeyBytes < UINT8_MAX && kMaxCodedPageBytes + kRangeSizesBytes + 2 * kMaxKeyBytes <= UINT16_MAX);
+static_assert(kMaxKeyBytes < UINT8_MAX &&
+              kMaxCodedPageBytes + kRangeSizesBytes + 2 * kMaxKeyBytes <= UINT16_MAX);
 
 Bytes write_range(const KeyRange& range) {
   Bytes bytes{static_cast<std::uint8_t>(range.lower.size()),
@@ -15,7 +16,9 @@ Bytes write_range(const KeyRange& range) {
   return bytes;
 }
 
-std::size_t range_bytes(ByteView stored) { return kRangeSizesBytes + stored[0] + std::max<std::size_t>(stored[1], 1) - 1; }
+std::size_t range_bytes(ByteView stored) {
+  return kRangeSizesBytes + stored[0] + std::max<std::size_t>(stored[1], 1) - 1;
+}
 
 PageArena::Lane lane_of(GroupIndex group, Duration period) {
   return group * 64U + static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(seconds(period))));
@@ -31,17 +34,18 @@ const CachedPage* PageCache::usable(GroupIndex group, RecordId id) const {
   return group == kKeyGroup && image(group, page_of(id), *cached, scratch).coded.empty() ? cached : nullptr;
 }
 
-PageImage PageCache::image(GroupIndex group, PageNumber page, const CachedPage& cached, Bytes& scratch) const {
+PageImage PageCache::image(GroupIndex group, PageNumber page, const CachedPage& cached,
+                           Bytes& scratch) const {
   const ByteView stored = arena_.read(cached.location, cached.size, scratch);
-  return {group, cached.model, cached.first_slot, stored.subspan(group == kKeyGroup ? range_bytes(stored) : 0),
-          tables_[group].log_of(page, cached)};
+  return {group, cached.model, cached.first_slot,
+          stored.subspan(group == kKeyGroup ? range_bytes(stored) : 0), tables_[group].log_of(page, cached)};
 }
 
 KeyRange PageCache::range_of(PageNumber page) const {
   const CachedPage& cached = *tables_[kKeyGroup].find(record_id(page, 0));
   Bytes scratch;
-  const ByteView stored =
-      arena_.read(cached.location, std::min<std::size_t>(cached.size, kRangeSizesBytes + 2 * kMaxKeyBytes), scratch);
+  const ByteView stored = arena_.read(
+      cached.location, std::min<std::size_t>(cached.size, kRangeSizesBytes + 2 * kMaxKeyBytes), scratch);
   KeyRange range{std::string(as_text(stored.subspan(kRangeSizesBytes, stored[0])))};
   if (stored[1] != 0) range.upper = as_text(stored.subspan(kRangeSizesBytes + stored[0], stored[1] - 1U));
   return range;
@@ -53,7 +57,9 @@ KeyIndex::LowerOf PageCache::lower_of() const {
 
 std::optional<PageNumber> PageCache::page_for(std::string_view key) const {
   const std::optional<PageNumber> page = key_index_.last_up_to(key, lower_of());
-  return page && usable(kKeyGroup, record_id(*page, 0)) != nullptr && range_of(*page).contains(key) ? page : std::nullopt;
+  return page && usable(kKeyGroup, record_id(*page, 0)) != nullptr && range_of(*page).contains(key)
+             ? page
+             : std::nullopt;
 }
 
 void PageCache::set_indexed(PageNumber page, bool indexed) {
@@ -63,8 +69,8 @@ void PageCache::set_indexed(PageNumber page, bool indexed) {
   indexed ? key_index_.insert(page, lower_of()) : key_index_.erase(page, lower_of());
 }
 
-void PageCache::store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range, ByteView coded,
-                      Duration period) {
+void PageCache::store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range,
+                      ByteView coded, Duration period) {
   const Bytes bounds = range != nullptr ? write_range(*range) : Bytes();
   const bool to_be_indexed = cached.indexed;
   if (range != nullptr) {
@@ -96,14 +102,16 @@ void PageCache::put(const wire::PageFrame& frame, Duration period) {
   const ReportRing& ring = rings_[section_of(frame.group)];
   if (frame.version < ring.resumed()) return store(frame, frame.range, true, period);
   const RangeChange* change = ring.range_change_after(frame.version, frame.page);
-  if (frame.version < ring.tail() || (change != nullptr && change->kind == RangeChange::Kind::kClosed)) return;
+  if (frame.version < ring.tail() || (change != nullptr && change->kind == RangeChange::Kind::kClosed))
+    return;
   store(frame, change != nullptr ? change->range : frame.range, false, period);
 }
 
 void PageCache::put_suspect(const wire::PageFrame& frame, const EditLog& log) {
   store(frame, frame.range, true, {});
   log.each_edit([&](Edit edit) {
-    if (edit.id < frame.first_slot || edit.id >= frame.end_slot) throw FormatError("a log has another slice's slot");
+    if (edit.id < frame.first_slot || edit.id >= frame.end_slot)
+      throw FormatError("a log has another slice's slot");
     edit.id = record_id(frame.page, edit.id);
     tables_[frame.group].log({&edit, 1});
   });
@@ -140,7 +148,8 @@ void PageCache::apply(Section section, Version version, const RangeChange& chang
   for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
     const GroupIndex group = take_lowest(groups);
     const std::span cached = tables_[group].overlapping(change.page);
-    if (std::ranges::any_of(cached, [&](const CachedPage& page) { return page.version >= version; })) continue;
+    if (std::ranges::any_of(cached, [&](const CachedPage& page) { return page.version >= version; }))
+      continue;
     if (change.kind == RangeChange::Kind::kOpened) {
       store({.version = version - 1, .page = change.page, .group = group}, change.range, false, {});
     } else if (group != kKeyGroup || cached.empty() || cached.front().suspect) {
@@ -166,7 +175,8 @@ void PageCache::fold_logs_near(GroupIndex group, PageNumber page) {
   for (const auto& [number, cached] : logged) {
     if (tables_[group].find(record_id(number, cached.first_slot)) == nullptr) continue;
     const auto recoded = reader_.recoded(image(group, number, cached, scratch));
-    recoded ? replace(group, number, cached, cached.version, recoded->first, recoded->second) : erase(group, number);
+    recoded ? replace(group, number, cached, cached.version, recoded->first, recoded->second)
+            : erase(group, number);
   }
 }
 
@@ -195,11 +205,14 @@ void PageCache::suspect_before(Section section, Version version) {
 std::size_t PageCache::revalidate(const wire::WindowFrame& window) {
   const ReportRing& ring = rings_[section_of(window.group)];
   PageTable& table = tables_[window.group];
-  if (table.suspect_pages() == 0 || window.version < ring.tail() || window.version > CachedPage::kMostVersion) return 0;
+  if (table.suspect_pages() == 0 || window.version < ring.tail() || window.version > CachedPage::kMostVersion)
+    return 0;
   std::vector<PageNumber> cleared;
   table.each(
       [&](PageNumber page, CachedPage& cached) {
-        if (!cached.suspect || window.unchanged_since(page) > Version{cached.version} || window.version < cached.version) return;
+        if (!cached.suspect || window.unchanged_since(page) > Version{cached.version} ||
+            window.version < cached.version)
+          return;
         cached.suspect = false;
         cached.version = window.version;
         cleared.push_back(page);
@@ -232,7 +245,8 @@ void PageCache::compact() {
 void PageCache::forget_unused_models() {
   if (!reader_.has_old_models()) return;
   std::vector<bool> used(reader_.model_count());
-  for (const PageTable& table : tables_) table.each([&](PageNumber, const CachedPage& cached) { used[cached.model] = true; });
+  for (const PageTable& table : tables_)
+    table.each([&](PageNumber, const CachedPage& cached) { used[cached.model] = true; });
   reader_.forget_models(used);
 }
 

@@ -8,12 +8,13 @@
 
 namespace kestrel::core {
 
-/// It keeps pages right, and leaves it to others to say which are kept. A page of keys has its range as at the
-/// ring's head, or as at its own version if that is later.
+/// It keeps pages right, and leaves it to others to say which are kept. A page of keys has its range as at
+/// the ring's head, or as at its own version if that is later.
 class PageCache {
  public:
   /// All must outlive the cache.
-  PageCache(const Layout& layout, PageReader& reader, const BySection<ReportRing>& rings, std::size_t cache_bytes)
+  PageCache(const Layout& layout, PageReader& reader, const BySection<ReportRing>& rings,
+            std::size_t cache_bytes)
       : layout_(layout), reader_(reader), rings_(rings), arena_(cache_bytes), tables_(kMaxGroups) {}
 
   [[nodiscard]] const PageTable& table(GroupIndex group) const { return tables_[group]; }
@@ -21,10 +22,13 @@ class PageCache {
   [[nodiscard]] const CachedPage* usable(GroupIndex group, RecordId id) const;
   /// The version at which a page is true with its log.
   [[nodiscard]] Version version_of(GroupIndex group, const CachedPage& cached) const {
-    return cached.suspect ? cached.version : std::max<Version>(cached.version, rings_[section_of(group)].tail());
+    return cached.suspect ? cached.version
+                          : std::max<Version>(cached.version, rings_[section_of(group)].tail());
   }
-  /// Any number of threads may call this at once. The image is good while `scratch` and the cache stay as they are.
-  [[nodiscard]] PageImage image(GroupIndex group, PageNumber page, const CachedPage& cached, Bytes& scratch) const;
+  /// Any number of threads may call this at once. The image is good while `scratch` and the cache stay as
+  /// they are.
+  [[nodiscard]] PageImage image(GroupIndex group, PageNumber page, const CachedPage& cached,
+                                Bytes& scratch) const;
   /// Of a page of keys that is cached.
   [[nodiscard]] KeyRange range_of(PageNumber page) const;
   /// The usable page of keys whose range holds `key`.
@@ -35,15 +39,16 @@ class PageCache {
   /// Keeps a page from an earlier run, which a window may yet clear.
   void put_suspect(const wire::PageFrame& frame, const EditLog& log);
   /// Replaces a page by the same records coded afresh, as they stand at `version`.
-  void replace(GroupIndex group, PageNumber page, CachedPage old, Version version, ModelNumber model, ByteView coded);
+  void replace(GroupIndex group, PageNumber page, CachedPage old, Version version, ModelNumber model,
+               ByteView coded);
   void erase(GroupIndex group, PageNumber page);
 
   /// Follows a change that the ring's next version makes.
   void apply(Section section, Version version, const RangeChange& change);
   /// Takes a record's edits in one group from the report that is leaving the ring, if its page is older.
   void log(GroupIndex group, Version version, std::span<const Edit> record);
-  /// Call when the ring is empty and about to skip to `version`. Older pages are not used again until a window
-  /// clears them.
+  /// Call when the ring is empty and about to skip to `version`. Older pages are not used again until a
+  /// window clears them.
   void suspect_before(Section section, Version version);
   /// Returns how many pages it cleared.
   std::size_t revalidate(const wire::WindowFrame& window);
@@ -58,7 +63,8 @@ class PageCache {
 
  private:
   /// `range` is given for a page of keys.
-  void store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range, ByteView coded, Duration period = {});
+  void store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range, ByteView coded,
+             Duration period = {});
   void store(const wire::PageFrame& frame, const KeyRange& range, bool suspect, Duration period);
   void set_range(PageNumber page, const KeyRange& range);
   void set_indexed(PageNumber page, bool indexed);

@@ -5,8 +5,8 @@
 namespace kestrel::core {
 namespace {
 
-/// Cuts the numbers below `count` into runs for which `key` stays the same, and visits each run's first and size
-/// through `for_each`. Then it joins what the visits gave.
+/// Cuts the numbers below `count` into runs for which `key` stays the same, and visits each run's first and
+/// size through `for_each`. Then it joins what the visits gave.
 template <typename Copy, typename Key, typename Visit>
 std::vector<Copy> by_runs(std::size_t count, const ForEach& for_each, const Key& key, const Visit& visit) {
   std::vector<std::size_t> starts;
@@ -15,7 +15,8 @@ std::vector<Copy> by_runs(std::size_t count, const ForEach& for_each, const Key&
   }
   starts.push_back(count);
   std::vector<std::vector<Copy>> found(starts.size() - 1);
-  for_each(found.size(), [&](std::size_t run) { found[run] = visit(starts[run], starts[run + 1] - starts[run]); });
+  for_each(found.size(),
+           [&](std::size_t run) { found[run] = visit(starts[run], starts[run + 1] - starts[run]); });
   std::vector<Copy> copies;
   copies.reserve(count);
   for (std::vector<Copy>& some : found) std::ranges::move(some, std::back_inserter(copies));
@@ -24,12 +25,13 @@ std::vector<Copy> by_runs(std::size_t count, const ForEach& for_each, const Key&
 
 }  // namespace
 
-std::vector<KeyCopy> copy_keys(const PageReader& reader, const PageImage& image, PageNumber page, Version version,
-                               std::span<const std::string_view> keys) {
+std::vector<KeyCopy> copy_keys(const PageReader& reader, const PageImage& image, PageNumber page,
+                               Version version, std::span<const std::string_view> keys) {
   std::vector<KeyCopy> copies;
   copies.reserve(keys.size());
   for (const std::optional<std::size_t> slot : reader.slots_of(image, keys))
-    copies.push_back({std::string(keys[copies.size()]), version, slot ? std::optional(record_id(page, *slot)) : std::nullopt});
+    copies.push_back({std::string(keys[copies.size()]), version,
+                      slot ? std::optional(record_id(page, *slot)) : std::nullopt});
   return copies;
 }
 
@@ -48,8 +50,10 @@ std::vector<ItemCopy> copy_items(const PageReader& reader, const PageImage& imag
 std::optional<PageNumber> PageLookup::page_at(std::string_view key, Version version) const {
   const std::optional<PageNumber> page = pages_.page_for(key);
   if (!page || version == kNever) return page;
-  const bool old_enough = pages_.version_of(kKeyGroup, *pages_.usable(kKeyGroup, record_id(*page, 0))) <= version;
-  return old_enough && rings_[kFirstSection].range_change_after(version, *page) == nullptr ? page : std::nullopt;
+  const bool old_enough =
+      pages_.version_of(kKeyGroup, *pages_.usable(kKeyGroup, record_id(*page, 0))) <= version;
+  return old_enough && rings_[kFirstSection].range_change_after(version, *page) == nullptr ? page
+                                                                                           : std::nullopt;
 }
 
 std::vector<KeyCopy> PageLookup::copy_keys(std::span<const std::string_view> keys, Version latest) const {
@@ -69,7 +73,8 @@ std::vector<KeyCopy> PageLookup::copy_keys(std::span<const std::string_view> key
 
 std::vector<ItemCopy> PageLookup::copy_items(std::span<const ItemPlace> places, Version latest) const {
   return by_runs<ItemCopy>(
-      places.size(), for_each_, [&](std::size_t at) { return std::pair(places[at].group, page_of(places[at].id)); },
+      places.size(), for_each_,
+      [&](std::size_t at) { return std::pair(places[at].group, page_of(places[at].id)); },
       [&](std::size_t first, std::size_t count) {
         std::vector<ItemCopy> copies;
         Bytes scratch;
@@ -101,7 +106,10 @@ std::vector<Column> PageLookup::keys_at(std::span<const PageNumber> pages, Versi
   }
   for_each_(pages.size(), [&](std::size_t at) {
     Bytes scratch;
-    keys[at] = reader_.columns(pages_.image(kKeyGroup, pages[at], *pages_.usable(kKeyGroup, record_id(pages[at], 0)), scratch)).front();
+    keys[at] = reader_
+                   .columns(pages_.image(kKeyGroup, pages[at],
+                                         *pages_.usable(kKeyGroup, record_id(pages[at], 0)), scratch))
+                   .front();
   });
   rings_[kFirstSection].each_key_change(oldest, version, [&](Version at, const Changes& changes) {
     const auto set = [&](RecordId id, const Value& key) {
@@ -114,7 +122,8 @@ std::vector<Column> PageLookup::keys_at(std::span<const PageNumber> pages, Versi
   return keys;
 }
 
-KeyScan PageLookup::scan(const std::string& from, const std::string& prefix, std::size_t count, Version version) const {
+KeyScan PageLookup::scan(const std::string& from, const std::string& prefix, std::size_t count,
+                         Version version) const {
   KeyScan scan{.resume = from};
   for (bool going = true; going && scan.resume && scan.keys.size() < count;) {
     std::vector<PageNumber> pages;
@@ -134,7 +143,8 @@ KeyScan PageLookup::scan(const std::string& from, const std::string& prefix, std
         if (columns[at].present[slot] != 0 && key >= from && key.starts_with(prefix))
           scan.keys.emplace_back(key, record_id(pages[at], slot));
       }
-      if (!std::is_sorted(scan.keys.begin() + before, scan.keys.end())) std::sort(scan.keys.begin() + before, scan.keys.end());
+      if (!std::is_sorted(scan.keys.begin() + before, scan.keys.end()))
+        std::sort(scan.keys.begin() + before, scan.keys.end());
     }
     scan.pages.insert(pages.begin(), pages.end());
   }

@@ -26,17 +26,21 @@ struct KeyScan {
 class PageLookup {
  public:
   /// All must outlive it.
-  PageLookup(const PageReader& reader, const PageCache& pages, const BySection<ReportRing>& rings, ForEach for_each)
+  PageLookup(const PageReader& reader, const PageCache& pages, const BySection<ReportRing>& rings,
+             ForEach for_each)
       : reader_(reader), pages_(pages), rings_(rings), for_each_(std::move(for_each)) {}
 
   /// `keys` are in order. A copy need not be true at its own version, but is once it has been rolled to the
   /// ring's head or to `latest`.
-  [[nodiscard]] std::vector<KeyCopy> copy_keys(std::span<const std::string_view> keys, Version latest = kNever) const;
+  [[nodiscard]] std::vector<KeyCopy> copy_keys(std::span<const std::string_view> keys,
+                                               Version latest = kNever) const;
   /// `places` are in order.
-  [[nodiscard]] std::vector<ItemCopy> copy_items(std::span<const ItemPlace> places, Version latest = kNever) const;
-  /// From `from`, the keys that start with `prefix` at a version that the ring has. It reads whole pages, until
-  /// it has `count` or meets a page that it cannot read at that version.
-  [[nodiscard]] KeyScan scan(const std::string& from, const std::string& prefix, std::size_t count, Version version) const;
+  [[nodiscard]] std::vector<ItemCopy> copy_items(std::span<const ItemPlace> places,
+                                                 Version latest = kNever) const;
+  /// From `from`, the keys that start with `prefix` at a version that the ring has. It reads whole pages,
+  /// until it has `count` or meets a page that it cannot read at that version.
+  [[nodiscard]] KeyScan scan(const std::string& from, const std::string& prefix, std::size_t count,
+                             Version version) const;
 
  private:
   /// The page that held `key` at that version and is no later than it, if the cache can tell.
@@ -50,8 +54,8 @@ class PageLookup {
 };
 
 /// The same from one page or slice, such as one that is passing on air.
-std::vector<KeyCopy> copy_keys(const PageReader& reader, const PageImage& image, PageNumber page, Version version,
-                               std::span<const std::string_view> keys);
+std::vector<KeyCopy> copy_keys(const PageReader& reader, const PageImage& image, PageNumber page,
+                               Version version, std::span<const std::string_view> keys);
 std::vector<ItemCopy> copy_items(const PageReader& reader, const PageImage& image, Version version,
                                  std::span<const ItemPlace> places);
 

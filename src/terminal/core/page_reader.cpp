@@ -23,7 +23,8 @@ ModelNumber PageReader::number_of(GroupIndex group, wire::ModelId id) {
       models_, [&](const Model& model) { return model.in_use && model.id == id && model.group == group; });
   if (found == models_.end()) {
     found = std::ranges::find(models_, false, &Model::in_use);
-    if (models_.size() == kMostModels && found == models_.end()) throw FormatError("pages name too many models");
+    if (models_.size() == kMostModels && found == models_.end())
+      throw FormatError("pages name too many models");
     if (found == models_.end()) found = models_.emplace(found);
     *found = {group, id};
   }
@@ -65,7 +66,8 @@ std::vector<Column>& PageReader::decode(const PageImage& page, std::size_t rows,
   thread_local std::vector<Column> columns;
   if (page.coded.empty()) {
     columns.clear();
-    for (const FieldIndex field : layout_.fields(page.group)) columns.emplace_back(field == kKeyField || layout_.textual(field));
+    for (const FieldIndex field : layout_.fields(page.group))
+      columns.emplace_back(field == kKeyField || layout_.textual(field));
   } else {
     models_[page.model].codec.value().decode(page.coded, columns, rows, first);
   }
@@ -115,12 +117,15 @@ std::vector<std::optional<std::size_t>> PageReader::slots_of(const PageImage& pa
   const Column* all = keys.size() >= kManyRows ? &columns(page).front() : nullptr;
   std::vector<std::optional<std::size_t>> slots;
   slots.reserve(keys.size());
-  for (const std::string_view key : keys) slots.push_back(all != nullptr ? slot_with(*all, key) : find(page, key));
+  for (const std::string_view key : keys)
+    slots.push_back(all != nullptr ? slot_with(*all, key) : find(page, key));
   return slots;
 }
 
-std::vector<std::vector<Value>> PageReader::items_at(const PageImage& page, std::span<const std::size_t> slots) const {
-  const std::vector<Column>& decoded = decode(page, slots.back() + 1 - page.first_slot, slots.front() - page.first_slot);
+std::vector<std::vector<Value>> PageReader::items_at(const PageImage& page,
+                                                     std::span<const std::size_t> slots) const {
+  const std::vector<Column>& decoded =
+      decode(page, slots.back() + 1 - page.first_slot, slots.front() - page.first_slot);
   std::vector<std::vector<Value>> items(slots.size());
   for (std::size_t at = 0; at < slots.size(); ++at) {
     items[at].reserve(decoded.size());
@@ -140,8 +145,8 @@ std::vector<std::vector<Value>> PageReader::items_at(const PageImage& page, std:
 }
 
 std::optional<std::pair<ModelNumber, Bytes>> PageReader::recoded(const PageImage& page) const {
-  const auto newest =
-      std::ranges::find_if(models_, [&](const Model& model) { return model.newest && model.group == page.group; });
+  const auto newest = std::ranges::find_if(
+      models_, [&](const Model& model) { return model.newest && model.group == page.group; });
   if (newest == models_.end() || !(page.coded.empty() || knows(page.model))) return std::nullopt;
   ColumnRefs refs;
   for (const Column& column : columns(page)) refs.push_back(&column);

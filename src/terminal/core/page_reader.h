@@ -46,10 +46,11 @@ class PageReader {
   /// Every row, with the log applied.
   [[nodiscard]] std::vector<Column>& columns(const PageImage& page) const;
   /// The slot of each key in a page of keys, or nothing where it is absent.
-  [[nodiscard]] std::vector<std::optional<std::size_t>> slots_of(const PageImage& page,
-                                                                 std::span<const std::string_view> keys) const;
+  [[nodiscard]] std::vector<std::optional<std::size_t>> slots_of(
+      const PageImage& page, std::span<const std::string_view> keys) const;
   /// The group's values for each of some ascending slots.
-  [[nodiscard]] std::vector<std::vector<Value>> items_at(const PageImage& page, std::span<const std::size_t> slots) const;
+  [[nodiscard]] std::vector<std::vector<Value>> items_at(const PageImage& page,
+                                                         std::span<const std::size_t> slots) const;
   /// The page coded afresh with its log, by its own model or a newer one. Nothing if its group has none yet.
   [[nodiscard]] std::optional<std::pair<ModelNumber, Bytes>> recoded(const PageImage& page) const;
 

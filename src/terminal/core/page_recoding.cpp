@@ -31,14 +31,16 @@ std::map<RecordId, Recoding> choose_oldest(const PageCache& pages, GroupIndex gr
   for (const auto& [page, cached] : old) {
     if (bytes >= kRecodedBytesAtOnce || chosen.size() == kRecodedPagesAtOnce) break;
     bytes += cached.size;
-    chosen.emplace(record_id(page, cached.first_slot), Recoding{cached, pages.table(group).log_of(page, cached)});
+    chosen.emplace(record_id(page, cached.first_slot),
+                   Recoding{cached, pages.table(group).log_of(page, cached)});
   }
   return chosen;
 }
 
 }  // namespace
 
-void log_report(const Layout& layout, const ReportRing& ring, const ReportRing::Entry& entry, GroupSet late, PageCache& pages) {
+void log_report(const Layout& layout, const ReportRing& ring, const ReportRing::Entry& entry, GroupSet late,
+                PageCache& pages) {
   const Version version = entry.record.version;
   const auto late_at = [&](RecordId id, GroupSet groups) {
     GroupSet found = 0;
@@ -58,15 +60,17 @@ void log_report(const Layout& layout, const ReportRing& ring, const ReportRing::
       for (GroupSet groups = late_at(record.front().id, layout.touched_by(record)); groups != 0;) {
         const GroupIndex group = take_lowest(groups);
         in_group.clear();
-        std::ranges::copy_if(record, std::back_inserter(in_group), [&](const Edit& edit) { return bears_on(layout, edit, group); });
+        std::ranges::copy_if(record, std::back_inserter(in_group),
+                             [&](const Edit& edit) { return bears_on(layout, edit, group); });
         pages.log(group, version, in_group);
       }
     }
   });
 }
 
-std::size_t recode_oldest(const Layout& layout, const PageReader& reader, const ReportRing& ring, GroupIndex group,
-                          Version before, Version target, const ForEach& for_each, PageCache& pages) {
+std::size_t recode_oldest(const Layout& layout, const PageReader& reader, const ReportRing& ring,
+                          GroupIndex group, Version before, Version target, const ForEach& for_each,
+                          PageCache& pages) {
   if (pages.table(group).oldest() >= before) return 0;
   std::map<RecordId, Recoding> chosen = choose_oldest(pages, group, before);
   std::vector<bool> shelves(kMaxPages / PageTable::kPagesOnShelf);

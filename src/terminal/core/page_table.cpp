@@ -24,7 +24,8 @@ std::size_t heap_bytes(std::size_t capacity) { return capacity == 0 ? 0 : capaci
 
 }  // namespace
 
-std::span<const CachedPage> PageTable::overlapping(PageNumber page, std::size_t first_slot, std::size_t end_slot) const {
+std::span<const CachedPage> PageTable::overlapping(PageNumber page, std::size_t first_slot,
+                                                   std::size_t end_slot) const {
   if (shelf_of(page) >= shelves_.size()) return {};
   const std::vector<CachedPage>& pages = shelves_[shelf_of(page)].pages;
   const std::size_t place = page % kPagesOnShelf;
@@ -61,7 +62,8 @@ void PageTable::count_in(std::size_t index) {
   log_bytes_ += heap_bytes(shelf.log.capacity());
 }
 
-void PageTable::remove_overlapping(PageNumber page, std::size_t first_slot, std::size_t end_slot, PageArena& arena) {
+void PageTable::remove_overlapping(PageNumber page, std::size_t first_slot, std::size_t end_slot,
+                                   PageArena& arena) {
   Shelf& shelf = shelves_[shelf_of(page)];
   const std::span gone = overlapping(page, first_slot, end_slot);
   if (gone.empty()) return;
@@ -92,7 +94,8 @@ void PageTable::put(PageNumber page, CachedPage cached, PageArena& arena) {
   shelf.pages.insert(std::ranges::partition_point(shelf.pages,
                                                   [&](const CachedPage& other) {
                                                     return other.place < cached.place ||
-                                                           (other.place == cached.place && other.first_slot < cached.first_slot);
+                                                           (other.place == cached.place &&
+                                                            other.first_slot < cached.first_slot);
                                                   }),
                      cached);
   count_in(shelf_of(page));
@@ -123,7 +126,8 @@ bool PageTable::log(std::span<const Edit> record) {
   log_bytes_ += heap_bytes(shelf.log.capacity());
   cached.logged = true;
   return shelf.log.size() > kLeastOutgrownLog &&
-         shelf.log.size() > std::transform_reduce(shelf.pages.begin(), shelf.pages.end(), std::size_t{0}, std::plus(),
+         shelf.log.size() > std::transform_reduce(shelf.pages.begin(), shelf.pages.end(), std::size_t{0},
+                                                  std::plus(),
                                                   [](const CachedPage& page) { return page.size; });
 }
 
@@ -139,7 +143,8 @@ EditLog PageTable::log_of(PageNumber page, const CachedPage& cached) const {
 
 Version PageTable::oldest() const { return oldest_.empty() ? kNever : std::ranges::min(oldest_); }
 
-void PageTable::each(const std::function<void(PageNumber, CachedPage&)>& visit, PageNumber first, PageNumber end) {
+void PageTable::each(const std::function<void(PageNumber, CachedPage&)>& visit, PageNumber first,
+                     PageNumber end) {
   for (std::size_t index = shelf_of(first); index < shelves_.size() && index * kPagesOnShelf < end; ++index) {
     count_out(shelves_[index]);
     for (CachedPage& cached : shelves_[index].pages) {
@@ -169,7 +174,8 @@ std::optional<PageNumber> PageTable::last_before(PageNumber end) const {
 }
 
 std::size_t PageTable::memory_bytes() const {
-  return shelves_.capacity() * sizeof(Shelf) + oldest_.capacity() * sizeof(Version) + entry_bytes_ + log_bytes_;
+  return shelves_.capacity() * sizeof(Shelf) + oldest_.capacity() * sizeof(Version) + entry_bytes_ +
+         log_bytes_;
 }
 
 }  // namespace kestrel::core

@@ -32,7 +32,9 @@ class PageTable {
  public:
   /// A pointer to a page is good until the next put() or erase().
   [[nodiscard]] const CachedPage* find(RecordId id) const;
-  [[nodiscard]] CachedPage* find(RecordId id) { return const_cast<CachedPage*>(std::as_const(*this).find(id)); }
+  [[nodiscard]] CachedPage* find(RecordId id) {
+    return const_cast<CachedPage*>(std::as_const(*this).find(id));
+  }
   /// Those that hold any of these slots of a page.
   [[nodiscard]] std::span<const CachedPage> overlapping(PageNumber page, std::size_t first_slot = 0,
                                                         std::size_t end_slot = kSlotsPerPage) const;
@@ -52,7 +54,8 @@ class PageTable {
   }
 
   /// Visits the pages from `first` up to `end`, in order. The visitor may change a page, but not its slots.
-  void each(const std::function<void(PageNumber, CachedPage&)>& visit, PageNumber first = 0, PageNumber end = kMaxPages);
+  void each(const std::function<void(PageNumber, CachedPage&)>& visit, PageNumber first = 0,
+            PageNumber end = kMaxPages);
   void each(const std::function<void(PageNumber, const CachedPage&)>& visit) const;
   /// The highest page below `end` of which anything is cached.
   [[nodiscard]] std::optional<PageNumber> last_before(PageNumber end) const;
@@ -67,7 +70,7 @@ class PageTable {
  private:
   struct Shelf {
     std::vector<CachedPage> pages;  ///< By place, then slot.
-    Bytes log;                      ///< Runs of edits, each after its page's place, its first slot and its size.
+    Bytes log;  ///< Runs of edits, each after its page's place, its first slot and its size.
     std::int64_t anchor = 0;
   };
 
@@ -78,7 +81,8 @@ class PageTable {
   void remove_overlapping(PageNumber page, std::size_t first_slot, std::size_t end_slot, PageArena& arena);
 
   std::vector<Shelf> shelves_;
-  std::vector<Version> oldest_;  ///< By shelf. It stands apart, since every edit that leaves the ring looks here.
+  std::vector<Version>
+      oldest_;  ///< By shelf. It stands apart, since every edit that leaves the ring looks here.
   std::size_t pages_ = 0;
   std::size_t suspect_pages_ = 0;
   std::size_t entry_bytes_ = 0;

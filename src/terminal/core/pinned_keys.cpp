@@ -28,7 +28,8 @@ void PinnedKeys::try_pages(LocalCache& cache, std::size_t count, std::vector<std
       places_[place].id = copy++->id;
       found.push_back(place);
     } else {
-      late_.push_back({place, entries.emplace_back(&cache.tracked().keys().hold(places_[place].key, only(kKeyGroup)))});
+      late_.push_back(
+          {place, entries.emplace_back(&cache.tracked().keys().hold(places_[place].key, only(kKeyGroup)))});
     }
   }
   if (!entries.empty()) cache.tracked().fetch(entries);
@@ -37,7 +38,8 @@ void PinnedKeys::try_pages(LocalCache& cache, std::size_t count, std::vector<std
 void PinnedKeys::rewind_late(LocalCache& cache, std::vector<std::size_t>& found) {
   if (!rewind_) {
     rewind_.emplace(version_, [this](std::string_view key) {
-      return std::ranges::binary_search(order_, key, {}, [&](std::size_t place) { return std::string_view(places_[place].key); });
+      return std::ranges::binary_search(
+          order_, key, {}, [&](std::size_t place) { return std::string_view(places_[place].key); });
     });
   }
   const ReportRing& ring = cache.ring(kFirstSection);
@@ -84,11 +86,12 @@ bool PinnedKeys::rewind_scan(const ReportRing& ring) {
   route_ = std::max(route_, unmoved ? Route::kRing : Route::kHistory);
   if (unmoved) return true;
   std::map<std::string, RecordId> keys(scan.keys.begin(), scan.keys.end());
-  rewind_->each_moved(scanned_at, [&, &resume = scan.resume](const std::string& key, std::optional<RecordId> id) {
-    if (!KeyRange{*scan_from_, resume}.contains(key)) return;
-    keys.erase(key);
-    if (id) keys.emplace(key, *id);
-  });
+  rewind_->each_moved(scanned_at,
+                      [&, &resume = scan.resume](const std::string& key, std::optional<RecordId> id) {
+                        if (!KeyRange{*scan_from_, resume}.contains(key)) return;
+                        keys.erase(key);
+                        if (id) keys.emplace(key, *id);
+                      });
   scan.keys.assign(keys.begin(), keys.end());
   return true;
 }

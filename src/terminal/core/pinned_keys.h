@@ -6,7 +6,8 @@
 
 namespace kestrel::core {
 
-/// It reads the pages of keys that are no later than the version. Others are read as they are now, and rewound.
+/// It reads the pages of keys that are no later than the version. Others are read as they are now, and
+/// rewound.
 class PinnedKeys {
  public:
   struct Place {
@@ -20,8 +21,8 @@ class PinnedKeys {
   PinnedKeys& operator=(const PinnedKeys&) = delete;
   ~PinnedKeys() = default;
 
-  /// Tries up to `count` more keys, and appends the numbers of the places that have become known. Returns whether
-  /// more can be done at once.
+  /// Tries up to `count` more keys, and appends the numbers of the places that have become known. Returns
+  /// whether more can be done at once.
   bool work(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found);
   void take(const Schema& schema, const wire::HistoryFrame& frame);
   void detach(LocalCache& cache);
@@ -33,7 +34,9 @@ class PinnedKeys {
   [[nodiscard]] const ScanNeeds& scan_needs() const { return scan_needs_; }
   [[nodiscard]] std::size_t tracked() const { return late_.size(); }
   /// The first version whose old keys it is waiting for, if it is.
-  [[nodiscard]] std::optional<Version> awaited() const { return waiting_ ? std::optional(rewind_->awaited()) : std::nullopt; }
+  [[nodiscard]] std::optional<Version> awaited() const {
+    return waiting_ ? std::optional(rewind_->awaited()) : std::nullopt;
+  }
   [[nodiscard]] Route route() const { return route_; }
 
  private:

@@ -30,7 +30,8 @@ void PinnedRead::fetch(LocalCache& cache) {
       followed_[section_of(place.group)] = 0;
     }
   }
-  const auto others = std::ranges::partition_point(copies, [](const ItemCopy& item) { return section_of(item.group) == kFirstSection; });
+  const auto others = std::ranges::partition_point(
+      copies, [](const ItemCopy& item) { return section_of(item.group) == kFirstSection; });
   roll_forward(cache.layout(), cache.ring(kFirstSection), {copies.begin(), others}, version_);
   roll_forward(cache.layout(), cache.ring(kOtherSection), {others, copies.end()}, version_);
   std::ranges::move(copies, std::back_inserter(items_));
@@ -61,7 +62,8 @@ void PinnedRead::follow(const LocalCache& cache, Section section) {
     for (GroupSet touched = layout.touched_by({&edit, 1}) & groups; touched != 0;) {
       const auto late = late_.find({take_lowest(touched), edit.id});
       if (late != late_.end() && version > late->second.rewind.followed())
-        late->second.rewind.follow(version, edit, edit.field == kEveryField ? 0 : layout.place_of(edit.field));
+        late->second.rewind.follow(version, edit,
+                                   edit.field == kEveryField ? 0 : layout.place_of(edit.field));
     }
   });
   for (auto& [place, late] : late_) {
@@ -77,7 +79,8 @@ void PinnedRead::capture(LocalCache& cache) {
     if (late.tracked != nullptr && (late.tracked->valid & only(place.group)) != 0) {
       late.tracked->values.unpack(row, cache.layout().field_count());
       std::vector<Value> values;
-      for (const FieldIndex field : cache.layout().fields(place.group)) values.push_back(std::move(row[field]));
+      for (const FieldIndex field : cache.layout().fields(place.group))
+        values.push_back(std::move(row[field]));
       late.rewind.capture(std::move(values), cache.ring(section_of(place.group)).head());
       late.tracked = nullptr;
       cache.tracked().items().release(place.id);
@@ -121,7 +124,9 @@ void PinnedRead::take(const LocalCache& cache, const wire::HistoryFrame& frame) 
   if (frame.group == kKeyGroup) return keys_->take(*cache.schema(), frame);
   const auto first = late_.lower_bound({frame.group, 0});
   const auto end = late_.upper_bound({frame.group, UINT32_MAX});
-  const auto wants_any = [&](const LateItems::value_type& late) { return late.second.rewind.wants_history(frame.through); };
+  const auto wants_any = [&](const LateItems::value_type& late) {
+    return late.second.rewind.wants_history(frame.through);
+  };
   if (std::none_of(first, end, wants_any)) return;
   const Layout& layout = cache.layout();
   for (const auto& [version, undo] : frame.entries) {
@@ -131,7 +136,8 @@ void PinnedRead::take(const LocalCache& cache, const wire::HistoryFrame& frame) 
     };
     for (const Edit& edit : report_codec::decode_undo(*cache.schema(), frame.group, undo, wanted).edits) {
       if (layout.group_of(edit.field) != frame.group) throw FormatError("an old value is of another group");
-      late_.at({frame.group, edit.id}).rewind.take_old_value(version, layout.place_of(edit.field), edit.value);
+      late_.at({frame.group, edit.id})
+          .rewind.take_old_value(version, layout.place_of(edit.field), edit.value);
     }
   }
   for (auto late = first; late != end; ++late) late->second.rewind.cover(frame);
@@ -142,8 +148,9 @@ bool PinnedRead::outlived(const wire::BeaconFrame& beacon) const {
   const auto gone = [&](GroupIndex group, std::optional<Version> awaited) {
     return awaited && group < beacon.history_after.size() && *awaited <= beacon.history_after[group];
   };
-  return (keys_ && gone(kKeyGroup, keys_->awaited())) ||
-         std::ranges::any_of(late_, [&](const auto& late) { return gone(late.first.group, late.second.rewind.awaited()); });
+  return (keys_ && gone(kKeyGroup, keys_->awaited())) || std::ranges::any_of(late_, [&](const auto& late) {
+           return gone(late.first.group, late.second.rewind.awaited());
+         });
 }
 
 void PinnedRead::detach(LocalCache* cache) {
@@ -169,7 +176,9 @@ Shortfall PinnedRead::shortfall() const {
     if (!late.rewind.captured() && shortfall.sample.size() < kSampled) shortfall.sample.push_back(place);
     shortfall.needs_history = shortfall.needs_history || late.rewind.awaited();
   }
-  if (keys_) shortfall.records_held = shortfall.records_wanted - std::min(shortfall.records_wanted, lacking.size() + keys_->tracked());
+  if (keys_)
+    shortfall.records_held =
+        shortfall.records_wanted - std::min(shortfall.records_wanted, lacking.size() + keys_->tracked());
   return shortfall;
 }
 
@@ -193,7 +202,8 @@ void PinnedRead::write_records(const Layout& layout, CoreAnswer& answer) const {
     }
     values.emplace().reserve(choice()->fields.size());
     for (const FieldIndex field : choice()->fields)
-      values->push_back(field == kKeyField ? Value(key) : (*items[layout.group_of(field)])[layout.place_of(field)]);
+      values->push_back(field == kKeyField ? Value(key)
+                                           : (*items[layout.group_of(field)])[layout.place_of(field)]);
   }
 }
 

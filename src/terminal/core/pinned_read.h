@@ -1,4 +1,5 @@
-// A read at a snapshot's version. Each item comes from a page that is no later, or is rewound from a later one.
+// A read at a snapshot's version. Each item comes from a page that is no later, or is rewound from a later
+// one.
 #pragma once
 
 #include "terminal/core/pinned_keys.h"
@@ -18,7 +19,9 @@ class PinnedRead final : public Read {
   [[nodiscard]] std::size_t tracked() const override { return keys_ ? keys_->tracked() : 0; }
   [[nodiscard]] std::size_t memory_bytes() const override;
 
-  [[nodiscard]] bool complete() const { return keys_ && keys_->done() && unfetched_.empty() && late_.empty(); }
+  [[nodiscard]] bool complete() const {
+    return keys_ && keys_->done() && unfetched_.empty() && late_.empty();
+  }
   /// Throws FormatError.
   void take(const LocalCache& cache, const wire::HistoryFrame& frame);
   /// Whether it is waiting for old values that, by the beacon, will not air.

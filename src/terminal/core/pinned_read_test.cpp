@@ -138,8 +138,10 @@ TEST_F(Snapshots, SeeNoLaterListingOrRemovalFromLaterPages) {
   pin_cold();
   reshape();
   rig.run(3s);
-  EXPECT_EQ(route_of({.prefix = "K00019", .limit = 350, .after = numbered_key(kFirst + 5), .fields = {{"bid"}}}, 5s),
-            Route::kHistory)
+  EXPECT_EQ(
+      route_of({.prefix = "K00019", .limit = 350, .after = numbered_key(kFirst + 5), .fields = {{"bid"}}},
+               5s),
+      Route::kHistory)
       << rig.pending.reason;
   EXPECT_EQ(route_of(old_and_new_keys(), 15s), Route::kHistory) << rig.pending.reason;
 }
@@ -148,14 +150,16 @@ TEST_F(Snapshots, NeverUndoAcrossAGapThatWasNotRepaired) {
   nudge_bids();
   pin_now();
   rig.drops = [](ByteView datagram) {
-    return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) == wire::Channel::kRepair;
+    return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
+           wire::Channel::kRepair;
   };
   rig.broadcaster.change_settings(
       {.rate_bits_per_second = kRate, .terminal_cache_bytes = kCacheBytes, .repair_window = 1s});
   rig.black_out(3s);
   while (rig.status().gaps_abandoned == 0) rig.run(5ms);
   rig.drops = [](ByteView) { return false; };
-  EXPECT_EQ(route_of({.keys = keys(kFirst, 100), .fields = {{"bid"}}}, 15s), Route::kHistory) << rig.pending.reason;
+  EXPECT_EQ(route_of({.keys = keys(kFirst, 100), .fields = {{"bid"}}}, 15s), Route::kHistory)
+      << rig.pending.reason;
 }
 
 TEST_F(Snapshots, OneThatNamesATimeSurvivesAFadeAcrossIt) {

@@ -5,13 +5,15 @@
 namespace kestrel::core {
 namespace {
 
-constexpr const char* kMissed = "the terminal was not listening at the time that the snapshot names, or it has passed";
+constexpr const char* kMissed =
+    "the terminal was not listening at the time that the snapshot names, or it has passed";
 
 }  // namespace
 
 PinId Pins::add(PinStart start, const ReportRing* ring, Version floor) {
   Pin& pin = pins_[++last_id_] = {start};
-  if (!start.time || ring == nullptr || ring->entries().empty() || ring->entries().back().time < *start.time) return last_id_;
+  if (!start.time || ring == nullptr || ring->entries().empty() || ring->entries().back().time < *start.time)
+    return last_id_;
   const auto first = std::ranges::lower_bound(ring->entries(), *start.time, {}, &ReportRing::Entry::time);
   if (first != ring->entries().begin() && first->record.version >= floor) {
     pin.version = ring->heading(*first);

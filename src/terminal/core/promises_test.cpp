@@ -118,8 +118,7 @@ TEST(Contradiction, DropsTheCacheButNotTheLastVersionReturned) {
 
 TEST(PinnedSnapshot, ExpiresAfterTwoCyclesEvenWithItsRecordsInHand) {
   Rig rig(loaded_store(100));
-  const core::ReadId read =
-      rig.terminal->open({.keys = kFirstKey.keys, .pin = rig.pin()});
+  const core::ReadId read = rig.terminal->open({.keys = kFirstKey.keys, .pin = rig.pin()});
   ASSERT_TRUE(rig.await(read, 90s));
   rig.run(2 * rig.terminal->status(rig.now).cycle);
   EXPECT_FALSE(rig.await(read, 0s));

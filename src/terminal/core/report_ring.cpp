@@ -30,7 +30,8 @@ void ReportRing::release_bytes(bool all) {
 }
 
 const RangeChange* ReportRing::range_change_after(Version version, PageNumber page) const {
-  for (auto change = range_changes_.rbegin(); change != range_changes_.rend() && change->first > version; ++change) {
+  for (auto change = range_changes_.rbegin(); change != range_changes_.rend() && change->first > version;
+       ++change) {
     if (change->second.page == page) return &change->second;
   }
   return nullptr;
@@ -41,7 +42,8 @@ Commit ReportRing::heading(const Entry& entry) const {
   return report_codec::SectionReader(section_, stream_.body(entry.record, scratch)).heading();
 }
 
-void ReportRing::each_piece(const Entry& entry, GroupSet groups, const std::function<bool(RecordId, GroupSet)>& wants,
+void ReportRing::each_piece(const Entry& entry, GroupSet groups,
+                            const std::function<bool(RecordId, GroupSet)>& wants,
                             const std::function<void(Changes&)>& visit) const {
   if ((entry.groups & groups) == 0) return;
   Bytes scratch;
@@ -49,15 +51,18 @@ void ReportRing::each_piece(const Entry& entry, GroupSet groups, const std::func
   Changes changes;
   for (report_codec::Piece piece; section.next(piece);) {
     if ((piece.groups & groups) == 0) continue;
-    report_codec::decode_changes(*schema_, piece.coded, changes, [&](RecordId id) { return wants(id, piece.groups); });
+    report_codec::decode_changes(*schema_, piece.coded, changes,
+                                 [&](RecordId id) { return wants(id, piece.groups); });
     visit(changes);
   }
 }
 
-void ReportRing::each_edit(const EditQuery& query, const std::function<void(Version, const Edit&)>& visit) const {
+void ReportRing::each_edit(const EditQuery& query,
+                           const std::function<void(Version, const Edit&)>& visit) const {
   const auto wanted_groups = [&](Version version) {
     GroupSet groups = 0;
-    for (std::size_t group = 0; group < query.after.size(); ++group) groups |= query.after[group] < version ? only(group) : 0;
+    for (std::size_t group = 0; group < query.after.size(); ++group)
+      groups |= query.after[group] < version ? only(group) : 0;
     return groups & groups_of(section_);
   };
   const Version through = std::min(query.through, head());
@@ -77,7 +82,8 @@ void ReportRing::each_edit(const EditQuery& query, const std::function<void(Vers
       const auto wants = [&](RecordId id, GroupSet groups) { return query.wants(id, version, groups); };
       each_piece(*batch[at], wanted_groups(version), wants, [&](Changes& changes) {
         std::erase_if(changes.removals, [&](RecordId id) { return !wants(id, ~GroupSet{0}); });
-        std::erase_if(changes.listings, [&](const Listing& listing) { return !wants(listing.id, ~GroupSet{0}); });
+        std::erase_if(changes.listings,
+                      [&](const Listing& listing) { return !wants(listing.id, ~GroupSet{0}); });
         report_codec::each_slot_edit(changes, [&](const Edit& edit) { found[at].push_back(edit); });
       });
     });

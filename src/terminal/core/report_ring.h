@@ -12,7 +12,8 @@ namespace kestrel::core {
 struct EditQuery {
   std::vector<Version> after;  ///< By group. Reports up to this are of no interest for it.
   Version through = 0;
-  /// Whether a record's edits are wanted from a version that changes these groups. Many threads call it at once.
+  /// Whether a record's edits are wanted from a version that changes these groups. Many threads call it at
+  /// once.
   std::function<bool(RecordId, Version, GroupSet)> wants;
 };
 
@@ -26,7 +27,8 @@ class ReportRing {
   };
 
   /// `stream` holds the bytes. It must outlive the ring, and so must `schema`, which may grow.
-  ReportRing(Section section, repair::ReportStream& stream, const std::shared_ptr<const Schema>& schema, ForEach for_each)
+  ReportRing(Section section, repair::ReportStream& stream, const std::shared_ptr<const Schema>& schema,
+             ForEach for_each)
       : section_(section), stream_(stream), schema_(schema), for_each_(std::move(for_each)) {}
 
   [[nodiscard]] Version head() const { return tail_ + entries_.size(); }
@@ -57,7 +59,8 @@ class ReportRing {
   /// Visits the edits to slots that a query asks for, in order.
   void each_edit(const EditQuery& query, const std::function<void(Version, const Edit&)>& visit) const;
   /// Visits the removals and listings of the versions after `after`, up to `through`, in order.
-  void each_key_change(Version after, Version through, const std::function<void(Version, const Changes&)>& visit) const;
+  void each_key_change(Version after, Version through,
+                       const std::function<void(Version, const Changes&)>& visit) const;
 
   /// The bytes of its reports.
   [[nodiscard]] std::size_t report_bytes() const;

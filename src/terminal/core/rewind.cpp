@@ -38,7 +38,8 @@ Version Coverage::reach(Version after) const {
 
 /// A version counts only once all of its edits are known to be differences.
 void ItemRewind::settle() {
-  for (FieldRewind& field : fields_) field.difference = wrapping_add(field.difference, std::exchange(field.pending, 0));
+  for (FieldRewind& field : fields_)
+    field.difference = wrapping_add(field.difference, std::exchange(field.pending, 0));
 }
 
 void ItemRewind::follow(Version version, const Edit& edit, std::size_t place) {
@@ -56,14 +57,16 @@ void ItemRewind::followed_to(Version version) {
 }
 
 void ItemRewind::capture(std::vector<Value> values, Version version) {
-  for (std::size_t place = 0; place < fields_.size(); ++place) fields_[place].later = std::move(values[place]);
+  for (std::size_t place = 0; place < fields_.size(); ++place)
+    fields_[place].later = std::move(values[place]);
   captured_ = version;
   following_ = following_ && followed_ >= version;
 }
 
 void ItemRewind::take_old_value(Version version, std::size_t place, const Value& value) {
   FieldRewind& field = fields_[place];
-  if (wants_history(version) && version < field.replaced_at) std::tie(field.replaced_at, field.replaced) = std::tie(version, value);
+  if (wants_history(version) && version < field.replaced_at)
+    std::tie(field.replaced_at, field.replaced) = std::tie(version, value);
 }
 
 void ItemRewind::cover(const wire::HistoryFrame& frame) {
@@ -77,8 +80,10 @@ std::optional<Version> ItemRewind::awaited() const {
 std::vector<Value> ItemRewind::values() && {
   std::vector<Value> values;
   for (FieldRewind& field : fields_) {
-    Value& value = values.emplace_back(std::move(field.replaced_at <= captured_ ? field.replaced : field.later));
-    if (field.difference != 0) Edit{.relative = true, .value = wrapping_subtract(0, field.difference)}.apply_to(value);
+    Value& value =
+        values.emplace_back(std::move(field.replaced_at <= captured_ ? field.replaced : field.later));
+    if (field.difference != 0)
+      Edit{.relative = true, .value = wrapping_subtract(0, field.difference)}.apply_to(value);
   }
   return values;
 }
@@ -119,13 +124,15 @@ bool KeyRewind::all_unmoved(Version version) const {
          std::ranges::all_of(first_listings_, [&](const auto& listing) { return listing.second > version; });
 }
 
-void KeyRewind::each_moved(Version version, const std::function<void(const std::string&, std::optional<RecordId>)>& visit) const {
+void KeyRewind::each_moved(
+    Version version, const std::function<void(const std::string&, std::optional<RecordId>)>& visit) const {
   for (const auto& [key, move] : first_moves_) {
     if (move.first <= version) visit(key, move.second);
   }
 }
 
-std::optional<RecordId> KeyRewind::earlier_id(std::string_view key, std::optional<RecordId> id, Version version) const {
+std::optional<RecordId> KeyRewind::earlier_id(std::string_view key, std::optional<RecordId> id,
+                                              Version version) const {
   const auto move = first_moves_.find(key);
   return move != first_moves_.end() && move->second.first <= version ? move->second.second : id;
 }

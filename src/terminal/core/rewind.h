@@ -76,7 +76,8 @@ class ItemRewind {
 class KeyRewind {
  public:
   using Wanted = std::function<bool(std::string_view key)>;
-  KeyRewind(Version snapshot, Wanted wanted) : snapshot_(snapshot), followed_(snapshot), wanted_(std::move(wanted)) {}
+  KeyRewind(Version snapshot, Wanted wanted)
+      : snapshot_(snapshot), followed_(snapshot), wanted_(std::move(wanted)) {}
 
   /// Call with the first section's ring before its tail moves on.
   void follow(const ReportRing& ring);
@@ -90,9 +91,11 @@ class KeyRewind {
   /// The first version whose old keys have not been heard.
   [[nodiscard]] Version awaited() const { return coverage_.reach(snapshot_) + 1; }
   /// Visits each key that came, went or moved up to a version before awaited(), with its id at the snapshot.
-  void each_moved(Version version, const std::function<void(const std::string&, std::optional<RecordId>)>& visit) const;
+  void each_moved(Version version,
+                  const std::function<void(const std::string&, std::optional<RecordId>)>& visit) const;
   /// The same for one key, given its id at that version.
-  [[nodiscard]] std::optional<RecordId> earlier_id(std::string_view key, std::optional<RecordId> id, Version version) const;
+  [[nodiscard]] std::optional<RecordId> earlier_id(std::string_view key, std::optional<RecordId> id,
+                                                   Version version) const;
 
  private:
   Version snapshot_;

@@ -5,7 +5,8 @@
 
 namespace kestrel::core {
 
-void save_local_cache(FeedId feed, Lineage lineage, const LocalCache& cache, const std::function<void(ByteView)>& write);
+void save_local_cache(FeedId feed, Lineage lineage, const LocalCache& cache,
+                      const std::function<void(ByteView)>& write);
 
 struct SavedHeading {
   Lineage lineage = 0;

@@ -23,7 +23,8 @@ class SignalWatch {
     note(wrong_key_, counters.bad_signature - counters.before_key, seen_.bad_signature - seen_.before_key);
     // A page takes about three packets, and the mean is over the last few thousand.
     const auto due = static_cast<double>(counters.shards_due - seen_.shards_due);
-    const double missed = static_cast<double>(counters.shards_missed - seen_.shards_missed) / std::max(due, 1.0);
+    const double missed =
+        static_cast<double>(counters.shards_missed - seen_.shards_missed) / std::max(due, 1.0);
     page_loss_ += (1 - std::pow(1 - missed, 3) - page_loss_) * std::min(1.0, due / 8000);
     seen_ = counters;
     seen_old_lineage_ = old_lineage;

@@ -21,7 +21,8 @@ constexpr Duration kFloorHeadStart = 500ms;
 constexpr Duration kPatienceAtStart = 2s;
 /// A portfolio can be read with any cache.
 constexpr std::size_t kLeastRoomForReads = 400'000;
-constexpr const char* kNewerCoding = "the air is in a later coding than this release can read: upgrade the terminal";
+constexpr const char* kNewerCoding =
+    "the air is in a later coding than this release can read: upgrade the terminal";
 
 }  // namespace
 
@@ -104,12 +105,14 @@ struct TerminalCore::Parts final : TunerListener {
 
   /// Whether the other section is at the first one's version.
   [[nodiscard]] bool sections_level() const {
-    return tuner.at_report(kOtherSection) && tuner.cache()->ring(kOtherSection).head() == tuner.cache()->head().version;
+    return tuner.at_report(kOtherSection) &&
+           tuner.cache()->ring(kOtherSection).head() == tuner.cache()->head().version;
   }
 
   /// Why nothing can be served now, if so: of keys and the first group, or of all groups.
   [[nodiscard]] std::optional<Pending> hindrance(Instant now, bool all_groups = false) const {
-    if (tuner.gap(now) == Gap::kBoth || !tuner.at_report(kFirstSection) || !clock.heard() || (all_groups && !sections_level()))
+    if (tuner.gap(now) == Gap::kBoth || !tuner.at_report(kFirstSection) || !clock.heard() ||
+        (all_groups && !sections_level()))
       return reception_trouble(now);
     const Commit& head = tuner.cache()->head();
     if (std::optional<Pending> trouble = clock_trouble(head.time, now)) return trouble;
@@ -125,8 +128,9 @@ struct TerminalCore::Parts final : TunerListener {
   }
 
   [[nodiscard]] CoreAnswer answer_at(const Commit& commit, const Read& read, Instant now) const {
-    CoreAnswer answer{tuner.lineage(), commit.version, commit.time, clock.age(commit.time, now),
-                      commit.silent_publishers, commit.silent_scopes, read.choice()->schema, read.choice()->fields};
+    CoreAnswer answer{
+        tuner.lineage(),          commit.version,       commit.time,           clock.age(commit.time, now),
+        commit.silent_publishers, commit.silent_scopes, read.choice()->schema, read.choice()->fields};
     read.write_records(tuner.cache()->layout(), answer);
     return answer;
   }
@@ -135,20 +139,25 @@ struct TerminalCore::Parts final : TunerListener {
   void tend_pins(Instant now) {
     if (reads.pins().empty()) return;
     if (!hindrance(now)) reads.pins().start_at(tuner.cache()->head());
-    reads.pins().abort_if([&](const Commit& commit) { return clock.age(commit.time, now) > oldest_allowed(); },
-                          "the snapshot is older than two cycles");
+    reads.pins().abort_if(
+        [&](const Commit& commit) { return clock.age(commit.time, now) > oldest_allowed(); },
+        "the snapshot is older than two cycles");
     reads.pins().abort_if([&](const Commit& commit) { return !past_start(commit.time); },
                           "the snapshot names a time before this terminal's start");
     if (LocalCache* cache = tuner.cache())
-      cache->policy().hold_for(reads.pins().versions(cache->ring(kFirstSection).head(), tuner.beacon().latest));
+      cache->policy().hold_for(
+          reads.pins().versions(cache->ring(kFirstSection).head(), tuner.beacon().latest));
   }
 
-  [[nodiscard]] ReadLoad read_load() const { return {reads.memory_bytes(), reads.unwatched_keys(), !reads.pins().empty()}; }
+  [[nodiscard]] ReadLoad read_load() const {
+    return {reads.memory_bytes(), reads.unwatched_keys(), !reads.pins().empty()};
+  }
 
   /// A watch takes its memory between two batches of packets, so it makes its own room.
   bool work(ReadId id, Instant now) {
     const bool more = reads.work(id, heard_cache());
-    if (const ReadLoad load = read_load(); tuner.memory_bytes(load) > settings.cache_bytes) tuner.fit(now, load);
+    if (const ReadLoad load = read_load(); tuner.memory_bytes(load) > settings.cache_bytes)
+      tuner.fit(now, load);
     return more;
   }
 
@@ -160,11 +169,13 @@ struct TerminalCore::Parts final : TunerListener {
     const Pin* pin = reads.pins().find(*read.query().pin);
     if (pin == nullptr) return Pending{Condition::kAborted, "the snapshot has been released"};
     if (!pin->aborted.empty()) return Pending{Condition::kAborted, pin->aborted};
-    if (reads.outlived(id, now)) return Pending{Condition::kAborted, "the snapshot's old versions have left the air"};
+    if (reads.outlived(id, now))
+      return Pending{Condition::kAborted, "the snapshot's old versions have left the air"};
     return std::nullopt;
   }
 
-  [[nodiscard]] Pending progress(const Read& read, const std::optional<Pending>& hindered, bool in_hand, Instant now) const {
+  [[nodiscard]] Pending progress(const Read& read, const std::optional<Pending>& hindered, bool in_hand,
+                                 Instant now) const {
     Pending pending = heard_cache() != nullptr ? describe_wait(read, tuner.beacon(), signal.page_loss())
                                                : Pending{.records_wanted = read.query().keys.size()};
     if (in_hand) pending.expected_wait = {};
@@ -188,7 +199,8 @@ struct TerminalCore::Parts final : TunerListener {
 
     Read& read = reads.find(id);
     LocalCache* cache = heard_cache();
-    const std::optional<Pending> hindered = hindrance(now, read.choice() && read.choice()->needs_other_section());
+    const std::optional<Pending> hindered =
+        hindrance(now, read.choice() && read.choice()->needs_other_section());
     const bool in_hand = cache != nullptr && read.in_hand(*cache);
     Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
     if (hindered || !in_hand || (pin != nullptr && !pin->version && !pin->start.with_first_answer))
@@ -319,7 +331,8 @@ PinId TerminalCore::pin(PinStart start, Instant now) {
   Parts& parts = *parts_;
   const LocalCache* cache = parts.heard_cache();
   const Version floor = parts.returned.first == parts.tuner.lineage() ? parts.returned.second : 0;
-  const PinId id = parts.reads.pins().add(start, cache != nullptr ? &cache->ring(kFirstSection) : nullptr, floor);
+  const PinId id =
+      parts.reads.pins().add(start, cache != nullptr ? &cache->ring(kFirstSection) : nullptr, floor);
   parts.tend_pins(now);
   return id;
 }

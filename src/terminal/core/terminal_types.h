@@ -77,9 +77,9 @@ struct CoreAnswer {
 enum class Condition : std::uint8_t {
   kLive,
   // Waiting.
-  kTuningIn,     ///< No beacon yet, or no version later than the start plus the clock bound.
-  kCollecting,   ///< Some items have not come by yet.
-  kSavingFloor,  ///< The floor on disk does not cover the answer yet.
+  kTuningIn,      ///< No beacon yet, or no version later than the start plus the clock bound.
+  kCollecting,    ///< Some items have not come by yet.
+  kSavingFloor,   ///< The floor on disk does not cover the answer yet.
   kAwaitingTime,  ///< The time that a pin names has not come.
   // Stale.
   kNoSignal,
@@ -91,7 +91,8 @@ enum class Condition : std::uint8_t {
   kClockSkew,   ///< The wall clock and the feed disagree by more than two cycles, or the bound exceeds them.
   kOldLineage,  ///< Only a lineage below the terminal's is on air.
   // Final for this read.
-  kAborted,  ///< The pin's version is too old or was missed, its old values have left the air, or the lineage changed.
+  kAborted,  ///< The pin's version is too old or was missed, its old values have left the air, or the lineage
+             ///< changed.
   kRefused,  ///< An unknown field, or more than the cache can hold.
 };
 
@@ -107,11 +108,12 @@ using Outcome = std::variant<CoreAnswer, Pending>;
 
 struct CoreEvent {
   enum class Kind : std::uint8_t {
-    kGapOpened,     ///< Nothing is served from here on.
-    kFirstGroupResumed,  ///< Keys and the first group are served again, while the gap stays open for the rest.
-    kGapRepaired,   ///< Every missed report arrived, and the whole cache is good.
-    kGapAbandoned,  ///< The terminal skipped ahead. Every item is suspect until revalidated or reloaded.
-    kNewLineage,    ///< The cache was dropped.
+    kGapOpened,          ///< Nothing is served from here on.
+    kFirstGroupResumed,  ///< Keys and the first group are served again, while the gap stays open for the
+                         ///< rest.
+    kGapRepaired,        ///< Every missed report arrived, and the whole cache is good.
+    kGapAbandoned,       ///< The terminal skipped ahead. Every item is suspect until revalidated or reloaded.
+    kNewLineage,         ///< The cache was dropped.
   };
   Kind kind = Kind::kGapOpened;
   Instant at;
@@ -134,7 +136,7 @@ struct CoreStatus {
   std::size_t pages_held = 0;      ///< Those that are current.
   std::size_t pages_suspect = 0;
   std::size_t cache_bytes = 0;
-  std::size_t page_bytes = 0;            ///< Of those, the pages' own.
+  std::size_t page_bytes = 0;           ///< Of those, the pages' own.
   std::size_t planned_cache_bytes = 0;  ///< What the schedule counts on.
   double page_loss = 0;                 ///< The share of the pages on air that have lately been lost.
   bool all_groups_live = false;         ///< `condition` speaks of keys and the first group.

@@ -165,7 +165,8 @@ class Rig {
   /// Empty if the key was absent.
   [[nodiscard]] Row row_at(const std::string& key, Version version) const {
     if (const auto rows = replaced_.find(key); rows != replaced_.end()) {
-      if (const auto next = rows->second.upper_bound(version); next != rows->second.end()) return next->second;
+      if (const auto next = rows->second.upper_bound(version); next != rows->second.end())
+        return next->second;
     }
     const std::optional<RecordId> id = store.find(key);
     return id ? store.row(*id) : Row();
@@ -179,7 +180,8 @@ class Rig {
     }
     std::vector<std::string> keys;
     std::ranges::copy_if(ever, std::back_inserter(keys), [&](const std::string& key) {
-      return key.starts_with(query.prefix.value()) && key > query.after && !row_at(key, answer.version).empty();
+      return key.starts_with(query.prefix.value()) && key > query.after &&
+             !row_at(key, answer.version).empty();
     });
     EXPECT_EQ(answer.more, keys.size() > query.limit);
     keys.resize(std::min(keys.size(), query.limit));

@@ -93,7 +93,8 @@ bool TrackedItems::catch_up() {
     const auto due = std::ranges::partition(staged_, [&](const ItemCopy& copy) {
       return section_of(copy.group) != section || copy.version > ring.head();
     });
-    const auto in_time = std::ranges::partition(due, [&](const ItemCopy& copy) { return copy.version < ring.tail(); });
+    const auto in_time =
+        std::ranges::partition(due, [&](const ItemCopy& copy) { return copy.version < ring.tail(); });
     all_in_time = all_in_time && in_time.size() == due.size();
     if (!in_time.empty()) roll_forward(layout_, ring, in_time, ring.head());
     for (ItemCopy& copy : due) {
@@ -102,7 +103,8 @@ bool TrackedItems::catch_up() {
       item->second.staged &= ~only(copy.group);
       if (copy.version == ring.head()) {
         item->second.values.unpack(row_, layout_.field_count());
-        for (const FieldIndex field : layout_.fields(copy.group)) row_[field] = std::move(copy.values[layout_.place_of(field)]);
+        for (const FieldIndex field : layout_.fields(copy.group))
+          row_[field] = std::move(copy.values[layout_.place_of(field)]);
         store(item->second);
         item->second.valid |= only(copy.group);
         item->second.suspect &= ~only(copy.group);
@@ -154,7 +156,8 @@ void TrackedItems::apply(Section section, const Changes& changes) {
                 })};
     }
     rest = rest.subspan(record.size());
-    apply_edits(items_.find(record.front().id), emptied ? groups_of(section) : layout_.restated_by(record), record);
+    apply_edits(items_.find(record.front().id), emptied ? groups_of(section) : layout_.restated_by(record),
+                record);
   }
 }
 
@@ -185,7 +188,8 @@ void TrackedItems::revalidate(const wire::WindowFrame& window) {
 std::size_t TrackedItems::memory_bytes() const {
   constexpr std::size_t kItemBytes = sizeof(Items::value_type) + 64;
   constexpr std::size_t kLackBytes = 48;
-  const std::size_t copy_bytes = staged_.empty() ? 0 : sizeof(ItemCopy) + staged_.back().values.size() * sizeof(Value);
+  const std::size_t copy_bytes =
+      staged_.empty() ? 0 : sizeof(ItemCopy) + staged_.back().values.size() * sizeof(Value);
   return items_.size() * kItemBytes + value_bytes_ + lacking_.size() * kLackBytes + filter_.memory_bytes() +
          staged_.size() * copy_bytes;
 }

@@ -50,7 +50,8 @@ class TrackedItems {
   /// Keeps the copies that fill a lack, and that the ring can bring forward.
   void stage(std::vector<ItemCopy> copies);
   [[nodiscard]] std::size_t staged() const { return staged_.size(); }
-  /// Brings to its ring's head each copy that is not ahead of it. Returns false if one has fallen behind the tail.
+  /// Brings to its ring's head each copy that is not ahead of it. Returns false if one has fallen behind the
+  /// tail.
   bool catch_up();
 
   [[nodiscard]] bool wants(RecordId id, GroupSet groups) const;

@@ -67,15 +67,18 @@ std::vector<std::string_view> TrackedKeys::unknown(const KeyRange& range) const 
 void TrackedKeys::stage(std::vector<KeyCopy> copies) {
   for (KeyCopy& copy : copies) {
     const auto entry = by_key_.find(copy.key);
-    if (entry == by_key_.end() || entry->second.state != State::kUnknown || copy.version < ring_.tail()) continue;
+    if (entry == by_key_.end() || entry->second.state != State::kUnknown || copy.version < ring_.tail())
+      continue;
     set_state(*entry, State::kStaged);
     staged_.push_back(std::move(copy));
   }
 }
 
 bool TrackedKeys::catch_up(std::vector<ItemPlace>& lacking) {
-  const auto due = std::ranges::partition(staged_, [&](const KeyCopy& copy) { return copy.version > ring_.head(); });
-  const auto in_time = std::ranges::partition(due, [&](const KeyCopy& copy) { return copy.version < ring_.tail(); });
+  const auto due =
+      std::ranges::partition(staged_, [&](const KeyCopy& copy) { return copy.version > ring_.head(); });
+  const auto in_time =
+      std::ranges::partition(due, [&](const KeyCopy& copy) { return copy.version < ring_.tail(); });
   const bool all_in_time = in_time.size() == due.size();
   roll_forward(ring_, in_time, ring_.head());
   for (const KeyCopy& copy : due) {
@@ -104,7 +107,8 @@ void TrackedKeys::apply(const Changes& changes) {
     if (const auto found = listed_.find(id); found != listed_.end()) resolve(*found->second, std::nullopt);
   }
   for (const auto& [id, row] : changes.listings) {
-    if (const auto found = by_key_.find(std::get<std::string>(row[kKeyField])); found != by_key_.end()) resolve(*found, id);
+    if (const auto found = by_key_.find(std::get<std::string>(row[kKeyField])); found != by_key_.end())
+      resolve(*found, id);
   }
 }
 
@@ -117,7 +121,8 @@ void TrackedKeys::forget_places() {
 std::size_t TrackedKeys::memory_bytes() const {
   constexpr std::size_t kKeyBytes = sizeof(Entry) + 48 + 40;
   constexpr std::size_t kUnknownBytes = 64;
-  return by_key_.size() * kKeyBytes + key_bytes_ + unknown_.size() * kUnknownBytes + staged_.size() * sizeof(KeyCopy);
+  return by_key_.size() * kKeyBytes + key_bytes_ + unknown_.size() * kUnknownBytes +
+         staged_.size() * sizeof(KeyCopy);
 }
 
 }  // namespace kestrel::core

@@ -13,7 +13,8 @@ struct TrackedKey {
   [[nodiscard]] bool resolved() const { return state >= State::kAbsent; }
   /// Whether an answer can be given for these groups.
   [[nodiscard]] bool has(GroupSet groups) const {
-    return state == State::kAbsent || (state == State::kListed && (groups & ~item->valid & ~only(kKeyGroup)) == 0);
+    return state == State::kAbsent ||
+           (state == State::kListed && (groups & ~item->valid & ~only(kKeyGroup)) == 0);
   }
 
   /// Where it was last known to be. It is held through a gap, after which the key is probably still there.

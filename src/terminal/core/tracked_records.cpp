@@ -36,14 +36,16 @@ void TrackedRecords::fetch(std::span<TrackedKeys::Entry* const> entries) {
 void TrackedRecords::retry_some() {
   if (retry_.key) {
     std::vector<std::string_view> keys = keys_.unknown({*retry_.key});
-    retry_.key = keys.size() > 4 * kRetriedAtOnce ? std::optional<std::string>(keys[4 * kRetriedAtOnce]) : std::nullopt;
+    retry_.key = keys.size() > 4 * kRetriedAtOnce ? std::optional<std::string>(keys[4 * kRetriedAtOnce])
+                                                  : std::nullopt;
     keys.resize(std::min(keys.size(), 4 * kRetriedAtOnce));
     keys_.stage(lookup_.copy_keys(keys));
   }
   if (!retry_.id) return;
   std::vector<ItemPlace> places;
   auto id = items_.lacking_ids().lower_bound(*retry_.id);
-  for (; id != items_.lacking_ids().end() && places.size() < kRetriedAtOnce; ++id) items_.add_lacking(*id, places);
+  for (; id != items_.lacking_ids().end() && places.size() < kRetriedAtOnce; ++id)
+    items_.add_lacking(*id, places);
   retry_.id = id != items_.lacking_ids().end() ? std::optional(*id) : std::nullopt;
   fetch(std::move(places));
 }
@@ -58,9 +60,11 @@ bool TrackedRecords::take(const wire::PageFrame& frame) {
   const std::vector<std::string_view> keys =
       frame.group == kKeyGroup ? keys_.unknown(frame.range) : std::vector<std::string_view>();
   const RecordId first = record_id(frame.page, 0);
-  const std::vector<ItemPlace> places = items_.lacking(frame.group, first + frame.first_slot, first + frame.end_slot);
+  const std::vector<ItemPlace> places =
+      items_.lacking(frame.group, first + frame.first_slot, first + frame.end_slot);
   if (keys.empty() && places.empty()) return true;
-  const PageImage image{frame.group, reader_.number_of(frame.group, frame.model), frame.first_slot, frame.coded};
+  const PageImage image{frame.group, reader_.number_of(frame.group, frame.model), frame.first_slot,
+                        frame.coded};
   if (!reader_.knows(image.model)) return false;
   if (!keys.empty()) keys_.stage(copy_keys(reader_, image, frame.page, frame.version, keys));
   if (!places.empty()) items_.stage(copy_items(reader_, image, frame.version, places));
@@ -73,8 +77,10 @@ PageImage TrackedRecords::image_of(const wire::RowsFrame::Part& part) {
 
 bool TrackedRecords::take(const wire::RowsFrame& frame) {
   const auto is_lacking = [&](RecordId id) { return items_.lacking_ids().contains(id); };
-  const bool may_name_keys = keys_.any_unknown() && !frame.parts.empty() && frame.parts.front().group == kKeyGroup;
-  if (!may_name_keys && (items_.lacking_ids().empty() || std::ranges::none_of(frame.ids, is_lacking))) return true;
+  const bool may_name_keys =
+      keys_.any_unknown() && !frame.parts.empty() && frame.parts.front().group == kKeyGroup;
+  if (!may_name_keys && (items_.lacking_ids().empty() || std::ranges::none_of(frame.ids, is_lacking)))
+    return true;
   for (const wire::RowsFrame::Part& part : frame.parts) {
     if (part.group >= layout_.group_count()) return true;
     if (!reader_.knows(image_of(part).model)) return false;

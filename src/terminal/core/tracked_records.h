@@ -9,8 +9,13 @@ namespace kestrel::core {
 class TrackedRecords {
  public:
   /// All must outlive it.
-  TrackedRecords(const Layout& layout, PageReader& reader, const PageLookup& lookup, const BySection<ReportRing>& rings)
-      : layout_(layout), reader_(reader), lookup_(lookup), items_(layout, rings), keys_(items_, rings[kFirstSection]) {}
+  TrackedRecords(const Layout& layout, PageReader& reader, const PageLookup& lookup,
+                 const BySection<ReportRing>& rings)
+      : layout_(layout),
+        reader_(reader),
+        lookup_(lookup),
+        items_(layout, rings),
+        keys_(items_, rings[kFirstSection]) {}
 
   [[nodiscard]] TrackedKeys& keys() { return keys_; }
   [[nodiscard]] const TrackedKeys& keys() const { return keys_; }

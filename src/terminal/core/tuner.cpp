@@ -12,7 +12,8 @@ constexpr Duration kOutdatedFor = 10s;
 
 }  // namespace
 
-Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock, TunerListener& listener)
+Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock,
+             TunerListener& listener)
     : settings_(settings),
       clock_(clock),
       listener_(listener),
@@ -95,7 +96,8 @@ void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
   if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) cache_->take(*window);
   // Old values may name a field whose beacon was lost.
   const auto* history = std::get_if<wire::HistoryFrame>(&frame);
-  if (history != nullptr && block.label.schema_version <= cache_->schema()->version) listener_.on_history(*history);
+  if (history != nullptr && block.label.schema_version <= cache_->schema()->version)
+    listener_.on_history(*history);
   take_values(frame, block.arrival);
 }
 
@@ -126,14 +128,17 @@ bool Tuner::apply_next(Section section, Instant now) {
   repair::ReportStream& stream = reports_.stream(section);
   const std::optional<repair::StreamRecord> record = stream.next();
   // While both sections of a version are on their way, the first waits, so that they move together.
-  const Version limit = section == kFirstSection ? reports_.latest_sent() : reports_.stream(kFirstSection).taken();
+  const Version limit =
+      section == kFirstSection ? reports_.latest_sent() : reports_.stream(kFirstSection).taken();
   if (!record || record->version > limit) return false;
   const bool skips = record->version != cache_->ring(section).head() + 1;
   try {
     std::optional<Commit> heading;
     Bytes scratch;
-    if (section == kFirstSection) heading = report_codec::SectionReader(section, stream.body(*record, scratch)).heading();
-    if (heading && heading->version != record->version) throw FormatError("a report has another version's heading");
+    if (section == kFirstSection)
+      heading = report_codec::SectionReader(section, stream.body(*record, scratch)).heading();
+    if (heading && heading->version != record->version)
+      throw FormatError("a report has another version's heading");
     if (heading && heading->schema_version > cache_->schema()->version) return false;
     if (!heading && !at_report_[kFirstSection]) throw NewerFormat("its schema is not known");
     if (skips && begun_[section]) gaps_.skipped(section, now, cache_->head().version);
@@ -161,16 +166,19 @@ void Tuner::apply_reports(Instant now) {
   check_gap(now);
 }
 
-repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports,
-                              std::size_t cache_bytes, const ReadLoad& reads) {
+repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
+                              const repair::ReportReceiver& reports, std::size_t cache_bytes,
+                              const ReadLoad& reads) {
   // Pages are taken during a gap too, so after a turn of its disks a section has no need of repair.
   Duration turn = reads.pinned ? kLongestRepairWindow : kMinCycle;
   for (const wire::DiskPlan& disk : beacon.disks) {
-    if (disk.kind != wire::DiskPlan::Kind::kHotRecords && section_of(disk.group) == section) turn = std::max(turn, disk.period);
+    if (disk.kind != wire::DiskPlan::Kind::kHotRecords && section_of(disk.group) == section)
+      turn = std::max(turn, disk.period);
   }
   std::size_t waiting = 0;
   for (const Section each : kSections) waiting += reports.stream(each).waiting_bytes();
-  return {std::min(turn, kLongestRepairWindow), beacon.replay_pending, waiting > most_ring_bytes(cache_bytes)};
+  return {std::min(turn, kLongestRepairWindow), beacon.replay_pending,
+          waiting > most_ring_bytes(cache_bytes)};
 }
 
 void Tuner::advance(Instant now, const ReadLoad& reads) {
@@ -182,19 +190,24 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
   guarded(now, [&] {
     check_gap(now);
     for (const Section section : kSections) {
-      while (reports_.stream(section).give_up(patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now)) apply_reports(now);
+      while (reports_.stream(section).give_up(
+          patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
+        apply_reports(now);
     }
   });
 }
 
 void Tuner::fit(Instant now, const ReadLoad& reads) {
   if (!cache_) return;
-  const auto room = [&](std::size_t taken) { return settings_.cache_bytes - std::min(settings_.cache_bytes, taken); };
+  const auto room = [&](std::size_t taken) {
+    return settings_.cache_bytes - std::min(settings_.cache_bytes, taken);
+  };
   const std::size_t total = memory_bytes(reads);
   // Evicting a page that the schedule counts on costs a disk's turn, so the remains of blocks go first.
   const std::size_t comfortable = total + settings_.cache_bytes / 64;
   if (comfortable > settings_.cache_bytes) receiver_.shed(room(comfortable - receiver_.memory_bytes()), now);
-  cache_->fit(room(receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes), reads.unwatched_keys, now);
+  cache_->fit(room(receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes),
+              reads.unwatched_keys, now);
 }
 
 std::size_t Tuner::memory_bytes(const ReadLoad& reads) const {

@@ -22,18 +22,20 @@ class TunerListener {
 struct ReadLoad {
   std::size_t bytes = 0;           ///< Besides their tracked records.
   std::size_t unwatched_keys = 0;  ///< Tracked keys that are not counted.
-  bool pinned = false;             ///< Repair is then worth waiting for even where reloading would be quicker.
+  bool pinned = false;  ///< Repair is then worth waiting for even where reloading would be quicker.
 };
 
 /// How long a terminal waits for a section's missing report.
-repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports,
-                              std::size_t cache_bytes, const ReadLoad& reads);
+repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
+                              const repair::ReportReceiver& reports, std::size_t cache_bytes,
+                              const ReadLoad& reads);
 /// Whether the air has been without news past the deadline.
 bool is_silent(const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports, Instant now);
 
 class Tuner {
  public:
-  Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock, TunerListener& listener);
+  Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock,
+        TunerListener& listener);
 
   void receive(ByteView datagram, Instant arrival);
   /// Takes what can be had of blocks that stopped short, and gives up on reports that will not come.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-
 #include "terminal/runtime/pinned_transaction.h"
 #include "terminal/runtime/translate.h"
 
@@ -36,7 +35,8 @@ Stamp FunctionTransaction::run(const std::function<void(Transaction&)>& function
     const Instant started = os::local_now();
     Attempt<Stamp> outcome = run_once(function) ? commit() : moved_on();
     if (auto* stamp = std::get_if<Stamp>(&outcome)) return std::move(*stamp);
-    if (std::optional<Stamp> stamp = waiting_step_ > 0 ? stop_chasing(function, wait) : std::nullopt) return *stamp;
+    if (std::optional<Stamp> stamp = waiting_step_ > 0 ? stop_chasing(function, wait) : std::nullopt)
+      return *stamp;
     const Progress& setback = std::get<Progress>(outcome);
     if (setback.cause == Cause::kContended) {
       reservation = std::clamp(2 * (os::local_now() - started), kShortestReservation, kLongestReservation);
@@ -46,11 +46,13 @@ Stamp FunctionTransaction::run(const std::function<void(Transaction&)>& function
   }
 }
 
-std::optional<Stamp> FunctionTransaction::stop_chasing(const std::function<void(Transaction&)>& function, const Wait& wait) {
+std::optional<Stamp> FunctionTransaction::stop_chasing(const std::function<void(Transaction&)>& function,
+                                                       const Wait& wait) {
   if (overtaken_waits_[waiting_step_] == kMostOvertakenWaits) {
-    throw Unavailable({Readiness::kWaiting, Cause::kContended,
-                       "what the function reads keeps moving before it has aired, and later answers have left this "
-                       "terminal, so it may not finish at an older version: use with_snapshot, which will"});
+    throw Unavailable(
+        {Readiness::kWaiting, Cause::kContended,
+         "what the function reads keeps moving before it has aired, and later answers have left this "
+         "terminal, so it may not finish at an older version: use with_snapshot, which will"});
   }
   PinnedTransaction pinned(shared_, wait);
   std::optional<Stamp> stamp = pinned.run(function);
@@ -128,7 +130,8 @@ Attempt<Stamp> FunctionTransaction::commit() {
   if (state_.order.reserved_by_another()) return contended();
   Stamp stamp = stamp_;
   stamp.silent_publishers.clear();
-  for (std::size_t step = 0; step < next_step_; ++step) add_silent_publishers(steps_[step].answer.stamp, stamp);
+  for (std::size_t step = 0; step < next_step_; ++step)
+    add_silent_publishers(steps_[step].answer.stamp, stamp);
   if (std::optional<Progress> setback = final_check(state_, stamp, taken_)) return *setback;
   return stamp;
 }

@@ -11,7 +11,8 @@ namespace kestrel::runtime {
 
 class FunctionTransaction final : public Transaction {
  public:
-  explicit FunctionTransaction(std::shared_ptr<SharedState> state) : shared_(std::move(state)), state_(*shared_) {}
+  explicit FunctionTransaction(std::shared_ptr<SharedState> state)
+      : shared_(std::move(state)), state_(*shared_) {}
   ~FunctionTransaction() override;
 
   Stamp run(const std::function<void(Transaction&)>& function, const Wait& wait);
@@ -32,8 +33,9 @@ class FunctionTransaction final : public Transaction {
   /// Answers every step at one version.
   Attempt<std::monostate> refill(Duration reservation);
   Attempt<Stamp> commit();
-  /// For when a later step has to wait for the air, during which the earlier ones may change. Gives the stamp if
-  /// the function could finish at the present version instead. Throws Unavailable if it seems never to finish.
+  /// For when a later step has to wait for the air, during which the earlier ones may change. Gives the stamp
+  /// if the function could finish at the present version instead. Throws Unavailable if it seems never to
+  /// finish.
   std::optional<Stamp> stop_chasing(const std::function<void(Transaction&)>& function, const Wait& wait);
 
   std::shared_ptr<SharedState> shared_;
@@ -43,7 +45,7 @@ class FunctionTransaction final : public Transaction {
   bool missed_ = false;
   std::size_t waiting_step_ = 0;  ///< The one at which this run had to wait for the air, if not the first.
   std::map<std::size_t, std::size_t> overtaken_waits_;  ///< By step.
-  Stamp stamp_;  ///< Of this run's answers.
+  Stamp stamp_;                                         ///< Of this run's answers.
   Taken taken_;
 };
 

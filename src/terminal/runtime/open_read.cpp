@@ -17,7 +17,10 @@ core::ReadId open_or_refuse(SharedCore& shared, core::Query query) {
 }  // namespace
 
 OpenRead::OpenRead(SharedState& state, core::Query query)
-    : state_(state), pinned_(query.pin.has_value()), prefix_(query.prefix), id_(open_or_refuse(state.core, std::move(query))) {
+    : state_(state),
+      pinned_(query.pin.has_value()),
+      prefix_(query.prefix),
+      id_(open_or_refuse(state.core, std::move(query))) {
   // In slices, so that the receiver and other callers get the core in between.
   while (state_.core.use([this](core::TerminalCore& core, Instant) { return core.prepare(id_); })) continue;
 }

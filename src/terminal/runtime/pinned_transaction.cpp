@@ -45,7 +45,7 @@ Attempt<Stamp> PinnedTransaction::commit() {
   Taken taken = state.core.use([](const core::TerminalCore& core, Instant now) { return Taken(core, now); });
   taken.at = answered_;
   const std::optional<Progress> setback = final_check(state, stamp, taken);
-  if (setback &&  setback->cause == Cause::kTooOld) give_up();
+  if (setback && setback->cause == Cause::kTooOld) give_up();
   return setback ? Attempt<Stamp>(*setback) : stamp;
 }
 

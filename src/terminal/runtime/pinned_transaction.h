@@ -1,4 +1,5 @@
-// Runs a caller's function at one version, however long its reads take, for as long as the terminal's floor allows.
+// Runs a caller's function at one version, however long its reads take, for as long as the terminal's floor
+// allows.
 #pragma once
 
 #include <deque>
@@ -11,7 +12,8 @@ namespace kestrel::runtime {
 class PinnedTransaction final : public Transaction {
  public:
   /// `wait` must outlive it.
-  PinnedTransaction(const std::shared_ptr<SharedState>& state, const Wait& wait) : pin_(state, {}), wait_(wait) {}
+  PinnedTransaction(const std::shared_ptr<SharedState>& state, const Wait& wait)
+      : pin_(state, {}), wait_(wait) {}
 
   /// Nothing if the snapshot aborted, or was overtaken.
   std::optional<Stamp> run(const std::function<void(Transaction&)>& function);

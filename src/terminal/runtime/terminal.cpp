@@ -145,14 +145,16 @@ Snapshot Terminal::pin(std::optional<Timestamp> time) {
 void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
   for (;;) {
     try {
-      return function(Snapshot(std::make_shared<Snapshot::Inner>(inner_->state, core::PinStart{.with_first_answer = true})));
+      return function(Snapshot(
+          std::make_shared<Snapshot::Inner>(inner_->state, core::PinStart{.with_first_answer = true})));
     } catch (const Aborted&) {
       // The function may be aborting by itself, through a snapshot of its own, so this must not spin.
       const auto resume = Wait::Clock::now() + kPauseAfterAbort;
       if (resume >= wait.deadline) throw;
       runtime::Waiter(inner_->state->notifier, wait).until([&]() -> runtime::Attempt<std::monostate> {
         if (Wait::Clock::now() >= resume) return std::monostate{};
-        return Progress{Readiness::kWaiting, Cause::kCollecting, "the snapshot aborted, and is starting again"};
+        return Progress{Readiness::kWaiting, Cause::kCollecting,
+                        "the snapshot aborted, and is starting again"};
       });
     }
   }

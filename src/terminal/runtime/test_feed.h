@@ -85,9 +85,8 @@ class TestFeed {
     const store::Plan plan = planner.plan();
     committed_ = os::local_now();
     const FeedTime time = wall_at_start_ + (committed_ - started_);
-    const Commit entry{version, time,
-                       1,       false,
-                       {},      report_codec::encode_changes(store_.schema(), plan.changes)};
+    const Commit entry{version, time, 1,
+                       false,   {},   report_codec::encode_changes(store_.schema(), plan.changes)};
     broadcaster_.committed(entry, plan.changes, store_.apply(plan.changes), committed_);
   }
 

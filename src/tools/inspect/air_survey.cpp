@@ -51,7 +51,8 @@ void AirSurvey::count_block(const BlockAired& block, Instant arrival) {
   tally_.epochs.insert(block.epoch);
   tally_.block_bytes += block.bytes;
   if (!block.readable) ++tally_.unreadable_blocks;
-  for (const AirUse& use : block.uses) tally_.bytes_by_use[count_use(use, arrival)] += use.bytes + use.bytes_beside;
+  for (const AirUse& use : block.uses)
+    tally_.bytes_by_use[count_use(use, arrival)] += use.bytes + use.bytes_beside;
 }
 
 std::string_view AirSurvey::count_use(const AirUse& use, Instant arrival) {

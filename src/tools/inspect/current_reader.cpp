@@ -36,7 +36,7 @@ AirUse use_of(const wire::BeaconFrame& frame) {
     beacon.disks.push_back({disk.kind == wire::DiskPlan::Kind::kHotRecords, disk.group, disk.first_page,
                             disk.end_page, disk.period});
   }
-  
+
   return {.name = "beacons", .fact = std::move(beacon)};
 }
 
@@ -46,7 +46,8 @@ BlockAired describe_framing(const wire::Block& block, const wire::AirPacket& pac
   const std::size_t headers = packets * (wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes);
   const std::size_t shard = packet.shard.size();
   const std::size_t seal = wire::seal_bytes(block.label.with_certificate) +
-                           std::size_t{shape.data} * wire::kManifestEntryBytes - std::size_t{shape.head} * wire::kManifestEntryBytes;
+                           std::size_t{shape.data} * wire::kManifestEntryBytes -
+                           std::size_t{shape.head} * wire::kManifestEntryBytes;
   const bool reports = block.label.channel == wire::Channel::kReport;
   return {block.label.lineage,
           block.label.epoch,
