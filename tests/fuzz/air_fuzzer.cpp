@@ -1,4 +1,7 @@
-// Well-signed blocks with any frames in them, into a terminal that is being asked for answers.
+// Well-signed blocks with any frames in them, and any repair that those vouch for, into a terminal that is
+// being asked for answers.
+#include "format/repair/stream_record.h"
+#include "format/wire/block_encoder.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/fuzz/sample_feed.h"
 
@@ -6,41 +9,100 @@ namespace kestrel::fuzz {
 namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(5);
+constexpr Epoch kEpoch = 1;
 
-/// A piece is the ticks since the last one, a byte for the label, and the payload.
+/// Signs what it is given, and supplies the checksums and digests that a mutation would spoil.
+class Sender {
+ public:
+  explicit Sender(core::TerminalCore& terminal) : terminal_(terminal) {}
+
+  void send_block(wire::Channel channel, unsigned variant, Bytes payload, Instant now) {
+    mend_and_note(payload);
+    const wire::BlockLabel label{channel, kEpoch, variant == 1 ? 2U : 1U, variant == 2 ? 2U : 1U, true};
+    for (const Bytes& datagram : encoder_.encode(label, payload, 0)) terminal_.receive(datagram, now);
+  }
+
+  /// As one of the packets of the last repair frame.
+  void send_repair(std::size_t index, ByteView row, Instant now) {
+    if (index >= repair_.packets.size()) return;
+    const auto number = static_cast<std::uint32_t>(repair_.first_number + index);
+    wire::RepairFrame frame{repair_.stream, repair_.windows, number, {repair_.packets[index]}};
+    if (std::exchange(frame.packets[0].digest, wire::short_digest_of(row)) != frame.packets[0].digest) {
+      Bytes payload;
+      wire::write_frame(payload, frame);
+      send_block(wire::Channel::kReport, 0, payload, now);
+    }
+    terminal_.receive(encoder_.encode_repair(kEpoch, number, row), now);
+  }
+
+ private:
+  void mend_and_note(Bytes& payload) try {
+    for (Reader in(payload); !in.done();) {
+      const wire::Frame frame = wire::read_frame(in).value_or(wire::ModelFrame());
+      if (const auto* repair = std::get_if<wire::RepairFrame>(&frame)) repair_ = *repair;
+      const auto* report = std::get_if<wire::ReportFrame>(&frame);
+      if (report == nullptr || report->bytes.size() < repair::kLeastRecordBytes) continue;
+      const ByteView covered = report->bytes.first(report->bytes.size() - sizeof(wire::Checksum));
+      const wire::Checksum checksum = wire::checksum_of(covered);
+      std::memcpy(&payload[covered.data() + covered.size() - payload.data()], &checksum, sizeof checksum);
+    }
+  } catch (const FormatError&) {
+    return;  // The terminal is to meet the same fault.
+  }
+
+  core::TerminalCore& terminal_;
+  wire::BlockEncoder encoder_{Rig::kFeed, sample_air().key, kMaxPacketBytes};
+  wire::RepairFrame repair_;
+};
+
+/// A piece is the ticks since the last one, a byte for the channel and a number, and the payload or the row.
 void play(ByteView input, Listener& listener) {
-  wire::BlockEncoder encoder(Rig::kFeed, sample_air().key, 9000);
+  Sender sender(listener.core);
   Instant now = sample_air().start;
-  bool first = true;
   for (const ByteView piece : pieces_of(input)) {
     if (piece.size() < 2) continue;
     now += piece[0] * kTick;
-    const wire::BlockLabel label{static_cast<wire::Channel>(piece[1] & 1), 1, piece[1] >> 1 == 1 ? 2U : 1U,
-                                 piece[1] >> 1 == 2 ? 2U : 1U, std::exchange(first, false)};
-    for (const Bytes& datagram : encoder.encode(label, piece.subspan(2), 0))
-      listener.core.receive(datagram, now);
+    const auto channel = static_cast<wire::Channel>(piece[1] % 3);
+    if (channel == wire::Channel::kRepair) {
+      sender.send_repair(piece[1] / 3, piece.subspan(2), now);
+    } else {
+      sender.send_block(channel, piece[1] / 3, {piece.begin() + 2, piece.end()}, now);
+    }
     listener.advance(now);
   }
   listener.core.save_cache([](ByteView) {});
 }
 
-}  // namespace
-
-std::vector<Bytes> seeds() {
+/// The sample air, less one report block if `lost` counts to one.
+Bytes seed(std::size_t lost) {
   const SampleAir& air = sample_air();
   wire::BlockReceiver receiver(Rig::kFeed, air.settings.root_key, 0);
   Bytes input;
   Instant last = air.start;
+  std::size_t reports = 0;
+  std::size_t rows = 0;
   for (const auto& [arrival, datagram] : air.datagrams) {
-    const auto block = receiver.receive(datagram, arrival);
-    if (!block) continue;
-    Bytes piece = {static_cast<std::uint8_t>((arrival - std::exchange(last, arrival)) / kTick),
-                   static_cast<std::uint8_t>(block->label.channel)};
-    Writer(piece).raw(block->payload);
-    append_piece(input, piece);
+    const auto add = [&, at = arrival](wire::Channel channel, std::size_t number, ByteView bytes) {
+      Bytes piece = {static_cast<std::uint8_t>((at - std::exchange(last, at)) / kTick),
+                     static_cast<std::uint8_t>(number * 3 + static_cast<std::size_t>(channel))};
+      Writer(piece).raw(bytes);
+      append_piece(input, piece);
+    };
+    const wire::Received received = receiver.receive(datagram, arrival);
+    if (const auto* packet = std::get_if<wire::RepairPacket>(&received))
+      add(wire::Channel::kRepair, rows++, packet->row);
+    const auto* block = std::get_if<wire::Block>(&received);
+    if (block == nullptr) continue;
+    const bool report = block->label.channel == wire::Channel::kReport;
+    if (report) rows = 0;
+    if (!report || ++reports != lost) add(block->label.channel, 0, block->payload);
   }
-  return {input};
+  return input;
 }
+
+}  // namespace
+
+std::vector<Bytes> seeds() { return {seed(0), seed(2), seed(5)}; }
 
 void try_input(ByteView input) {
   Listener listener;

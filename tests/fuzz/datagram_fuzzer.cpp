@@ -4,7 +4,7 @@
 
 namespace kestrel::fuzz {
 namespace {
-constexpr std::size_t kFieldBytes = sizeof(wire::BlockId) + 3;
+constexpr std::size_t kFieldBytes = sizeof(wire::BlockId) + 4;
 }  // namespace
 
 std::vector<Bytes> seeds() {
@@ -14,7 +14,7 @@ std::vector<Bytes> seeds() {
     Bytes piece;
     Writer out(piece);
     out.fixed(packet.block);
-    out.raw(std::array{packet.data_packets, packet.parity_packets, packet.index});
+    out.raw(std::array{packet.shape.data, packet.shape.parity, packet.shape.head, packet.index});
     out.raw(packet.shard);
     if (input.size() < 8000) append_piece(input, piece);
   }
@@ -30,10 +30,16 @@ void try_input(ByteView input) {
     if (piece.size() < kFieldBytes) continue;
     Reader in(piece);
     receiver.receive(
-        wire::write_packet({wire::feed_tag(Rig::kFeed), in.fixed<wire::BlockId>(), in.fixed<std::uint8_t>(),
-                            in.fixed<std::uint8_t>(), in.fixed<std::uint8_t>(), in.rest()}),
+        wire::write_packet({wire::feed_tag(Rig::kFeed),
+                            in.fixed<wire::BlockId>(),
+                            {in.fixed<std::uint8_t>(), in.fixed<std::uint8_t>(), in.fixed<std::uint8_t>()},
+                            in.fixed<std::uint8_t>(),
+                            in.rest()}),
         now);
-    receiver.expire(now += std::chrono::milliseconds(300));
+    now += std::chrono::milliseconds(300);
+    while (receiver.salvage(now)) continue;
+    receiver.expire(now);
+    receiver.shed(50'000, now);
   }
 }
 

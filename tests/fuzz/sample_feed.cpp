@@ -46,13 +46,16 @@ const SampleAir& sample_air() {
   return kAir;
 }
 
-Listener::Listener() : core(sample_air().settings, {}, sample_air().start, sample_air().wall) {}
+Listener::Listener(const core::Remembered& remembered)
+    : core(sample_air().settings, remembered, sample_air().start, sample_air().wall) {}
 
 void Listener::open_reads() {
   const std::vector<std::string> keys = {numbered_key(2), numbered_key(3), numbered_key(20),
                                          numbered_key(330)};
+  const core::PinId pin = core.pin({}, sample_air().start);
   reads_ = {core.open({.keys = keys}), core.open({.keys = keys, .fields = {{"bid"}}}),
-            core.open({.prefix = "K000000", .limit = 20}), core.open({.keys = keys, .pin = core.pin({})})};
+            core.open({.prefix = "K000000", .limit = 20}), core.open({.keys = keys, .pin = pin}),
+            core.open({.prefix = "K000001", .limit = 20, .pin = pin})};
 }
 
 void Listener::advance(Instant now) {
@@ -61,6 +64,14 @@ void Listener::advance(Instant now) {
   if (const auto due = core.to_remember(now, wall)) core.saved(*due);
   for (const core::ReadId read : reads_) static_cast<void>(core.answer(read, now));
   static_cast<void>(core.status(now));
+}
+
+void Listener::hear_sample_air() {
+  open_reads();
+  for (const auto& [arrival, datagram] : sample_air().datagrams) {
+    core.receive(datagram, arrival);
+    advance(arrival);
+  }
 }
 
 }  // namespace kestrel::fuzz

@@ -25,11 +25,13 @@ const SampleAir& sample_air();
 /// A cold terminal for that air, with reads of each kind open.
 class Listener {
  public:
-  Listener();
+  explicit Listener(const core::Remembered& remembered = {});
 
   void open_reads();
   /// Runs the timers and asks every read.
   void advance(Instant now);
+  /// Opens the reads, and plays all of the true air.
+  void hear_sample_air();
 
   core::TerminalCore core;
 

@@ -9,11 +9,7 @@ std::vector<Bytes> seeds() { return {sample_air().saved_cache}; }
 void try_input(ByteView input) {
   Listener listener;
   for (const ByteView piece : pieces_of(input)) listener.core.restore_cache(piece);
-  listener.open_reads();
-  for (const auto& [arrival, datagram] : sample_air().datagrams) {
-    listener.core.receive(datagram, arrival);
-    listener.advance(arrival);
-  }
+  listener.hear_sample_air();
 }
 
 }  // namespace kestrel::fuzz

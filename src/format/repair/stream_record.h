@@ -9,8 +9,10 @@ using RecordSize = std::uint32_t;  ///< Of the whole record.
 inline constexpr std::size_t kLeastRecordBytes = sizeof(RecordSize) + 1 + sizeof(wire::Checksum);
 
 inline Bytes make_record(Version version, ByteView body) {
-  Bytes record(sizeof(RecordSize));
+  Bytes record;
+  record.reserve(kLeastRecordBytes + sizeof version + body.size());
   Writer out(record);
+  out.fixed(RecordSize{0});
   out.varint(version);
   out.raw(body);
   const auto size = static_cast<RecordSize>(record.size() + sizeof(wire::Checksum));

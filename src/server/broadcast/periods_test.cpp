@@ -2,89 +2,117 @@
 
 #include <gtest/gtest.h>
 
-#include <deque>
-#include <set>
-
-#include "server/broadcast/turn.h"
+#include "base/record/section.h"
 
 namespace kestrel::broadcast {
 namespace {
 
 constexpr double kAir = 3.5e6;
+constexpr double kRoom = 55e6;
 
-/// Keys, prices, and `rest` bytes that change at `log_rate`.
-DiskLoads market(double rest, double unkept, double log_rate = 0) {
-  return {{{3e6, 0}, {11e6, 0}, {rest, log_rate}}, unkept};
+GroupLoad group(double bytes, double change_rate = 0) { return {bytes, bytes, change_rate, 17}; }
+
+/// Keys, prices, and the groups in `rest`.
+Demand market(const std::vector<GroupLoad>& rest) {
+  Demand demand{.groups = {group(3e6), group(11e6, 1e5)},
+                .order = {kKeyGroup, kFirstGroup},
+                .air = kAir,
+                .room = kRoom,
+                .first_read_weight = 20,
+                .warm_up = 60};
+  for (const GroupLoad& load : rest) {
+    demand.order.push_back(static_cast<GroupIndex>(demand.groups.size()));
+    demand.groups.push_back(load);
+  }
+  return demand;
 }
 
-double air_used(const DiskLoads& loads) {
-  const Periods periods = choose_periods(loads, kAir);
-  double air = loads.unkept_bytes / periods.unkept;
-  for (std::size_t group = 0; group < loads.kept.size(); ++group)
-    air += loads.kept[group].bytes / periods.kept[group];
+double uncached_period(const Periods& periods, std::size_t index) {
+  return index <= kFirstGroup ? periods.uncached_first[index] : periods.uncached;
+}
+
+double air_used(const Demand& demand, const Periods& periods) {
+  double air = 0;
+  for (std::size_t index = 0; index < demand.groups.size(); ++index) {
+    const double share = periods.cached_share[index];
+    air += share * demand.groups[index].bytes / periods.cached[index];
+    if (share < 1) air += (1 - share) * demand.groups[index].bytes / uncached_period(periods, index);
+  }
   return air;
 }
 
-TEST(Periods, UseAllTheAirAtEverySize) {
-  for (const double unkept : {0.0, 1e6, 20e6, 37e6, 60e6, 700e6})
-    EXPECT_NEAR(air_used(market(38e6, unkept, 2e5)), kAir, 1000);
+/// The parameter is the size of all but keys and prices, from a fraction of the cache to many times it.
+class MarketSizes : public testing::TestWithParam<double> {
+ public:
+  const Demand demand = market({group(GetParam() / 2), group(GetParam() / 2, 2e5)});
+  const Periods periods = choose_periods(demand);
+};
+
+INSTANTIATE_TEST_SUITE_P(Periods, MarketSizes, testing::Values(1e6, 20e6, 38e6, 42e6, 60e6, 100e6, 700e6));
+
+TEST_P(MarketSizes, UseNearlyAllTheAirAndNeverMore) {
+  EXPECT_LE(air_used(demand, periods), kAir * (1 + 1e-9));
+  EXPECT_GT(air_used(demand, periods), kAir * 0.9);
 }
 
-TEST(Periods, TheUnkeptDiskGetsAllThatTheTargetsLeave) {
-  EXPECT_EQ(choose_periods(market(38e6, 20e6), kAir).kept, (std::vector<double>{18.3, 18.3, 43}));
+TEST_P(MarketSizes, FillTheCacheInOrderAndNoFurther) {
+  double cached = periods.spare_room;
+  for (std::size_t index = 0; index < demand.groups.size(); ++index) {
+    cached += periods.cached_share[index] * demand.groups[index].cached_bytes;
+    EXPECT_TRUE(index == 0 || periods.cached_share[index] == 0 || periods.cached_share[index - 1] == 1);
+  }
+  EXPECT_LE(cached, kRoom + 1);
+  EXPECT_EQ(periods.uncached > 0, periods.cached_share.back() < 1);
+}
+
+TEST_P(MarketSizes, TurnNoDiskFasterThanIsOfUse) {
+  for (std::size_t index = 0; index < demand.groups.size(); ++index) {
+    EXPECT_GE(periods.cached[index], kShortestPeriod);
+    EXPECT_TRUE(periods.cached_share[index] == 1 || uncached_period(periods, index) >= kShortestPeriod);
+  }
+}
+
+TEST(Periods, PricesTurnFasterThanTheRestOfAMarketThatFits) {
+  const Periods periods = choose_periods(market({group(35e6)}));
+  EXPECT_EQ(periods.uncached, 0);
+  EXPECT_LT(periods.cached[kFirstGroup], periods.cached[2]);
 }
 
 TEST(Periods, PowerOnGivesWayToTheFirstReadsOfAWarmTerminal) {
-  EXPECT_FALSE(meets_targets(market(38e6, 37e6), kAir));
-  EXPECT_LT(choose_periods(market(38e6, 37e6), kAir).unkept, 19);
-  EXPECT_GT(choose_periods(market(38e6, 37e6), kAir).kept[2], 45);
+  Demand demand = market({group(75e6)});
+  const Periods weighted = choose_periods(demand);
+  demand.first_read_weight = 0.1;
+  const Periods unweighted = choose_periods(demand);
+  EXPECT_LT(weighted.uncached, unweighted.uncached);
+  EXPECT_GT(weighted.cached[2], unweighted.cached[2]);
 }
 
 TEST(Periods, ABusyGroupTurnsFasterWhenTheMarketNearlyFits) {
-  EXPECT_LT(choose_periods(market(38e6, 1e6, 4e5), kAir).kept[2],
-            choose_periods(market(38e6, 1e6), kAir).kept[2] * 0.9);
+  Demand demand = market({group(30e6), group(8e6, 4e5)});
+  for (GroupLoad& load : demand.groups) load.ring = 2;
+  const Periods periods = choose_periods(demand);
+  EXPECT_LT(periods.cached[3], periods.cached[2] * 0.9);
 }
 
 TEST(Periods, KeysStayQuickWhenTheMarketDwarfsTheCache) {
-  EXPECT_LE(choose_periods({{{4e6, 0}, {0, 0}}, 400e6}, 0.5e6).kept[0], 56);
+  for (const double room : {kRoom, 1e6}) {
+    Demand demand = market({group(400e6)});
+    demand.room = room;
+    const Periods periods = choose_periods(demand);
+    EXPECT_LT(std::max(periods.cached[kKeyGroup], room < 3e6 ? periods.uncached_first[kKeyGroup] : 0),
+              periods.uncached / 2);
+  }
 }
 
-TEST(Turn, VisitsEveryPageOnceATurnEvenAsPagesAreAdded) {
-  Turn turn;
-  std::multiset<PageNumber> visited;
-  for (double share = 0; share < 1;) {
-    const auto [page, step] = turn.step(share < 0.5 ? 100 : 300);
-    visited.insert(page);
-    share += step;
-  }
-  for (PageNumber page = 0; page < 100; ++page) EXPECT_EQ(visited.count(page), 1U) << page;
+TEST(Periods, AGroupThatCannotBeCachedLeavesItsRoomToTheNext) {
+  Demand demand = market({group(30e6), group(30e6)});
+  demand.groups[2].cacheable = false;
+  EXPECT_EQ(choose_periods(demand).cached_share, (std::vector<double>{1, 1, 0, 1}));
 }
 
-TEST(Turn, NamesEachPageOfALargeMarketAheadOfItsStepAndKeepsNeighboursTogether) {
-  constexpr PageNumber kPages = 20'001;
-  Turn turn;
-  std::deque<PageNumber> named;
-  std::vector<PageNumber> visited;
-  for (double share = 0; share < 1;) {
-    std::ranges::copy(turn.look_ahead(kPages, 0.01), std::back_inserter(named));
-    const auto [page, step] = turn.step(kPages);
-    ASSERT_EQ(named.at(0), page);
-    named.pop_front();
-    if (page < kPages) visited.push_back(page);
-    share += step;
-  }
-  std::size_t jumps = 0;
-  for (std::size_t at = 1; at < visited.size(); ++at) {
-    if (visited[at] != visited[at - 1] + 1) ++jumps;
-    Turn successor;
-    successor.resume_after(visited[at - 1]);
-    PageNumber next = kPages;
-    while (next >= kPages) next = successor.step(kPages).first;
-    ASSERT_EQ(next, visited[at]);
-  }
-  EXPECT_LT(jumps, kPages / 16);
-  EXPECT_EQ(visited.size(), kPages);
-  EXPECT_EQ(std::set(visited.begin(), visited.end()).size(), kPages);
+TEST(Periods, AnEmptyFeedGetsFinitePeriods) {
+  const Periods periods = choose_periods({.groups = {{}, {}}, .order = {0, 1}, .air = kAir, .room = kRoom});
+  for (const double period : periods.cached) EXPECT_TRUE(period >= kShortestPeriod && period < 60) << period;
 }
 
 }  // namespace

@@ -26,8 +26,8 @@ TEST(SavedFloor, OutlastsACacheOfAnEarlierFormat) {
     out.varint(1);
     write_schema(out, store_testing::quote_schema());
     folder.save_cache([&](os::CheckedFileWriter& file) {
-      file.append(heading);
-      file.append(Bytes(100, 0xFF));  // Stands for its pages, which must go unread.
+      file.write(heading);
+      file.write(Bytes(100, 0xFF));  // Stands for its pages, which must go unread.
     });
   }
   Terminal terminal(feed.file(), feed.options());

@@ -1,0 +1,75 @@
+// A section of a report, or a part of one group's old values, as the first byte chooses.
+#include "format/report_codec/section_codec.h"
+#include "format/report_codec/undo_codec.h"
+#include "tests/fuzz/fuzz_target.h"
+#include "tests/fuzz/sample_feed.h"
+
+namespace kestrel::fuzz {
+namespace {
+
+void try_section(Section section, ByteView body, const report_codec::RecordFilter& wanted) {
+  report_codec::SectionReader reader(section, body);
+  if (section == kFirstSection) static_cast<void>(reader.heading());
+  Changes some;
+  Changes all;
+  for (report_codec::Piece piece; reader.next(piece);) {
+    report_codec::decode_changes(sample_store().schema(), piece.coded, some, wanted);
+    report_codec::decode_changes(sample_store().schema(), piece.coded, all);
+    std::erase_if(all.edits, [&](const Edit& edit) { return !wanted(edit.id); });
+    insist(some == all, "a filter changes what it lets through");
+  }
+}
+
+void try_undo(GroupIndex group, ByteView part, const report_codec::RecordFilter& wanted) {
+  const Schema& schema = sample_store().schema();
+  const report_codec::Undo undo = report_codec::decode_undo(schema, group, part, wanted);
+  report_codec::Undo again;
+  for (const Bytes& coded : report_codec::encode_undo(schema, group, undo)) {
+    const report_codec::Undo some = report_codec::decode_undo(schema, group, coded, nullptr);
+    std::ranges::copy(some.keys, std::back_inserter(again.keys));
+    std::ranges::copy(some.edits, std::back_inserter(again.edits));
+  }
+  insist(again.keys == undo.keys && again.edits == undo.edits, "old values change when coded and decoded");
+}
+
+}  // namespace
+
+std::vector<Bytes> seeds() {
+  store::Store store = sample_store();
+  const Layout layout(store.schema());
+  std::vector<Bytes> inputs;
+  const auto add = [&](std::size_t kind, ByteView bytes) {
+    Writer(inputs.emplace_back(Bytes{static_cast<std::uint8_t>(kind), 0xB5})).raw(bytes);
+  };
+  for (std::size_t step = 0; step < 8; ++step) {
+    store::Planner planner(store);
+    planner.add({.commands = sample_commands(step)});
+    const Changes changes = planner.plan().changes;
+    const Replaced replaced = store.apply(changes);
+    const BySection<Bytes> bodies = report_codec::encode_sections(
+        store.schema(), layout, {.version = store.version(), .silent_publishers = {"desk"}}, changes,
+        replaced);
+    for (const Section section : kSections) add(section, bodies[section]);
+    for (GroupIndex group = 0;
+         const auto& undo : report_codec::undo_of(layout, changes, replaced, layout.all_groups())) {
+      for (const Bytes& part : report_codec::encode_undo(store.schema(), group, undo))
+        add(kSections.size() + group, part);
+      ++group;
+    }
+  }
+  return inputs;
+}
+
+void try_input(ByteView input) {
+  Reader in(input);
+  const std::size_t kind =
+      in.fixed<std::uint8_t>() % (kSections.size() + sample_store().schema().groups.size());
+  const auto wanted = [picks = in.fixed<std::uint8_t>()](RecordId id) { return (picks >> id % 8 & 1) != 0; };
+  if (kind < kSections.size()) {
+    try_section(kSections[kind], in.rest(), wanted);
+  } else {
+    try_undo(static_cast<GroupIndex>(kind - kSections.size()), in.rest(), wanted);
+  }
+}
+
+}  // namespace kestrel::fuzz
