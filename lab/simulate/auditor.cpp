@@ -40,8 +40,9 @@ void check_values(const core::Query& query, const core::CoreAnswer& answer, cons
     require(record->size() == answer.fields.size(), "P2: {} has {} values", key, record->size());
     row.resize(chronicle.schema().fields.size());
     for (std::size_t place = 0; place < record->size(); ++place) {
-      require((*record)[place] == row[answer.fields[place]], "P2: {} has a wrong field {} at version {}", key,
-              answer.fields[place], answer.version);
+      require((*record)[place] == row[answer.fields[place]], "P2: {} has a wrong field {} at version {}{}",
+              key, answer.fields[place], answer.version,
+              query.pin ? fmt::format(", pinned, by route {}", static_cast<int>(answer.route)) : "");
     }
     const auto unknown = std::span(row).subspan(answer.schema->fields.size());
     require(query.fields || std::ranges::none_of(unknown, has_value),

@@ -1,5 +1,7 @@
 #include "lab/simulate/simulated_terminal.h"
 
+#include "base/config/terminal_config.h"
+
 namespace kestrel::lab::simulate {
 
 core::CoreSettings desk_settings(std::size_t cache_bytes, Duration link_delay) {
@@ -25,7 +27,9 @@ void SimulatedTerminal::advance(Time now) {
   auditor_.advance(now);
   pass_on_events();
   const std::size_t used = status(now).cache_bytes;
-  require(used <= settings_.cache_bytes, "a cache of {} bytes holds {}", settings_.cache_bytes, used);
+  // Some caches are smaller than a terminal would accept, since they make rare paths common.
+  require(used <= std::max<std::size_t>(settings_.cache_bytes, config::kLeastCacheBytes),
+          "a cache of {} bytes holds {}", settings_.cache_bytes, used);
   if (writing_ && now >= writing_->first) {
     written_.push_back(writing_->second);
     core_->saved(written_.back());

@@ -80,7 +80,8 @@ TEST_F(Audit, CatchesAStaleAnswer) { expect_caught(answer_at(3), 11s, "P4"); }
 TEST_F(Audit, CatchesAnAnswerInAGap) {
   expect_caught(answer_at(1), 2s, "P5");
   for (const Section section : kSections)
-    hear(wire::ReportFrame{.section = section, .version = 3, .size = 1, .bytes = as_bytes("x")});
+    hear(wire::ReportFrame{
+        .stream = {.row_bytes = 1000}, .section = section, .version = 3, .size = 1, .bytes = as_bytes("x")});
   expect_caught(answer_at(1), 300ms, "P5");
 }
 

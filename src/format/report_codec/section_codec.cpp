@@ -136,7 +136,7 @@ BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, con
   return bodies;
 }
 
-SectionReader::SectionReader(Section section, ByteView body) : in_(body) {
+SectionReader::SectionReader(Section section, ByteView body) : section_(section), in_(body) {
   if (in_.varint() != kCoding) throw NewerFormat("a report is in a later coding than this release reads");
   if (section == kFirstSection) heading_ = in_.sized();
 }
@@ -152,6 +152,8 @@ bool SectionReader::next(Piece& piece) {
            .last = in_.bounded<RecordId>(),
            .groups = in_.varint(),
            .coded = in_.sized()};
+  // A slot is also emptied in the groups that the schema has gained since.
+  if ((piece.groups & only(kKeyGroup)) != 0) piece.groups |= groups_of(section_);
   return true;
 }
 

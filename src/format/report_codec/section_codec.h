@@ -32,6 +32,7 @@ class SectionReader {
   bool next(Piece& piece);
 
  private:
+  Section section_;
   Reader in_;
   ByteView heading_;
 };

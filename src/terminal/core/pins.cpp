@@ -12,14 +12,13 @@ constexpr const char* kMissed =
 
 PinId Pins::add(PinStart start, const ReportRing* ring, Version floor) {
   Pin& pin = pins_[++last_id_] = {start};
-  if (!start.time || ring == nullptr || ring->entries().empty() || ring->entries().back().time < *start.time)
-    return last_id_;
-  const auto first = std::ranges::lower_bound(ring->entries(), *start.time, {}, &ReportRing::Entry::time);
-  if (first != ring->entries().begin() && first->record.version >= floor) {
-    pin.version = ring->heading(*first);
-  } else {
-    pin.aborted = kMissed;
+  if (!start.time || *start.time > latest_) return last_id_;
+  if (ring != nullptr) {
+    const auto first = std::ranges::lower_bound(ring->entries(), *start.time, {}, &ReportRing::Entry::time);
+    if (first != ring->entries().begin() && first != ring->entries().end() && first->record.version >= floor)
+      pin.version = ring->heading(*first);
   }
+  if (!pin.version) pin.aborted = kMissed;
   return last_id_;
 }
 
@@ -29,6 +28,7 @@ Pin* Pins::find(PinId id) {
 }
 
 void Pins::committed(const Commit& commit, bool after_skip) {
+  latest_ = std::max(latest_, commit.time);
   for (auto& [id, pin] : pins_) {
     if (pin.version || !pin.aborted.empty() || !pin.start.time || commit.time < *pin.start.time) continue;
     // A later version would give this terminal other numbers than the rest, which defeats naming a time.

@@ -37,6 +37,7 @@ class Pins {
  private:
   std::map<PinId, Pin> pins_;
   PinId last_id_ = 0;
+  FeedTime latest_;  ///< Of any commit so far. The ring may have let that one go.
 };
 
 }  // namespace kestrel::core

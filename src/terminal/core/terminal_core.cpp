@@ -205,14 +205,13 @@ struct TerminalCore::Parts final : TunerListener {
     Pin* pin = read.query().pin ? reads.pins().find(*read.query().pin) : nullptr;
     if (hindered || !in_hand || (pin != nullptr && !pin->version && !pin->start.with_first_answer))
       return progress(read, hindered, in_hand, now);
-    if (pin != nullptr && pin->version) return answer_at(*pin->version, read, now);
-    if (pin != nullptr) {
+    if (pin != nullptr && !pin->version) {
       pin->version = cache->head();
       tend_pins(now);
-    } else {
-      returned = {tuner.lineage(), cache->head().version};
     }
-    return answer_at(cache->head(), read, now);
+    const Commit& commit = pin != nullptr ? *pin->version : cache->head();
+    returned = std::max(returned, std::pair(tuner.lineage(), commit.version));
+    return answer_at(commit, read, now);
   }
 
   /// A held page that does not decode means that the sender or the saved cache is at fault.
