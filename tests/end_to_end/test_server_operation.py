@@ -61,11 +61,14 @@ def test_an_added_field_reaches_every_server_and_the_air(cluster):
     config = cluster.servers[0].config
     kestrel("add-field", "yield", "--type", "decimal", "--scale", 3, "--config", config)
     for server in cluster.servers:
-        assert server.redis().exists("K0005")  # Waits until this server has applied the change.
         server.redis().hset("K0005", "yield", "4.125")
     assert read_from_air(cluster, "K0005")["records"][0]["values"]["yield"] == "4.125"
     again = kestrel("add-field", "yield", "--type", "int", "--config", config, check=False)
     assert again.returncode == 1 and "yield" in again.stderr
+    for _ in range(2):
+        done = kestrel("add-field", "yield", "lots", "--type", "int", "--if-missing", "--config", config)
+        assert "version 3, with 9 fields" in done.stdout
+    assert cluster.redis().hset("K0005", mapping={"yield": "4.25", "lots": 3}) == 1
 
 
 def test_one_batch_lists_a_hundred_thousand_records(cluster):

@@ -29,17 +29,35 @@ PeerClient broadcaster_in(const status::Report& feed, const settings::ServerConf
   return {config, *server};
 }
 
-void wait_until(const std::function<bool()>& done, const std::string& failure) {
+bool comes_true(const std::function<bool()>& done) {
   for (const Instant deadline = os::local_now() + kChangeTimeout; !done();) {
-    if (os::local_now() > deadline) throw PeerError(failure);
+    if (os::local_now() > deadline) return false;
     os::sleep_until(os::local_now() + std::chrono::milliseconds(50));
   }
+  return true;
+}
+
+void wait_until(const std::function<bool()>& done, const std::string& failure) {
+  if (!comes_true(done)) throw PeerError(failure);
 }
 
 Schema schema_of(PeerClient& server) {
   const Bytes bytes = server.ask(PeerRequest::kSchema, {}, kCallTimeout);
   Reader in(bytes);
   return read_schema(in);
+}
+
+/// Each server checks writes against its own copy of the schema. The change stands even if one lags.
+void wait_for_standbys(const settings::ServerConfig& config, const Schema& schema) {
+  const auto has_it = [&](const settings::ServerAddress& address) {
+    try {
+      PeerClient server(config, address);
+      return schema_of(server).version >= schema.version;
+    } catch (const PeerError&) {
+      return true;  // It will catch up before it takes a write.
+    }
+  };
+  comes_true([&] { return std::ranges::all_of(config.servers, has_it); });
 }
 
 }  // namespace
@@ -75,6 +93,7 @@ Schema change_schema(const settings::ServerConfig& config,
   wait_until([&] { return (present = schema_of(broadcaster)).version >= wanted.version; },
              "the change has not committed: run the command again");
   if (present != wanted) throw PeerError("another change came at the same time: see `kestrel schema`");
+  wait_for_standbys(config, present);
   return present;
 }
 

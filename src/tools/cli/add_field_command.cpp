@@ -24,6 +24,7 @@ struct AddField {
   std::string type;
   std::optional<int> scale;
   bool rounds = false;
+  bool if_missing = false;
 
   void declare(CLI::App& app) {
     app.add_option("names", names, "The new fields. They air together, as one new group")->required();
@@ -32,6 +33,7 @@ struct AddField {
     app.add_option("--scale", scale, "A decimal's digits after the point")
         ->check(CLI::Range(0, int{kMaxScale}));
     app.add_flag("--round", rounds, "Round a decimal's excess digits instead of refusing them");
+    app.add_flag("--if-missing", if_missing, "Pass over a name that the feed has already, whatever its type");
     app.footer("To remove or change a field, rebuild the feed with create --root.");
   }
 
@@ -45,7 +47,11 @@ struct AddField {
       fields.push_back({name, field_type, static_cast<std::uint8_t>(scale.value_or(0)), rounds});
     }
     const Schema schema = admin::change_schema(settings::load_server_config(file), [&](const Schema& live) {
-      return admin::extended_schema(live, fields);
+      const auto exists = [&](const Field& field) {
+        return std::ranges::count(live.fields, field.name, &Field::name) > 0;
+      };
+      if (if_missing) std::erase_if(fields, exists);
+      return fields.empty() ? live : admin::extended_schema(live, fields);
     });
     fmt::print("The schema is at version {}, with {} fields.\n", schema.version, schema.fields.size());
     return 0;

@@ -1,0 +1,49 @@
+"""The README's commands for a reader's own records, run as they are written."""
+
+import json
+import shutil
+import subprocess
+import textwrap
+import urllib.request
+
+import pytest
+
+from harness import DEADLINE_S, KESTREL, ROOT, wait_until
+
+FILES = {
+    "the sample": (ROOT / "examples" / "instruments.csv").read_text(),
+    "no prices": "code,town,founded\nA1,Leeds,1901\nB2,York,1877\nC3,Hull,1950\n",
+    "numbers for keys": "token,Last Price,lot\n101,1.5,25\n102,2.25,50\n103,7.125,25\n",
+    "whole bids and no asks": "ticker,bid\nMSFT,290\nKO,62\nGE,95\n",
+}
+
+
+def commands():
+    blocks = (ROOT / "README.md").read_text().split("\n\n")
+    return textwrap.dedent(next(block for block in blocks if block.startswith("    build/kestrel draft")))
+
+
+def read_from_the_daemon():
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open("http://127.0.0.1:7800/v1/read?key=AAPL&field=bid&field=ask") as reply:
+            return json.load(reply)["records"][0]["values"]
+    except OSError:
+        return None
+
+
+@pytest.mark.parametrize("file", FILES)
+def test_the_first_screen_works_with_any_file(file, tmp_path):
+    (tmp_path / "instruments.csv").write_text(FILES[file])
+    (tmp_path / "build").mkdir()
+    (tmp_path / "build" / "kestrel").symlink_to(KESTREL)
+    # The last command runs until it is stopped, and so does `local`.
+    script = f"trap 'kill $(jobs -p); wait' EXIT\n{commands().rpartition('#')[0]} &\nread"
+    shell = subprocess.Popen(["bash", "-ec", script], cwd=tmp_path, stdin=subprocess.PIPE)
+    try:
+        values = wait_until(lambda: shell.poll() is not None or read_from_the_daemon(), "the terminal")
+        assert shell.poll() is None
+    finally:
+        shell.communicate(timeout=DEADLINE_S)
+        shutil.rmtree(tmp_path / "feed", ignore_errors=True)
+    assert {name: float(value or 0) for name, value in values.items()} == {"bid": 164, "ask": 165}
