@@ -1,6 +1,8 @@
 // A learned decision tree that goes from what is already known to the probabilities of the next symbol.
 #pragma once
 
+#include <bit>
+
 #include "format/page_codec/symbol_table.h"
 
 namespace kestrel::page_codec {
@@ -8,13 +10,16 @@ namespace kestrel::page_codec {
 /// Where a trait lies, counted from the start of the current row's traits. Earlier rows are negative.
 using TraitOffset = std::int16_t;
 
-struct ContextTree {
+class ContextTree {
+ public:
+  static constexpr std::size_t kMaxLeaves = 64;
+
   struct Node {
     TraitOffset trait = 0;
     std::uint8_t threshold = 0;
     bool is_leaf = true;
-    std::uint32_t next =
-        0;  ///< The leaf, or the child for traits up to the threshold. Its sibling follows it.
+    /// The leaf, or the child for traits up to the threshold. Its sibling follows it.
+    std::uint16_t next = 0;
   };
 
   struct Leaf {
@@ -22,18 +27,39 @@ struct ContextTree {
     std::uint8_t choice = 0;  ///< Which of several ways to spell a value is used here.
   };
 
+  ContextTree() = default;
+  /// Children come after their parents. There are at most kMaxLeaves leaves.
+  ContextTree(std::vector<Node> nodes, std::vector<Leaf> all_leaves);
+
+  /// Each trait rules out some leaves, and one is left. Unlike a walk down the tree, no load waits for
+  /// another trait, and no branch depends on the data.
   [[nodiscard]] const Leaf& find(const std::uint8_t* traits) const {
-    const Node* node = nodes.data();
-    while (!node->is_leaf) node = &nodes[node->next + (traits[node->trait] > node->threshold ? 1 : 0)];
-    return leaves[node->next];
+    LeafSet possible = ~LeafSet{0};
+    for (const Sieve& sieve : sieves_) possible &= leaf_sets_[sieve.sets[traits[sieve.trait]]];
+    return leaves[std::countr_zero(possible)];
   }
 
+  [[nodiscard]] const std::vector<Node>& nodes() const { return nodes_; }
   [[nodiscard]] std::size_t heap_bytes() const;
 
-  std::vector<Node> nodes = {Node()};
   std::vector<Leaf> leaves = {Leaf()};
-  SymbolTable
-      fallback;  ///< For a symbol that escapes its leaf. One that escapes this too is spelled in bits.
+  /// For a symbol that escapes its leaf. One that escapes this too is spelled in bits.
+  SymbolTable fallback;
+
+ private:
+  using LeafSet = std::uint64_t;
+
+  /// All the questions about one trait.
+  struct Sieve {
+    TraitOffset trait = 0;
+    std::array<std::uint8_t, 256> sets{};  ///< For each of its values, which of `leaf_sets_` is left.
+  };
+
+  void add_sieve(TraitOffset trait, std::span<const LeafSet> below);
+
+  std::vector<Sieve> sieves_;
+  std::vector<LeafSet> leaf_sets_;
+  std::vector<Node> nodes_ = {Node()};
 };
 
 void write_tree(Writer& out, const ContextTree& tree);

@@ -40,7 +40,9 @@ class NumberCoder::Cell {
         own_number_(layout_.number(model.column)),
         own_traits_(layout_.trait(model.column, 0)),
         first_grid_trait_(model.grid_leader ? layout_.trait(*model.grid_leader, kGrain)
-                                            : layout_.trait(model.column, kGrain, 1)) {}
+                                            : layout_.trait(model.column, kGrain, 1)),
+        level_asked_(model.level_asked),
+        change_asked_(model.change_asked) {}
 
   [[nodiscard]] std::int64_t number(int back = 0) const {
     return numbers[own_number_ - back * layout_.numbers_per_row()];
@@ -63,13 +65,16 @@ class NumberCoder::Cell {
   /// Records the row, and moves to the next.
   void close(std::int64_t value, std::size_t symbol) {
     const unsigned grid_bits = grid().bits();
-    const std::int64_t change = wrapping_subtract(value, number(1));
-    const unsigned change_size = std::min(level_of(bits::magnitude_of(change) >> grid_bits), 127U);
     std::uint8_t* const own = traits + own_traits_;
     own[kOutcome] = kOutcomes[symbol];
     own[kGrain] = static_cast<std::uint8_t>(grid_index_);
-    own[kLevel] = static_cast<std::uint8_t>(level_of(bits::magnitude_of(value) >> grid_bits));
-    own[kChange] = static_cast<std::uint8_t>(128 + change_size - (change < 0 ? 2 : 0) * change_size);
+    if (level_asked_)
+      own[kLevel] = static_cast<std::uint8_t>(level_of(bits::magnitude_of(value) >> grid_bits));
+    if (change_asked_) {
+      const std::int64_t change = wrapping_subtract(value, number(1));
+      const unsigned size = std::min(level_of(bits::magnitude_of(change) >> grid_bits), 127U);
+      own[kChange] = static_cast<std::uint8_t>(128 + size - (change < 0 ? 2 : 0) * size);
+    }
     numbers[own_number_] = value;
     numbers += layout_.numbers_per_row();
     traits += layout_.traits_per_row();
@@ -105,6 +110,8 @@ class NumberCoder::Cell {
   std::ptrdiff_t own_number_;
   std::ptrdiff_t own_traits_;
   std::ptrdiff_t first_grid_trait_;
+  bool level_asked_;
+  bool change_asked_;
   std::size_t grid_index_ = 0;
 };
 
@@ -113,7 +120,8 @@ constexpr NumberCoder::Grids NumberCoder::kFinestGrids = [] {
                     std::array<int, Model::kMaxGrids + 1>{});
 }();
 
-NumberCoder::NumberCoder(const NumberModel& model, Sheet& sheet) : model_(model), sheet_(sheet) {
+NumberCoder::NumberCoder(const NumberModel& model, Sheet& sheet)
+    : model_(model), sheet_(sheet), hint_count_(model.hints.size()) {
   std::ranges::copy(model.grids, grids_.begin());
   for (int row = -kRowsBack; row < 0; ++row)
     sheet.numbers(row)[sheet.layout.number(model.column)] = model.seed;
@@ -123,7 +131,7 @@ NumberCoder::NumberCoder(const NumberModel& model, Sheet& sheet) : model_(model)
 }
 
 inline void NumberCoder::guess(const Cell& cell, int row) {
-  for (std::size_t hint = 0; hint < model_.hints.size(); ++hint) {
+  for (std::size_t hint = 0; hint < kMaxHints && hint < hint_count_; ++hint) {
     const Guess guess = guessers_[hint].next(cell.numbers, row);
     cell.numbers[hint] = guess.number;
     cell.traits[Model::kFirstDoubtTrait + hint] = guess.doubt;

@@ -35,6 +35,7 @@ class NumberCoder {
 
   const NumberModel& model_;
   Sheet& sheet_;
+  std::size_t hint_count_;
   Grids grids_ = kFinestGrids;
   std::array<Guesser, kMaxHints> guessers_;
   std::array<std::uint8_t, kSlotsPerPage> on_grids_;  ///< For each row, a bit for each grid that it lies on.

@@ -63,6 +63,10 @@ struct NumberModel {
   std::vector<Predictor> predictors = {Predictor()};
   ContextTree tree;  ///< Its choices are the predictors.
 
+  // A decoder leaves out the traits that no tree asks about. These are not written.
+  bool level_asked = true;
+  bool change_asked = true;
+
   [[nodiscard]] std::size_t heap_bytes() const;
 };
 

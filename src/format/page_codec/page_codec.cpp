@@ -38,6 +38,16 @@ std::size_t modest_size(const ColumnRefs& columns) {
   return size;
 }
 
+/// The sizes of all but the last come first. Each is told as its excess over the mean, which mostly takes one
+/// byte.
+void write_segments(Writer& out, const std::vector<Bytes>& segments) {
+  std::int64_t total = 0;
+  for (const Bytes& segment : segments) total += std::ssize(segment);
+  for (std::size_t at = 0; at + 1 < segments.size(); ++at)
+    out.signed_varint(std::ssize(segments[at]) - total / std::ssize(segments));
+  for (const Bytes& segment : segments) out.raw(segment);
+}
+
 /// A coded page, cut into its segments. A thread can have only one at a time.
 class PageParts {
  public:
@@ -51,8 +61,7 @@ class PageParts {
       throw FormatError("a page was coded with another model");
     read_order();
     rows_in_each_ = rows_in_segment(order.size(), model.segment_rows);
-    for (std::size_t done = 0; done < order.size(); done += rows_in_each_)
-      bytes_[segments++] = done + rows_in_each_ < order.size() ? in_.sized() : in_.rest();
+    if (!order.empty()) read_segments((order.size() + rows_in_each_ - 1) / rows_in_each_);
   }
 
   [[nodiscard]] Reader& plain_rows() { return in_; }
@@ -82,6 +91,16 @@ class PageParts {
     in_ = Reader(rest.last(bits.bits_left() / 8));
   }
 
+  void read_segments(std::size_t count) {
+    std::array<std::uint64_t, kSlotsPerPage> excesses;
+    for (std::size_t at = 0; at + 1 < count; ++at) excesses[at] = in_.signed_varint();
+    const ByteView all = in_.rest();
+    Reader in(all);
+    for (; segments + 1 < count; ++segments)
+      bytes_[segments] = in.raw(all.size() / count + excesses[segments]);
+    bytes_[segments++] = in.rest();
+  }
+
   static thread_local inline std::array<ByteView, kSlotsPerPage> bytes_;
   Reader in_;
   std::size_t rows_in_each_ = 0;
@@ -104,12 +123,13 @@ Bytes encode_modelled(const PageModel& model, const ColumnRefs& columns, const C
     out.raw(spelled.bytes());
   }
   const std::size_t rows_in_each = rows_in_segment(order.size(), model.segment_rows);
+  std::vector<Bytes> segments;
   for (std::size_t index = 0; index * rows_in_each < order.size(); ++index) {
-    const Bytes segment =
-        write_segment(model, columns, segment_of(order, rows_in_each, index), bits_by_column);
-    if ((index + 1) * rows_in_each < order.size()) out.varint(segment.size());
-    out.raw(segment);
+    SymbolWriter symbols;
+    write_segment(symbols, model, columns, segment_of(order, rows_in_each, index), bits_by_column);
+    segments.push_back(symbols.finish());
   }
+  write_segments(out, segments);
   return page;
 }
 

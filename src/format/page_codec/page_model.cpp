@@ -5,7 +5,27 @@
 namespace kestrel::page_codec {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kFormatVersion = 3;
+
+std::span<const ContextTree> trees_of(const NumberModel& model) { return {&model.tree, 1}; }
+std::span<const ContextTree> trees_of(const TextModel& model) { return model.trees; }
+
+void note_asked_traits(PageModel& model) {
+  const SheetShape layout = model.layout();
+  std::vector<bool> asked(layout.traits_per_row());
+  for (const ColumnModel& column : model.columns) {
+    for (const ContextTree& tree : std::visit([](const auto& held) { return trees_of(held); }, column)) {
+      for (const ContextTree::Node& node : tree.nodes())
+        asked[(node.trait + kRowsBack * layout.traits_per_row()) % layout.traits_per_row()] = true;
+    }
+  }
+  for (ColumnModel& column : model.columns) {
+    auto* numbers = std::get_if<NumberModel>(&column);
+    if (numbers == nullptr) continue;
+    numbers->level_asked = asked[layout.trait(numbers->column, kLevel)];
+    numbers->change_asked = asked[layout.trait(numbers->column, kChange)];
+  }
+}
 
 }  // namespace
 
@@ -27,7 +47,7 @@ Bytes write_page_model(const PageModel& model) {
   Bytes bytes;
   Writer out(bytes);
   out.varint(kFormatVersion);
-  out.varint(model.segment_rows - 1);
+  out.fixed(static_cast<std::uint8_t>(model.segment_rows - 1));
   write_list(out, model.columns, [&](const ColumnModel& column) {
     std::visit([&](const auto& held) { out.varint(held.column); }, column);
     std::visit([&](const auto& held) { write_model(out, held); }, column);
@@ -45,9 +65,9 @@ Bytes write_page_model(const PageModel& model) {
 
 PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes) {
   Reader in(bytes);
-  if (in.varint() != kFormatVersion) throw FormatError("the page model has an unknown format version");
+  if (in.varint() != kFormatVersion) throw NewerFormat("the page model is in an unknown coding");
   PageModel model = plain_model(fields);
-  model.segment_rows = in.bounded(kSlotsPerPage - 1) + 1;
+  model.segment_rows = in.fixed<std::uint8_t>() + std::size_t{1};
   KnownCells known(model.textual);
   model.columns = read_list(in, fields.size(), [&]() -> ColumnModel {
     if (model.textual[known.read_next_column(in)]) return read_text_model(in, known);
@@ -62,6 +82,7 @@ PageModel read_page_model(const std::vector<Field>& fields, ByteView bytes) {
   if (!in.done() || (!model.columns.empty() && model.columns.size() != fields.size())) {
     throw FormatError("the page model does not match its fields");
   }
+  note_asked_traits(model);
   return model;
 }
 

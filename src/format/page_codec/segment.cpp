@@ -64,10 +64,9 @@ RowSlots segment_of(RowSlots page, std::size_t rows_in_each, std::size_t index) 
   return rest.first(std::min(rest.size(), rows_in_each));
 }
 
-Bytes write_segment(const PageModel& model, const ColumnRefs& columns, RowSlots slots,
-                    std::span<double> bits_by_column) {
+void write_segment(SymbolWriter& symbols, const PageModel& model, const ColumnRefs& columns, RowSlots slots,
+                   std::span<double> bits_by_column) {
   Sheet& sheet = open_sheet(model, slots);
-  SymbolWriter symbols;
   symbols.reserve(3 * columns.size() * slots.size());
   auto& coders = make_coders<TextEncoder>(model, sheet);
   for (int begin = 0; begin < sheet.rows(); begin += kRowsAtOnce) {
@@ -79,7 +78,6 @@ Bytes write_segment(const PageModel& model, const ColumnRefs& columns, RowSlots 
       if (!bits_by_column.empty()) bits_by_column[column] += symbols.bit_count();
     }
   }
-  return symbols.finish();
 }
 
 void read_segment(const PageModel& model, ByteView bytes, RowSlots slots, std::size_t first,

@@ -15,8 +15,8 @@ std::size_t rows_in_segment(std::size_t rows, std::size_t segment_rows);
 RowSlots segment_of(RowSlots page, std::size_t rows_in_each, std::size_t index);
 
 /// Adds to `bits_by_column`, if it is given, what each column took.
-Bytes write_segment(const PageModel& model, const ColumnRefs& columns, RowSlots slots,
-                    std::span<double> bits_by_column = {});
+void write_segment(SymbolWriter& symbols, const PageModel& model, const ColumnRefs& columns, RowSlots slots,
+                   std::span<double> bits_by_column = {});
 
 // These throw FormatError.
 

@@ -22,6 +22,7 @@ class SymbolWriter {
     for (Examples& examples : examples_) {
       if (examples.tree == &tree) examples.add(traits, spell);
     }
+    ++symbol_count_;
     const ContextTree::Leaf& leaf = tree.find(traits);
     const Spelling spelling = spell(leaf.choice);
     if (!add(leaf.table, spelling.symbol) && !add(tree.fallback, spelling.symbol)) {
@@ -49,6 +50,8 @@ class SymbolWriter {
 
   /// All that has been written, give or take the byte that finish() adds.
   [[nodiscard]] double bit_count();
+  /// A decoder's time goes mostly with this.
+  [[nodiscard]] std::size_t symbol_count() const { return symbol_count_; }
 
  private:
   /// A share of the range from 0 to 2 ^ `precision`.
@@ -66,6 +69,7 @@ class SymbolWriter {
 
   std::span<Examples> examples_;
   std::vector<Step> steps_;
+  std::size_t symbol_count_ = 0;
   std::size_t counted_steps_ = 0;
   double counted_bits_ = 0;
 };

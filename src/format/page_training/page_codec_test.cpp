@@ -274,6 +274,37 @@ TEST(PageCodec, TrainingIsDeterministicAndSurvivesSerializing) {
   EXPECT_EQ(page_codec::PageCodec::parse(SampleTable::fields(), model).serialize(), model);
 }
 
+TEST(PageCodec, AModelInAnUnknownCodingAsksForAnUpgrade) {
+  Bytes model = trained().serialize();
+  ++model.front();
+  EXPECT_THROW(page_codec::PageCodec::parse(SampleTable::fields(), model), NewerFormat);
+}
+
+TEST(ContextTree, FindsTheLeafThatAWalkReaches) {
+  using page_codec::ContextTree;
+  SampleTable table(18);
+  for (std::size_t leaves = 1; leaves <= ContextTree::kMaxLeaves; ++leaves) {
+    std::vector<ContextTree::Node> nodes(1);
+    while (nodes.size() < 2 * leaves - 1) {
+      ContextTree::Node& node = nodes[table.below(std::ssize(nodes))];
+      if (!node.is_leaf) continue;
+      node = {static_cast<page_codec::TraitOffset>(table.below(leaves)),
+              static_cast<std::uint8_t>(table.below(256)), false, static_cast<std::uint16_t>(nodes.size())};
+      nodes.resize(nodes.size() + 2);
+    }
+    for (std::uint16_t leaf = 0; ContextTree::Node & node : nodes)
+      node.next = node.is_leaf ? leaf++ : node.next;
+    const ContextTree tree(nodes, std::vector<ContextTree::Leaf>(leaves));
+    for (int round = 0; round < 500; ++round) {
+      const std::string letters = table.letters(leaves, 0, 256);
+      const ByteView traits = as_bytes(letters);
+      ContextTree::Node node = nodes.front();
+      while (!node.is_leaf) node = nodes[node.next + (traits[node.trait] > node.threshold ? 1 : 0)];
+      ASSERT_EQ(&tree.find(traits.data()), &tree.leaves[node.next]);
+    }
+  }
+}
+
 TEST(PageCodec, ModelsKeepWithinTheirLimit) {
   const Page page = SampleTable(8).next_page(160);
   for (const std::size_t limit : {10, 1200, 3000}) {

@@ -1,5 +1,6 @@
 #include "format/page_training/page_trainer.h"
 
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -24,11 +25,16 @@ constexpr std::size_t kMaxRelatives = 14;
 constexpr std::size_t kLeastColumnBytes = 16;
 constexpr double kNumberAppetite = 2;
 
-// Work is counted in well-predicted numbers, which take about 15 ns each. A text counts as three.
-constexpr double kWorkPerByte = 3;
-constexpr double kMostByteWork = 20;  ///< For each row. Longer rows are mostly noise, which is only copied.
-constexpr double kSegmentWork = 420;
-constexpr std::size_t kShortestSegment = 20;
+/// A model is learned from segments of about this many rows, and then serves for any length.
+constexpr std::size_t kTrainedSegmentRows = 64;
+constexpr std::size_t kShortestSegment = 8;
+constexpr double kLeastRestartBytes = 2.5;  ///< A size, and what the entropy coder wastes.
+constexpr std::size_t kWeighedPages = 60;
+
+// The bytes that every record may grow by to spare the reader of one row a symbol, which takes about 25 ns.
+constexpr double kInstantBytesPerSymbol = 0.0014;
+constexpr double kRelaxedBytesPerSymbol = 0.00016;
+constexpr double kLargeRowBytes = 24;  ///< A larger row may grow in proportion.
 
 struct OfferedPage {
   ColumnRefs columns;
@@ -40,7 +46,7 @@ struct Sample {
   std::size_t few = 0;
 };
 
-Sample scattered(const std::vector<OfferedPage>& offered, std::size_t segment_rows) {
+Sample scattered(const std::vector<OfferedPage>& offered) {
   // Steps of the golden ratio spread evenly, however few are taken.
   std::size_t step = offered.size() * 618 / 1000;
   while (std::gcd(step, offered.size()) > 1) ++step;
@@ -52,11 +58,11 @@ Sample scattered(const std::vector<OfferedPage>& offered, std::size_t segment_ro
            rows * share < std::min(kMaxRows, kMaxCells / offered.front().columns.size()) &&
            text_bytes * share < kMaxTextBytes;
   };
-  for (std::size_t count = 0; count < offered.size() * (kSlotsPerPage / segment_rows + 1) && within(1);
+  for (std::size_t count = 0; count < offered.size() * (kSlotsPerPage / kTrainedSegmentRows + 1) && within(1);
        ++count) {
     const auto& [columns, order] = offered[count * step % offered.size()];
     const page_codec::RowSlots slots = page_codec::segment_of(
-        order, page_codec::rows_in_segment(order.size(), segment_rows), count / offered.size());
+        order, page_codec::rows_in_segment(order.size(), kTrainedSegmentRows), count / offered.size());
     if (slots.empty()) continue;
     SamplePage page{columns};
     page.sheet.reset({static_cast<int>(columns.size())}, slots);
@@ -134,47 +140,63 @@ page_codec::PageModel train_within(const std::vector<Field>& fields, Sample& sam
   return model;
 }
 
-page_codec::PageModel train_segmented(const std::vector<Field>& fields,
-                                      const std::vector<OfferedPage>& offered, DecodeBudget budget,
-                                      std::size_t max_bytes, std::size_t segment_rows) {
-  Sample sample = scattered(offered, segment_rows);
+/// What some pages take when they are cut into segments of one length.
+struct Weight {
+  double rows = 0;
+  double segments = 0;
+  double bytes = 0;
+  double symbols = 0;
+};
+
+Weight weigh(const page_codec::PageModel& model, const std::vector<OfferedPage>& offered,
+             std::size_t segment_rows) {
+  Weight weight;
+  for (std::size_t at = 0; at < offered.size(); at += offered.size() / kWeighedPages + 1) {
+    const auto& [columns, order] = offered[at];
+    const std::size_t rows_in_each = page_codec::rows_in_segment(order.size(), segment_rows);
+    for (std::size_t index = 0; index * rows_in_each < order.size(); ++index) {
+      page_codec::SymbolWriter out;
+      page_codec::write_segment(out, model, columns, page_codec::segment_of(order, rows_in_each, index));
+      weight.bytes += static_cast<double>(out.finish().size() + 1);
+      weight.symbols += static_cast<double>(out.symbol_count());
+      ++weight.segments;
+    }
+    weight.rows += static_cast<double>(order.size());
+  }
+  return weight;
+}
+
+/// A reader decodes half a segment to reach a row, and each segment takes some bytes to start afresh. This
+/// length makes the sum of the two costs least.
+std::size_t best_segment_rows(const page_codec::PageModel& model, const std::vector<OfferedPage>& offered,
+                              DecodeBudget budget) {
+  const Weight whole = weigh(model, offered, kSlotsPerPage);
+  const Weight cut = weigh(model, offered, kTrainedSegmentRows / 2);
+  if (cut.segments == whole.segments) return kTrainedSegmentRows;
+  const double restart_bytes =
+      std::max(kLeastRestartBytes, (cut.bytes - whole.bytes) / (cut.segments - whole.segments));
+  const double bytes_per_symbol =
+      (budget == DecodeBudget::kInstant ? kInstantBytesPerSymbol : kRelaxedBytesPerSymbol) *
+      std::max(1.0, whole.bytes / whole.rows / kLargeRowBytes);
+  const double rows = std::sqrt(2 * restart_bytes * whole.rows / (bytes_per_symbol * whole.symbols));
+  return std::clamp(static_cast<std::size_t>(rows), kShortestSegment, kSlotsPerPage);
+}
+
+page_codec::PageModel train_page_model(const std::vector<Field>& fields,
+                                       const std::vector<OfferedPage>& offered, DecodeBudget budget,
+                                       std::size_t max_bytes) {
+  Sample sample = scattered(offered);
   std::size_t aim = std::min<std::size_t>(max_bytes, 1 << 20) * 19 / 20;
   for (int attempt = 0; attempt < 4 && !sample.pages.empty() && aim >= kLeastColumnBytes * fields.size();
        ++attempt) {
     page_codec::PageModel model = train_within(fields, sample, budget, aim);
-    model.segment_rows = segment_rows;
-    if (page_codec::write_page_model(model).size() <= max_bytes) return model;
+    if (page_codec::write_page_model(model).size() <= max_bytes) {
+      model.segment_rows = best_segment_rows(model, offered, budget);
+      return model;
+    }
     aim = attempt == 0 ? aim * 3 / 4 : aim / 3;
   }
   return page_codec::plain_model(fields);
-}
-
-/// The longest segments in which a row can still be had at once. Time goes mostly with the cells and the
-/// bits.
-std::size_t instant_segment_rows(const page_codec::PageModel& model, const std::vector<OfferedPage>& sample) {
-  const std::size_t cells = model.textual.size() + 2 * std::ranges::count(model.textual, true);
-  double work = 1;
-  double slots = 0;
-  for (std::size_t at = 0; at < sample.size(); at += sample.size() / 50 + 1) {
-    const std::size_t size = sample[at].order.size();
-    const auto bytes =
-        static_cast<double>(page_codec::write_segment(model, sample[at].columns, sample[at].order).size());
-    work += static_cast<double>(size * cells) +
-            std::min(kWorkPerByte * bytes, kMostByteWork * static_cast<double>(size));
-    slots += static_cast<double>(size);
-  }
-  return std::clamp(static_cast<std::size_t>(kSegmentWork * slots / work), kShortestSegment, kSlotsPerPage);
-}
-
-page_codec::PageModel train_page_model(const std::vector<Field>& fields,
-                                       const std::vector<OfferedPage>& sample, DecodeBudget budget,
-                                       std::size_t max_bytes) {
-  if (fields.empty()) return {};
-  page_codec::PageModel model = train_segmented(fields, sample, budget, max_bytes, kSlotsPerPage);
-  if (budget == DecodeBudget::kRelaxed || model.columns.empty()) return model;
-  const std::size_t segment_rows = instant_segment_rows(model, sample);
-  return segment_rows == kSlotsPerPage ? model
-                                       : train_segmented(fields, sample, budget, max_bytes, segment_rows);
 }
 
 }  // namespace

@@ -3,9 +3,10 @@
 namespace kestrel::page_training {
 namespace {
 
-// Each step down a tree costs a decoder about 3 ns, and each leaf about 300 bytes of cache.
+// Each trait that a tree asks about costs a decoder about 1 ns, and each leaf about 300 bytes of cache.
 constexpr TreeLimits kInstantLimits = {.leaves = 48, .depth = 8, .least_gain = 0.02};
-constexpr TreeLimits kRelaxedLimits = {.leaves = 96, .depth = 12, .least_gain = 0.01};
+constexpr TreeLimits kRelaxedLimits = {
+    .leaves = page_codec::ContextTree::kMaxLeaves, .depth = 12, .least_gain = 0.01};
 constexpr TreeLimits kTrialLimits = {.leaves = 6, .depth = 4, .least_gain = 0.02};
 
 std::vector<page_codec::Examples> gather(const Learner& learner, std::span<SamplePage> pages) {

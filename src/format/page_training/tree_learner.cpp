@@ -20,6 +20,7 @@ constexpr std::size_t kWrittenBitsPerEntry = 9;
 constexpr std::size_t kBytesPerLeaf = 10;
 constexpr std::size_t kSearchedExamples = 2000;  ///< A split is sought among this many, and judged on all.
 
+using Nodes = std::vector<page_codec::ContextTree::Node>;
 using Members = std::vector<std::uint32_t>;
 
 double weighted_log(double count) { return count == 0 ? 0 : count * std::log2(count); }
@@ -186,20 +187,23 @@ void set_tables(page_codec::ContextTree& tree, const std::vector<page_codec::Sym
   if (tree.leaves.size() > 1) tree.fallback = page_codec::SymbolTable(spread, kFallbackEscapeBits);
 }
 
-void make_leaves(const std::vector<Bud>& buds, page_codec::ContextTree& tree) {
+page_codec::ContextTree make_tree(Nodes nodes, const std::vector<Bud>& buds) {
+  std::vector<page_codec::ContextTree::Leaf> leaves;
   std::vector<page_codec::SymbolCounts> counts_by_leaf;
   for (const Bud& bud : buds) {
-    tree.nodes[bud.node].next = static_cast<std::uint32_t>(tree.leaves.size());
-    tree.leaves.push_back({.choice = bud.whole.choice});
+    nodes[bud.node].next = static_cast<std::uint16_t>(leaves.size());
+    leaves.push_back({.choice = bud.whole.choice});
     counts_by_leaf.push_back(bud.whole.counts);
   }
+  page_codec::ContextTree tree(std::move(nodes), std::move(leaves));
   set_tables(tree, counts_by_leaf);
+  return tree;
 }
 
 }  // namespace
 
 void learn_tree(const page_codec::Examples& examples, const TreeLimits& limits) {
-  page_codec::ContextTree tree{.leaves = {}};
+  Nodes nodes(1);
   Members all(examples.size());
   std::iota(all.begin(), all.end(), 0);
   std::vector<Bud> buds = {{.whole = fit(examples, all)}};
@@ -210,27 +214,26 @@ void learn_tree(const page_codec::Examples& examples, const TreeLimits& limits) 
     if (best->gain <= 0 || bytes > limits.bytes) break;
     const Bud parent = std::move(*best);
     buds.erase(best);
-    tree.nodes[parent.node] = {examples.offsets[parent.question.trait], parent.question.threshold, false,
-                               static_cast<std::uint32_t>(tree.nodes.size())};
+    nodes[parent.node] = {examples.offsets[parent.question.trait], parent.question.threshold, false,
+                          static_cast<std::uint16_t>(nodes.size())};
     for (const std::size_t side : {0, 1}) {
-      buds.push_back(
-          {static_cast<std::uint32_t>(tree.nodes.size()), parent.depth + 1, parent.side_fits[side]});
-      tree.nodes.emplace_back();
+      buds.push_back({static_cast<std::uint32_t>(nodes.size()), parent.depth + 1, parent.side_fits[side]});
+      nodes.emplace_back();
       plan_split(examples, limits, parent.sides[side], buds.back());
     }
   }
-  make_leaves(buds, tree);
-  *examples.tree = std::move(tree);
+  *examples.tree = make_tree(std::move(nodes), buds);
 }
 
 void recount_tree(const page_codec::Examples& examples) {
   page_codec::ContextTree& tree = *examples.tree;
   // The examples' traits are packed, so a copy of the tree is pointed at their places.
-  page_codec::ContextTree packed = tree;
-  for (page_codec::ContextTree::Node& node : packed.nodes) {
+  Nodes nodes = tree.nodes();
+  for (page_codec::ContextTree::Node& node : nodes) {
     node.trait = static_cast<page_codec::TraitOffset>(std::ranges::find(examples.offsets, node.trait) -
                                                       examples.offsets.begin());
   }
+  const page_codec::ContextTree packed(std::move(nodes), tree.leaves);
   std::vector<page_codec::SymbolCounts> counts_by_leaf(tree.leaves.size());
   for (std::size_t example = 0; example < examples.size(); ++example) {
     const page_codec::ContextTree::Leaf& leaf =
