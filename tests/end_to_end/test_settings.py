@@ -1,0 +1,59 @@
+"""The manual names every setting, and a feed answers at the ends of their ranges."""
+
+import json
+import re
+
+import pytest
+
+from harness import ROOT, kestrel
+from server_rig import edit_settings
+
+EXTREMES = {
+    "least": """design_loss = 0
+        history_share = 0
+        hot_records = 0
+        hot_period_s = 1
+        hot_share = 0.001
+        repair_window_s = 1
+        repair_share = 0.01
+        first_repair_speed = 0.1
+        other_repair_speed = 0.1
+        first_read_weight = 0.1
+        warm_up_s = 0
+        terminal_cache_bytes = 256_000
+        rate_bits_per_s = 64_000""",
+    "most": """design_loss = 0.3
+        history_share = 0.5
+        hot_records = 1_000_000
+        hot_period_s = 600
+        hot_share = 0.25
+        repair_window_s = 60
+        repair_share = 0.5
+        first_repair_speed = 20
+        other_repair_speed = 20
+        first_read_weight = 1000
+        warm_up_s = 3600
+        max_packet_bytes = 9000
+        rate_bits_per_s = 2_000_000""",
+}
+
+
+@pytest.mark.parametrize("line", [r"^format = .*", r"^\[\[servers\]\]", r"^\[air\]", r"^\[\[publishers\]\]"])
+def test_the_manual_names_every_setting(make_feed, line):
+    (server,) = make_feed("--publisher", "desk", start=False).servers
+    edit_settings(server, line, r"\g<0>\nunheard_of = 1")
+    refusal = kestrel("serve", server.config, check=False).stderr
+    names = refusal.strip().partition("The settings here are: ")[2].split(", ")
+    manual = (ROOT / "docs" / "configuration.md").read_text()
+    assert len(names) > 4, refusal
+    assert [name for name in names if not re.search(rf"`\[*{name}\b", manual)] == []
+
+
+@pytest.mark.parametrize("extreme", EXTREMES)
+def test_a_feed_answers_at_the_ends_of_the_ranges(make_feed, tmp_path, extreme):
+    server = '[[servers]]\nname = "s1"\nhost = "127.0.0.1"\nport = 9400\n'
+    (tmp_path / "feed.toml").write_text(f'{server}[air]\ngroup = "239.255.77.9:7651"\n{EXTREMES[extreme]}\n')
+    feed = make_feed("--config", tmp_path / "feed.toml")
+    feed.redis().hset("K0007", "name", "Renamed")
+    answer = json.loads(kestrel("read", "K0007", "K0900", "--json", "--config", feed.terminal_config).stdout)
+    assert [record["values"]["name"] for record in answer["records"]] == ["Renamed", "Company 900"]
