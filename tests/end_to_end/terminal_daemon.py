@@ -6,7 +6,8 @@ import json
 import socket
 import subprocess
 
-from harness import DEADLINE_S, KESTREL, wait_until
+from harness import DEADLINE_S, wait_until
+from rig import programs
 
 
 class Daemon:
@@ -24,7 +25,7 @@ class Daemon:
         ]
 
     def __enter__(self):
-        self.process = subprocess.Popen([KESTREL, "terminal", *self.options])
+        self.process = subprocess.Popen([programs.KESTREL, "terminal", *self.options])
         wait_until(self._answers, "the terminal's HTTP")
         return self
 

@@ -1,13 +1,18 @@
 """What each release stored opens whole in this one. save_release.py makes the samples."""
 
 import json
+import re
 import shutil
+import tomllib
 
 import pytest
+import redis
 
-from harness import ROOT, Feed, kestrel
+from harness import ROOT, Feed, kestrel, wait_until
+from rig.programs import run
 from server_rig import send_batch
 from terminal_daemon import Daemon
+from test_private_log import PEER_CALLS, SUPERVISOR, certificate_of
 
 RELEASES = sorted((ROOT / "tests" / "releases").iterdir())
 
@@ -44,9 +49,26 @@ def test_a_backup_restores(stored):
     assert client.hget("K0003", "bid") == "3.00"
 
 
-def test_a_saved_cache_is_taken_as_suspect_and_then_answers_rightly(stored):
+def saved_state_warnings(daemon):
+    return [warning for warning in daemon.call("/v1/status")[1]["warnings"] if "saved" in warning]
+
+
+def test_a_saved_floor_opens_and_is_kept(stored):
+    state = stored.folder.parent / "state"
+    (floor,) = state.glob("*.floor")
+    saved = floor.read_bytes()
+    with Daemon(stored, state) as daemon:
+        assert saved_state_warnings(daemon) == []
+    assert floor.read_bytes() == saved
+    floor.write_bytes(saved[:-1])
+    with Daemon(stored, state) as daemon:
+        assert "without the saved floor" in saved_state_warnings(daemon)[0]
+
+
+def test_a_saved_cache_is_never_taken_as_current_and_answers_are_right(stored):
     with Daemon(stored, stored.folder.parent / "state") as daemon:
-        assert daemon.call("/v1/status")[1]["readings"]["pages_suspect"] > 0
+        readings = daemon.call("/v1/status")[1]["readings"]
+        assert readings["pages_held"] == 0 and readings["contradictions"] == 0
         stored.start()
         request = {"keys": ["K0002", "K0003", "K0900"], "fields": ["bid"], "timeout_ms": 100_000}
         status, answer = daemon.call("/v1/read", request)
@@ -74,6 +96,49 @@ def test_three_servers_and_a_terminal_upgrade_by_a_full_stop(release, tmp_path):
     finally:
         feed.kill()
         shutil.rmtree(place)
+
+
+@pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)
+def test_every_setting_of_a_release_is_taken(release, make_feed, tmp_path):
+    settings = tomllib.loads((release / "feed.toml").read_text())
+    feed = make_feed("--config", release / "feed.toml")
+    (server,), (desk,) = feed.servers, settings["publishers"]
+    client = server.redis(username=desk["name"], password=desk["credential"])
+    client.hset("K0001", "bid", "7.25")
+    for key, field in (("K0001", "ask"), ("NEW", "bid")):
+        with pytest.raises(redis.ResponseError):
+            client.hset(key, field, "1.00")
+    wait_until(lambda: server.status()["silent_publishers"] == ["desk"], "the silence deadline")
+    assert "7.25" in kestrel("read", "K0001", "--config", feed.terminal_config).stdout
+    assert server.status()["air"]["rate_bits_per_s"] == settings["air"]["rate_bits_per_s"]
+
+
+def grpc_status(server, offset, method):
+    """Makes a call with an empty message, as another of the feed's servers."""
+    call = ["--http2", "--insecure", "--noproxy", "*", "--cert", certificate_of(server), "--dump-header", "-"]
+    call += ["-H", "content-type: application/grpc", "-H", "te: trailers", "--data-binary", "@-"]
+    reply = run("curl", "-s", *call, f"https://{server.host}:{server.port + offset}/{method}", input="\0" * 5)
+    return int(re.findall(r"grpc-status: (\d+)", reply.stdout)[0])
+
+
+def test_the_calls_of_the_first_releases_servers_are_refused(feed):
+    unimplemented = 12
+    for offset, method in (
+        (PEER_CALLS, "kestrel.peer.v{}.Peer/Ask"),
+        (SUPERVISOR, "kestrel.supervision.v{}.Supervision/Ask"),
+    ):
+        assert grpc_status(feed.servers[0], offset, method.format(1)) == unimplemented
+        assert grpc_status(feed.servers[0], offset, method.format(2)) != unimplemented
+
+
+def test_status_names_a_server_that_does_not_know_this_releases_calls(feed):
+    (server,) = feed.servers
+    # The supervisor's port stands in for such a server.
+    ports = f"peer_port = {server.port + SUPERVISOR}\nsupervisor_port = {server.port + PEER_CALLS}\n"
+    swapped = server.bundle / "swapped.toml"
+    swapped.write_text(server.config.read_text().replace("[[servers]]\n", f"[[servers]]\n{ports}"))
+    done = kestrel("status", swapped, check=False)
+    assert done.returncode == 1 and "s1 runs a release that cannot work with this one" in done.stdout
 
 
 @pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)

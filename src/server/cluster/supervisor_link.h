@@ -10,7 +10,7 @@
 
 namespace kestrel::cluster {
 
-namespace supervision = kestrel::supervision::v1;
+namespace supervision = kestrel::supervision::v2;
 namespace etcd = etcdserverpb;
 
 /// Each call gives nothing, or false, if it is refused or has no answer in time.

@@ -10,8 +10,8 @@
 namespace kestrel::peers {
 namespace {
 
-using peer::v1::Envelope;
-using peer::v1::Peer;
+using peer::v2::Envelope;
+using peer::v2::Peer;
 
 constexpr int kMostEnvelopeBytes = 256 << 20;
 constexpr std::size_t kPieceBytes = std::size_t{1} << 20U;
@@ -47,6 +47,10 @@ class PeerClient::Connection {
     if (status.ok()) return;
     if (status.error_code() == grpc::FAILED_PRECONDITION)
       throw PeerError(name_ + ": " + status.error_message());
+    if (status.error_code() == grpc::UNIMPLEMENTED) {
+      throw PeerError(name_ +
+                      " runs a release that cannot work with this one: stop every server, then start them");
+    }
     if (const Instant now = os::local_now(); now - reconnected_ > kReconnectInterval) {
       etcd_log::reconnect_now(*channel_);
       reconnected_ = now;
