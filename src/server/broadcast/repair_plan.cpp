@@ -1,6 +1,7 @@
 #include "server/broadcast/repair_plan.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/record/limits.h"
 
@@ -48,6 +49,9 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
     const double useful = std::clamp(rate / std::max(load.reports[section], 1.0), 0.25, 1.0);
     plans[section] = {settings.repair_window, static_cast<std::size_t>((memory[section] + spare) * useful),
                       rate};
+    if (settings.repair == AirSettings::Repair::kCode) continue;
+    plans[section].loops = std::max(std::lround(speeds[section]), 1L);
+    if (settings.repair == AirSettings::Repair::kPacedLoops) plans[section].bytes_per_second = 0;
   }
   return plans;
 }
