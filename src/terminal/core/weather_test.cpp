@@ -6,15 +6,12 @@
 namespace kestrel::terminal_testing {
 namespace {
 
-class Loops : public testing::TestWithParam<broadcast::AirSettings::Repair> {};
-INSTANTIATE_TEST_SUITE_P(Weather, Loops,
-                         testing::Values(broadcast::AirSettings::Repair::kFreeLoops,
-                                         broadcast::AirSettings::Repair::kPacedLoops));
-
-TEST_P(Loops, MendAGapWithoutReloading) {
+// Disks that turn freely promise less: a report may leave one before it has come round again.
+TEST(PacedLoops, MendAGapWithoutReloading) {
   Rig rig(loaded_store(kRecords));
-  rig.broadcaster.change_settings(
-      {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = 4'000'000, .repair = GetParam()});
+  rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000,
+                                   .terminal_cache_bytes = 4'000'000,
+                                   .repair = broadcast::AirSettings::Repair::kPacedLoops});
   tick_prices(rig);
   rig.run(15s);
   rig.black_out(1s);
