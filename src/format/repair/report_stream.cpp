@@ -108,6 +108,7 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   const bool hopeful = now - noticed <= kLateness || (repairable() && waited <= patience.for_repair) ||
                        (patience.replay_pending && waited <= kLongestWaitForReplay);
   if (hopeful && !patience.out_of_memory) return false;
+  if (patience.out_of_memory) decoder_->forget_equations();
   cursor_ = resumes;
   damaged_ = false;
   return true;

@@ -54,6 +54,11 @@ void BlockReceiver::shed(std::size_t bytes, Instant now) {
   collector_.shed(bytes - std::min(bytes, joined_.capacity()), now);
 }
 
+void BlockReceiver::shrink(std::size_t bytes, Instant now) {
+  joined_ = Bytes();
+  collector_.shrink(bytes, now);
+}
+
 std::size_t BlockReceiver::memory_bytes() const { return collector_.memory_bytes() + joined_.capacity(); }
 
 ShardFlags BlockReceiver::join(const OpenBlock& shards) {

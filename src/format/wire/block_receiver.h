@@ -53,6 +53,8 @@ class BlockReceiver {
   void expire(Instant now);
   /// Gives up the remains of a fade sooner, until the receiver takes at most `bytes`.
   void shed(std::size_t bytes, Instant now);
+  /// Gives up whatever else it must to the same end, apart from one block in each channel.
+  void shrink(std::size_t bytes, Instant now);
 
   [[nodiscard]] std::uint32_t key_serial() const { return key_serial_; }
   [[nodiscard]] std::size_t memory_bytes() const;

@@ -90,6 +90,23 @@ void ShardCollector::shed(std::size_t bytes, Instant now) {
   });
 }
 
+void ShardCollector::shrink(std::size_t bytes, Instant now) {
+  spares_.clear();
+  give_up_if([&](const OpenBlock& block) { return has_stalled(block, now) && memory_bytes() > bytes; });
+  for (const Channel channel : {Channel::kBulk, Channel::kReport}) {
+    const auto channel_is = [](const OpenBlock& block) { return channel_of(block.id); };
+    // The newest go first, and the rest of their packets are ignored, so that some blocks do complete.
+    while (memory_bytes() > bytes && std::ranges::count(open_, channel, channel_is) > 1) {
+      const auto newest = std::ranges::find(open_.rbegin(), open_.rend(), channel, channel_is);
+      settle(close(std::prev(newest.base())).id, now);
+      ++blocks_lost_;
+    }
+  }
+  if (open_.size() * 4 < open_.capacity()) open_.shrink_to_fit();
+  while (memory_bytes() > bytes && !settled_.empty() && now - settled_in_order_.front().first > kPatience)
+    forget_oldest_settled();
+}
+
 std::size_t ShardCollector::memory_bytes() const {
   constexpr std::size_t kBytesPerSettled = 56;
   std::size_t bytes = held_bytes_ + settled_.size() * kBytesPerSettled;

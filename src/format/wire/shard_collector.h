@@ -50,6 +50,8 @@ class ShardCollector {
   /// Gives up bulk blocks that have stalled, until those left take at most `bytes`. Only a slower line could
   /// still complete them.
   void shed(std::size_t bytes, Instant now);
+  /// The last resort: gives up blocks that are still arriving too, all but one in each channel.
+  void shrink(std::size_t bytes, Instant now);
 
   /// Blocks of which some packets came, but too few.
   [[nodiscard]] std::uint64_t blocks_lost() const { return blocks_lost_; }

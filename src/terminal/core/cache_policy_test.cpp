@@ -121,5 +121,14 @@ TEST_F(SlicedPages, AreSavedWithTheirChangesAndRevalidated) {
   EXPECT_GT(rig.status().pages_revalidated, 50U);
 }
 
+TEST(CachePolicy, ACacheSmallerThanTheBlocksInFlightKeepsItsBoundAndAnswers) {
+  Rig rig(noisy_store(kRecords, 1000), 64'000'000, 40'000'000);
+  rig.settings.cache_bytes = 900'000;
+  rig.power_on();
+  tick_prices(rig);
+  run_within_cache(rig, 6s);
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(5, kRecords)}, 20 * rig.status().cycle)) << rig.pending.reason;
+}
+
 }  // namespace
 }  // namespace kestrel::terminal_testing

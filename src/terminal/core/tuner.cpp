@@ -194,20 +194,34 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
           patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
         apply_reports(now);
     }
+    if (gap(now) != Gap::kNone) skip_until_it_fits(now, reads);
   });
 }
 
 void Tuner::fit(Instant now, const ReadLoad& reads) {
-  if (!cache_) return;
   const auto room = [&](std::size_t taken) {
     return settings_.cache_bytes - std::min(settings_.cache_bytes, taken);
   };
-  const std::size_t total = memory_bytes(reads);
   // Evicting a page that the schedule counts on costs a disk's turn, so the remains of blocks go first.
-  const std::size_t comfortable = total + settings_.cache_bytes / 64;
+  const std::size_t comfortable = memory_bytes(reads) + settings_.cache_bytes / 64;
   if (comfortable > settings_.cache_bytes) receiver_.shed(room(comfortable - receiver_.memory_bytes()), now);
-  cache_->fit(room(receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes),
-              reads.unwatched_keys, now);
+  if (cache_) {
+    cache_->fit(room(receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes),
+                reads.unwatched_keys, now);
+  }
+  if (const std::size_t total = memory_bytes(reads); total > settings_.cache_bytes)
+    receiver_.shrink(room(total - receiver_.memory_bytes()), now);
+}
+
+void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
+  fit(now, reads);
+  for (const Section section : kSections) {
+    while (memory_bytes(reads) > settings_.cache_bytes &&
+           reports_.stream(section).give_up({.out_of_memory = true}, now)) {
+      apply_reports(now);
+      fit(now, reads);
+    }
+  }
 }
 
 std::size_t Tuner::memory_bytes(const ReadLoad& reads) const {

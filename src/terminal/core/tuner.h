@@ -40,7 +40,8 @@ class Tuner {
   void receive(ByteView datagram, Instant arrival);
   /// Takes what can be had of blocks that stopped short, and gives up on reports that will not come.
   void advance(Instant now, const ReadLoad& reads);
-  /// Evicts until all fits the cache. Throws FormatError.
+  /// Gives things up until all fits the cache, but keeps the report and the two blocks that are arriving.
+  /// Throws FormatError.
   void fit(Instant now, const ReadLoad& reads);
   /// Starts a cache for saved pages to go into. The lineage must not be below lineage().
   LocalCache& resume(Lineage lineage, Schema schema);
@@ -84,6 +85,8 @@ class Tuner {
   void take_values(const wire::Frame& frame, Instant arrival);
   void apply_reports(Instant now);
   bool apply_next(Section section, Instant now);
+  /// Gives up on repair while evicting is not enough.
+  void skip_until_it_fits(Instant now, const ReadLoad& reads);
   /// Starts again if the action finds that signed data contradicts itself.
   void guarded(Instant now, const std::function<void()>& action);
 
