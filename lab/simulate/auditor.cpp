@@ -8,6 +8,8 @@ namespace kestrel::lab::simulate {
 namespace {
 
 constexpr Duration kLongestUnnoticedSilence = 1s;
+/// What a terminal with no pages takes besides what is arriving: models, tables and the ends of its buffers.
+constexpr std::size_t kFixedBytes = 200'000;
 
 void check_shape(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle) {
   const std::vector<Field>& fields = answer.schema->fields;
@@ -59,7 +61,19 @@ void Auditor::started(const core::Remembered& remembered) {
   gap_open_ = {};
 }
 
+void Auditor::count_repair(Version through) {
+  for (const Section section : kSections) {
+    if (tap_.evidence().missed_any(section, gap_after_, through)) {
+      ++tally_[section == kFirstSection ? "repairs of the first section" : "repairs of the other section"];
+      if (tap_.epoch() != gap_epoch_) ++tally_["repairs across a takeover"];
+    }
+  }
+}
+
 void Auditor::told(const core::CoreEvent& event) {
+  if (!gap_open_[kOtherSection]) std::tie(gap_after_, gap_epoch_) = std::pair(event.version, tap_.epoch());
+  if (event.kind == core::CoreEvent::Kind::kGapRepaired) count_repair(event.version);
+  for (auto& [id, pin] : pins_) pin.met_gap = true;
   gap_open_[kFirstSection] = event.kind == core::CoreEvent::Kind::kGapOpened;
   gap_open_[kOtherSection] =
       gap_open_[kFirstSection] || event.kind == core::CoreEvent::Kind::kFirstGroupResumed;
@@ -87,8 +101,48 @@ void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Ti
   check_age(answer, now);
   require(answer.lineage >= tap_.lineage(), "P3: an answer from lineage {} after a later one was heard",
           answer.lineage);
-  if (!query.pin) check_gap(answer, now);
+  if (!query.pin) {
+    check_gap(answer, now);
+    check_reloading(answer, found->second);
+  }
   settled_lineage_ = answer.lineage;
+  count(query, answer);
+}
+
+void Auditor::count(const core::Query& query, const core::CoreAnswer& answer) {
+  if (gap_open_[kOtherSection]) ++tally_["answers during the other section's gap"];
+  if (!query.pin) return;
+  constexpr std::array kRoutes{"held pages", "the ring", "history"};
+  const std::string name = fmt::format("pinned {} from {}", query.prefix ? "scans" : "answers",
+                                       kRoutes.at(static_cast<std::size_t>(answer.route)));
+  ++tally_[name];
+  if (answer.route == core::Route::kHistory && answer.age > tap_.cycle())
+    ++tally_[name + ", in a later cycle"];
+  if (pins_.at(*query.pin).met_gap) ++tally_["pinned answers after a gap"];
+}
+
+void Auditor::check_memory(std::size_t bytes) const {
+  require(bytes <= std::max(settings_.cache_bytes, tap_.working_bytes() + kFixedBytes),
+          "a cache of {} bytes holds {}", settings_.cache_bytes, bytes);
+}
+
+void Auditor::check_reloading(const core::CoreAnswer& answer, const Chronicle& chronicle) {
+  const Layout layout(*answer.schema);
+  GroupSet groups = only(kKeyGroup);
+  for (const FieldIndex field : answer.fields) groups |= only(layout.group_of(field));
+  while (groups != 0) {
+    const GroupIndex group = take_lowest(groups);
+    const Version lost = tap_.evidence().last_lost(section_of(group), answer.version);
+    for (std::size_t index = 0; lost != 0 && index < answer.keys.size(); ++index) {
+      const auto id = answer.records[index]
+                          ? chronicle.id_if_untouched(answer.keys[index], lost, answer.version)
+                          : std::nullopt;
+      require(!id || tap_.evidence().vouches_for(group, *id, lost),
+              "P5: group {} of {} was neither repaired, revalidated nor reloaded after version {} was lost",
+              group, answer.keys[index], lost);
+    }
+    if (lost != 0) ++tally_["groups of answers traced to a reload or a window"];
+  }
 }
 
 void Auditor::check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicle& chronicle,

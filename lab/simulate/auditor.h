@@ -14,12 +14,19 @@ class Auditor {
   /// The terminal has started afresh.
   void started(const core::Remembered& remembered);
   /// Call with all that the terminal is given, and all that it tells.
-  void received(ByteView datagram, Time arrival) { tap_.hear(datagram, arrival); }
+  /// `ended_block` is false for a datagram that gave the terminal none, as when it had no room for the rest.
+  void received(ByteView datagram, Time arrival, bool ended_block = true) {
+    tap_.hear(datagram, arrival, ended_block);
+  }
   void advance(Time now) { tap_.advance(now); }
   void told(const core::CoreEvent& event);
   void pinned(core::PinId pin, const core::PinStart& start);
 
   void check(const core::Query& query, const core::CoreAnswer& answer, Time now);
+  void check_memory(std::size_t bytes) const;
+
+  /// Of what it has seen, across restarts.
+  [[nodiscard]] const Tally& tally() const { return tally_; }
 
  private:
   using Position = std::pair<Lineage, Version>;
@@ -28,11 +35,15 @@ class Auditor {
     Position floor;
     Position newest_heard;
     std::optional<Position> taken;
+    bool met_gap = false;
   };
 
   void check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicle& chronicle, Time now) const;
   void check_age(const core::CoreAnswer& answer, Time now) const;
   void check_gap(const core::CoreAnswer& answer, Time now) const;
+  void check_reloading(const core::CoreAnswer& answer, const Chronicle& chronicle);
+  void count_repair(Version through);
+  void count(const core::Query& query, const core::CoreAnswer& answer);
 
   const Truth& truth_;
   core::CoreSettings settings_;
@@ -41,6 +52,9 @@ class Auditor {
   std::map<core::PinId, Pin> pins_;
   Lineage settled_lineage_ = 1;  ///< The least that the cache can belong to.
   BySection<bool> gap_open_{};
+  Version gap_after_ = 0;  ///< With `gap_epoch_`: as the latest gap opened.
+  Epoch gap_epoch_ = 0;
+  Tally tally_;
 };
 
 }  // namespace kestrel::lab::simulate

@@ -16,10 +16,14 @@ constexpr Duration kUnheardTimeout = 1s;
 Exchange::Exchange(Dice dice, broadcast::AirSettings settings, const Schema& schema,
                    const std::vector<Row>& rows, Publishers publishers)
     : dice_(dice), settings_(std::move(settings)), publishers_(std::move(publishers)), key_(signing_key(1)) {
-  truth_.emplace(1, Chronicle(schema, rows));
+  Chronicle& history = truth_.emplace(1, Chronicle(schema, rows)).first->second;
   store::StoreBuilder builder(schema);
   for (const Row& row : rows) builder.add(row);
   checkpoints_.push_back(builder.finish());
+  for (const Row& row : rows) {
+    const auto& key = std::get<std::string>(row[kKeyField]);
+    history.place(key, checkpoints_.back().find(key).value());
+  }
   for (auto& server : servers_) server = start_station({});
 }
 
@@ -59,6 +63,27 @@ void Exchange::change_rate(std::uint64_t bits_per_second, Time now) {
   for (auto& server : servers_) server->broadcaster().change_settings(settings_);
 }
 
+void Exchange::change_packet_bytes(std::size_t bytes) {
+  settings_.max_packet_bytes = bytes;
+  for (auto& server : servers_) server->broadcaster().change_settings(settings_);
+}
+
+std::vector<Bytes> Exchange::frames_of_a_later_release() {
+  Bytes payload{UINT8_MAX, 1, 0};  // A frame of an unknown kind.
+  const Bytes model{INT8_MAX, static_cast<std::uint8_t>(dice_.bits())};
+  const auto group = static_cast<GroupIndex>(dice_.below(chronicle().schema().groups.size()));
+  wire::write_frame(payload, wire::ModelFrame{group, model});
+  if (group != kKeyGroup) {
+    wire::write_frame(payload, wire::PageFrame{.version = heard_,
+                                               .page = static_cast<PageNumber>(dice_.below(4)),
+                                               .group = group,
+                                               .model = wire::model_id(group, model),
+                                               .coded = as_bytes("unreadable")});
+  }
+  return wire::BlockEncoder(kFeed, key_, settings_.max_packet_bytes)
+      .encode({.epoch = --stray_epoch_, .lineage = lineage(), .with_certificate = true}, payload, 0);
+}
+
 std::vector<Bytes> Exchange::step(Time now) {
   std::vector<Bytes> air;
   const std::size_t first = dice_.below(servers_.size());
@@ -90,6 +115,7 @@ void Exchange::follow_log(std::size_t index, Time now) {
   if (server.epoch == 0 && now >= server.troubles.cut_from_air_until &&
       now - last_sign_of_life_ > kTakeoverTimeout)
     take_over(index, now);
+  if (server.epoch != 0) server.broadcaster().heard(heard_);
   if (server.epoch != 0 && now >= next_commit_) commit(server, now);
 }
 
@@ -112,15 +138,18 @@ void Exchange::commit(SimulatedServer& server, Time now) {
   Batch batch = publishers_(history);
   store::Planner planner(server.store());
   planner.add(batch);
-  const store::Plan plan = planner.plan();
+  store::Plan plan = planner.plan();
   entry.commit.changes = report_codec::encode_changes(history.schema(), plan.changes, plan.previous);
   if (entry.commit.changes.size() > server.broadcaster().report_room()) {
     entry.commit.changes.clear();
     batch = {};
+    plan = {};
   }
   if (entry.schema) history.extend_schema(*entry.schema);
   entry.commit.schema_version = history.schema().version;
   history.commit(batch, entry.commit.time);
+  for (const auto& [id, row] : plan.changes.listings)
+    history.place(std::get<std::string>(row[kKeyField]), id);
   server.apply(log_[history.head()] = std::move(entry), now);
 
   last_sign_of_life_ = now;

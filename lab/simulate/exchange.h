@@ -30,6 +30,10 @@ class Exchange {
   void extend_schema(Schema schema) { next_schema_ = std::move(schema); }
   void rotate_key();
   void change_rate(std::uint64_t bits_per_second, Time now);
+  /// Smaller packets make the sender start other streams of reports.
+  void change_packet_bytes(std::size_t bytes);
+  /// A signed block with a frame of an unknown kind, a model in a later coding, and a page that needs it.
+  std::vector<Bytes> frames_of_a_later_release();
 
   [[nodiscard]] const Truth& truth() const { return truth_; }
   [[nodiscard]] const Chronicle& chronicle() const { return truth_.rbegin()->second; }
@@ -56,6 +60,7 @@ class Exchange {
   std::map<Version, sequencer::Entry> log_;
   std::deque<store::Store> checkpoints_;  ///< The last two.
   Epoch epoch_ = 0;
+  Epoch stray_epoch_ = 1'000'000;
   Time last_sign_of_life_ = -1s;
   Time next_commit_{};
   Time last_hearing_{};

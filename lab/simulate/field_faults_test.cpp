@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <isa-l/crc.h>
 
+#include "format/repair/stream_record.h"
 #include "lab/simulate/story.h"
 
 namespace kestrel::lab::simulate {
@@ -38,8 +39,8 @@ class WarmTerminal : public testing::Test, public Story {
 
 TEST_F(WarmTerminal, ServesNothingUntilEveryMissedVersionIsCovered) {
   const Version base = head();
+  without_repair = true;
   fate = [&](const wire::Frame& frame) -> std::optional<Duration> {
-    if (std::holds_alternative<wire::RepairFrame>(frame)) return kLost;
     if (report_version(frame) == base + 4) return 800ms;
     return report_version(frame) == base + 3 ? 300ms : 0ms;
   };
@@ -48,6 +49,56 @@ TEST_F(WarmTerminal, ServesNothingUntilEveryMissedVersionIsCovered) {
   EXPECT_EQ(condition(), core::Condition::kGap);
   EXPECT_GT(await_answer(300ms).version, base + 5);
   EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
+}
+
+TEST_F(WarmTerminal, ServesTheFirstGroupWhileOnlyTheOtherSectionIsMissing) {
+  const Schema& schema = exchange.chronicle().schema();
+  const core::ReadId prices =
+      desk.open({.keys = query.keys, .fields = {{schema.fields_of(kFirstGroup).front().name}}});
+  const Version lost = head() + 2;
+  without_repair = true;
+  fate = [&](const wire::Frame& frame) {
+    return report_version(frame) == lost && std::get<wire::ReportFrame>(frame).section == kOtherSection
+               ? kLost
+               : kOnTime;
+  };
+  run_until_heard(lost + 1);
+  EXPECT_EQ(run(1s), 0);
+  EXPECT_GT(std::get<core::CoreAnswer>(desk.ask(prices, now)).version, lost + 5);
+  without_repair = false;
+  EXPECT_GT(await_answer(2s).version, lost + 5);
+  EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
+}
+
+TEST_F(WarmTerminal, KeepsItsCacheThroughFramesAndModelsOfALaterRelease) {
+  const std::size_t held = desk.status(now).pages_held;
+  for (Bytes& packet : exchange.frames_of_a_later_release()) in_flight.emplace(now, std::move(packet));
+  EXPECT_EQ(run(1s), 1s / kStep);
+  EXPECT_EQ(desk.status(now).pages_held, held);
+}
+
+TEST_F(WarmTerminal, KeepsItsCacheThroughReportsInALaterCodingAndNamesThem) {
+  updates_per_version = 0;
+  run(6s);
+  const core::CoreStatus before = desk.status(now);
+  Bytes record;
+  fate = [](const wire::Frame&) { return kOnTime; };
+  alter = [&](wire::Frame& frame) {
+    auto* report = std::get_if<wire::ReportFrame>(&frame);
+    if (report == nullptr) return;
+    const ByteView body = repair::open_record(report->bytes).second;
+    Bytes later(body.begin(), body.end());
+    ++later.front();
+    report->bytes = record = repair::make_record(report->version, later);
+  };
+  run(300ms);
+  EXPECT_EQ(run(3s), 0);
+  EXPECT_EQ(condition(), core::Condition::kUnknownFormat);
+  const core::CoreStatus after = desk.status(now);
+  EXPECT_EQ(after.pages_held + after.pages_suspect, before.pages_held);
+  alter = nullptr;
+  await_answer(6s);
+  EXPECT_EQ(desk.status(now).contradictions, 0);
 }
 
 TEST_F(ColdTerminal, JoinsAtEveryPacketOffsetOfACycle) {

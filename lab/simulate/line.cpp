@@ -1,8 +1,11 @@
 #include "lab/simulate/line.h"
 
-#include "format/wire/packet.h"
-
 namespace kestrel::lab::simulate {
+namespace {
+
+void flip_a_bit(Bytes& bytes, Dice& dice) { bytes[dice.below(bytes.size())] ^= 1U << dice.below(8); }
+
+}  // namespace
 
 Weather Weather::draw(Dice& dice) {
   return {.loss = dice.pick({0.0, 0.01, 0.01, 0.05, 0.1, 0.15}),
@@ -16,7 +19,13 @@ Weather Weather::draw(Dice& dice) {
 
 void AirLine::carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight) {
   for (const Bytes& datagram : air) {
-    if (loses(now)) continue;
+    const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
+    const wire::Channel channel = wire::channel_of(packet.block);
+    if (now < forging_end_ && channel == wire::Channel::kRepair) {
+      for (std::size_t left = dice_.count(1, 50); left > 0; --left)
+        in_flight.emplace(now + delay_, forged(packet));
+    }
+    if (loses(now) || (now < block_end_ && channel == blocked_)) continue;
     const Duration late =
         (dice_.chance(weather_.reordered) ? dice_.span(1ms, 500ms) : 0ms) + (now < lag_end_ ? lag_ : 0ms);
     in_flight.emplace(now + delay_ + late, maltreated(datagram));
@@ -34,9 +43,14 @@ void AirLine::lag(Time until, Duration extra) {
   lag_ = extra;
 }
 
+void AirLine::block(wire::Channel channel, Time until) {
+  blocked_ = channel;
+  block_end_ = until;
+}
+
 void AirLine::clear_up(double loss) {
   weather_ = {.loss = loss};
-  burst_end_ = fade_end_ = lag_end_ = {};
+  burst_end_ = fade_end_ = lag_end_ = block_end_ = forging_end_ = {};
 }
 
 bool AirLine::loses(Time now) {
@@ -49,17 +63,17 @@ bool AirLine::loses(Time now) {
          dice_.chance(weather_.loss);
 }
 
+Bytes AirLine::forged(wire::AirPacket packet) {
+  Bytes shard(packet.shard.begin(), packet.shard.end());
+  flip_a_bit(shard, dice_);
+  packet.shard = shard;
+  if (dice_.chance(0.3)) packet.block ^= wire::BlockId{1} << dice_.below(57);
+  return wire::write_packet(packet);
+}
+
 Bytes AirLine::maltreated(Bytes datagram) {
-  const auto flip_a_bit = [&](Bytes& bytes) { bytes[dice_.below(bytes.size())] ^= 1U << dice_.below(8); };
-  if (dice_.chance(weather_.forged)) {
-    wire::AirPacket packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-    Bytes shard(packet.shard.begin(), packet.shard.end());
-    flip_a_bit(shard);
-    packet.shard = shard;
-    if (dice_.chance(0.3)) packet.block ^= wire::BlockId{1} << dice_.below(57);
-    return wire::write_packet(packet);
-  }
-  if (dice_.chance(weather_.corrupted / 2)) flip_a_bit(datagram);
+  if (dice_.chance(weather_.forged)) return forged(std::get<wire::AirPacket>(wire::read_packet(datagram)));
+  if (dice_.chance(weather_.corrupted / 2)) flip_a_bit(datagram, dice_);
   if (dice_.chance(weather_.corrupted / 2)) datagram.resize(dice_.below(datagram.size()));
   return datagram;
 }

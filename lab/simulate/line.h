@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "format/wire/packet.h"
 #include "lab/simulate/world.h"
 
 namespace kestrel::lab::simulate {
@@ -32,11 +33,16 @@ class AirLine {
   void fade(Time until, double loss);
   /// As behind a relay that buffers.
   void lag(Time until, Duration extra);
+  /// Loses every packet of one channel, and no other.
+  void block(wire::Channel channel, Time until);
+  /// Sends false repair packets ahead of each true one.
+  void forge_repair(Time until) { forging_end_ = until; }
   void clear_up(double loss);
 
  private:
   bool loses(Time now);
   Bytes maltreated(Bytes datagram);
+  Bytes forged(wire::AirPacket packet);
 
   Dice dice_;
   Duration delay_;
@@ -47,6 +53,9 @@ class AirLine {
   double fade_loss_ = 0;
   Time lag_end_{};
   Duration lag_{};
+  wire::Channel blocked_ = wire::Channel::kBulk;
+  Time block_end_{};
+  Time forging_end_{};
 };
 
 }  // namespace kestrel::lab::simulate

@@ -1,7 +1,5 @@
 #include "lab/simulate/simulated_terminal.h"
 
-#include "base/config/terminal_config.h"
-
 namespace kestrel::lab::simulate {
 
 core::CoreSettings desk_settings(std::size_t cache_bytes, Duration link_delay) {
@@ -18,18 +16,20 @@ SimulatedTerminal::SimulatedTerminal(Dice dice, const Truth& truth, const core::
 }
 
 void SimulatedTerminal::receive(ByteView datagram, Time arrival) {
+  const auto blocks = [&] {
+    const wire::ReceiverCounters counters = status(arrival).receiver;
+    return counters.blocks + counters.blocks_salvaged;
+  };
+  const std::uint64_t before = blocks();
   core_->receive(datagram, local(arrival));
-  auditor_.received(datagram, arrival);
+  auditor_.received(datagram, arrival, blocks() > before);
 }
 
 void SimulatedTerminal::advance(Time now) {
   core_->advance(local(now));
   auditor_.advance(now);
   pass_on_events();
-  const std::size_t used = status(now).cache_bytes;
-  // Some caches are smaller than a terminal would accept, since they make rare paths common.
-  require(used <= std::max<std::size_t>(settings_.cache_bytes, config::kLeastCacheBytes),
-          "a cache of {} bytes holds {}", settings_.cache_bytes, used);
+  auditor_.check_memory(status(now).cache_bytes);
   if (writing_ && now >= writing_->first) {
     written_.push_back(writing_->second);
     core_->saved(written_.back());

@@ -39,6 +39,7 @@ class SimulatedTerminal {
 
   [[nodiscard]] core::CoreStatus status(Time now) const { return core_->status(local(now)); }
   [[nodiscard]] const core::CoreSettings& settings() const { return settings_; }
+  [[nodiscard]] const Auditor& auditor() const { return auditor_; }
   core::TerminalCore& core() { return *core_; }
 
   TerminalClocks clocks;

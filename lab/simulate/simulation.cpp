@@ -17,6 +17,9 @@ broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t 
       .max_packet_bytes = dice.pick<std::size_t>({576, 1200, 1500, 1500, 1500, 9000}),
       .terminal_cache_bytes = dice.chance(0.3) ? kAmpleCacheBytes : dice.count(150'000, 2'000'000),
       .history_share = dice.pick({0.05, 0.05, 0.15}),
+      .repair_window = dice.pick<Duration>({17s, 17s, 3s, 40s}),
+      .repair_share = dice.pick({0.15, 0.15, 0.03}),
+      .other_repair_speed = dice.pick({1.8, 1.8, 0.5}),
       .hot_records = dice.pick<std::size_t>({0, 20, 300, 10'000})};
   if (air.max_packet_bytes == 9000) air.rate_bits_per_second += 2'000'000;
   for (std::size_t left = dice.below(200); left > 0; --left)
@@ -55,7 +58,8 @@ class Run {
     tell("", "healing");
     for (auto& site : sites_) site->heal(air_.design_loss, now_);
     demand_progress();
-    for (auto& site : sites_) count(site->status(now_));
+    for (auto& site : sites_) site->finish(now_);
+    result_.tally["models retrained"] += exchange_.tap().retrainings();
     result_.tally["takeovers"] += exchange_.takeovers() - 1;
     result_.tally["simulated seconds"] += static_cast<std::uint64_t>(seconds(now_));
   }
@@ -78,7 +82,8 @@ class Run {
     const Duration length = 2ms + dice_.up_to(6ms);
     now_ += length;
     acting_ = "the servers";
-    const std::vector<Bytes> air = exchange_.step(now_);
+    std::vector<Bytes> air = exchange_.step(now_);
+    for (Bytes& stray : std::exchange(strays_, {})) air.push_back(std::move(stray));
     for (const Bytes& datagram : air)
       result_.air_digest =
           wire::digest_of({result_.air_digest, ByteView(datagram).first(wire::kPacketHeaderBytes)});
@@ -130,7 +135,7 @@ class Run {
   }
 
   void change_feed() {
-    const std::size_t draw = dice_.below(9);
+    const std::size_t draw = dice_.below(12);
     if (draw < 2) {
       exchange_.extend_schema(traffic_.extended(exchange_.chronicle().schema()));
       tell("fields added", "");
@@ -145,6 +150,15 @@ class Run {
       const std::uint64_t rate = air_.rate_bits_per_second * (4 + dice_.below(3)) / 4;
       exchange_.change_rate(rate, now_);
       tell("rates changed", fmt::format("{} bit/s", rate));
+    } else if (draw == 9) {
+      exchange_.change_packet_bytes(dice_.pick<std::size_t>({576, 1200, 1500}));
+      tell("packet sizes changed", "");
+    } else if (draw == 10) {
+      strays_ = exchange_.frames_of_a_later_release();
+      tell("blocks of a later release", "");
+    } else if (draw == 11) {
+      traffic_.drift();
+      tell("changes in the data's style", "");
     } else {
       (draw < 6 ? burst_until_ : quiet_until_) = now_ + dice_.span(500ms, 10s);
       tell(draw < 6 ? "bursts of updates" : "quiet spells", "");
@@ -190,14 +204,6 @@ class Run {
     if (left) throw Violation(left->description);
   }
 
-  void count(const core::CoreStatus& status) {
-    result_.tally["gaps"] += status.gaps;
-    result_.tally["gaps abandoned"] += status.gaps_abandoned;
-    result_.tally["pages revalidated"] += status.pages_revalidated;
-    if (status.pages_held < status.pages_on_air / 2)
-      ++result_.tally["terminals that end holding under half the feed"];
-  }
-
   void tell(const std::string& kind, const std::string& detail) {
     if (!kind.empty()) ++result_.tally[kind];
     if (trace_) fmt::print("{:8.3f} {} {}\n", seconds(now_), kind, detail);
@@ -227,6 +233,7 @@ class Run {
   Duration between_faults_;
   Exchange exchange_;
   std::vector<std::unique_ptr<Site>> sites_;
+  std::vector<Bytes> strays_;
   Time now_{};
   Time troubled_until_{};
   Time burst_until_{};

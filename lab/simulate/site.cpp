@@ -41,7 +41,8 @@ void Site::step(const std::vector<Bytes>& air, Time now) {
   if (healed_ && !std::exchange(insisted_, true)) trader_.insist(now);
   // A caller may get in ahead of the socket or the timers, after a pause too.
   if (dice_.chance(0.3)) trader_.follow_up(now);
-  for (; !socket_.empty(); socket_.pop_front()) {
+  const std::size_t most = now < starved_until_ ? dice_.below(starved_packets_ + 1) : SIZE_MAX;
+  for (std::size_t taken = 0; taken < most && !socket_.empty(); ++taken, socket_.pop_front()) {
     desk_.receive(socket_.front().second, socket_.front().first);
     if (dice_.chance(0.05)) trader_.follow_up(now);
   }
@@ -65,7 +66,7 @@ void Site::stir(const Schema& schema, Time now, Duration step, const Narrator& t
 void Site::start_mishap(Time now, const Narrator& tell) {
   const Duration length = dice_.span(100ms, 25s);
   const std::string lasting = fmt::format("{:.2f} s", seconds(length));
-  const std::size_t draw = dice_.below(12);
+  const std::size_t draw = dice_.below(16);
   if (draw < 4) {
     const double loss = dice_.pick({1.0, 1.0, 0.5, 0.2});
     lines_[dice_.below(lines_.size())].fade(now + length, loss);
@@ -87,6 +88,21 @@ void Site::start_mishap(Time now, const Narrator& tell) {
     const Duration extra = dice_.span(2s, 30s);
     fall_behind(extra, now);
     tell("lagging lines", fmt::format("{:.2f} s late", seconds(extra)));
+  } else if (draw < 11) {
+    const auto channel = dice_.pick(
+        {wire::Channel::kBulk, wire::Channel::kBulk, wire::Channel::kRepair, wire::Channel::kReport});
+    for (AirLine& line : lines_) line.block(channel, now + 2 * length);
+    tell(std::array{"spells without reports", "spells without pages", "spells without repair"}.at(
+             static_cast<std::size_t>(channel)),
+         fmt::format("twice {}", lasting));
+  } else if (draw == 11) {
+    lines_.front().forge_repair(now + length + 5s);
+    lines_.front().fade(now + length / 4, 1);
+    tell("fades with forged repair", lasting);
+  } else if (draw == 12) {
+    starved_until_ = now + length;
+    starved_packets_ = dice_.count(1, 8);
+    tell("terminals starved", lasting);
   } else {
     switch_off(now + length / 2, tell);
   }
@@ -114,11 +130,25 @@ void Site::switch_off(Time until, const Narrator& tell) {
                    saves ? ", cache saved" : ""));
 }
 
+void Site::count_since_start(Time now) {
+  const core::CoreStatus status = desk_.status(now);
+  tally_["gaps"] += status.gaps;
+  tally_["gaps abandoned"] += status.gaps_abandoned;
+  tally_["pages revalidated"] += status.pages_revalidated;
+  tally_["blocks salvaged"] += status.receiver.blocks_salvaged;
+}
+
+void Site::finish(Time now) {
+  count_since_start(now);
+  for (const auto& [name, count] : desk_.auditor().tally()) tally_[name] += count;
+  const core::CoreStatus status = desk_.status(now);
+  if (desk_.settings().cache_bytes < status.planned_cache_bytes)
+    ++tally_["terminals with less cache than planned"];
+  if (status.pages_held < status.pages_on_air / 2) ++tally_["terminals that end holding under half the feed"];
+}
+
 void Site::restart(Time now) {
-  const core::CoreStatus last = desk_.status(now);
-  tally_["gaps"] += last.gaps;
-  tally_["gaps abandoned"] += last.gaps_abandoned;
-  tally_["pages revalidated"] += last.pages_revalidated;
+  count_since_start(now);
   desk_.restart_within_bound(*std::exchange(restart_with_, std::nullopt), now);
   // It then hears again versions older than some that it has already returned.
   if (!healed_ && dice_.chance(0.4)) fall_behind(dice_.span(1s, kRecentAir), now);
@@ -126,7 +156,7 @@ void Site::restart(Time now) {
 
 void Site::heal(double loss, Time now) {
   for (AirLine& line : lines_) line.clear_up(loss);
-  paused_until_ = taping_until_ = now;
+  paused_until_ = taping_until_ = starved_until_ = now;
   socket_packets_ = SIZE_MAX;
   healed_ = true;
 }

@@ -20,6 +20,8 @@ class Site {
   void stir(const Schema& schema, Time now, Duration step, const Narrator& tell);
   /// Ends every trouble but the loss that the link is designed for, and insists on answers.
   void heal(double loss, Time now);
+  /// Adds to the tally what it has counted.
+  void finish(Time now);
 
   Trader& trader() { return trader_; }
   [[nodiscard]] core::CoreStatus status(Time now) const { return desk_.status(now); }
@@ -28,6 +30,7 @@ class Site {
   void start_mishap(Time now, const Narrator& tell);
   void switch_off(Time until, const Narrator& tell);
   void restart(Time now);
+  void count_since_start(Time now);
   void fall_behind(Duration extra, Time now);
   void keep_for_replay(const std::vector<Bytes>& air, Time now);
 
@@ -41,6 +44,8 @@ class Site {
   std::deque<std::pair<Time, Bytes>> socket_;
   std::size_t socket_packets_;
   Time paused_until_{};
+  Time starved_until_{};
+  std::size_t starved_packets_ = 0;  ///< The most that it then takes in a turn.
   std::optional<Disk> restart_with_;
   Time next_turn_{};
   std::deque<std::pair<Time, Bytes>> recent_air_;

@@ -56,12 +56,14 @@ void Story::carry(const Bytes& datagram) {
   if (deaf) return;
   const wire::Channel channel =
       wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
+  if (without_repair && channel == wire::Channel::kRepair) return;
   if (!taken_apart_ || channel == wire::Channel::kRepair) in_flight.emplace(now, datagram);
   if (!taken_apart_ || !block) return;
   for (Reader payload(block->payload); !payload.done();) {
-    const auto frame = wire::read_frame(payload);
+    auto frame = wire::read_frame(payload);
     const auto delay = frame && fate ? fate(*frame) : 0s;
     if (!frame || !delay) continue;
+    if (alter) alter(*frame);
     Bytes alone;
     wire::write_frame(alone, *frame);
     for (Bytes& packet : encoder_.encode(block->label, alone, 0))

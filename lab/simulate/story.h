@@ -39,6 +39,9 @@ class Story {
   /// Once set, the air is taken apart and each frame travels in a block of its own. Repair packets go on as
   /// they are, and are of no use without their frame.
   Fate fate;
+  /// Changes a frame on its way, once the air has been taken apart.
+  std::function<void(wire::Frame&)> alter;
+  bool without_repair = false;  ///< Repair packets are lost, though their frames come.
   bool deaf = false;
   bool paused = false;  ///< The terminal does nothing, and what arrives queues in `in_flight`.
   InFlight in_flight;

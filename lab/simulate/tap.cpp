@@ -2,10 +2,18 @@
 
 namespace kestrel::lab::simulate {
 
-std::optional<wire::Block> Tap::hear(ByteView datagram, Time now) {
+std::optional<wire::Block> Tap::hear(ByteView datagram, Time now, bool heeded) {
+  const auto parsed = wire::read_packet(datagram);
+  if (const auto* packet = std::get_if<wire::AirPacket>(&parsed)) {
+    // Shards are kept in runs of sixteen.
+    const std::size_t shards =
+        packet->shape.data < 16 ? packet->shape.data : (packet->shape.packets() + 15) / 16 * 16;
+    std::size_t& largest = largest_block_[wire::channel_of(packet->block)];
+    largest = std::max(largest, shards * packet->shard.size());
+  }
   const wire::Received received = receiver_.receive(datagram, Instant(now));
   const auto* block = std::get_if<wire::Block>(&received);
-  if (block == nullptr) return std::nullopt;
+  if (block == nullptr || !heeded) return std::nullopt;
   note(*block, now);
   return *block;
 }
@@ -13,6 +21,12 @@ std::optional<wire::Block> Tap::hear(ByteView datagram, Time now) {
 void Tap::advance(Time now) {
   while (const auto block = receiver_.salvage(Instant(now))) note(*block, block->arrival.time_since_epoch());
   receiver_.expire(Instant(now));
+}
+
+std::size_t Tap::working_bytes() const {
+  std::size_t bytes = largest_report_[kFirstSection] + largest_report_[kOtherSection];
+  for (const auto& [channel, largest] : largest_block_) bytes += largest;
+  return bytes;
 }
 
 void Tap::note(const wire::Block& block, Time arrival) {
@@ -23,7 +37,11 @@ void Tap::note(const wire::Block& block, Time arrival) {
     whole_.clear();
     newest_report_ = 0;
     beacon_time_.reset();
+    evidence_ = {};
+    models_.clear();
+    epoch_ = 0;
   }
+  if (block.label.channel == wire::Channel::kReport) epoch_ = std::max(epoch_, block.label.epoch);
   last_block_ = std::max(last_block_, arrival);
   for (Reader payload(block.payload); !payload.done();) {
     if (const auto frame = wire::read_frame(payload)) note(*frame);
@@ -33,6 +51,7 @@ void Tap::note(const wire::Block& block, Time arrival) {
 void Tap::note(const wire::ReportFrame& report) {
   BySection<Parts>& sections = parts_[report.version];
   Parts& parts = sections[report.section];
+  largest_report_[report.section] = std::max<std::size_t>(largest_report_[report.section], report.size);
   if (parts.starts.insert(report.at).second) parts.bytes += report.bytes.size();
   parts.whole = parts.bytes == report.size;
   if (!std::ranges::all_of(sections, &Parts::whole)) return;
@@ -41,6 +60,11 @@ void Tap::note(const wire::ReportFrame& report) {
 }
 
 void Tap::note(const wire::Frame& frame) {
+  evidence_.note(frame);
+  if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) {
+    std::set<wire::ModelId>& ids = models_[model->group];
+    if (ids.insert(wire::model_id(model->group, model->model)).second && ids.size() > 1) ++retrainings_;
+  }
   const auto lag = [&](Version version) { page_lag_ = static_cast<std::int64_t>(newest_report() - version); };
   if (const auto* page = std::get_if<wire::PageFrame>(&frame)) lag(page->version);
   if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) lag(rows->version);

@@ -7,7 +7,7 @@
 
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
-#include "lab/simulate/world.h"
+#include "lab/simulate/reload_evidence.h"
 
 namespace kestrel::lab::simulate {
 
@@ -16,7 +16,8 @@ class Tap {
   explicit Tap(std::uint32_t least_key_serial = 0)
       : receiver_(kFeed, wire::public_key_of(kRootSeed), least_key_serial) {}
 
-  std::optional<wire::Block> hear(ByteView datagram, Time now);
+  /// Without `heeded`, a block that it completes is passed over.
+  std::optional<wire::Block> hear(ByteView datagram, Time now, bool heeded = true);
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
   void advance(Time now);
 
@@ -28,6 +29,14 @@ class Tap {
   [[nodiscard]] Time last_block() const { return last_block_; }
   /// As the newest beacon announced it.
   [[nodiscard]] Duration cycle() const { return cycle_; }
+
+  [[nodiscard]] const ReloadEvidence& evidence() const { return evidence_; }
+  /// The highest epoch of a block of reports.
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  /// How many models have aired beyond each group's first.
+  [[nodiscard]] std::size_t retrainings() const { return retrainings_; }
+  /// What no receiver can do without: the largest block of each channel, and the largest report.
+  [[nodiscard]] std::size_t working_bytes() const;
 
   /// How many versions had passed the last page or rows by the time they arrived.
   [[nodiscard]] std::int64_t page_lag() const { return page_lag_; }
@@ -53,6 +62,12 @@ class Tap {
   std::optional<FeedTime> beacon_time_;
   Duration cycle_{};
   std::int64_t page_lag_ = 0;
+  ReloadEvidence evidence_;
+  Epoch epoch_ = 0;
+  std::map<GroupIndex, std::set<wire::ModelId>> models_;
+  std::size_t retrainings_ = 0;
+  std::map<wire::Channel, std::size_t> largest_block_;
+  BySection<std::size_t> largest_report_{};
 };
 
 }  // namespace kestrel::lab::simulate

@@ -6,8 +6,6 @@ namespace {
 constexpr std::size_t kMostErrands = 5;
 
 constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix answers", "pinned answers"};
-constexpr std::array<const char*, 3> kRouteNames{
-    "pinned answers from held pages", "pinned answers from the ring", "pinned answers from history"};
 
 }  // namespace
 
@@ -83,8 +81,6 @@ bool Trader::pursue(Errand& errand, Time now) {
   if (const auto* pending = std::get_if<core::Pending>(&outcome))
     return !accept_failure(errand, *pending, now);
   ++tally_[kAnswerNames.at(static_cast<std::size_t>(errand.kind))];
-  if (errand.query.pin)
-    ++tally_[kRouteNames.at(static_cast<std::size_t>(std::get<core::CoreAnswer>(outcome).route))];
   if (errand.kind == Kind::kPinned && dice_.chance(0.8)) {
     desk_.close(*std::exchange(errand.read, std::nullopt));
     const auto pin = errand.query.pin;

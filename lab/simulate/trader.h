@@ -9,9 +9,6 @@
 
 namespace kestrel::lab::simulate {
 
-/// Things that happened, by name. They show that the runs reach what they are meant to test.
-using Tally = std::map<std::string, std::uint64_t>;
-
 inline constexpr std::size_t kAmpleCacheBytes = 64'000'000;
 
 struct Unfinished {

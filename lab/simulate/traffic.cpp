@@ -45,7 +45,6 @@ Traffic::Traffic(Dice dice, std::size_t records)
 
 Schema Traffic::extended(Schema schema) {
   using enum FieldType;
-  using enum Style;
   ++schema.version;
   schema.groups.emplace_back();
   for (std::size_t left = 1 + dice_.below(2); left > 0; --left) {
@@ -53,11 +52,20 @@ Schema Traffic::extended(Schema schema) {
     Field field{.name = fmt::format("field{}", styles_.size()),
                 .type = room_for_text ? dice_.pick({kInt, kDecimal, kTimestamp, kText, kBytes}) : kInt};
     if (field.type == kDecimal) field.scale = 4;
-    styles_[field.name] = dice_.pick({kConstant, kFewChoices, kWalk, kWalk, kNoise, kExtreme, kSparse});
+    styles_[field.name] = any_style();
     schema.groups.back().push_back(static_cast<FieldIndex>(schema.fields.size()));
     schema.fields.push_back(std::move(field));
   }
   return schema;
+}
+
+Traffic::Style Traffic::any_style() {
+  using enum Style;
+  return dice_.pick({kConstant, kFewChoices, kWalk, kWalk, kNoise, kExtreme, kSparse});
+}
+
+void Traffic::drift() {
+  for (auto& [name, style] : styles_) style = any_style();
 }
 
 std::string Traffic::key(std::size_t number) const {

@@ -14,6 +14,8 @@ class Traffic {
   std::vector<Row> first_rows();
   /// The same schema with a field or two more.
   Schema extended(Schema schema);
+  /// Gives each field another style of values, so that the models go stale.
+  void drift();
 
   /// Keys are numbered. About half are listed at first, and neighbours by number mostly share a page.
   [[nodiscard]] std::string key(std::size_t number) const;
@@ -30,6 +32,7 @@ class Traffic {
  private:
   enum class Style : std::uint8_t { kConstant, kFewChoices, kWalk, kNoise, kExtreme, kSparse };
 
+  Style any_style();
   Value value(const Field& field, const Value& before);
   std::int64_t number(Style style, const Value& before);
   std::string text(const Field& field, Style style);

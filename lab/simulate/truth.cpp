@@ -25,6 +25,16 @@ void Chronicle::rewind(Version version, Schema schema) {
   schema_ = std::move(schema);
   times_.resize(version + 1);
   for (auto& [key, versions] : rows_) versions.erase(versions.upper_bound(version), versions.end());
+  for (auto& [key, versions] : ids_) versions.erase(versions.upper_bound(version), versions.end());
+}
+
+std::optional<RecordId> Chronicle::id_if_untouched(const std::string& key, Version after,
+                                                   Version through) const {
+  const auto ids = ids_.find(key);
+  if (ids == ids_.end()) return std::nullopt;
+  const auto [placed, id] = *std::prev(ids->second.upper_bound(through));
+  const Version written = std::prev(rows_.at(key).upper_bound(through))->first;
+  return std::max(placed, written) <= after ? std::optional(id) : std::nullopt;
 }
 
 const Row& Chronicle::row(const std::string& key, Version version) const {

@@ -1,4 +1,4 @@
-// Every version of every lineage, kept in the plainest way. It knows nothing of pages, ids or coding.
+// Every version of every lineage, kept in the plainest way. It knows nothing of coding.
 #pragma once
 
 #include <map>
@@ -15,6 +15,8 @@ class Chronicle {
 
   /// Takes sets and deletes.
   void commit(const Batch& batch, FeedTime time);
+  /// Notes the id that a key has from the head on. Only the check of reloading looks at it.
+  void place(const std::string& key, RecordId id) { ids_[key][head()] = id; }
   void extend_schema(Schema schema) { schema_ = std::move(schema); }
   /// Forgets all that came after `version`.
   void rewind(Version version, Schema schema);
@@ -24,6 +26,9 @@ class Chronicle {
   [[nodiscard]] FeedTime time(Version version) const { return times_.at(version); }
   /// Empty if the key is absent.
   [[nodiscard]] const Row& row(const std::string& key, Version version) const;
+  /// The id of a listed key, unless it was written or moved after `after`, up to `through`.
+  [[nodiscard]] std::optional<RecordId> id_if_untouched(const std::string& key, Version after,
+                                                        Version through) const;
   [[nodiscard]] std::vector<std::string> keys_with(const std::string& prefix, const std::string& after,
                                                    std::size_t limit, Version version) const;
 
@@ -31,6 +36,7 @@ class Chronicle {
   Schema schema_;
   std::vector<FeedTime> times_;
   std::map<std::string, std::map<Version, Row>> rows_;
+  std::map<std::string, std::map<Version, RecordId>> ids_;
 };
 
 using Truth = std::map<Lineage, Chronicle>;

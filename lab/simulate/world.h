@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "format/wire/keys.h"
 #include "lab/workload/generate/random.h"
 
@@ -20,6 +22,9 @@ inline constexpr wire::KeySeed kRootSeed{1};
 inline wire::SigningKey signing_key(std::uint32_t serial) {
   return wire::certify(kRootSeed, kFeed, wire::KeySeed{2, static_cast<std::uint8_t>(serial)}, serial);
 }
+
+/// Things that happened, by name. They show that the runs reach what they are meant to test.
+using Tally = std::map<std::string, std::uint64_t>;
 
 class Dice : public generate::Random {
  public:
