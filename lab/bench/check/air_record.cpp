@@ -8,6 +8,7 @@
 namespace kestrel::lab::check {
 namespace {
 
+constexpr std::uint32_t kPacketNumbers = 1U << 24U;
 constexpr Duration kShortestCycle = std::chrono::seconds(5);
 constexpr Duration kOldestSnapshot = std::chrono::seconds(160);
 
@@ -34,6 +35,10 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
       tap_log, add_block, add_packet,
       [&](const recording::ReportAired& report) { add_report(report, carrier, findings); },
       [&](const recording::RepairAired& repair) { repairs_.push_back(repair); },
+      [&](const recording::RepairAnnounced& frame) {
+        for (std::uint32_t number = frame.first_number; const std::uint32_t section : frame.sections)
+          vouchers_[{carrier.epoch, number++ % kPacketNumbers}] = {carrier.block, section};
+      },
       [&](const recording::PageAired& page) { meter.aired(page, carrier.at); },
       [&](const recording::RowsAired& rows) { meter.aired(rows, carrier.at); },
       [&](const recording::BeaconAired& beacon) {
@@ -53,8 +58,13 @@ AirRecord::Block& AirRecord::block(std::uint32_t number) {
 void AirRecord::add_report(const recording::ReportAired& report, const recording::BlockAired& carrier,
                            Findings& findings) {
   Section& section = sections_.try_emplace({report.version, report.section}, report.size).first->second;
-  Part& part = section.parts.try_emplace({report.begin, report.end}, report.bytes).first->second;
-  if (section.size != report.size || part.bytes != report.bytes) {
+  // Parts that overlap without being equal could not be compared, and no sender cuts a report in two ways.
+  const std::pair span(report.begin, report.end);
+  const bool cut_alike = std::ranges::all_of(section.parts, [&](const auto& other) {
+    return other.first == span || other.first.second <= report.begin || other.first.first >= report.end;
+  });
+  Part& part = section.parts.try_emplace(span, report.bytes).first->second;
+  if (section.size != report.size || !cut_alike || part.bytes != report.bytes) {
     findings.broke(Promise::kNoRewind, carrier.at,
                    fmt::format("version {} aired in two forms", report.version));
     return;
@@ -101,10 +111,6 @@ bool AirRecord::keeps(const Block& block, std::uint32_t packets, const Losses& l
   return lost == losses.end() || block.packets >= packets + lost->second;
 }
 
-AirRecord::Reception AirRecord::reception(std::uint64_t version, const Losses& losses) const {
-  return reception(version, 0, losses);
-}
-
 AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t section,
                                           const Losses& losses) const {
   const auto aired = sections_.find({version, section});
@@ -125,11 +131,15 @@ AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t s
   return {.lost_bytes = aired->second.size - held.size()};
 }
 
-recording::Time AirRecord::repairable(std::uint64_t version, std::uint64_t bytes,
+recording::Time AirRecord::repairable(std::uint64_t version, std::uint32_t section, std::uint64_t bytes,
                                       const Losses& losses) const {
   auto repair = std::ranges::lower_bound(repairs_, first_seen(version), {}, &recording::RepairAired::at);
   for (std::uint64_t heard = 0; repair != repairs_.end(); ++repair) {
-    if (!losses.contains(repair->block)) heard += repair->bytes;
+    const auto voucher = vouchers_.find({repair->epoch, repair->number});
+    if (voucher == vouchers_.end() || voucher->second.section != section || losses.contains(repair->block))
+      continue;
+    const Block& carrier = blocks_[voucher->second.block];
+    if (keeps(carrier, carrier.aired.packets_needed, losses)) heard += repair->bytes;
     if (heard >= bytes) return repair->at;
   }
   return recording::Time::max();

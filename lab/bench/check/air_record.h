@@ -28,14 +28,15 @@ class AirRecord {
 
   /// `dropped` holds a packet once for each time that it was dropped.
   [[nodiscard]] Losses losses(const std::vector<workload::Digest>& dropped) const;
-  /// What a terminal with these losses could have had of a version's first section.
+  /// What a terminal with these losses could have had of one section of a version.
   struct Reception {
     recording::Time whole = recording::Time::max();  ///< When it had all of it without repair, if ever.
     std::uint64_t lost_bytes = 0;
   };
-  [[nodiscard]] Reception reception(std::uint64_t version, const Losses& losses) const;
-  /// The earliest that it could have heard so many bytes of repair after a version aired, or Time::max().
-  [[nodiscard]] recording::Time repairable(std::uint64_t version, std::uint64_t bytes,
+  [[nodiscard]] Reception reception(std::uint64_t version, std::uint32_t section, const Losses& losses) const;
+  /// The earliest that it could have had so many bytes of a section's repair after a version aired, with the
+  /// frames that vouch for them. Or Time::max().
+  [[nodiscard]] recording::Time repairable(std::uint64_t version, std::uint32_t section, std::uint64_t bytes,
                                            const Losses& losses) const;
   /// Whether it could rebuild anything in this span that can clear a suspect item.
   [[nodiscard]] bool could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const;
@@ -62,6 +63,11 @@ class AirRecord {
     workload::Digest bytes = 0;
     std::vector<std::uint32_t> blocks;
   };
+  /// The block whose frame announced a repair packet.
+  struct Voucher {
+    std::uint32_t block = 0;
+    std::uint32_t section = 0;
+  };
   struct Section {
     std::uint32_t size = 0;
     std::map<std::pair<std::uint32_t, std::uint32_t>, Part> parts;  ///< By where they begin and end.
@@ -70,7 +76,6 @@ class AirRecord {
   Block& block(std::uint32_t number);
   void add_report(const recording::ReportAired& report, const recording::BlockAired& carrier,
                   Findings& findings);
-  [[nodiscard]] Reception reception(std::uint64_t version, std::uint32_t section, const Losses& losses) const;
   [[nodiscard]] static bool keeps(const Block& block, std::uint32_t packets, const Losses& losses);
 
   std::uint64_t lineage_ = 0;
@@ -78,6 +83,7 @@ class AirRecord {
   absl::flat_hash_map<workload::Digest, Packet> packets_;
   std::map<std::pair<std::uint64_t, std::uint32_t>, Section> sections_;  ///< By version and number.
   std::vector<recording::RepairAired> repairs_;
+  absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, Voucher> vouchers_;  ///< By epoch and number.
   std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
   std::uint32_t epoch_ = 0;
   std::uint64_t takeovers_ = 0;

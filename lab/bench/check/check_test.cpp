@@ -11,7 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr recording::Time kStart(1'800'000'000s);
-constexpr std::uint64_t kVersions = 200;  // One a second. Version v airs at v seconds, in packet v.
+constexpr std::uint64_t kVersions = 200;       // One a second. Version v airs at v seconds, in packet v.
+constexpr std::uint32_t kApart = 500;          // A packet and block of no version's own.
+constexpr std::uint32_t kRepairPackets = 600;  // The first of them.
 constexpr std::size_t kBid = 1;
 constexpr std::size_t kParent = 2;
 
@@ -89,6 +91,37 @@ class CheckTest : public testing::Test {
     answer(ask(second - 0.25), second, version, {quote("A", 100 + rise), quote("B", 200 + rise)});
   }
 
+  /// One packet of repair, which the block of version `voucher` announces.
+  void air_repair(double second, std::uint32_t section, std::uint32_t voucher) {
+    const auto number = static_cast<std::uint32_t>(kRepairPackets + repairs++);
+    tap.insert(tap.end(),
+               {recording::BlockAired{voucher, at(voucher), 1, 1, 1, false, 1},
+                recording::RepairAnnounced{number, {section}}, recording::PacketAired{number, number},
+                recording::RepairAired{number, at(second), 1, 1, number}});
+  }
+
+  /// The terminal goes from version 40 to 42 with no word of a gap.
+  void pass_over_41(std::vector<workload::Digest> dropped, double second = 42.1) {
+    terminal.insert(terminal.end(),
+                    {recording::Readable{at(40), 40}, recording::PacketsDropped{std::move(dropped)},
+                     recording::Readable{at(second), 42}});
+  }
+
+  /// Gives the other section of version 41 a block of its own.
+  void air_other_section_apart() {
+    std::erase_if(tap, [](const recording::Event& event) {
+      const auto* report = std::get_if<recording::ReportAired>(&event);
+      return report != nullptr && report->version == 41 && report->section == 1;
+    });
+    tap.insert(tap.end(),
+               {recording::PacketAired{kApart, kApart}, recording::BlockAired{kApart, at(41), 1, 1, 1},
+                recording::ReportAired{41, 1, 1, 0, 1, 41}});
+  }
+
+  void answer_records(double second, std::uint64_t version) {
+    answer(ask(second - 0.25, 1), second, version, {whole("A", 100, "B"), whole("B", 200)});
+  }
+
   /// The signal is gone for `length` seconds, and portfolio 1 is read again. It may never end.
   void fade(double from, double length, recording::ProbeKind kind, std::optional<double> recovery) {
     const recording::Time opened = at(from + 0.25);
@@ -120,6 +153,7 @@ class CheckTest : public testing::Test {
   Result check() {
     const recording::RunFolder run{folder.path()};
     const auto save = [](const std::filesystem::path& file, const std::vector<recording::Event>& events) {
+      std::filesystem::remove(file);
       recording::EventWriter log(file);
       for (const recording::Event& event : events) log.write(event);
     };
@@ -140,6 +174,7 @@ class CheckTest : public testing::Test {
   os::ScratchFolder folder;
   std::vector<recording::Event> tap, publisher, plan, terminal;
   std::uint32_t asks = 0;
+  std::uint32_t repairs = 0;
 };
 
 TEST_F(CheckTest, PassesARightRunAndSortsItsWaits) {
@@ -295,8 +330,94 @@ TEST_F(CheckTest, CatchesACachedAnswerInASilenceThatTheTerminalIgnored) {
 }
 
 TEST_F(CheckTest, CatchesAGapThatTheTerminalNeverAdmitted) {
-  terminal.insert(terminal.end(), {recording::Readable{at(40), 40}, recording::PacketsDropped{{41}},
-                                   recording::Readable{at(42), 42}});
+  pass_over_41({41});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, PassesAVersionThatWasRepairedBeforeItCouldBeMissed) {
+  air_repair(42.05, 0, 42);
+  pass_over_41({41});
+  EXPECT_EQ(check()["violations"], 0);
+}
+
+TEST_F(CheckTest, CatchesAVersionPassedOverBeforeItsRepairCame) {
+  air_repair(42.15, 0, 42);
+  pass_over_41({41});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, CatchesAnUnadmittedWaitForRepair) {
+  air_repair(42.5, 0, 42);
+  pass_over_41({41}, 42.6);
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, CountsNoRepairThatWasLostOrUnannouncedOrOfTheOtherSection) {
+  air_repair(42.01, 0, 42);
+  air_repair(42.02, 0, 41);
+  air_repair(42.03, 1, 42);
+  pass_over_41({41, kRepairPackets});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, CountsRepairAgainstAllThatWasLost) {
+  air_repair(42.01, 0, 42);
+  terminal.insert(terminal.end(), {recording::Readable{at(39), 39}, recording::PacketsDropped{{40, 41}},
+                                   recording::Readable{at(42.1), 42}});
+  expect_only("P5");
+  air_repair(42.02, 0, 42);
+  EXPECT_EQ(check()["violations"], 0);
+}
+
+TEST_F(CheckTest, CatchesAnUnadmittedGapInTheOtherSectionAlone) {
+  air_other_section_apart();
+  answer_records(30.5, 30);
+  pass_over_41({kApart});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, LetsPricesGoOnThroughAnAdmittedGapInTheOtherSection) {
+  air_other_section_apart();
+  answer_records(30.5, 30);
+  terminal.insert(terminal.end(), {recording::GapOpened{at(39), at(39)}, recording::PricesResumed{at(39)}});
+  pass_over_41({kApart});
+  answer_prices(42.5, 42);
+  terminal.emplace_back(recording::GapClosed{at(43), true});
+  EXPECT_EQ(check()["violations"], 0);
+}
+
+TEST_F(CheckTest, CatchesPricesThatPassOverAVersionInAGapOfTheOtherSection) {
+  terminal.insert(terminal.end(), {recording::GapOpened{at(39), at(39)}, recording::PricesResumed{at(39)}});
+  pass_over_41({41});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, CatchesWholeRecordsWhileOnlyPricesHaveResumed) {
+  terminal.insert(terminal.end(), {recording::GapOpened{at(41), at(41)}, recording::PricesResumed{at(42)}});
+  answer_records(42.5, 42);
+  terminal.emplace_back(recording::GapClosed{at(43), true});
+  expect_only("P5");
+}
+
+TEST_F(CheckTest, CatchesPricesBeforeTheyResumeAndAfterTheGapWidensAgain) {
+  terminal.insert(terminal.end(), {recording::GapOpened{at(41), at(41)}, recording::PricesResumed{at(42)},
+                                   recording::GapOpened{at(43), at(43)}});
+  for (const double second : {41.5, 42.5, 43.5}) answer_prices(second, 41);
+  terminal.emplace_back(recording::GapClosed{at(44), true});
+  expect_only("P5");
+  EXPECT_EQ(check()["violations"], 2);
+}
+
+TEST_F(CheckTest, APartOfABlockRevalidatesOnlyIfItHasAManifest) {
+  terminal.insert(terminal.end(), {recording::PacketsDropped{{kApart}}, recording::GapOpened{at(45), at(45)},
+                                   recording::GapClosed{at(46), false}});
+  answer_prices(47.5, 47);
+  tap.insert(tap.end(), {recording::PacketAired{kApart, kApart}, recording::PacketAired{kApart + 1, kApart},
+                         recording::BlockAired{kApart, at(47), 2, 1, 1, true, 2}});
+  expect_only("P5");
+  std::get<recording::BlockAired>(tap.back()).packets_for_some = 1;
+  EXPECT_EQ(check()["violations"], 0);
+  terminal.emplace_back(recording::PacketsDropped{{kApart + 1}});
   expect_only("P5");
 }
 
@@ -328,6 +449,20 @@ TEST_F(CheckTest, CatchesARefusedUpdateThatWasApplied) {
 TEST_F(CheckTest, CatchesAVersionThatAirsInTwoForms) {
   air(kVersions, 1);
   expect_only("P6");
+}
+
+TEST_F(CheckTest, CatchesAVersionThatIsCutInTwoWays) {
+  tap.insert(tap.end(), {recording::ReportAired{kVersions + 1, 0, 9, 0, 4, 1},
+                         recording::ReportAired{kVersions + 1, 0, 9, 4, 9, 2}});
+  EXPECT_EQ(check()["violations"], 0);
+  tap.emplace_back(recording::ReportAired{kVersions + 1, 0, 9, 0, 9, 3});
+  expect_only("P6");
+}
+
+TEST_F(CheckTest, CatchesAnUpdateOfWhichOnlyOneSectionAired) {
+  tap.emplace_back(recording::ReportAired{kVersions + 1, 0, 1, 0, 1, 1});
+  publisher[1] = acknowledgement(1, kVersions + 1);
+  expect_only("P1");
 }
 
 TEST_F(CheckTest, CatchesAcknowledgementsThatGoBack) {

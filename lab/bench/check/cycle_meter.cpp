@@ -5,7 +5,6 @@
 namespace kestrel::lab::check {
 namespace {
 
-constexpr std::uint32_t kSlots = 256;
 constexpr Duration kSamplingPeriod = std::chrono::seconds(20);
 
 }  // namespace
@@ -22,17 +21,17 @@ void CycleMeter::aired(const recording::PageAired& frame, recording::Time at) {
   std::vector<Airings>& page = pages_[frame.page];
   page.resize(groups_.size());
   Airings& airings = page[frame.group];
+  for (std::uint32_t slot = frame.first_slot; slot <= frame.last_slot; ++slot) airings.slots.set(slot);
+  if (!airings.slots.all()) return;
+  airings.slots.reset();
   if (airings.count++ > 0) longest = std::max(longest, at - airings.last);
   airings.last = at;
 }
 
-// A page that is too large for one frame airs as several frames of rows.
 void CycleMeter::aired(const recording::RowsAired& frame, recording::Time at) {
   if (frame.ids.empty() || at < start_) return;
-  const std::uint32_t page = frame.ids.front() / kSlots;
-  if (page == frame.ids.back() / kSlots) aired(recording::PageAired{page, frame.group}, at);
   Group& rows = group(frame.group);
-  rows.by_record = rows.by_record || page != frame.ids.back() / kSlots;
+  rows.by_record = true;
   for (const std::uint32_t id : frame.ids) {
     const recording::Time before = std::exchange(rows.record_aired[id], at);
     if (before == recording::Time()) continue;

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <map>
 
 #include "lab/bench/recording/events.h"
@@ -24,6 +25,7 @@ class CycleMeter {
   struct Airings {
     std::uint32_t count = 0;
     recording::Time last;
+    std::bitset<256> slots;  ///< Of the airing under way. It counts once its slices have covered the page.
   };
 
   /// A group may air record by record, the longest unaired first, where a report that rewrites a record

@@ -14,7 +14,7 @@ TEST(CycleMeter, GivesTheSlowestPageOfTheSlowestGroup) {
   for (const auto at : {0s, 10s, 20s, 30s}) meter.aired(recording::PageAired{0, 0, true}, kStart + at);
   meter.aired(recording::PageAired{0, 1}, kStart + 1s);
   EXPECT_FALSE(meter.complete());
-  meter.aired(recording::RowsAired{1, {3, 4}}, kStart + 26s);
+  meter.aired(recording::PageAired{0, 1}, kStart + 26s);
   EXPECT_TRUE(meter.complete());
   EXPECT_EQ(meter.longest(), 25s);
 }
@@ -36,6 +36,16 @@ TEST(CycleMeter, TimesAGroupThatAirsByRecordOnRecordsThatNoReportRewrote) {
   meter.aired(recording::RowsAired{1, {1, 2000}}, kStart + 150s);
   EXPECT_TRUE(meter.complete());
   EXPECT_EQ(meter.longest(), 100s);
+}
+
+TEST(CycleMeter, CountsASlicedPageOnlyWhenAllOfItHasAired) {
+  CycleMeter meter(kStart);
+  for (const auto at : {0s, 10s, 20s, 30s}) {
+    meter.aired(recording::PageAired{0, 0, true}, kStart + at);
+    if (at != 20s) meter.aired(recording::PageAired{.group = 1, .last_slot = 127}, kStart + at);
+    if (at != 10s) meter.aired(recording::PageAired{.group = 1, .first_slot = 128}, kStart + at);
+  }
+  EXPECT_EQ(meter.longest(), 20s);
 }
 
 }  // namespace

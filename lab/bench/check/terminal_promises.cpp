@@ -79,35 +79,55 @@ class Judge {
 
   /// Looks for versions that the bench kept from the terminal, and that it passed over without a word.
   void unnoticed_gaps(const Life& life) {
+    // A terminal may join the other section later than the first, but has by its first answer from it.
+    const auto first_whole = std::ranges::find_if(life.answers, [this](const recording::Answered& answer) {
+      return answer.step == recording::Step::kWhole && !is_of_prices(answer);
+    });
     for (std::size_t index = 1; index < life.steps.size(); ++index) {
-      const auto& [step, after_gap] = life.steps[index];
+      const auto& [step, after_gap, prices_only] = life.steps[index];
       if (after_gap) continue;
-      recording::Time later_heard = recording::Time::max();
-      std::uint64_t lost_bytes = 0;
-      for (auto version = step.version; version > life.steps[index - 1].readable.version; --version) {
-        const AirRecord::Reception direct = evidence_.air.reception(version, losses_);
-        lost_bytes += direct.lost_bytes;
-        const recording::Time heard = std::min(
-            direct.whole, evidence_.air.repairable(version, std::max<std::uint64_t>(lost_bytes, 1), losses_));
-        const Duration slack = evidence_.link.jitter + evidence_.link.reorder_delay + kOneDrain;
-        if (heard == recording::Time::max() || heard - slack > later_heard) {
-          findings_.broke(
-              Promise::kNothingAfterGap, step.at,
-              fmt::format("terminal {} missed version {} and opened no gap", terminal_.number, version));
-          break;
-        }
-        later_heard = std::min(later_heard, direct.whole);
-      }
+      const std::uint64_t before = life.steps[index - 1].readable.version;
+      std::optional<std::uint64_t> missed = missed_in(0, before, step);
+      if (!missed && !prices_only && first_whole != life.answers.end() && first_whole->version <= before)
+        missed = missed_in(1, before, step);
+      if (!missed) continue;
+      findings_.broke(
+          Promise::kNothingAfterGap, step.at,
+          fmt::format("terminal {} missed version {} and opened no gap", terminal_.number, *missed));
     }
   }
 
  private:
+  /// A version after `before` of which a section came too late for this step, or too long after a later one.
+  [[nodiscard]] std::optional<std::uint64_t> missed_in(std::uint32_t section, std::uint64_t before,
+                                                       const recording::Readable& step) const {
+    const Duration slack = evidence_.link.jitter + evidence_.link.reorder_delay + kOneDrain;
+    recording::Time later_heard = recording::Time::max();
+    std::uint64_t lost_bytes = 0;
+    for (auto version = step.version; version > before; --version) {
+      const AirRecord::Reception direct = evidence_.air.reception(version, section, losses_);
+      lost_bytes += direct.lost_bytes;
+      const auto in_time = [&](recording::Time heard) {
+        return heard <= step.at - evidence_.link.delay && heard - slack <= later_heard;
+      };
+      if (!in_time(direct.whole) && !in_time(evidence_.air.repairable(
+                                        version, section, std::max<std::uint64_t>(lost_bytes, 1), losses_)))
+        return version;
+      later_heard = std::min(later_heard, direct.whole);
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] bool is_of_prices(const recording::Answered& answer) const {
+    return terminal_.portfolios.at(answer.ask.portfolio).shape.prices;
+  }
+
   /// Prices have their own section, so a gap in the other does not bear on them.
   [[nodiscard]] bool spared(const Gap& gap, const recording::Answered& answer) const {
     const recording::Time at = made_at(answer);
-    return terminal_.portfolios.at(answer.ask.portfolio).shape.prices &&
-           std::ranges::any_of(gap.prices_whole,
-                               [at](const Spell& spell) { return spell.from <= at && at < spell.to; });
+    return is_of_prices(answer) && std::ranges::any_of(gap.prices_whole, [at](const Spell& spell) {
+             return spell.from <= at && at < spell.to;
+           });
   }
 
   bool revalidated(const Gap& gap, const recording::Answered& answer) {

@@ -33,7 +33,7 @@ struct LogReader {
     life().probes.push_back({probe.kind, {probe.at}, probe.awaited});
   }
   void operator()(const recording::Readable& readable) {
-    life().steps.push_back({readable, std::exchange(after_gap, false)});
+    life().steps.push_back({readable, std::exchange(after_gap, false), in_gap()});
   }
   void operator()(const recording::GapOpened& gap) {
     after_gap = true;

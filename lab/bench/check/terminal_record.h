@@ -31,7 +31,8 @@ struct Probe {
 struct Life {
   struct Step {
     recording::Readable readable;
-    bool after_gap = false;  ///< Since the step before.
+    bool after_gap = false;    ///< Since the step before.
+    bool prices_only = false;  ///< A gap was open for the other groups.
   };
   Spell on;
   std::vector<Step> steps;

@@ -1,1 +1,1 @@
-kestrel_part(link LINKS kestrel_recording PACKAGES libisal TEST_LINKS kestrel_wire)
+kestrel_part(link LINKS kestrel_recording PACKAGES libisal TEST_LINKS kestrel_repair kestrel_report_codec)

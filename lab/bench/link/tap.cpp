@@ -80,25 +80,26 @@ recording::ReportAired read_report(Cursor body) {
   report.end = report.begin + static_cast<std::uint32_t>(bytes.size());
   report.bytes = workload::digest_text(bytes);
   if (report.section > 0 || report.begin > 0) return report;
-  Cursor commit(bytes);
-  commit.take(1);
-  commit.varint();
-  commit.varint();
-  report.stamp = recording::Time(Duration(commit.little_endian(8)));
+  Cursor record(bytes);
+  record.take(4);
+  // The version, the coding, the heading's length, and the version again.
+  for (int number = 0; number < 4; ++number) record.varint();
+  report.stamp = recording::Time(Duration(record.little_endian(8)));
   return report;
 }
 
 std::string read_page(Cursor body, std::vector<recording::Event>& events) {
   body.varint();
   recording::PageAired page{.page = body.count(), .group = static_cast<std::uint32_t>(body.little_endian(1))};
-  const bool first_slice = body.little_endian(1) == 0;
-  body.take(5);
+  page.first_slot = static_cast<std::uint32_t>(body.little_endian(1));
+  page.last_slot = static_cast<std::uint32_t>(body.little_endian(1));
+  body.take(4);
   if (page.group == 0) {
     page.has_range = true;
     page.lower = body.sized();
     if (body.varint() == 1) page.upper = body.sized();
   }
-  if (first_slice) events.emplace_back(page);
+  events.emplace_back(page);
   return "group_" + std::to_string(page.group);
 }
 
@@ -112,6 +113,18 @@ std::string read_rows(Cursor body, std::vector<recording::Event>& events) {
   if (parts != 1 || rows.group == 0) return "hot_records";
   events.emplace_back(rows);
   return "group_" + std::to_string(rows.group);
+}
+
+recording::RepairAnnounced read_repair(Cursor body) {
+  // Three numbers name the streams, and three give each one's window.
+  for (int number = 0; number < 9; ++number) body.varint();
+  recording::RepairAnnounced announced{.first_number = body.count()};
+  for (std::uint32_t left = body.count(); left > 0; --left) {
+    announced.sections.push_back(body.count());
+    body.varint();
+    body.take(16);
+  }
+  return announced;
 }
 
 /// Gives the frame's use of the air.
@@ -137,6 +150,7 @@ std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::E
       events.emplace_back(recording::BeaconAired{Duration(body.varint())});
       return "beacon";
     case kRepair:
+      events.emplace_back(read_repair(body));
       return "repair";
     default:
       return "other";
@@ -163,13 +177,13 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   if (header.little_endian(1) != 2) throw std::out_of_range("another format");
   header.take(4);
   const auto epoch = static_cast<std::uint32_t>(header.little_endian(4));
-  header.take(3);
+  const auto number = static_cast<std::uint32_t>(header.little_endian(3));
   const bool is_repair = header.little_endian(1) == 2;
   const auto needed = static_cast<std::uint32_t>(header.little_endian(1));
   const std::size_t parity = header.little_endian(1);
   const auto head = static_cast<std::uint32_t>(header.little_endian(1));
   const std::size_t index = header.little_endian(1);
-  if (is_repair) return take_repair(packet, at);
+  if (is_repair) return take_repair(packet, {.at = at, .epoch = epoch, .number = number});
   if (index >= needed) parity_bytes_ += packet.size() + kIpAndUdpBytes;
 
   const std::string identity = std::string(packet.substr(5, 13)) + std::to_string(packet.size());
@@ -193,11 +207,12 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
              bytes, needed - head);
 }
 
-void Tap::take_repair(std::string_view packet, recording::Time at) {
+void Tap::take_repair(std::string_view packet, recording::RepairAired repair) {
   frame_bytes_["repair"] += packet.size() + kIpAndUdpBytes;
   log_.write(recording::PacketAired{workload::digest_text(packet), block_count_});
-  log_.write(
-      recording::RepairAired{block_count_++, at, static_cast<std::uint32_t>(packet.size() - kPacketHeader)});
+  repair.block = block_count_++;
+  repair.bytes = static_cast<std::uint32_t>(packet.size() - kPacketHeader);
+  log_.write(repair);
 }
 
 void Tap::read_block(recording::BlockAired block, std::string_view bytes, std::size_t listed_shards) {

@@ -24,7 +24,7 @@ class Tap {
   };
 
   void take_packet(std::string_view packet, recording::Time at);
-  void take_repair(std::string_view packet, recording::Time at);
+  void take_repair(std::string_view packet, recording::RepairAired repair);
   void read_block(recording::BlockAired block, std::string_view bytes, std::size_t listed_shards);
 
   recording::EventWriter log_;

@@ -204,8 +204,14 @@ struct RepairAired {
   std::uint32_t block = 0;
   Time at;
   std::uint32_t bytes = 0;
+  std::uint32_t epoch = 0;
+  std::uint32_t number = 0;
 };
-// These four are the frames of the last block.
+// These five are the frames of the last block.
+struct RepairAnnounced {
+  std::uint32_t first_number = 0;
+  std::vector<std::uint32_t> sections;  ///< Of each packet.
+};
 struct ReportAired {
   std::uint64_t version = 0;
   std::uint32_t section = 0;
@@ -221,6 +227,8 @@ struct PageAired {
   bool has_range = false;
   std::string lower;
   std::string upper;  ///< Empty for no end.
+  std::uint32_t first_slot = 0;
+  std::uint32_t last_slot = 255;
 };
 struct RowsAired {
   std::uint32_t group = 0;
@@ -241,10 +249,11 @@ struct AirTotals {
 };
 
 /// A kind's position is its number on disk, so add new kinds at the end.
-using Event = std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started,
-                           Answered, PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost,
-                           PacketsDropped, SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack,
-                           PacketAired, BlockAired, ReportAired, PageAired, BeaconAired, AirTotals,
-                           ServersBack, RowsAired, StillInGap, ProbeBegan, PricesResumed, RepairAired>;
+using Event =
+    std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started, Answered,
+                 PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
+                 SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
+                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
+                 ProbeBegan, PricesResumed, RepairAired, RepairAnnounced>;
 
 }  // namespace kestrel::lab::recording
