@@ -13,12 +13,19 @@ constexpr Instant kStart{1h};
 
 TEST(ReportTally, CountsOnlyWholeReportsWithNoHoleBefore) {
   sequencer::ReportTally tally;
-  tally.receive({1, 0, 2});
-  tally.receive({1, 0, 2});
-  tally.receive({2, 0, 1});
-  tally.receive({4, 0, 1});
-  EXPECT_EQ(tally.watermark().heard, 0);
-  tally.receive({1, 1, 2});
+  const auto receive = [&](Version version, Section section, std::uint32_t at, std::uint32_t size) {
+    tally.receive({.section = section, .version = version, .size = size, .at = at, .bytes = as_bytes("x")});
+  };
+  for (const Section section : kSections) {
+    receive(2, section, 0, 1);
+    tally.receive(section, 4);
+  }
+  receive(1, kFirstSection, 0, 1);
+  EXPECT_EQ(tally.watermark().heard, 0) << "a section is missing";
+  receive(1, kOtherSection, 1, 2);
+  receive(1, kOtherSection, 1, 2);
+  EXPECT_EQ(tally.watermark().heard, 0) << "a part is missing";
+  receive(1, kOtherSection, 0, 2);
   EXPECT_EQ(tally.watermark().heard, 2);
   tally.merge({3, 0});
   EXPECT_EQ(tally.watermark(), (sequencer::DeliveryWatermark{4, 0}));

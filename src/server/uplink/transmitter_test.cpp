@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <random>
 
 #include "base/os/scratch_folder.h"
 #include "base/os/udp_receiver.h"
@@ -15,6 +16,21 @@ namespace kestrel::uplink {
 namespace {
 
 using namespace std::chrono_literals;
+
+Changes megabyte_of_noise(const store::Store& store) {
+  std::mt19937 random(1);  // NOLINT(cert-*): tests must repeat
+  Batch batch;
+  while (batch.commands.size() < 100) {
+    std::string name(10'000, ' ');
+    for (char& character : name) character = static_cast<char>(random());
+    batch.commands.push_back({Command::Kind::kSet,
+                              store_testing::numbered_key(batch.commands.size()),
+                              {{store_testing::kName, name}}});
+  }
+  store::Planner planner(store);
+  planner.add(batch);
+  return planner.plan().changes;
+}
 
 /// The transmitter's clock moves on by `step` each time that it is read.
 class TransmitterTest : public testing::Test {
@@ -99,9 +115,9 @@ TEST_F(TransmitterTest, GoesOnSendingDuringASlowCommit) {
   step = 0ms;
   transmitter.attach(1, store);
   transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    const Bytes large(1'000'000);
-    const Replaced replaced = store.apply({});
-    broadcaster.committed({.version = store.version(), .changes = large}, {}, replaced, time);
+    const Changes large = megabyte_of_noise(store);
+    const Replaced replaced = store.apply(large);
+    broadcaster.committed({.version = store.version()}, large, replaced, time);
     broadcaster.take_over(1, store.version() - 1, time);
   });
   advance(100ms);

@@ -27,7 +27,9 @@ void record_air(const std::filesystem::path& path) {
         payload,
         wire::PageFrame{.version = version, .page = static_cast<PageNumber>(version % 4), .coded = coded});
     for (int copy = 0; copy < 2 && version != 7; ++copy)
-      wire::write_frame(payload, wire::ReportFrame{.version = version});
+      wire::write_frame(
+          payload, wire::ReportFrame{
+                       .stream = {.row_bytes = 100}, .version = version, .size = 1, .bytes = as_bytes("x")});
     wire::write_frame(payload, wire::BeaconFrame{.schema = {.fields = {{.name = "key"}, {.name = "note"}},
                                                             .groups = {{0}, {1}}},
                                                  .disks = {{.end_page = 4, .period = 5s}}});
@@ -50,7 +52,7 @@ TEST(AirSurvey, MeasuresARecording) {
   double total = 0;
   for (const auto& share : json["shares"]) total += share.get<double>();
   EXPECT_NEAR(total, 1, 1e-9);
-  EXPECT_NEAR(json["shares"]["bulk_parity"].get<double>(), 1452.0 / 6000, 1e-9);
+  EXPECT_NEAR(json["shares"]["bulk_parity"].get<double>(), wire::shard_bytes_in(1500) / 6000.0, 1e-9);
   EXPECT_EQ(json["shares"]["reports"], json["shares"]["repeated_reports"]);
   EXPECT_EQ(json["versions"]["missed"], 1);
   EXPECT_EQ(json["cycle_s"], 4);

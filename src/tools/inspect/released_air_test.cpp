@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/os/scratch_folder.h"
+#include "terminal/core/terminal_core.h"
 #include "tools/inspect/survey_report.h"
 
 namespace kestrel::inspect {
@@ -31,6 +32,19 @@ json figures_after(const std::function<void(Bytes&)>& alter, std::optional<wire:
   });
   copy.commit();
   return figures_of(folder.path() / "air");
+}
+
+TEST(ReleasedAir, OfTheFirstFormatGivesATerminalNoAnswerButTheReason) {
+  RecordingReader recording(first_release());
+  core::TerminalCore terminal({recording.source().feed, recording.source().root_key}, {}, {}, {});
+  const core::ReadId read = terminal.open({.keys = {"K0003"}});
+  recording.play([&](ByteView datagram, Instant arrival) {
+    const Instant now = arrival + std::chrono::seconds(1);
+    terminal.receive(datagram, now);
+    terminal.advance(now);
+    ASSERT_EQ(std::get<core::Pending>(terminal.answer(read, now)).condition, core::Condition::kUnknownFormat);
+  });
+  EXPECT_EQ(terminal.status({}).receiver.unknown_format, figures_of(first_release())["heard"]["packets"]);
 }
 
 TEST(ReleasedAir, OpensWhole) {
