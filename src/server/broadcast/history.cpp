@@ -92,7 +92,8 @@ void History::replan(Instant now, Duration life, double air, GroupSet urgent, bo
     if (series.fresh.version < series.after) series.recording = false;
     ahead += static_cast<double>(series.unaired_bytes);
     if (ahead > air * seconds(life) / 3 && series.unaired_bytes > 0) series.recording = false;
-    const bool spent = series.fresh.version >= series.through || series.fresh.version < series.after;
+    const bool spent =
+        air <= 0 || series.fresh.version >= series.through || series.fresh.version < series.after;
     if (!series.recording && spent) series = {.after = latest_, .through = latest_, .fresh = {latest_}};
   }
 }
