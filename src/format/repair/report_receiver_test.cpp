@@ -336,5 +336,24 @@ TEST(WindowCode, CoefficientsAreAsDocumented) {
               testing::ElementsAre(1, 210));
 }
 
+TEST_F(Repair, ABeaconRevealsALostLastReport) {
+  run(10);
+  fade(1);
+  receiver.take(wire::BeaconFrame{.version = 11}, {.arrival = now});
+  EXPECT_EQ(receiver.latest_sent(), 11);
+  EXPECT_EQ(stream().taken(), 10);
+}
+
+TEST_F(Repair, OldReportsAndBeaconsAreNoNews) {
+  const Aired old = next();
+  hear(old);
+  run(10);
+  const Instant last_news = now;
+  now += 1s;
+  hear(old);
+  receiver.take(wire::BeaconFrame{.version = 5}, {.arrival = now});
+  EXPECT_EQ(receiver.last_news(), last_news);
+}
+
 }  // namespace
 }  // namespace kestrel::repair

@@ -1,0 +1,53 @@
+#include "server/broadcast/repair_plan.h"
+
+#include <gtest/gtest.h>
+
+#include "base/record/limits.h"
+
+namespace kestrel::broadcast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kLink = 5e6;
+constexpr std::array kReportRates{300.0, 1e4, 1e5, 5e5, 2e6, 2.4e6};
+
+double air_of(const BySection<RepairPlan>& plans) {
+  return plans[kFirstSection].bytes_per_second + plans[kOtherSection].bytes_per_second;
+}
+
+TEST(RepairPlan, NeverStopsAndKeepsToItsSharesOfAirAndCache) {
+  const AirSettings settings;
+  for (const double first : kReportRates) {
+    for (const double other : kReportRates) {
+      SCOPED_TRACE(testing::Message() << first << " and " << other);
+      const BySection<RepairPlan> plans = plan_repair(settings, {kLink, {first, other}});
+      for (const RepairPlan& plan : plans) EXPECT_TRUE(plan.bytes_per_second > 0 && plan.window_bytes > 0);
+      EXPECT_LE(air_of(plans), kLink * settings.repair_share + 1);
+      EXPECT_LT(air_of(plans), kLink - first - other);
+      EXPECT_LE(plans[kFirstSection].window_bytes + plans[kOtherSection].window_bytes,
+                most_repair_window_bytes(settings.terminal_cache_bytes));
+    }
+  }
+}
+
+TEST(RepairPlan, GivesTheSpeedsAndTheWindowAskedForWhereTheyFit) {
+  const AirSettings settings{.repair_window = 10s, .first_repair_speed = 3, .other_repair_speed = 2};
+  const BySection<RepairPlan> plans = plan_repair(settings, {kLink, {5e4, 8e4}});
+  EXPECT_GE(plans[kFirstSection].bytes_per_second, 3 * 5e4);
+  EXPECT_GE(plans[kOtherSection].bytes_per_second, 2 * 8e4);
+  EXPECT_GE(plans[kFirstSection].window_bytes, 10 * 5e4);
+  EXPECT_GE(plans[kOtherSection].window_bytes, 10 * 8e4);
+}
+
+TEST(RepairPlan, ServesPricesFirstWhenAirIsShort) {
+  const BySection<RepairPlan> plans = plan_repair({}, {kLink, {5e5, 5e5}});
+  EXPECT_GT(plans[kFirstSection].bytes_per_second, plans[kOtherSection].bytes_per_second);
+}
+
+TEST(RepairPlan, GivesWayToFirstReadsThatWait) {
+  EXPECT_LT(air_of(plan_repair({}, {kLink, {5e5, 5e5}, 100s})), air_of(plan_repair({}, {kLink, {5e5, 5e5}})));
+}
+
+}  // namespace
+}  // namespace kestrel::broadcast
