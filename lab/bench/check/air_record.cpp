@@ -34,6 +34,10 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
   recording::read_events(
       tap_log, add_block, add_packet,
       [&](const recording::ReportAired& report) { add_report(report, carrier, findings); },
+      [&](const recording::ManifestBegan& began) {
+        block(began.block).aired.block = began.block;
+        block(began.block).salvageable = began.at;
+      },
       [&](const recording::RepairAired& repair) { repairs_.push_back(repair); },
       [&](const recording::RepairAnnounced& frame) {
         for (std::uint32_t number = frame.first_number; const std::uint32_t section : frame.sections)
@@ -147,8 +151,11 @@ recording::Time AirRecord::repairable(std::uint64_t version, std::uint32_t secti
 
 bool AirRecord::could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const {
   return std::ranges::any_of(blocks_, [&](const Block& block) {
-    return block.aired.revalidates && block.aired.at >= from && block.aired.at <= to &&
-           keeps(block, block.aired.packets_for_some, losses);
+    const bool finished = block.aired.at != recording::Time::max();
+    const recording::Time first = std::min(block.aired.at, block.salvageable);
+    const std::uint32_t needed = block.salvageable <= to ? 1 : block.aired.packets_needed;
+    return (block.aired.revalidates || !finished) && (finished ? block.aired.at : first) >= from &&
+           first <= to && keeps(block, needed, losses);
   });
 }
 

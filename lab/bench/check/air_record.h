@@ -48,7 +48,8 @@ class AirRecord {
  private:
   struct Block {
     recording::BlockAired aired{.at = recording::Time::max()};
-    std::uint32_t packets = 0;  ///< Distinct ones.
+    std::uint32_t packets = 0;                             ///< Distinct ones.
+    recording::Time salvageable = recording::Time::max();  ///< From when, if it has a manifest.
   };
   struct Packet {
     std::uint32_t block = 0;

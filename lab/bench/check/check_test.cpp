@@ -56,7 +56,7 @@ class CheckTest : public testing::Test {
   void air(std::uint64_t version, workload::Digest bytes) {
     const auto block = static_cast<std::uint32_t>(version);
     tap.insert(tap.end(), {recording::PacketAired{version, block},
-                           recording::BlockAired{block, at(block), 1, 1, 1, version % 10 == 0, 1},
+                           recording::BlockAired{block, at(block), 1, 1, 1, version % 10 == 0},
                            recording::ReportAired{version, 0, 1, 0, 1, bytes},
                            recording::ReportAired{version, 1, 1, 0, 1, bytes}});
     if (version % 10 == 0) tap.emplace_back(recording::PageAired{0, 0, true});
@@ -94,10 +94,10 @@ class CheckTest : public testing::Test {
   /// One packet of repair, which the block of version `voucher` announces.
   void air_repair(double second, std::uint32_t section, std::uint32_t voucher) {
     const auto number = static_cast<std::uint32_t>(kRepairPackets + repairs++);
-    tap.insert(tap.end(),
-               {recording::BlockAired{voucher, at(voucher), 1, 1, 1, false, 1},
-                recording::RepairAnnounced{number, {section}}, recording::PacketAired{number, number},
-                recording::RepairAired{number, at(second), 1, 1, number}});
+    tap.insert(
+        tap.end(),
+        {recording::BlockAired{voucher, at(voucher), 1, 1, 1}, recording::RepairAnnounced{number, {section}},
+         recording::PacketAired{number, number}, recording::RepairAired{number, at(second), 1, 1, number}});
   }
 
   /// The terminal goes from version 40 to 42 with no word of a gap.
@@ -413,10 +413,12 @@ TEST_F(CheckTest, APartOfABlockRevalidatesOnlyIfItHasAManifest) {
                                    recording::GapClosed{at(46), false}});
   answer_prices(47.5, 47);
   tap.insert(tap.end(), {recording::PacketAired{kApart, kApart}, recording::PacketAired{kApart + 1, kApart},
-                         recording::BlockAired{kApart, at(47), 2, 1, 1, true, 2}});
+                         recording::BlockAired{kApart, at(47), 2, 1, 1, true}});
   expect_only("P5");
-  std::get<recording::BlockAired>(tap.back()).packets_for_some = 1;
+  tap.emplace_back(recording::ManifestBegan{kApart, at(46.9)});
   EXPECT_EQ(check()["violations"], 0);
+  tap.erase(tap.end() - 2);
+  EXPECT_EQ(check()["violations"], 0) << "the block was never finished";
   terminal.emplace_back(recording::PacketsDropped{{kApart + 1}});
   expect_only("P5");
 }

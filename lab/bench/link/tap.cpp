@@ -190,6 +190,7 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   const auto [entry, is_new] = blocks_.try_emplace(identity);
   OpenBlock& block = entry->second;
   if (is_new) block.number = block_count_++;
+  if (is_new && head < needed) log_.write(recording::ManifestBegan{block.number, at});
   block.last_heard = at;
   if (index >= needed + parity) return;  // The head's own parity cannot make a block whole.
   log_.write(recording::PacketAired{workload::digest_text(packet), block.number});
@@ -199,12 +200,8 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   const std::string bytes = rebuild(block.shards);
   block.read = true;
   block.shards.clear();
-  read_block({.block = block.number,
-              .at = at,
-              .packets_needed = needed,
-              .epoch = epoch,
-              .packets_for_some = head < needed ? 1 : needed},
-             bytes, needed - head);
+  read_block({.block = block.number, .at = at, .packets_needed = needed, .epoch = epoch}, bytes,
+             needed - head);
 }
 
 void Tap::take_repair(std::string_view packet, recording::RepairAired repair) {

@@ -196,8 +196,12 @@ struct BlockAired {
   std::uint32_t packets_needed = 0;
   std::uint64_t lineage = 0;
   std::uint32_t epoch = 0;
-  bool revalidates = false;            ///< It carries pages, rows, windows or history.
-  std::uint32_t packets_for_some = 0;  ///< With fewer, none of its frames can be vouched for.
+  bool revalidates = false;  ///< It carries pages, rows, windows or history.
+};
+/// The first packet of a block with a manifest. Frames can be salvaged from it even if it is never finished.
+struct ManifestBegan {
+  std::uint32_t block = 0;
+  Time at;
 };
 /// A packet that is no block: one equation over the reports before it.
 struct RepairAired {
@@ -254,6 +258,6 @@ using Event =
                  PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
                  SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
                  ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
-                 ProbeBegan, PricesResumed, RepairAired, RepairAnnounced>;
+                 ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ManifestBegan>;
 
 }  // namespace kestrel::lab::recording
