@@ -70,16 +70,15 @@ void play(ByteView input, Listener& listener) {
     }
     listener.advance(now);
   }
-  listener.core.save_cache([](ByteView) {});
 }
 
-/// The sample air, less one report block if `lost` counts to one.
-Bytes seed(std::size_t lost) {
+/// The sample air, less the blocks of one channel from the `first` up to the `end`.
+Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end) {
   const SampleAir& air = sample_air();
   wire::BlockReceiver receiver(Rig::kFeed, air.settings.root_key, 0);
   Bytes input;
   Instant last = air.start;
-  std::size_t reports = 0;
+  std::size_t blocks = 0;
   std::size_t rows = 0;
   for (const auto& [arrival, datagram] : air.datagrams) {
     const auto add = [&, at = arrival](wire::Channel channel, std::size_t number, ByteView bytes) {
@@ -93,16 +92,20 @@ Bytes seed(std::size_t lost) {
       add(wire::Channel::kRepair, rows++, packet->row);
     const auto* block = std::get_if<wire::Block>(&received);
     if (block == nullptr) continue;
-    const bool report = block->label.channel == wire::Channel::kReport;
-    if (report) rows = 0;
-    if (!report || ++reports != lost) add(block->label.channel, 0, block->payload);
+    const wire::Channel channel = block->label.channel;
+    if (channel == wire::Channel::kReport) rows = 0;
+    if (channel == lossy) ++blocks;
+    if (channel != lossy || blocks < first || blocks >= end) add(channel, 0, block->payload);
   }
   return input;
 }
 
 }  // namespace
 
-std::vector<Bytes> seeds() { return {seed(0), seed(2), seed(5)}; }
+std::vector<Bytes> seeds() {
+  using enum wire::Channel;
+  return {seed(kReport, 0, 0), seed(kReport, 3, 4), seed(kReport, 3, 6), seed(kBulk, 1, 2)};
+}
 
 void try_input(ByteView input) {
   Listener listener;
@@ -112,6 +115,8 @@ void try_input(ByteView input) {
   } catch (const InputError& error) {
     throw std::logic_error(std::string("the air must never make a terminal throw: ") + error.what());
   }
+  // This may be the first to decode a report. A terminal then warns that its cache was not saved.
+  listener.core.save_cache([](ByteView) {});
 }
 
 }  // namespace kestrel::fuzz

@@ -32,14 +32,14 @@ const SampleAir& sample_air() {
     rig.power_on();
     SampleAir air{rig.settings, rig.now, rig.wall(),
                   wire::certify(rig.root, Rig::kFeed, wire::KeySeed{2}, 1)};
-    rig.traffic = [step = std::size_t{0}]() mutable {
-      return ++step < 8 ? sample_commands(step) : std::vector<Command>();
-    };
     rig.tap = [&](ByteView datagram) {
       air.datagrams.emplace_back(rig.now, Bytes(datagram.begin(), datagram.end()));
     };
     insist(rig.read({.keys = {numbered_key(2), numbered_key(330)}}, 60s).has_value(),
            "the sample air gives no answer");
+    // A listener has pinned its snapshot by now, so that has something to undo.
+    for (std::size_t step = 1; step < 8; ++step) rig.commit_now(sample_commands(step));
+    rig.run(2s);
     rig.terminal->save_cache([&](ByteView piece) { append_piece(air.saved_cache, piece); });
     return air;
   }();

@@ -16,7 +16,7 @@ struct SampleAir {
   Instant start;
   FeedTime wall;
   wire::SigningKey key;
-  std::vector<std::pair<Instant, Bytes>> datagrams;  ///< Enough for a cold terminal to answer.
+  std::vector<std::pair<Instant, Bytes>> datagrams;  ///< Pages, changes, and pages again.
   Bytes saved_cache;                                 ///< That terminal's, in pieces.
 };
 

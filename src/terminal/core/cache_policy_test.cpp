@@ -81,6 +81,21 @@ TEST(CachePolicy, PagesThatNeverAirAgainFollowSplitsAndMergesThroughTheirLogs) {
   EXPECT_TRUE(rig.read({.prefix = "K0001", .limit = 5000}, 100ms));
 }
 
+TEST(CachePolicy, APageThatComesAfterItsReportsHaveLeftTheRingIsNotTaken) {
+  Rig rig(loaded_store(kRecords));
+  rig.loss = 0;
+  rig.run(10s);
+  miss_every_page(rig);
+  tick_prices(rig);
+  std::vector<Bytes> late;
+  rig.tap = [&](ByteView datagram) { late.emplace_back(datagram.begin(), datagram.end()); };
+  rig.run(5s);
+  rig.tap = [](ByteView) {};
+  rig.run(2 * kLongestRepairWindow);
+  for (const Bytes& datagram : late) rig.terminal->receive(datagram, rig.now);
+  EXPECT_TRUE(rig.read(some_bids(rig), 100ms));
+}
+
 /// A page of these names is many times larger than a frame.
 class SlicedPages : public testing::Test {
  public:

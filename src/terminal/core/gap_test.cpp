@@ -103,6 +103,26 @@ TEST_F(Gaps, ThatAreGivenUpInTheFirstSectionCannotHideADeletion) {
   EXPECT_EQ(rig.status().gaps_abandoned, 1U);
 }
 
+// A difference that was applied to a page which has it already would count twice.
+TEST_F(Gaps, PagesFromBeyondAGapAreNotTakenBackToItsStart) {
+  const std::vector<std::string> keys = rig.some_keys(50, kRecords);
+  rig.traffic = [&] {
+    std::vector<Command> commands;
+    for (const std::string& moving : keys) {
+      const RecordId id = rig.store.find(moving).value();
+      commands.push_back(set_bid(moving, std::get<std::int64_t>(rig.store.row(id)[kBid]) + 1));
+    }
+    return commands;
+  };
+  ASSERT_TRUE(rig.await(rig.terminal->open({.keys = keys, .fields = {{"name"}}}), 0s));
+  lose(kFirstSection, rig.traffic());
+  rig.run(3s);
+  const core::ReadId read = rig.terminal->open({.keys = keys, .fields = {{"bid"}}});
+  with_repair = true;
+  EXPECT_TRUE(rig.await(read, 2s));
+  EXPECT_EQ(rig.status().gaps_abandoned, 0U);
+}
+
 TEST_F(Gaps, OpenWithSilenceAlone) {
   rig.tap = [](ByteView) {};
   rig.run(1s);

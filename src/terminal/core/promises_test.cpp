@@ -225,6 +225,15 @@ TEST_F(SuspectPages, AreNotClearedByAWindowFromBeforeTheGapEnded) {
   read_every_page();
 }
 
+TEST_F(SuspectPages, AreNotReadForASnapshot) {
+  lose_a_renaming_of_every_page();
+  rig.run(5s);
+  core::Query query{.fields = {{"name"}}, .pin = rig.pin()};
+  for (std::size_t page = 0; page < kPages; ++page) query.keys.push_back(name_on(page).keys[0]);
+  ASSERT_GT(rig.status().pages_suspect, 0U);
+  EXPECT_TRUE(rig.read(query, 60s)) << rig.pending.reason;
+}
+
 TEST_F(SuspectPages, AnOpenReadForgetsItsValuesWithThem) {
   const core::ReadId watch = rig.terminal->open(name_on(0));
   ASSERT_TRUE(rig.await(watch, 0s));
