@@ -5,7 +5,7 @@ if(CMAKE_SOURCE_DIR STREQUAL CMAKE_CURRENT_SOURCE_DIR)
   find_package(kestrel REQUIRED)
 endif()
 
-foreach(example read_prices follow_and_pin watch_prices time_reads)
+foreach(example read_prices follow_and_pin watch_prices time_reads scan_market)
   add_executable(${example} ${example}.cpp)
   target_link_libraries(${example} kestrel::kestrel)
   set_target_properties(${example} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -58,7 +58,7 @@ py::object with_snapshot(Terminal& terminal, const py::function& function, const
       try {
         result = function(Snapshot(snapshot));
       } catch (py::error_already_set& error) {
-        if (error.matches(class_named("Aborted"))) throw Aborted(py::str(error.value()).cast<std::string>());
+        if (error.matches(class_named("Aborted"))) throw to_aborted(error.value());
         throw;
       }
     });
@@ -98,15 +98,20 @@ void define(py::module_& module) {
       .def("cancel", [](std::stop_source& source) { source.request_stop(); });
   py::class_<Wait>(module, "Wait").def(py::init(&make_wait));
   py::class_<Request>(module, "Request")
-      .def(py::init<Names, std::optional<Names>, std::optional<std::string>, std::size_t, std::string>());
+      .def(py::init<Names, std::optional<Names>, std::optional<std::string>, std::size_t, std::string,
+                    std::string, std::string>());
   py::class_<TransactionHandle>(module, "Transaction").def("read", &TransactionHandle::read);
-  py::class_<Snapshot>(module, "Snapshot").def("read", blocking<Snapshot, Request, Wait>(&Snapshot::read));
+  py::class_<Scan>(module, "Scan").def("next", blocking<Scan, Wait>(&Scan::next));
+  py::class_<Snapshot>(module, "Snapshot")
+      .def("read", blocking<Snapshot, Request, Wait>(&Snapshot::read))
+      .def("scan_all", &Snapshot::scan_all);
   py::class_<Watch>(module, "Watch")
       .def("read", blocking<Watch, Wait>(&Watch::read))
       .def("next", blocking<Watch, Wait>(&Watch::next));
   py::class_<Terminal>(module, "Terminal")
       .def(py::init(&open_terminal))
       .def("read", blocking<Terminal, Request, Wait>(&Terminal::read))
+      .def("scan_all", &Terminal::scan_all)
       .def("transact", &transact)
       .def("watch",
            [](Terminal& terminal, const Request& request, bool changes) {

@@ -1,5 +1,7 @@
 #include "to_python.h"
 
+#include <bit>
+
 namespace kestrel::python {
 namespace {
 
@@ -11,8 +13,28 @@ py::object lenient_text(std::string_view text) {
       PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "backslashreplace"));
 }
 
-py::object to_python(const Cell& cell, const py::object& decimal_class) {
-  if (std::holds_alternative<Decimal>(cell)) return decimal_class(to_text(cell));
+/// Shares recent numbers. Prices repeat, and a Decimal takes longer to make than all else in a record.
+class Decimals {
+ public:
+  explicit Decimals(std::size_t records) : recent_(std::bit_ceil(std::min<std::size_t>(records, 4096))) {}
+
+  const py::object& of(Decimal number) {
+    const std::uint64_t hash = static_cast<std::uint64_t>(number.digits) * 0x9E37'79B9'7F4A'7C15U >> 40U;
+    auto& [known, made] = recent_[hash & (recent_.size() - 1)];
+    if (!made || known != number) {
+      made = class_(to_text(number));
+      known = number;
+    }
+    return made;
+  }
+
+ private:
+  py::object class_ = py::module_::import("decimal").attr("Decimal");
+  std::vector<std::pair<Decimal, py::object>> recent_;
+};
+
+py::object to_python(const Cell& cell, Decimals& decimals) {
+  if (const auto* number = std::get_if<Decimal>(&cell)) return decimals.of(*number);
   if (const auto* number = std::get_if<std::int64_t>(&cell)) return py::int_(*number);
   if (const auto* time = std::get_if<Timestamp>(&cell)) return py::int_(time->time_since_epoch().count());
   if (const auto* text = std::get_if<std::string>(&cell)) return lenient_text(*text);
@@ -29,9 +51,9 @@ py::list to_python(const std::vector<FieldInfo>& fields) {
   return list;
 }
 
-void raise(const char* name, const py::object& argument) {
+void raise(const char* name, const auto&... arguments) {
   const py::object type = class_named(name);
-  PyErr_SetObject(type.ptr(), type(argument).ptr());
+  PyErr_SetObject(type.ptr(), type(arguments...).ptr());
 }
 
 }  // namespace
@@ -44,7 +66,7 @@ py::object to_python(const Stamp& stamp) {
 }
 
 py::object to_python(const Answer& answer) {
-  const py::object decimal_class = py::module_::import("decimal").attr("Decimal");
+  Decimals decimals(answer.records.size());
   std::vector<py::object> names;
   names.reserve(answer.fields.size());
   for (const FieldInfo& field : answer.fields) names.push_back(lenient_text(field.name));
@@ -52,12 +74,15 @@ py::object to_python(const Answer& answer) {
   for (const Record& record : answer.records) {
     const py::object values = record.present ? py::object(py::dict()) : py::object(py::none());
     for (std::size_t column = 0; column < record.cells.size(); ++column) {
-      values[names[column]] = to_python(record.cells[column], decimal_class);
+      values[names[column]] = to_python(record.cells[column], decimals);
     }
     records[lenient_text(record.key)] = values;
   }
-  return class_named("Answer")(to_python(answer.stamp), records, to_python(answer.fields), answer.more);
+  return class_named("Answer")(to_python(answer.stamp), records, to_python(answer.fields), answer.more,
+                               name_of(answer.route));
 }
+
+py::object to_python(const std::optional<Answer>& piece) { return piece ? to_python(*piece) : py::none(); }
 
 py::object to_python(const Progress& progress) {
   const auto expected =
@@ -85,6 +110,13 @@ py::object to_python(const TerminalStatus& status) {
                                seconds(status.clock_skew), readings, warnings);
 }
 
+Aborted to_aborted(const py::object& error) {
+  auto cause = AbortCause::kNewLineage;
+  while (cause != AbortCause::kOther && !py::str(name_of(cause)).equal(error.attr("cause")))
+    cause = static_cast<AbortCause>(static_cast<int>(cause) - 1);
+  return Aborted(py::str(error), cause);
+}
+
 void translate_error(std::exception_ptr error) {
   try {
     std::rethrow_exception(std::move(error));
@@ -94,7 +126,7 @@ void translate_error(std::exception_ptr error) {
   } catch (const Cancelled& failure) {
     raise("Cancelled", lenient_text(failure.what()));
   } catch (const Aborted& failure) {
-    raise("Aborted", lenient_text(failure.what()));
+    raise("Aborted", lenient_text(failure.what()), name_of(failure.cause()));
   } catch (const Refused& failure) {
     raise("Refused", lenient_text(failure.what()));
   }

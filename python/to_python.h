@@ -12,6 +12,7 @@ namespace py = pybind11;
 
 py::object to_python(const Stamp& stamp);
 py::object to_python(const Answer& answer);
+py::object to_python(const std::optional<Answer>& piece);
 py::object to_python(const Progress& progress);
 py::object to_python(const std::optional<WatchUpdate>& update);
 py::list to_python(const FeedInfo& feed);
@@ -19,5 +20,8 @@ py::object to_python(const TerminalStatus& status);
 
 py::object class_named(const char* name);
 void translate_error(std::exception_ptr error);
+
+/// From a kestrel.Aborted.
+Aborted to_aborted(const py::object& error);
 
 }  // namespace kestrel::python

@@ -53,13 +53,15 @@ struct FeedInfo {
   std::string valuation;          ///< How the feed says to value a portfolio, as JSON. May be empty.
 };
 
-/// Named keys, or all that start with a prefix.
+/// Named keys, or those that start with a prefix. The empty prefix stands for every key.
 struct Request {
   std::vector<std::string> keys;
   std::optional<std::vector<std::string>> fields;  ///< By name. Nothing means whole records, key first.
   std::optional<std::string> prefix;               ///< Instead of `keys`. Gives keys in byte order.
   std::size_t limit = 1000;                        ///< The most keys that a prefix gives.
   std::string after;                               ///< A prefix gives only later keys than this.
+  std::string start;                               ///< It gives only keys from this one on,
+  std::string end;                                 ///< and only earlier keys than this, if it is set.
 
   bool operator==(const Request&) const = default;
 };

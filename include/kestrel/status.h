@@ -33,10 +33,21 @@ enum class Cause : std::uint8_t {
   kOldLineage,  ///< Only a history that a restore has replaced is on air.
 };
 
+/// Why a snapshot can no longer be read.
+enum class AbortCause : std::uint8_t {
+  kOther,          ///< The program threw it.
+  kTooOld,         ///< No answer may be older than two cycles.
+  kNoOldVersions,  ///< It needed old versions that have left the air, or that did not air in time.
+  kTimeMissed,  ///< The terminal lacks the version of the time that was named, or has returned a later one.
+  kNewLineage,
+};
+
 /// Stable lower-case names, such as "waiting" and "no_signal".
 std::string_view name_of(Readiness readiness);
 std::string_view name_of(Cause cause);
 std::string_view name_of(FieldInfo::Type type);
+std::string_view name_of(Route route);
+std::string_view name_of(AbortCause cause);
 
 struct Progress {
   Readiness readiness = Readiness::kLive;
@@ -108,7 +119,12 @@ class Cancelled : public TerminalError {
 /// A pinned snapshot can no longer be read. Another may be pinned.
 class Aborted : public TerminalError {
  public:
-  using TerminalError::TerminalError;
+  explicit Aborted(const std::string& reason, AbortCause cause = AbortCause::kOther)
+      : TerminalError(reason), cause_(cause) {}
+  [[nodiscard]] AbortCause cause() const { return cause_; }
+
+ private:
+  AbortCause cause_;
 };
 
 /// Asking again will not help: an unknown field, more than the cache can hold, or bad settings.

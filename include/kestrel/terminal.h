@@ -39,15 +39,31 @@ class Transaction {
   virtual const Answer& read(const Request& request) = 0;
 };
 
-/// A pinned snapshot: any number of reads, minutes apart, at one mark. Copies share the pin, which the last
-/// of them releases. It may be used from many threads.
+/// All the keys of a prefix at one version, in pieces of a few megabytes. For one thread at a time.
+class Scan {
+ public:
+  struct Inner;
+  explicit Scan(std::shared_ptr<Inner> inner) : inner_(std::move(inner)) {}
+
+  /// The next keys in byte order, or nothing after the piece whose `more` was false. After Unavailable it may
+  /// be called again. Throws Aborted as a snapshot does.
+  [[nodiscard]] std::optional<Answer> next(const Wait& wait);
+
+ private:
+  std::shared_ptr<Inner> inner_;
+};
+
+/// A pinned snapshot: any number of reads at one version, for up to two cycles. Copies share the pin, which
+/// the last of them releases. It may be used from many threads.
 class Snapshot {
  public:
   struct Inner;
   explicit Snapshot(std::shared_ptr<Inner> inner) : inner_(std::move(inner)) {}
 
-  /// Takes keys, not a prefix. Throws Aborted once the mark has left the air or grown too old.
+  /// Throws Aborted once the version is too old, or if old versions that the read needs will not air.
   [[nodiscard]] Answer read(const Request& request, const Wait& wait) const;
+  /// Every key of the request's prefix, whatever its limit. The scan shares the pin.
+  [[nodiscard]] Scan scan_all(Request request) const;
 
  private:
   std::shared_ptr<Inner> inner_;
@@ -127,16 +143,23 @@ class Terminal {
   /// A declared read or a prefix scan, at the newest version.
   [[nodiscard]] Answer read(const Request& request, const Wait& wait);
 
-  /// Runs a function whose reads depend on each other, until one run has seen a single, current version.
-  /// Only the last run counts, so it should do nothing but compute, and read only through its argument.
+  /// The same for every key of the prefix, whatever the limit, in a snapshot of its own. That starts with the
+  /// first piece, which waits until the cache has had time to fill.
+  [[nodiscard]] Scan scan_all(Request request);
+
+  /// Runs a function until one run has seen a single version, no older than any answer that the terminal has
+  /// given by its end. Only the last run counts, so it should do nothing but compute, and read only through
+  /// its argument. Throws Unavailable early, with kContended, if it cannot keep up. with_snapshot then will.
   Stamp transact(const std::function<void(Transaction&)>& function, const Wait& wait);
 
   /// Throws Refused at once if the keys cannot fit the cache.
   [[nodiscard]] Watch watch(const Request& request, Delivery delivery = Delivery::kWhole);
 
-  /// Pins the first mark at or after `time`, which is the same for every terminal, or else the next mark.
+  /// Pins the first version stamped at or after `time`, which is the same for every terminal. Without a time
+  /// it pins the newest version or, if the terminal is not live, that of the snapshot's first answer.
   [[nodiscard]] Snapshot pin(std::optional<Timestamp> time = {});
-  /// Runs a function on the next mark. If that aborts, runs it on a later one, after a random pause.
+  /// The call for reads that depend on each other. Runs a function on a snapshot at the version of its first
+  /// answer, and runs it again if that aborts.
   void with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait);
 
   [[nodiscard]] FeedInfo feed(const Wait& wait);

@@ -36,8 +36,11 @@ def _request(
     prefix: Optional[str] = None,
     limit: int = DEFAULT_LIMIT,
     after: str = "",
+    start: str = "",
+    end: str = "",
 ) -> _native.Request:
-    return _native.Request(_listed(keys), None if fields is None else _listed(fields), prefix, limit, after)
+    names = None if fields is None else _listed(fields)
+    return _native.Request(_listed(keys), names, prefix, limit, after, start, end)
 
 
 class Transaction:
@@ -50,16 +53,22 @@ class Transaction:
         return self._native.read(_request(keys, fields))
 
     def scan(
-        self, prefix: str, fields: Optional[Names] = None, *, limit: int = DEFAULT_LIMIT, after: str = ""
+        self,
+        prefix: str = "",
+        fields: Optional[Names] = None,
+        *,
+        limit: int = DEFAULT_LIMIT,
+        after: str = "",
+        start: str = "",
+        end: str = "",
     ) -> Answer:
-        return self._native.read(_request([], fields, prefix, limit, after))
+        return self._native.read(_request([], fields, prefix, limit, after, start, end))
 
 
-class Snapshot:
-    """Any number of reads, minutes apart, at one mark. The pin is released with the last reference."""
+class _Reader:
+    """The reads of a terminal, at its newest version, and of a snapshot, at its own."""
 
-    def __init__(self, native: _native.Snapshot) -> None:
-        self._native = native
+    _native: Union[_native.Terminal, _native.Snapshot]
 
     def read(
         self,
@@ -70,8 +79,56 @@ class Snapshot:
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> Answer:
-        """Raises Aborted once the mark has left the air or grown too old."""
+        """Without `fields` it reads whole records."""
         return self._native.read(_request(keys, fields), _native.Wait(timeout, cancel, on_progress))
+
+    def scan(
+        self,
+        prefix: str = "",
+        fields: Optional[Names] = None,
+        *,
+        limit: int = DEFAULT_LIMIT,
+        after: str = "",
+        start: str = "",
+        end: str = "",
+        timeout: float = DEFAULT_TIMEOUT,
+        cancel: Optional[Canceller] = None,
+        on_progress: OnProgress = None,
+    ) -> Answer:
+        """Reads the first `limit` keys that start with a prefix, from `start` and before `end`, in byte order.
+
+        If the answer's `more` is true, ask again with `after` set to its last key.
+        """
+        request = _request([], fields, prefix, limit, after, start, end)
+        return self._native.read(request, _native.Wait(timeout, cancel, on_progress))
+
+    def scan_all(
+        self,
+        prefix: str = "",
+        fields: Optional[Names] = None,
+        *,
+        start: str = "",
+        end: str = "",
+        timeout: float = DEFAULT_TIMEOUT,
+        cancel: Optional[Canceller] = None,
+        on_progress: OnProgress = None,
+    ) -> Iterator[Answer]:
+        """Gives all those keys at one version, in pieces of a few megabytes. The timeout is for each piece.
+
+        A terminal pins a snapshot for this, so it too may raise Aborted.
+        """
+        scan = self._native.scan_all(_request([], fields, prefix, start=start, end=end))
+        return iter(lambda: scan.next(_native.Wait(timeout, cancel, on_progress)), None)
+
+
+class Snapshot(_Reader):
+    """Any number of reads at one version, for up to two cycles. The pin is released with the last reference.
+
+    A read raises Aborted once the version is too old, or if old versions that it needs will not air.
+    """
+
+    def __init__(self, native: _native.Snapshot) -> None:
+        self._native = native
 
 
 class Watch:
@@ -126,12 +183,14 @@ class Watch:
         return native
 
 
-class Terminal:
+class Terminal(_Reader):
     """Listens to one feed, never transmits, and answers each read from one committed version.
 
     Calls that wait take a `timeout` in seconds, after which they raise Waiting or Stale, a Canceller, and a
     function that is told why there is no answer yet. They release the GIL, and Ctrl-C interrupts them.
     """
+
+    _native: _native.Terminal
 
     def __init__(
         self,
@@ -145,37 +204,6 @@ class Terminal:
         state = None if state_folder is None else os.fsencode(state_folder)
         self._native = _native.Terminal(os.fsencode(terminal_file), state, cache_bytes, trusts_clock)
 
-    def read(
-        self,
-        keys: Names,
-        fields: Optional[Names] = None,
-        *,
-        timeout: float = DEFAULT_TIMEOUT,
-        cancel: Optional[Canceller] = None,
-        on_progress: OnProgress = None,
-    ) -> Answer:
-        """Reads keys at the newest version. Without `fields` it reads whole records."""
-        return self._native.read(_request(keys, fields), _native.Wait(timeout, cancel, on_progress))
-
-    def scan(
-        self,
-        prefix: str,
-        fields: Optional[Names] = None,
-        *,
-        limit: int = DEFAULT_LIMIT,
-        after: str = "",
-        timeout: float = DEFAULT_TIMEOUT,
-        cancel: Optional[Canceller] = None,
-        on_progress: OnProgress = None,
-    ) -> Answer:
-        """Reads the first `limit` keys that start with a prefix and follow `after`, in byte order.
-
-        If the answer's `more` is true, ask again with `after` set to its last key.
-        """
-        return self._native.read(
-            _request([], fields, prefix, limit, after), _native.Wait(timeout, cancel, on_progress)
-        )
-
     def transact(
         self,
         function: Callable[[Transaction], Result],
@@ -184,7 +212,11 @@ class Terminal:
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> tuple[Result, Stamp]:
-        """Runs a function until one run has seen a single, current version, and gives that run's result."""
+        """Runs a function until one run has seen a single version, and gives that run's result.
+
+        No answer before it has a later version. If the function cannot keep up with that, it raises Waiting
+        early, with the cause "contended". with_snapshot has no such limit.
+        """
         wait = _native.Wait(timeout, cancel, on_progress)
         return self._native.transact(lambda native: function(Transaction(native)), wait)
 
@@ -205,10 +237,12 @@ class Terminal:
         return Watch(self._native.watch(_request(keys, fields, prefix, limit, after), changes))
 
     def pin(self, at: Union[None, int, datetime] = None) -> Snapshot:
-        """Pins the first mark from a time on, which is the same for every terminal, or else the next mark."""
+        """Pins the newest version, or the first from a time on, which is the same for every terminal."""
         if isinstance(at, datetime):
             if at.utcoffset() is None:
-                raise ValueError("the time needs a zone, since desks in other zones must pin the same mark")
+                raise ValueError(
+                    "the time needs a zone, since desks in other zones must pin the same version"
+                )
             at = (at - _EPOCH) // timedelta(microseconds=1) * 1000
         return Snapshot(self._native.pin(at))
 
@@ -219,7 +253,10 @@ class Terminal:
         timeout: float = DEFAULT_TIMEOUT,
         cancel: Optional[Canceller] = None,
     ) -> Result:
-        """Runs a function on the next mark. If that aborts, runs it on a later one, after a random pause."""
+        """The call for reads that depend on each other.
+
+        Runs a function on a snapshot at the version of its first answer, and runs it again if that aborts.
+        """
         wait = _native.Wait(timeout, cancel, None)
         return self._native.with_snapshot(lambda native: function(Snapshot(native)), wait)
 

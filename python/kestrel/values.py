@@ -55,6 +55,8 @@ class Answer(Mapping[str, Optional[Record]]):
     fields: list[Field] = field(default_factory=list)
     more: bool = False
     """The prefix has keys past the limit."""
+    route: Literal["held", "undone", "history"] = "held"
+    """The hardest way that any record had to come. Only a snapshot has more than the first."""
 
     def columns(self) -> dict[str, NDArray[Any]]:
         """Each field as a NumPy array, with a row for each key and no digit lost. Needs NumPy.
@@ -139,6 +141,11 @@ class Cancelled(Error):
 
 class Aborted(Error):
     """A pinned snapshot can no longer be read. Another may be pinned."""
+
+    def __init__(self, reason: str = "", cause: str = "other") -> None:
+        super().__init__(reason)
+        self.cause = cause
+        """One of too_old, no_old_versions, time_missed and new_lineage."""
 
 
 class Refused(Error, ValueError):

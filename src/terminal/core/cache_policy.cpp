@@ -55,6 +55,14 @@ bool CachePolicy::planned(GroupIndex group, PageNumber page) const {
   return disk == nullptr || disk->kind == wire::DiskPlan::Kind::kCachedPages;
 }
 
+bool CachePolicy::is_filling(GroupSet groups) const {
+  return std::ranges::any_of(disks_, [&](const wire::DiskPlan& disk) {
+    const ReportRing& ring = rings_[section_of(disk.group)];
+    return disk.kind == wire::DiskPlan::Kind::kCachedPages && (groups & only(disk.group)) != 0 &&
+           ring.head() - ring.resumed() < versions_in(disk.period + disk.period / 8 + kUsualLag);
+  });
+}
+
 void CachePolicy::expect(Section section, Version version) {
   const ReportRing& ring = rings_[section];
   if (version < ring.head() && version >= ring.resumed())

@@ -31,6 +31,8 @@ class CachePolicy {
   /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the
   /// next.
   void expect(Section section, Version version);
+  /// Whether it has yet to listen for a whole turn of the cached disks of these groups.
+  [[nodiscard]] bool is_filling(GroupSet groups) const;
   /// Whether an airing is to be kept.
   [[nodiscard]] bool admits(const wire::PageFrame& frame) const;
 

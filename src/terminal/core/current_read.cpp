@@ -16,7 +16,7 @@ void CurrentRead::hold(LocalCache& cache, std::vector<Entry*> entries) {
 void CurrentRead::rescan(LocalCache& cache) {
   const Version version = cache.ring(kFirstSection).head();
   if (std::exchange(scanned_at_, version) == version) return;
-  KeyScan scan = cache.lookup().scan(first_key_of(query()), *query().prefix, query().limit + 1, version);
+  KeyScan scan = cache.lookup().scan(range_of(query()), query().limit + 1, version);
   more_ = scan.keys.size() > query().limit;
   set_scan_needs({std::move(scan.pages), more_ ? std::nullopt : scan.resume});
   if (scan_needs().key) return;

@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "base/record/changes.h"
 #include "base/record/layout.h"
 #include "base/record/text.h"
 #include "terminal/core/terminal_types.h"
@@ -35,9 +36,15 @@ struct FieldChoice {
   std::string refusal;
 };
 
-/// The first key that a prefix query can give.
-inline std::string first_key_of(const Query& query) {
-  return query.after.empty() ? *query.prefix : std::max(*query.prefix, query.after + '\0');
+/// The keys that a prefix query can give.
+inline KeyRange range_of(const Query& query) {
+  KeyRange range{std::max({*query.prefix, query.start, query.after.empty() ? "" : query.after + '\0'})};
+  if (std::string past = query.prefix->substr(0, query.prefix->find_last_not_of('\xFF') + 1); !past.empty()) {
+    ++past.back();
+    range.upper = std::move(past);
+  }
+  if (!query.end.empty()) range.upper = std::min(query.end, range.upper.value_or(query.end));
+  return range;
 }
 
 }  // namespace kestrel::core

@@ -13,8 +13,10 @@ constexpr Duration kOutlivedGrace = std::chrono::seconds(3);
 }  // namespace
 
 ReadId OpenReads::add(Query query) {
-  const std::size_t count = query.prefix ? query.limit : query.keys.size();
   const std::size_t most = most_bytes_ / TrackedKeys::kRecordBytes;
+  // A piece that has to wait for the air must leave room for other reads.
+  if (query.piece) query.limit = std::min(query.limit, most / 8);
+  const std::size_t count = query.prefix ? query.limit : query.keys.size();
   if (count > most) {
     throw InputError(
         fmt::format("a read of {} records cannot fit this cache, which has room for {}", count, most));
@@ -39,7 +41,7 @@ Read& OpenReads::find(ReadId id) {
 bool OpenReads::work(Open& open, LocalCache& cache) {
   const std::optional<PinId> pin_id = open.read->query().pin;
   const Pin* pin = pin_id ? pins_.find(*pin_id) : nullptr;
-  if (pin_id && (pin == nullptr || !pin->aborted.empty())) return false;
+  if (pin_id && (pin == nullptr || pin->aborted)) return false;
   const bool more = open.read->work(cache);
   if (open.read->query().prefix) protect_scans(cache);
   return more;
@@ -114,7 +116,8 @@ void OpenReads::take(const LocalCache& cache, const wire::HistoryFrame& frame) {
 
 void OpenReads::forget_cache() {
   for (auto& [id, open] : reads_) open.read->detach(nullptr);
-  pins_.abort_if([](const Commit&) { return true; }, "the feed has started a new lineage");
+  pins_.abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage,
+                 "the feed has started a new lineage");
 }
 
 std::size_t OpenReads::unwatched_keys() const {

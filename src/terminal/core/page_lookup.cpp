@@ -122,9 +122,8 @@ std::vector<Column> PageLookup::keys_at(std::span<const PageNumber> pages, Versi
   return keys;
 }
 
-KeyScan PageLookup::scan(const std::string& from, const std::string& prefix, std::size_t count,
-                         Version version) const {
-  KeyScan scan{.resume = from};
+KeyScan PageLookup::scan(const KeyRange& range, std::size_t count, Version version) const {
+  KeyScan scan{.resume = range.lower};
   for (bool going = true; going && scan.resume && scan.keys.size() < count;) {
     std::vector<PageNumber> pages;
     while (going && scan.resume && pages.size() <= (count - scan.keys.size()) / kLoadedSlotsPerPage) {
@@ -133,14 +132,14 @@ KeyScan PageLookup::scan(const std::string& from, const std::string& prefix, std
       if (!page) break;
       pages.push_back(*page);
       scan.resume = pages_.range_of(*page).upper;
-      if (scan.resume && !scan.resume->starts_with(prefix)) scan.resume.reset();
+      if (scan.resume && !range.contains(*scan.resume)) scan.resume.reset();
     }
     const std::vector<Column> columns = keys_at(pages, version);
     for (std::size_t at = 0; at < pages.size(); ++at) {
       const auto before = std::ssize(scan.keys);
       for (std::size_t slot = 0; slot < columns[at].size(); ++slot) {
         const std::string_view key = columns[at].text(slot);
-        if (columns[at].present[slot] != 0 && key >= from && key.starts_with(prefix))
+        if (columns[at].present[slot] != 0 && range.contains(key))
           scan.keys.emplace_back(key, record_id(pages[at], slot));
       }
       if (!std::is_sorted(scan.keys.begin() + before, scan.keys.end()))

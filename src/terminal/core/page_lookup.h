@@ -37,10 +37,9 @@ class PageLookup {
   /// `places` are in order.
   [[nodiscard]] std::vector<ItemCopy> copy_items(std::span<const ItemPlace> places,
                                                  Version latest = kNever) const;
-  /// From `from`, the keys that start with `prefix` at a version that the ring has. It reads whole pages,
+  /// The keys of a range, at a version that the ring has. It reads whole pages,
   /// until it has `count` or meets a page that it cannot read at that version.
-  [[nodiscard]] KeyScan scan(const std::string& from, const std::string& prefix, std::size_t count,
-                             Version version) const;
+  [[nodiscard]] KeyScan scan(const KeyRange& range, std::size_t count, Version version) const;
 
  private:
   /// The page that held `key` at that version and is no later than it, if the cache can tell.

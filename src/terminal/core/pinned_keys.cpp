@@ -4,7 +4,7 @@ namespace kestrel::core {
 
 PinnedKeys::PinnedKeys(const Query& query, Version version) : query_(query), version_(version) {
   if (query.prefix) {
-    scan_from_ = first_key_of(query);
+    unscanned_ = range_of(query);
     return;
   }
   for (const std::string& key : query.keys) places_.push_back({key});
@@ -68,10 +68,15 @@ void PinnedKeys::rewind_late(LocalCache& cache, std::vector<std::size_t>& found)
 }
 
 void PinnedKeys::accept(KeyScan scan, std::vector<std::size_t>& found) {
-  scan_from_ = std::move(scan.resume);
+  if (scan.resume) {
+    unscanned_->lower = std::move(*scan.resume);
+  } else {
+    unscanned_.reset();
+  }
+  if (places_.empty()) places_.reserve(scan.keys.size());
   for (auto& [key, id] : scan.keys) {
     more_ = places_.size() == query_.limit;
-    if (more_) return scan_from_.reset();
+    if (more_) return unscanned_.reset();
     found.push_back(places_.size());
     places_.push_back({std::move(key), id});
   }
@@ -88,7 +93,7 @@ bool PinnedKeys::rewind_scan(const ReportRing& ring) {
   std::map<std::string, RecordId> keys(scan.keys.begin(), scan.keys.end());
   rewind_->each_moved(scanned_at,
                       [&, &resume = scan.resume](const std::string& key, std::optional<RecordId> id) {
-                        if (!KeyRange{*scan_from_, resume}.contains(key)) return;
+                        if (!KeyRange{unscanned_->lower, resume}.contains(key)) return;
                         keys.erase(key);
                         if (id) keys.emplace(key, *id);
                       });
@@ -100,31 +105,30 @@ bool PinnedKeys::scan(LocalCache& cache, std::size_t count, std::vector<std::siz
   const ReportRing& ring = cache.ring(kFirstSection);
   const std::size_t wanted = query_.limit + 1 - places_.size();
   if (!late_scan_) {
-    KeyScan scan = cache.lookup().scan(*scan_from_, *query_.prefix, std::min(count, wanted), version_);
+    KeyScan scan = cache.lookup().scan(*unscanned_, std::min(count, wanted), version_);
     if (!scan.pages.empty()) {
       scan_needs_ = {};
       accept(std::move(scan), found);
-      return scan_from_.has_value();
+      return unscanned_.has_value();
     }
     if (!rewind_) {
-      rewind_.emplace(version_, [this](std::string_view key) {
-        return scan_from_ && key >= *scan_from_ && key.starts_with(*query_.prefix);
-      });
+      rewind_.emplace(version_,
+                      [this](std::string_view key) { return unscanned_ && unscanned_->contains(key); });
     }
     rewind_->follow(ring);
     // One wait for old keys can serve many pages.
-    scan = cache.lookup().scan(*scan_from_, *query_.prefix, wanted, ring.head());
-    scan_needs_ = {.key = scan.pages.empty() ? scan_from_ : std::nullopt};
+    scan = cache.lookup().scan(*unscanned_, wanted, ring.head());
+    scan_needs_ = {.key = scan.pages.empty() ? std::optional(unscanned_->lower) : std::nullopt};
     if (scan.pages.empty()) return false;
     late_scan_.emplace(std::move(scan), ring.head());
   }
   if (!rewind_scan(ring)) return false;
   accept(std::exchange(late_scan_, std::nullopt)->first, found);
-  return scan_from_.has_value();
+  return unscanned_.has_value();
 }
 
 bool PinnedKeys::work(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found) {
-  if (scan_from_) return scan(cache, count, found);
+  if (unscanned_) return scan(cache, count, found);
   if (tried_ < order_.size()) try_pages(cache, count, found);
   if (!late_.empty()) rewind_late(cache, found);
   return tried_ < order_.size();

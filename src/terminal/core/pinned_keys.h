@@ -29,7 +29,7 @@ class PinnedKeys {
 
   /// As asked, or in order for a prefix.
   [[nodiscard]] const std::vector<Place>& places() const { return places_; }
-  [[nodiscard]] bool done() const { return tried_ == order_.size() && late_.empty() && !scan_from_; }
+  [[nodiscard]] bool done() const { return tried_ == order_.size() && late_.empty() && !unscanned_; }
   [[nodiscard]] bool more() const { return more_; }
   [[nodiscard]] const ScanNeeds& scan_needs() const { return scan_needs_; }
   [[nodiscard]] std::size_t tracked() const { return late_.size(); }
@@ -64,7 +64,7 @@ class PinnedKeys {
   bool waiting_ = false;
   Route route_ = Route::kHeld;
 
-  std::optional<std::string> scan_from_;
+  std::optional<KeyRange> unscanned_;
   std::optional<std::pair<KeyScan, Version>> late_scan_;
   ScanNeeds scan_needs_;
   bool more_ = false;

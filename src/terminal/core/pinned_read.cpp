@@ -34,7 +34,7 @@ void PinnedRead::fetch(LocalCache& cache) {
       copies, [](const ItemCopy& item) { return section_of(item.group) == kFirstSection; });
   roll_forward(cache.layout(), cache.ring(kFirstSection), {copies.begin(), others}, version_);
   roll_forward(cache.layout(), cache.ring(kOtherSection), {others, copies.end()}, version_);
-  std::ranges::move(copies, std::back_inserter(items_));
+  items_.insert(items_.end(), std::make_move_iterator(copies.begin()), std::make_move_iterator(copies.end()));
   sorted_ = false;
   if (late.empty()) return;
   cache.tracked().fetch(std::move(late));
@@ -176,14 +176,12 @@ Shortfall PinnedRead::shortfall() const {
     if (!late.rewind.captured() && shortfall.sample.size() < kSampled) shortfall.sample.push_back(place);
     shortfall.needs_history = shortfall.needs_history || late.rewind.awaited();
   }
+  shortfall.lacks_only_history =
+      shortfall.needs_history && !shortfall.keys_unknown && shortfall.sample.empty();
   if (keys_)
     shortfall.records_held =
         shortfall.records_wanted - std::min(shortfall.records_wanted, lacking.size() + keys_->tracked());
   return shortfall;
-}
-
-const std::vector<Value>& PinnedRead::item(ItemPlace place) const {
-  return std::ranges::lower_bound(items_, std::pair(place.id, place.group), {}, order_of)->values;
 }
 
 void PinnedRead::write_records(const Layout& layout, CoreAnswer& answer) const {
@@ -192,14 +190,15 @@ void PinnedRead::write_records(const Layout& layout, CoreAnswer& answer) const {
   answer.keys.reserve(keys_->places().size());
   answer.records.reserve(keys_->places().size());
   std::vector<const std::vector<Value>*> items(layout.group_count());
+  auto item = items_.begin();
   for (const auto& [key, id] : keys_->places()) {
     answer.keys.push_back(key);
     std::optional<std::vector<Value>>& values = answer.records.emplace_back();
     if (!id) continue;
-    for (GroupSet groups = choice()->groups & ~only(kKeyGroup); groups != 0;) {
-      const GroupIndex group = take_lowest(groups);
-      items[group] = &item({group, *id});
-    }
+    // In a scan, one record usually follows another.
+    if (item == items_.end() || item->id != *id)
+      item = std::ranges::lower_bound(items_, *id, {}, &ItemCopy::id);
+    for (; item != items_.end() && item->id == *id; ++item) items[item->group] = &item->values;
     values.emplace().reserve(choice()->fields.size());
     for (const FieldIndex field : choice()->fields)
       values->push_back(field == kKeyField ? Value(key)

@@ -38,7 +38,6 @@ class PinnedRead final : public Read {
   void fetch(LocalCache& cache);
   void follow(const LocalCache& cache, Section section);
   void capture(LocalCache& cache);
-  [[nodiscard]] const std::vector<Value>& item(ItemPlace place) const;
 
   Version version_;
   std::optional<PinnedKeys> keys_;

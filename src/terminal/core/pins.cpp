@@ -5,8 +5,10 @@
 namespace kestrel::core {
 namespace {
 
-constexpr const char* kMissed =
-    "the terminal was not listening at the time that the snapshot names, or it has passed";
+Pending missed() {
+  return abort_for(AbortCause::kTimeMissed,
+                   "the terminal was not listening at the time that the snapshot names, or it has passed");
+}
 
 }  // namespace
 
@@ -18,7 +20,7 @@ PinId Pins::add(PinStart start, const ReportRing* ring, Version floor) {
     if (first != ring->entries().begin() && first != ring->entries().end() && first->record.version >= floor)
       pin.version = ring->heading(*first);
   }
-  if (!pin.version) pin.aborted = kMissed;
+  if (!pin.version) pin.aborted = missed();
   return last_id_;
 }
 
@@ -30,32 +32,31 @@ Pin* Pins::find(PinId id) {
 void Pins::committed(const Commit& commit, bool after_skip) {
   latest_ = std::max(latest_, commit.time);
   for (auto& [id, pin] : pins_) {
-    if (pin.version || !pin.aborted.empty() || !pin.start.time || commit.time < *pin.start.time) continue;
+    if (pin.version || pin.aborted || !pin.start.time || commit.time < *pin.start.time) continue;
     // A later version would give this terminal other numbers than the rest, which defeats naming a time.
     if (after_skip && commit.time != *pin.start.time) {
-      pin.aborted = kMissed;
+      pin.aborted = missed();
     } else {
       pin.version = commit;
     }
   }
 }
 
-void Pins::start_at(const Commit& commit) {
+void Pins::abort_if(const std::function<bool(const Commit&)>& test, AbortCause cause, const char* reason) {
   for (auto& [id, pin] : pins_) {
-    if (!pin.version && !pin.start.time && !pin.start.with_first_answer) pin.version = commit;
+    if (pin.version && !pin.aborted && test(*pin.version)) pin.aborted = abort_for(cause, reason);
   }
 }
 
-void Pins::abort_if(const std::function<bool(const Commit&)>& test, const std::string& reason) {
-  for (auto& [id, pin] : pins_) {
-    if (pin.version && pin.aborted.empty() && test(*pin.version)) pin.aborted = reason;
-  }
+bool Pins::any_at(Version version) const {
+  return std::ranges::any_of(
+      pins_, [&](const auto& pin) { return pin.second.version && pin.second.version->version == version; });
 }
 
 std::vector<Version> Pins::versions(Version head, FeedTime latest) const {
   std::vector<Version> versions;
   for (const auto& [id, pin] : pins_) {
-    if (!pin.aborted.empty()) continue;
+    if (pin.aborted) continue;
     if (pin.version) versions.push_back(pin.version->version);
     if (!pin.version && pin.start.time && *pin.start.time <= latest) versions.push_back(head);
   }

@@ -9,10 +9,14 @@
 
 namespace kestrel::core {
 
+inline Pending abort_for(AbortCause cause, std::string reason) {
+  return {.condition = Condition::kAborted, .reason = std::move(reason), .abort_cause = cause};
+}
+
 struct Pin {
   PinStart start;
   std::optional<Commit> version;  ///< Its heading, once it has one.
-  std::string aborted;            ///< The reason, once it has.
+  std::optional<Pending> aborted;
 };
 
 class Pins {
@@ -25,12 +29,11 @@ class Pins {
 
   /// Call with each commit that is applied. `after_skip` says that the one before it is not known.
   void committed(const Commit& commit, bool after_skip);
-  /// Gives this version to the pins that wait for nothing but the terminal's being live.
-  void start_at(const Commit& commit);
   /// Aborts the pins that have a version, and for which `test` holds.
-  void abort_if(const std::function<bool(const Commit&)>& test, const std::string& reason);
+  void abort_if(const std::function<bool(const Commit&)>& test, AbortCause cause, const char* reason);
 
   [[nodiscard]] bool empty() const { return pins_.empty(); }
+  [[nodiscard]] bool any_at(Version version) const;
   /// The versions that pins have, and `head` if one names a time after that and up to `latest`.
   [[nodiscard]] std::vector<Version> versions(Version head, FeedTime latest) const;
 

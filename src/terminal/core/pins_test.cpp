@@ -18,7 +18,7 @@ TEST(Pins, OneThatNamesAPastTimeNeverTakesTheNextVersionWhenTheRingIsEmpty) {
   const PinId future = pins.add({FeedTime(10'500ms)}, &ring, 0);
   pins.committed({.version = 8, .time = FeedTime(11s)}, false);
   EXPECT_FALSE(pins.find(past)->version);
-  EXPECT_NE(pins.find(past)->aborted, "");
+  EXPECT_EQ(pins.find(past)->aborted.value().abort_cause, AbortCause::kTimeMissed);
   EXPECT_EQ(pins.find(future)->version.value().version, 8);
 }
 

@@ -13,6 +13,7 @@ struct Shortfall {
   std::vector<ItemPlace> sample;  ///< A few of the items. A key that is not known stands for every page.
   bool keys_unknown = false;
   bool needs_history = false;
+  bool lacks_only_history = false;
 };
 
 /// The pages of keys that a scan has read, and the key whose page it needs next.

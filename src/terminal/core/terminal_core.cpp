@@ -135,18 +135,15 @@ struct TerminalCore::Parts final : TunerListener {
     return answer;
   }
 
-  /// Starts the pins that wait for the terminal to be live, and ends those that have grown too old.
+  /// Ends the pins that have grown too old, and has the cache keep old pages for the others.
   void tend_pins(Instant now) {
-    if (reads.pins().empty()) return;
-    if (!hindrance(now)) reads.pins().start_at(tuner.cache()->head());
-    reads.pins().abort_if(
-        [&](const Commit& commit) { return clock.age(commit.time, now) > oldest_allowed(); },
-        "the snapshot is older than two cycles");
-    reads.pins().abort_if([&](const Commit& commit) { return !past_start(commit.time); },
-                          "the snapshot names a time before this terminal's start");
+    Pins& pins = reads.pins();
+    pins.abort_if([&](const Commit& commit) { return clock.age(commit.time, now) > oldest_allowed(); },
+                  AbortCause::kTooOld, "the snapshot is older than two cycles");
+    pins.abort_if([&](const Commit& commit) { return !past_start(commit.time); }, AbortCause::kTimeMissed,
+                  "the snapshot names a time before this terminal's start");
     if (LocalCache* cache = tuner.cache())
-      cache->policy().hold_for(
-          reads.pins().versions(cache->ring(kFirstSection).head(), tuner.beacon().latest));
+      cache->policy().hold_for(pins.versions(cache->ring(kFirstSection).head(), tuner.beacon().latest));
   }
 
   [[nodiscard]] ReadLoad read_load() const {
@@ -167,10 +164,15 @@ struct TerminalCore::Parts final : TunerListener {
     if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
     if (!read.query().pin) return std::nullopt;
     const Pin* pin = reads.pins().find(*read.query().pin);
-    if (pin == nullptr) return Pending{Condition::kAborted, "the snapshot has been released"};
-    if (!pin->aborted.empty()) return Pending{Condition::kAborted, pin->aborted};
+    if (pin == nullptr) return abort_for(AbortCause::kOther, "the snapshot has been released");
+    // If it lacked nothing else, more air for old versions would have finished it.
+    if (pin->aborted && pin->aborted->abort_cause == AbortCause::kTooOld &&
+        read.shortfall().lacks_only_history)
+      return abort_for(AbortCause::kNoOldVersions,
+                       "the snapshot's old versions did not air within two cycles");
+    if (pin->aborted) return pin->aborted;
     if (reads.outlived(id, now))
-      return Pending{Condition::kAborted, "the snapshot's old versions have left the air"};
+      return abort_for(AbortCause::kNoOldVersions, "the snapshot's old versions have left the air");
     return std::nullopt;
   }
 
@@ -206,6 +208,9 @@ struct TerminalCore::Parts final : TunerListener {
     if (hindered || !in_hand || (pin != nullptr && !pin->version && !pin->start.with_first_answer))
       return progress(read, hindered, in_hand, now);
     if (pin != nullptr && !pin->version) {
+      // Pages that came after the pin would each need old versions.
+      if (read.query().piece && cache->policy().is_filling(read.choice()->groups))
+        return Pending{.reason = "filling the cache, so that a whole scan can be read at one version"};
       pin->version = cache->head();
       tend_pins(now);
     }
@@ -330,8 +335,11 @@ PinId TerminalCore::pin(PinStart start, Instant now) {
   Parts& parts = *parts_;
   const LocalCache* cache = parts.heard_cache();
   const Version floor = parts.returned.first == parts.tuner.lineage() ? parts.returned.second : 0;
+  const bool at_once = !start.time && !start.with_first_answer && !parts.hindrance(now);
+  start.with_first_answer = !start.time;
   const PinId id =
       parts.reads.pins().add(start, cache != nullptr ? &cache->ring(kFirstSection) : nullptr, floor);
+  if (at_once) parts.reads.pins().find(id)->version = cache->head();
   parts.tend_pins(now);
   return id;
 }

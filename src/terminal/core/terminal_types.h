@@ -39,17 +39,24 @@ struct Query {
   std::optional<std::string> prefix;  ///< Reads the keys that start with this, instead of `keys`.
   std::size_t limit = 1000;           ///< The most keys that a prefix gives.
   std::string after;                  ///< A prefix gives only later keys than this.
+  std::string start;                  ///< It gives only keys from this one on,
+  std::string end;                    ///< and only earlier keys than this, if it is set.
   /// By name. Nothing means whole records.
   std::optional<std::vector<std::string>> fields;
   std::optional<PinId> pin;
   bool watch = false;  ///< It stays open, so its records count against the cache.
+  /// It is a piece of a whole scan. Its limit shrinks to suit the cache, and it gives its pin a version only
+  /// once the cache has had time to fill.
+  bool piece = false;
 };
 
-/// Which version a pin takes. By default that is the terminal's own, as soon as it is live.
+/// Which version a pin takes. By default that is the terminal's own, or its first answer's if it is not live.
 struct PinStart {
   std::optional<FeedTime> time;    ///< The first version stamped at or after this.
   bool with_first_answer = false;  ///< The version at which the first of its reads is answered.
 };
+
+enum class AbortCause : std::uint8_t { kOther, kTooOld, kNoOldVersions, kTimeMissed, kNewLineage };
 
 /// The hardest way that any of an answer's records had to come.
 enum class Route : std::uint8_t {
@@ -102,6 +109,7 @@ struct Pending {
   std::size_t records_held = 0;
   std::size_t records_wanted = 0;
   Duration expected_wait{};  ///< Zero if unknown.
+  AbortCause abort_cause = AbortCause::kOther;
 };
 
 using Outcome = std::variant<CoreAnswer, Pending>;

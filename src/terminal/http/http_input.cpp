@@ -51,6 +51,12 @@ void set_option(ReadCall& call, const std::string& name, const std::string& text
     call.request.prefix = text;
   } else if (name == "after") {
     call.request.after = text;
+  } else if (name == "start") {
+    call.request.start = text;
+  } else if (name == "end") {
+    call.request.end = text;
+  } else if (name == "all") {
+    call.all = flag(name, text);
   } else if (name == "changes") {
     call.delivery = flag(name, text) ? Delivery::kChanges : Delivery::kWhole;
   } else if (name == "limit") {

@@ -24,6 +24,7 @@ struct Timing {
 struct ReadCall {
   Request request;
   Delivery delivery = Delivery::kWhole;
+  bool all = false;  ///< Every key of the prefix, in pieces.
   Timing timing;
 };
 

@@ -32,7 +32,7 @@ Reply reply_to_failure(const std::exception_ptr& failure) {
   } catch (const Cancelled& error) {
     return {failure_json("cancelled", error.what()), 503};
   } catch (const Aborted& error) {
-    return {failure_json("aborted", error.what()), 409};
+    return {to_json(error), 409};
   } catch (const HttpRefusal& error) {
     return {failure_json("refused", error.what(), error.status() == 429), error.status()};
   } catch (const Refused& error) {

@@ -72,6 +72,8 @@ void write_record(std::string& out, const Record& record, const std::vector<std:
     out += labels[column];
     if (std::holds_alternative<std::monostate>(record.cells[column])) {
       out += "null";
+    } else if (!std::holds_alternative<std::string>(record.cells[column])) {
+      out.append(1, '"').append(to_text(record.cells[column])) += '"';
     } else {
       write_string(out, to_text(record.cells[column]));
     }
@@ -121,6 +123,7 @@ std::string with_list(const Json& object, std::string_view name, const std::vect
 std::string to_json(const Answer& answer, bool changes_only) {
   Json json = stamped(answer.stamp);
   json["more"] = answer.more;
+  json["route"] = name_of(answer.route);
   if (changes_only) json["changes_only"] = true;
   json["fields"] = describe(answer.fields);
   std::vector<std::string> labels;
@@ -175,6 +178,10 @@ std::string to_json(const TerminalStatus& status) {
   json["warnings"] = status.warnings;
   for (const Reading& reading : status.readings) json["readings"][std::string(reading.name)] = reading.value;
   return one_line(json);
+}
+
+std::string to_json(const Aborted& abort) {
+  return one_line({{"state", "aborted"}, {"reason", abort.what()}, {"abort_cause", name_of(abort.cause())}});
 }
 
 std::string failure_json(std::string_view state, std::string_view reason, bool retry) {

@@ -11,7 +11,8 @@ std::string to_json(const Progress& progress);
 std::string to_json(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio);
 std::string to_json(const FeedInfo& feed);
 std::string to_json(const TerminalStatus& status);
-/// `state` is "refused", "aborted" or "cancelled". `retry` says that the same request may succeed later.
+std::string to_json(const Aborted& abort);
+/// `state` is "refused", "failed" or "cancelled". `retry` says that the same request may succeed later.
 std::string failure_json(std::string_view state, std::string_view reason, bool retry = false);
 
 }  // namespace kestrel::http

@@ -61,12 +61,25 @@ std::shared_ptr<void> Routes::take_slot() {
 
 Reply Routes::read(const ReadCall& call, Caller& caller) {
   if (call.delivery == Delivery::kChanges) throw InputError("only a watch can deliver changes");
+  if (call.all) return scan_all(call, caller);
   const Wait wait = wait_for(call.timing, caller);
   return {to_json(call.timing.at ? terminal_.pin(call.timing.at).read(call.request, wait)
                                  : terminal_.read(call.request, wait))};
 }
 
+Reply Routes::scan_all(const ReadCall& call, Caller& caller) {
+  const Wait wait = wait_for(call.timing, caller);
+  Scan scan = call.timing.at ? terminal_.pin(call.timing.at).scan_all(call.request)
+                             : terminal_.scan_all(call.request);
+  for (;;) {
+    const Answer piece = scan.next(wait).value();
+    if (!piece.more) return {to_json(piece)};
+    caller.send_line(to_json(piece));
+  }
+}
+
 void Routes::watch(const ReadCall& call, Caller& caller) {
+  if (call.all) throw InputError("only a read can give all of a prefix in pieces");
   refuse_pin(call.timing);
   const Watch watch = terminal_.watch(call.request, call.delivery);
   stream(caller, call.timing.interval, [&](const Wait& wait) -> std::optional<std::string> {

@@ -20,6 +20,7 @@ class Routes {
   std::shared_ptr<void> take_slot();
 
   Reply read(const ReadCall& call, Caller& caller);
+  Reply scan_all(const ReadCall& call, Caller& caller);
   [[noreturn]] void watch(const ReadCall& call, Caller& caller);
   Reply value(ValueCall call, Caller& caller);
   [[noreturn]] void watch_value(ValueCall call, Caller& caller);

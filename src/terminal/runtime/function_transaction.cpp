@@ -11,8 +11,11 @@ namespace {
 constexpr Duration kShortestReservation = std::chrono::milliseconds(20);
 constexpr Duration kLongestReservation = std::chrono::seconds(1);
 
-/// One wait is what any step may need, and a second may be bad luck.
-constexpr std::size_t kMostOvertakenWaits = 2;
+/// While a later step waits for the air, the function is run about this often to see if it still wants the
+/// same.
+constexpr Duration kShortestLook = std::chrono::milliseconds(250);
+/// A step that changes this often without once being in hand changes several times in each wait for the air.
+constexpr std::size_t kMostChanges = 8;
 
 /// Unwinds the function. Not a std::exception, so that its own handlers let it by.
 struct Miss {};
@@ -35,28 +38,36 @@ Stamp FunctionTransaction::run(const std::function<void(Transaction&)>& function
     const Instant started = os::local_now();
     Attempt<Stamp> outcome = run_once(function) ? commit() : moved_on();
     if (auto* stamp = std::get_if<Stamp>(&outcome)) return std::move(*stamp);
+    const Duration taken = os::local_now() - started;
     if (std::optional<Stamp> stamp = waiting_step_ > 0 ? stop_chasing(function, wait) : std::nullopt)
       return *stamp;
     const Progress& setback = std::get<Progress>(outcome);
-    if (setback.cause == Cause::kContended) {
-      reservation = std::clamp(2 * (os::local_now() - started), kShortestReservation, kLongestReservation);
-    }
-    waiter.until([&] { return refill(reservation); });
-    waiter.give_up_if_late(setback);
+    if (setback.cause == Cause::kContended)
+      reservation = std::clamp(2 * taken, kShortestReservation, kLongestReservation);
+    const Instant look = os::local_now() + std::max(kShortestLook, 4 * taken);
+    waiter.until([&] {
+      Attempt<std::monostate> all = refill(steps_.size(), reservation);
+      return all.index() == 0 || waiting_step_ == 0 || os::local_now() < look ? all
+                                                                              : refill(waiting_step_, {});
+    });
+    waiter.give_up_if_late(waiting_step_ > 0 ? waiting_for_ : setback);
   }
 }
 
 std::optional<Stamp> FunctionTransaction::stop_chasing(const std::function<void(Transaction&)>& function,
                                                        const Wait& wait) {
-  if (overtaken_waits_[waiting_step_] == kMostOvertakenWaits) {
+  Step& step = steps_[waiting_step_];
+  const bool hopeless = step.changes >= kMostChanges;
+  if (std::exchange(step.tried_pinned, true) && !hopeless) return std::nullopt;
+  PinnedTransaction pinned(shared_, wait);
+  std::optional<Stamp> stamp = pinned.run(function);
+  if (hopeless && pinned.overtaken()) {
     throw Unavailable(
         {Readiness::kWaiting, Cause::kContended,
          "what the function reads keeps moving before it has aired, and later answers have left this "
          "terminal, so it may not finish at an older version: use with_snapshot, which will"});
   }
-  PinnedTransaction pinned(shared_, wait);
-  std::optional<Stamp> stamp = pinned.run(function);
-  if (pinned.overtaken()) ++overtaken_waits_[waiting_step_];
+  if (hopeless) step.changes = 0;
   return stamp;
 }
 
@@ -77,13 +88,18 @@ bool FunctionTransaction::run_once(const std::function<void(Transaction&)>& func
 
 const Answer& FunctionTransaction::read(const Request& request) {
   if (missed_) throw Miss{};
-  if (next_step_ < steps_.size() && steps_[next_step_].request == request) return steps_[next_step_++].answer;
-  Step fresh{request, std::make_unique<OpenRead>(state_, to_query(request))};
-  missed_ = !fill(fresh, steps_.empty());
-  if (next_step_ == steps_.size()) steps_.emplace_back();
-  steps_[next_step_] = std::move(fresh);
+  const bool first = steps_.empty();
+  if (next_step_ == steps_.size() || steps_[next_step_].request != request) {
+    // The old read is let go after the new one has opened, so that the records that they share stay in hand.
+    auto opened = std::make_unique<OpenRead>(state_, to_query(request));
+    Step& step = next_step_ == steps_.size() ? steps_.emplace_back() : steps_[next_step_];
+    step = {request, std::move(opened), std::nullopt, step.changes + 1, step.tried_pinned};
+  }
+  Step& step = steps_[next_step_];
+  missed_ = !step.answer && !fill(step, first);
   if (missed_) throw Miss{};
-  return steps_[next_step_++].answer;
+  ++next_step_;
+  return step.answer.value();
 }
 
 bool FunctionTransaction::fill(Step& step, bool first) {
@@ -92,16 +108,16 @@ bool FunctionTransaction::fill(Step& step, bool first) {
     return core.answer(step.read->id(), now);
   });
   if (const auto* pending = std::get_if<core::Pending>(&outcome)) {
-    to_progress(*pending);  // Throws if the read is refused.
+    waiting_for_ = to_progress(*pending);  // Throws if the read is refused.
     if (pending->condition == core::Condition::kCollecting) waiting_step_ = next_step_;
     return false;
   }
   step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), step.request.prefix);
-  if (first) stamp_ = step.answer.stamp;
-  return position_of(step.answer.stamp) == position_of(stamp_);
+  if (first) stamp_ = step.answer->stamp;
+  return position_of(step.answer->stamp) == position_of(stamp_);
 }
 
-Attempt<std::monostate> FunctionTransaction::refill(Duration reservation) {
+Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration reservation) {
   const auto lock = state_.order.lock();
   state_.order.release();
   if (state_.order.reserved_by_another()) return contended();
@@ -109,18 +125,19 @@ Attempt<std::monostate> FunctionTransaction::refill(Duration reservation) {
   state_.core.use([&](core::TerminalCore& core, Instant now) {
     taken_ = Taken(core, now);
     // The last step is the likeliest to be missing, and asking about it is cheap while it is.
-    for (std::size_t left = steps_.size(); left > 0; --left) {
+    for (std::size_t left = count; left > 0; --left) {
       outcomes.push_back(core.answer(steps_[left - 1].read->id(), now));
       if (std::holds_alternative<core::Pending>(outcomes.back())) return;
     }
   });
   if (const auto* pending = std::get_if<core::Pending>(&outcomes.back())) return to_progress(*pending);
-  for (Step& step : steps_) {
+  for (Step& step : steps_) step.answer.reset();
+  for (std::size_t index = 0; index < count; ++index, outcomes.pop_back()) {
+    Step& step = steps_[index];
     step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcomes.back())), step.request.prefix);
-    outcomes.pop_back();
-    if (position_of(step.answer.stamp) != position_of(steps_.front().answer.stamp)) return moved_on();
+    if (index == 0) stamp_ = step.answer->stamp;
+    if (position_of(step.answer->stamp) != position_of(stamp_)) return moved_on();
   }
-  stamp_ = steps_.front().answer.stamp;
   if (reservation > Duration{}) state_.order.reserve(reservation);
   return std::monostate{};
 }
@@ -131,7 +148,7 @@ Attempt<Stamp> FunctionTransaction::commit() {
   Stamp stamp = stamp_;
   stamp.silent_publishers.clear();
   for (std::size_t step = 0; step < next_step_; ++step)
-    add_silent_publishers(steps_[step].answer.stamp, stamp);
+    add_silent_publishers(steps_[step].answer.value().stamp, stamp);
   if (std::optional<Progress> setback = final_check(state_, stamp, taken_)) return *setback;
   return stamp;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "terminal/runtime/final_check.h"
 #include "terminal/runtime/open_read.h"
@@ -23,15 +22,17 @@ class FunctionTransaction final : public Transaction {
   struct Step {
     Request request;
     std::unique_ptr<OpenRead> read;
-    Answer answer;
+    std::optional<Answer> answer;
+    std::size_t changes = 0;  ///< Of its request.
+    bool tried_pinned = false;
   };
 
   /// Whether the function ran to its end without a miss.
   bool run_once(const std::function<void(Transaction&)>& function);
   /// Whether the step could be answered at the version of those before it.
   bool fill(Step& step, bool first);
-  /// Answers every step at one version.
-  Attempt<std::monostate> refill(Duration reservation);
+  /// Answers the first `count` steps at one version, and leaves the others without an answer.
+  Attempt<std::monostate> refill(std::size_t count, Duration reservation);
   Attempt<Stamp> commit();
   /// For when a later step has to wait for the air, during which the earlier ones may change. Gives the stamp
   /// if the function could finish at the present version instead. Throws Unavailable if it seems never to
@@ -44,8 +45,8 @@ class FunctionTransaction final : public Transaction {
   std::size_t next_step_ = 0;
   bool missed_ = false;
   std::size_t waiting_step_ = 0;  ///< The one at which this run had to wait for the air, if not the first.
-  std::map<std::size_t, std::size_t> overtaken_waits_;  ///< By step.
-  Stamp stamp_;                                         ///< Of this run's answers.
+  Progress waiting_for_;
+  Stamp stamp_;  ///< Of this run's answers.
   Taken taken_;
 };
 

@@ -1,6 +1,8 @@
 // What stands behind the handles that a terminal gives out.
 #pragma once
 
+#include <future>
+
 #include "terminal/runtime/open_read.h"
 #include "terminal/runtime/translate.h"
 
@@ -27,6 +29,14 @@ struct Snapshot::Inner {
 
   std::shared_ptr<runtime::SharedState> state;
   core::PinId pin;
+};
+
+struct Scan::Inner {
+  std::shared_ptr<Snapshot::Inner> snapshot;
+  std::optional<core::Query> query;  ///< Of the next piece, if there is one.
+  std::unique_ptr<runtime::OpenRead> read;
+  /// Decodes that piece while the caller works on the one before.
+  std::future<std::unique_ptr<runtime::OpenRead>> opening;
 };
 
 struct EventStream::Inner {

@@ -31,7 +31,8 @@ OpenRead::~OpenRead() {
 
 Answer OpenRead::give(const Wait& wait) const {
   return Waiter(state_.notifier, wait).until([this] {
-    const auto lock = state_.order.lock();
+    // A snapshot has an order of its own, so a large piece of one keeps no other answer waiting.
+    const auto lock = pinned_ ? std::unique_lock<std::mutex>() : state_.order.lock();
     return try_to_give();
   });
 }

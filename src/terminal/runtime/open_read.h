@@ -18,7 +18,7 @@ class OpenRead {
 
   /// Waits for an answer that may leave the terminal.
   [[nodiscard]] Answer give(const Wait& wait) const;
-  /// One attempt at that, with the order's lock held.
+  /// One attempt at that, with the order's lock held unless it is pinned.
   [[nodiscard]] Attempt<Answer> try_to_give() const;
 
  private:

@@ -62,6 +62,17 @@ std::string_view name_of(FieldInfo::Type type) {
   return kNames.at(static_cast<std::size_t>(type));
 }
 
+std::string_view name_of(Route route) {
+  constexpr std::array kNames = {"held", "undone", "history"};
+  return kNames.at(static_cast<std::size_t>(route));
+}
+
+std::string_view name_of(AbortCause cause) {
+  constexpr std::array kNames = {"other", "too_old", "no_old_versions", "time_missed", "new_lineage"};
+  static_assert(kNames.size() == static_cast<std::size_t>(AbortCause::kNewLineage) + 1);
+  return kNames.at(static_cast<std::size_t>(cause));
+}
+
 Unavailable::Unavailable(Progress last)
     : TerminalError(fmt::format("{} ({}): {}", name_of(last.readiness), name_of(last.cause), last.reason)),
       progress_(std::move(last)) {}

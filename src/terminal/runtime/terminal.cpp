@@ -26,6 +26,10 @@ config::TerminalConfig configure(const std::filesystem::path& file, const Termin
   return config;
 }
 
+Snapshot pin_at_first_answer(const std::shared_ptr<SharedState>& state) {
+  return Snapshot(std::make_shared<Snapshot::Inner>(state, core::PinStart{.with_first_answer = true}));
+}
+
 /// The threads and files of an open terminal.
 class Running {
  public:
@@ -130,6 +134,10 @@ Answer Terminal::read(const Request& request, const Wait& wait) {
   return runtime::OpenRead(*inner_->state, runtime::to_query(request)).give(wait);
 }
 
+Scan Terminal::scan_all(Request request) {
+  return pin_at_first_answer(inner_->state).scan_all(std::move(request));
+}
+
 Stamp Terminal::transact(const std::function<void(Transaction&)>& function, const Wait& wait) {
   return runtime::FunctionTransaction(inner_->state).run(function, wait);
 }
@@ -145,8 +153,7 @@ Snapshot Terminal::pin(std::optional<Timestamp> time) {
 void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
   for (;;) {
     try {
-      return function(Snapshot(
-          std::make_shared<Snapshot::Inner>(inner_->state, core::PinStart{.with_first_answer = true})));
+      return function(pin_at_first_answer(inner_->state));
     } catch (const Aborted&) {
       // The function may be aborting by itself, through a snapshot of its own, so this must not spin.
       const auto resume = Wait::Clock::now() + kPauseAfterAbort;

@@ -68,7 +68,8 @@ std::pair<Readiness, Cause> classify(const core::Pending& pending) {
     case core::Condition::kOldLineage:
       return {Readiness::kStale, Cause::kOldLineage};
     case core::Condition::kAborted:
-      throw Aborted(pending.reason);
+      static_assert(static_cast<AbortCause>(core::AbortCause::kNewLineage) == AbortCause::kNewLineage);
+      throw Aborted(pending.reason, static_cast<AbortCause>(pending.abort_cause));
     case core::Condition::kRefused:
       break;
   }
@@ -123,10 +124,14 @@ bool could_change(const WriteScope& scope, const core::CoreAnswer& answer,
 core::Query to_query(const Request& request, std::optional<core::PinId> pin) {
   if (request.prefix && !request.keys.empty()) throw Refused("a request takes keys or a prefix, not both");
   if (!request.prefix && !request.after.empty()) throw Refused("`after` continues a prefix, so it needs one");
+  if (!request.prefix && !(request.start.empty() && request.end.empty()))
+    throw Refused("`start` and `end` bound a prefix, so they need one, which may be empty");
   return {.keys = request.keys,
           .prefix = request.prefix,
           .limit = request.limit,
           .after = request.after,
+          .start = request.start,
+          .end = request.end,
           .fields = request.fields,
           .pin = pin};
 }

@@ -41,7 +41,7 @@ auto Valuer::under_current_rules(const Wait& wait, const auto& read) {
 Valuation Valuer::value(const Wait& wait) {
   follow_rules(wait);
   const auto read = [&] {
-    // The numbers must not age while the names come by, and a mark must not be missed for them.
+    // The numbers must not age while the names come by, and a pinned time must not be missed for them.
     if (!snapshot_) collect_names(wait);
     return snapshot_ ? snapshot_->read(request_, wait) : prices_.value().read(wait);
   };

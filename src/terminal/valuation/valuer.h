@@ -10,7 +10,7 @@ struct ValuerOptions {
   std::vector<std::string> prices;  ///< Instead of the feed's price fields.
   std::string currency;             ///< To convert totals to.
   bool names = true;                ///< Whether to collect the instruments' names as well.
-  std::optional<Timestamp> at;      ///< Values at the first mark from then on. Not for next().
+  std::optional<Timestamp> at;      ///< Values at the first version from then on. Not for next().
 };
 
 struct ValuationUpdate {

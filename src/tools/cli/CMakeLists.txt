@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(kestrel ${sources})
-pkg_check_modules(cli_packages REQUIRED IMPORTED_TARGET CLI11 spdlog)
+pkg_check_modules(cli_packages REQUIRED IMPORTED_TARGET CLI11 simdjson spdlog)
 target_link_libraries(kestrel kestrel_parts PkgConfig::cli_packages)
 target_include_directories(kestrel PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")

@@ -7,14 +7,19 @@
 namespace kestrel::cli {
 namespace {
 
+void add_cell(std::string& out, std::string_view cell) {
+  if (cell.empty()) return;
+  const std::size_t start = out.size();
+  const std::size_t most = 2 * cell.size() + 2;
+  out.resize(start + most);
+  out.resize(start + csv_write(&out[start], most, cell.data(), cell.size()));
+}
+
 void add_row(std::string& out, const TextRow& row) {
   if (!out.empty()) out += '\n';
   for (const std::string& cell : row) {
     if (&cell != row.data()) out += ',';
-    if (cell.empty()) continue;
-    const std::size_t start = out.size();
-    out.resize(start + csv_write(nullptr, 0, cell.data(), cell.size()));
-    csv_write(&out[start], out.size() - start, cell.data(), cell.size());
+    add_cell(out, cell);
   }
 }
 
@@ -24,15 +29,20 @@ std::string exactly(const std::optional<valuation::Amount>& amount, unsigned lea
 
 }  // namespace
 
-std::string to_csv(const Answer& answer) {
-  std::vector<TextRow> rows = rows_of(answer);
-  const std::size_t width = rows.front().size();
+std::string to_csv(const Answer& answer, bool with_header) {
   std::string out;
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    rows[row].resize(width);
-    const bool present = row > 0 && answer.records[row - 1].present;
-    rows[row].push_back(row == 0 ? "present" : std::to_string(static_cast<int>(present)));
-    add_row(out, rows[row]);
+  TextRow header = header_of(answer);
+  header.emplace_back("present");
+  if (with_header) add_row(out, header);
+  const std::size_t first = first_value(answer);
+  for (const Record& record : answer.records) {
+    if (!out.empty()) out += '\n';
+    add_cell(out, record.key);
+    for (std::size_t column = first; column < answer.fields.size(); ++column) {
+      out += ',';
+      if (record.present) add_cell(out, to_text(record.cells[column]));
+    }
+    out += record.present ? R"(,"1")" : R"(,"0")";
   }
   return out;
 }

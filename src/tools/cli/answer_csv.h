@@ -6,7 +6,7 @@
 namespace kestrel::cli {
 
 /// Neither ends in a newline.
-std::string to_csv(const Answer& answer);
+std::string to_csv(const Answer& answer, bool with_header = true);
 std::string to_csv(const valuation::Valuation& valuation);
 
 }  // namespace kestrel::cli

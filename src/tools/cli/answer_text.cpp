@@ -1,5 +1,6 @@
 #include "tools/cli/answer_text.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
@@ -59,16 +60,10 @@ std::string table(std::vector<TextRow> rows, std::string_view alignment) {
   return text;
 }
 
-/// Whole records start with the key, which has a column anyway.
-std::size_t first_value(const Answer& answer) {
-  return !answer.fields.empty() && answer.fields.front().group == 0 ? 1 : 0;
-}
-
-std::string describe(const Stamp& stamp) {
-  std::string text = fmt::format("version {}, {:.0f} ms old", stamp.version, 1000 * seconds(stamp.age));
-  if (stamp.silent_publishers.empty()) return text;
-  return text +
-         printable(fmt::format(", MAY BE FROZEN (silent: {})", fmt::join(stamp.silent_publishers, ", ")));
+std::string utc_text(Timestamp time) {
+  const auto second = std::chrono::floor<std::chrono::seconds>(time);
+  return fmt::format("{:%FT%T}.{:09}Z", fmt::gmtime(std::time_t{second.time_since_epoch().count()}),
+                     (time - second).count());
 }
 
 TextRow row_of(const valuation::Position& position) {
@@ -115,35 +110,47 @@ std::string describe(const Progress& progress) {
   return text;
 }
 
-std::vector<TextRow> rows_of(const Answer& answer) {
+std::size_t first_value(const Answer& answer) {
+  return !answer.fields.empty() && answer.fields.front().group == 0 ? 1 : 0;
+}
+
+TextRow header_of(const Answer& answer) {
   const std::size_t first = first_value(answer);
-  std::vector<TextRow> rows = {{first == 1 ? answer.fields.front().name : "key"}};
-  for (const FieldInfo& field : std::span(answer.fields).subspan(first)) rows.front().push_back(field.name);
+  TextRow header = {first == 1 ? answer.fields.front().name : "key"};
+  for (const FieldInfo& field : std::span(answer.fields).subspan(first)) header.push_back(field.name);
+  return header;
+}
+
+std::string describe(const Stamp& stamp, bool dated) {
+  std::string text = fmt::format("version {}, {:.0f} ms old", stamp.version, 1000 * seconds(stamp.age));
+  if (dated) text += ", committed at " + utc_text(stamp.time);
+  if (stamp.silent_publishers.empty()) return text;
+  return text +
+         printable(fmt::format(", MAY BE FROZEN (silent: {})", fmt::join(stamp.silent_publishers, ", ")));
+}
+
+std::string summarise(const Answer& answer, bool dated) {
+  return describe(answer.stamp, dated) +
+         (answer.more ? ", MORE KEYS FOLLOW (go on with --after and the last key, or use --all)" : "");
+}
+
+std::string table_of(const Answer& answer, bool with_header) {
+  const std::size_t first = first_value(answer);
+  std::string alignment = "<";
+  for (const FieldInfo& field : std::span(answer.fields).subspan(first))
+    alignment += field.type == FieldInfo::Type::kText || field.type == FieldInfo::Type::kBytes ? '<' : '>';
+  std::vector<TextRow> rows;
+  if (with_header) rows.push_back(header_of(answer));
   for (const Record& record : answer.records) {
     TextRow& row = rows.emplace_back(TextRow{record.key});
     for (std::size_t column = first; column < record.cells.size(); ++column)
       row.push_back(to_text(record.cells[column]));
+    if (!record.present) row.emplace_back("(absent)");
   }
-  return rows;
+  return table(std::move(rows), alignment + '<');
 }
 
-std::string summarise(const Answer& answer) {
-  return describe(answer.stamp) +
-         (answer.more ? ", MORE KEYS FOLLOW (go on with --after and the last key)" : "");
-}
-
-std::string describe(const Answer& answer) {
-  std::string alignment = "<";
-  for (const FieldInfo& field : std::span(answer.fields).subspan(first_value(answer)))
-    alignment += field.type == FieldInfo::Type::kText || field.type == FieldInfo::Type::kBytes ? '<' : '>';
-  std::vector<TextRow> rows = rows_of(answer);
-  for (std::size_t row = 0; row < answer.records.size(); ++row) {
-    if (!answer.records[row].present) rows[row + 1].emplace_back("(absent)");
-  }
-  return summarise(answer) + table(std::move(rows), alignment + '<');
-}
-
-std::string summarise(const valuation::Valuation& valuation, std::string_view separator) {
+std::string summarise(const valuation::Valuation& valuation, bool dated, std::string_view separator) {
   std::vector<std::string> totals;
   for (const valuation::Total& total : valuation.totals)
     totals.push_back(total.value.grouped(2) +
@@ -151,16 +158,16 @@ std::string summarise(const valuation::Valuation& valuation, std::string_view se
   if (totals.empty()) totals.emplace_back("nothing");
   return fmt::format("{} {}{}{} of {} positions, {}", valuation.unvalued > 0 ? "PARTIAL total" : "Total",
                      fmt::join(totals, " + "), separator, valuation.positions.size() - valuation.unvalued,
-                     valuation.positions.size(), describe(valuation.stamp));
+                     valuation.positions.size(), describe(valuation.stamp, dated));
 }
 
-std::string describe(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio,
+std::string describe(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio, bool dated,
                      std::size_t most_rows) {
   std::vector<TextRow> rows = {{"Symbol", "Quantity", "Price", "Value", "", "Matched name"}};
   for (const valuation::Position& position : valuation.positions) {
     if (position.value && rows.size() <= most_rows) rows.push_back(row_of(position));
   }
-  return summarise(valuation, "\n") + cautions(valuation, portfolio) + "\n" +
+  return summarise(valuation, dated, "\n") + cautions(valuation, portfolio) + "\n" +
          table(std::move(rows), "<>>><<<");
 }
 

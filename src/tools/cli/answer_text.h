@@ -8,19 +8,23 @@ namespace kestrel::cli {
 
 using TextRow = std::vector<std::string>;
 
-/// A header, then each record's key and values as they are. An absent record has only its key.
-std::vector<TextRow> rows_of(const Answer& answer);
+/// The key's name, then those of the fields from first_value() on.
+TextRow header_of(const Answer& answer);
+/// Whole records start with the key, which has a column anyway.
+std::size_t first_value(const Answer& answer);
 
 /// None of these ends in a newline.
 std::string describe(const Progress& progress);
-/// The version, and whether more keys follow.
-std::string summarise(const Answer& answer);
-/// That, then the records.
-std::string describe(const Answer& answer);
+/// The version and its age, and if it is `dated` also its time.
+std::string describe(const Stamp& stamp, bool dated);
+/// That, and whether more keys follow.
+std::string summarise(const Answer& answer, bool dated);
+/// The records. Each row follows a newline.
+std::string table_of(const Answer& answer, bool with_header = true);
 /// The totals, then their version.
-std::string summarise(const valuation::Valuation& valuation, std::string_view separator = ": ");
+std::string summarise(const valuation::Valuation& valuation, bool dated, std::string_view separator = ": ");
 /// That, then the lines that could not be valued, then at most `most_rows` positions.
-std::string describe(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio,
+std::string describe(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio, bool dated,
                      std::size_t most_rows = SIZE_MAX);
 
 /// What replaces the screen with as much of the text as fits.

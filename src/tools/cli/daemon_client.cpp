@@ -28,17 +28,27 @@ DaemonClient::DaemonClient(config::HostPort address, FeedId feed)
 }
 
 std::string DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at) const {
+  std::string answer;
+  ask(std::move(call), wait, at, [&](const std::string& json) { answer = json; });
+  return answer;
+}
+
+void DaemonClient::ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at,
+                       const std::function<void(const std::string&)>& take) const {
   call.query.emplace_back("progress", "1");
   call.query.emplace_back("timeout_ms", in_milliseconds(wait.deadline - Wait::Clock::now()));
   if (at) call.query.emplace_back("at_ns", to_text(*at));
-  std::optional<DaemonUpdate> last;
+  std::optional<Progress> last;
   post(std::move(call), kCallPatience, [&](const std::string& line) {
-    last = {progress_from_json(line), line};
-    if (last->progress.readiness != Readiness::kLive && wait.on_progress) wait.on_progress(last->progress);
+    last = progress_from_json(line);
+    if (last->readiness == Readiness::kLive) {
+      take(line);
+    } else if (wait.on_progress) {
+      wait.on_progress(*last);
+    }
     return true;
   });
-  if (last.value().progress.readiness != Readiness::kLive) throw Unavailable(last.value().progress);
-  return std::move(last.value().json);
+  if (last.value().readiness != Readiness::kLive) throw Unavailable(last.value());
 }
 
 void DaemonClient::follow(DaemonCall call, Duration interval,
@@ -60,11 +70,14 @@ void DaemonClient::post(DaemonCall call, Duration patience,
   request.body = std::move(call.body);
   std::string line;
   request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
-    return std::ranges::all_of(std::string_view(data, size), [&](char byte) {
-      if (byte == '\n') return take(std::exchange(line, {}));
-      line += byte;
-      return true;
-    });
+    std::string_view rest(data, size);
+    for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos;
+         rest.remove_prefix(end + 1)) {
+      if (!take(line.append(rest.substr(0, end)))) return false;
+      line.clear();
+    }
+    line.append(rest);
+    return true;
   };
   httplib::Client client(address_.host, address_.port);
   client.set_url_encode(false);

@@ -28,6 +28,9 @@ class DaemonClient {
 
   /// Gives the answer's JSON. Throws Unavailable.
   [[nodiscard]] std::string ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at) const;
+  /// The same for a reply of several answers, each of which it passes on.
+  void ask(DaemonCall call, const Wait& wait, std::optional<Timestamp> at,
+           const std::function<void(const std::string&)>& take) const;
   /// Passes on each update of a watch, until a stop is requested.
   void follow(DaemonCall call, Duration interval, const std::function<void(const DaemonUpdate&)>& take) const;
 

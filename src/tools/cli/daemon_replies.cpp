@@ -1,101 +1,114 @@
 #include "tools/cli/daemon_replies.h"
 
-#include <nlohmann/json.hpp>
+#include <simdjson.h>
 
 #include "base/record/basics.h"
 
 namespace kestrel::cli {
 namespace {
 
-using Json = nlohmann::json;
+using Json = simdjson::dom::element;
+using JsonList = simdjson::dom::array;
+
+/// Good until the next call. The parser keeps its memory, since a whole scan brings hundreds of lines.
+Json parse(const std::string& text) {
+  thread_local simdjson::dom::parser parser;
+  return parser.parse(text);
+}
 
 /// name_of() throws past the last value.
 template <class Enum>
-Enum named(const Json& name) {
+Enum named(std::string_view name) {
   for (std::uint8_t number = 0;; ++number) {
-    if (name_of(static_cast<Enum>(number)) == name.get<std::string>()) return static_cast<Enum>(number);
+    if (name_of(static_cast<Enum>(number)) == name) return static_cast<Enum>(number);
   }
 }
 
-std::string text_in(const Json& json) { return json.is_null() ? "" : json.get<std::string>(); }
+std::string text_in(Json json) { return json.is_null() ? "" : std::string(std::string_view(json)); }
 
-std::optional<valuation::Amount> amount_in(const Json& json) {
-  return valuation::Amount::parse(text_in(json));
+std::uint64_t count_in(Json json) { return json; }
+
+std::optional<valuation::Amount> amount_in(Json json) { return valuation::Amount::parse(text_in(json)); }
+
+Duration span_in(Json milliseconds) {
+  return milliseconds.is_null() ? Duration{} : from_seconds(static_cast<double>(milliseconds) / 1000);
 }
 
-Duration span_in(const Json& milliseconds) {
-  return milliseconds.is_null() ? Duration{} : from_seconds(milliseconds.get<double>() / 1000);
+Stamp stamp_in(Json json) {
+  Stamp stamp{count_in(json["lineage"]), count_in(json["version"]),
+              Timestamp(Duration(std::stoll(text_in(json["time_ns"])))), span_in(json["age_ms"])};
+  for (const Json name : JsonList(json["silent_publishers"]))
+    stamp.silent_publishers.push_back(text_in(name));
+  return stamp;
 }
 
-Stamp stamp_in(const Json& json) {
-  return {json.at("lineage"), json.at("version"),
-          Timestamp(Duration(std::stoll(text_in(json.at("time_ns"))))), span_in(json.at("age_ms")),
-          json.at("silent_publishers")};
+FieldInfo field_in(Json json) {
+  return {text_in(json["name"]), named<FieldInfo::Type>(json["type"]),
+          static_cast<std::uint8_t>(count_in(json["scale"])),
+          static_cast<std::uint8_t>(count_in(json["group"]))};
 }
 
-Record record_in(const Json& json, const std::vector<FieldInfo>& fields) {
-  const Json& values = json.at("values");
-  Record record{json.at("key"), !values.is_null()};
+/// The values are in the order of the answer's fields.
+Record record_in(Json json, std::size_t fields) {
+  const Json values = json["values"];
+  Record record{text_in(json["key"]), !values.is_null()};
   if (!record.present) return record;
-  for (const FieldInfo& field : fields) {
-    const Json& value = values.at(field.name);
+  record.cells.reserve(fields);
+  for (const auto [name, value] : simdjson::dom::object(values))
     record.cells.push_back(value.is_null() ? Cell() : Cell(text_in(value)));
-  }
+  if (record.cells.size() != fields)
+    throw InputError("the daemon's record lacks a field. Is it of another release?");
   return record;
 }
 
-valuation::Position position_in(const Json& json, const valuation::Holding& holding) {
+valuation::Position position_in(Json json, const valuation::Holding& holding) {
   return {.holding = &holding,
-          .matched_name = text_in(json.at("matched_name")),
-          .price = amount_in(json.at("price")),
-          .price_field = text_in(json.at("price_field")),
-          .multiplier = amount_in(json.at("multiplier")),
-          .currency = text_in(json.at("currency")),
-          .value = amount_in(json.at("value")),
-          .problem = text_in(json.at("problem"))};
+          .matched_name = text_in(json["matched_name"]),
+          .price = amount_in(json["price"]),
+          .price_field = text_in(json["price_field"]),
+          .multiplier = amount_in(json["multiplier"]),
+          .currency = text_in(json["currency"]),
+          .value = amount_in(json["value"]),
+          .problem = text_in(json["problem"])};
 }
 
 }  // namespace
 
 Progress progress_from_json(const std::string& text) {
-  const Json json = Json::parse(text);
-  if (json.at("state") == "live") return {};
-  if (!json.contains("cause")) throw InputError(text_in(json.at("reason")));
-  return {named<Readiness>(json.at("state")),
-          named<Cause>(json.at("cause")),
-          json.at("reason"),
-          json.at("records_held"),
-          json.at("records_wanted"),
-          span_in(json.at("expected_wait_ms"))};
+  const Json json = parse(text);
+  if (text_in(json["state"]) == "live") return {};
+  if (json["cause"].error() != simdjson::SUCCESS) throw InputError(text_in(json["reason"]));
+  return {named<Readiness>(json["state"]),  named<Cause>(json["cause"]),
+          text_in(json["reason"]),          count_in(json["records_held"]),
+          count_in(json["records_wanted"]), span_in(json["expected_wait_ms"])};
 }
 
 Answer answer_from_json(const std::string& text) {
-  const Json json = Json::parse(text);
-  Answer answer{.stamp = stamp_in(json), .more = json.at("more")};
-  for (const Json& field : json.at("fields")) {
-    answer.fields.push_back(
-        {field.at("name"), named<FieldInfo::Type>(field.at("type")), field.at("scale"), field.at("group")});
-  }
-  for (const Json& record : json.at("records")) answer.records.push_back(record_in(record, answer.fields));
+  const Json json = parse(text);
+  Answer answer{.stamp = stamp_in(json), .more = json["more"]};
+  for (const Json field : JsonList(json["fields"])) answer.fields.push_back(field_in(field));
+  const JsonList records = json["records"];
+  answer.records.reserve(records.size());
+  for (const Json record : records) answer.records.push_back(record_in(record, answer.fields.size()));
   return answer;
 }
 
 valuation::Valuation valuation_from_json(const std::string& text, const valuation::Portfolio& portfolio) {
-  const Json json = Json::parse(text);
-  valuation::Valuation valuation{.stamp = stamp_in(json), .unvalued = json.at("unvalued")};
-  for (const Json& total : json.at("totals")) {
+  const Json json = parse(text);
+  valuation::Valuation valuation{.stamp = stamp_in(json), .unvalued = count_in(json["unvalued"])};
+  for (const Json total : JsonList(json["totals"])) {
     valuation.totals.push_back(
-        {text_in(total.at("currency")), amount_in(total.at("value")).value(), total.at("positions")});
+        {text_in(total["currency"]), amount_in(total["value"]).value(), count_in(total["positions"])});
   }
-  for (const Json& conversion : json.at("conversions")) {
+  for (const Json conversion : JsonList(json["conversions"])) {
     valuation.conversions.push_back(
-        {text_in(conversion.at("from")), conversion.at("to"), amount_in(conversion.at("rate"))});
+        {text_in(conversion["from"]), text_in(conversion["to"]), amount_in(conversion["rate"])});
   }
-  const Json& positions = json.at("positions");
+  const JsonList positions = json["positions"];
   if (positions.size() != portfolio.holdings.size())
     throw InputError("the daemon reads this file differently. Is it of another release?");
-  for (std::size_t row = 0; row < positions.size(); ++row)
-    valuation.positions.push_back(position_in(positions[row], portfolio.holdings[row]));
+  for (const Json position : positions)
+    valuation.positions.push_back(position_in(position, portfolio.holdings[valuation.positions.size()]));
   return valuation;
 }
 

@@ -1,6 +1,7 @@
 // `kestrel read`: records from the air, by key or by prefix.
 #include <nlohmann/json.hpp>
 
+#include "base/os/stop_signal.h"
 #include "base/record/basics.h"
 #include "terminal/http/json_forms.h"
 #include "tools/cli/answer_csv.h"
@@ -19,6 +20,7 @@ struct Read {
   AnswerFlags flags;
   Request request;
   std::vector<std::string> fields;
+  bool all = false;
 
   void declare(CLI::App& app) {
     // As an ordinary list, CLI11 would take the key "[A,B]" for two keys, and refuse a key after "--".
@@ -31,39 +33,81 @@ struct Read {
            "Read the keys that start with this instead")
         ->excludes(keys);
     app.add_option("--after", request.after, "Go on with a prefix's keys after this one");
-    app.add_option("--limit", request.limit, "The most keys that a prefix gives")->capture_default_str();
+    app.add_option("--start", request.start, "Read the keys from this one on")->excludes(keys);
+    app.add_option("--end", request.end, "Read the keys before this one")->excludes(keys);
+    auto* limit =
+        app.add_option("--limit", request.limit, "The most keys that a prefix gives")->capture_default_str();
     app.add_option("--fields", fields, "Field names, split by commas. Otherwise whole records")
         ->delimiter(',')
         ->allow_extra_args(false);
     terminal_flags.declare(app);
     flags.declare(app);
+    app.add_flag("--all", all,
+                 "Read every key, or all of a prefix or range, at one version and without a limit")
+        ->excludes(keys, limit, "--watch");
   }
 
   [[nodiscard]] std::string text_of(const Answer& answer) const {
-    if (!flags.csv) return flags.json ? http::to_json(answer) : describe(answer);
-    std::cerr << summarise(answer) << '\n';
+    if (flags.json) return http::to_json(answer);
+    if (!flags.csv) return summarise(answer, flags.dated()) + table_of(answer);
+    std::cerr << summarise(answer, flags.dated()) << '\n';
     return to_csv(answer);
   }
 
-  [[nodiscard]] int ask(const DaemonClient& daemon) const {
+  /// Only the first piece has the version and a header. The others are never empty.
+  [[nodiscard]] std::string text_of_piece(const Answer& piece, bool first) const {
+    if (flags.json) return http::to_json(piece);
+    const std::string version = describe(piece.stamp, true);
+    if (!flags.csv) return first ? version + table_of(piece) : table_of(piece, false).substr(1);
+    if (first) std::cerr << version << '\n';
+    return to_csv(piece, first);
+  }
+
+  [[nodiscard]] DaemonCall daemon_call() const {
     nlohmann::json body = {{"keys", request.keys}, {"limit", request.limit}, {"after", request.after}};
     if (request.fields) body["fields"] = *request.fields;
     if (request.prefix) body["prefix"] = *request.prefix;
-    const DaemonCall call{flags.watch ? "/v1/watch" : "/v1/read", {}, "application/json", body.dump()};
+    // A daemon of an earlier release refuses options that it does not know.
+    if (!request.start.empty()) body["start"] = request.start;
+    if (!request.end.empty()) body["end"] = request.end;
+    if (all) body["all"] = true;
+    return {flags.watch ? "/v1/watch" : "/v1/read", {}, "application/json", body.dump()};
+  }
+
+  [[nodiscard]] int ask(const DaemonClient& daemon) const {
+    bool first = true;
     const auto format = [&](const std::string& json) {
-      return flags.json ? json : text_of(answer_from_json(json));
+      if (flags.json) return json;
+      const Answer answer = answer_from_json(json);
+      return all ? text_of_piece(answer, std::exchange(first, false)) : text_of(answer);
     };
-    if (flags.watch) return flags.until_stopped(daemon, call, format);
-    return flags.once(
-        [&](const Wait& wait) { return std::pair(format(daemon.ask(call, wait, flags.pinned_time())), 0); });
+    if (flags.watch) return flags.until_stopped(daemon, daemon_call(), format);
+    return flags.in_pieces([&](const Wait& wait, const AnswerFlags::Print& print) {
+      daemon.ask(daemon_call(), wait, flags.pinned_time(),
+                 [&](const std::string& json) { print(format(json)); });
+      return 0;
+    });
+  }
+
+  [[nodiscard]] int print_all(Scan scan) const {
+    return flags.in_pieces([&](const Wait& wait, const AnswerFlags::Print& print) {
+      for (bool first = true; const std::optional<Answer> piece = scan.next(wait); first = false) {
+        if (os::stop_requested()) throw Cancelled("interrupted");
+        print(text_of_piece(*piece, first));
+      }
+      return 0;
+    });
   }
 
   int run() {
-    if (request.keys.empty() && !request.prefix) throw InputError("name some keys, or give --prefix");
+    if (all || !request.start.empty() || !request.end.empty()) request.prefix = request.prefix.value_or("");
+    if (request.keys.empty() && !request.prefix)
+      throw InputError("name some keys, or give --prefix or --all");
     if (!fields.empty()) request.fields = fields;
     if (const auto daemon = flags.find_daemon(terminal_flags)) return ask(*daemon);
     const std::optional<Timestamp> at = flags.pinned_time();
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
+    if (all) return print_all(at ? terminal->pin(at).scan_all(request) : terminal->scan_all(request));
     if (!flags.watch) {
       return flags.once([&](const Wait& wait) {
         return std::pair(text_of(at ? terminal->pin(at).read(request, wait) : terminal->read(request, wait)),

@@ -84,7 +84,7 @@ void AnswerFlags::declare(CLI::App& app) {
   app.add_option("--timeout", timeout_seconds, "Seconds to wait for an answer")
       ->check(CLI::Range(0.0, 1e7))
       ->capture_default_str();
-  app.add_option("--at", at, "Pin the first mark from this time on, such as 2030-01-31T16:00:00Z")
+  app.add_option("--at", at, "Pin the first version from this time on, such as 2030-01-31T16:00:00Z")
       ->excludes(watching);
 }
 
@@ -111,6 +111,14 @@ std::optional<DaemonClient> AnswerFlags::find_daemon(const TerminalFlags& termin
 }
 
 int AnswerFlags::once(const std::function<std::pair<std::string, int>(const Wait&)>& answer) const {
+  return in_pieces([&](const Wait& wait, const Print& print_piece) {
+    const auto [text, status] = answer(wait);
+    print_piece(text);
+    return status;
+  });
+}
+
+int AnswerFlags::in_pieces(const std::function<int(const Wait&, const Print&)>& answer) const {
   ProgressLine line;
   Wait wait(from_seconds(timeout_seconds));
   // A pinned time is waited for before the timeout starts.
@@ -121,10 +129,10 @@ int AnswerFlags::once(const std::function<std::pair<std::string, int>(const Wait
     line.show(progress);
   };
   try {
-    const auto [text, status] = answer(wait);
-    line.clear();
-    print(text);
-    return status;
+    return answer(wait, [&](const std::string& text) {
+      line.clear();
+      print(text);
+    });
   } catch (const Unavailable& unavailable) {
     line.clear();
     if (json) print(http::to_json(unavailable.progress()));

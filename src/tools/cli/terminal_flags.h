@@ -33,10 +33,15 @@ struct AnswerFlags {
 
   void declare(CLI::App& app);
   [[nodiscard]] std::optional<Timestamp> pinned_time() const;
+  /// Whether a version is shown with its time.
+  [[nodiscard]] bool dated() const { return !at.empty(); }
   /// The daemon to ask instead of starting a terminal: the one named, or the one that holds the state folder.
   [[nodiscard]] std::optional<DaemonClient> find_daemon(const TerminalFlags& terminal) const;
 
-  /// Prints the text that `answer` gives, and gives its exit status. Meanwhile it shows progress.
+  using Print = std::function<void(const std::string&)>;
+  /// Gives the exit status of `answer`, which prints through its argument. Meanwhile it shows progress.
+  int in_pieces(const std::function<int(const Wait&, const Print&)>& answer) const;
+  /// Prints the text that `answer` gives, and gives its exit status.
   int once(const std::function<std::pair<std::string, int>(const Wait&)>& answer) const;
   /// Prints what `update` gives, at most once an interval, until Ctrl-C.
   int until_stopped(const std::function<std::optional<std::string>(const Wait&)>& update) const;

@@ -69,12 +69,12 @@ struct ValuePortfolio {
     if (!update.valuation) return flags.text_of(update.progress);
     if (flags.json) return http::to_json(*update.valuation, portfolio);
     if (flags.csv) {
-      std::cerr << summarise(*update.valuation) << '\n';
+      std::cerr << summarise(*update.valuation, flags.dated()) << '\n';
       return to_csv(*update.valuation);
     }
-    if (!flags.watch) return describe(*update.valuation, portfolio);
-    return flags.fills_screen() ? describe(*update.valuation, portfolio, kMostScreenRows)
-                                : summarise(*update.valuation);
+    if (!flags.watch) return describe(*update.valuation, portfolio, flags.dated());
+    return flags.fills_screen() ? describe(*update.valuation, portfolio, flags.dated(), kMostScreenRows)
+                                : summarise(*update.valuation, flags.dated());
   }
 
   [[nodiscard]] DaemonCall daemon_call() const {
