@@ -8,7 +8,7 @@
 namespace kestrel::ingest {
 namespace {
 
-/// Gathers single writes into bundles, so that a busy server makes few calls.
+/// Gathers single writes into requests, so that a busy server makes few calls.
 constexpr Duration kGatherTime = std::chrono::milliseconds(1);
 constexpr std::size_t kMostUnsettledEntries = 64;
 constexpr Duration kRetryPause = std::chrono::milliseconds(5);
@@ -19,8 +19,8 @@ sequencer::OriginId random_origin() {
 }
 
 /// Short, since a paused broadcaster holds the call while its successor waits. Allows 5 MB a second.
-Duration timeout_for(ByteView bundle) {
-  return std::chrono::milliseconds(200) + std::chrono::nanoseconds(200) * bundle.size();
+Duration timeout_for(ByteView request) {
+  return std::chrono::milliseconds(200) + std::chrono::nanoseconds(200) * request.size();
 }
 
 }  // namespace
@@ -73,7 +73,7 @@ void BatchForwarder::submit(std::uint64_t stream, Batch batch, InflightBatches::
       replies.emplace_back(std::move(done), sequencer::refusal(resp::Receipt::Status::kTryAgain, closed_));
     }
   });
-  bundle_wakeup_.notify();
+  request_wakeup_.notify();
 }
 
 void BatchForwarder::applied(sequencer::Entry entry) {
@@ -112,7 +112,7 @@ void BatchForwarder::settle(const std::stop_token& stop) {
         expired = now;
       }
     });
-    if (!news.entries.empty()) bundle_wakeup_.notify();
+    if (!news.entries.empty()) request_wakeup_.notify();
   }
 }
 
@@ -122,33 +122,33 @@ BatchForwarder::Counters BatchForwarder::counters() const {
 }
 
 void BatchForwarder::forward(const std::stop_token& stop) {
-  std::optional<sequencer::Bundle> bundle;
+  std::optional<sequencer::ForwardRequest> request;
   while (!stop.stop_requested()) {
     std::string broadcaster;
     {
       const std::scoped_lock lock(mutex_);
       // Later batches must not pass one that was not delivered, for as long as it can still commit.
-      if (!bundle || !inflight_.awaits(*bundle)) bundle = inflight_.take_bundle(os::local_now());
+      if (!request || !inflight_.awaits(*request)) request = inflight_.take_request(os::local_now());
       broadcaster = inflight_.broadcaster();
     }
-    if (!bundle) {
-      bundle_wakeup_.wait(stop, sequencer::kHeartbeatInterval);
+    if (!request) {
+      request_wakeup_.wait(stop, sequencer::kHeartbeatInterval);
       os::pause(stop, kGatherTime);
-    } else if (deliver(*bundle, broadcaster)) {
-      bundle.reset();
+    } else if (deliver(*request, broadcaster)) {
+      request.reset();
     } else {
       os::pause(stop, kRetryPause);
     }
   }
 }
 
-bool BatchForwarder::deliver(const sequencer::Bundle& bundle, const std::string& broadcaster) {
-  if (broadcaster == name_) return leader_inbox_.offer(bundle);
+bool BatchForwarder::deliver(const sequencer::ForwardRequest& request, const std::string& broadcaster) {
+  if (broadcaster == name_) return leader_inbox_.offer(request);
   const auto peer = peers_.find(broadcaster);
   if (peer == peers_.end()) return false;
   try {
-    const Bytes bytes = sequencer::encode_bundle(bundle);
-    return peer->second.ask(peers::PeerRequest::kBundle, bytes, timeout_for(bytes)) == Bytes{1};
+    const Bytes bytes = sequencer::encode_forward_request(request);
+    return peer->second.ask(peers::PeerRequest::kForward, bytes, timeout_for(bytes)) == Bytes{1};
   } catch (const peers::PeerError& error) {
     warnings_.warn(std::string("cannot forward batches: ") + error.what());
     return false;

@@ -44,7 +44,7 @@ class BatchForwarder {
   void update(const Change& change);
   void settle(const std::stop_token& stop);
   void forward(const std::stop_token& stop);
-  bool deliver(const sequencer::Bundle& bundle, const std::string& broadcaster);
+  bool deliver(const sequencer::ForwardRequest& request, const std::string& broadcaster);
 
   std::string name_;
   LeaderInbox& leader_inbox_;
@@ -68,7 +68,7 @@ class BatchForwarder {
   News news_;
 
   os::Wakeup news_wakeup_;
-  os::Wakeup bundle_wakeup_;
+  os::Wakeup request_wakeup_;
   std::jthread forwarding_thread_;
   std::jthread settling_thread_;
 };

@@ -27,22 +27,22 @@ void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Insta
   open_.emplace_hint(open_.end(), last_ticket_, Open{std::move(submission), std::move(done), now});
 }
 
-std::optional<sequencer::Bundle> InflightBatches::take_bundle(Instant now) {
+std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant now) {
   if (!last_entry_ || now - *last_entry_ > kTakeoverTimeout) return std::nullopt;
-  sequencer::Bundle bundle{.epoch = epoch_};
+  sequencer::ForwardRequest request{.epoch = epoch_};
   std::size_t weight = 0;
-  for (auto next = open_.upper_bound(offered_); next != open_.end() && weight < kBundleWeight; ++next) {
-    bundle.submissions.push_back(next->second.submission);
+  for (auto next = open_.upper_bound(offered_); next != open_.end() && weight < kRequestWeight; ++next) {
+    request.submissions.push_back(next->second.submission);
     weight += next->second.submission.weight;
     offered_ = next->first;
   }
-  if (bundle.submissions.empty()) return std::nullopt;
-  return bundle;
+  if (request.submissions.empty()) return std::nullopt;
+  return request;
 }
 
-bool InflightBatches::awaits(const sequencer::Bundle& bundle) const {
-  return bundle.epoch == epoch_ && last_entry_ && !open_.empty() &&
-         open_.begin()->first <= bundle.submissions.back().ticket;
+bool InflightBatches::awaits(const sequencer::ForwardRequest& request) const {
+  return request.epoch == epoch_ && last_entry_ && !open_.empty() &&
+         open_.begin()->first <= request.submissions.back().ticket;
 }
 
 void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replies& replies) {

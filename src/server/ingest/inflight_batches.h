@@ -17,16 +17,16 @@ class InflightBatches {
 
   static constexpr std::size_t kMostBatches = 250'000;
   static constexpr std::size_t kMostWeight = std::size_t{64} << 20U;
-  static constexpr std::size_t kBundleWeight = std::size_t{1} << 20U;
+  static constexpr std::size_t kRequestWeight = std::size_t{1} << 20U;
 
   explicit InflightBatches(sequencer::OriginId origin) : origin_(origin) {}
 
   void submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies);
   /// The next batches for broadcaster(). Gives nothing while the log stands still, so that they stay
   /// refusable.
-  std::optional<sequencer::Bundle> take_bundle(Instant now);
-  /// Whether a bundle that could not be delivered is still worth sending.
-  [[nodiscard]] bool awaits(const sequencer::Bundle& bundle) const;
+  std::optional<sequencer::ForwardRequest> take_request(Instant now);
+  /// Whether a request that could not be delivered is still worth sending.
+  [[nodiscard]] bool awaits(const sequencer::ForwardRequest& request) const;
 
   /// Call for every entry, in order.
   void applied(const sequencer::Entry& entry, Instant now, Replies& replies);

@@ -33,7 +33,7 @@ class InflightBatchesTest : public testing::Test {
   std::vector<sequencer::Ticket> offered() {
     std::vector<sequencer::Ticket> tickets;
     for (const sequencer::Submission& next :
-         inflight.take_bundle(now).value_or(sequencer::Bundle()).submissions) {
+         inflight.take_request(now).value_or(sequencer::ForwardRequest()).submissions) {
       tickets.push_back(next.ticket);
     }
     return tickets;
@@ -120,10 +120,10 @@ TEST_F(InflightBatchesTest, SaysTryAgainOnlyOfWhatCannotCommit) {
 TEST_F(InflightBatchesTest, AHandoverFreesWhatWasOffered) {
   apply(1);
   submit();
-  const sequencer::Bundle bundle = inflight.take_bundle(now).value_or(sequencer::Bundle());
-  EXPECT_TRUE(inflight.awaits(bundle));
+  const sequencer::ForwardRequest request = inflight.take_request(now).value_or(sequencer::ForwardRequest());
+  EXPECT_TRUE(inflight.awaits(request));
   apply(1, {}, kOrigin, "s2");
-  EXPECT_FALSE(inflight.awaits(bundle));
+  EXPECT_FALSE(inflight.awaits(request));
   EXPECT_THAT(offered(), IsEmpty());
   now += sequencer::kHoldLimit + 1ms;
   EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));

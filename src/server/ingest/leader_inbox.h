@@ -12,8 +12,8 @@ namespace kestrel::ingest {
 class LeaderInbox {
  public:
   struct Work {
-    std::vector<sequencer::Bundle> bundles;  ///< Bounded by each origin's InflightBatches.
-    std::optional<std::string> successor;    ///< Empty text leaves the choice to the broadcaster.
+    std::vector<sequencer::ForwardRequest> requests;  ///< Bounded by each origin's InflightBatches.
+    std::optional<std::string> successor;             ///< Empty text leaves the choice to the broadcaster.
     std::optional<Schema> schema;
   };
 
@@ -24,10 +24,10 @@ class LeaderInbox {
   }
   void close() { open(0); }
 
-  bool offer(sequencer::Bundle bundle) {
+  bool offer(sequencer::ForwardRequest request) {
     const std::scoped_lock lock(mutex_);
-    if (epoch_ == 0 || bundle.epoch != epoch_) return false;
-    work_.bundles.push_back(std::move(bundle));
+    if (epoch_ == 0 || request.epoch != epoch_) return false;
+    work_.requests.push_back(std::move(request));
     return true;
   }
   bool ask_to_hand_over(const std::string& successor) {
@@ -44,7 +44,7 @@ class LeaderInbox {
   /// Adds what has been left since the last call to `work`.
   void move_into(Work& work) {
     const std::scoped_lock lock(mutex_);
-    for (sequencer::Bundle& bundle : work_.bundles) work.bundles.push_back(std::move(bundle));
+    for (sequencer::ForwardRequest& request : work_.requests) work.requests.push_back(std::move(request));
     if (work_.successor) work.successor = work_.successor;
     if (work_.schema) work.schema = work_.schema;
     work_ = {};

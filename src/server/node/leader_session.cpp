@@ -93,7 +93,8 @@ std::optional<sequencer::Proposal> LeaderSession::proposal(const sequencer::Admi
   const StateMachine& state_machine = node_.state_machine;
   if (!heavy_proposal_.valid()) {
     const Instant now = os::local_now();
-    for (sequencer::Bundle& bundle : std::exchange(work_.bundles, {})) sequencer_.add(std::move(bundle), now);
+    for (sequencer::ForwardRequest& request : std::exchange(work_.requests, {}))
+      sequencer_.add(std::move(request), now);
     if (sequencer_.waiting_weight() < kHeavyWeight) {
       return sequencer_.proposal(state_machine.store(), state_machine.retries(), admission, now);
     }

@@ -9,10 +9,10 @@
 namespace kestrel::node {
 namespace {
 
-bool take_bundle(NodeContext& node, const sequencer::Bundle& bundle) {
-  if (!node.leader_inbox.offer(bundle)) return false;
+bool take_request(NodeContext& node, const sequencer::ForwardRequest& request) {
+  if (!node.leader_inbox.offer(request)) return false;
   // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
-  for (const sequencer::Submission& submission : bundle.submissions)
+  for (const sequencer::Submission& submission : request.submissions)
     node.publishers.heard_from(submission.batch->publisher, os::local_now());
   return true;
 }
@@ -97,8 +97,8 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
       case peers::PeerRequest::kHeartbeat:
         take_heartbeat(node, peers::decode_heartbeat(arguments));
         return {};
-      case peers::PeerRequest::kBundle:
-        return {static_cast<std::uint8_t>(take_bundle(node, sequencer::decode_bundle(arguments)))};
+      case peers::PeerRequest::kForward:
+        return {static_cast<std::uint8_t>(take_request(node, sequencer::decode_forward_request(arguments)))};
       case peers::PeerRequest::kStatus: {
         const std::string text = status();
         return {text.begin(), text.end()};

@@ -11,7 +11,7 @@ namespace kestrel::peers {
 
 enum class PeerRequest : std::uint8_t {
   kHeartbeat,
-  kBundle,
+  kForward,
   kStatus,
   kHandOver,
   kSchema,

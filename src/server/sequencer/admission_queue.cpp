@@ -12,8 +12,8 @@ std::size_t total_weight(const std::vector<Waiting>& batches) {
   return weight;
 }
 
-void AdmissionQueue::add(Bundle bundle, Instant now) {
-  for (Submission& submission : bundle.submissions) {
+void AdmissionQueue::add(ForwardRequest request, Instant now) {
+  for (Submission& submission : request.submissions) {
     Ticket& last = last_tickets_[submission.origin];
     if (submission.ticket <= last) continue;
     last = submission.ticket;

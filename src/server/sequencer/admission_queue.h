@@ -21,8 +21,8 @@ std::size_t total_weight(const std::vector<Waiting>& batches);
 /// and busy queues get equal weight through. Each origin's InflightBatches bounds its size.
 class AdmissionQueue {
  public:
-  /// Skips any submission that has been added before, so that a bundle may be sent twice.
-  void add(Bundle bundle, Instant now);
+  /// Skips any submission that has been added before, so that a request may be sent twice.
+  void add(ForwardRequest request, Instant now);
 
   /// Takes batches in fair order for as long as `accept` agrees.
   std::vector<Waiting> take(const std::function<bool(const Waiting&)>& accept);

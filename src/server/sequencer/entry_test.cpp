@@ -75,12 +75,13 @@ TEST(ServerState, KeepsItsControlsUntilAnEntryChangesThem) {
   EXPECT_FALSE(read.starts_lineage);
 }
 
-TEST(Bundle, ComesBackAsItWasWritten) {
+TEST(ForwardRequest, ComesBackAsItWasWritten) {
   const Batch batch{"pricer", {{"run", 9}}, {set_bid("A", -1), delete_key("B")}};
-  const Bundle bundle = decode_bundle(encode_bundle({4, {{1, 2, 3, std::make_shared<Batch>(batch), 0}}}));
-  ASSERT_EQ(bundle.submissions.size(), 1);
-  const Submission& submission = bundle.submissions[0];
-  EXPECT_EQ(std::tuple(bundle.epoch, submission.origin, submission.ticket, submission.stream),
+  const ForwardRequest request =
+      decode_forward_request(encode_forward_request({4, {{1, 2, 3, std::make_shared<Batch>(batch), 0}}}));
+  ASSERT_EQ(request.submissions.size(), 1);
+  const Submission& submission = request.submissions[0];
+  EXPECT_EQ(std::tuple(request.epoch, submission.origin, submission.ticket, submission.stream),
             std::tuple(4, 1, 2, 3));
   EXPECT_EQ(submission.weight, weight_of(batch));
   EXPECT_EQ(submission.batch->sequence, batch.sequence);

@@ -20,7 +20,7 @@ class Sequencer {
 
   explicit Sequencer(ForEach for_each = nullptr) : for_each_(std::move(for_each)) {}
 
-  void add(Bundle bundle, Instant now) { waiting_.add(std::move(bundle), now); }
+  void add(ForwardRequest request, Instant now) { waiting_.add(std::move(request), now); }
   [[nodiscard]] std::size_t waiting_weight() const { return waiting_.weight(); }
 
   /// Every batch that the proposal decides has left the queue, so the proposal must commit or the epoch end.

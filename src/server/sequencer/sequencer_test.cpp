@@ -89,11 +89,12 @@ TEST_F(SequencerTest, RefusesABatchAfterAHole) {
   EXPECT_THAT(receipts.at(other_publisher).reason, HasSubstr("the next one is 0 or 1"));
 }
 
-TEST_F(SequencerTest, ABundleSentTwiceCountsOnce) {
-  const Bundle bundle{1, {{5, 1, 1, std::make_shared<Batch>(Batch{.commands = {set_bid("A", 1)}}), 9}}};
-  sequencer.add(bundle, now);
+TEST_F(SequencerTest, ARequestSentTwiceCountsOnce) {
+  const ForwardRequest request{1,
+                               {{5, 1, 1, std::make_shared<Batch>(Batch{.commands = {set_bid("A", 1)}}), 9}}};
+  sequencer.add(request, now);
   commit();
-  sequencer.add(bundle, now);
+  sequencer.add(request, now);
   EXPECT_EQ(sequencer.waiting_weight(), 0);
 }
 

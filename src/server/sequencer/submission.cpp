@@ -69,11 +69,11 @@ std::size_t weight_of(const Batch& batch) {
   return weight;
 }
 
-Bytes encode_bundle(const Bundle& bundle) {
+Bytes encode_forward_request(const ForwardRequest& request) {
   Bytes bytes;
   Writer out(bytes);
-  out.varint(bundle.epoch);
-  for (const Submission& submission : bundle.submissions) {
+  out.varint(request.epoch);
+  for (const Submission& submission : request.submissions) {
     out.fixed(submission.origin);
     out.varint(submission.ticket);
     out.varint(submission.stream);
@@ -82,19 +82,19 @@ Bytes encode_bundle(const Bundle& bundle) {
   return bytes;
 }
 
-Bundle decode_bundle(ByteView bytes) {
+ForwardRequest decode_forward_request(ByteView bytes) {
   Reader in(bytes);
-  Bundle bundle;
-  bundle.epoch = in.bounded<Epoch>();
+  ForwardRequest request;
+  request.epoch = in.bounded<Epoch>();
   while (!in.done()) {
-    Submission& submission = bundle.submissions.emplace_back();
+    Submission& submission = request.submissions.emplace_back();
     submission.origin = in.fixed<OriginId>();
     submission.ticket = in.varint();
     submission.stream = in.varint();
     submission.batch = std::make_shared<const Batch>(read_batch(in));
     submission.weight = weight_of(*submission.batch);
   }
-  return bundle;
+  return request;
 }
 
 }  // namespace kestrel::sequencer

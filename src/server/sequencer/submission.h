@@ -21,7 +21,7 @@ struct Submission {
 };
 
 /// Submissions of one origin, in ticket order. They may commit in `epoch` and in no other.
-struct Bundle {
+struct ForwardRequest {
   Epoch epoch = 0;
   std::vector<Submission> submissions;
 };
@@ -29,8 +29,8 @@ struct Bundle {
 /// Roughly a batch's size in bytes before any coding. Never zero.
 std::size_t weight_of(const Batch& batch);
 
-Bytes encode_bundle(const Bundle& bundle);
+Bytes encode_forward_request(const ForwardRequest& request);
 /// Throws FormatError.
-Bundle decode_bundle(ByteView bytes);
+ForwardRequest decode_forward_request(ByteView bytes);
 
 }  // namespace kestrel::sequencer
