@@ -47,7 +47,7 @@ def test_one_clock_an_hour_ahead_does_not_move_feed_time(make_feed, tmp_path):
 
 @pytest.mark.parametrize("cure", ["restore", "recover", "restart"])
 def test_a_new_lineage_starts_feed_time_afresh(make_feed, tmp_path, cure):
-    """Through a restore the last server keeps running, with its wrong clock and the old lineage's time."""
+    """Through a restore the last server keeps running, with the old lineage's time."""
     feed = make_feed(servers=1 if cure == "restart" else 3, start=False)
     first, offset = feed.servers[0], tmp_path / "offset"
     offset.write_text("+1h\n")
@@ -60,6 +60,7 @@ def test_a_new_lineage_starts_feed_time_afresh(make_feed, tmp_path, cure):
         server.kill()
     if cure == "restore":
         kestrel("restore", "--config", first.config, tmp_path / "backup")
+        offset.write_text("+0\n")  # A clock that disputes a new lineage's time would stop publishing.
     if cure == "recover":
         feed.kill()
         plan = kestrel("recover", first.config, check=False).stdout

@@ -20,6 +20,8 @@ using Instant = std::chrono::time_point<LocalClock>;
 
 /// The time stamped inside a committed log entry. It rises strictly with the version.
 using FeedTime = std::chrono::sys_time<Duration>;
+/// How far the feed clock has been set back, in all. Readings can be compared only while this is the same.
+using SetBack = std::chrono::milliseconds;
 
 using FeedId = std::uint64_t;
 using Lineage = std::uint64_t;  ///< One unforked history. A higher one is ordered above all of a lower one.

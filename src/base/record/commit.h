@@ -16,19 +16,32 @@ struct Commit {
   std::vector<std::string> silent_publishers;  ///< All that are past their silence deadline at this version.
   Bytes changes;                               ///< From encode_changes. Empty if nothing changed.
   WriteScopes silent_scopes;                   ///< What the silent publishers may write. Each is compact.
+  /// How far `time`, which cannot go back, is ahead of a feed clock that has.
+  Duration lead{};
+  SetBack set_back{};
+
+  /// The feed clock at the commit. Age runs from this.
+  [[nodiscard]] FeedTime reading() const { return time - lead; }
 
   bool operator==(const Commit&) const = default;
 };
 
 inline constexpr std::uint64_t kCommitIsMark = 1;
 inline constexpr std::uint64_t kCommitHasScopes = 2;
+inline constexpr std::uint64_t kCommitHasClock = 4;
 
 inline void write_commit(Writer& out, const Commit& commit) {
   out.varint(commit.version);
   out.fixed(commit.time.time_since_epoch().count());
   out.varint(commit.schema_version);
   const bool scoped = !commit.silent_scopes.empty();
-  out.varint((commit.mark ? kCommitIsMark : 0) | (scoped ? kCommitHasScopes : 0));
+  const bool clocked = commit.lead != Duration::zero() || commit.set_back != SetBack::zero();
+  out.varint((commit.mark ? kCommitIsMark : 0) | (scoped ? kCommitHasScopes : 0) |
+             (clocked ? kCommitHasClock : 0));
+  if (clocked) {
+    out.varint(commit.lead.count());
+    out.varint(commit.set_back.count());
+  }
   out.varint(commit.silent_publishers.size());
   for (const std::string& name : commit.silent_publishers) {
     out.text(name);
@@ -45,13 +58,19 @@ inline FeedTime read_feed_time(Reader& in) {
   return FeedTime(Duration(count));
 }
 
+inline SetBack read_set_back(Reader& in) { return SetBack(in.bounded(INT64_MAX / 2)); }
+
 inline Commit read_commit(Reader& in) {
   Commit commit;
   commit.version = in.varint();
   commit.time = read_feed_time(in);
   commit.schema_version = in.bounded<std::uint32_t>();
-  const std::uint64_t flags = in.bounded(kCommitIsMark | kCommitHasScopes);
+  const std::uint64_t flags = in.bounded(kCommitIsMark | kCommitHasScopes | kCommitHasClock);
   commit.mark = (flags & kCommitIsMark) != 0;
+  if ((flags & kCommitHasClock) != 0) {
+    commit.lead = Duration(in.bounded(commit.time.time_since_epoch().count()));
+    commit.set_back = read_set_back(in);
+  }
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::string& name = commit.silent_publishers.emplace_back(in.text());
     if ((flags & kCommitHasScopes) == 0) continue;

@@ -56,6 +56,11 @@ inline constexpr Duration kMaxSnapshotAge = std::chrono::seconds(160);
 constexpr Duration oldest_snapshot(Duration cycle) {
   return std::min(2 * std::max(cycle, kMinCycle), kMaxSnapshotAge);
 }
+/// A synchronised clock is believed while the kernel's bound on its error is within this.
+inline constexpr Duration kSynchronisedBound = std::chrono::seconds(2);
+/// How far feed time may be from the servers' clocks: half of the least age at which terminals stop
+/// answering.
+inline constexpr Duration kMostClockSkew = oldest_snapshot(kMinCycle) / 2;
 
 static_assert(kLoadedSlotsPerPage <= kSlotsPerPage);
 static_assert(kMaxPages * kSlotsPerPage <= UINT32_MAX, "every record id fits 32 bits");

@@ -164,6 +164,7 @@ Frame read_beacon(Reader& in) {
   for (auto left = read_count(in); left > 0; --left) frame.disks.push_back(read_disk(in));
   for (auto left = read_count(in, kMaxGroups); left > 0; --left) frame.history_after.push_back(in.varint());
   frame.latest = read_feed_time(in);
+  frame.set_back = read_set_back(in);
   return frame;
 }
 

@@ -131,6 +131,7 @@ void put(Writer& out, const BeaconFrame& frame) {
   out.varint(frame.history_after.size());
   for (const Version version : frame.history_after) out.varint(version);
   out.fixed(frame.latest.time_since_epoch().count());
+  out.varint(frame.set_back.count());
 }
 
 }  // namespace

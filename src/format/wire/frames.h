@@ -143,7 +143,8 @@ struct BeaconFrame {
   std::vector<DiskPlan> disks;
   /// By group: the values that versions up to this one replaced will not air.
   std::vector<Version> history_after;
-  FeedTime latest;  ///< The stamp of the last commit, whose report may still be queued.
+  FeedTime latest;     ///< The feed clock at the last commit, whose report may still be queued.
+  SetBack set_back{};  ///< Of that commit.
 };
 
 /// What a page or a slice counts for in a beacon's page budget. A terminal should keep it in no more.

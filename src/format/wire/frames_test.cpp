@@ -36,7 +36,8 @@ std::vector<Frame> one_of_each() {
                   .cache_order = {0, 1},
                   .disks = {{.group = 1, .end_page = 5, .period = 19s}},
                   .history_after = {3, 4},
-                  .latest = FeedTime(5s)},
+                  .latest = FeedTime(5s),
+                  .set_back = 3s},
       RepairFrame{kStream, {{{2, 250, 4}, {0, 7, 1}}}, 6, {{kFirstSection, 3, {0xAA}}}},
   };
 }

@@ -154,7 +154,8 @@ struct Broadcaster::Parts {
                              .page_count = store.page_count(),
                              .record_count = store.record_count(),
                              .cache_bytes = settings.terminal_cache_bytes,
-                             .latest = latest};
+                             .latest = latest,
+                             .set_back = set_back};
     schedule.describe(beacon);
     wire::write_frame(payload, beacon);
     beacon_due =
@@ -202,6 +203,7 @@ struct Broadcaster::Parts {
   Instant last_commit;
   Instant last_sent;
   FeedTime latest;
+  SetBack set_back{};
   std::optional<Version> heard;
   Instant planned;
   Instant certify_until;
@@ -228,7 +230,8 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
                             Instant now, const ForEach& for_each) {
   Parts& parts = *parts_;
   parts.last_commit = now;
-  parts.latest = commit.time;
+  parts.latest = commit.reading();
+  if (std::exchange(parts.set_back, commit.set_back) != commit.set_back) parts.beacon_due = {};
   const Schema& schema = parts.store.schema();
   if (parts.maker.schema_version() != schema.version) {
     parts.layout = Layout(schema);

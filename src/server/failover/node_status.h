@@ -34,7 +34,9 @@ struct NodeStatus {
   Instant applied_at;
   std::size_t records = 0;
   std::vector<std::string> silent_publishers;
-  std::optional<Duration> feed_offset;  ///< Feed time less local time, once that is known.
+  std::optional<Duration> feed_offset;  ///< The feed clock less local time, once that is known.
+  SetBack set_back{};                   ///< Of that clock.
+  Duration stamp_lead{};                ///< Of the last entry applied.
   Duration unheard_for{};
   Duration takeover_timeout{};
   std::string refusing;  ///< Why this server is barred, or as the broadcaster commits no batch.

@@ -27,13 +27,13 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
           .checkpoint = heartbeat.checkpoint.value_or(0)};
 }
 
-failover::LinkHealth::Report report_of(const Commit& commit, std::uint64_t rate_bits_per_second) {
+failover::LinkHealth::Report report_of(const Commit& commit, FeedTime time,
+                                       std::uint64_t rate_bits_per_second) {
   Bytes bytes;
   Writer out(bytes);
   write_commit(out, commit);
   const double bits = 8.0 * static_cast<double>(bytes.size());
-  return {commit.version, commit.time, bytes.size(),
-          from_seconds(bits / static_cast<double>(rate_bits_per_second))};
+  return {commit.version, time, bytes.size(), from_seconds(bits / static_cast<double>(rate_bits_per_second))};
 }
 
 }  // namespace
@@ -111,6 +111,7 @@ void Engine::enter_lineage() {
   // The old lineage's time must not pass into the new one, through this clock or through a heartbeat.
   clock_ = sequencer::FeedClock(node_.config.servers.size());
   status_.feed_offset.reset();
+  status_.stamp_lead = {};
   publish_status();
   node_.monitor.listen_for(node_.state_machine.lineage());
 }
@@ -210,7 +211,7 @@ void Engine::handle(const sequencer::LogInbox::Delivered& delivered) {
   resign();  // Another server wrote this, and applying it must not let this one send.
   sequencer::Entry entry = sequencer::decode_entry(delivered.entry);
   if (entry.lineage != node_.state_machine.lineage()) return part_from_log("the feed has a new lineage");
-  if (delivered.version > marker_) clock_.observe(entry.commit.time, delivered.arrival);
+  if (delivered.version > marker_) clock_.observe(entry.commit, delivered.arrival);
   apply(std::move(entry), delivered.entry.size(), delivered.arrival);
 }
 
@@ -231,8 +232,12 @@ void Engine::apply(sequencer::Entry entry, std::size_t entry_bytes, Instant aliv
   node_.checkpoints.applied(node_.state_machine, entry_bytes, entry.watermark.heard);
 
   status_.applied_at = os::local_now();
-  const failover::AppliedEntry applied{entry.epoch, entry.broadcaster, entry.successor, entry_bytes,
-                                       report_of(entry.commit, node_.transmitter.rate_bits_per_second())};
+  status_.stamp_lead = entry.commit.lead;
+  const Duration gap = entry.commit.reading() - std::exchange(last_reading_, entry.commit.reading());
+  elapsed_ += std::clamp(gap, Duration::zero(), kOnAirDeadline);
+  const failover::AppliedEntry applied{
+      entry.epoch, entry.broadcaster, entry.successor, entry_bytes,
+      report_of(entry.commit, elapsed_, node_.transmitter.rate_bits_per_second())};
   carry_out(core_->applied(applied, status_.applied_at));
   status_.epoch = entry.epoch;
   status_.broadcaster = entry.broadcaster;
@@ -245,9 +250,9 @@ bool Engine::clock_runs() {
   // A server that was still replaying saw the last entries late, so another may know the time better.
   const std::vector<peers::Heartbeat> heartbeats = node_.heartbeats();
   for (const peers::Heartbeat& heartbeat : heartbeats) {
-    if (heartbeat.feed_time) clock_.keep_up_with(*heartbeat.feed_time, os::local_now());
+    if (heartbeat.feed_time) clock_.keep_up_with(*heartbeat.feed_time, heartbeat.set_back, os::local_now());
   }
-  return clock_.start(walls_of(heartbeats), node_.state_machine.time_floor(), os::local_now());
+  return clock_.may_lead(heartbeats.size(), node_.state_machine.controls().clocks, os::local_now());
 }
 
 void Engine::claim(const failover::Claim& order) {
@@ -270,6 +275,7 @@ void Engine::append(const failover::Append& order) {
   const Instant appended = os::local_now();
   carry_out(core_->append_ended(result, bytes.size(), began, appended));
   if (result != etcd_log::LogResult::kCommitted) return;
+  clock_.confirm();
   apply(std::move(entry), bytes.size(), core_->lease_start());
   account({began - started, appended - began, os::local_now() - appended});
 }
@@ -297,6 +303,7 @@ void Engine::publish_status() {
   status_.records = state_machine.loaded() ? state_machine.store().record_count() : 0;
   if (const auto time = clock_.read(now))
     status_.feed_offset = time->time_since_epoch() - now.time_since_epoch();
+  status_.set_back = clock_.set_back();
   status_.unheard_for = core_ ? core_->unheard_for(now) : Duration::zero();
   status_.takeover_timeout = core_ ? core_->takeover_timeout() : kTakeoverTimeout;
   status_.refusing = session_ ? session_->refusing() : status_.barred;

@@ -50,6 +50,10 @@ class Engine {
   failover::NodeStatus status_;
   sequencer::FeedClock clock_;
 
+  FeedTime last_reading_;
+  FeedTime
+      elapsed_;  ///< The sum of the times between entries. The readings may go back, and the stamps stall.
+
   Version marker_ = 0;                          ///< Caught up once this is applied. Later entries are fresh.
   bool left_behind_ = false;                    ///< The log has been trimmed past the state machine.
   std::optional<failover::FailoverCore> core_;  ///< It and `inbox_` exist while the log is followed.

@@ -12,14 +12,18 @@ namespace {
 constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
 constexpr Duration kHeavyProposalWait = std::chrono::milliseconds(40);
 
-}  // namespace
-
-std::vector<FeedTime> walls_of(const std::vector<peers::Heartbeat>& heartbeats) {
-  std::vector<FeedTime> walls;
-  walls.reserve(heartbeats.size());
-  for (const peers::Heartbeat& heartbeat : heartbeats) walls.push_back(heartbeat.wall);
-  return walls;
+/// A thread that is held up here makes the clocks seem behind, which is the safe side.
+std::vector<sequencer::ServerClock> clocks_in_touch(const NodeContext& node) {
+  std::vector<peers::Heartbeat> heartbeats = node.heartbeats();
+  const FeedTime local(os::local_now().time_since_epoch());
+  std::vector<sequencer::ServerClock> clocks;
+  clocks.reserve(heartbeats.size());
+  for (peers::Heartbeat& heartbeat : heartbeats)
+    clocks.push_back({std::move(heartbeat.name), heartbeat.wall - local, heartbeat.synchronised});
+  return clocks;
 }
+
+}  // namespace
 
 LeaderSession::LeaderSession(NodeContext& node, Epoch epoch, sequencer::FeedClock& clock)
     : node_(node), epoch_(epoch), clock_(clock), sequencer_(node.pool.as_for_each()) {
@@ -40,7 +44,9 @@ sequencer::Entry LeaderSession::compose(const failover::Append& order) {
   entry.commit.version = state_machine.version() + 1;
 
   entry.successor = order.successor;
-  refusing_ = order.refusal;
+  const sequencer::FeedClock::Review timing = clock_.review(
+      clocks_in_touch(node_), state_machine.controls().clocks, state_machine.time_floor(), os::local_now());
+  refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;
   sequencer::Admission admission{.closed = refusing_};
   const Version heard = node_.monitor.view().watermark.heard;
   node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
@@ -58,8 +64,7 @@ sequencer::Entry LeaderSession::compose(const failover::Append& order) {
   }
 
   const Instant now = os::local_now();
-  entry.commit.time = clock_.stamp(walls_of(node_.heartbeats()), state_machine.time_floor(), now,
-                                   os::read_wall_clock().error.has_value());
+  timing.stamp(entry.commit, state_machine.time_floor(), now);
   KESTREL_ASSERT(entry.commit.time > state_machine.time_floor());
   entry.commit.schema_version = entry.schema ? entry.schema->version : state_machine.store().schema().version;
   if (state_machine.time() != FeedTime{})
@@ -70,8 +75,9 @@ sequencer::Entry LeaderSession::compose(const failover::Append& order) {
   entry.commit.silent_scopes =
       node_.publishers.scopes(entry.commit.silent_publishers, state_machine.store().schema());
 
-  if (sequencer::Controls wanted = wanted_controls(); wanted != state_machine.controls())
-    entry.controls = std::move(wanted);
+  sequencer::Controls wanted = wanted_controls();
+  wanted.clocks = timing.record;
+  if (wanted != state_machine.controls()) entry.controls = std::move(wanted);
   entry.watermark = node_.monitor.view().watermark;
   return entry;
 }

@@ -41,7 +41,4 @@ class LeaderSession {
   std::future<sequencer::Proposal> heavy_proposal_;  ///< While valid, `sequencer_` belongs to its thread.
 };
 
-/// The wall clock of each server that is in touch.
-std::vector<FeedTime> walls_of(const std::vector<peers::Heartbeat>& heartbeats);
-
 }  // namespace kestrel::node

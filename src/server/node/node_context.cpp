@@ -57,7 +57,7 @@ peers::Heartbeat NodeContext::own_heartbeat() const {
   const uplink::Monitor::View air = monitor.view();
   const failover::NodeStatus status = node_status.get();
   const std::optional<checkpoint::CheckpointFile> held = checkpoints.held();
-  const Instant now = os::local_now();
+  const auto [now, wall, wall_error] = os::read_wall_clock();
   return {.name = config.name,
           .lineage = air.lineage,
           .ready = status.may_send(),
@@ -67,12 +67,14 @@ peers::Heartbeat NodeContext::own_heartbeat() const {
           .checkpoint = held && held->lineage == air.lineage ? std::optional(held->version) : std::nullopt,
           .key_serial = transmitter.offered_key_serial(),
           .highest_air = highest_air.get(),
-          .wall = os::wall_now(),
+          .wall = wall,
           .feed_time = status.feed_time(now),
           .publishers = publishers.ages(now),
           .credentials = access.listed(),
           .broadcasting = status.role == failover::Role::kBroadcaster && log.reachable(),
-          .commit_time = log.commit_time()};
+          .commit_time = log.commit_time(),
+          .synchronised = wall_error && *wall_error <= kSynchronisedBound,
+          .set_back = status.set_back};
 }
 
 std::vector<peers::Heartbeat> NodeContext::heartbeats() const {

@@ -107,7 +107,8 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
           {"checkpoint", heartbeat.checkpoint ? Json(*heartbeat.checkpoint) : Json()},
           {"disk_full", heartbeat.disk_full},
           {"wall_ahead_of_feed_s",
-           heartbeat.feed_time ? Json(seconds(heartbeat.wall - *heartbeat.feed_time)) : Json()},
+           heartbeat.feed_time ? Json(seconds(heartbeat.wall - *heartbeat.feed_time - status.stamp_lead))
+                               : Json()},
           {"takeovers", status.takeovers},
           {"takeover_timeout_s", seconds(status.takeover_timeout)},
           {"busy_s",

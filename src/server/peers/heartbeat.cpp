@@ -1,5 +1,6 @@
 #include "server/peers/heartbeat.h"
 
+#include "base/record/commit.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::peers {
@@ -37,6 +38,8 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   }
   out.varint(heartbeat.broadcasting ? 1 : 0);
   out.signed_varint(heartbeat.commit_time.count());
+  out.varint(heartbeat.synchronised ? 1 : 0);
+  out.varint(heartbeat.set_back.count());
   return bytes;
 }
 
@@ -65,6 +68,8 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   if (in.done()) return heartbeat;  // From 0.1.0, while servers are upgraded one at a time.
   heartbeat.broadcasting = in.bounded(1) == 1;
   heartbeat.commit_time = Duration(in.signed_varint());
+  heartbeat.synchronised = in.bounded(1) == 1;
+  heartbeat.set_back = read_set_back(in);
   return heartbeat;
 }
 

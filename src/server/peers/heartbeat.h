@@ -25,6 +25,8 @@ struct Heartbeat {
   sequencer::ListedCredentials credentials;
   bool broadcasting = false;  ///< It believes so, and its member of the log is running.
   Duration commit_time{};     ///< Of a small write through that member, lately.
+  bool synchronised = false;  ///< The kernel's word on `wall`.
+  SetBack set_back{};         ///< Of `feed_time`.
   Duration age{};             ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;

@@ -3,7 +3,7 @@
 namespace kestrel::sequencer {
 namespace {
 
-enum Tag : std::uint8_t { kEnd, kKeySerial, kPublishers };
+enum Tag : std::uint8_t { kEnd, kKeySerial, kPublishers, kClocks };
 
 }  // namespace
 
@@ -15,6 +15,10 @@ void write_controls(Writer& out, const Controls& controls) {
   if (!controls.publishers.empty()) {
     out.varint(kPublishers);
     write_roster(out, controls.publishers);
+  }
+  if (controls.clocks != ClockRecord()) {
+    out.varint(kClocks);
+    write_clock_record(out, controls.clocks);
   }
   out.varint(kEnd);
 }
@@ -30,6 +34,9 @@ Controls read_controls(Reader& in) {
         break;
       case kPublishers:
         controls.publishers = read_roster(in);
+        break;
+      case kClocks:
+        controls.clocks = read_clock_record(in);
         break;
       default:
         throw FormatError("it holds a control that only a later release knows");

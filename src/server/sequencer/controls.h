@@ -1,6 +1,7 @@
 // What a feed commits besides its records. Checkpoints and backups carry it, and it outlasts a restore.
 #pragma once
 
+#include "server/sequencer/clock_record.h"
 #include "server/sequencer/publisher_roster.h"
 
 namespace kestrel::sequencer {
@@ -9,6 +10,7 @@ namespace kestrel::sequencer {
 struct Controls {
   std::uint32_t key_serial = 0;  ///< Signing keys below this are retired.
   PublisherRoster publishers;
+  ClockRecord clocks;
 
   bool operator==(const Controls&) const = default;
 };

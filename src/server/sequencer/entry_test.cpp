@@ -17,17 +17,19 @@ Entry sample_entry() {
                            .version = 7,
                            .position = 3,
                            .results = {{2, {}}, {1, {"K", std::int64_t{-5}, Value()}}}};
-  return {.lineage = 2,
-          .epoch = 3,
-          .broadcaster = "s1",
-          .successor = "s2",
-          .watermark = {6, 1},
-          .schema = quote_schema(),
-          .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}},
-          .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
-                       {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
-                       {UINT64_MAX, 1, {}, encode_receipt(read)}},
-          .controls = Controls{.key_serial = 4}};
+  return {
+      .lineage = 2,
+      .epoch = 3,
+      .broadcaster = "s1",
+      .successor = "s2",
+      .watermark = {6, 1},
+      .schema = quote_schema(),
+      .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}, {}, 2s, 5s},
+      .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
+                   {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
+                   {UINT64_MAX, 1, {}, encode_receipt(read)}},
+      .controls = Controls{.key_serial = 4,
+                           .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}}};
 }
 
 TEST(Entry, ComesBackAsItWasWritten) {
@@ -67,7 +69,9 @@ TEST(Controls, OfALaterReleaseAreRefused) {
 TEST(ServerState, KeepsItsControlsUntilAnEntryChangesThem) {
   ServerState state = decode_server_state({});
   EXPECT_TRUE(decode_server_state(encode_server_state(state)).starts_lineage);
-  state.apply({.controls = Controls{.key_serial = 4}});
+  state.apply(
+      {.controls = Controls{.key_serial = 4,
+                            .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}}});
   state.apply({.commit = {.silent_publishers = {"pricer"}}});
   const ServerState read = decode_server_state(encode_server_state(state));
   EXPECT_EQ(read.controls.key_serial, 4);
@@ -96,6 +100,8 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   heartbeat.checkpoint = 0;
   heartbeat.broadcasting = true;
   heartbeat.commit_time = 120ms;
+  heartbeat.synchronised = true;
+  heartbeat.set_back = 3s;
   heartbeat.feed_time = FeedTime(4s);
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
 }

@@ -1,9 +1,14 @@
 #include "server/sequencer/feed_clock.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <functional>
 
 namespace kestrel::sequencer {
 namespace {
+
+using std::chrono::abs;
 
 /// How fast a standby's estimate may fall: the slew, plus two oscillators that are each 100 ppm off.
 constexpr std::int64_t kMostDrift = FeedClock::kMostSlew + 200;
@@ -12,82 +17,190 @@ Duration parts_per_million(Duration span, std::int64_t parts) {
   return std::max(span, Duration::zero()) / 1000 * parts / 1000;
 }
 
-}  // namespace
+FeedTime reading_at(Instant now, Duration offset) { return FeedTime(now.time_since_epoch() + offset); }
+Duration offset_of(FeedTime reading, Instant now) { return reading - reading_at(now, {}); }
 
-void FeedClock::observe(FeedTime time, Instant arrival) {
-  behind_since_.reset();
-  const std::optional<FeedTime> reading = read(arrival);
-  if (reading) time = std::max(time, *reading - parts_per_million(arrival - adjusted_, kMostDrift));
-  set(time, arrival);
+bool excused(const ClockRecord& record, const ServerClock& clock) {
+  const auto found = record.standings.find(clock.server);
+  return found != record.standings.end() && found->second == ClockStanding::kExcused;
 }
 
-void FeedClock::keep_up_with(FeedTime time, Instant now) {
-  set(std::max(time, read(now).value_or(time)), now);
+/// Notes that the feed clock has been set to `reading`, with which no clock has agreed yet.
+void begin_afresh(ClockRecord& record, FeedTime reading, Duration doubted_for) {
+  record.since = reading;
+  record.doubted_until = reading + std::max(doubted_for, Duration::zero());
+  std::erase_if(record.standings, [](const auto& each) { return each.second == ClockStanding::kAgreed; });
+}
+
+}  // namespace
+
+/// The wall clocks that have a say, earliest first. A majority that is synchronised outranks the rest.
+class FeedClock::Panel {
+ public:
+  Panel(std::span<const ServerClock> clocks, std::size_t servers)
+      : clocks_(clocks.begin(), clocks.end()), majority_(servers / 2 + 1) {
+    if (std::cmp_greater_equal(std::ranges::count_if(clocks_, &ServerClock::synchronised), majority_))
+      std::erase_if(clocks_, std::not_fn(&ServerClock::synchronised));
+    std::ranges::sort(clocks_, {}, &ServerClock::offset);
+  }
+
+  /// How far the feed clock must move to have no majority on either side of it.
+  [[nodiscard]] Duration pull(Duration offset) const {
+    if (clocks_.size() < majority_) return {};
+    return std::clamp(offset, clocks_[clocks_.size() - majority_].offset, clocks_[majority_ - 1].offset) -
+           offset;
+  }
+
+  /// Those that may be right. There is at least one.
+  [[nodiscard]] std::vector<ServerClock> witnesses(const ClockRecord& record) const {
+    std::vector<ServerClock> found = clocks_;
+    std::erase_if(found, [&](const ServerClock& clock) { return excused(record, clock); });
+    return found.empty() ? clocks_ : found;
+  }
+
+  /// Back to the earliest witness. Forward only with every witness and a majority, and past no clock.
+  [[nodiscard]] Duration wanted_step(const ClockRecord& record, Duration offset) const {
+    if (clocks_.size() < majority_) return {};
+    const Duration earliest = witnesses(record).front().offset - offset;
+    if (earliest <= kAgreement) return earliest < -kAgreement ? earliest : Duration::zero();
+    if (pull(offset) <= kAgreement) return {};
+    return std::ranges::upper_bound(clocks_, offset, {}, &ServerClock::offset)->offset - offset;
+  }
+
+  void update_standings(ClockRecord& record, Duration offset, Instant now) const {
+    const auto agrees = [&](const ServerClock& clock) { return abs(clock.offset - offset) <= kAgreement; };
+    const bool upheld = abs(pull(offset)) <= kAgreement && std::ranges::any_of(clocks_, agrees);
+    // A server that joins a feed that has long kept its time, with a flat battery perhaps, does not stop it.
+    const bool settled = reading_at(now, offset) - record.since >= kMostTrial;
+    const ClockStanding newcomer = settled ? ClockStanding::kAgreed : ClockStanding::kDisputes;
+    for (const ServerClock& clock : clocks_) {
+      ClockStanding& standing = record.standings.try_emplace(clock.server, newcomer).first->second;
+      if (agrees(clock)) {
+        standing = ClockStanding::kAgreed;
+      } else if (standing == ClockStanding::kAgreed && upheld) {
+        standing = ClockStanding::kExcused;
+      }
+    }
+  }
+
+  [[nodiscard]] std::string doubt(const ClockRecord& record, Duration offset, Instant now) const {
+    for (const ServerClock& clock : abs(pull(offset)) > kMostClockSkew ? clocks_ : witnesses(record)) {
+      const Duration skew = clock.offset - offset;
+      if (abs(skew) <= kMostClockSkew) continue;
+      return fmt::format("the time is in doubt, as the clock of {} is {:.0f} s {} the feed's", clock.server,
+                         seconds(abs(skew)), skew > Duration::zero() ? "ahead of" : "behind");
+    }
+    if (reading_at(now, offset) >= record.doubted_until) return "";
+    return "the time is in doubt, as the servers' clocks have just gone back";
+  }
+
+ private:
+  std::vector<ServerClock> clocks_;
+  std::size_t majority_;
+};
+
+void FeedClock::Review::stamp(Commit& commit, FeedTime last_stamp, Instant now) const {
+  const FeedTime reading = reading_at(now, offset);
+  commit.time = std::max(reading, last_stamp + Duration(1));
+  commit.lead = commit.time - reading;
+  commit.set_back = record.set_back;
+}
+
+void FeedClock::observe(const Commit& commit, Instant arrival) {
+  trial_.reset();
+  if (offset_) *offset_ -= parts_per_million(arrival - adjusted_, kMostDrift);
+  keep_up_with(commit.reading(), commit.set_back, arrival);
+}
+
+void FeedClock::keep_up_with(FeedTime reading, SetBack set_back, Instant now) {
+  if (set_back < set_back_) return;
+  if (set_back == set_back_) reading = std::max(reading, read(now).value_or(reading));
+  set({offset_of(reading, now), set_back, now});
 }
 
 std::optional<FeedTime> FeedClock::read(Instant now) const {
-  if (!offset_ || tentative_) return std::nullopt;
-  return FeedTime(now.time_since_epoch() + *offset_);
+  if (!offset_) return std::nullopt;
+  return reading_at(now, *offset_);
 }
 
-bool FeedClock::start(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now) {
-  if (read(now)) return true;
-  if (walls.size() < majority()) return false;
-  std::ranges::sort(walls);
-  if (!agreed_time(walls) && walls.size() < servers_) {
-    if (!disagreed_since_) disagreed_since_ = now;
-    if (now - *disagreed_since_ < kAgreementWait) return false;
+bool FeedClock::continues(const ClockRecord& committed) const {
+  return offset_ && set_back_ == committed.set_back;
+}
+
+bool FeedClock::may_lead(std::size_t clocks, const ClockRecord& committed, Instant now) {
+  if (continues(committed) || clocks == servers_) return true;
+  if (clocks <= servers_ / 2) return false;
+  if (!majority_since_) majority_since_ = now;
+  return now - *majority_since_ >= kStartWait;
+}
+
+FeedClock::Review FeedClock::review(std::span<const ServerClock> clocks, const ClockRecord& committed,
+                                    FeedTime last_stamp, Instant now) {
+  const Panel panel(clocks, servers_);
+  Review review = continues(committed) ? steer(panel, committed, offset_.value(), now)
+                                       : start(panel, committed, last_stamp, now);
+  panel.update_standings(review.record, review.offset, now);
+  review.doubt = panel.doubt(review.record, review.offset, now);
+  reviewed_ = {review.offset, review.record.set_back, now};
+  return review;
+}
+
+void FeedClock::confirm() { set(reviewed_); }
+
+FeedClock::Review FeedClock::start(const Panel& panel, const ClockRecord& committed, FeedTime last_stamp,
+                                   Instant now) const {
+  const bool begins_lineage = last_stamp == FeedTime();
+  Review review{.record = begins_lineage ? ClockRecord{.set_back = committed.set_back} : committed};
+  review.offset = panel.witnesses(review.record).front().offset;
+  const FeedTime reading = reading_at(now, review.offset);
+  const Duration back = last_stamp - reading;
+  // The clock that ran before may have been ahead by any amount, so this always counts as a step back.
+  if (!begins_lineage) review.record.set_back += std::max(std::chrono::ceil<SetBack>(back), SetBack(1));
+  begin_afresh(review.record, reading, back > kMostClockSkew ? kLeastTrial : Duration::zero());
+  return review;
+}
+
+FeedClock::Review FeedClock::steer(const Panel& panel, const ClockRecord& committed, Duration offset,
+                                   Instant now) {
+  Review review{.record = committed};
+  const FeedTime reading = reading_at(now, offset);
+  const Duration undisputed = reading - committed.since - (trial_ ? trial_->lasted : Duration::zero());
+  const Duration trial = std::clamp(undisputed, kLeastTrial, kMostTrial);
+  const Duration step = step_due(panel.wanted_step(committed, offset), trial, now);
+  review.offset = offset + step;
+  if (step > Duration::zero()) {
+    begin_afresh(review.record, reading + step, {});
+  } else if (step < Duration::zero()) {
+    // Terminals must hear of it at once, but publishers wait until the earlier time has stood its trial.
+    review.record.set_back += std::chrono::ceil<SetBack>(-step);
+    begin_afresh(review.record, reading + step,
+                 -step > kMostClockSkew ? trial : committed.doubted_until - reading);
+  } else if (const Duration pull = panel.pull(offset); abs(pull) <= kAgreement) {
+    // A long pause earns no more slew than a short one.
+    const Duration most = parts_per_million(std::min<Duration>(now - adjusted_, kAgreement), kMostSlew);
+    review.offset += std::clamp(pull, -most, most);
   }
-  // The latest time that a majority has reached. Erring early can be mended, and erring late cannot.
-  const FeedTime reached = walls[walls.size() - majority()];
-  set(std::max(reached, last_stamp), now);
-  started_ = now;
-  tentative_ = true;
-  return true;
+  return review;
 }
 
-FeedTime FeedClock::stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now, bool synchronised) {
-  std::ranges::sort(walls);
-  tentative_ = false;
-  FeedTime time = read(now).value_or(last_stamp);
-  time += step(walls, time, now, synchronised);
-  // A long pause earns no more slew than a short one.
-  const Duration most = parts_per_million(std::min<Duration>(now - adjusted_, kAgreement), kMostSlew);
-  time += std::clamp(error(walls, time), -most, most);
-  time = std::max(time, last_stamp + Duration(1));
-  set(time, now);
-  return time;
-}
-
-std::optional<FeedTime> FeedClock::agreed_time(const std::vector<FeedTime>& sorted) const {
-  for (std::size_t end = sorted.size(); end >= majority(); --end) {
-    const FeedTime earliest = sorted[end - majority()];
-    if (sorted[end - 1] - earliest <= kAgreement) return earliest;
-  }
-  return std::nullopt;
-}
-
-Duration FeedClock::step(const std::vector<FeedTime>& sorted, FeedTime time, Instant now, bool synchronised) {
-  const Duration behind = agreed_time(sorted).value_or(time) - time;
-  const bool trusted = servers_ > 1 || synchronised || std::max(now - started_, behind) <= kLoneCorrection;
-  if (behind <= kAgreement || !trusted) {
-    behind_since_.reset();
+Duration FeedClock::step_due(Duration wanted, Duration trial, Instant now) {
+  const bool forward = wanted > Duration::zero();
+  if (wanted == Duration::zero()) {
+    trial_.reset();
     return {};
   }
-  if (!behind_since_) behind_since_ = now;
-  // A step cannot be taken back, so it waits out a reading that is wrong for a moment.
-  return now - *behind_since_ >= kStepWait ? behind : Duration::zero();
+  // Nothing is known of the clocks during a pause.
+  if (trial_) trial_->lasted += std::min(now - adjusted_, kBackWait / 2);
+  if (!trial_ || forward != (trial_->step > Duration::zero())) trial_ = {.step = wanted};
+  if (abs(wanted) < abs(trial_->step)) trial_->step = wanted;
+  if (trial_->lasted < (forward ? trial : kBackWait)) return {};
+  return std::exchange(trial_, std::nullopt)->step;
 }
 
-Duration FeedClock::error(const std::vector<FeedTime>& sorted, FeedTime time) const {
-  if (sorted.size() < majority()) return {};
-  return std::clamp(time, sorted[sorted.size() - majority()], sorted[majority() - 1]) - time;
-}
-
-void FeedClock::set(FeedTime time, Instant now) {
-  offset_ = time.time_since_epoch() - now.time_since_epoch();
-  adjusted_ = std::max(adjusted_, now);
-  tentative_ = false;
+void FeedClock::set(const Setting& setting) {
+  offset_ = setting.offset;
+  set_back_ = setting.set_back;
+  adjusted_ = std::max(adjusted_, setting.at);
 }
 
 }  // namespace kestrel::sequencer

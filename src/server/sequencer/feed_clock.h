@@ -1,62 +1,94 @@
-// Feed time: it runs on the local monotonic clock, and is steered by the servers' wall clocks.
-// It slews either way, and steps only forward.
+// The feed clock: it runs on the local monotonic clock, and is steered by the servers' wall clocks.
+// A reading that is behind makes terminals stale, and one that is ahead makes old data look fresh. So in
+// doubt it takes the earlier time, and has publishing refused. It owns no clock.
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
-#include "base/record/basics.h"
+#include "base/record/limits.h"
+#include "server/sequencer/clock_record.h"
 
 namespace kestrel::sequencer {
+
+/// The wall clock of a server that is in touch.
+struct ServerClock {
+  std::string server;
+  Duration offset{};          ///< Its reading less this server's local time.
+  bool synchronised = false;  ///< By its kernel's word.
+};
 
 class FeedClock {
  public:
   /// Terminals count on this bound, in parts per million.
   static constexpr std::int64_t kMostSlew = 100;
-  /// Wall clocks that are this close agree.
+  /// Clocks that are this close agree.
   static constexpr Duration kAgreement = std::chrono::milliseconds(250);
-  /// How long a start waits for agreeing clocks, once it has a majority that disagree.
-  static constexpr Duration kAgreementWait = std::chrono::seconds(5);
-  /// How long a majority of agreeing wall clocks must be ahead before feed time steps to them.
-  static constexpr Duration kStepWait = std::chrono::seconds(1);
-  /// Unless its clock is synchronised, a lone server has no second opinion. It then steps only this soon
-  /// after its start, when clocks get corrected, and no further than this.
-  static constexpr Duration kLoneCorrection = std::chrono::minutes(10);
+  /// How long a start waits for the clocks beyond a majority.
+  static constexpr Duration kStartWait = std::chrono::seconds(5);
+  /// A step back waits out a heartbeat that was held up.
+  static constexpr Duration kBackWait = std::chrono::seconds(2);
+  /// Another time must last as long as the present one has, within these limits, before it is believed.
+  static constexpr Duration kLeastTrial = std::chrono::seconds(7);
+  static constexpr Duration kMostTrial = std::chrono::minutes(2);
+  static_assert(kLeastTrial < kOnAirDeadline, "a batch from just before a correction is readable in time");
+
+  /// How the next entry is timed.
+  struct Review {
+    Duration offset{};  ///< The reading less local time.
+    ClockRecord record;
+    std::string doubt;  ///< If not empty, why terminals may be unable to answer from it.
+
+    /// Fills in the commit's times. Its stamp passes `last_stamp`, whatever the reading.
+    void stamp(Commit& commit, FeedTime last_stamp, Instant now) const;
+  };
 
   explicit FeedClock(std::size_t servers) : servers_(servers) {}
 
-  /// Feed time had reached at least `time` by `arrival`. Only for news that is known to be recent.
-  void observe(FeedTime time, Instant arrival);
-  /// Another server's reading. It can only move this clock forward.
-  void keep_up_with(FeedTime time, Instant now);
-  /// None until this clock has followed another or stamped an entry.
+  /// Takes another server's commit, which must be known to be recent.
+  void observe(const Commit& commit, Instant arrival);
+  /// Takes another server's reading. Of two that have been set back equally far, the later counts.
+  void keep_up_with(FeedTime reading, SetBack set_back, Instant now);
+  /// None until this clock has followed another or timed a commit.
   [[nodiscard]] std::optional<FeedTime> read(Instant now) const;
+  [[nodiscard]] SetBack set_back() const { return set_back_; }
 
-  /// Starts from the wall clocks when no server has a running feed clock. Says whether it is now running.
-  /// `walls` holds the present reading of each server that is in touch, this one included.
-  bool start(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now);
-
-  /// The time for the next entry. The clock must be running. `synchronised` is the kernel's word on this
-  /// server's wall clock.
-  FeedTime stamp(std::vector<FeedTime> walls, FeedTime last_stamp, Instant now, bool synchronised = false);
+  /// Whether it runs, or else has heard enough wall clocks to start from. Call until it has.
+  bool may_lead(std::size_t clocks, const ClockRecord& committed, Instant now);
+  /// `clocks` includes this server's. `last_stamp` is zero before a lineage's first entry.
+  Review review(std::span<const ServerClock> clocks, const ClockRecord& committed, FeedTime last_stamp,
+                Instant now);
+  /// The entry of the last review has committed. Until then that review changes no reading.
+  void confirm();
 
  private:
-  [[nodiscard]] std::size_t majority() const { return servers_ / 2 + 1; }
-  /// The latest time that a majority of agreeing clocks have all reached, if any agree.
-  [[nodiscard]] std::optional<FeedTime> agreed_time(const std::vector<FeedTime>& sorted) const;
-  /// How far `time` should step forward now.
-  Duration step(const std::vector<FeedTime>& sorted, FeedTime time, Instant now, bool synchronised);
-  /// How far `time` must move to have no majority on either side of it.
-  [[nodiscard]] Duration error(const std::vector<FeedTime>& sorted, FeedTime time) const;
-  void set(FeedTime time, Instant now);
+  class Panel;
+  /// A spell in which the wall clocks have all along called for a step the same way.
+  struct Trial {
+    Duration lasted{};
+    Duration step{};  ///< The least that they have called for.
+  };
+  struct Setting {
+    Duration offset{};
+    SetBack set_back{};
+    Instant at;
+  };
+
+  [[nodiscard]] bool continues(const ClockRecord& committed) const;
+  Review start(const Panel& panel, const ClockRecord& committed, FeedTime last_stamp, Instant now) const;
+  Review steer(const Panel& panel, const ClockRecord& committed, Duration offset, Instant now);
+  /// The step to make now, if the one that is `wanted` has been so for long enough.
+  Duration step_due(Duration wanted, Duration trial, Instant now);
+  void set(const Setting& setting);
 
   std::size_t servers_;
-  std::optional<Duration> offset_;  ///< Feed time less local time.
+  std::optional<Duration> offset_;  ///< The reading less local time.
+  SetBack set_back_{};
   Instant adjusted_;
-  Instant started_;
-  std::optional<Instant> behind_since_;
-  std::optional<Instant> disagreed_since_;
-  bool tentative_ = false;  ///< Started but not yet used, so it yields to whichever server takes over.
+  Setting reviewed_;
+  std::optional<Trial> trial_;
+  std::optional<Instant> majority_since_;
 };
 
 }  // namespace kestrel::sequencer

@@ -12,9 +12,6 @@ namespace {
 
 using Problems = std::vector<std::string>;
 
-/// Half of the least age at which terminals stop answering.
-constexpr Duration kMostClockSkew = oldest_snapshot(kMinCycle) / 2;
-
 bool answers(const Report& report) { return report.at("reachable") == true; }
 std::string text_at(const Report& report, const char* name) { return report.at(name).get<std::string>(); }
 
