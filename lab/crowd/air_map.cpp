@@ -31,8 +31,8 @@ struct Filing {
     if (warming) map.beacon = beacon;
   }
   void operator()(const wire::PageFrame& page) const {
-    if (page.first_slot == 0 && page.end_slot == kSlotsPerPage)
-      add(page.page, page.group, page.version, AirMap::Chance::kWholePage);
+    // The last slice stands for a page that airs in several.
+    if (page.end_slot == kSlotsPerPage) add(page.page, page.group, page.version, AirMap::Chance::kWholePage);
     if (page.group != kKeyGroup) return;
     auto& pages = map.pages_by_lower_key;
     if (warming || pages.contains(page.range.lower)) pages[page.range.lower] = page.page;
@@ -58,6 +58,7 @@ class Mapper {
     const ByteView shard = std::exchange(packet->shard, {});
     const auto [place, is_new] = map_.places.try_emplace(packet->block, map_.blocks.size());
     if (is_new) map_.blocks.push_back({*packet});
+    map_.blocks[place->second].packets.push_back(map_.packets.size());
     map_.packets.push_back({place->second, packet->index});
     map_.arrivals.push_back(at);
     map_.digests.push_back(workload::digest_text(as_text(datagram)));
@@ -126,6 +127,10 @@ std::span<const AirMap::Chance> AirMap::chances_of(PageNumber page, GroupIndex g
 const std::vector<wire::DiskPlan>& AirMap::disks_at(Duration at) const {
   const auto later = disks.upper_bound(at);
   return (later == disks.begin() ? later : std::prev(later))->second;
+}
+
+std::uint32_t AirMap::first_packet_at(Duration at) const {
+  return std::ranges::lower_bound(arrivals, at) - arrivals.begin();
 }
 
 RecordedAir load_air(const std::filesystem::path& file, Duration longest) {

@@ -34,7 +34,8 @@ struct AirMap {
     wire::AirPacket header;           ///< With no shard.
     Bytes contents;                   ///< The payload of a block of reports, or the row of a repair packet.
     std::vector<wire::Frame> frames;  ///< Of that payload.
-    Duration whole_at{};              ///< For a terminal that loses nothing.
+    std::vector<std::uint32_t> packets;  ///< Their places.
+    Duration whole_at{};                 ///< For a terminal that loses nothing.
   };
   /// A way to get a page's group: the page itself, or a window that clears a copy held since some version.
   struct Chance {
@@ -46,9 +47,10 @@ struct AirMap {
     std::uint8_t last_shard = 0;
   };
 
-  /// Empty if the page never airs whole in this group.
+  /// Empty if the page never airs in this group.
   [[nodiscard]] std::span<const Chance> chances_of(PageNumber page, GroupIndex group) const;
   [[nodiscard]] const std::vector<wire::DiskPlan>& disks_at(Duration at) const;
+  [[nodiscard]] std::uint32_t first_packet_at(Duration at) const;
 
   Lineage lineage = 0;
   std::vector<Packet> packets;

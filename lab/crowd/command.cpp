@@ -77,6 +77,10 @@ void add_commands(CLI::App& app) {
       ->capture_default_str();
   command->add_option("--sample", options->settings.sample, "How many also run as full terminals")
       ->capture_default_str();
+  command
+      ->add_option("--decoding", options->settings.decoding,
+                   "How many run the shipped repair, while the rest count its equations")
+      ->capture_default_str();
   command->add_option("--warm-up", options->warm_up, "Seconds in which caches fill, and nothing is counted")
       ->check(CLI::Range(5, 3600))
       ->capture_default_str();
@@ -92,7 +96,8 @@ void add_commands(CLI::App& app) {
                       ->add_option("--against", options->against.path,
                                    "Model the terminals of this kept run of the bench instead, and show both")
                       ->check(CLI::ExistingDirectory);
-  for (const char* name : {"--weather", "--terminals", "--sample", "--asking"}) against->excludes(name);
+  for (const char* name : {"--weather", "--terminals", "--sample", "--decoding", "--asking"})
+    against->excludes(name);
   command->add_flag("--json", options->json, "Print the comparison as JSON")->needs(against);
   command->callback([options] { run(*options); });
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/crowd/listener.h"
 #include "lab/crowd/real_run.h"
 #include "lab/crowd/wait_model.h"
 #include "lab/simulate/parallel.h"

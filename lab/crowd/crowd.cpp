@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "lab/crowd/counting_listener.h"
+#include "lab/crowd/listener.h"
 #include "lab/crowd/wait_model.h"
 #include "lab/simulate/parallel.h"
 #include "lab/workload/generate/random.h"
@@ -42,6 +44,7 @@ class Crowd {
         watched_{settings_.warm_up, checked_length(air, settings_)},
         tally_(watched_),
         map_(map_air(air, settings_.warm_up)),
+        counted_air_(CountedAir::of(map_, settings_.warm_up)),
         members_(settings_.link.terminals) {
     for (const auto& keys : settings_.portfolios)
       needs_.emplace_back(Needs(map_, keys, false), Needs(map_, keys, true));
@@ -53,6 +56,8 @@ class Crowd {
     Figures figures = tally_.summary(map_.beacon.cycle);
     std::vector<std::size_t> numbers(members_.size());
     std::iota(numbers.begin(), numbers.end(), 0);
+    figures["terminals_decoding"] =
+        std::ranges::count_if(numbers, [this](std::size_t number) { return decodes(number); });
     const std::size_t half = std::min(settings_.sample / 2, numbers.size());
     figures["full_terminals"]["evenly_spread"] = compare(spread_over(numbers, half));
     std::erase_if(numbers, [&](std::size_t number) { return members_[number].modelled.skips == 0; });
@@ -73,14 +78,20 @@ class Crowd {
     return draw_losses(map_, workload::Weather(settings_.link, number), watched_.start);
   }
 
+  [[nodiscard]] bool decodes(std::size_t number) const {
+    return !counted_air_ || number * settings_.decoding % members_.size() < settings_.decoding;
+  }
+
   void model(std::size_t number) {
     generate::Random random(settings_.link.seed, number);
     const std::size_t portfolio = random.below(needs_.size());
     const Duration asked = settings_.warm_up + kTick * random.below(settings_.asking / kTick);
-    const Hearing hearing = listen(map_, losses_of(number), watched_.start);
+    const LostPackets lost = losses_of(number);
+    const Hearing hearing =
+        decodes(number) ? listen(map_, lost, watched_.start) : listen_by_counting(*counted_air_, lost);
     const auto& [prices, records] = needs_[portfolio];
-    const Experience modelled{hearing.gaps_counted, hearing.gaps_abandoned, prices.wait(hearing, asked),
-                              records.wait(hearing, asked)};
+    const Experience modelled{hearing.record.gaps(), hearing.record.gaps_abandoned(),
+                              prices.wait(hearing, asked), records.wait(hearing, asked)};
     members_[number] = {{asked, &settings_.portfolios[portfolio]}, modelled};
     Account account{
         .watched = watched_,
@@ -120,6 +131,7 @@ class Crowd {
   Stretch watched_;
   Tally tally_;
   AirMap map_;
+  std::optional<CountedAir> counted_air_;
   std::vector<std::pair<Needs, Needs>> needs_;  ///< For each portfolio: its prices, and its whole records.
   std::vector<Member> members_;
 };

@@ -14,6 +14,7 @@ struct CrowdSettings {
   Duration warm_up = std::chrono::seconds(60);
   Duration asking = std::chrono::seconds(35);  ///< Each terminal asks once, within this time of the warm-up.
   std::size_t sample = 100;                    ///< How many also run as full terminals.
+  std::size_t decoding = 1000;  ///< How many run the shipped repair. The rest count its equations.
   std::size_t threads = 1;
 };
 

@@ -14,18 +14,6 @@ using namespace std::chrono_literals;
 constexpr Duration kRunUp = 20s;
 constexpr Duration kLongestUnnoticedSilence = 1s;
 
-/// The data shards of a block that stopped short which a terminal can use. None unless it can rebuild the
-/// head.
-wire::ShardFlags usable_shards(const wire::OpenBlock& block) {
-  wire::ShardFlags shards = block.present;
-  std::size_t for_head = (shards >> block.shape.first_head_parity()).count();
-  for (std::size_t index = 0; index < block.shape.head; ++index) {
-    for_head += shards[index] ? 1 : 0;
-    shards.set(index);
-  }
-  return for_head >= block.shape.head ? shards : wire::ShardFlags();
-}
-
 class Listener {
  public:
   Listener(const AirMap& air, Duration warm_up)
@@ -52,7 +40,7 @@ class Listener {
 
   void tick(Duration now) {
     while (const wire::OpenBlock* block = collector_.next_stalled(Instant(now)))
-      hearing_.salvaged[air_.places.at(block->id)] = {now, usable_shards(*block)};
+      hearing_.salvaged[air_.places.at(block->id)] = {now, usable_shards(block->shape, block->present)};
     collector_.expire(Instant(now));
     if (beacon_ == nullptr) return;
     note_gap(now);
@@ -67,11 +55,7 @@ class Listener {
     }
   }
 
-  Hearing finish() {
-    hearing_.gaps_counted = record_.gaps();
-    hearing_.gaps_abandoned = record_.gaps_abandoned();
-    return std::move(hearing_);
-  }
+  Hearing finish() { return std::move(hearing_); }
 
  private:
   void take(const wire::Frame& frame, const wire::Block& block) {
@@ -89,14 +73,8 @@ class Listener {
     const Version limit =
         section == kFirstSection ? reports_.latest_sent() : reports_.stream(kFirstSection).taken();
     if (!record || record->version > limit) return false;
-    if (record->version != stream.taken() + 1 && stream.taken() != 0 && now >= warm_up_) {
-      hearing_.skips[section].push_back({now, stream.taken(), record->version - 1});
-      record_.skipped(section, Instant(now), 0);
-      for (const Section each : std::span(kSections).subspan(section)) {
-        set_open(each, true, now);
-        hearing_.gaps[each].back().abandoned = true;
-      }
-    }
+    if (record->version != stream.taken() + 1 && stream.taken() != 0 && now >= warm_up_)
+      hearing_.skipped(section, {now, stream.taken(), record->version - 1});
     stream.advance(*record, Instant(now));
     return true;
   }
@@ -109,27 +87,17 @@ class Listener {
     note_gap(now);
   }
 
-  void set_open(Section section, bool open, Duration now) {
-    std::vector<Gap>& gaps = hearing_.gaps[section];
-    const bool was_open = !gaps.empty() && gaps.back().open.end == kNever;
-    if (open && !was_open) gaps.push_back({{now}});
-    if (!open && was_open) gaps.back().open.end = now;
-  }
-
   void note_gap(Duration now) {
     if (now < warm_up_ || beacon_ == nullptr) return;
     for (; due_ != air_.newest_aired.end() && now - due_->first > kLongestUnnoticedSilence; ++due_)
       must_reach_ = std::max(must_reach_, due_->second);
-    bool open = core::is_silent(*beacon_, reports_, Instant(now));
-    core::Gap gap = core::Gap::kNone;
-    for (const Section section : kSections) {
-      const Version taken = reports_.stream(section).taken();
-      open = open || taken < reports_.latest_sent();
-      set_open(section, open, now);
-      if (open) gap = std::max(gap, section == kFirstSection ? core::Gap::kBoth : core::Gap::kOtherSection);
-      if (!open && taken < must_reach_) ++hearing_.unnoticed;
-    }
-    record_.observe(gap, Instant(now), 0);
+    const BySection<Version> taken{reports_.stream(kFirstSection).taken(),
+                                   reports_.stream(kOtherSection).taken()};
+    const core::Gap gap =
+        gap_of(core::is_silent(*beacon_, reports_, Instant(now)), taken, reports_.latest_sent());
+    hearing_.observe(gap, now);
+    if (gap != core::Gap::kBoth && taken[kFirstSection] < must_reach_) ++hearing_.unnoticed;
+    if (gap == core::Gap::kNone && taken[kOtherSection] < must_reach_) ++hearing_.unnoticed;
   }
 
   const AirMap& air_;
@@ -137,40 +105,19 @@ class Listener {
   wire::ShardCollector collector_;
   repair::ReportReceiver reports_;
   const wire::BeaconFrame* beacon_ = nullptr;
-  core::GapRecord record_;
   /// It has heard this version's report, or had a second to notice that it has not.
   Version must_reach_ = 0;
   std::vector<std::pair<Duration, Version>>::const_iterator due_;
   Hearing hearing_;
 };
 
-std::uint32_t first_packet_at(const AirMap& air, Duration at) {
-  return std::ranges::lower_bound(air.arrivals, at) - air.arrivals.begin();
-}
-
 }  // namespace
-
-Duration Hearing::arrival(const AirMap::Chance& chance) const {
-  const auto found = salvaged.find(chance.block);
-  if (found == salvaged.end()) return completed[chance.block];
-  for (std::size_t shard = chance.first_shard; shard <= chance.last_shard; ++shard) {
-    if (!found->second.shards[shard]) return completed[chance.block];
-  }
-  return found->second.at;
-}
-
-LostPackets draw_losses(const AirMap& air, workload::Weather weather, Duration from, Duration zero) {
-  const std::uint32_t first = first_packet_at(air, from);
-  LostPackets lost = weather.losses_among(std::span(air.arrivals).subspan(first), zero);
-  for (std::uint32_t& place : lost) place += first;
-  return lost;
-}
 
 Hearing listen(const AirMap& air, const LostPackets& lost, Duration from) {
   Listener listener(air, from);
   Duration next_tick = from - kRunUp;
-  auto next_lost = std::ranges::lower_bound(lost, first_packet_at(air, from));
-  for (std::uint32_t place = first_packet_at(air, next_tick); place < air.packets.size(); ++place) {
+  auto next_lost = std::ranges::lower_bound(lost, air.first_packet_at(from));
+  for (std::uint32_t place = air.first_packet_at(next_tick); place < air.packets.size(); ++place) {
     const Duration at = air.arrivals[place];
     for (; next_tick <= at; next_tick += kTick) listener.tick(next_tick);
     if (next_lost != lost.end() && *next_lost == place) {

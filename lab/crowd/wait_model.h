@@ -1,7 +1,7 @@
 // Works out how long a read would wait, from the blocks that a terminal completed and the gaps that it had.
 #pragma once
 
-#include "lab/crowd/listener.h"
+#include "lab/crowd/hearing.h"
 
 namespace kestrel::lab::crowd {
 

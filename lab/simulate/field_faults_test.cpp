@@ -39,13 +39,14 @@ class WarmTerminal : public testing::Test, public Story {
 
 TEST_F(WarmTerminal, ServesNothingUntilEveryMissedVersionIsCovered) {
   const Version base = head();
+  const Time last_comes = now + 2s;
   without_repair = true;
   fate = [&](const wire::Frame& frame) -> std::optional<Duration> {
-    if (report_version(frame) == base + 4) return 800ms;
-    return report_version(frame) == base + 3 ? 300ms : 0ms;
+    if (report_version(frame) == base + 4) return last_comes - now;
+    return report_version(frame) == base + 3 ? last_comes - 500ms - now : 0ms;
   };
   run_until_heard(base + 5);
-  EXPECT_EQ(run(600ms), 0);
+  EXPECT_EQ(run(last_comes - kStep - now), 0);
   EXPECT_EQ(condition(), core::Condition::kGap);
   EXPECT_GT(await_answer(300ms).version, base + 5);
   EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
