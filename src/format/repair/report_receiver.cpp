@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kMostAnnounced = 512;
 constexpr std::size_t kMostEarly = 32;
+/// Nothing vouches for them yet, so they must not crowd out pages.
+constexpr std::size_t kMostEarlyBytes = kMostEarly * 1500;
 
 }  // namespace
 
@@ -63,8 +65,11 @@ bool ReportReceiver::use(const wire::RepairPacket& packet) {
 bool ReportReceiver::take(const wire::RepairPacket& packet) {
   if (announced_.empty() && std::ranges::none_of(streams_, &ReportStream::wants_repair)) return false;
   if (use(packet)) return true;
-  if (early_.size() == kMostEarly) early_.pop_front();
   early_.push_back({packet.id, {packet.row.begin(), packet.row.end()}});
+  std::size_t bytes = 0;
+  for (const Early& early : early_) bytes += early.row.size();
+  for (; early_.size() > kMostEarly || bytes > kMostEarlyBytes; early_.pop_front())
+    bytes -= early_.front().row.size();
   return false;
 }
 

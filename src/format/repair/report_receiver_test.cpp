@@ -279,6 +279,15 @@ TEST_F(Repair, ForgedPacketsChangeNothing) {
   EXPECT_EQ(missing(), 0);
 }
 
+TEST_F(Repair, LargeForgedPacketsTakeLittleMemory) {
+  run(10);
+  fade(50);
+  hear_frames(next());
+  for (std::uint32_t number = 0; number < 100; ++number)
+    receiver.take(wire::RepairPacket{wire::block_id(99, wire::Channel::kRepair, number), noise(8900)});
+  EXPECT_LT(receiver.own_bytes(), 64'000);
+}
+
 TEST_F(Repair, GoesOnUnderANewSenderOfTheSameStream) {
   run(300);
   fade(150);
