@@ -94,18 +94,18 @@ std::optional<Block> BlockReceiver::open(const OpenBlock& shards) {
   }
   const ShardFlags sound = sound_shards(*block, present);
   const bool whole = sound.count() == shards.shape.data;
-  if (block->label.channel == Channel::kBulk) {
-    counters_.shards_due += shards.shape.data;
-    counters_.shards_missed += shards.shape.data - sound.count();
-  }
   if (whole) collector_.settle(shards.id, shards.last_arrival);
   if (block->cipher != 0) {
     ++counters_.unknown_format;
     return std::nullopt;
   }
   ++(whole ? counters_.blocks : counters_.blocks_salvaged);
-  return Block{block->label, whole ? block->payload : close_up(intact_frames(*block, sound), joined_),
-               shards.last_arrival};
+  const ByteView frames = whole ? block->payload : close_up(intact_frames(*block, sound), joined_);
+  if (block->label.channel == Channel::kBulk) {
+    counters_.bulk_bytes += block->payload.size();
+    counters_.bulk_bytes_intact += frames.size();
+  }
+  return Block{block->label, frames, shards.last_arrival};
 }
 
 bool BlockReceiver::verify(BlockId id, const SealedBlock& block) {

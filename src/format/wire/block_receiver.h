@@ -33,10 +33,9 @@ struct ReceiverCounters {
   std::uint64_t blocks_repaired = 0;
   std::uint64_t blocks_lost = 0;
   std::uint64_t blocks_salvaged = 0;  ///< Times that some frames were taken from a block that was not whole.
-  /// Of the data shards of the bulk blocks that were opened: all, and those that neither came nor were
-  /// rebuilt.
-  std::uint64_t shards_due = 0;
-  std::uint64_t shards_missed = 0;
+  /// Of the frames in the bulk blocks that were opened: the bytes of all, and of those that could be used.
+  std::uint64_t bulk_bytes = 0;
+  std::uint64_t bulk_bytes_intact = 0;
 };
 
 class BlockReceiver {

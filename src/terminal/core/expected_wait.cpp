@@ -7,9 +7,8 @@
 namespace kestrel::core {
 namespace {
 
-/// Less than this lengthens few waits.
-constexpr double kNotableLoss = 0.005;
-constexpr double kWorstLoss = 0.99;
+/// Loss is named as a cause if it makes a wait this many times as long.
+constexpr double kNotableSlowing = 1.25;
 
 /// What is still missing may be anywhere on its disk, and a few items stand for all.
 Duration longest_period(const Shortfall& shortfall, GroupSet groups, const wire::BeaconFrame& beacon) {
@@ -35,16 +34,16 @@ Pending describe_wait(const Read& read, const wire::BeaconFrame& beacon, double 
                   .records_held = shortfall.records_held,
                   .records_wanted = shortfall.records_wanted,
                   .expected_wait = beacon.cycle / 2};
-  const Duration period =
-      longest_period(shortfall, read.choice() ? read.choice()->groups : ~GroupSet{0}, beacon);
+  Duration period = longest_period(shortfall, read.choice() ? read.choice()->groups : ~GroupSet{0}, beacon);
+  CollectionPace& pace = read.pace();
+  pace.note(std::max<std::size_t>(shortfall.records_wanted - shortfall.records_held, 1), beacon.latest);
   if (period == Duration::zero()) return pending;
-  // Of n records spread over a turn, the last comes after about the share of them that is still missing.
-  const auto missing =
-      static_cast<double>(std::max<std::size_t>(shortfall.records_wanted - shortfall.records_held, 1));
-  double turns = missing / static_cast<double>(shortfall.records_wanted + 1);
-  if (page_loss >= kNotableLoss) {
-    // Each turn leaves that share of them missing, and one that has been missed may be a whole turn away.
-    turns = 0.5 + std::log(missing + 1) / -std::log(std::min(page_loss, kWorstLoss));
+  // Only their pace can tell that the missing records are on the hot disk.
+  const auto hot = std::ranges::find(beacon.disks, wire::DiskPlan::Kind::kHotRecords, &wire::DiskPlan::kind);
+  if (hot != beacon.disks.end() && pace.keeps_up_with(hot->period, page_loss))
+    period = std::min(period, hot->period);
+  const double turns = pace.turns_left(page_loss);
+  if (turns > kNotableSlowing * pace.turns_left(0)) {
     pending.reason += fmt::format(", slowly, because packet loss is spoiling {:.0f}% of the pages",
                                   std::ceil(100 * page_loss));
   }

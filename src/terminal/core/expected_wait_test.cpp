@@ -10,8 +10,9 @@ namespace {
 class ExpectedWait : public testing::Test {
  public:
   /// The wait that a new read expects, as a share of the one that it has.
-  double forecast_share() {
-    const core::ReadId read = rig.terminal->open({.keys = rig.some_keys(500, kRecords)});
+  double forecast_share() { return forecast_share(rig.some_keys(500, kRecords)); }
+  double forecast_share(const std::vector<std::string>& keys) {
+    const core::ReadId read = rig.terminal->open({.keys = keys});
     EXPECT_FALSE(rig.await(read, 0s));
     first = rig.pending;
     const Instant asked = rig.now;
@@ -35,6 +36,34 @@ TEST_F(ExpectedWait, AllowsForLossAndNamesIt) {
   rig.run(120s);
   EXPECT_THAT(forecast_share(), testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
   EXPECT_THAT(first.reason, testing::HasSubstr("packet loss"));
+}
+
+TEST_F(ExpectedWait, IsNoShorterForTheRecordsThatWereAlreadyCached) {
+  rig.loss = 0;
+  rig.run(30s);
+  std::vector<std::string> keys = rig.some_keys(100, kRecords);
+  for (std::size_t absent = kRecords; keys.size() < 500; ++absent) keys.push_back(numbered_key(absent));
+  EXPECT_NEAR(forecast_share(keys), 1, 0.35);
+  EXPECT_GE(first.records_held, 400U);
+}
+
+TEST_F(ExpectedWait, DoesNotTakeTuningInForLoss) {
+  rig.loss = 0;
+  rig.run(30s);
+  for (int start = 0; start < 5; ++start) {
+    rig.power_on();
+    rig.run(5130ms);
+    EXPECT_EQ(rig.status().page_loss, 0);
+  }
+}
+
+TEST_F(ExpectedWait, KnowsOfLossSoonAfterPowerOn) {
+  rig.loss = 0.15;
+  rig.run(120s);
+  const double settled = rig.status().page_loss;
+  rig.power_on();
+  rig.run(10s);
+  EXPECT_NEAR(rig.status().page_loss / settled, 1, 0.35);
 }
 
 TEST_F(ExpectedWait, ShrinksAsRecordsCome) {

@@ -1,6 +1,7 @@
 // One open query. It is read either at the newest version or at a snapshot's.
 #pragma once
 
+#include "terminal/core/collection_pace.h"
 #include "terminal/core/field_choice.h"
 #include "terminal/core/local_cache.h"
 
@@ -47,9 +48,15 @@ class Read {
   /// Whether it has all its records.
   [[nodiscard]] virtual bool in_hand(LocalCache& cache) = 0;
   /// Whether it has come to be in hand since the last call.
-  bool newly_in_hand(LocalCache& cache) { return std::exchange(awaited_, !in_hand(cache)) && !awaited_; }
+  bool newly_in_hand(LocalCache& cache) {
+    const bool newly = std::exchange(awaited_, !in_hand(cache)) && !awaited_;
+    if (newly) pace_ = {};
+    return newly;
+  }
 
   [[nodiscard]] virtual Shortfall shortfall() const = 0;
+  /// For whoever reports its progress. No answer depends on it.
+  [[nodiscard]] CollectionPace& pace() const { return pace_; }
   /// Fills in the keys and the records.
   virtual void write_records(const Layout& layout, CoreAnswer& answer) const = 0;
   /// How many keys or items it has the cache track.
@@ -75,6 +82,7 @@ class Read {
   std::optional<FieldChoice> choice_;
   ScanNeeds scan_needs_;
   std::string refusal_;
+  mutable CollectionPace pace_;
   bool awaited_ = true;
 };
 

@@ -1,7 +1,7 @@
 // Says what is on the line when no reports come from it.
 #pragma once
 
-#include <cmath>
+#include <algorithm>
 
 #include "terminal/core/terminal_types.h"
 
@@ -14,6 +14,7 @@ class SignalWatch {
     const auto note = [&](Instant& when, std::uint64_t count, std::uint64_t before) {
       if (count > before) when = now;
     };
+    if (own_packet_ == Instant() || now - own_packet_ > kTuningSpan) tuned_in_ = now;
     note(own_packet_, own_packets(counters), own_packets(seen_));
     note(damaged_, counters.damaged, seen_.damaged);
     note(block_, counters.blocks - old_lineage, seen_.blocks - seen_old_lineage_);
@@ -21,11 +22,7 @@ class SignalWatch {
     note(other_feed_, counters.other_feed, seen_.other_feed);
     note(unknown_format_, counters.unknown_format, seen_.unknown_format);
     note(wrong_key_, counters.bad_signature - counters.before_key, seen_.bad_signature - seen_.before_key);
-    // A page takes about three packets, and the mean is over the last few thousand.
-    const auto due = static_cast<double>(counters.shards_due - seen_.shards_due);
-    const double missed =
-        static_cast<double>(counters.shards_missed - seen_.shards_missed) / std::max(due, 1.0);
-    page_loss_ += (1 - std::pow(1 - missed, 3) - page_loss_) * std::min(1.0, due / 8000);
+    if (now - tuned_in_ > kTuningSpan) measure_loss(counters);
     seen_ = counters;
     seen_old_lineage_ = old_lineage;
   }
@@ -60,6 +57,21 @@ class SignalWatch {
   }
 
  private:
+  /// The blocks that were under way when a signal began are incomplete without any loss. They end within
+  /// this.
+  static constexpr Duration kTuningSpan = std::chrono::seconds(2);
+  // The mean is over the last few thousand packets, and starts as if a hundred had been sound.
+  static constexpr double kMostBytesInMean = 10e6;
+  static constexpr double kBytesAssumedSound = 150e3;
+
+  void measure_loss(const wire::ReceiverCounters& counters) {
+    const auto due = static_cast<double>(counters.bulk_bytes - seen_.bulk_bytes);
+    if (due == 0) return;
+    const double intact = static_cast<double>(counters.bulk_bytes_intact - seen_.bulk_bytes_intact) / due;
+    bytes_in_mean_ = std::min(bytes_in_mean_ + due, kMostBytesInMean);
+    page_loss_ += (1 - intact - page_loss_) * std::min(1.0, due / bytes_in_mean_);
+  }
+
   static std::uint64_t own_packets(const wire::ReceiverCounters& counters) {
     return counters.datagrams - counters.damaged - counters.other_feed - counters.unknown_format;
   }
@@ -68,8 +80,9 @@ class SignalWatch {
   std::uint64_t seen_old_lineage_ = 0;
   Instant own_packet_;
   Instant damaged_;
+  Instant tuned_in_;
   double page_loss_ = 0;
-  Instant datagram_;
+  double bytes_in_mean_ = kBytesAssumedSound;
   Instant old_lineage_;
   Instant block_;
   Instant other_feed_;
