@@ -5,7 +5,11 @@ import shutil
 import subprocess
 import time
 
+import pytest
+import redis
+
 from harness import DEADLINE_S, KESTREL, kestrel, wait_until
+from server_rig import Publisher
 from terminal_daemon import Daemon
 from test_server_machine_faults import with_wall_clock
 
@@ -27,6 +31,42 @@ def test_feed_time_steps_forward_when_slow_servers_are_corrected(make_feed, tmp_
         status, answer = daemon.call("/v1/read", READ)
         assert status == 200, answer
         assert 0 < age_of(answer) < 30
+
+
+def test_a_feed_that_ran_an_hour_ahead_comes_back_in_its_own_lineage(make_feed, tmp_path):
+    feed, offset = make_feed(servers=3, start=False), tmp_path / "offset"
+    offset.write_text("+1h\n")
+    for server in feed.servers:
+        server.start(*with_wall_clock(offset))
+    with Daemon(feed, tmp_path / "daemon") as daemon:
+        wait_until(lambda: daemon.call("/v1/status")[1].get("cause") == "clock_skew")
+        ahead = daemon.call("/v1/status")[1]
+        offset.write_text("+0\n")
+        publisher = Publisher(feed.servers)
+        publisher.advance()
+        status, answer = daemon.call("/v1/read", {**READ, "keys": [publisher.key(1)]})
+        publisher.check(feed.servers[0])
+    assert status == 200 and answer["records"][0], answer
+    assert answer["lineage"] == ahead["lineage"] and int(answer["time_ns"]) >= int(ahead["time_ns"])
+    assert "s ahead of the servers' clocks" in kestrel("status", feed.servers[0].config, check=False).stdout
+    kestrel("read", "K0001", "--config", feed.terminal_config, "--state", tmp_path / "daemon")
+
+
+def test_publishing_is_refused_while_a_slow_majority_is_disputed(make_feed, tmp_path):
+    feed, offset = make_feed(servers=3, start=False), tmp_path / "offset"
+    *slow, right = feed.servers
+    offset.write_text("-60\n")
+    for server in slow:
+        server.start(*with_wall_clock(offset))
+    right.start()
+    wait_until(lambda: f"the clock of {right.name} is 60 s ahead" in str(right.status().get("problems")))
+    with pytest.raises(redis.ResponseError, match="TRYAGAIN"):
+        right.redis().hset("K0001", "volume", 1)
+    offset.write_text("+0\n")
+    feed.start()
+    right.redis().hset("K0001", "volume", 2)
+    answer = json.loads(kestrel("read", "K0001", "--json", "--config", feed.terminal_config).stdout)
+    assert 0 < age_of(answer) < 30
 
 
 def test_a_terminal_whose_slow_clock_is_corrected_answers(feed, tmp_path):

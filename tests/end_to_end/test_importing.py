@@ -111,6 +111,27 @@ def test_replace_changes_only_the_files_columns(make_feed, tmp_path):
     }
 
 
+def test_a_stated_footer_and_decimal_mark_are_obeyed_and_remembered(make_feed, tmp_path):
+    def export(bid, footer):
+        return saved(tmp_path, f"symbol;bid\nA;{bid}\nB;2.500\n{footer}\n")
+
+    options = ("--footer-rows", 1, "--decimal-mark", ",")
+    file = export("1.250", "END;2")
+    assert kestrel("draft", file, "--footer-rows", 1, check=False).returncode == 1, "1.250 may be either"
+    schema = json.loads(kestrel("draft", file, *options).stdout)
+    assert (schema["import"]["footer_rows"], schema["import"]["decimal_mark"]) == (1, ",")
+    del schema["import"]
+    feed = make_feed(*options, schema=schema, records=file)
+    assert contents(feed.redis(), ["bid"]) == {"A": ["1250"], "B": ["2500"]}
+
+    load(feed, export("3.750", "End of the export;"))
+    assert contents(feed.redis(), ["bid"]) == {"A": ["3750"], "B": ["2500"]}
+    no_footer = export("4.000", "C;5.000")
+    assert load(feed, no_footer, check=False).returncode == 1
+    load(feed, no_footer, "--footer-rows", 0)
+    assert contents(feed.redis(), ["bid"]) == {"A": ["4000"], "B": ["2500"], "C": ["5000"]}
+
+
 def test_a_short_or_damaged_file_deletes_nothing(feed, tmp_path):
     half = RECORDS[: RECORDS.index("K0501")]
     packed = gzip.compress(RECORDS.encode(), compresslevel=0)

@@ -1,5 +1,6 @@
 // The whole core against late links, wrong clocks and changes of lineage.
 #include <deque>
+#include <random>
 #include <set>
 
 #include "terminal/core/test_rig.h"
@@ -15,10 +16,19 @@ class Freshness : public testing::TestWithParam<bool> {
     restart();
   }
 
-  [[nodiscard]] FeedTime true_time() const { return FeedTime(now.time_since_epoch() + 500'000h); }
+  [[nodiscard]] FeedTime true_time() const { return FeedTime(now.time_since_epoch() + 500'000h) - gain(); }
+  [[nodiscard]] FeedTime wall() const { return true_time() + gain() + wall_error; }
+  /// Of the terminal's oscillator, which drives both of its clocks.
+  [[nodiscard]] Duration gain() const { return now.time_since_epoch() / 1'000'000 * parts_per_million; }
+
+  void set_feed_error(Duration error) {
+    if (error < feed_error) set_back += std::chrono::ceil<SetBack>(feed_error - error);
+    feed_error = error;
+  }
 
   void begin_lineage(Lineage lineage) {
     broadcaster.reset();
+    stamp = {};
     store = loaded_store(10);
     broadcaster.emplace(Rig::kFeed, lineage, wire::certify(root, Rig::kFeed, wire::KeySeed{2}, 1),
                         broadcast::AirSettings{.rate_bits_per_second = 500'000}, store,
@@ -30,15 +40,20 @@ class Freshness : public testing::TestWithParam<bool> {
   void restart() {
     terminal.emplace(
         core::CoreSettings{.feed = Rig::kFeed, .root_key = wire::public_key_of(root), .clock_bound = bound},
-        remembered, now, true_time() + wall_error);
+        remembered, now, wall());
     read = terminal->open({.keys = {numbered_key(1)}});
   }
 
   void commit() {
-    const FeedTime time = true_time() + feed_error;
-    broadcaster->committed(
-        {store.version() + 1, time, 1, false, {}, report_codec::encode_changes(store.schema(), {})}, {},
-        store.apply({}), now);
+    const FeedTime reading = true_time() + feed_error;
+    stamp = std::max(reading, stamp + 1ns);
+    const Commit commit{.version = store.version() + 1,
+                        .time = stamp,
+                        .changes = report_codec::encode_changes(store.schema(), {}),
+                        .lead = stamp - reading,
+                        .set_back = set_back};
+    committed_at[commit.version % committed_at.size()] = true_time();
+    broadcaster->committed(commit, {}, store.apply({}), now);
   }
 
   void carry_air() {
@@ -50,27 +65,39 @@ class Freshness : public testing::TestWithParam<bool> {
   }
 
   /// Asks at every version, checks each answer's age and order, and gives the last condition.
-  core::Condition run(Duration span) {
+  core::Condition run(Duration span, Duration interval = 25ms) {
     for (const Instant end = now + span; now < end;) {
-      now += 25ms;
-      terminal->observe_wall_clock(now, true_time() + wall_error,
-                                   GetParam() ? std::optional<Duration>(10ms) : std::nullopt);
+      now += interval;
+      terminal->observe_wall_clock(now, wall(), GetParam() ? std::optional<Duration>(10ms) : std::nullopt);
       commit();
       carry_air();
       terminal->advance(now);
       const core::Outcome outcome = terminal->answer(read, now);
       if (const auto* answer = std::get_if<core::CoreAnswer>(&outcome)) check(*answer);
       conditions.insert(terminal->status(now).condition);
-      if (const auto due = terminal->to_remember(now, true_time() + wall_error))
-        terminal->saved(remembered = *due);
+      if (const auto due = terminal->to_remember(now, wall())) terminal->saved(remembered = *due);
     }
     return terminal->status(now).condition;
   }
 
+  /// Gives what a slower line has yet to deliver, which is all of it.
+  std::deque<std::pair<Instant, Bytes>> hear_on_time(Duration span) {
+    std::deque<std::pair<Instant, Bytes>> slower;
+    const Duration usual = std::exchange(lag, 1h);
+    for (const Instant end = now + span; now < end;) {
+      run(25ms);
+      for (const auto& packet : link) terminal->receive(slower.emplace_back(packet).second, now);
+      link.clear();
+    }
+    lag = usual;
+    return slower;
+  }
+
   void check(const core::CoreAnswer& answer) {
-    const Duration age = true_time() - answer.time;
-    ASSERT_LE(age, 10s);
-    ASSERT_LE(age, answer.age + 50ms);
+    const Duration age = true_time() - committed_at[answer.version % committed_at.size()];
+    if (checks_ages) {
+      ASSERT_LE(age, std::min<Duration>(10s, answer.age + 50ms));
+    }
     const std::pair position(answer.lineage, answer.version);
     ASSERT_GE(position, std::exchange(returned, position));
   }
@@ -80,6 +107,11 @@ class Freshness : public testing::TestWithParam<bool> {
   Duration lag{};
   Duration wall_error{};
   Duration feed_error{};
+  std::int64_t parts_per_million = 0;
+  SetBack set_back{};
+  FeedTime stamp;
+  std::vector<FeedTime> committed_at = std::vector<FeedTime>(10'000);  ///< Of the last versions, in a ring.
+  bool checks_ages = true;  ///< A slow terminal or a feed that is ahead can hide a late link.
   Duration bound = 2s;
   store::Store store = loaded_store(10);
   std::optional<broadcast::Broadcaster> broadcaster;
@@ -110,17 +142,7 @@ TEST_P(Freshness, AnOldFolderAndALateLinkGiveNoEarlierVersion) {
   const core::Remembered old = remembered;
   lag = {};
   run(1s);
-  const auto heard_late = [&](Duration span) {  // The slower line has yet to deliver all of this.
-    std::deque<std::pair<Instant, Bytes>> slower;
-    for (const Instant end = now + span; now < end;) {
-      lag = 1h;
-      run(25ms);
-      for (const auto& packet : link) terminal->receive(slower.emplace_back(packet).second, now);
-      link.clear();
-    }
-    return slower;
-  };
-  link = heard_late(6s);
+  link = hear_on_time(6s);
   ASSERT_GT(returned.second + 10, store.version());
   lag = 6s;
   remembered = old;
@@ -157,6 +179,91 @@ TEST_P(Freshness, AFeedThatStepsForwardIsAnsweredFromAtOnce) {
   EXPECT_NE(run(3s), core::Condition::kLive);
   feed_error = {};
   EXPECT_EQ(run(500ms), core::Condition::kLive);
+}
+
+TEST_P(Freshness, AFeedThatComesBackFromAheadIsAnsweredFromAndHidesNoLag) {
+  for (const Duration ahead : {8s, 3600s}) {
+    ASSERT_EQ(run(15s), core::Condition::kLive);
+    set_feed_error(ahead);
+    run(5s);
+    const core::ReadId pinned = terminal->open({.keys = {numbered_key(1)}, .pin = terminal->pin({}, now)});
+    set_feed_error({});
+    EXPECT_EQ(run(500ms), core::Condition::kLive);
+    EXPECT_LT(terminal->status(now).age, 1s);
+    EXPECT_EQ(std::get<core::Pending>(terminal->answer(pinned, now)).condition, core::Condition::kAborted);
+    restart();
+    EXPECT_EQ(run(11s), core::Condition::kLive) << "the floor's time may be an hour off";
+    lag = 14s;
+    EXPECT_EQ(run(20s), core::Condition::kTooOld);
+    lag = {};
+  }
+}
+
+TEST_P(Freshness, WhileStampsStallNeitherACurrentNorAnEmptyFolderGivesARewind) {
+  set_feed_error(1h);
+  run(1s);
+  set_feed_error({});
+  for (const bool current : {true, false}) {
+    ASSERT_EQ(run(30s), core::Condition::kLive);
+    link = hear_on_time(6s);
+    lag = 6s;
+    wall_error = current && !GetParam() ? -8s : 0s;
+    if (!current) remembered = {};
+    checks_ages = !current;
+    restart();
+    EXPECT_EQ(run(20s), core::Condition::kLive);
+    lag = wall_error = {};
+  }
+}
+
+TEST_P(Freshness, ASlowerLineDoesNotBringBackTheTimeThatWasAhead) {
+  run(5s);
+  set_feed_error(1h);
+  const auto slower = hear_on_time(2s);
+  set_feed_error({});
+  run(10s);
+  for (const auto& packet : slower) terminal->receive(packet.second, now);
+  EXPECT_LT(terminal->status(now).age, 1s);
+  EXPECT_EQ(run(100ms), core::Condition::kLive);
+}
+
+TEST_P(Freshness, NoHistoryOfTheFeedClockGivesARewindWithACurrentFolder) {
+  constexpr std::array<Duration, 6> kErrors{0s, 3s, 8s, -12s, 1h, -1h};
+  checks_ages = false;
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    std::mt19937_64 random(seed);
+    for (int event = 0; event < 12; ++event) {
+      const std::uint64_t choice = random() % 4;
+      if (choice < 2) set_feed_error(kErrors.at(random() % kErrors.size()));
+      if (choice == 2) link = hear_on_time(lag = 1s * (random() % 8));
+      if (choice >= 2) restart();
+      ASSERT_NO_FATAL_FAILURE(run(1s * (1 + random() % 12))) << "seed " << seed;
+    }
+    set_feed_error({});
+    lag = {};
+    ASSERT_EQ(run(12s), core::Condition::kLive) << "seed " << seed;
+    ASSERT_LT(terminal->status(now).age, 2200ms) << "seed " << seed;
+  }
+}
+
+TEST_P(Freshness, ANegativeSavedCorrectionMendsAFastClockAndHidesNoLag) {
+  wall_error = 30s;
+  remembered = {.lineage = 1, .floor = true_time(), .clock_correction = -30s};
+  restart();
+  EXPECT_EQ(run(5s), GetParam() ? core::Condition::kTooOld : core::Condition::kLive);
+  lag = 14s;
+  EXPECT_EQ(run(20s), core::Condition::kTooOld);
+  EXPECT_NEAR(seconds(remembered.clock_correction), -30, 0.1);
+}
+
+TEST_P(Freshness, ANegativeSavedCorrectionGoesWholeOnceTheClockHasBeenSet) {
+  remembered = {.lineage = 1, .floor = true_time(), .clock_correction = -30s};
+  lag = 12s;
+  restart();
+  EXPECT_EQ(run(20s), core::Condition::kTooOld);
+  lag = {};
+  EXPECT_EQ(run(5s), core::Condition::kLive);
+  EXPECT_NEAR(seconds(remembered.clock_correction), 0, 0.1);
 }
 
 TEST_P(Freshness, ANewLineageStartsTimeAfreshAndIsCheckedAgain) {

@@ -15,12 +15,14 @@ using namespace std::chrono_literals;
 
 // The floor on disk runs this far ahead, and is renewed when half of that is left. A restart waits it out.
 constexpr Duration kFloorLead = 4s;
+constexpr Version kFloorLeadVersions = 400;
 /// The first floor is saved this long before the first answer, which then need not wait for the disk.
 constexpr Duration kFloorHeadStart = 500ms;
 /// How long a terminal that has just started calls silence "tuning in".
 constexpr Duration kPatienceAtStart = 2s;
 /// A portfolio can be read with any cache.
 constexpr std::size_t kLeastRoomForReads = 400'000;
+constexpr const char* kSetBack = "the servers have set their clock back";
 constexpr const char* kNewerCoding =
     "the air is in a later coding than this release can read: upgrade the terminal";
 
@@ -42,16 +44,23 @@ struct TerminalCore::Parts final : TunerListener {
   }
   void on_history(const wire::HistoryFrame& frame) override { reads.take(*tuner.cache(), frame); }
   void on_commit(const Commit& commit, bool after_skip) override {
-    last_stamp = commit.time;
+    last_stamp = commit.reading();
     reads.pins().committed(commit, after_skip);
   }
 
   /// Null until a beacon has been heard, because a saved cache may lack fields that the feed has gained.
   [[nodiscard]] LocalCache* heard_cache() const { return clock.heard() ? tuner.cache() : nullptr; }
 
-  /// Whether a stamp is later than anything that an earlier run can have returned.
-  [[nodiscard]] bool past_start(FeedTime time) const {
-    return time > clock.earliest_answer() && (tuner.lineage() > at_start.lineage || time > at_start.floor);
+  /// Whether a commit is later than anything that an earlier run can have returned, or will be `within` a
+  /// span. The floor needs no clock, since stamps and versions both only rise.
+  [[nodiscard]] bool past_start(const Commit& commit, Duration within = {}) const {
+    const bool past_floor = tuner.lineage() > at_start.lineage || commit.time + within > at_start.floor ||
+                            commit.version > at_start.floor_version;
+    return past_floor && commit.reading() + within > clock.earliest_answer();
+  }
+
+  [[nodiscard]] bool floor_covers(FeedTime time, Version version) const {
+    return on_disk.lineage == tuner.lineage() && on_disk.floor >= time && on_disk.floor_version >= version;
   }
 
   [[nodiscard]] Duration oldest_allowed() const {
@@ -115,22 +124,28 @@ struct TerminalCore::Parts final : TunerListener {
         (all_groups && !sections_level()))
       return reception_trouble(now);
     const Commit& head = tuner.cache()->head();
-    if (std::optional<Pending> trouble = clock_trouble(head.time, now)) return trouble;
-    if (!past_start(head.time))
+    if (clock.is_void(head.set_back)) return Pending{Condition::kTuningIn, kSetBack};
+    if (std::optional<Pending> trouble = clock_trouble(head.reading(), now)) return trouble;
+    if (!past_start(head))
       return Pending{Condition::kTuningIn, "waiting for a version later than this terminal's start"};
     if (std::pair(tuner.lineage(), head.version) < returned) {
       return Pending{Condition::kTooOld, "the air is behind a version that this terminal has returned"};
     }
-    if (on_disk.lineage != tuner.lineage() || on_disk.floor < head.time) {
+    if (!floor_covers(head.time, head.version)) {
       return Pending{Condition::kSavingFloor, "waiting for the version floor to reach the disk"};
     }
     return std::nullopt;
   }
 
   [[nodiscard]] CoreAnswer answer_at(const Commit& commit, const Read& read, Instant now) const {
-    CoreAnswer answer{
-        tuner.lineage(),          commit.version,       commit.time,           clock.age(commit.time, now),
-        commit.silent_publishers, commit.silent_scopes, read.choice()->schema, read.choice()->fields};
+    CoreAnswer answer{tuner.lineage(),
+                      commit.version,
+                      commit.time,
+                      clock.age(commit.reading(), now),
+                      commit.silent_publishers,
+                      commit.silent_scopes,
+                      read.choice()->schema,
+                      read.choice()->fields};
     read.write_records(tuner.cache()->layout(), answer);
     return answer;
   }
@@ -138,9 +153,11 @@ struct TerminalCore::Parts final : TunerListener {
   /// Ends the pins that have grown too old, and has the cache keep old pages for the others.
   void tend_pins(Instant now) {
     Pins& pins = reads.pins();
-    pins.abort_if([&](const Commit& commit) { return clock.age(commit.time, now) > oldest_allowed(); },
+    pins.abort_if([&](const Commit& commit) { return clock.age(commit.reading(), now) > oldest_allowed(); },
                   AbortCause::kTooOld, "the snapshot is older than two cycles");
-    pins.abort_if([&](const Commit& commit) { return !past_start(commit.time); }, AbortCause::kTimeMissed,
+    pins.abort_if([&](const Commit& commit) { return clock.is_void(commit.set_back); }, AbortCause::kTooOld,
+                  kSetBack);
+    pins.abort_if([&](const Commit& commit) { return !past_start(commit); }, AbortCause::kTimeMissed,
                   "the snapshot names a time before this terminal's start");
     if (LocalCache* cache = tuner.cache())
       cache->policy().hold_for(pins.versions(cache->ring(kFirstSection).head(), tuner.beacon().latest));
@@ -236,7 +253,7 @@ struct TerminalCore::Parts final : TunerListener {
   Instant started;
   Instant advanced = started;
   FeedTime last_stamp;  ///< Of the last commit that was applied since the cache was dropped or restored.
-  FeedClock clock;
+  TerminalClock clock;
   Tuner tuner;
   SignalWatch signal;
   OpenReads reads;
@@ -300,7 +317,7 @@ CoreStatus TerminalCore::status(Instant now) const {
   if (tuner.at_report(kFirstSection)) {
     status.version = cache->head().version;
     status.time = cache->head().time;
-    status.age = parts_->clock.age(status.time, now);
+    status.age = parts_->clock.age(cache->head().reading(), now);
   }
   status.pages_on_air = tuner.beacon().page_count * cache->layout().group_count();
   status.page_bytes = cache->pages().page_bytes();
@@ -349,14 +366,15 @@ void TerminalCore::unpin(PinId pin) { parts_->reads.pins().remove(pin); }
 std::optional<Remembered> TerminalCore::to_remember(Instant now, FeedTime wall) const {
   const Parts& parts = *parts_;
   if (!parts.tuner.at_report(kFirstSection) || !parts.clock.agreed()) return std::nullopt;
-  const FeedTime time = parts.tuner.cache()->head().time;
+  const Commit& head = parts.tuner.cache()->head();
   // Until the old floor is passed nothing is answered, and saving would only push it further off.
-  if (!parts.past_start(time + kFloorHeadStart)) return std::nullopt;
-  if (parts.on_disk.lineage == parts.tuner.lineage() && parts.on_disk.floor > time + kFloorLead / 2)
+  if (!parts.past_start(head, kFloorHeadStart)) return std::nullopt;
+  if (parts.floor_covers(head.time + kFloorLead / 2, head.version + kFloorLeadVersions / 2))
     return std::nullopt;
   Remembered remembered{.lineage = parts.tuner.lineage(),
-                        .floor = time + kFloorLead,
-                        .key_serial = parts.tuner.receiver().key_serial()};
+                        .floor = head.time + kFloorLead,
+                        .key_serial = parts.tuner.receiver().key_serial(),
+                        .floor_version = head.version + kFloorLeadVersions};
   parts.clock.remember(remembered, now, wall);
   return remembered;
 }

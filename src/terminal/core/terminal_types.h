@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <memory>
 #include <variant>
 
@@ -29,6 +30,10 @@ struct Remembered {
   Duration clock_correction{};  ///< Feed time less the wall clock.
   std::uint32_t key_serial = 0;
   Duration drift_allowance{};  ///< How much of the air's lateness may be drift, and is still to be forgiven.
+  /// Nor has any answer been later than this. It serves while stamps stall, after the feed clock went back.
+  Version floor_version = std::numeric_limits<Version>::max();
+  SetBack set_back{};   ///< Of the feed clock that the correction was learnt from.
+  Duration borrowed{};  ///< How much of a negative correction the air has undone.
 };
 
 using ReadId = std::uint64_t;

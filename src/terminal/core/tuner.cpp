@@ -12,7 +12,7 @@ constexpr Duration kOutdatedFor = 10s;
 
 }  // namespace
 
-Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock,
+Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, TerminalClock& clock,
              TunerListener& listener)
     : settings_(settings),
       clock_(clock),
@@ -79,10 +79,12 @@ void Tuner::take_block(const wire::Block& block) {
 }
 
 void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
+  if (clock_.is_void(beacon.set_back)) return;
   if (!cache_) resume(lineage_, beacon.schema);
   // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
   if (beacon.version != 0 && beacon.version < beacon_.version && beacon.latest <= beacon_.latest) return;
   beacon_ = beacon;
+  clock_.follow(beacon.set_back);
   clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon.cycle));
   cache_->hear(beacon);
 }

@@ -1,9 +1,9 @@
 // Follows the air: datagrams in, and a cache of the newest lineage kept in step with its reports.
 #pragma once
 
-#include "terminal/core/feed_clock.h"
 #include "terminal/core/gap_record.h"
 #include "terminal/core/local_cache.h"
+#include "terminal/core/terminal_clock.h"
 
 namespace kestrel::core {
 
@@ -34,7 +34,7 @@ bool is_silent(const wire::BeaconFrame& beacon, const repair::ReportReceiver& re
 
 class Tuner {
  public:
-  Tuner(const CoreSettings& settings, const Remembered& remembered, FeedClock& clock,
+  Tuner(const CoreSettings& settings, const Remembered& remembered, TerminalClock& clock,
         TunerListener& listener);
 
   void receive(ByteView datagram, Instant arrival);
@@ -91,7 +91,7 @@ class Tuner {
   void guarded(Instant now, const std::function<void()>& action);
 
   CoreSettings settings_;
-  FeedClock& clock_;
+  TerminalClock& clock_;
   TunerListener& listener_;
   wire::BlockReceiver receiver_;
   Lineage lineage_;

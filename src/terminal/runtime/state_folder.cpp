@@ -16,6 +16,9 @@ Bytes encode(const core::Remembered& remembered) {
   out.fixed(remembered.clock_correction.count());
   out.fixed(remembered.key_serial);
   out.fixed(remembered.drift_allowance.count());
+  out.fixed(remembered.floor_version);
+  out.fixed(remembered.set_back.count());
+  out.fixed(remembered.borrowed.count());
   return bytes;
 }
 
@@ -30,6 +33,9 @@ core::Remembered read_floor(const std::filesystem::path& path) {
     remembered.clock_correction = {};  // In that format it may hold the delay of a late link.
   } else {
     remembered.drift_allowance = Duration(in.fixed<std::int64_t>());
+    remembered.floor_version = in.fixed<Version>();
+    remembered.set_back = SetBack(in.fixed<std::int64_t>());
+    remembered.borrowed = Duration(in.fixed<std::int64_t>());
   }
   return remembered;
 }

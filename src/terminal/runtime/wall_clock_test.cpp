@@ -51,6 +51,11 @@ TEST_F(OutdatedCorrection, IsDroppedByAFreeRunningTerminalOnlyWhenTold) {
   expect_an_answer();
 }
 
+TEST_F(OutdatedCorrection, IsDroppedByItselfIfItIsNegative) {
+  folder().save_floor({.clock_correction = -1h});
+  expect_an_answer();
+}
+
 TEST_F(OutdatedCorrection, YieldsToASynchronisedClock) {
   kernel_says_synchronised = true;
   expect_an_answer();
@@ -67,12 +72,12 @@ TEST_F(OutdatedCorrection, IsDroppedFromTheFirstFormatWhoseFloorIsKept) {
   const auto fields = [&] {
     const core::Remembered saved = folder().load_floor();
     return std::tuple(saved.lineage, saved.floor, saved.clock_correction, saved.key_serial,
-                      saved.drift_allowance);
+                      saved.drift_allowance, saved.floor_version, saved.set_back, saved.borrowed);
   };
-  EXPECT_EQ(fields(), std::tuple(3U, FeedTime(123'456ns), 0s, 4U, 0s));
+  EXPECT_EQ(fields(), std::tuple(3U, FeedTime(123'456ns), 0s, 4U, 0s, UINT64_MAX, 0s, 0s));
 
-  folder().save_floor({3, FeedTime(7s), -12s, 4, 5s});
-  EXPECT_EQ(fields(), std::tuple(3U, FeedTime(7s), -12s, 4U, 5s));
+  folder().save_floor({3, FeedTime(7s), -12s, 4, 5s, 600, 8s, 9s});
+  EXPECT_EQ(fields(), std::tuple(3U, FeedTime(7s), -12s, 4U, 5s, 600U, 8s, 9s));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "terminal/core/feed_clock.h"
+#include "terminal/core/terminal_clock.h"
 
 #include <gtest/gtest.h>
 
@@ -60,7 +60,7 @@ class Machine {
   FeedTime now{kTrueOffset};
   FeedTime started;
   FeedTime head;
-  std::optional<FeedClock> clock;
+  std::optional<TerminalClock> clock;
 
  private:
   Instant local_;
@@ -246,8 +246,28 @@ TEST(TerminalClock, KeepsItsCorrectionThroughALeapSecondAndANewLineageButNotOnce
   EXPECT_NEAR(machine.age(), 14, 0.01);
 }
 
+TEST(TerminalClock, GivesBackWhatItLearntFromAFeedThatWasAhead) {
+  for (const Duration error : {0s, 30s, -30s}) {
+    for (const bool restarted : {false, true}) {
+      Machine machine(error);
+      machine.remembered.clock_correction = -error;
+      machine.restart();
+      machine.clock->follow({});
+      machine.listen(1min);
+      machine.lag = -9s;
+      machine.listen(12h);
+      if (restarted) machine.restart();
+      machine.lag = {};
+      machine.clock->follow(9s);
+      machine.listen(3s);
+      EXPECT_TRUE(machine.answers()) << seconds(error);
+      EXPECT_NEAR(machine.age(), 0, 0.01) << seconds(error);
+    }
+  }
+}
+
 TEST(TerminalClock, CountsTheKernelsErrorAndDisbelievesALargeOne) {
-  FeedClock clock({.clock_bound = 100ms}, {}, Instant(), FeedTime());
+  TerminalClock clock({.clock_bound = 100ms}, {}, Instant(), FeedTime());
   clock.observe_wall(Instant(), FeedTime(), 700ms);
   EXPECT_EQ(clock.doubt(), 700ms);
   clock.observe_wall(Instant(), FeedTime(), 15s);

@@ -1,4 +1,4 @@
-#include "terminal/core/feed_clock.h"
+#include "terminal/core/terminal_clock.h"
 
 #include <algorithm>
 
@@ -9,9 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A synchronised clock is believed while the kernel's bound on its error is within this. It also covers the
-/// servers' own error.
-constexpr Duration kSynchronisedBound = 2s;
 /// A smaller change between the wall clock and the local clock is the time that it takes to read them.
 constexpr Duration kLeastStep = 100ms;
 /// Lateness that needs no explanation: jitter, and the age of a beacon's stamp when it is sent.
@@ -27,19 +24,22 @@ Duration offset_of(FeedTime time, Instant now) { return time.time_since_epoch() 
 
 }  // namespace
 
-FeedClock::FeedClock(const CoreSettings& settings, const Remembered& remembered, Instant now, FeedTime wall)
+TerminalClock::TerminalClock(const CoreSettings& settings, const Remembered& remembered, Instant now,
+                             FeedTime wall)
     : link_delay_(settings.link_delay),
       bound_(settings.clock_bound),
       started_(now),
       last_heard_(now),
+      set_back_(remembered.lineage == 0 ? std::nullopt : std::optional(remembered.set_back)),
       wall_(offset_of(wall, now)),
       own_(wall_ + remembered.clock_correction),
       allowance_(remembered.lineage == 0
                      ? bound_
                      : remembered.drift_allowance + drift(feed_time(now) - remembered.floor)),
+      borrowed_(remembered.borrowed),
       sample_{.began = now} {}
 
-void FeedClock::observe_wall(Instant now, FeedTime wall, std::optional<Duration> error) {
+void TerminalClock::observe_wall(Instant now, FeedTime wall, std::optional<Duration> error) {
   const Duration reading = offset_of(wall, now);
   const bool stepped = std::chrono::abs(reading - wall_) >= kLeastStep;
   if (!error || *error > kSynchronisedBound) {
@@ -50,10 +50,11 @@ void FeedClock::observe_wall(Instant now, FeedTime wall, std::optional<Duration>
   // The earlier stamps were timed by a clock that may have been drifting.
   if (proved_ && (stepped || !error_)) proved_ = std::min(*proved_, reading);
   own_ = wall_ = reading;
+  borrowed_ = {};
   error_ = error;
 }
 
-void FeedClock::follow_step(Duration wall) {
+void TerminalClock::follow_step(Duration wall) {
   const Duration step = wall - wall_;
   // A step on the scale of the correction means that somebody has set the clock, which voids the correction.
   const Duration wanted = 2 * std::chrono::abs(step) > std::chrono::abs(own_ - wall_) ? wall : own_ + step;
@@ -69,9 +70,10 @@ void FeedClock::follow_step(Duration wall) {
   }
   wall_ = wall;
   own_ = wanted;
+  borrowed_ = {};
 }
 
-void FeedClock::observe_air(FeedTime stamped, Instant arrival, Duration oldest) {
+void TerminalClock::observe_air(FeedTime stamped, Instant arrival, Duration oldest) {
   note_silence(arrival);
   const Duration seen = offset_of(stamped + link_delay_, arrival);
   const Duration quickest = std::max(seen, sample_.quickest.value_or(seen));
@@ -84,15 +86,29 @@ void FeedClock::observe_air(FeedTime stamped, Instant arrival, Duration oldest) 
   sample_ = {.began = arrival};
 }
 
-void FeedClock::begin_lineage() {
+void TerminalClock::follow(SetBack set_back) {
+  const SetBack step = set_back - std::exchange(set_back_, set_back).value_or(set_back);
+  if (step == SetBack::zero()) return;
+  forget_air();
+  // So much of the correction may have come from the feed. If this clock is slow, the air will give it back.
+  const Duration learnt = positive(own_ - wall_) + std::exchange(borrowed_, {});
+  own_ -= step < std::chrono::ceil<SetBack>(learnt) ? step : learnt;
+}
+
+void TerminalClock::begin_lineage() {
+  set_back_.reset();
+  forget_air();
+}
+
+void TerminalClock::forget_air() {
   proved_.reset();
   agreed_ = false;
   sample_ = {.began = last_heard_};
-  // What was taken for a slow clock may have been the last lineage running ahead.
+  // What was taken for a slow clock may have been the feed running ahead.
   allowance_ = std::max(allowance_, own_ - wall_);
 }
 
-void FeedClock::note_silence(Instant arrival) {
+void TerminalClock::note_silence(Instant arrival) {
   const Duration gap = positive(arrival - last_heard_);
   last_heard_ += gap;
   if (gap <= kLongestListeningGap) sample_.listened += gap;
@@ -101,19 +117,24 @@ void FeedClock::note_silence(Instant arrival) {
   sample_ = {.began = arrival};
 }
 
-void FeedClock::compare_with_air(Duration oldest) {
+void TerminalClock::compare_with_air(Duration oldest) {
   const Duration lead = -skew();
   // Stamps from the future prove a slow clock or an outdated correction, or else that the feed is wrong.
   const Duration explained = synchronised() ? Duration::zero() : allowance_ + positive(wall_ - own_);
   if (lead > explained + oldest || -lead > oldest) return;
+  // A lead on the scale of the correction means that the clock was set while the terminal was off. The whole
+  // correction goes, or what a late link left of it would hide that link.
+  const bool was_set = !agreed_ && lead > allowance_ + bound_ && 2 * lead > wall_ - own_;
   agreed_ = true;
   // A later estimate makes nothing look fresher, so it need not come gradually.
-  const Duration slow = std::min(positive(lead), explained);
+  const Duration slow =
+      std::max(std::min(positive(lead), explained), was_set ? wall_ - own_ : Duration::zero());
+  if (!was_set) borrowed_ += std::min(slow, positive(wall_ - own_));
   own_ += slow;
   allowance_ = positive(allowance_ - slow);
 }
 
-void FeedClock::follow_drift(Duration lateness, Instant now, Duration oldest) {
+void TerminalClock::follow_drift(Duration lateness, Instant now, Duration oldest) {
   // Only a change that is slow enough can be drift. A sudden one is the link's, and is never forgiven.
   const Duration most = drift(now - sample_.began);
   allowance_ = lateness <= kJitter ? lateness : allowance_ + std::clamp(lateness - lateness_, -most, most);
@@ -128,21 +149,26 @@ void FeedClock::follow_drift(Duration lateness, Instant now, Duration oldest) {
   if (!synchronised() && -skew() <= oldest) own_ += std::min(positive(-skew()), drift(sample_.listened));
 }
 
-void FeedClock::shift(Duration change) {
+void TerminalClock::shift(Duration change) {
   if (!synchronised()) own_ += change;
   if (proved_) *proved_ += synchronised() ? std::min(change, Duration::zero()) : change;
 }
 
-Duration FeedClock::age(FeedTime stamped, Instant now) const { return positive(feed_time(now) - stamped); }
+Duration TerminalClock::age(FeedTime stamped, Instant now) const {
+  return positive(feed_time(now) - stamped);
+}
 
-Duration FeedClock::doubt() const {
+Duration TerminalClock::doubt() const {
+  // The kernel's bound leaves out the servers' own error.
   if (error_) return std::max(*error_, std::min(bound_, kSynchronisedBound));
   return bound_;
 }
 
-void FeedClock::remember(Remembered& remembered, Instant now, FeedTime wall) const {
+void TerminalClock::remember(Remembered& remembered, Instant now, FeedTime wall) const {
   remembered.clock_correction = own_ - offset_of(wall, now);
   remembered.drift_allowance = allowance_;
+  remembered.borrowed = borrowed_;
+  remembered.set_back = set_back_.value_or(SetBack::zero());
 }
 
 }  // namespace kestrel::core

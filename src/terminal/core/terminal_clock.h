@@ -9,20 +9,24 @@ namespace kestrel::core {
 /// later rests on the terminal's own clock. So the estimate is the later of the two, and a late link shows as
 /// age. Lateness is put down to drift only as far as drift can explain it, gradually, and while listening.
 /// A synchronised clock does not drift. docs/promises.md says what this assumes.
-class FeedClock {
+class TerminalClock {
  public:
   /// `wall` is the wall clock at `now`.
-  FeedClock(const CoreSettings& settings, const Remembered& remembered, Instant now, FeedTime wall);
+  TerminalClock(const CoreSettings& settings, const Remembered& remembered, Instant now, FeedTime wall);
 
   /// `error` is the kernel's bound on the wall clock's error, if it says that the clock is synchronised.
   void observe_wall(Instant now, FeedTime wall, std::optional<Duration> error);
   /// Takes a signed stamp. `oldest` is the greatest age that an answer may have.
   void observe_air(FeedTime stamped, Instant arrival, Duration oldest);
+  /// Call before each stamp. If the feed clock has gone back, what the air proved until then is void.
+  void follow(SetBack set_back);
   /// Forgets what the air has proved, which says nothing of another lineage's stamps.
   void begin_lineage();
 
   /// Whether this lineage has given a stamp.
   [[nodiscard]] bool heard() const { return proved_.has_value(); }
+  /// Whether a reading is from before the feed clock last went back. Its age cannot be told.
+  [[nodiscard]] bool is_void(SetBack set_back) const { return set_back < set_back_; }
   /// Whether this lineage's time has been near the terminal's own. Until then nothing may be answered.
   [[nodiscard]] bool agreed() const { return agreed_; }
   [[nodiscard]] bool synchronised() const { return error_.has_value(); }
@@ -48,6 +52,7 @@ class FeedClock {
 
   [[nodiscard]] Duration offset() const { return std::max(own_, proved_.value_or(own_)); }
   [[nodiscard]] FeedTime feed_time(Instant now) const { return FeedTime(now.time_since_epoch() + offset()); }
+  void forget_air();
   void follow_step(Duration wall);
   void note_silence(Instant arrival);
   void compare_with_air(Duration oldest);
@@ -59,11 +64,13 @@ class FeedClock {
   Instant started_;
   Instant last_heard_;
   std::optional<Duration> error_;
+  std::optional<SetBack> set_back_;  ///< The greatest of this lineage.
   // These three are offsets: a time less the local clock, which never steps.
   Duration wall_;                   ///< The wall clock, without any step that has been ignored.
   Duration own_;                    ///< The wall clock, corrected for its drift.
   std::optional<Duration> proved_;  ///< The quickest stamp, corrected likewise.
   Duration allowance_;              ///< How much of a disagreement with the air may be drift.
+  Duration borrowed_{};             ///< How much of a negative correction the air has undone.
   Duration lateness_{};             ///< Of the last sample.
   Sample sample_;
   bool agreed_ = false;
