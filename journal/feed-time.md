@@ -2,8 +2,8 @@
 
 ## The problem
 
-A terminal judges freshness from the time stamped in each version. That time can never go back, so a stamp an hour
-ahead would stay an hour ahead for good. It must also survive takeovers without a step, and be right after every
+A terminal judges freshness from the time stamped in each version. That stamp can never go back, and one that is
+ahead makes old data look fresh. It must also survive takeovers without a step, and be right after every
 server has been off.
 
 ## Options
@@ -27,25 +27,61 @@ keeps the highest bound, and lets it fall by 300 ppm to allow for the slew and t
 queue during a pause therefore do no harm. A takeover loses the least commit latency, a few milliseconds, which makes
 data look older and never fresher.
 
-Two holes showed on rereading. A server that is still replaying sees even new entries late, and if it took over then,
-feed time would lag by the length of its replay for hours. So before a takeover it also takes the others' readings. And
-at a cold start every server sets a clock, but only one wins the epoch. The losers' clocks are now tentative, and yield
-to the first entry.
+A server that is still replaying sees even new entries late, so before a takeover it also takes the others' readings.
+A decision to start or step the clock takes effect only when its entry has committed, so the loser of a race keeps nothing.
 
-## A cold start with two clocks that disagree
+## Steps
 
-Nothing tells which is right. Too early can be mended by a step forward, and too late cannot be mended at all. So the
-start waits 5 s for the third, takes the earlier, and steps forward when a majority agrees.
+Three designs were built, and the audit judged the last two.
 
-## Stepping forward
+| Design | What happened |
+|---|---|
+| No step after the start (0.1.0) | Servers that boot 12 s slow stay behind after NTP corrects them: 12 s at 100 ppm is 33 hours. |
+| Step forward to any majority that is ahead for a second (last in e776bd6) | Four seconds of wrong clocks spoiled a lineage. At 8 s ahead it hid a 6 s delay, and a terminal with an empty folder went backwards. At an hour, restarted terminals never answered. A slow majority outvoted the right clock, and batches were acknowledged that nobody could read. |
+| **A clock that can go back, under a stamp that cannot** | Chosen. The same three scenarios keep every promise. |
 
-At first only that one step was allowed. But three servers that boot 12 s slow agree with each other, and when NTP
-corrected them feed time stayed behind: 12 s at 100 ppm is 33 hours. Now any agreeing majority that stays ahead for a
-second moves it. That is safe for terminals, since a later stamp makes everything before it look older.
+A longer wait alone would have passed the two glitches, and failed at the next longer one. Servers that boot slow and are corrected
+give the very same readings as right ones that glitch ahead, so some wrong steps will be taken, and they must be reversible.
+These ways back were compared on paper:
 
-A step cannot be taken back, and a lone server is its own majority. Following every step would let one mistaken `date`
-stop its terminals, and following none keeps the fault. So it follows only the kind that a boot brings: soon after the
-start, and small. A clock that the kernel calls synchronised has a second opinion, and is always followed.
+| Way back | Fault |
+|---|---|
+| Stamps creep until the clocks catch up, and nothing else | Age cannot be told meanwhile, so an hour's error is an hour of stale terminals. |
+| A new lineage, unasked | Every cache is dropped, and P6 says that this takes an operator. |
+| Stamps go back | The least code, and an answer's time is right at once. But programs and 0.1.0's saved floors count on stamps that rise, and two terminals could pin one time to different versions. |
+| Stamps creep, and each commit says how far ahead its stamp is | Chosen. It costs no air until the clock has gone back or all servers have restarted, and then a few bytes a version. |
+
+One number had been doing two jobs: ordering versions, and dating them. The terminal's floor now orders by stamp or by version, and
+only age reads the clock. A commit also carries the total by which the clock has gone back, since a terminal that slept through the step
+could not otherwise tell it from a late link.
+
+## Who is right
+
+Two slow clocks and a right one look exactly like two right ones and a fast one, so a vote cannot be safe. The errors are not equal,
+though. Behind makes terminals stale, and ahead makes answers wrong. So the air gets the earliest time, and publishers are refused.
+
+That alone would let any one clock stop the feed. There is other evidence: a clock that is seen to leave the monotonic time that it
+had agreed with is the wrong one, and so is one without NTP among a majority with it. The first is committed, or a power cut would
+forget it. What remains is a start of all servers, without NTP, with one clock newly wrong. That used to work and now refuses,
+naming the clock.
+
+A server that joins a feed over 2 minutes old is excused unheard. That can overrule the only right clock, but otherwise a
+replacement with a flat battery would take every terminal down.
+
+The least trial, 7 s, is under P1's 10 s, so that a batch acknowledged just before a correction is still read in time.
+
+## Wrong guesses
+
+- A trial is as long as the present time has lasted. The first version counted the trial itself into that, so it never ended before
+  the limit of 2 minutes. A unit test and the seeded model both showed it.
+- A terminal with a negative saved correction, whose clock was set while it was off, moved only as far as the stamps. On a line 12 s
+  late it then answered as if on time. It now drops the whole correction when the stamps lead by over half of it.
+
+## What is left
+
+If all clocks are wrong alike for long, nothing at either end can know: `docs/promises.md` lists what that costs. A terminal whose
+clock is fast, and which starts while the feed is ahead by over half as much, takes that for its clock having been set. It is then
+stale until somebody does set it.
 
 ## What the test found
 

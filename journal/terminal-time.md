@@ -39,7 +39,7 @@ two cycles: somebody must set the clock. The alternative was a wrong answer some
 
 Moving the estimate later is always safe, so a slow clock is corrected at once, as far as drift explains it. A lead beyond
 that and two cycles is refused, because it is as likely to be a server an hour ahead. That check is made once in each run and
-lineage, so a running terminal follows a feed that steps forward.
+lineage, and again when [the feed clock goes back](feed-time.md#steps), so a running terminal follows a feed that steps forward.
 
 `clock_bound_ms` now counts in full against the two cycles. 0.1.0 capped it at one cycle, which let a wide bound hide a lag.
 
