@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "format/report_codec/change_codec.h"
+#include "lab/measure/codecs/history_figures.h"
 #include "lab/measure/codecs/stopwatch.h"
 #include "lab/workload/updates.h"
 #include "server/store/planner.h"
@@ -60,6 +61,7 @@ void print_report_figures(store::Store& store, const std::filesystem::path& work
                           Duration length) {
   workload::UpdateStream stream(workload);
   Tally tally;
+  HistoryFigures history(store.schema());
   const workload::UpdateBatch* updates = stream.next();
   for (Duration due = interval; updates != nullptr && due <= length; due += interval) {
     store::Plan plan;
@@ -72,7 +74,7 @@ void print_report_figures(store::Store& store, const std::filesystem::path& work
       plan = planner.plan();
     }
     tally.add(store.schema(), plan);
-    store.apply(plan.changes);
+    history.add(plan.changes, store.apply(plan.changes), due);
   }
   if (tally.updates == 0) return;
   fmt::print(
@@ -80,6 +82,7 @@ void print_report_figures(store::Store& store, const std::filesystem::path& work
       "decode\n\n",
       tally.updates, tally.bytes / tally.updates, tally.absolute_bytes / tally.updates,
       tally.encoding * 1e9 / tally.updates, tally.decoding * 1e9 / tally.updates);
+  history.print();
 }
 
 }  // namespace kestrel::lab::codecs
