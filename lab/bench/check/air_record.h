@@ -43,6 +43,7 @@ class AirRecord {
 
   /// Twice the cycle. The announced cycle counts only as far as the measured one bears it out.
   [[nodiscard]] Duration oldest_allowed() const;
+  [[nodiscard]] Duration announced_cycle() const { return announced_cycle_; }
   void describe(Result& result) const;
 
  private:

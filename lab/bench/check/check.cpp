@@ -1,5 +1,6 @@
 #include "lab/bench/check/check.h"
 
+#include "lab/bench/check/pin_figures.h"
 #include "lab/bench/check/recovery_figures.h"
 #include "lab/bench/check/terminal_figures.h"
 #include "lab/bench/check/value_check.h"
@@ -86,6 +87,7 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
 
   const Evidence evidence{link, air, publishing, conduct.run, conduct.faults};
   WaitFigures waits(evidence);
+  PinFigures pins(evidence);
   TerminalFigures figures(evidence);
   RecoveryFigures recoveries(evidence);
   ValueCheck values;
@@ -93,6 +95,7 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
     TerminalRecord terminal(run, number, conduct.run.to);
     judge_terminal(terminal, evidence, findings);
     waits.add(terminal);
+    pins.add(terminal);
     figures.add(terminal);
     recoveries.add(terminal);
     note_troubles(terminal, conduct.run.to, conduct.troubles);
@@ -110,6 +113,7 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
   findings.describe(result);
   values.describe(result);
   waits.describe(result);
+  pins.describe(result);
   figures.describe(result);
   recoveries.describe(result);
   publishing.describe(result);

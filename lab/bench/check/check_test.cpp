@@ -245,6 +245,21 @@ TEST_F(CheckTest, ThePauseBetweenAPinsStepsIsNoWait) {
   EXPECT_EQ(check()["wait_s"]["pinned"]["max"], 2.0);
 }
 
+TEST_F(CheckTest, CountsPinsByTheirRouteAndAbortsByTheirCause) {
+  const recording::Ask retried = ask(90, 1, recording::Purpose::kPinned);
+  for (const char* cause : {"too_old", "no_old_versions", "no_old_versions"})
+    terminal.emplace_back(recording::PinAborted{at(95), retried.purpose, retried.id, cause});
+  answer_in_steps(retried, 100, 96);
+  std::get<recording::Answered>(terminal.back()).route = 2;
+  const Result result = check();
+  EXPECT_EQ(result["aborted_share"], 0.75);
+  EXPECT_EQ(result["pins"]["ever_aborted"], 1);
+  EXPECT_EQ(result["pins"]["aborts"]["too_old"], 1);
+  EXPECT_EQ(result["pins"]["aborts"]["no_old_versions"], 2);
+  EXPECT_EQ(result["pins"]["finished"]["history"], 1);
+  EXPECT_EQ(result["pins"]["from_history_after_a_whole_cycle"], 0);
+}
+
 TEST_F(CheckTest, CatchesAMixedSnapshot) {
   answer(ask(71), 71.5, 71, {quote("A", 110), quote("B", 200)});
   expect_only("P2");

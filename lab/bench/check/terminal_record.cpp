@@ -64,7 +64,7 @@ struct LogReader {
     record->dropped.insert(record->dropped.end(), drops.packets.begin(), drops.packets.end());
   }
   void operator()(const recording::PinAborted& abort) const {
-    record->pins_aborted += abort.at <= end && abort.purpose == recording::Purpose::kPinned ? 1 : 0;
+    if (abort.at <= end && abort.purpose == recording::Purpose::kPinned) record->pin_aborts.push_back(abort);
   }
   void operator()(const recording::ReadRefused& refusal) const { record->refusals.push_back(refusal); }
   void operator()(const recording::Usage& usage) const { life().usage = usage; }

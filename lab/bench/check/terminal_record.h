@@ -65,7 +65,7 @@ struct TerminalRecord {
   std::vector<recording::Ask> asks;          ///< By id.
   std::vector<Life> lives;
   std::vector<workload::Digest> dropped;
-  std::size_t pins_aborted = 0;
+  std::vector<recording::PinAborted> pin_aborts;
   std::vector<recording::ReadRefused> refusals;
 };
 

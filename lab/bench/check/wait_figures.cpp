@@ -34,11 +34,8 @@ void WaitFigures::add(const TerminalRecord& terminal) {
       if (answer.ask.purpose == recording::Purpose::kAfterGap || answer.step == recording::Step::kFirst)
         continue;
       answered.at(answer.ask.id) = answer.at - answer.paused;
-      if (answer.ask.purpose == recording::Purpose::kPinned) {
-        ++pins_finished_;
-        ++pins_by_route_.at(answer.route);
-      } else if (terminal.portfolios.at(answer.ask.portfolio).shape.follows &&
-                 is_from_old_version(life, answer)) {
+      if (answer.ask.purpose == recording::Purpose::kPinned) continue;
+      if (terminal.portfolios.at(answer.ask.portfolio).shape.follows && is_from_old_version(life, answer)) {
         ++from_old_versions_;
       } else {
         add_age(answer);
@@ -46,7 +43,6 @@ void WaitFigures::add(const TerminalRecord& terminal) {
     }
   }
   for (const recording::ReadRefused& refusal : terminal.refusals) ++refusals_[refusal.reason];
-  pins_aborted_ += terminal.pins_aborted;
 
   std::set<std::pair<recording::Time, std::uint32_t>> asked_in_life;
   for (const recording::Ask& ask : terminal.asks) {
@@ -65,6 +61,8 @@ void WaitFigures::add(const TerminalRecord& terminal) {
     const std::string kind = kind_of(ask, portfolio, due - on >= kTuningIn, repeat);
     add_wait(kind, due, answered[ask.id]);
     if (kind == "watched" || kind.starts_with("new_")) add_wait("all", due, answered[ask.id]);
+    if (kind.starts_with("new_"))
+      add_wait(portfolio.follows ? "new_dependent" : "new_declared", due, answered[ask.id]);
   }
 }
 
@@ -96,12 +94,10 @@ void WaitFigures::describe(Result& result) const {
        {"all", "watched", "new_prices", "new_records", "power_on_prices", "power_on_records", "pinned"}) {
     result["wait_s"][kind] = summary(kind);
   }
-  for (const char* kind : {"power_on_watchlist", "tuning_in"}) result["other_wait_s"][kind] = summary(kind);
+  for (const char* kind : {"power_on_watchlist", "tuning_in", "new_declared", "new_dependent"})
+    result["other_wait_s"][kind] = summary(kind);
   result["answer_age_s"] = ages_.summary(kUnit);
   result["answers_from_old_versions"] = from_old_versions_;
-  result["pins_answered_from"] = {
-      {"held_pages", pins_by_route_[0]}, {"ring", pins_by_route_[1]}, {"history", pins_by_route_[2]}};
-  result["aborted_share"] = share(pins_aborted_, pins_aborted_ + pins_finished_);
   result["terminals"]["reads_cut_short_by_restarts"] = interrupted_;
   result["terminals"]["reads_refused_at_first"] = refusals_;
 }

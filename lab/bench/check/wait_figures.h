@@ -27,9 +27,6 @@ class WaitFigures {
   std::map<std::string, std::uint64_t> refusals_;
   Histogram ages_;
   std::uint64_t from_old_versions_ = 0;
-  std::uint64_t pins_aborted_ = 0;
-  std::uint64_t pins_finished_ = 0;
-  std::array<std::uint64_t, 3> pins_by_route_{};
   std::uint64_t interrupted_ = 0;
 };
 

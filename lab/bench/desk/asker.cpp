@@ -42,8 +42,8 @@ void Asker::ask(const Holding& holding, const recording::Ask& ask, recording::Ti
   for (bool first = true; recording::now() < deadline; first = false) {
     try {
       const Wait wait(deadline - recording::now());
-      return ask.purpose == recording::Purpose::kPinned ? read_pinned(holding, ask, wait)
-                                                        : read_current(holding, ask, wait);
+      const bool in_steps = ask.purpose == recording::Purpose::kPinned || holding.portfolio.follows;
+      return in_steps ? read_pinned(holding, ask, wait) : read_current(holding, ask, wait);
     } catch (const Refused& refusal) {
       if (first) log_.write(recording::ReadRefused{recording::now(), refusal.what()});
       std::this_thread::sleep_for(std::chrono::seconds(1));
@@ -55,24 +55,10 @@ void Asker::ask(const Holding& holding, const recording::Ask& ask, recording::Ti
 
 void Asker::read_current(const Holding& holding, const recording::Ask& ask, const Wait& wait) const {
   recording::Answered answered{.ask = ask, .began = recording::now()};
-  if (!holding.portfolio.follows) {
-    const Answer answer = holding.watch ? holding.watch->read(wait) : terminal_.read(holding.request, wait);
-    answered.at = recording::now();
-    add_records(answered, answer);
-    record(answered, answer.stamp);
-    return;
-  }
-  const auto read_and_follow = [&](Transaction& transaction) {
-    answered = {.ask = ask, .began = answered.began};
-    const Answer& first = transaction.read(holding.request);
-    const Request more = followers(holding, first);
-    const Answer* second = more.keys.empty() ? nullptr : &transaction.read(more);
-    add_records(answered, first);
-    if (second != nullptr) add_records(answered, *second);
-  };
-  const Stamp stamp = terminal_.transact(read_and_follow, wait);
+  const Answer answer = holding.watch ? holding.watch->read(wait) : terminal_.read(holding.request, wait);
   answered.at = recording::now();
-  record(answered, stamp);
+  add_records(answered, answer);
+  record(answered, answer.stamp);
 }
 
 Duration Asker::pause_between_steps(const recording::Ask& ask) const {
@@ -106,9 +92,9 @@ void Asker::read_pinned(const Holding& holding, const recording::Ask& ask, const
       paused += pause_between_steps(ask);
       request.keys.assign(middle, keys.end());
       read_step(snapshot, follows ? followers(holding, first) : request, recording::Step::kSecond);
-    } catch (const Aborted&) {
+    } catch (const Aborted& abort) {
       began = recording::now();
-      log_.write(recording::PinAborted{began, ask.purpose});
+      log_.write(recording::PinAborted{began, ask.purpose, ask.id, std::string(name_of(abort.cause()))});
       throw;
     }
   };
@@ -128,7 +114,7 @@ Request Asker::followers(const Holding& holding, const Answer& answer) const {
 }
 
 void Asker::add_records(recording::Answered& answered, const Answer& answer) const {
-  answered.route = std::max(answered.route, static_cast<std::uint8_t>(answer.route));
+  answered.route = static_cast<std::uint8_t>(answer.route);
   std::vector<std::size_t> fields;
   for (const FieldInfo& field : answer.fields) fields.push_back(layout_.index_of(field.name));
   for (const Record& record : answer.records) {

@@ -108,6 +108,8 @@ struct Answered {
 struct PinAborted {
   Time at;
   Purpose purpose = Purpose::kPinned;
+  std::uint32_t ask = 0;
+  std::string cause;  ///< As the library names it.
 };
 struct ProbeBegan {
   Time at;
