@@ -21,7 +21,10 @@ void check_shape(const core::Query& query, const core::CoreAnswer& answer, const
   std::vector<std::string> all;
   for (const Field& field : fields) all.push_back(field.name);
   require(given == query.fields.value_or(all), "P2: the fields are not those asked for");
-  auto keys = query.prefix ? chronicle.keys_with(*query.prefix, query.after, query.limit + 1, answer.version)
+  const auto in_range = [&](const std::string& key) {
+    return key > query.after && key >= query.start && (query.end.empty() || key < query.end);
+  };
+  auto keys = query.prefix ? chronicle.keys_with(*query.prefix, in_range, query.limit + 1, answer.version)
                            : query.keys;
   const bool more = query.prefix && keys.size() > query.limit;
   if (more) keys.pop_back();

@@ -6,10 +6,13 @@
 namespace kestrel::lab::simulate {
 namespace {
 
-std::size_t draw_records(Dice& dice) { return dice.chance(0.05) ? dice.below(3) : dice.count(30, 12'000); }
+std::size_t draw_records(Dice& dice, bool bulky) {
+  if (bulky) return dice.count(500, 1000);
+  return dice.chance(0.05) ? dice.below(3) : dice.count(30, 12'000);
+}
 
 /// The link is sized to the data, so that a cycle takes from a few seconds to about a minute.
-broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records) {
+broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records, bool bulky) {
   const std::size_t data_bytes = records * traffic.record_bytes();
   broadcast::AirSettings air{
       .rate_bits_per_second = static_cast<std::uint64_t>(
@@ -21,6 +24,8 @@ broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t 
       .repair_share = dice.pick({0.15, 0.15, 0.03}),
       .other_repair_speed = dice.pick({1.8, 1.8, 0.5}),
       .hot_records = dice.pick<std::size_t>({0, 20, 300, 10'000})};
+  // Far more than fits, so that records air as rows.
+  if (bulky) air.terminal_cache_bytes = records * 300;
   if (air.max_packet_bytes == 9000) air.rate_bits_per_second += 2'000'000;
   for (std::size_t left = dice.below(200); left > 0; --left)
     air.popular_keys.push_back(traffic.key(traffic.any_number(dice)));
@@ -33,9 +38,10 @@ class Run {
       : result_(result),
         trace_(trace),
         dice_(seed, 0),
-        records_(draw_records(dice_)),
-        traffic_(dice_.fork(), records_),
-        air_(draw_air(dice_, traffic_, records_)),
+        bulky_(Dice(seed, 1).chance(0.1)),
+        records_(draw_records(dice_, bulky_)),
+        traffic_(dice_.fork(), records_, bulky_),
+        air_(draw_air(dice_, traffic_, records_, bulky_)),
         updates_per_version_(dice_.count(2, 120)),
         run_chance_(dice_.maybe(0.002, 0.05)),
         between_faults_(dice_.span(2s, 100s)),
@@ -60,6 +66,7 @@ class Run {
     demand_progress();
     for (auto& site : sites_) site->finish(now_);
     result_.tally["models retrained"] += exchange_.tap().retrainings();
+    if (exchange_.tap().heard_row_disk()) ++result_.tally["runs in which a group airs as rows"];
     result_.tally["takeovers"] += exchange_.takeovers() - 1;
     result_.tally["simulated seconds"] += static_cast<std::uint64_t>(seconds(now_));
   }
@@ -225,6 +232,7 @@ class Run {
   RunResult& result_;
   bool trace_;
   Dice dice_;
+  bool bulky_;
   std::size_t records_;
   Traffic traffic_;
   broadcast::AirSettings air_;

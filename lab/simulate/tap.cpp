@@ -13,8 +13,10 @@ std::optional<wire::Block> Tap::hear(ByteView datagram, Time now, bool heeded) {
   }
   const wire::Received received = receiver_.receive(datagram, Instant(now));
   const auto* block = std::get_if<wire::Block>(&received);
-  if (block == nullptr || !heeded) return std::nullopt;
+  if (block == nullptr) return std::nullopt;
+  const std::pair before{lineage_, newest_report_};
   note(*block, now);
+  if (!heeded) newest_report_ = before.first == lineage_ ? before.second : 0;
   return *block;
 }
 
@@ -67,7 +69,10 @@ void Tap::note(const wire::Frame& frame) {
   }
   const auto lag = [&](Version version) { page_lag_ = static_cast<std::int64_t>(newest_report() - version); };
   if (const auto* page = std::get_if<wire::PageFrame>(&frame)) lag(page->version);
-  if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) lag(rows->version);
+  if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) {
+    lag(rows->version);
+    heard_row_disk_ = heard_row_disk_ || rows->parts.front().group != kKeyGroup;
+  }
   if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) note(*report);
   if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame);
       beacon != nullptr && beacon->latest >= beacon_time_) {

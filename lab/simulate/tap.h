@@ -16,7 +16,7 @@ class Tap {
   explicit Tap(std::uint32_t least_key_serial = 0)
       : receiver_(kFeed, wire::public_key_of(kRootSeed), least_key_serial) {}
 
-  /// Without `heeded`, a block that it completes is passed over.
+  /// Without `heeded`, a block that it completes does not count for newest_report().
   std::optional<wire::Block> hear(ByteView datagram, Time now, bool heeded = true);
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
   void advance(Time now);
@@ -35,6 +35,8 @@ class Tap {
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// How many models have aired beyond each group's first.
   [[nodiscard]] std::size_t retrainings() const { return retrainings_; }
+  /// Whether rows have aired without their keys, as the hot disk's never do.
+  [[nodiscard]] bool heard_row_disk() const { return heard_row_disk_; }
   /// What no receiver can do without: the largest block of each channel, and the largest report.
   [[nodiscard]] std::size_t working_bytes() const;
 
@@ -66,6 +68,7 @@ class Tap {
   Epoch epoch_ = 0;
   std::map<GroupIndex, std::set<wire::ModelId>> models_;
   std::size_t retrainings_ = 0;
+  bool heard_row_disk_ = false;
   std::map<wire::Channel, std::size_t> largest_block_;
   BySection<std::size_t> largest_report_{};
 };

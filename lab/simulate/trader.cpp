@@ -47,6 +47,8 @@ core::Query Trader::draw_query(Kind kind, const Schema& schema) {
   if (kind == Kind::kPrefix || (kind == Kind::kPinned && dice_.chance(0.4))) {
     query.prefix = traffic_.key(first).substr(0, dice_.below(9));
     if (dice_.chance(0.3)) query.after = traffic_.key(first);
+    if (dice_.chance(0.2)) query.start = traffic_.key(traffic_.any_number(dice_));
+    if (dice_.chance(0.2)) query.end = traffic_.key(traffic_.any_number(dice_));
   } else {
     const bool neighbours = dice_.chance(0.3);
     for (std::size_t index = 0; index < query.limit; ++index) {

@@ -16,7 +16,7 @@ std::uint64_t scramble(std::uint64_t number) {
 
 }  // namespace
 
-Traffic::Traffic(Dice dice, std::size_t records)
+Traffic::Traffic(Dice dice, std::size_t records, bool bulky)
     : dice_(dice),
       records_(records),
       key_space_(2 * records + 300),
@@ -35,6 +35,13 @@ Traffic::Traffic(Dice dice, std::size_t records)
       std::ranges::copy(added, back_inserter(wider.groups[1 + dice_.below(wider.groups.size() - 1)]));
     }
     first_schema_ = std::move(wider);
+  }
+  if (bulky) {
+    longest_text_ = kLongestRecordText / 2;
+    rewrite_share_ = 1;
+    first_schema_.fields.back().type = FieldType::kBytes;
+    first_schema_.fields.back().scale = 0;
+    styles_[first_schema_.fields.back().name] = Style::kExtreme;
   }
   first_schema_.version = 1;
   record_bytes_ = 4 + key_noise_ / 2;

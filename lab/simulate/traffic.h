@@ -7,7 +7,8 @@ namespace kestrel::lab::simulate {
 
 class Traffic {
  public:
-  Traffic(Dice dice, std::size_t records);
+  /// Bulky records have a long field of noise, and each update rewrites them.
+  Traffic(Dice dice, std::size_t records, bool bulky = false);
 
   [[nodiscard]] const Schema& first_schema() const { return first_schema_; }
   /// In order of key.

@@ -45,12 +45,13 @@ const Row& Chronicle::row(const std::string& key, Version version) const {
   return later == found->second.begin() ? absent : std::prev(later)->second;
 }
 
-std::vector<std::string> Chronicle::keys_with(const std::string& prefix, const std::string& after,
+std::vector<std::string> Chronicle::keys_with(const std::string& prefix,
+                                              const std::function<bool(const std::string&)>& wanted,
                                               std::size_t limit, Version version) const {
   std::vector<std::string> keys;
   for (auto entry = rows_.lower_bound(prefix); entry != rows_.end() && entry->first.starts_with(prefix);
        ++entry) {
-    if (keys.size() < limit && entry->first > after && !row(entry->first, version).empty())
+    if (keys.size() < limit && wanted(entry->first) && !row(entry->first, version).empty())
       keys.push_back(entry->first);
   }
   return keys;

@@ -1,6 +1,7 @@
 // Every version of every lineage, kept in the plainest way. It knows nothing of coding.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/record/batch.h"
@@ -29,7 +30,8 @@ class Chronicle {
   /// The id of a listed key, unless it was written or moved after `after`, up to `through`.
   [[nodiscard]] std::optional<RecordId> id_if_untouched(const std::string& key, Version after,
                                                         Version through) const;
-  [[nodiscard]] std::vector<std::string> keys_with(const std::string& prefix, const std::string& after,
+  [[nodiscard]] std::vector<std::string> keys_with(const std::string& prefix,
+                                                   const std::function<bool(const std::string&)>& wanted,
                                                    std::size_t limit, Version version) const;
 
  private:
