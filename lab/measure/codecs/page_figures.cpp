@@ -14,7 +14,6 @@
 namespace kestrel::lab::codecs {
 namespace {
 
-constexpr std::size_t kTrainingPages = 300;
 constexpr std::size_t kItemizedPages = 1000;
 constexpr std::size_t kTimedDecodes = 5000;
 
@@ -32,7 +31,8 @@ double rows_of(const store::Page& page) {
 
 GroupPages divide_pages(const store::Store& store, GroupIndex group) {
   GroupPages pages;
-  const std::size_t stride = std::max<std::size_t>(2, store.page_count() / kTrainingPages + 1);
+  const std::size_t stride =
+      std::max<std::size_t>(2, store.page_count() / page_training::kWantedSamplePages + 1);
   for (PageNumber number = 0; number < store.page_count(); ++number) {
     const store::Page* page = store.peek(number);
     if (page == nullptr) continue;

@@ -18,7 +18,8 @@ constexpr auto kOutcomes = [] {
   for (std::size_t symbol = Model::kFirstEcho; symbol < outcomes.size(); ++symbol) {
     const std::size_t echo = std::min<std::size_t>(symbol - Model::kFirstEcho, Model::kMaxEchoes);
     const std::size_t size_class = (symbol - Model::kFirstResidual) / 2;
-    const std::size_t residual_outcome = size_class == 0 ? 1 : 2 + Model::kMaxEchoes + size_class;
+    const std::size_t coarse = size_class < kLoneMagnitudes ? size_class : (size_class + kLoneMagnitudes) / 2;
+    const std::size_t residual_outcome = coarse == 0 ? 1 : 2 + Model::kMaxEchoes + coarse;
     outcomes[symbol] =
         static_cast<std::uint8_t>(symbol < Model::kFirstResidual ? 2 + echo : residual_outcome);
   }

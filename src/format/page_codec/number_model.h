@@ -33,7 +33,7 @@ struct Predictor {
 struct NumberModel {
   static constexpr std::size_t kMaxGrids = 8;
   static constexpr std::size_t kMaxEchoes = 3;
-  static constexpr std::size_t kMaxPredictors = 8;
+  static constexpr std::size_t kMaxPredictors = 12;
   static constexpr std::size_t kMaxFavourites = 200;
 
   // The symbols.

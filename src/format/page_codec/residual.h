@@ -11,13 +11,17 @@ constexpr unsigned level_of(std::uint64_t magnitude) {
   return 2 * shift + static_cast<unsigned>(magnitude >> shift);
 }
 
-/// Magnitudes below 8 have a class each. Larger ones have two for each power of two.
-inline constexpr std::size_t kResidualSymbols = 2 * (8 + 2 * 61);
+/// A size class tells the highest bit of a magnitude and this many more. Plain bits give the rest.
+inline constexpr unsigned kSizeClassBits = 2;
+/// Magnitudes below this have a class each.
+inline constexpr std::size_t kLoneMagnitudes = 2 << kSizeClassBits;
+inline constexpr std::size_t kResidualSymbols =
+    2 * (kLoneMagnitudes + ((63 - kSizeClassBits) << kSizeClassBits));
 
 constexpr Spelling spell_residual(std::int64_t residual, Symbol first_symbol = 0) {
   const std::uint64_t magnitude = bits::magnitude_of(residual);
-  const unsigned bit_count = magnitude < 8 ? 0 : bits::width_of(magnitude) - 2;
-  const std::uint64_t size_class = magnitude < 8 ? magnitude : 2 * bit_count + 2 + (magnitude >> bit_count);
+  const unsigned bit_count = bits::width_of(magnitude | (kLoneMagnitudes - 1)) - 1 - kSizeClassBits;
+  const std::uint64_t size_class = (bit_count << kSizeClassBits) + (magnitude >> bit_count);
   return {static_cast<Symbol>(first_symbol + 2 * size_class + (residual < 0 ? 1 : 0)),
           static_cast<std::uint8_t>(bit_count), bits::low_bits(magnitude, bit_count)};
 }
@@ -31,8 +35,9 @@ inline std::int64_t read_residual(std::size_t symbol, SymbolReader& in) {
   static constexpr auto kClasses = [] {
     std::array<SizeClass, kResidualSymbols / 2> classes{};
     for (std::size_t index = 0; index < classes.size(); ++index) {
-      classes[index] = {static_cast<std::uint8_t>(index < 8 ? index : 2 + index % 2),
-                        static_cast<std::uint8_t>(index < 8 ? 0 : index / 2 - 2)};
+      const std::size_t bit_count = std::max<std::size_t>(index >> kSizeClassBits, 1) - 1;
+      classes[index] = {static_cast<std::uint8_t>(index - (bit_count << kSizeClassBits)),
+                        static_cast<std::uint8_t>(bit_count)};
     }
     return classes;
   }();

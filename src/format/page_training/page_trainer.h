@@ -6,6 +6,10 @@
 
 namespace kestrel::page_training {
 
+/// Training reads only a part of each page, and learns more from parts of many pages than from a few whole
+/// ones.
+inline constexpr std::size_t kWantedSamplePages = 1200;
+
 /// Deterministic. `sample` may be empty. The serialized model stays within `max_bytes`, if that allows for
 /// the model of an empty sample. `keys` has the key column of each page, if pages will be coded with theirs.
 page_codec::PageCodec train_page_codec(const std::vector<Field>& fields,

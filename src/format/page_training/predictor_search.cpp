@@ -7,7 +7,7 @@ namespace {
 
 /// Predictors are compared over this many rows at a time, so that luck in one row counts for little.
 constexpr std::size_t kRowsPerBlock = 4;
-constexpr double kLeastGainPerRow = 0.04;  ///< In levels, which are half bits.
+constexpr double kLeastGainPerRow = 0.01;  ///< In levels, which are half bits.
 
 struct Candidate {
   page_codec::Predictor predictor;

@@ -10,6 +10,8 @@ namespace {
 /// A spelling that is slower or larger must save more than noise. One that is dropped need not.
 constexpr double kToAdd = 0.99;
 constexpr double kToDrop = 1.001;
+/// Beyond this, a byte of the model saves more as part of a word than of a tree.
+constexpr std::size_t kTreeBytesBesideWords = 3000;
 
 Learner learner_of(const Training& training, page_codec::TextModel& model) {
   Learner learner{.encode = [&model](page_codec::SymbolWriter& out, SamplePage& page) {
@@ -44,8 +46,8 @@ page_codec::TextModel train_text(const Training& training, std::span<const page_
           kToAdd);
     }
   }
-  for (page_codec::Lexicon& words :
-       word_lists(survey.cells(), first.prose, training.bytes * 7 / 10, trained)) {
+  const std::size_t word_bytes = training.bytes - std::min(training.bytes * 3 / 10, kTreeBytesBesideWords);
+  for (page_codec::Lexicon& words : word_lists(survey.cells(), first.prose, word_bytes, trained)) {
     contest.vary([&](page_codec::TextModel& model) { model.words = std::move(words); }, kToAdd);
   }
   if (!contest.best().pieces.empty() && contest.best().words.size() != 0)

@@ -4,10 +4,11 @@ namespace kestrel::page_training {
 namespace {
 
 // Each trait that a tree asks about costs a decoder about 1 ns, and each leaf about 300 bytes of cache.
-constexpr TreeLimits kInstantLimits = {.leaves = 48, .depth = 8, .least_gain = 0.02};
-constexpr TreeLimits kRelaxedLimits = {
-    .leaves = page_codec::ContextTree::kMaxLeaves, .depth = 12, .least_gain = 0.01};
-constexpr TreeLimits kTrialLimits = {.leaves = 6, .depth = 4, .least_gain = 0.02};
+constexpr TreeLimits kInstantLimits = {.leaves = page_codec::ContextTree::kMaxLeaves,
+                                       .least_trait_gain = 0.004};
+constexpr TreeLimits kRelaxedLimits = {.leaves = page_codec::ContextTree::kMaxLeaves,
+                                       .least_trait_gain = 0.002};
+constexpr TreeLimits kTrialLimits = {.leaves = 6, .least_trait_gain = 0.004};
 
 std::vector<page_codec::Examples> gather(const Learner& learner, std::span<SamplePage> pages) {
   std::vector<page_codec::Examples> gathered = learner.blanks;

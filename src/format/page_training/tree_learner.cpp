@@ -10,7 +10,7 @@ namespace kestrel::page_training {
 namespace {
 
 // These charges stand for memory, air and the risk of fitting noise.
-constexpr double kBitsPerEntry = 5;
+constexpr double kBitsPerEntry = 3;
 constexpr double kBitsPerLeaf = 60;
 
 constexpr unsigned kLeafEscapeBits = 9;
@@ -153,7 +153,6 @@ class QuestionSearch {
 /// A leaf of the growing tree, and what splitting it would give.
 struct Bud {
   std::uint32_t node = 0;
-  std::size_t depth = 0;
   Fit whole;
   Question question;
   double gain = 0;
@@ -161,9 +160,8 @@ struct Bud {
   std::array<Fit, 2> side_fits;
 };
 
-void plan_split(const page_codec::Examples& examples, const TreeLimits& limits, const Members& members,
-                Bud& bud) {
-  if (bud.depth >= limits.depth || bud.whole.bits < 2 * kBitsPerLeaf) return;
+void plan_split(const page_codec::Examples& examples, const Members& members, Bud& bud) {
+  if (bud.whole.bits < 2 * kBitsPerLeaf) return;
   bud.question = QuestionSearch(examples, members).best();
   if (std::isinf(bud.question.bits)) return;
   for (const std::uint32_t member : members) {
@@ -171,8 +169,7 @@ void plan_split(const page_codec::Examples& examples, const TreeLimits& limits, 
     bud.sides[trait > bud.question.threshold ? 1 : 0].push_back(member);
   }
   bud.side_fits = {fit(examples, bud.sides[0]), fit(examples, bud.sides[1])};
-  bud.gain = bud.whole.bits - bud.side_fits[0].bits - bud.side_fits[1].bits -
-             limits.least_gain * static_cast<double>(members.size());
+  bud.gain = bud.whole.bits - bud.side_fits[0].bits - bud.side_fits[1].bits;
 }
 
 void set_tables(page_codec::ContextTree& tree, const std::vector<page_codec::SymbolCounts>& counts_by_leaf) {
@@ -207,19 +204,26 @@ void learn_tree(const page_codec::Examples& examples, const TreeLimits& limits) 
   Members all(examples.size());
   std::iota(all.begin(), all.end(), 0);
   std::vector<Bud> buds = {{.whole = fit(examples, all)}};
-  if (limits.leaves > 1) plan_split(examples, limits, all, buds.front());
+  if (limits.leaves > 1) plan_split(examples, all, buds.front());
+  std::vector<bool> asked(examples.offsets.size());
+  const auto worth = [&](const Bud& bud) {
+    if (bud.gain <= 0) return bud.gain;
+    return bud.gain -
+           (asked[bud.question.trait] ? 0 : limits.least_trait_gain * static_cast<double>(all.size()));
+  };
   for (std::size_t bytes = 2 * buds.front().whole.bytes(); buds.size() < limits.leaves;) {
-    const auto best = std::ranges::max_element(buds, {}, &Bud::gain);
+    const auto best = std::ranges::max_element(buds, {}, worth);
     bytes += best->side_fits[0].bytes() + best->side_fits[1].bytes() - best->whole.bytes();
-    if (best->gain <= 0 || bytes > limits.bytes) break;
+    if (worth(*best) <= 0 || bytes > limits.bytes) break;
+    asked[best->question.trait] = true;
     const Bud parent = std::move(*best);
     buds.erase(best);
     nodes[parent.node] = {examples.offsets[parent.question.trait], parent.question.threshold, false,
                           static_cast<std::uint16_t>(nodes.size())};
     for (const std::size_t side : {0, 1}) {
-      buds.push_back({static_cast<std::uint32_t>(nodes.size()), parent.depth + 1, parent.side_fits[side]});
+      buds.push_back({static_cast<std::uint32_t>(nodes.size()), parent.side_fits[side]});
       nodes.emplace_back();
-      plan_split(examples, limits, parent.sides[side], buds.back());
+      plan_split(examples, parent.sides[side], buds.back());
     }
   }
   *examples.tree = make_tree(std::move(nodes), buds);

@@ -7,9 +7,8 @@ namespace kestrel::page_training {
 
 struct TreeLimits {
   std::size_t leaves = 1;
-  std::size_t depth = 0;
   std::size_t bytes = SIZE_MAX;  ///< Roughly, once written.
-  double least_gain = 0;         ///< The bits for each example that a further step of the walk must save.
+  double least_trait_gain = 0;   ///< The bits for each example that asking about one more trait must save.
 };
 
 /// Replaces the examples' tree.

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kSamplePages = 300;
+constexpr std::size_t kTrialPages = 300;
 /// A group is trained again once a record takes this much more than its least.
 constexpr double kMostDrift = 1.015;
 /// Data can also change in ways that a model could gain from, without costing more.
@@ -15,10 +15,11 @@ constexpr Duration kLongestBetweenTrainings = 15min;
 /// A terminal holds both models until it has replaced every page, so a new one has to be worth something.
 constexpr double kWorthwhileSize = 0.993;
 
-std::vector<store::PagePointer> sample_pages(const store::Store& store, std::size_t offset) {
+/// Up to `count` pages, evenly spread from `first` on.
+std::vector<store::PagePointer> sample_pages(const store::Store& store, std::size_t count, PageNumber first) {
   std::vector<store::PagePointer> sample;
-  const std::size_t stride = store.page_count() / kSamplePages + 1;
-  for (std::size_t number = offset * stride / 2; number < store.page_count(); number += stride) {
+  const std::size_t stride = store.page_count() / count + 1;
+  for (std::size_t number = first % stride; number < store.page_count(); number += stride) {
     if (store::PagePointer page = store.page(static_cast<PageNumber>(number)))
       sample.push_back(std::move(page));
   }
@@ -29,16 +30,16 @@ struct Training {
   Schema schema;
   GroupSet groups = 0;
   std::vector<store::PagePointer> sample;
-  std::vector<store::PagePointer> held_out;
+  std::vector<store::PagePointer> trial;
   std::vector<GroupModel> current;
   std::size_t max_model_bytes = 0;
 
   [[nodiscard]] GroupModel tried(GroupIndex group, GroupModel model) const {
     std::size_t bytes = 0;
-    for (const store::PagePointer& page : held_out)
+    for (const store::PagePointer& page : trial)
       bytes += model.codec.encode(columns_of(*page, schema.groups[group]), page->keys()).size();
     model.bytes_per_page =
-        static_cast<double>(bytes) / static_cast<double>(std::max<std::size_t>(1, held_out.size()));
+        static_cast<double>(bytes) / static_cast<double>(std::max<std::size_t>(1, trial.size()));
     return model;
   }
 
@@ -100,8 +101,9 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
 bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes) {
   if (const GroupSet groups = training_ ? 0 : due(now, sending, bytes); groups != 0) {
     training_began_ = now;
-    training_.emplace(executor_, Training{store_.schema(), groups, sample_pages(store_, 0),
-                                          sample_pages(store_, 1), models_, max_model_bytes});
+    training_.emplace(executor_, Training{store_.schema(), groups,
+                                          sample_pages(store_, page_training::kWantedSamplePages, 0),
+                                          sample_pages(store_, kTrialPages, 1), models_, max_model_bytes});
   }
   if (!training_ || !training_->done()) return false;
   std::vector<GroupModel> trained = std::exchange(training_, std::nullopt)->take();
