@@ -12,6 +12,10 @@ constexpr std::size_t kTrialPages = 300;
 constexpr double kMostDrift = 1.015;
 /// Data can also change in ways that a model could gain from, without costing more.
 constexpr Duration kLongestBetweenTrainings = 15min;
+/// A new model that saves this much shows that the data is being rewritten. It was learned from a mixture,
+/// and costs may fall as that clears, so the group is tried again soon and then ever less often.
+constexpr double kUpheavalSaving = 0.05;
+constexpr Duration kShortestBetweenTrainings = 2s;
 /// A terminal holds both models until it has replaced every page, so a new one has to be worth something.
 constexpr double kWorthwhileSize = 0.993;
 
@@ -56,7 +60,9 @@ struct Training {
                                                                             budget, max_model_bytes, keys)});
     if (group >= current.size()) return fresh;
     GroupModel old = tried(group, current[group]);
-    return fresh.bytes_per_page < old.bytes_per_page * kWorthwhileSize ? fresh : old;
+    if (fresh.bytes_per_page >= old.bytes_per_page * kWorthwhileSize) return old;
+    fresh.saving = 1 - fresh.bytes_per_page / old.bytes_per_page;
+    return fresh;
   }
 
   /// It lets go of its pages as it ends, so that the store need not copy them to write.
@@ -90,10 +96,11 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
       results.least_record_bytes = record_bytes;
     const bool outdated = record_bytes > results.least_record_bytes * kMostDrift ||
                           records > 2 * results.records + kSlotsPerPage ||
-                          now - results.trained > kLongestBetweenTrainings;
+                          now - results.trained > results.patience;
     if (group < models_.size() && !(sending && outdated && now >= rested_)) continue;
     groups |= only(group);
-    results = {.records = records, .trained = now};
+    const Duration patience = group < models_.size() ? 2 * results.patience : kLongestBetweenTrainings;
+    results = {.records = records, .trained = now, .patience = std::min(patience, kLongestBetweenTrainings)};
   }
   return groups;
 }
@@ -108,6 +115,10 @@ bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, 
   if (!training_ || !training_->done()) return false;
   std::vector<GroupModel> trained = std::exchange(training_, std::nullopt)->take();
   rested_ = now + 2s + 2 * (now - training_began_);
+  for (std::size_t group = 0; group < models_.size(); ++group) {
+    if (trained[group].id != models_[group].id && trained[group].saving > kUpheavalSaving)
+      results_[group].patience = kShortestBetweenTrainings;
+  }
   const bool changed = !std::ranges::equal(trained, models_, {}, &GroupModel::id, &GroupModel::id);
   models_ = std::move(trained);
   return changed;

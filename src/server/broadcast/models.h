@@ -18,6 +18,7 @@ struct GroupModel {
   Bytes bytes;
   wire::ModelId id;
   double bytes_per_page = 0;  ///< Over the sample that it was last tried on.
+  double saving = 0;          ///< The share of those bytes that it saved beside the model that it replaced.
 };
 
 /// One group's columns of a page, good while the page is.
@@ -42,6 +43,7 @@ class Models {
     double least_record_bytes = 0;
     std::size_t records = 0;  ///< At that training.
     Instant trained;
+    Duration patience{};  ///< How long after that it is trained again, whatever it costs.
   };
 
   GroupSet due(Instant now, bool sending, std::span<const double> bytes);
