@@ -48,68 +48,75 @@ void write_segments(Writer& out, const std::vector<Bytes>& segments) {
   for (const Bytes& segment : segments) out.raw(segment);
 }
 
-/// A coded page, cut into its segments. A thread can have only one at a time.
-class PageParts {
+/// The start of a coded page, which needs no model. A thread can have only one at a time.
+class PageHead {
  public:
-  PageParts(const PageModel& model, ByteView page) : in_(page) {
-    const std::size_t header = in_.bounded(kHeadersPerSize * (kSlotsPerPage + 1) - 1);
+  explicit PageHead(ByteView page) : in(page) {
+    const std::size_t header = in.bounded(kHeadersPerSize * (kSlotsPerPage + 1) - 1);
     slots = header / kHeadersPerSize;
     ascending = (header & kAscendingBit) != 0;
     form = static_cast<PageForm>(header % kAscendingBit);
-    if (form == PageForm::kPlain) return;
-    if (form > PageForm::kReordered || model.columns.empty())
-      throw FormatError("a page was coded with another model");
-    read_order();
-    rows_in_each_ = rows_in_segment(order.size(), model.segment_rows);
-    if (!order.empty()) read_segments((order.size() + rows_in_each_ - 1) / rows_in_each_);
+    if (form > PageForm::kReordered) throw FormatError("a page has an unknown form");
+    order = std::span(kEverySlot).first(slots);
+    if (form == PageForm::kReordered) read_order();
   }
 
-  [[nodiscard]] Reader& plain_rows() { return in_; }
-  [[nodiscard]] ByteView bytes(std::size_t segment) const { return bytes_[segment]; }
-  [[nodiscard]] RowSlots rows(std::size_t segment) const { return segment_of(order, rows_in_each_, segment); }
-
+  Reader in;  ///< What follows.
   std::size_t slots = 0;
   PageForm form = PageForm::kPlain;
   bool ascending = false;
   RowSlots order;
-  std::size_t segments = 0;
 
  private:
+  static constexpr auto kEverySlot = [] {
+    std::array<std::uint8_t, kSlotsPerPage> every{};
+    std::iota(every.begin(), every.end(), 0);
+    return every;
+  }();
+
   void read_order() {
-    static constexpr auto kEverySlot = [] {
-      std::array<std::uint8_t, kSlotsPerPage> every{};
-      std::iota(every.begin(), every.end(), 0);
-      return every;
-    }();
-    order = std::span(kEverySlot).first(slots);
-    if (form == PageForm::kInOrder) return;
     thread_local RowOrder spelled;
-    const ByteView rest = in_.rest();
+    const ByteView rest = in.rest();
     bits::BitReader bits(rest);
     read_row_order(bits, spelled, slots);
     order = spelled;
-    in_ = Reader(rest.last(bits.bits_left() / 8));
+    in = Reader(rest.last(bits.bits_left() / 8));
+  }
+};
+
+/// A coded page, cut into its segments.
+class PageParts : public PageHead {
+ public:
+  PageParts(const PageModel& model, ByteView page) : PageHead(page) {
+    if (form == PageForm::kPlain) return;
+    if (model.columns.empty()) throw FormatError("a page was coded with another model");
+    rows_in_each_ = rows_in_segment(order.size(), model.segment_rows);
+    if (!order.empty()) read_segments((order.size() + rows_in_each_ - 1) / rows_in_each_);
   }
 
+  [[nodiscard]] ByteView bytes(std::size_t segment) const { return bytes_[segment]; }
+  [[nodiscard]] RowSlots rows(std::size_t segment) const { return segment_of(order, rows_in_each_, segment); }
+
+  std::size_t segments = 0;
+
+ private:
   void read_segments(std::size_t count) {
     std::array<std::uint64_t, kSlotsPerPage> excesses;
-    for (std::size_t at = 0; at + 1 < count; ++at) excesses[at] = in_.signed_varint();
-    const ByteView all = in_.rest();
-    Reader in(all);
+    for (std::size_t at = 0; at + 1 < count; ++at) excesses[at] = in.signed_varint();
+    const ByteView all = in.rest();
+    in = Reader(all);
     for (; segments + 1 < count; ++segments)
       bytes_[segments] = in.raw(all.size() / count + excesses[segments]);
     bytes_[segments++] = in.rest();
   }
 
   static thread_local inline std::array<ByteView, kSlotsPerPage> bytes_;
-  Reader in_;
   std::size_t rows_in_each_ = 0;
 };
 
-Bytes encode_modelled(const PageModel& model, const ColumnRefs& columns, const Column* keys,
+Bytes encode_modelled(const PageModel& model, const ColumnRefs& columns, const RowOrder& order,
                       std::span<double> bits_by_column = {}) {
   const Column& first = *columns.front();
-  const RowOrder order = order_rows(columns, keys);
   const bool in_order = order.size() == first.size() && std::ranges::is_sorted(order);
   const bool ascending =
       columns.size() == 1 && first.textual &&
@@ -171,12 +178,22 @@ PageCodec PageCodec::parse(const std::vector<Field>& fields, ByteView model) {
 Bytes PageCodec::serialize() const { return write_page_model(*model_); }
 
 Bytes PageCodec::encode(const ColumnRefs& columns, const Column* keys) const {
-  Bytes modelled = model_->columns.empty() ? Bytes() : encode_modelled(*model_, columns, keys);
+  Bytes modelled =
+      model_->columns.empty() ? Bytes() : encode_modelled(*model_, columns, order_rows(columns, keys));
   if (!modelled.empty() && modelled.size() <= modest_size(columns)) return modelled;
   Bytes plain;
   Writer out = begin_page(plain, columns.empty() ? 0 : columns.front()->size(), PageForm::kPlain);
   write_plain_rows(out, columns);
   return !modelled.empty() && modelled.size() < plain.size() ? modelled : plain;
+}
+
+Bytes PageCodec::encode_again(const ColumnRefs& columns, ByteView earlier) const {
+  Bytes by_slot = encode(columns);
+  if (earlier.empty() || model_->columns.empty()) return by_slot;
+  const RowOrder order = order_rows_like(columns, PageHead(earlier).order);
+  if (std::ranges::is_sorted(order)) return by_slot;
+  Bytes as_before = encode_modelled(*model_, columns, order);
+  return as_before.size() < by_slot.size() ? as_before : by_slot;
 }
 
 void PageCodec::decode(ByteView page, std::vector<Column>& columns, std::size_t rows,
@@ -186,7 +203,7 @@ void PageCodec::decode(ByteView page, std::vector<Column>& columns, std::size_t 
   for (std::size_t at = 0; at < columns.size(); ++at)
     clear(columns[at], model_->textual[at], std::min(rows, parts.slots));
   if (parts.form == PageForm::kPlain) {
-    read_plain_rows(parts.plain_rows(), columns);
+    read_plain_rows(parts.in, columns);
     return;
   }
   for (std::size_t segment = 0; segment < parts.segments; ++segment)
@@ -202,7 +219,7 @@ std::optional<std::size_t> PageCodec::find(ByteView page, std::string_view text)
   if (model_->textual.size() != 1 || !model_->textual.front())
     throw std::logic_error("only a page of one text column can be searched");
   PageParts parts(*model_, page);
-  if (parts.form == PageForm::kPlain) return search_plain_rows(parts.plain_rows(), parts.slots, text);
+  if (parts.form == PageForm::kPlain) return search_plain_rows(parts.in, parts.slots, text);
   std::size_t begin = 0;
   std::size_t end = parts.segments;
   while (parts.ascending && end - begin > 1) {
@@ -218,7 +235,7 @@ std::optional<std::size_t> PageCodec::find(ByteView page, std::string_view text)
 
 std::vector<double> PageCodec::bits_by_column(const ColumnRefs& columns, const Column* keys) const {
   std::vector<double> bits(columns.size());
-  if (!model_->columns.empty()) encode_modelled(*model_, columns, keys, bits);
+  if (!model_->columns.empty()) encode_modelled(*model_, columns, order_rows(columns, keys), bits);
   return bits;
 }
 

@@ -18,6 +18,9 @@ class PageCodec {
   /// Codes up to kSlotsPerPage rows. Equal columns give equal bytes. Given the page's `keys`, it codes the
   /// rows in their order, which is far shorter if the slots are not. Decoding never needs them.
   [[nodiscard]] Bytes encode(const ColumnRefs& columns, const Column* keys = nullptr) const;
+  /// For a coder that lacks the keys. It also tries the order of rows of an earlier coding of the same page,
+  /// which may be by another model. Throws FormatError.
+  [[nodiscard]] Bytes encode_again(const ColumnRefs& columns, ByteView earlier) const;
   /// Replaces `columns` with at least the first `rows` rows, or all if there are fewer. Throws FormatError.
   /// Those before `first` may be left without values, which is quicker.
   void decode(ByteView page, std::vector<Column>& columns, std::size_t rows = kSlotsPerPage,

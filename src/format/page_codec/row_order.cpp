@@ -66,6 +66,15 @@ RowOrder order_rows(const ColumnRefs& columns, const Column* keys) {
   return order;
 }
 
+RowOrder order_rows_like(const ColumnRefs& columns, std::span<const std::uint8_t> earlier) {
+  std::array<std::size_t, kSlotsPerPage> ranks;
+  ranks.fill(earlier.size());
+  for (std::size_t rank = 0; const std::uint8_t slot : earlier) ranks[slot] = rank++;
+  RowOrder order = order_rows(columns, nullptr);
+  std::ranges::stable_sort(order, {}, [&](std::uint8_t slot) { return ranks[slot]; });
+  return order;
+}
+
 void write_row_order(bits::BitWriter& out, const RowOrder& order, std::size_t slots) {
   SlotUses uses;
   uses.fill(kEmpty);

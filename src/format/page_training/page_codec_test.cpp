@@ -179,6 +179,24 @@ TEST(PageCodec, SlotsOutOfKeyOrderCostLessThanAByteEach) {
   EXPECT_LT(size_with(5), size_with(0) + 35);
 }
 
+TEST(PageCodec, APageThatIsCodedAgainWithoutItsKeysKeepsItsSize) {
+  const Page sorted = with_strays(SampleTable(19).next_page(200), 0);
+  Page page = with_strays(sorted, 200);
+  const Bytes earlier = train(2, DecodeBudget::kInstant).encode(refs_of(page), page.data());
+  for (Column& column : page) {
+    column.set(200, column.get(7));
+    column.set(7, {});
+  }
+  const Bytes again = trained().encode_again(refs_of(page), earlier);
+  Page decoded;
+  trained().decode(again, decoded);
+  EXPECT_EQ(decoded, page);
+  EXPECT_LT(again.size(), trained().encode(refs_of(page), page.data()).size() + 30);
+  EXPECT_LT(again.size() + 300, trained().encode(refs_of(page)).size());
+  EXPECT_EQ(trained().encode_again(refs_of(sorted), earlier), trained().encode(refs_of(sorted)))
+      << "the slots have since been sorted";
+}
+
 TEST(PageCodec, DecodesAnyRowsThatWereCodedInKeyOrder) {
   for (const page_codec::PageCodec& codec : {trained(), train(6, DecodeBudget::kInstant)}) {
     for (const std::size_t strays : {0, 3, 60, 256}) {

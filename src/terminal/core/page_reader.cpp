@@ -150,7 +150,10 @@ std::optional<std::pair<ModelNumber, Bytes>> PageReader::recoded(const PageImage
   if (newest == models_.end() || !(page.coded.empty() || knows(page.model))) return std::nullopt;
   ColumnRefs refs;
   for (const Column& column : columns(page)) refs.push_back(&column);
-  return std::pair(static_cast<ModelNumber>(newest - models_.begin()), newest->codec.value().encode(refs));
+  const page_codec::PageCodec& codec = newest->codec.value();
+  return std::pair(
+      static_cast<ModelNumber>(newest - models_.begin()),
+      page.group == kKeyGroup ? codec.encode(refs, refs.front()) : codec.encode_again(refs, page.coded));
 }
 
 }  // namespace kestrel::core
