@@ -13,6 +13,19 @@ TEST(SavedFloor, HoldsBackEveryAnswerUpToIt) {
   EXPECT_GT(answer.stamp.time.time_since_epoch(), floor.time_since_epoch());
 }
 
+TEST(SavedFloor, WithFiguresThatNoClockCouldGiveCountsAsDamaged) {
+  const os::ScratchFolder scratch;
+  runtime::StateFolder folder(scratch.path(), TestFeed::kFeed);
+  for (const core::Remembered& impossible :
+       {core::Remembered{.lineage = 1, .floor = FeedTime::min()},
+        core::Remembered{.lineage = 1, .clock_correction = Duration::max()},
+        core::Remembered{.lineage = 1, .drift_allowance = Duration::min()}}) {
+    ASSERT_TRUE(folder.save_floor(impossible));
+    EXPECT_EQ(folder.load_floor().lineage, 0U);
+    EXPECT_THAT(folder.warnings(), testing::ElementsAre(testing::HasSubstr("out of range")));
+  }
+}
+
 TEST(SavedFloor, OutlastsACacheOfAnEarlierFormat) {
   TestFeed feed;
   const FeedTime floor = os::wall_now() + std::chrono::seconds(3);

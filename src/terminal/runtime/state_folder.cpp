@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/record/commit.h"
+
 namespace kestrel::runtime {
 namespace {
 
@@ -22,20 +24,29 @@ Bytes encode(const core::Remembered& remembered) {
   return bytes;
 }
 
+/// Within what no clock can be wrong by, so that sums of them and a time cannot overflow.
+Duration read_span(Reader& in) {
+  constexpr Duration kLongest = std::chrono::years(70);
+  const Duration span(in.fixed<std::int64_t>());
+  if (span < -kLongest || span > kLongest) throw FormatError("a clock's figure is out of range");
+  return span;
+}
+
 core::Remembered read_floor(const std::filesystem::path& path) {
   const Bytes bytes = os::read_checked_file(path, kFloorFormat);
   Reader in(bytes);
   core::Remembered remembered{.lineage = in.fixed<Lineage>(),
-                              .floor = FeedTime(Duration(in.fixed<std::int64_t>())),
-                              .clock_correction = Duration(in.fixed<std::int64_t>()),
+                              .floor = read_feed_time(in),
+                              .clock_correction = read_span(in),
                               .key_serial = in.fixed<std::uint32_t>()};
   if (os::CheckedFileReader(path, kFloorFormat).version() == 1) {
     remembered.clock_correction = {};  // In that format it may hold the delay of a late link.
   } else {
-    remembered.drift_allowance = Duration(in.fixed<std::int64_t>());
+    remembered.drift_allowance = read_span(in);
     remembered.floor_version = in.fixed<Version>();
     remembered.set_back = SetBack(in.fixed<std::int64_t>());
-    remembered.borrowed = Duration(in.fixed<std::int64_t>());
+    if (remembered.set_back < SetBack::zero()) throw FormatError("a clock's figure is out of range");
+    remembered.borrowed = read_span(in);
   }
   return remembered;
 }
