@@ -95,7 +95,7 @@ class _Reader:
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> Answer:
-        """Reads the first `limit` keys that start with a prefix, from `start` and before `end`, in byte order.
+        """Reads the first `limit` keys with a prefix, from `start` and before `end`, in byte order.
 
         If the answer's `more` is true, ask again with `after` set to its last key.
         """
