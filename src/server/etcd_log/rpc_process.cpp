@@ -1,8 +1,12 @@
 #include "server/etcd_log/rpc_process.h"
 
-#include <openssl/crypto.h>
-
+#include <cstdio>
 #include <cstdlib>
+#include <iostream>
+
+// NOLINTNEXTLINE(*-reserved-identifier,cert-dcl*,readability-identifier-naming): it is LeakSanitizer's, if
+// that is linked.
+extern "C" [[gnu::weak]] void __lsan_do_leak_check();
 
 namespace kestrel::etcd_log {
 
@@ -10,8 +14,13 @@ void prepare_process_for_rpc() {
   // gRPC's own resolver waits for DNS even when /etc/hosts has the name, so a DNS outage would part the
   // servers.
   setenv("GRPC_DNS_RESOLVER", "native", 1);  // NOLINT(concurrency-mt-unsafe)
-  // gRPC's threads outlive main, and one in a handshake would crash if OpenSSL were torn down under it.
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
+void end_process(int status) {
+  std::cout.flush();
+  static_cast<void>(std::fflush(nullptr));
+  if (__lsan_do_leak_check != nullptr) __lsan_do_leak_check();
+  std::_Exit(status);
 }
 
 }  // namespace kestrel::etcd_log

@@ -51,9 +51,9 @@ int main(int count, char** arguments) {
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
   kestrel::etcd_log::prepare_process_for_rpc();
   try {
-    return kestrel::cli::run(count, arguments);
+    kestrel::etcd_log::end_process(kestrel::cli::run(count, arguments));
   } catch (const std::exception& error) {
     std::cerr << "kestrel: " << error.what() << '\n';
-    return kestrel::cli::kFailure;
+    kestrel::etcd_log::end_process(kestrel::cli::kFailure);
   }
 }
