@@ -128,6 +128,10 @@ def test_a_server_with_a_retired_key_neither_sends_nor_vouches(make_feed, tmp_pa
             install(key, server)
         for server in feed.servers:
             server.start()
+        # Any of them may take the air first. The new key is committed once one of its holders does.
+        if feed.broadcaster() is late:
+            feed.wait_until_healthy()
+            kestrel("handover", "--config", first.config)
         wait_until(lambda: "key 1 is retired" in late.status().get("refusing", ""), "the refusal")
         feed.redis().hset("K0001", "bid", "4.00")
         wait_until(lambda: bid_of(answers()[-1]) == "4.00", "the update")
