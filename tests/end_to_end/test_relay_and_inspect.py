@@ -43,7 +43,7 @@ def test_a_recording_gives_the_same_figures_as_the_live_air(relayed, tmp_path):
     figures = json.loads(live)
     assert figures["announced"]["records"] == 1000
     assert sum(figures["shares"].values()) == pytest.approx(1)
-    assert {"reports", "pages", "report_parity", "bulk_parity"} <= figures["shares"].keys()
+    assert {"reports", "repair", "pages", "report_parity", "bulk_parity"} <= figures["shares"].keys()
     assert "group 1, pages 0 to" in kestrel("inspect", "--from", tmp_path / "air").stdout
 
 

@@ -110,6 +110,8 @@ def test_every_setting_of_a_release_is_taken(release, make_feed, tmp_path):
             client.hset(key, field, "1.00")
     wait_until(lambda: server.status()["silent_publishers"] == ["desk"], "the silence deadline")
     assert "7.25" in kestrel("read", "K0001", "--config", feed.terminal_config).stdout
+    air = json.loads(kestrel("inspect", "--config", feed.terminal_config, "--seconds", 2, "--json").stdout)
+    assert air["announced"]["terminal_cache_bytes"] == settings["air"]["terminal_cache_bytes"]
     assert server.status()["air"]["rate_bits_per_s"] == settings["air"]["rate_bits_per_s"]
 
 

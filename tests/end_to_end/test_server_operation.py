@@ -1,6 +1,7 @@
 """What an operator sees of a running feed, and changes without stopping it."""
 
 import json
+import os
 import re
 import signal
 import tomllib
@@ -49,6 +50,22 @@ def test_the_alert_rules_and_the_manual_name_real_metrics(cluster):
     assert set(re.findall(r"kestrel_server_\w+", rules)) <= exported
     manual = (ROOT / "docs" / "monitoring.md").read_text()
     assert [name for name in exported if f"`{name.removeprefix('kestrel_server_')}`" not in manual] == []
+
+
+def test_every_server_shows_the_repair_history_and_page_budget_on_air(cluster):
+    for server in cluster.servers:
+        air = server.status()["air"]
+        assert air["repair_window_s"] == {"first": 17, "other": 17}
+        assert 50e6 < air["page_budget_bytes"] < 64e6
+        assert {"repair", "history"} <= air["bytes_sent"].keys() and all(d["cached"] for d in air["disks"])
+        assert 'kestrel_server_air_repair_window_seconds{section="other"} 17\n' in fetch(server, "/metrics")
+    assert "Gaps are repaired up to 17.0 s" in kestrel("status", cluster.servers[0].config).stdout
+
+
+def test_no_library_is_torn_down_under_the_threads_that_call_servers(cluster):
+    done = kestrel("status", cluster.servers[0].config, env=os.environ | {"LD_DEBUG": "files"})
+    assert "The feed is healthy" in done.stdout
+    assert "calling init" in done.stderr and "calling fini" not in done.stderr
 
 
 def test_a_second_server_on_the_same_folder_is_refused(cluster):

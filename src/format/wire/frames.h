@@ -1,6 +1,7 @@
 // The frames that blocks carry. Each is a fact about one history, true whenever it arrives.
 #pragma once
 
+#include <algorithm>
 #include <variant>
 
 #include "base/record/changes.h"
@@ -146,6 +147,11 @@ struct BeaconFrame {
   FeedTime latest;     ///< The feed clock at the last commit, whose report may still be queued.
   SetBack set_back{};  ///< Of that commit.
 };
+
+/// How many versions back from `version` the old values of every group are on air.
+inline Version history_reach(const std::vector<Version>& history_after, Version version) {
+  return history_after.empty() ? 0 : version - std::min(version, std::ranges::max(history_after));
+}
 
 /// What a page or a slice counts for in a beacon's page budget. A terminal should keep it in no more.
 inline std::size_t cached_bytes_of(const PageFrame& frame) {

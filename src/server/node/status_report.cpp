@@ -17,12 +17,11 @@ Json disk_json(const wire::DiskPlan& disk) {
           {"group", disk.group},
           {"first_page", disk.first_page},
           {"end_page", disk.end_page},
+          {"cached", disk.kind == wire::DiskPlan::Kind::kCachedPages},
           {"period_s", seconds(disk.period)}};
 }
 
-Json repair_json(const broadcast::RepairStatus& repair) {
-  return {{"window_s", seconds(repair.window)}, {"speed", repair.speed}};
-}
+Json by_section(double first, double other) { return {{"first", first}, {"other", other}}; }
 
 Json air_json(uplink::Transmitter& transmitter) {
   broadcast::AirStatus air;
@@ -31,15 +30,15 @@ Json air_json(uplink::Transmitter& transmitter) {
     air = broadcaster.status();
     room = broadcaster.report_room();
   });
+  const auto& [first, other] = air.repair;
   Json json{{"sending", air.sending},
             {"rate_bits_per_s", transmitter.rate_bits_per_second()},
             {"cycle_s", seconds(air.cycle)},
             {"backlog_s", seconds(air.backlog)},
             {"room_bytes", room},
             {"page_budget_bytes", air.page_budget},
-            {"repair",
-             {{"first_group", repair_json(air.repair[kFirstSection])},
-              {"other_groups", repair_json(air.repair[kOtherSection])}}},
+            {"repair_window_s", by_section(seconds(first.window), seconds(other.window))},
+            {"repair_speed", by_section(first.speed, other.speed)},
             {"key_serial", transmitter.key_serial()},
             {"failed_sends", transmitter.failed_sends()},
             {"bytes_sent", Json::object()},

@@ -65,7 +65,6 @@ Heartbeat decode_heartbeat(ByteView bytes) {
     const auto credential = in.fixed<sequencer::Fingerprint>();
     heartbeat.credentials[credential] = in.bounded(1) == 1;
   }
-  if (in.done()) return heartbeat;  // From 0.1.0, while servers are upgraded one at a time.
   heartbeat.broadcasting = in.bounded(1) == 1;
   heartbeat.commit_time = Duration(in.signed_varint());
   heartbeat.synchronised = in.bounded(1) == 1;

@@ -26,6 +26,10 @@ Report sound_report(const std::string& name) {
            {{"cycle_s", leads ? 40.0 : 5.0},
             {"backlog_s", leads ? 2.0 : 0.0},
             {"room_bytes", 100},
+            {"page_budget_bytes", leads ? 900 : 1000},
+            {"repair_window_s", {{"first", 17}, {"other", 17}}},
+            {"repair_speed", {{"first", 3}, {"other", 2}}},
+            {"history_versions", 400},
             {"disks", Report::array()}}}};
 }
 

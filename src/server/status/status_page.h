@@ -54,6 +54,14 @@ function shares(air) {
   });
 }
 
+function forTerminals(air) {
+  if (air.cycle_s === null) return [];
+  const repair = (section) =>
+      `up to ${span(air.repair_window_s[section])}, at ${air.repair_speed[section].toFixed(1)} s a second`;
+  return [["repair of keys and group 1", repair("first")], ["repair of other groups", repair("other")],
+          ["page budget", `${(air.page_budget_bytes / 1e6).toFixed(1)} MB`]];
+}
+
 function announce(lines, well) {
   const state = document.getElementById("state");
   if (state.textContent !== lines.join("\n")) state.textContent = lines.join("\n");
@@ -65,20 +73,22 @@ function show(status) {
   const server = ({name, role}) =>
       [name === status.name ? `${name} (this one)` : name, words(role ?? "does not answer")];
   const disk = (plan) => plan.kind === "hot" ? "hot records" :
-      `group ${plan.group}, pages ${plan.first_page} to ${plan.end_page - 1}`;
+      `group ${plan.group}, pages ${plan.first_page} to ${plan.end_page - 1}` +
+      (plan.cached ? "" : ", not cached");
   document.getElementById("name").textContent = `Kestrel Feed: ${status.name}`;
   announce(status.healthy ? [`The feed is healthy, and on air from ${status.broadcaster}.`] :
                             ["The feed is NOT healthy.", ...status.problems], status.healthy);
   document.getElementById("tables").replaceChildren(
     table("Feed", [["version", number(status.version)], ["heard", number(status.heard)],
                    ["records", number(status.records)], ["cycle", span(air.cycle_s)],
-                   ["backlog", span(air.backlog_s)], ["repair window", span(air.repair.other_groups.window_s)],
+                   ["backlog", span(air.backlog_s)],
                    ["silent publishers", status.silent_publishers.join(", ") || "none"]]),
     table("Servers", [...status.servers.map(server),
                       ["lineage, epoch", `${status.lineage}, ${status.epoch}`],
                       ["checkpoint", number(status.checkpoint)],
                       ["log quota used", `${(100 * status.log.quota_used).toFixed(1)}%`]]),
     table(`Shares of ${air.rate_bits_per_s / 1e6} Mbit/s, lately`, shares(air)),
+    table("For terminals", forTerminals(air)),
     table("Disks and their periods", air.disks.map((plan) => [disk(plan), span(plan.period_s)])),
     table("Batches taken here", counts(status.publishing.batches)),
     table("Warnings since start", counts(status.warnings)));

@@ -24,6 +24,8 @@ void print_broadcaster(const Json& server) {
   fmt::print("\n{} records, lineage {}, epoch {}. The cycle is {:.1f} s and the backlog {:.2f} s.\n",
              server["records"].dump(), server["lineage"].dump(), server["epoch"].dump(),
              air["cycle_s"].get<double>(), air["backlog_s"].get<double>());
+  fmt::print("Gaps are repaired up to {:.1f} s in keys and group 1, and {:.1f} s in other groups.\n",
+             air["repair_window_s"]["first"].get<double>(), air["repair_window_s"]["other"].get<double>());
   const auto silent = server["silent_publishers"].get<std::vector<std::string>>();
   if (!silent.empty()) fmt::print("Silent publishers: {}.\n", fmt::join(silent, ", "));
 }

@@ -36,6 +36,13 @@ struct AnnouncedDisk {
   PageNumber first_page = 0;
   PageNumber end_page = 0;
   Duration period{};
+  std::optional<bool> cached;  ///< Whether terminals are to keep these pages. From format 2.
+};
+
+/// What the schedule counts on each terminal having.
+struct CachePlan {
+  std::uint64_t bytes = 0;
+  std::uint64_t page_budget = 0;
 };
 
 struct BeaconAired {
@@ -45,7 +52,9 @@ struct BeaconAired {
   PageNumber page_count = 0;
   std::uint64_t record_count = 0;
   std::vector<AnnouncedDisk> disks;
-  std::vector<Version> marks;  ///< Only format 1 has them.
+  std::optional<std::vector<Version>> marks;  ///< Only format 1 has them.
+  std::optional<CachePlan> cache;             ///< From format 2.
+  std::optional<Version> history_versions;    ///< Likewise.
 };
 
 /// Some bytes of the air, and what they said if a survey counts that.

@@ -30,9 +30,17 @@ void record_air(const std::filesystem::path& path) {
       wire::write_frame(
           payload, wire::ReportFrame{
                        .stream = {.row_bytes = 100}, .version = version, .size = 1, .bytes = as_bytes("x")});
-    wire::write_frame(payload, wire::BeaconFrame{.schema = {.fields = {{.name = "key"}, {.name = "note"}},
+    wire::write_frame(payload, wire::BeaconFrame{.version = version,
+                                                 .schema = {.fields = {{.name = "key"}, {.name = "note"}},
                                                             .groups = {{0}, {1}}},
-                                                 .disks = {{.end_page = 4, .period = 5s}}});
+                                                 .cache_bytes = 8'000'000,
+                                                 .page_budget = 6'500'000,
+                                                 .disks = {{.end_page = 4, .period = 5s},
+                                                           {.kind = wire::DiskPlan::Kind::kUncachedPages,
+                                                            .group = 1,
+                                                            .end_page = 4,
+                                                            .period = 9s}},
+                                                 .history_after = {0, version / 4}});
     const auto datagrams = encoder.encode({.epoch = 2, .with_certificate = true}, payload, 1);
     for (const Bytes& datagram : std::span(datagrams).subspan(1))
       recording.add(datagram, Instant(version * 1s));
@@ -58,6 +66,11 @@ TEST(AirSurvey, MeasuresARecording) {
   EXPECT_EQ(json["cycle_s"], 4);
   EXPECT_EQ(json["disks"][0]["mean_period_s"], 4);
   EXPECT_EQ(json["heard"]["blocks_repaired"], 20);
+  EXPECT_EQ(json["announced"]["history_versions"], 15);
+  EXPECT_FALSE(json["announced"].contains("marks"));
+  EXPECT_EQ(json["disks"][0]["cached"], true);
+  EXPECT_EQ(json["disks"][1]["cached"], false);
+  EXPECT_THAT(survey_as_text(survey), testing::HasSubstr("Page budget: 6.5 MB of a 8.0 MB cache"));
   EXPECT_THAT(survey_as_text(survey), testing::ContainsRegex("pages 0 to 3 +4 .* 5.0 s +4.0 s +4.0 s"));
 }
 

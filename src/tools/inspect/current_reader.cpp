@@ -34,9 +34,10 @@ AirUse use_of(const wire::BeaconFrame& frame) {
                      frame.record_count};
   for (const wire::DiskPlan& disk : frame.disks) {
     beacon.disks.push_back({disk.kind == wire::DiskPlan::Kind::kHotRecords, disk.group, disk.first_page,
-                            disk.end_page, disk.period});
+                            disk.end_page, disk.period, disk.kind == wire::DiskPlan::Kind::kCachedPages});
   }
-
+  beacon.cache = CachePlan{frame.cache_bytes, frame.page_budget};
+  beacon.history_versions = wire::history_reach(frame.history_after, frame.version);
   return {.name = "beacons", .fact = std::move(beacon)};
 }
 

@@ -52,8 +52,9 @@ Fact read_beacon(Reader& in) {
     beacon.disks.push_back({in.fixed<std::uint8_t>() == kHotDisk, in.fixed<std::uint8_t>(),
                             in.bounded<std::uint32_t>(), in.bounded<std::uint32_t>(), read_span(in)});
   }
+  beacon.marks.emplace();
   for (auto left = in.varint(); left > 0; --left) {
-    beacon.marks.push_back(in.varint());
+    beacon.marks->push_back(in.varint());
     in.fixed<std::int64_t>();  // Its time.
   }
   return beacon;

@@ -26,6 +26,7 @@ Json describe_disk(const AnnouncedDisk& disk, const AirTally& tally) {
             {"group", disk.group},
             {"first_page", disk.first_page},
             {"end_page", disk.end_page}};
+    if (disk.cached) json["cached"] = *disk.cached;
   }
   json["heard"] = timing.heard;
   json["share"] = share_of(timing.bytes, tally);
@@ -36,12 +37,18 @@ Json describe_disk(const AnnouncedDisk& disk, const AirTally& tally) {
 }
 
 Json describe_beacon(const BeaconAired& beacon) {
-  return {{"records", beacon.record_count},
-          {"pages", beacon.page_count},
-          {"schema_version", beacon.schema_version},
-          {"cycle_s", seconds(beacon.cycle)},
-          {"report_interval_s", seconds(beacon.report_interval)},
-          {"marks", beacon.marks}};
+  Json json{{"records", beacon.record_count},
+            {"pages", beacon.page_count},
+            {"schema_version", beacon.schema_version},
+            {"cycle_s", seconds(beacon.cycle)},
+            {"report_interval_s", seconds(beacon.report_interval)}};
+  if (beacon.marks) json["marks"] = *beacon.marks;
+  if (beacon.cache) {
+    json["terminal_cache_bytes"] = beacon.cache->bytes;
+    json["page_budget_bytes"] = beacon.cache->page_budget;
+  }
+  if (beacon.history_versions) json["history_versions"] = *beacon.history_versions;
+  return json;
 }
 
 Json describe_versions(const std::set<Version>& versions) {
@@ -102,14 +109,28 @@ std::string listed(const Json& members) {
   return text;
 }
 
+std::string beacon_lines(const BeaconAired& beacon) {
+  std::string text = fmt::format("Announced: {} records in {} pages, a cycle of {:.1f} s\n",
+                                 beacon.record_count, beacon.page_count, seconds(beacon.cycle));
+  if (beacon.marks) text += fmt::format("Marks: {}\n", beacon.marks->size());
+  if (beacon.cache) {
+    text += fmt::format("Page budget: {:.1f} MB of a {:.1f} MB cache\n",
+                        static_cast<double>(beacon.cache->page_budget) / 1e6,
+                        static_cast<double>(beacon.cache->bytes) / 1e6);
+  }
+  if (beacon.history_versions) text += fmt::format("History: {} versions\n", *beacon.history_versions);
+  return text;
+}
+
 std::string disk_line(const Json& disk) {
   const std::string name = disk["kind"] == "pages"
                                ? fmt::format("group {}, pages {} to {}", disk["group"].dump(),
                                              disk["first_page"].dump(), disk["end_page"].get<int>() - 1)
                                : "hot records";
-  return fmt::format("{:<34}{:>8}{:>7.1f}%{:>11}{:>10}{:>10}\n", name, disk["heard"].dump(),
+  return fmt::format("{:<34}{:>8}{:>7.1f}%{:>11}{:>10}{:>10}{}\n", name, disk["heard"].dump(),
                      100 * disk["share"].get<double>(), time_text(disk["announced_period_s"]),
-                     time_text(disk["mean_period_s"]), time_text(disk["longest_period_s"]));
+                     time_text(disk["mean_period_s"]), time_text(disk["longest_period_s"]),
+                     disk.value("cached", true) ? "" : "  not cached");
 }
 
 }  // namespace
@@ -124,11 +145,7 @@ std::string survey_as_text(const AirSurvey& survey) {
   text += fmt::format("Lineage {}, epoch {}\n", survey.tally().lineage,
                       fmt::join(survey.tally().epochs, " and "));
   text += fmt::format("Versions: {}\nHeard: {}\n", listed(json["versions"]), listed(json["heard"]));
-  if (const auto& beacon = survey.tally().beacon) {
-    text +=
-        fmt::format("Announced: {} records in {} pages, {} marks, a cycle of {:.1f} s\n",
-                    beacon->record_count, beacon->page_count, beacon->marks.size(), seconds(beacon->cycle));
-  }
+  if (const auto& beacon = survey.tally().beacon) text += beacon_lines(*beacon);
   text += fmt::format("Longest between two airings of a page: {}\n\n{:<20}{:>7}\n",
                       time_text(json["cycle_s"]), "Use", "Share");
   for (const auto& [use, share] : json["shares"].items()) {
