@@ -135,6 +135,7 @@ void Exchange::commit(SimulatedServer& server, Time now) {
   Chronicle& history = truth_.rbegin()->second;
   sequencer::Entry entry{.schema = std::exchange(next_schema_, std::nullopt),
                          .commit = {.version = history.head() + 1, .time = kBeginning + now + 1ns}};
+  entry.bookmark = server.broadcaster().bookmark(server.clock(now));
   Batch batch = publishers_(history);
   store::Planner planner(server.store());
   planner.add(batch);

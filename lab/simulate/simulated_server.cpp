@@ -13,6 +13,7 @@ SimulatedServer::SimulatedServer(Dice dice, Lineage lineage, const wire::Signing
 void SimulatedServer::apply(const sequencer::Entry& entry, Time now) {
   state_.apply(entry, [&](const Changes& changes, const auto& write) {
     broadcaster_.committed(entry.commit, changes, write(), clock(now));
+    broadcaster_.keep_bookmark(entry.bookmark);
   });
 }
 

@@ -25,6 +25,9 @@ constexpr double kBeaconShare = 0.02;
 constexpr Duration kCertifyingSpan = 2s;
 /// Reports that the monitors have not heard for this long will be sent again.
 constexpr Duration kUnheardForTooLong = 1100ms;
+constexpr Duration kShortestBookmarkInterval = 500ms;
+/// Of the log. A bookmark grows as the pages' order on air parts from that of their numbers.
+constexpr double kMostBookmarkBytesPerSecond = 16'000;
 
 /// Reports never take this share of the air, so the cycle turns under any load.
 constexpr double kBulkFloor = 0.045;
@@ -113,9 +116,11 @@ struct Broadcaster::Parts {
   void replan(Instant now) {
     const Duration elapsed = now - std::exchange(planned, now);
     for (Meter* meter : {&report_air, &unused_air}) meter->settle(elapsed);
+    // By the feed's clock, since a server that catches up meets a minute's changes in a few seconds.
+    const Duration covered = std::exchange(unmetered, {});
     for (const Section section : kSections) {
-      recent_changes[section].settle(elapsed);
-      steady_changes[section].settle(elapsed);
+      recent_changes[section].settle(covered);
+      steady_changes[section].settle(covered);
     }
     // A standby measures no air, but must have a plan ready.
     const double repair =
@@ -134,14 +139,25 @@ struct Broadcaster::Parts {
     schedule.replan(now, settings, budget(bulk_rate), reports.has_value());
   }
 
-  /// Throws out the bulk blocks that are on their way, and has what they held aired again.
+  [[nodiscard]] const ReportJournal::Entry* first_unheard() const {
+    return heard ? journal.from(*heard + 1) : nullptr;
+  }
+
+  /// Frames given from this time on are still on their way, or left while nobody heard the air.
+  [[nodiscard]] Instant unsure_from() const {
+    const ReportJournal::Entry* unheard = first_unheard();
+    return (unheard != nullptr ? std::min(last_sent, unheard->committed + backlog()) : last_sent) -
+           bulk_transit;
+  }
+
+  /// Throws out the bulk blocks that are on their way, and has what may not have arrived aired again.
   void abandon_bulk() {
-    if (reports) schedule.interrupted(last_sent - bulk_transit);
+    if (reports) schedule.interrupted(unsure_from());
     bulk.clear();
   }
 
   [[nodiscard]] bool replay_pending(Instant now) const {
-    const ReportJournal::Entry* unheard = heard ? journal.from(*heard + 1) : nullptr;
+    const ReportJournal::Entry* unheard = first_unheard();
     return unheard != nullptr && now - unheard->committed - backlog() > kUnheardForTooLong;
   }
 
@@ -203,6 +219,10 @@ struct Broadcaster::Parts {
   Instant last_commit;
   Instant last_sent;
   FeedTime latest;
+  Duration unmetered{};  ///< The feed time whose changes have not been settled.
+  Bytes bookmark;
+  Duration bookmark_age{};  ///< At the last commit.
+  Instant bookmark_due;
   SetBack set_back{};
   std::optional<Version> heard;
   Instant planned;
@@ -230,7 +250,11 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
                             Instant now, const ForEach& for_each) {
   Parts& parts = *parts_;
   parts.last_commit = now;
-  parts.latest = commit.reading();
+  const FeedTime before = std::exchange(parts.latest, commit.reading());
+  const Duration passed =
+      before != FeedTime() ? std::max(parts.latest - before, Duration::zero()) : Duration::zero();
+  parts.unmetered += passed;
+  parts.bookmark_age += passed;
   if (std::exchange(parts.set_back, commit.set_back) != commit.set_back) parts.beacon_due = {};
   const Schema& schema = parts.store.schema();
   if (parts.maker.schema_version() != schema.version) {
@@ -265,9 +289,26 @@ void Broadcaster::overheard(const wire::Block& block, Instant now) {
   }
 }
 
+Bytes Broadcaster::bookmark(Instant now) {
+  Parts& parts = *parts_;
+  if (!parts.reports || now < parts.bookmark_due) return {};
+  Bytes bytes = parts.schedule.bookmark(now, parts.unsure_from()).write();
+  parts.bookmark_due =
+      now + std::max(kShortestBookmarkInterval,
+                     from_seconds(static_cast<double>(bytes.size()) / kMostBookmarkBytesPerSecond));
+  return bytes;
+}
+
+void Broadcaster::keep_bookmark(ByteView bookmark) {
+  if (bookmark.empty()) return;
+  parts_->bookmark.assign(bookmark.begin(), bookmark.end());
+  parts_->bookmark_age = {};
+}
+
 void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
   stand_down();
   Parts& parts = *parts_;
+  parts.schedule.resume_from(Bookmark::read(parts.bookmark, now - parts.bookmark_age));
   parts.maker.set_epoch(epoch);
   parts.pacer.empty(now);
   parts.reports.emplace(parts.journal, parts.maker, heard, now);

@@ -44,6 +44,13 @@ class Broadcaster {
   /// place in the schedule, so that a takeover disturbs neither repair nor the cycle.
   void overheard(const wire::Block& block, Instant now);
 
+  /// The sender's place in the schedule, to be committed with the next version. It is empty unless one is
+  /// due.
+  Bytes bookmark(Instant now);
+  /// Call after committed() with that version's bookmark. A server that has just started, or whose monitor
+  /// was deaf, has no other way to know which pages are next.
+  void keep_bookmark(ByteView bookmark);
+
   /// Starts sending, with the reports after `heard`, as far back as limits.h says that they are kept.
   void take_over(Epoch epoch, Version heard, Instant now);
   void stand_down();

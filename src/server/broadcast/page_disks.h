@@ -28,6 +28,10 @@ class PageDisks {
   void replan(Instant now, const AirSettings& settings, const DiskBudget& budget, bool sending);
   /// Has what was sent from this time on aired again, since its blocks may not have been finished.
   void retract_since(Instant time);
+  [[nodiscard]] Bookmark bookmark(Instant now, Instant unsure_from) const {
+    return ledger_.bookmark(now, unsure_from);
+  }
+  void resume_from(Bookmark bookmark) { ledger_.resume_from(std::move(bookmark)); }
 
   /// About `target_bytes` of what is most overdue, if anything is. No slice is to be larger.
   std::optional<FrameWork> next(Instant now, std::size_t target_bytes);

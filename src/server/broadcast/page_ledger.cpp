@@ -62,12 +62,38 @@ void PageLedger::set_disks(const std::vector<wire::DiskPlan>& disks) {
   }
 }
 
+Bookmark PageLedger::bookmark(Instant now, Instant unsure_from) const {
+  std::vector<std::vector<Instant>> aired(groups_.size());
+  for (std::size_t group = 0; group < groups_.size(); ++group)
+    std::ranges::transform(groups_[group].pages, std::back_inserter(aired[group]), &Airing::aired);
+  for (auto sent = sent_.rbegin(); sent != sent_.rend() && sent->at >= unsure_from; ++sent) {
+    if (knows(sent->place)) aired[sent->place.group][sent->place.page] = sent->previous;
+  }
+  Bookmark bookmark(now);
+  for (std::size_t group = 0; group < groups_.size(); ++group) {
+    for (PageNumber page = 0; page < page_count_; ++page) {
+      if (live_[page] != 0 && aired[group][page] != Instant())
+        bookmark.add(static_cast<GroupIndex>(group), page, aired[group][page]);
+    }
+  }
+  return bookmark;
+}
+
+void PageLedger::take_in(const Bookmark& bookmark) {
+  for (const Bookmark::Run& run : bookmark.runs()) {
+    for (PagePlace place{run.group, run.first}; place.page < run.end && knows(place); ++place.page) {
+      Instant& aired = groups_[place.group].pages[place.page].aired;
+      if (aired == Instant() || aired < run.aired) aired = run.aired;
+    }
+  }
+}
+
 void PageLedger::start_sending(Instant now) {
+  if (resumed_) take_in(*std::exchange(resumed_, std::nullopt));
   for (Group& group : groups_) {
     std::vector<Airing*> unheard;
     Instant oldest_heard = now;
-    for (PageNumber step = 1; step <= page_count_; ++step) {
-      const PageNumber page = (group.last_heard + step) % page_count_;
+    for (PageNumber page = 0; page < page_count_; ++page) {
       Airing& airing = group.pages[page];
       if (!on_a_disk(airing, page)) continue;
       if (airing.aired == Instant()) unheard.push_back(&airing);
@@ -136,7 +162,6 @@ void PageLedger::overheard(const wire::PageFrame& frame, Instant now) {
   Airing& airing = groups_[frame.group].pages[frame.page];
   airing.aired = now;
   airing.period = airing.next_period;
-  groups_[frame.group].last_heard = frame.page;
 }
 
 void PageLedger::retract_since(Instant time) {

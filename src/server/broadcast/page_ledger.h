@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "server/broadcast/bookmark.h"
 #include "server/broadcast/models.h"
 
 namespace kestrel::broadcast {
@@ -13,7 +14,8 @@ struct PagePlace {
   auto operator<=>(const PagePlace&) const = default;
 };
 
-/// Standbys keep it from what they overhear, so a takeover neither repeats pages nor passes over any.
+/// Standbys keep it from what they overhear, and complete it from the last sender's bookmark. So a takeover
+/// neither repeats pages nor passes over any.
 class PageLedger {
  public:
   /// Both must outlive it.
@@ -34,7 +36,11 @@ class PageLedger {
   /// it.
   void set_disks(const std::vector<wire::DiskPlan>& disks);
 
-  /// Gives the pages that have not been heard of a place in their turns, after those that have.
+  /// Leaves out the airings from `unsure_from` on.
+  [[nodiscard]] Bookmark bookmark(Instant now, Instant unsure_from) const;
+  /// It takes effect in start_sending(), where it knows of later airings than this server does.
+  void resume_from(Bookmark bookmark) { resumed_ = std::move(bookmark); }
+  /// Gives the pages that nothing is known of a place in their turns, before all the others.
   void start_sending(Instant now);
   /// About `bytes` of the pages that have waited the largest share of their periods, and at least `urgency`
   /// of them. They come in order of place.
@@ -63,7 +69,6 @@ class PageLedger {
     std::vector<Airing> pages;
     double bytes = 0;
     double cached_bytes = 0;
-    PageNumber last_heard = 0;
     /// The slices so far of the page that is being measured.
     PageNumber measuring = 0;
     std::uint16_t measured_slots = 0;
@@ -75,6 +80,7 @@ class PageLedger {
     Instant previous;
   };
 
+  void take_in(const Bookmark& bookmark);
   [[nodiscard]] bool knows(PagePlace place) const {
     return place.group < groups_.size() && place.page < groups_[place.group].pages.size();
   }
@@ -89,6 +95,7 @@ class PageLedger {
   PageNumber page_count_ = 0;
   bool placed_ = false;  ///< Whether every page has a place in its turn.
   std::deque<Sent> sent_;
+  std::optional<Bookmark> resumed_;
 };
 
 }  // namespace kestrel::broadcast

@@ -49,6 +49,10 @@ void Schedule::interrupted(Instant since) {
   disks_.retract_since(since - 2 * kCodingLead);
 }
 
+Bookmark Schedule::bookmark(Instant now, Instant unsure_from) const {
+  return disks_.bookmark(now, unsure_from - 2 * kCodingLead);
+}
+
 double Schedule::room_for_pages(const AirSettings& settings, const AirBudget& budget) const {
   double models = 0;
   for (std::size_t group = 0; group < models_.count(); ++group)

@@ -34,6 +34,9 @@ class Schedule {
   void start(Instant now);
   /// Call when the blocks that hold the frames given from this time on have been thrown out.
   void interrupted(Instant since);
+  /// Leaves out the frames given from `unsure_from` on.
+  [[nodiscard]] Bookmark bookmark(Instant now, Instant unsure_from) const;
+  void resume_from(Bookmark bookmark) { disks_.resume_from(std::move(bookmark)); }
   void replan(Instant now, const AirSettings& settings, const AirBudget& budget, bool sending);
 
   /// Gives the next frame, of up to about `target_bytes`, or false if none is ready.

@@ -51,6 +51,7 @@ sequencer::Entry LeaderSession::compose(const failover::Append& order) {
   const Version heard = node_.monitor.view().watermark.heard;
   node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
     broadcaster.heard(heard);
+    entry.bookmark = broadcaster.bookmark(os::local_now());
     admission.largest = broadcaster.largest_report();
     admission.room = std::min(broadcaster.report_room(), admission.largest);
   });

@@ -30,6 +30,7 @@ void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at) {
     transmitter_.commit([&](broadcast::Broadcaster& broadcaster) {
       replaced = write();
       broadcaster.committed(entry.commit, changes, replaced, alive_at, for_each_);
+      broadcaster.keep_bookmark(entry.bookmark);
     });
   });
   if (entry.schema) publish_schema();

@@ -75,6 +75,7 @@ Bytes encode_entry(const Entry& entry) {
   write_outcomes(out, entry.outcomes);
   out.varint(entry.controls ? 1 : 0);
   if (entry.controls) write_controls(out, *entry.controls);
+  out.sized(entry.bookmark);
   return bytes;
 }
 
@@ -94,7 +95,11 @@ Entry decode_entry(ByteView bytes) {
   if (in.bounded(1) == 1) entry.schema = read_schema(in);
   entry.commit = read_commit(in);
   entry.outcomes = read_outcomes(in);
-  if (format >= 2 && in.bounded(1) == 1) entry.controls = read_controls(in);
+  if (format >= 2) {
+    if (in.bounded(1) == 1) entry.controls = read_controls(in);
+    const ByteView bookmark = in.sized();
+    entry.bookmark.assign(bookmark.begin(), bookmark.end());
+  }
   if (!in.done()) throw FormatError("a log entry has bytes after its end");
   return entry;
 }

@@ -37,6 +37,7 @@ struct Entry {
   Commit commit;
   std::vector<Outcome> outcomes;
   std::optional<Controls> controls;  ///< All of them, if any has changed.
+  Bytes bookmark;                    ///< The broadcaster's place in the schedule. Most entries have none.
 
   bool operator==(const Entry&) const = default;
 };

@@ -17,19 +17,19 @@ Entry sample_entry() {
                            .version = 7,
                            .position = 3,
                            .results = {{2, {}}, {1, {"K", std::int64_t{-5}, Value()}}}};
-  return {
-      .lineage = 2,
-      .epoch = 3,
-      .broadcaster = "s1",
-      .successor = "s2",
-      .watermark = {6, 1},
-      .schema = quote_schema(),
-      .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}, {}, 2s, 5s},
-      .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
-                   {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
-                   {UINT64_MAX, 1, {}, encode_receipt(read)}},
-      .controls = Controls{.key_serial = 4,
-                           .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}}};
+  return {.lineage = 2,
+          .epoch = 3,
+          .broadcaster = "s1",
+          .successor = "s2",
+          .watermark = {6, 1},
+          .schema = quote_schema(),
+          .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}, {}, 2s, 5s},
+          .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
+                       {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
+                       {UINT64_MAX, 1, {}, encode_receipt(read)}},
+          .controls = Controls{.key_serial = 4,
+                               .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}},
+          .bookmark = {4, 5}};
 }
 
 TEST(Entry, ComesBackAsItWasWritten) {
@@ -54,9 +54,10 @@ TEST(Entry, IsRefusedWhenCutShortOrOfAnotherFormat) {
 TEST(Entry, OfFormatOneChangesNoControl) {
   Entry entry = sample_entry();
   entry.controls.reset();
+  entry.bookmark.clear();
   Bytes bytes = encode_entry(entry);
   bytes.front() = 1;
-  bytes.pop_back();
+  bytes.resize(bytes.size() - 2);
   EXPECT_EQ(decode_entry(bytes), entry);
 }
 

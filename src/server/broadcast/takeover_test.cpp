@@ -1,0 +1,166 @@
+// The cycle goes on turning while the broadcast passes from one server to another.
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "format/report_codec/change_codec.h"
+#include "server/broadcast/broadcaster.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::broadcast {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace store_testing;
+
+constexpr FeedId kFeed = 7;
+constexpr std::size_t kRecords = 100'000;
+constexpr wire::KeySeed kRoot{1};
+
+store::Store noisy_names() {
+  store::StoreBuilder builder(quote_schema());
+  std::mt19937_64 random(1);  // NOLINT(cert-*): tests must repeat
+  for (std::size_t number = 0; number < kRecords; ++number) {
+    builder.add({numbered_key(number), static_cast<std::int64_t>(random() % 10'000), Value(),
+                 fmt::format("{:x}{:x}{:x}{:x}{:x}", random(), random(), random(), random(), random())});
+  }
+  return builder.finish();
+}
+
+struct Server {
+  explicit Server(store::Store checkpoint)
+      : store(std::move(checkpoint)),
+        broadcaster(kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1),
+                    {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = 8'000'000}, store,
+                    [](const auto& job) { job(); }) {}
+
+  void apply(const Commit& commit, ByteView bookmark, Instant now) {
+    Changes changes;
+    report_codec::decode_changes(store.schema(), commit.changes, changes);
+    broadcaster.committed(commit, changes, store.apply(changes), now);
+    broadcaster.keep_bookmark(bookmark);
+  }
+
+  store::Store store;
+  Broadcaster broadcaster;
+};
+
+class Takeovers : public testing::Test {
+ public:
+  Takeovers() {
+    replace_sender(0s);
+    run(40s);
+    forget_waits();
+    run(40s);
+    quiet_cycle = longest_wait;
+    forget_waits();
+  }
+
+  /// The new sender has overheard nothing. It loads a checkpoint, and replays the log at ten times its pace.
+  void replace_sender(Duration silence) {
+    now_ += silence;
+    sender_ = std::make_unique<Server>(checkpoint_);
+    Instant replay = now_ - (log_.empty() ? 0s : log_.back().first.time - log_.front().first.time) / 10;
+    std::vector<Bytes> none;
+    for (std::size_t at = 0; at < log_.size(); ++at) {
+      if (at > 0) replay += (log_[at].first.time - log_[at - 1].first.time) / 10;
+      sender_->apply(log_[at].first, log_[at].second, replay);
+      sender_->broadcaster.poll(replay, none);
+    }
+    commit();
+    sender_->broadcaster.take_over(++epoch_, heard_, now_);
+  }
+
+  void run(Duration span, bool heard = true) {
+    for (const Instant end = now_ + span; now_ < end;) {
+      now_ += 5ms;
+      if (now_ - committed_ >= sender_->broadcaster.report_interval()) commit();
+      std::vector<Bytes> datagrams;
+      sender_->broadcaster.poll(now_, datagrams);
+      if (!heard) continue;
+      for (const Bytes& datagram : datagrams) listen(datagram);
+    }
+  }
+
+  void forget_waits() { longest_wait = longest_announced = {}; }
+
+  Duration quiet_cycle{};
+  Duration longest_wait{};  ///< Between two airings of a page.
+  Duration longest_announced{};
+
+ private:
+  void commit() {
+    store::Planner planner(sender_->store);
+    Batch batch;
+    while (batch.commands.size() < 200)
+      batch.commands.push_back(set_bid(numbered_key(random_() % kRecords), random_() % 10'000));
+    planner.add(batch);
+    const store::Plan plan = planner.plan();
+    const Schema& schema = sender_->store.schema();
+    sender_->broadcaster.heard(heard_);
+    const auto& [commit, bookmark] = log_.emplace_back(
+        Commit{.version = sender_->store.version() + 1,
+               .time = FeedTime(now_.time_since_epoch()),
+               .schema_version = schema.version,
+               .changes = report_codec::encode_changes(schema, plan.changes, plan.previous)},
+        sender_->broadcaster.bookmark(now_));
+    sender_->apply(commit, bookmark, now_);
+    committed_ = now_;
+    if (log_.size() <= kMostEntries) return;
+    Changes changes;
+    report_codec::decode_changes(schema, log_.front().first.changes, changes);
+    checkpoint_.apply(changes);
+    log_.pop_front();
+  }
+
+  void listen(ByteView datagram) {
+    const wire::Received received = receiver_.receive(datagram, now_);
+    const auto* block = std::get_if<wire::Block>(&received);
+    if (block == nullptr) return;
+    for (Reader payload(block->payload); !payload.done();) {
+      const wire::Frame frame = wire::read_frame(payload).value();
+      if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) heard_ = report->version;
+      if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame))
+        longest_announced = std::max(longest_announced, beacon->cycle);
+      if (const auto* page = std::get_if<wire::PageFrame>(&frame)) {
+        Instant& aired = aired_.try_emplace({page->group, page->page}, now_).first->second;
+        longest_wait = std::max(longest_wait, now_ - std::exchange(aired, now_));
+      }
+    }
+  }
+
+  static constexpr std::size_t kMostEntries = 100;
+
+  store::Store checkpoint_ = noisy_names();
+  std::deque<std::pair<Commit, Bytes>> log_;
+  std::unique_ptr<Server> sender_;
+  wire::BlockReceiver receiver_{kFeed, wire::public_key_of(kRoot), 0};
+  std::map<std::pair<GroupIndex, PageNumber>, Instant> aired_;
+  std::mt19937_64 random_{2};  // NOLINT(cert-*): tests must repeat
+  Instant now_{1000s};
+  Instant committed_;
+  Epoch epoch_ = 0;
+  Version heard_ = 0;
+};
+
+TEST_F(Takeovers, ServersThatHaveJustStartedKeepTheCycleTurning) {
+  for (int takeover = 0; takeover < 6; ++takeover) {
+    replace_sender(300ms);
+    run(quiet_cycle * 3 / 4);
+  }
+  run(2 * quiet_cycle);
+  EXPECT_LT(seconds(longest_wait), 1.25 * seconds(quiet_cycle));
+  EXPECT_NEAR(seconds(longest_announced) / seconds(longest_wait), 1, 0.2);
+}
+
+TEST_F(Takeovers, PagesThatNobodyHeardAreSentAgainFirst) {
+  constexpr Duration kUnheard = 3s;
+  run(kUnheard, false);
+  replace_sender(0s);
+  run(3 * quiet_cycle);
+  EXPECT_LT(seconds(longest_wait - kUnheard), 1.25 * seconds(quiet_cycle));
+}
+
+}  // namespace
+}  // namespace kestrel::broadcast
