@@ -3,6 +3,7 @@
 #include <random>
 #include <set>
 
+#include "server/broadcast/block_maker.h"
 #include "terminal/core/test_rig.h"
 
 namespace kestrel::terminal_testing {
@@ -65,9 +66,9 @@ class Freshness : public testing::TestWithParam<bool> {
   }
 
   /// Asks at every version, checks each answer's age and order, and gives the last condition.
-  core::Condition run(Duration span, Duration interval = 25ms) {
+  core::Condition run(Duration span) {
     for (const Instant end = now + span; now < end;) {
-      now += interval;
+      now += 25ms;
       terminal->observe_wall_clock(now, wall(), GetParam() ? std::optional<Duration>(10ms) : std::nullopt);
       commit();
       carry_air();
@@ -264,6 +265,46 @@ TEST_P(Freshness, ANegativeSavedCorrectionGoesWholeOnceTheClockHasBeenSet) {
   lag = {};
   EXPECT_EQ(run(5s), core::Condition::kLive);
   EXPECT_NEAR(seconds(remembered.clock_correction), 0, 0.1);
+}
+
+class FreeRunning : public Freshness {
+ protected:
+  /// Signed beacons alone, which are all that the clock takes from the air. Whole days of it are too slow.
+  void hear_beacons(Duration span) {
+    wire::BeaconFrame beacon{
+        .version = store.version(), .schema = store.schema(), .cycle = kMinCycle, .report_interval = 25ms};
+    for (const Instant end = now + span; now < end;) {
+      now += 3s;
+      beacon.latest = true_time();
+      Bytes payload;
+      wire::write_frame(payload, beacon);
+      terminal->observe_wall_clock(now, wall(), std::nullopt);
+      terminal->receive(maker_.seal(wire::Channel::kBulk, payload, false).datagrams.front(), now);
+      terminal->advance(now);
+    }
+  }
+
+ private:
+  broadcast::BlockMaker maker_{Rig::kFeed, 1, wire::certify(root, Rig::kFeed, wire::KeySeed{2}, 1), {}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Terminal, FreeRunning, testing::Values(false));
+
+TEST_P(FreeRunning, AClockThatGainsAHundredPartsPerMillionAnswersEveryDayForNinetyDays) {
+  parts_per_million = 100;
+  restart();
+  for (int day = 0; day < 90; ++day) {
+    ASSERT_EQ(run(10s), core::Condition::kLive) << "on day " << day;
+    hear_beacons(9h);
+    ASSERT_EQ(run(5s), core::Condition::kLive) << "on day " << day;
+    ASSERT_LT(terminal->status(now).age, 500ms) << "on day " << day;
+    now += 15h;
+    if (day % 2 == 1) restart();
+  }
+  EXPECT_NEAR(seconds(remembered.clock_correction), -seconds(gain() - Duration(15h) / 10'000), 0.5);
+  ASSERT_EQ(run(10s), core::Condition::kLive);
+  lag = 10s;
+  EXPECT_EQ(run(20s), core::Condition::kTooOld);
 }
 
 TEST_P(Freshness, ANewLineageStartsTimeAfreshAndIsCheckedAgain) {
