@@ -15,6 +15,9 @@ constexpr double kLeastShare = 0.004;
 constexpr double kShareOfTheRest = 0.25;
 /// A first read that waits this long halves repair's share.
 constexpr double kHalvingWaitSeconds = 15;
+/// However long first reads wait, repair keeps this speed. Bursts that lose 1% of the packets cost about 4%
+/// of large reports, and a report that is never mended costs every read all that it has collected.
+constexpr double kLeastSpeed = 0.1;
 /// The most of repair's air and memory that the first section takes while the other wants some.
 constexpr double kFirstSectionShare = 0.6;
 
@@ -30,25 +33,28 @@ BySection<double> divide(double amount, const BySection<double>& wanted) {
 BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad& load) {
   const BySection<double> speeds{settings.first_repair_speed, settings.other_repair_speed};
   BySection<double> air{};
+  BySection<double> least{};
   BySection<double> memory{};
   for (const Section section : kSections) {
     air[section] = std::max(load.reports[section] * speeds[section], load.link * kQuietShare);
+    least[section] = std::min(air[section], load.reports[section] * kLeastSpeed);
     memory[section] = load.reports[section] * seconds(settings.repair_window);
   }
   const double left = load.link - load.reports[kFirstSection] - load.reports[kOtherSection];
-  const double share = settings.repair_share / (1 + seconds(load.first_read_wait) / kHalvingWaitSeconds);
-  air = divide(std::min(load.link * share, left * kShareOfTheRest), air);
+  const double most = std::min(load.link * settings.repair_share, left * kShareOfTheRest);
+  const double usual =
+      load.link * settings.repair_share / (1 + seconds(load.first_read_wait) / kHalvingWaitSeconds);
+  least = divide(most, least);
+  for (const Section section : kSections) air[section] -= least[section];
+  air = divide(std::max(std::min(most, usual) - least[kFirstSection] - least[kOtherSection], 0.0), air);
 
   const auto most_bytes = static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes));
   memory = divide(most_bytes, memory);
   const double spare = (most_bytes - memory[kFirstSection] - memory[kOtherSection]) / kSections.size();
   BySection<RepairPlan> plans;
   for (const Section section : kSections) {
-    const double rate = std::max(air[section], load.link * kLeastShare);
-    // A window that slides faster than repair comes can only mend gaps much shorter than itself.
-    const double useful = std::clamp(rate / std::max(load.reports[section], 1.0), 0.25, 1.0);
-    plans[section] = {settings.repair_window, static_cast<std::size_t>((memory[section] + spare) * useful),
-                      rate};
+    plans[section] = {settings.repair_window, static_cast<std::size_t>(memory[section] + spare),
+                      std::max(least[section] + air[section], load.link * kLeastShare)};
     if (settings.repair == AirSettings::Repair::kCode) continue;
     plans[section].loops = std::max(std::lround(speeds[section]), 1L);
     if (settings.repair == AirSettings::Repair::kPacedLoops) plans[section].bytes_per_second = 0;

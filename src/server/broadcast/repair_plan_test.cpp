@@ -49,5 +49,16 @@ TEST(RepairPlan, GivesWayToFirstReadsThatWait) {
   EXPECT_LT(air_of(plan_repair({}, {kLink, {5e5, 5e5}, 100s})), air_of(plan_repair({}, {kLink, {5e5, 5e5}})));
 }
 
+TEST(RepairPlan, CanMendTwoLostReportsHoweverLongFirstReadsWait) {
+  for (const BySection<double> reports : {BySection<double>{2e6, 1e3}, {2e5, 2e6}, {1e6, 1e6}}) {
+    const BySection<RepairPlan> plans = plan_repair({}, {kLink, reports, 300s});
+    for (const Section section : kSections) {
+      // What comes while the gap is still in the window.
+      const double window = static_cast<double>(plans[section].window_bytes) / reports[section];
+      EXPECT_GE(plans[section].bytes_per_second * window, reports[section] * 2 * seconds(25ms));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast
