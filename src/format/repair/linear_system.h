@@ -29,6 +29,7 @@ class LinearSystem {
   /// Those that are in an equation, oldest first.
   [[nodiscard]] std::vector<Unknown> unknowns() const;
   [[nodiscard]] bool involves(std::uint64_t row) const;
+  [[nodiscard]] std::size_t equations() const { return equations_.size(); }
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:

@@ -9,6 +9,9 @@ constexpr std::size_t kMostAnnounced = 512;
 constexpr std::size_t kMostEarly = 32;
 /// Nothing vouches for them yet, so they must not crowd out pages.
 constexpr std::size_t kMostEarlyBytes = kMostEarly * 1500;
+/// Frames come more often than this unless the signal has gone.
+constexpr double kLongestStepSeconds = 0.6;
+constexpr double kRateMemorySeconds = 2;
 
 }  // namespace
 
@@ -25,6 +28,7 @@ void ReportReceiver::take(const wire::Frame& frame, const wire::Block& block) {
     const bool ends_version = report->section == kSections.back() && report->ends_report();
     learn_of(ends_version ? report->version : report->version - 1, block.arrival);
   } else if (const auto* repair = std::get_if<wire::RepairFrame>(&frame)) {
+    measure_rate(*repair, block.arrival);
     take(*repair, block.label.epoch);
   } else if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
     learn_of(beacon->version, block.arrival);
@@ -48,6 +52,24 @@ void ReportReceiver::take(const wire::RepairFrame& frame, Epoch epoch) {
     announced_.push_back({frame.stream, section, {frame.windows[section], row_class, id}, digest});
   }
   std::erase_if(early_, [this](const Early& packet) { return use({packet.id, packet.row}); });
+}
+
+void ReportReceiver::measure_rate(const wire::RepairFrame& frame, Instant arrival) {
+  const double step = seconds(arrival - std::exchange(last_frame_, arrival));
+  if (step < 0 || step > kLongestStepSeconds) return;
+  const double kept = 1 - step / kRateMemorySeconds;
+  recent_seconds_ = recent_seconds_ * kept + step;
+  for (const Section section : kSections) {
+    const auto packets = std::ranges::count(frame.packets, section, &wire::RepairFrame::Packet::section);
+    recent_packets_[section] = recent_packets_[section] * kept + static_cast<double>(packets);
+  }
+}
+
+std::optional<Duration> ReportReceiver::repair_time(Section section) const {
+  const std::optional<std::size_t> lacking = streams_[section].packets_lacking();
+  if (lacking == 0) return Duration::zero();
+  if (!lacking || recent_packets_[section] < 1) return std::nullopt;
+  return from_seconds(static_cast<double>(*lacking) * recent_seconds_ / recent_packets_[section]);
 }
 
 bool ReportReceiver::use(const wire::RepairPacket& packet) {

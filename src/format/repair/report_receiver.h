@@ -23,6 +23,8 @@ class ReportReceiver {
   [[nodiscard]] Version latest_sent() const { return latest_sent_; }
   /// When anything of a version past that one last came.
   [[nodiscard]] Instant last_news() const { return last_news_; }
+  /// About how long repair needs to bring a section up to date. Nothing if it cannot.
+  [[nodiscard]] std::optional<Duration> repair_time(Section section) const;
   /// Without the streams'.
   [[nodiscard]] std::size_t own_bytes() const;
 
@@ -39,6 +41,7 @@ class ReportReceiver {
   };
 
   void take(const wire::RepairFrame& frame, Epoch epoch);
+  void measure_rate(const wire::RepairFrame& frame, Instant arrival);
   /// False if no frame has announced it.
   bool use(const wire::RepairPacket& packet);
   void learn_of(Version version, Instant arrival);
@@ -48,6 +51,10 @@ class ReportReceiver {
   std::deque<Early> early_;  ///< Packets whose frame may still be waiting for parity.
   Version latest_sent_ = 0;
   Instant last_news_;
+  /// The packets that recent frames have announced, and the seconds that those took. Both fade with time.
+  BySection<double> recent_packets_{};
+  double recent_seconds_ = 0;
+  Instant last_frame_;
 };
 
 }  // namespace kestrel::repair

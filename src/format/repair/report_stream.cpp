@@ -68,6 +68,13 @@ void ReportStream::take(const wire::StreamId& id, const RowSum& sum, ByteView pa
 
 bool ReportStream::wants_repair() const { return decoder_ && decoder_->needs(window_); }
 
+std::optional<std::size_t> ReportStream::packets_lacking() const {
+  if (!wants_repair()) return 0;
+  if (!repairable()) return std::nullopt;
+  // Each packet bears on one class, and the last hole waits for its class's turn.
+  return decoder_->packets_lacking(cursor_, decoder_->buffer().position_of(window_.end)) + window_.classes;
+}
+
 std::optional<StreamRecord> ReportStream::record_at_cursor() {
   const auto present = static_cast<std::size_t>(decoder_->first_missing(cursor_) - cursor_);
   if (damaged_ || present < kLeastRecordBytes) return std::nullopt;

@@ -37,6 +37,8 @@ class ReportStream {
   bool take(const wire::StreamId& id, const wire::RepairWindow& window);
   void take(const wire::StreamId& id, const RowSum& sum, ByteView packet);
   [[nodiscard]] bool wants_repair() const;
+  /// About how many more repair packets will bring it up to date. Nothing if they cannot.
+  [[nodiscard]] std::optional<std::size_t> packets_lacking() const;
 
   /// The first report after taken(), if it is whole. It is a later one only if those between were given up.
   std::optional<StreamRecord> next();

@@ -82,6 +82,14 @@ bool StreamDecoder::is_solving(Position position) const {
   return std::ranges::any_of(systems_, [&](const auto& system) { return system.second.involves(row); });
 }
 
+std::size_t StreamDecoder::packets_lacking(Position from, Position to) const {
+  if (from >= to) return 0;
+  const Position missing = to - from - boost::icl::length(present_ & Stretch(from, to));
+  std::size_t rows = (static_cast<std::size_t>(missing) + buffer_.row_bytes() - 1) / buffer_.row_bytes();
+  for (const auto& [name, system] : systems_) rows -= std::min(rows, system.equations());
+  return rows;
+}
+
 std::size_t StreamDecoder::equation_bytes() const {
   std::size_t bytes = 0;
   for (const auto& [name, system] : systems_) bytes += system.memory_bytes();

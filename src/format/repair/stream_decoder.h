@@ -27,6 +27,8 @@ class StreamDecoder {
   void add(const RowSum& sum, ByteView packet);
   /// Whether repair that has already come bears on the byte at this position.
   [[nodiscard]] bool is_solving(Position position) const;
+  /// About how many more packets it takes to fill every hole between two positions.
+  [[nodiscard]] std::size_t packets_lacking(Position from, Position to) const;
   void forget_equations() { systems_.clear(); }
 
   [[nodiscard]] std::size_t equation_bytes() const;

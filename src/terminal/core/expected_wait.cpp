@@ -9,6 +9,7 @@ namespace {
 
 /// Loss is named as a cause if it makes a wait this many times as long.
 constexpr double kNotableSlowing = 1.25;
+constexpr double kNotableLoss = 0.01;
 
 /// What is still missing may be anywhere on its disk, and a few items stand for all.
 Duration longest_period(const Shortfall& shortfall, GroupSet groups, const wire::BeaconFrame& beacon) {
@@ -25,9 +26,15 @@ Duration longest_period(const Shortfall& shortfall, GroupSet groups, const wire:
   return longest;
 }
 
+std::string blame(PageLoss loss) {
+  return fmt::format(", because {} spoiling {:.0f}% of the pages",
+                     loss.scattered > loss.total / 2 ? "packet loss is" : "fades are",
+                     std::ceil(100 * loss.total));
+}
+
 }  // namespace
 
-Pending describe_wait(const Read& read, const wire::BeaconFrame& beacon, double page_loss) {
+Pending describe_wait(const Read& read, const wire::BeaconFrame& beacon, PageLoss loss) {
   const Shortfall shortfall = read.shortfall();
   Pending pending{.reason = shortfall.needs_history ? "collecting old versions from the air"
                                                     : "collecting records from the air",
@@ -40,15 +47,22 @@ Pending describe_wait(const Read& read, const wire::BeaconFrame& beacon, double 
   if (period == Duration::zero()) return pending;
   // Only their pace can tell that the missing records are on the hot disk.
   const auto hot = std::ranges::find(beacon.disks, wire::DiskPlan::Kind::kHotRecords, &wire::DiskPlan::kind);
-  if (hot != beacon.disks.end() && pace.keeps_up_with(hot->period, page_loss))
+  if (hot != beacon.disks.end() && pace.keeps_up_with(hot->period, loss.scattered))
     period = std::min(period, hot->period);
-  const double turns = pace.turns_left(page_loss);
-  if (turns > kNotableSlowing * pace.turns_left(0)) {
-    pending.reason += fmt::format(", slowly, because packet loss is spoiling {:.0f}% of the pages",
-                                  std::ceil(100 * page_loss));
-  }
+  // What a fade took lies together, anywhere on the disk.
+  const bool faded = loss.total - loss.scattered >= kNotableLoss;
+  const double turns = std::max(pace.turns_left(loss.scattered), faded ? 0.5 : 0);
+  if (turns > kNotableSlowing * pace.turns_left(0)) pending.reason += ", slowly" + blame(loss);
   pending.expected_wait = from_seconds(seconds(period) * turns);
   return pending;
+}
+
+Pending describe_gap(std::optional<Duration> repair_time, const wire::BeaconFrame& beacon, PageLoss loss) {
+  const std::string cause = loss.scattered >= kNotableLoss ? blame(loss) : "";
+  const char* cure = repair_time ? "repairing it from the air" : "waiting for it, or else reloading";
+  return {.condition = Condition::kGap,
+          .reason = fmt::format("a version was missed{}: {}", cause, cure),
+          .expected_wait = std::max(repair_time.value_or(beacon.cycle), beacon.report_interval)};
 }
 
 }  // namespace kestrel::core

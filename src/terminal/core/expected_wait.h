@@ -1,11 +1,15 @@
 // Tells a caller what a read is waiting for, and about how long that will take.
 #pragma once
 
+#include "terminal/core/loss_meter.h"
 #include "terminal/core/read.h"
 
 namespace kestrel::core {
 
-/// `page_loss` is the share of the pages on air that this terminal has lately failed to receive.
-Pending describe_wait(const Read& read, const wire::BeaconFrame& beacon, double page_loss);
+/// For a read that lacks records.
+Pending describe_wait(const Read& read, const wire::BeaconFrame& beacon, PageLoss loss);
+/// For a terminal in a gap. `repair_time` is nothing if the gap is past repair, so that pages must be
+/// reloaded.
+Pending describe_gap(std::optional<Duration> repair_time, const wire::BeaconFrame& beacon, PageLoss loss);
 
 }  // namespace kestrel::core

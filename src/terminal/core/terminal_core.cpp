@@ -68,7 +68,7 @@ struct TerminalCore::Parts final : TunerListener {
   }
 
   /// Why the terminal is not at the newest version on air.
-  [[nodiscard]] Pending reception_trouble(Instant now) const {
+  [[nodiscard]] Pending reception_trouble(Instant now, bool all_groups) const {
     const std::optional<Pending> trouble = signal.trouble(now);
     if (trouble && (trouble->condition != Condition::kNoSignal || now - started > kPatienceAtStart))
       return *trouble;
@@ -77,7 +77,7 @@ struct TerminalCore::Parts final : TunerListener {
     if (tuner.outdated(now)) return {Condition::kUnknownFormat, kNewerCoding};
     // What aired before a terminal began to listen was not missed.
     if (!clock.heard() || last_stamp <= clock.earliest_answer()) return {Condition::kTuningIn, "tuning in"};
-    return {Condition::kGap, "a version was missed: repairing it from the air"};
+    return describe_gap(tuner.repair_time(all_groups), tuner.beacon(), losses.loss());
   }
 
   /// Why a version with this stamp cannot be vouched for as fresh, if so.
@@ -122,7 +122,7 @@ struct TerminalCore::Parts final : TunerListener {
   [[nodiscard]] std::optional<Pending> hindrance(Instant now, bool all_groups = false) const {
     if (tuner.gap(now) == Gap::kBoth || !tuner.at_report(kFirstSection) || !clock.heard() ||
         (all_groups && !sections_level()))
-      return reception_trouble(now);
+      return reception_trouble(now, all_groups);
     const Commit& head = tuner.cache()->head();
     if (clock.is_void(head.set_back)) return Pending{Condition::kTuningIn, kSetBack};
     if (std::optional<Pending> trouble = clock_trouble(head.reading(), now)) return trouble;
@@ -195,11 +195,12 @@ struct TerminalCore::Parts final : TunerListener {
 
   [[nodiscard]] Pending progress(const Read& read, const std::optional<Pending>& hindered, bool in_hand,
                                  Instant now) const {
-    Pending pending = heard_cache() != nullptr ? describe_wait(read, tuner.beacon(), signal.page_loss())
+    Pending pending = heard_cache() != nullptr ? describe_wait(read, tuner.beacon(), losses.loss())
                                                : Pending{.records_wanted = read.query().keys.size()};
     if (in_hand) pending.expected_wait = {};
     if (hindered) {
       std::tie(pending.condition, pending.reason) = std::tie(hindered->condition, hindered->reason);
+      pending.expected_wait = std::max(pending.expected_wait, hindered->expected_wait);
     } else if (in_hand) {
       pending.condition = Condition::kAwaitingTime;
       pending.reason = "waiting for the time that the snapshot names";
@@ -256,6 +257,7 @@ struct TerminalCore::Parts final : TunerListener {
   TerminalClock clock;
   Tuner tuner;
   SignalWatch signal;
+  LossMeter losses;
   OpenReads reads;
   std::pair<Lineage, Version> returned{};
   enum class Restore : std::uint8_t { kNotBegun, kTaking, kIgnoring } restore = Restore::kNotBegun;
@@ -278,6 +280,7 @@ void TerminalCore::advance(Instant now) {
   parts.advanced = now;
   parts.tuner.advance(now, parts.read_load());
   parts.signal.observe(parts.tuner.receiver().counters(), parts.tuner.old_lineage_blocks(), now);
+  parts.losses.observe(parts.tuner.receiver().counters(), parts.tuner.beacon().cycle, now);
   parts.tend_pins(now);
   parts.resetting_on_bad_data(now, [&] {
     if (LocalCache* cache = parts.heard_cache()) parts.reads.maintain(*cache, parts.tuner.beacon(), now);
@@ -305,7 +308,7 @@ CoreStatus TerminalCore::status(Instant now) const {
                     .record_count = tuner.beacon().record_count,
                     .cache_bytes = tuner.memory_bytes(parts_->read_load()),
                     .planned_cache_bytes = tuner.beacon().cache_bytes,
-                    .page_loss = parts_->signal.page_loss(),
+                    .page_loss = parts_->losses.loss().total,
                     .all_groups_live = hindrance.condition == Condition::kLive && parts_->sections_level(),
                     .gaps = tuner.gaps().gaps(),
                     .gaps_abandoned = tuner.gaps().gaps_abandoned(),

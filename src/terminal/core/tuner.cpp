@@ -245,6 +245,12 @@ Gap Tuner::gap(Instant now) const {
   return behind(kOtherSection) ? Gap::kOtherSection : Gap::kNone;
 }
 
+std::optional<Duration> Tuner::repair_time(bool all_groups) const {
+  const std::optional<Duration> first = reports_.repair_time(kFirstSection);
+  const std::optional<Duration> other = all_groups ? reports_.repair_time(kOtherSection) : first;
+  return first && other ? std::max(first, other) : std::nullopt;
+}
+
 bool Tuner::outdated(Instant now) const { return newer_coding_ && now - *newer_coding_ < kOutdatedFor; }
 
 }  // namespace kestrel::core

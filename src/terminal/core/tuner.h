@@ -60,6 +60,8 @@ class Tuner {
 
   [[nodiscard]] bool silent(Instant now) const;
   [[nodiscard]] Gap gap(Instant now) const;
+  /// About how long repair needs: for keys and the first group, or for all groups. Nothing if it cannot.
+  [[nodiscard]] std::optional<Duration> repair_time(bool all_groups) const;
   /// Notes the start or the end of a gap.
   void check_gap(Instant now) { gaps_.observe(gap(now), now, cache_ ? cache_->head().version : 0); }
   [[nodiscard]] GapRecord& gaps() { return gaps_; }

@@ -6,6 +6,162 @@
 namespace kestrel::terminal_testing {
 namespace {
 
+using testing::HasSubstr;
+using testing::Not;
+
+void fade_every(Rig& rig, Duration period, Duration length) {
+  rig.drops = [&rig, period, length](ByteView) { return rig.now.time_since_epoch() % period < length; };
+}
+
+/// Prices and names change, and a turn of the disks takes several seconds.
+class Weather : public testing::Test {
+ public:
+  explicit Weather(std::size_t cache_bytes = 8'000'000) : rig(noisy_store(kRecords, 150), cache_bytes) {
+    tick_prices(rig, 50);
+    rename_too(rig, 10, 150);
+  }
+
+  core::ReadId open_records() { return rig.terminal->open({.keys = rig.some_keys(500, kRecords)}); }
+  /// Expects the read to be waiting, and then to take about as long as it says.
+  void expect_honest_wait(core::ReadId read, double factor) {
+    ASSERT_FALSE(rig.await(read, 0s));
+    const double expected = seconds(rig.pending.expected_wait);
+    const Instant asked = rig.now;
+    ASSERT_TRUE(rig.await(read, 300s));
+    EXPECT_LT(seconds(rig.now - asked), expected * factor);
+    EXPECT_GT(seconds(rig.now - asked), expected / factor);
+  }
+
+  Rig rig;
+};
+
+TEST_F(Weather, ShortFadesCostLittleMoreThanTheirOwnLength) {
+  const core::ReadId watch = open_records();
+  ASSERT_TRUE(rig.await(watch, 30s));
+  fade_every(rig, 3s, 200ms);
+  int live = 0;
+  for (int moment = 0; moment < 200; ++moment, rig.run(130ms)) live += rig.await(watch, 0s) ? 1 : 0;
+  EXPECT_GT(live, 170);
+  EXPECT_EQ(rig.status().gaps_abandoned, 0U);
+}
+
+TEST_F(Weather, AGapSaysHowLongItsRepairWillTake) {
+  const core::ReadId watch = open_records();
+  ASSERT_TRUE(rig.await(watch, 30s));
+  rig.run(20s);
+  for (const Duration gap : {2s, 8s}) {
+    rig.black_out(gap);
+    rig.run(300ms);
+    expect_honest_wait(watch, 1.5);
+    EXPECT_EQ(rig.pending.condition, core::Condition::kGap);
+  }
+  EXPECT_EQ(rig.status().gaps_abandoned, 0U);
+}
+
+TEST_F(Weather, AGapPastTheWindowCostsOneTurnAndIsNotTakenForLoss) {
+  const core::ReadId watch = open_records();
+  ASSERT_TRUE(rig.await(watch, 30s));
+  rig.black_out(40s);
+  rig.run(3s);
+  EXPECT_EQ(rig.status().page_loss, 0);
+  EXPECT_TRUE(rig.await(watch, rig.status().cycle - 2s));
+  EXPECT_EQ(rig.status().gaps_abandoned, 1U);
+}
+
+TEST_F(Weather, AClearSkyIsNeverBlamed) {
+  rig.run(5s);
+  rig.power_on();
+  for (const core::ReadId read = open_records(); !rig.await(read, 0s); rig.run(200ms))
+    ASSERT_THAT(rig.pending.reason, Not(HasSubstr("spoiling")));
+}
+
+TEST_F(Weather, WholeRecordsArriveAndGoOnBeingAnsweredAtTenTimesTheUsualLoss) {
+  rig.loss = 0.1;
+  const core::ReadId watch = open_records();
+  ASSERT_TRUE(rig.await(watch, 60s));
+  for (int second = 0; second < 20; ++second, rig.run(1s)) EXPECT_TRUE(rig.await(watch, 1s));
+  EXPECT_EQ(rig.status().gaps_abandoned, 0U);
+}
+
+TEST_F(Weather, UnderHeavyLossRecordsArriveAboutWhenTheTerminalSays) {
+  rig.loss = 0.16;
+  const core::ReadId read = open_records();
+  ASSERT_FALSE(rig.await(read, 20s));
+  EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
+  expect_honest_wait(read, 2);
+}
+
+TEST_F(Weather, PagesLostInAFadeAreSaidToTakeAnotherTurn) {
+  rig.run(5s);
+  rig.power_on();
+  const core::ReadId read = open_records();
+  rig.run(2s);
+  const Duration cycle = rig.status().cycle;
+  rig.run(cycle / 2);
+  rig.black_out(1s);
+  rig.run(cycle / 2 - 2s);
+  expect_honest_wait(read, 2);
+  EXPECT_THAT(rig.pending.reason, HasSubstr("fades"));
+}
+
+TEST_F(Weather, ASignalTooWeakForAnyReportIsNamed) {
+  rig.loss = 0.9;
+  rig.drops = [](ByteView datagram) {
+    return std::get<wire::AirPacket>(wire::read_packet(datagram)).index > 0;
+  };
+  EXPECT_FALSE(rig.await(open_records(), 10s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kNoSignal);
+  EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
+}
+
+TEST_F(Weather, ForgedRepairPacketsCostNeitherTimeNorTheCache) {
+  const core::ReadId watch = open_records();
+  ASSERT_TRUE(rig.await(watch, 30s));
+  rig.run(20s);
+  const std::uint64_t loaded = rig.status().pages_loaded;
+  rig.black_out(3s);
+  rig.tap = [this](ByteView datagram) {
+    auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
+    if (wire::channel_of(packet.block) != wire::Channel::kRepair) return;
+    for (int copy = 0; copy < 50; ++copy) {
+      const std::string row = noise(rig.random, packet.shard.size());
+      packet.shard = as_bytes(row);
+      rig.terminal->receive(wire::write_packet(packet), rig.now);
+    }
+  };
+  EXPECT_TRUE(rig.await(watch, 2300ms));
+  EXPECT_EQ(rig.status().pages_loaded, loaded);
+}
+
+class SmallCacheWeather : public Weather {
+ public:
+  SmallCacheWeather() : Weather(2'000'000) {}
+};
+
+TEST_F(SmallCacheWeather, AReadKeepsItsRecordsThroughFadesThatComeOftenerThanATurn) {
+  rig.run(20s);
+  fade_every(rig, 7s, 1500ms);
+  const core::ReadId read = open_records();
+  const Instant asked = rig.now;
+  for (std::size_t held = 0; !rig.await(read, 100ms); held = rig.pending.records_held) {
+    ASSERT_GE(rig.pending.records_held, held);
+    ASSERT_LT(rig.now - asked, 10 * rig.status().cycle);
+  }
+  EXPECT_GE(rig.status().gaps, 2U);
+}
+
+TEST(BusyWeather, BurstsAreStillMendedWhenReportsTakeMuchOfTheAirAndReadsWaitLong) {
+  constexpr std::size_t kLargeMarket = 200'000;
+  Rig rig(noisy_store(kLargeMarket, 200), 12'800'000, 8'000'000);
+  rename_too(rig, 160, 200, kLargeMarket);
+  rig.run(20s);
+  rig.loss = 0;
+  fade_every(rig, 2530ms, 30ms);
+  rig.run(60s);
+  EXPECT_GE(rig.status().gaps, 5U);
+  EXPECT_EQ(rig.status().gaps_abandoned, 0U);
+}
+
 // Disks that turn freely promise less: a report may leave one before it has come round again.
 TEST(PacedLoops, MendAGapWithoutReloading) {
   Rig rig(loaded_store(kRecords));

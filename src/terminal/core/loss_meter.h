@@ -1,0 +1,35 @@
+// Measures how much of the disks a terminal is losing.
+#pragma once
+
+#include "format/wire/block_receiver.h"
+
+namespace kestrel::core {
+
+/// Shares of the pages on air, over about the last cycle.
+struct PageLoss {
+  double scattered = 0;  ///< Of those that aired while there was a signal.
+  double total = 0;      ///< With those that aired in fades.
+};
+
+class LossMeter {
+ public:
+  void observe(const wire::ReceiverCounters& counters, Duration cycle, Instant now);
+  [[nodiscard]] PageLoss loss() const;
+
+ private:
+  /// They fade with time.
+  struct Sums {
+    double bytes = 0;
+    double spoilt_bytes = 0;
+    double seconds = 0;
+    double silent_seconds = 0;
+  };
+
+  wire::ReceiverCounters seen_;
+  Sums sums_;
+  Instant last_block_;  ///< Of any channel.
+  Instant counted_from_;
+  Instant fade_felt_until_;
+};
+
+}  // namespace kestrel::core
