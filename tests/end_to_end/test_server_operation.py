@@ -53,7 +53,11 @@ def test_the_alert_rules_and_the_manual_name_real_metrics(cluster):
 
 
 def test_every_server_shows_the_repair_history_and_page_budget_on_air(cluster):
+    def shows_history(server):
+        return server.status()["air"]["history_versions"] >= 40
+
     for server in cluster.servers:
+        wait_until(lambda: shows_history(server), "old versions on air")
         air = server.status()["air"]
         assert air["repair_window_s"] == {"first": 17, "other": 17}
         assert 50e6 < air["page_budget_bytes"] < 64e6

@@ -24,6 +24,7 @@ struct AirStatus {
   std::vector<wire::DiskPlan> disks;
   std::uint64_t page_budget = 0;  ///< What the schedule counts on terminals having for pages.
   BySection<RepairStatus> repair;
+  Version history_versions = 0;  ///< How far back the old values on air reach.
   std::vector<std::pair<std::string, std::uint64_t>> bytes_sent;  ///< By use, since start.
 };
 

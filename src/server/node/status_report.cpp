@@ -39,6 +39,7 @@ Json air_json(uplink::Transmitter& transmitter) {
             {"page_budget_bytes", air.page_budget},
             {"repair_window_s", by_section(seconds(first.window), seconds(other.window))},
             {"repair_speed", by_section(first.speed, other.speed)},
+            {"history_versions", air.history_versions},
             {"key_serial", transmitter.key_serial()},
             {"failed_sends", transmitter.failed_sends()},
             {"bytes_sent", Json::object()},

@@ -107,8 +107,8 @@ Report server_status(Report own, const std::vector<Report>& reports) {
   own["problems"] = problems;
   for (const Report& report : reports) own["servers"].push_back(row_of(report));
   const Report* broadcaster = broadcaster_among(reports);
-  for (const char* figure :
-       {"cycle_s", "backlog_s", "room_bytes", "page_budget_bytes", "repair_window_s", "repair_speed"})
+  for (const char* figure : {"cycle_s", "backlog_s", "room_bytes", "page_budget_bytes", "repair_window_s",
+                             "repair_speed", "history_versions"})
     own["air"][figure] = broadcaster != nullptr ? broadcaster->at("air").at(figure) : Report();
   own["air"]["disks"] = broadcaster != nullptr ? broadcaster->at("air").at("disks") : Report::array();
   return own;

@@ -55,6 +55,7 @@ constexpr auto kMetrics = std::to_array<Metric>({
     {"air_repair_window_seconds", "/air/repair_window_s", "The longest gap that is repaired", "section"},
     {"air_repair_speed", "/air/repair_speed", "The seconds of a gap that are repaired in one second",
      "section"},
+    {"air_history_versions", "/air/history_versions", "How far back the old values on air reach"},
     {"air_failed_sends_total", "/air/failed_sends", "Datagrams that the kernel refused"},
     {"signing_key_serial", "/air/key_serial", "The signing key in use"},
     {"monitor_events_total", "/monitor", "What this server's monitor has received", "event"},

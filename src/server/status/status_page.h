@@ -59,6 +59,7 @@ function forTerminals(air) {
   const repair = (section) =>
       `up to ${span(air.repair_window_s[section])}, at ${air.repair_speed[section].toFixed(1)} s a second`;
   return [["repair of keys and group 1", repair("first")], ["repair of other groups", repair("other")],
+          ["history", `${number(air.history_versions)} versions`],
           ["page budget", `${(air.page_budget_bytes / 1e6).toFixed(1)} MB`]];
 }
 
