@@ -11,13 +11,13 @@ from rig import programs
 
 
 class Daemon:
-    def __init__(self, feed, state):
+    def __init__(self, feed, state, config=None):
         with socket.create_server(("127.0.0.1", 0)) as probe:
             self.port = probe.getsockname()[1]
         self.url = f"http://127.0.0.1:{self.port}/"
         self.options = [
             "--config",
-            feed.terminal_config,
+            config or feed.terminal_config,
             "--state",
             state,
             "--listen",

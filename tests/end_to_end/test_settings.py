@@ -5,8 +5,9 @@ import re
 
 import pytest
 
-from harness import ROOT, kestrel
+from harness import ROOT, kestrel, wait_until
 from server_rig import edit_settings
+from terminal_daemon import Daemon
 
 EXTREMES = {
     "least": """design_loss = 0
@@ -57,3 +58,13 @@ def test_a_feed_answers_at_the_ends_of_the_ranges(make_feed, tmp_path, extreme):
     feed.redis().hset("K0007", "name", "Renamed")
     answer = json.loads(kestrel("read", "K0007", "K0900", "--json", "--config", feed.terminal_config).stdout)
     assert [record["values"]["name"] for record in answer["records"]] == ["Renamed", "Company 900"]
+
+
+@pytest.mark.parametrize("cache_bytes, warned", [(63_000_000, True), (64_000_000, False)])
+def test_a_terminal_warns_of_a_smaller_cache_than_the_feed_counts_on(feed, tmp_path, cache_bytes, warned):
+    config = tmp_path / "terminal.toml"
+    config.write_text(feed.terminal_config.read_text().replace("= 64000000", f"= {cache_bytes}"))
+    with Daemon(feed, tmp_path / "state", config) as daemon:
+        assert daemon.call("/v1/read?key=K0001")[0] == 200
+        wait_until(lambda: daemon.call("/v1/status")[1]["readings"]["all_groups_live"], "whole records")
+        assert ("counts on a cache of 64000000" in str(daemon.call("/v1/status")[1]["warnings"])) == warned

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import random
 import resource
 import signal
 
@@ -11,6 +12,7 @@ from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 from harness import SCHEMA, wait_until
+from lines import carrying_air, terminal_on
 from terminal_daemon import Daemon
 
 MARKUP = "<img src=x onerror=document.title='run'>"
@@ -96,6 +98,24 @@ def test_stale_hides_every_number_until_recovery(page, feed, daemon, stopped):
     finally:
         send(signal.SIGCONT)
     page.wait_for("777.25")
+
+
+def test_heavy_loss_is_named_with_the_wait_that_it_causes(page, make_feed, tmp_path):
+    def lose_a_quarter(packet, out):
+        if packet and chance.random() >= 0.25:
+            out.sendto(packet, line)
+
+    chance, line = random.Random(1), ("127.0.0.1", 7803)
+    rows = "".join(f"K{number},1.00,USD,{chance.randbytes(100).hex()}\n" for number in range(20_000))
+    schema = SCHEMA | {"valuation": SCHEMA["valuation"] | {"name": "name"}}
+    feed = make_feed(schema=schema, records="symbol,last,currency,name\n" + rows)
+    config = terminal_on([line], feed, tmp_path / "lossy")
+    with carrying_air(feed, lose_a_quarter), Daemon(feed, tmp_path / "lossy", config) as lossy:
+        page.browser.get(lossy.url)
+        page.choose("#holdings", "".join(f"K{number},1\n" for number in range(0, 20_000, 40)))
+        text = page.wait_for("slowly, because packet loss is spoiling")
+        assert "of 500 instruments in hand" in text and "s to go" in text
+        wait_until(lambda: "packet loss" in str(lossy.call("/v1/status")[1]["warnings"]), "the warning")
 
 
 def test_more_tabs_than_a_browser_has_connections_are_all_live(page, feed, daemon):

@@ -36,6 +36,7 @@ class Running {
   Running(SharedState& state, const config::TerminalConfig& config, const TerminalOptions& options)
       : state_(state),
         saves_cache_(options.saves_cache),
+        cache_bytes_(config.cache_bytes),
         folder_(config.state_folder, config.feed),
         floor_persister_(state, folder_),
         receiver_(state, floor_persister_, open_source(config, options),
@@ -59,9 +60,24 @@ class Running {
     status.warnings = folder_.warnings();
     if (buffer_warning_) status.warnings.push_back(*buffer_warning_);
     std::ranges::copy(state_.silence.get(), std::back_inserter(status.warnings));
+    warn_of_slow_reads(status);
   }
 
  private:
+  /// These sentences hold no figure that moves, since the daemon logs each new one.
+  void warn_of_slow_reads(TerminalStatus& status) const {
+    constexpr std::uint64_t kHeavyLossPerMillion = 50'000;
+    if (status.reading("pages_lost_per_million") > kHeavyLossPerMillion) {
+      status.warnings.emplace_back(
+          "packet loss is spoiling pages, so records that are not cached come slowly: check the link, "
+          "add a second line, or raise the feed's design_loss");
+    }
+    if (const std::uint64_t planned = status.reading("planned_cache_bytes"); cache_bytes_ < planned) {
+      status.warnings.push_back("the feed's schedule counts on a cache of " + std::to_string(planned) +
+                                " bytes, so reads may wait up to a cycle: raise cache_bytes");
+    }
+  }
+
   std::unique_ptr<PacketSource> open_source(const config::TerminalConfig& config,
                                             const TerminalOptions& options) {
     auto sockets = std::make_unique<runtime::SocketSource>(config.lines, state_.silence);
@@ -98,6 +114,7 @@ class Running {
 
   SharedState& state_;
   bool saves_cache_;
+  std::size_t cache_bytes_;
   std::optional<std::string> buffer_warning_;
   runtime::StateFolder folder_;
   runtime::FloorPersister floor_persister_;

@@ -79,6 +79,8 @@ std::pair<Readiness, Cause> classify(const core::Pending& pending) {
 std::vector<Reading> readings_of(const core::CoreStatus& status) {
   const wire::ReceiverCounters& heard = status.receiver;
   return {
+      {"all_groups_live", "1 while whole records can be served, and not only keys and the first group", false,
+       status.all_groups_live ? 1U : 0U},
       {"feed_records", "Records in the feed", false, status.record_count},
       {"pages_on_air", "Pages in the feed, counted once for each field group", false, status.pages_on_air},
       {"pages_held", "Pages in the cache that are current", false, status.pages_held},
