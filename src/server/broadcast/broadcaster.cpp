@@ -367,15 +367,14 @@ void Broadcaster::change_settings(AirSettings settings) {
   Parts& parts = *parts_;
   const bool smaller_packets = settings.max_packet_bytes < parts.settings.max_packet_bytes;
   parts.settings = std::move(settings);
-  const Instant refilled = parts.pacer.refilled();
-  parts.pacer = Pacer(parts.settings);
-  parts.pacer.empty(refilled);
+  parts.pacer.change(parts.settings);
   parts.maker.configure(parts.key, parts.settings);
   parts.size_blocks(parts.pacer.rate());
   if (!smaller_packets) return;
   // What is queued no longer fits a packet, and neither do the streams' rows.
   parts.abandon_bulk();
-  if (parts.reports) parts.reports.emplace(parts.journal, parts.maker, parts.reports->sent(), refilled);
+  if (parts.reports)
+    parts.reports.emplace(parts.journal, parts.maker, parts.reports->sent(), parts.pacer.refilled());
 }
 
 void Broadcaster::change_key(const wire::SigningKey& key) {

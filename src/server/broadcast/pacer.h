@@ -33,6 +33,12 @@ class Pacer {
     tokens_ = 0;
     filled_ = now;
   }
+  /// Starts empty. Smaller packets leave less margin, so a last burst of the larger ones is paid off first.
+  void change(const AirSettings& settings) {
+    const Pacer before = std::exchange(*this, Pacer(settings));
+    filled_ = before.filled_;
+    tokens_ = std::min(0.0, 2 * (packet_bytes_ - before.packet_bytes_));
+  }
   [[nodiscard]] Instant refilled() const { return filled_; }
   [[nodiscard]] bool allows_packet() const { return tokens_ >= packet_bytes_; }
   void spend(std::size_t bytes) { tokens_ -= static_cast<double>(bytes); }
