@@ -99,7 +99,8 @@ bool TrackedItems::catch_up() {
     if (!in_time.empty()) roll_forward(layout_, ring, in_time, ring.head());
     for (ItemCopy& copy : due) {
       const auto item = items_.find(copy.id);
-      if (item == items_.end()) continue;
+      // The slot may have been let go and held again for fewer groups. Reports keep only those current.
+      if (item == items_.end() || (item->second.wanted & only(copy.group)) == 0) continue;
       item->second.staged &= ~only(copy.group);
       if (copy.version == ring.head()) {
         item->second.values.unpack(row_, layout_.field_count());
