@@ -112,7 +112,7 @@ def server_scan_finds_nothing(history: History) -> Record:
     return adding(history, replace(max(scans, key=lambda scan: len(scan.rows)), rows={}))
 
 
-def pin_at_another_mark(history: History) -> Record:
+def pin_at_another_version(history: History) -> Record:
     last = [answer for answer in of_kind(history, "pin") if answer.at_ns][-1]
     return adding(history, replace(last, version=last.version + 200, time_ns=last.time_ns + 5 * 10**9))
 

@@ -180,10 +180,10 @@ def pins_agree(history: History) -> Cases:
     timed = [
         answer for answer in of_kind(history, "pin") if answer.at_ns and answer.opened * 1e9 < answer.at_ns
     ]
-    marks = {(answer.time_ns, answer.version) for answer in of_kind(history, "pin")}
+    pinned = {(answer.time_ns, answer.version) for answer in of_kind(history, "pin")}
     for answer in timed:
-        first = min((version for time_ns, version in marks if time_ns >= answer.at_ns), default=None)
-        yield unless(answer.version == first, f"{name(answer)} for {answer.at_ns}, but {first} is a mark")
+        first = min((version for time_ns, version in pinned if time_ns >= answer.at_ns), default=None)
+        yield unless(answer.version == first, f"{name(answer)} for {answer.at_ns}, but a pin gave {first}")
 
 
 def no_contradictions(history: History) -> Cases:

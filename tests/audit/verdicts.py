@@ -34,7 +34,7 @@ IN_EACH_BRANCH: list[Promise] = [
     ("Function transactions", terminals.transactions, forge.mixed("transaction")),
     ("Watches", terminals.watches, forge.mixed("watch")),
     ("Pinned snapshots", terminals.pins, forge.mixed("pin")),
-    ("Pins agree", terminals.pins_agree, forge.pin_at_another_mark),
+    ("Pins agree", terminals.pins_agree, forge.pin_at_another_version),
     ("Truthful ages", terminals.truthful_ages, forge.kept_for(2)),
     ("Silent publishers", terminals.silent_publishers, forge.nobody_silent),
     ("Copies are whole", servers.copies_are_whole, forge.outdated("copy")),
