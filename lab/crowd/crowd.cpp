@@ -29,6 +29,16 @@ Figures waits_of(const std::vector<Experience>& experiences) {
           {kReadKindNames[kNewRecords], percentiles(records)}};
 }
 
+Figures gaps_of(const std::vector<Experience>& experiences) {
+  std::uint64_t gaps = 0;
+  std::uint64_t abandoned = 0;
+  for (const Experience& experience : experiences) {
+    gaps += experience.gaps;
+    abandoned += experience.skips;
+  }
+  return {{"count", gaps}, {"abandoned", abandoned}};
+}
+
 Duration checked_length(const RecordedAir& air, const CrowdSettings& settings) {
   if (air.packets.empty() || air.packets.back().first < settings.warm_up + settings.asking) {
     throw InputError("the recording ends before the last read is asked for");
@@ -121,6 +131,8 @@ class Crowd {
     }
     return {{"count", numbers.size()},
             {"same_gaps", same_gaps},
+            {"gaps", gaps_of(full)},
+            {"modelled_gaps", gaps_of(modelled)},
             {"waits_within_1_s", same_waits},
             {"wait_s", waits_of(full)},
             {"modelled_wait_s", waits_of(modelled)}};
