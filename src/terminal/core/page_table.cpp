@@ -1,6 +1,7 @@
 #include "terminal/core/page_table.h"
 
 #include <numeric>
+#include <ranges>
 
 namespace kestrel::core {
 namespace {
@@ -164,9 +165,8 @@ void PageTable::each(const std::function<void(PageNumber, const CachedPage&)>& v
 
 std::optional<PageNumber> PageTable::last_before(PageNumber end) const {
   for (std::size_t index = std::min(shelves_.size(), shelf_of(end) + 1); index-- > 0;) {
-    const std::vector<CachedPage>& pages = shelves_[index].pages;
-    for (auto cached = pages.rbegin(); cached != pages.rend(); ++cached) {
-      const auto page = static_cast<PageNumber>(index * kPagesOnShelf + cached->place);
+    for (const CachedPage& cached : std::views::reverse(shelves_[index].pages)) {
+      const auto page = static_cast<PageNumber>(index * kPagesOnShelf + cached.place);
       if (page < end) return page;
     }
   }

@@ -1,0 +1,119 @@
+#include "format/report_codec/section_codec.h"
+
+#include <gmock/gmock.h>
+
+#include "base/record/limits.h"
+#include "format/report_codec/undo_codec.h"
+
+namespace kestrel::report_codec {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr FieldIndex kBid = 1;
+constexpr FieldIndex kName = 2;
+constexpr GroupIndex kNames = 2;
+
+class Sections : public testing::Test {
+ public:
+  [[nodiscard]] BySection<Bytes> encode(const ForEach& for_each = nullptr) const {
+    return encode_sections(schema, layout, {.version = 9}, changes, replaced, for_each);
+  }
+
+  [[nodiscard]] std::vector<Changes> pieces(Section section) const {
+    const Bytes body = encode()[section];
+    SectionReader reader(section, body);
+    std::vector<Changes> all;
+    for (Piece piece; reader.next(piece);) {
+      decode_changes(schema, piece.coded, all.emplace_back());
+      each_slot_edit(all.back(), [&](const Edit& edit) {
+        EXPECT_TRUE(edit.id >= piece.first && edit.id <= piece.last);
+        EXPECT_NE(piece.groups & layout.touched_by({&edit, 1}), 0U);
+      });
+    }
+    return all;
+  }
+
+  /// Several megabytes, old and new.
+  void rename_many() {
+    for (RecordId id = 0; id < 500; ++id) {
+      std::string name;
+      for (std::size_t number = id; name.size() < 8000; number = number * 31 % 1'000'003 + 1)
+        name += std::to_string(number);
+      changes.edits.push_back({id, kName, false, name});
+      replaced.edited.emplace_back(name.substr(1));
+    }
+  }
+
+  const Schema schema{
+      .fields = {{"key", FieldType::kText}, {"bid", FieldType::kInt}, {"name", FieldType::kText}},
+      .groups = {{kKeyField}, {kBid}, {kName}}};
+  const Layout layout{schema};
+  Changes changes;
+  Replaced replaced;
+};
+
+TEST_F(Sections, EachHaveTheirOwnFieldsAndEveryRemoval) {
+  changes = {
+      .removals = {1}, .listings = {{2, {"B", 20, "Bee"}}}, .edits = {{3, kBid}, {3, kName, false, "New"}}};
+  replaced = {.removed = {{"A", 10}}, .edited = {30, "Old"}};
+  EXPECT_THAT(pieces(kFirstSection),
+              ElementsAre(Changes{.removals = {1}, .listings = {{2, {"B", 20}}}, .edits = {{3, kBid}}}));
+  EXPECT_THAT(pieces(kOtherSection),
+              ElementsAre(Changes{.removals = {1, 2},
+                                  .edits = {{2, kName, false, "Bee"}, {3, kName, false, "New"}}}));
+  const Bytes first = encode()[kFirstSection];
+  EXPECT_EQ(SectionReader(kFirstSection, first).heading().version, 9U);
+}
+
+TEST_F(Sections, CutALargeReportIntoPiecesWhicheverIsCodedFirst) {
+  rename_many();
+  std::vector<Edit> edits;
+  for (const Changes& piece : pieces(kOtherSection)) {
+    EXPECT_LT(piece.edits.size(), changes.edits.size() / 2);
+    std::ranges::copy(piece.edits, std::back_inserter(edits));
+  }
+  EXPECT_TRUE(edits == changes.edits);
+  EXPECT_TRUE(encode() == encode([](std::size_t count, const auto& task) {
+                while (count > 0) task(--count);
+              }));
+}
+
+TEST_F(Sections, OfALaterCodingAreToldFromDamage) {
+  Bytes body = encode()[kOtherSection];
+  ++body.front();
+  EXPECT_THROW(SectionReader(kOtherSection, body), NewerFormat);
+}
+
+TEST_F(Sections, OldValuesPutBackRemovedMovedAndEditedRecords) {
+  changes = {.removals = {1, 2}, .listings = {{2, {"N"}}, {300, {"B", 20}}}, .edits = {{3, kBid, true, 5}}};
+  replaced = {.removed = {{"A", 10, "Ay"}, {"B", 20}}, .edited = {30}};
+  const std::vector<Undo> undo = undo_of(layout, changes, replaced, layout.all_groups());
+  const auto on_air = [&](GroupIndex group) {
+    return decode_undo(schema, group, encode_undo(schema, group, undo[group]).at(0), nullptr);
+  };
+  EXPECT_THAT(on_air(kKeyGroup).keys, ElementsAre(KeyUndo{"A", 1}, KeyUndo{"B", 2}, KeyUndo{"N"}));
+  EXPECT_THAT(on_air(kFirstGroup).edits,
+              ElementsAre(Edit{1, kBid, false, 10}, Edit{2, kBid, false, 20}, Edit{3, kBid, false, 30}));
+  EXPECT_THAT(on_air(kNames).edits, ElementsAre(Edit{1, kName, false, "Ay"}, Edit{2, kName}));
+}
+
+TEST_F(Sections, OldValuesComeInPartsThatFitAFrame) {
+  rename_many();
+  std::vector<Value> names;
+  for (const Bytes& part :
+       encode_undo(schema, kNames, undo_of(layout, changes, replaced, only(kNames))[kNames])) {
+    EXPECT_LE(part.size(), kMaxCodedPageBytes);
+    for (const Edit& edit : decode_undo(schema, kNames, part, nullptr).edits) names.push_back(edit.value);
+  }
+  EXPECT_TRUE(names == replaced.edited);
+}
+
+TEST_F(Sections, AnOldValueThatIsADifferenceIsRefused) {
+  EXPECT_THROW(
+      decode_undo(schema, kFirstGroup, encode_changes(schema, {.edits = {{3, kBid, true, 5}}}), nullptr),
+      FormatError);
+}
+
+}  // namespace
+}  // namespace kestrel::report_codec
