@@ -49,8 +49,9 @@ std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, dou
     }
   }
   if (!orders_.contains(group)) return std::nullopt;
-  // Exact if rewrites fall on records at random.
-  return rewrites_per_turn / std::expm1(std::min(rewrites_per_turn, 2.5));
+  // Exact if rewrites fall on records at random. They seldom do, so a part is taken never to be rewritten.
+  const double rewrites = std::min(rewrites_per_turn, 2.5);
+  return rewrites / std::expm1(rewrites);
 }
 
 GroupIndex RowDisks::most_overdue(Instant now) const {

@@ -1,0 +1,34 @@
+#include "server/broadcast/row_disks.h"
+
+#include <gtest/gtest.h>
+
+#include "server/store/test_support.h"
+
+namespace kestrel::broadcast {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace store_testing;
+
+// The planned turn follows from the share, so a share that grew with the turn would make both run away.
+TEST(RowDisks, ALongerTurnNeverHasToCarryMore) {
+  constexpr GroupIndex kNames = 2;
+  store::Store store = loaded_store(1000);
+  RowDisks rows(store);
+  std::vector<Command> renames;
+  for (std::size_t number = 0; number < 500; ++number)
+    renames.push_back({Command::Kind::kSet, numbered_key(number), {{kName, "Renamed"}}});
+  const Instant now{1h};
+  rows.committed(Layout(store.schema()), commit(store, renames), now);
+  rows.settle(1s);
+
+  double before = 1;
+  for (const double turn : {3, 10, 100, 10'000}) {
+    const double share = rows.share_to_air(kNames, 1e6, turn, 1e5, now).value();
+    EXPECT_LE(share, before) << turn;
+    before = share;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::broadcast
