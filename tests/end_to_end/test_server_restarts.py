@@ -2,12 +2,13 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 import redis
 
 from harness import wait_until
-from server_rig import Publisher, checkpoint_every_second, standbys
+from server_rig import Publisher, checkpoint_every_second, edit_settings, standbys
 
 
 @pytest.fixture(scope="module")
@@ -106,3 +107,23 @@ def test_servers_with_tls_forward_batches_and_transfer_checkpoints(make_feed):
     for server in feed.servers:
         client = server.redis(ssl=True, ssl_ca_certs=next(server.bundle.glob("tls/authority*")))
         assert client.hset(server.name, "volume", 1) == 1
+
+
+def test_a_server_that_never_stays_up_for_an_interval_still_writes_checkpoints(make_feed):
+    interval_s = 10
+    feed = make_feed(servers=3, start=False)
+    for server in feed.servers:
+        edit_settings(server, r"^name =", f"checkpoint_interval_s = {interval_s}\nname =")
+    victim = standbys(feed.start())[0]
+
+    def checkpoints():
+        return set((victim.data / "checkpoints").glob("*.checkpoint"))
+
+    wait_until(lambda: len(checkpoints()) > 1, "a first checkpoint")
+    victim.kill()
+    before = checkpoints()
+    for _ in range(6):
+        feed.start()
+        time.sleep(interval_s / 4)
+        victim.kill()
+    assert checkpoints() - before

@@ -68,6 +68,7 @@ bool Checkpointer::install(StateMachine& state_machine, const checkpoint::Checkp
     return false;
   }
   spdlog::info("loaded {} records at version {}", state_machine.store().record_count(), file.version);
+  last_stamp_ = state_machine.time_floor();
   hold(file);
   return true;
 }
@@ -76,11 +77,14 @@ void Checkpointer::applied(const StateMachine& state_machine, std::size_t entry_
   bytes_since_ += entry_bytes;
   if (writing_.valid() && writing_.wait_for(Duration::zero()) != std::future_status::ready) return;
   const Instant now = os::local_now();
-  const bool due =
-      now - last_started_ >= config_.checkpoint_interval || bytes_since_ >= log_worth_a_checkpoint();
+  if (last_stamp_ == FeedTime()) last_stamp_ = state_machine.time();
+  // The feed's time counts too, or a server that keeps restarting would have ever more to replay.
+  const Duration age = std::max(now - last_started_, state_machine.time() - last_stamp_);
+  const bool due = age >= config_.checkpoint_interval || bytes_since_ >= log_worth_a_checkpoint();
   const bool requested = requested_.exchange(false);
   if (requested || (due && !unheard_)) {
     last_started_ = now;
+    last_stamp_ = state_machine.time();
     bytes_since_ = 0;
     unheard_ = state_machine.snapshot();
   }

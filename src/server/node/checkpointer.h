@@ -46,6 +46,7 @@ class Checkpointer {
   peers::FoldedLog& warnings_;
   ForEach for_each_;
   Instant last_started_;
+  FeedTime last_stamp_;  ///< Of the last checkpoint begun or installed, if its lineage had one.
   std::size_t bytes_since_ = 0;
   std::optional<checkpoint::Checkpoint> unheard_;
   std::atomic<bool> requested_ = false;
