@@ -58,7 +58,8 @@ void Monitor::run(const std::stop_token& stop) {
     const Duration listened = os::local_now() - started;
     socket_.drain([&](ByteView datagram, Instant arrival) {
       const wire::Received received = blocks_.receive(datagram, arrival);
-      if (const auto* block = std::get_if<wire::Block>(&received)) take(*block);
+      const auto* block = std::get_if<wire::Block>(&received);
+      if (block != nullptr && take(*block) && !alone_) listeners_.on_block(*block);
       const auto* packet = std::get_if<wire::RepairPacket>(&received);
       if (packet != nullptr && count(*packet, arrival)) listeners_.on_heard();
     });
@@ -74,11 +75,11 @@ void Monitor::run(const std::stop_token& stop) {
   }
 }
 
-void Monitor::take(const wire::Block& block) {
+bool Monitor::take(const wire::Block& block) {
   highest_.raise({blocks_.key_serial(), block.label.lineage});
-  if (!counts(block.label)) return;
+  if (!counts(block.label)) return false;
   if (block.label.channel == wire::Channel::kReport && count(block)) listeners_.on_heard();
-  if (!alone_) listeners_.on_block(block);
+  return true;
 }
 
 bool Monitor::counts(const wire::BlockLabel& label) const {

@@ -18,7 +18,8 @@ class Monitor {
   /// Called from the monitor's thread.
   struct Listeners {
     std::function<void()> on_heard;  ///< It has itself heard something new.
-    /// Each block of this lineage from a later epoch than its own.
+    /// Each whole block of this lineage from a later epoch than its own. What can be salvaged of one that its
+    /// sender never finished has had no parity, and is no airing.
     std::function<void(const wire::Block&)> on_block;
   };
 
@@ -45,7 +46,8 @@ class Monitor {
 
  private:
   void run(const std::stop_token& stop);
-  void take(const wire::Block& block);
+  /// Says whether it is of this lineage, and from a later epoch than its own.
+  bool take(const wire::Block& block);
   [[nodiscard]] bool counts(const wire::BlockLabel& label) const;
   /// Says whether more is now heard.
   bool count(const wire::Block& block);
