@@ -14,6 +14,9 @@ using etcd_log::LogResult;
 constexpr Duration kLongestStep = 50ms;
 /// Standbys try in turn, so that they seldom race. A race would be safe all the same.
 constexpr Duration kClaimStagger = 30ms;
+/// A server that has joined a running feed lets the others go first for this long. It is still training its
+/// models, and has few old values to air.
+constexpr Duration kNewcomerSpan = 20s;
 /// Steps this far apart show that this server was held up, and perhaps the broadcaster's machine with it.
 constexpr Duration kOverslept = 200ms;
 constexpr Duration kWaitAfterOversleeping = 150ms;
@@ -33,6 +36,7 @@ FailoverCore::FailoverCore(Settings settings, Base base, Version applied, const 
       epoch_(head.epoch),
       holder_(head.holder),
       last_sign_of_life_(now),
+      newcomer_until_(head.version > applied ? now + kNewcomerSpan : Instant()),
       last_step_(now),
       next_step_(now),
       lease_(base.starts_lineage && applied == base.version),
@@ -104,7 +108,8 @@ Instant FailoverCore::claim_due(const Observation& seen) const {
   const auto fitter = [&](const ServerView& peer) {
     return peer.name != holder_ && much_slower(seen.self.commit_time, peer);
   };
-  if (std::ranges::any_of(seen.peers, fitter)) turn += std::ssize(settings_.servers);
+  if (last_sign_of_life_ < newcomer_until_) turn += std::ssize(order);
+  if (std::ranges::any_of(seen.peers, fitter)) turn += 2 * std::ssize(order);
   return std::max(last_sign_of_life_ + wait + turn * kClaimStagger, claim_not_before_);
 }
 

@@ -61,6 +61,7 @@ class FailoverCore {
 
   Instant last_sign_of_life_;
   Instant claim_not_before_;
+  Instant newcomer_until_;
   Instant last_step_;
   Instant next_step_;
   Instant lease_start_;

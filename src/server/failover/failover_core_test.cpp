@@ -11,8 +11,9 @@ using etcd_log::LogResult;
 /// The core is b's, and a has been broadcasting in epoch 1.
 class FailoverCoreTest : public testing::Test {
  protected:
-  explicit FailoverCoreTest(Base base = {0, true})
-      : version(base.version), core({{"a", "b", "c"}, "b", 0s, 60s}, base, version, {1, "a", version}, now) {}
+  explicit FailoverCoreTest(Base base = {0, true}, Version behind = 0)
+      : version(base.version),
+        core({{"a", "b", "c"}, "b", 0s, 60s}, base, version, {1, "a", version + behind}, now) {}
 
   Effects apply(Epoch epoch, const std::string& broadcaster, const std::string& successor = "") {
     return core.applied({epoch, broadcaster, successor, 100, {++version, FeedTime(now.time_since_epoch())}},
@@ -121,6 +122,20 @@ TEST_F(FailoverCoreTest, ASlowBroadcasterHandsOverOnlyToAQuickServer) {
   EXPECT_EQ(core.takeover_timeout(), 360ms);
   seen.peers[0].commit_time = 3ms;
   EXPECT_EQ(next_entry().successor, "a");
+}
+
+class FailoverCoreJoiningLate : public FailoverCoreTest {
+ protected:
+  FailoverCoreJoiningLate() : FailoverCoreTest({0, true}, 1) {}
+};
+
+TEST_F(FailoverCoreJoiningLate, LetsEveryOtherServerClaimFirstForAWhile) {
+  apply(1, "a");
+  EXPECT_EQ(time_to_claim(), 360ms);
+  now += 1min;
+  core.step(seen, now);
+  apply(1, "a");
+  EXPECT_EQ(time_to_claim(), 300ms);
 }
 
 class FailoverCoreFromCheckpoint : public FailoverCoreTest {
