@@ -12,7 +12,7 @@ import redis
 from harness import kestrel, wait_until
 from server_rig import Publisher, etcd_of, members
 
-HOSTS = [f"10.77.0.{number}" for number in (1, 2, 3)]
+HOSTS = [f"192.0.2.{number}" for number in (1, 2, 3)]
 # Well past the 5 s after which a member that cannot write is replaced.
 CUT_S = 12
 
@@ -46,7 +46,7 @@ class Machine:
 
 @pytest.fixture
 def machines():
-    ip("link add switch up type bridge mcast_snooping 0; address add 10.77.0.254/24 dev switch")
+    ip("link add switch up type bridge mcast_snooping 0; address add 192.0.2.254/24 dev switch")
     made = {host: Machine(host) for host in HOSTS}
     yield made
     for machine in made.values():

@@ -1,6 +1,7 @@
 """A sick broadcaster is replaced, and a sound one stays through slow disks and bad weather."""
 
 import contextlib
+import os
 import queue
 import random
 import subprocess
@@ -106,6 +107,25 @@ def test_the_feed_stays_on_air_when_every_disk_is_slow(make_feed):
             disks.enter_context(slow_disk(server, 120))
         publisher.advance()
     publisher.check(feed.servers[0])
+
+
+@pytest.mark.parametrize(("records", "size"), [(150, 12_000), (250, 16_000)])
+def test_large_records_cause_no_takeover(make_feed, records, size):
+    schema = {"key": "id", "fields": [{"name": "id", "type": "text"}, {"name": "body", "type": "text"}]}
+    feed = make_feed(servers=3, schema=schema, records=None, rate=40_000_000)
+    broadcaster = feed.broadcaster()
+
+    def wait_for_turns(count):
+        wanted = broadcaster.status()["air"]["bytes_sent"]["pages"] + count * records * size // 2
+        wait_until(lambda: broadcaster.status()["air"]["bytes_sent"]["pages"] > wanted, "the pages to air")
+
+    with no_takeover(feed):
+        for _ in range(2):
+            batch = broadcaster.redis().pipeline()
+            for number in range(records):
+                batch.hset(f"R{number}", "body", os.urandom(size // 2).hex())
+            batch.execute()
+            wait_for_turns(4)
 
 
 def test_distant_monitors_with_loss_and_short_fades_cause_no_takeover(make_feed):
