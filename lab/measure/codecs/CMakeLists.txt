@@ -1,2 +1,2 @@
 kestrel_part(codecs
-  LINKS kestrel_workload kestrel_os kestrel_page_training kestrel_report_codec kestrel_importer)
+  LINKS kestrel_updater kestrel_page_training kestrel_report_codec)

@@ -1,13 +1,10 @@
 // kestrel-lab codecs
 #include "lab/command.h"
 
-#include "base/os/file.h"
-#include "base/record/grouping.h"
 #include "lab/measure/codecs/page_figures.h"
 #include "lab/measure/codecs/report_figures.h"
 #include "lab/measure/codecs/shuffled_load.h"
-#include "server/store/store_builder.h"
-#include "tools/importer/read_records.h"
+#include "lab/measure/updater/updater.h"
 
 namespace kestrel::lab::codecs {
 namespace {
@@ -22,14 +19,9 @@ struct Options {
 };
 
 store::Store load(const Options& options) {
-  const std::string json(as_text(os::read_file(options.folder / "schema.json")));
-  const importer::RecordSet records =
-      importer::read_records(options.folder / "records.csv", schema_from_json(json)).records;
-  const Schema schema = schema_from_json(json, grouping_sample(records));
+  const auto [schema, records] = updater::read_records(options.folder);
   if (options.shuffled_batch != 0) return load_shuffled(schema, records, options.shuffled_batch);
-  store::StoreBuilder builder(schema);
-  for (std::size_t index = 0; index < records.size(); ++index) builder.add(records.row(index));
-  return builder.finish();
+  return updater::build_store(schema, records);
 }
 
 void run(const Options& options) {

@@ -5,27 +5,10 @@
 #include "format/report_codec/change_codec.h"
 #include "lab/measure/codecs/history_figures.h"
 #include "lab/measure/codecs/stopwatch.h"
-#include "lab/workload/updates.h"
-#include "server/store/planner.h"
+#include "lab/measure/updater/updater.h"
 
 namespace kestrel::lab::codecs {
 namespace {
-
-Batch batch_of(const Schema& schema, const workload::UpdateBatch& updates) {
-  Batch batch;
-  for (const workload::UpdateBatch::Set& set : updates.sets) {
-    Command& command = batch.commands.emplace_back(Command{.key = std::string(set.key)});
-    for (const auto& [name, spelling] : set.fields) {
-      const std::optional<FieldIndex> field = schema.find(name);
-      if (!field) throw InputError(fmt::format("an update names the unknown field {}", name));
-      if (*field != kKeyField)
-        command.fields.emplace_back(*field, parse_value(schema.fields[*field], spelling));
-    }
-  }
-  for (const std::string_view key : updates.deletions)
-    batch.commands.push_back({Command::Kind::kDelete, std::string(key)});
-  return batch;
-}
 
 void check_round_trip(const store::Plan& plan, Changes decoded) {
   for (std::size_t at = 0; at < std::min(decoded.edits.size(), plan.previous.size()); ++at) {
@@ -59,23 +42,15 @@ struct Tally {
 
 void print_report_figures(store::Store& store, const std::filesystem::path& workload, Duration interval,
                           Duration length) {
-  workload::UpdateStream stream(workload);
+  updater::Updater updater(workload);
   Tally tally;
   HistoryFigures history(store.schema());
-  const workload::UpdateBatch* updates = stream.next();
-  for (Duration due = interval; updates != nullptr && due <= length; due += interval) {
-    store::Plan plan;
-    {
-      store::Planner planner(store);
-      for (; updates != nullptr && updates->at < due; updates = stream.next()) {
-        planner.add(batch_of(store.schema(), *updates));
-        tally.updates += static_cast<double>(updates->records());
-      }
-      plan = planner.plan();
-    }
+  for (Duration due = interval; !updater.done() && due <= length; due += interval) {
+    const store::Plan plan = updater.plan_until(store, due);
     tally.add(store.schema(), plan);
     history.add(plan.changes, store.apply(plan.changes), due);
   }
+  tally.updates = static_cast<double>(updater.records_updated());
   if (tally.updates == 0) return;
   fmt::print(
       "\n{} updates: {:.2f} bytes each ({:.2f} without differences), {:.0f} ns to encode, {:.0f} ns to "

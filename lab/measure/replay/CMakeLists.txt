@@ -1,0 +1,1 @@
+kestrel_part(replay LINKS kestrel_workload kestrel_inspect kestrel_core)

@@ -1,0 +1,53 @@
+#include "lab/measure/updater/updater.h"
+
+#include <fmt/core.h>
+
+#include "base/os/file.h"
+#include "base/record/grouping.h"
+#include "server/store/store_builder.h"
+
+namespace kestrel::lab::updater {
+namespace {
+
+Batch batch_of(const Schema& schema, const workload::UpdateBatch& updates) {
+  Batch batch;
+  for (const workload::UpdateBatch::Set& set : updates.sets) {
+    Command& command = batch.commands.emplace_back(Command{.key = std::string(set.key)});
+    for (const auto& [name, spelling] : set.fields) {
+      const std::optional<FieldIndex> field = schema.find(name);
+      if (!field) throw InputError(fmt::format("an update names the unknown field {}", name));
+      if (*field != kKeyField)
+        command.fields.emplace_back(*field, parse_value(schema.fields[*field], spelling));
+    }
+  }
+  for (const std::string_view key : updates.deletions)
+    batch.commands.push_back({Command::Kind::kDelete, std::string(key)});
+  return batch;
+}
+
+}  // namespace
+
+std::pair<Schema, importer::RecordSet> read_records(const std::filesystem::path& workload) {
+  const std::string json(as_text(os::read_file(workload / "schema.json")));
+  importer::RecordSet records =
+      importer::read_records(workload / "records.csv", schema_from_json(json)).records;
+  Schema schema = schema_from_json(json, grouping_sample(records));
+  return {std::move(schema), std::move(records)};
+}
+
+store::Store build_store(const Schema& schema, const importer::RecordSet& records) {
+  store::StoreBuilder builder(schema);
+  for (std::size_t index = 0; index < records.size(); ++index) builder.add(records.row(index));
+  return builder.finish();
+}
+
+store::Plan Updater::plan_until(const store::Store& store, Duration time) {
+  store::Planner planner(store);
+  for (; next_ != nullptr && next_->at < time; next_ = stream_.next()) {
+    planner.add(batch_of(store.schema(), *next_));
+    records_updated_ += next_->records();
+  }
+  return planner.plan();
+}
+
+}  // namespace kestrel::lab::updater
