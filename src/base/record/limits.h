@@ -17,7 +17,7 @@ inline constexpr std::size_t kMaxGroups = 64;  ///< The key's own group included
 inline constexpr std::size_t kMaxPages = 1 << 20;
 
 /// Slots filled in each page by a bulk load. The rest take new keys without a split.
-inline constexpr std::size_t kLoadedSlotsPerPage = 160;
+inline constexpr std::size_t kLoadedSlotsPerPage = 208;
 
 inline constexpr std::size_t kMinPacketBytes = 576;  ///< IP and UDP headers included.
 inline constexpr std::size_t kMaxPacketBytes = 9000;

@@ -14,6 +14,8 @@ std::vector<Command> commands_for(std::size_t first, std::size_t end, Command (*
   return commands;
 }
 
+constexpr std::size_t kPage = kLoadedSlotsPerPage;
+
 Command list_key(std::string key) { return set_bid(std::move(key), 1); }
 
 TEST(Placement, AscendingKeysFillPagesAsALoadDoesAndMoveNothing) {
@@ -30,16 +32,17 @@ TEST(Placement, AscendingKeysFillPagesAsALoadDoesAndMoveNothing) {
 }
 
 TEST(Placement, AscendingKeysBetweenTwoPagesMoveNothing) {
-  store::Store store = loaded_store(320, 10'000);
+  store::Store store = loaded_store(2 * kPage, 10'000);
   for (std::size_t number = 1; number < 2000; ++number) {
-    EXPECT_TRUE(commit(store, {list_key(numbered_key(1'590'000 + number))}).removals.empty());
+    EXPECT_TRUE(commit(store, {list_key(numbered_key((kPage - 1) * 10'000 + number))}).removals.empty());
   }
   EXPECT_LE(live_pages(store), store.record_count() / kLoadedSlotsPerPage + 1);
 }
 
 TEST(Placement, ALargeBatchInsideOnePageMovesOnlyItsSmallerSide) {
-  store::Store store = loaded_store(480, 10'000);
-  const Changes changes = commit(store, commands_for(2'000'001, 2'005'001, list_key));
+  store::Store store = loaded_store(3 * kPage, 10'000);
+  const std::size_t first = (kPage + 40) * 10'000 + 1;
+  const Changes changes = commit(store, commands_for(first, first + 5000, list_key));
   EXPECT_LE(changes.removals.size(), 41);
   EXPECT_LE(live_pages(store), store.record_count() / kLoadedSlotsPerPage + 1);
 }
@@ -52,12 +55,12 @@ TEST(Placement, AFreedSlotIsReusedInTheSameVersion) {
 }
 
 TEST(Placement, EmptiedPagesCloseAndTheirNumbersAreReused) {
-  store::Store store = loaded_store(1600);
-  EXPECT_TRUE(commit(store, commands_for(160, 800, delete_key)).listings.empty());
+  store::Store store = loaded_store(10 * kPage);
+  EXPECT_TRUE(commit(store, commands_for(kPage, 5 * kPage, delete_key)).listings.empty());
   EXPECT_EQ(live_pages(store), 6);
-  commit(store, commands_for(1600, 2240, list_key));
+  commit(store, commands_for(10 * kPage, 14 * kPage, list_key));
   EXPECT_EQ(store.page_count(), 10);
-  commit(store, commands_for(0, 2240, delete_key));
+  commit(store, commands_for(0, 14 * kPage, delete_key));
   EXPECT_EQ(live_pages(store), 1);
   EXPECT_EQ(store.page(store.page_for("any"))->range, KeyRange{});
 }

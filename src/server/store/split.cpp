@@ -9,6 +9,9 @@
 namespace kestrel::store {
 namespace {
 
+/// A page that overflows is where keys come, so its pieces are left with more room than a loaded page.
+constexpr std::size_t kSlotsAfterSplit = 160;
+
 /// The piece that holds every resident key, if one page can, so that nothing moves.
 std::optional<Piece> around_residents(const std::vector<bool>& resident, bool ascending,
                                       std::size_t least_piece) {
@@ -19,7 +22,8 @@ std::optional<Piece> around_residents(const std::vector<bool>& resident, bool as
     piece.end = resident.rend() - std::find(resident.rbegin(), resident.rend(), true);
   }
   if (piece.begin < least_piece) piece.begin = 0;
-  piece.end = std::min(count, std::max(piece.end, piece.begin + kLoadedSlotsPerPage));
+  piece.end = std::min(
+      count, std::max(piece.end, piece.begin + (ascending ? kLoadedSlotsPerPage : kSlotsAfterSplit)));
   if (!ascending && count - piece.end < least_piece) piece.end = count;
   if (piece.end - piece.begin > kSlotsPerPage) return std::nullopt;
   return piece;
@@ -41,8 +45,8 @@ Piece most_resident(const std::vector<bool>& resident, std::size_t size, std::si
 
 void cut_evenly(Piece whole, std::vector<Piece>& pieces) {
   const std::size_t size = whole.end - whole.begin;
-  const std::size_t count = std::max<std::size_t>(1, (size + kLoadedSlotsPerPage / 2) / kLoadedSlotsPerPage);
-  for (std::size_t index = 0; size > 0 && index < count; ++index) {
+  const std::size_t count = (size + kLoadedSlotsPerPage - 1) / kLoadedSlotsPerPage;
+  for (std::size_t index = 0; index < count; ++index) {
     pieces.push_back({whole.begin + size * index / count, whole.begin + size * (index + 1) / count});
   }
 }
@@ -57,7 +61,8 @@ void cut_from_below(Piece whole, std::vector<Piece>& pieces) {
 }  // namespace
 
 Split choose_split(const std::vector<bool>& resident, bool ascending, std::size_t movable) {
-  movable = std::min(movable, kSlotsPerPage - kLoadedSlotsPerPage);
+  const bool is_load = resident.size() >= 2 * kLoadedSlotsPerPage;
+  movable = std::min(movable, kSlotsPerPage - (is_load ? kLoadedSlotsPerPage : kSlotsAfterSplit));
   const std::size_t least_piece = (movable + 1) / 2;
   const auto unmoved = around_residents(resident, ascending, least_piece);
   Split split{unmoved ? *unmoved : most_resident(resident, kSlotsPerPage - movable, least_piece)};

@@ -46,13 +46,14 @@ TEST(Store, FindsKeysThatDifferOnlyLateOrByZeroBytes) {
 
 TEST(Store, RefusesChangesThatDoNotFit) {
   using enum RangeChange::Kind;
+  constexpr RecordId kFree = kSlotsPerPage - 1;
   const std::vector<Changes> misfits = {
-      {.removals = {200}},
+      {.removals = {kFree}},
       {.removals = {record_id(9, 0)}},
       {.listings = {{0, {"A"}}}},
-      {.listings = {{200, {numbered_key(1)}}}},
-      {.listings = {{200, {"Z"}}}},
-      {.edits = {{200, kBid, false, 1}}},
+      {.listings = {{kFree, {numbered_key(1)}}}},
+      {.listings = {{kFree, {"Z"}}}},
+      {.edits = {{kFree, kBid, false, 1}}},
       {.edits = {{0, kKeyField, false, "A"}}},
       {.edits = {{0, kAsk, true, 1}}},
       {.range_changes = {{0, kOpened, {}}}},
