@@ -13,6 +13,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReplanInterval = 250ms;
+/// The disks do not follow changes that pass their lasting rate by less than this. Every page that leaves the
+/// plan for a moment costs terminals a turn to get back.
+constexpr double kGust = 1.3;
 constexpr Duration kShortestReportInterval = 25ms;
 constexpr Duration kLongestReportInterval = 100ms;
 constexpr double kPacketsPerReportInterval = 80;
@@ -104,7 +107,8 @@ struct Broadcaster::Parts {
     budget.reception_bytes =
         0.6 * static_cast<double>(bulk.bytes_in_flight()) + 2.0 * static_cast<double>(bulk.capacity());
     for (const Section section : kSections) {
-      const double rate = budget.change_rate[section] = steady_changes[section].per_second();
+      const double rate = budget.change_rate[section] =
+          std::max(lasting_changes[section].per_second(), steady_changes[section].per_second() / kGust);
       const RepairPlan& plan = pace.repair[section];
       budget.ring[section] =
           std::min(seconds(plan.window), static_cast<double>(plan.window_bytes) / (rate + 1));
@@ -121,6 +125,7 @@ struct Broadcaster::Parts {
     for (const Section section : kSections) {
       recent_changes[section].settle(covered);
       steady_changes[section].settle(covered);
+      lasting_changes[section].settle(covered);
     }
     // A standby measures no air, but must have a plan ready.
     const double repair =
@@ -137,6 +142,11 @@ struct Broadcaster::Parts {
     bulk_transit =
         from_seconds(static_cast<double>(bulk.bytes_in_flight() + 2 * bulk.capacity()) / bulk_rate);
     schedule.replan(now, settings, budget(bulk_rate), reports.has_value());
+    for (RepairPlan& plan : pace.repair) {
+      plan.window = from_seconds(seconds(plan.window) * schedule.window_share());
+      plan.window_bytes =
+          static_cast<std::size_t>(static_cast<double>(plan.window_bytes) * schedule.window_share());
+    }
   }
 
   [[nodiscard]] const ReportJournal::Entry* first_unheard() const {
@@ -233,6 +243,7 @@ struct Broadcaster::Parts {
   double report_efficiency = 1;
   BySection<Meter> recent_changes{Meter(2s), Meter(2s)};
   BySection<Meter> steady_changes{Meter(12s), Meter(12s)};
+  BySection<Meter> lasting_changes{Meter(90s), Meter(90s)};
   Meter report_air{4s};
   Meter unused_air{10s};
   ReportPace pace;
@@ -268,6 +279,7 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
   for (const Section section : kSections) {
     parts.recent_changes[section].add(sizes[section]);
     parts.steady_changes[section].add(sizes[section]);
+    parts.lasting_changes[section].add(sizes[section]);
   }
   parts.schedule.committed(parts.layout, changes, replaced, now, for_each);
 }

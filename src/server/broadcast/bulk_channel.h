@@ -8,8 +8,9 @@
 
 namespace kestrel::broadcast {
 
-/// The time over which one block's packets are sent. Terminals hold half of what is in flight.
-inline constexpr Duration kInterleaveSpan = std::chrono::milliseconds(500);
+/// The time over which one block's packets are sent. Terminals hold over half of what is in flight: at
+/// 40 Mbit/s, 200 KB of their cache for every 100 ms.
+inline constexpr Duration kInterleaveSpan = std::chrono::milliseconds(300);
 
 class BulkChannel {
  public:

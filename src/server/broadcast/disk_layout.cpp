@@ -10,8 +10,9 @@ namespace {
 using Kind = wire::DiskPlan::Kind;
 
 /// A terminal that lacks some bytes at the edge waits as if they had this share of the air to themselves.
-constexpr double kFringeShare = 0.05;
+constexpr double kFringeShare = 0.03;
 constexpr double kShortestFringePeriod = 1.5;
+constexpr double kFringeStep = 2.5;
 
 /// The pages below this hold `share` of the group.
 PageNumber end_of_share(const PageLedger& ledger, GroupIndex group, double share) {
@@ -55,7 +56,7 @@ DiskLayout lay_out_disks(const PageLedger& ledger, const Demand& demand, const P
     PageNumber end = end_of_share(ledger, group, periods.cached_share[group]);
     add(Kind::kUncachedPages, group, end, ledger.page_count(),
         group <= kFirstGroup ? periods.uncached_first[group] : periods.uncached);
-    for (; end > 0 && fringe_period * 1.5 < period; fringe_period *= 2) {
+    for (; end > 0 && fringe_period * 1.5 < period; fringe_period *= kFringeStep) {
       PageNumber first = end;
       for (; first > 0 && depth < fringe_period * demand.air * kFringeShare; --first) {
         const double bytes = ledger.bytes(PagePlace{group, first - 1});

@@ -129,7 +129,7 @@ void PageDisks::choose_slices(Instant now, std::size_t target_bytes) {
   for (const PagePlace place : places) {
     const store::Page* page = store_.peek(place.page);
     if (page == nullptr) continue;
-    urgency = std::max(urgency, ledger_.urgency(place, now));
+    urgency = std::max(urgency, ledger_.stretch(place, now));
     bytes += ledger_.bytes(place);
     const double rows = static_cast<double>(page->slot_count() * target_bytes) / ledger_.bytes(place);
     const std::size_t width = place.group == kKeyGroup || rows >= static_cast<double>(page->slot_count())

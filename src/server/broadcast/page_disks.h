@@ -44,6 +44,7 @@ class PageDisks {
   [[nodiscard]] std::vector<double> bytes() const;
   [[nodiscard]] GroupSet uncached_groups() const;
   [[nodiscard]] Duration uncached_period() const { return from_seconds(periods_.uncached); }
+  [[nodiscard]] double window_share() const { return periods_.window_share; }
   /// The longest that any item has waited or is expected to.
   [[nodiscard]] Duration cycle() const { return cycle_; }
 

@@ -112,6 +112,11 @@ double PageLedger::urgency(PagePlace place, Instant now) const {
   return seconds(now - airing.aired) / airing.period;
 }
 
+double PageLedger::stretch(PagePlace place, Instant now) const {
+  const Airing& airing = groups_[place.group].pages[place.page];
+  return seconds(now - airing.aired) / std::max(airing.period, airing.next_period);
+}
+
 std::vector<PagePlace> PageLedger::most_overdue(Instant now, double bytes_wanted,
                                                 double least_urgency) const {
   std::vector<std::pair<double, PagePlace>> due;

@@ -46,6 +46,8 @@ class PageLedger {
   /// of them. They come in order of place.
   [[nodiscard]] std::vector<PagePlace> most_overdue(Instant now, double bytes, double urgency) const;
   [[nodiscard]] double urgency(PagePlace place, Instant now) const;
+  /// The same, but by the period of a slower disk that the page is moving to.
+  [[nodiscard]] double stretch(PagePlace place, Instant now) const;
 
   /// Call when a page is about to be coded.
   void sending(PagePlace place, Instant now);

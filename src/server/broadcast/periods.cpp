@@ -16,6 +16,11 @@ constexpr double kFirstGroupWeight = 1.3;
 constexpr double kTransit = 1;
 /// An edit that outlives the ring takes about this many times its size on air.
 constexpr double kLogExpansion = 2;
+/// A second less of repair's window, beside a second more from power-on.
+constexpr double kWindowWeight = 5;
+/// Of the ring, the room that is best left spare for gusts of changes, and what having none of it costs.
+constexpr double kReserveShare = 0.2;
+constexpr double kReserveWeight = 30;
 
 /// What is searched over: the periods of the first section and of the slowest cached group, and a factor that
 /// makes busy groups turn faster than that, by the square-root rule.
@@ -58,8 +63,10 @@ double cost_of(const Demand& demand, const Choice& choice, Periods& periods) {
   std::array<double, 2> uncached_first{};
   double uncached_other = 0;
   double slowest = 0;
+  double reserve = 1;
   for (const GroupIndex group : demand.order) {
     const GroupLoad& load = demand.groups[group];
+    reserve += kReserveShare * load.change_rate * load.ring;
     const double period = periods.cached[group] = period_of(load, group, choice);
     const double needs = load.cached_bytes + extra_bytes(load, period);
     const double share = !load.cacheable || room <= 0 ? 0 : room >= needs ? 1 : room / needs;
@@ -84,23 +91,34 @@ double cost_of(const Demand& demand, const Choice& choice, Periods& periods) {
       std::max(choice[0], first_cached ? keys : keys + periods.uncached_first[kFirstGroup]);
   const double warm = periods.uncached > 0 ? periods.uncached + kTransit : 0;
   return demand.first_read_weight * std::max(warm, cold - demand.warm_up) + kFirstGroupWeight * cold_first +
-         cold;
+         cold + kReserveWeight * std::max(0.0, 1 - periods.spare_room / reserve);
 }
 
-}  // namespace
+Periods periods_for(const Demand& demand) {
+  return {.cached = std::vector<double>(demand.groups.size()),
+          .cached_share = std::vector<double>(demand.groups.size())};
+}
 
-Periods choose_periods(const Demand& demand) {
-  double bytes = 0;
-  for (const GroupLoad& load : demand.groups) bytes += load.bytes;
-  const double flat = std::max(kShortestPeriod, bytes / demand.air);
+/// The choice that needs least memory: quiet groups turn as slowly as they may, and busy ones get the rest.
+Choice tightest(const Demand& demand, double flat) {
+  const double slowest = std::max(demand.warm_up, 1.5 * flat);
+  const auto air_used = [&](double busy) {
+    double air = 0;
+    for (const GroupIndex group : demand.order)
+      air += demand.groups[group].bytes / period_of(demand.groups[group], group, {slowest, slowest, busy});
+    return air;
+  };
+  double busy = 1e-3;
+  while (air_used(busy) >= demand.air && busy < 1e6) busy *= 1.02;
+  return {slowest, slowest, busy};
+}
 
-  Periods periods{.cached = std::vector<double>(demand.groups.size()),
-                  .cached_share = std::vector<double>(demand.groups.size())};
-  Choice best{2 * flat, 2 * flat, 2 * flat};
-  double least = cost_of(demand, best, periods);
-  // A grid in logarithms, ever finer around the best point. The cost has ridges that descent would stop on.
-  Choice centre{flat / 4, flat, std::sqrt(flat)};
-  for (const double step : {2.0, 1.25, 1.07, 1.02}) {
+/// Searches a grid in logarithms, ever finer around the best point. The cost has ridges that descent would
+/// stop on.
+std::pair<double, Choice> search(const Demand& demand, Choice centre, std::initializer_list<double> steps) {
+  Periods periods = periods_for(demand);
+  std::pair best(cost_of(demand, centre, periods), centre);
+  for (const double step : steps) {
     std::array<double, 9> factors{};
     for (std::size_t at = 0; at < factors.size(); ++at)
       factors[at] = std::pow(step, static_cast<double>(at) - 4);
@@ -108,15 +126,56 @@ Periods choose_periods(const Demand& demand) {
       for (const double slowest : factors) {
         for (const double busy : factors) {
           const Choice choice{centre[0] * first, centre[1] * slowest, centre[2] * busy};
-          const double cost = cost_of(demand, choice, periods);
-          if (cost < least) std::tie(least, best) = std::pair(cost, choice);
+          best = std::min(best, {cost_of(demand, choice, periods), choice});
         }
       }
     }
-    centre = best;
+    centre = best.second;
   }
-  cost_of(demand, best, periods);
-  return periods;
+  return best;
+}
+
+/// The same demand, if repair's windows had only this share of their length.
+Demand with_windows(Demand demand, double share) {
+  for (GroupLoad& load : demand.groups) {
+    demand.room += load.change_rate * load.ring * (1 - share);
+    load.ring *= share;
+  }
+  return demand;
+}
+
+}  // namespace
+
+Periods choose_periods(const Demand& demand) {
+  double bytes = 0;
+  double window = 0;
+  for (const GroupLoad& load : demand.groups) {
+    bytes += load.bytes;
+    window = std::max(window, load.ring);
+  }
+  const double flat = std::max(kShortestPeriod, bytes / demand.air);
+  auto [least, best] = std::min(search(demand, {flat / 4, flat, std::sqrt(flat)}, {2.0, 1.25, 1.07, 1.02}),
+                                search(demand, {2 * flat, 2 * flat, 2 * flat}, {}));
+  Periods chosen = periods_for(demand);
+  cost_of(demand, best, chosen);
+
+  // The choices with which a market just fits are too few for that grid to find. If there are none, a shorter
+  // window may make some: an edit that has left the ring is kept only until its page comes round.
+  for (const double share : {1.0, 0.9, 0.8, 0.7, 0.6}) {
+    const Demand shortened = with_windows(demand, share);
+    const Choice start = tightest(shortened, flat);
+    Periods periods = periods_for(demand);
+    if (std::isinf(cost_of(shortened, start, periods)) || periods.uncached > 0) continue;
+    const auto [cost, choice] = search(shortened, start, {1.35, 1.1, 1.1, 1.03});
+    const double with_window = cost + kWindowWeight * window * (1 - share);
+    if (with_window >= least && chosen.uncached == 0) break;
+    if (with_window >= least) continue;
+    least = with_window;
+    cost_of(shortened, choice, periods);
+    periods.window_share = share;
+    chosen = std::move(periods);
+  }
+  return chosen;
 }
 
 }  // namespace kestrel::broadcast

@@ -34,6 +34,8 @@ struct Periods {
   /// The same for pages of keys and of the first group, by group. Neither is longer.
   std::array<double, 2> uncached_first{};
   double spare_room = 0;
+  double window_share =
+      1;  ///< Of their usual length, what repair's windows may have if the market is to fit.
 };
 
 /// Turning faster than this would cost terminals more processor time than it saved them in waiting.

@@ -61,7 +61,10 @@ TEST_P(MarketSizes, FillTheCacheInOrderAndNoFurther) {
     cached += periods.cached_share[index] * demand.groups[index].cached_bytes;
     EXPECT_TRUE(index == 0 || periods.cached_share[index] == 0 || periods.cached_share[index - 1] == 1);
   }
-  EXPECT_LE(cached, kRoom + 1);
+  double ring_given_up = 0;
+  for (const GroupLoad& load : demand.groups)
+    ring_given_up += load.change_rate * load.ring * (1 - periods.window_share);
+  EXPECT_LE(cached, kRoom + ring_given_up + 1);
   EXPECT_EQ(periods.uncached > 0, periods.cached_share.back() < 1);
 }
 
@@ -92,6 +95,16 @@ TEST(Periods, ABusyGroupTurnsFasterWhenTheMarketNearlyFits) {
   for (GroupLoad& load : demand.groups) load.ring = 2;
   const Periods periods = choose_periods(demand);
   EXPECT_LT(periods.cached[3], periods.cached[2] * 0.9);
+}
+
+TEST(Periods, RepairsWindowIsShortenedOnlyIfThatMakesTheMarketFit) {
+  const auto periods_with = [](double bytes) {
+    return choose_periods(market({group(15e6), group(bytes, 2e5)}));
+  };
+  EXPECT_EQ(periods_with(20e6).window_share, 1);
+  EXPECT_LT(periods_with(26.5e6).window_share, 1);
+  EXPECT_EQ(periods_with(26.5e6).uncached, 0);
+  EXPECT_EQ(periods_with(35e6).window_share, 1);
 }
 
 TEST(Periods, KeysStayQuickWhenTheMarketDwarfsTheCache) {

@@ -87,6 +87,9 @@ void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget&
       {std::max(budget.free - others, budget.free / 2), page_budget_, budget.change_rate, budget.ring},
       sending);
 
+  for (const Section section : kSections)
+    page_budget_ += budget.change_rate[section] * budget.ring[section] * (1 - window_share());
+
   model_period_ = std::min(settings.hot_period, cycle_ / 5);
   // Snapshots live for two cycles, so a cycle that fell at once would abort them.
   const Duration expected = disks_.cycle() + disks_.cycle() / 32 + kInterleaveSpan;

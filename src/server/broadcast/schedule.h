@@ -45,6 +45,8 @@ class Schedule {
   /// Fills in the cycle, the budget, the cache order, the disks and the history's reach.
   void describe(wire::BeaconFrame& beacon) const;
   [[nodiscard]] Duration first_read_wait() const { return disks_.uncached_period(); }
+  /// Of the budget's ring, what terminals have room for.
+  [[nodiscard]] double window_share() const { return disks_.window_share(); }
   [[nodiscard]] std::uint64_t bytes_sent(Use use) const { return uses_[use].bytes; }
 
  private:
