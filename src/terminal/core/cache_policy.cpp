@@ -13,6 +13,7 @@ constexpr Duration kTrimInterval = 200ms;
 constexpr Duration kRecodeInterval = 200ms;
 constexpr Duration kCompactInterval = 2s;
 constexpr Duration kModelSweepInterval = 10s;
+constexpr Duration kStrainedFor = 10s;
 /// The ring always reaches back this far, for pages that are on their way.
 constexpr Duration kUsualLag = 1500ms;
 /// Without any ring no page could be brought up to date, and so no read could end.
@@ -35,6 +36,10 @@ void CachePolicy::hear(const wire::BeaconFrame& beacon) {
   // Pages that are newer than the beacon belong with the last ones that it knows.
   for (wire::DiskPlan& disk : disks_)
     disk.end_page = disk.end_page >= beacon.page_count ? kMaxPages : disk.end_page;
+  holds_all_ = beacon.cache_bytes <= cache_bytes_ + cache_bytes_ / 32 &&
+               std::ranges::none_of(disks_, [](const wire::DiskPlan& disk) {
+                 return disk.kind == wire::DiskPlan::Kind::kUncachedPages;
+               });
   report_interval_ = std::max<Duration>(beacon.report_interval, 1ms);
   cycle_ = std::max(beacon.cycle, kMinCycle);
 }
@@ -105,7 +110,10 @@ bool CachePolicy::must_keep(Section section, Keep keep) const {
   const repair::StreamRecord& oldest = ring.entries().front().record;
   const bool in_flight =
       ring.head() - oldest.version < std::max(static_cast<Version>(lag_[section]), versions_in(kUsualLag));
-  const bool in_window = oldest.position + oldest.size > ring.stream().window_start();
+  const repair::Position window_start = std::min(ring.stream().window_start(), ring.stream().cursor());
+  const bool in_window =
+      oldest.position + oldest.size >
+      window_start + (keep == Keep::kHalfWindow ? (ring.stream().cursor() - window_start) / 2 : 0);
   const bool held =
       std::ranges::any_of(holds_, [&](Version hold) { return hold >= holds_from_ && hold == ring.tail(); });
   return (in_flight && keep < Keep::kNothing) || (in_window && keep < Keep::kPagesInFlight) ||
@@ -161,9 +169,12 @@ void CachePolicy::trim(Section section) {
 void CachePolicy::spill(std::size_t bytes, Keep keep) {
   for (const Section section : {kOtherSection, kFirstSection}) {
     ReportRing& ring = rings_[section];
-    const auto pays = [&] { return keep != Keep::kAllThatIsOfUse || log_growth_[section] < kWorthSpilling; };
+    const auto pays = [&] {
+      return (keep != Keep::kAllThatIsOfUse && keep != Keep::kHalfWindow) ||
+             log_growth_[section] < kWorthSpilling;
+    };
     while (memory_bytes() > bytes) {
-      ring.release_bytes(keep >= Keep::kPagesInFlight);
+      ring.release_bytes(keep >= Keep::kHalfWindow);
       if (memory_bytes() <= bytes || must_keep(section, keep) || !pays()) break;
       pop(section);
     }
@@ -202,6 +213,16 @@ void CachePolicy::evict(std::size_t bytes, bool only_unplanned) {
   }
 }
 
+bool CachePolicy::give_up_oldest_hold() {
+  const auto oldest =
+      std::ranges::min_element(holds_, {}, [&](Version hold) { return hold >= holds_from_ ? hold : kNever; });
+  if (oldest == holds_.end() || *oldest < holds_from_ ||
+      *oldest + versions_in(kUsualLag) >= rings_[kFirstSection].head())
+    return false;
+  holds_from_ = *oldest + 1;
+  return true;
+}
+
 void CachePolicy::fit(std::size_t bytes, Instant now) {
   budget_ = std::min(bytes, PageArena::kMostBytes);
   if (now - trimmed_ >= kTrimInterval) {
@@ -224,13 +245,13 @@ void CachePolicy::fit(std::size_t bytes, Instant now) {
   }
   recode_overdue(now);
   spill(comfortable, Keep::kAllThatIsOfUse);
-  if (memory_bytes() <= budget_) return;
+  if (memory_bytes() <= comfortable) return;
+  if (holds_all_) strained_until_ = now + kStrainedFor;
 
-  // A snapshot can still finish from old versions on air, but an evicted page makes every read wait.
-  const auto oldest_hold =
-      std::ranges::min_element(holds_, {}, [&](Version hold) { return hold >= holds_from_ ? hold : kNever; });
-  if (oldest_hold != holds_.end() && *oldest_hold + versions_in(kUsualLag) < rings_[kFirstSection].head())
-    holds_from_ = std::max(holds_from_, *oldest_hold + 1);
+  // A snapshot can still finish from old versions on air, and the next gap will only take longer to repair.
+  // An evicted page makes every read wait.
+  while (memory_bytes() > budget_ && give_up_oldest_hold()) spill(budget_, Keep::kAllThatIsOfUse);
+  if (holds_all_) spill(budget_, Keep::kHalfWindow);
   const auto ring_share = [&](std::size_t divisor) { return pages_.memory_bytes() + cache_bytes_ / divisor; };
   spill(std::max(budget_, ring_share(6)), Keep::kWindow);
   spill(std::max(budget_, ring_share(4)), Keep::kPagesInFlight);

@@ -41,10 +41,12 @@ class CachePolicy {
   /// Moves all that pages need of a ring to their logs.
   void empty_ring(Section section);
   [[nodiscard]] std::size_t memory_bytes() const;
+  /// Whether a market that should fit has lately come close to not fitting.
+  [[nodiscard]] bool strained(Instant now) const { return now < strained_until_; }
 
  private:
   /// What may be given up of a ring.
-  enum class Keep : std::uint8_t { kAllThatIsOfUse, kWindow, kPagesInFlight, kNothing };
+  enum class Keep : std::uint8_t { kAllThatIsOfUse, kWindow, kHalfWindow, kPagesInFlight, kNothing };
 
   [[nodiscard]] bool must_keep(Section section, Keep keep) const;
   [[nodiscard]] GroupSet late_groups(const ReportRing::Entry& entry) const;
@@ -56,6 +58,8 @@ class CachePolicy {
   void spill(std::size_t bytes, Keep keep);
   /// Codes afresh some of the oldest pages, if they have missed their airings.
   void recode_overdue(Instant now);
+  /// False if there is none, or it has only just begun.
+  bool give_up_oldest_hold();
   /// Evicts from the end of the order while memory is over `bytes`.
   void evict(std::size_t bytes, bool only_unplanned);
   [[nodiscard]] bool planned(GroupIndex group, PageNumber page) const;
@@ -70,6 +74,7 @@ class CachePolicy {
 
   std::vector<GroupIndex> order_;
   std::vector<wire::DiskPlan> disks_;
+  bool holds_all_ = false;  ///< The schedule counts on every page being cached, in a cache about this large.
   Duration report_interval_ = std::chrono::milliseconds(25);
   Duration cycle_ = kMinCycle;
   std::vector<Version> holds_;
@@ -78,6 +83,7 @@ class CachePolicy {
   BySection<double> lag_{};         ///< In versions: how late pages have lately come.
   BySection<double> log_growth_{};  ///< For each byte of report that has lately been moved to logs.
   std::size_t budget_ = 0;
+  Instant strained_until_;
   Instant trimmed_;
   Instant recoded_;
   Instant compacted_;

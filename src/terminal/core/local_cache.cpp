@@ -143,7 +143,7 @@ void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
   if (keys.released() > 0) {
     const std::size_t key_bytes = tracked_.memory_bytes() / keys.size();
     const std::size_t watched = tracked_bytes(unwatched) - keys.released() * key_bytes;
-    const std::size_t allowance = watch_allowance(cache_bytes_);
+    const std::size_t allowance = policy_.strained(now) ? 0 : watch_allowance(cache_bytes_);
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
   policy_.fit(bytes - std::min(bytes, reader_.memory_bytes() + tracked_bytes(unwatched)), now);

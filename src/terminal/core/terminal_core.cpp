@@ -167,11 +167,16 @@ struct TerminalCore::Parts final : TunerListener {
     return {reads.memory_bytes(), reads.unwatched_keys(), !reads.pins().empty()};
   }
 
-  /// A watch takes its memory between two batches of packets, so it makes its own room.
-  bool work(ReadId id, Instant now) {
-    const bool more = reads.work(id, heard_cache());
+  /// A watch takes its memory between two batches of packets, and so do the records that a closed read
+  /// leaves.
+  void make_room(Instant now) {
     if (const ReadLoad load = read_load(); tuner.memory_bytes(load) > settings.cache_bytes)
       tuner.fit(now, load);
+  }
+
+  bool work(ReadId id, Instant now) {
+    const bool more = reads.work(id, heard_cache());
+    make_room(now);
     return more;
   }
 
@@ -349,7 +354,10 @@ Outcome TerminalCore::answer(ReadId read, Instant now) {
   return parts_->resetting_on_bad_data(now, [&] { return parts_->answer(read, now); });
 }
 
-void TerminalCore::close(ReadId read) { parts_->reads.close(read, parts_->tuner.cache()); }
+void TerminalCore::close(ReadId read) {
+  parts_->reads.close(read, parts_->tuner.cache());
+  parts_->resetting_on_bad_data(parts_->advanced, [&] { parts_->make_room(parts_->advanced); });
+}
 
 PinId TerminalCore::pin(PinStart start, Instant now) {
   Parts& parts = *parts_;
