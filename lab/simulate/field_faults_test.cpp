@@ -71,6 +71,22 @@ TEST_F(WarmTerminal, ServesTheFirstGroupWhileOnlyTheOtherSectionIsMissing) {
   EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
 }
 
+TEST_F(WarmTerminal, RepairsAFadeThoughEachRepairPacketHasAForgeryAheadOfIt) {
+  AirLine forger({3, 3}, {}, {});
+  forger.forge_repair(now + 1h);
+  deaf = true;
+  run(2s);
+  for (const Time end = now + 5s; now < end;) {
+    const std::size_t before = aired.size();
+    run(kStep);
+    for (const auto& [sent, datagram] : std::span(aired).subspan(before))
+      forger.carry({datagram}, sent, in_flight);
+  }
+  EXPECT_EQ(run(250ms), 250ms / kStep);
+  EXPECT_GT(desk.status(now).gaps, 0);
+  EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
+}
+
 TEST_F(WarmTerminal, KeepsItsCacheThroughFramesAndModelsOfALaterRelease) {
   const std::size_t held = desk.status(now).pages_held;
   for (Bytes& packet : exchange.frames_of_a_later_release()) in_flight.emplace(now, std::move(packet));

@@ -26,8 +26,9 @@ void AirLine::carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight
         in_flight.emplace(now + delay_, forged(packet));
     }
     if (loses(now) || (now < block_end_ && channel == blocked_)) continue;
-    const Duration late =
-        (dice_.chance(weather_.reordered) ? dice_.span(1ms, 500ms) : 0ms) + (now < lag_end_ ? lag_ : 0ms);
+    const Duration late = (dice_.chance(weather_.reordered) ? dice_.span(1ms, 500ms) : 0ms) +
+                          (now < lag_end_ ? lag_ : 0ms) +
+                          (now < page_delay_end_ && channel == wire::Channel::kBulk ? page_delay_ : 0ms);
     in_flight.emplace(now + delay_ + late, maltreated(datagram));
     if (dice_.chance(weather_.duplicated)) in_flight.emplace(now + delay_ + dice_.span(1ms, 15s), datagram);
   }
@@ -48,9 +49,14 @@ void AirLine::block(wire::Channel channel, Time until) {
   block_end_ = until;
 }
 
+void AirLine::delay_pages(Time until, Duration extra) {
+  page_delay_end_ = until;
+  page_delay_ = extra;
+}
+
 void AirLine::clear_up(double loss) {
   weather_ = {.loss = loss};
-  burst_end_ = fade_end_ = lag_end_ = block_end_ = forging_end_ = {};
+  burst_end_ = fade_end_ = lag_end_ = block_end_ = forging_end_ = page_delay_end_ = {};
 }
 
 bool AirLine::loses(Time now) {

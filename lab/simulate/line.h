@@ -35,6 +35,8 @@ class AirLine {
   void lag(Time until, Duration extra);
   /// Loses every packet of one channel, and no other.
   void block(wire::Channel channel, Time until);
+  /// Holds up the blocks of pages, and lets the rest by.
+  void delay_pages(Time until, Duration extra);
   /// Sends false repair packets ahead of each true one.
   void forge_repair(Time until) { forging_end_ = until; }
   void clear_up(double loss);
@@ -56,6 +58,8 @@ class AirLine {
   wire::Channel blocked_ = wire::Channel::kBulk;
   Time block_end_{};
   Time forging_end_{};
+  Time page_delay_end_{};
+  Duration page_delay_{};
 };
 
 }  // namespace kestrel::lab::simulate

@@ -66,7 +66,7 @@ void Site::stir(const Schema& schema, Time now, Duration step, const Narrator& t
 void Site::start_mishap(Time now, const Narrator& tell) {
   const Duration length = dice_.span(100ms, 25s);
   const std::string lasting = fmt::format("{:.2f} s", seconds(length));
-  const std::size_t draw = dice_.below(16);
+  const std::size_t draw = dice_.below(18);
   if (draw < 4) {
     const double loss = dice_.pick({1.0, 1.0, 0.5, 0.2});
     lines_[dice_.below(lines_.size())].fade(now + length, loss);
@@ -103,6 +103,10 @@ void Site::start_mishap(Time now, const Narrator& tell) {
     starved_until_ = now + length;
     starved_packets_ = dice_.count(1, 8);
     tell("terminals starved", lasting);
+  } else if (draw < 15) {
+    const Duration extra = dice_.span(1s, 20s);
+    for (AirLine& line : lines_) line.delay_pages(now + length + extra, extra);
+    tell("spells of late pages", fmt::format("{:.2f} s late", seconds(extra)));
   } else {
     switch_off(now + length / 2, tell);
   }

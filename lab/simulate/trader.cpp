@@ -10,7 +10,8 @@ constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix an
 }  // namespace
 
 void Trader::browse(const Schema& schema, Time now, Duration step) {
-  if (!dice_.happens(step, 1500ms)) return;
+  if (!errands_.empty() && dice_.happens(step, patience_)) errands_.back().steps = 0;
+  if (!dice_.happens(step, between_errands_)) return;
   if (errands_.size() < kMostErrands) {
     errands_.push_back(
         plan(dice_.pick({Kind::kDeclared, Kind::kDeclared, Kind::kPrefix, Kind::kPinned, Kind::kPinned}),
@@ -49,12 +50,15 @@ core::Query Trader::draw_query(Kind kind, const Schema& schema) {
     if (dice_.chance(0.3)) query.after = traffic_.key(first);
     if (dice_.chance(0.2)) query.start = traffic_.key(traffic_.any_number(dice_));
     if (dice_.chance(0.2)) query.end = traffic_.key(traffic_.any_number(dice_));
+  } else if (!last_keys_.empty() && dice_.chance(0.5)) {
+    query.keys = last_keys_;  // Most likely for other fields, while the terminal still tracks them.
   } else {
     const bool neighbours = dice_.chance(0.3);
     for (std::size_t index = 0; index < query.limit; ++index) {
       query.keys.push_back(traffic_.key(neighbours ? first + index : traffic_.any_number(dice_)));
     }
     if (dice_.chance(0.1)) query.keys.emplace_back(dice_.pick({"!", "~"}));
+    last_keys_ = query.keys;
   }
   if (dice_.chance(0.5)) return query;
   query.fields.emplace();

@@ -19,7 +19,12 @@ struct Unfinished {
 class Trader {
  public:
   Trader(Dice dice, SimulatedTerminal& desk, const Traffic& traffic, Tally& tally)
-      : dice_(dice), desk_(desk), traffic_(traffic), tally_(tally) {}
+      : dice_(dice),
+        desk_(desk),
+        traffic_(traffic),
+        tally_(tally),
+        between_errands_(dice_.pick<Duration>({1500ms, 1500ms, 150ms})),
+        patience_(between_errands_ < 1s ? 300ms : 60s) {}
 
   /// Perhaps starts an errand. `schema` is the feed's present one.
   void browse(const Schema& schema, Time now, Duration step);
@@ -56,6 +61,9 @@ class Trader {
   SimulatedTerminal& desk_;
   const Traffic& traffic_;
   Tally& tally_;
+  Duration between_errands_;
+  Duration patience_;  ///< The mean time after which it drops its latest errand.
+  std::vector<std::string> last_keys_;
   std::list<Errand> errands_;
   bool insisting_ = false;
   std::vector<std::string> late_aborts_;
