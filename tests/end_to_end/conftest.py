@@ -5,7 +5,6 @@ import itertools
 import json
 import os
 import shutil
-import signal
 import sys
 from pathlib import Path
 
@@ -14,7 +13,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 from harness import BUILD, RECORDS, SCHEMA, SHARED_DATA, Feed
-from rig.network import become_root, enter_network_namespace
+from rig.network import enter_network_namespace
 
 sys.path.append(str(BUILD / "python"))
 _feed_numbers = itertools.count()
@@ -26,12 +25,6 @@ QUIET = [
     "--disable-component-update",
     "--disable-sync",
 ]
-
-
-def pytest_configure():
-    # A shell's background job ignores Ctrl-C, and would hand that on to the programs under test.
-    signal.signal(signal.SIGINT, signal.default_int_handler)
-    become_root()
 
 
 @pytest.hookimpl(hookwrapper=True)
