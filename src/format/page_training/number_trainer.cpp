@@ -133,6 +133,29 @@ void vary_grids(Contest<page_codec::NumberModel>& contest, const Training& train
   });
 }
 
+/// Drops the predictors that no leaf chose, and then the last hints if nothing uses them.
+void drop_unused(page_codec::NumberModel& model) {
+  std::vector<page_codec::Predictor> used;
+  std::map<std::uint8_t, std::uint8_t> places;
+  for (page_codec::ContextTree::Leaf& leaf : model.tree.leaves) {
+    const auto [place, fresh] = places.try_emplace(leaf.choice, used.size());
+    if (fresh) used.push_back(model.predictors[leaf.choice]);
+    leaf.choice = place->second;
+  }
+  model.predictors = std::move(used);
+  for (; !model.hints.empty(); model.hints.pop_back()) {
+    const auto last = static_cast<int>(model.hints.size() - 1);
+    const auto guesses = [&](const page_codec::Predictor& predictor) {
+      return predictor.terms[0] == page_codec::Predictor::Term{last, 1};
+    };
+    const auto doubts = [&](const page_codec::ContextTree::Node& node) {
+      return node.trait == page_codec::NumberModel::kFirstDoubtTrait + last;
+    };
+    if (std::ranges::any_of(model.predictors, guesses) || std::ranges::any_of(model.tree.nodes(), doubts))
+      break;
+  }
+}
+
 }  // namespace
 
 double size_up_numbers(const Training& training) {
@@ -157,7 +180,9 @@ page_codec::NumberModel train_numbers(const Training& training,
   vary_grids(contest, training, trained);
   if (!contest.best().grid_leader)
     contest.vary([](page_codec::NumberModel& model) { model.own_grids = true; }, 0.98);
-  return contest.finish();
+  page_codec::NumberModel model = contest.finish();
+  drop_unused(model);
+  return model;
 }
 
 }  // namespace kestrel::page_training

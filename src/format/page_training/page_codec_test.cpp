@@ -332,6 +332,28 @@ TEST(PageCodec, ModelsKeepWithinTheirLimit) {
   }
 }
 
+TEST(PageCodec, ATightLimitCostsEachColumnALittleAndNotTheWholeModel) {
+  SampleTable table(20);
+  const std::vector<Field> fields(12, {"number", FieldType::kInt});
+  std::vector<Page> pages(12, Page(fields.size()));
+  std::vector<ColumnRefs> sample;
+  for (Page& page : pages) {
+    for (std::size_t cell = 0; cell < fields.size() * 200; ++cell) {
+      const bool wild = table.below(8) == 0;
+      page[cell / 200].set(cell % 200,
+                           wild ? table.wild_value(false) : Value(1'000'000'000 + table.below(16)));
+    }
+    sample.push_back(refs_of(page));
+  }
+  const auto size_within = [&](std::size_t limit) {
+    const page_codec::PageCodec codec = train_page_codec(fields, sample, DecodeBudget::kRelaxed, limit);
+    EXPECT_LE(codec.serialize().size(), limit);
+    EXPECT_EQ(round_trip(codec, pages.front()), pages.front());
+    return codec.encode(sample.front()).size();
+  };
+  EXPECT_LT(size_within(1500), size_within(10) / 3) << "10 bytes allow only for plain pages";
+}
+
 TEST(PageCodec, APageThatDoesNotSuitTheModelIsNoLargerThanItsPlainForm) {
   SampleTable table(9);
   Page page = table.next_page(0);

@@ -59,10 +59,14 @@ double try_out(const Training& training, const Learner& learner) {
 void learn_fully(const Training& training, const Learner& learner, std::size_t bytes) {
   std::vector<page_codec::Examples> gathered = gather(learner, training.pages);
   std::ranges::stable_sort(gathered, {}, &page_codec::Examples::size);
+  const bool textual = is_textual(training.fields[training.column].type);
+  std::map<const page_codec::ContextTree*, std::size_t> table_bytes;
   // Small trees come first and leave most of their even share to the larger ones.
   for (std::size_t left = gathered.size(); const page_codec::Examples& examples : gathered) {
     TreeLimits limits = training.instant() ? kInstantLimits : kRelaxedLimits;
     limits.bytes = bytes / left--;
+    // A whole table of letters is worth more than the splits that other columns give up to make room for it.
+    limits.table_bytes = table_bytes[examples.tree] = textual ? SIZE_MAX : limits.bytes;
     learn_tree(examples, limits);
     Bytes written;
     Writer out(written);
@@ -70,7 +74,8 @@ void learn_fully(const Training& training, const Learner& learner, std::size_t b
     bytes -= std::min(bytes, written.size());
   }
   // What a cell tells the next depends on the choices that the new trees make.
-  for (const page_codec::Examples& examples : gather(learner, training.pages)) recount_tree(examples);
+  for (const page_codec::Examples& examples : gather(learner, training.pages))
+    recount_tree(examples, table_bytes[examples.tree]);
 }
 
 }  // namespace kestrel::page_training

@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "format/bits/bit_stream.h"
+
 namespace kestrel::page_training {
 namespace {
 
@@ -17,6 +19,7 @@ constexpr unsigned kLeafEscapeBits = 9;
 constexpr unsigned kFallbackEscapeBits = 1;
 
 constexpr std::size_t kWrittenBitsPerEntry = 9;
+constexpr std::size_t kFewestEntries = 4;
 constexpr std::size_t kBytesPerLeaf = 10;
 constexpr std::size_t kSearchedExamples = 2000;  ///< A split is sought among this many, and judged on all.
 
@@ -172,11 +175,27 @@ void plan_split(const page_codec::Examples& examples, const Members& members, Bu
   bud.gain = bud.whole.bits - bud.side_fits[0].bits - bud.side_fits[1].bits;
 }
 
-void set_tables(page_codec::ContextTree& tree, const std::vector<page_codec::SymbolCounts>& counts_by_leaf) {
+/// The rarest symbols are left to the escape, if the table would take more than `bytes`.
+page_codec::SymbolTable table_within(page_codec::SymbolCounts counts, std::size_t bytes) {
+  const std::size_t most = std::max<std::size_t>(kFewestEntries, bytes / kWrittenBitsPerEntry * 8);
+  if (most >= counts.size()) return {counts, kLeafEscapeBits};
+  std::array<page_codec::Symbol, page_codec::kAlphabetSize> ranked;
+  std::iota(ranked.begin(), ranked.end(), 0);
+  std::ranges::stable_sort(ranked, std::greater(), [&](page_codec::Symbol symbol) { return counts[symbol]; });
+  const std::uint64_t total = std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
+  std::uint64_t dropped = 0;
+  for (const page_codec::Symbol symbol : std::span(ranked).subspan(most))
+    dropped += std::exchange(counts[symbol], 0);
+  if (dropped == 0) return {counts, kLeafEscapeBits};
+  return {counts, std::min(kLeafEscapeBits, bits::width_of(total / dropped / 4))};
+}
+
+void set_tables(page_codec::ContextTree& tree, const std::vector<page_codec::SymbolCounts>& counts_by_leaf,
+                std::size_t bytes) {
   page_codec::SymbolCounts spread{};
   for (std::size_t leaf = 0; leaf < counts_by_leaf.size(); ++leaf) {
     const page_codec::SymbolCounts& counts = counts_by_leaf[leaf];
-    tree.leaves[leaf].table = page_codec::SymbolTable(counts, kLeafEscapeBits);
+    tree.leaves[leaf].table = table_within(counts, counts_by_leaf.size() == 1 ? bytes : SIZE_MAX);
     // A symbol that is new to one leaf is likely to be one that many others have seen.
     for (std::size_t symbol = 0; symbol < spread.size(); ++symbol)
       spread[symbol] += counts[symbol] != 0 ? 1 : 0;
@@ -184,7 +203,7 @@ void set_tables(page_codec::ContextTree& tree, const std::vector<page_codec::Sym
   if (tree.leaves.size() > 1) tree.fallback = page_codec::SymbolTable(spread, kFallbackEscapeBits);
 }
 
-page_codec::ContextTree make_tree(Nodes nodes, const std::vector<Bud>& buds) {
+page_codec::ContextTree make_tree(Nodes nodes, const std::vector<Bud>& buds, std::size_t bytes) {
   std::vector<page_codec::ContextTree::Leaf> leaves;
   std::vector<page_codec::SymbolCounts> counts_by_leaf;
   for (const Bud& bud : buds) {
@@ -193,7 +212,7 @@ page_codec::ContextTree make_tree(Nodes nodes, const std::vector<Bud>& buds) {
     counts_by_leaf.push_back(bud.whole.counts);
   }
   page_codec::ContextTree tree(std::move(nodes), std::move(leaves));
-  set_tables(tree, counts_by_leaf);
+  set_tables(tree, counts_by_leaf, bytes);
   return tree;
 }
 
@@ -226,10 +245,10 @@ void learn_tree(const page_codec::Examples& examples, const TreeLimits& limits) 
       plan_split(examples, parent.sides[side], buds.back());
     }
   }
-  *examples.tree = make_tree(std::move(nodes), buds);
+  *examples.tree = make_tree(std::move(nodes), buds, limits.table_bytes);
 }
 
-void recount_tree(const page_codec::Examples& examples) {
+void recount_tree(const page_codec::Examples& examples, std::size_t table_bytes) {
   page_codec::ContextTree& tree = *examples.tree;
   // The examples' traits are packed, so a copy of the tree is pointed at their places.
   Nodes nodes = tree.nodes();
@@ -245,7 +264,7 @@ void recount_tree(const page_codec::Examples& examples) {
     ++counts_by_leaf[&leaf - packed.leaves.data()]
                     [examples.spellings[example * examples.choices + leaf.choice].symbol];
   }
-  set_tables(tree, counts_by_leaf);
+  set_tables(tree, counts_by_leaf, table_bytes);
 }
 
 }  // namespace kestrel::page_training
