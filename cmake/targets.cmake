@@ -55,8 +55,9 @@ endfunction()
 
 # Builds the current folder as the library kestrel_<name>, and its *_test.cpp files as the test <name>_test.
 # LINKS names CMake targets, PACKAGES names pkg-config modules, and TEST_LINKS what the tests alone need.
+# TEST_SHARDS divides a long test program among that many runs, which then go side by side.
 function(kestrel_part name)
-  cmake_parse_arguments(part "" "" "LINKS;PACKAGES;TEST_LINKS" ${ARGN})
+  cmake_parse_arguments(part "" "TEST_SHARDS" "LINKS;PACKAGES;TEST_LINKS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
   list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cpp$")
@@ -79,7 +80,16 @@ function(kestrel_part name)
   if(tests AND NOT KESTREL_TERMINAL_ONLY)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test kestrel_${name} ${part_TEST_LINKS} GTest::gmock GTest::gtest_main)
-    kestrel_test(${name} ${name}_test)
+    if(part_TEST_SHARDS)
+      foreach(number RANGE 1 ${part_TEST_SHARDS})
+        math(EXPR index "${number} - 1")
+        kestrel_test(${name}_${number} ${name}_test)
+        set_tests_properties(${name}_${number} PROPERTIES
+          ENVIRONMENT "GTEST_TOTAL_SHARDS=${part_TEST_SHARDS};GTEST_SHARD_INDEX=${index}")
+      endforeach()
+    else()
+      kestrel_test(${name} ${name}_test)
+    endif()
     add_dependencies(tests ${name}_test)
   endif()
 endfunction()

@@ -10,7 +10,7 @@ namespace {
 constexpr os::FileFormat kFormat{"version floor", 2};
 
 struct Folder {
-  os::ScratchFolder scratch;
+  os::ScratchFolder scratch{"/dev/shm"};  // Each input is synced.
   runtime::StateFolder state{scratch.path() / "state", Rig::kFeed};
   std::filesystem::path floor_file = scratch.path() / fmt::format("state/{:016x}.floor", Rig::kFeed);
 };
@@ -35,7 +35,7 @@ void try_input(ByteView input) {
   Reader in(input);
   const std::uint32_t version = 1 + in.fixed<std::uint8_t>() % kFormat.version;
   os::write_checked_file(folder().floor_file, {kFormat.name, version}, in.rest());
-  Listener(folder().state.load_floor()).hear_sample_air();
+  Listener(folder().state.load_floor()).hear_sample_air(std::chrono::milliseconds(300));
 }
 
 }  // namespace kestrel::fuzz

@@ -80,8 +80,9 @@ void try_head(Reader in) {
 
 std::vector<Bytes> seeds() {
   std::vector<Bytes> inputs = {{0}, {0}, {1, 3}};
-  for (std::uint8_t packet = 0; packet < true_block().datagrams.size(); ++packet) {
-    const std::uint8_t pause = packet + 1U == true_block().datagrams.size() ? 200 : 0;
+  const auto packets = static_cast<std::uint8_t>(true_block().datagrams.size());
+  for (std::uint8_t packet = 0; packet < packets; ++packet) {
+    const std::uint8_t pause = packet + 1 == packets ? 200 : 0;
     Writer(inputs[0]).raw(Bytes{packet, 0, 0, 0, pause});
     if (packet % 3 != 0 || pause > 0) Writer(inputs[1]).raw(Bytes{packet, 0, 0, 0, pause});
   }

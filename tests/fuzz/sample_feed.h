@@ -30,8 +30,8 @@ class Listener {
   void open_reads();
   /// Runs the timers and asks every read.
   void advance(Instant now);
-  /// Opens the reads, and plays all of the true air.
-  void hear_sample_air();
+  /// Opens the reads, and plays the true air.
+  void hear_sample_air(Duration most = Duration::max());
 
   core::TerminalCore core;
 

@@ -1,6 +1,7 @@
 #include "terminal/core/cache_policy.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "terminal/core/page_recoding.h"
 
@@ -184,31 +185,31 @@ void CachePolicy::spill(std::size_t bytes, Keep keep) {
 void CachePolicy::recode_overdue(Instant now) {
   if (now - recoded_ < kRecodeInterval) return;
   recoded_ = now;
-  for (auto group = order_.rbegin(); group != order_.rend(); ++group) {
-    const ReportRing& ring = rings_[section_of(*group)];
+  for (const GroupIndex group : std::views::reverse(order_)) {
+    const ReportRing& ring = rings_[section_of(group)];
     Version target = ring.head();
     for (const Version hold : holds_)
       target = hold >= std::max(holds_from_, ring.tail()) ? std::min(target, hold) : target;
-    const wire::DiskPlan* disk = disk_of(*group, 0);
+    const wire::DiskPlan* disk = disk_of(group, 0);
     const Version usual_age = versions_in((disk != nullptr ? disk->period : cycle_) + kUsualLag);
     // Only a group that fills much of the ring is worth it.
     const auto touching = std::ranges::count_if(ring.entries(), [&](const ReportRing::Entry& entry) {
-      return (entry.groups & (only(*group) | only(kKeyGroup))) == only(*group);
+      return (entry.groups & (only(group) | only(kKeyGroup))) == only(group);
     });
     if (touching * 2 < std::ssize(ring.entries()) || ring.head() <= usual_age) continue;
     const Version before = std::min(target, ring.head() - usual_age);
-    if (recode_oldest(layout_, reader_, ring, *group, before, target, for_each_, pages_) == 0) continue;
-    log_growth_[section_of(*group)] = 0;
+    if (recode_oldest(layout_, reader_, ring, group, before, target, for_each_, pages_) == 0) continue;
+    log_growth_[section_of(group)] = 0;
     return;
   }
 }
 
 void CachePolicy::evict(std::size_t bytes, bool only_unplanned) {
-  for (auto group = order_.rbegin(); group != order_.rend(); ++group) {
+  for (const GroupIndex group : std::views::reverse(order_)) {
     for (std::optional<PageNumber> page = kMaxPages; memory_bytes() > bytes;) {
-      page = pages_.table(*group).last_before(*page);
-      if (!page || (only_unplanned && planned(*group, *page))) break;
-      if (*group != kKeyGroup || !protected_.contains(*page)) pages_.erase(*group, *page);
+      page = pages_.table(group).last_before(*page);
+      if (!page || (only_unplanned && planned(group, *page))) break;
+      if (group != kKeyGroup || !protected_.contains(*page)) pages_.erase(group, *page);
     }
   }
 }
