@@ -31,7 +31,7 @@ std::vector<Bytes> seeds() {
                                 .page_count = 2,
                                 .cache_order = {0, 1, 2},
                                 .disks = {{.end_page = 2}},
-                                .history_after = {2, 3}}),
+                                .history = {{0, {2, 3}}, {9, {1, 3}}}}),
       written(wire::RepairFrame{stream, {{{2, 1250, 4}, {0, 7, 1}}}, 6, {{kFirstSection, 3}}})};
 }
 

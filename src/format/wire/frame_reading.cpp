@@ -126,7 +126,11 @@ Frame read_window(Reader& in) {
 }
 
 Frame read_history(Reader& in) {
-  HistoryFrame frame{.group = read_group(in), .after = read_position(in)};
+  HistoryFrame frame{.group = read_group(in),
+                     .first_page = read_page_bound(in),
+                     .end_page = read_page_bound(in),
+                     .after = read_position(in)};
+  if (frame.first_page >= frame.end_page) throw FormatError("old values are of no page");
   frame.through = frame.after + in.bounded<std::uint32_t>();
   frame.part = in.bounded<std::uint32_t>();
   frame.parts = in.bounded<std::uint32_t>();
@@ -162,7 +166,8 @@ Frame read_beacon(Reader& in) {
   frame.page_budget = in.varint();
   for (const std::uint8_t group : in.sized()) frame.cache_order.push_back(checked_group(group));
   for (auto left = read_count(in); left > 0; --left) frame.disks.push_back(read_disk(in));
-  for (auto left = read_count(in, kMaxGroups); left > 0; --left) frame.history_after.push_back(in.varint());
+  for (auto left = read_count(in, kMaxGroups); left > 0; --left)
+    frame.history.push_back({read_page_bound(in), {in.varint(), in.varint()}});
   frame.latest = read_feed_time(in);
   frame.set_back = read_set_back(in);
   return frame;

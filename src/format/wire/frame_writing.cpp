@@ -92,6 +92,8 @@ void put(Writer& out, const WindowFrame& frame) {
 
 void put(Writer& out, const HistoryFrame& frame) {
   out.fixed(frame.group);
+  out.varint(frame.first_page);
+  out.varint(frame.end_page);
   out.varint(frame.after);
   out.varint(frame.through - frame.after);
   out.varint(frame.part);
@@ -128,8 +130,11 @@ void put(Writer& out, const BeaconFrame& frame) {
   out.sized(frame.cache_order);
   out.varint(frame.disks.size());
   for (const DiskPlan& disk : frame.disks) put(out, disk);
-  out.varint(frame.history_after.size());
-  for (const Version version : frame.history_after) out.varint(version);
+  out.varint(frame.history.size());
+  for (const HistoryPlan& plan : frame.history) {
+    out.varint(plan.divide);
+    for (const Version version : plan.after) out.varint(version);
+  }
   out.fixed(frame.latest.time_since_epoch().count());
   out.varint(frame.set_back.count());
 }

@@ -106,18 +106,31 @@ struct WindowFrame {
   }
 };
 
-/// The old values of one group that the versions after `after`, up to `through`, replaced.
+/// The old values, in some pages of one group, that the versions after `after`, up to `through`, replaced.
 struct HistoryFrame {
   struct Entry {
     Version version = 0;
     ByteView undo;
   };
   GroupIndex group = 0;
+  PageNumber first_page = 0;  ///< Old keys are not told apart by page.
+  PageNumber end_page = kMaxPages;
   Version after = 0;
   Version through = 0;
   std::uint32_t part = 0;  ///< A large version takes several frames, which hold no other.
   std::uint32_t parts = 1;
   std::vector<Entry> entries;  ///< By version. One that replaced nothing has none.
+};
+
+/// Which of one group's old values will air. Its pages are in two zones: those that terminals cache, and the
+/// rest.
+struct HistoryPlan {
+  static constexpr std::size_t kZones = 2;
+
+  [[nodiscard]] std::size_t zone_of(PageNumber page) const { return page < divide ? 0 : 1; }
+
+  PageNumber divide = 0;
+  std::array<Version, kZones> after{};  ///< The values that versions up to these replaced will not.
 };
 
 /// One disk of the schedule: some pages of one group, or the hot records.
@@ -142,15 +155,16 @@ struct BeaconFrame {
   std::uint64_t page_budget = 0;        ///< Of that, what it counts on terminals having for pages.
   std::vector<GroupIndex> cache_order;  ///< Terminals keep groups in this order, and low pages before high.
   std::vector<DiskPlan> disks;
-  /// By group: the values that versions up to this one replaced will not air.
-  std::vector<Version> history_after;
-  FeedTime latest;     ///< The feed clock at the last commit, whose report may still be queued.
-  SetBack set_back{};  ///< Of that commit.
+  std::vector<HistoryPlan> history;  ///< By group.
+  FeedTime latest;                   ///< The feed clock at the last commit, whose report may still be queued.
+  SetBack set_back{};                ///< Of that commit.
 };
 
 /// How many versions back from `version` the old values of every group are on air.
-inline Version history_reach(const std::vector<Version>& history_after, Version version) {
-  return history_after.empty() ? 0 : version - std::min(version, std::ranges::max(history_after));
+inline Version history_reach(std::span<const HistoryPlan> plans, Version version) {
+  Version after = plans.empty() ? version : 0;
+  for (const HistoryPlan& plan : plans) after = std::max(after, std::ranges::max(plan.after));
+  return version - std::min(version, after);
 }
 
 /// What a page or a slice counts for in a beacon's page budget. A terminal should keep it in no more.

@@ -405,7 +405,7 @@ AirStatus Broadcaster::status() const {
                    .disks = std::move(plan.disks),
                    .page_budget = plan.page_budget,
                    .bytes_sent = {{"reports", parts.report_bytes}, {"repair", parts.repair_bytes}}};
-  status.history_versions = wire::history_reach(plan.history_after, parts.store.version());
+  status.history_versions = wire::history_reach(plan.history, parts.store.version());
   const AirBudget budget = parts.budget(0);
   for (const Section section : kSections) {
     status.repair[section] = {

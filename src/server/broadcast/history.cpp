@@ -1,46 +1,83 @@
 #include "server/broadcast/history.h"
 
-#include <numeric>
-
 #include "format/report_codec/undo_codec.h"
-#include "format/wire/frames.h"
 
 namespace kestrel::broadcast {
 namespace {
 
 using namespace std::chrono_literals;
+using enum HistorySeries::Pass;
+using wire::HistoryPlan;
 
-/// A group that has caught up waits this long, so that its frames are not mostly headers.
-constexpr Duration kFreshInterval = 250ms;
-constexpr Duration kShortestLoop = 1s;
+constexpr std::size_t kZones = HistoryPlan::kZones;
+
+/// A pass that has caught up waits this long, so that its frames are not mostly headers.
+constexpr std::array<Duration, 3> kPauses = {250ms, 500ms, 1s};
+/// On a slow link the pauses grow, so that each pass has this many bytes of air for a frame.
+constexpr double kLeastFrameBytes = 48;
 /// Versions that wait to be coded. Past this the executor has fallen behind, and they would be late anyway.
 constexpr std::size_t kMostCodings = 200;
+/// A standby stays this far behind, since the sender may not air all that it had due.
+constexpr Duration kStandbyLag = 2s;
+
+/// The replay's delay, and how far a pass may fall behind, as shares of a snapshot's life. Then a read that
+/// opens in the first third of its snapshot's life has its old values before the end.
+constexpr int kDelaysInLife = 3;
+/// With less of the air that it needs, a pass covers runs of versions too short for any snapshot.
+constexpr double kLeastFunding = 0.2;
+/// A loop is of no use unless it outruns the versions that are added. At twice their rate it turns once a
+/// life.
+constexpr double kLoopCost = 2;
+/// With air for this many airings, the loops turn in two thirds of a life, and serve more reads than the
+/// replay.
+constexpr double kAmpleAirings = 3.5;
+/// Series that take less than this share of the air are not made to wait for large ones.
+constexpr double kCheapShare = 1.0 / 16;
+constexpr double kLeastLoopWeight = 0.005;
+
+/// The first page of a group that terminals may well lack. The keys are not divided.
+PageNumber divide_of(GroupIndex group, std::span<const wire::DiskPlan> disks) {
+  const auto main_disk = std::ranges::find_if(disks, [&](const wire::DiskPlan& disk) {
+    return disk.group == group && disk.kind == wire::DiskPlan::Kind::kCachedPages && disk.first_page == 0;
+  });
+  if (group == kKeyGroup || main_disk == disks.end()) return 0;
+  const auto follows = [&](const wire::DiskPlan& disk) { return disk.group == group && disk.first_page > 0; };
+  return std::ranges::any_of(disks, follows) ? main_disk->end_page : kMaxPages;
+}
+
+std::vector<std::vector<Bytes>> encode_zones(const Schema& schema, std::vector<report_codec::Undo> undo,
+                                             std::span<const PageNumber> divides) {
+  std::vector<std::vector<Bytes>> parts;
+  for (std::size_t index = 0; index < undo.size(); ++index) {
+    const auto group = static_cast<GroupIndex>(index);
+    std::array<report_codec::Undo, kZones> zones;
+    zones.back().keys = std::move(undo[group].keys);
+    for (Edit& edit : undo[group].edits)
+      zones[HistoryPlan{divides[group]}.zone_of(page_of(edit.id))].edits.push_back(std::move(edit));
+    for (report_codec::Undo& zone : zones)
+      parts.push_back(report_codec::encode_undo(schema, group, std::move(zone)));
+  }
+  return parts;
+}
 
 }  // namespace
 
 void History::committed(const Schema& schema, const Layout& layout, Version version, const Changes& changes,
                         const Replaced& replaced, Instant now) {
   if (!schema_ || schema_->version != schema.version) schema_ = std::make_shared<const Schema>(schema);
-  latest_ = version;
-  groups_.resize(layout.group_count(),
-                 {.after = version - 1, .through = version - 1, .fresh = {version - 1}});
-  Coding coding{version, now};
-  for (std::size_t group = 0; group < groups_.size(); ++group) {
-    if (air_ <= 0 || codings_.size() >= kMostCodings) groups_[group].recording = false;
-    if (groups_[group].recording) coding.groups |= only(group);
-  }
-  if (coding.groups == 0) return;
-  std::vector<report_codec::Undo> undo = report_codec::undo_of(layout, changes, replaced, coding.groups);
+  commits_.emplace_back(now, version);
+  divides_.resize(layout.group_count());
+  while (series_.size() < kZones * divides_.size())
+    series_.emplace_back(static_cast<GroupIndex>(series_.size() / kZones), version - 1);
+  if (air_ <= 0 || codings_.size() >= kMostCodings) return;
+  Coding& coding = codings_.emplace_back(Coding{version, divides_});
+  std::vector<report_codec::Undo> undo =
+      report_codec::undo_of(layout, changes, replaced, layout.all_groups());
   if (!std::ranges::all_of(undo, &report_codec::Undo::empty)) {
-    coding.parts.emplace(executor_, [schema = schema_, undo = std::move(undo)]() mutable {
-      std::vector<std::vector<Bytes>> parts;
-      for (report_codec::Undo& group : std::exchange(undo, {}))
-        parts.push_back(
-            report_codec::encode_undo(*schema, static_cast<GroupIndex>(parts.size()), std::move(group)));
-      return parts;
+    coding.parts.emplace(executor_, [schema = schema_, undo = std::move(undo), divides = divides_]() mutable {
+      return encode_zones(*schema, std::exchange(undo, {}), divides);
     });
   }
-  codings_.push_back(std::move(coding));
   collect();
 }
 
@@ -48,123 +85,130 @@ void History::collect() {
   for (; !codings_.empty() && (!codings_.front().parts || codings_.front().parts->done());
        codings_.pop_front()) {
     Coding& coding = codings_.front();
-    std::vector<std::vector<Bytes>> parts =
-        coding.parts ? coding.parts->take() : std::vector<std::vector<Bytes>>();
-    parts.resize(groups_.size());
-    for (GroupSet left = coding.groups; left != 0;) {
-      const GroupIndex group = take_lowest(left);
-      Series& series = groups_[group];
-      if (coding.version != series.through + 1) continue;
-      series.through = coding.version;
-      const auto count = static_cast<std::uint32_t>(parts[group].size());
-      for (std::uint32_t part = 0; part < count; ++part) {
-        series.unaired_bytes += parts[group][part].size();
-        series.entries.push_back(
-            {coding.version, coding.committed, part, count, std::move(parts[group][part])});
-      }
+    Parts parts = coding.parts ? coding.parts->take() : Parts(kZones * coding.divides.size());
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      const PageNumber divide = coding.divides[index / kZones];
+      series_[index].add(coding.version,
+                         index % kZones == 0 ? PageRun{0, divide} : PageRun{divide, kMaxPages},
+                         std::move(parts[index]));
     }
   }
 }
 
-std::vector<GroupIndex> History::by_urgency() const {
-  std::vector<GroupIndex> order(groups_.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_partition(
-      order, [&](GroupIndex group) { return ((urgent_ | only(kKeyGroup)) & only(group)) != 0; });
-  return order;
+Version History::version_at(Instant time) const {
+  const auto later = std::ranges::upper_bound(commits_, time, {}, &std::pair<Instant, Version>::first);
+  return later == commits_.begin() ? 0 : std::prev(later)->second;
 }
 
-void History::replan(Instant now, Duration life, double air, GroupSet urgent, bool sending) {
+Version History::end_of(const HistorySeries& series, Pass pass, Instant now) const {
+  return pass == kReplay ? std::min(series.through(), version_at(now - life_ / kDelaysInLife))
+                         : series.through();
+}
+
+void History::move_divides(std::span<const wire::DiskPlan> disks) {
+  for (std::size_t group = 0; group < divides_.size(); ++group) {
+    // The disks' edges move a little at every plan, and each move of a divide cuts a frame short.
+    const PageNumber edge = divide_of(static_cast<GroupIndex>(group), disks);
+    const PageNumber margin = edge == kMaxPages ? 0 : edge / 64;
+    if (divides_[group] > edge || divides_[group] + 2 * margin < edge) divides_[group] = edge - margin;
+  }
+}
+
+void History::fund() {
+  const auto rank = [&](std::pair<std::size_t, Pass> pass) {
+    const double rate = series_[pass.first].rate.per_second();
+    const bool urgent = pass.first % kZones != 0 || rate <= air_ * kCheapShare;
+    // A read of cached pages finds them at once, so all the old values that it lacks are past.
+    return std::tuple(pass.second == kLoop, !urgent, (pass.second == kFresh) != urgent, rate);
+  };
+  double all = 0;
+  for (const HistorySeries& series : series_) all += series.rate.per_second();
+  ample_ = air_ >= all * kAmpleAirings * (ample_ ? 0.9 : 1);
+  order_.clear();
+  for (std::size_t index = 0; index < series_.size(); ++index) {
+    for (const Pass pass : HistorySeries::kPasses) order_.emplace_back(index, pass);
+  }
+  std::ranges::stable_sort(order_, {}, rank);
+  double left = air_;
+  for (const auto& [index, pass] : order_) {
+    const double cost = series_[index].rate.per_second() * (pass == kLoop ? kLoopCost : 1);
+    const bool funded = air_ > 0 && !(ample_ && pass == kReplay) &&
+                        left >= cost * (pass == kLoop ? 1 / kLoopCost : kLeastFunding);
+    series_[index].cursors[pass].funded = funded;
+    if (funded) left = std::max(0.0, left - cost);
+  }
+  std::erase_if(order_, [&](const auto& pass) { return !series_[pass.first].cursors[pass.second].funded; });
+}
+
+void History::tend(HistorySeries& series, Instant now, bool sending) {
+  for (const Pass pass : {kFresh, kReplay}) {
+    HistorySeries::Cursor& cursor = series.cursors[pass];
+    const auto due_at = [&](Instant time) {
+      return std::min(series.through(), version_at(pass == kFresh ? time : time - life_ / kDelaysInLife));
+    };
+    if (!sending) cursor.skip_to(due_at(now - kStandbyLag));
+    if (!cursor.funded || cursor.version < due_at(now - life_ / kDelaysInLife)) cursor.skip_to(due_at(now));
+  }
+  const bool in_use = std::ranges::any_of(series.cursors, &HistorySeries::Cursor::funded);
+  series.drop_through(version_at(now - (in_use ? life_ : life_ / kDelaysInLife)));
+}
+
+void History::replan(Instant now, Duration life, double air, std::span<const wire::DiskPlan> disks,
+                     bool sending) {
+  life_ = life;
   air_ = air;
-  urgent_ = urgent;
-  // A standby goes through the motions, so that it keeps about what the sender does.
-  double credit = sending ? 0 : air * std::min(seconds(now - planned_), 1.0);
-  for (std::optional<Bytes> frame; credit > 0 && (frame = next_fresh(now, static_cast<std::size_t>(credit)));)
-    credit -= static_cast<double>(frame->size());
-  planned_ = now;
-
-  double ahead = 0;  // The bytes that must air before this group's newest.
-  for (const GroupIndex group : by_urgency()) {
-    Series& series = groups_[group];
-    for (; !series.entries.empty() && now - series.entries.front().committed > life;
-         series.entries.pop_front())
-      series.after = series.entries.front().version;
-    if (series.fresh.version < series.after) series.recording = false;
-    ahead += static_cast<double>(series.unaired_bytes);
-    if (ahead > air * seconds(life) / 3 && series.unaired_bytes > 0) series.recording = false;
-    const bool spent =
-        air <= 0 || series.fresh.version >= series.through || series.fresh.version < series.after;
-    if (!series.recording && spent) series = {.after = latest_, .through = latest_, .fresh = {latest_}};
+  collect();
+  move_divides(disks);
+  const Duration elapsed = now - std::exchange(planned_, now).value_or(now);
+  for (HistorySeries& series : series_) series.rate.settle(elapsed);
+  fund();
+  for (HistorySeries& series : series_) {
+    if (air <= 0 && codings_.empty() && !commits_.empty()) series.restart(commits_.back().second);
+    tend(series, now, sending);
   }
+  while (commits_.size() > 1 && commits_[1].first <= now - life) commits_.pop_front();
 }
 
-Bytes History::write(GroupIndex group, Cursor& cursor, Version through, std::size_t target_bytes,
-                     Instant now) {
-  const Series& series = groups_[group];
-  if (cursor.version < series.after) cursor = {series.after, 0, cursor.passed};
-  auto entry = std::ranges::upper_bound(series.entries, cursor.version, {}, &Entry::version) + cursor.part;
-  wire::HistoryFrame frame{.group = group, .after = cursor.version, .through = through};
-  if (entry != series.entries.end() && entry->version == cursor.version + 1 && entry->parts > 1) {
-    frame = {group,       cursor.version, entry->version,
-             entry->part, entry->parts,   {{entry->version, entry->undo}}};
-  } else {
-    for (std::size_t bytes = 0; entry != series.entries.end() && entry->version <= through; ++entry) {
-      if (entry->parts > 1 || (bytes > 0 && bytes + entry->undo.size() > target_bytes)) {
-        frame.through = entry->version - 1;
-        break;
-      }
-      bytes += entry->undo.size();
-      frame.entries.push_back({entry->version, entry->undo});
+std::optional<Bytes> History::next(Instant now, std::size_t target_bytes) {
+  collect();
+  if (order_.empty()) return std::nullopt;
+  const Duration least_pause = from_seconds(kLeastFrameBytes * static_cast<double>(order_.size()) / air_);
+  const auto due = [&](const HistorySeries& series, Pass pass) {
+    const HistorySeries::Cursor& cursor = series.cursors[pass];
+    return now - cursor.passed >= std::max(kPauses[pass], least_pause) &&
+           cursor.version < end_of(series, pass, now);
+  };
+  std::vector<HistorySeries*> loops;
+  for (const auto& [index, pass] : order_) {
+    HistorySeries& series = series_[index];
+    if (pass == kLoop) loops.push_back(&series);
+    while (pass != kLoop && due(series, pass)) {
+      if (Bytes frame = series.write(pass, end_of(series, pass, now), target_bytes, now); !frame.empty())
+        return frame;
     }
   }
-  cursor.part = (frame.part + 1) % frame.parts;
-  if (cursor.part == 0) cursor.version = frame.through;
-  if (cursor.version == through) cursor.passed = now;
-  if (&cursor == &series.fresh) {
-    for (const wire::HistoryFrame::Entry& aired : frame.entries)
-      groups_[group].unaired_bytes -= aired.undo.size();
-  }
-  Bytes bytes;
-  wire::write_frame(bytes, frame);
-  return bytes;
-}
-
-std::optional<Bytes> History::next_fresh(Instant now, std::size_t target_bytes) {
-  collect();
-  for (const GroupIndex group : by_urgency()) {
-    Series& series = groups_[group];
-    const Duration pause = series.unaired_bytes > 0 ? kFreshInterval : 2 * kFreshInterval;
-    if (series.fresh.version < series.through && now - series.fresh.passed >= pause)
-      return write(group, series.fresh, series.through, target_bytes, now);
+  // Loops share the air by their rates, but a small one has a little more, and so turns quickly.
+  std::ranges::stable_sort(loops, {}, &HistorySeries::looped);
+  for (HistorySeries* series : loops) {
+    while (due(*series, kLoop)) {
+      Bytes frame = series->write(kLoop, series->through(), target_bytes, now);
+      if (frame.empty()) continue;
+      for (HistorySeries* other : loops) other->looped = std::max(other->looped, series->looped);
+      series->looped +=
+          static_cast<double>(frame.size()) / (series->rate.per_second() + air_ * kLeastLoopWeight);
+      return frame;
+    }
   }
   return std::nullopt;
 }
 
-std::optional<Bytes> History::next_looped(Instant now, std::size_t target_bytes) {
-  // Loops share the air equally, so that a small one turns quickly.
-  Series* next = nullptr;
-  for (Series& series : groups_) {
-    const bool due = series.fresh.version > series.after && now - series.loop.passed >= kShortestLoop;
-    if (due && (next == nullptr || series.looped_bytes < next->looped_bytes)) next = &series;
+std::vector<HistoryPlan> History::plans() const {
+  std::vector<HistoryPlan> plans;
+  for (const PageNumber divide : divides_) {
+    const std::size_t first = kZones * plans.size();
+    plans.push_back({divide, {series_[first].airs_after(), series_[first + 1].airs_after()}});
   }
-  if (next == nullptr) return std::nullopt;
-  Bytes frame = write(static_cast<GroupIndex>(next - groups_.data()), next->loop, next->fresh.version,
-                      target_bytes, now);
-  if (next->loop.version == next->fresh.version) next->loop.version = 0;
-  for (Series& series : groups_) series.looped_bytes = std::max(series.looped_bytes, next->looped_bytes);
-  next->looped_bytes += frame.size();
-  return frame;
-}
-
-std::optional<Bytes> History::next(Instant now, std::size_t target_bytes) {
-  std::optional<Bytes> frame = next_fresh(now, target_bytes);
-  return frame ? frame : next_looped(now, target_bytes);
-}
-
-std::vector<Version> History::kept_after() const {
-  std::vector<Version> versions;
-  for (const Series& series : groups_) versions.push_back(series.after);
-  return versions;
+  return plans;
 }
 
 }  // namespace kestrel::broadcast

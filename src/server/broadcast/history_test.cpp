@@ -22,7 +22,8 @@ constexpr Duration kLife = 10s;
 /// What a listener has gathered of one group's old values.
 struct Heard {
   std::map<std::pair<Version, std::uint32_t>, Bytes> parts;
-  std::map<Version, int> airings;  ///< How often each version has been covered whole.
+  std::map<Version, int> airings;  ///< How often each version has been covered whole, in the last pages.
+  std::map<Version, int> first_page_airings;
 };
 
 class OldValues : public testing::Test {
@@ -30,7 +31,7 @@ class OldValues : public testing::Test {
   /// Each version moves a price and gives `renamed` records new names. Some list or remove runs of keys.
   void run(Duration span, std::size_t renamed = 1) {
     for (const Instant end = now + span; now < end; now += kInterval) {
-      history.replan(now, kLife, air, urgent, true);
+      history.replan(now, kLife, air, disks, true);
       commit(commands(renamed));
       credit_ = std::min(credit_, 0.0) + air * seconds(kInterval);
       while (const std::optional<Bytes> frame = credit_ > 0 ? history.next(now, 4000) : std::nullopt) {
@@ -66,13 +67,20 @@ class OldValues : public testing::Test {
     }
   }
 
+  /// By group, for the pages that are not cached.
+  [[nodiscard]] std::vector<Version> kept_after() const {
+    std::vector<Version> versions;
+    for (const wire::HistoryPlan& plan : history.plans()) versions.push_back(plan.after[1]);
+    return versions;
+  }
+
   store::Store store = loaded_store(kKeys / 2, 2);
   std::map<Version, store::Store> states;
   History history{[](const auto& job) { job(); }};
   std::array<Heard, 3> heard;
   Instant now{1h};
   double air = 2e6;
-  GroupSet urgent = 0;
+  std::vector<wire::DiskPlan> disks;
 
  private:
   std::vector<Command> commands(std::size_t renamed) {
@@ -103,8 +111,11 @@ class OldValues : public testing::Test {
     const auto frame = std::get<wire::HistoryFrame>(wire::read_frame(in).value());
     for (const auto& [version, undo] : frame.entries)
       heard.at(frame.group).parts[{version, frame.part}].assign(undo.begin(), undo.end());
-    for (Version version = frame.after + 1; version <= frame.through; ++version)
-      heard.at(frame.group).airings[version] += frame.part + 1 == frame.parts ? 1 : 0;
+    for (Version version = frame.after + 1; version <= frame.through && frame.part + 1 == frame.parts;
+         ++version) {
+      heard.at(frame.group).airings[version] += frame.end_page == kMaxPages ? 1 : 0;
+      heard.at(frame.group).first_page_airings[version] += frame.first_page == 0 ? 1 : 0;
+    }
   }
 
   std::mt19937 random_{5};  // NOLINT(cert-*): tests must repeat
@@ -126,10 +137,10 @@ TEST_F(OldValues, AirAgainForTheirLifeAndNoLonger) {
   run(kLife / 2);
   const Version version = store.version();
   run(kLife - 1s);
-  EXPECT_THAT(history.kept_after(), testing::Each(testing::Lt(version)));
+  EXPECT_THAT(kept_after(), testing::Each(testing::Lt(version)));
   EXPECT_GT(heard[kNames].airings[version], 2);
   run(2s);
-  EXPECT_GE(history.kept_after()[kNames], version);
+  EXPECT_GE(kept_after()[kNames], version);
   const int airings = heard[kNames].airings[version];
   run(3s);
   EXPECT_EQ(heard[kNames].airings[version], airings);
@@ -150,11 +161,39 @@ TEST_F(OldValues, ThatComeTooFastStillServeSomeSnapshotsAndSpareOtherGroups) {
   EXPECT_LT(covered(kNames), last - recent);
 }
 
+TEST_F(OldValues, AirAtOnceAndAgainAfterADelayWhenThereIsNoAirForALoop) {
+  air = 500'000;
+  run(2 * kLife, 10);
+  const Version version = store.version();
+  run(1s, 10);
+  EXPECT_EQ(heard[kNames].airings[version], 1);
+  run(kLife / 3 - 1500ms, 10);
+  EXPECT_LT(kept_after()[kNames], version);
+  run(kLife / 2, 10);
+  EXPECT_EQ(heard[kNames].airings[version], 2);
+  EXPECT_GE(kept_after()[kNames], version);
+}
+
+TEST_F(OldValues, OfPagesThatTerminalsCacheGiveWayToTheRest) {
+  using enum wire::DiskPlan::Kind;
+  disks = {{kCachedPages, kNames, 0, 1}, {kUncachedPages, kNames, 1, kMaxPages}};
+  air = 100'000;
+  run(3 * kLife, 6);
+  ASSERT_EQ(history.plans()[kNames].divide, 1);
+  const Version last = store.version() - 2s / kInterval;
+  int cached = 0;
+  for (Version version = last - kLife / kInterval; version < last; ++version) {
+    ASSERT_GT(heard[kNames].airings[version], 0) << version;
+    cached += heard[kNames].first_page_airings[version];
+  }
+  EXPECT_LT(cached, kLife / kInterval / 2);
+}
+
 TEST_F(OldValues, AreSaidToBeGoneAsSoonAsTheyHaveNoAir) {
   run(1s + 3 * kInterval);
   air = 0;
   run(4 * kInterval);
-  EXPECT_THAT(history.kept_after(), testing::Each(testing::Ge(store.version() - 1)));
+  EXPECT_THAT(kept_after(), testing::Each(testing::Ge(store.version() - 1)));
 }
 
 }  // namespace

@@ -109,13 +109,6 @@ std::vector<double> PageDisks::bytes() const {
   return bytes;
 }
 
-GroupSet PageDisks::uncached_groups() const {
-  GroupSet groups = 0;
-  for (std::size_t group = 0; group < periods_.cached_share.size(); ++group)
-    groups |= periods_.cached_share[group] < 1 ? only(group) : 0;
-  return groups;
-}
-
 void PageDisks::choose_slices(Instant now, std::size_t target_bytes) {
   // Rows take whatever air the pages leave, so then no page goes early.
   const double least_urgency =

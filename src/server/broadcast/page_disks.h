@@ -42,7 +42,6 @@ class PageDisks {
   [[nodiscard]] const std::vector<wire::DiskPlan>& disks() const { return announced_; }
   /// By group.
   [[nodiscard]] std::vector<double> bytes() const;
-  [[nodiscard]] GroupSet uncached_groups() const;
   [[nodiscard]] Duration uncached_period() const { return from_seconds(periods_.uncached); }
   [[nodiscard]] double window_share() const { return periods_.window_share; }
   /// The longest that any item has waited or is expected to.

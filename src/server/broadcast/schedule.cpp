@@ -74,7 +74,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget&
   };
   free_air_ = budget.free;
   history_air_ = share_of_air(settings.history_share);
-  history_.replan(now, oldest_snapshot(cycle_), history_air_, disks_.uncached_groups(), sending);
+  history_.replan(now, oldest_snapshot(cycle_), history_air_, disks_.disks(), sending);
   hot_.replan(now, settings, std::max(1.0, share_of_air(settings.hot_share)),
               std::reduce(bytes.begin(), bytes.end()), cycle_);
 
@@ -200,7 +200,7 @@ void Schedule::describe(wire::BeaconFrame& beacon) const {
   beacon.disks = disks_.disks();
   if (const std::optional<Duration> period = hot_.period())
     beacon.disks.push_back({.kind = wire::DiskPlan::Kind::kHotRecords, .period = *period});
-  beacon.history_after = history_.kept_after();
+  beacon.history = history_.plans();
 }
 
 }  // namespace kestrel::broadcast

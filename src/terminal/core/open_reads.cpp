@@ -29,6 +29,7 @@ void OpenReads::close(ReadId id, LocalCache* cache) {
   auto open = reads_.extract(id);
   if (!open || cache == nullptr) return;
   open.mapped().read->detach(cache);
+  if (open.mapped().before) open.mapped().before->detach(cache);
   if (open.mapped().read->query().prefix) protect_scans(*cache);
 }
 
@@ -43,6 +44,7 @@ bool OpenReads::work(Open& open, LocalCache& cache) {
   const Pin* pin = pin_id ? pins_.find(*pin_id) : nullptr;
   if (pin_id && (pin == nullptr || pin->aborted)) return false;
   const bool more = open.read->work(cache);
+  if (open.before && !more && open.pinned->all_fetched()) std::exchange(open.before, nullptr)->detach(&cache);
   if (open.read->query().prefix) protect_scans(cache);
   return more;
 }
@@ -52,18 +54,20 @@ bool OpenReads::work(ReadId id, LocalCache* cache) {
   if (cache == nullptr) return false;
   Open& open = reads_.at(id);
   const Pin* pin = query.pin ? pins_.find(*query.pin) : nullptr;
-  if (pin == nullptr || !pin->version || open.pinned != nullptr || !open.read->refusal().empty())
-    return work(open, *cache);
+  if (pin != nullptr && pin->version && open.pinned == nullptr && open.read->refusal().empty()) {
+    // Until its pin had a version it collected as any read does.
+    auto pinned = std::make_unique<PinnedRead>(query, pin->version->version);
+    open.pinned = pinned.get();
+    open.before = std::exchange(open.read, std::move(pinned));
+  }
+  return work(open, *cache);
+}
 
-  // Until its pin had a version it collected as any read does. The records that it has are not let go until
-  // the pinned read has had its chance to take them.
-  auto pinned = std::make_unique<PinnedRead>(query, pin->version->version);
-  open.pinned = pinned.get();
-  const std::unique_ptr<Read> before = std::exchange(open.read, std::move(pinned));
-  bool more = work(open, *cache);
-  while (more && before->tracked() > 0) more = work(open, *cache);
-  before->detach(cache);
-  return more;
+void OpenReads::reached(Version version, LocalCache& cache) {
+  if (!pins_.any_at(version)) return;
+  for (const auto& [id, open] : reads_) {
+    while (open.read->query().pin && work(id, &cache)) continue;
+  }
 }
 
 void OpenReads::protect_scans(LocalCache& cache) {
@@ -97,15 +101,16 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
     // A scan of the newest version is redone only when it is asked for its answer.
     if (!open.read->query().prefix || open.pinned != nullptr) work(open, cache);
     if (open.read->newly_in_hand(cache)) ++completions_;
-    const bool outlived = open.pinned != nullptr && open.pinned->outlived(beacon);
-    open.outlived_since = outlived ? std::optional(open.outlived_since.value_or(now)) : std::nullopt;
+    const std::optional<Version> gone =
+        open.pinned != nullptr ? open.pinned->awaited_in_vain(beacon) : std::nullopt;
+    if (std::exchange(open.awaited_in_vain, gone) != gone) open.awaited_since = now;
   }
   refuse_excess(cache);
 }
 
 bool OpenReads::outlived(ReadId id, Instant now) const {
-  const std::optional<Instant> since = reads_.at(id).outlived_since;
-  return since && now - *since > kOutlivedGrace;
+  const Open& open = reads_.at(id);
+  return open.awaited_in_vain && now - open.awaited_since > kOutlivedGrace;
 }
 
 void OpenReads::take(const LocalCache& cache, const wire::HistoryFrame& frame) {
@@ -115,14 +120,18 @@ void OpenReads::take(const LocalCache& cache, const wire::HistoryFrame& frame) {
 }
 
 void OpenReads::forget_cache() {
-  for (auto& [id, open] : reads_) open.read->detach(nullptr);
+  for (auto& [id, open] : reads_) {
+    open.read->detach(nullptr);
+    open.before.reset();
+  }
   pins_.abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage,
                  "the feed has started a new lineage");
 }
 
 std::size_t OpenReads::unwatched_keys() const {
   std::size_t keys = 0;
-  for (const auto& [id, open] : reads_) keys += open.read->query().watch ? 0 : open.read->tracked();
+  for (const auto& [id, open] : reads_)
+    keys += open.read->query().watch ? 0 : open.read->tracked() + (open.before ? open.before->tracked() : 0);
   return keys;
 }
 

@@ -22,6 +22,9 @@ class OpenReads {
   /// Does a little for each, and refuses the newest while they take too much. Call before the rings are
   /// trimmed.
   void maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now);
+  /// Call as soon as a ring has taken a version. If a pin has that one, its reads take what they have in hand
+  /// as it stands, and so need no old values for it.
+  void reached(Version version, LocalCache& cache);
   void take(const LocalCache& cache, const wire::HistoryFrame& frame);
   /// For when the cache has been replaced.
   void forget_cache();
@@ -40,7 +43,10 @@ class OpenReads {
   struct Open {
     std::unique_ptr<Read> read;
     PinnedRead* pinned = nullptr;  ///< The same, once its pin has a version that it has to go back to.
-    std::optional<Instant> outlived_since;
+    /// What it was before that, which keeps its records in hand until the pinned read has taken them.
+    std::unique_ptr<Read> before;
+    std::optional<Version> awaited_in_vain;
+    Instant awaited_since;
   };
 
   bool work(Open& open, LocalCache& cache);

@@ -7,15 +7,15 @@ std::pair<RecordId, GroupIndex> order_of(const ItemCopy& copy) { return {copy.id
 
 }  // namespace
 
-void PinnedRead::fetch(LocalCache& cache) {
+void PinnedRead::fetch(LocalCache& cache, Section section) {
+  std::vector<RecordId> ids = std::exchange(unfetched_[section], {});
+  if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   std::vector<ItemPlace> places;
-  std::ranges::sort(unfetched_);
-  unfetched_.erase(std::unique(unfetched_.begin(), unfetched_.end()), unfetched_.end());
-  for (GroupSet groups = choice()->groups & ~only(kKeyGroup); groups != 0;) {
+  for (GroupSet groups = choice()->groups & groups_of(section) & ~only(kKeyGroup); groups != 0;) {
     const GroupIndex group = take_lowest(groups);
-    for (const RecordId id : unfetched_) places.push_back({group, id});
+    for (const RecordId id : ids) places.push_back({group, id});
   }
-  unfetched_.clear();
   std::vector<ItemCopy> copies = cache.lookup().copy_items(places, version_);
 
   std::vector<ItemPlace> late;
@@ -27,13 +27,10 @@ void PinnedRead::fetch(LocalCache& cache) {
       late_.emplace(place, Late{{version_, cache.layout().fields(place.group).size()},
                                 &cache.tracked().items().hold(place.id, only(place.group))});
       late.push_back(place);
-      followed_[section_of(place.group)] = 0;
+      followed_[section] = 0;
     }
   }
-  const auto others = std::ranges::partition_point(
-      copies, [](const ItemCopy& item) { return section_of(item.group) == kFirstSection; });
-  roll_forward(cache.layout(), cache.ring(kFirstSection), {copies.begin(), others}, version_);
-  roll_forward(cache.layout(), cache.ring(kOtherSection), {others, copies.end()}, version_);
+  roll_forward(cache.layout(), cache.ring(section), copies, version_);
   items_.insert(items_.end(), std::make_move_iterator(copies.begin()), std::make_move_iterator(copies.end()));
   sorted_ = false;
   if (late.empty()) return;
@@ -99,7 +96,6 @@ void PinnedRead::capture(LocalCache& cache) {
 bool PinnedRead::work(LocalCache& cache) {
   if (!refusal().empty() || (complete() && sorted_)) return false;
   if (!choice() && !choose_fields(cache)) return false;
-  if (choice()->needs_other_section() && cache.ring(kOtherSection).head() < version_) return false;
   if (!keys_) keys_.emplace(query(), version_);
 
   std::vector<std::size_t> found;
@@ -107,9 +103,13 @@ bool PinnedRead::work(LocalCache& cache) {
   const bool more = keys_->work(cache, records_at_once() * (query().prefix ? 8 : 1), found);
   set_scan_needs(keys_->scan_needs());
   for (const std::size_t place : found) {
-    if (const std::optional<RecordId> id = keys_->places()[place].id) unfetched_.push_back(*id);
+    const std::optional<RecordId> id = keys_->places()[place].id;
+    if (id) unfetched_[kFirstSection].push_back(*id);
+    if (id && choice()->needs_other_section()) unfetched_[kOtherSection].push_back(*id);
   }
-  if (!unfetched_.empty()) fetch(cache);
+  for (const Section section : kSections) {
+    if (!unfetched_[section].empty() && cache.ring(section).head() >= version_) fetch(cache, section);
+  }
   if (!late_.empty()) {
     for (const Section section : kSections) follow(cache, section);
     capture(cache);
@@ -122,8 +122,8 @@ bool PinnedRead::work(LocalCache& cache) {
 void PinnedRead::take(const LocalCache& cache, const wire::HistoryFrame& frame) {
   if (!keys_ || frame.through <= version_) return;
   if (frame.group == kKeyGroup) return keys_->take(*cache.schema(), frame);
-  const auto first = late_.lower_bound({frame.group, 0});
-  const auto end = late_.upper_bound({frame.group, UINT32_MAX});
+  const auto first = late_.lower_bound({frame.group, record_id(frame.first_page, 0)});
+  const auto end = late_.lower_bound({frame.group, record_id(frame.end_page, 0)});
   const auto wants_any = [&](const LateItems::value_type& late) {
     return late.second.rewind.wants_history(frame.through);
   };
@@ -144,13 +144,17 @@ void PinnedRead::take(const LocalCache& cache, const wire::HistoryFrame& frame) 
   captured_at_ = 0;
 }
 
-bool PinnedRead::outlived(const wire::BeaconFrame& beacon) const {
-  const auto gone = [&](GroupIndex group, std::optional<Version> awaited) {
-    return awaited && group < beacon.history_after.size() && *awaited <= beacon.history_after[group];
+std::optional<Version> PinnedRead::awaited_in_vain(const wire::BeaconFrame& beacon) const {
+  std::optional<Version> first;
+  const auto consider = [&](ItemPlace place, std::optional<Version> awaited) {
+    if (!awaited || place.group >= beacon.history.size()) return;
+    const wire::HistoryPlan& plan = beacon.history[place.group];
+    if (*awaited <= plan.after[plan.zone_of(page_of(place.id))])
+      first = std::min(*awaited, first.value_or(kNever));
   };
-  return (keys_ && gone(kKeyGroup, keys_->awaited())) || std::ranges::any_of(late_, [&](const auto& late) {
-           return gone(late.first.group, late.second.rewind.awaited());
-         });
+  if (keys_) consider({kKeyGroup, 0}, keys_->awaited());
+  for (const auto& [place, late] : late_) consider(place, late.rewind.awaited());
+  return first;
 }
 
 void PinnedRead::detach(LocalCache* cache) {

@@ -19,13 +19,15 @@ class PinnedRead final : public Read {
   [[nodiscard]] std::size_t tracked() const override { return keys_ ? keys_->tracked() : 0; }
   [[nodiscard]] std::size_t memory_bytes() const override;
 
-  [[nodiscard]] bool complete() const {
-    return keys_ && keys_->done() && unfetched_.empty() && late_.empty();
+  [[nodiscard]] bool complete() const { return keys_ && keys_->done() && all_fetched() && late_.empty(); }
+  /// Whether it has asked the cache for the items of all the keys that it has found.
+  [[nodiscard]] bool all_fetched() const {
+    return std::ranges::all_of(unfetched_, &std::vector<RecordId>::empty);
   }
   /// Throws FormatError.
   void take(const LocalCache& cache, const wire::HistoryFrame& frame);
-  /// Whether it is waiting for old values that, by the beacon, will not air.
-  [[nodiscard]] bool outlived(const wire::BeaconFrame& beacon) const;
+  /// The first version whose old values it is waiting for, and that by the beacon will not air.
+  [[nodiscard]] std::optional<Version> awaited_in_vain(const wire::BeaconFrame& beacon) const;
 
  private:
   /// An item whose page is later than the version, or is not cached.
@@ -35,13 +37,13 @@ class PinnedRead final : public Read {
   };
   using LateItems = std::map<ItemPlace, Late>;
 
-  void fetch(LocalCache& cache);
+  void fetch(LocalCache& cache, Section section);
   void follow(const LocalCache& cache, Section section);
   void capture(LocalCache& cache);
 
   Version version_;
   std::optional<PinnedKeys> keys_;
-  std::vector<RecordId> unfetched_;
+  BySection<std::vector<RecordId>> unfetched_;  ///< While a gap is repaired, the other section may lag.
   std::vector<ItemCopy> items_;  ///< True at the version. They are put in order once all are here.
   bool sorted_ = true;
   LateItems late_;

@@ -174,6 +174,54 @@ TEST_F(Snapshots, OneThatNamesATimeSurvivesAFadeAcrossIt) {
   EXPECT_LT(answer->time, time + rig.broadcaster.report_interval());
 }
 
+TEST_F(Snapshots, OneThatNamesATimeTakesItsRecordsAsRepairPassesThatVersion) {
+  stop_history();
+  rig.traffic = [this] {
+    return std::vector{set_name(numbered_key(kFirst), std::to_string(rig.store.version()))};
+  };
+  const core::ReadId read =
+      rig.terminal->open({.keys = keys(kFirst, 100), .pin = rig.pin({rig.wall() + 20s})});
+  rig.run(15s);
+  rig.black_out(10s);
+  rig.run(10s);
+  EXPECT_TRUE(rig.await(read, 0s)) << rig.pending.reason;
+}
+
+TEST(Pins, LetOldPagesGoWhenTheLastIsReleased) {
+  Rig roomy(loaded_store(kRecords), 8'000'000);
+  tick_prices(roomy, 200);
+  roomy.run(20s);
+  const std::size_t usual = roomy.status().cache_bytes;
+  roomy.terminal->unpin(roomy.pin());
+  roomy.run(60s);
+  EXPECT_LT(roomy.status().cache_bytes, usual + usual / 10);
+}
+
+TEST_F(Snapshots, TellAnAbortThatTheirAgeForcesFromOneForWantOfOldVersions) {
+  pin_now();
+  rig.run(rig.status().oldest_allowed + 3s);
+  EXPECT_FALSE(route_of({.keys = keys(0, 1)}, 0s));
+  EXPECT_EQ(rig.pending.abort_cause, core::AbortCause::kTooOld);
+  stop_history();
+  pin_now();
+  rig.commit_now({set_name(numbered_key(kFirst), "Second")});
+  EXPECT_FALSE(route_of({.keys = keys(kFirst, 1)}, 60s));
+  EXPECT_EQ(rig.pending.abort_cause, core::AbortCause::kNoOldVersions);
+}
+
+TEST_F(Snapshots, ScanOnlyTheRangeThatIsAskedFor) {
+  pin_now();
+  const auto scan = [&](core::Query query) {
+    query.pin = pin;
+    query.fields = {{"bid"}};
+    return rig.await(rig.terminal->open(query), 0s).value().keys;
+  };
+  EXPECT_EQ(scan({.prefix = "", .start = numbered_key(150), .end = numbered_key(500)}), keys(150, 350));
+  EXPECT_EQ(scan({.prefix = "K000001", .start = "A", .end = "Z"}), keys(100, 100));
+  EXPECT_EQ(scan({.prefix = "", .start = "L", .end = "K"}), keys(0, 0));
+  EXPECT_EQ(scan({.prefix = "K\xFF"}), keys(0, 0));
+}
+
 TEST_F(Snapshots, OneThatNamesATimeAbortsIfThatVersionWasSkipped) {
   pin = rig.pin({rig.wall() + 2s});
   rig.black_out(70s);

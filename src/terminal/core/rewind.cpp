@@ -20,12 +20,13 @@ void Coverage::add(Version after, Version through) {
 
 void Coverage::add(const wire::HistoryFrame& frame) {
   if (frame.parts == 1) return add(frame.after, frame.through);
-  std::vector<bool>& heard = parts_[frame.through];
+  const std::tuple whole(frame.through, frame.first_page, frame.end_page);
+  std::vector<bool>& heard = parts_[whole];
   if (heard.size() != frame.parts) heard.assign(std::min(frame.parts, kMostParts), false);
   if (frame.parts > kMostParts) return;
   heard[frame.part] = true;
   if (std::ranges::find(heard, false) != heard.end()) return;
-  parts_.erase(frame.through);
+  parts_.erase(whole);
   add(frame.after, frame.through);
 }
 

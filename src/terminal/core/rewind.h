@@ -21,7 +21,8 @@ class Coverage {
   void add(Version after, Version through);
 
   std::vector<std::pair<Version, Version>> spans_;  ///< After and through, in order and apart.
-  std::map<Version, std::vector<bool>> parts_;
+  /// By version and pages, since two broadcasters may cut one version differently.
+  std::map<std::tuple<Version, PageNumber, PageNumber>, std::vector<bool>> parts_;
 };
 
 /// One item's way back. A difference can be undone. Anything else needs the value that it replaced.

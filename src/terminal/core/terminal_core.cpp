@@ -42,6 +42,7 @@ struct TerminalCore::Parts final : TunerListener {
     reads.forget_cache();
     last_stamp = {};
   }
+  void on_applied(Version version) override { reads.reached(version, *tuner.cache()); }
   void on_history(const wire::HistoryFrame& frame) override { reads.take(*tuner.cache(), frame); }
   void on_commit(const Commit& commit, bool after_skip) override {
     last_stamp = commit.reading();

@@ -147,6 +147,7 @@ bool Tuner::apply_next(Section section, Instant now) {
     cache_->apply(section, *record, heading);
     const bool after_skip = !std::exchange(at_report_[section], true) || skips;
     if (heading) listener_.on_commit(*heading, after_skip);
+    listener_.on_applied(record->version);
     if (heading) last_report_ = now;
     begun_[section] = true;
   } catch (const NewerFormat&) {

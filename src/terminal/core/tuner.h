@@ -15,6 +15,8 @@ class TunerListener {
   virtual void on_reset() = 0;
   /// `after_skip` is true for the first commit of all, and for the first after versions were skipped.
   virtual void on_commit(const Commit& commit, bool after_skip) = 0;
+  /// Either section has taken this version. For the first, that follows on_commit().
+  virtual void on_applied(Version version) = 0;
   virtual void on_history(const wire::HistoryFrame& frame) = 0;
 };
 

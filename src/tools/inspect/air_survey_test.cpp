@@ -40,7 +40,7 @@ void record_air(const std::filesystem::path& path) {
                                                             .group = 1,
                                                             .end_page = 4,
                                                             .period = 9s}},
-                                                 .history_after = {0, version / 4}});
+                                                 .history = {{}, {2, {0, version / 4}}}});
     const auto datagrams = encoder.encode({.epoch = 2, .with_certificate = true}, payload, 1);
     for (const Bytes& datagram : std::span(datagrams).subspan(1))
       recording.add(datagram, Instant(version * 1s));

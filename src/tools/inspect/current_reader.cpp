@@ -37,7 +37,7 @@ AirUse use_of(const wire::BeaconFrame& frame) {
                             disk.end_page, disk.period, disk.kind == wire::DiskPlan::Kind::kCachedPages});
   }
   beacon.cache = CachePlan{frame.cache_bytes, frame.page_budget};
-  beacon.history_versions = wire::history_reach(frame.history_after, frame.version);
+  beacon.history_versions = wire::history_reach(frame.history, frame.version);
   return {.name = "beacons", .fact = std::move(beacon)};
 }
 
