@@ -1,5 +1,5 @@
-// Reads a record, then the record that one of its fields names: first as a function transaction at the newest
-// version, then in two steps at a pinned mark.
+// Reads a record, then the record that one of its fields names: first as a function transaction, then in a
+// snapshot, which finishes even if such links keep moving.
 //
 //     follow_and_pin terminal.toml KEY LINK_FIELD FIELD
 #include <kestrel/terminal.h>

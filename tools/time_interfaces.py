@@ -20,10 +20,9 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
-from rig.feed import Feed  # noqa: E402
 from rig.network import enter_network_namespace  # noqa: E402
-from rig.programs import BUILD, KESTREL, KESTREL_LAB, run, running, wait_until  # noqa: E402
-from rig.workload import air_options, record_options  # noqa: E402
+from rig.programs import BUILD, KESTREL, run, running, wait_until  # noqa: E402
+from rig.workload import playing_market  # noqa: E402
 
 sys.path.append(str(BUILD / "python"))
 
@@ -155,17 +154,11 @@ def main() -> None:
     scale = parser.parse_args().scale
     enter_network_namespace()
     with tempfile.TemporaryDirectory(prefix="kestrel-interfaces-") as scratch:
-        folder, market = Path(scratch), Path(scratch, "market")
-        length = ["--seconds", 1, "--tail-seconds", MARKET_SECONDS, "--terminals", 1]
-        run(KESTREL_LAB, "generate", "market", "--out", market, "--scale", scale, *length)
-        with (market / "records.csv").open(newline="") as file:
-            keys = tuple(row[0] for row in csv.reader(file))[1:]
-        feed = Feed.create(folder / "feed", "--servers", 1, *record_options(market), *air_options(market))
-        play = [KESTREL_LAB, "play", market, "--to", f"127.0.0.1:{feed.servers[0].port}"]
-        with feed.running_locally(folder / "log"), running(*play, log=folder / "log") as player:
-            measure_all(feed.terminal_config, folder, keys)
-            if player.poll() is not None:
-                sys.exit("The updates ended before the reads did, so the last figures are too good.")
+        folder = Path(scratch)
+        with playing_market(folder, scale, MARKET_SECONDS) as config:
+            with (folder / "market/records.csv").open(newline="") as file:
+                keys = tuple(row[0] for row in csv.reader(file))[1:]
+            measure_all(config, folder, keys)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,12 @@
-"""The options with which `kestrel create` makes a feed for a workload of `kestrel-lab generate`."""
+"""Makes a feed for a workload of `kestrel-lab generate`."""
 
+import contextlib
 import json
+from collections.abc import Iterator
 from pathlib import Path
+
+from rig.feed import Feed
+from rig.programs import KESTREL_LAB, Failure, run, running
 
 
 def record_options(workload: Path) -> list[str]:
@@ -16,3 +21,17 @@ def air_options(workload: Path) -> list[str]:
         f"--max-packet-bytes={link['max_packet_bytes']}",
         f"--cache-bytes={link['terminal_cache_bytes']}",
     ]
+
+
+@contextlib.contextmanager
+def playing_market(folder: Path, scale: float, seconds: int) -> Iterator[Path]:
+    """Writes `market` in the folder and plays it on one server. Gives the terminal file."""
+    market = folder / "market"
+    length = ["--seconds", 1, "--tail-seconds", seconds, "--terminals", 1]
+    run(KESTREL_LAB, "generate", "market", "--out", market, "--scale", scale, *length)
+    feed = Feed.create(folder / "feed", "--servers", 1, *record_options(market), *air_options(market))
+    play = [KESTREL_LAB, "play", market, "--to", f"127.0.0.1:{feed.servers[0].port}"]
+    with feed.running_locally(folder / "log"), running(*play, log=folder / "log") as player:
+        yield feed.terminal_config
+        if player.poll() is not None:
+            raise Failure("The updates ended before the reads did, so the last figures are too good.")
