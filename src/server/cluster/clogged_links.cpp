@@ -25,9 +25,9 @@ bool lists_clogged_link(std::istream& table, std::uint16_t member_port) {
     // slot: address:port address:port state unacknowledged:unread timer:expiry timeouts
     std::getline(fields >> skipped, skipped, ':');
     fields >> std::hex >> port >> skipped >> state >> unacknowledged >> skipped >> skipped >> timeouts;
-    if (port == member_port && state == TCP_ESTABLISHED && unacknowledged >= kCloggedBytes && timeouts > 0) {
-      return true;
-    }
+    // When a cut link comes back, a dead peer's late FIN clears the count, but the write stays stuck.
+    const bool stuck = state == TCP_CLOSE_WAIT || (state == TCP_ESTABLISHED && timeouts > 0);
+    if (port == member_port && stuck && unacknowledged >= kCloggedBytes) return true;
   }
   return false;
 }

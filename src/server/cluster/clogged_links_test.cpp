@@ -26,5 +26,12 @@ TEST(CloggedLinks, AreOpenFullAndTimingOutOnTheMembersPort) {
       is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 01 0003F000:00000000 01:00000140 00000000 0 0 99"));
 }
 
+TEST(CloggedLinks, StayCloggedWhenThePeerHasClosedItsEnd) {
+  EXPECT_TRUE(
+      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 08 0000467B:00000001 01:000000BA 00000000 0 0 99"));
+  EXPECT_FALSE(
+      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 08 00000000:00000001 00:00000000 00000000 0 0 99"));
+}
+
 }  // namespace
 }  // namespace kestrel::cluster
