@@ -85,7 +85,11 @@ bool LocalCache::take(const wire::PageFrame& frame) {
   // A page that can be read is not given up for one whose model has not come, or is in a later coding.
   const bool decodable = reader_.knows(reader_.number_of(frame.group, frame.model));
   const bool for_scan = is_new && scan_needs(frame);
-  if (for_scan || ((is_new || decodable) && policy_.admits(frame))) {
+  // While reports queue, each airing is ahead of them, and a scan can read only a page that they have
+  // reached.
+  const bool stalls_scan = frame.group == kKeyGroup && scanned_pages_.contains(frame.page) &&
+                           frame.version > rings_[kFirstSection].head();
+  if (for_scan || ((is_new || (decodable && !stalls_scan)) && policy_.admits(frame))) {
     const wire::DiskPlan* disk = policy_.disk_of(frame.group, frame.page);
     pages_.put(frame, disk != nullptr ? disk->period : Duration());
     if (is_new && frame.first_slot == 0) ++pages_loaded_;
@@ -147,6 +151,7 @@ void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
   policy_.fit(bytes - std::min(bytes, reader_.memory_bytes() + tracked_bytes(unwatched)), now);
+  if (memory_bytes(unwatched) > bytes) pages_.forget_unused_models();
 }
 
 }  // namespace kestrel::core

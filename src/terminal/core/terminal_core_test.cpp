@@ -94,6 +94,24 @@ TEST(Terminal, ScansAPrefixWhenNotEvenTheKeysFit) {
   EXPECT_EQ(answer->keys.back(), numbered_key(12'399));
 }
 
+TEST(Terminal, ScansAPrefixThatDoesNotFitWhilePagesComeAheadOfTheReports) {
+  Rig rig(noisy_store(kRecords, 100), 256'000);
+  tick_prices(rig);
+  std::deque<std::pair<Instant, Bytes>> queued;
+  rig.drops = [&](ByteView datagram) {
+    for (; !queued.empty() && queued.front().first <= rig.now; queued.pop_front())
+      rig.terminal->receive(queued.front().second, rig.now);
+    if (wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
+        wire::Channel::kBulk)
+      return false;
+    queued.emplace_back(rig.now + 1s, Bytes(datagram.begin(), datagram.end()));
+    return true;
+  };
+  rig.settings.cache_bytes = 1;
+  rig.power_on();
+  EXPECT_TRUE(rig.read({.prefix = "K0001", .limit = 450, .fields = {{"bid"}}}, 90s)) << rig.pending.reason;
+}
+
 TEST(Terminal, RepairsAOneSecondGapWithoutReloading) {
   Rig rig(loaded_store(kRecords));
   tick_prices(rig);
