@@ -53,6 +53,19 @@ def assert_holds_only_a_terminal(binary):
     assert "grpc" not in run("ldd", binary)
 
 
+def assert_the_manual_lists_the_packages_of_its_headers(build):
+    headers = sorted(
+        set(re.findall(r"^ +(/usr/include/\S+)$", run("ninja", "-C", build, "-t", "deps"), re.M))
+    )
+    packages = set(re.findall(r"^([^:]+):", run("dpkg", "--search", *map(os.path.realpath, headers)), re.M))
+    with_the_compiler = re.compile(r"libc6-dev|linux-libc-dev|libstdc\+\+-.*")
+    manual = (ROOT / "docs" / "library.md").read_text()
+    assert "libsodium-dev" in packages
+    assert {
+        name for name in packages if f"`{name}`" not in manual and not with_the_compiler.match(name)
+    } == set()
+
+
 @pytest.fixture(scope="module")
 def git_url(tmp_path_factory):
     """A repository of the files as they are now, committed or not."""
@@ -107,6 +120,7 @@ def test_cmake_fetches_the_library_from_a_git_url(feed, git_url, tmp_path):
     run("cmake", "--build", tmp_path / "build")
     assert_reads_a_portfolio(tmp_path / "build/desk", feed)
     assert_holds_only_a_terminal(next(tmp_path.rglob("libkestrel.so")))
+    assert_the_manual_lists_the_packages_of_its_headers(tmp_path / "build")
 
 
 def test_pip_makes_a_typed_wheel_from_a_git_url(feed, git_url, tmp_path):
