@@ -1,5 +1,6 @@
 """Servers come back with current, old, empty and damaged checkpoints, and lose nothing."""
 
+import re
 import shutil
 import signal
 import time
@@ -109,21 +110,23 @@ def test_servers_with_tls_forward_batches_and_transfer_checkpoints(make_feed):
         assert client.hset(server.name, "volume", 1) == 1
 
 
-def test_a_server_that_never_stays_up_for_an_interval_still_writes_checkpoints(make_feed):
-    interval_s = 10
+def test_a_server_that_replays_more_than_an_interval_writes_a_checkpoint_on_the_way(make_feed):
+    """Otherwise one that keeps restarting has ever more to replay."""
     feed = make_feed(servers=3, start=False)
+    victim, other, _ = feed.servers
     for server in feed.servers:
+        interval_s = 5 if server is victim else 3600
         edit_settings(server, r"^name =", f"checkpoint_interval_s = {interval_s}\nname =")
-    victim = standbys(feed.start())[0]
 
-    def checkpoints():
-        return set((victim.data / "checkpoints").glob("*.checkpoint"))
+    def first_checkpoint():
+        found = wait_until(lambda: re.search(r"checkpoint at version (\d+)", victim.log.read_text()))
+        return int(found[1])
 
-    wait_until(lambda: len(checkpoints()) > 1, "a first checkpoint")
+    feed.start()
+    first_checkpoint()
     victim.kill()
-    before = checkpoints()
-    for _ in range(6):
-        feed.start()
-        time.sleep(interval_s / 4)
-        victim.kill()
-    assert checkpoints() - before
+    victim.log.write_text("")
+    time.sleep(7)
+    restarted_at = other.status()["version"]
+    feed.start()
+    assert first_checkpoint() < restarted_at
