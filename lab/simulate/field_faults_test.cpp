@@ -200,6 +200,18 @@ TEST_F(WarmTerminal, CarriesOnWhenAPausedOldSenderWakes) {
   }
 }
 
+TEST_F(WarmTerminal, AFadeThatSpansATakeoverIsRepairedByTheNewSender) {
+  deaf = true;
+  run(1500ms);
+  exchange.senders_troubles().paused_until = now + 1h;
+  run(1500ms);
+  ASSERT_EQ(exchange.takeovers(), 2);
+  deaf = false;
+  await_answer(5s);
+  EXPECT_GT(desk.status(now).gaps, 0);
+  EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
+}
+
 TEST_F(WarmTerminal, SendersStayWithinTheRateThroughPausesAndCuts) {
   exchange.senders_troubles().paused_until = now + 150ms;  // Too short for a takeover.
   EXPECT_NO_THROW(run(3s));
