@@ -1,4 +1,4 @@
-"""Times a scan of every price at one version through C++, Python and the command line, on a feed that it starts."""
+"""Times a scan of every price at one version through C++, Python and the command line, on its own feed."""
 
 import argparse
 import os

@@ -35,7 +35,7 @@ void try_input(ByteView input) {
   Reader in(input);
   const std::uint32_t version = 1 + in.fixed<std::uint8_t>() % kFormat.version;
   os::write_checked_file(folder().floor_file, {kFormat.name, version}, in.rest());
-  Listener(folder().state.load_floor()).hear_sample_air(std::chrono::milliseconds(300));
+  Listener(folder().state.load_floor()).hear_sample_air(sample_store().version() + 2);
 }
 
 }  // namespace kestrel::fuzz

@@ -66,10 +66,10 @@ void Listener::advance(Instant now) {
   static_cast<void>(core.status(now));
 }
 
-void Listener::hear_sample_air(Duration most) {
+void Listener::hear_sample_air(Version through) {
   open_reads();
   for (const auto& [arrival, datagram] : sample_air().datagrams) {
-    if (arrival - sample_air().start > most) return;
+    if (core.status(arrival).version >= through) return;
     core.receive(datagram, arrival);
     advance(arrival);
   }

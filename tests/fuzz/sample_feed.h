@@ -30,8 +30,8 @@ class Listener {
   void open_reads();
   /// Runs the timers and asks every read.
   void advance(Instant now);
-  /// Opens the reads, and plays the true air.
-  void hear_sample_air(Duration most = Duration::max());
+  /// Opens the reads, and plays the true air until the terminal has that version.
+  void hear_sample_air(Version through = UINT64_MAX);
 
   core::TerminalCore core;
 

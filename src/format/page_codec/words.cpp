@@ -99,7 +99,7 @@ void read_word_lists(Reader& in, std::span<Lexicon* const> lists) {
     read_next_word(symbols, tables, word);
     for (std::size_t list = 0; list < lists.size(); ++list) {
       const Symbol word_class = symbols.get(tables[kFirstList + list], nullptr);
-      bytes += word_class == 0 ? 1 : sizeof word + word.size();
+      bytes += word_class == 0 ? 1 : sizeof(std::string) + word.size();
       if (word_class != 0) listed[list].emplace_back(word_class, word);
       if (bytes > kMaxListedBytes || listed[list].size() > kMaxWords)
         throw FormatError("too many words are listed");

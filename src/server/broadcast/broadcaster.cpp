@@ -74,7 +74,7 @@ struct Broadcaster::Parts {
 
   [[nodiscard]] double bulk_floor() const {
     // From its coding to its arrival, a page waits for the blocks in flight, its own, and one more frame.
-    const auto ahead = static_cast<double>(bulk.bytes_in_flight() + bulk.capacity() + kMaxFrameBytes / 2);
+    const auto ahead = static_cast<double>(bulk.bytes_in_flight() + bulk.capacity()) + kMaxFrameBytes / 2.0;
     const double overtaking = 0.6 * static_cast<double>(most_ring_bytes(settings.terminal_cache_bytes));
     return std::clamp(ahead / (ahead + overtaking), kBulkFloor, kHighestBulkFloor);
   }

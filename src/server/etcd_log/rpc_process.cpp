@@ -4,8 +4,8 @@
 #include <cstdlib>
 #include <iostream>
 
-// NOLINTNEXTLINE(*-reserved-identifier,cert-dcl*,readability-identifier-naming): it is LeakSanitizer's, if
-// that is linked.
+// It is LeakSanitizer's, if that is linked.
+// NOLINTNEXTLINE(*-reserved-identifier,cert-dcl*,readability-identifier-naming)
 extern "C" [[gnu::weak]] void __lsan_do_leak_check();
 
 namespace kestrel::etcd_log {
