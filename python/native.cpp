@@ -26,7 +26,7 @@ struct TransactionHandle {
     if (transaction == nullptr) throw Refused("a transaction can be read only inside its function");
     const Answer* answer = nullptr;
     try {
-      answer = &transaction->read(request);
+      answer = without_gil([&] { return &transaction->read(request); });
     } catch (const std::exception&) {
       throw;
     } catch (...) {  // A miss.
