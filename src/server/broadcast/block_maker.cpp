@@ -7,12 +7,12 @@
 namespace kestrel::broadcast {
 namespace {
 
-// A lost report stalls a terminal until repair brings it, and there are forty a second.
-constexpr double kReportResidual = 2e-5;
+// A lost report stalls a terminal for about 0.1 s until repair brings it, and there are forty a second.
+constexpr double kReportResidual = 9e-5;
 // A page that is lost costs a cold read one more turn of its disk, so bulk blocks bear this much more loss
 // than is usual. That also covers the bursts that interleaving spreads.
 constexpr double kBulkLossMargin = 0.04;
-constexpr double kBulkResidual = 2e-4;
+constexpr double kBulkResidual = 1e-4;
 constexpr std::size_t kMostParity = 100;
 constexpr std::size_t kMostHeadParity = 12;
 
