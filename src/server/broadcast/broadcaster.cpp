@@ -91,7 +91,8 @@ struct Broadcaster::Parts {
     const double spread_rate = std::min(
         bulk_rate, static_cast<double>(settings.terminal_cache_bytes) / 4 / seconds(kInterleaveSpan));
     bulk.set_rate(spread_rate / static_cast<double>(settings.max_packet_bytes), maker);
-    RepairLoad load{.link = payload_rate(), .first_read_wait = schedule.first_read_wait()};
+    RepairLoad load{
+        .link = payload_rate(), .first_read_wait = schedule.first_read_wait(), .interval = report_interval()};
     for (const Section section : kSections)
       load.reports[section] =
           std::max(recent_changes[section].per_second(), steady_changes[section].per_second());

@@ -15,9 +15,10 @@ constexpr double kLeastShare = 0.004;
 constexpr double kShareOfTheRest = 0.25;
 /// A first read that waits this long halves repair's share.
 constexpr double kHalvingWaitSeconds = 15;
-/// However long first reads wait, repair keeps this speed. Bursts that lose 1% of the packets cost about 4%
-/// of large reports, and a report that is never mended costs every read all that it has collected.
-constexpr double kLeastSpeed = 0.1;
+// A report that is never mended costs every read all that it has collected. So however long first reads wait,
+// repair outruns what bursts of 1% loss take, and mends a few reports together before they leave the window.
+constexpr double kLeastSpeed = 0.08;
+constexpr double kLeastReportsMended = 3;
 /// The most of repair's air and memory that the first section takes while the other wants some.
 constexpr double kFirstSectionShare = 0.6;
 
@@ -28,17 +29,28 @@ BySection<double> divide(double amount, const BySection<double>& wanted) {
   return {first, std::min(wanted[kOtherSection], amount - first)};
 }
 
+BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& load) {
+  const auto most = static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes));
+  const double window = seconds(settings.repair_window);
+  const auto [first, other] =
+      divide(most, {load.reports[kFirstSection] * window, load.reports[kOtherSection] * window});
+  const double spare = (most - first - other) / kSections.size();
+  return {first + spare, other + spare};
+}
+
 }  // namespace
 
 BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad& load) {
   const BySection<double> speeds{settings.first_repair_speed, settings.other_repair_speed};
+  const BySection<double> memory = window_bytes(settings, load);
   BySection<double> air{};
   BySection<double> least{};
-  BySection<double> memory{};
   for (const Section section : kSections) {
-    air[section] = std::max(load.reports[section] * speeds[section], load.link * kQuietShare);
-    least[section] = std::min(air[section], load.reports[section] * kLeastSpeed);
-    memory[section] = load.reports[section] * seconds(settings.repair_window);
+    const double reports = load.reports[section];
+    const double mended_bytes = kLeastReportsMended * reports * seconds(load.interval);
+    air[section] = std::max(reports * speeds[section], load.link * kQuietShare);
+    least[section] =
+        std::min(air[section], reports * std::max(kLeastSpeed, mended_bytes / (memory[section] + 1)));
   }
   const double left = load.link - load.reports[kFirstSection] - load.reports[kOtherSection];
   const double most = std::min(load.link * settings.repair_share, left * kShareOfTheRest);
@@ -48,12 +60,9 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   for (const Section section : kSections) air[section] -= least[section];
   air = divide(std::max(std::min(most, usual) - least[kFirstSection] - least[kOtherSection], 0.0), air);
 
-  const auto most_bytes = static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes));
-  memory = divide(most_bytes, memory);
-  const double spare = (most_bytes - memory[kFirstSection] - memory[kOtherSection]) / kSections.size();
   BySection<RepairPlan> plans;
   for (const Section section : kSections) {
-    plans[section] = {settings.repair_window, static_cast<std::size_t>(memory[section] + spare),
+    plans[section] = {settings.repair_window, static_cast<std::size_t>(memory[section]),
                       std::max(least[section] + air[section], load.link * kLeastShare)};
     if (settings.repair == AirSettings::Repair::kCode) continue;
     plans[section].loops = std::max(std::lround(speeds[section]), 1L);

@@ -12,6 +12,7 @@ struct RepairLoad {
   double link = 1;
   BySection<double> reports{};  ///< The higher of their recent rate and their rate over the window.
   Duration first_read_wait{};
+  Duration interval{};  ///< Between versions.
 };
 
 /// Repair shrinks as reports fill the air, and as first reads come to need it, but never stops. The first

@@ -51,7 +51,7 @@ TEST(RepairPlan, GivesWayToFirstReadsThatWait) {
 
 TEST(RepairPlan, CanMendTwoLostReportsHoweverLongFirstReadsWait) {
   for (const BySection<double> reports : {BySection<double>{2e6, 1e3}, {2e5, 2e6}, {1e6, 1e6}}) {
-    const BySection<RepairPlan> plans = plan_repair({}, {kLink, reports, 300s});
+    const BySection<RepairPlan> plans = plan_repair({}, {kLink, reports, 300s, 25ms});
     for (const Section section : kSections) {
       // What comes while the gap is still in the window.
       const double window = static_cast<double>(plans[section].window_bytes) / reports[section];
