@@ -1,1 +1,1 @@
-kestrel_part(record_air LINKS kestrel_updater kestrel_uplink kestrel_inspect)
+kestrel_part(record_air LINKS kestrel_updater kestrel_inspect)

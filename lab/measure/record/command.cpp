@@ -4,11 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "format/report_codec/change_codec.h"
-#include "lab/measure/updater/updater.h"
-#include "lab/workload/link_profile.h"
-#include "server/broadcast/broadcaster.h"
-#include "server/uplink/popularity.h"
+#include "lab/measure/updater/simulated_air.h"
 #include "tools/inspect/recording.h"
 
 namespace kestrel::lab::record_air {
@@ -16,9 +12,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr FeedId kFeed = 1;
-constexpr wire::KeySeed kRoot{1};
-constexpr Duration kPollInterval = 2ms;
+using updater::SimulatedAir;
+
 constexpr Duration kLineInterval = 20s;
 
 struct Options {
@@ -30,13 +25,9 @@ struct Options {
 };
 
 broadcast::AirSettings settings_for(const Options& options) {
-  const workload::LinkProfile link = workload::read_link_profile(options.workload);
-  broadcast::AirSettings settings{
-      .rate_bits_per_second = options.rate != 0 ? options.rate : link.rate_bits_per_second,
-      .max_packet_bytes = link.max_packet_bytes,
-      .terminal_cache_bytes = options.cache_bytes != 0 ? options.cache_bytes : link.terminal_cache_bytes};
-  settings.popular_keys =
-      uplink::read_popular_keys(options.workload / "popularity.csv", 2 * settings.hot_records);
+  broadcast::AirSettings settings = updater::air_settings(options.workload);
+  if (options.rate != 0) settings.rate_bits_per_second = options.rate;
+  if (options.cache_bytes != 0) settings.terminal_cache_bytes = options.cache_bytes;
   return settings;
 }
 
@@ -55,32 +46,12 @@ void print_plan(Duration at, const broadcast::AirStatus& status) {
 }
 
 void run(const Options& options) {
-  store::Store store = std::apply(updater::build_store, updater::read_records(options.workload));
-  updater::Updater updater(options.workload);
-  broadcast::Broadcaster broadcaster(kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1),
-                                     settings_for(options), store, [](const auto& job) { job(); });
-  inspect::RecordingWriter recording(options.out, {kFeed, wire::public_key_of(kRoot)});
-  const Instant start(1h);
-  broadcaster.take_over(1, 0, start);
-  Duration next_commit{};
-  for (Duration at = kPollInterval; at <= from_seconds(options.seconds) && !updater.done();
-       at += kPollInterval) {
-    if (at >= next_commit) {
-      next_commit += broadcaster.report_interval();
-      const store::Plan plan = updater.plan_until(store, at);
-      const Commit commit{
-          .version = store.version() + 1,
-          .time = FeedTime(500'000h + at),
-          .schema_version = store.schema().version,
-          .changes = report_codec::encode_changes(store.schema(), plan.changes, plan.previous)};
-      Changes changes;
-      report_codec::decode_changes(store.schema(), commit.changes, changes);
-      broadcaster.committed(commit, changes, store.apply(changes), start + at);
-    }
-    std::vector<Bytes> datagrams;
-    broadcaster.poll(start + at, datagrams);
-    for (const Bytes& datagram : datagrams) recording.add(datagram, start + at);
-    if (at % kLineInterval == Duration::zero()) print_plan(at, broadcaster.status());
+  SimulatedAir air(options.workload, settings_for(options));
+  inspect::RecordingWriter recording(options.out,
+                                     {SimulatedAir::kFeed, wire::public_key_of(SimulatedAir::kRoot)});
+  while (air.elapsed() < from_seconds(options.seconds) && !air.updates_ended()) {
+    for (const Bytes& datagram : air.step()) recording.add(datagram, air.now());
+    if (air.elapsed() % kLineInterval == Duration::zero()) print_plan(air.elapsed(), air.status());
   }
   recording.commit();
 }

@@ -1,0 +1,1 @@
+kestrel_part(snapshot_runs LINKS kestrel_updater kestrel_core)
