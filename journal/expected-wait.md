@@ -1,0 +1,35 @@
+# What a waiting read is told
+
+## The problem
+
+The demo's first valuation said "about 25 s to go" and came in under 6 s. So the forecasts were held against the waits that
+followed: `market` at scale 0.05, terminals started together behind 0 to 35% independent loss, four reads each, one run for each
+design, at a load average of 50 to 120. The figures below were taken two fifths of the way through each wait.
+
+The first design multiplied a disk's period by the share of the read that was missing, and changed to a formula for loss above
+0.5% of the pages. It had three faults:
+
+- The blocks that were under way at power-on counted as loss. A clean line was said to be "spoiling 1% of the pages".
+- Records that were cached already shortened the forecast for the rest, which are spread over a whole turn whatever their number.
+- A terminal cannot know that a missing key is on the hot disk, so it always assumed the slow one.
+
+| Read, with no loss | First design: told, and real | Now |
+|---|---|---|
+| 500 new prices | 47 s, 16 s | 18 s, 18 s |
+| 400 hot records | 84 s, 10 s | 10 s, 10 s |
+| 500 new whole records | 45 s, 33 s | 49 s, 35 s |
+| 5 whole records | 49 s, 19 s | 45 s, 18 s |
+
+## The choice
+
+One curve now serves every loss: each turn leaves the lost share of the missing records missing. A read remembers the most that
+it has lacked, finds its place on that curve, and is told the rest. It is given the hot disk's period only while its records come
+at two thirds of that disk's pace or better. Loss is named when it lengthens the wait by a quarter.
+
+Extrapolating the read's own pace alone was not built. It says nothing until records come, and under loss the last few take
+most of the wait.
+
+Loss was first worked out from lost packets, at three to a page. Frames can be eleven packets long, so it is now the share of the
+frames' bytes that could not be used. The table was measured before that change, which does nothing on a clean line.
+
+A read of a few records is still told most of a turn until one comes. That is its mean, and it cannot be known better.
