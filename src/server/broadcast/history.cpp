@@ -1,8 +1,5 @@
 #include "server/broadcast/history.h"
 
-#include <set>
-
-#include "format/report_codec/section_codec.h"
 #include "format/report_codec/undo_codec.h"
 
 namespace kestrel::broadcast {
@@ -48,24 +45,6 @@ PageNumber divide_of(GroupIndex group, std::span<const wire::DiskPlan> disks) {
   return std::ranges::any_of(disks, follows) ? main_disk->end_page : kMaxPages;
 }
 
-/// Leaves out what the version's report gives as a difference, which a terminal can undo by itself.
-void drop_undoable(const Schema& schema, const BySection<Bytes>& report,
-                   std::vector<report_codec::Undo>& undo) {
-  std::set<std::pair<RecordId, FieldIndex>> differences;
-  Changes changes;
-  for (const Section section : kSections) {
-    report_codec::SectionReader reader(section, report[section]);
-    for (report_codec::Piece piece; reader.next(piece);) {
-      report_codec::decode_changes(schema, piece.coded, changes);
-      for (const Edit& edit : changes.edits) {
-        if (edit.relative) differences.emplace(edit.id, edit.field);
-      }
-    }
-  }
-  for (report_codec::Undo& group : undo)
-    std::erase_if(group.edits, [&](const Edit& edit) { return differences.contains({edit.id, edit.field}); });
-}
-
 std::vector<std::vector<Bytes>> encode_zones(const Schema& schema, std::vector<report_codec::Undo> undo,
                                              std::span<const PageNumber> divides) {
   std::vector<std::vector<Bytes>> parts;
@@ -94,7 +73,6 @@ void History::committed(const Schema& schema, const Layout& layout, Version vers
   Coding& coding = codings_.emplace_back(Coding{version, divides_});
   std::vector<report_codec::Undo> undo =
       report_codec::undo_of(layout, changes, replaced, layout.all_groups());
-  drop_undoable(schema, report_codec::encode_sections(schema, layout, {}, changes, replaced), undo);
   if (!std::ranges::all_of(undo, &report_codec::Undo::empty)) {
     coding.parts.emplace(executor_, [schema = schema_, undo = std::move(undo), divides = divides_]() mutable {
       return encode_zones(*schema, std::exchange(undo, {}), divides);

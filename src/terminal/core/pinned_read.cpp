@@ -140,6 +140,7 @@ void PinnedRead::take(const LocalCache& cache, const wire::HistoryFrame& frame) 
           .rewind.take_old_value(version, layout.place_of(edit.field), edit.value);
     }
   }
+  for (auto late = first; late != end; ++late) late->second.rewind.cover(frame);
   captured_at_ = 0;
 }
 

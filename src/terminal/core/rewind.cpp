@@ -37,18 +37,24 @@ Version Coverage::reach(Version after) const {
   return after;
 }
 
+/// A version counts only once all of its edits are known to be differences.
+void ItemRewind::settle() {
+  for (FieldRewind& field : fields_)
+    field.difference = wrapping_add(field.difference, std::exchange(field.pending, 0));
+}
+
 void ItemRewind::follow(Version version, const Edit& edit, std::size_t place) {
   if (!following()) return;
-  for (FieldRewind& field :
-       edit.field == kEveryField ? std::span(fields_) : std::span(fields_).subspan(place, 1)) {
-    if (field.replaced_at) continue;
-    if (edit.relative) field.difference = wrapping_add(field.difference, std::get<std::int64_t>(edit.value));
-    if (!edit.relative) field.replaced_at = version;
-  }
+  if (std::exchange(pending_version_, version) != version) settle();
+  followed_ = version - 1;
+  following_ = edit.relative;
+  if (edit.relative) fields_[place].pending = std::get<std::int64_t>(edit.value);
 }
 
 void ItemRewind::followed_to(Version version) {
-  if (following()) followed_ = std::max(followed_, version);
+  if (!following() || version <= followed_) return;
+  settle();
+  followed_ = version;
 }
 
 void ItemRewind::capture(std::vector<Value> values, Version version) {
@@ -59,25 +65,24 @@ void ItemRewind::capture(std::vector<Value> values, Version version) {
 }
 
 void ItemRewind::take_old_value(Version version, std::size_t place, const Value& value) {
-  if (fields_[place].replaced_at != version) return;
-  fields_[place].replaced = value;
-  used_history_ = true;
+  FieldRewind& field = fields_[place];
+  if (wants_history(version) && version < field.replaced_at)
+    std::tie(field.replaced_at, field.replaced) = std::tie(version, value);
+}
+
+void ItemRewind::cover(const wire::HistoryFrame& frame) {
+  if (wants_history(frame.through)) coverage_.add(frame);
 }
 
 std::optional<Version> ItemRewind::awaited() const {
-  if (!following_) return 0;  // Nothing on air can stand in for the reports that it has missed.
-  std::optional<Version> first;
-  for (const FieldRewind& field : fields_) {
-    if (field.replaced_at && !field.replaced)
-      first = std::min(*field.replaced_at, first.value_or(UINT64_MAX));
-  }
-  return first;
+  return following_ || done() ? std::nullopt : std::optional(coverage_.reach(followed_) + 1);
 }
 
 std::vector<Value> ItemRewind::values() && {
   std::vector<Value> values;
   for (FieldRewind& field : fields_) {
-    Value& value = values.emplace_back(std::move(field.replaced ? *field.replaced : field.later));
+    Value& value =
+        values.emplace_back(std::move(field.replaced_at <= captured_ ? field.replaced : field.later));
     if (field.difference != 0)
       Edit{.relative = true, .value = wrapping_subtract(0, field.difference)}.apply_to(value);
   }

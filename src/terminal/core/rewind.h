@@ -43,29 +43,34 @@ class ItemRewind {
   [[nodiscard]] bool captured() const { return captured_.has_value(); }
 
   /// Whether the old values of this version may matter.
-  [[nodiscard]] bool wants_history(Version version) const { return awaited() <= version && awaited(); }
+  [[nodiscard]] bool wants_history(Version version) const { return !following_ && version > followed_; }
   void take_old_value(Version version, std::size_t place, const Value& value);
+  void cover(const wire::HistoryFrame& frame);
   /// The first version whose old values it is waiting for, if it is.
   [[nodiscard]] std::optional<Version> awaited() const;
 
-  [[nodiscard]] bool done() const { return captured_ && !awaited(); }
-  [[nodiscard]] bool used_history() const { return used_history_; }
+  [[nodiscard]] bool done() const { return captured_ && coverage_.reach(followed_) >= *captured_; }
+  [[nodiscard]] bool used_history() const { return followed_ < captured_; }
   /// Once it is done. Throws FormatError.
   [[nodiscard]] std::vector<Value> values() &&;
 
  private:
   struct FieldRewind {
-    Value later;                         ///< As captured.
-    std::int64_t difference = 0;         ///< From the snapshot up to `replaced_at`.
-    std::optional<Version> replaced_at;  ///< The first version to state it outright.
-    std::optional<Value> replaced;
+    Value later;                  ///< As captured.
+    std::int64_t difference = 0;  ///< From the snapshot up to `followed_`.
+    std::int64_t pending = 0;     ///< In the version that is being followed.
+    Version replaced_at = UINT64_MAX;
+    Value replaced;  ///< By that version, which is the first known to have changed it after `followed_`.
   };
 
+  void settle();
+
   Version followed_;
+  Version pending_version_ = 0;
   bool following_ = true;
-  bool used_history_ = false;
   std::optional<Version> captured_;
   std::vector<FieldRewind> fields_;
+  Coverage coverage_;
 };
 
 /// Where some keys were at the snapshot.
