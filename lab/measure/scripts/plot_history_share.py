@@ -1,54 +1,77 @@
 #!/usr/bin/python3
-"""Plots the `history-*` results of weather_runs.py, as docs/weather.md shows them."""
+"""Runs a workload's snapshots at several shares of the air for old versions, and plots what became of them.
+
+Results that are already in the folder are kept. Any further options go to `kestrel-lab snapshots`.
+"""
 
 import argparse
 import json
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from matplotlib.figure import Figure  # type: ignore[import]
+from runs import Result, lab, table_head, table_row
 
-# For each panel, its title and its lines. A line has a label and a path into the result.
-PANELS = {
-    "Pinned attempts that abort, %": {"": ["aborted_share"]},
-    "Wait for a pinned snapshot, s": {
-        "p99": ["wait_s", "pinned", "p99"],
-        "median": ["wait_s", "pinned", "p50"],
-    },
-    "Cycle, s": {"": ["cycle_s"]},
-    "Wait for 500 new records, s": {
-        "p99": ["wait_s", "new_records", "p99"],
-        "median": ["wait_s", "new_records", "p50"],
-    },
-}
-NEVER = 1e9
+SHARES = [0, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.2]
+ROUTES = ["held", "undone", "history"]
 
 
-def figure_at(file: Path, path: list[str]) -> float:
-    found = json.loads(file.read_text())
-    for name in path:
-        found = found[name]
-    return float("nan") if found >= NEVER else float(found) * (100 if path == ["aborted_share"] else 1)
+def percent(result: Result, count: str) -> float:
+    return 100 * int(result["counts"].get(count, 0)) / int(result["snapshots"])
+
+
+def wait(result: Result, kind: str, quantile: str) -> float:
+    return float(result[kind][quantile]) if result[kind] else float("nan")
+
+
+def plot(results: dict[float, Result], image: Path) -> None:
+    runs = results.values()
+    panels = {
+        "Snapshots, %": {
+            "aborted": [percent(each, "aborted") for each in runs],
+            "finished from history": [percent(each, "history") for each in runs],
+            "finished without it": [percent(each, "held") + percent(each, "undone") for each in runs],
+        },
+        "Wait of those that finished, s": {
+            quantile: [wait(each, "wait_s", quantile) for each in runs] for quantile in ("p99", "p50")
+        },
+        "Wait of a plain read, s": {
+            quantile: [wait(each, "first_step_s", quantile) for each in runs] for quantile in ("p99", "p50")
+        },
+    }
+    figure = Figure(figsize=(11, 3.6), layout="constrained")
+    for axes, (title, lines) in zip(figure.subplots(1, len(panels)), panels.items()):
+        for label, values in lines.items():
+            axes.plot(list(results), values, "o-", label=label)
+        axes.set(title=title, xlabel="history_share", ylim=(0, None))
+        axes.grid(alpha=0.3)
+        axes.legend()
+    figure.savefig(image, dpi=90)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("results", type=Path, help="the folder that weather_runs.py filled")
+    parser.add_argument("workload", type=Path)
+    parser.add_argument("results", type=Path, help="a folder for each run's JSON")
     parser.add_argument("image", type=Path)
-    arguments = parser.parse_args()
-    files = {float(file.stem.partition("-")[2]): file for file in arguments.results.glob("history-*.json")}
-    shares = sorted(files)
-    figure = Figure(figsize=(9, 6), layout="constrained")
-    for axes, (title, lines) in zip(figure.subplots(2, 2, sharex=True).flat, PANELS.items()):
-        for label, path in lines.items():
-            axes.plot(shares, [figure_at(files[share], path) for share in shares], "o-", label=label)
-        axes.set(title=title, xscale="log", ylim=(0, 1.15 * axes.get_ylim()[1]))
-        axes.set_xticks(shares, [f"{share:g}" for share in shares])
-        axes.minorticks_off()
-        axes.grid(alpha=0.3)
-        if len(lines) > 1:
-            axes.legend()
-    figure.supxlabel("history_share")
-    figure.savefig(arguments.image, dpi=90)
+    parser.add_argument("--shares", type=float, nargs="+", default=SHARES)
+    parser.add_argument("--jobs", type=int, default=4, help="how many runs at once")
+    arguments, options = parser.parse_known_args()
+    arguments.results.mkdir(parents=True, exist_ok=True)
+
+    def result_at(share: float) -> Result:
+        file = arguments.results / f"history-{share:g}.json"
+        if not file.exists():
+            file.write_text(lab("snapshots", arguments.workload, f"--history-share={share}", *options))
+        return dict(json.loads(file.read_text()))
+
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        results = dict(zip(arguments.shares, pool.map(result_at, arguments.shares)))
+    counts = [*ROUTES, "history_in_a_later_cycle", "aborted", "aborted_too_old", "wrong_answers"]
+    table_head("share", *counts, "cycle, s")
+    for share, result in results.items():
+        table_row(share, *(result["counts"].get(count, 0) for count in counts), result["cycle_s"])
+    plot(results, arguments.image)
 
 
 if __name__ == "__main__":

@@ -12,9 +12,13 @@ from rig.programs import KESTREL_LAB, run  # noqa: E402
 Result = dict[str, Any]
 
 
+def lab(*arguments: object) -> str:
+    return run(KESTREL_LAB, *arguments).stdout
+
+
 def generate(name: str, folder: Path, **options: float) -> Path:
     flags = [f"--{option.replace('_', '-')}={value}" for option, value in options.items()]
-    run(KESTREL_LAB, "generate", name, f"--out={folder}", *flags)
+    lab("generate", name, f"--out={folder}", *flags)
     return folder
 
 

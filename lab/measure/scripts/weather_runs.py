@@ -30,7 +30,6 @@ WORKLOADS: dict[str, tuple[str, dict[str, float]]] = {
     "churn": ("churn", {"seconds": 160, "tail_seconds": 120, "terminals": 20}),
     "dependent": ("dependent", {"seconds": 160, "tail_seconds": 120, "terminals": 20}),
 }
-HISTORY_SHARES = [0.005, 0.01, 0.02, 0.035, 0.05, 0.1, 0.15]
 SMALL_CACHE = {"terminal_cache_bytes": 40_000_000}
 QUARTER_CACHE = {"terminal_cache_bytes": 10_000_000}
 BURSTS_OF_EIGHT = {
@@ -90,16 +89,6 @@ RUNS = {
     "overload": Run("overload", seconds=130, terminals=10),
     "churn": Run("churn", seconds=110, terminals=10, options=NONE_LATE),
     "dependent-40": Run("dependent", SMALL_CACHE, seconds=110, terminals=10, options=NONE_LATE),
-    **{
-        f"history-{share}": Run(
-            "quarter",
-            QUARTER_CACHE,
-            seconds=180,
-            terminals=40,
-            options=(f"--history-share={share}", "--pin-one-in=4", *NONE_LATE),
-        )
-        for share in HISTORY_SHARES
-    },
 }
 generating = threading.Lock()
 
