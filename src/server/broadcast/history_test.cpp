@@ -81,16 +81,19 @@ class OldValues : public testing::Test {
   Instant now{1h};
   double air = 2e6;
   std::vector<wire::DiskPlan> disks;
+  bool reshaping = true;  ///< Otherwise no key comes or goes, and a fifth of the records are past page 0.
 
  private:
   std::vector<Command> commands(std::size_t renamed) {
-    std::vector<Command> made{set_bid(numbered_key(random_() % kKeys), random_() % 1000)};
+    const auto any_key = [this] { return numbered_key(random_() % kKeys & ~(reshaping ? 0U : 1U)); };
+    const std::int64_t bid = random_() % 1000;
+    std::vector<Command> made{set_bid(any_key(), bid)};
     while (made.size() <= renamed) {
       std::string name(500, ' ');
       for (char& character : name) character = static_cast<char>(random_());
-      made.push_back({Command::Kind::kSet, numbered_key(random_() % kKeys), {{kName, name}}});
+      made.push_back({Command::Kind::kSet, any_key(), {{kName, name}}});
     }
-    for (std::size_t number = 50; number < 350 && store.version() % 30 == 9; ++number)
+    for (std::size_t number = 50; reshaping && number < 350 && store.version() % 30 == 9; ++number)
       made.push_back(store.version() % 60 == 9 ? set_bid(numbered_key(number), 1)
                                                : delete_key(numbered_key(number)));
     return made;
@@ -177,7 +180,9 @@ TEST_F(OldValues, AirAtOnceAndAgainAfterADelayWhenThereIsNoAirForALoop) {
 TEST_F(OldValues, OfPagesThatTerminalsCacheGiveWayToTheRest) {
   using enum wire::DiskPlan::Kind;
   disks = {{kCachedPages, kNames, 0, 1}, {kUncachedPages, kNames, 1, kMaxPages}};
-  air = 100'000;
+  // Names change by 120 KB a second. The air has room for those that are not cached, and few of the others.
+  reshaping = false;
+  air = 50'000;
   run(3 * kLife, 6);
   ASSERT_EQ(history.plans()[kNames].divide, 1);
   const Version last = store.version() - 2s / kInterval;

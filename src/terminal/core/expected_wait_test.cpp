@@ -34,7 +34,11 @@ TEST_F(ExpectedWait, IsAboutRightInClearSky) {
 TEST_F(ExpectedWait, AllowsForLossAndNamesIt) {
   rig.loss = 0.15;
   rig.run(120s);
-  EXPECT_THAT(forecast_share(), testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
+  // One unlucky page can double a wait.
+  std::array<double, 7> shares{};
+  std::ranges::generate(shares, [this] { return forecast_share(); });
+  std::ranges::sort(shares);
+  EXPECT_THAT(shares[shares.size() / 2], testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
   EXPECT_THAT(first.reason, testing::HasSubstr("packet loss"));
 }
 
@@ -61,9 +65,16 @@ TEST_F(ExpectedWait, KnowsOfLossSoonAfterPowerOn) {
   rig.loss = 0.15;
   rig.run(120s);
   const double settled = rig.status().page_loss;
-  rig.power_on();
-  rig.run(10s);
-  EXPECT_NEAR(rig.status().page_loss / settled, 1, 0.35);
+  // Ten seconds have few blocks, so one start's figure is rough.
+  constexpr int kStarts = 12;
+  double mean = 0;
+  for (int start = 0; start < kStarts; ++start) {
+    rig.power_on();
+    rig.run(10s);
+    EXPECT_GT(rig.status().page_loss, 0);
+    mean += rig.status().page_loss / kStarts;
+  }
+  EXPECT_NEAR(mean / settled, 1, 0.25);
 }
 
 TEST_F(ExpectedWait, ShrinksAsRecordsCome) {
