@@ -44,19 +44,23 @@ void PageLedger::take_stock(Instant now) {
 }
 
 void PageLedger::set_disks(const std::vector<wire::DiskPlan>& disks) {
+  float slowest_before = 0;
   for (Group& group : groups_) {
-    for (Airing& airing : group.pages) airing.next_period = 0;
+    for (Airing& airing : group.pages)
+      slowest_before = std::max(slowest_before, std::exchange(airing.next_period, 0));
   }
+  float slowest = 0;
   for (const wire::DiskPlan& disk : disks) {
     const auto period = static_cast<float>(seconds(disk.period));
+    slowest = std::max(slowest, period);
     for (PageNumber page = disk.first_page; page < disk.end_page; ++page)
       groups_[disk.group].pages[page].next_period = period;
   }
+  // Periods also change all together with the air, and that takes effect at once.
+  const float another_disk = 1.5F * (slowest_before > 0 ? std::max(slowest / slowest_before, 1.0F) : 1);
   for (Group& group : groups_) {
     for (Airing& airing : group.pages) {
-      // Periods also drift with the air, and that takes effect at once.
-      constexpr float kAnotherDisk = 1.5;
-      const bool slowed = airing.period > 0 && airing.next_period > airing.period * kAnotherDisk;
+      const bool slowed = airing.period > 0 && airing.next_period > airing.period * another_disk;
       if (!slowed || airing.aired == Instant()) airing.period = airing.next_period;
     }
   }
