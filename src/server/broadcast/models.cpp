@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kTrialPages = 300;
 /// A group is trained again once a record takes this much more than its least.
-constexpr double kMostDrift = 1.015;
+constexpr double kMostDrift = 1.005;
 /// Data can also change in ways that a model could gain from, without costing more.
 constexpr Duration kLongestBetweenTrainings = 15min;
 /// A new model that saves this much shows that the data is being rewritten. It was learned from a mixture,
@@ -17,7 +17,7 @@ constexpr Duration kLongestBetweenTrainings = 15min;
 constexpr double kUpheavalSaving = 0.05;
 constexpr Duration kShortestBetweenTrainings = 2s;
 /// A terminal holds both models until it has replaced every page, so a new one has to be worth something.
-constexpr double kWorthwhileSize = 0.993;
+constexpr double kWorthwhileSize = 0.997;
 
 /// Up to `count` pages, evenly spread from `first` on.
 std::vector<store::PagePointer> sample_pages(const store::Store& store, std::size_t count, PageNumber first) {
@@ -94,12 +94,13 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
     const double record_bytes = group < bytes.size() ? bytes[group] / static_cast<double>(records + 1) : 0;
     if (results.least_record_bytes == 0 || record_bytes < results.least_record_bytes)
       results.least_record_bytes = record_bytes;
-    const bool outdated = record_bytes > results.least_record_bytes * kMostDrift ||
-                          records > 2 * results.records + kSlotsPerPage ||
-                          now - results.trained > results.patience;
+    const bool changing = record_bytes > results.least_record_bytes * kMostDrift ||
+                          records > 2 * results.records + kSlotsPerPage;
+    const bool outdated = changing || now - results.trained > results.patience;
     if (group < models_.size() && !(sending && outdated && now >= rested_)) continue;
     groups |= only(group);
-    const Duration patience = group < models_.size() ? 2 * results.patience : kLongestBetweenTrainings;
+    const Duration patience =
+        group < models_.size() ? (changing ? 1 : 2) * results.patience : kLongestBetweenTrainings;
     results = {.records = records, .trained = now, .patience = std::min(patience, kLongestBetweenTrainings)};
   }
   return groups;
