@@ -14,12 +14,13 @@ struct Options {
   double seconds = 30;
   double interval_ms = 25;
   std::size_t model_bytes = 60'000;
+  std::size_t cache_bytes = 64'000'000;
   bool stale = false;
   std::size_t shuffled_batch = 0;
 };
 
 store::Store load(const Options& options) {
-  const auto [schema, records] = updater::read_records(options.folder);
+  const auto [schema, records] = updater::read_records(options.folder, options.cache_bytes);
   if (options.shuffled_batch != 0) return load_shuffled(schema, records, options.shuffled_batch);
   return updater::build_store(schema, records);
 }
@@ -50,6 +51,8 @@ void add_commands(CLI::App& app) {
       ->check(CLI::Range(0.1, 600'000.0))
       ->capture_default_str();
   command.add_option("--model-bytes", options->model_bytes, "The most that a group's model may take")
+      ->capture_default_str();
+  command.add_option("--cache-bytes", options->cache_bytes, "The cache that the groups are chosen for")
       ->capture_default_str();
   command.add_flag("--stale", options->stale, "Train on the records as they were before the updates");
   command.add_option("--shuffled", options->shuffled_batch,

@@ -16,7 +16,7 @@ broadcast::AirSettings air_settings(const std::filesystem::path& workload) {
 }
 
 SimulatedAir::SimulatedAir(const std::filesystem::path& workload, const broadcast::AirSettings& settings)
-    : store_(std::apply(build_store, read_records(workload))),
+    : store_(std::apply(build_store, read_records(workload, settings.terminal_cache_bytes))),
       updater_(workload),
       broadcaster_(kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), settings, store_,
                    [](const auto& job) { job(); }) {

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/os/file.h"
-#include "base/record/grouping.h"
 #include "server/store/store_builder.h"
+#include "tools/importer/choose_groups.h"
 
 namespace kestrel::lab::updater {
 namespace {
@@ -27,11 +27,12 @@ Batch batch_of(const Schema& schema, const workload::UpdateBatch& updates) {
 
 }  // namespace
 
-std::pair<Schema, importer::RecordSet> read_records(const std::filesystem::path& workload) {
+std::pair<Schema, importer::RecordSet> read_records(const std::filesystem::path& workload,
+                                                    std::size_t cache_bytes) {
   const std::string json(as_text(os::read_file(workload / "schema.json")));
   importer::RecordSet records =
       importer::read_records(workload / "records.csv", schema_from_json(json)).records;
-  Schema schema = schema_from_json(json, grouping_sample(records));
+  Schema schema = importer::schema_for_records(json, records, cache_bytes);
   return {std::move(schema), std::move(records)};
 }
 

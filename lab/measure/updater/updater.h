@@ -8,7 +8,8 @@
 namespace kestrel::lab::updater {
 
 /// The schema has the groups that `create` would choose.
-std::pair<Schema, importer::RecordSet> read_records(const std::filesystem::path& workload);
+std::pair<Schema, importer::RecordSet> read_records(const std::filesystem::path& workload,
+                                                    std::size_t cache_bytes);
 store::Store build_store(const Schema& schema, const importer::RecordSet& records);
 
 class Updater {

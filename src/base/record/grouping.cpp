@@ -1,6 +1,7 @@
 #include "base/record/grouping.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "base/record/limits.h"
@@ -62,6 +63,28 @@ bool is_descriptive(FieldIndex field, FieldType type, std::span<const Row> sampl
   return 10 * spelled > 7 * numbers && spelled > spelled_by_chance + numbers / 4;
 }
 
+/// How far a field usually strays from a fixed multiple of another, which is taken from `rows_above` higher
+/// up.
+double straying(FieldIndex field, FieldIndex other, std::size_t rows_above, std::span<const Row> sample) {
+  std::vector<double> ratios;
+  for (std::size_t at = rows_above; at < sample.size(); ++at) {
+    const std::int64_t* number = nonzero_number(sample[at], field);
+    const std::int64_t* base = nonzero_number(sample[at - rows_above], other);
+    if (number != nullptr && base != nullptr)
+      ratios.push_back(std::log(std::abs(static_cast<double>(*number) / static_cast<double>(*base))));
+  }
+  if (ratios.size() <= sample.size() / 8) return INFINITY;
+  std::ranges::sort(ratios);
+  return ratios[ratios.size() * 3 / 4] - ratios[ratios.size() / 4];
+}
+
+/// Whether one of the leaders says much more about the field than the record above does.
+bool follows(FieldIndex field, const std::vector<FieldIndex>& leaders, std::span<const Row> sample) {
+  const double alone = straying(field, field, 1, sample);
+  return std::ranges::any_of(
+      leaders, [&](FieldIndex leader) { return 3 * straying(field, leader, 0, sample) < alone; });
+}
+
 /// Removes up to `most` of the fields that `chosen` accepts, and returns them.
 template <typename Chosen>
 std::vector<FieldIndex> take(std::vector<FieldIndex>& fields, const Chosen& chosen,
@@ -87,7 +110,7 @@ std::vector<FieldIndex> left_out(std::size_t field_count, const Groups& wanted) 
 }  // namespace
 
 Groups group_fields(const std::vector<Field>& fields, const Groups& wanted,
-                    const std::vector<FieldIndex>& valued, std::span<const Row> sample) {
+                    const std::vector<FieldIndex>& valued, std::span<const Row> sample, Followers followers) {
   Groups groups = {{kKeyField}};
   groups.insert(groups.end(), wanted.begin(), wanted.end());
   const auto add = [&groups](std::vector<FieldIndex> group) {
@@ -106,6 +129,12 @@ Groups group_fields(const std::vector<Field>& fields, const Groups& wanted,
   if (groups.size() == kFirstGroup) {
     const auto is_price = [&](FieldIndex field) { return fields[field].type == FieldType::kDecimal; };
     add(take(ticking, is_price, kMaxDefaultPrices));
+  }
+  if (followers == Followers::kInFirstGroup && groups.size() > kFirstGroup) {
+    std::vector<FieldIndex>& first = groups[kFirstGroup];
+    std::ranges::copy(take(ticking, [&](FieldIndex field) { return follows(field, first, sample); }),
+                      std::back_inserter(first));
+    std::ranges::sort(first);
   }
   add(ticking);
   add(descriptive);

@@ -12,7 +12,8 @@ using Groups = std::vector<std::vector<FieldIndex>>;
 /// most wanted first: each is ascending and not empty, and none holds the key or a field of another.
 /// `valued` are the fields that a valuation reads. `sample` comes from grouping_sample, or is empty.
 Groups group_fields(const std::vector<Field>& fields, const Groups& wanted,
-                    const std::vector<FieldIndex>& valued, std::span<const Row> sample);
+                    const std::vector<FieldIndex>& valued, std::span<const Row> sample,
+                    Followers followers = Followers::kApart);
 
 /// Short runs of neighbours from all over `records`, which are in key order and offer size() and row(index).
 template <typename Records>

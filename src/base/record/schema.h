@@ -53,9 +53,14 @@ void check_fields(const std::vector<Field>& fields);
 void check_schema(const Schema& schema);
 void check_key(std::string_view key);
 
+/// Where the numbers go that stay near one of the first group's, as a day's high does near the last price.
+/// Beside it they take fewer bytes, but slow the first group.
+enum class Followers : std::uint8_t { kApart, kInFirstGroup };
+
 /// Reads a schema.json, and groups the fields that it leaves out, by `sample` too if that is given
 /// (see grouping_sample). Throws InputError.
-Schema schema_from_json(std::string_view json, std::span<const Row> sample = {});
+Schema schema_from_json(std::string_view json, std::span<const Row> sample = {},
+                        Followers followers = Followers::kApart);
 std::string schema_to_json(const Schema& schema);
 
 /// The binary form used on air, in the log and on disk. Reading throws FormatError.

@@ -149,7 +149,7 @@ Json parse_schema_object(std::string_view text) {
 
 std::string_view type_name(FieldType type) { return kTypeNames.at(static_cast<std::size_t>(type)); }
 
-Schema schema_from_json(std::string_view json, std::span<const Row> sample) {
+Schema schema_from_json(std::string_view json, std::span<const Row> sample, Followers followers) {
   const Json object = parse_schema_object(json);
   Schema schema;
   if (const Json version = member(object, "version"); !version.is_null()) {
@@ -159,7 +159,7 @@ Schema schema_from_json(std::string_view json, std::span<const Row> sample) {
   schema.valuation = object_text(object, "valuation");
   schema.import = object_text(object, "import");
   schema.groups = group_fields(schema.fields, wanted_groups(member(object, "groups"), schema),
-                               valued_fields(member(object, "valuation"), schema), sample);
+                               valued_fields(member(object, "valuation"), schema), sample, followers);
   check_schema(schema);
   return schema;
 }

@@ -3,13 +3,13 @@
 
 #include "base/config/settings_table.h"
 #include "base/os/file.h"
-#include "base/record/grouping.h"
 #include "server/store/store_builder.h"
 #include "server/uplink/popularity.h"
 #include "tools/admin/create_feed.h"
 #include "tools/admin/settings_text.h"
 #include "tools/cli/import_flags.h"
 #include "tools/cli/subcommand.h"
+#include "tools/importer/choose_groups.h"
 #include "tools/importer/read_records.h"
 #include "tools/importer/saved_options.h"
 #include "tools/loader/key_ledger.h"
@@ -83,7 +83,7 @@ struct Create {
   }
 
   /// Also fills in the keys of the records.
-  [[nodiscard]] store::Store initial_store(loader::KeySet& keys) const {
+  [[nodiscard]] store::Store initial_store(std::size_t cache_bytes, loader::KeySet& keys) const {
     const std::string json(as_text(os::read_file(schema_file)));
     Schema schema = schema_from_json(json);
     importer::ImportedFile imported;
@@ -92,7 +92,7 @@ struct Create {
     } else {
       imported = importer::read_records(records_file, schema, import_options);
       print_notes(imported.notes);
-      schema = schema_from_json(json, grouping_sample(imported.records));
+      schema = importer::schema_for_records(json, imported.records, cache_bytes);
     }
     schema.import = imported.options;
     check_schema(schema);
@@ -121,7 +121,8 @@ struct Create {
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
     loader::KeySet keys;
-    admin::NewFeed feed{text, settings, initial_store(keys), std::nullopt, tls || !settings.on_loopback()};
+    admin::NewFeed feed{text, settings, initial_store(settings.air.settings.terminal_cache_bytes, keys),
+                        std::nullopt, tls || !settings.on_loopback()};
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     if (!predecessor.root_file.empty()) feed.predecessor = predecessor;
     const std::size_t records = feed.store.record_count();
