@@ -1,7 +1,7 @@
 // Times warm reads. Each line of the input is one read's keys, split by tabs. Each line of the output is its
 // milliseconds and how many of its keys were present.
 //
-//     time_reads terminal.toml FIELD... < reads.tsv
+//     time_reads terminal.toml [FIELD...] < reads.tsv
 #include <kestrel/terminal.h>
 
 #include <algorithm>
@@ -10,10 +10,11 @@
 
 int main(int count, char** arguments) try {
   using Clock = std::chrono::steady_clock;
-  if (count < 3) throw std::invalid_argument("usage: time_reads terminal.toml FIELD... < reads.tsv");
+  if (count < 2) throw std::invalid_argument("usage: time_reads terminal.toml [FIELD...] < reads.tsv");
   kestrel::Terminal terminal(arguments[1]);
   for (std::string line; std::getline(std::cin, line);) {
-    kestrel::Request request{.fields = std::vector<std::string>(arguments + 2, arguments + count)};
+    kestrel::Request request;
+    if (count > 2) request.fields.emplace(arguments + 2, arguments + count);
     std::istringstream keys(line);
     for (std::string key; std::getline(keys, key, '\t');) request.keys.push_back(key);
 
