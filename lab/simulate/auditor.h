@@ -19,6 +19,8 @@ class Auditor {
     tap_.hear(datagram, arrival, ended_block);
   }
   void advance(Time now) { tap_.advance(now); }
+  /// A terminal that has given up part of a block salvages the rest at a moment of its own.
+  void salvaged(Time now) { tap_.salvage(now + wire::ShardCollector::kPatience); }
   void told(const core::CoreEvent& event);
   void pinned(core::PinId pin, const core::PinStart& start);
 

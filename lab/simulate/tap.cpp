@@ -20,8 +20,12 @@ std::optional<wire::Block> Tap::hear(ByteView datagram, Time now, bool heeded) {
   return *block;
 }
 
+void Tap::salvage(Time by) {
+  while (const auto block = receiver_.salvage(Instant(by))) note(*block, block->arrival.time_since_epoch());
+}
+
 void Tap::advance(Time now) {
-  while (const auto block = receiver_.salvage(Instant(now))) note(*block, block->arrival.time_since_epoch());
+  salvage(now);
   receiver_.expire(Instant(now));
 }
 

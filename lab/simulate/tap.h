@@ -20,6 +20,8 @@ class Tap {
   std::optional<wire::Block> hear(ByteView datagram, Time now, bool heeded = true);
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
   void advance(Time now);
+  /// Takes what it can of the blocks that will have stalled by then.
+  void salvage(Time by);
 
   [[nodiscard]] Lineage lineage() const { return lineage_; }
   /// Whether every part of this version's report has come, in the highest lineage heard. Repair is left out.
