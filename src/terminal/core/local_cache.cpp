@@ -151,7 +151,9 @@ void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
   policy_.fit(bytes - std::min(bytes, reader_.memory_bytes() + tracked_bytes(unwatched)), now);
-  if (memory_bytes(unwatched) > bytes) pages_.forget_unused_models();
+  if (memory_bytes(unwatched) <= bytes) return;
+  keys.shed(0);
+  pages_.forget_unused_models();
 }
 
 }  // namespace kestrel::core

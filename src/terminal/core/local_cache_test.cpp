@@ -27,5 +27,17 @@ TEST(LocalCache, ForgetsReplacedModelsAtOnceWhenNothingElseIsLeftToGiveUp) {
   EXPECT_EQ(cache.reader().memory_bytes(), one_model);
 }
 
+TEST(LocalCache, ForgetsKeysThatNoReadHoldsWhenNothingElseIsLeftToGiveUp) {
+  repair::ReportReceiver reports;
+  LocalCache cache(store_testing::quote_schema(), reports, {.cache_bytes = 256'000});
+  TrackedKeys& keys = cache.tracked().keys();
+  keys.hold("held", only(kFirstGroup));
+  keys.release(keys.hold("released", only(kFirstGroup)));
+  cache.fit(256'000, 0, Instant(100s));
+  EXPECT_EQ(keys.size(), 2);
+  cache.fit(0, 0, Instant(101s));
+  EXPECT_EQ(keys.size(), 1);
+}
+
 }  // namespace
 }  // namespace kestrel::core
