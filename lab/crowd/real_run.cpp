@@ -90,11 +90,22 @@ void RealRun::add_gaps(const check::TerminalRecord& record, RealTerminal& termin
     if (record.stands(answer.ask) && answer.step == recording::Step::kWhole)
       answers.insert(on_air(check::made_at(answer)));
   }
-  for (const check::Gap& gap : life.gaps) {
-    const Stretch open{on_air(gap.open.from), on_air(gap.open.to)};
+  const auto add = [&](recording::Time from, recording::Time to, bool abandoned) {
+    const Stretch open{on_air(from), on_air(to)};
     const auto answer = answers.lower_bound(open.end);
     const Duration back = answer == answers.end() ? kNever : *answer;
-    terminal.account.add({open, !gap.repaired && open.end != kNever}, terminal.standing ? back : open.end);
+    terminal.account.add({open, abandoned}, terminal.standing ? back : open.end);
+  };
+  for (const check::Gap& gap : life.gaps) {
+    recording::Time from = gap.open.from;
+    bool abandoned = !gap.repaired && on_air(gap.open.to) != kNever;
+    // A portfolio of prices waits only for the first section.
+    for (const check::Spell& whole :
+         terminal.standing&& terminal.standing->prices ? gap.prices_whole : std::vector<check::Spell>()) {
+      if (from < whole.from) add(from, whole.from, std::exchange(abandoned, false));
+      from = whole.to;
+    }
+    if (from < gap.open.to || from == gap.open.from) add(from, gap.open.to, std::exchange(abandoned, false));
   }
 }
 
