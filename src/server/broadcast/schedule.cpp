@@ -17,7 +17,7 @@ constexpr Duration kCodingLead = 60ms;
 constexpr Duration kMostLag = 1s;
 
 // The most that each may take: of the link for a model, and of the free air for the rest.
-constexpr double kModelSeconds = 0.008;
+constexpr double kModelSeconds = 0.014;
 constexpr double kModelsShare = 0.03;
 constexpr double kWindowsShare = 0.015;
 /// When reports leave little, the hot disk and the history may take this many times their shares of that.
