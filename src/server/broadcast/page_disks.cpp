@@ -1,5 +1,7 @@
 #include "server/broadcast/page_disks.h"
 
+#include <numeric>
+
 namespace kestrel::broadcast {
 namespace {
 
@@ -7,7 +9,7 @@ using namespace std::chrono_literals;
 
 /// Pages are chosen for this much air at a time, and no oftener while none is due.
 constexpr Duration kChoiceSpan = 150ms;
-/// When the air allows, pages go this early in their periods.
+/// Pages that are this far into their periods are chosen from first, which spares sorting the rest.
 constexpr double kLeastUrgency = 0.8;
 /// A longer wait comes from an outage. Announcing it as the cycle would let terminals call old versions
 /// fresh.
@@ -115,8 +117,12 @@ void PageDisks::choose_slices(Instant now, std::size_t target_bytes) {
       rows_.empty()
           ? kLeastUrgency
           : std::max(1.0, seconds(rows_.longest_wait(rows_.most_overdue(now), now)) / periods_.uncached);
-  const std::vector<PagePlace> places =
-      ledger_.most_overdue(now, demand_.air * seconds(kChoiceSpan), least_urgency);
+  const double wanted = demand_.air * seconds(kChoiceSpan);
+  std::vector<PagePlace> places = ledger_.most_overdue(now, wanted, least_urgency);
+  // Air that is left idle now would be missed when all the pages fell due together.
+  if (rows_.empty() && std::transform_reduce(places.begin(), places.end(), 0.0, std::plus(),
+                                             [&](PagePlace place) { return ledger_.bytes(place); }) < wanted)
+    places = ledger_.most_overdue(now, wanted, 0);
   double urgency = 0;
   double bytes = 0;
   for (const PagePlace place : places) {
@@ -135,7 +141,7 @@ void PageDisks::choose_slices(Instant now, std::size_t target_bytes) {
     }
   }
   if (bytes > 0) stretch_ += (std::clamp(urgency, kLeastUrgency, 2.0) - stretch_) * 0.05;
-  chosen_ = bytes >= demand_.air * seconds(kChoiceSpan) ? Instant() : now;
+  chosen_ = bytes >= wanted ? Instant() : now;
 }
 
 PageDisks::Remembered& PageDisks::remembered(PagePlace place) {

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "server/broadcast/periods.h"
+
 namespace kestrel::broadcast {
 namespace {
 
 constexpr double kFrameHeaderBytes = 18;
 /// No block takes longer, on any link.
 constexpr Duration kLongestTransit = std::chrono::minutes(1);
+/// However much air there is to spare.
+constexpr Duration kShortestWait = from_seconds(0.8 * kShortestPeriod);
 
 }  // namespace
 
@@ -126,7 +130,8 @@ std::vector<PagePlace> PageLedger::most_overdue(Instant now, double bytes_wanted
   std::vector<std::pair<double, PagePlace>> due;
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (PagePlace place{static_cast<GroupIndex>(group), 0}; place.page < page_count_; ++place.page) {
-      if (!on_a_disk(groups_[group].pages[place.page], place.page)) continue;
+      const Airing& airing = groups_[group].pages[place.page];
+      if (!on_a_disk(airing, place.page) || now - airing.aired < kShortestWait) continue;
       if (const double waited = urgency(place, now); waited >= least_urgency)
         due.emplace_back(-waited, place);
     }
