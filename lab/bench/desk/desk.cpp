@@ -6,6 +6,7 @@ namespace kestrel::lab::desk {
 namespace {
 
 constexpr Duration kLongestWait = std::chrono::seconds(600);
+constexpr Duration kCrowdsGlance = std::chrono::milliseconds(200);
 
 /// By portfolio.
 std::map<std::uint32_t, std::uint32_t> last_asks_in(const std::filesystem::path& plan) {
@@ -136,6 +137,8 @@ void Desk::listen() {
     bool in_gap = false;
     for (EventStream events = terminal_.events();;) {
       const recording::Time asked = recording::now();
+      // Events carry their own times, and waking for each version costs a twentieth of what a terminal does.
+      if (settings_.crowded) std::this_thread::sleep_for(kCrowdsGlance);
       const auto news = events.next(in_gap ? std::chrono::seconds(1) : kLongestWait);
       if (news.empty() && in_gap) log_.write(recording::StillInGap{asked});
       for (const TerminalEvent& event : news) {

@@ -13,6 +13,7 @@ struct DeskSettings {
   std::filesystem::path terminal_file;
   std::size_t terminal = 0;
   bool saves_cache = false;
+  bool crowded = false;   ///< It shares its core with many others.
   recording::Time start;  ///< The workload's time zero.
 };
 

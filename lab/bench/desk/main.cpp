@@ -58,6 +58,7 @@ int main(int argc, char** argv) try {
   app.add_option("--terminal-file", settings.terminal_file, "The feed's terminal.toml")->required();
   app.add_option("--start-ms", start_ms, "The workload's time zero, in Unix milliseconds")->required();
   app.add_flag("--save-cache", settings.saves_cache, "Keep the cache on disk, for a restart");
+  app.add_flag("--crowded", settings.crowded, "Collect events a few times a second, and not as they come");
   app.add_flag("--restarted", restarted, "Skip the reads that are already due");
   CLI11_PARSE(app, argc, argv);
   settings.start = kestrel::lab::recording::Time(std::chrono::milliseconds(start_ms));

@@ -52,6 +52,7 @@ void Desks::launch(std::size_t terminal, bool again) {
       "--terminal-file=" + terminal_file_.string(),
       fmt::format("--start-ms={}", start_.time_since_epoch() / std::chrono::milliseconds(1))};
   if (count_ <= kMostSavedCaches) command.emplace_back("--save-cache");
+  if (crowded_) command.emplace_back("--crowded");
   if (again) command.emplace_back("--restarted");
   processes_[terminal] = std::make_unique<Process>(command, run_.terminal(terminal, "out"));
   if (crowded_) setpriority(PRIO_PROCESS, processes_[terminal]->id(), kCrowdNiceness);
