@@ -1,4 +1,4 @@
-"""Shows what large reads and pauses cost a terminal in memory and in later waits."""
+"""Shows what large reads, pauses and a large batch cost a terminal in memory and in later waits."""
 
 import argparse
 import csv
@@ -13,6 +13,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
+from rig.feed import Feed  # noqa: E402
 from rig.network import enter_network_namespace  # noqa: E402
 from rig.programs import BUILD  # noqa: E402
 from rig.workload import playing_market  # noqa: E402
@@ -52,6 +53,14 @@ class Reader:
         self.report(f"stopped for {seconds} s", PORTFOLIO)
 
 
+def publish_large_batch(feed: Path, keys: list[str]) -> None:
+    """It takes a few kilobytes on air, and 16,000 bytes a record once decoded."""
+    batch = Feed(feed).redis().pipeline(transaction=True)
+    for key in keys:
+        batch.hset(key, "name", "a" * 15_800)
+    batch.execute()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=float, default=1, help="1 is 2 million records at 40 Mbit/s")
@@ -73,6 +82,8 @@ def main() -> None:
                 records.report("100,000 whole records", round(100_000 * scale))
                 for seconds in (0.5, 3, 12, 30):
                     paused.pause(seconds)
+                publish_large_batch(folder / "feed", random.sample(keys, round(5500 * scale)))
+                paused.report("after a batch of 87 MB", PORTFOLIO)
                 print(f"load {os.getloadavg()[0]:.0f}")
             finally:
                 for reader in (prices, records, paused):

@@ -41,6 +41,8 @@ class CachePolicy {
   /// Moves all that pages need of a ring to their logs.
   void empty_ring(Section section);
   [[nodiscard]] std::size_t memory_bytes() const;
+  /// Whether the schedule counts on every page being cached, in a cache about this large.
+  [[nodiscard]] bool holds_all() const { return holds_all_; }
   /// Whether a market that should fit has lately come close to not fitting.
   [[nodiscard]] bool strained(Instant now) const { return now < strained_until_; }
 
@@ -74,7 +76,7 @@ class CachePolicy {
 
   std::vector<GroupIndex> order_;
   std::vector<wire::DiskPlan> disks_;
-  bool holds_all_ = false;  ///< The schedule counts on every page being cached, in a cache about this large.
+  bool holds_all_ = false;
   Duration report_interval_ = std::chrono::milliseconds(25);
   Duration cycle_ = kMinCycle;
   std::vector<Version> holds_;

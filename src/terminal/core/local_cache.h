@@ -56,8 +56,10 @@ class LocalCache {
   [[nodiscard]] std::uint64_t pages_loaded() const { return pages_loaded_; }
   [[nodiscard]] std::uint64_t pages_revalidated() const { return pages_revalidated_; }
 
- private:
+  /// What tracked records take, apart from that many which only reads hold.
   [[nodiscard]] std::size_t tracked_bytes(std::size_t unwatched) const;
+
+ private:
   [[nodiscard]] bool scan_needs(const wire::PageFrame& frame) const;
 
   std::size_t cache_bytes_;

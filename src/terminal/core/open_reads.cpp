@@ -9,6 +9,9 @@ namespace {
 
 /// A beacon overtakes the old values that were queued before it, and a new broadcaster may have others.
 constexpr Duration kOutlivedGrace = std::chrono::seconds(3);
+/// Keeping a record current costs a pass over every report. If its page is cached, that pays only for a
+/// caller who asks again this soon.
+constexpr Duration kSweepInterval = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -82,16 +85,18 @@ void OpenReads::protect_scans(LocalCache& cache) {
 }
 
 void OpenReads::refuse_excess(LocalCache& cache) {
-  const auto too_much = [&] {
+  // A read's records are its caller's for a moment. A watch's stay, and take the place of pages.
+  const auto too_much = [&](bool for_watch) {
     std::size_t bytes = cache.tracked().memory_bytes();
     for (const auto& [id, open] : reads_) bytes += open.read->memory_bytes();
-    return bytes > most_bytes_;
+    return bytes > 2 * most_bytes_ ||
+           (for_watch && cache.tracked_bytes(unwatched_keys()) + memory_bytes() > most_bytes_);
   };
-  for (auto open = reads_.rbegin(); open != reads_.rend() && too_much(); ++open) {
+  for (auto open = reads_.rbegin(); open != reads_.rend() && too_much(true); ++open) {
     cache.tracked().keys().shed(0);
-    if (too_much())
-      open->second.read->refuse(
-          cache, "the open reads and watches want more records than this terminal's cache can hold");
+    Read& read = *open->second.read;
+    if (too_much(read.query().watch))
+      read.refuse(cache, "the open reads and watches want more records than this terminal's cache can hold");
   }
 }
 
@@ -106,6 +111,9 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
     if (std::exchange(open.awaited_in_vain, gone) != gone) open.awaited_since = now;
   }
   refuse_excess(cache);
+  if (now - swept_ < kSweepInterval || !cache.policy().holds_all()) return;
+  swept_ = now;
+  cache.tracked().keys().sweep();
 }
 
 bool OpenReads::outlived(ReadId id, Instant now) const {

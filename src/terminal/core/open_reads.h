@@ -8,7 +8,7 @@ namespace kestrel::core {
 
 class OpenReads {
  public:
-  /// Reads may have the cache track `most_bytes` of records.
+  /// Watches may have the cache track `most_bytes` of records, and all reads together twice that.
   explicit OpenReads(std::size_t most_bytes) : most_bytes_(most_bytes) {}
 
   /// Throws InputError if it could not fit.
@@ -56,6 +56,7 @@ class OpenReads {
   std::size_t most_bytes_;
   std::map<ReadId, Open> reads_;
   ReadId last_id_ = 0;
+  Instant swept_;
   Pins pins_;
   std::uint64_t completions_ = 0;
 };

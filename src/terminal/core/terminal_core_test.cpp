@@ -211,6 +211,35 @@ TEST(Terminal, RefusesAnUnknownFieldAndAReadThatCannotFit) {
   EXPECT_THROW(rig.terminal->open({.keys = rig.some_keys(100'000, kRecords)}), InputError);
 }
 
+TEST(Terminal, AnswersAReadThatWouldBeTooLargeToWatch) {
+  Rig rig(noisy_store(8000, 150));
+  rig.run(15s);
+  std::vector<std::string> all;
+  for (std::size_t number = 0; number < 8000; ++number) all.push_back(numbered_key(number));
+  const core::ReadId read = rig.terminal->open({.keys = all});
+  ASSERT_TRUE(rig.await(read, 0s));
+  rig.run(1s);
+  EXPECT_TRUE(rig.await(read, 0s)) << rig.pending.reason;
+  rig.terminal->close(read);
+
+  const core::ReadId watch = rig.terminal->open({.keys = all, .watch = true});
+  rig.await(watch, 0s);
+  rig.run(1s);
+  EXPECT_FALSE(rig.await(watch, 0s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kRefused);
+}
+
+TEST(Terminal, KeepsARecordCurrentOnlyWhileItIsReadAgainAndAgain) {
+  Rig rig(noisy_store(2000, 150));
+  rig.run(15s);
+  const std::size_t idle = rig.status().cache_bytes;
+  ASSERT_TRUE(rig.read({.keys = rig.some_keys(500, 2000)}, 0s));
+  rig.run(1s);
+  EXPECT_GT(rig.status().cache_bytes, idle + 100'000);
+  rig.run(5s);
+  EXPECT_LT(rig.status().cache_bytes, idle + 100'000);
+}
+
 TEST(Terminal, ReadsAFieldThatWasAddedAfterItsCacheWasSaved) {
   Rig rig(loaded_store(100));
   rig.run(5s);

@@ -22,7 +22,11 @@ void PackedRow::unpack(Row& row, std::size_t fields) const {
 
 void TrackedItems::rebuild_filter() {
   filter_ = IdFilter(2 * items_.size());
-  for (const auto& [id, item] : items_) filter_.add(id);
+  groups_ = 0;
+  for (const auto& [id, item] : items_) {
+    filter_.add(id);
+    groups_ |= item.wanted;
+  }
   filtered_ = items_.size();
 }
 
@@ -51,8 +55,7 @@ void TrackedItems::release(RecordId id) {
   value_bytes_ -= item->second.values.memory_bytes();
   items_.erase(item);
   lacking_.erase(id);
-  if (items_.empty()) groups_ = 0;
-  if (items_.size() * 4 < filtered_) rebuild_filter();
+  if (items_.size() * 5 / 4 < filtered_) rebuild_filter();
 }
 
 void TrackedItems::add_lacking(RecordId id, std::vector<ItemPlace>& places) const {

@@ -55,7 +55,7 @@ class TrackedItems {
   bool catch_up();
 
   [[nodiscard]] bool wants(RecordId id, GroupSet groups) const;
-  /// All that any item has wanted, since there last was none.
+  /// All that any item wants, and perhaps more.
   [[nodiscard]] GroupSet groups() const { return groups_; }
   /// Takes a piece of a section's next version.
   void apply(Section section, const Changes& changes);

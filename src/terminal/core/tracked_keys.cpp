@@ -40,16 +40,16 @@ void TrackedKeys::release(Entry& entry) {
   ++released_;
 }
 
-void TrackedKeys::shed(std::size_t count) {
-  if (released_ <= count) return;
+std::vector<TrackedKeys::Entry*> TrackedKeys::released_up_to(std::uint64_t release) {
   std::vector<Entry*> idle;
   for (Entry& entry : by_key_) {
-    if (entry.second.readers == 0) idle.push_back(&entry);
+    if (entry.second.readers == 0 && entry.second.released <= release) idle.push_back(&entry);
   }
-  // Going a little further makes this search rare.
-  const auto kept = idle.end() - static_cast<std::ptrdiff_t>(count / 8 * 7);
-  std::ranges::nth_element(idle, kept, {}, [](const Entry* entry) { return entry->second.released; });
-  for (Entry* entry : std::span(idle.begin(), kept)) {
+  return idle;
+}
+
+void TrackedKeys::forget(std::span<Entry* const> entries) {
+  for (Entry* entry : entries) {
     set_state(*entry, State::kAbsent);
     let_item_go(entry->second);
     key_bytes_ -= entry->first.size();
@@ -57,6 +57,20 @@ void TrackedKeys::shed(std::size_t count) {
     by_key_.erase(by_key_.find(entry->first));
   }
   if (listed_.size() * 4 < listed_.bucket_count()) listed_.rehash(0);
+}
+
+void TrackedKeys::shed(std::size_t count) {
+  if (released_ <= count) return;
+  std::vector<Entry*> idle = released_up_to(releases_);
+  // Going a little further makes this search rare.
+  const auto kept = idle.end() - static_cast<std::ptrdiff_t>(count / 8 * 7);
+  std::ranges::nth_element(idle, kept, {}, [](const Entry* entry) { return entry->second.released; });
+  forget({idle.begin(), kept});
+}
+
+void TrackedKeys::sweep() {
+  const std::uint64_t before = std::exchange(swept_, releases_);
+  if (released_ > 0) forget(released_up_to(before));
 }
 
 std::vector<std::string_view> TrackedKeys::unknown(const KeyRange& range) const {

@@ -41,6 +41,8 @@ class TrackedKeys {
   void release(Entry& entry);
   /// Forgets the longest-released keys until at most `count` of them are left.
   void shed(std::size_t count);
+  /// Forgets the keys that no read has held since the sweep before.
+  void sweep();
 
   /// Those in a range, in order, that have no copy.
   [[nodiscard]] std::vector<std::string_view> unknown(const KeyRange& range) const;
@@ -69,6 +71,8 @@ class TrackedKeys {
  private:
   void set_state(Entry& entry, TrackedKey::State state);
   void let_item_go(TrackedKey& key);
+  std::vector<Entry*> released_up_to(std::uint64_t release);
+  void forget(std::span<Entry* const> entries);
 
   TrackedItems& items_;
   const ReportRing& ring_;
@@ -80,6 +84,7 @@ class TrackedKeys {
   std::size_t key_bytes_ = 0;
   std::uint64_t generation_ = 1;
   std::uint64_t releases_ = 0;
+  std::uint64_t swept_ = 0;
 };
 
 }  // namespace kestrel::core
