@@ -33,7 +33,8 @@ The first run of this comparison used the plain codec, before there was any comp
 which says only that they have fewer pages. A layout cannot be judged apart from the codec that will code it.
 
 Key ranges lose their fifth because a new key takes the lowest free slot, so a page is in key order only in stretches.
-Sorting a page again would renumber its records, which is a move of all of them. That was not tried.
+Sorting a page again would renumber its records, which is a move of all of them. That came later: see
+[page-coding.md](page-coding.md#records-that-come-in-any-order).
 
 ## Where to cut
 
