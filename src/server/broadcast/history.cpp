@@ -41,8 +41,15 @@ PageNumber divide_of(GroupIndex group, std::span<const wire::DiskPlan> disks) {
     return disk.group == group && disk.kind == wire::DiskPlan::Kind::kCachedPages && disk.first_page == 0;
   });
   if (group == kKeyGroup || main_disk == disks.end()) return 0;
-  const auto follows = [&](const wire::DiskPlan& disk) { return disk.group == group && disk.first_page > 0; };
-  return std::ranges::any_of(disks, follows) ? main_disk->end_page : kMaxPages;
+  const auto has = [&](auto test) {
+    return std::ranges::any_of(disks,
+                               [&](const wire::DiskPlan& disk) { return disk.group == group && test(disk); });
+  };
+  if (!has([](const wire::DiskPlan& disk) { return disk.first_page > 0; })) return kMaxPages;
+  // A cache that is full by plan sheds its last pages under any strain.
+  const bool full =
+      has([](const wire::DiskPlan& disk) { return disk.kind == wire::DiskPlan::Kind::kUncachedPages; });
+  return main_disk->end_page - (full ? main_disk->end_page / 10 : 0);
 }
 
 std::vector<std::vector<Bytes>> encode_zones(const Schema& schema, std::vector<report_codec::Undo> undo,

@@ -192,11 +192,13 @@ void CachePolicy::recode_overdue(Instant now) {
       target = hold >= std::max(holds_from_, ring.tail()) ? std::min(target, hold) : target;
     const wire::DiskPlan* disk = disk_of(group, 0);
     const Version usual_age = versions_in((disk != nullptr ? disk->period : cycle_) + kUsualLag);
-    // Only a group that fills much of the ring is worth it.
+    // Only a group that fills much of the ring, or has long logs, is worth it.
     const auto touching = std::ranges::count_if(ring.entries(), [&](const ReportRing::Entry& entry) {
       return (entry.groups & (only(group) | only(kKeyGroup))) == only(group);
     });
-    if (touching * 2 < std::ssize(ring.entries()) || ring.head() <= usual_age) continue;
+    const bool busy =
+        touching * 2 >= std::ssize(ring.entries()) || pages_.table(group).log_bytes() > cache_bytes_ / 256;
+    if (!busy || ring.head() <= usual_age) continue;
     const Version before = std::min(target, ring.head() - usual_age);
     if (recode_oldest(layout_, reader_, ring, group, before, target, for_each_, pages_) == 0) continue;
     log_growth_[section_of(group)] = 0;
@@ -244,14 +246,15 @@ void CachePolicy::fit(std::size_t bytes, Instant now) {
     compacted_ = now;
     pages_.compact();
   }
+  // A page that missed an airing for a snapshot's sake goes on costing until its next, or until it is
+  // recoded. So snapshots give way before memory is out. They can still finish from old versions on air.
+  while (give_up_oldest_hold()) continue;
   recode_overdue(now);
   spill(comfortable, Keep::kAllThatIsOfUse);
   if (memory_bytes() <= comfortable) return;
   if (holds_all_) strained_until_ = now + kStrainedFor;
 
-  // A snapshot can still finish from old versions on air, and the next gap will only take longer to repair.
-  // An evicted page makes every read wait.
-  while (memory_bytes() > budget_ && give_up_oldest_hold()) spill(budget_, Keep::kAllThatIsOfUse);
+  // The next gap will only take longer to repair, but an evicted page makes every read wait.
   if (holds_all_) spill(budget_, Keep::kHalfWindow);
   const auto ring_share = [&](std::size_t divisor) { return pages_.memory_bytes() + cache_bytes_ / divisor; };
   spill(std::max(budget_, ring_share(6)), Keep::kWindow);

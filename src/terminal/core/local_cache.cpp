@@ -130,11 +130,13 @@ void LocalCache::protect(std::set<PageNumber> pages, std::vector<std::string> ne
   policy_.protect(scanned_pages_);
 }
 
+std::size_t LocalCache::bytes_per_key() const {
+  return tracked_.memory_bytes() / std::max<std::size_t>(tracked_.keys().size() + keyless_items_, 1);
+}
+
 std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
   const std::size_t keys = tracked_.keys().size();
-  return keys == 0 ? 0
-                   : tracked_.memory_bytes() / keys *
-                         (keys - std::min(unwatched, keys - tracked_.keys().released()));
+  return bytes_per_key() * (keys - std::min(unwatched, keys - tracked_.keys().released()));
 }
 
 std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {
@@ -145,7 +147,7 @@ void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
   // Keys that were read lately are kept current too, with what the watches leave of their allowance.
   TrackedKeys& keys = tracked_.keys();
   if (keys.released() > 0) {
-    const std::size_t key_bytes = tracked_.memory_bytes() / keys.size();
+    const std::size_t key_bytes = std::max<std::size_t>(bytes_per_key(), 1);
     const std::size_t watched = tracked_bytes(unwatched) - keys.released() * key_bytes;
     const std::size_t allowance = policy_.strained(now) ? 0 : watch_allowance(cache_bytes_);
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);

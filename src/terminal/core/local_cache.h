@@ -41,6 +41,16 @@ class LocalCache {
   /// Keeps these pages of keys, and any that holds one of `needed`, whatever else must go.
   void protect(std::set<PageNumber> pages, std::vector<std::string> needed);
 
+  /// Tracks an item that no key leads to, for a pinned read. Like an unwatched key's, it is not counted.
+  const TrackedItem& hold_item(ItemPlace place) {
+    ++keyless_items_;
+    return tracked_.items().hold(place.id, only(place.group));
+  }
+  void release_item(ItemPlace place) {
+    --keyless_items_;
+    tracked_.items().release(place.id);
+  }
+
   /// Gives things up until the cache takes at most `bytes`. The records of `unwatched` keys are not counted:
   /// they are their reads' answers in the making.
   void fit(std::size_t bytes, std::size_t unwatched, Instant now);
@@ -60,6 +70,7 @@ class LocalCache {
   [[nodiscard]] std::size_t tracked_bytes(std::size_t unwatched) const;
 
  private:
+  [[nodiscard]] std::size_t bytes_per_key() const;
   [[nodiscard]] bool scan_needs(const wire::PageFrame& frame) const;
 
   std::size_t cache_bytes_;
@@ -72,6 +83,7 @@ class LocalCache {
   CachePolicy policy_;
   PageLookup lookup_;
   TrackedRecords tracked_{layout_, reader_, lookup_, rings_};
+  std::size_t keyless_items_ = 0;
   std::set<PageNumber> scanned_pages_;
   std::vector<std::string> scan_needs_;
   std::uint64_t pages_loaded_ = 0;

@@ -24,8 +24,8 @@ void PinnedRead::fetch(LocalCache& cache, Section section) {
     if (copy != copies.end() && ItemPlace{copy->group, copy->id} == place) {
       ++copy;
     } else if (!late_.contains(place)) {
-      late_.emplace(place, Late{{version_, cache.layout().fields(place.group).size()},
-                                &cache.tracked().items().hold(place.id, only(place.group))});
+      late_.emplace(place,
+                    Late{{version_, cache.layout().fields(place.group).size()}, &cache.hold_item(place)});
       late.push_back(place);
       followed_[section] = 0;
     }
@@ -80,7 +80,7 @@ void PinnedRead::capture(LocalCache& cache) {
         values.push_back(std::move(row[field]));
       late.rewind.capture(std::move(values), cache.ring(section_of(place.group)).head());
       late.tracked = nullptr;
-      cache.tracked().items().release(place.id);
+      cache.release_item(place);
     }
     if (!late.rewind.done()) {
       ++at;
@@ -161,7 +161,7 @@ void PinnedRead::detach(LocalCache* cache) {
   if (cache != nullptr) {
     if (keys_) keys_->detach(*cache);
     for (const auto& [place, late] : late_) {
-      if (late.tracked != nullptr) cache->tracked().items().release(place.id);
+      if (late.tracked != nullptr) cache->release_item(place);
     }
   }
   late_.clear();
