@@ -12,7 +12,7 @@ from pathlib import Path
 from matplotlib.figure import Figure  # type: ignore[import]
 from runs import Result, lab, table_head, table_row
 
-SHARES = [0, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.2]
+SHARES = [0, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3]
 ROUTES = ["held", "undone", "history"]
 
 
@@ -67,7 +67,7 @@ def main() -> None:
 
     with ThreadPoolExecutor(arguments.jobs) as pool:
         results = dict(zip(arguments.shares, pool.map(result_at, arguments.shares)))
-    counts = [*ROUTES, "history_in_a_later_cycle", "aborted", "aborted_too_old", "wrong_answers"]
+    counts = [*ROUTES, "history_in_a_later_cycle", "aborted", "aborted_too_old", "refused", "wrong_answers"]
     table_head("share", *counts, "cycle, s")
     for share, result in results.items():
         table_row(share, *(result["counts"].get(count, 0) for count in counts), result["cycle_s"])

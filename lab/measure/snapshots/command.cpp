@@ -89,8 +89,9 @@ Json describe(std::span<const Ending> endings, Duration cycle) {
     counts["wrong_answers"] += ending.wrong_answers;
     counts["aborted_too_old"] += ending.abort == core::AbortCause::kTooOld ? 1 : 0;
     counts["aborted"] += ending.abort ? 1 : 0;
+    counts["refused"] += ending.refused ? 1 : 0;
     first_waits.push_back(ending.first_wait);
-    if (ending.abort) continue;
+    if (ending.abort || ending.refused) continue;
     ++counts[kRoutes.at(static_cast<std::size_t>(ending.route))];
     waits.push_back(ending.wait);
     if (ending.route != core::Route::kHistory) continue;

@@ -55,7 +55,9 @@ std::optional<Ending> TwoSteps::pursue(const RecentStores& stores, Instant now) 
   core_.close(std::exchange(read_, std::nullopt).value());
   ending_.wait += now - asked_;
   if (answer == nullptr) {
-    ending_.abort = std::get<core::Pending>(outcome).abort_cause;
+    const auto& end = std::get<core::Pending>(outcome);
+    ending_.refused = end.condition == core::Condition::kRefused;
+    if (!ending_.refused) ending_.abort = end.abort_cause;
   } else if (second_truth_) {
     ending_.route = answer->route;
     ending_.wrong_answers += answer->records == *second_truth_ ? 0 : 1;

@@ -19,6 +19,7 @@ struct Errand {
 
 struct Ending {
   std::optional<core::AbortCause> abort;
+  bool refused = false;  ///< The terminal had no room for one more read.
   core::Route route = core::Route::kHeld;
   Duration first_wait{};
   Duration wait{};  ///< Of both steps, without the pause.
