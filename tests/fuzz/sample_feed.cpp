@@ -7,7 +7,7 @@ namespace kestrel::fuzz {
 using namespace terminal_testing;
 
 const store::Store& sample_store() {
-  static const store::Store kStore = loaded_store(170, 2);
+  static const store::Store kStore = loaded_store(kLoadedSlotsPerPage + 10, 2);
   return kStore;
 }
 
@@ -17,7 +17,7 @@ std::vector<Command> sample_commands(std::size_t step) {
       {Command::Kind::kSet, numbered_key(20), {{kName, std::to_string(step)}, {kAsk, {}}}},
       set_bid(numbered_key(2 * step + 1), 1),
       delete_key(numbered_key(100 + 2 * step))};
-  for (std::size_t number = 1000; number < 1155; ++number) {
+  for (std::size_t number = 1000; number < 1000 + kSlotsPerPage; ++number) {
     if (step == 3) commands.push_back(set_bid(numbered_key(number), 7));
     if (step == 6) commands.push_back(delete_key(numbered_key(number)));
   }
