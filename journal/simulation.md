@@ -130,3 +130,56 @@ bulk blocks' losses instead would save most of that, but running the shipped cod
 |---|---|
 | After two takeovers, P1's 10 s count from the last, up to 30 s in all | Sound. P1 covers acknowledged updates, and none is acknowledged before it is heard. One fault makes at most one takeover, so a single fault is never excused. But the acknowledgement itself is not simulated. |
 | At most 2% of the seeds may need a light load for their pins | Sound as a tripwire, but loose: 0.2 to 0.3% do. It is now 1%. It cannot fire on a single seed, and does not check that old versions had really outgrown their share. |
+
+## The air with repair
+
+The terminal's core, repair and the broadcaster were rewritten together. The first 80 seeds on them gave 15 failures.
+
+| Found in the product | By | Cure |
+|---|---|---|
+| **A wrong value.** A snapshot read a field that was added after its record had been removed, and got the value of the slot's next record. The removal's piece of the report did not name the later group, so the rewind passed over it. | 1 seed in 80 | A piece that empties a slot touches every group of its section. |
+| **A step back.** A snapshot named a time before a version that another snapshot had returned. | 3 in 80 | Snapshots' answers raise the terminal's floor too. |
+| **A wrong version.** With an empty ring, a snapshot that named a past time took the next version. | Reading | It aborts. |
+| A model in a later coding counted as a contradiction, and dropped the cache. | Reading | It is passed over. |
+| **A scan that never ended.** While reports queued, pages of keys aired ahead of them, and each airing replaced the last before the reports reached it. | 1 in 400 | A page that a scan holds is not replaced by one that is ahead. |
+| Small caches passed their bound: by blocks in flight, reports behind a hole, replaced models, and keys of finished reads. | 26 in 500, then 3 more | Each is given up as a last resort. |
+| Large forged repair packets could push out 290 KB of pages. | 2 in 1,500 | Their bytes are bounded, and not only their count. |
+| Making packets smaller passed the rate by 0.03% for a second. | 1 in 200 | The new bucket starts in debt. |
+
+A cache cannot be held below one report and one block of each channel, and still make progress. Dropping a report that
+is too large would keep the bound, but a feed with frequent large batches would then starve every read. So the check allows
+those, and 200 KB for models and tables, where that is more than the cache.
+
+### P5, item by item
+
+An item that is served without being reloaded shows as a wrong value only if it changed. So the checker now keeps its own
+evidence: which reports were heard, what repair could have reached, and which pages, rows and windows came. It raised three kinds
+of false alarm, all because a terminal short of memory gives up blocks that the checker's receiver keeps. The two then
+complete or salvage a block at different moments. The checker now takes the terminal's count of blocks as its cue.
+
+### Can it still fail?
+
+We planted 23 bugs of `tests/planted_bugs`, with up to 120 seeds for each. The seeds caught 17, the last at seed 61.
+
+| Not caught | Why, and what was done |
+|---|---|
+| A repair packet is used without its digest | The report's checksum stops a wrong answer, and nothing objected to the lost cache. A story now does, and fails with the bug. |
+| A page older than the ring is taken | No page came that late, so spells of late pages were added. The next 98 seeds still missed it. |
+| One part of the old values stands for all. Two streams are mixed. A window is read one version too far. Saved pages come back as current. | Not looked into. Each has a unit test. |
+
+One real bug got past the seeds: a copy that outlived its read made an unwanted group valid. Readers that give up and ask again
+were added, but 98 seeds with that bug planted missed it too. The seeds do not replace the unit tests.
+
+Line coverage of 150 seeds showed that they reach page logs, recoding and compaction, but never the disks of rows. A tenth of the seeds
+now have bulky records, and the scan that never ended came from one of those.
+
+### The crowd
+
+With the shipped repair a terminal took 70 ms of a core for 70 s of air, or six core-hours for 300,000.
+
+| Option | For each terminal | Gaps in 400 terminals | Given up | Time unable to answer |
+|---|---|---|---|---|
+| Solve the equations with the shipped code | 70 ms | 6,184 | 20 | 7.98% |
+| Count equations against missing rows | 2 ms | 6,234 | 20 | 7.94% |
+
+Most of the crowd now counts, and an evenly spread part still decodes. Only that part can show an unnoticed gap.
