@@ -183,3 +183,12 @@ With the shipped repair a terminal took 70 ms of a core for 70 s of air, or six 
 | Count equations against missing rows | 2 ms | 6,234 | 20 | 7.94% |
 
 Most of the crowd now counts, and an evenly spread part still decodes. Only that part can show an unnoticed gap.
+
+### Left open
+
+Seed 383 at f21eeb3 never finishes a read. Its cache is 189 KB, less than a terminal accepts, with packets of 9,000 bytes and
+an overloaded link. Pages arrive 10 to 22 versions late, which we take to be more reports than that cache can keep. Whether a cache of
+256 KB can starve in the same way was not tried.
+
+Pins need a light load in 11 of 800 seeds, against 0.3% on the former air, and that trips the limit of 1%. The seeds are harsher
+now, and the two causes have not been told apart. One earlier seed failed outright that way, on a terminal that held no pages.
