@@ -108,7 +108,7 @@ TEST_F(WarmTerminal, KeepsItsCacheThroughReportsInALaterCodingAndNamesThem) {
     ++later.front();
     report->bytes = record = repair::make_record(report->version, later);
   };
-  run(300ms);
+  while (record.empty()) run(kStep);
   EXPECT_EQ(run(3s), 0);
   EXPECT_EQ(condition(), core::Condition::kUnknownFormat);
   const core::CoreStatus after = desk.status(now);
