@@ -97,7 +97,7 @@ void PageDisks::replan(Instant now, const AirSettings& settings, const DiskBudge
     measure_demand(now, settings, budget);
     periods_ = choose_periods(demand_);
     layout_ = lay_out_disks(ledger_, demand_, periods_);
-    ledger_.set_disks(layout_.disks);
+    ledger_.set_disks(layout_.disks, now);
     if (sending) ledger_.start_sending(now);
     announce(now);
   }

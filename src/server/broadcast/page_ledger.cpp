@@ -47,7 +47,7 @@ void PageLedger::take_stock(Instant now) {
   }
 }
 
-void PageLedger::set_disks(const std::vector<wire::DiskPlan>& disks) {
+void PageLedger::set_disks(const std::vector<wire::DiskPlan>& disks, Instant now) {
   float slowest_before = 0;
   for (Group& group : groups_) {
     for (Airing& airing : group.pages)
@@ -65,7 +65,10 @@ void PageLedger::set_disks(const std::vector<wire::DiskPlan>& disks) {
   for (Group& group : groups_) {
     for (Airing& airing : group.pages) {
       const bool slowed = airing.period > 0 && airing.next_period > airing.period * another_disk;
-      if (!slowed || airing.aired == Instant()) airing.period = airing.next_period;
+      // A page that has yet to air keeps its place in its turn.
+      if (airing.guessed && airing.period > 0 && airing.next_period > 0)
+        airing.aired = now - from_seconds(seconds(now - airing.aired) * airing.next_period / airing.period);
+      if (!slowed || airing.guessed || airing.aired == Instant()) airing.period = airing.next_period;
     }
   }
 }
@@ -107,9 +110,17 @@ void PageLedger::start_sending(Instant now) {
       if (airing.aired == Instant()) unheard.push_back(&airing);
       if (airing.aired != Instant()) oldest_heard = std::min(oldest_heard, airing.aired);
     }
-    for (std::size_t rank = 0; rank < unheard.size(); ++rank) {
-      const Instant due_now = std::min(now - from_seconds(unheard[rank]->period), oldest_heard);
-      unheard[rank]->aired = due_now + (oldest_heard - due_now) / unheard.size() * rank;
+    for (std::span<Airing*> rest = unheard; !rest.empty();) {
+      const float period = rest.front()->period;
+      const std::span disk(rest.begin(), std::ranges::find_if(rest, [&](const Airing* airing) {
+                             return airing->period != period;
+                           }));
+      const Instant due_now = std::min(now - from_seconds(period), oldest_heard);
+      for (std::size_t rank = 0; rank < disk.size(); ++rank) {
+        disk[rank]->aired = due_now + (oldest_heard - due_now) / disk.size() * rank;
+        disk[rank]->guessed = true;
+      }
+      rest = rest.subspan(disk.size());
     }
     placed_ = true;
   }
@@ -150,6 +161,7 @@ void PageLedger::sending(PagePlace place, Instant now) {
   if (!knows(place)) return;
   Airing& airing = groups_[place.group].pages[place.page];
   sent_.push_back({now, place, std::exchange(airing.aired, now)});
+  airing.guessed = false;
   airing.period = airing.next_period;
   while (now - sent_.front().at > kLongestTransit) sent_.pop_front();
 }
@@ -175,6 +187,7 @@ void PageLedger::overheard(const wire::PageFrame& frame, Instant now) {
   if (!knows({frame.group, frame.page}) || frame.end_slot < kSlotsPerPage) return;
   Airing& airing = groups_[frame.group].pages[frame.page];
   airing.aired = now;
+  airing.guessed = false;
   airing.period = airing.next_period;
 }
 

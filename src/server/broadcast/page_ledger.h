@@ -34,7 +34,7 @@ class PageLedger {
 
   /// A page that moves to a slower disk airs once more on time, since terminals may only now have room for
   /// it.
-  void set_disks(const std::vector<wire::DiskPlan>& disks);
+  void set_disks(const std::vector<wire::DiskPlan>& disks, Instant now);
 
   /// Leaves out the airings from `unsure_from` on.
   [[nodiscard]] Bookmark bookmark(Instant now, Instant unsure_from) const;
@@ -66,6 +66,7 @@ class PageLedger {
     float next_period = 0;
     std::uint32_t bytes = 0;
     std::uint32_t cached_bytes = 0;
+    bool guessed = false;  ///< `aired` only gives it a place in its turn.
   };
   struct Group {
     std::vector<Airing> pages;
