@@ -30,7 +30,8 @@ double period_of(const GroupLoad& load, GroupIndex group, const Choice& choice) 
   const auto [first, slowest, busy] = choice;
   const double by_activity = busy * std::sqrt(load.bytes / std::max(load.change_rate, 1e-9));
   const double period = section_of(group) == kFirstSection ? first : slowest;
-  return std::max(kShortestPeriod, std::min(period, std::max(load.ring - kTransit, by_activity)));
+  return std::max(kShortestPeriod,
+                  std::min({period, load.longest_period, std::max(load.ring - kTransit, by_activity)}));
 }
 
 /// A page needs every edit since it aired. The ring has the recent ones, and the rest are extra.
@@ -154,10 +155,21 @@ Periods choose_periods(const Demand& demand) {
     window = std::max(window, load.ring);
   }
   const double flat = std::max(kShortestPeriod, bytes / demand.air);
-  auto [least, best] = std::min(search(demand, {flat / 4, flat, std::sqrt(flat)}, {2.0, 1.25, 1.07, 1.02}),
-                                search(demand, {2 * flat, 2 * flat, 2 * flat}, {}));
   Periods chosen = periods_for(demand);
-  cost_of(demand, best, chosen);
+  double least = INFINITY;
+  const auto consider = [&](const Demand& variant) {
+    const auto [cost, choice] =
+        std::min(search(variant, {flat / 4, flat, std::sqrt(flat)}, {2.0, 1.25, 1.07, 1.02}),
+                 search(variant, {2 * flat, 2 * flat, 2 * flat}, {}));
+    if (cost <= least) least = cost_of(variant, choice, chosen);
+  };
+  consider(demand);
+  // A cold read takes what is not cached only after its key, so keys may be worth a disk of their own.
+  if (chosen.uncached > 0) {
+    Demand quick_keys = demand;
+    quick_keys.groups[kKeyGroup].longest_period = flat * std::sqrt(demand.groups[kKeyGroup].bytes / bytes);
+    consider(quick_keys);
+  }
 
   // The choices with which a market just fits are too few for that grid to find. If there are none, a shorter
   // window may make some: an edit that has left the ring is kept only until its page comes round.

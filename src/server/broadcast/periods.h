@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <vector>
 
 #include "base/record/basics.h"
@@ -16,6 +17,7 @@ struct GroupLoad {
   double change_rate = 0;   ///< Its part of the reports.
   double ring = 0;          ///< How far back terminals hold its reports anyway, for repair.
   bool cacheable = true;
+  double longest_period = INFINITY;
 };
 
 struct Demand {

@@ -107,6 +107,17 @@ TEST(Periods, RepairsWindowIsShortenedOnlyIfThatMakesTheMarketFit) {
   EXPECT_EQ(periods_with(35e6).window_share, 1);
 }
 
+TEST(Periods, AMarketThatDwarfsTheCacheWaitsLittleMoreThanOneFlatDisk) {
+  const Demand demand{.groups = {group(1e5), group(350e6, 1e6)},
+                      .order = {kKeyGroup, kFirstGroup},
+                      .air = kAir,
+                      .room = kRoom,
+                      .first_read_weight = 20,
+                      .warm_up = 60};
+  const Periods periods = choose_periods(demand);
+  EXPECT_LT(periods.cached[kKeyGroup] + periods.uncached, 1.06 * 350e6 / kAir);
+}
+
 TEST(Periods, KeysStayQuickWhenTheMarketDwarfsTheCache) {
   for (const double room : {kRoom, 1e6}) {
     Demand demand = market({group(400e6)});
