@@ -183,10 +183,10 @@ def test_the_senders_addresses_reach_the_terminal_file(tmp_path):
 def test_a_new_feed_is_refused_packets_that_its_rate_cannot_carry(tmp_path):
     refusal = create_with(tmp_path, ("= 40000000", "= 64000"), ("= 1500", "= 9000"))
     assert refusal.returncode == 1
-    assert "air.max_packet_bytes" in refusal.stderr and "2000 or less" in refusal.stderr
+    assert "air.max_packet_bytes" in refusal.stderr and "576 or less" in refusal.stderr
 
 
 def test_a_feed_that_has_such_settings_runs_on_smaller_packets(listener, make_feed):
     records = "symbol,name\n" + "".join(f"K{n},{Random(n).randbytes(100).hex()}\n" for n in range(100))
     feed_with_a_copy_to(listener, make_feed, "max_packet_bytes = 9000", records=records, rate=64_000)
-    assert max(len(listener.recv(65_536)) + 28 for _ in range(30)) <= 2000
+    assert max(len(listener.recv(65_536)) + 28 for _ in range(30)) <= 576

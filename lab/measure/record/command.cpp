@@ -27,6 +27,7 @@ struct Options {
 broadcast::AirSettings settings_for(const Options& options) {
   broadcast::AirSettings settings = updater::air_settings(options.workload);
   if (options.rate != 0) settings.rate_bits_per_second = options.rate;
+  settings.fit_packets_to_rate();
   if (options.cache_bytes != 0) settings.terminal_cache_bytes = options.cache_bytes;
   return settings;
 }

@@ -1,14 +1,25 @@
 // What the operator decides about the air.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
 #include "base/record/basics.h"
+#include "base/record/limits.h"
 
 namespace kestrel::broadcast {
 
 struct AirSettings {
+  /// Makes packets smaller on a slow link. No second may pass the rate, so the pacer gives up two packets of
+  /// each.
+  void fit_packets_to_rate() {
+    constexpr std::uint64_t kLeastPacketsPerSecond = 24;
+    max_packet_bytes = std::min<std::uint64_t>(
+        max_packet_bytes,
+        std::max<std::uint64_t>(rate_bits_per_second / 8 / kLeastPacketsPerSecond, kMinPacketBytes));
+  }
+
   std::uint64_t rate_bits_per_second = 40'000'000;  ///< Counts IP and UDP headers.
   std::size_t max_packet_bytes = 1500;              ///< Likewise.
   double encapsulation_overhead = 0;  ///< What the link adds to each byte. It comes out of the rate.

@@ -9,6 +9,9 @@ namespace {
 
 // A lost report stalls a terminal for about 0.1 s until repair brings it, and there are forty a second.
 constexpr double kReportResidual = 9e-5;
+// Below this rate there are only three a second, and a second packet of parity would take most of the pages'
+// air.
+constexpr double kSlowBitsPerSecond = 256'000;
 // A page that is lost costs a cold read one more turn of its disk, so bulk blocks bear this much more loss
 // than is usual. That also covers the bursts that interleaving spreads.
 constexpr double kBulkLossMargin = 0.04;
@@ -37,7 +40,9 @@ void BlockMaker::configure(const wire::SigningKey& key, const AirSettings& setti
       return static_cast<std::uint8_t>(std::min(kMostParity, wire::parity_for(data, loss, residual)));
     };
     parity_[static_cast<std::size_t>(wire::Channel::kReport)][data] =
-        sized(settings.design_loss, kReportResidual);
+        sized(settings.design_loss,
+              kReportResidual *
+                  std::max(1.0, kSlowBitsPerSecond / static_cast<double>(settings.rate_bits_per_second)));
     parity_[static_cast<std::size_t>(wire::Channel::kBulk)][data] =
         sized(settings.design_loss + kBulkLossMargin, kBulkResidual);
   }

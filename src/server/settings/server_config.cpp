@@ -97,8 +97,7 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
   air.max_packet_bytes =
       table.integer("max_packet_bytes", kMinPacketBytes, kMaxPacketBytes, air.max_packet_bytes);
   air.encapsulation_overhead = table.real("encapsulation_overhead", 0, 0.25, air.encapsulation_overhead);
-  // No second may pass the rate, so the pacer gives up two packets of each.
-  air.max_packet_bytes = std::min(air.max_packet_bytes, bytes_in_a_second(air) / 4);
+  air.fit_packets_to_rate();
   air.terminal_cache_bytes =
       config::read_cache_bytes(table, "terminal_cache_bytes", air.terminal_cache_bytes);
   air.design_loss = table.real("design_loss", 0, 0.3, air.design_loss);
