@@ -182,6 +182,25 @@ TEST_F(Repair, AGapInsideTheWindowCostsAboutItsOwnRows) {
   }
 }
 
+TEST_F(Repair, SolvingAGapTakesLittleMoreMemoryThanItsReports) {
+  sender = Sender({.epoch = 1, .serial = 1, .row_bytes = 1400});
+  sender.classes = 8;
+  least_body = most_body = 4000;
+  run(kWindowVersions);
+  const std::size_t usual = stream().memory_bytes();
+  fade(kWindowVersions / 2);
+  for (int version = 0; version < 100; ++version) {
+    const Aired aired = next();
+    hear_frames(aired);
+    for (const auto& [id, row] : aired.repair) {
+      receiver.take(wire::RepairPacket{id, row});
+      deliver();
+      ASSERT_LT(stream().memory_bytes(), usual * 6 / 5);
+    }
+  }
+  EXPECT_EQ(missing(), 0);
+}
+
 TEST_F(Repair, MendsBurstsThatComeBeforeTheLastIsMended) {
   run(1);
   for (int burst = 0; burst < 100; ++burst) {

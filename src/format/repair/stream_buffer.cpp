@@ -19,10 +19,27 @@ Position StreamBuffer::chunk_of(Position at) const {
   return at - ((at - origin_) % size + size) % size;
 }
 
+Bytes& StreamBuffer::chunk_at(Position start) {
+  Bytes& chunk = chunks_.try_emplace(start, chunk_bytes_).first->second;
+  auto row = lone_rows_.lower_bound(start);
+  for (; row != lone_rows_.end() && row->first < start + std::ssize(chunk); row = lone_rows_.erase(row))
+    std::memcpy(&chunk[row->first - start], row->second.data(), row_bytes_);
+  return chunk;
+}
+
+void StreamBuffer::write_row(std::uint64_t row, ByteView bytes) {
+  const Position start = chunk_of(row_start(row));
+  const auto others = std::distance(lone_rows_.lower_bound(start),
+                                    lone_rows_.lower_bound(start + static_cast<Position>(chunk_bytes_)));
+  const bool fills_chunk = static_cast<std::size_t>(others + 1) * row_bytes_ == chunk_bytes_;
+  if (fills_chunk || chunks_.contains(start)) return write(row_start(row), bytes);
+  lone_rows_.try_emplace(row_start(row), bytes.begin(), bytes.end());
+}
+
 void StreamBuffer::write(Position at, ByteView bytes) {
   while (!bytes.empty()) {
     const Position start = chunk_of(at);
-    Bytes& chunk = chunks_.try_emplace(start, chunk_bytes_).first->second;
+    Bytes& chunk = chunk_at(start);
     const std::size_t count = std::min(bytes.size(), chunk_bytes_ - static_cast<std::size_t>(at - start));
     std::memcpy(&chunk[at - start], bytes.data(), count);
     bytes = bytes.subspan(count);
@@ -34,7 +51,10 @@ ByteView StreamBuffer::read(Position at, std::size_t size, Bytes& scratch) const
   scratch.clear();
   while (scratch.size() < size) {
     const Position start = chunk_of(at);
-    const ByteView rest = ByteView(chunks_.at(start)).subspan(at - start);
+    const Position in_row = (at - start) % static_cast<Position>(row_bytes_);
+    const auto chunk = chunks_.find(start);
+    const ByteView rest = chunk != chunks_.end() ? ByteView(chunk->second).subspan(at - start)
+                                                 : ByteView(lone_rows_.at(at - in_row)).subspan(in_row);
     if (scratch.empty() && rest.size() >= size) return rest.first(size);
     Writer(scratch).raw(rest.first(std::min(rest.size(), size - scratch.size())));
     at += std::ssize(rest);
@@ -44,6 +64,7 @@ ByteView StreamBuffer::read(Position at, std::size_t size, Bytes& scratch) const
 
 void StreamBuffer::discard_before(Position position) {
   chunks_.erase(chunks_.begin(), chunks_.lower_bound(chunk_of(position)));
+  lone_rows_.erase(lone_rows_.begin(), lone_rows_.lower_bound(chunk_of(position)));
 }
 
 }  // namespace kestrel::repair

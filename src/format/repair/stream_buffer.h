@@ -21,24 +21,33 @@ class StreamBuffer {
   [[nodiscard]] Position row_start(std::uint64_t row) const { return position_of(row * row_bytes_); }
 
   void write(Position at, ByteView bytes);
+  /// The same for a whole row that has been solved for. Its neighbours are of other classes and may come much
+  /// later, so it takes no memory for them.
+  void write_row(std::uint64_t row, ByteView bytes);
   /// Bytes that have been written. They are gathered in `scratch` if they do not lie together, which those of
   /// one row always do.
   [[nodiscard]] ByteView read(Position at, std::size_t size, Bytes& scratch) const;
   /// Frees what it can below `position`.
   void discard_before(Position position);
 
-  [[nodiscard]] std::size_t memory_bytes() const { return chunks_.size() * (chunk_bytes_ + kBytesPerChunk); }
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return chunks_.size() * (chunk_bytes_ + kBytesPerChunk) +
+           lone_rows_.size() * (row_bytes_ + kBytesPerChunk);
+  }
 
  private:
   static constexpr std::size_t kBytesPerChunk = 96;
 
   /// Where the chunk that holds a position starts.
   [[nodiscard]] Position chunk_of(Position at) const;
+  /// Makes it if need be, and moves its lone rows into it.
+  Bytes& chunk_at(Position start);
 
   std::size_t row_bytes_;
   std::size_t chunk_bytes_;
   Position origin_;
   std::map<Position, Bytes> chunks_;
+  std::map<Position, Bytes> lone_rows_;  ///< Those whose chunks have not been made.
 };
 
 }  // namespace kestrel::repair

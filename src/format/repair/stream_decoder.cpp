@@ -49,8 +49,12 @@ std::size_t StreamDecoder::missing_prefix(std::uint64_t row, std::size_t bytes) 
 }
 
 void StreamDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum) {
-  system.add(terms, std::move(sum),
-             [this](Unknown unknown, ByteView bytes) { write(buffer_.row_start(unknown.row), bytes); });
+  system.add(terms, std::move(sum), [this](Unknown unknown, ByteView bytes) {
+    const Position start = buffer_.row_start(unknown.row);
+    if (bytes.size() < buffer_.row_bytes() || start < discarded_) return write(start, bytes);
+    buffer_.write_row(unknown.row, bytes);
+    present_.add(Stretch(start, start + std::ssize(bytes)));
+  });
 }
 
 void StreamDecoder::substitute(LinearSystem& system) {
