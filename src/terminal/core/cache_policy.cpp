@@ -15,6 +15,8 @@ constexpr Duration kRecodeInterval = 200ms;
 constexpr Duration kCompactInterval = 2s;
 constexpr Duration kModelSweepInterval = 10s;
 constexpr Duration kStrainedFor = 10s;
+/// For this long after a gap, another is expected.
+constexpr Duration kUnsettledFor = 60s;
 /// The ring always reaches back this far, for pages that are on their way.
 constexpr Duration kUsualLag = 1500ms;
 /// Without any ring no page could be brought up to date, and so no read could end.
@@ -228,6 +230,8 @@ bool CachePolicy::give_up_oldest_hold() {
 
 void CachePolicy::fit(std::size_t bytes, Instant now) {
   budget_ = std::min(bytes, PageArena::kMostBytes);
+  if (std::ranges::any_of(rings_, [](const ReportRing& ring) { return ring.stream().wants_repair(); }))
+    unsettled_until_ = now + kUnsettledFor;
   if (now - trimmed_ >= kTrimInterval) {
     trimmed_ = now;
     for (const Section section : kSections) trim(section);
@@ -254,8 +258,9 @@ void CachePolicy::fit(std::size_t bytes, Instant now) {
   if (memory_bytes() <= comfortable) return;
   if (holds_all_) strained_until_ = now + kStrainedFor;
 
-  // The next gap will only take longer to repair, but an evicted page makes every read wait.
-  if (holds_all_) spill(budget_, Keep::kHalfWindow);
+  // An evicted page makes every read wait, and half the window costs only the next gap. That gap has to solve
+  // for what is gone, and takes its memory again, so this is for calm weather.
+  if (holds_all_ && now >= unsettled_until_) spill(budget_, Keep::kHalfWindow);
   const auto ring_share = [&](std::size_t divisor) { return pages_.memory_bytes() + cache_bytes_ / divisor; };
   spill(std::max(budget_, ring_share(6)), Keep::kWindow);
   spill(std::max(budget_, ring_share(4)), Keep::kPagesInFlight);

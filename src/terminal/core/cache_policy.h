@@ -86,6 +86,7 @@ class CachePolicy {
   BySection<double> log_growth_{};  ///< For each byte of report that has lately been moved to logs.
   std::size_t budget_ = 0;
   Instant strained_until_;
+  Instant unsettled_until_;
   Instant trimmed_;
   Instant recoded_;
   Instant compacted_;

@@ -22,6 +22,12 @@ class Weather : public testing::Test {
   }
 
   core::ReadId open_records() { return rig.terminal->open({.keys = rig.some_keys(500, kRecords)}); }
+  double live_share(core::ReadId watch) {
+    constexpr int kMoments = 200;
+    double live = 0;
+    for (int moment = 0; moment < kMoments; ++moment, rig.run(130ms)) live += rig.await(watch, 0s) ? 1 : 0;
+    return live / kMoments;
+  }
   /// Expects the read to be waiting, and then to take about as long as it says.
   void expect_honest_wait(core::ReadId read, double factor) {
     ASSERT_FALSE(rig.await(read, 0s));
@@ -39,9 +45,7 @@ TEST_F(Weather, ShortFadesCostLittleMoreThanTheirOwnLength) {
   const core::ReadId watch = open_records();
   ASSERT_TRUE(rig.await(watch, 30s));
   fade_every(rig, 3s, 200ms);
-  int live = 0;
-  for (int moment = 0; moment < 200; ++moment, rig.run(130ms)) live += rig.await(watch, 0s) ? 1 : 0;
-  EXPECT_GT(live, 170);
+  EXPECT_GT(live_share(watch), 0.85);
   EXPECT_EQ(rig.status().gaps_abandoned, 0U);
 }
 
@@ -131,6 +135,21 @@ TEST_F(Weather, ForgedRepairPacketsCostNeitherTimeNorTheCache) {
   };
   EXPECT_TRUE(rig.await(watch, 2300ms));
   EXPECT_EQ(rig.status().pages_loaded, loaded);
+}
+
+class FullCacheWeather : public Weather {
+ public:
+  FullCacheWeather() : Weather(4'600'000) {}
+};
+
+TEST_F(FullCacheWeather, TheWholeWindowIsKeptWhileFadesGoOn) {
+  const core::ReadId watch = open_records();
+  fade_every(rig, 3s, 200ms);
+  // The market fits, but not with this much watched.
+  rig.terminal->open({.keys = rig.some_keys(2500, kRecords), .watch = true});
+  rig.run(40s);
+  ASSERT_TRUE(rig.await(watch, 60s));
+  EXPECT_GT(live_share(watch), 0.85);
 }
 
 class SmallCacheWeather : public Weather {
