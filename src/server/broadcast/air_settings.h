@@ -32,9 +32,6 @@ struct AirSettings {
   /// How many seconds of a gap are repaired in one second: for keys and the first group, and for the rest.
   double first_repair_speed = 3.3;
   double other_repair_speed = 1.8;
-  /// Looping disks of recent reports may take the erasure code's place: ones that turn as fast as their air
-  /// allows, or ones that only keep pace, so that each report airs again as it leaves a disk.
-  enum class Repair : std::uint8_t { kCode, kFreeLoops, kPacedLoops } repair = Repair::kCode;
 
   /// What a second of a first read's wait costs, if a second of waiting from power-on costs 1.
   double first_read_weight = 20;

@@ -1,7 +1,6 @@
 #include "server/broadcast/repair_plan.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/record/limits.h"
 
@@ -64,9 +63,6 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   for (const Section section : kSections) {
     plans[section] = {settings.repair_window, static_cast<std::size_t>(memory[section]),
                       std::max(least[section] + air[section], load.link * kLeastShare)};
-    if (settings.repair == AirSettings::Repair::kCode) continue;
-    plans[section].loops = std::max(std::lround(speeds[section]), 1L);
-    if (settings.repair == AirSettings::Repair::kPacedLoops) plans[section].bytes_per_second = 0;
   }
   return plans;
 }

@@ -11,7 +11,6 @@ struct RepairPlan {
   Duration window{};
   std::size_t window_bytes = 0;  ///< Terminals have to hold the window, so it is bounded by this too.
   double bytes_per_second = 0;
-  std::size_t loops = 0;  ///< If any, the air goes to this many looping disks, and none to the code.
 };
 
 class RepairSource {

@@ -19,7 +19,6 @@ ReportChannel::ReportChannel(ReportJournal& journal, BlockMaker& maker, Version 
     : journal_(journal), maker_(maker), next_{heard + 1} {
   journal.choose_streams(maker.epoch(), next_.version, maker.shard_bytes());
   repair_.assign(kSections.size(), RepairSource(journal.stream().row_bytes, now));
-  for (const Section section : kSections) loops_.emplace_back(journal, section, now);
   // The window goes on from where the last sender left it.
   for (const ReportJournal::Entry& entry : journal.entries()) {
     for (const Section section : kSections) {
@@ -68,7 +67,6 @@ std::vector<Bytes> ReportChannel::write_repair(Instant now, const ReportPace& pa
     RepairSource& source = repair_[section];
     const std::size_t due = std::min(source.advance(pace.repair[section], now), kMostRepairPacketsInBlock);
     frame.windows[section] = source.window();
-    if (pace.repair[section].loops > 0) continue;
     for (std::size_t made = 0; made < due; ++made) {
       const auto [row_class, row] =
           source.make(wire::block_id(maker_.epoch(), wire::Channel::kRepair, maker_.next_repair_number()));
@@ -93,10 +91,7 @@ void ReportChannel::seal_block(Instant now, const ReportPace& pace, const Beacon
   before_block_ = next_.version - 1;
   const std::size_t waiting = backlog_bytes();
   write_reports(pace.capacity, payload);
-  const std::size_t before_loops = payload.size();
-  for (const Section section : kSections)
-    loops_[section].write(pace.repair[section], before_block_, now, pace.capacity, payload);
-  const std::size_t reports = waiting - backlog_bytes() + payload.size() - before_loops;
+  const std::size_t reports = waiting - backlog_bytes();
   std::vector<Bytes> repair = write_repair(now, pace, payload);
   auto [datagrams, data_packets] = maker_.seal(wire::Channel::kReport, payload, with_certificate);
   const std::size_t overhead = datagrams.size() * wire::air_bytes(datagrams.front()) - reports;

@@ -6,7 +6,6 @@
 #include "server/broadcast/block_maker.h"
 #include "server/broadcast/repair_source.h"
 #include "server/broadcast/report_journal.h"
-#include "server/broadcast/report_loops.h"
 
 namespace kestrel::broadcast {
 
@@ -61,7 +60,6 @@ class ReportChannel {
   Version sent_ = 0;                  ///< The last that this channel has put in blocks whole, if any.
   Version before_block_ = 0;          ///< The last of which the newest block holds nothing.
   std::vector<RepairSource> repair_;  ///< By section.
-  std::vector<ReportLoops> loops_;    ///< Likewise.
   std::multimap<Instant, Packet> queued_;
   std::size_t queued_bytes_ = 0;
   Instant hold_until_;
