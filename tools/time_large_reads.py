@@ -43,7 +43,9 @@ class Reader:
         first = self.read(count)
         later = max(self.read(PORTFOLIO) for _ in range(5))
         lines = Path(f"/proc/{self.program.pid}/status").read_text().splitlines()
-        peak, now = (int(line.split()[1]) * 1024 / 1e6 for line in lines if line.startswith(("VmHWM", "VmRSS")))
+        peak, now = (
+            int(line.split()[1]) * 1024 / 1e6 for line in lines if line.startswith(("VmHWM", "VmRSS"))
+        )
         print(f"{name:32}{first:10.0f}{later:16.0f}{peak:9.0f}{now:8.0f}", flush=True)
 
     def pause(self, seconds: float) -> None:

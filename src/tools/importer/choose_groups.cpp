@@ -60,7 +60,8 @@ Schema schema_for_records(std::string_view json, const RecordSet& records, std::
   std::map<std::vector<FieldIndex>, double> known;
   const auto bytes_of = [&](const Schema& schema, std::size_t groups) {
     double bytes = 0;
-    for (GroupIndex group = 0; group < groups; ++group) {
+    for (std::size_t index = 0; index < groups; ++index) {
+      const auto group = static_cast<GroupIndex>(index);
       const auto [entry, is_new] = known.try_emplace(schema.groups[group]);
       if (is_new) entry->second = coded_bytes(schema, group, pages) * static_cast<double>(records.size());
       bytes += entry->second;
