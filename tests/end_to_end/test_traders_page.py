@@ -101,8 +101,8 @@ def test_stale_hides_every_number_until_recovery(page, feed, daemon, stopped):
 
 
 def test_heavy_loss_is_named_with_the_wait_that_it_causes(page, make_feed, tmp_path):
-    def lose_a_quarter(packet, out):
-        if packet and chance.random() >= 0.25:
+    def lose_a_third(packet, out):
+        if packet and chance.random() >= 1 / 3:
             out.sendto(packet, line)
 
     chance, line = random.Random(1), ("127.0.0.1", 7803)
@@ -110,7 +110,7 @@ def test_heavy_loss_is_named_with_the_wait_that_it_causes(page, make_feed, tmp_p
     schema = SCHEMA | {"valuation": SCHEMA["valuation"] | {"name": "name"}}
     feed = make_feed(schema=schema, records="symbol,last,currency,name\n" + rows)
     config = terminal_on([line], feed, tmp_path / "lossy")
-    with carrying_air(feed, lose_a_quarter), Daemon(feed, tmp_path / "lossy", config) as lossy:
+    with carrying_air(feed, lose_a_third), Daemon(feed, tmp_path / "lossy", config) as lossy:
         page.browser.get(lossy.url)
         page.choose("#holdings", "".join(f"K{number},1\n" for number in range(0, 20_000, 40)))
         text = page.wait_for("slowly, because packet loss is spoiling")
