@@ -1,5 +1,7 @@
 # Which disks there are, and how fast they turn
 
+This is 0.1.0's schedule. [periods.md](periods.md) has what replaced it.
+
 Figures marked "cores" come from driving the shipped broadcaster and terminal in one process, in simulated time, on
 full-size `market` with 1% loss. That harness was throwaway and checked no values. It is exact about air and bytes.
 

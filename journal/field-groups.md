@@ -37,3 +37,5 @@ have few values, as a tick size does, and a shared time must be in whole seconds
 
 It can still err. A lot size that is random from row to row passes as ticking. A mistake costs bytes or reloads and never an answer,
 and naming the groups overrides it.
+
+When the market would crowd the cache, numbers that follow a price join the first group: see [report-ring.md](report-ring.md#leaning-on-another-group).

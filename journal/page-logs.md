@@ -1,5 +1,7 @@
 # What a terminal's processor time goes on
 
+This is 0.1.0's cache. [report-ring.md](report-ring.md) has what replaced it.
+
 A terminal should take 2% of a core, so that 1,000 fit on 32 cores. It took 6.3%, and 1,000 collapsed. Half of the profile was
 one thing: appending each change to its own page's log.
 

@@ -1,5 +1,7 @@
 # How a terminal holds the market
 
+This is 0.1.0's cache. [report-ring.md](report-ring.md) has what replaced it.
+
 The cache must hold 2 million records in 64 MB, take 20,000 changes a second in 2% of a core, and give any 500 prices
 in 10 ms. Each megabyte that it wastes adds about a third of a second to the main number, once the market does not fit.
 

@@ -83,7 +83,7 @@ class Replay {
     for (const bool whole : {false, true}) {
       const std::string_view kind = whole ? "whole records" : "some fields";
       print_spread(fmt::format("{}, ms of work", kind), work_.at(whole ? 1 : 0));
-      print_spread(fmt::format("{}, ms for the air", kind), waits_.at(whole ? 1 : 0));
+      print_spread(fmt::format("{}, ms in all", kind), waits_.at(whole ? 1 : 0));
     }
     fmt::print("{} reads are still open\n", open_.size());
   }
@@ -123,7 +123,7 @@ class Replay {
     });
     if (!answered) return false;
     work_.at(read.whole ? 1 : 0).push_back(read.work);
-    waits_.at(read.whole ? 1 : 0).push_back(seconds(now_ - read.asked));
+    waits_.at(read.whole ? 1 : 0).push_back(seconds(now_ - read.asked) + read.work);
     return true;
   }
 
