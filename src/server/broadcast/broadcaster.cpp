@@ -67,6 +67,9 @@ struct Broadcaster::Parts {
   [[nodiscard]] double change_rate() const {
     return recent_changes[kFirstSection].per_second() + recent_changes[kOtherSection].per_second();
   }
+  [[nodiscard]] double lasting_rate(Section section) const {
+    return std::max(lasting_changes[section].per_second(), steady_changes[section].per_second() / kGust);
+  }
   [[nodiscard]] std::size_t backlog_bytes() const { return reports ? reports->backlog_bytes() : 0; }
   [[nodiscard]] Duration backlog() const {
     return from_seconds(static_cast<double>(backlog_bytes()) / report_rate());
@@ -93,9 +96,11 @@ struct Broadcaster::Parts {
     bulk.set_rate(spread_rate / static_cast<double>(settings.max_packet_bytes), maker);
     RepairLoad load{
         .link = payload_rate(), .first_read_wait = schedule.first_read_wait(), .interval = report_interval()};
-    for (const Section section : kSections)
+    for (const Section section : kSections) {
       load.reports[section] =
           std::max(recent_changes[section].per_second(), steady_changes[section].per_second());
+      load.lasting[section] = lasting_rate(section);
+    }
     // The frame that describes repair is not counted, so there is room for it to spare.
     pace = {pacer.rate() * kReportOverheadShare * std::max(1 - change_rate() / payload_rate(), 0.25),
             report_interval(), maker.capacity(wire::Channel::kReport, std::min(report_packets, 240.0)),
@@ -108,8 +113,7 @@ struct Broadcaster::Parts {
     budget.reception_bytes =
         0.6 * static_cast<double>(bulk.bytes_in_flight()) + 2.0 * static_cast<double>(bulk.capacity());
     for (const Section section : kSections) {
-      const double rate = budget.change_rate[section] =
-          std::max(lasting_changes[section].per_second(), steady_changes[section].per_second() / kGust);
+      const double rate = budget.change_rate[section] = lasting_rate(section);
       const RepairPlan& plan = pace.repair[section];
       budget.ring[section] =
           std::min(seconds(plan.window), static_cast<double>(plan.window_bytes) / (rate + 1));

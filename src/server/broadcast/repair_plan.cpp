@@ -32,7 +32,7 @@ BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& lo
   const auto most = static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes));
   const double window = seconds(settings.repair_window);
   const auto [first, other] =
-      divide(most, {load.reports[kFirstSection] * window, load.reports[kOtherSection] * window});
+      divide(most, {load.lasting[kFirstSection] * window, load.lasting[kOtherSection] * window});
   const double spare = (most - first - other) / kSections.size();
   return {first + spare, other + spare};
 }

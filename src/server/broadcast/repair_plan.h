@@ -12,7 +12,8 @@ struct RepairLoad {
   double link = 1;
   BySection<double> reports{};  ///< The higher of their recent rate and their rate over the window.
   Duration first_read_wait{};
-  Duration interval{};  ///< Between versions.
+  Duration interval{};          ///< Between versions.
+  BySection<double> lasting{};  ///< The reports' rate without gusts. What leaves a window never comes back.
 };
 
 /// Repair shrinks as reports fill the air, and as first reads come to need it, but never stops. The first

@@ -21,7 +21,8 @@ TEST(RepairPlan, NeverStopsAndKeepsToItsSharesOfAirAndCache) {
   for (const double first : kReportRates) {
     for (const double other : kReportRates) {
       SCOPED_TRACE(testing::Message() << first << " and " << other);
-      const BySection<RepairPlan> plans = plan_repair(settings, {kLink, {first, other}});
+      const BySection<RepairPlan> plans =
+          plan_repair(settings, {.link = kLink, .reports = {first, other}, .lasting = {first, other}});
       for (const RepairPlan& plan : plans) EXPECT_TRUE(plan.bytes_per_second > 0 && plan.window_bytes > 0);
       EXPECT_LE(air_of(plans), kLink * settings.repair_share + 1);
       EXPECT_LT(air_of(plans), kLink - first - other);
@@ -33,7 +34,8 @@ TEST(RepairPlan, NeverStopsAndKeepsToItsSharesOfAirAndCache) {
 
 TEST(RepairPlan, GivesTheSpeedsAndTheWindowAskedForWhereTheyFit) {
   const AirSettings settings{.repair_window = 10s, .first_repair_speed = 3, .other_repair_speed = 2};
-  const BySection<RepairPlan> plans = plan_repair(settings, {kLink, {5e4, 8e4}});
+  const BySection<RepairPlan> plans =
+      plan_repair(settings, {.link = kLink, .reports = {5e4, 8e4}, .lasting = {5e4, 8e4}});
   EXPECT_GE(plans[kFirstSection].bytes_per_second, 3 * 5e4);
   EXPECT_GE(plans[kOtherSection].bytes_per_second, 2 * 8e4);
   EXPECT_GE(plans[kFirstSection].window_bytes, 10 * 5e4);
@@ -49,9 +51,17 @@ TEST(RepairPlan, GivesWayToFirstReadsThatWait) {
   EXPECT_LT(air_of(plan_repair({}, {kLink, {5e5, 5e5}, 100s})), air_of(plan_repair({}, {kLink, {5e5, 5e5}})));
 }
 
+TEST(RepairPlan, AGustShortensNeitherWindow) {
+  const BySection<double> lasting{6e4, 1.9e5};
+  const AirSettings settings;
+  const auto plans = plan_repair(settings, {.link = kLink, .reports = {1.5e5, 4.5e5}, .lasting = lasting});
+  for (const Section section : kSections)
+    EXPECT_GE(plans[section].window_bytes, lasting[section] * seconds(settings.repair_window));
+}
+
 TEST(RepairPlan, CanMendTwoLostReportsHoweverLongFirstReadsWait) {
   for (const BySection<double> reports : {BySection<double>{2e6, 1e3}, {2e5, 2e6}, {1e6, 1e6}}) {
-    const BySection<RepairPlan> plans = plan_repair({}, {kLink, reports, 300s, 25ms});
+    const BySection<RepairPlan> plans = plan_repair({}, {kLink, reports, 300s, 25ms, reports});
     for (const Section section : kSections) {
       // What comes while the gap is still in the window.
       const double window = static_cast<double>(plans[section].window_bytes) / reports[section];
