@@ -17,6 +17,8 @@ constexpr std::array<Duration, 3> kPauses = {250ms, 500ms, 1s};
 constexpr double kLeastFrameBytes = 48;
 /// Versions that wait to be coded. Past this the executor has fallen behind, and they would be late anyway.
 constexpr std::size_t kMostCodings = 200;
+/// A step that follows another at once still opens a moment later, and must not find its old values gone by.
+constexpr Duration kFreshDelay = 3s;
 /// A standby stays this far behind, since the sender may not air all that it had due.
 constexpr Duration kStandbyLag = 2s;
 
@@ -107,9 +109,15 @@ Version History::version_at(Instant time) const {
   return later == commits_.begin() ? 0 : std::prev(later)->second;
 }
 
+bool History::is_cheap(const HistorySeries& series) const {
+  return series.rate.per_second() <= air_ * kCheapShare;
+}
+
 Version History::end_of(const HistorySeries& series, Pass pass, Instant now) const {
-  return pass == kReplay ? std::min(series.through(), version_at(now - life_ / kDelaysInLife))
-                         : series.through();
+  const bool loops_quickly = series.cursors[kLoop].funded && is_cheap(series);
+  Duration delay = pass == kReplay ? life_ / kDelaysInLife : 0s;
+  if (pass == kFresh && !loops_quickly) delay = std::min(kFreshDelay, life_ / 16);
+  return std::min(series.through(), version_at(now - delay));
 }
 
 void History::move_divides(std::span<const wire::DiskPlan> disks) {
@@ -124,7 +132,7 @@ void History::move_divides(std::span<const wire::DiskPlan> disks) {
 void History::fund() {
   const auto rank = [&](std::pair<std::size_t, Pass> pass) {
     const double rate = series_[pass.first].rate.per_second();
-    const bool urgent = pass.first % kZones != 0 || rate <= air_ * kCheapShare;
+    const bool urgent = pass.first % kZones != 0 || is_cheap(series_[pass.first]);
     // A read of cached pages finds them at once, so all the old values that it lacks are past.
     return std::tuple(pass.second == kLoop, !urgent, (pass.second == kFresh) != urgent, rate);
   };
@@ -150,9 +158,7 @@ void History::fund() {
 void History::tend(HistorySeries& series, Instant now, bool sending) {
   for (const Pass pass : {kFresh, kReplay}) {
     HistorySeries::Cursor& cursor = series.cursors[pass];
-    const auto due_at = [&](Instant time) {
-      return std::min(series.through(), version_at(pass == kFresh ? time : time - life_ / kDelaysInLife));
-    };
+    const auto due_at = [&](Instant time) { return end_of(series, pass, time); };
     if (!sending) cursor.skip_to(due_at(now - kStandbyLag));
     if (!cursor.funded || cursor.version < due_at(now - life_ / kDelaysInLife)) cursor.skip_to(due_at(now));
   }

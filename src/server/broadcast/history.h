@@ -41,6 +41,7 @@ class History {
   /// Gives the passes air in order of their use, for as long as it lasts.
   void fund();
   void tend(HistorySeries& series, Instant now, bool sending);
+  [[nodiscard]] bool is_cheap(const HistorySeries& series) const;
   /// The last version that was committed by then.
   [[nodiscard]] Version version_at(Instant time) const;
   /// How far a pass may go now.

@@ -20,7 +20,7 @@ struct PageRun {
 class HistorySeries {
  public:
   enum Pass : std::uint8_t {
-    kFresh,   ///< At once, for reads that are open.
+    kFresh,   ///< Within seconds, for reads that are open.
     kReplay,  ///< After a fixed delay, for reads that have opened since. It costs less than a loop.
     kLoop,    ///< Round and round, which serves any read sooner.
   };

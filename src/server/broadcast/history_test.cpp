@@ -164,11 +164,13 @@ TEST_F(OldValues, ThatComeTooFastStillServeSomeSnapshotsAndSpareOtherGroups) {
   EXPECT_LT(covered(kNames), last - recent);
 }
 
-TEST_F(OldValues, AirAtOnceAndAgainAfterADelayWhenThereIsNoAirForALoop) {
+TEST_F(OldValues, AirAfterAMomentAndAgainAfterADelayWhenThereIsNoAirForALoop) {
   air = 500'000;
   run(2 * kLife, 10);
   const Version version = store.version();
-  run(1s, 10);
+  run(500ms, 10);
+  EXPECT_EQ(heard[kNames].airings[version], 0) << "a second step may not have opened yet";
+  run(500ms, 10);
   EXPECT_EQ(heard[kNames].airings[version], 1);
   run(kLife / 3 - 1500ms, 10);
   EXPECT_LT(kept_after()[kNames], version);
