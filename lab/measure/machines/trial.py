@@ -145,12 +145,17 @@ def merging(runs: list[Path]) -> Iterator[str]:
 def check(options: Options) -> None:
     """Holds every answer against what publishers were acknowledged."""
     with merging(options.runs) as merged:
-        figures = programs.run("kestrel-lab", "check", options.workload, "--run", merged, "--json")
+        figures = programs.run(
+            "kestrel-lab", "check", options.workload, "--run", merged, "--json", check=False
+        )
+        if not figures.stdout:
+            raise Failure(figures.stderr)
         options.result.write_text(figures.stdout)
         run("kestrel-lab", "takeovers", "--run", merged)
     result = read_json(options.result)
     print(
         f"{result['violations']} violations in {result['answers_checked']} answers",
+        *result["violation_examples"],
         *result["troubles"],
         sep="\n",
     )
