@@ -33,3 +33,10 @@ Loss was first worked out from lost packets, at three to a page. Frames can be e
 frames' bytes that could not be used. The table was measured before that change, which does nothing on a clean line.
 
 A read of a few records is still told most of a turn until one comes. That is its mean, and it cannot be known better.
+
+## Fades and gaps
+
+Pages that a fade took were expected at once, since few were missing and the blocks that were heard had lost nothing. The meter now
+remembers about a cycle and counts silences too, and after one a read is told at least half a turn. A silence of over 15 s is an outage,
+and starts the meter afresh. A read in a gap was told nothing. It is now told the repair packets that are still lacking, over the rate at
+which they are being announced.

@@ -1,6 +1,6 @@
 # Getting reports through
 
-A lost report stops a terminal until its second chance, 1.75 s later. Prices must be readable within 100 ms, and a
+In 0.1.0, a lost report stopped a terminal until its second chance, 1.75 s later. [The conclusion](#with-repair) says what has changed since. Prices must be readable within 100 ms, and a
 watched portfolio must be answerable 99% of the time even when loss comes in bursts of 8 packets. A report on `market` is
 only four packets, so a single burst can take all of it.
 
@@ -44,6 +44,19 @@ their mean. With 21 parity packets the estimate falls about tenfold, for 1.7% of
 Each report airs again 1.1 s later in the bulk channel, where parity costs 7% instead of 100%. After a fade of 1 s the terminal
 answers again in 1.5 s. Sending the xor of two reports would save at most a third of this, or 2% of the air, if recovery must
 still take under 2 s. We did not build it.
+
+## With repair
+
+[An erasure code](repair.md) has replaced the second chance, and a lost report now costs under 0.1 s. So a report's block has parity only
+for independent loss, and bursts are left to repair. On `market` that is two packets in most blocks, and 2.4% of the air.
+
+| Blocks that may be lost at 1% | Parity's share of the air on `market` | Time in a gap at 5%, 7% and 10% loss |
+|---|---|---|
+| 2 in 100,000 | 3.2% | 0.2%, 0.5%, and 3% at best |
+| 9 in 100,000 (chosen) | 2.4% | 0.7%, 2.4%, and 6% at best |
+
+Those are the cores in simulated time. In `storm`, one packet less made no difference that we could measure: a watch was live 88.8% of the time
+against 89.0%. With one packet of parity, about one block in 500 would be lost in clear sky, and its stall would come near the p99 of every warm read.
 
 ## Mistakes
 

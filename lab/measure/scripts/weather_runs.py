@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Repeats the runs of docs/weather.md, and prints a table. Exits with 1 if any broke a promise or failed.
+"""Runs benches in bad weather and under load, and prints a table. Exits with 1 if any broke a promise.
 
 Each result is saved as JSON, with the machine's load. The workloads take 15 GB of disk, and are kept.
 """
