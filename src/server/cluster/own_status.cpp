@@ -84,6 +84,7 @@ void OwnStatus::wrote(bool follows) {
   const std::scoped_lock lock(mutex_);
   status_.writes = true;
   status_.follows = follows;
+  excused_until_.clear();  // While it writes it asks nobody, so it would not hear them come back.
 }
 
 void OwnStatus::failed_to_write(const Voters& voters) {

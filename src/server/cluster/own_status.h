@@ -33,7 +33,7 @@ class OwnStatus {
   void failed_to_write(const Voters& voters);
   void hold_on(bool holds_on);
 
-  /// Holds for half a minute, or until that server is heard.
+  /// Holds for half a minute, or until that server is heard or this one writes.
   void excuse(std::size_t server, Instant now);
   /// Fills in this supervisor's status, and those of the excused.
   void complete(MemberStatuses& statuses, std::size_t self, Instant now);

@@ -4,6 +4,13 @@
 
 namespace kestrel::cluster {
 
+namespace {
+
+/// A server that is only busy can miss the first call, which has to connect as well.
+constexpr Duration kSilenceTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
 struct Roster::Calls {
   SupervisorLinks links;
   std::size_t sponsor = 0;
@@ -36,8 +43,10 @@ bool Roster::has_quorum() const {
 std::size_t Roster::find_silent(const std::string& name) const {
   const auto row = std::ranges::find(rows_, name, &Row::name);
   if (row == rows_.end()) throw InputError("the feed has no server called " + name);
-  if (row->status) throw InputError(name + " is running: " + row->status->description);
-  return row - rows_.begin();
+  const std::size_t server = row - rows_.begin();
+  const auto status = row->status ? row->status : calls_->links.ask(server, kSilenceTimeout);
+  if (status) throw InputError(name + " is running: " + status->description);
+  return server;
 }
 
 bool Roster::remove_voter(const std::string& name) {

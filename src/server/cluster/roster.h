@@ -25,7 +25,7 @@ class Roster {
   /// Enough servers vote, and can write, for the feed to use the log.
   [[nodiscard]] bool has_quorum() const;
 
-  /// These three throw InputError unless the server is one of the feed's and is silent.
+  /// These three throw InputError unless the server is one of the feed's and is silent when asked again.
   [[nodiscard]] std::size_t find_silent(const std::string& name) const;
   /// Takes it off the voters, if three others remain. Gives whether it did.
   bool remove_voter(const std::string& name);

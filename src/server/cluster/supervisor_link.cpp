@@ -10,7 +10,6 @@ namespace kestrel::cluster {
 
 namespace {
 
-constexpr Duration kAskTimeout = std::chrono::seconds(1);
 constexpr Duration kChangeTimeout = kMembershipTimeout + kAskTimeout;
 constexpr int kKeepAliveMilliseconds = 2000;
 
@@ -101,8 +100,8 @@ MemberStatuses SupervisorLinks::ask_all() {
   return statuses;
 }
 
-std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server) {
-  const auto message = etcd_log::call(*links_[server].stub, &Stub::Ask, links_[server].envelope, kAskTimeout);
+std::optional<MemberStatus> SupervisorLinks::ask(std::size_t server, Duration timeout) {
+  const auto message = etcd_log::call(*links_[server].stub, &Stub::Ask, links_[server].envelope, timeout);
   if (!message) etcd_log::reconnect_now(*links_[server].channel);
   return message ? read_status(*message) : std::nullopt;
 }

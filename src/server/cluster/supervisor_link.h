@@ -13,6 +13,8 @@ namespace kestrel::cluster {
 namespace supervision = kestrel::supervision::v2;
 namespace etcd = etcdserverpb;
 
+inline constexpr Duration kAskTimeout = std::chrono::seconds(1);
+
 /// Each call gives nothing, or false, if it is refused or has no answer in time.
 class SupervisorLinks {
  public:
@@ -20,7 +22,7 @@ class SupervisorLinks {
 
   /// Asks all at once.
   MemberStatuses ask_all();
-  std::optional<MemberStatus> ask(std::size_t server);
+  std::optional<MemberStatus> ask(std::size_t server, Duration timeout = kAskTimeout);
   bool obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise);
   bool excuse(std::size_t server, std::size_t absent);
 
