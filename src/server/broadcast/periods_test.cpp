@@ -52,7 +52,7 @@ INSTANTIATE_TEST_SUITE_P(Periods, MarketSizes, testing::Values(1e6, 20e6, 38e6, 
 
 TEST_P(MarketSizes, UseNearlyAllTheAirAndNeverMore) {
   EXPECT_LE(air_used(demand, periods), kAir * (1 + 1e-9));
-  EXPECT_GT(air_used(demand, periods), kAir * 0.9);
+  EXPECT_GT(air_used(demand, periods), kAir * 0.998);
 }
 
 TEST_P(MarketSizes, FillTheCacheInOrderAndNoFurther) {
