@@ -30,7 +30,8 @@ def count_caught(tree: ScratchTree, bugs: list[Bug]) -> int:
     """The bugs share one test, which proves nothing unless it passes without them."""
     clean = tree.run_test(bugs[0])
     if clean.returncode != 0:
-        print(f"BROKEN    {bugs[0].test} fails with no bug planted\n{clean.stdout[-3000:]}", flush=True)
+        output = clean.stdout + clean.stderr
+        print(f"BROKEN    {bugs[0].test} fails with no bug planted\n{output[-3000:]}", flush=True)
         return 0
     return sum(catches(tree, bug) for bug in bugs)
 
