@@ -1,58 +1,84 @@
-# Where old versions air, and whether a declared read should use them
+# How a snapshot gets its old versions
 
-All runs here are from `lab/measure/scripts/weather_runs.py`, on `market` at scale 0.25 with a cache of 10 MB. There was one of
-each, at a load average of 300 or more, and none broke a promise.
+## The problem
 
-## Beside the current values, or on a disk of their own
+In 0.1.0 old versions finished almost nothing. A pin waited for a mark that came once a minute, so two steps took 34 s at the
+median with every record in the cache. A function transaction chased the newest version, and on a feed whose links move it never
+caught it. Our plot of the share against aborts was flat, because the bench's pins did not pause and hardly needed history.
 
-The rival is 8ea88e1, on the product's 0aa95c4. Each airing of a page is followed by its differences from every mark, and
-there is no history disk. Left at that, a pin would wait 43 s for reference data that had not changed, so windows vouch
-for unchanged pages. It does not cover groups that air as rows. The run is `history-0.05`, with 163 pins.
+Now a snapshot takes any version. A record comes from a page that is no later, or from a later one that is taken back: by the
+terminal's ring while that shows only differences, and otherwise by old values from the air.
 
-| | A disk of their own (d927397) | Beside the values |
+Figures below are from `kestrel-lab snapshots`, in simulated time, unless they name the bench. Pauses are up to half a cycle.
+
+## What history carries
+
+KB/s for one airing at full size, from `kestrel-lab codecs`. The default share is about 210.
+
+| Design | `market` | `wide` | `registry` | `sealed` |
+|---|---|---|---|---|
+| **Every old value, by version** | 309 | 333 | 356 | 1,787 |
+| The same, as differences from the new value | 284 | 276 | 357 | 1,784 |
+| Only what the ring cannot undo | 272 | 212 | 356 | 1,787 |
+| Marks 1 s apart, rolled forward | 272 | 297 | 323 | 1,703 |
+| Marks 4 s apart | 228 | 248 | 292 | 1,508 |
+| Marks 15 s apart | 201 | 246 | 294 | 1,469 |
+
+We had guessed that most edits could be undone. Prices can, but text and times air outright, and they are most of the bytes.
+
+Marks save a tenth to a third, and we did not build them. Rolling forward needs the ring from the mark on, and a snapshot needs
+history chiefly once the ring has passed it. Differences save up to a sixth and lose nothing, but do not bring any workload within
+the share, so they were measured and not built.
+
+"Only what cannot be undone" saves most on `wide`, so we built it: 7657606. Of 600 snapshots on `wide` at scale 0.1, these aborted:
+
+| `history_share` | Every old value (a563b5c) | Only what cannot be undone |
 |---|---|---|
-| Old versions, of the bytes aired | 4.6% | 7.5% |
-| Old versions, of the link | 4.3% | 5.6% |
-| A pinned snapshot, median and p99 | 51 and 102 s | 48 and 119 s |
-| Aborts | 0 | 0 |
-| 500 new whole records, p99 | 14.5 s | 18.4 s |
-| Packets a second that the sender reached | 772 | 618 |
+| 0.05 | 322 | 254 |
+| 0.15 | 148 | 184 |
 
-This is a poor comparison. The rival's sender was short of processor time and reached a fifth less air, which is enough to
-explain its main number. What does stand is that it gave no quicker pins for more air, and that its share is not the
-operator's to fix: it grows with the marks' number and age, and every byte of it lengthens the turn of the page that it
-follows. So old versions keep their own disk.
+It is better while air is short, and worse once there is more. It cannot serve a read that opens after the ring has passed its
+version, or across a gap that was not repaired, whatever the share. With every old value, enough air ends the aborts, so we kept that.
 
-## Racing a mark against rolling forward
+## When it airs
 
-A declared read rolls forward, and a gap that is not repaired makes it start again. A pinned read keeps its records
-through gaps. On paper, running both and taking the first answer cuts the p99 under repeated fades from 98 to 54 s.
+The first design aired each old value at once, then looped over a snapshot's whole life with the air that was left. A loop must
+outrun the new versions, so that needs three and a half airings, and the share does not hold one.
 
-The rival is 87cf614, on d927397. The bench's terminal runs each first read plain, and also pinned to the next mark. Twelve
-terminals lose the signal for 3 s at a time, from 70 s until about 200 s.
+- **Zones.** A step that follows at once finds every cached page still at its version. It needs history only for the other pages,
+  which are under half of `registry`. So each group's pages are in two zones, and the uncached one is served first.
+- **A replay.** One more airing, a third of a life later, serves every read that has opened by then. For cached pages it is the only
+  airing that is needed. The loop replaces it when there is air for three and a half.
+- **Skipping.** A pass with too little air runs late and then skips ahead, and the beacon says so. Some snapshots then finish and
+  the others abort early, where thinning every version would fail all.
 
-| A fade every | Wait, median and p99 | Rolling forward | Racing |
-|---|---|---|---|
-| 15 s | 500 prices | 91 and 141 s | 91 and 141 s |
-| | 500 whole records | 136 and 176 s | 136 and 175 s |
-| 30 s | 500 prices | 4.7 and 21.4 s | 4.6 and 21.6 s |
-| | 500 whole records | 136 and 175 s | 136 and 175 s |
+Three things went wrong on the way.
 
-The mark won no read at all, and racing took 5 to 13% more processor time. It is not in the product. Since no mark ever won,
-the rival's code for a win never ran.
+- Loops shared the air equally, so three small ones kept the large one from ever turning. They now share it by their rates.
+- The first airing came at once. On a busy machine a second step opened a moment too late for it, and waited a minute for the replay.
+  The bench's dependent reads on `registry` took 244 s at the median, and 52 s once that airing was held back for 3 s. The simulation
+  has no such moment, and showed nothing.
+- A terminal kept old pages for a snapshot until its memory ran out. But a page that misses an airing goes on gathering edits until
+  its next one. On `registry` at scale 0.25, snapshots cost a terminal about 100 planned pages. Holds now end sooner and such pages
+  are recoded, and it lacks at most 29, as it does without snapshots.
 
-From the code we see two reasons. A busy feed has one mark a minute, so the pinned read starts half a minute behind. And a
-pin captures a record only when all of its groups are in hand at once, while a gap empties every record in hand. With
-groups on disks of 18 and 43 s, some of the 500 never have all their groups inside one clear spell. Capturing group by
-group might let a mark win, and was not built. A win would also be an answer up to a minute old, and older than what the
-terminal's watches have already given, which a declared read promises never to be.
+## The share
 
-The runs exposed a limit that matters more than the race. While fades come faster than a disk turns, reads that need that
-disk do not finish: those waits of 136 s end only because the fades do. [weather.md](../docs/weather.md) states it.
+[weather.md](../docs/weather.md#the-share-of-the-air-for-old-versions) has the curve. The default of 0.05 serves steps that follow
+at once. It does not serve long pauses on a cache with no memory to spare: `wide` then needs about 0.1.
 
-## What the bench's pins do not show
+## Function transactions
 
-At a share of 0.005 a pass over the history should take minutes, yet the median pin still ended in 51 s, and only a third of
-the attempts aborted. We think that the bench's second step often opens while the terminal is still at the mark, and so
-needs no history. If so, a caller that pauses between its steps aborts more often than the curve says, and the waits above
-are mostly the wait for a mark. We did not confirm this.
+P3 lets `transact` finish at an old version only if no later answer has left the terminal, and with a watch open one always has. It
+then chases, and runs the function again four times a second while it waits, so new keys are collected early. Eight changes of one
+step's keys without a catch mean several changes in each wait for the air, and it gives up and names `with_snapshot`. Giving up after
+two whole waits, as we first did, took three turns of a disk to say so.
+
+## Earlier rivals
+
+Both were measured on 0.1.0's marks, on `market` at scale 0.25, on a starved machine.
+
+| Rival | Result |
+|---|---|
+| Old values beside each page, with no disk of their own (8ea88e1) | 7.5% of the bytes against 4.6%, for pins that were no quicker. Its share is not the operator's to fix, and every byte lengthens the cycle. |
+| Racing each declared read against a pinned one (87cf614) | The pinned read never won, and racing took 5 to 13% more processor time. |

@@ -12,7 +12,7 @@ from pathlib import Path
 from matplotlib.figure import Figure  # type: ignore[import]
 from runs import Result, lab, table_head, table_row
 
-SHARES = [0, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3]
+SHARES = [0, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.2, 0.25]
 ROUTES = ["held", "undone", "history"]
 
 
@@ -29,8 +29,8 @@ def plot(results: dict[float, Result], image: Path) -> None:
     panels = {
         "Snapshots, %": {
             "aborted": [percent(each, "aborted") for each in runs],
-            "finished from history": [percent(each, "history") for each in runs],
-            "finished without it": [percent(each, "held") + percent(each, "undone") for each in runs],
+            "from history": [percent(each, "history") for each in runs],
+            "held or undone": [percent(each, "held") + percent(each, "undone") for each in runs],
         },
         "Wait of those that finished, s": {
             quantile: [wait(each, "wait_s", quantile) for each in runs] for quantile in ("p99", "p50")
@@ -45,7 +45,8 @@ def plot(results: dict[float, Result], image: Path) -> None:
             axes.plot(list(results), values, "o-", label=label)
         axes.set(title=title, xlabel="history_share", ylim=(0, None))
         axes.grid(alpha=0.3)
-        axes.legend()
+        axes.set_ylim(top=1.3 * axes.get_ylim()[1])  # Room for the legend.
+        axes.legend(loc="upper left", ncols=3, fontsize="small", columnspacing=1)
     figure.savefig(image, dpi=90)
 
 
