@@ -61,6 +61,7 @@ void WaitFigures::add(const TerminalRecord& terminal) {
     const std::string kind = kind_of(ask, portfolio, due - on >= kTuningIn, repeat);
     add_wait(kind, due, answered[ask.id]);
     if (kind == "watched" || kind.starts_with("new_")) add_wait("all", due, answered[ask.id]);
+    if (kind == "pinned" && due - on >= kTuningIn) add_wait("pinned_tuned_in", due, answered[ask.id]);
     if (kind.starts_with("new_"))
       add_wait(portfolio.follows ? "new_dependent" : "new_declared", due, answered[ask.id]);
   }
@@ -94,7 +95,8 @@ void WaitFigures::describe(Result& result) const {
        {"all", "watched", "new_prices", "new_records", "power_on_prices", "power_on_records", "pinned"}) {
     result["wait_s"][kind] = summary(kind);
   }
-  for (const char* kind : {"power_on_watchlist", "tuning_in", "new_declared", "new_dependent"})
+  for (const char* kind :
+       {"power_on_watchlist", "tuning_in", "new_declared", "new_dependent", "pinned_tuned_in"})
     result["other_wait_s"][kind] = summary(kind);
   result["answer_age_s"] = ages_.summary(kUnit);
   result["answers_from_old_versions"] = from_old_versions_;
