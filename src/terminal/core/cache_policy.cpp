@@ -240,6 +240,8 @@ void CachePolicy::fit(std::size_t bytes, Instant now) {
     models_swept_ = now;
     pages_.forget_unused_models();
   }
+  // While snapshots overlap, one of them always wants each old page, and only recoding moves that on.
+  if (!holds_.empty() && memory_bytes() + cache_bytes_ / 16 > budget_) recode_overdue(now);
   // What takes time starts a little early, so that no planned page is evicted meanwhile.
   const std::size_t comfortable = budget_ - std::min(budget_, cache_bytes_ / 256);
   if (memory_bytes() <= comfortable) return;

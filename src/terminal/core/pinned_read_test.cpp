@@ -197,6 +197,19 @@ TEST(Pins, LetOldPagesGoWhenTheLastIsReleased) {
   EXPECT_LT(roomy.status().cache_bytes, usual + usual / 10);
 }
 
+TEST(Pins, ThatOverlapWithoutEndAreAllAnsweredFromHeldPages) {
+  Rig rig(noisy_store(kRecords, 62), 2'000'000);  // It fits with little to spare.
+  tick_prices(rig, 400);
+  rig.run(20s);
+  for (core::PinId older = rig.pin(), round = 0; round < 50; ++round) {
+    const core::PinId newer = rig.pin();
+    rig.run(2s);
+    const auto answer = rig.read({.keys = rig.some_keys(100, kRecords), .pin = older}, 0s);
+    ASSERT_TRUE(answer && answer->route == Route::kHeld) << round;
+    rig.terminal->unpin(std::exchange(older, newer));
+  }
+}
+
 TEST_F(Snapshots, TellAnAbortThatTheirAgeForcesFromOneForWantOfOldVersions) {
   pin_now();
   rig.run(rig.status().oldest_allowed + 3s);
