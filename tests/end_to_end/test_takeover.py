@@ -3,12 +3,14 @@
 import os
 import signal
 import subprocess
+import time
+import tomllib
 
 import pytest
 import redis
 
-from harness import KESTREL, kestrel, wait_until
-from server_rig import UPLINK_HOST, Publisher, Uplink, etcd_of, standbys, wait_for_successor
+from harness import DEADLINE_S, KESTREL, kestrel, wait_until
+from server_rig import UPLINK_HOST, Publisher, Uplink, edit_settings, etcd_of, standbys, wait_for_successor
 
 RATE = 2_000_000
 
@@ -76,6 +78,34 @@ def test_a_killed_broadcaster_is_replaced_and_its_publishers_retry_elsewhere(clu
     cluster.start()
     direct.check(old)
     forwarded.check(old)
+
+
+def test_a_successor_knows_that_a_publisher_wrote_just_before_the_takeover(make_feed):
+    """Each publisher writes once, so that the last few commit after the broadcaster's last heartbeat."""
+    names = [f"p{number}" for number in range(20)]
+    feed = make_feed(*(word for name in names for word in ("--publisher", name)), servers=3, start=False)
+    for server in feed.servers:
+        for name in names:
+            edit_settings(server, f'^name = "{name}"', f'name = "{name}"\nsilence_deadline_ms = 6000')
+    publishers = tomllib.loads(feed.servers[0].config.read_text())["publishers"]
+    logins = [{"username": each["name"], "password": each["credential"]} for each in publishers]
+    for turn in range(3):
+        old = feed.start().broadcaster()
+        witness = standbys(feed)[0].redis(**logins[0])
+        clients = {f"R{turn}-{login['username']}": old.redis(**login) for login in logins[1:]}
+        connections = {key: client.connection_pool.get_connection("HSET") for key, client in clients.items()}
+        wait_until(lambda: old.status()["silent_publishers"] == sorted(names), "the deadlines")
+        started = time.time()
+        for key, connection in connections.items():
+            time.sleep(0.005)
+            connection.send_command("HSET", key, "volume", 1)
+        while witness.exists(*clients) < len(clients):
+            assert time.time() < started + DEADLINE_S
+        old.kill()
+        new = wait_for_successor(feed, old)
+        taken_at = new.status()["version"]
+        wait_until(lambda: new.status()["version"] > taken_at)
+        assert set(new.status()["silent_publishers"]) <= {names[0]} or time.time() > started + 6
 
 
 def test_a_paused_broadcaster_wakes_as_a_standby(cluster, publish):

@@ -46,7 +46,11 @@ void PublisherWatch::take(const peers::Heartbeat& heartbeat, std::optional<FeedT
   const Duration held_up = feed_time && heartbeat.feed_time
                                ? std::max(*feed_time - *heartbeat.feed_time, Duration::zero())
                                : Duration::zero();
-  for (const auto& [name, ago] : heartbeat.publishers) heard_from(name, now - held_up - ago);
+  take(heartbeat.publishers, now - held_up);
+}
+
+void PublisherWatch::take(const std::map<std::string, Duration>& ages, Instant made) {
+  for (const auto& [name, ago] : ages) heard_from(name, made - ago);
 }
 
 void PublisherWatch::last_version_at(Instant when) {
@@ -59,6 +63,16 @@ std::map<std::string, Duration> PublisherWatch::ages(Instant now) const {
   std::map<std::string, Duration> ages;
   for (const auto& [name, watched] : watched_) {
     if (watched.heard) ages[name] = now - *watched.heard;
+  }
+  return ages;
+}
+
+std::map<std::string, Duration> PublisherWatch::news(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, Duration> ages;
+  for (auto& [name, watched] : watched_) {
+    const std::optional<Instant> heard = watched.heard;
+    if (heard && heard != std::exchange(watched.logged, heard)) ages[name] = now - *heard;
   }
   return ages;
 }

@@ -28,6 +28,9 @@ class PublisherWatch {
   /// Takes in whom another server has heard from. `feed_time` is this server's, if it knows it.
   void take(const peers::Heartbeat& heartbeat, std::optional<FeedTime> feed_time, Instant now);
 
+  /// Takes in the same from a log entry, which was made at `made`.
+  void take(const std::map<std::string, Duration>& ages, Instant made);
+
   /// Notes when the latest version was made. If that was before this server started, a publisher that nobody
   /// has heard since has been silent from then.
   void last_version_at(Instant when);
@@ -36,6 +39,9 @@ class PublisherWatch {
   [[nodiscard]] std::map<std::string, std::uint64_t> writes() const;
   /// For the other servers.
   [[nodiscard]] std::map<std::string, Duration> ages(Instant now) const;
+  /// For the log: the same, but only of those heard since the last call. A heartbeat may come too late to
+  /// tell a successor of a write that has committed.
+  std::map<std::string, Duration> news(Instant now);
   /// One that was silent at the last version stays so until it is heard from. The `removed` are silent too.
   [[nodiscard]] std::vector<std::string> silent(const std::vector<std::string>& before, Instant now,
                                                 std::set<std::string> removed = {}) const;
@@ -46,7 +52,8 @@ class PublisherWatch {
   struct Watched {
     Duration deadline{};
     std::optional<Instant> heard;
-    std::optional<Instant> added;  ///< If not at the start.
+    std::optional<Instant> logged;  ///< What `heard` was at the last call of news().
+    std::optional<Instant> added;   ///< If not at the start.
     std::vector<std::string> key_prefixes;
     std::vector<std::string> fields;
   };

@@ -48,5 +48,16 @@ TEST(PublisherWatch, AHeartbeatThatWasHeldUpDoesNotReviveASilentPublisher) {
   EXPECT_THAT(watch.silent({"prices"}, now), testing::IsEmpty());
 }
 
+TEST(PublisherWatch, TheLogTellsASuccessorOfEachSignOfLifeOnce) {
+  const std::vector<settings::PublisherConfig> publishers{{.name = "a", .silence_deadline = 2s}};
+  PublisherWatch broadcaster(publishers, kStart);
+  PublisherWatch successor(publishers, kStart);
+  broadcaster.heard_from("a", kStart + 10s);
+  successor.take(broadcaster.news(kStart + 11s), kStart + 11s);
+  EXPECT_THAT(broadcaster.news(kStart + 11s), testing::IsEmpty());
+  EXPECT_THAT(successor.silent({"a"}, kStart + 12s), testing::IsEmpty());
+  EXPECT_THAT(successor.silent({}, kStart + 12s + 1ms), testing::ElementsAre("a"));
+}
+
 }  // namespace
 }  // namespace kestrel::ingest

@@ -212,6 +212,12 @@ void Engine::handle(const sequencer::LogInbox::Delivered& delivered) {
   sequencer::Entry entry = sequencer::decode_entry(delivered.entry);
   if (entry.lineage != node_.state_machine.lineage()) return part_from_log("the feed has a new lineage");
   if (delivered.version > marker_) clock_.observe(entry.commit, delivered.arrival);
+  // The feed clock dates an entry that comes late or is replayed.
+  if (const std::optional<FeedTime> time = clock_.read(delivered.arrival);
+      time && entry.commit.set_back == clock_.set_back()) {
+    node_.publishers.take(entry.signs_of_life,
+                          delivered.arrival - std::max(*time - entry.commit.reading(), Duration::zero()));
+  }
   apply(std::move(entry), delivered.entry.size(), delivered.arrival);
 }
 

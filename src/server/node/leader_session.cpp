@@ -73,6 +73,7 @@ sequencer::Entry LeaderSession::compose(const failover::Append& order) {
                                      std::max(entry.commit.time - state_machine.time(), Duration::zero()));
   entry.commit.silent_publishers =
       node_.publishers.silent(state_machine.silent_publishers(), now, node_.access.removed());
+  entry.signs_of_life = node_.publishers.news(now);
   entry.commit.silent_scopes =
       node_.publishers.scopes(entry.commit.silent_publishers, state_machine.store().schema());
 

@@ -76,6 +76,11 @@ Bytes encode_entry(const Entry& entry) {
   out.varint(entry.controls ? 1 : 0);
   if (entry.controls) write_controls(out, *entry.controls);
   out.sized(entry.bookmark);
+  out.varint(entry.signs_of_life.size());
+  for (const auto& [name, ago] : entry.signs_of_life) {
+    out.text(name);
+    out.signed_varint(ago.count());
+  }
   return bytes;
 }
 
@@ -99,6 +104,10 @@ Entry decode_entry(ByteView bytes) {
     if (in.bounded(1) == 1) entry.controls = read_controls(in);
     const ByteView bookmark = in.sized();
     entry.bookmark.assign(bookmark.begin(), bookmark.end());
+    for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+      const std::string name(in.text());
+      entry.signs_of_life[name] = Duration(in.signed_varint());
+    }
   }
   if (!in.done()) throw FormatError("a log entry has bytes after its end");
   return entry;

@@ -1,6 +1,8 @@
 // One entry of the replicated log. docs/log-format.md describes its bytes.
 #pragma once
 
+#include <map>
+
 #include "base/record/commit.h"
 #include "server/resp/feed_service.h"
 #include "server/sequencer/controls.h"
@@ -38,6 +40,8 @@ struct Entry {
   std::vector<Outcome> outcomes;
   std::optional<Controls> controls;  ///< All of them, if any has changed.
   Bytes bookmark;                    ///< The broadcaster's place in the schedule. Most entries have none.
+  /// Publishers with a deadline that have been heard since the entry before, and how long before this one.
+  std::map<std::string, Duration> signs_of_life;
 
   bool operator==(const Entry&) const = default;
 };

@@ -29,7 +29,8 @@ Entry sample_entry() {
                        {UINT64_MAX, 1, {}, encode_receipt(read)}},
           .controls = Controls{.key_serial = 4,
                                .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}},
-          .bookmark = {4, 5}};
+          .bookmark = {4, 5},
+          .signs_of_life = {{"pricer", 3ms}}};
 }
 
 TEST(Entry, ComesBackAsItWasWritten) {
@@ -55,9 +56,10 @@ TEST(Entry, OfFormatOneChangesNoControl) {
   Entry entry = sample_entry();
   entry.controls.reset();
   entry.bookmark.clear();
+  entry.signs_of_life.clear();
   Bytes bytes = encode_entry(entry);
   bytes.front() = 1;
-  bytes.resize(bytes.size() - 2);
+  bytes.resize(bytes.size() - 3);
   EXPECT_EQ(decode_entry(bytes), entry);
 }
 
