@@ -51,9 +51,22 @@ def main() -> int:
     if folder := options.inside:
         workload = (options.workload or folder / "scratch" / "market").resolve()
         scenario = SCENARIOS[options.scenario]
-        sizes = scenario.servers or options.servers, options.terminals, options.seconds, options.scale
-        story = options.rate_factor, options.cache_factor, options.scenario, scenario.fakes_clocks
-        make_record(Plan(folder, options.build.resolve(), workload, options.seed, *sizes, *story))
+        plan = Plan(
+            folder,
+            options.build.resolve(),
+            workload,
+            options.seed,
+            scenario.servers or options.servers,
+            options.terminals,
+            options.seconds,
+            options.scale,
+            options.rate_factor,
+            scenario.cache_factor or options.cache_factor,
+            options.scenario,
+            scenario.fakes_clocks,
+            scenario.stormy,
+        )
+        make_record(plan)
         return 0
     if options.judge:
         return 0 if report(options.judge) else 2

@@ -3,6 +3,7 @@ import itertools
 import os
 import random
 import signal
+import string
 import threading
 import time
 import traceback
@@ -10,13 +11,15 @@ from collections.abc import Callable
 
 from audit.http_terminal import HttpTerminal
 from audit.library_terminal import LibraryTerminal
-from audit.market import Market
+from audit.market import ONE_IN, Market
 from audit.plan import STEADY_TERMINAL, Plan
 from audit.record import Recorder, Trouble
 from audit.values import ALL_KEYS, BUSY_KEYS, FIELDS, LISTING_KEYS, LISTING_PREFIX, NEVER_LISTED
 from audit.values import PRICE_FIELDS, QUIET_KEYS
+from audit.whole_scan import WholeScans
 
 PIN_EVERY_S = 10
+MOST_SCANNED = 100_000  # More would keep the desk's other threads waiting.
 
 
 class Desk:
@@ -40,16 +43,19 @@ class Desk:
         self._repeat(0.05, self._read_busy_prices)
         self._repeat(0.1, lambda: terminal.read("read", self._some_keys(), PRICE_FIELDS, 0.3))
         self._repeat(0.2, lambda: terminal.read("read", self._some_keys(), FIELDS, 90))
+        self._repeat(0.1, lambda: terminal.read("read", BUSY_KEYS[:6], FIELDS, 0.2))
         self._repeat(0.3, self._scan_in_parts)
         self._repeat(1, lambda: terminal.scan(*self._some_prefix(), FIELDS, 90))
-        self._repeat(0.1, lambda: terminal.watch(self._watched))
+        self._repeat(0.1, lambda: terminal.watch(self._watched, changes=self._number % 4 >= 2))
         self._repeat(1, terminal.note_status)
         self._read_the_market()
+        self._scan_wholly()
         if self._steady:
             self._repeat(0.5, self._announce_warmth)
         self._repeat(0, self._pin_with_the_other_desks)
         if isinstance(terminal, LibraryTerminal):
-            transact = terminal.transact
+            transact, follow = terminal.transact, terminal.follow_in_a_snapshot
+            self._repeat(0.3, lambda: follow(self._dice.choice(BUSY_KEYS)))
             self._repeat(0.3, lambda: transact(self._dice.choice(BUSY_KEYS)))
             self._repeat(1, lambda: terminal.pin(0, [self._some_keys() for _ in range(3)], 1))
             self._repeat(1, lambda: terminal.pin(0, itertools.repeat(self._some_keys()), 1))
@@ -57,7 +63,9 @@ class Desk:
             read_by_command = terminal.read_by_command
             self._repeat(1, lambda: read_by_command(self._some_keys()))
         while not self._closing.wait(0.1):
-            if self._plan.reached("final") and terminal.read("final", ALL_KEYS, FIELDS, 100):
+            # A late link may rightly give an answer from before the last batch.
+            is_due = self._plan.reached("final") and not self._plan.reached(f"late-{self._number}")
+            if is_due and terminal.read("final", ALL_KEYS, FIELDS, 100):
                 break
         self._closing.set()
         terminal.close()
@@ -89,6 +97,22 @@ class Desk:
 
         self._repeat(0.5, lambda: read(["bid", "ask", "last"]))
         self._repeat(0.5, lambda: read(market.fields))
+        if isinstance(terminal := self._terminal, LibraryTerminal):
+            pin, draw = terminal.pin_the_market, self._dice.sample
+            self._repeat(
+                0, lambda: pin([draw(sample, 20) for _ in range(4)], market.fields, market.digests_of)
+            )
+
+    def _scan_wholly(self) -> None:
+        market = Market(self._plan)
+        scans = WholeScans(market, self._recorder)
+        prefixes = [""] if len(market.sample()) * ONE_IN < MOST_SCANNED else list(string.ascii_uppercase)
+
+        def scan(prefix: str, fields: list[str], pause: float) -> None:
+            scans.record(prefix, lambda: self._terminal.scan_all(prefix, fields, pause))
+
+        self._repeat(8, lambda: scan(self._dice.choice(prefixes), ["bid"], 0))
+        self._repeat(1, lambda: scan(self._some_prefix()[0], FIELDS, 2))
 
     def _some_keys(self) -> list[str]:
         sample = self._dice.sample

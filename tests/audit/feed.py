@@ -8,6 +8,7 @@ import urllib.request
 from dataclasses import dataclass, replace
 from multiprocessing.process import BaseProcess
 from pathlib import Path
+from typing import Any
 
 from audit.access_clients import overreach, write_as_leaver, write_as_resender
 from audit.faults import Desks, ServerFaults, copy_over, spawn
@@ -146,6 +147,10 @@ class Feed:
         for terminal in SCRIPTED_TERMINALS:
             self.plan.post(f"lag-{terminal}", str(seconds))
 
+    def begin_fade(self, seconds: float) -> None:
+        for terminal in SCRIPTED_TERMINALS:
+            self.plan.post(f"fade-{terminal}", str(seconds))
+
     def restart_terminals(self, kind: str) -> None:
         for terminal in SCRIPTED_TERMINALS:
             self.desks.inflict(kind, terminal)
@@ -164,11 +169,15 @@ class Feed:
     def expect(self, subject: str, found: object, expected: object = True) -> None:
         self.recorder.observe(AS_DOCUMENTED, subject, found, expected)
 
+    def terminal_status(self) -> dict[str, Any]:
+        """That of the first scripted terminal."""
+        with urllib.request.urlopen(f"http://{HOST}:{daemon_port(SCRIPTED_TERMINALS[0])}/v1/status") as reply:
+            return dict(json.load(reply))
+
     def expect_cause(self, after: str, *causes: str) -> None:
         def cause() -> str:
-            address = f"http://{HOST}:{daemon_port(SCRIPTED_TERMINALS[0])}/v1/status"
-            with contextlib.suppress(OSError), urllib.request.urlopen(address) as reply:
-                return str(json.load(reply).get("cause"))
+            with contextlib.suppress(OSError):
+                return str(self.terminal_status().get("cause"))
             return "not running"
 
         held = holds_within(20, lambda: cause() in causes)

@@ -20,7 +20,7 @@ from audit.record import (
     Spell,
     Trouble,
 )
-from audit.terminal_checks import of_kind
+from audit.terminal_checks import first_after_gaps, of_kind
 from audit.values import BUSY_KEYS
 
 Forgery = Callable[[History], Record]
@@ -45,6 +45,24 @@ def mixed(kind: str) -> Forgery:
         return adding(history, replace(answer, rows=with_one_value_changed(answer.rows)))
 
     return forge
+
+
+def mixed_by(route: str) -> Forgery:
+    def forge(history: History) -> Record:
+        answer = last_answer(history, "pin")
+        return adding(history, replace(answer, route=route, rows=with_one_value_changed(answer.rows)))
+
+    return forge
+
+
+def kept_across_gaps(history: History) -> Record:
+    """Half of the keys still have their values from before the gap."""
+
+    def half_old(answer: Answer, point: int) -> Answer:
+        old = {key: history.tags(key, point, answer.fields) for key in answer.asked[::2]}
+        return replace(answer, rows=answer.rows | old, ended=answer.ended - 1e-6)
+
+    return adding(history, *(half_old(answer, point) for answer, point in first_after_gaps(history)))
 
 
 def outdated(kind: str) -> Forgery:
@@ -117,7 +135,7 @@ def pin_at_another_version(history: History) -> Record:
     return adding(history, replace(last, version=last.version + 200, time_ns=last.time_ns + 5 * 10**9))
 
 
-def first_read_of_wrong_values(history: History) -> Record:
+def wrong_records(kind: str) -> Forgery:
     """Some records are not judged, so each has one value changed."""
 
     def spoiled(answer: Answer) -> Answer:
@@ -125,7 +143,7 @@ def first_read_of_wrong_values(history: History) -> Record:
             answer, rows={key: row and [*row[:-1], row[-1] - 1] for key, row in answer.rows.items()}
         )
 
-    return adding(history, *map(spoiled, of_kind(history, "first")))
+    return lambda history: adding(history, *map(spoiled, of_kind(history, kind)))
 
 
 def read_overtakes_write(history: History) -> Record:

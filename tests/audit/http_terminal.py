@@ -5,7 +5,7 @@ import json
 import string
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import closing
 from typing import Any
 from urllib.parse import quote
@@ -13,6 +13,7 @@ from urllib.parse import quote
 from audit.plan import HOST, Plan, daemon_port
 from audit.record import Answer, Cycle, NoAnswer, Readings, Recorder, Rows, Trouble
 from audit.values import FIELDS, Naming, tags_of
+from audit.whole_scan import Piece
 
 
 def as_url(request: dict[str, Any]) -> str:
@@ -81,13 +82,31 @@ class HttpTerminal:
         request = {"keys": keys, "fields": FIELDS, "at_ns": str(at_ns)}
         self._ask("pin", request, FIELDS, 200, asked=keys, opened=time.time(), at_ns=at_ns)
 
-    def watch(self, keys: list[str]) -> None:
+    def scan_all(self, prefix: str, fields: list[str], pause: float) -> Iterator[Piece | None]:
+        """The daemon pins only as it scans, so the pause comes first."""
+        time.sleep(pause)
+        started = time.time()
+        with self._get(as_url({"all": 1, "prefix": prefix, "fields": fields})) as connection:
+            for reply in (json.loads(line) for line in connection.getresponse() if line.strip()):
+                if reply["state"] != "live":
+                    self._note("piece", started, reply, fields)
+                    return
+                values = {record["key"]: [record["values"][f] for f in fields] for record in reply["records"]}
+                yield self._answer("piece", started, reply, fields, {}), values
+                if not reply["more"]:
+                    yield None
+
+    def watch(self, keys: list[str], changes: bool) -> None:
         """A line may have waited in the socket, so all that is known is that it came after the request."""
         opened = time.time()
-        with self._post("/v1/watch", {"keys": keys, "fields": FIELDS, "interval_ms": 100}) as connection:
-            for line in connection.getresponse():
-                if line.strip():
-                    self._note("watch", opened, json.loads(line), FIELDS, asked=keys, opened=opened)
+        records: dict[str, Any] = {}
+        request = {"keys": keys, "fields": FIELDS, "interval_ms": 100, "changes": int(changes)}
+        with self._post("/v1/watch", request) as connection:
+            for reply in (json.loads(line) for line in connection.getresponse() if line.strip()):
+                records = records if reply.get("changes_only") else {}
+                records |= {record["key"]: record for record in reply.get("records", [])}
+                reply["records"] = records.values()
+                self._note("watch", opened, reply, FIELDS, asked=keys, opened=opened)
 
     def _post(self, path: str, request: dict[str, Any]) -> "closing[http.client.HTTPConnection]":
         connection = http.client.HTTPConnection(HOST, self._port)
@@ -128,9 +147,16 @@ class HttpTerminal:
         for record in reply["records"]:
             key, values = record["key"], record["values"]
             rows[key] = None if values is None else naming(key, fields, [values[field] for field in fields])
-        stamp = reply["lineage"], reply["version"], int(reply["time_ns"]), reply["age_ms"] / 1000
-        silent = reply["silent_publishers"]
-        answer = Answer(self._number, kind, started, ended, *stamp, silent, fields, rows, **more)
-        answer.more = reply["more"]
+        answer = self._answer(kind, started, reply, fields, rows, **more)
+        answer.ended = ended
         self._recorder.add(answer)
         return answer
+
+    def _answer(
+        self, kind: str, started: float, reply: dict[str, Any], fields: list[str], rows: Rows, **more: Any
+    ) -> Answer:
+        stamp = reply["lineage"], reply["version"], int(reply["time_ns"]), reply["age_ms"] / 1000
+        more |= {"more": reply["more"], "route": reply["route"]}
+        return Answer(
+            self._number, kind, started, time.time(), *stamp, reply["silent_publishers"], fields, rows, **more
+        )

@@ -10,6 +10,7 @@ from typing import Any
 from audit.plan import Plan
 from audit.record import Answer, Cycle, NoAnswer, Readings, Recorder, Rows
 from audit.values import BUSY_KEYS, FIELDS, QUIET_KEYS, Naming, tags_of
+from audit.whole_scan import Piece
 
 
 def rows_of(answer: Any, fields: list[str], naming: Naming = tags_of) -> Rows:
@@ -17,6 +18,11 @@ def rows_of(answer: Any, fields: list[str], naming: Naming = tags_of) -> Rows:
         key: None if row is None else naming(key, fields, [row[field] for field in fields])
         for key, row in answer.items()
     }
+
+
+def keys_named_by(tags: list[int] | None) -> list[str]:
+    """A link from one record to others, which moves whenever the record changes."""
+    return [QUIET_KEYS[(tags or [0])[0] // 400 % len(QUIET_KEYS)]]
 
 
 class LibraryTerminal:
@@ -60,23 +66,45 @@ class LibraryTerminal:
         def follow(transaction: Any) -> Rows:
             rows = rows_of(transaction.read([first], FIELDS), FIELDS)
             time.sleep(0.03)  # Long enough for the terminal to move on.
-            choice = (rows[first] or [0])[0] // 400
-            keys = [key for key in BUSY_KEYS[:6] if key != first] + [QUIET_KEYS[choice % len(QUIET_KEYS)]]
+            keys = [key for key in BUSY_KEYS[:6] if key != first] + keys_named_by(rows[first])
             return rows | rows_of(transaction.read(keys, FIELDS), FIELDS)
 
         with self._call("transaction") as started:
             rows, stamp = self._terminal.transact(follow, timeout=90)
             self._note("transaction", started, stamp, FIELDS, rows, asked=list(rows))
 
-    def watch(self, keys: list[str]) -> None:
+    def follow_in_a_snapshot(self, first: str) -> None:
+        def follow(snapshot: Any) -> None:
+            opened = time.time()
+            rows = self._read_pinned(snapshot, "pin", [first], FIELDS, tags_of, opened=opened)
+            time.sleep(0.3)
+            self._read_pinned(snapshot, "pin", keys_named_by(rows[first]), FIELDS, tags_of, opened=opened)
+
+        with self._call("pin"):
+            self._terminal.with_snapshot(follow, timeout=200)
+
+    def scan_all(self, prefix: str, fields: list[str], pause: float) -> Iterator[Piece | None]:
+        """With a pause, it scans a snapshot that has grown so old."""
+        with self._call("piece"):
+            reader = self._terminal.pin() if pause else self._terminal
+            time.sleep(pause)
+            started = time.time()
+            for piece in reader.scan_all(prefix, fields, timeout=200):
+                stamp = self._answer("piece", started, piece.stamp, fields, {}, route=piece.route)
+                yield stamp, {key: [row[field] for field in fields] for key, row in piece.items()}
+            yield None
+
+    def watch(self, keys: list[str], changes: bool) -> None:
         opened = started = time.time()
-        with self._terminal.watch(keys, FIELDS) as watch:
+        rows: Rows = {}
+        with self._terminal.watch(keys, FIELDS, changes=changes) as watch:
             for update in watch:
+                rows = rows if update.changes_only else {}
                 if update.answer is None:
                     why = update.progress.state, opened, update.progress.reason
                     self._recorder.add(NoAnswer(self._number, "watch", started, time.time(), *why))
                 else:
-                    rows = rows_of(update.answer, FIELDS)
+                    rows |= rows_of(update.answer, FIELDS)
                     self._note("watch", started, update.answer.stamp, FIELDS, rows, asked=keys, opened=opened)
                 time.sleep(0.05)
                 started = time.time()
@@ -87,11 +115,25 @@ class LibraryTerminal:
                 datetime.fromtimestamp(at_ns // 10**9, timezone.utc) if at_ns else None
             )
             for keys in steps:
-                started = time.time()
-                answer = snapshot.read(keys, FIELDS, timeout=200)
-                rows = rows_of(answer, FIELDS)
-                self._note("pin", started, answer.stamp, FIELDS, rows, asked=keys, opened=opened, at_ns=at_ns)
+                self._read_pinned(snapshot, "pin", keys, FIELDS, tags_of, opened=opened, at_ns=at_ns)
                 time.sleep(pause)
+
+    def pin_the_market(self, steps: Iterable[list[str]], fields: list[str], naming: Naming) -> None:
+        with self._call("first pin") as opened:
+            snapshot = self._terminal.pin()
+            for keys in steps:
+                time.sleep(1)
+                self._read_pinned(snapshot, "first pin", keys, fields, naming, opened=opened)
+
+    def _read_pinned(
+        self, snapshot: Any, kind: str, keys: list[str], fields: list[str], naming: Naming, **more: Any
+    ) -> Rows:
+        started = time.time()
+        answer = snapshot.read(keys, fields, timeout=200)
+        rows = rows_of(answer, fields, naming)
+        return self._note(
+            kind, started, answer.stamp, fields, rows, asked=keys, route=answer.route, **more
+        ).rows
 
     @contextmanager
     def _call(self, kind: str) -> Iterator[float]:
@@ -105,7 +147,12 @@ class LibraryTerminal:
     def _note(
         self, kind: str, started: float, stamp: Any, fields: list[str], rows: Rows, **more: Any
     ) -> Answer:
-        facts = stamp.lineage, stamp.version, stamp.time_ns, stamp.age, list(stamp.silent_publishers)
-        answer = Answer(self._number, kind, started, time.time(), *facts, fields, rows, **more)
+        answer = self._answer(kind, started, stamp, fields, rows, **more)
         self._recorder.add(answer)
         return answer
+
+    def _answer(
+        self, kind: str, started: float, stamp: Any, fields: list[str], rows: Rows, **more: Any
+    ) -> Answer:
+        facts = stamp.lineage, stamp.version, stamp.time_ns, stamp.age, list(stamp.silent_publishers)
+        return Answer(self._number, kind, started, time.time(), *facts, fields, rows, **more)

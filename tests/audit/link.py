@@ -5,7 +5,7 @@ import struct
 import time
 from collections import deque
 
-from audit.plan import HOST, LINK_PORT, STEADY_TERMINAL, Plan, air_port
+from audit.plan import GAP_S, HOST, LINK_PORT, SLACK_S, STEADY_TERMINAL, Plan, air_port
 from audit.record import AirSecond, Recorder, Spell
 
 SO_TIMESTAMPNS = 35
@@ -14,6 +14,8 @@ LONGEST_LAG_S = 30
 Packets = deque[tuple[float, bytes]]
 # Seconds, and the lag of the packets that come meanwhile. With no lag, none come.
 SPELLS = [(0.3, 0), (0.9, 0), (1.6, 0), (3, 0), (3, 0), (8, 0), (25, 0), (9, 3), (18, 12)]
+# In a storm each terminal has one kind of burst: its mean length, and the mean time from one to the next.
+BURSTS = [(1, 15), (0.02, 2), (0.2, 5)]
 
 
 class Meter:
@@ -37,7 +39,7 @@ class Meter:
 
 
 class Dish:
-    """One terminal's weather: 1% loss, a few damaged and doubled packets, and spells."""
+    """One terminal's weather: 1% loss, a few damaged and doubled packets, spells, and a storm's bursts."""
 
     def __init__(self, plan: Plan, terminal: int, recorder: Recorder) -> None:
         self._plan, self._terminal, self._recorder = plan, terminal, recorder
@@ -49,9 +51,17 @@ class Dish:
         self._lag = 0.0
         self._spell: Spell | None = None
         self._next_spell = time.time() + 10 if terminal in plan.unlucky_terminals else float("inf")
+        self._late_until = 0.0
+        self._burst = 0.0, 0.0
 
     def follow_script(self, recent: Packets, now: float) -> None:
-        """Takes up the lag that a scenario has posted. A longer one replays what the terminal has heard."""
+        """Takes up a scenario's fade or lag. A longer lag replays what the terminal has heard."""
+        if (fade := self._plan.scratch / f"fade-{self._terminal}").exists():
+            self._spell = Spell(self._terminal, now, now + float(fade.read_text()), 0)
+            fade.unlink()
+        if self._late_until and now > self._late_until:
+            self._late_until = 0
+            self._plan.retract(f"late-{self._terminal}")
         posted = self._plan.scratch / f"lag-{self._terminal}"
         if posted.exists() and (lag := float(posted.read_text())) != self._lag:
             self._lag, self._held = lag, deque((at + lag, packet) for at, packet in recent if at + lag > now)
@@ -60,14 +70,16 @@ class Dish:
         if self._terminal == STEADY_TERMINAL:
             return self._give(packet)
         self._change_weather(now)
-        if self._spell is None or self._spell.lag:
+        if (self._spell is None or self._spell.lag) and not self._lost_in_a_burst(now):
             self._held.append((now + (self._spell.lag if self._spell else self._lag), packet))
             while self._held and self._held[0][0] <= now:
                 self._give_roughly(self._held.popleft()[1])
 
     def _change_weather(self, now: float) -> None:
         if self._spell and now >= self._spell.ended:
-            self._spell.ended, self._next_spell = now, now + self._spell_dice.uniform(4, 25)
+            self._spell.ended = now
+            if self._terminal in self._plan.unlucky_terminals:
+                self._next_spell = now + self._spell_dice.uniform(4, 25)
             self._recorder.add(self._spell)
             self._spell = None
             self._held.clear()
@@ -76,6 +88,18 @@ class Dish:
             if self._spells and not self._plan.reached("quiet"):
                 seconds, lag = self._spells.pop()
                 self._spell = Spell(self._terminal, now, now + seconds, lag)
+                if lag:  # By the end of this the terminal has heard the present, or is in a gap.
+                    self._late_until = now + seconds + GAP_S + SLACK_S
+                    self._plan.announce(f"late-{self._terminal}")
+
+    def _lost_in_a_burst(self, now: float) -> bool:
+        if not self._plan.stormy:
+            return False
+        if now > self._burst[1]:
+            length, interval = BURSTS[self._terminal % len(BURSTS)]
+            start = now + self._dice.expovariate(1 / interval)
+            self._burst = start, start + self._dice.expovariate(1 / length)
+        return now > self._burst[0] and self._dice.random() < 0.98
 
     def _give_roughly(self, packet: bytes) -> None:
         luck = self._dice.random()

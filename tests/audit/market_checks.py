@@ -27,13 +27,13 @@ def complaint_about(answer: Answer, key: str, row: dict[str, int] | None) -> str
     return unless(not wrong, f"{name(answer)}: {key} is wrong in {wrong}")
 
 
-def first_reads(history: History) -> Cases:
+def right_records(history: History, *kinds: str) -> Cases:
     """A case is one record. One that a batch with no receipt may have changed is not judged after that."""
     batches = sorted(history.record.all(MarketBatch), key=lambda batch: -batch.started)
     in_doubt_from = {key: b.started for b in batches if not b.receipt for key, _ in b.changes}
     unapplied = deque(sorted((b for b in batches if b.receipt), key=lambda batch: batch.receipt))
     rows: MarketRows = {}
-    for answer in sorted(of_kind(history, "first"), key=lambda answer: answer.version):
+    for answer in sorted(of_kind(history, *kinds), key=lambda answer: answer.version):
         while unapplied and unapplied[0].receipt[0] <= answer.version:
             apply_batch(rows, unapplied.popleft())
         if list(answer.rows) != answer.asked:
@@ -41,3 +41,11 @@ def first_reads(history: History) -> Cases:
         for key in answer.rows:
             if answer.ended < in_doubt_from.get(key, float("inf")):
                 yield complaint_about(answer, key, rows.get(key))
+
+
+def first_reads(history: History) -> Cases:
+    return right_records(history, "first")
+
+
+def market_snapshots(history: History) -> Cases:
+    return right_records(history, "first pin", "first piece")

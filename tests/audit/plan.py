@@ -12,6 +12,9 @@ LIMITED = "limited"  # It may change only the bids of keys that start with "L~".
 RESENDER = "go-redis"  # The name of a library that resends by itself.
 LEAVER = "leaver"  # A scenario may revoke it.
 SILENCE_DEADLINE_S = 2.0
+GAP_S = 0.6
+# For a packet's way from the link into the terminal, and for the least delay that a terminal cannot see.
+SLACK_S = 0.25
 STEADY_TERMINAL = 0  # It loses no packet and meets no fault.
 SCRIPTED_TERMINALS = (1, 2)  # In a scenario they meet its faults, and no random ones.
 NO_TRADE = "777777777"  # The feed is created with this volume as a mark for no value.
@@ -44,9 +47,10 @@ class Plan:
     seconds: float
     scale: float
     rate_factor: int
-    cache_factor: int
+    cache_factor: float
     scenario: str
     fakes_clocks: bool
+    stormy: bool
     branch: int = 0
 
     def server_port(self, server: int) -> int:
@@ -82,7 +86,7 @@ class Plan:
     def link(self) -> dict[str, int]:
         link = json.loads((self.workload / "link.json").read_text())
         link["rate_bits_per_s"] *= self.rate_factor
-        link["terminal_cache_bytes"] *= self.cache_factor
+        link["terminal_cache_bytes"] = round(link["terminal_cache_bytes"] * self.cache_factor)
         return {name: link[name] for name in ("rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes")}
 
     def terminal_file(self, terminal: int) -> Path:

@@ -11,11 +11,15 @@ Rows = dict[str, list[int] | None]
 # A key and the digests of the values that it is given, or None if it is deleted.
 MarketChange = tuple[str, dict[str, int] | None]
 # What an observation is about.
-TOPICS = WITHIN_RIGHTS, ANSWERS_AGAIN, AS_DOCUMENTED = (
+TOPICS = WITHIN_RIGHTS, ANSWERS_AGAIN, AS_DOCUMENTED, IN_BYTE_ORDER = (
     "Limited publishers",
     "Terminals answer again",
     "As documented",
+    "Whole scans keep order",
 )
+# The kinds of answer that come from a snapshot, and those that are of the market's own records.
+PINNED = "pin", "first pin", "piece", "first piece"
+OF_THE_MARKET = "first", "first pin", "first piece"
 
 
 @dataclass
@@ -77,7 +81,7 @@ class Answer:
     """What a terminal returned at some instant between `started` and `ended`."""
 
     terminal: int
-    kind: str  # "read", "first", "final", "scan", "transaction", "watch" or "pin"
+    kind: str  # "read", "final", "scan", "transaction", "watch", or one of PINNED or OF_THE_MARKET
     started: float
     ended: float
     lineage: int
@@ -94,6 +98,7 @@ class Answer:
     more: bool = False
     opened: float = 0  # When its watch or pin was made, which also tells those apart.
     at_ns: int = 0
+    route: str = "held"
 
     @property
     def order(self) -> int:

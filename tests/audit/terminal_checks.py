@@ -1,16 +1,14 @@
 """Promises to readers. A check yields once for each case that it judges: "" or what was wrong."""
 from collections import defaultdict
+from collections.abc import Callable
 from itertools import islice, pairwise
 
 from audit.history import Highest, History
-from audit.plan import SILENCE_DEADLINE_S, SLEEPER, STEADY_TERMINAL
+from audit.plan import GAP_S, SILENCE_DEADLINE_S, SLACK_S, SLEEPER, STEADY_TERMINAL
+from audit.record import OF_THE_MARKET, PINNED
 from audit.record import Answer, Cycle, Fault, Lineage, NoAnswer, PlainWrite, Readings, Revocation, Spell
 from audit.server_checks import Cases, unless
 from audit.values import LISTING_KEYS
-
-GAP_S = 0.6
-# For a packet's way from the link into the terminal, and for the least delay that a terminal cannot see.
-SLACK_S = 0.25
 
 
 def name(answer: Answer) -> str:
@@ -31,13 +29,17 @@ def by_opening(answers: list[Answer]) -> list[list[Answer]]:
 
 
 def floors(history: History) -> dict[int, Highest]:
-    returned = [answer for answer in history.answers if answer.kind != "pin"]
+    returned = [answer for answer in history.answers if answer.kind not in PINNED]
     terminals = {answer.terminal for answer in history.answers}
     return {t: Highest((a.ended, a.order) for a in returned if a.terminal == t) for t in terminals}
 
 
 def right_values(history: History, *kinds: str) -> Cases:
-    for answer in of_kind(history, *kinds):
+    return match_the_model(history, of_kind(history, *kinds))
+
+
+def match_the_model(history: History, answers: list[Answer]) -> Cases:
+    for answer in answers:
         point, due_keys = history.point_of(answer.version), answer.asked
         if answer.kind == "scan":
             wanted = [key for key in LISTING_KEYS if key.startswith(answer.prefix) and key > answer.after]
@@ -80,7 +82,7 @@ def absent_keys(history: History) -> Cases:
             for key, tags in answer.rows.items()
             if tags is None and key not in history.doubtful(answer.ended)
         ]
-        if absent and answer.kind != "first":  # The market has a model of its own.
+        if absent and answer.kind not in OF_THE_MARKET:  # The market has a model of its own.
             listed = [key for key in absent if history.tags(key, point) is not None]
             yield unless(not listed, f"{name(answer)} calls {listed[:3]} absent")
 
@@ -96,7 +98,7 @@ def transactions(history: History) -> Cases:
 def never_backwards(history: History) -> Cases:
     returned = floors(history)
     for answer in history.answers:
-        floor = returned[answer.terminal].by(answer.opened if answer.kind == "pin" else answer.started)
+        floor = returned[answer.terminal].by(answer.opened if answer.kind in PINNED else answer.started)
         yield unless(
             answer.order >= floor, f"{name(answer)} came after (lineage, version) {divmod(floor, 1 << 64)}"
         )
@@ -148,6 +150,24 @@ def nothing_in_a_gap(history: History) -> Cases:
                 yield f"{name(call)}, in a gap since {first:.3f}" if isinstance(call, Answer) else ""
 
 
+def first_after_gaps(history: History) -> list[tuple[Answer, int]]:
+    """Each gap's first answer for each set of fields, and the point at which the terminal went deaf."""
+    reads, found = of_kind(history, "read"), []
+    for terminal, first, last in deaf_times(history):
+        later = (read for read in reversed(reads) if read.terminal == terminal and read.ended > last)
+        deaf_at = history.acknowledged.by(first - GAP_S - SLACK_S)
+        found += [(read, deaf_at) for read in {tuple(read.fields): read for read in later}.values()]
+    return found
+
+
+def mended_after_a_gap(history: History) -> Cases:
+    """Only those count in which the cache's values from before the gap would be wrong."""
+    changed = [
+        a for a, point in first_after_gaps(history) if history.difference(a.rows, point, a.ended, a.fields)
+    ]
+    return match_the_model(history, changed)
+
+
 def watches(history: History) -> Cases:
     yield from right_values(history, "watch")
     stale = [call for call in history.record.all(NoAnswer) if call.kind == "watch" and call.state == "stale"]
@@ -171,9 +191,20 @@ def watches(history: History) -> Cases:
 
 def pins(history: History) -> Cases:
     yield from right_values(history, "pin")
-    for steps in by_opening(of_kind(history, "pin")):
+    for steps in by_opening(of_kind(history, *PINNED)):
         for old, new in pairwise(steps):
             yield unless(old.version == new.version, f"{name(new)} follows a step at version {old.version}")
+
+
+def whole_scans(history: History) -> Cases:
+    return right_values(history, "piece")
+
+
+def by_route(route: str) -> Callable[[History], Cases]:
+    def check(history: History) -> Cases:
+        return match_the_model(history, [a for a in of_kind(history, "pin", "piece") if a.route == route])
+
+    return check
 
 
 def pins_agree(history: History) -> Cases:

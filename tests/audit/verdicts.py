@@ -9,16 +9,18 @@ from audit import operation_checks as operations
 from audit import server_checks as servers
 from audit import terminal_checks as terminals
 from audit.history import History
-from audit.market_checks import first_reads
+from audit.market_checks import first_reads, market_snapshots
 from audit.record import AirSecond, Fault, MarketBatch, NoAnswer, PlainWrite, Record, Spell
-from audit.record import ANSWERS_AGAIN, AS_DOCUMENTED, TOPICS, Lineage, Run, load_branches
+from audit.record import ANSWERS_AGAIN, AS_DOCUMENTED, PINNED, TOPICS, Lineage, Run, load_branches
 
 Promise = tuple[str, Callable[[History], servers.Cases], forge.Forgery]
+ROUTES = {"Snapshots undone": "undone", "Snapshots from history": "history"}
 IN_EACH_BRANCH: list[Promise] = [
     ("P1 saved", servers.saved, forge.outdated("final")),
     ("P1 on air", terminals.on_air, forge.late_on_air),
     ("P2 one version", terminals.one_version, forge.mixed("read")),
     ("P4 never too old", terminals.never_too_old, forge.kept_for(161)),
+    ("P5 mended after a gap", terminals.mended_after_a_gap, forge.kept_across_gaps),
     ("P6 no rewind", servers.no_rewind, forge.reused_version),
     ("Atomic batches", servers.atomic_batches, forge.resent(purpose="spoiled")),
     ("Exactly once", servers.exactly_once, forge.resent(purpose="repeat", receipt=[10**9, 0])),
@@ -28,12 +30,15 @@ IN_EACH_BRANCH: list[Promise] = [
     ("Reads see writes", servers.reads_see_writes, forge.outdated("batch")),
     ("Pipelines keep order", servers.pipelines_keep_order, forge.read_overtakes_write),
     ("SCAN is complete", servers.scans_are_complete, forge.server_scan_finds_nothing),
-    ("First reads", first_reads, forge.first_read_of_wrong_values),
+    ("First reads", first_reads, forge.wrong_records("first")),
     ("Absent keys", terminals.absent_keys, forge.listed_key_absent),
     ("Prefix scans", terminals.scans, forge.scan_skips_a_key),
     ("Function transactions", terminals.transactions, forge.mixed("transaction")),
     ("Watches", terminals.watches, forge.mixed("watch")),
     ("Pinned snapshots", terminals.pins, forge.mixed("pin")),
+    *((title, terminals.by_route(route), forge.mixed_by(route)) for title, route in ROUTES.items()),
+    ("Whole scans", terminals.whole_scans, forge.mixed("piece")),
+    ("The market's snapshots", market_snapshots, forge.wrong_records("first pin")),
     ("Pins agree", terminals.pins_agree, forge.pin_at_another_version),
     ("Truthful ages", terminals.truthful_ages, forge.kept_for(2)),
     ("Silent publishers", terminals.silent_publishers, forge.nobody_silent),
@@ -52,7 +57,12 @@ IN_THE_WHOLE_RUN: list[Promise] = [
     *((topic, operations.observed(topic), forge.contrary(topic)) for topic in TOPICS),
 ]
 NEED_TRUE_FEED_TIME = {"Pins agree", "Silent publishers"}
-NEED_RANDOM_FAULTS = {"P5 nothing in a gap", "Refusals change nothing", "Function transactions"}
+NEED_RANDOM_FAULTS = {
+    "P5 nothing in a gap",
+    "P5 mended after a gap",
+    "Refusals change nothing",
+    "Function transactions",
+}
 NEED_A_SCENARIO = {"Copies are whole", "Revoked for good", ANSWERS_AGAIN, AS_DOCUMENTED}
 
 
@@ -107,6 +117,7 @@ def print_coverage(history: History) -> None:
     print("Numbered batches:", tally(attempt.outcome for attempt in history.tries))
     print("Plain writes:", tally(write.outcome for write in record.all(PlainWrite)))
     print("Answers:", tally(answer.kind for answer in history.answers))
+    print("Snapshots' routes:", tally(answer.route for answer in history.answers if answer.kind in PINNED))
     print("No answer:", tally(f"{call.kind} {call.state}" for call in record.all(NoAnswer)))
     print(f"Oldest answer: {max((answer.age for answer in history.answers), default=0):.1f} s")
     print("Lineages:", len(record.all(Lineage)))
@@ -124,6 +135,8 @@ def report(folder: Path) -> bool:
     if any(fault.kind == "clock" for fault in whole.all(Fault)):
         verdicts = [verdict for verdict in verdicts if verdict.promise not in NEED_TRUE_FEED_TIME]
     optional = NEED_A_SCENARIO if whole.all(Run) == [Run("faults")] else NEED_A_SCENARIO | NEED_RANDOM_FAULTS
+    if whole.all(Run) != [Run("crowded")]:
+        optional = optional | set(ROUTES)
     verdicts = [verdict for verdict in verdicts if verdict.cases or verdict.promise not in optional]
     verdicts.sort(key=lambda verdict: verdict.promise if verdict.promise[1].isdigit() else "the rest")
     print(f"{'PROMISE':26}{'VERDICT':10}{'CASES':>8}{'WRONG':>8}  FORGERY")

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from audit.feed import Feed
 from audit.plan import LEAVER
-from audit.scenarios import access, clocks, disks, interfaces, keys, sites
+from audit.scenarios import access, clocks, disks, interfaces, keys, sites, weather
 
 
 @dataclass
@@ -13,6 +13,8 @@ class Scenario:
     script: Callable[[Feed], None]
     servers: int | None = 3
     fakes_clocks: bool = False
+    stormy: bool = False
+    cache_factor: float | None = None
 
 
 def faults(feed: Feed) -> None:
@@ -37,6 +39,8 @@ def tour(feed: Feed) -> None:
 SCENARIOS = {
     "faults": Scenario(faults, servers=None),
     "tour": Scenario(tour),
+    "storm": Scenario(weather.weather_a_storm, stormy=True),
+    "crowded": Scenario(weather.crowd_the_cache, stormy=True, cache_factor=1),
     "keys": Scenario(keys.change_keys),
     "sites": Scenario(sites.move_between_sites),
     "access": Scenario(access.revoke),
