@@ -71,6 +71,23 @@ TEST_F(WarmTerminal, ServesTheFirstGroupWhileOnlyTheOtherSectionIsMissing) {
   EXPECT_EQ(desk.status(now).gaps_abandoned, 0);
 }
 
+TEST_F(WarmTerminal, AFloodOfForgedShardsCostsPagesButNoRightAnswerAndNoMemory) {
+  run(15s);
+  const std::size_t held = desk.status(now).pages_held;
+  const Bytes shard(wire::shard_bytes_in(kMaxPacketBytes));
+  for (std::uint8_t index = 0; index < 200; ++index) {
+    for (std::uint32_t number = 0; number < 20; ++number) {
+      const wire::BlockId block = wire::block_id(99, wire::Channel::kBulk, number);
+      in_flight.emplace(now, wire::write_packet({wire::feed_tag(kFeed), block, {240, 10, 2}, index, shard}));
+    }
+    run(kStep);
+    ASSERT_LE(desk.status(now).cache_bytes, kCacheBytes);
+  }
+  run(15s);
+  EXPECT_GE(desk.status(now).pages_held, held);
+  EXPECT_EQ(run(250ms), 250ms / kStep);
+}
+
 TEST_F(WarmTerminal, RepairsAFadeThoughEachRepairPacketHasAForgeryAheadOfIt) {
   AirLine forger({3, 3}, {}, {});
   forger.forge_repair(now + 1h);
