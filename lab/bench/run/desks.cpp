@@ -16,6 +16,8 @@ constexpr Duration kTimeToStop = std::chrono::seconds(30);
 // A crowd of terminals yields to the servers and the link, which in service have machines of their own.
 constexpr std::size_t kCrowdPerCore = 8;
 constexpr int kCrowdNiceness = 19;
+// These still ask as soon as a gap opens, which is when an answer that breaks P5 is likeliest.
+constexpr std::size_t kOnePromptIn = 10;
 constexpr std::size_t kMostSavedCaches = 50;  // More could fill the disk.
 
 void await_end(Process& process, recording::Time deadline) {
@@ -52,7 +54,7 @@ void Desks::launch(std::size_t terminal, bool again) {
       "--terminal-file=" + terminal_file_.string(),
       fmt::format("--start-ms={}", start_.time_since_epoch() / std::chrono::milliseconds(1))};
   if (count_ <= kMostSavedCaches) command.emplace_back("--save-cache");
-  if (crowded_) command.emplace_back("--crowded");
+  if (crowded_ && terminal % kOnePromptIn != 0) command.emplace_back("--crowded");
   if (again) command.emplace_back("--restarted");
   processes_[terminal] = std::make_unique<Process>(command, run_.terminal(terminal, "out"));
   if (crowded_) setpriority(PRIO_PROCESS, processes_[terminal]->id(), kCrowdNiceness);
