@@ -22,7 +22,9 @@ void SimulatedTerminal::receive(ByteView datagram, Time arrival) {
   };
   const std::uint64_t before = blocks();
   core_->receive(datagram, local(arrival));
-  auditor_.received(datagram, arrival, blocks() > before);
+  // Only a terminal that has been short of memory may have given up a block whose packets all came.
+  was_full_ = was_full_ || status(arrival).cache_bytes > settings_.cache_bytes / 10 * 9;
+  auditor_.received(datagram, arrival, !was_full_ || blocks() > before);
 }
 
 void SimulatedTerminal::advance(Time now) {
@@ -86,6 +88,7 @@ void SimulatedTerminal::choose_disk(Disk disk) {
 void SimulatedTerminal::restart(Disk disk, Time now) {
   choose_disk(disk);
   writing_.reset();
+  was_full_ = false;
   reads_.clear();
   booted_ = Instant(dice_.span(5s, 1000h)) - now;
   core_ = std::make_unique<core::TerminalCore>(settings_, written_.back(), local(now), wall(now));

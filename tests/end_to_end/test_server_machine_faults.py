@@ -72,6 +72,29 @@ def test_a_new_lineage_starts_feed_time_afresh(make_feed, tmp_path, cure):
     assert -60 < int(answer["time_ns"]) / 1e9 - time.time() < 0.1
 
 
+def test_a_server_that_keeps_its_wrong_clock_through_a_restore_stops_publishing_and_moves_no_stamp(
+    make_feed, tmp_path
+):
+    feed, offset = make_feed(servers=3, start=False), tmp_path / "offset"
+    *restarted, wrong = feed.servers
+    offset.write_text("+1h\n")
+    for server in feed.servers:
+        server.start(*with_wall_clock(offset))
+    wait_until(lambda: all(server.status().get("epoch") for server in feed.servers), "stamps an hour ahead")
+    kestrel("backup", "--config", wrong.config, tmp_path / "backup")
+    for server in restarted:
+        server.kill()
+    kestrel("restore", "--config", restarted[0].config, tmp_path / "backup")
+    for server in restarted:
+        server.start()
+    wait_until(lambda: f"the clock of {wrong.name} is" in str(restarted[0].status().get("problems")))
+    wait_until(lambda: kestrel("handover", wrong.config, "--to", wrong.name, check=False).returncode == 0)
+    with pytest.raises(redis.ResponseError, match="TRYAGAIN"):
+        restarted[0].redis().hset("K0001", "volume", 1)
+    answer = json.loads(kestrel("read", "K0001", "--json", "--config", feed.terminal_config).stdout)
+    assert -60 < int(answer["time_ns"]) / 1e9 - time.time() < 0.1
+
+
 def test_a_nearly_full_disk_refuses_writes_until_space_is_freed(make_feed):
     def write(volume):
         try:

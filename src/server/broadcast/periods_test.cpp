@@ -65,6 +65,8 @@ TEST_P(MarketSizes, FillTheCacheInOrderAndNoFurther) {
   for (const GroupLoad& load : demand.groups)
     ring_given_up += load.change_rate * load.ring * (1 - periods.window_share);
   EXPECT_LE(cached, kRoom + ring_given_up + 1);
+  // The window gives way only for a market that then fits, and keeps most of its length.
+  EXPECT_GE(periods.window_share, periods.uncached > 0 ? 1 : 0.6);
   EXPECT_EQ(periods.uncached > 0, periods.cached_share.back() < 1);
 }
 

@@ -87,6 +87,52 @@ TEST(FeedClock, StepsForwardOnceSlowClocksHaveBeenCorrected) {
   }
 }
 
+TEST(FeedClock, StepsToACorrectedMajorityUnlessAnEarlierClockStaysAndThenPublishesNothing) {
+  for (const Errors& errors : std::vector<Errors>{{0s, 1h, 0s}, {0s, -12s, 100ms}, {0s, -12s, 0s, 1h, 0s}}) {
+    SimulatedClocks feed{Errors(errors.size(), -12s)};
+    feed.run(2s);
+    feed.set(errors);
+    EXPECT_EQ(feed.run(10s), std::ranges::min(errors));
+    EXPECT_NE(feed.doubt, "");
+  }
+}
+
+TEST(FeedClock, AServerThatTookOverASlowFeedStepsItToo) {
+  SimulatedClocks feed({-12s, -12s, -12s});
+  feed.run(2s);
+  feed.servers[0].up = false;
+  feed.set({0s, 0s, 0s});
+  EXPECT_EQ(feed.run(8s), 0s);
+  EXPECT_EQ(feed.doubt, "");
+}
+
+TEST(FeedClock, SpellsOfClocksThatAreAheadDoNotAddUpToATrial) {
+  SimulatedClocks feed = right_for(1s);
+  for (int spell = 0; spell < 100; ++spell) {
+    feed.set({1h, 1h, 1h});
+    ASSERT_EQ(feed.run(5s), 0s);
+    feed.set({0s, 0s, 0s});
+    ASSERT_EQ(feed.run(200ms), 0s);
+  }
+}
+
+TEST(FeedClock, AMinorityNeverStartsIt) {
+  FeedClock clock(3);
+  EXPECT_FALSE(clock.may_lead(1, {}, kStart));
+  EXPECT_FALSE(clock.may_lead(1, {}, kStart + 1h));
+}
+
+TEST(FeedClock, AServerThatLosesTheFirstTakeoverFollowsTheWinner) {
+  FeedClock clock(3);
+  const Duration offset = kTrue.time_since_epoch() - kStart.time_since_epoch() + 200ms;
+  const std::vector<ServerClock> clocks{{"s0", offset}, {"s1", offset}, {"s2", offset}};
+  ASSERT_TRUE(clock.may_lead(clocks.size(), {}, kStart));
+  clock.review(clocks, {}, {}, kStart);
+  EXPECT_FALSE(clock.read(kStart));
+  clock.observe({.time = kTrue}, kStart);
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
 TEST(FeedClock, ComesBackFromAheadWhileStampsStillRise) {
   for (const bool restarted : {false, true}) {
     SimulatedClocks feed({1h, 1h, 1h});

@@ -68,12 +68,15 @@ TEST_F(ExpectedWait, KnowsOfLossSoonAfterPowerOn) {
   // Ten seconds have few blocks, so one start's figure is rough.
   constexpr int kStarts = 12;
   double mean = 0;
+  int near = 0;
   for (int start = 0; start < kStarts; ++start) {
     rig.power_on();
     rig.run(10s);
     EXPECT_GT(rig.status().page_loss, 0);
     mean += rig.status().page_loss / kStarts;
+    near += std::abs(rig.status().page_loss / settled - 1) <= 0.35 ? 1 : 0;
   }
+  EXPECT_GT(near, kStarts / 2);
   EXPECT_NEAR(mean / settled, 1, 0.25);
 }
 
