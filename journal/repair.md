@@ -51,10 +51,10 @@ as [the pages' log](report-ring.md). On `market`, the longest step while a gap o
 
 | Fault | Cause | Cure |
 |---|---|---|
-| On `sealed`, at 3% loss or in bursts of 8 packets, every gap was given up: 73 of 73 in 140 s. | Repair gave way to first reads, down to 0.02 of the reports' rate over 0.6 s. That mends less than one report. The guess was backwards: the longer reads wait, the more a gap costs. | A least speed, and the whole window. At 0.05 the bursts still cost 3 gaps in 120 s. At 0.1 they cost none, but the announced cycle went from 207 to 231 s. It is 0.08. |
+| On `sealed`, at 3% loss or in bursts of 8 packets, every gap was given up: 73 of 73 in 140 s. | Repair gave way to first reads, down to 0.02 of the reports' rate over 0.6 s. That mends less than one report. The guess was backwards: the longer reads wait, the more a gap costs. | A least speed, and the whole window. At 0.05 the bursts still cost 3 gaps in 120 s. At 0.1 they cost none, but the announced cycle went from 207 to 231 s. It is 0.08, at which they cost 1 gap of 248 in 390 s. |
 | In `storm`, once `wide` just fitted the cache, a watch was live for 77% of the time. | A terminal that was short of memory let half of the window go. Each gap then had to solve for that half too, which took 4 s and the same memory. | It does so only after a minute without a gap: 85% on the same ten terminals. The first gap after such a calm is still slow. |
 | Solving a gap evicted pages. | The first class to be solved made the buffer take memory for the whole gap, while the others still held their equations. | Solved rows are held singly until their neighbours come. |
-| On `wide`, a gap of 15 s was sometimes past repair. | Memory was shared out by the recent rates, so each gust gave prices more and cut the other window's oldest seconds. | Memory follows the lasting rates. Air still follows the gusts, since a gap in a gust has more to repair. |
+| On `wide`, one gap of 15 s in four was past repair. | We blamed the gusts: memory was shared out by the recent rates, so each could cut the other window's oldest seconds. Mending that changed nothing. [The schedule](periods.md) shortens the window to between 13 and 15 s, to make `wide` fit. | None. A cache that fits is worth more. |
 
 ## What is left
 
