@@ -9,8 +9,8 @@ namespace kestrel::cluster {
 
 namespace {
 
-/// Less than this cannot fill a socket's buffer.
-constexpr std::uint64_t kCloggedBytes = 16'000;
+/// Less than this cannot fill a socket's buffer, though the kernel charges a small write many times its size.
+constexpr std::uint64_t kCloggedBytes = 1000;
 
 }  // namespace
 

@@ -26,6 +26,11 @@ TEST(CloggedLinks, AreOpenFullAndTimingOutOnTheMembersPort) {
       is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 01 0003F000:00000000 01:00000140 00000000 0 0 99"));
 }
 
+TEST(CloggedLinks, CanBeFullOfAFewKilobytesOfSmallWrites) {
+  EXPECT_TRUE(
+      is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 01 000018F6:00000000 01:00000140 00000004 0 0 99"));
+}
+
 TEST(CloggedLinks, StayCloggedWhenThePeerHasClosedItsEnd) {
   EXPECT_TRUE(
       is_clogged("  12: 0100007F:1CEB 0200007F:A1B2 08 0000467B:00000001 01:000000BA 00000000 0 0 99"));
