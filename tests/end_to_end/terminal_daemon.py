@@ -26,14 +26,14 @@ class Daemon:
 
     def __enter__(self):
         self.process = subprocess.Popen([programs.KESTREL, "terminal", *self.options])
-        wait_until(self._answers, "the terminal's HTTP")
+        wait_until(self.answers, "the terminal's HTTP")
         return self
 
     def __exit__(self, *failure):
         self.process.terminate()
         assert self.process.wait(DEADLINE_S) == 0
 
-    def _answers(self):
+    def answers(self):
         assert self.process.poll() is None
         with contextlib.suppress(ConnectionRefusedError):
             return self.call("/v1/status")

@@ -11,7 +11,7 @@ from decimal import Decimal
 
 import pytest
 
-from harness import DEADLINE_S, KESTREL, SCHEMA, kestrel
+from harness import DEADLINE_S, KESTREL, SCHEMA, kestrel, wait_until
 from terminal_daemon import Daemon, next_update
 
 
@@ -111,6 +111,20 @@ def test_a_daemon_can_be_named_but_must_be_of_the_same_feed(daemon, feed, make_f
         (read(make_feed(start=False).terminal_config, "K0003"), "listens to the feed"),
     ):
         assert (done.returncode, done.stdout) == (1, "") and words in done.stderr
+
+
+def test_a_daemon_that_answers_is_found_however_slow_its_disk(feed, tmp_path):
+    starting = Daemon(feed, tmp_path)
+    slowly = ["strace", "--daemonize", "--output=/dev/null", "--trace=flock", "--inject=flock:delay_enter=2s"]
+    with subprocess.Popen([*slowly, KESTREL, "terminal", *starting.options]) as starting.process:
+        try:
+            wait_until(starting.answers, "the terminal's HTTP")
+            assert (
+                "K0001"
+                in kestrel("read", "--config", feed.terminal_config, "--state", tmp_path, "K0001").stdout
+            )
+        finally:
+            starting.process.kill()  # The sanitizers' last check cannot run under a tracer.
 
 
 def test_commands_report_a_daemon_that_is_stale_or_ends_and_then_do_without_it(make_feed, tmp_path):

@@ -13,7 +13,9 @@ const config::HostPort& on_loopback(const config::HostPort& address) {
 
 }  // namespace
 
-Gateway::Gateway(Terminal& terminal, FeedId feed, const config::HostPort& address)
-    : routes_(terminal, feed), server_(on_loopback(address), std::bind_front(&Routes::handle, &routes_)) {}
+Gateway::Gateway(Terminal& terminal, FeedId feed, const config::HostPort& address,
+                 const OnListening& on_listening)
+    : routes_(terminal, feed),
+      server_(on_loopback(address), std::bind_front(&Routes::handle, &routes_), on_listening) {}
 
 }  // namespace kestrel::http

@@ -11,7 +11,7 @@ class Gateway {
  public:
   /// Starts serving. Port 0 takes any free port. The terminal outlives it.
   /// Throws InputError if the address is not loopback or is in use.
-  Gateway(Terminal& terminal, FeedId feed, const config::HostPort& address);
+  Gateway(Terminal& terminal, FeedId feed, const config::HostPort& address, const OnListening& on_listening);
 
   [[nodiscard]] config::HostPort address() const { return server_.address(); }
 

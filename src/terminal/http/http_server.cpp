@@ -24,10 +24,11 @@ Tcp::acceptor listen_on(asio::io_context& io, const config::HostPort& address) {
 
 class HttpServer::Listener {
  public:
-  Listener(const config::HostPort& wanted, Handler handler)
+  Listener(const config::HostPort& wanted, Handler handler, const OnListening& on_listening)
       : shared_{std::move(handler)},
         acceptor_(listen_on(io_, wanted)),
         address_{wanted.host, acceptor_.local_endpoint().port()} {
+    if (on_listening) on_listening(address_);
     asio::co_spawn(io_, accept(), asio::detached);
     thread_ = std::jthread([this] { io_.run(); });
   }
@@ -65,8 +66,8 @@ class HttpServer::Listener {
   std::jthread thread_;  ///< Ends with the last connection.
 };
 
-HttpServer::HttpServer(const config::HostPort& address, Handler handler)
-    : listener_(std::make_unique<Listener>(address, std::move(handler))) {}
+HttpServer::HttpServer(const config::HostPort& address, Handler handler, const OnListening& on_listening)
+    : listener_(std::make_unique<Listener>(address, std::move(handler), on_listening)) {}
 
 HttpServer::~HttpServer() = default;
 

@@ -12,11 +12,13 @@ namespace kestrel::http {
 
 /// May block, but must heed the caller's stop token. What it throws becomes the reply.
 using Handler = std::function<Reply(HttpRequest, Caller&)>;
+/// Is told the address once it is taken, and before any request is answered.
+using OnListening = std::function<void(const config::HostPort&)>;
 
 class HttpServer {
  public:
   /// Starts serving. Port 0 takes any free port. Throws InputError if the address is in use.
-  HttpServer(const config::HostPort& address, Handler handler);
+  HttpServer(const config::HostPort& address, Handler handler, const OnListening& on_listening = {});
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;
   /// Stops the handlers that are running, and waits for them.

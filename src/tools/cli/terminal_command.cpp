@@ -64,13 +64,15 @@ struct RunTerminal {
     raise_descriptor_limit();
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
     const config::TerminalConfig settings = terminal_flags.settings();
-    const http::Gateway gateway(*terminal, settings.feed, address);
     os::Descriptor announcement;
-    try {
-      announcement = announce_daemon(settings, gateway.address());
-    } catch (const std::system_error& error) {  // A full disk must not keep a terminal from starting.
-      spdlog::warn("`read` and `value` will need --daemon: {}", error.what());
-    }
+    // Whoever has had an answer over HTTP must also find the daemon by its state folder.
+    const http::Gateway gateway(*terminal, settings.feed, address, [&](const config::HostPort& taken) {
+      try {
+        announcement = announce_daemon(settings, taken);
+      } catch (const std::system_error& error) {  // A full disk must not keep a terminal from starting.
+        spdlog::warn("`read` and `value` will need --daemon: {}", error.what());
+      }
+    });
     spdlog::info("Serving http://{}/", gateway.address().to_string());
     attend_until_stopped(*terminal);
     return 0;
