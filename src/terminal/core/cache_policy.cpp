@@ -19,6 +19,7 @@ constexpr Duration kStrainedFor = 10s;
 constexpr Duration kUnsettledFor = 60s;
 /// The ring always reaches back this far, for pages that are on their way.
 constexpr Duration kUsualLag = 1500ms;
+constexpr int kMostFillingTurns = 4;
 /// Without any ring no page could be brought up to date, and so no read could end.
 constexpr std::size_t kLeastRingBytes = 128'000;
 /// Logs that take more than this share of the reports that they replace save too little.
@@ -34,6 +35,7 @@ void CachePolicy::hear(const wire::BeaconFrame& beacon) {
   }
   while (left != 0) order_.push_back(take_lowest(left));
   disks_ = beacon.disks;
+  page_count_ = beacon.page_count;
   std::erase_if(disks_,
                 [](const wire::DiskPlan& disk) { return disk.kind == wire::DiskPlan::Kind::kHotRecords; });
   // Pages that are newer than the beacon belong with the last ones that it knows.
@@ -64,10 +66,17 @@ bool CachePolicy::planned(GroupIndex group, PageNumber page) const {
 }
 
 bool CachePolicy::is_filling(GroupSet groups) const {
+  const auto listened_for = [&](GroupIndex group, Duration span) {
+    const ReportRing& ring = rings_[section_of(group)];
+    return ring.head() - ring.resumed() >= versions_in(span + kUsualLag);
+  };
+  if (disks_.empty()) return !listened_for(kKeyGroup, cycle_);  // The sender has just started.
   return std::ranges::any_of(disks_, [&](const wire::DiskPlan& disk) {
-    const ReportRing& ring = rings_[section_of(disk.group)];
-    return disk.kind == wire::DiskPlan::Kind::kCachedPages && (groups & only(disk.group)) != 0 &&
-           ring.head() - ring.resumed() < versions_in(disk.period + disk.period / 8 + kUsualLag);
+    if (disk.kind != wire::DiskPlan::Kind::kCachedPages || (groups & only(disk.group)) == 0) return false;
+    // Pages are lost, and a disk may run late. A small cache never has them all.
+    const PageTable& table = pages_.table(disk.group);
+    const bool lacks_pages = table.pages() < std::min(disk.end_page, page_count_) + table.suspect_pages();
+    return !listened_for(disk.group, (lacks_pages ? kMostFillingTurns : 1) * disk.period);
   });
 }
 

@@ -31,7 +31,7 @@ class CachePolicy {
   /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the
   /// next.
   void expect(Section section, Version version);
-  /// Whether it has yet to listen for a whole turn of the cached disks of these groups.
+  /// Whether the cached disks of these groups may yet bring pages that it lacks.
   [[nodiscard]] bool is_filling(GroupSet groups) const;
   /// Whether an airing is to be kept.
   [[nodiscard]] bool admits(const wire::PageFrame& frame) const;
@@ -76,6 +76,7 @@ class CachePolicy {
 
   std::vector<GroupIndex> order_;
   std::vector<wire::DiskPlan> disks_;
+  PageNumber page_count_ = 0;
   bool holds_all_ = false;
   Duration report_interval_ = std::chrono::milliseconds(25);
   Duration cycle_ = kMinCycle;

@@ -210,6 +210,17 @@ TEST(Pins, ThatOverlapWithoutEndAreAllAnsweredFromHeldPages) {
   }
 }
 
+TEST(Pins, OfAWholeScanWaitForPagesThatTheFirstTurnDidNotBring) {
+  Rig rig(noisy_store(kRecords, 60));
+  rig.loss = 0.2;
+  const core::PinId pin = rig.pin({.with_first_answer = true});
+  const core::ReadId first = rig.terminal->open({.prefix = "", .limit = 1, .pin = pin, .piece = true});
+  ASSERT_FALSE(rig.await(first, 8s));
+  rig.loss = 0;
+  ASSERT_TRUE(rig.await(first, 60s)) << rig.pending.reason;
+  EXPECT_EQ(rig.status().pages_held, rig.status().pages_on_air);
+}
+
 TEST_F(Snapshots, TellAnAbortThatTheirAgeForcesFromOneForWantOfOldVersions) {
   pin_now();
   rig.run(rig.status().oldest_allowed + 3s);
