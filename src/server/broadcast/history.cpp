@@ -20,7 +20,7 @@ constexpr std::size_t kMostCodings = 200;
 /// A step that follows another at once still opens a moment later, and must not find its old values gone by.
 constexpr Duration kFreshDelay = 3s;
 /// A standby stays this far behind, since the sender may not air all that it had due.
-constexpr Duration kStandbyLag = 2s;
+constexpr Duration kStandbyLag = 8s;
 
 /// The replay's delay, and how far a pass may fall behind, as shares of a snapshot's life. Then a read that
 /// opens in the first third of its snapshot's life has its old values before the end.
@@ -159,8 +159,9 @@ void History::tend(HistorySeries& series, Instant now, bool sending) {
   for (const Pass pass : {kFresh, kReplay}) {
     HistorySeries::Cursor& cursor = series.cursors[pass];
     const auto due_at = [&](Instant time) { return end_of(series, pass, time); };
-    if (!sending) cursor.skip_to(due_at(now - kStandbyLag));
-    if (!cursor.funded || cursor.version < due_at(now - life_ / kDelaysInLife)) cursor.skip_to(due_at(now));
+    if (!sending) cursor.skip_to(due_at(now - std::min(kStandbyLag, life_ / 6)));
+    // One that loses its air for a moment catches up, since a hole would fail every snapshot across it.
+    if (cursor.version < due_at(now - life_ / kDelaysInLife)) cursor.skip_to(due_at(now));
   }
   const bool in_use = std::ranges::any_of(series.cursors, &HistorySeries::Cursor::funded);
   series.drop_through(version_at(now - (in_use ? life_ : life_ / kDelaysInLife)));
@@ -180,6 +181,13 @@ void History::replan(Instant now, Duration life, double air, std::span<const wir
     tend(series, now, sending);
   }
   while (commits_.size() > 1 && commits_[1].first <= now - life) commits_.pop_front();
+}
+
+void History::retract_since(Instant time) {
+  for (HistorySeries& series : series_) {
+    for (const Pass pass : {kFresh, kReplay})
+      series.rewind(pass, end_of(series, pass, time - kPauses[kLoop]));
+  }
 }
 
 std::optional<Bytes> History::next(Instant now, std::size_t target_bytes) {

@@ -20,6 +20,9 @@ class History {
   /// `life` is a snapshot's, and `air` is in bytes a second.
   void replan(Instant now, Duration life, double air, std::span<const wire::DiskPlan> disks, bool sending);
 
+  /// Has what was due from this time on aired again, since its blocks may not have been finished.
+  void retract_since(Instant time);
+
   /// The next frame, of about `target_bytes`, or nothing if none is due.
   std::optional<Bytes> next(Instant now, std::size_t target_bytes);
   /// By group.

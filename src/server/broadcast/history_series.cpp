@@ -35,6 +35,11 @@ void HistorySeries::restart(Version version) {
   for (Cursor& cursor : cursors) std::tie(cursor.version, cursor.part) = std::pair(version, 0U);
 }
 
+void HistorySeries::rewind(Pass pass, Version version) {
+  cursors[pass].version = std::clamp(version, after_, cursors[pass].version);
+  cursors[pass].part = 0;
+}
+
 Version HistorySeries::airs_after() const {
   Version after = through_;
   for (const Pass pass : kPasses) {

@@ -34,6 +34,8 @@ class HistorySeries {
   /// Lets go of the versions up to this one. A pass that is among them goes on from there.
   void drop_through(Version version);
   void restart(Version version);
+  /// Takes a pass back to just after this version, or as near as it can.
+  void rewind(Pass pass, Version version);
 
   /// The next frame of a pass, of about `target_bytes` and up to `through`. Empty if its versions have no
   /// pages.

@@ -179,6 +179,25 @@ TEST_F(OldValues, AirAfterAMomentAndAgainAfterADelayWhenThereIsNoAirForALoop) {
   EXPECT_GE(kept_after()[kNames], version);
 }
 
+TEST_F(OldValues, LeaveNoHoleWhenTheirAirFailsForAMoment) {
+  for (const auto& [span, bytes] : {std::pair(3s, 280'000), {1s, 1000}, {2s, 500'000}}) {
+    air = bytes;
+    run(span, 10);
+  }
+  for (Version version = 3s / kInterval; version < Version{4s / kInterval}; ++version)
+    ASSERT_GT(heard[kNames].airings[version], 0) << version;
+}
+
+TEST_F(OldValues, AirAgainIfTheSenderWasInterrupted) {
+  air = 500'000;
+  run(2s, 10);
+  const Version version = store.version();
+  run(1s, 10);
+  history.retract_since(now - 1s);
+  run(1500ms, 10);
+  EXPECT_EQ(heard[kNames].airings[version], 2);
+}
+
 TEST_F(OldValues, OfPagesThatTerminalsCacheGiveWayToTheRest) {
   using enum wire::DiskPlan::Kind;
   disks = {{kCachedPages, kNames, 0, 1}, {kUncachedPages, kNames, 1, kMaxPages}};

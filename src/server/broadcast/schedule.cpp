@@ -47,6 +47,7 @@ void Schedule::interrupted(Instant since) {
   coding_.clear();
   frames_.clear();
   disks_.retract_since(since - 2 * kCodingLead);
+  history_.retract_since(since - 2 * kCodingLead);
 }
 
 Bookmark Schedule::bookmark(Instant now, Instant unsure_from) const {
