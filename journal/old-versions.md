@@ -52,7 +52,7 @@ outrun the new versions, so that needs three and a half airings, and the share d
 - **Skipping.** A pass with too little air runs late and then skips ahead, and the beacon says so. Some snapshots then finish and
   the others abort early, where thinning every version would fail all.
 
-Three things went wrong on the way.
+Five things went wrong on the way.
 
 - Loops shared the air equally, so three small ones kept the large one from ever turning. They now share it by their rates.
 - The first airing came at once. On a busy machine a second step opened a moment too late for it, and waited a minute for the replay.
@@ -61,11 +61,15 @@ Three things went wrong on the way.
 - A terminal kept old pages for a snapshot until its memory ran out. But a page that misses an airing goes on gathering edits until
   its next one. On `registry` at scale 0.25, snapshots cost a terminal about 100 planned pages. Holds now end sooner and such pages
   are recoded, and it lacks at most 29, as it does without snapshots.
+- Snapshots that overlap without end always leave one that wants each old page, so even `market` ran out of memory, and 34 of 200
+  aborted. On `wide` it was 46. Old pages are now recoded up to the oldest snapshot before memory runs short, and none of 130 aborted on either.
+- A starved sender skipped the old values that fell due while it stalled. We saw it in the bench on `registry`, where several terminals
+  lacked the same versions, next to each checkpoint. A pass now catches up, and goes back over blocks that were not finished.
 
 ## The share
 
 [weather.md](../docs/weather.md#the-share-of-the-air-for-old-versions) has the curve. The default of 0.05 serves steps that follow
-at once. It does not serve long pauses on a cache with no memory to spare: `wide` then needs about 0.1.
+at once, and pauses on a feed that fits the cache. By the table above it cannot serve long pauses on `registry`, which would need about 0.12.
 
 ## Function transactions
 
