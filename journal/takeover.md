@@ -57,3 +57,43 @@ same change put a turnstile before the sender's lock, which a sender that is beh
 once. That was found by reading, and its share of the storms was not measured.
 
 The price is that a real fault during such a spell takes up to 1.5 s to notice.
+
+## Keeping the cycle's place
+
+After the air was rebuilt, failovers still took 0.6 s, but the cycle did not survive them. On full-size `market`, with the
+broadcaster killed every 10 to 13 s and started again, the longest wait for a page was three times the quiet 22 s. A table of each
+group's airings and waits in every 5 s, taken from the tap, showed the causes one after another.
+
+| Commit | Change | Longest wait | Announced |
+|---|---|---|---|
+| `9ff2c24` | A standby knows what it has overheard, and takes the rest to follow the last page heard | 66.9 s | 97.1 s |
+| `9309bbe` | The sender commits a bookmark. Rates are metered by the feed's clock | 46.4 s | 35.6 s |
+| `700b3d7` | Unfinished blocks are no airing, and a server that has just joined claims last | 27.8 s | 28.7 s |
+| `5acf284` | The same code for this, with the machine to itself. The quiet cycle was 21.7 s | 23.9 s | 24.3 s |
+
+Each row is one run of 200 s on 8 cores. The first and third shared them with another bench.
+
+- **The guess was wrong.** Pages air by urgency, on several disks in a group, so the last page heard says little about the next.
+- **A replay looked like a flood.** A restarted server met a minute's changes in 6 s, and planned for ten times the real rate.
+- **Salvage hid a loss.** A standby took frames from the blocks that a dead sender had left without parity, and passed over those pages.
+  This showed only once the bookmark had removed the larger error, as waits of exactly two cycles.
+- **The newest server won the race**, being next in line, and aired no page until it had trained its models.
+
+| Where the place could come from | Why not, or why |
+|---|---|
+| A cursor for each disk, in the beacon | It needs pages to air in order of number, which new pages and moving disks break. It costs air. |
+| A peer, asked at start | Nobody has it after a full stop, and a standby with a deaf monitor does not know to ask. |
+| A file on each server | It misses what aired while that server was down. |
+| Each airing, in the log | The pages that aired before the checkpoint stay unknown. |
+| **Every page's age, in the log twice a second** | It covers all of these, and runs of pages keep it small. |
+
+Only the last was built. It does nothing for a group that airs record by record, whose order is too large to commit.
+
+Nothing can air during an outage, so the longest wait is then the cycle plus the outage: 42 to 66 s in runs with every kind of
+fault, which take the whole air away for up to 30 s. Those runs announced 50 to 76 s.
+
+## What is still over 1 s
+
+A broadcaster that can send to its peers but not hear them takes up to 1.3 s, probably because etcd's leader must first notice and
+step down, and the election follows. A shorter election timeout than 200 ms would close that. It was not tried: a vote needs a sync on
+each side, so a feed on which every sync takes 120 ms would risk electing nobody.
