@@ -19,7 +19,7 @@ Figures are from the shipped broadcaster and core in simulated time (`kestrel-la
 |---|---|
 | `market` | Keys and prices 6.7 s, the rest 21 s |
 | `wide` | Keys and prices 13 to 16 s, the rest 21 to 24 s |
-| `registry` | What is not cached 15 to 19 s, keys and the first group 33 s, the rest 65 s |
+| `registry` | First reads waited 14 s. Before its text was coded more tightly, 18 s. |
 | `sealed` | Whole records waited 193 s. One flat disk in the same air would take 184. |
 
 The simulated tools came of need. With the machine shared, a real sender reached 70% of its rate, and the runs said nothing about the plan.
@@ -47,6 +47,23 @@ A terminal with a little less memory than the plan lacks the last pages in the o
 deep as 3% of the air allows for each. It costs nothing while the plan has room to spare. The first try had 5% and steps of two. That
 took 12% of the air from the markets that could least afford it. A terminal that is over 0.9 MB short, after it has given up half of its repair
 window, waits a whole turn. So there is still a cliff, about 3% below the planned cache.
+
+## A margin, where the market does not fit
+
+Plotting the wait against the cache showed medians on a smooth curve, and tails far above it. Gusts made logs a megabyte larger than
+planned, the terminal evicted past the fringe, and those pages took a slow turn to return. So a plan that does not fit now leaves room for
+6 s of changes, up to 3% of the cache. On `wide`, with about 50 reads a point:
+
+| Cache, MB | Median, worst: no margin | With it |
+|---|---|---|
+| 32 | 13.3, 13.6 s | 13.5, 13.8 s |
+| 40 | 11.5, 26.6 s | 11.7, 12.0 s |
+| 48 | 8.3, 14.4 s | 8.7, 9.0 s |
+| 54 | 6.1, 14.1 s | 6.6, 6.9 s |
+| 60 | 3.0, 16.0 s | 3.8, 4.2 s |
+
+The step from 62 MB to 60 is still from 0.07 s to 4. A deficit of 2 MB becomes 3.7 with the margin, and the cached disks need most of the air
+to keep their logs short.
 
 ## Repair's window against the fit
 

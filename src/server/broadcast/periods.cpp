@@ -136,6 +136,17 @@ std::pair<double, Choice> search(const Demand& demand, Choice centre, std::initi
   return best;
 }
 
+/// Where some pages cannot be cached anyway, a few more add a little to every wait. A planned page that a
+/// gust evicts adds a turn of a slow disk to some.
+Demand with_margin(Demand demand) {
+  constexpr double kGustSeconds = 6;
+  constexpr double kMostOfRoom = 0.03;
+  double change_rate = 0;
+  for (const GroupLoad& load : demand.groups) change_rate += load.change_rate;
+  demand.room -= std::min(change_rate * kGustSeconds, demand.room * kMostOfRoom);
+  return demand;
+}
+
 /// The same demand, if repair's windows had only this share of their length.
 Demand with_windows(Demand demand, double share) {
   for (GroupLoad& load : demand.groups) {
@@ -163,16 +174,17 @@ Periods choose_periods(const Demand& demand) {
                  search(variant, {2 * flat, 2 * flat, 2 * flat}, {}));
     if (cost <= least) least = cost_of(variant, choice, chosen);
   };
-  consider(demand);
+  const Demand cautious = with_margin(demand);
+  consider(cautious);
   // A cold read takes what is not cached only after its key, so keys may be worth a disk of their own.
   if (chosen.uncached > 0) {
-    Demand quick_keys = demand;
+    Demand quick_keys = cautious;
     quick_keys.groups[kKeyGroup].longest_period = flat * std::sqrt(demand.groups[kKeyGroup].bytes / bytes);
     consider(quick_keys);
   }
 
-  // The choices with which a market just fits are too few for that grid to find. If there are none, a shorter
-  // window may make some: an edit that has left the ring is kept only until its page comes round.
+  // A market may still fit without the margin, by choices too few for that grid to find. If there are none, a
+  // shorter window may make some: an edit that has left the ring is kept only until its page comes round.
   for (const double share : {1.0, 0.9, 0.8, 0.7, 0.6}) {
     const Demand shortened = with_windows(demand, share);
     const Choice start = tightest(shortened, flat);

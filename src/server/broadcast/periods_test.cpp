@@ -120,6 +120,15 @@ TEST(Periods, AMarketThatDwarfsTheCacheWaitsLittleMoreThanOneFlatDisk) {
   EXPECT_LT(periods.cached[kKeyGroup] + periods.uncached, 1.06 * 350e6 / kAir);
 }
 
+TEST(Periods, AMarketThatDoesNotFitLeavesRoomForGusts) {
+  Demand demand = market({group(80e6)});
+  const double cached = 14e6 + 80e6 * choose_periods(demand).cached_share[2];
+  demand.groups[kFirstGroup].ring = 1000;  // So that no edit needs a log.
+  EXPECT_LT(14e6 + 80e6 * choose_periods(demand).cached_share[2],
+            kRoom - 3 * demand.groups[kFirstGroup].change_rate);
+  EXPECT_GT(cached, 0.9 * kRoom);
+}
+
 TEST(Periods, KeysStayQuickWhenTheMarketDwarfsTheCache) {
   for (const double room : {kRoom, 1e6}) {
     Demand demand = market({group(400e6)});
