@@ -66,6 +66,11 @@ Five things went wrong on the way.
 - A starved sender skipped the old values that fell due while it stalled. We saw it in the bench on `registry`, where several terminals
   lacked the same versions, next to each checkpoint. A pass now catches up, and goes back over blocks that were not finished.
 
+That did not cure `registry` on a starved machine. At a load average of 65 to 95 the bench's dependent reads took 52, 69 and 101 s at
+the median in three runs, the last with all these changes, and about 200 s at worst. Declared reads took up to 66 s in them, so
+terminals lacked planned pages, whose old values have no air at the default share. We think that is the cause, and did not confirm it.
+One terminal on a feed of one server, at a load of 42, finished eight such reads in 27 to 30 s each.
+
 ## The share
 
 [weather.md](../docs/weather.md#the-share-of-the-air-for-old-versions) has the curve. The default of 0.05 serves steps that follow
