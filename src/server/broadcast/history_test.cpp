@@ -203,7 +203,7 @@ TEST_F(OldValues, OfPagesThatTerminalsCacheGiveWayToTheRest) {
   disks = {{kCachedPages, kNames, 0, 1}, {kUncachedPages, kNames, 1, kMaxPages}};
   // Names change by 120 KB a second. The air has room for those that are not cached, and few of the others.
   reshaping = false;
-  air = 50'000;
+  air = 75'000;
   run(3 * kLife, 6);
   ASSERT_EQ(history.plans()[kNames].divide, 1);
   const Version last = store.version() - 2s / kInterval;
