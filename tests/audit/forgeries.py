@@ -135,7 +135,7 @@ def pin_at_another_version(history: History) -> Record:
     return adding(history, replace(last, version=last.version + 200, time_ns=last.time_ns + 5 * 10**9))
 
 
-def wrong_records(kind: str) -> Forgery:
+def wrong_records(*kinds: str) -> Forgery:
     """Some records are not judged, so each has one value changed."""
 
     def spoiled(answer: Answer) -> Answer:
@@ -143,7 +143,7 @@ def wrong_records(kind: str) -> Forgery:
             answer, rows={key: row and [*row[:-1], row[-1] - 1] for key, row in answer.rows.items()}
         )
 
-    return lambda history: adding(history, *map(spoiled, of_kind(history, kind)))
+    return lambda history: adding(history, *map(spoiled, of_kind(history, *kinds)))
 
 
 def read_overtakes_write(history: History) -> Record:

@@ -38,7 +38,7 @@ IN_EACH_BRANCH: list[Promise] = [
     ("Pinned snapshots", terminals.pins, forge.mixed("pin")),
     *((title, terminals.by_route(route), forge.mixed_by(route)) for title, route in ROUTES.items()),
     ("Whole scans", terminals.whole_scans, forge.mixed("piece")),
-    ("The market's snapshots", market_snapshots, forge.wrong_records("first pin")),
+    ("The market's snapshots", market_snapshots, forge.wrong_records("first pin", "first piece")),
     ("Pins agree", terminals.pins_agree, forge.pin_at_another_version),
     ("Truthful ages", terminals.truthful_ages, forge.kept_for(2)),
     ("Silent publishers", terminals.silent_publishers, forge.nobody_silent),

@@ -40,7 +40,7 @@ SCENARIOS = {
     "faults": Scenario(faults, servers=None),
     "tour": Scenario(tour),
     "storm": Scenario(weather.weather_a_storm, stormy=True),
-    "crowded": Scenario(weather.crowd_the_cache, stormy=True, cache_factor=1),
+    "crowded": Scenario(weather.crowd_the_cache, stormy=True, cache_factor=0.7),
     "keys": Scenario(keys.change_keys),
     "sites": Scenario(sites.move_between_sites),
     "access": Scenario(access.revoke),
