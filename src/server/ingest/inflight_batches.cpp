@@ -16,7 +16,7 @@ constexpr const char* kNotHeard = "the batch was committed, but no monitor heard
 
 void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies) {
   const std::size_t weight = sequencer::weight_of(batch);
-  if (size() >= kMostBatches || (weight_ > 0 && weight_ + weight > kMostWeight)) {
+  if (size() >= kMostBatches || weight_ >= kMostWeight) {
     replies.emplace_back(std::move(done),
                          sequencer::refusal(Status::kTryAgain, "too many batches are waiting"));
     return;

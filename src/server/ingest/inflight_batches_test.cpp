@@ -65,6 +65,16 @@ TEST_F(InflightBatchesTest, AcknowledgesOnlyWhatIsCommittedAndHeard) {
   EXPECT_THAT(answers(), ElementsAre(Status::kAcknowledged));
 }
 
+TEST_F(InflightBatchesTest, ASteadyPublisherCannotShutOutALargeBatch) {
+  apply(1);
+  submit();
+  const Command large{.key = "a", .fields = {{1, std::string(InflightBatches::kMostWeight, 'a')}}};
+  inflight.submit(2, {.commands = {large}}, nullptr, now, replies);
+  EXPECT_THAT(answers(), IsEmpty());
+  submit();
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
+}
+
 TEST_F(InflightBatchesTest, NeverAcknowledgesAReportThatWasGivenUp) {
   apply(1);
   submit();
