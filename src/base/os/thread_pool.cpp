@@ -32,6 +32,7 @@ struct ThreadPool::Job {
 
 void ThreadPool::for_each(std::size_t count, const std::function<void(std::size_t)>& task) {
   if (count == 0) return;
+  if (count == 1) return task(0);
   static const unsigned other_cores = std::max(1U, std::thread::hardware_concurrency()) - 1;
   const auto job = std::make_shared<Job>(count, task);
   const std::future<void> finished = job->finished.get_future();

@@ -56,6 +56,7 @@ void TrackedItems::release(RecordId id) {
   items_.erase(item);
   lacking_.erase(id);
   if (items_.size() * 5 / 4 < filtered_) rebuild_filter();
+  if (items_.size() * 4 < items_.bucket_count()) items_.rehash(0);
 }
 
 void TrackedItems::add_lacking(RecordId id, std::vector<ItemPlace>& places) const {

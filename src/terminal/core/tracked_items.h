@@ -1,8 +1,8 @@
 // The slots that reads want, decoded and kept current one by one, whether or not their pages are cached.
 #pragma once
 
-#include <map>
 #include <set>
+#include <unordered_map>
 
 #include "terminal/core/id_filter.h"
 #include "terminal/core/page_lookup.h"
@@ -69,7 +69,7 @@ class TrackedItems {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  using Items = std::map<RecordId, TrackedItem>;
+  using Items = std::unordered_map<RecordId, TrackedItem>;
 
   void changed(Items::iterator item);
   void store(TrackedItem& item);
