@@ -56,3 +56,41 @@ the core, the daemon had 80.7 MB resident: 9.7 of mapped libraries, about 3 of t
 count, and only 2.6 free inside the heap. Trimming gained nothing. It does help after reads of 50,000 keys, which left 114 MB
 resident and 97 after a trim, so the daemon trims once a minute. The saved cache is restored on the receiver's own thread,
 so that it lands in the heap in which it will be renewed: a restart from one peaked at 76 MB.
+
+## A crowd on one machine
+
+These runs had 32 cores to themselves, at commit 3133155: reads for 95 s, with the broadcaster killed at 80 s. Each is one run, and none had
+a violation.
+
+| | `wide`, 750 | `market`, 1,000 | `wide`, 1,000 |
+|---|---|---|---|
+| Machine idle, from 20 s on | 18 to 26% | 0 to 4% | 0 to 3% |
+| Datagrams dropped by the kernel | 0 | 1.7 million | 5.2 million |
+| 500 new whole records: median, p99 | 0.10, 0.82 s | 9.8 s, never | Never |
+| A terminal: mean share of a core, largest peak | 3.05%, 83 MB | 2.95%, 118 MB | 3.0%, 114 MB |
+
+The servers and the link take about two cores, so 1,000 terminals at 3% leave nothing over. With room for bursts they need about 2.4%.
+
+No one thing dominates a healthy terminal. On `wide`, on a busy machine, the kernel had 20% of its time, decoding reports 16%, Ed25519
+11%, SHA-256 8%, copies 5% and `malloc` 5%. In the crowd, where processor caches are cold, copies rose to 10%.
+
+Past the limit the crowd collapses, because a terminal that has lost packets does more work than one that has not. In the run of 1,000 on
+`wide`, the decoding threads had 30% of the machine against 9% with 750, and `read_series` 16% against 3%. Coding pages afresh, which
+is not among the first 24 symbols with 750, came second. Our reading is that pages miss their airings, the ring outgrows the cache, and
+the terminal logs and recodes to save them, which starves it further. Evicting instead of recoding while starved has not been tried.
+
+## A backlog in batches
+
+A terminal that was stopped for 3 s peaked at 86 MB, against 72 MB. It drained the socket's whole buffer into a vector that doubled its way to
+8 MB, before the core saw any of it. Now the core takes each 16 KB as it is drained, if no caller has the lock. Timers still run once a
+drain: run in the middle of a backlog, they would give up blocks whose packets are next in line. With two lines the whole drain is
+still queued, since it has to be merged.
+
+That alone was not enough: the next run peaked at 87 MB. A read that begins as the process wakes holds the lock, and the backlog queues as
+before. So the queue is also kept in chunks of 32 KB. Two terminals then peaked at 77 MB with a read at once, and 73 MB with one a second later.
+
+Batches, a hash table for tracked records and no helper threads for a single task hardly show in processor time. With 25 terminals of each
+build on the same air of `wide`, at a load of 80, the old took 3.15 s in 100 s and the new 3.07 s, with standard errors of 0.06 and 0.05.
+
+Long fades have another cause. In a replay with fades of 3, 12 and 30 s, the heap peaked at 72.6 MB as the ring was emptied after the
+last one, with 8.8 MB of it in pages' logs. That step may pass the cache's size by a sixteenth, to keep pages that a window may yet clear.

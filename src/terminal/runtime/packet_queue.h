@@ -2,7 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
+#include <deque>
 
 #include "kestrel/packet_source.h"
 #include "terminal/runtime/translate.h"
@@ -11,50 +11,53 @@ namespace kestrel::runtime {
 
 class PacketQueue {
  public:
-  /// Enough for a full socket buffer. Normally it holds 25 ms of the link.
+  /// Enough for a full socket buffer. Normally it holds a batch, or 25 ms of two lines.
   static constexpr std::size_t kMaxBytes = std::size_t{8} << 20U;
 
   void push(const Packet& packet) {
-    if (bytes_.size() + packet.bytes.size() + (entries_.size() + 1) * sizeof(Entry) > kMaxBytes) {
+    if (bytes_ + packet.bytes.size() + (entries_.size() + 1) * sizeof(Entry) > kMaxBytes) {
       ++overflows_;
       return;
     }
     several_lines_ = several_lines_ || packet.line != 0;
-    entries_.push_back({to_instant(packet.arrival), bytes_.size(), packet.bytes.size()});
-    bytes_.insert(bytes_.end(), packet.bytes.begin(), packet.bytes.end());
+    if (chunks_.empty() || chunks_.back().size() + packet.bytes.size() > chunks_.back().capacity())
+      chunks_.emplace_back().reserve(std::max(2 * kBatchBytes, packet.bytes.size()));
+    Writer(chunks_.back()).raw(packet.bytes);
+    entries_.push_back({to_instant(packet.arrival), ByteView(chunks_.back()).last(packet.bytes.size())});
+    bytes_ += packet.bytes.size();
   }
 
   /// Calls take(bytes, arrival) for each in order of arrival, which merges two lines packet by packet.
   template <class Take>
   void empty_into(Take&& take) {
+    if (entries_.empty()) return;
     // One line keeps its own order, which is surer than its stamps.
-    if (std::exchange(several_lines_, false)) std::ranges::stable_sort(entries_, {}, &Entry::arrival);
-    for (const Entry& entry : entries_)
-      take(ByteView(bytes_).subspan(entry.offset, entry.size), entry.arrival);
-    // A terminal that is behind has no time to grow the queue afresh for each batch.
-    const bool oversized = bytes_.capacity() > kKeptBytes && bytes_.size() < kKeptBytes / 2;
+    if (several_lines_) std::ranges::stable_sort(entries_, {}, &Entry::arrival);
+    for (const Entry& entry : entries_) take(entry.bytes, entry.arrival);
     entries_.clear();
-    bytes_.clear();
-    if (!oversized) return;
-    entries_.shrink_to_fit();
-    bytes_.shrink_to_fit();
+    chunks_.resize(1);
+    chunks_.front().clear();
+    bytes_ = 0;
   }
 
-  [[nodiscard]] bool half_full() const { return bytes_.size() > kMaxBytes / 2; }
+  /// Whether to empty it before the drain ends. Lines are drained in turn, so two must wait to be merged.
+  [[nodiscard]] bool has_batch() const { return !several_lines_ && bytes_ >= kBatchBytes; }
+  [[nodiscard]] bool half_full() const { return bytes_ > kMaxBytes / 2; }
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
 
  private:
-  static constexpr std::size_t kKeptBytes = std::size_t{400} << 10U;
+  /// Small enough to stay in the processor's first cache.
+  static constexpr std::size_t kBatchBytes = std::size_t{16} << 10U;
 
   struct Entry {
     Instant arrival;
-    std::size_t offset;
-    std::size_t size;
+    ByteView bytes;
   };
 
-  Bytes bytes_;
-  std::vector<Entry> entries_;
-  bool several_lines_ = false;
+  std::vector<Bytes> chunks_;  ///< One vector would take twice the memory as it grew.
+  std::deque<Entry> entries_;
+  std::size_t bytes_ = 0;
+  bool several_lines_ = false;  ///< Ever.
   std::uint64_t overflows_ = 0;
 };
 

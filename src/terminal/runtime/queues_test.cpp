@@ -25,6 +25,18 @@ TEST(PacketQueue, CountsWhatItHasNoRoomFor) {
   EXPECT_EQ(queue.overflows(), 3);
 }
 
+TEST(PacketQueue, HasABatchEarlyOnlyWithOneLine) {
+  PacketQueue queue;
+  const Bytes packet(PacketQueue::kMaxBytes / 32);
+  EXPECT_FALSE(queue.has_batch());
+  queue.push({packet});
+  EXPECT_TRUE(queue.has_batch());
+  queue.push({packet, {}, 1});
+  queue.empty_into([](ByteView, Instant) {});
+  queue.push({packet});
+  EXPECT_FALSE(queue.has_batch());
+}
+
 TEST(Notifier, TellsAListenerThatFellBehind) {
   Notifier notifier;
   for (std::uint64_t version = 0; version < Notifier::kEventsKept + 5; ++version)

@@ -67,25 +67,35 @@ Instant Receiver::next_tick(Instant began) {
 }
 
 void Receiver::tick() {
-  const auto drain = [this] {
+  // A backlog goes to the core a batch at a time, so that it is never all in memory.
+  source_->drain([this](const Packet& packet) {
+    queue_.push(packet);
+    if (queue_.has_batch())
+      state_.core.use_if_free([this](core::TerminalCore& core) { receive_queued(core); });
+  });
+  const auto keep_draining = [this] {
     // Past that, packets are safer in the socket's buffer.
     if (!queue_.half_full()) source_->drain([this](const Packet& packet) { queue_.push(packet); });
   };
-  drain();
-  state_.core.use([this](core::TerminalCore& core) { step(core); }, kTick, drain);
+  state_.core.use([this](core::TerminalCore& core) { step(core); }, kTick, keep_draining);
   if (const auto news = std::exchange(news_, std::nullopt)) state_.notifier.post(events_, *news);
   events_.clear();
 }
 
-void Receiver::step(core::TerminalCore& core) {
+void Receiver::receive_queued(core::TerminalCore& core) {
   const os::WallClockReading clock = os::read_wall_clock();
   core.observe_wall_clock(clock.local, clock.wall, clock.error);
   queue_.empty_into([&](ByteView datagram, Instant arrival) {
     core.receive(datagram, arrival);
     ++packets_;
   });
+}
+
+void Receiver::step(core::TerminalCore& core) {
+  receive_queued(core);
   const Instant now = os::local_now();
   core.advance(now);
+  const os::WallClockReading clock = os::read_wall_clock();
   if (const std::optional<core::Remembered> floor = core.to_remember(clock.local, clock.wall))
     floor_persister_.offer(*floor);
   announce(core, now);

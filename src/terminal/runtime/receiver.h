@@ -24,6 +24,7 @@ class Receiver {
   void run(const std::stop_token& stop);
   Instant next_tick(Instant began);
   void tick();
+  void receive_queued(core::TerminalCore& core);
   void step(core::TerminalCore& core);
   void announce(core::TerminalCore& core, Instant now);
 

@@ -45,6 +45,16 @@ class SharedCore {
     if (core_) work(*core_);
   }
 
+  /// Calls work(core) only if nobody has the core or is waiting for it.
+  template <class Work>
+  void use_if_free(Work&& work) {
+    std::unique_lock turnstile(turnstile_, std::try_to_lock);
+    if (!turnstile) return;
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    turnstile.unlock();
+    if (lock && core_) work(*core_);
+  }
+
   /// For destructors: does nothing once the terminal is closed.
   template <class Work>
   void use_if_open(Work&& work) {
