@@ -57,6 +57,18 @@ TEST_F(FailoverCoreTest, TheNextInLineClaimsFirstAndANamedSuccessorAtOnce) {
   EXPECT_EQ(time_to_claim(), 0ms);
 }
 
+TEST_F(FailoverCoreTest, WaitsOutALeaseThatSlowCommitsHaveLengthened) {
+  LeaseLength lease(true);
+  for (std::size_t entry = 0; entry <= LeaseLength::kEntries; ++entry) {
+    now += 400ms;
+    core.step(seen, now);
+    apply(1, "a");
+    lease.note(FeedTime(now.time_since_epoch()));
+  }
+  ASSERT_GT(lease.at_most(), kTakeoverTimeout);
+  EXPECT_EQ(time_to_claim(), lease.at_most());
+}
+
 TEST_F(FailoverCoreTest, WaitsLongerOnlyWhileTheBroadcasterStillAnswers) {
   seen.peers[0].broadcasting = true;
   apply(1, "a");
