@@ -4,6 +4,8 @@ namespace kestrel::lab::simulate {
 namespace {
 
 constexpr std::size_t kMostErrands = 5;
+/// More than a terminal keeps current after their reads have closed.
+constexpr std::size_t kKeysThatCrowdOut = 2500;
 
 constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix answers", "pinned answers"};
 
@@ -11,6 +13,7 @@ constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix an
 
 void Trader::browse(const Schema& schema, Time now, Duration step) {
   if (!errands_.empty() && dice_.happens(step, patience_)) errands_.back().steps = 0;
+  if (dice_.happens(step, 1s)) change_view(schema, now);
   if (!dice_.happens(step, between_errands_)) return;
   if (errands_.size() < kMostErrands) {
     errands_.push_back(
@@ -19,6 +22,26 @@ void Trader::browse(const Schema& schema, Time now, Duration step) {
   } else if (dice_.chance(0.2)) {
     errands_.front().steps = 0;  // Gives up, in whatever state the read is.
   }
+}
+
+void Trader::change_view(const Schema& schema, Time now) {
+  const auto errand = std::ranges::find_if(errands_, [](const Errand& each) {
+    return each.kind == Kind::kDeclared && each.waiting && each.steps > 0;
+  });
+  if (errand == errands_.end() || errands_.size() > kMostErrands) return;
+  desk_.close(*std::exchange(errand->read, std::nullopt));
+  for (std::size_t number = 0; number < kKeysThatCrowdOut;) {
+    core::Query others;
+    while (others.keys.size() < 50) others.keys.push_back(fmt::format("?{}", number++));
+    desk_.close(desk_.open(others));
+  }
+  // Fewer fields first, while copies for the dropped read may still be waiting, and later all of them.
+  errands_.push_back({.query = {.keys = errand->query.keys}, .next_ask = now + dice_.span(1s, 10s)});
+  errand->query.fields = {schema.fields_of(kFirstGroup).front().name};
+  errand->waiting = false;
+  errand->steps = 60;
+  errand->next_ask = now + 50ms;
+  ++tally_["waiting reads changed to fewer fields"];
 }
 
 Trader::Errand Trader::plan(Kind kind, const Schema& schema, Time now) {
@@ -84,8 +107,10 @@ bool Trader::pursue(Errand& errand, Time now) {
   if (!errand.read) errand.read = desk_.open(errand.query);
   const core::Outcome outcome = desk_.ask(*errand.read, now);
   errand.next_ask = now + dice_.span(5ms, 500ms);
-  if (const auto* pending = std::get_if<core::Pending>(&outcome))
-    return !accept_failure(errand, *pending, now);
+  const auto* pending = std::get_if<core::Pending>(&outcome);
+  errand.waiting = pending != nullptr && pending->condition == core::Condition::kGap &&
+                   pending->records_held < pending->records_wanted;
+  if (pending != nullptr) return !accept_failure(errand, *pending, now);
   ++tally_[kAnswerNames.at(static_cast<std::size_t>(errand.kind))];
   if (errand.kind == Kind::kPinned && dice_.chance(0.8)) {
     desk_.close(*std::exchange(errand.read, std::nullopt));

@@ -48,8 +48,12 @@ class Trader {
     std::optional<core::ReadId> read;
     std::size_t steps = 1;  ///< Still to go: answers to the same read, or for a pin, to new ones.
     Time next_ask{};
+    bool waiting = false;  ///< For records, during a gap.
   };
 
+  /// Drops a read of keys that is still waiting, has the terminal forget them, and plans to ask for them
+  /// again.
+  void change_view(const Schema& schema, Time now);
   Errand plan(Kind kind, const Schema& schema, Time now);
   core::PinStart draw_start(Time now);
   core::Query draw_query(Kind kind, const Schema& schema);
