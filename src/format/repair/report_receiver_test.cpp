@@ -224,6 +224,18 @@ TEST_F(Repair, AGapPastTheWindowIsGivenUpPromptlyAndLaterOnesAreMended) {
   EXPECT_EQ(missing(), lost);
 }
 
+TEST_F(Repair, ManyHolesThatArePastRepairCostOneSkip) {
+  sender.packets = 0;
+  run(1);
+  for (std::size_t version = 0; version < 3 * kWindowVersions; ++version) {
+    const Aired aired = next();
+    if (version % 10 != 0 || version >= kWindowVersions) hear_frames(aired);
+  }
+  ASSERT_TRUE(stream().give_up(patience, now));
+  while (const std::optional<StreamRecord> record = stream().next()) take(*record);
+  EXPECT_EQ(stream().taken(), bodies.size());
+}
+
 TEST_F(Repair, WaitsForAPromisedReplayButNotWithoutMemory) {
   sender.packets = 0;
   sender.window_versions = 1;

@@ -107,6 +107,15 @@ bool ReportStream::repairable() const {
   return missing >= window_start() || decoder_->is_solving(missing);
 }
 
+/// Each skip costs a terminal a pass over all that it holds, and the reports between two are of no use to it.
+void ReportStream::pass_hopeless_holes(Instant now) {
+  for (const auto& [version, start] : starts_) {
+    if (start.position <= decoder_->first_missing(cursor_)) continue;
+    if (now - start.heard <= kLateness || repairable()) return;
+    cursor_ = start.position;
+  }
+}
+
 bool ReportStream::give_up(const Patience& patience, Instant now) {
   while (!starts_.empty() && starts_.begin()->second.position <= cursor_) starts_.erase(starts_.begin());
   if (starts_.empty() || next()) return false;
@@ -118,6 +127,7 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   if (patience.out_of_memory) decoder_->forget_equations();
   cursor_ = resumes;
   damaged_ = false;
+  if (!patience.replay_pending) pass_hopeless_holes(now);
   return true;
 }
 

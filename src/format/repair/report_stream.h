@@ -45,7 +45,8 @@ class ReportStream {
   void advance(const StreamRecord& record, Instant now);
   /// Zero until there has been one.
   [[nodiscard]] Version taken() const { return taken_; }
-  /// Stops waiting for what next() lacks if it is time to, and says whether it did.
+  /// Stops waiting for what next() lacks if it is time to, and says whether it did. Later holes that are past
+  /// repair go with it.
   bool give_up(const Patience& patience, Instant now);
 
   /// Any number of threads may call this at once.
@@ -67,7 +68,9 @@ class ReportStream {
 
   void change_stream(const wire::ReportFrame& frame);
   std::optional<StreamRecord> record_at_cursor();
+  /// Whether repair may still bring the first byte that is missing from the cursor on.
   [[nodiscard]] bool repairable() const;
+  void pass_hopeless_holes(Instant now);
 
   wire::StreamId id_;
   Epoch epoch_ = 0;  ///< The latest in which that stream has been heard.
