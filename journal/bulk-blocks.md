@@ -50,4 +50,20 @@ Parity and the head's parity take 10% of the link, more than anything else but p
 The 49 bytes of IP, UDP and packet headers take 3.3%, of which 21 bytes are ours. Four bytes fewer would be 0.3%.
 
 With the shipped cores on `market`, whole records came 20.6 s after power-on at both 1% and 5% loss, in 21 to 37 s at 7%, and in 40 to 100 s
-at 10%. [docs/weather.md](../docs/weather.md) has the benches. Larger frames fare worse: at 20% loss, slices of 16 KB lose 70%.
+at 10%. [docs/weather.md](../docs/weather.md) has the benches.
+
+## How large a frame
+
+A salvaged frame needs every one of its packets, so at a loss of p a frame that touches k packets comes with a chance of (1 - p)^k. Frames were
+cut at 16 KB, and a read of 500 records in large pages was seen to go unanswered for 200 s. Nothing was stuck: 83% of the frames were lost, and
+500 × 0.83^n takes 33 turns to fall below one. At 51% it takes 9. We had put this down to the weather, and eased the test from 25% loss to 15%. That was wrong.
+
+| 500 records of 150 bytes of noise, simulated at 4 Mbit/s | Cut at 16 KB | Cut at 4.4 KB |
+|---|---|---|
+| 25% loss, small cache: frames lost | 83% | 51% |
+| The same: five reads in a row | 236 to 532 s | 61 to 84 s |
+| 20% loss, from power-on, ten seeds | 111 to 224 s | 65 to 138 s |
+| Cycle at full size after 40 s: `registry`, `sealed` | 59.0 s, 204.4 s | 59.1 s, 205.7 s |
+
+Smaller frames would cut up the pages of `wide`, which are under 4.4 KB, and its cache has no room for their entries. Pages of keys and models
+are never cut.

@@ -54,7 +54,9 @@ as [the pages' log](report-ring.md). On `market`, the longest step while a gap o
 | On `sealed`, at 3% loss or in bursts of 8 packets, every gap was given up: 73 of 73 in 140 s. | Repair gave way to first reads, down to 0.02 of the reports' rate over 0.6 s. That mends less than one report. The guess was backwards: the longer reads wait, the more a gap costs. | A least speed, and the whole window. At 0.05 the bursts still cost 3 gaps in 120 s. At 0.1 they cost none, but the announced cycle went from 207 to 231 s. It is 0.08, at which they cost 1 gap of 248 in 390 s. |
 | In `storm`, once `wide` just fitted the cache, a watch was live for 77% of the time. | A terminal that was short of memory let half of the window go. Each gap then had to solve for that half too, which took 4 s and the same memory. | It does so only after a minute without a gap: 85% on the same ten terminals. The first gap after such a calm is still slow. |
 | Solving a gap evicted pages. | The first class to be solved made the buffer take memory for the whole gap, while the others still held their equations. | Solved rows are held singly until their neighbours come. |
-| On `wide`, one gap of 15 s in four was past repair. | We blamed the gusts: memory was shared out by the recent rates, so each could cut the other window's oldest seconds. Mending that changed nothing. [The schedule](periods.md) shortens the window to between 13 and 15 s, to make `wide` fit. | None. A cache that fits is worth more. |
+| On `wide`, one gap of 15 s in four was past repair. | We blamed the gusts: memory was shared out by the recent rates, so each could cut the other window's oldest seconds. Mending that changed nothing. [The schedule](periods.md) shortened the window to between 13 and 15 s, to make `wide` fit. | The schedule now fits `wide` with the whole 17 s. Simulated again, three gaps of 15 s in three were repaired, within 9.0 s, and gaps of 1 s within 0.6 s. |
+| With reports in three quarters of a 4 Mbit/s link, bursts of 30 ms cost 6 gaps of 16. The test was moved to 8 Mbit/s, which hid it. | The least speed was sized to mend three reports, but two shared each block, and a burst can spoil two blocks. That is 92 rows, and 24 packets a second bring about 63 before they leave a window of 2.8 s. | It mends three blocks, and for that may take half of what the reports leave: 48 packets a second, and none of 16 was lost. Pages fall from 58 packets a second to 34, in clear sky too. |
+| On `sealed` at 7% loss with 80 open reads, one step of the core took 1.7 s. | While one hole waited, later ones left the window. All were then given up in turn, each with a pass over every tracked record. | They go in one skip. The longest step is 46 ms, and the core's share of a processor fell from 9.6% to 3.5%. |
 
 ## What is left
 
@@ -67,3 +69,6 @@ as [the pages' log](report-ring.md). On `market`, the longest step while a gap o
   [Salvage](bulk-blocks.md) would cut that to about 11, but its manifest costs as much air as a speed of 0.07, so it gains less than twofold.
 - **`sealed` cannot be kept through real fades.** Its reports take two fifths of the air, the window is 2.6 s, and 0.2 s can be mended.
   Sending just the ids of what changed would not help: each fade of 1 s spoils about 1% of a read's records, and they take 200 s to come again.
+- **Steps of 60 to 130 ms on `wide`**, on one thread, come every 200 ms for a few seconds after a gap of 3 s or more. They recode pages that
+  missed an airing, and about two fifths of that is the pass over the ring, which a smaller batch would only repeat. Spreading one batch over several
+  steps was not built. Giving up a long gap takes one step of about 200 ms.

@@ -44,8 +44,10 @@ static_assert(2 * kMostBacklog + 2 * kLongestHold + 10 * kTakeoverTimeout < kOnA
 /// The share of that backlog which one report may fill.
 constexpr double kLargestReportShare = 0.75;
 static_assert(kLargestReportShare * (1 - kBulkFloor) < 1 - kHighestBulkFloor);
-/// Frames of pages are at most about this large. A lost packet costs its frame, and a read decodes its frame.
-constexpr std::size_t kMostFrameTarget = 16'000;
+/// Frames of values are at most about three full packets. Past what parity bears, a frame comes only if all
+/// of its packets do, so the turns that a read needs grow exponentially with this. Each frame costs about 35
+/// bytes.
+constexpr std::size_t kMostFrameTarget = 4'400;
 
 }  // namespace
 
@@ -87,6 +89,13 @@ struct Broadcaster::Parts {
                       kShortestReportInterval, kLongestReportInterval);
   }
 
+  /// Reports share a block where their signatures and parity would take too much of the air.
+  [[nodiscard]] Duration block_interval() const {
+    const double blocks = report_blocks.per_second();
+    if (!reports || blocks <= 0) return report_interval();
+    return std::max(report_interval(), from_seconds(std::min(1 / blocks, seconds(kLongestHold))));
+  }
+
   void size_blocks(double bulk_rate) {
     const double report_packets = pacer.packets_per_second() * seconds(kLongestHold);
     report_efficiency = maker.efficiency(wire::Channel::kReport, wire::kMaxBlockPackets);
@@ -95,7 +104,7 @@ struct Broadcaster::Parts {
         bulk_rate, static_cast<double>(settings.terminal_cache_bytes) / 4 / seconds(kInterleaveSpan));
     bulk.set_rate(spread_rate / static_cast<double>(settings.max_packet_bytes), maker);
     RepairLoad load{
-        .link = payload_rate(), .first_read_wait = schedule.first_read_wait(), .interval = report_interval()};
+        .link = payload_rate(), .first_read_wait = schedule.first_read_wait(), .interval = block_interval()};
     for (const Section section : kSections) {
       load.reports[section] =
           std::max(recent_changes[section].per_second(), steady_changes[section].per_second());
@@ -124,7 +133,7 @@ struct Broadcaster::Parts {
 
   void replan(Instant now) {
     const Duration elapsed = now - std::exchange(planned, now);
-    for (Meter* meter : {&report_air, &unused_air}) meter->settle(elapsed);
+    for (Meter* meter : {&report_air, &report_blocks, &unused_air}) meter->settle(elapsed);
     // By the feed's clock, since a server that catches up meets a minute's changes in a few seconds.
     const Duration covered = std::exchange(unmetered, {});
     for (const Section section : kSections) {
@@ -198,6 +207,7 @@ struct Broadcaster::Parts {
   std::optional<Bytes> take_report_packet(Instant now) {
     std::optional<ReportChannel::Packet> packet =
         reports->take_packet(now, pace, [&](Bytes& payload, Version sent) {
+          report_blocks.add(1);
           return write_beacon(now, payload, sent) || now < certify_until;
         });
     if (!packet) return std::nullopt;
@@ -250,6 +260,7 @@ struct Broadcaster::Parts {
   BySection<Meter> steady_changes{Meter(12s), Meter(12s)};
   BySection<Meter> lasting_changes{Meter(90s), Meter(90s)};
   Meter report_air{4s};
+  Meter report_blocks{4s};
   Meter unused_air{10s};
   ReportPace pace;
   std::uint64_t report_bytes = 0;

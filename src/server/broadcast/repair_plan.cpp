@@ -10,14 +10,16 @@ namespace {
 // Of the link, for each section. A quiet stream gets the first, so that its gaps close at once.
 constexpr double kQuietShare = 0.01;
 constexpr double kLeastShare = 0.004;
-/// Of what the reports leave, the most that repair takes.
+/// Of what the reports leave, the most that repair takes: usually, and where less could not mend a burst.
 constexpr double kShareOfTheRest = 0.25;
+constexpr double kShareOfTheRestForBursts = 0.5;
 /// A first read that waits this long halves repair's share.
 constexpr double kHalvingWaitSeconds = 15;
 // A report that is never mended costs every read all that it has collected. So however long first reads wait,
-// repair outruns what bursts of 1% loss take, and mends a few reports together before they leave the window.
+// repair outruns what bursts of 1% loss take, and mends a few blocks together before they leave the window.
+// A block is lost whole, and one burst can take the end of one and the start of the next.
 constexpr double kLeastSpeed = 0.08;
-constexpr double kLeastReportsMended = 3;
+constexpr double kLeastBlocksMended = 3;
 /// The most of repair's air and memory that the first section takes while the other wants some.
 constexpr double kFirstSectionShare = 0.6;
 
@@ -44,15 +46,18 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   const BySection<double> memory = window_bytes(settings, load);
   BySection<double> air{};
   BySection<double> least{};
+  double for_bursts = 0;
   for (const Section section : kSections) {
     const double reports = load.reports[section];
-    const double mended_bytes = kLeastReportsMended * reports * seconds(load.interval);
+    const double burst_speed = kLeastBlocksMended * reports * seconds(load.interval) / (memory[section] + 1);
+    for_bursts += reports * burst_speed;
     air[section] = std::max(reports * speeds[section], load.link * kQuietShare);
-    least[section] =
-        std::min(air[section], reports * std::max(kLeastSpeed, mended_bytes / (memory[section] + 1)));
+    least[section] = std::min(air[section], reports * std::max(kLeastSpeed, burst_speed));
   }
   const double left = load.link - load.reports[kFirstSection] - load.reports[kOtherSection];
-  const double most = std::min(load.link * settings.repair_share, left * kShareOfTheRest);
+  const double most =
+      std::min(load.link * settings.repair_share,
+               std::max(left * kShareOfTheRest, std::min(for_bursts, left * kShareOfTheRestForBursts)));
   const double usual =
       load.link * settings.repair_share / (1 + seconds(load.first_read_wait) / kHalvingWaitSeconds);
   least = divide(most, least);

@@ -12,7 +12,7 @@ struct RepairLoad {
   double link = 1;
   BySection<double> reports{};  ///< The higher of their recent rate and their rate over the window.
   Duration first_read_wait{};
-  Duration interval{};          ///< Between versions.
+  Duration interval{};          ///< Between blocks of reports.
   BySection<double> lasting{};  ///< The reports' rate without gusts. What leaves a window never comes back.
 };
 

@@ -70,5 +70,14 @@ TEST(RepairPlan, CanMendTwoLostReportsHoweverLongFirstReadsWait) {
   }
 }
 
+TEST(RepairPlan, CanMendTwoLostBlocksWhereReportsShareThemAndFillTheAir) {
+  const BySection<double> reports{300, 3.3e5};
+  const RepairPlan plan = plan_repair({.terminal_cache_bytes = 12'800'000},
+                                      {4.6e5, reports, 300s, 200ms, reports})[kOtherSection];
+  const double window = static_cast<double>(plan.window_bytes) / reports[kOtherSection];
+  EXPECT_GE(plan.bytes_per_second * (window - 0.4), reports[kOtherSection] * 0.4);
+  EXPECT_LE(plan.bytes_per_second, (4.6e5 - reports[kOtherSection]) / 2);
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast

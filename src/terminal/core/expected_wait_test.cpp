@@ -42,6 +42,15 @@ TEST_F(ExpectedWait, AllowsForLossAndNamesIt) {
   EXPECT_THAT(first.reason, testing::HasSubstr("packet loss"));
 }
 
+TEST_F(ExpectedWait, EndsAboutWhenItSaysWithAQuarterOfThePacketsLost) {
+  rig.loss = 0.25;
+  rig.run(120s);
+  const Instant asked = rig.now;
+  EXPECT_THAT(forecast_share(), testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
+  EXPECT_LT(rig.now - asked, 200s);
+  EXPECT_THAT(first.reason, testing::HasSubstr("packet loss"));
+}
+
 TEST_F(ExpectedWait, IsNoShorterForTheRecordsThatWereAlreadyCached) {
   rig.loss = 0;
   rig.run(30s);

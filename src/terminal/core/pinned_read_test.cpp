@@ -95,6 +95,12 @@ TEST_F(Snapshots, StartAtOnceAndAreAnsweredFromHeldPagesWhileThoseChange) {
 TEST_F(Snapshots, UndoDifferencesFromTheRingWithNoHistoryOnAir) {
   stop_history();
   nudge_bids();
+  // A page that was coded before the pin would need no undoing.
+  const Instant pages_from = rig.now + 2s;
+  rig.drops = [&](ByteView datagram) {
+    const wire::BlockId block = std::get<wire::AirPacket>(wire::read_packet(datagram)).block;
+    return rig.now < pages_from && wire::channel_of(block) == wire::Channel::kBulk;
+  };
   pin_cold();
   rig.run(3s);
   EXPECT_EQ(route_of({.keys = keys(kFirst, 100)}, 15s), Route::kRing) << rig.pending.reason;
