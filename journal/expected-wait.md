@@ -32,7 +32,24 @@ most of the wait.
 Loss was first worked out from lost packets, at three to a page. Frames can be eleven packets long, so it is now the share of the
 frames' bytes that could not be used. The table was measured before that change, which does nothing on a clean line.
 
-A read of a few records is still told most of a turn until one comes. That is its mean, and it cannot be known better.
+A read of a few records is told most of a turn until one comes, unless pages near them are cached.
+
+## The last few records
+
+At 12% loss a read that lacked 8 records was told 13 s, and ended in 0.8 s. The test was moved to 16%, which hid the fault. The curve
+spreads what is missing evenly over a turn, but the last records lie in one or two spoilt blocks. Their place can be known: a cached slice's
+version tells when it aired, and a missing one airs between its neighbours. So a read that lacks up to 32 records of one group is told when their
+slices come round, with the median number of further turns. The mean would be wrong both when all come and when one is lost again.
+
+| Forecasts within a factor of two, every 0.5 s of that stage, 12 seeds | 12% loss | 16% loss |
+|---|---|---|
+| The curve | 44% | 51% |
+| Neighbours, by the announced period | 67% | 54% |
+| Neighbours, by the turns that the terminal sees | 83% | 67% |
+
+The announced period is a bound, and was about a second too long. No forecast can always be right here: a slice that is due in a second
+takes a turn more if it is lost again. At 12% loss, forecasts that were under half of the wait rose from 2% to 10%, and those over double fell from 55% to 7%.
+Where the neighbours are not cached, or disagree, the curve still serves.
 
 ## Fades and gaps
 

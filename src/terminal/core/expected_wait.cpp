@@ -26,6 +26,22 @@ Duration longest_period(const Shortfall& shortfall, GroupSet groups, const wire:
   return longest;
 }
 
+/// The turns left for a read that lacks just a few slices of one disk, whose places in the turn are known.
+std::optional<double> turns_for_last_few(const Shortfall& shortfall, const LocalCache& cache, Duration period,
+                                         double loss) {
+  if (shortfall.keys_unknown || shortfall.needs_history || shortfall.sample.empty() ||
+      shortfall.records_held + shortfall.sample.size() < shortfall.records_wanted)
+    return std::nullopt;
+  const GroupIndex group = shortfall.sample.front().group;
+  std::vector<RecordId> ids;
+  for (const ItemPlace& place : shortfall.sample) {
+    if (place.group != group) return std::nullopt;
+    ids.push_back(place.id);
+  }
+  const auto airings = cache.next_airings(group, ids, period);
+  return airings ? std::optional(turns_until_all_come(*airings, loss)) : std::nullopt;
+}
+
 std::string blame(PageLoss loss) {
   return fmt::format(", because {} spoiling {:.0f}% of the pages",
                      loss.scattered > loss.total / 2 ? "packet loss is" : "fades are",
@@ -34,7 +50,8 @@ std::string blame(PageLoss loss) {
 
 }  // namespace
 
-Pending describe_wait(const Read& read, const wire::BeaconFrame& beacon, PageLoss loss) {
+Pending describe_wait(const Read& read, const LocalCache& cache, const wire::BeaconFrame& beacon,
+                      PageLoss loss) {
   const Shortfall shortfall = read.shortfall();
   Pending pending{.reason = shortfall.needs_history ? "collecting old versions from the air"
                                                     : "collecting records from the air",
@@ -47,13 +64,15 @@ Pending describe_wait(const Read& read, const wire::BeaconFrame& beacon, PageLos
   if (period == Duration::zero()) return pending;
   // Only their pace can tell that the missing records are on the hot disk.
   const auto hot = std::ranges::find(beacon.disks, wire::DiskPlan::Kind::kHotRecords, &wire::DiskPlan::kind);
-  if (hot != beacon.disks.end() && pace.keeps_up_with(hot->period, loss.scattered))
-    period = std::min(period, hot->period);
+  const bool all_hot = hot != beacon.disks.end() && pace.keeps_up_with(hot->period, loss.scattered);
+  if (all_hot) period = std::min(period, hot->period);
   // What a fade took lies together, anywhere on the disk.
   const bool faded = loss.total - loss.scattered >= kNotableLoss;
   const double turns = std::max(pace.turns_left(loss.scattered), faded ? 0.5 : 0);
   if (turns > kNotableSlowing * pace.turns_left(0)) pending.reason += ", slowly" + blame(loss);
-  pending.expected_wait = from_seconds(seconds(period) * turns);
+  const std::optional<double> known =
+      all_hot ? std::nullopt : turns_for_last_few(shortfall, cache, period, loss.scattered);
+  pending.expected_wait = from_seconds(seconds(period) * known.value_or(turns));
   return pending;
 }
 

@@ -7,7 +7,8 @@
 namespace kestrel::core {
 
 /// For a read that lacks records.
-Pending describe_wait(const Read& read, const wire::BeaconFrame& beacon, PageLoss loss);
+Pending describe_wait(const Read& read, const LocalCache& cache, const wire::BeaconFrame& beacon,
+                      PageLoss loss);
 /// For a terminal in a gap. `repair_time` is nothing if the gap is past repair, so that pages must be
 /// reloaded.
 Pending describe_gap(std::optional<Duration> repair_time, const wire::BeaconFrame& beacon, PageLoss loss);

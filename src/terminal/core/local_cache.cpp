@@ -26,6 +26,7 @@ void LocalCache::hear(const wire::BeaconFrame& beacon) {
     schema_ = std::make_shared<const Schema>(later);
     layout_ = Layout(later);
   }
+  report_interval_ = std::max<Duration>(beacon.report_interval, std::chrono::milliseconds(1));
   policy_.hear(beacon);
 }
 
@@ -81,7 +82,11 @@ bool LocalCache::scan_needs(const wire::PageFrame& frame) const {
 bool LocalCache::take(const wire::PageFrame& frame) {
   if (frame.group >= layout_.group_count()) return true;
   policy_.expect(section_of(frame.group), frame.version);
-  const bool is_new = pages_.usable(frame.group, record_id(frame.page, frame.first_slot)) == nullptr;
+  const CachedPage* old = pages_.usable(frame.group, record_id(frame.page, frame.first_slot));
+  const bool is_new = old == nullptr;
+  const wire::DiskPlan* disk = policy_.disk_of(frame.group, frame.page);
+  const Duration period = disk != nullptr ? disk->period : Duration();
+  disk_clocks_[frame.group].aired(frame.version, old, seconds(period) / seconds(report_interval_));
   // A page that can be read is not given up for one whose model has not come, or is in a later coding.
   const bool decodable = reader_.knows(reader_.number_of(frame.group, frame.model));
   const bool for_scan = is_new && scan_needs(frame);
@@ -90,8 +95,7 @@ bool LocalCache::take(const wire::PageFrame& frame) {
   const bool stalls_scan = frame.group == kKeyGroup && scanned_pages_.contains(frame.page) &&
                            frame.version > rings_[kFirstSection].head();
   if (for_scan || ((is_new || (decodable && !stalls_scan)) && policy_.admits(frame))) {
-    const wire::DiskPlan* disk = policy_.disk_of(frame.group, frame.page);
-    pages_.put(frame, disk != nullptr ? disk->period : Duration());
+    pages_.put(frame, period);
     if (is_new && frame.first_slot == 0) ++pages_loaded_;
   }
   if (for_scan) {

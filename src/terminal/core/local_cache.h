@@ -3,6 +3,7 @@
 
 #include "format/repair/report_receiver.h"
 #include "terminal/core/cache_policy.h"
+#include "terminal/core/next_airing.h"
 #include "terminal/core/terminal_types.h"
 #include "terminal/core/tracked_records.h"
 
@@ -63,6 +64,13 @@ class LocalCache {
   [[nodiscard]] PageCache& pages() { return pages_; }
   [[nodiscard]] const PageCache& pages() const { return pages_; }
   [[nodiscard]] const PageReader& reader() const { return reader_; }
+  /// The turns until these records of one group next air, if their neighbours tell. See next_airings().
+  [[nodiscard]] std::optional<std::vector<double>> next_airings(GroupIndex group,
+                                                                std::span<const RecordId> ids,
+                                                                Duration period) const {
+    return core::next_airings(pages_.table(group), ids, disk_clocks_[group],
+                              seconds(period) / seconds(report_interval_));
+  }
   [[nodiscard]] std::uint64_t pages_loaded() const { return pages_loaded_; }
   [[nodiscard]] std::uint64_t pages_revalidated() const { return pages_revalidated_; }
 
@@ -86,6 +94,8 @@ class LocalCache {
   std::size_t keyless_items_ = 0;
   std::set<PageNumber> scanned_pages_;
   std::vector<std::string> scan_needs_;
+  std::array<DiskClock, kMaxGroups> disk_clocks_;
+  Duration report_interval_ = std::chrono::milliseconds(1);
   std::uint64_t pages_loaded_ = 0;
   std::uint64_t pages_revalidated_ = 0;
 };

@@ -201,8 +201,9 @@ struct TerminalCore::Parts final : TunerListener {
 
   [[nodiscard]] Pending progress(const Read& read, const std::optional<Pending>& hindered, bool in_hand,
                                  Instant now) const {
-    Pending pending = heard_cache() != nullptr ? describe_wait(read, tuner.beacon(), losses.loss())
-                                               : Pending{.records_wanted = read.query().keys.size()};
+    Pending pending = heard_cache() != nullptr
+                          ? describe_wait(read, *heard_cache(), tuner.beacon(), losses.loss())
+                          : Pending{.records_wanted = read.query().keys.size()};
     if (in_hand) pending.expected_wait = {};
     if (hindered) {
       std::tie(pending.condition, pending.reason) = std::tie(hindered->condition, hindered->reason);

@@ -87,8 +87,11 @@ TEST_F(Weather, WholeRecordsArriveAndGoOnBeingAnsweredAtTenTimesTheUsualLoss) {
   EXPECT_EQ(rig.status().gaps_abandoned, 0U);
 }
 
-TEST_F(Weather, UnderHeavyLossRecordsArriveAboutWhenTheTerminalSays) {
-  rig.loss = 0.16;
+class HeavyLoss : public Weather, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(12, 16, 20), testing::PrintToStringParamName());
+
+TEST_P(HeavyLoss, RecordsArriveAboutWhenTheTerminalSays) {
+  rig.loss = GetParam() / 100.0;
   const core::ReadId read = open_records();
   ASSERT_FALSE(rig.await(read, 20s));
   EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
@@ -169,9 +172,12 @@ TEST_F(SmallCacheWeather, AReadKeepsItsRecordsThroughFadesThatComeOftenerThanATu
   EXPECT_GE(rig.status().gaps, 2U);
 }
 
-TEST(BusyWeather, BurstsAreStillMendedWhenReportsTakeMuchOfTheAirAndReadsWaitLong) {
+class BusyWeather : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Megabits, BusyWeather, testing::Values(4, 8), testing::PrintToStringParamName());
+
+TEST_P(BusyWeather, BurstsAreStillMendedWhenReportsTakeMuchOfTheAirAndReadsWaitLong) {
   constexpr std::size_t kLargeMarket = 200'000;
-  Rig rig(noisy_store(kLargeMarket, 200), 12'800'000, 8'000'000);
+  Rig rig(noisy_store(kLargeMarket, 200), 12'800'000, GetParam() * 1'000'000);
   rename_too(rig, 160, 200, kLargeMarket);
   rig.run(20s);
   rig.loss = 0;
