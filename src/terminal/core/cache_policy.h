@@ -4,6 +4,7 @@
 #include <set>
 
 #include "terminal/core/page_cache.h"
+#include "terminal/core/recode_pace.h"
 
 namespace kestrel::core {
 
@@ -89,7 +90,7 @@ class CachePolicy {
   Instant strained_until_;
   Instant unsettled_until_;
   Instant trimmed_;
-  Instant recoded_;
+  RecodePace recode_pace_;
   Instant compacted_;
   Instant models_swept_;
 };
