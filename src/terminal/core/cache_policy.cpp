@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTrimInterval = 200ms;
+constexpr Duration kRecodeInterval = 200ms;
 constexpr Duration kCompactInterval = 2s;
 constexpr Duration kModelSweepInterval = 10s;
 constexpr Duration kStrainedFor = 10s;
@@ -193,7 +194,8 @@ void CachePolicy::spill(std::size_t bytes, Keep keep) {
 }
 
 void CachePolicy::recode_overdue(Instant now) {
-  if (!recode_pace_.take_turn(now)) return;
+  if (now - recoded_ < kRecodeInterval) return;
+  recoded_ = now;
   for (const GroupIndex group : std::views::reverse(order_)) {
     const ReportRing& ring = rings_[section_of(group)];
     Version target = ring.head();
@@ -210,7 +212,6 @@ void CachePolicy::recode_overdue(Instant now) {
     if (!busy || ring.head() <= usual_age) continue;
     const Version before = std::min(target, ring.head() - usual_age);
     if (recode_oldest(layout_, reader_, ring, group, before, target, for_each_, pages_) == 0) continue;
-    recode_pace_.began_batch(now);
     log_growth_[section_of(group)] = 0;
     return;
   }
@@ -238,7 +239,6 @@ bool CachePolicy::give_up_oldest_hold() {
 
 void CachePolicy::fit(std::size_t bytes, Instant now) {
   budget_ = std::min(bytes, PageArena::kMostBytes);
-  recode_pace_.observe(now);
   if (std::ranges::any_of(rings_, [](const ReportRing& ring) { return ring.stream().wants_repair(); }))
     unsettled_until_ = now + kUnsettledFor;
   if (now - trimmed_ >= kTrimInterval) {

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "terminal/core/page_cache.h"
-#include "terminal/core/recode_pace.h"
 
 namespace kestrel::core {
 
@@ -90,7 +89,7 @@ class CachePolicy {
   Instant strained_until_;
   Instant unsettled_until_;
   Instant trimmed_;
-  RecodePace recode_pace_;
+  Instant recoded_;
   Instant compacted_;
   Instant models_swept_;
 };
