@@ -77,7 +77,18 @@ No one thing dominates a healthy terminal. On `wide`, on a busy machine, the ker
 Past the limit the crowd collapses, because a terminal that has lost packets does more work than one that has not. In the run of 1,000 on
 `wide`, the decoding threads had 30% of the machine against 9% with 750, and `read_series` 16% against 3%. Coding pages afresh, which
 is not among the first 24 symbols with 750, came second. Our reading is that pages miss their airings, the ring outgrows the cache, and
-the terminal logs and recodes to save them, which starves it further. Evicting instead of recoding while starved has not been tried.
+the terminal logs and recodes to save them, which starves it further.
+
+A replay of `wide` shows what recoding costs and buys. Each cell has the worst share of a core over 10 s, and the pages lacking at 70 s, of 38,000.
+
+| A batch is recoded | Every 200 ms, as shipped | Every second | Never |
+|---|---|---|---|
+| After a fade of 12 s | 24%, 204 | 9.7%, 667 | 3.2%, 802 |
+| With a fade of 0.4 s every 2 s | 6.2%, 0 | 6.2%, 0 | 3.2%, 172 |
+
+One lacking page in a hundred makes nearly every portfolio wait, so recoding stays. Commit f018d5a rests from it only while a terminal is starved.
+With 34 terminals of each build on the same two cores, at a load of 80, it showed no gain: 1,290 datagrams dropped by each, against 960. That was one
+run, and it has not been tried on 1,000.
 
 ## A backlog in batches
 
@@ -94,3 +105,4 @@ build on the same air of `wide`, at a load of 80, the old took 3.15 s in 100 s a
 
 Long fades have another cause. In a replay with fades of 3, 12 and 30 s, the heap peaked at 72.6 MB as the ring was emptied after the
 last one, with 8.8 MB of it in pages' logs. That step may pass the cache's size by a sixteenth, to keep pages that a window may yet clear.
+Taking that leeway away saved only 0.3 to 0.7 MB of 83. Stops of 3, 12 and 30 s now peak at 77, 79 and 84 MB, where they took 86, 89 and 93.
