@@ -6,6 +6,7 @@
 #include "server/broadcast/repair_plan.h"
 #include "server/broadcast/report_channel.h"
 #include "server/broadcast/schedule.h"
+#include "server/broadcast/sending_clock.h"
 
 namespace kestrel::broadcast {
 namespace {
@@ -170,8 +171,8 @@ struct Broadcaster::Parts {
   /// Frames given from this time on are still on their way, or left while nobody heard the air.
   [[nodiscard]] Instant unsure_from() const {
     const ReportJournal::Entry* unheard = first_unheard();
-    return (unheard != nullptr ? std::min(last_sent, unheard->committed + backlog()) : last_sent) -
-           bulk_transit;
+    const Instant sure = unheard != nullptr ? unheard->committed + backlog() : Instant::max();
+    return sending.before(std::min(sure, sending.last()), bulk_transit);
   }
 
   /// Throws out the bulk blocks that are on their way, and has what may not have arrived aired again.
@@ -242,7 +243,7 @@ struct Broadcaster::Parts {
 
   bool stopped_by_rate = false;  ///< The last poll had more to send.
   Instant last_commit;
-  Instant last_sent;
+  SendingClock sending;
   FeedTime latest;
   Duration unmetered{};  ///< The feed time whose changes have not been settled.
   Bytes bookmark;
@@ -339,6 +340,7 @@ void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
   parts.schedule.resume_from(Bookmark::read(parts.bookmark, now - parts.bookmark_age));
   parts.maker.set_epoch(epoch);
   parts.pacer.empty(now);
+  parts.sending = {};
   parts.reports.emplace(parts.journal, parts.maker, heard, now);
   parts.schedule.start(now);
   parts.replan(now);
@@ -357,7 +359,7 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
   const bool was_short = std::exchange(parts.stopped_by_rate, false);
   const double spilled = parts.pacer.refill(now);
   if (!parts.reports || now - parts.last_commit > kTakeoverTimeout) return;
-  parts.last_sent = now;
+  parts.sending.tick(now, parts.report_interval() + from_seconds(1 / parts.pacer.packets_per_second()));
   if (was_short)
     parts.unused_air.add(
         static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));

@@ -83,6 +83,7 @@ class Takeovers : public testing::Test {
     }
   }
 
+  void stall(Duration span) { now_ += span; }
   void forget_waits() { longest_wait = longest_announced = {}; }
 
   Duration quiet_cycle{};
@@ -152,6 +153,16 @@ TEST_F(Takeovers, ServersThatHaveJustStartedKeepTheCycleTurning) {
   run(2 * quiet_cycle);
   EXPECT_LT(seconds(longest_wait), 1.25 * seconds(quiet_cycle));
   EXPECT_NEAR(seconds(longest_announced) / seconds(longest_wait), 1, 0.2);
+}
+
+TEST_F(Takeovers, PagesThatAStallingSenderNeverFinishedAreSentAgainFirst) {
+  for (int stalls = 0; stalls < 4; ++stalls) {
+    stall(600ms);
+    run(20ms);
+  }
+  replace_sender(0s);
+  run(3 * quiet_cycle);
+  EXPECT_LT(seconds(longest_wait - 4 * 600ms), 1.25 * seconds(quiet_cycle));
 }
 
 TEST_F(Takeovers, PagesThatNobodyHeardAreSentAgainFirst) {
