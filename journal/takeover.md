@@ -87,7 +87,11 @@ Each row is one run of 200 s on 8 cores. The first and third shared them with an
 | Each airing, in the log | The pages that aired before the checkpoint stay unknown. |
 | **Every page's age, in the log twice a second** | It covers all of these, and runs of pages keep it small. |
 
-Only the last was built. It does nothing for a group that airs record by record, whose order is too large to commit.
+One more cause showed under slow disks, again as a wait of two cycles (44.6 s). Such a sender sends in fits, so its unfinished blocks
+were older than the transit that it took back. With transit counted in sending time (`b1dcbc7`), the same seed gave 26.1 s. It still
+announced 46.7 s after a stall, and the cause of that was not found.
+
+Only the log's bookmark was built. It does nothing for a group that airs record by record, whose order is too large to commit.
 
 Nothing can air during an outage, so the longest wait is then the cycle plus the outage: 42 to 66 s in runs with every kind of
 fault, which take the whole air away for up to 30 s. Those runs announced 50 to 76 s.
