@@ -56,6 +56,7 @@ void TrackedKeys::forget(std::span<Entry* const> entries) {
     --released_;
     by_key_.erase(by_key_.find(entry->first));
   }
+  std::erase_if(staged_, [&](const KeyCopy& copy) { return !by_key_.contains(copy.key); });
   if (listed_.size() * 4 < listed_.bucket_count()) listed_.rehash(0);
 }
 
