@@ -116,10 +116,10 @@ def test_every_setting_of_a_release_is_taken(release, make_feed, tmp_path):
 
 
 def grpc_status(server, offset, method):
-    """Makes a call with an empty message, as another of the feed's servers."""
+    """Calls as another of the feed's servers. It sends no message, as curl fails if refused while sending."""
     call = ["--http2", "--insecure", "--noproxy", "*", "--cert", certificate_of(server), "--dump-header", "-"]
-    call += ["-H", "content-type: application/grpc", "-H", "te: trailers", "--data-binary", "@-"]
-    reply = run("curl", "-s", *call, f"https://{server.host}:{server.port + offset}/{method}", input="\0" * 5)
+    call += ["-H", "content-type: application/grpc", "-H", "te: trailers", "--request", "POST"]
+    reply = run("curl", "-s", *call, f"https://{server.host}:{server.port + offset}/{method}")
     return int(re.findall(r"grpc-status: (\d+)", reply.stdout)[0])
 
 
