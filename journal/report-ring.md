@@ -80,8 +80,12 @@ A price's level costs 2.3 bytes, and `wide` spelled it twice: in `buy`, and in `
 It makes the first group 14 MB instead of 8, so prices take about 14 s from power-on. `create` therefore trains both ways on a
 sample, and does it only when the pages would take over 85% of the cache.
 
-**It does nothing for a schema that names all its groups**, or for a feed that starts empty. Such a market of 57 MB is on the
-edge, like the fifth row above: most reads are immediate, and gusts cost some about a second. Layers are the way on.
+**It does nothing for a schema that names all its groups**, or for a feed that starts empty. With the earlier retraining `wide` then
+fits too, and 29 reads of 29 were immediate. But it has under 1 MB to spare, and its window falls to 15 s in gusts. Layers are the way on.
+
+On real processes, run alternately, the main number went from 10.7 to 11.4 s with page logs to 0.078 to 0.123 s with the ring. A terminal's
+share of a core fell only from 4.2–5.3% to 3.3–3.9%, and in `storm` it rose by a fifth. We had expected the core's halving to carry over.
+But a watch of busy records has every report decoded after all, and pages that miss their airings are coded afresh.
 
 ## Large reads
 
