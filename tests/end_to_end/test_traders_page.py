@@ -108,7 +108,8 @@ def test_heavy_loss_is_named_with_the_wait_that_it_causes(page, make_feed, tmp_p
     chance, line = random.Random(1), ("127.0.0.1", 7803)
     rows = "".join(f"K{number},1.00,USD,{chance.randbytes(100).hex()}\n" for number in range(20_000))
     schema = SCHEMA | {"valuation": SCHEMA["valuation"] | {"name": "name"}}
-    feed = make_feed(schema=schema, records="symbol,last,currency,name\n" + rows)
+    # A cache that held the market could be full before the browser had asked, and then nothing would wait.
+    feed = make_feed("--cache-bytes", 800_000, schema=schema, records="symbol,last,currency,name\n" + rows)
     config = terminal_on([line], feed, tmp_path / "lossy")
     with carrying_air(feed, lose_a_third), Daemon(feed, tmp_path / "lossy", config) as lossy:
         page.browser.get(lossy.url)
