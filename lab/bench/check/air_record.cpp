@@ -52,37 +52,6 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
   cycle_complete_ = meter.complete();
   cycle_ = meter.longest();
   if (!cycle_complete_) cycle_ = std::max(cycle_, carrier.at - start);
-  for (std::uint64_t version = newest_.empty() ? 0 : newest_.front().version;
-       !newest_.empty() && version < newest_.back().version; ++version) {
-    if (aired(version) == recording::Time::max()) mended_[version] = recording::Time::max();
-  }
-}
-
-void AirRecord::note_mended_reports(const std::filesystem::path& terminal_log) {
-  if (mended_.empty()) return;
-  std::optional<std::uint64_t> whole;  // The last version that the terminal had in both sections.
-  bool in_gap = false;
-  bool repaired = false;  // Since then.
-  const auto forget = [&] {
-    whole.reset();
-    in_gap = false;
-  };
-  recording::read_events(
-      terminal_log, [&](const recording::Started&) { forget(); },
-      [&](const recording::EventsLost&) { forget(); }, [&](const recording::GapOpened&) { in_gap = true; },
-      [&](const recording::GapClosed& gap) {
-        in_gap = false;
-        repaired = gap.repaired;
-        if (!repaired) forget();
-      },
-      [&](const recording::Readable& step) {
-        if (in_gap) return;
-        const std::uint64_t before = std::exchange(whole, step.version).value_or(step.version);
-        if (!std::exchange(repaired, false)) return;
-        for (auto lost = mended_.upper_bound(before); lost != mended_.end() && lost->first <= step.version;
-             ++lost)
-          lost->second = std::min(lost->second, step.at);
-      });
 }
 
 AirRecord::Block& AirRecord::block(std::uint32_t number) {
@@ -111,7 +80,6 @@ void AirRecord::add_report(const recording::ReportAired& report, const recording
 }
 
 recording::Time AirRecord::aired(std::uint64_t version) const {
-  if (const auto lost = mended_.find(version); lost != mended_.end()) return lost->second;
   return std::max(reception(version, 0, {}).whole, reception(version, 1, {}).whole);
 }
 

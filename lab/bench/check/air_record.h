@@ -19,8 +19,6 @@ class AirRecord {
   AirRecord(const std::filesystem::path& tap_log, recording::Time start, Findings& findings);
 
   [[nodiscard]] std::uint64_t lineage() const { return lineage_; }
-  /// The tap solves no repair. So a report that the link itself lost has aired once a terminal has mended it.
-  void note_mended_reports(const std::filesystem::path& terminal_log);
   /// When the whole of a version's report had aired, or Time::max().
   [[nodiscard]] recording::Time aired(std::uint64_t version) const;
   /// When any of it, or of a later one, first aired. It had been committed by then. Or Time::max().
@@ -88,8 +86,7 @@ class AirRecord {
   std::map<std::pair<std::uint64_t, std::uint32_t>, Section> sections_;  ///< By version and number.
   std::vector<recording::RepairAired> repairs_;
   absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, Voucher> vouchers_;  ///< By epoch and number.
-  std::vector<Sighting> newest_;                     ///< Each version that was the highest so far.
-  std::map<std::uint64_t, recording::Time> mended_;  ///< Each version that the tap did not hear whole.
+  std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
   std::uint32_t epoch_ = 0;
   std::uint64_t takeovers_ = 0;
   Duration cycle_{};

@@ -80,8 +80,7 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
   Conduct conduct = read_conduct(run);
   Findings findings(conduct.run.from);
   const workload::LinkProfile link = workload::read_link_profile(workload);
-  AirRecord air(run.tap_log(), conduct.run.from, findings);
-  for (const std::size_t number : run.terminals()) air.note_mended_reports(run.terminal(number, "log"));
+  const AirRecord air(run.tap_log(), conduct.run.from, findings);
   const PublishingRecord publishing(run.publisher_log(), air, findings);
   if (!publishing.all_known())
     conduct.troubles.push_back({conduct.run.to, "some batches never got an outcome"});

@@ -375,26 +375,6 @@ TEST_F(CheckTest, CountsNoRepairThatWasLostOrUnannouncedOrOfTheOtherSection) {
   expect_only("P5");
 }
 
-TEST_F(CheckTest, CountsAReportThatTheLinkLostAsAiredOnlyIfATerminalMendedItInTime) {
-  std::erase_if(tap, [](const recording::Event& event) {
-    const auto* report = std::get_if<recording::ReportAired>(&event);
-    return report != nullptr && report->version == 70;
-  });
-  const auto not_aired = [&](double closed, std::optional<bool> repaired) {
-    terminal = {recording::Started{kStart}, recording::Readable{at(69), 69}};
-    if (repaired) {
-      terminal.insert(terminal.end(),
-                      {recording::GapOpened{at(71), at(71)}, recording::GapClosed{at(closed), *repaired}});
-    }
-    terminal.emplace_back(recording::Readable{at(closed), 71});
-    return check()["violations_by_promise"]["P1"];
-  };
-  EXPECT_EQ(not_aired(71.1, true), 0);
-  EXPECT_EQ(not_aired(81, true), 1);
-  EXPECT_EQ(not_aired(71.1, false), 1);
-  EXPECT_EQ(not_aired(71.1, std::nullopt), 1);
-}
-
 TEST_F(CheckTest, CountsRepairAgainstAllThatWasLost) {
   air_repair(42.01, 0, 42);
   terminal.insert(terminal.end(), {recording::Readable{at(39), 39}, recording::PacketsDropped{{40, 41}},
