@@ -12,8 +12,6 @@
 // NOLINTBEGIN(*-reserved-identifier,cert-dcl*,readability-identifier-naming)
 extern "C" [[gnu::weak]] void __lsan_do_leak_check();
 extern "C" [[gnu::weak]] void __lsan_register_root_region(const void* begin, std::size_t size);
-// A connection that gRPC is still closing can seem lost. Nothing of ours owns one.
-extern "C" const char* __lsan_default_suppressions() { return "leak:grpc_core::Subchannel::Create\n"; }
 // NOLINTEND(*-reserved-identifier,cert-dcl*,readability-identifier-naming)
 
 namespace kestrel::etcd_log {
