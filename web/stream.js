@@ -7,7 +7,8 @@ const POSITIONS_PER_MS = 50; // A long line takes time to make and to read.
 const SILENCE_MS = 3000; // Any stream has a line each second, once the file is read.
 const FILE_BYTES_PER_MS = 1000;
 const RETRY_MS = 1000;
-const MESSAGE_TOO_BIG = 1009; // A WebSocket's close code.
+// The terminal's limit. It closes on a larger message while the browser is still sending, so its reason can be lost.
+const MOST_BYTES = 16 << 20;
 const NOT_ANSWERING = { state: "stale", reason: "The terminal on this machine is not answering." };
 const BUSY = { state: "stale", reason: "The terminal is busy. Trying again." };
 
@@ -39,10 +40,10 @@ export class Stream {
   async #run(portfolio) {
     const query = new URLSearchParams({ ...portfolio.options, interval_ms: INTERVAL_MS });
     const messages = await request(portfolio);
+    if (messages[1].size > MOST_BYTES) this.#deliver({ state: "refused", reason: "The file is too large." });
     while (!this.#stopped) {
-      const { code, busy } = await this.#follow(query, messages);
-      if (code === MESSAGE_TOO_BIG) this.#deliver({ state: "refused", reason: "The file is too large." });
-      else this.#deliver(busy ? BUSY : NOT_ANSWERING);
+      const { busy } = await this.#follow(query, messages);
+      this.#deliver(busy ? BUSY : NOT_ANSWERING);
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
   }
