@@ -3,20 +3,24 @@
 #include <isa-l/erasure_code.h>
 
 #include <array>
-#include <numeric>
 
 // ISA-L takes no const pointers, though it writes only to the outputs.
 namespace kestrel::wire {
 namespace {
 
+/// The room that ISA-L asks for each factor. What it keeps there, and how it lays out a matrix's factors,
+/// depends on its version and on the processor, so only `ec_init_tables` may fill it.
 using Table = std::array<std::uint8_t, 32>;
 
-/// Making these for each sum would cost more than a short sum does.
+/// The table of each matrix that has a single factor.
 const std::array<Table, 256>& tables() {
   static const std::array<Table, 256> kTables = [] {
     std::array<Table, 256> made{};
-    for (std::size_t factor = 0; factor < made.size(); ++factor)
-      gf_vect_mul_init(static_cast<std::uint8_t>(factor), made[factor].data());
+    std::uint8_t factor = 0;
+    for (Table& table : made) {
+      ec_init_tables(1, 1, &factor, table.data());
+      ++factor;
+    }
     return made;
   }();
   return kTables;
@@ -28,11 +32,11 @@ std::uint8_t field_inverse(std::uint8_t number) { return gf_inv(number); }
 
 void multiply_rows(ByteView matrix, std::span<const std::uint8_t* const> inputs,
                    std::span<std::uint8_t* const> outputs, std::size_t row_bytes) {
-  std::vector<Table> chosen;
-  chosen.reserve(matrix.size());
-  for (const std::uint8_t factor : matrix) chosen.push_back(tables()[factor]);
-  ec_encode_data(static_cast<int>(row_bytes), static_cast<int>(inputs.size()),
-                 static_cast<int>(outputs.size()), chosen.front().data(),
+  const auto columns = static_cast<int>(inputs.size());
+  const auto rows = static_cast<int>(outputs.size());
+  Bytes matrix_tables(matrix.size() * sizeof(Table));
+  ec_init_tables(columns, rows, const_cast<std::uint8_t*>(matrix.data()), matrix_tables.data());
+  ec_encode_data(static_cast<int>(row_bytes), columns, rows, matrix_tables.data(),
                  const_cast<std::uint8_t**>(inputs.data()), const_cast<std::uint8_t**>(outputs.data()));
 }
 
