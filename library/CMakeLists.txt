@@ -2,14 +2,30 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
+# Programs compile in the layout of the public structs. So every symbol's version is a digest of the headers, less
+# their comments and spacing, and the loader refuses a program built with other headers even if the soname is the same.
+file(GLOB headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/include/kestrel/*.h)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${headers})
+set(declarations "")
+foreach(header IN LISTS headers)
+  file(READ ${header} text)
+  string(REGEX REPLACE "//[^\n]*|[ \r\n]+" "" text "${text}")
+  string(APPEND declarations "${text}")
+endforeach()
+string(SHA256 headers_digest "${declarations}")
+string(SUBSTRING ${headers_digest} 0 12 headers_digest)
+set(exports ${CMAKE_CURRENT_BINARY_DIR}/exports.map)
+configure_file(exports.map.in ${exports} @ONLY)
+
 add_library(kestrel_library SHARED $<TARGET_OBJECTS:kestrel_runtime>)
 add_library(kestrel::kestrel ALIAS kestrel_library)
 target_link_libraries(kestrel_library PRIVATE kestrel_runtime)
-target_link_options(kestrel_library PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_link_options(kestrel_library PRIVATE -Wl,--version-script=${exports})
 target_compile_features(kestrel_library PUBLIC cxx_std_20)
 target_include_directories(kestrel_library PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 set_target_properties(kestrel_library PROPERTIES
-  OUTPUT_NAME kestrel EXPORT_NAME kestrel VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+  OUTPUT_NAME kestrel EXPORT_NAME kestrel LINK_DEPENDS ${exports}
+  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/kestrel)
 # The pkg-config file finds the prefix from its own place, so that an installed tree can be moved.

@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from harness import BUILD, ROOT
+from harness import BUILD, ROOT, kestrel
 
 BUILD_DEADLINE_S = 1200
 KEYS = [f"K{number:04}" for number in range(1, 501)]
@@ -102,6 +102,29 @@ def test_an_installed_library_serves_cmake_and_pkg_config(feed, tmp_path):
     run("g++", "-std=c++20", examples / "read_prices.cpp", "-o", tmp_path / "plain", *flags)
     assert_reads_a_portfolio(tmp_path / "plain", feed, LD_LIBRARY_PATH=description.parent.parent)
     assert_holds_only_a_terminal(description.parent.parent / "libkestrel.so")
+
+
+def test_the_soname_and_the_version_are_those_of_the_changelogs_newest_release():
+    newest = re.findall(r"^## (.*)$", (ROOT / "CHANGELOG.md").read_text(), re.M)[0]
+    assert kestrel("--version").stdout.split() == ["kestrel", newest]
+    soname = f"libkestrel.so.{newest.rpartition('.')[0]}"
+    assert f"[{soname}]" in run("readelf", "--dynamic", BUILD / "examples/read_prices")
+
+
+@pytest.mark.parametrize("added, loads", [("// A remark.", True), ("int added = 0;", False)])
+def test_a_program_loads_only_a_library_with_its_own_structs(git_url, tmp_path, added, loads):
+    source, build = tmp_path / "source", tmp_path / "build"
+    run("git", "clone", git_url, source)
+    header = source / "include/kestrel/answer.h"
+    header.write_text(header.read_text().replace("struct Answer {", f"struct Answer {{\n  {added}\n"))
+    run("cmake", "-S", source, "-B", build, "-G", "Ninja", "-DKESTREL_TERMINAL_ONLY=ON")
+    # The loader checks versions before it looks for symbols, so an empty library saves a whole build.
+    exports, library = build / "library/exports.map", tmp_path / "empty.so"
+    soname = f"-Wl,-soname,{(BUILD / 'library/libkestrel.so').readlink()}"
+    run("gcc", "-shared", "-xc", os.devnull, f"-Wl,--version-script={exports}", soname, "-o", library)
+    loading = {"LD_PRELOAD": library, "LD_TRACE_LOADED_OBJECTS": "1"}
+    said = subprocess.run(BUILD / "examples/read_prices", env=loading, capture_output=True, text=True)
+    assert ("version `KESTREL_" not in said.stdout + said.stderr) == loads
 
 
 def test_cmake_fetches_the_library_from_a_git_url(feed, git_url, tmp_path):
