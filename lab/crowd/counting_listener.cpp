@@ -1,7 +1,7 @@
 #include "lab/crowd/counting_listener.h"
 
 #include "lab/crowd/counted_stream.h"
-#include "terminal/core/tuner.h"
+#include "terminal/reception/tuner.h"
 
 namespace kestrel::lab::crowd {
 namespace {

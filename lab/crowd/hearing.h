@@ -4,7 +4,7 @@
 #include "lab/crowd/account.h"
 #include "lab/crowd/air_map.h"
 #include "lab/workload/weather.h"
-#include "terminal/core/gap_record.h"
+#include "terminal/reception/gap_record.h"
 
 namespace kestrel::lab::crowd {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "terminal/core/tuner.h"
+#include "terminal/reception/tuner.h"
 
 namespace kestrel::lab::crowd {
 namespace {

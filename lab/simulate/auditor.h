@@ -3,7 +3,7 @@
 
 #include "lab/simulate/tap.h"
 #include "lab/simulate/truth.h"
-#include "terminal/core/terminal_types.h"
+#include "terminal/types/terminal_types.h"
 
 namespace kestrel::lab::simulate {
 

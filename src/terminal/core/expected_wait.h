@@ -1,8 +1,8 @@
 // Tells a caller what a read is waiting for, and about how long that will take.
 #pragma once
 
-#include "terminal/core/loss_meter.h"
-#include "terminal/core/read.h"
+#include "terminal/reads/read.h"
+#include "terminal/reception/loss_meter.h"
 
 namespace kestrel::core {
 

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "terminal/cache/saved_cache.h"
 #include "terminal/core/expected_wait.h"
-#include "terminal/core/open_reads.h"
-#include "terminal/core/saved_cache.h"
-#include "terminal/core/signal_watch.h"
-#include "terminal/core/tuner.h"
+#include "terminal/reads/open_reads.h"
+#include "terminal/reception/signal_watch.h"
+#include "terminal/reception/tuner.h"
 
 namespace kestrel::core {
 namespace {

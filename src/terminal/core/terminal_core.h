@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 
-#include "terminal/core/terminal_types.h"
+#include "terminal/types/terminal_types.h"
 
 namespace kestrel::core {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "kestrel/status.h"
-#include "terminal/core/terminal_types.h"
+#include "terminal/types/terminal_types.h"
 
 namespace kestrel::runtime {
 

@@ -1,0 +1,165 @@
+#include "terminal/cache/local_cache.h"
+
+namespace kestrel::core {
+
+LocalCache::LocalCache(Schema schema, repair::ReportReceiver& reports, const CoreSettings& settings)
+    : cache_bytes_(settings.cache_bytes),
+      schema_(std::make_shared<const Schema>(std::move(schema))),
+      layout_(*schema_),
+      rings_{ReportRing(kFirstSection, reports.stream(kFirstSection), schema_, settings.for_each),
+             ReportRing(kOtherSection, reports.stream(kOtherSection), schema_, settings.for_each)},
+      pages_(layout_, reader_, rings_, cache_bytes_),
+      policy_(layout_, reader_, pages_, rings_, cache_bytes_, settings.for_each),
+      lookup_(reader_, pages_, rings_, settings.for_each) {
+  policy_.hear({});
+}
+
+void LocalCache::hear(const wire::BeaconFrame& beacon) {
+  if (beacon.schema.version > schema_->version) {
+    const Schema& later = beacon.schema;
+    const auto extends = [](const auto& longer, const auto& shorter) {
+      return longer.size() >= shorter.size() && std::equal(shorter.begin(), shorter.end(), longer.begin());
+    };
+    if (!extends(later.fields, schema_->fields) || !extends(later.groups, schema_->groups)) {
+      throw FormatError("the schema changed other than by growing");
+    }
+    schema_ = std::make_shared<const Schema>(later);
+    layout_ = Layout(later);
+  }
+  report_interval_ = std::max<Duration>(beacon.report_interval, std::chrono::milliseconds(1));
+  policy_.hear(beacon);
+}
+
+void LocalCache::apply(Section section, const repair::StreamRecord& record,
+                       const std::optional<Commit>& heading) {
+  ReportRing& ring = rings_[section];
+  ReportRing::Entry entry{record, 0, heading ? heading->time : FeedTime()};
+  Bytes scratch;
+  report_codec::SectionReader reader(section, ring.stream().body(record, scratch));
+  for (report_codec::Piece piece; reader.next(piece);) entry.groups |= piece.groups;
+  if (record.version > CachedPage::kMostVersion) throw FormatError("a report's version is out of range");
+  if (record.version != ring.head() + 1) skip_to(section, record.version - 1);
+
+  // Most reports are never decoded: only those that change a range or list a key, and those that a read
+  // wants.
+  TrackedItems& items = tracked_.items();
+  const GroupSet groups = groups_of(section);
+  bool ranges_changed = false;
+  ring.each_piece(
+      entry, only(kKeyGroup) | (items.groups() & groups),
+      [&](RecordId id, GroupSet touched) { return items.wants(id, touched & groups); },
+      [&](const Changes& changes) {
+        for (const RangeChange& change : changes.range_changes) {
+          pages_.apply(section, record.version, change);
+          ring.note(record.version, change);
+          ranges_changed = true;
+        }
+        if (section == kFirstSection) tracked_.keys().apply(changes);
+        items.apply(section, changes);
+      });
+  ring.push(entry);
+  if (heading) head_ = *heading;
+  // A split or a merge can bring a key that was waiting for its page into one that is cached.
+  if (ranges_changed && tracked_.keys().any_unknown()) tracked_.retry();
+}
+
+void LocalCache::skip_to(Section section, Version version) {
+  tracked_.catch_up();
+  tracked_.keys().shed(0);  // Nobody is waiting for those that no read holds.
+  tracked_.items().suspect(section);
+  if (section == kFirstSection) tracked_.keys().forget_places();
+  policy_.empty_ring(section);
+  pages_.suspect_before(section, version);
+  rings_[section].skip_to(version);
+  tracked_.retry();
+}
+
+bool LocalCache::scan_needs(const wire::PageFrame& frame) const {
+  return frame.group == kKeyGroup &&
+         std::ranges::any_of(scan_needs_, [&](const std::string& key) { return frame.range.contains(key); });
+}
+
+bool LocalCache::take(const wire::PageFrame& frame) {
+  if (frame.group >= layout_.group_count()) return true;
+  policy_.expect(section_of(frame.group), frame.version);
+  const CachedPage* old = pages_.usable(frame.group, record_id(frame.page, frame.first_slot));
+  const bool is_new = old == nullptr;
+  const wire::DiskPlan* disk = policy_.disk_of(frame.group, frame.page);
+  const Duration period = disk != nullptr ? disk->period : Duration();
+  disk_clocks_[frame.group].aired(frame.version, old, seconds(period) / seconds(report_interval_));
+  // A page that can be read is not given up for one whose model has not come, or is in a later coding.
+  const bool decodable = reader_.knows(reader_.number_of(frame.group, frame.model));
+  const bool for_scan = is_new && scan_needs(frame);
+  // While reports queue, each airing is ahead of them, and a scan can read only a page that they have
+  // reached.
+  const bool stalls_scan = frame.group == kKeyGroup && scanned_pages_.contains(frame.page) &&
+                           frame.version > rings_[kFirstSection].head();
+  if (for_scan || ((is_new || (decodable && !stalls_scan)) && policy_.admits(frame))) {
+    pages_.put(frame, period);
+    if (is_new && frame.first_slot == 0) ++pages_loaded_;
+  }
+  if (for_scan) {
+    scanned_pages_.insert(frame.page);
+    policy_.protect(scanned_pages_);
+  }
+  return tracked_.take(frame);
+}
+
+bool LocalCache::take(const wire::RowsFrame& frame) {
+  for (const wire::RowsFrame::Part& part : frame.parts) policy_.expect(section_of(part.group), frame.version);
+  return tracked_.take(frame);
+}
+
+void LocalCache::take(const wire::WindowFrame& frame) {
+  if (frame.group >= layout_.group_count()) return;
+  tracked_.items().revalidate(frame);
+  const std::size_t cleared = pages_.revalidate(frame);
+  pages_revalidated_ += cleared;
+  if (cleared > 0) tracked_.retry();
+}
+
+bool LocalCache::take(const wire::ModelFrame& frame) {
+  const bool is_new = reader_.learn(*schema_, frame);
+  if (is_new) tracked_.retry();
+  return is_new;
+}
+
+void LocalCache::protect(std::set<PageNumber> pages, std::vector<std::string> needed) {
+  scanned_pages_ = std::move(pages);
+  scan_needs_ = std::move(needed);
+  // A page that has come since a scan asked for it must stay until the scan looks again.
+  for (const std::string& key : scan_needs_) {
+    if (const std::optional<PageNumber> page = pages_.page_for(key)) scanned_pages_.insert(*page);
+  }
+  policy_.protect(scanned_pages_);
+}
+
+std::size_t LocalCache::bytes_per_key() const {
+  return tracked_.memory_bytes() / std::max<std::size_t>(tracked_.keys().size() + keyless_items_, 1);
+}
+
+std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
+  const std::size_t keys = tracked_.keys().size();
+  return bytes_per_key() * (keys - std::min(unwatched, keys - tracked_.keys().released()));
+}
+
+std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {
+  return reader_.memory_bytes() + tracked_bytes(unwatched) + policy_.memory_bytes();
+}
+
+void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
+  // Keys that were read lately are kept current too, with what the watches leave of their allowance.
+  TrackedKeys& keys = tracked_.keys();
+  if (keys.released() > 0) {
+    const std::size_t key_bytes = std::max<std::size_t>(bytes_per_key(), 1);
+    const std::size_t watched = tracked_bytes(unwatched) - keys.released() * key_bytes;
+    const std::size_t allowance = policy_.strained(now) ? 0 : watch_allowance(cache_bytes_);
+    keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
+  }
+  policy_.fit(bytes - std::min(bytes, reader_.memory_bytes() + tracked_bytes(unwatched)), now);
+  if (memory_bytes(unwatched) <= bytes) return;
+  keys.shed(0);
+  pages_.forget_unused_models();
+}
+
+}  // namespace kestrel::core

@@ -1,0 +1,103 @@
+// What a terminal knows of one lineage: cached pages, the recent reports, and the records that reads want.
+#pragma once
+
+#include "format/repair/report_receiver.h"
+#include "terminal/cache/cache_policy.h"
+#include "terminal/cache/next_airing.h"
+#include "terminal/cache/tracked_records.h"
+#include "terminal/types/terminal_types.h"
+
+namespace kestrel::core {
+
+/// Each section has a version of its own. The other section's is never later than the first's.
+/// Any call that takes data throws FormatError if it contradicts what is held. The cache is then unusable.
+class LocalCache {
+ public:
+  /// `reports` holds the rings' bytes, and must outlive the cache.
+  LocalCache(Schema schema, repair::ReportReceiver& reports, const CoreSettings& settings);
+  LocalCache(const LocalCache&) = delete;
+  LocalCache& operator=(const LocalCache&) = delete;
+  ~LocalCache() = default;
+
+  [[nodiscard]] const std::shared_ptr<const Schema>& schema() const { return schema_; }
+  [[nodiscard]] const Layout& layout() const { return layout_; }
+  [[nodiscard]] const ReportRing& ring(Section section) const { return rings_[section]; }
+  /// The heading of the first section's last report.
+  [[nodiscard]] const Commit& head() const { return head_; }
+
+  void hear(const wire::BeaconFrame& beacon);
+  /// Takes a section's next report. `heading` is that of the first section's. Throws NewerFormat too, having
+  /// changed nothing.
+  void apply(Section section, const repair::StreamRecord& record, const std::optional<Commit>& heading);
+  /// Moves on to `version` without the reports that lead to it, so that all that is older becomes suspect.
+  void skip_to(Section section, Version version);
+
+  /// These two return false if a read needs the frame, and it must wait for its model.
+  bool take(const wire::PageFrame& frame);
+  bool take(const wire::RowsFrame& frame);
+  void take(const wire::WindowFrame& frame);
+  /// Returns whether the model is new. Throws NewerFormat too, having changed nothing.
+  bool take(const wire::ModelFrame& frame);
+
+  /// Keeps these pages of keys, and any that holds one of `needed`, whatever else must go.
+  void protect(std::set<PageNumber> pages, std::vector<std::string> needed);
+
+  /// Tracks an item that no key leads to, for a pinned read. Like an unwatched key's, it is not counted.
+  const TrackedItem& hold_item(ItemPlace place) {
+    ++keyless_items_;
+    return tracked_.items().hold(place.id, only(place.group));
+  }
+  void release_item(ItemPlace place) {
+    --keyless_items_;
+    tracked_.items().release(place.id);
+  }
+
+  /// Gives things up until the cache takes at most `bytes`. The records of `unwatched` keys are not counted:
+  /// they are their reads' answers in the making.
+  void fit(std::size_t bytes, std::size_t unwatched, Instant now);
+  [[nodiscard]] std::size_t memory_bytes(std::size_t unwatched) const;
+
+  [[nodiscard]] TrackedRecords& tracked() { return tracked_; }
+  [[nodiscard]] const PageLookup& lookup() const { return lookup_; }
+  [[nodiscard]] CachePolicy& policy() { return policy_; }
+  [[nodiscard]] const CachePolicy& policy() const { return policy_; }
+  [[nodiscard]] PageCache& pages() { return pages_; }
+  [[nodiscard]] const PageCache& pages() const { return pages_; }
+  [[nodiscard]] const PageReader& reader() const { return reader_; }
+  /// The turns until these records of one group next air, if their neighbours tell. See next_airings().
+  [[nodiscard]] std::optional<std::vector<double>> next_airings(GroupIndex group,
+                                                                std::span<const RecordId> ids,
+                                                                Duration period) const {
+    return core::next_airings(pages_.table(group), ids, disk_clocks_[group],
+                              seconds(period) / seconds(report_interval_));
+  }
+  [[nodiscard]] std::uint64_t pages_loaded() const { return pages_loaded_; }
+  [[nodiscard]] std::uint64_t pages_revalidated() const { return pages_revalidated_; }
+
+  /// What tracked records take, apart from that many which only reads hold.
+  [[nodiscard]] std::size_t tracked_bytes(std::size_t unwatched) const;
+
+ private:
+  [[nodiscard]] std::size_t bytes_per_key() const;
+  [[nodiscard]] bool scan_needs(const wire::PageFrame& frame) const;
+
+  std::size_t cache_bytes_;
+  std::shared_ptr<const Schema> schema_;
+  Layout layout_;
+  Commit head_;
+  BySection<ReportRing> rings_;
+  PageReader reader_{layout_};
+  PageCache pages_;
+  CachePolicy policy_;
+  PageLookup lookup_;
+  TrackedRecords tracked_{layout_, reader_, lookup_, rings_};
+  std::size_t keyless_items_ = 0;
+  std::set<PageNumber> scanned_pages_;
+  std::vector<std::string> scan_needs_;
+  std::array<DiskClock, kMaxGroups> disk_clocks_;
+  Duration report_interval_ = std::chrono::milliseconds(1);
+  std::uint64_t pages_loaded_ = 0;
+  std::uint64_t pages_revalidated_ = 0;
+};
+
+}  // namespace kestrel::core

@@ -1,0 +1,43 @@
+#include "terminal/cache/local_cache.h"
+
+#include <gtest/gtest.h>
+
+#include "format/page_codec/page_model.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::core {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(LocalCache, ForgetsReplacedModelsAtOnceWhenNothingElseIsLeftToGiveUp) {
+  const Schema schema = store_testing::quote_schema();
+  repair::ReportReceiver reports;
+  LocalCache cache(schema, reports, {.cache_bytes = 256'000});
+  page_codec::PageModel model = page_codec::plain_model(schema.fields_of(kFirstGroup));
+  const auto air_another = [&] {
+    --model.segment_rows;
+    EXPECT_TRUE(cache.take(wire::ModelFrame{kFirstGroup, page_codec::write_page_model(model)}));
+  };
+  air_another();
+  cache.fit(0, 0, Instant(100s));
+  const std::size_t one_model = cache.reader().memory_bytes();
+  for (int count = 0; count < 5; ++count) air_another();
+  cache.fit(0, 0, Instant(101s));
+  EXPECT_EQ(cache.reader().memory_bytes(), one_model);
+}
+
+TEST(LocalCache, ForgetsKeysThatNoReadHoldsWhenNothingElseIsLeftToGiveUp) {
+  repair::ReportReceiver reports;
+  LocalCache cache(store_testing::quote_schema(), reports, {.cache_bytes = 256'000});
+  TrackedKeys& keys = cache.tracked().keys();
+  keys.hold("held", only(kFirstGroup));
+  keys.release(keys.hold("released", only(kFirstGroup)));
+  cache.fit(256'000, 0, Instant(100s));
+  EXPECT_EQ(keys.size(), 2);
+  cache.fit(0, 0, Instant(101s));
+  EXPECT_EQ(keys.size(), 1);
+}
+
+}  // namespace
+}  // namespace kestrel::core

@@ -1,0 +1,103 @@
+#include "terminal/cache/page_arena.h"
+
+#include <algorithm>
+
+namespace kestrel::core {
+
+PageArena::PageArena(std::size_t cache_bytes)
+    : chunk_bytes_(std::clamp<std::size_t>(std::bit_floor(cache_bytes / 2048), 1024, 16 * 1024)) {}
+
+template <typename Visit>
+void PageArena::each_part(Location location, std::size_t size, const Visit& visit) const {
+  auto index = static_cast<std::uint32_t>(location / chunk_bytes_);
+  for (std::size_t offset = location % chunk_bytes_; size > 0; offset = 0) {
+    const std::size_t count = std::min(size, chunk_bytes_ - offset);
+    size -= count;
+    visit(std::exchange(index, chunks_[index].next), offset, count);
+  }
+}
+
+void PageArena::release_if_empty(std::uint32_t index) {
+  if (chunks_[index].live_bytes > 0 || chunks_[index].filling) return;
+  chunks_[index] = {};
+  free_.push_back(index);
+}
+
+void PageArena::extend(End& end) {
+  if (free_.empty()) {
+    free_.push_back(static_cast<std::uint32_t>(chunks_.size()));
+    chunks_.emplace_back();
+  }
+  const std::uint32_t index = free_.back();
+  free_.pop_back();
+  chunks_[index] = {
+      .bytes = std::make_unique_for_overwrite<std::uint8_t[]>(chunk_bytes_),  // NOLINT(*-c-arrays)
+      .filling = true};
+  if (end.chunk != kNone) {
+    chunks_[end.chunk].next = index;
+    chunks_[end.chunk].filling = false;
+    release_if_empty(end.chunk);
+  }
+  end = {index, 0};
+}
+
+PageArena::Location PageArena::add(Lane lane, std::initializer_list<ByteView> pieces) {
+  if (std::ranges::all_of(pieces, &ByteView::empty)) return 0;
+  End& end = ends_[lane];
+  if (end.chunk == kNone || end.used == chunk_bytes_) extend(end);
+  const auto location = static_cast<Location>(end.chunk * chunk_bytes_ + end.used);
+  for (ByteView bytes : pieces) {
+    while (!bytes.empty()) {
+      if (end.used == chunk_bytes_) extend(end);
+      const std::size_t count = std::min(bytes.size(), chunk_bytes_ - end.used);
+      std::memcpy(&chunks_[end.chunk].bytes[end.used], bytes.data(), count);
+      chunks_[end.chunk].live_bytes += count;
+      live_bytes_ += count;
+      end.used += count;
+      bytes = bytes.subspan(count);
+    }
+  }
+  return location;
+}
+
+void PageArena::remove(Location location, std::size_t size) {
+  live_bytes_ -= size;
+  each_part(location, size, [this](std::uint32_t index, std::size_t, std::size_t count) {
+    Chunk& chunk = chunks_[index];
+    chunk.live_bytes -= count;
+    if (chunk.live_bytes == 0 && std::exchange(chunk.filling, false))
+      std::erase_if(ends_, [&](const auto& lane) { return lane.second.chunk == index; });
+    release_if_empty(index);
+  });
+}
+
+ByteView PageArena::read(Location location, std::size_t size, Bytes& scratch) const {
+  const std::size_t start = location % chunk_bytes_;
+  if (size > 0 && start + size <= chunk_bytes_) return {&chunks_[location / chunk_bytes_].bytes[start], size};
+  scratch.clear();
+  each_part(location, size, [&](std::uint32_t index, std::size_t offset, std::size_t count) {
+    Writer(scratch).raw({&chunks_[index].bytes[offset], count});
+  });
+  return scratch;
+}
+
+bool PageArena::is_stranded(Location location, std::size_t size) const {
+  bool stranded = false;
+  each_part(location, size, [&](std::uint32_t index, std::size_t, std::size_t) {
+    stranded = stranded || (!chunks_[index].filling && chunks_[index].live_bytes < chunk_bytes_ / 4 * 3);
+  });
+  return stranded;
+}
+
+std::size_t PageArena::wasted_bytes() const {
+  const std::size_t room = (chunks_.size() - free_.size() - ends_.size()) * chunk_bytes_;
+  return room - std::min(room, live_bytes_);
+}
+
+std::size_t PageArena::memory_bytes() const {
+  constexpr std::size_t kHeapHeaderBytes = 16;
+  return (chunks_.size() - free_.size()) * (chunk_bytes_ + kHeapHeaderBytes) +
+         chunks_.capacity() * sizeof(Chunk) + free_.capacity() * sizeof(std::uint32_t);
+}
+
+}  // namespace kestrel::core

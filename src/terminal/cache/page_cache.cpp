@@ -1,0 +1,265 @@
+#include "terminal/cache/page_cache.h"
+
+namespace kestrel::core {
+namespace {
+
+// A page of keys is stored after its range: two sizes, the lower bound, and the upper if there is one.
+constexpr std::size_t kRangeSizesBytes = 2;
+static_assert(kMaxKeyBytes < UINT8_MAX &&
+              kMaxCodedPageBytes + kRangeSizesBytes + 2 * kMaxKeyBytes <= UINT16_MAX);
+
+Bytes write_range(const KeyRange& range) {
+  Bytes bytes{static_cast<std::uint8_t>(range.lower.size()),
+              static_cast<std::uint8_t>(range.upper ? range.upper->size() + 1 : 0)};
+  Writer(bytes).raw(as_bytes(range.lower));
+  if (range.upper) Writer(bytes).raw(as_bytes(*range.upper));
+  return bytes;
+}
+
+std::size_t range_bytes(ByteView stored) {
+  return kRangeSizesBytes + stored[0] + std::max<std::size_t>(stored[1], 1) - 1;
+}
+
+PageArena::Lane lane_of(GroupIndex group, Duration period) {
+  return group * 64U + static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(seconds(period))));
+}
+
+}  // namespace
+
+const CachedPage* PageCache::usable(GroupIndex group, RecordId id) const {
+  const CachedPage* cached = tables_[group].find(id);
+  if (cached == nullptr || cached->suspect) return nullptr;
+  if (reader_.knows(cached->model) || cached->size == 0) return cached;
+  Bytes scratch;
+  return group == kKeyGroup && image(group, page_of(id), *cached, scratch).coded.empty() ? cached : nullptr;
+}
+
+PageImage PageCache::image(GroupIndex group, PageNumber page, const CachedPage& cached,
+                           Bytes& scratch) const {
+  const ByteView stored = arena_.read(cached.location, cached.size, scratch);
+  return {group, cached.model, cached.first_slot,
+          stored.subspan(group == kKeyGroup ? range_bytes(stored) : 0), tables_[group].log_of(page, cached)};
+}
+
+KeyRange PageCache::range_of(PageNumber page) const {
+  const CachedPage& cached = *tables_[kKeyGroup].find(record_id(page, 0));
+  Bytes scratch;
+  const ByteView stored = arena_.read(
+      cached.location, std::min<std::size_t>(cached.size, kRangeSizesBytes + 2 * kMaxKeyBytes), scratch);
+  KeyRange range{std::string(as_text(stored.subspan(kRangeSizesBytes, stored[0])))};
+  if (stored[1] != 0) range.upper = as_text(stored.subspan(kRangeSizesBytes + stored[0], stored[1] - 1U));
+  return range;
+}
+
+KeyIndex::LowerOf PageCache::lower_of() const {
+  return [this](PageNumber page) { return range_of(page).lower; };
+}
+
+std::optional<PageNumber> PageCache::page_for(std::string_view key) const {
+  const std::optional<PageNumber> page = key_index_.last_up_to(key, lower_of());
+  return page && usable(kKeyGroup, record_id(*page, 0)) != nullptr && range_of(*page).contains(key)
+             ? page
+             : std::nullopt;
+}
+
+void PageCache::set_indexed(PageNumber page, bool indexed) {
+  CachedPage* cached = tables_[kKeyGroup].find(record_id(page, 0));
+  if (cached == nullptr || cached->indexed == indexed) return;
+  cached->indexed = indexed;
+  indexed ? key_index_.insert(page, lower_of()) : key_index_.erase(page, lower_of());
+}
+
+void PageCache::store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range,
+                      ByteView coded, Duration period) {
+  const Bytes bounds = range != nullptr ? write_range(*range) : Bytes();
+  const bool to_be_indexed = cached.indexed;
+  if (range != nullptr) {
+    const CachedPage* old = tables_[group].find(record_id(page, 0));
+    cached.indexed = old != nullptr && old->indexed && range_of(page).lower == range->lower;
+    if (!cached.indexed) set_indexed(page, false);
+  }
+  cached.logged = false;
+  cached.size = static_cast<std::uint16_t>(bounds.size() + coded.size());
+  cached.location = arena_.add(lane_of(group, period), {bounds, coded});
+  tables_[group].put(page, cached, arena_);
+  if (range != nullptr) set_indexed(page, to_be_indexed);
+}
+
+void PageCache::store(const wire::PageFrame& frame, const KeyRange& range, bool suspect, Duration period) {
+  if (frame.version > CachedPage::kMostVersion) throw FormatError("a page's version is out of range");
+  const bool keys = frame.group == kKeyGroup;
+  store(frame.group, frame.page,
+        {.version = frame.version,
+         .first_slot = frame.first_slot,
+         .last_slot = frame.end_slot - 1U,
+         .suspect = suspect,
+         .indexed = keys && !suspect,
+         .model = reader_.number_of(frame.group, frame.model)},
+        keys ? &range : nullptr, frame.coded, period);
+}
+
+void PageCache::put(const wire::PageFrame& frame, Duration period) {
+  const ReportRing& ring = rings_[section_of(frame.group)];
+  if (frame.version < ring.resumed()) return store(frame, frame.range, true, period);
+  const RangeChange* change = ring.range_change_after(frame.version, frame.page);
+  if (frame.version < ring.tail() || (change != nullptr && change->kind == RangeChange::Kind::kClosed))
+    return;
+  store(frame, change != nullptr ? change->range : frame.range, false, period);
+}
+
+void PageCache::put_suspect(const wire::PageFrame& frame, const EditLog& log) {
+  store(frame, frame.range, true, {});
+  log.each_edit([&](Edit edit) {
+    if (edit.id < frame.first_slot || edit.id >= frame.end_slot)
+      throw FormatError("a log has another slice's slot");
+    edit.id = record_id(frame.page, edit.id);
+    tables_[frame.group].log({&edit, 1});
+  });
+}
+
+void PageCache::replace(GroupIndex group, PageNumber page, CachedPage old, Version version, ModelNumber model,
+                        ByteView coded) {
+  if (coded.size() > kMaxCodedPageBytes) return erase(group, page);
+  const KeyRange range = group == kKeyGroup ? range_of(page) : KeyRange{};
+  old.version = version;
+  old.model = model;
+  store(group, page, old, group == kKeyGroup ? &range : nullptr, coded);
+}
+
+void PageCache::erase(GroupIndex group, PageNumber page) {
+  if (group == kKeyGroup) set_indexed(page, false);
+  tables_[group].erase(page, 0, kSlotsPerPage, arena_);
+}
+
+void PageCache::set_range(PageNumber page, const KeyRange& range) {
+  set_indexed(page, false);
+  CachedPage& cached = *tables_[kKeyGroup].find(record_id(page, 0));
+  Bytes scratch;
+  const ByteView stored = arena_.read(cached.location, cached.size, scratch);
+  const ByteView coded = stored.subspan(range_bytes(stored));
+  const Bytes bounds = write_range(range);
+  const PageArena::Location moved = arena_.add(lane_of(kKeyGroup, {}), {bounds, coded});
+  arena_.remove(std::exchange(cached.location, moved), cached.size);
+  cached.size = static_cast<std::uint16_t>(bounds.size() + coded.size());
+  set_indexed(page, true);
+}
+
+void PageCache::apply(Section section, Version version, const RangeChange& change) {
+  for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    const std::span cached = tables_[group].overlapping(change.page);
+    if (std::ranges::any_of(cached, [&](const CachedPage& page) { return page.version >= version; }))
+      continue;
+    if (change.kind == RangeChange::Kind::kOpened) {
+      store({.version = version - 1, .page = change.page, .group = group}, change.range, false, {});
+    } else if (group != kKeyGroup || cached.empty() || cached.front().suspect) {
+      continue;
+    } else if (change.kind == RangeChange::Kind::kResized) {
+      set_range(change.page, change.range);
+    } else {
+      // Its pages stay until the version leaves the ring, for snapshots from before it.
+      set_indexed(change.page, false);
+    }
+  }
+}
+
+void PageCache::fold_logs_near(GroupIndex group, PageNumber page) {
+  std::vector<std::pair<PageNumber, CachedPage>> logged;
+  const PageNumber first = page - page % PageTable::kPagesOnShelf;
+  tables_[group].each(
+      [&](PageNumber number, CachedPage& cached) {
+        if (cached.logged) logged.emplace_back(number, cached);
+      },
+      first, first + PageTable::kPagesOnShelf);
+  Bytes scratch;
+  for (const auto& [number, cached] : logged) {
+    if (tables_[group].find(record_id(number, cached.first_slot)) == nullptr) continue;
+    const auto recoded = reader_.recoded(image(group, number, cached, scratch));
+    recoded ? replace(group, number, cached, cached.version, recoded->first, recoded->second)
+            : erase(group, number);
+  }
+}
+
+void PageCache::log(GroupIndex group, Version version, std::span<const Edit> record) {
+  const CachedPage* cached = tables_[group].find(record.front().id);
+  if (cached == nullptr || cached->suspect || cached->version >= version) return;
+  if (tables_[group].log(record)) fold_logs_near(group, page_of(record.front().id));
+}
+
+void PageCache::suspect_before(Section section, Version version) {
+  std::vector<PageNumber> still_good;
+  for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    tables_[group].each([&](PageNumber page, CachedPage& cached) {
+      cached.version = version_of(group, cached);
+      cached.suspect = cached.suspect || cached.version < version;
+      if (cached.indexed && !cached.suspect) still_good.push_back(page);
+      cached.indexed = false;
+    });
+  }
+  if (section != section_of(kKeyGroup)) return;
+  key_index_.clear();
+  for (const PageNumber page : still_good) set_indexed(page, true);
+}
+
+std::size_t PageCache::revalidate(const wire::WindowFrame& window) {
+  const ReportRing& ring = rings_[section_of(window.group)];
+  PageTable& table = tables_[window.group];
+  if (table.suspect_pages() == 0 || window.version < ring.tail() || window.version > CachedPage::kMostVersion)
+    return 0;
+  std::vector<PageNumber> cleared;
+  table.each(
+      [&](PageNumber page, CachedPage& cached) {
+        if (!cached.suspect || window.unchanged_since(page) > Version{cached.version} ||
+            window.version < cached.version)
+          return;
+        cached.suspect = false;
+        cached.version = window.version;
+        cleared.push_back(page);
+      },
+      window.first_page, window.first_page + static_cast<PageNumber>(window.spans.size()));
+  for (const PageNumber page : window.group == kKeyGroup ? cleared : std::vector<PageNumber>()) {
+    const RangeChange* change = ring.range_change_after(window.version, page);
+    if (change == nullptr) set_indexed(page, true);
+    if (change != nullptr && change->kind != RangeChange::Kind::kClosed) set_range(page, change->range);
+  }
+  return cleared.size();
+}
+
+void PageCache::compact() {
+  Bytes scratch;
+  for (std::size_t group = 0; group < layout_.group_count(); ++group) {
+    // Chunks grow emptier as their pages move, so the choice is made first.
+    std::vector<CachedPage*> stranded;
+    tables_[group].each([&](PageNumber, CachedPage& cached) {
+      if (arena_.is_stranded(cached.location, cached.size)) stranded.push_back(&cached);
+    });
+    for (CachedPage* cached : stranded) {
+      const PageArena::Location moved = arena_.add(lane_of(static_cast<GroupIndex>(group), {}),
+                                                   {arena_.read(cached->location, cached->size, scratch)});
+      arena_.remove(std::exchange(cached->location, moved), cached->size);
+    }
+  }
+}
+
+void PageCache::forget_unused_models() {
+  if (!reader_.has_old_models()) return;
+  std::vector<bool> used(reader_.model_count());
+  for (const PageTable& table : tables_)
+    table.each([&](PageNumber, const CachedPage& cached) { used[cached.model] = true; });
+  reader_.forget_models(used);
+}
+
+std::size_t PageCache::log_bytes() const {
+  std::size_t bytes = 0;
+  for (std::size_t group = 0; group < layout_.group_count(); ++group) bytes += tables_[group].log_bytes();
+  return bytes;
+}
+
+std::size_t PageCache::memory_bytes() const {
+  std::size_t bytes = arena_.memory_bytes() + key_index_.memory_bytes();
+  for (std::size_t group = 0; group < layout_.group_count(); ++group) bytes += tables_[group].memory_bytes();
+  return bytes;
+}
+
+}  // namespace kestrel::core

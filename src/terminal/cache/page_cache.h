@@ -1,0 +1,82 @@
+// As much of the market as fits, compressed as it aired.
+#pragma once
+
+#include "terminal/cache/key_index.h"
+#include "terminal/cache/page_reader.h"
+#include "terminal/cache/page_table.h"
+#include "terminal/cache/report_ring.h"
+
+namespace kestrel::core {
+
+/// It keeps pages right, and leaves it to others to say which are kept. A page of keys has its range as at
+/// the ring's head, or as at its own version if that is later.
+class PageCache {
+ public:
+  /// All must outlive the cache.
+  PageCache(const Layout& layout, PageReader& reader, const BySection<ReportRing>& rings,
+            std::size_t cache_bytes)
+      : layout_(layout), reader_(reader), rings_(rings), arena_(cache_bytes), tables_(kMaxGroups) {}
+
+  [[nodiscard]] const PageTable& table(GroupIndex group) const { return tables_[group]; }
+  /// Null unless the slot's page can be decoded and brought up to date.
+  [[nodiscard]] const CachedPage* usable(GroupIndex group, RecordId id) const;
+  /// The version at which a page is true with its log.
+  [[nodiscard]] Version version_of(GroupIndex group, const CachedPage& cached) const {
+    return cached.suspect ? cached.version
+                          : std::max<Version>(cached.version, rings_[section_of(group)].tail());
+  }
+  /// Any number of threads may call this at once. The image is good while `scratch` and the cache stay as
+  /// they are.
+  [[nodiscard]] PageImage image(GroupIndex group, PageNumber page, const CachedPage& cached,
+                                Bytes& scratch) const;
+  /// Of a page of keys that is cached.
+  [[nodiscard]] KeyRange range_of(PageNumber page) const;
+  /// The usable page of keys whose range holds `key`.
+  [[nodiscard]] std::optional<PageNumber> page_for(std::string_view key) const;
+
+  /// Keeps an airing, unless the reports that followed it have left the ring. `period` is its disk's.
+  void put(const wire::PageFrame& frame, Duration period);
+  /// Keeps a page from an earlier run, which a window may yet clear.
+  void put_suspect(const wire::PageFrame& frame, const EditLog& log);
+  /// Replaces a page by the same records coded afresh, as they stand at `version`.
+  void replace(GroupIndex group, PageNumber page, CachedPage old, Version version, ModelNumber model,
+               ByteView coded);
+  void erase(GroupIndex group, PageNumber page);
+
+  /// Follows a change that the ring's next version makes.
+  void apply(Section section, Version version, const RangeChange& change);
+  /// Takes a record's edits in one group from the report that is leaving the ring, if its page is older.
+  void log(GroupIndex group, Version version, std::span<const Edit> record);
+  /// Call when the ring is empty and about to skip to `version`. Older pages are not used again until a
+  /// window clears them.
+  void suspect_before(Section section, Version version);
+  /// Returns how many pages it cleared.
+  std::size_t revalidate(const wire::WindowFrame& window);
+
+  /// Moves pages out of chunks that are largely empty.
+  void compact();
+  void forget_unused_models();
+  [[nodiscard]] std::size_t wasted_bytes() const { return arena_.wasted_bytes(); }
+  [[nodiscard]] std::size_t page_bytes() const { return arena_.live_bytes(); }
+  [[nodiscard]] std::size_t log_bytes() const;
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  /// `range` is given for a page of keys.
+  void store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range, ByteView coded,
+             Duration period = {});
+  void store(const wire::PageFrame& frame, const KeyRange& range, bool suspect, Duration period);
+  void set_range(PageNumber page, const KeyRange& range);
+  void set_indexed(PageNumber page, bool indexed);
+  void fold_logs_near(GroupIndex group, PageNumber page);
+  [[nodiscard]] KeyIndex::LowerOf lower_of() const;
+
+  const Layout& layout_;
+  PageReader& reader_;
+  const BySection<ReportRing>& rings_;
+  PageArena arena_;
+  std::vector<PageTable> tables_;  ///< By group.
+  KeyIndex key_index_;
+};
+
+}  // namespace kestrel::core

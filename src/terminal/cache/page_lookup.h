@@ -1,0 +1,61 @@
+// Takes copies of keys and items from the cached pages, several pages at a time.
+#pragma once
+
+#include <set>
+
+#include "terminal/cache/copies.h"
+#include "terminal/cache/page_cache.h"
+
+namespace kestrel::core {
+
+struct ItemPlace {
+  GroupIndex group = 0;
+  RecordId id = 0;
+
+  auto operator<=>(const ItemPlace&) const = default;
+};
+
+/// The listed keys in a stretch of the key order, at one version.
+struct KeyScan {
+  std::vector<std::pair<std::string, RecordId>> keys;  ///< In order.
+  std::optional<std::string> resume;                   ///< The first key that it did not reach, if any.
+  std::set<PageNumber> pages;                          ///< Those that were read.
+};
+
+/// Each call passes over whatever has no usable page, or only one later than `latest`. It throws FormatError.
+class PageLookup {
+ public:
+  /// All must outlive it.
+  PageLookup(const PageReader& reader, const PageCache& pages, const BySection<ReportRing>& rings,
+             ForEach for_each)
+      : reader_(reader), pages_(pages), rings_(rings), for_each_(std::move(for_each)) {}
+
+  /// `keys` are in order. A copy need not be true at its own version, but is once it has been rolled to the
+  /// ring's head or to `latest`.
+  [[nodiscard]] std::vector<KeyCopy> copy_keys(std::span<const std::string_view> keys,
+                                               Version latest = kNever) const;
+  /// `places` are in order.
+  [[nodiscard]] std::vector<ItemCopy> copy_items(std::span<const ItemPlace> places,
+                                                 Version latest = kNever) const;
+  /// The keys of a range, at a version that the ring has. It reads whole pages,
+  /// until it has `count` or meets a page that it cannot read at that version.
+  [[nodiscard]] KeyScan scan(const KeyRange& range, std::size_t count, Version version) const;
+
+ private:
+  /// The page that held `key` at that version and is no later than it, if the cache can tell.
+  [[nodiscard]] std::optional<PageNumber> page_at(std::string_view key, Version version) const;
+  [[nodiscard]] std::vector<Column> keys_at(std::span<const PageNumber> pages, Version version) const;
+
+  const PageReader& reader_;
+  const PageCache& pages_;
+  const BySection<ReportRing>& rings_;
+  ForEach for_each_;
+};
+
+/// The same from one page or slice, such as one that is passing on air.
+std::vector<KeyCopy> copy_keys(const PageReader& reader, const PageImage& image, PageNumber page,
+                               Version version, std::span<const std::string_view> keys);
+std::vector<ItemCopy> copy_items(const PageReader& reader, const PageImage& image, Version version,
+                                 std::span<const ItemPlace> places);
+
+}  // namespace kestrel::core

@@ -1,0 +1,75 @@
+// Turns pages back into values, with the models that the air has supplied.
+#pragma once
+
+#include <functional>
+
+#include "format/page_codec/page_codec.h"
+#include "format/wire/frames.h"
+#include "terminal/cache/edit_log.h"
+
+namespace kestrel::core {
+
+/// The reader's own short name for a model, which it may not have heard yet.
+using ModelNumber = std::uint16_t;
+
+/// A page's coded bytes, and what has changed in it since.
+struct PageImage {
+  GroupIndex group = 0;
+  ModelNumber model = 0;
+  std::size_t first_slot = 0;
+  ByteView coded;  ///< None for a page without records.
+  EditLog log;
+};
+
+class PageReader {
+ public:
+  /// `layout` must outlive the reader, and may grow.
+  explicit PageReader(const Layout& layout) : layout_(layout) {}
+
+  /// Throws FormatError if there are too many.
+  ModelNumber number_of(GroupIndex group, wire::ModelId id);
+  [[nodiscard]] wire::ModelId id_of(ModelNumber model) const { return models_[model].id; }
+  /// Returns whether the model is new. Throws FormatError, or NewerFormat.
+  bool learn(const Schema& schema, const wire::ModelFrame& frame);
+  [[nodiscard]] bool knows(ModelNumber model) const { return models_[model].codec.has_value(); }
+  /// Whether a group has had a model that has been replaced.
+  [[nodiscard]] bool has_old_models() const;
+  /// Forgets those that `used` does not flag, apart from each group's newest.
+  void forget_models(const std::vector<bool>& used);
+  void each_model(const std::function<void(const wire::ModelFrame&)>& visit) const;
+  [[nodiscard]] std::size_t model_count() const { return models_.size(); }
+  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
+
+  // These may run on several threads at once, and throw FormatError. Columns are good until the same thread's
+  // next call.
+
+  /// Every row, with the log applied.
+  [[nodiscard]] std::vector<Column>& columns(const PageImage& page) const;
+  /// The slot of each key in a page of keys, or nothing where it is absent.
+  [[nodiscard]] std::vector<std::optional<std::size_t>> slots_of(
+      const PageImage& page, std::span<const std::string_view> keys) const;
+  /// The group's values for each of some ascending slots.
+  [[nodiscard]] std::vector<std::vector<Value>> items_at(const PageImage& page,
+                                                         std::span<const std::size_t> slots) const;
+  /// The page coded afresh with its log, by its own model or a newer one. Nothing if its group has none yet.
+  [[nodiscard]] std::optional<std::pair<ModelNumber, Bytes>> recoded(const PageImage& page) const;
+
+ private:
+  struct Model {
+    GroupIndex group = 0;
+    wire::ModelId id = 0;
+    std::optional<page_codec::PageCodec> codec;
+    bool in_use = true;
+    bool newest = false;
+  };
+
+  std::vector<Column>& decode(const PageImage& page, std::size_t rows, std::size_t first) const;
+  [[nodiscard]] std::optional<std::size_t> find(const PageImage& page, std::string_view key) const;
+  [[nodiscard]] std::size_t place_of(GroupIndex group, FieldIndex field) const;
+
+  const Layout& layout_;
+  std::vector<Model> models_;
+  std::size_t memory_bytes_ = 0;
+};
+
+}  // namespace kestrel::core

@@ -1,0 +1,134 @@
+#include "terminal/cache/report_ring.h"
+
+#include <gmock/gmock.h>
+
+#include "format/repair/stream_record.h"
+#include "server/store/test_support.h"
+#include "terminal/cache/copies.h"
+
+namespace kestrel::core {
+namespace {
+
+using namespace store_testing;
+
+constexpr GroupIndex kNames = 2;
+constexpr std::size_t kKeys = 600;
+
+/// A store, and both sections' rings of all that has happened to it.
+class Rings : public testing::Test {
+ public:
+  /// Prices move, names change, and runs of keys come and go, so that pages split and merge.
+  void run(std::size_t versions) {
+    while (versions-- > 0) {
+      const std::size_t step = store.version();
+      std::vector<Command> commands{
+          set_bid(numbered_key(step * 14 % kKeys), static_cast<std::int64_t>(1000 + step)),
+          {Command::Kind::kSet,
+           numbered_key(step * 6 % kKeys),
+           {{kName, std::string(300, 'a' + step % 26)}}}};
+      for (std::size_t number = 100; number < 500 && step % 10 == 5; ++number)
+        commands.push_back(step % 20 == 5 ? set_bid(numbered_key(number), 1)
+                                          : delete_key(numbered_key(number)));
+      commit(std::move(commands));
+    }
+  }
+
+  void commit(std::vector<Command> commands) {
+    store::Planner planner(store);
+    planner.add({.commands = std::move(commands)});
+    const Changes changes = planner.plan().changes;
+    const Replaced replaced = store.apply(changes);
+    const BySection<Bytes> bodies =
+        report_codec::encode_sections(*schema, layout, {.version = store.version()}, changes, replaced);
+    for (const Section section : kSections) push(section, bodies[section]);
+    states.push_back(store);
+  }
+
+  [[nodiscard]] std::vector<ItemCopy> items_at(Version version, GroupIndex group) const {
+    std::vector<ItemCopy> copies;
+    for (RecordId id = 0; id < record_id(6, 0); ++id) {
+      Row row = page_of(id) < states[version].page_count() ? states[version].row(id) : Row();
+      row.resize(layout.field_count());
+      ItemCopy& copy = copies.emplace_back(ItemCopy{id, group, version});
+      for (const FieldIndex field : layout.fields(group)) copy.values.push_back(row[field]);
+    }
+    return copies;
+  }
+
+  void expect_to_roll(Version from, Version to) const {
+    SCOPED_TRACE(fmt::format("from {} to {}", from, to));
+    for (const GroupIndex group : {kFirstGroup, kNames}) {
+      std::vector<ItemCopy> copies = items_at(from, group);
+      roll_forward(layout, rings[section_of(group)], copies, to);
+      EXPECT_TRUE(std::ranges::equal(copies, items_at(to, group), {}, &ItemCopy::values, &ItemCopy::values));
+    }
+    std::vector<KeyCopy> keys;
+    for (std::size_t number = 0; number < kKeys; ++number)
+      keys.push_back({numbered_key(number), from, states[from].find(numbered_key(number))});
+    roll_forward(rings[kFirstSection], keys, to);
+    for (const KeyCopy& copy : keys) ASSERT_EQ(copy.id, states[to].find(copy.key)) << copy.key;
+  }
+
+  store::Store store = loaded_store(kKeys / 2, 2);
+  std::vector<store::Store> states{store.version() + 1, store};  ///< By version.
+  const std::shared_ptr<const Schema> schema = std::make_shared<Schema>(store.schema());
+  const Layout layout{*schema};
+  BySection<repair::ReportStream> streams;
+  BySection<ReportRing> rings{ReportRing(kFirstSection, streams[kFirstSection], schema, one_by_one),
+                              ReportRing(kOtherSection, streams[kOtherSection], schema, one_by_one)};
+
+ private:
+  void push(Section section, ByteView body) {
+    const Bytes record = repair::make_record(store.version(), body);
+    const auto size = static_cast<std::uint32_t>(record.size());
+    const wire::StreamOffset offset = std::exchange(ends_[section], ends_[section] + size);
+    streams[section].take({{.row_bytes = 100}, section, store.version(), offset, size, 0, record}, 1, {});
+    ReportRing::Entry entry{streams[section].next().value()};
+    streams[section].advance(entry.record, {});
+    report_codec::SectionReader reader(section, body);
+    for (report_codec::Piece piece; reader.next(piece);) entry.groups |= piece.groups;
+    if (offset == 0) rings[section].skip_to(store.version() - 1);
+    rings[section].push(entry);
+  }
+
+  BySection<wire::StreamOffset> ends_{};
+};
+
+TEST_F(Rings, BringKeysAndItemsFromAnyVersionToAnyLaterOne) {
+  run(40);
+  for (Version from = rings[kFirstSection].tail(); from <= store.version(); from += 3) {
+    for (Version to = from; to <= store.version(); to += 4) expect_to_roll(from, to);
+  }
+}
+
+TEST_F(Rings, FreeWhatHasLeftThemAndKeepTheRestReadable) {
+  run(1500);
+  const std::size_t full = streams[kOtherSection].memory_bytes();
+  for (ReportRing& ring : rings) {
+    while (ring.entries().size() > 25) ring.pop();
+    ring.release_bytes(false);
+  }
+  EXPECT_EQ(streams[kOtherSection].memory_bytes(), full) << "repair's window has not moved";
+  for (ReportRing& ring : rings) ring.release_bytes(true);
+  EXPECT_LT(streams[kOtherSection].memory_bytes(), full / 2);
+  EXPECT_EQ(rings[kFirstSection].head(), store.version());
+  expect_to_roll(store.version() - 25, store.version());
+}
+
+TEST_F(Rings, GiveUpAClosedPageWhenItsVersionLeavesUnlessItHasOpenedAgain) {
+  using enum RangeChange::Kind;
+  run(2);
+  ReportRing& ring = rings[kFirstSection];
+  const Version first = ring.tail() + 1;
+  ring.note(first, {3, kClosed});
+  ring.note(first, {4, kClosed});
+  ring.note(first, {5, kResized});
+  ring.note(first + 1, {4, kOpened});
+  EXPECT_EQ(ring.range_change_after(first - 1, 4)->kind, kOpened);
+  EXPECT_EQ(ring.range_change_after(first, 5), nullptr);
+  EXPECT_THAT(ring.pop(), testing::ElementsAre(3));
+  EXPECT_THAT(ring.pop(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace kestrel::core

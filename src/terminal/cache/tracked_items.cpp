@@ -1,0 +1,202 @@
+#include "terminal/cache/tracked_items.h"
+
+namespace kestrel::core {
+
+void PackedRow::pack(const Row& row) {
+  thread_local Bytes scratch;
+  scratch.clear();
+  Writer out(scratch);
+  for (const Value& value : row) write_value(out, value);
+  if (scratch.size() > bytes_.capacity() || scratch.size() * 2 < bytes_.capacity()) {
+    bytes_ = Bytes(scratch);
+  } else {
+    bytes_.assign(scratch.begin(), scratch.end());
+  }
+}
+
+void PackedRow::unpack(Row& row, std::size_t fields) const {
+  row.resize(fields);
+  Reader in(bytes_);
+  for (Value& value : row) value = in.done() ? Value() : read_value(in);
+}
+
+void TrackedItems::rebuild_filter() {
+  filter_ = IdFilter(2 * items_.size());
+  groups_ = 0;
+  for (const auto& [id, item] : items_) {
+    filter_.add(id);
+    groups_ |= item.wanted;
+  }
+  filtered_ = items_.size();
+}
+
+void TrackedItems::changed(Items::iterator item) {
+  ++generation_;
+  if (item->second.lacking() != 0) {
+    lacking_.insert(item->first);
+  } else {
+    lacking_.erase(item->first);
+  }
+}
+
+const TrackedItem& TrackedItems::hold(RecordId id, GroupSet groups) {
+  const auto [item, added] = items_.try_emplace(id);
+  if (added) ++filtered_ > filter_.capacity() ? rebuild_filter() : filter_.add(id);
+  ++item->second.holders;
+  item->second.wanted |= groups & ~only(kKeyGroup);
+  groups_ |= item->second.wanted;
+  changed(item);
+  return item->second;
+}
+
+void TrackedItems::release(RecordId id) {
+  const auto item = items_.find(id);
+  if (--item->second.holders > 0) return;
+  value_bytes_ -= item->second.values.memory_bytes();
+  items_.erase(item);
+  lacking_.erase(id);
+  if (items_.size() * 5 / 4 < filtered_) rebuild_filter();
+  if (items_.size() * 4 < items_.bucket_count()) items_.rehash(0);
+}
+
+void TrackedItems::add_lacking(RecordId id, std::vector<ItemPlace>& places) const {
+  for (GroupSet groups = items_.at(id).lacking(); groups != 0;) places.push_back({take_lowest(groups), id});
+}
+
+std::vector<ItemPlace> TrackedItems::lacking(GroupIndex group, RecordId first, RecordId end) const {
+  std::vector<ItemPlace> places;
+  for (auto id = lacking_.lower_bound(first); id != lacking_.end() && *id < end; ++id) {
+    if ((items_.at(*id).lacking() & only(group)) != 0) places.push_back({group, *id});
+  }
+  return places;
+}
+
+void TrackedItems::stage(std::vector<ItemCopy> copies) {
+  for (ItemCopy& copy : copies) {
+    const auto item = items_.find(copy.id);
+    if (item == items_.end() || (item->second.lacking() & only(copy.group)) == 0 ||
+        copy.version < rings_[section_of(copy.group)].tail()) {
+      continue;
+    }
+    item->second.staged |= only(copy.group);
+    changed(item);
+    staged_.push_back(std::move(copy));
+  }
+}
+
+void TrackedItems::store(TrackedItem& item) {
+  value_bytes_ -= item.values.memory_bytes();
+  item.values.pack(row_);
+  value_bytes_ += item.values.memory_bytes();
+}
+
+bool TrackedItems::catch_up() {
+  bool all_in_time = true;
+  for (const Section section : kSections) {
+    const ReportRing& ring = rings_[section];
+    const auto due = std::ranges::partition(staged_, [&](const ItemCopy& copy) {
+      return section_of(copy.group) != section || copy.version > ring.head();
+    });
+    const auto in_time =
+        std::ranges::partition(due, [&](const ItemCopy& copy) { return copy.version < ring.tail(); });
+    all_in_time = all_in_time && in_time.size() == due.size();
+    if (!in_time.empty()) roll_forward(layout_, ring, in_time, ring.head());
+    for (ItemCopy& copy : due) {
+      const auto item = items_.find(copy.id);
+      // The slot may have been let go and held again for fewer groups. Reports keep only those current.
+      if (item == items_.end() || (item->second.wanted & only(copy.group)) == 0) continue;
+      item->second.staged &= ~only(copy.group);
+      if (copy.version == ring.head()) {
+        item->second.values.unpack(row_, layout_.field_count());
+        for (const FieldIndex field : layout_.fields(copy.group))
+          row_[field] = std::move(copy.values[layout_.place_of(field)]);
+        store(item->second);
+        item->second.valid |= only(copy.group);
+        item->second.suspect &= ~only(copy.group);
+      }
+      changed(item);
+    }
+    staged_.erase(due.begin(), due.end());
+  }
+  if (staged_.empty()) staged_.shrink_to_fit();
+  return all_in_time;
+}
+
+bool TrackedItems::wants(RecordId id, GroupSet groups) const {
+  if (!filter_.may_have(id)) return false;
+  const auto item = items_.find(id);
+  return item != items_.end() && (item->second.wanted & groups) != 0;
+}
+
+/// The `gained` groups start again from no values.
+void TrackedItems::apply_edits(Items::iterator item, GroupSet gained, std::span<const Edit> edits) {
+  TrackedItem& tracked = item->second;
+  gained &= tracked.wanted;
+  if (((tracked.valid & layout_.touched_by(edits)) | gained) == 0) return;
+  tracked.values.unpack(row_, layout_.field_count());
+  for (GroupSet groups = gained; groups != 0;) {
+    for (const FieldIndex field : layout_.fields(take_lowest(groups))) row_[field] = Value();
+  }
+  tracked.suspect &= ~gained;
+  if (std::exchange(tracked.valid, tracked.valid | gained) != tracked.valid) changed(item);
+  for (const Edit& edit : edits) {
+    if (edit.field != kEveryField && (tracked.valid & only(layout_.group_of(edit.field))) != 0)
+      edit.apply_to(row_[edit.field]);
+  }
+  store(tracked);
+}
+
+void TrackedItems::apply(Section section, const Changes& changes) {
+  std::vector<Edit> edits;
+  report_codec::each_slot_edit(changes, [&](const Edit& edit) {
+    if (wants(edit.id, groups_of(section))) edits.push_back(edit);
+  });
+  for (std::span<const Edit> rest = edits; !rest.empty();) {
+    // A slot that is emptied is known, and so is a group that is restated whole.
+    const bool emptied = rest.front().field == kEveryField;
+    std::span<const Edit> record = rest.first(1);
+    if (!emptied) {
+      record = {rest.begin(), std::ranges::find_if(rest, [&](const Edit& edit) {
+                  return edit.id != rest.front().id || edit.field == kEveryField;
+                })};
+    }
+    rest = rest.subspan(record.size());
+    apply_edits(items_.find(record.front().id), emptied ? groups_of(section) : layout_.restated_by(record),
+                record);
+  }
+}
+
+void TrackedItems::suspect(Section section) {
+  suspect_at_[section] = rings_[section].head();
+  const GroupSet groups = groups_of(section);
+  for (auto item = items_.begin(); item != items_.end(); ++item) {
+    item->second.suspect = (item->second.suspect & ~groups) | (item->second.valid & groups);
+    item->second.valid &= ~groups;
+    changed(item);
+  }
+}
+
+void TrackedItems::revalidate(const wire::WindowFrame& window) {
+  const Version good_at = suspect_at_[section_of(window.group)];
+  const auto end = static_cast<PageNumber>(window.first_page + window.spans.size());
+  std::vector<ItemCopy> copies;
+  for (const auto [group, id] : lacking(window.group, record_id(window.first_page, 0), record_id(end, 0))) {
+    const TrackedItem& item = items_.at(id);
+    if ((item.suspect & only(group)) == 0 || window.unchanged_since(page_of(id)) > good_at) continue;
+    item.values.unpack(row_, layout_.field_count());
+    ItemCopy& copy = copies.emplace_back(ItemCopy{id, group, window.version});
+    for (const FieldIndex field : layout_.fields(group)) copy.values.push_back(row_[field]);
+  }
+  stage(std::move(copies));
+}
+
+std::size_t TrackedItems::memory_bytes() const {
+  constexpr std::size_t kItemBytes = sizeof(Items::value_type) + 64;
+  constexpr std::size_t kLackBytes = 48;
+  const std::size_t copy_bytes =
+      staged_.empty() ? 0 : sizeof(ItemCopy) + staged_.back().values.size() * sizeof(Value);
+  return items_.size() * kItemBytes + value_bytes_ + lacking_.size() * kLackBytes + filter_.memory_bytes() +
+         staged_.size() * copy_bytes;
+}
+
+}  // namespace kestrel::core

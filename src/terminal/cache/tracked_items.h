@@ -1,0 +1,93 @@
+// The slots that reads want, decoded and kept current one by one, whether or not their pages are cached.
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "terminal/cache/id_filter.h"
+#include "terminal/cache/page_lookup.h"
+
+namespace kestrel::core {
+
+/// A record's values, packed. A Row would take several times the memory.
+class PackedRow {
+ public:
+  void pack(const Row& row);
+  /// Gives `row` exactly `fields` values.
+  void unpack(Row& row, std::size_t fields) const;
+  [[nodiscard]] std::size_t memory_bytes() const { return bytes_.capacity(); }
+
+ private:
+  Bytes bytes_;
+};
+
+struct TrackedItem {
+  [[nodiscard]] GroupSet lacking() const { return wanted & ~valid & ~staged; }
+
+  PackedRow values;
+  GroupSet wanted = 0;
+  GroupSet valid = 0;    ///< True at the head of their section's ring.
+  GroupSet staged = 0;   ///< A copy is waiting to be brought to that head.
+  GroupSet suspect = 0;  ///< True just before their section's latest hole.
+  std::uint32_t holders = 0;
+};
+
+class TrackedItems {
+ public:
+  /// Both must outlive it.
+  TrackedItems(const Layout& layout, const BySection<ReportRing>& rings) : layout_(layout), rings_(rings) {}
+
+  /// The item stays where it is until it has been released as often as it was held.
+  const TrackedItem& hold(RecordId id, GroupSet groups);
+  void release(RecordId id);
+
+  /// Appends the places that a held item lacks.
+  void add_lacking(RecordId id, std::vector<ItemPlace>& places) const;
+  /// Those that are lacking in one group, among the ids from `first` up to `end`.
+  [[nodiscard]] std::vector<ItemPlace> lacking(GroupIndex group, RecordId first, RecordId end) const;
+  [[nodiscard]] const std::set<RecordId>& lacking_ids() const { return lacking_; }
+
+  /// Keeps the copies that fill a lack, and that the ring can bring forward.
+  void stage(std::vector<ItemCopy> copies);
+  [[nodiscard]] std::size_t staged() const { return staged_.size(); }
+  /// Brings to its ring's head each copy that is not ahead of it. Returns false if one has fallen behind the
+  /// tail.
+  bool catch_up();
+
+  [[nodiscard]] bool wants(RecordId id, GroupSet groups) const;
+  /// All that any item wants, and perhaps more.
+  [[nodiscard]] GroupSet groups() const { return groups_; }
+  /// Takes a piece of a section's next version.
+  void apply(Section section, const Changes& changes);
+  /// Call before the section's ring skips.
+  void suspect(Section section);
+  /// Stages the items that a window shows to be unchanged since then.
+  void revalidate(const wire::WindowFrame& window);
+
+  /// Rises whenever an item gains or loses a group.
+  [[nodiscard]] std::uint64_t generation() const { return generation_; }
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  using Items = std::unordered_map<RecordId, TrackedItem>;
+
+  void changed(Items::iterator item);
+  void store(TrackedItem& item);
+  void apply_edits(Items::iterator item, GroupSet gained, std::span<const Edit> edits);
+  void rebuild_filter();
+
+  const Layout& layout_;
+  const BySection<ReportRing>& rings_;
+  Items items_;
+  std::set<RecordId> lacking_;
+  std::vector<ItemCopy> staged_;
+  IdFilter filter_;
+  std::size_t filtered_ = 0;  ///< The ids that it has been given, which include some that have gone.
+  GroupSet groups_ = 0;
+  BySection<Version> suspect_at_{};
+  std::size_t value_bytes_ = 0;
+  std::uint64_t generation_ = 0;
+  Row row_;
+};
+
+}  // namespace kestrel::core

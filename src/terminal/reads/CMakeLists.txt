@@ -1,0 +1,1 @@
+kestrel_part(reads LINKS kestrel_cache TEST_LINKS kestrel_broadcast)

@@ -1,0 +1,152 @@
+#include "terminal/reads/open_reads.h"
+
+#include <fmt/format.h>
+
+#include "terminal/reads/current_read.h"
+
+namespace kestrel::core {
+namespace {
+
+/// A beacon overtakes the old values that were queued before it, and a new broadcaster may have others.
+constexpr Duration kOutlivedGrace = std::chrono::seconds(3);
+/// Keeping a record current costs a pass over every report. If its page is cached, that pays only for a
+/// caller who asks again this soon.
+constexpr Duration kSweepInterval = std::chrono::seconds(2);
+
+}  // namespace
+
+ReadId OpenReads::add(Query query) {
+  const std::size_t most = most_bytes_ / TrackedKeys::kRecordBytes;
+  // A piece that has to wait for the air must leave room for other reads.
+  if (query.piece) query.limit = std::min(query.limit, most / 8);
+  const std::size_t count = query.prefix ? query.limit : query.keys.size();
+  if (count > most) {
+    throw InputError(
+        fmt::format("a read of {} records cannot fit this cache, which has room for {}", count, most));
+  }
+  reads_.emplace(++last_id_, Open{std::make_unique<CurrentRead>(std::move(query))});
+  return last_id_;
+}
+
+void OpenReads::close(ReadId id, LocalCache* cache) {
+  auto open = reads_.extract(id);
+  if (!open || cache == nullptr) return;
+  open.mapped().read->detach(cache);
+  if (open.mapped().before) open.mapped().before->detach(cache);
+  if (open.mapped().read->query().prefix) protect_scans(*cache);
+}
+
+Read& OpenReads::find(ReadId id) {
+  const auto found = reads_.find(id);
+  if (found == reads_.end()) throw InputError("the read is not open");
+  return *found->second.read;
+}
+
+bool OpenReads::work(Open& open, LocalCache& cache) {
+  const std::optional<PinId> pin_id = open.read->query().pin;
+  const Pin* pin = pin_id ? pins_.find(*pin_id) : nullptr;
+  if (pin_id && (pin == nullptr || pin->aborted)) return false;
+  const bool more = open.read->work(cache);
+  if (open.before && !more && open.pinned->all_fetched()) std::exchange(open.before, nullptr)->detach(&cache);
+  if (open.read->query().prefix) protect_scans(cache);
+  return more;
+}
+
+bool OpenReads::work(ReadId id, LocalCache* cache) {
+  const Query& query = find(id).query();
+  if (cache == nullptr) return false;
+  Open& open = reads_.at(id);
+  const Pin* pin = query.pin ? pins_.find(*query.pin) : nullptr;
+  if (pin != nullptr && pin->version && open.pinned == nullptr && open.read->refusal().empty()) {
+    // Until its pin had a version it collected as any read does.
+    auto pinned = std::make_unique<PinnedRead>(query, pin->version->version);
+    open.pinned = pinned.get();
+    open.before = std::exchange(open.read, std::move(pinned));
+  }
+  return work(open, *cache);
+}
+
+void OpenReads::reached(Version version, LocalCache& cache) {
+  if (!pins_.any_at(version)) return;
+  for (const auto& [id, open] : reads_) {
+    while (open.read->query().pin && work(id, &cache)) continue;
+  }
+}
+
+void OpenReads::protect_scans(LocalCache& cache) {
+  std::set<PageNumber> pages;
+  std::vector<std::string> needed;
+  for (const auto& [id, open] : reads_) {
+    const ScanNeeds& needs = open.read->scan_needs();
+    pages.insert(needs.pages.begin(), needs.pages.end());
+    if (needs.key) needed.push_back(*needs.key);
+  }
+  cache.protect(std::move(pages), std::move(needed));
+}
+
+void OpenReads::refuse_excess(LocalCache& cache) {
+  // A read's records are its caller's for a moment. A watch's stay, and take the place of pages.
+  const auto too_much = [&](bool for_watch) {
+    std::size_t bytes = cache.tracked().memory_bytes();
+    for (const auto& [id, open] : reads_) bytes += open.read->memory_bytes();
+    return bytes > 2 * most_bytes_ ||
+           (for_watch && cache.tracked_bytes(unwatched_keys()) + memory_bytes() > most_bytes_);
+  };
+  for (auto open = reads_.rbegin(); open != reads_.rend() && too_much(true); ++open) {
+    cache.tracked().keys().shed(0);
+    Read& read = *open->second.read;
+    if (too_much(read.query().watch))
+      read.refuse(cache, "the open reads and watches want more records than this terminal's cache can hold");
+  }
+}
+
+void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now) {
+  cache.tracked().catch_up();
+  for (auto& [id, open] : reads_) {
+    // A scan of the newest version is redone only when it is asked for its answer.
+    if (!open.read->query().prefix || open.pinned != nullptr) work(open, cache);
+    if (open.read->newly_in_hand(cache)) ++completions_;
+    const std::optional<Version> gone =
+        open.pinned != nullptr ? open.pinned->awaited_in_vain(beacon) : std::nullopt;
+    if (std::exchange(open.awaited_in_vain, gone) != gone) open.awaited_since = now;
+  }
+  refuse_excess(cache);
+  if (now - swept_ < kSweepInterval || !cache.policy().holds_all()) return;
+  swept_ = now;
+  cache.tracked().keys().sweep();
+}
+
+bool OpenReads::outlived(ReadId id, Instant now) const {
+  const Open& open = reads_.at(id);
+  return open.awaited_in_vain && now - open.awaited_since > kOutlivedGrace;
+}
+
+void OpenReads::take(const LocalCache& cache, const wire::HistoryFrame& frame) {
+  for (auto& [id, open] : reads_) {
+    if (open.pinned != nullptr) open.pinned->take(cache, frame);
+  }
+}
+
+void OpenReads::forget_cache() {
+  for (auto& [id, open] : reads_) {
+    open.read->detach(nullptr);
+    open.before.reset();
+  }
+  pins_.abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage,
+                 "the feed has started a new lineage");
+}
+
+std::size_t OpenReads::unwatched_keys() const {
+  std::size_t keys = 0;
+  for (const auto& [id, open] : reads_)
+    keys += open.read->query().watch ? 0 : open.read->tracked() + (open.before ? open.before->tracked() : 0);
+  return keys;
+}
+
+std::size_t OpenReads::memory_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [id, open] : reads_) bytes += open.read->query().watch ? open.read->memory_bytes() : 0;
+  return bytes;
+}
+
+}  // namespace kestrel::core

@@ -1,0 +1,64 @@
+// A terminal's open reads and its pins, kept in step with its cache.
+#pragma once
+
+#include "terminal/reads/pinned_read.h"
+#include "terminal/reads/pins.h"
+
+namespace kestrel::core {
+
+class OpenReads {
+ public:
+  /// Watches may have the cache track `most_bytes` of records, and all reads together twice that.
+  explicit OpenReads(std::size_t most_bytes) : most_bytes_(most_bytes) {}
+
+  /// Throws InputError if it could not fit.
+  ReadId add(Query query);
+  /// The cache is null while there is none.
+  void close(ReadId id, LocalCache* cache);
+  /// Throws InputError if it is not open. The reference is good until the next call for that read.
+  Read& find(ReadId id);
+  /// Does a little of a read's work, and returns whether more is left.
+  bool work(ReadId id, LocalCache* cache);
+  /// Does a little for each, and refuses the newest while they take too much. Call before the rings are
+  /// trimmed.
+  void maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now);
+  /// Call as soon as a ring has taken a version. If a pin has that one, its reads take what they have in hand
+  /// as it stands, and so need no old values for it.
+  void reached(Version version, LocalCache& cache);
+  void take(const LocalCache& cache, const wire::HistoryFrame& frame);
+  /// For when the cache has been replaced.
+  void forget_cache();
+
+  [[nodiscard]] Pins& pins() { return pins_; }
+  [[nodiscard]] const Pins& pins() const { return pins_; }
+  /// Whether a pinned read has waited in vain for old values that have left the air.
+  [[nodiscard]] bool outlived(ReadId id, Instant now) const;
+  [[nodiscard]] std::uint64_t completions() const { return completions_; }
+  /// How many tracked keys belong to reads that are not watches.
+  [[nodiscard]] std::size_t unwatched_keys() const;
+  /// What watches hold besides their tracked keys.
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  struct Open {
+    std::unique_ptr<Read> read;
+    PinnedRead* pinned = nullptr;  ///< The same, once its pin has a version that it has to go back to.
+    /// What it was before that, which keeps its records in hand until the pinned read has taken them.
+    std::unique_ptr<Read> before;
+    std::optional<Version> awaited_in_vain;
+    Instant awaited_since;
+  };
+
+  bool work(Open& open, LocalCache& cache);
+  void protect_scans(LocalCache& cache);
+  void refuse_excess(LocalCache& cache);
+
+  std::size_t most_bytes_;
+  std::map<ReadId, Open> reads_;
+  ReadId last_id_ = 0;
+  Instant swept_;
+  Pins pins_;
+  std::uint64_t completions_ = 0;
+};
+
+}  // namespace kestrel::core

@@ -1,0 +1,147 @@
+#include "terminal/reads/pinned_keys.h"
+
+namespace kestrel::core {
+
+PinnedKeys::PinnedKeys(const Query& query, Version version) : query_(query), version_(version) {
+  if (query.prefix) {
+    unscanned_ = range_of(query);
+    return;
+  }
+  for (const std::string& key : query.keys) places_.push_back({key});
+  order_.resize(places_.size());
+  std::iota(order_.begin(), order_.end(), 0);
+  std::ranges::sort(order_, {}, [&](std::size_t place) { return std::string_view(places_[place].key); });
+}
+
+void PinnedKeys::try_pages(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found) {
+  const std::span some = std::span(order_).subspan(tried_, std::min(count, order_.size() - tried_));
+  tried_ += some.size();
+  std::vector<std::string_view> keys;
+  for (const std::size_t place : some) keys.emplace_back(places_[place].key);
+  std::vector<KeyCopy> copies = cache.lookup().copy_keys(keys, version_);
+  roll_forward(cache.ring(kFirstSection), copies, version_);
+
+  std::vector<TrackedKeys::Entry*> entries;
+  auto copy = copies.begin();
+  for (const std::size_t place : some) {
+    if (copy != copies.end() && copy->key == places_[place].key) {
+      places_[place].id = copy++->id;
+      found.push_back(place);
+    } else {
+      late_.push_back(
+          {place, entries.emplace_back(&cache.tracked().keys().hold(places_[place].key, only(kKeyGroup)))});
+    }
+  }
+  if (!entries.empty()) cache.tracked().fetch(entries);
+}
+
+void PinnedKeys::rewind_late(LocalCache& cache, std::vector<std::size_t>& found) {
+  if (!rewind_) {
+    rewind_.emplace(version_, [this](std::string_view key) {
+      return std::ranges::binary_search(
+          order_, key, {}, [&](std::size_t place) { return std::string_view(places_[place].key); });
+    });
+  }
+  const ReportRing& ring = cache.ring(kFirstSection);
+  rewind_->follow(ring);
+  waiting_ = false;
+  for (Late& late : late_) {
+    if (late.entry == nullptr || !late.entry->second.resolved()) continue;
+    const TrackedKey& key = late.entry->second;
+    if (key.state == TrackedKey::State::kListed) places_[late.place].id = key.id;
+    late.found_at = ring.head();
+    cache.tracked().keys().release(*std::exchange(late.entry, nullptr));
+  }
+  std::erase_if(late_, [&](const Late& late) {
+    if (late.entry != nullptr) return false;
+    auto& [key, id] = places_[late.place];
+    const bool unmoved = rewind_->unmoved(key, id, late.found_at);
+    if (!unmoved && rewind_->awaited() <= late.found_at) {
+      waiting_ = true;
+      return false;
+    }
+    if (!unmoved) id = rewind_->earlier_id(key, id, late.found_at);
+    route_ = std::max(route_, unmoved ? Route::kRing : Route::kHistory);
+    found.push_back(late.place);
+    return true;
+  });
+}
+
+void PinnedKeys::accept(KeyScan scan, std::vector<std::size_t>& found) {
+  if (scan.resume) {
+    unscanned_->lower = std::move(*scan.resume);
+  } else {
+    unscanned_.reset();
+  }
+  if (places_.empty()) places_.reserve(scan.keys.size());
+  for (auto& [key, id] : scan.keys) {
+    more_ = places_.size() == query_.limit;
+    if (more_) return unscanned_.reset();
+    found.push_back(places_.size());
+    places_.push_back({std::move(key), id});
+  }
+}
+
+bool PinnedKeys::rewind_scan(const ReportRing& ring) {
+  auto& [scan, scanned_at] = *late_scan_;
+  rewind_->follow(ring);
+  const bool unmoved = rewind_->all_unmoved(scanned_at);
+  waiting_ = !unmoved && rewind_->awaited() <= scanned_at;
+  if (waiting_) return false;
+  route_ = std::max(route_, unmoved ? Route::kRing : Route::kHistory);
+  if (unmoved) return true;
+  std::map<std::string, RecordId> keys(scan.keys.begin(), scan.keys.end());
+  rewind_->each_moved(scanned_at,
+                      [&, &resume = scan.resume](const std::string& key, std::optional<RecordId> id) {
+                        if (!KeyRange{unscanned_->lower, resume}.contains(key)) return;
+                        keys.erase(key);
+                        if (id) keys.emplace(key, *id);
+                      });
+  scan.keys.assign(keys.begin(), keys.end());
+  return true;
+}
+
+bool PinnedKeys::scan(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found) {
+  const ReportRing& ring = cache.ring(kFirstSection);
+  const std::size_t wanted = query_.limit + 1 - places_.size();
+  if (!late_scan_) {
+    KeyScan scan = cache.lookup().scan(*unscanned_, std::min(count, wanted), version_);
+    if (!scan.pages.empty()) {
+      scan_needs_ = {};
+      accept(std::move(scan), found);
+      return unscanned_.has_value();
+    }
+    if (!rewind_) {
+      rewind_.emplace(version_,
+                      [this](std::string_view key) { return unscanned_ && unscanned_->contains(key); });
+    }
+    rewind_->follow(ring);
+    // One wait for old keys can serve many pages.
+    scan = cache.lookup().scan(*unscanned_, wanted, ring.head());
+    scan_needs_ = {.key = scan.pages.empty() ? std::optional(unscanned_->lower) : std::nullopt};
+    if (scan.pages.empty()) return false;
+    late_scan_.emplace(std::move(scan), ring.head());
+  }
+  if (!rewind_scan(ring)) return false;
+  accept(std::exchange(late_scan_, std::nullopt)->first, found);
+  return unscanned_.has_value();
+}
+
+bool PinnedKeys::work(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found) {
+  if (unscanned_) return scan(cache, count, found);
+  if (tried_ < order_.size()) try_pages(cache, count, found);
+  if (!late_.empty()) rewind_late(cache, found);
+  return tried_ < order_.size();
+}
+
+void PinnedKeys::take(const Schema& schema, const wire::HistoryFrame& frame) {
+  if (rewind_ && !done()) rewind_->take(schema, frame);
+}
+
+void PinnedKeys::detach(LocalCache& cache) {
+  for (const Late& late : std::exchange(late_, {})) {
+    if (late.entry != nullptr) cache.tracked().keys().release(*late.entry);
+  }
+}
+
+}  // namespace kestrel::core

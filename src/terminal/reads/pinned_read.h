@@ -1,0 +1,55 @@
+// A read at a snapshot's version. Each item comes from a page that is no later, or is rewound from a later
+// one.
+#pragma once
+
+#include "terminal/reads/pinned_keys.h"
+
+namespace kestrel::core {
+
+/// What it has finished it keeps, through any gap.
+class PinnedRead final : public Read {
+ public:
+  PinnedRead(Query query, Version version) : Read(std::move(query)), version_(version) {}
+
+  bool work(LocalCache& cache) override;
+  void detach(LocalCache* cache) override;
+  [[nodiscard]] bool in_hand(LocalCache& /*cache*/) override { return complete(); }
+  [[nodiscard]] Shortfall shortfall() const override;
+  void write_records(const Layout& layout, CoreAnswer& answer) const override;
+  [[nodiscard]] std::size_t tracked() const override { return keys_ ? keys_->tracked() : 0; }
+  [[nodiscard]] std::size_t memory_bytes() const override;
+
+  [[nodiscard]] bool complete() const { return keys_ && keys_->done() && all_fetched() && late_.empty(); }
+  /// Whether it has asked the cache for the items of all the keys that it has found.
+  [[nodiscard]] bool all_fetched() const {
+    return std::ranges::all_of(unfetched_, &std::vector<RecordId>::empty);
+  }
+  /// Throws FormatError.
+  void take(const LocalCache& cache, const wire::HistoryFrame& frame);
+  /// The first version whose old values it is waiting for, and that by the beacon will not air.
+  [[nodiscard]] std::optional<Version> awaited_in_vain(const wire::BeaconFrame& beacon) const;
+
+ private:
+  /// An item whose page is later than the version, or is not cached.
+  struct Late {
+    ItemRewind rewind;
+    const TrackedItem* tracked = nullptr;  ///< Until it has been captured.
+  };
+  using LateItems = std::map<ItemPlace, Late>;
+
+  void fetch(LocalCache& cache, Section section);
+  void follow(const LocalCache& cache, Section section);
+  void capture(LocalCache& cache);
+
+  Version version_;
+  std::optional<PinnedKeys> keys_;
+  BySection<std::vector<RecordId>> unfetched_;  ///< While a gap is repaired, the other section may lag.
+  std::vector<ItemCopy> items_;  ///< True at the version. They are put in order once all are here.
+  bool sorted_ = true;
+  LateItems late_;
+  BySection<Version> followed_{};
+  std::uint64_t captured_at_ = 0;  ///< The tracked records' generation.
+  Route route_ = Route::kHeld;
+};
+
+}  // namespace kestrel::core

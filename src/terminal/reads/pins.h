@@ -1,0 +1,46 @@
+// Pinned snapshots: which version each has, and whether it can still be read.
+#pragma once
+
+#include <map>
+
+#include "base/record/commit.h"
+#include "terminal/cache/report_ring.h"
+#include "terminal/types/terminal_types.h"
+
+namespace kestrel::core {
+
+inline Pending abort_for(AbortCause cause, std::string reason) {
+  return {.condition = Condition::kAborted, .reason = std::move(reason), .abort_cause = cause};
+}
+
+struct Pin {
+  PinStart start;
+  std::optional<Commit> version;  ///< Its heading, once it has one.
+  std::optional<Pending> aborted;
+};
+
+class Pins {
+ public:
+  /// `ring` is the first section's, if there is one. No version before `floor` may be pinned.
+  PinId add(PinStart start, const ReportRing* ring, Version floor);
+  void remove(PinId id) { pins_.erase(id); }
+  /// Null if there is no such pin.
+  [[nodiscard]] Pin* find(PinId id);
+
+  /// Call with each commit that is applied. `after_skip` says that the one before it is not known.
+  void committed(const Commit& commit, bool after_skip);
+  /// Aborts the pins that have a version, and for which `test` holds.
+  void abort_if(const std::function<bool(const Commit&)>& test, AbortCause cause, const char* reason);
+
+  [[nodiscard]] bool empty() const { return pins_.empty(); }
+  [[nodiscard]] bool any_at(Version version) const;
+  /// The versions that pins have, and `head` if one names a time after that and up to `latest`.
+  [[nodiscard]] std::vector<Version> versions(Version head, FeedTime latest) const;
+
+ private:
+  std::map<PinId, Pin> pins_;
+  PinId last_id_ = 0;
+  FeedTime latest_;  ///< Of any commit so far. The ring may have let that one go.
+};
+
+}  // namespace kestrel::core

@@ -1,0 +1,89 @@
+// One open query. It is read either at the newest version or at a snapshot's.
+#pragma once
+
+#include "terminal/cache/local_cache.h"
+#include "terminal/reads/collection_pace.h"
+#include "terminal/reads/field_choice.h"
+
+namespace kestrel::core {
+
+/// What a read still lacks.
+struct Shortfall {
+  std::size_t records_held = 0;
+  std::size_t records_wanted = 0;
+  std::vector<ItemPlace> sample;  ///< A few of the items. A key that is not known stands for every page.
+  bool keys_unknown = false;
+  bool needs_history = false;
+  bool lacks_only_history = false;
+};
+
+/// The pages of keys that a scan has read, and the key whose page it needs next.
+struct ScanNeeds {
+  std::set<PageNumber> pages;
+  std::optional<std::string> key;
+};
+
+class Read {
+ public:
+  explicit Read(Query query) : query_(std::move(query)) {}
+  Read(const Read&) = delete;
+  Read& operator=(const Read&) = delete;
+  virtual ~Read() = default;
+
+  [[nodiscard]] const Query& query() const { return query_; }
+  /// Nothing until it has met a schema.
+  [[nodiscard]] const std::optional<FieldChoice>& choice() const { return choice_; }
+  [[nodiscard]] const ScanNeeds& scan_needs() const { return scan_needs_; }
+  /// Why it can never be answered, if so.
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
+  void refuse(LocalCache& cache, std::string reason) {
+    detach(&cache);
+    refusal_ = std::move(reason);
+  }
+
+  /// Does a few milliseconds of what can be done now, and returns whether more is left.
+  virtual bool work(LocalCache& cache) = 0;
+  /// Lets go of all that it holds in the cache. That is null if it is being replaced.
+  virtual void detach(LocalCache* cache) = 0;
+  /// Whether it has all its records.
+  [[nodiscard]] virtual bool in_hand(LocalCache& cache) = 0;
+  /// Whether it has come to be in hand since the last call.
+  bool newly_in_hand(LocalCache& cache) {
+    const bool newly = std::exchange(awaited_, !in_hand(cache)) && !awaited_;
+    if (newly) pace_ = {};
+    return newly;
+  }
+
+  [[nodiscard]] virtual Shortfall shortfall() const = 0;
+  /// For whoever reports its progress. No answer depends on it.
+  [[nodiscard]] CollectionPace& pace() const { return pace_; }
+  /// Fills in the keys and the records.
+  virtual void write_records(const Layout& layout, CoreAnswer& answer) const = 0;
+  /// How many keys or items it has the cache track.
+  [[nodiscard]] virtual std::size_t tracked() const = 0;
+  /// What it holds besides those.
+  [[nodiscard]] virtual std::size_t memory_bytes() const = 0;
+
+ protected:
+  static constexpr std::size_t kSampled = 32;
+
+  /// Returns false, having refused, if the schema lacks a field.
+  bool choose_fields(const LocalCache& cache) {
+    refusal_ = choice_.emplace(query_, cache.schema(), cache.layout()).refusal;
+    return refusal_.empty();
+  }
+  void forget_fields() { choice_.reset(); }
+  void set_scan_needs(ScanNeeds needs) { scan_needs_ = std::move(needs); }
+  /// A few milliseconds, so that a large read does not keep the receiver or a watch waiting.
+  [[nodiscard]] std::size_t records_at_once() const { return choice_->needs_other_section() ? 256 : 2048; }
+
+ private:
+  Query query_;
+  std::optional<FieldChoice> choice_;
+  ScanNeeds scan_needs_;
+  std::string refusal_;
+  mutable CollectionPace pace_;
+  bool awaited_ = true;
+};
+
+}  // namespace kestrel::core

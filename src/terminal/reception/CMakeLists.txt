@@ -1,0 +1,1 @@
+kestrel_part(reception LINKS kestrel_cache)

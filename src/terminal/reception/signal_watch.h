@@ -1,0 +1,72 @@
+// Says what is on the line when no reports come from it.
+#pragma once
+
+#include "terminal/types/terminal_types.h"
+
+namespace kestrel::core {
+
+class SignalWatch {
+ public:
+  /// `old_lineage` counts those of the verified blocks that were of a lower lineage.
+  void observe(const wire::ReceiverCounters& counters, std::uint64_t old_lineage, Instant now) {
+    const auto note = [&](Instant& when, std::uint64_t count, std::uint64_t before) {
+      if (count > before) when = now;
+    };
+    note(own_packet_, own_packets(counters), own_packets(seen_));
+    note(block_lost_, counters.blocks_lost, seen_.blocks_lost);
+    note(damaged_, counters.damaged, seen_.damaged);
+    note(block_, counters.blocks - old_lineage, seen_.blocks - seen_old_lineage_);
+    note(old_lineage_, old_lineage, seen_old_lineage_);
+    note(other_feed_, counters.other_feed, seen_.other_feed);
+    note(unknown_format_, counters.unknown_format, seen_.unknown_format);
+    note(wrong_key_, counters.bad_signature - counters.before_key, seen_.bad_signature - seen_.before_key);
+    seen_ = counters;
+    seen_old_lineage_ = old_lineage;
+  }
+
+  /// Nothing if the line seems sound.
+  [[nodiscard]] std::optional<Pending> trouble(Instant now) const {
+    const auto lately = [&](Instant when) {
+      return when != Instant() && now - when < std::chrono::seconds(3);
+    };
+    if (lately(block_)) return std::nullopt;
+    if (lately(old_lineage_)) {
+      return Pending{
+          Condition::kOldLineage,
+          "only an earlier lineage is on air: the servers on this line have been replaced by a restore"};
+    }
+    if (lately(wrong_key_)) {
+      return Pending{Condition::kWrongKey,
+                     "the air is not signed under this terminal's root key, or under a retired key"};
+    }
+    if (lately(unknown_format_)) {
+      return Pending{Condition::kUnknownFormat,
+                     "the air is in a format that this release cannot read: upgrade the terminal"};
+    }
+    if (lately(other_feed_)) return Pending{Condition::kOtherFeed, "only another feed is on this line"};
+    if (lately(own_packet_) && lately(block_lost_))
+      return Pending{Condition::kNoSignal, "the signal is too weak: packet loss is spoiling every report"};
+    if (lately(own_packet_)) return std::nullopt;
+    if (lately(damaged_))
+      return Pending{Condition::kNoSignal, "no signal: only foreign traffic is on this line"};
+    return Pending{Condition::kNoSignal, "no signal"};
+  }
+
+ private:
+  static std::uint64_t own_packets(const wire::ReceiverCounters& counters) {
+    return counters.datagrams - counters.damaged - counters.other_feed - counters.unknown_format;
+  }
+
+  wire::ReceiverCounters seen_;
+  std::uint64_t seen_old_lineage_ = 0;
+  Instant own_packet_;
+  Instant damaged_;
+  Instant old_lineage_;
+  Instant block_;
+  Instant block_lost_;
+  Instant other_feed_;
+  Instant unknown_format_;
+  Instant wrong_key_;
+};
+
+}  // namespace kestrel::core

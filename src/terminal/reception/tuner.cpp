@@ -1,0 +1,257 @@
+#include "terminal/reception/tuner.h"
+
+namespace kestrel::core {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kShortestSilence = 600ms;
+constexpr Duration kLongestDeferral = 6s;
+/// A newer coding is heard again at least this often.
+constexpr Duration kOutdatedFor = 10s;
+
+}  // namespace
+
+Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, TerminalClock& clock,
+             TunerListener& listener)
+    : settings_(settings),
+      clock_(clock),
+      listener_(listener),
+      receiver_(settings.feed, settings.root_key, remembered.key_serial),
+      lineage_(remembered.lineage) {}
+
+LocalCache& Tuner::resume(Lineage lineage, Schema schema) {
+  lineage_ = lineage;
+  cache_ = std::make_unique<LocalCache>(std::move(schema), reports_, settings_);
+  return *cache_;
+}
+
+void Tuner::reset(Instant now) {
+  listener_.on_reset();
+  if (std::exchange(cache_, nullptr) != nullptr) gaps_.cache_dropped(now);
+  beacon_ = {};
+  reports_ = {};
+  deferred_.clear();
+  deferred_bytes_ = 0;
+  at_report_ = begun_ = {};
+}
+
+void Tuner::start_again(Instant now) {
+  ++contradictions_;
+  reset(now);
+}
+
+void Tuner::guarded(Instant now, const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const FormatError&) {
+    // What was read is signed, so the sender is at fault, and a frame may have been half applied.
+    start_again(now);
+  }
+}
+
+void Tuner::receive(ByteView datagram, Instant arrival) {
+  const wire::Received received = receiver_.receive(datagram, arrival);
+  if (const auto* block = std::get_if<wire::Block>(&received)) take_block(*block);
+  const auto* packet = std::get_if<wire::RepairPacket>(&received);
+  if (packet == nullptr || !cache_ || !reports_.take(*packet)) return;
+  guarded(arrival, [&] { apply_reports(arrival); });
+}
+
+void Tuner::take_block(const wire::Block& block) {
+  if (block.label.lineage < lineage_) {
+    ++old_lineage_blocks_;
+    return;
+  }
+  if (block.label.lineage > lineage_) {
+    reset(block.arrival);
+    lineage_ = block.label.lineage;
+    clock_.begin_lineage();
+  }
+  // Silence that has ended is still a gap, and the record of events must show it.
+  check_gap(block.arrival);
+  guarded(block.arrival, [&] {
+    for (Reader payload(block.payload); !payload.done();) {
+      if (const std::optional<wire::Frame> frame = wire::read_frame(payload)) take_frame(*frame, block);
+    }
+    if (cache_ && block.label.channel == wire::Channel::kReport) apply_reports(block.arrival);
+  });
+}
+
+void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
+  if (clock_.is_void(beacon.set_back)) return;
+  if (!cache_) resume(lineage_, beacon.schema);
+  // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
+  if (beacon.version != 0 && beacon.version < beacon_.version && beacon.latest <= beacon_.latest) return;
+  beacon_ = beacon;
+  clock_.follow(beacon.set_back);
+  clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon.cycle));
+  cache_->hear(beacon);
+}
+
+void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
+  if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) take_beacon(*beacon, block.arrival);
+  // A saved cache may lack fields that the feed has gained.
+  if (!cache_ || beacon_.schema.fields.empty()) return;
+  reports_.take(frame, block);
+  if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) take_model(*model, block.arrival);
+  if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) cache_->take(*window);
+  // Old values may name a field whose beacon was lost.
+  const auto* history = std::get_if<wire::HistoryFrame>(&frame);
+  if (history != nullptr && block.label.schema_version <= cache_->schema()->version)
+    listener_.on_history(*history);
+  take_values(frame, block.arrival);
+}
+
+void Tuner::take_model(const wire::ModelFrame& model, Instant arrival) {
+  try {
+    if (!cache_->take(model)) return;
+  } catch (const NewerFormat&) {
+    newer_coding_ = arrival;
+    return;
+  }
+  deferred_bytes_ = 0;
+  for (const Deferred& deferred : std::exchange(deferred_, {})) {
+    Reader in(deferred.frame);
+    take_values(wire::read_frame(in).value(), deferred.arrival);
+  }
+}
+
+void Tuner::take_values(const wire::Frame& frame, Instant arrival) {
+  const auto* page = std::get_if<wire::PageFrame>(&frame);
+  const auto* rows = std::get_if<wire::RowsFrame>(&frame);
+  if ((page == nullptr || cache_->take(*page)) && (rows == nullptr || cache_->take(*rows))) return;
+  if (deferred_bytes_ > settings_.cache_bytes / 32 + kMaxFrameBytes) return;
+  wire::write_frame(deferred_.emplace_back(Deferred{.arrival = arrival}).frame, frame);
+  deferred_bytes_ += deferred_.back().frame.size();
+}
+
+bool Tuner::apply_next(Section section, Instant now) {
+  repair::ReportStream& stream = reports_.stream(section);
+  const std::optional<repair::StreamRecord> record = stream.next();
+  // While both sections of a version are on their way, the first waits, so that they move together.
+  const Version limit =
+      section == kFirstSection ? reports_.latest_sent() : reports_.stream(kFirstSection).taken();
+  if (!record || record->version > limit) return false;
+  const bool skips = record->version != cache_->ring(section).head() + 1;
+  try {
+    std::optional<Commit> heading;
+    Bytes scratch;
+    if (section == kFirstSection)
+      heading = report_codec::SectionReader(section, stream.body(*record, scratch)).heading();
+    if (heading && heading->version != record->version)
+      throw FormatError("a report has another version's heading");
+    if (heading && heading->schema_version > cache_->schema()->version) return false;
+    if (!heading && !at_report_[kFirstSection]) throw NewerFormat("its schema is not known");
+    if (skips && begun_[section]) gaps_.skipped(section, now, cache_->head().version);
+    cache_->apply(section, *record, heading);
+    const bool after_skip = !std::exchange(at_report_[section], true) || skips;
+    if (heading) listener_.on_commit(*heading, after_skip);
+    listener_.on_applied(record->version);
+    if (heading) last_report_ = now;
+    begun_[section] = true;
+  } catch (const NewerFormat&) {
+    // The cache is kept, and windows can clear it once the air is readable again.
+    newer_coding_ = now;
+    if (begun_[section]) gaps_.skipped(section, now, cache_->head().version);
+    at_report_[section] = false;
+    cache_->skip_to(section, record->version);
+  }
+  stream.advance(*record, now);
+  return true;
+}
+
+void Tuner::apply_reports(Instant now) {
+  for (bool moved = true; moved;) {
+    moved = apply_next(kFirstSection, now);
+    moved = apply_next(kOtherSection, now) || moved;
+  }
+  check_gap(now);
+}
+
+repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
+                              const repair::ReportReceiver& reports, std::size_t cache_bytes,
+                              const ReadLoad& reads) {
+  // Pages are taken during a gap too, so after a turn of its disks a section has no need of repair.
+  Duration turn = reads.pinned ? kLongestRepairWindow : kMinCycle;
+  for (const wire::DiskPlan& disk : beacon.disks) {
+    if (disk.kind != wire::DiskPlan::Kind::kHotRecords && section_of(disk.group) == section)
+      turn = std::max(turn, disk.period);
+  }
+  std::size_t waiting = 0;
+  for (const Section each : kSections) waiting += reports.stream(each).waiting_bytes();
+  return {std::min(turn, kLongestRepairWindow), beacon.replay_pending,
+          waiting > most_ring_bytes(cache_bytes)};
+}
+
+void Tuner::advance(Instant now, const ReadLoad& reads) {
+  while (const std::optional<wire::Block> block = receiver_.salvage(now)) take_block(*block);
+  receiver_.expire(now);
+  for (; !deferred_.empty() && now - deferred_.front().arrival > kLongestDeferral; deferred_.pop_front())
+    deferred_bytes_ -= deferred_.front().frame.size();
+  if (!cache_) return;
+  guarded(now, [&] {
+    check_gap(now);
+    for (const Section section : kSections) {
+      while (reports_.stream(section).give_up(
+          patience_for(section, beacon_, reports_, settings_.cache_bytes, reads), now))
+        apply_reports(now);
+    }
+    if (gap(now) != Gap::kNone) skip_until_it_fits(now, reads);
+  });
+}
+
+void Tuner::fit(Instant now, const ReadLoad& reads) {
+  const auto room = [&](std::size_t taken) {
+    return settings_.cache_bytes - std::min(settings_.cache_bytes, taken);
+  };
+  // Evicting a page that the schedule counts on costs a disk's turn, so the remains of blocks go first.
+  const std::size_t comfortable = memory_bytes(reads) + settings_.cache_bytes / 64;
+  if (comfortable > settings_.cache_bytes) receiver_.shed(room(comfortable - receiver_.memory_bytes()), now);
+  if (cache_) {
+    cache_->fit(room(receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes),
+                reads.unwatched_keys, now);
+  }
+  if (const std::size_t total = memory_bytes(reads); total > settings_.cache_bytes)
+    receiver_.shrink(room(total - receiver_.memory_bytes()), now);
+}
+
+void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
+  fit(now, reads);
+  for (const Section section : kSections) {
+    while (memory_bytes(reads) > settings_.cache_bytes &&
+           reports_.stream(section).give_up({.out_of_memory = true}, now)) {
+      apply_reports(now);
+      fit(now, reads);
+    }
+  }
+}
+
+std::size_t Tuner::memory_bytes(const ReadLoad& reads) const {
+  return receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes +
+         (cache_ ? cache_->memory_bytes(reads.unwatched_keys) : 0);
+}
+
+bool is_silent(const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports, Instant now) {
+  return now - reports.last_news() > std::max(kShortestSilence, 6 * beacon.report_interval);
+}
+
+bool Tuner::silent(Instant now) const { return begun_[kFirstSection] && is_silent(beacon_, reports_, now); }
+
+Gap Tuner::gap(Instant now) const {
+  const auto behind = [&](Section section) {
+    return begun_[section] && (!at_report_[section] || cache_->ring(section).head() < reports_.latest_sent());
+  };
+  if (silent(now) || behind(kFirstSection)) return Gap::kBoth;
+  return behind(kOtherSection) ? Gap::kOtherSection : Gap::kNone;
+}
+
+std::optional<Duration> Tuner::repair_time(bool all_groups) const {
+  const std::optional<Duration> first = reports_.repair_time(kFirstSection);
+  const std::optional<Duration> other = all_groups ? reports_.repair_time(kOtherSection) : first;
+  return first && other ? std::max(first, other) : std::nullopt;
+}
+
+bool Tuner::outdated(Instant now) const { return newer_coding_ && now - *newer_coding_ < kOutdatedFor; }
+
+}  // namespace kestrel::core

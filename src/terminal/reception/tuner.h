@@ -1,0 +1,116 @@
+// Follows the air: datagrams in, and a cache of the newest lineage kept in step with its reports.
+#pragma once
+
+#include "terminal/cache/local_cache.h"
+#include "terminal/reception/gap_record.h"
+#include "terminal/reception/terminal_clock.h"
+
+namespace kestrel::core {
+
+/// What the reads above need to hear as it happens.
+class TunerListener {
+ public:
+  virtual ~TunerListener() = default;
+  /// The cache is about to be destroyed.
+  virtual void on_reset() = 0;
+  /// `after_skip` is true for the first commit of all, and for the first after versions were skipped.
+  virtual void on_commit(const Commit& commit, bool after_skip) = 0;
+  /// Either section has taken this version. For the first, that follows on_commit().
+  virtual void on_applied(Version version) = 0;
+  virtual void on_history(const wire::HistoryFrame& frame) = 0;
+};
+
+/// What the open reads mean for the cache.
+struct ReadLoad {
+  std::size_t bytes = 0;           ///< Besides their tracked records.
+  std::size_t unwatched_keys = 0;  ///< Tracked keys that are not counted.
+  bool pinned = false;  ///< Repair is then worth waiting for even where reloading would be quicker.
+};
+
+/// How long a terminal waits for a section's missing report.
+repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
+                              const repair::ReportReceiver& reports, std::size_t cache_bytes,
+                              const ReadLoad& reads);
+/// Whether the air has been without news past the deadline.
+bool is_silent(const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports, Instant now);
+
+class Tuner {
+ public:
+  Tuner(const CoreSettings& settings, const Remembered& remembered, TerminalClock& clock,
+        TunerListener& listener);
+
+  void receive(ByteView datagram, Instant arrival);
+  /// Takes what can be had of blocks that stopped short, and gives up on reports that will not come.
+  void advance(Instant now, const ReadLoad& reads);
+  /// Gives things up until all fits the cache, but keeps the report and the two blocks that are arriving.
+  /// Throws FormatError.
+  void fit(Instant now, const ReadLoad& reads);
+  /// Starts a cache for saved pages to go into. The lineage must not be below lineage().
+  LocalCache& resume(Lineage lineage, Schema schema);
+  /// Drops everything, for when what is held turns out not to be consistent.
+  void start_again(Instant now);
+
+  /// Null until a beacon has been heard.
+  [[nodiscard]] LocalCache* cache() const { return cache_.get(); }
+  [[nodiscard]] const wire::BeaconFrame& beacon() const { return beacon_; }
+  [[nodiscard]] Lineage lineage() const { return lineage_; }
+  /// Whether a section is at a report that has been applied.
+  [[nodiscard]] bool at_report(Section section) const { return at_report_[section]; }
+  [[nodiscard]] Instant next_version_due() const { return last_report_ + beacon_.report_interval; }
+  [[nodiscard]] const wire::BlockReceiver& receiver() const { return receiver_; }
+  [[nodiscard]] std::size_t memory_bytes(const ReadLoad& reads) const;
+
+  [[nodiscard]] bool silent(Instant now) const;
+  [[nodiscard]] Gap gap(Instant now) const;
+  /// About how long repair needs: for keys and the first group, or for all groups. Nothing if it cannot.
+  [[nodiscard]] std::optional<Duration> repair_time(bool all_groups) const;
+  /// Notes the start or the end of a gap.
+  void check_gap(Instant now) { gaps_.observe(gap(now), now, cache_ ? cache_->head().version : 0); }
+  [[nodiscard]] GapRecord& gaps() { return gaps_; }
+  [[nodiscard]] const GapRecord& gaps() const { return gaps_; }
+
+  /// Whether reports or models have lately come in a coding that this release cannot read.
+  [[nodiscard]] bool outdated(Instant now) const;
+  [[nodiscard]] std::uint64_t contradictions() const { return contradictions_; }
+  [[nodiscard]] std::uint64_t old_lineage_blocks() const { return old_lineage_blocks_; }
+
+ private:
+  /// A frame that a read needs, whose model has not come.
+  struct Deferred {
+    Bytes frame;
+    Instant arrival;
+  };
+
+  void reset(Instant now);
+  void take_block(const wire::Block& block);
+  void take_frame(const wire::Frame& frame, const wire::Block& block);
+  void take_beacon(const wire::BeaconFrame& beacon, Instant arrival);
+  void take_model(const wire::ModelFrame& model, Instant arrival);
+  void take_values(const wire::Frame& frame, Instant arrival);
+  void apply_reports(Instant now);
+  bool apply_next(Section section, Instant now);
+  /// Gives up on repair while evicting is not enough.
+  void skip_until_it_fits(Instant now, const ReadLoad& reads);
+  /// Starts again if the action finds that signed data contradicts itself.
+  void guarded(Instant now, const std::function<void()>& action);
+
+  CoreSettings settings_;
+  TerminalClock& clock_;
+  TunerListener& listener_;
+  wire::BlockReceiver receiver_;
+  Lineage lineage_;
+  wire::BeaconFrame beacon_;
+  repair::ReportReceiver reports_;
+  std::unique_ptr<LocalCache> cache_;
+  BySection<bool> at_report_{};
+  BySection<bool> begun_{};  ///< Whether it has ever been.
+  Instant last_report_;      ///< When the latest version came.
+  std::optional<Instant> newer_coding_;
+  std::deque<Deferred> deferred_;
+  std::size_t deferred_bytes_ = 0;
+  GapRecord gaps_;
+  std::uint64_t contradictions_ = 0;
+  std::uint64_t old_lineage_blocks_ = 0;
+};
+
+}  // namespace kestrel::core

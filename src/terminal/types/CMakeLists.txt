@@ -1,0 +1,1 @@
+kestrel_part(types LINKS kestrel_wire)
