@@ -62,7 +62,7 @@ py::object class_named(const char* name) { return py::module_::import("kestrel.v
 
 py::object to_python(const Stamp& stamp) {
   return class_named("Stamp")(stamp.lineage, stamp.version, stamp.time.time_since_epoch().count(),
-                              seconds(stamp.age), stamp.silent_publishers);
+                              seconds(stamp.age), stamp.silent_publishers, stamp.unfinished_load);
 }
 
 py::object to_python(const Answer& answer) {

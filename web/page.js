@@ -14,10 +14,10 @@ let portfolio = { options: {} }; // With a file, also its `name` and its bytes a
 let stream = null;
 let unsaved = false;
 
-function setState(state) {
+function setState(state, badge = BADGES[state]) {
   document.body.dataset.state = state;
-  setText(element("badge"), BADGES[state]);
-  document.title = `${BADGES[state]} · Kestrel Feed`;
+  setText(element("badge"), badge);
+  document.title = `${badge} · Kestrel Feed`;
 }
 
 /** Anything but a live valuation takes the numbers out of the page. */
@@ -48,8 +48,9 @@ function inPageTerms(reason) {
   });
 }
 
-function cautions({ unvalued, positions, silent_publishers: silent, conversions, skipped_lines: skipped }) {
+function cautions({ unvalued, positions, silent_publishers: silent, unfinished_load: loading, conversions, skipped_lines: skipped }) {
   const list = [];
+  if (loading) list.push("The feed is partway through loading a file, so these prices may be from two different days.");
   if (silent.length) list.push(`Prices may be frozen. Silent publishers: ${silent.join(", ")}.`);
   for (const { from, to, rate } of conversions) {
     if (rate === null) list.push(`The feed has no rate from ${from ?? "its unnamed currency"} to ${to}, so it is totalled apart.`);
@@ -82,7 +83,8 @@ function showTotals({ totals, subtotals, conversions, partial }) {
 }
 
 function showValuation(update) {
-  setState("live");
+  setState("live", update.unfinished_load ? "Load unfinished" : BADGES.live);
+  element("badge").classList.toggle("unfinished", update.unfinished_load);
   showTotals(update);
   setText(element("version"), grouped(String(update.version)));
   setText(element("age"), update.age_ms < 1000 ? `${Math.round(update.age_ms)} ms` : `${(update.age_ms / 1000).toFixed(1)} s`);

@@ -74,6 +74,8 @@ struct Stamp {
   std::chrono::nanoseconds age{};              ///< How old it was when the answer was made.
   std::vector<std::string> silent_publishers;  ///< Overdue, and able to change what was read.
   BootTime given;  ///< When the terminal let the answer go. No answer given later has an earlier version.
+  /// A file that may change what was read is only partly loaded, so the answer may mix two days' records.
+  bool unfinished_load = false;
 };
 
 struct Record {

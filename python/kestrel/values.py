@@ -27,6 +27,8 @@ class Stamp:
     """In seconds, when the answer was made."""
     silent_publishers: list[str]
     """Past their deadline, so their values may be frozen."""
+    unfinished_load: bool = False
+    """A file that may change what was read is only partly loaded, so the answer may mix two days' records."""
 
 
 @dataclass(frozen=True)

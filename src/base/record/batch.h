@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/record/load_step.h"
 #include "base/record/value.h"
 
 namespace kestrel {
@@ -33,6 +34,8 @@ struct Batch {
   /// The two arguments of KESTREL.BATCH, which make a retry apply once.
   std::optional<std::pair<std::string, std::uint64_t>> sequence;
   std::vector<Command> commands;
+  std::vector<LoadStep> load_steps;
+  std::vector<LedgerChange> ledger_changes;
 };
 
 }  // namespace record

@@ -1,8 +1,10 @@
 // One committed version, as the log holds it and the air carries it.
 #pragma once
 
+#include <optional>
 #include <string>
 
+#include "base/record/load_scope.h"
 #include "base/record/write_scope.h"
 
 namespace kestrel {
@@ -19,6 +21,7 @@ struct Commit {
   /// How far `time`, which cannot go back, is ahead of a feed clock that has.
   Duration lead{};
   SetBack set_back{};
+  std::optional<LoadScope> loading;  ///< What the loads that are unfinished at this version may change.
 
   /// The feed clock at the commit. Age runs from this.
   [[nodiscard]] FeedTime reading() const { return time - lead; }
@@ -29,6 +32,7 @@ struct Commit {
 inline constexpr std::uint64_t kCommitIsMark = 1;
 inline constexpr std::uint64_t kCommitHasScopes = 2;
 inline constexpr std::uint64_t kCommitHasClock = 4;
+inline constexpr std::uint64_t kCommitHasLoad = 16;
 
 inline void write_commit(Writer& out, const Commit& commit) {
   out.varint(commit.version);
@@ -37,11 +41,12 @@ inline void write_commit(Writer& out, const Commit& commit) {
   const bool scoped = !commit.silent_scopes.empty();
   const bool clocked = commit.lead != Duration::zero() || commit.set_back != SetBack::zero();
   out.varint((commit.mark ? kCommitIsMark : 0) | (scoped ? kCommitHasScopes : 0) |
-             (clocked ? kCommitHasClock : 0));
+             (clocked ? kCommitHasClock : 0) | (commit.loading ? kCommitHasLoad : 0));
   if (clocked) {
     out.varint(commit.lead.count());
     out.varint(commit.set_back.count());
   }
+  if (commit.loading) commit.loading->write(out);
   out.varint(commit.silent_publishers.size());
   for (const std::string& name : commit.silent_publishers) {
     out.text(name);
@@ -65,12 +70,13 @@ inline Commit read_commit(Reader& in) {
   commit.version = in.varint();
   commit.time = read_feed_time(in);
   commit.schema_version = in.bounded<std::uint32_t>();
-  const std::uint64_t flags = in.bounded(kCommitIsMark | kCommitHasScopes | kCommitHasClock);
+  const std::uint64_t flags = in.bounded(kCommitIsMark | kCommitHasScopes | kCommitHasClock | kCommitHasLoad);
   commit.mark = (flags & kCommitIsMark) != 0;
   if ((flags & kCommitHasClock) != 0) {
     commit.lead = Duration(in.bounded(commit.time.time_since_epoch().count()));
     commit.set_back = read_set_back(in);
   }
+  if ((flags & kCommitHasLoad) != 0) commit.loading = LoadScope::read(in);
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::string& name = commit.silent_publishers.emplace_back(in.text());
     if ((flags & kCommitHasScopes) == 0) continue;

@@ -147,6 +147,7 @@ struct TerminalCore::Parts final : TunerListener {
                       commit.silent_scopes,
                       read.choice()->schema,
                       read.choice()->fields};
+    answer.loading = commit.loading;
     read.write_records(tuner.cache()->layout(), answer);
     return answer;
   }
@@ -327,6 +328,7 @@ CoreStatus TerminalCore::status(Instant now) const {
   if (tuner.at_report(kFirstSection)) {
     status.version = cache->head().version;
     status.time = cache->head().time;
+    status.unfinished_load = cache->head().loading.has_value();
     status.age = parts_->clock.age(cache->head().reading(), now);
   }
   status.pages_on_air = tuner.beacon().page_count * cache->layout().group_count();

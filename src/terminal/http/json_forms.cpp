@@ -27,7 +27,8 @@ Json stamped(const Stamp& stamp) {
           {"version", stamp.version},
           {"time_ns", to_text(stamp.time)},
           {"age_ms", milliseconds(stamp.age)},
-          {"silent_publishers", stamp.silent_publishers}};
+          {"silent_publishers", stamp.silent_publishers},
+          {"unfinished_load", stamp.unfinished_load}};
 }
 
 Json describe(const std::vector<FieldInfo>& fields) {
@@ -147,7 +148,7 @@ std::string to_json(const Progress& progress) {
 
 std::string to_json(const valuation::Valuation& valuation, const valuation::Portfolio& portfolio) {
   Json json = stamped(valuation.stamp);
-  json["partial"] = valuation.unvalued > 0;
+  json["partial"] = valuation.partial();
   json["unvalued"] = valuation.unvalued;
   json["skipped_lines"] = portfolio.skipped_lines;
   json["totals"] = describe(valuation.totals);

@@ -121,6 +121,13 @@ bool could_change(const WriteScope& scope, const core::CoreAnswer& answer,
   return false;
 }
 
+bool could_change(const LoadScope& scope, const core::CoreAnswer& answer,
+                  const std::optional<std::string>& prefix) {
+  if (!scope.has_any_field(answer.fields)) return false;
+  if (prefix) return scope.has_keys_under(*prefix);
+  return std::ranges::any_of(answer.keys, [&](const std::string& key) { return scope.has_key(key); });
+}
+
 }  // namespace
 
 core::Query to_query(const Request& request, std::optional<core::PinId> pin) {
@@ -150,6 +157,7 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
   }
   Answer out;
   out.stamp = {answer.lineage, answer.version, answer.time, answer.age, std::move(answer.silent_publishers)};
+  out.stamp.unfinished_load = answer.loading && could_change(*answer.loading, answer, prefix);
   const std::vector<GroupIndex> groups = answer.schema->group_by_field();
   for (const FieldIndex field : answer.fields) out.fields.push_back(describe(*answer.schema, groups, field));
   out.more = answer.more;
@@ -175,6 +183,7 @@ void add_silent_publishers(const Stamp& read, Stamp& transaction) {
   std::set<std::string> names(read.silent_publishers.begin(), read.silent_publishers.end());
   names.insert(transaction.silent_publishers.begin(), transaction.silent_publishers.end());
   transaction.silent_publishers.assign(names.begin(), names.end());
+  transaction.unfinished_load = transaction.unfinished_load || read.unfinished_load;
 }
 
 FeedInfo to_feed_info(const Schema& schema) {
@@ -188,7 +197,11 @@ FeedInfo to_feed_info(const Schema& schema) {
 
 TerminalStatus to_status(const core::CoreStatus& status) {
   return {.progress = to_progress({status.condition, status.reason}),
-          .stamp = {status.lineage, status.version, status.time, status.age},
+          .stamp = {.lineage = status.lineage,
+                    .version = status.version,
+                    .time = status.time,
+                    .age = status.age,
+                    .unfinished_load = status.unfinished_load},
           .cycle = status.cycle,
           .clock_skew = status.clock_skew,
           .readings = readings_of(status)};

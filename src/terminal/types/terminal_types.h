@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "base/record/for_each.h"
+#include "base/record/load_scope.h"
 #include "base/record/schema.h"
 #include "base/record/section.h"
 #include "base/record/write_scope.h"
@@ -84,6 +85,7 @@ struct CoreAnswer {
   std::vector<std::optional<std::vector<Value>>> records;
   bool more = false;  ///< The prefix has keys past the limit.
   Route route = Route::kHeld;
+  std::optional<LoadScope> loading;  ///< As the version's commit has it.
 };
 
 enum class Condition : std::uint8_t {
@@ -140,6 +142,7 @@ struct CoreStatus {
   Version version = 0;
   FeedTime time;
   Duration age{};
+  bool unfinished_load = false;
   Duration oldest_allowed{};  ///< No answer may be older.
   Instant next_version_due;   ///< When it should arrive, if the feed keeps its pace.
   Duration cycle{};

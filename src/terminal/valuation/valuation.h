@@ -35,7 +35,10 @@ struct Valuation {
   std::vector<Total> subtotals;  ///< Before any conversion.
   std::vector<Conversion> conversions;
   std::vector<Position> positions;  ///< In the file's order.
-  std::size_t unvalued = 0;         ///< If there are any, the totals are partial.
+  std::size_t unvalued = 0;
+
+  /// Whether the totals leave out a position, or may mix the prices from before and after a load.
+  [[nodiscard]] bool partial() const { return unvalued > 0 || stamp.unfinished_load; }
 };
 
 /// `answer` has the rules' fields for each instrument in order, and then for any rates. With a `currency`,

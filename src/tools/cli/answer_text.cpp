@@ -124,6 +124,7 @@ TextRow header_of(const Answer& answer) {
 std::string describe(const Stamp& stamp, bool dated) {
   std::string text = fmt::format("version {}, {:.0f} ms old", stamp.version, 1000 * seconds(stamp.age));
   if (dated) text += ", committed at " + utc_text(stamp.time);
+  if (stamp.unfinished_load) text += ", MAY MIX OLD AND NEW RECORDS (a load is unfinished)";
   if (stamp.silent_publishers.empty()) return text;
   return text +
          printable(fmt::format(", MAY BE FROZEN (silent: {})", fmt::join(stamp.silent_publishers, ", ")));
@@ -156,7 +157,7 @@ std::string summarise(const valuation::Valuation& valuation, bool dated, std::st
     totals.push_back(total.value.grouped(2) +
                      (total.currency.empty() ? "" : " " + printable(total.currency)));
   if (totals.empty()) totals.emplace_back("nothing");
-  return fmt::format("{} {}{}{} of {} positions, {}", valuation.unvalued > 0 ? "PARTIAL total" : "Total",
+  return fmt::format("{} {}{}{} of {} positions, {}", valuation.partial() ? "PARTIAL total" : "Total",
                      fmt::join(totals, " + "), separator, valuation.positions.size() - valuation.unvalued,
                      valuation.positions.size(), describe(valuation.stamp, dated));
 }

@@ -39,6 +39,9 @@ Stamp stamp_in(Json json) {
               Timestamp(Duration(std::stoll(text_in(json["time_ns"])))), span_in(json["age_ms"])};
   for (const Json name : JsonList(json["silent_publishers"]))
     stamp.silent_publishers.push_back(text_in(name));
+  // A daemon of an earlier release does not state this.
+  const auto loading = json["unfinished_load"];
+  stamp.unfinished_load = loading.is_bool() && bool(loading);
   return stamp;
 }
 

@@ -97,7 +97,7 @@ struct ValuePortfolio {
     if (flags.watch) return flags.until_stopped(daemon, daemon_call(), format);
     return flags.once([&](const Wait& wait) {
       const std::string json = daemon.ask(daemon_call(), wait, options.at);
-      return std::pair(format(json), valuation_from_json(json, portfolio).unvalued > 0 ? kPartialStatus : 0);
+      return std::pair(format(json), valuation_from_json(json, portfolio).partial() ? kPartialStatus : 0);
     });
   }
 
@@ -111,7 +111,7 @@ struct ValuePortfolio {
       return flags.once([&](const Wait& wait) {
         const valuation::ValuationUpdate update{.valuation = valuer.value(wait)};
         return std::pair(text_of(update, valuer.portfolio()),
-                         update.valuation->unvalued > 0 ? kPartialStatus : 0);
+                         update.valuation->partial() ? kPartialStatus : 0);
       });
     }
     return flags.until_stopped([&](const Wait& wait) -> std::optional<std::string> {

@@ -1,0 +1,44 @@
+// What a batch says about the load of a file that it belongs to.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/record/load_scope.h"
+
+namespace kestrel {
+inline namespace record {
+
+/// A load of several batches is unfinished from the version of its first to that of its last.
+struct LoadStep {
+  enum class Kind : std::uint8_t {
+    kBegin,
+    kPart,
+    kEnd,
+    kClear,  ///< Ends an abandoned load. One that begins in the same batch inherits its scope.
+  };
+  Kind kind = Kind::kBegin;
+  std::string load;    ///< The name that it began with.
+  std::string source;  ///< For kBegin. Two loads of one source are never unfinished together.
+  LoadScope scope;     ///< For kBegin.
+  /// For kClear: the batch is refused unless the load has committed just this many.
+  std::optional<std::uint64_t> batches;
+  bool of_any_publisher = false;  ///< For kClear: the load need not be the batch's publisher's.
+
+  bool operator==(const LoadStep&) const = default;
+};
+
+/// The successive files of one source.
+using SeriesId = std::uint32_t;
+inline constexpr SeriesId kNoSeries = 0;
+
+/// Gives keys to a series in the key ledger, or to none.
+struct LedgerChange {
+  SeriesId series = kNoSeries;
+  std::vector<std::uint64_t> key_hashes;
+
+  bool operator==(const LedgerChange&) const = default;
+};
+
+}  // namespace record
+}  // namespace kestrel
