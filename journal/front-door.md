@@ -62,11 +62,13 @@ connection. Jedis resends nothing by default.
 |---|---|
 | Spell the refusal so that go-redis does not know it | Ends the second way only. The first misreports any refusal, whatever its code. |
 | Remember the writes that may have committed, by their contents | The usual resend follows a crash, which loses that memory, or goes to another server. |
-| A new error code for these libraries | The first choice, dropped: a program that retries on `TRYAGAIN` and on a closed connection would stop at it. |
-| **Close the connection wherever the write may be a resend** | Chosen. The outcome is unknown, and that is how the server already says so. The publisher loses the cause, so the log has it. |
+| Close the connection in place of `TRYAGAIN`, for libraries known from `CLIENT SETINFO` | Shipped in 0.2.0, and wrong. ioredis before 5.8 and iovalkey resend without naming themselves, and reported `TRYAGAIN` for a stored write. Any list fails in the unsafe direction. |
+| Close the connection for every plain write | A publisher never learns the cause, and a library that resends would spin on a full link. |
+| Say `TRYAGAIN` once a connection has settled | go-redis resends on any connection of its pool, however old. |
+| **Another error, `REFUSED`, for every plain write** | Chosen. It is true for every client, keeps the cause, and needs no list and no timer. |
 
-It rests on `CLIENT SETINFO`, which old releases do not send, and on a library's resends arriving with no pause that
-finds all earlier ones answered more than a second after the first.
+We first dropped the new error because a program that retries on `TRYAGAIN` stops at it. That is a real cost, and the changelog has the
+step. Numbered batches keep `TRYAGAIN`, since their publisher must send them until they are acknowledged in any case.
 
 ## What the clients' sources showed
 

@@ -1,9 +1,9 @@
-"""Publishers that the servers must tell apart: a limited one, a revocable one, and one that resends."""
+"""Publishers that the servers must tell apart: a limited one and a revocable one."""
 import contextlib
 import itertools
 import time
 
-from audit.plan import LEAVER, LIMITED, RESENDER, Plan
+from audit.plan import LEAVER, LIMITED, Plan
 from audit.record import WITHIN_RIGHTS, Recorder
 from audit.resp import Command, Lost, Session, atomic, outcome_of
 from audit.server_clients import write_plainly
@@ -15,15 +15,6 @@ def write_as_leaver(plan: Plan, server: int) -> None:
     while not plan.reached("quiet"):
         write_plainly(recorder, session, LEAVER, "V~leaver")
         time.sleep(0.2)
-
-
-def write_as_resender(plan: Plan) -> None:
-    recorder, session = Recorder(plan.record), Session(0, plan, 6)
-    introduction: Command = ["CLIENT", "SETINFO", "LIB-NAME", f"{RESENDER}(,go1.22.0)"]
-    while not plan.reached("quiet"):
-        write_plainly(recorder, session, RESENDER, "G~resender", introduction)
-        session.move_on()
-        time.sleep(0.1)
 
 
 def overreaches(key: str) -> list[list[Command]]:

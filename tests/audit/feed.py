@@ -10,7 +10,7 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any
 
-from audit.access_clients import overreach, write_as_leaver, write_as_resender
+from audit.access_clients import overreach, write_as_leaver
 from audit.faults import Desks, ServerFaults, copy_over, spawn
 from audit.market import Market
 from audit.plan import HOST, PATIENCE_S, SCRIPTED_TERMINALS, STEADY_TERMINAL, Plan, Stuck, daemon_port
@@ -39,7 +39,7 @@ class Clients:
     def __init__(self, plan: Plan) -> None:
         self.writers = [spawn(publish, plan, number) for number in range(PUBLISHERS)]
         self.writers += [spawn(load_market, plan, share) for share in range(LOADERS)]
-        self.writers += [spawn(job, plan) for job in (doze, pipeline_plainly, overreach, write_as_resender)]
+        self.writers += [spawn(job, plan) for job in (doze, pipeline_plainly, overreach)]
         self.writers += [spawn(write_as_leaver, plan, server) for server in range(plan.servers)]
         self.readers = [
             spawn(job, plan, s) for job in (read_server, list_new_keys) for s in range(plan.servers)

@@ -4,7 +4,7 @@ from dataclasses import replace
 from typing import Any
 
 from audit.history import History
-from audit.plan import RESENDER, STEADY_TERMINAL
+from audit.plan import STEADY_TERMINAL
 from audit.record import (
     AirSecond,
     Answer,
@@ -203,4 +203,4 @@ def contrary(topic: str) -> Forgery:
 
 
 def resender_refused(history: History) -> Record:
-    return adding(history, PlainWrite(RESENDER, "", 0, 0, 0, "try_again"))
+    return adding(history, PlainWrite("audit", "", 0, 0, 0, "try_again"))

@@ -3,7 +3,6 @@ from collections.abc import Callable
 from itertools import pairwise
 
 from audit.history import History
-from audit.plan import RESENDER
 from audit.record import Lineage, Observation, PlainWrite, Revocation
 from audit.server_checks import Cases, unless
 from audit.terminal_checks import name
@@ -19,8 +18,7 @@ def lineages_rise(history: History) -> Cases:
 
 
 def resenders_are_not_misled(history: History) -> Cases:
-    writes = (write for write in history.record.all(PlainWrite) if write.publisher == RESENDER)
-    return (unless(write.outcome != "try_again", str(write)) for write in writes)
+    return (unless(write.outcome != "try_again", str(write)) for write in history.record.all(PlainWrite))
 
 
 def revoked_for_good(history: History) -> Cases:

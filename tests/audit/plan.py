@@ -9,7 +9,6 @@ LINK_PORT = 7701
 CREDENTIAL = "credential-for-one-private-network-namespace"
 SLEEPER = "sleeper"
 LIMITED = "limited"  # It may change only the bids of keys that start with "L~".
-RESENDER = "go-redis"  # The name of a library that resends by itself.
 LEAVER = "leaver"  # A scenario may revoke it.
 SILENCE_DEADLINE_S = 2.0
 GAP_S = 0.6

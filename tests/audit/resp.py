@@ -69,7 +69,7 @@ def atomic(commands: Sequence[Command]) -> list[Command]:
 
 def outcome_of(reply: object) -> str:
     if isinstance(reply, Exception):
-        return "try_again" if str(reply).startswith("TRYAGAIN") else "error"
+        return {"TRYAGAIN": "try_again", "REFUSED": "refused"}.get(str(reply).partition(" ")[0], "error")
     return "nil" if reply is None else "acknowledged"
 
 

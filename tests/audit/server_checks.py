@@ -130,7 +130,7 @@ def refusals_change_nothing(history: History) -> Cases:
     in_doubt = {attempt.tag for attempt in history.tries if attempt.outcome in ("closed", "timeout", "nil")}
     refused = [attempt for attempt in history.tries if attempt.outcome in ("try_again", "error")]
     yield from unseen(history, [r for r in refused if r.purpose == "write" and r.tag not in in_doubt])
-    for write, read in plain_keys(history, "try_again"):
+    for write, read in plain_keys(history, "refused"):
         yield unless(read.rows[write.key] is None, f"s{read.server + 1} holds {write}")
 
 

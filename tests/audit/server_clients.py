@@ -72,10 +72,10 @@ def read_server(plan: Plan, server: int) -> None:
         time.sleep(0.1)
 
 
-def write_plainly(recorder: Recorder, session: Session, publisher: str, key: str, *first: Command) -> None:
+def write_plainly(recorder: Recorder, session: Session, publisher: str, key: str) -> None:
     started = time.time()
     try:
-        outcome = outcome_of(session.call([*first, ["HSET", key, "volume", 1]])[-1])
+        outcome = outcome_of(session.call([["HSET", key, "volume", 1]])[-1])
     except Lost as lost:
         outcome = str(lost)
     recorder.add(PlainWrite(publisher, key, session.server, started, time.time(), outcome))

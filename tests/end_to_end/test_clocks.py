@@ -60,7 +60,7 @@ def test_publishing_is_refused_while_a_slow_majority_is_disputed(make_feed, tmp_
         server.start(*with_wall_clock(offset))
     right.start()
     wait_until(lambda: f"the clock of {right.name} is 60 s ahead" in str(right.status().get("problems")))
-    with pytest.raises(redis.ResponseError, match="TRYAGAIN"):
+    with pytest.raises(redis.ResponseError, match="REFUSED"):
         right.redis().hset("K0001", "volume", 1)
     offset.write_text("+0\n")
     feed.start()

@@ -155,13 +155,10 @@ def test_a_library_that_resends_never_reports_tryagain_for_a_write_that_committe
         feed.start()
         uplink.cut.add(server.name)
         command = ["node", IOREDIS / "resend.js", module, str(server.port)]
-        writer = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
-        try:
-            wait_until(lambda: writer.poll() is not None or "in place of: TRYAGAIN" in server.log.read_text())
-            uplink.cut.clear()
-            assert writer.communicate(timeout=DEADLINE_S)[0] == "acknowledged\n"
-        finally:
-            writer.kill()
+        reported = subprocess.check_output(command, text=True, timeout=DEADLINE_S)
+        uplink.cut.clear()
+        assert feed.start().redis().hget("resent", "volume") == "1"
+    assert "REFUSED" in reported and "an earlier one may have committed" in reported
 
 
 def test_client_info_has_the_numbers_that_redis_py_looks_for(feed):

@@ -89,7 +89,7 @@ def test_a_server_that_keeps_its_wrong_clock_through_a_restore_stops_publishing_
         server.start()
     wait_until(lambda: f"the clock of {wrong.name} is" in str(restarted[0].status().get("problems")))
     wait_until(lambda: kestrel("handover", wrong.config, "--to", wrong.name, check=False).returncode == 0)
-    with pytest.raises(redis.ResponseError, match="TRYAGAIN"):
+    with pytest.raises(redis.ResponseError, match="REFUSED"):
         restarted[0].redis().hset("K0001", "volume", 1)
     answer = json.loads(kestrel("read", "K0001", "--json", "--config", feed.terminal_config).stdout)
     assert -60 < int(answer["time_ns"]) / 1e9 - time.time() < 0.1
@@ -114,7 +114,7 @@ def test_a_nearly_full_disk_refuses_writes_until_space_is_freed(make_feed):
     with filler.open("w") as file:
         os.posix_fallocate(file.fileno(), 0, 200 << 20)
     wait_until(lambda: server.status()["refusing"])
-    assert write(2) == "TRYAGAIN the servers' disks are nearly full"
+    assert write(2).startswith("REFUSED the servers' disks are nearly full.")
     assert server.redis().hget("K0001", "volume") == "1"
     assert server.status()["on_air"]
     filler.unlink()

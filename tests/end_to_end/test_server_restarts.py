@@ -84,9 +84,9 @@ def test_without_a_majority_writes_and_reads_are_refused(cluster):
     for server in others:
         server.kill()
     wait_until(lambda: survivor.status()["broadcaster"] is None, "the broadcast to end")
-    for command in (("HSET", "K0001", "volume", -7), ("HGET", "K0001", "volume")):
-        with pytest.raises(redis.ResponseError, match="TRYAGAIN"):
-            survivor.redis().execute_command(*command)
+    for command, error in (("HSET K0001 volume -7", "REFUSED"), ("HGET K0001 volume", "TRYAGAIN")):
+        with pytest.raises(redis.ResponseError, match=error):
+            survivor.redis().execute_command(*command.split())
     cluster.start()
     assert survivor.redis().hget("K0001", "volume") == "100"
 

@@ -6,6 +6,7 @@
 
 #include "base/record/text.h"
 #include "server/resp/access.h"
+#include "server/resp/work.h"
 
 namespace kestrel::resp {
 namespace {
@@ -29,7 +30,7 @@ std::string checked_name(std::string_view name) {
 
 std::string schema_text(const FeedService& feed) {
   const std::shared_ptr<const Schema> schema = feed.schema();
-  if (!schema) throw CodedError(std::string(kStarting));
+  if (!schema) throw CodedError(passing_refusal(Effect::kNone, kStarting));
   return schema_to_json(*schema);
 }
 
@@ -161,7 +162,6 @@ void ClientState::client(Words words, RespWriter& out) {
     return words.size() == size && is_named(words[1], name);
   };
   if (is("setname", 3)) name_ = checked_name(words[2]);
-  if (is("setinfo", 4)) resend_risk_.describe_library(words[2], words[3]);
   if (is("setname", 3) || is("setinfo", 4)) return out.status("OK");
   if (is("getname", 2)) return name_.empty() ? out.null() : out.bulk(name_);
   if (is("id", 2)) return out.integer(id_);

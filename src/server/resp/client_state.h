@@ -3,7 +3,6 @@
 
 #include "server/resp/command_table.h"
 #include "server/resp/listener_state.h"
-#include "server/resp/resend_risk.h"
 
 namespace kestrel::resp {
 
@@ -14,9 +13,6 @@ class ClientState {
   /// Takes up the listener's present accounts, and says whether they have changed since it logged in. If its
   /// credential is no longer good, it must leave.
   bool refresh_account();
-  [[nodiscard]] ResendRisk& resend_risk() { return resend_risk_; }
-  /// For the log.
-  [[nodiscard]] std::string describe() const;
 
   /// Null until it has authenticated, on a feed that has publishers.
   [[nodiscard]] const PublisherAccount* account() const { return account_; }
@@ -27,6 +23,8 @@ class ClientState {
   std::string answer(Verb verb, Words words);
 
  private:
+  /// For the log.
+  [[nodiscard]] std::string describe() const;
   void log_in(std::optional<std::string_view> name, std::string_view credential);
   [[noreturn]] void refuse_login(std::optional<std::string_view> name);
   void negotiate(Words words);
@@ -40,7 +38,6 @@ class ClientState {
   std::string host_;
   Accounts::List accounts_;
   const PublisherAccount* account_;
-  ResendRisk resend_risk_;
   std::uint64_t id_;
   std::string name_;
   Protocol protocol_ = Protocol::kResp2;
@@ -49,6 +46,6 @@ class ClientState {
 };
 
 inline constexpr std::string_view kNoAuth = "NOAUTH Authentication required.";
-inline constexpr std::string_view kStarting = "TRYAGAIN the server is starting";
+inline constexpr std::string_view kStarting = "the server is starting";
 
 }  // namespace kestrel::resp

@@ -122,7 +122,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (error || !self->socket_.is_open()) return;
       if (self->overdue()) return self->close();
       self->watch();
-      self->session_->tick();
       if (self->begun_) self->pump();  // An idle connection must notice a revocation too.
     });
   }

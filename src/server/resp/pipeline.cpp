@@ -73,10 +73,10 @@ void Pipeline::review_unsent(const std::function<void(Work&)>& check) {
   for (std::size_t index = started_; index < entries_.size(); ++index) {
     Entry& entry = *entries_[index];
     try {
-      if (entry.work.writes) check(entry.work);
+      if (entry.work.writes()) check(entry.work);
     } catch (const CodedError& error) {
       entry.denial = error.what();
-      entry.work.writes = false;
+      entry.work.effect = Effect::kNone;
       entry.work.batch = {};
     }
   }
@@ -91,12 +91,8 @@ void Pipeline::advance(std::size_t most_output) {
 void Pipeline::collect(std::size_t most_output) {
   for (; started_ > 0 && entries_.front()->done && output_.size() < most_output; --started_) {
     Entry& entry = *entries_.front();
-    if (entry.receipt.status == Receipt::Status::kTryAgain && entry.work.writes && entry.work.may_be_resent) {
-      withheld_refusal_ = entry.receipt.reason;
-      entry.receipt.status = Receipt::Status::kUnknown;
-    }
     if (entry.receipt.status == Receipt::Status::kUnknown) {
-      broken_ = entry.work.writes;
+      broken_ = entry.work.writes();
       if (broken_) return;
       entry.receipt = {Receipt::Status::kTryAgain, "this server cannot vouch for the latest state just now"};
     }
@@ -111,7 +107,7 @@ void Pipeline::collect(std::size_t most_output) {
 void Pipeline::start_next() {
   while (started_ < entries_.size()) {
     const std::shared_ptr<Entry>& next = entries_[started_];
-    if (started_ == 0) reading_store_ = !next->work.writes;
+    if (started_ == 0) reading_store_ = !next->work.writes();
     if (started_ == 0 && reading_store_) return read_store();
     if (reading_store_ || next->survey || !next->denial.empty()) return;
     ++started_;
@@ -132,7 +128,7 @@ void Pipeline::read_store() {
   std::vector<std::shared_ptr<Entry>> reads;
   for (std::size_t keys = 0; keys < kKeysReadTogether && started_ < entries_.size(); ++started_) {
     const std::shared_ptr<Entry>& entry = entries_[started_];
-    if (entry->work.writes) break;
+    if (entry->work.writes()) break;
     keys += entry->survey ? kKeysReadTogether : entry->work.batch.commands.size();
     reads.push_back(entry);
   }

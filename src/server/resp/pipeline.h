@@ -33,8 +33,6 @@ class Pipeline {
   [[nodiscard]] bool idle() const { return entries_.empty(); }
   /// A write's outcome is unknown, so no reply can follow the output so far.
   [[nodiscard]] bool broken() const { return broken_; }
-  /// The refusal that broke it, for a write that may have been resent. Given once.
-  std::string take_withheld_refusal() { return std::exchange(withheld_refusal_, {}); }
   [[nodiscard]] std::size_t waiting_bytes() const { return waiting_bytes_; }
   [[nodiscard]] std::size_t output_bytes() const { return output_.size(); }
 
@@ -56,7 +54,6 @@ class Pipeline {
   bool broken_ = false;
   std::size_t waiting_bytes_ = 0;
   std::string output_;
-  std::string withheld_refusal_;
 };
 
 }  // namespace kestrel::resp

@@ -11,7 +11,7 @@ using Role = CommandSpec::Role;
 
 constexpr std::string_view kOk = "+OK\r\n";
 constexpr std::string_view kQueued = "+QUEUED\r\n";
-constexpr std::string_view kNoMemory = "TRYAGAIN publishers' requests fill the memory set aside for them";
+constexpr std::string_view kNoMemory = "publishers' requests fill the memory set aside for them";
 
 Pipeline::Survey survey_for(Verb verb, Words words, const std::shared_ptr<Scanner>& scanner) {
   if (verb == Verb::kDbsize)
@@ -36,7 +36,6 @@ Session::Session(ListenerState& shared, std::function<void()> wake, std::string 
 Session::~Session() { charge(0, 0); }
 
 void Session::receive(std::string_view bytes) {
-  if (pipeline_.idle() && !transaction_ && parser_.held_bytes() == 0) client_.resend_risk().came_to_rest();
   parser_.append(bytes);
   starved_ = false;
 }
@@ -45,8 +44,6 @@ void Session::advance(std::size_t unsent) {
   const auto output_room = [&] { return room() - std::min(room(), unsent); };
   if (client_.refresh_account()) review_rights();
   pipeline_.advance(output_room());
-  if (const std::string refusal = pipeline_.take_withheld_refusal(); !refusal.empty())
-    warn_of_withheld("TRYAGAIN " + refusal);
   if (!starved_ && !pipeline_.broken()) {
     schema_ = shared_.feed.schema();
     try {
@@ -95,8 +92,9 @@ void Session::run_commands(std::size_t unsent) {
   }
   shared_.commands += count;
   if (starved_ && parser_.held_bytes() > kAssuredBytes && shared_.short_of_memory()) {
-    postpone(kNoMemory);
-    hang_up({});
+    // The unfinished command may be a write.
+    const Effect effect = transaction_ ? std::max(transaction_->effect, Effect::kPlain) : Effect::kPlain;
+    hang_up(passing_refusal(effect, kNoMemory));
   }
 }
 
@@ -133,16 +131,14 @@ void Session::run(Words words) {
 }
 
 void Session::run_alone(const CommandSpec& spec, Words words) {
-  const auto refuse = [&](std::string_view error) {
-    spec.role == Role::kWrite ? postpone(error) : reply_error(error);
-  };
+  const auto refuse = [&](std::string_view cause) { reply_error(passing_refusal(effect_of(spec), cause)); };
   if (!schema_) return refuse(kStarting);
   Work work = new_work(false);
   if (spec.role == Role::kSurvey)
     return pipeline_.add(std::move(work), survey_for(spec.verb, words, shared_.scanner));
   add_command(work, spec, words, *client_.account());
   if (work.bytes > kAssuredBytes && shared_.short_of_memory()) return refuse(kNoMemory);
-  add(std::move(work));
+  pipeline_.add(std::move(work));
 }
 
 void Session::queue(const CommandSpec& spec, Words words) {
@@ -150,6 +146,7 @@ void Session::queue(const CommandSpec& spec, Words words) {
     throw InputError(fmt::format("'{}' is not allowed inside MULTI", spec.name));
   }
   Transaction& open = transaction_.value();
+  open.effect = std::max(open.effect, effect_of(spec));
   if (!open.work.schema) open.postponed = kStarting;
   if (open.work.bytes > kAssuredBytes && shared_.short_of_memory()) {
     open.work = new_work(true);
@@ -175,25 +172,8 @@ void Session::control_transaction(Verb verb) {
   if (verb == Verb::kDiscard) return pipeline_.add_reply(kOk);
   if (closed.aborted) return reply_error("EXECABORT Transaction discarded because of previous errors.");
   if (!closed.denied.empty()) return reply_error(closed.denied);
-  if (!closed.postponed.empty()) return postpone(closed.postponed);
-  add(std::move(closed.work));
-}
-
-void Session::add(Work work) {
-  work.may_be_resent = client_.resend_risk().present();
-  if (work.writes) client_.resend_risk().wrote();
-  pipeline_.add(std::move(work));
-}
-
-void Session::postpone(std::string_view error) {
-  if (!client_.resend_risk().present()) return reply_error(error);
-  warn_of_withheld(error);
-  hang_up({});
-}
-
-void Session::warn_of_withheld(std::string_view refusal) {
-  shared_.warn(fmt::format("disconnected {}, whose library may have sent the write before, in place of: {}",
-                           client_.describe(), refusal));
+  if (!closed.postponed.empty()) return reply_error(passing_refusal(closed.effect, closed.postponed));
+  pipeline_.add(std::move(closed.work));
 }
 
 Work Session::new_work(bool transaction) const {

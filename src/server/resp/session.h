@@ -20,8 +20,6 @@ class Session {
   void end_input() { ended_ = true; }
   /// Runs the commands that there is room for. `unsent` is how much of the output taken is still held.
   void advance(std::size_t unsent = 0);
-  /// To be called about twice a second, and followed by `advance`.
-  void tick() { client_.resend_risk().tick(); }
   std::string take_output() { return pipeline_.take_output(); }
 
   [[nodiscard]] bool wants_input() const { return starved_ && !ended_; }
@@ -35,9 +33,10 @@ class Session {
  private:
   struct Transaction {
     Work work;
-    bool aborted = false;        ///< A command was refused.
-    std::string denied;          ///< The NOPERM for EXEC, if the publisher's rights have shrunk since.
-    std::string_view postponed;  ///< The TRYAGAIN for EXEC, if the fault is the server's.
+    bool aborted = false;           ///< A command was refused.
+    std::string denied;             ///< The NOPERM for EXEC, if the publisher's rights have shrunk since.
+    std::string_view postponed;     ///< Why the server cannot take it just now.
+    Effect effect = Effect::kNone;  ///< Of all its commands, which `work` lacks once it is postponed.
   };
 
   [[nodiscard]] std::size_t room() const;
@@ -50,10 +49,6 @@ class Session {
   void queue(const CommandSpec& spec, Words words);
   void control_transaction(Verb verb);
   [[nodiscard]] Work new_work(bool transaction) const;
-  void add(Work work);
-  /// Says TRYAGAIN to what may be a write, or closes the connection if that might mislead.
-  void postpone(std::string_view error);
-  void warn_of_withheld(std::string_view refusal);
   void reply_error(std::string_view error);
   void charge(std::size_t held, std::size_t waiting);
 

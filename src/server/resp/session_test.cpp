@@ -66,7 +66,8 @@ TEST_F(Publishing, PipelinedCommandsShareAVersionAndKeepTheirOrder) {
 TEST_F(Publishing, OnlyACertainRefusalIsAnswered) {
   feed.outcomes = {Receipt::Status::kTryAgain, Receipt::Status::kRejected, Receipt::Status::kUnknown};
   EXPECT_EQ(say("DEL a\nMULTI\nDEL a\nEXEC\nDEL a\nPING\nDEL a\n"),
-            "-TRYAGAIN as arranged +OK +QUEUED -ERR as arranged ");
+            "-REFUSED as arranged. This try changed nothing, but an earlier one may have committed "
+            "+OK +QUEUED -ERR as arranged ");
   EXPECT_TRUE(session.finished());
 }
 
@@ -74,8 +75,26 @@ TEST_F(Publishing, AServerThatIsNotReadySaysTryAgain) {
   feed.vouches = false;
   EXPECT_THAT(say("HGET a bid\n"), StartsWith("-TRYAGAIN"));
   feed.starting = true;
-  EXPECT_THAT(say("MULTI\nDEL a\nEXEC\n"), StartsWith("+OK +QUEUED -TRYAGAIN"));
+  for (const char* read : {"HGET a bid\n", "DBSIZE\n", "KESTREL.SCHEMA\n", "MULTI\nHGET a bid\nEXEC\n"})
+    EXPECT_THAT(say(read), EndsWith("-TRYAGAIN the server is starting "));
   EXPECT_THAT(say("INFO\n"), HasSubstr("loading:1"));
+}
+
+TEST_F(Publishing, OfAllWritesOnlyANumberedBatchIsToldToTryAgain) {
+  for (const bool starting : {false, true}) {
+    feed.starting = starting;
+    const auto refusal_of = [&](std::string_view write) {
+      feed.outcomes = {Receipt::Status::kTryAgain};
+      const std::string said = say(write);
+      return said.substr(std::min(said.find('-'), said.size()));
+    };
+    for (const char* plain :
+         {"HSET a bid 1\n", "HDEL a bid\n", "DEL a\n", "MULTI\nDEL a\nHGET a bid\nEXEC\n"})
+      EXPECT_THAT(refusal_of(plain), StartsWith("-REFUSED ")) << plain;
+    EXPECT_THAT(refusal_of("MULTI\nKESTREL.BATCH p 1\nDEL a\nEXEC\n"), StartsWith("-TRYAGAIN "));
+    EXPECT_THAT(refusal_of("MULTI\nDEL a\nKESTREL.BATCH p 1\nEXEC\n"), StartsWith("-TRYAGAIN "));
+  }
+  EXPECT_FALSE(session.finished());
 }
 
 TEST_F(Publishing, BrokenInputEndsTheConnectionAfterEarlierReplies) {
@@ -120,8 +139,10 @@ TEST_F(Publishing, AHoarderCannotStopSmallBatches) {
   const std::string large = "MULTI\n" + repeated("HSET a bid 1\n", 2000);
   Session hoarder(shared, [] {});
   converse(feed, hoarder, large);
-  EXPECT_THAT(say(large + "EXEC\n"), HasSubstr("+QUEUED -TRYAGAIN"));
+  EXPECT_THAT(say(large + "EXEC\n"), HasSubstr("+QUEUED -REFUSED"));
+  EXPECT_THAT(say(large + "KESTREL.BATCH p 1\nEXEC\n"), HasSubstr("+QUEUED -TRYAGAIN"));
   EXPECT_EQ(say("MULTI\nHSET a bid 1\nEXEC\n"), "+OK +QUEUED *1 :1 ");
+  EXPECT_THAT(say("*2\r\n$3\r\nDEL\r\n$900000\r\n" + std::string(800'000, 'a')), StartsWith("-REFUSED"));
 }
 
 TEST(Publishers, WriteOnlyWhatTheyOwn) {

@@ -15,20 +15,34 @@ struct ReplyShape {
   std::string spelled;             ///< The whole reply, for a command that needs no result.
 };
 
+/// What a request does if it is sent twice. A MULTI has the greatest of its commands' effects.
+enum class Effect : std::uint8_t {
+  kNone,     ///< It only reads.
+  kPlain,    ///< It may be applied twice.
+  kNumbered  ///< It has a KESTREL.BATCH, so it is applied once.
+};
+
+Effect effect_of(const CommandSpec& spec);
+
 struct Work {
   std::shared_ptr<const Schema> schema;
   Protocol protocol = Protocol::kResp2;
   bool transaction = false;
-  bool writes = false;
-  bool may_be_resent = false;  ///< An earlier try may have committed, unknown to the publisher.
+  Effect effect = Effect::kNone;
   Batch batch;
   std::vector<ReplyShape> shapes;
   std::size_t bytes = 0;  ///< The memory that it and its results may come to hold.
+
+  [[nodiscard]] bool writes() const { return effect != Effect::kNone; }
 };
 
 /// Adds a read or a write. Throws InputError, after which the work is not to be submitted.
 void add_command(Work& work, const CommandSpec& spec, Words words, const PublisherAccount& account);
 void add_spelled_reply(Work& work, std::string spelled);
+
+/// The error for a request that may succeed later. Client libraries resend plain writes by themselves and
+/// report only the last reply, and nothing tells a resend from a first try, so those never get TRYAGAIN.
+std::string passing_refusal(Effect effect, std::string_view cause);
 
 /// The reply to an outcome that is known.
 void write_reply(const Work& work, const Receipt& receipt, std::string& text);

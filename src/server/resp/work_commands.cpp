@@ -94,6 +94,11 @@ void check_size(const Work& work) {
 
 }  // namespace
 
+Effect effect_of(const CommandSpec& spec) {
+  if (spec.verb == Verb::kBatch) return Effect::kNumbered;
+  return spec.role == CommandSpec::Role::kWrite ? Effect::kPlain : Effect::kNone;
+}
+
 void add_command(Work& work, const CommandSpec& spec, Words words, const PublisherAccount& account) {
   const Words keys =
       spec.last_key < 0 ? words.subspan(1) : words.subspan(1, static_cast<std::size_t>(spec.last_key));
@@ -106,7 +111,7 @@ void add_command(Work& work, const CommandSpec& spec, Words words, const Publish
     apply_rights(account, *work.schema, command);
     work.bytes += bytes_held_by(command);
   }
-  work.writes = work.writes || spec.role == CommandSpec::Role::kWrite;
+  work.effect = std::max(work.effect, effect_of(spec));
   work.bytes += sizeof shape;
   work.shapes.push_back(std::move(shape));
   check_size(work);

@@ -1,4 +1,6 @@
 // From a receipt to the replies that Redis would give.
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "server/resp/work.h"
@@ -63,9 +65,15 @@ void write_shape(const Work& work, const ReplyShape& shape, const Receipt& recei
 
 }  // namespace
 
+std::string passing_refusal(Effect effect, std::string_view cause) {
+  if (effect != Effect::kPlain) return fmt::format("TRYAGAIN {}", cause);
+  return fmt::format("REFUSED {}. This try changed nothing, but an earlier one may have committed", cause);
+}
+
 void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
   RespWriter out(text, work.protocol);
-  if (receipt.status == Receipt::Status::kTryAgain) return out.error("TRYAGAIN " + receipt.reason);
+  if (receipt.status == Receipt::Status::kTryAgain)
+    return out.error(passing_refusal(work.effect, receipt.reason));
   if (receipt.status == Receipt::Status::kRejected) return out.error("ERR " + receipt.reason);
   if (work.transaction) out.array(work.shapes.size());
   // A repeated sequence brings the first batch's results, which may be fewer.
