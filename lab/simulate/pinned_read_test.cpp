@@ -20,7 +20,12 @@ TEST_F(PinnedRead, WaitsForHistoryAsNewAsItsOwnRecords) {
   EXPECT_EQ(await_answer(6s).records, at_pin.records);
 }
 
-TEST_F(PinnedRead, NeverTakesAnAddedFieldFromTheSlotsNextRecord) {
+class PinnedReadOfAGrowingSchema : public testing::TestWithParam<bool>, public Story {
+ public:
+  PinnedReadOfAGrowingSchema() : Story(GetParam()) {}
+};
+
+TEST_P(PinnedReadOfAGrowingSchema, NeverTakesAnAddedFieldFromTheSlotsNextRecord) {
   updates_per_version = 0;
   query.pin = desk.pin({}, now);
   reopen();
@@ -37,6 +42,8 @@ TEST_F(PinnedRead, NeverTakesAnAddedFieldFromTheSlotsNextRecord) {
   reopen();
   EXPECT_NO_THROW(run(8s));
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutOtherGroups, PinnedReadOfAGrowingSchema, testing::Bool());
 
 TEST_F(PinnedRead, CannotStartBeforeAVersionThatAnotherSnapshotHasReturned) {
   run(8s);

@@ -1,11 +1,22 @@
 #include "lab/simulate/story.h"
 
 namespace kestrel::lab::simulate {
+namespace {
 
-Story::Story()
+Schema in_one_group(Schema schema) {
+  for (; schema.groups.size() > kFirstGroup + 1; schema.groups.pop_back())
+    std::ranges::copy(schema.groups.back(), back_inserter(schema.groups[kFirstGroup]));
+  std::ranges::sort(schema.groups[kFirstGroup]);
+  return schema;
+}
+
+}  // namespace
+
+Story::Story(bool one_group)
     : traffic({3, 0}, kRecords),
       exchange({3, 1}, {.rate_bits_per_second = 400'000, .terminal_cache_bytes = kCacheBytes},
-               traffic.first_schema(), traffic.first_rows(),
+               one_group ? in_one_group(traffic.first_schema()) : traffic.first_schema(),
+               traffic.first_rows(),
                [this](const Chronicle& chronicle) {
                  Batch batch = std::exchange(next_batch, {});
                  traffic.add_updates(chronicle, updates_per_version, batch);

@@ -16,7 +16,8 @@ class Story {
   /// How late a frame reaches the terminal, or nothing if it never does.
   using Fate = std::function<std::optional<Duration>(const wire::Frame&)>;
 
-  Story();
+  /// With `one_group`, all the fields that the feed starts with are in the first group.
+  explicit Story(bool one_group = false);
 
   /// Asks for the standing read at every step, and gives how many answers came.
   std::size_t run(Duration length);

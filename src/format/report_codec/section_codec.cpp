@@ -9,14 +9,14 @@ constexpr std::uint64_t kCoding = 1;
 /// Bounds what a terminal holds while it decodes.
 constexpr std::size_t kMostPlainBytesInPiece = 512 * 1024;
 
-/// Sorts one version's changes into the pieces of one section.
+/// Sorts one version's changes into the pieces of one section. A section with no groups still says which
+/// slots are emptied, because a snapshot from before then may later read a group that the schema has gained.
 class SectionCutter {
  public:
   SectionCutter(const Layout& layout, Section section)
       : layout_(layout), section_(section), groups_(groups_of(section) & layout.all_groups()) {}
 
   std::vector<PlainPiece> cut(const Changes& changes, const Replaced& replaced) && {
-    if (groups_ == 0) return {};
     for (const RangeChange& change : changes.range_changes) cutter_.add(change, reshaped());
     add_removals(changes);
     if (section_ == kFirstSection) {

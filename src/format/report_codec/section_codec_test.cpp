@@ -66,6 +66,20 @@ TEST_F(Sections, EachHaveTheirOwnFieldsAndEveryRemoval) {
   EXPECT_EQ(SectionReader(kFirstSection, first).heading().version, 9U);
 }
 
+TEST_F(Sections, WithoutGroupsStillEmptySlotsForTheGroupsToCome) {
+  const Schema narrow{.fields = {schema.fields[kKeyField], schema.fields[kBid]},
+                      .groups = {{kKeyField}, {kBid}}};
+  changes = {.removals = {1}, .listings = {{2, {"B", 20}}}};
+  replaced = {.removed = {{"A", 10}}};
+  const Bytes body = encode_sections(narrow, Layout(narrow), {}, changes, replaced)[kOtherSection];
+  Piece piece;
+  ASSERT_TRUE(SectionReader(kOtherSection, body).next(piece));
+  EXPECT_NE(piece.groups & only(kNames), 0U);
+  Changes heard;
+  decode_changes(schema, piece.coded, heard);
+  EXPECT_EQ(heard, (Changes{.removals = {1, 2}}));
+}
+
 TEST_F(Sections, CutALargeReportIntoPiecesWhicheverIsCodedFirst) {
   rename_many();
   std::vector<Edit> edits;
