@@ -38,6 +38,19 @@ would wait for 500 whole records.
 The weakness is a function that makes thousands of single-key reads. Once replaying them takes longer than a version
 lasts, each run gets only one read further.
 
+## Snapshots
+
+A snapshot may stay behind other answers, so at first its answers skipped the order altogether. But they must still raise it: a snapshot
+returned version 105, and 0.4 s later a transaction that had begun earlier returned 97. Every checker made the same omission.
+
+Raising the order without its lock would let a stream of snapshots starve a large read, and holding the lock throughout would make every
+answer wait for each piece of a scan. So a pinned answer is made outside the lock and passes its last check inside it. It honours a
+reservation only if it would raise the order. The reads inside a transaction that has fallen back on a pin raise nothing until it commits,
+since two such transactions would otherwise overtake each other.
+
+A call also used to give up the lock before it closed its read, which takes a while for a large one, and a transaction even queued for
+the lock again. A later answer could return in between. The lock is now the last thing that a call gives up.
+
 ## Python
 
 A miss unwinds the function with an exception that is neither a `std::exception` nor a Python `Exception`, and the

@@ -16,17 +16,21 @@ inline Position position_of(const Stamp& stamp) { return {stamp.lineage, stamp.v
 /// cannot be overtaken by small ones. The receiver never takes it. The other calls need it held.
 class AnswerOrder {
  public:
-  [[nodiscard]] std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
+  /// A call keeps the lock under which its answer passed until it has tidied up, so that no later answer
+  /// returns first.
+  using Lock = std::unique_lock<std::mutex>;
+  [[nodiscard]] Lock lock() { return Lock(mutex_); }
 
   /// Every version wakes every watch. They queue among themselves first, so a read waits for one, not for
   /// all.
   struct WatchLock {
-    std::unique_lock<std::mutex> turn;
-    std::unique_lock<std::mutex> order;
+    Lock turn;
+    Lock order;
   };
   [[nodiscard]] WatchLock lock_for_watch() { return {std::unique_lock(watches_), lock()}; }
 
   [[nodiscard]] bool allows(const Stamp& stamp) const { return position_of(stamp) >= latest_; }
+  [[nodiscard]] bool would_advance(const Stamp& stamp) const { return position_of(stamp) > latest_; }
   /// Whether an answer may leave now. If so, no earlier version may follow.
   bool admit(const Stamp& stamp) {
     if (!allows(stamp)) return false;

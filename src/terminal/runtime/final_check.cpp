@@ -4,7 +4,7 @@
 
 namespace kestrel::runtime {
 
-std::optional<Progress> final_check(SharedState& state, Stamp& stamp, const Taken& taken, bool pinned) {
+std::optional<Progress> final_check(SharedState& state, Stamp& stamp, const Taken& taken, bool aside) {
   // Under the core's lock, so that no gap can open between the check and the stamp.
   return state.core.use([&](const core::TerminalCore& core, Instant now) -> std::optional<Progress> {
     const core::CoreStatus status = core.status(now);
@@ -16,7 +16,7 @@ std::optional<Progress> final_check(SharedState& state, Stamp& stamp, const Take
     if (stamp.age > status.oldest_allowed) {
       return Progress{Readiness::kStale, Cause::kTooOld, "the answer grew too old while it was being made"};
     }
-    if (!pinned && !state.order.admit(stamp)) return contended();
+    if (!aside && !state.order.admit(stamp)) return contended();
     stamp.given = to_boot_time(now);
     return std::nullopt;
   });

@@ -15,8 +15,8 @@ struct Taken {
 };
 
 /// Brings the stamp up to date and lets its answer go, or says why it may not: a gap has opened since, it has
-/// grown too old, or a later version has left. Call with the order's lock held.
-std::optional<Progress> final_check(SharedState& state, Stamp& stamp, const Taken& taken,
-                                    bool pinned = false);
+/// grown too old, or a later version has left. With `aside`, the answer stands outside that order.
+/// Call with the order's lock held.
+std::optional<Progress> final_check(SharedState& state, Stamp& stamp, const Taken& taken, bool aside = false);
 
 }  // namespace kestrel::runtime

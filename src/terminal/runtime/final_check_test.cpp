@@ -75,6 +75,46 @@ TEST_F(LastCheck, SeesASilenceThatAStalledReceiverHasNotCounted) {
   EXPECT_FALSE(commits_after(fall_silent, wait));
 }
 
+TEST_F(LastCheck, RefusesValuesThatASnapshotHasOvertaken) {
+  EXPECT_FALSE(commits_after([&] {
+    const std::uint64_t present = terminal.pin().read(moving_bids(), kPatience).stamp.version;
+    while (terminal.pin().read(moving_bids(), kPatience).stamp.version <= present) continue;
+  }));
+}
+
+TEST_F(LastCheck, LetsAnOpenSnapshotStayBehindAnother) {
+  const Snapshot earlier = terminal.pin();
+  const std::uint64_t version = earlier.read(moving_bids(), kPatience).stamp.version;
+  while (terminal.pin().read(moving_bids(), kPatience).stamp.version == version) continue;
+  expect_bids_at(earlier.read(moving_bids(), kPatience), version);
+}
+
+TEST_F(LastCheck, SnapshotsNeitherOvertakeNorStarveSlowCalls) {
+  std::vector<Stamp> pinned;
+  std::jthread snapshots([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      terminal.with_snapshot(
+          [&](const Snapshot& snapshot) { pinned.push_back(snapshot.read(moving_bids(), kPatience).stamp); },
+          kPatience);
+    }
+  });
+  const auto slow_function = [&](Transaction& transaction) {
+    std::ignore = transaction.read(moving_bids());
+    std::this_thread::sleep_for(100ms);
+  };
+  std::vector<Stamp> slow;
+  for (int round = 0; round < 8; ++round) {
+    slow.push_back(terminal.read(moving_bids(2500), kPatience).stamp);
+    slow.push_back(terminal.transact(slow_function, kPatience));
+  }
+  snapshots = {};
+  for (const Stamp& later : slow) {
+    EXPECT_TRUE(std::ranges::none_of(pinned, [&](const Stamp& earlier) {
+      return earlier.given < later.given && earlier.version > later.version;
+    })) << later.version;
+  }
+}
+
 TEST_F(LastCheck, RefusesValuesThatHaveGrownOlderThanTwoCycles) {
   EXPECT_FALSE(commits_after([&] { std::this_thread::sleep_for(2 * terminal.status().cycle); }));
 }

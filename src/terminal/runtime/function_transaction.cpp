@@ -27,7 +27,7 @@ Progress moved_on() {
 }  // namespace
 
 FunctionTransaction::~FunctionTransaction() {
-  const auto lock = state_.order.lock();
+  if (!leaving_) leaving_ = state_.order.lock();
   if (state_.order.release()) state_.notifier.post();
 }
 
@@ -59,7 +59,7 @@ std::optional<Stamp> FunctionTransaction::stop_chasing(const std::function<void(
   Step& step = steps_[waiting_step_];
   const bool hopeless = step.changes >= kMostChanges;
   if (std::exchange(step.tried_pinned, true) && !hopeless) return std::nullopt;
-  PinnedTransaction pinned(shared_, wait);
+  PinnedTransaction pinned(shared_, wait, leaving_);
   std::optional<Stamp> stamp = pinned.run(function);
   if (hopeless && pinned.overtaken()) {
     throw Unavailable(
@@ -143,13 +143,14 @@ Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration 
 }
 
 Attempt<Stamp> FunctionTransaction::commit() {
-  const auto lock = state_.order.lock();
+  AnswerOrder::Lock lock = state_.order.lock();
   if (state_.order.reserved_by_another()) return contended();
   Stamp stamp = stamp_;
   stamp.silent_publishers.clear();
   for (std::size_t step = 0; step < next_step_; ++step)
     add_silent_publishers(steps_[step].answer.value().stamp, stamp);
   if (std::optional<Progress> setback = final_check(state_, stamp, taken_)) return *setback;
+  leaving_ = std::move(lock);
   return stamp;
 }
 

@@ -10,8 +10,9 @@ namespace kestrel::runtime {
 
 class FunctionTransaction final : public Transaction {
  public:
-  explicit FunctionTransaction(std::shared_ptr<SharedState> state)
-      : shared_(std::move(state)), state_(*shared_) {}
+  /// `leaving` outlives it, and is given the order's lock as it commits or ends.
+  FunctionTransaction(std::shared_ptr<SharedState> state, AnswerOrder::Lock& leaving)
+      : shared_(std::move(state)), state_(*shared_), leaving_(leaving) {}
   ~FunctionTransaction() override;
 
   Stamp run(const std::function<void(Transaction&)>& function, const Wait& wait);
@@ -41,6 +42,7 @@ class FunctionTransaction final : public Transaction {
 
   std::shared_ptr<SharedState> shared_;
   SharedState& state_;
+  AnswerOrder::Lock& leaving_;
   std::deque<Step> steps_;
   std::size_t next_step_ = 0;
   bool missed_ = false;

@@ -1,6 +1,5 @@
 #include "terminal/runtime/open_read.h"
 
-#include "terminal/runtime/final_check.h"
 #include "terminal/runtime/translate.h"
 
 namespace kestrel::runtime {
@@ -30,25 +29,50 @@ OpenRead::~OpenRead() {
 }
 
 Answer OpenRead::give(const Wait& wait) const {
-  return Waiter(state_.notifier, wait).until([this] {
-    // A snapshot has an order of its own, so a large piece of one keeps no other answer waiting.
-    const auto lock = pinned_ ? std::unique_lock<std::mutex>() : state_.order.lock();
-    return try_to_give();
+  AnswerOrder::Lock leaving;
+  return give(wait, leaving);
+}
+
+Answer OpenRead::give(const Wait& wait, AnswerOrder::Lock& leaving) const {
+  return Waiter(state_.notifier, wait).until([&] {
+    AnswerOrder::Lock lock = pinned_ ? AnswerOrder::Lock() : state_.order.lock();
+    Attempt<Answer> attempt = pinned_ ? try_to_give_pinned(lock) : try_to_give();
+    if (std::holds_alternative<Answer>(attempt)) leaving = std::move(lock);
+    return attempt;
   });
 }
 
-Attempt<Answer> OpenRead::try_to_give() const {
-  if (!pinned_ && state_.order.reserved_by_another()) return contended();
-  Taken taken;
+Attempt<Answer> OpenRead::take(Taken& taken) const {
   core::Outcome outcome = state_.core.use([&](core::TerminalCore& core, Instant now) {
     taken = Taken(core, now);
     return core.answer(id_, now);
   });
   if (const auto* pending = std::get_if<core::Pending>(&outcome))
     return state_.silence.explain(to_progress(*pending));
-  Answer answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), prefix_);
-  if (std::optional<Progress> setback = final_check(state_, answer.stamp, taken, pinned_)) return *setback;
-  return answer;
+  return to_answer(std::get<core::CoreAnswer>(std::move(outcome)), prefix_);
+}
+
+Attempt<Answer> OpenRead::try_to_give() const {
+  if (!pinned_ && state_.order.reserved_by_another()) return contended();
+  Taken taken;
+  Attempt<Answer> attempt = take(taken);
+  auto* answer = std::get_if<Answer>(&attempt);
+  if (answer == nullptr) return attempt;
+  if (std::optional<Progress> setback = final_check(state_, answer->stamp, taken, pinned_)) return *setback;
+  return attempt;
+}
+
+// Nothing overtakes a snapshot, so its answer is made without the lock and keeps no other waiting.
+Attempt<Answer> OpenRead::try_to_give_pinned(AnswerOrder::Lock& lock) const {
+  Taken taken;
+  Attempt<Answer> attempt = take(taken);
+  auto* answer = std::get_if<Answer>(&attempt);
+  if (answer == nullptr) return attempt;
+  lock = state_.order.lock();
+  const bool binds = state_.order.would_advance(answer->stamp);
+  if (binds && state_.order.reserved_by_another()) return contended();
+  if (std::optional<Progress> setback = final_check(state_, answer->stamp, taken, !binds)) return *setback;
+  return attempt;
 }
 
 }  // namespace kestrel::runtime

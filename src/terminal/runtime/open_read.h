@@ -1,7 +1,7 @@
 // A request that the core is collecting and keeping current.
 #pragma once
 
-#include "terminal/runtime/shared_state.h"
+#include "terminal/runtime/final_check.h"
 #include "terminal/runtime/waiter.h"
 
 namespace kestrel::runtime {
@@ -16,12 +16,19 @@ class OpenRead {
 
   [[nodiscard]] core::ReadId id() const { return id_; }
 
-  /// Waits for an answer that may leave the terminal.
+  /// Waits for an answer that may leave the terminal. No earlier version may follow it, but for those of open
+  /// snapshots.
   [[nodiscard]] Answer give(const Wait& wait) const;
-  /// One attempt at that, with the order's lock held unless it is pinned.
+  /// The same, and hands over the order's lock.
+  [[nodiscard]] Answer give(const Wait& wait, AnswerOrder::Lock& leaving) const;
+  /// One attempt, with the order's lock held. A pinned answer from here is for a transaction, and binds no
+  /// other until that commits.
   [[nodiscard]] Attempt<Answer> try_to_give() const;
 
  private:
+  [[nodiscard]] Attempt<Answer> take(Taken& taken) const;
+  [[nodiscard]] Attempt<Answer> try_to_give_pinned(AnswerOrder::Lock& lock) const;
+
   SharedState& state_;
   bool pinned_;
   std::optional<std::string> prefix_;

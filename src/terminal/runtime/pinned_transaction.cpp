@@ -35,7 +35,7 @@ const Answer& PinnedTransaction::read(const Request& request) {
 
 Attempt<Stamp> PinnedTransaction::commit() {
   SharedState& state = *pin_.state;
-  const auto lock = state.order.lock();
+  AnswerOrder::Lock lock = state.order.lock();
   Stamp stamp = answers_.back().stamp;
   for (const Answer& answer : answers_) add_silent_publishers(answer.stamp, stamp);
   overtaken_ = !state.order.allows(stamp);
@@ -46,7 +46,9 @@ Attempt<Stamp> PinnedTransaction::commit() {
   taken.at = answered_;
   const std::optional<Progress> setback = final_check(state, stamp, taken);
   if (setback && setback->cause == Cause::kTooOld) give_up();
-  return setback ? Attempt<Stamp>(*setback) : stamp;
+  if (setback) return *setback;
+  leaving_ = std::move(lock);
+  return stamp;
 }
 
 std::optional<Stamp> PinnedTransaction::run(const std::function<void(Transaction&)>& function) {

@@ -11,9 +11,9 @@ namespace kestrel::runtime {
 
 class PinnedTransaction final : public Transaction {
  public:
-  /// `wait` must outlive it.
-  PinnedTransaction(const std::shared_ptr<SharedState>& state, const Wait& wait)
-      : pin_(state, {}), wait_(wait) {}
+  /// `wait` and `leaving` must outlive it. That is given the order's lock as it commits.
+  PinnedTransaction(const std::shared_ptr<SharedState>& state, const Wait& wait, AnswerOrder::Lock& leaving)
+      : pin_(state, {}), wait_(wait), leaving_(leaving) {}
 
   /// Nothing if the snapshot aborted, or was overtaken.
   std::optional<Stamp> run(const std::function<void(Transaction&)>& function);
@@ -27,6 +27,7 @@ class PinnedTransaction final : public Transaction {
 
   Snapshot::Inner pin_;
   const Wait& wait_;
+  AnswerOrder::Lock& leaving_;
   std::deque<Answer> answers_;
   Instant answered_;
   bool given_up_ = false;

@@ -148,7 +148,8 @@ void Terminal::close() {
 }
 
 Answer Terminal::read(const Request& request, const Wait& wait) {
-  return runtime::OpenRead(*inner_->state, runtime::to_query(request)).give(wait);
+  runtime::AnswerOrder::Lock leaving;
+  return runtime::OpenRead(*inner_->state, runtime::to_query(request)).give(wait, leaving);
 }
 
 Scan Terminal::scan_all(Request request) {
@@ -156,7 +157,8 @@ Scan Terminal::scan_all(Request request) {
 }
 
 Stamp Terminal::transact(const std::function<void(Transaction&)>& function, const Wait& wait) {
-  return runtime::FunctionTransaction(inner_->state).run(function, wait);
+  runtime::AnswerOrder::Lock leaving;
+  return runtime::FunctionTransaction(inner_->state, leaving).run(function, wait);
 }
 
 Watch Terminal::watch(const Request& request, Delivery delivery) {
