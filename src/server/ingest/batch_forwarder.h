@@ -1,14 +1,12 @@
-// Takes this server's batches to the broadcaster, in order, and gives their receipts back.
+// Takes this server's batches to the broadcaster, in order, and gives their receipts back. It owns no
+// socket, thread or clock.
 #pragma once
 
 #include <array>
-#include <thread>
+#include <atomic>
 
 #include "base/os/waits.h"
 #include "server/ingest/inflight_batches.h"
-#include "server/ingest/leader_inbox.h"
-#include "server/peers/folded_log.h"
-#include "server/peers/peer_calls.h"
 
 namespace kestrel::ingest {
 
@@ -16,7 +14,9 @@ namespace kestrel::ingest {
 class BatchForwarder {
  public:
   /// It starts closed.
-  BatchForwarder(const settings::ServerConfig& config, LeaderInbox& leader_inbox, peers::FoldedLog& warnings);
+  explicit BatchForwarder(sequencer::OriginId origin) : inflight_(origin) {}
+  BatchForwarder(const BatchForwarder&) = delete;
+  BatchForwarder& operator=(const BatchForwarder&) = delete;
   ~BatchForwarder();
 
   void open();
@@ -25,12 +25,25 @@ class BatchForwarder {
   /// Closes, and answers those already taken at once.
   void abandon(const std::string& reason);
 
-  void submit(std::uint64_t stream, Batch batch, InflightBatches::Done done);
-  /// These two leave the work to the forwarder's own thread. The first blocks if that is far behind.
-  void applied(sequencer::Entry entry);
+  void submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now);
+  /// These two leave the work to settle(). The first blocks if that is far behind.
+  void applied(sequencer::Entry entry, Instant now);
   void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
   /// As InflightBatches::reaired.
   void reaired(Version version) { reaired_ = version; }
+
+  /// Gives the receipts that are due. Call when news_wakeup() is notified, and every kHeartbeatInterval.
+  void settle(Instant now);
+  os::Wakeup& news_wakeup() { return news_wakeup_; }
+
+  /// Says whether that server took the request.
+  using Deliver =
+      std::function<bool(const sequencer::ForwardRequest& request, const std::string& broadcaster)>;
+  enum class Forwarding : std::uint8_t { kIdle, kDelivered, kFailed };
+  /// Offers the next request to the broadcaster. It is for one thread alone, which may sleep while this is
+  /// idle until request_wakeup() is notified.
+  Forwarding forward(const Deliver& deliver, Instant now);
+  os::Wakeup& request_wakeup() { return request_wakeup_; }
 
   struct Counters {
     std::size_t unanswered = 0;
@@ -42,20 +55,14 @@ class BatchForwarder {
   /// Runs `change` under the lock, and delivers the receipts that it gives outside it.
   template <typename Change>
   void update(const Change& change);
-  void settle(const std::stop_token& stop);
-  void forward(const std::stop_token& stop);
-  bool deliver(const sequencer::ForwardRequest& request, const std::string& broadcaster);
-
-  std::string name_;
-  LeaderInbox& leader_inbox_;
-  peers::FoldedLog& warnings_;
-  std::map<std::string, peers::PeerClient> peers_;
 
   mutable std::mutex mutex_;
   InflightBatches inflight_;
 
   std::string closed_ = "the server is starting";
   Counters counters_;
+  Instant expired_;
+  std::optional<sequencer::ForwardRequest> undelivered_;
   std::atomic<Version> reaired_ = 0;
 
   struct News {
@@ -69,8 +76,6 @@ class BatchForwarder {
 
   os::Wakeup news_wakeup_;
   os::Wakeup request_wakeup_;
-  std::jthread forwarding_thread_;
-  std::jthread settling_thread_;
 };
 
 }  // namespace kestrel::ingest

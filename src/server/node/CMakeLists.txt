@@ -1,1 +1,1 @@
-kestrel_part(node LINKS kestrel_failover kestrel_ingest kestrel_status kestrel_uplink PACKAGES spdlog)
+kestrel_part(node LINKS kestrel_engine kestrel_status PACKAGES spdlog)

@@ -1,15 +1,52 @@
 #include "server/node/background_tasks.h"
 
+#include "base/os/clock.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
 namespace {
 
+/// Gathers single writes into requests, so that a busy server makes few calls.
+constexpr Duration kGatherTime = std::chrono::milliseconds(1);
+constexpr Duration kRetryPause = std::chrono::milliseconds(5);
+
+/// Short, since a paused broadcaster holds the call while its successor waits. Allows 5 MB a second.
+Duration timeout_for(ByteView request) {
+  return std::chrono::milliseconds(200) + std::chrono::nanoseconds(200) * request.size();
+}
+
+void forward_batches(NodeContext& node, std::map<std::string, peers::PeerClient>& peers,
+                     const std::stop_token& stop) {
+  const auto deliver = [&](const sequencer::ForwardRequest& request, const std::string& broadcaster) {
+    if (broadcaster == node.config.name) return node.leader_inbox.offer(request);
+    const auto peer = peers.find(broadcaster);
+    if (peer == peers.end()) return false;
+    try {
+      const Bytes bytes = sequencer::encode_forward_request(request);
+      return peer->second.ask(peers::PeerRequest::kForward, bytes, timeout_for(bytes)) == Bytes{1};
+    } catch (const peers::PeerError& error) {
+      node.warnings.warn(std::string("cannot forward batches: ") + error.what());
+      return false;
+    }
+  };
+  using enum ingest::BatchForwarder::Forwarding;
+  while (!stop.stop_requested()) {
+    const ingest::BatchForwarder::Forwarding done = node.forwarder.forward(deliver, os::local_now());
+    if (done == kIdle) node.forwarder.request_wakeup().wait(stop, sequencer::kHeartbeatInterval);
+    if (done != kDelivered) os::pause(stop, done == kIdle ? kGatherTime : kRetryPause);
+  }
+}
+
+void settle_batches(ingest::BatchForwarder& forwarder, const std::stop_token& stop) {
+  for (; !stop.stop_requested(); forwarder.news_wakeup().wait(stop, sequencer::kHeartbeatInterval))
+    forwarder.settle(os::local_now());
+}
+
 void send_heartbeats(NodeContext& node, peers::PeerClient& peer, os::Wakeup& news,
                      const std::stop_token& stop) {
   for (; !stop.stop_requested(); news.wait(stop, sequencer::kHeartbeatInterval)) {
     try {
-      peer.ask(peers::PeerRequest::kHeartbeat, peers::encode_heartbeat(node.own_heartbeat()),
+      peer.ask(peers::PeerRequest::kHeartbeat, peers::encode_heartbeat(node.own_heartbeat(node.gauges())),
                sequencer::kHeartbeatLifetime / 2);
     } catch (const peers::PeerError& error) {
       node.warnings.warn(error.what());
@@ -21,13 +58,19 @@ void send_heartbeats(NodeContext& node, peers::PeerClient& peer, os::Wakeup& new
 
 BackgroundTasks::BackgroundTasks(NodeContext& node) {
   const settings::ServerConfig& config = node.config;
+  std::map<std::string, peers::PeerClient> forwarding_to;
   for (std::size_t index = 0; index < config.servers.size(); ++index) {
     if (config.servers[index].name == config.name) continue;
+    forwarding_to.try_emplace(config.servers[index].name, config, config.servers[index]);
     threads_.emplace_back([&node, index, peer = peers::PeerClient(config, config.servers[index])](
                               const std::stop_token& stop) mutable {
       send_heartbeats(node, peer, node.heartbeat_wakeups[index], stop);
     });
   }
+  threads_.emplace_back([&node, peers = std::move(forwarding_to)](const std::stop_token& stop) mutable {
+    forward_batches(node, peers, stop);
+  });
+  threads_.emplace_back([&node](const std::stop_token& stop) { settle_batches(node.forwarder, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) {
     for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) node.highest_air.save();
   });

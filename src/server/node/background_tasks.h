@@ -1,4 +1,5 @@
-// The server's recurring work: sending heartbeats, trimming the log, and saving the highest air heard.
+// The server's recurring work: sending heartbeats, forwarding and answering batches, and saving the highest
+// air heard.
 #pragma once
 
 #include "server/node/node_context.h"

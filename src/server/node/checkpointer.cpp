@@ -10,40 +10,33 @@
 namespace kestrel::node {
 namespace {
 
-constexpr std::uintmax_t kLeastLogForEarlyCheckpoint = std::uintmax_t{48} << 20U;
-/// Two such spans and what the trims spare stay well within the log's quota.
-constexpr std::uintmax_t kMostLogBetweenCheckpoints = std::uintmax_t{512} << 20U;
 constexpr std::uintmax_t kSpaceForLog = std::uintmax_t{256} << 20U;
 
 }  // namespace
 
 Checkpointer::Checkpointer(const settings::ServerConfig& config, peers::FoldedLog& warnings, ForEach for_each)
-    : config_(config), warnings_(warnings), for_each_(std::move(for_each)), last_started_(os::local_now()) {
+    : config_(config), warnings_(warnings), for_each_(std::move(for_each)) {
   os::make_folder(config_.checkpoint_folder());
   for (const auto& file : std::filesystem::directory_iterator(config_.checkpoint_folder())) {
     if (file.path().extension() == ".partial") std::filesystem::remove(file.path());
   }
 }
 
-bool Checkpointer::load(StateMachine& state_machine, std::optional<Lineage> lineage) {
+bool Checkpointer::load(engine::StateMachine& state_machine, std::optional<Lineage> lineage) {
   return std::ranges::any_of(
       checkpoint::list_checkpoints(config_.checkpoint_folder()), [&](const checkpoint::CheckpointFile& file) {
         return file.lineage == lineage.value_or(file.lineage) && install(state_machine, file);
       });
 }
 
-bool Checkpointer::fetch(StateMachine& state_machine, Lineage lineage, std::vector<peers::Heartbeat> peers,
+bool Checkpointer::fetch(engine::StateMachine& state_machine, std::span<const std::string> servers,
                          const std::stop_token& stop) {
-  const bool continues = state_machine.loaded() && state_machine.lineage() == lineage;
-  const Version least = continues ? state_machine.version() + 1 : 0;
-  std::ranges::sort(peers, std::greater(), &peers::Heartbeat::checkpoint);
-  for (const peers::Heartbeat& peer : peers) {
-    if (peer.lineage != lineage || peer.checkpoint < least) continue;
+  for (const std::string& name : servers) {
     if (writing_.valid()) writing_.get();
     try {
-      spdlog::info("fetching a checkpoint from {}", peer.name);
-      peers::PeerClient client(
-          config_, *std::ranges::find(config_.servers, peer.name, &settings::ServerAddress::name));
+      spdlog::info("fetching a checkpoint from {}", name);
+      peers::PeerClient client(config_,
+                               *std::ranges::find(config_.servers, name, &settings::ServerAddress::name));
       if (install(state_machine, client.fetch_checkpoint(config_.checkpoint_folder(), stop))) return true;
     } catch (const std::runtime_error& error) {
       warnings_.warn(std::string("cannot fetch a checkpoint: ") + error.what());
@@ -52,9 +45,8 @@ bool Checkpointer::fetch(StateMachine& state_machine, Lineage lineage, std::vect
   return false;
 }
 
-bool Checkpointer::install(StateMachine& state_machine, const checkpoint::CheckpointFile& file) {
+bool Checkpointer::install(engine::StateMachine& state_machine, const checkpoint::CheckpointFile& file) {
   if (writing_.valid()) writing_.get();
-  unheard_.reset();
   state_machine.clear();  // Two stores at once would double the memory.
   try {
     checkpoint::Checkpoint checkpoint = checkpoint::read_checkpoint(file.path, for_each_);
@@ -68,34 +60,14 @@ bool Checkpointer::install(StateMachine& state_machine, const checkpoint::Checkp
     return false;
   }
   spdlog::info("loaded {} records at version {}", state_machine.store().record_count(), file.version);
-  last_stamp_ = state_machine.time_floor();
   hold(file);
   return true;
 }
 
-void Checkpointer::applied(const StateMachine& state_machine, std::size_t entry_bytes, Version heard) {
-  bytes_since_ += entry_bytes;
-  if (writing_.valid() && writing_.wait_for(Duration::zero()) != std::future_status::ready) return;
-  const Instant now = os::local_now();
-  if (last_stamp_ == FeedTime()) last_stamp_ = state_machine.time();
-  // The feed's time counts too, or a server that keeps restarting would have ever more to replay.
-  const Duration age = std::max(now - last_started_, state_machine.time() - last_stamp_);
-  const bool due = age >= config_.checkpoint_interval || bytes_since_ >= log_worth_a_checkpoint();
-  const bool requested = requested_.exchange(false);
-  if (requested || (due && !unheard_)) {
-    last_started_ = now;
-    last_stamp_ = state_machine.time();
-    bytes_since_ = 0;
-    unheard_ = state_machine.snapshot();
-  }
-  if (!unheard_ || (!requested && heard < unheard_->store.version())) return;
-  writing_ =
-      std::async(std::launch::async, &Checkpointer::write, this, *std::exchange(unheard_, std::nullopt));
-}
-
-std::uintmax_t Checkpointer::log_worth_a_checkpoint() const {
-  const std::scoped_lock lock(mutex_);
-  return std::clamp(held_bytes_ / 2, kLeastLogForEarlyCheckpoint, kMostLogBetweenCheckpoints);
+void Checkpointer::start_writing(checkpoint::Checkpoint checkpoint) {
+  if (writing_.valid()) writing_.get();
+  busy_ = true;
+  writing_ = std::async(std::launch::async, &Checkpointer::write, this, std::move(checkpoint));
 }
 
 void Checkpointer::write(checkpoint::Checkpoint checkpoint) {
@@ -117,6 +89,7 @@ void Checkpointer::write(checkpoint::Checkpoint checkpoint) {
   } catch (const std::system_error& error) {
     warnings_.warn("cannot write a checkpoint in " + folder.string() + ": " + error.code().message());
   }
+  busy_ = false;
 }
 
 void Checkpointer::hold(const checkpoint::CheckpointFile& file) {
@@ -132,11 +105,13 @@ std::optional<checkpoint::CheckpointFile> Checkpointer::held() const {
   return held_;
 }
 
-bool Checkpointer::disk_full() const {
+void Checkpointer::describe(engine::Gauges& gauges) const {
   std::error_code failed;
   const std::filesystem::space_info space = std::filesystem::space(config_.data_folder, failed);
   const std::scoped_lock lock(mutex_);
-  return failed || space.available < held_bytes_ + kSpaceForLog;
+  gauges.disk_full = failed || space.available < held_bytes_ + kSpaceForLog;
+  if (held_) gauges.checkpoint = {held_->lineage, held_->version, held_bytes_};
+  gauges.writing_checkpoint = busy_;
 }
 
 }  // namespace kestrel::node

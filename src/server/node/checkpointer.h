@@ -3,53 +3,43 @@
 
 #include <future>
 
-#include "server/node/state_machine.h"
+#include "server/engine/gauges.h"
+#include "server/engine/state_machine.h"
 #include "server/peers/folded_log.h"
-#include "server/peers/heartbeat.h"
 #include "server/peers/peer_calls.h"
 
 namespace kestrel::node {
 
-/// The thread that changes the state machine makes the calls that take it. The rest are safe from any thread.
+/// The const functions are safe to call from any thread. The rest are for the one that runs the server's
+/// core.
 class Checkpointer {
  public:
   Checkpointer(const settings::ServerConfig& config, peers::FoldedLog& warnings, ForEach for_each);
 
   /// Installs the newest whole checkpoint on disk, of `lineage` if one is given. Says whether there was one.
-  bool load(StateMachine& state_machine, std::optional<Lineage> lineage);
-  /// Installs a copy of the newest that a peer holds, if that is of `lineage` and ahead of the state machine.
-  bool fetch(StateMachine& state_machine, Lineage lineage, std::vector<peers::Heartbeat> peers,
+  bool load(engine::StateMachine& state_machine, std::optional<Lineage> lineage);
+  /// Installs a copy of the newest that the first of `servers` to give one holds.
+  bool fetch(engine::StateMachine& state_machine, std::span<const std::string> servers,
              const std::stop_token& stop);
-  /// Call after each entry, with what it says was heard. Takes a snapshot when one is due, and writes it once
-  /// its version is heard, because a server that starts from a checkpoint cannot replay the reports before
-  /// it.
-  void applied(const StateMachine& state_machine, std::size_t entry_bytes, Version heard);
-
-  /// Has one written at the next entry, heard or not.
-  void request() { requested_ = true; }
+  /// Returns at once, unless the one before is still being written.
+  void start_writing(checkpoint::Checkpoint checkpoint);
 
   /// The newest that this process has written or read back whole. What was on disk before it counts for
   /// nothing.
   [[nodiscard]] std::optional<checkpoint::CheckpointFile> held() const;
-  /// Whether too little space is left for the next checkpoint and the log.
-  [[nodiscard]] bool disk_full() const;
+  /// Fills in what concerns the disk. It counts as full without the space for the next checkpoint and the
+  /// log.
+  void describe(engine::Gauges& gauges) const;
 
  private:
-  bool install(StateMachine& state_machine, const checkpoint::CheckpointFile& file);
-  /// Bounds the replay at a restart, however fast the publishers are. It grows with the checkpoint, so that
-  /// what is written to the log's disk stays in proportion to what is published.
-  [[nodiscard]] std::uintmax_t log_worth_a_checkpoint() const;
+  bool install(engine::StateMachine& state_machine, const checkpoint::CheckpointFile& file);
   void write(checkpoint::Checkpoint checkpoint);
   void hold(const checkpoint::CheckpointFile& file);
 
   const settings::ServerConfig& config_;
   peers::FoldedLog& warnings_;
   ForEach for_each_;
-  Instant last_started_;
-  FeedTime last_stamp_;  ///< Of the last checkpoint begun or installed, if its lineage had one.
-  std::size_t bytes_since_ = 0;
-  std::optional<checkpoint::Checkpoint> unheard_;
-  std::atomic<bool> requested_ = false;
+  std::atomic<bool> busy_ = false;  ///< With writing one.
 
   mutable std::mutex mutex_;
   std::optional<checkpoint::CheckpointFile> held_;

@@ -1,10 +1,8 @@
-// The thread that changes the state machine. It catches up, follows the log, and does what the failover core
-// decides.
+// The thread that runs the server's core, and does its errands to the log, the disk and the other servers.
 #pragma once
 
-#include "server/failover/failover_core.h"
-#include "server/node/leader_session.h"
-#include "server/sequencer/log_inbox.h"
+#include "server/engine/server_core.h"
+#include "server/node/node_context.h"
 
 namespace kestrel::node {
 
@@ -12,53 +10,24 @@ class Engine {
  public:
   explicit Engine(NodeContext& node);
 
-  /// Hands over if another server is ready, and takes over no more. Safe to call from any thread.
-  void leave() { leaving_ = true; }
   /// Throws whatever has stopped the thread, if anything has. The process must then end.
   void check() const;
 
  private:
   void run(const std::stop_token& stop);
-  /// Gets a state from which the log can be followed. It may take several calls.
-  void join(const std::stop_token& stop);
-  void part_from_log(const std::string& reason);
-  /// Call whenever the state machine may be of another lineage than before.
-  void enter_lineage();
-  void step();
-  failover::Observation observe();
-  /// All but a claim or an append.
-  void carry_out(const failover::Effects& effects);
-  void resign();
-  /// Takes up the current signing key, and judges whether terminals would follow this server.
-  void review_rank();
-  void follow_key(std::uint32_t current);
-  void open_or_bar_forwarder();
-
-  void handle(const sequencer::LogInbox::Delivered& delivered);
-  void handle(const etcd_log::LogHead& head);
-  void handle(sequencer::LogInbox::Trimmed trimmed);
-  void apply(sequencer::Entry entry, std::size_t entry_bytes, Instant alive_at);
-
-  bool clock_runs();
-  void claim(const failover::Claim& order);
-  void append(const failover::Append& order);
-  void account(const failover::StageTimes& took);
-  void publish_status();
+  void wait_for_step();
+  /// Also carries out the effects of the answers to its errands.
+  void carry_out(engine::Effects effects);
+  engine::Effects perform(const engine::LoadCheckpoint& errand);
+  engine::Effects perform(const engine::FetchCheckpoint& errand);
+  engine::Effects perform(engine::WriteMarker errand);
+  engine::Effects perform(const failover::Claim& errand);
+  engine::Effects perform(const engine::AppendEntry& errand);
 
   NodeContext& node_;
-  std::atomic<bool> leaving_ = false;
-  failover::NodeStatus status_;
-  sequencer::FeedClock clock_;
-
-  FeedTime last_reading_;
-  FeedTime
-      elapsed_;  ///< The sum of the times between entries. The readings may go back, and the stamps stall.
-
-  Version marker_ = 0;                          ///< Caught up once this is applied. Later entries are fresh.
-  bool left_behind_ = false;                    ///< The log has been trimmed past the state machine.
-  std::optional<failover::FailoverCore> core_;  ///< It and `inbox_` exist while the log is followed.
+  engine::ServerCore core_;
   std::optional<sequencer::LogInbox> inbox_;
-  std::optional<LeaderSession> session_;
+  std::stop_token stop_;
 
   std::atomic<bool> failed_ = false;
   std::exception_ptr failure_;

@@ -9,26 +9,6 @@
 namespace kestrel::node {
 namespace {
 
-bool take_request(NodeContext& node, const sequencer::ForwardRequest& request) {
-  if (!node.leader_inbox.offer(request)) return false;
-  // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
-  for (const sequencer::Submission& submission : request.submissions)
-    node.publishers.heard_from(submission.batch->publisher, os::local_now());
-  return true;
-}
-
-void take_heartbeat(NodeContext& node, peers::Heartbeat heartbeat) {
-  const std::vector<std::string> others = servers_after(node.config, node.config.name);
-  if (std::ranges::find(others, heartbeat.name) == others.end()) {
-    throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
-  }
-  const Instant now = os::local_now();
-  node.highest_air.raise(heartbeat.highest_air);
-  node.learn(heartbeat.lineage, heartbeat.watermark);
-  node.publishers.take(heartbeat, node.node_status.get().feed_time(now), now);
-  node.peers.receive(std::move(heartbeat), now);
-}
-
 /// A server that has only just become ready has yet to say so in a heartbeat, so this waits for a few.
 bool becomes_ready(const NodeContext& node, const std::string& successor) {
   const auto suits = [&](const peers::Heartbeat& heartbeat) {
@@ -36,7 +16,7 @@ bool becomes_ready(const NodeContext& node, const std::string& successor) {
            (successor.empty() ? heartbeat.name != node.config.name : heartbeat.name == successor);
   };
   const Instant deadline = os::local_now() + sequencer::kHeartbeatLifetime / 2;
-  while (std::ranges::none_of(node.heartbeats(), suits)) {
+  while (std::ranges::none_of(node.heartbeats(node.gauges()), suits)) {
     if (os::local_now() > deadline) return false;
     os::sleep_until(os::local_now() + sequencer::kHeartbeatInterval / 10);
   }
@@ -70,9 +50,9 @@ void extend_schema(NodeContext& node, Reader arguments) {
 void checkpoint_now(NodeContext& node) {
   if (!node.catch_up()) throw InputError("it is not caught up");
   const Version wanted = node.node_status.get().version;
-  node.checkpoints.request();
+  node.checkpoint_wanted = true;
   const Instant deadline = os::local_now() + std::chrono::minutes(5);
-  while (node.own_heartbeat().checkpoint < wanted) {
+  while (node.own_heartbeat(node.gauges()).checkpoint < wanted) {
     if (os::local_now() > deadline || !node.node_status.get().ready())
       throw InputError("it wrote no checkpoint");
     os::sleep_until(os::local_now() + std::chrono::milliseconds(20));
@@ -95,10 +75,11 @@ peers::PeerServer::Handlers peer_handlers_of(NodeContext& node, std::function<st
                                                           ByteView arguments) -> Bytes {
     switch (request) {
       case peers::PeerRequest::kHeartbeat:
-        take_heartbeat(node, peers::decode_heartbeat(arguments));
+        node.take_heartbeat(peers::decode_heartbeat(arguments), os::local_now());
         return {};
       case peers::PeerRequest::kForward:
-        return {static_cast<std::uint8_t>(take_request(node, sequencer::decode_forward_request(arguments)))};
+        return {static_cast<std::uint8_t>(
+            node.take_request(sequencer::decode_forward_request(arguments), os::local_now()))};
       case peers::PeerRequest::kStatus: {
         const std::string text = status();
         return {text.begin(), text.end()};

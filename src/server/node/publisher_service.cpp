@@ -11,11 +11,7 @@ class Stream final : public resp::PublishStream {
   Stream(NodeContext& node, std::uint64_t number) : node_(node), number_(number) {}
 
   void submit(Batch batch, std::function<void(resp::Receipt)> done) override {
-    if (!batch.publisher.empty()) {
-      node_.publishers.heard_from(batch.publisher, os::local_now());
-      node_.publishers.count_writes(batch);
-    }
-    node_.forwarder.submit(number_, std::move(batch), std::move(done));
+    node_.submit(number_, std::move(batch), std::move(done), os::local_now());
   }
 
  private:

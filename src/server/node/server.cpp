@@ -80,7 +80,7 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
   if (config.feed != parts_->config.feed) throw InputError("the settings are for another feed");
   const settings::FixedSettings fixed_settings = settings::fixed_settings_of(config);
   NodeContext& node = parts_->node;
-  node.transmitter.reload(config);
+  node.transmitter.reload(uplink::read_air_setup(config));
   node.access.reload(config);
   node.publishers.reload(config.publishers, os::local_now());
   return settings::changed_settings(parts_->fixed_settings, fixed_settings);
@@ -89,7 +89,7 @@ std::vector<std::string> Server::reload(const settings::ServerConfig& config) {
 void Server::leave() {
   NodeContext& node = parts_->node;
   node.forwarder.close("the server is stopping");
-  parts_->engine.leave();
+  node.leaving = true;
   const auto done = [&] {
     const failover::NodeStatus status = node.node_status.get();
     const bool relieved =

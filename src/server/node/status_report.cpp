@@ -23,7 +23,8 @@ Json disk_json(const wire::DiskPlan& disk) {
 
 Json by_section(double first, double other) { return {{"first", first}, {"other", other}}; }
 
-Json air_json(uplink::Transmitter& transmitter) {
+Json air_json(NodeContext& node) {
+  uplink::Transmitter& transmitter = node.transmitter;
   broadcast::AirStatus air;
   std::size_t room = 0;
   transmitter.with_broadcaster([&](const broadcast::Broadcaster& broadcaster) {
@@ -41,7 +42,7 @@ Json air_json(uplink::Transmitter& transmitter) {
             {"repair_speed", by_section(first.speed, other.speed)},
             {"history_versions", air.history_versions},
             {"key_serial", transmitter.key_serial()},
-            {"failed_sends", transmitter.failed_sends()},
+            {"failed_sends", node.sending.failed_sends()},
             {"bytes_sent", Json::object()},
             {"disks", Json::array()}};
   for (const auto& [use, bytes] : air.bytes_sent) json["bytes_sent"][use] = bytes;
@@ -75,7 +76,7 @@ Json publishing_json(const NodeContext& node, const resp::RespCounters& counters
 
 Json peers_json(const NodeContext& node) {
   Json peers = Json::object();
-  for (const std::string& name : servers_after(node.config, node.config.name)) peers[name] = "silent";
+  for (const std::string& name : engine::other_servers(node.config)) peers[name] = "silent";
   for (const peers::Heartbeat& heartbeat : node.peers.live(os::local_now()))
     peers[heartbeat.name] = heartbeat.ready ? "ready" : "not ready";
   return peers;
@@ -85,7 +86,7 @@ Json peers_json(const NodeContext& node) {
 
 status::Report own_report(NodeContext& node, const std::string& member, const resp::RespCounters& counters) {
   const failover::NodeStatus status = node.node_status.get();
-  const peers::Heartbeat heartbeat = node.own_heartbeat();
+  const peers::Heartbeat heartbeat = node.own_heartbeat(node.gauges());
   const Duration commit_age = os::local_now() - status.applied_at;
   const bool live = status.epoch > 0 && commit_age < sequencer::kHeartbeatLifetime;
   const bool heard = heartbeat.watermark.heard > std::max(heartbeat.watermark.given_up, status.base) &&
@@ -124,7 +125,7 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
             {"bytes", status.log_bytes},
             {"trimmed", node.trimmed.load()}}},
           {"publishing", publishing_json(node, counters)},
-          {"air", air_json(node.transmitter)},
+          {"air", air_json(node)},
           {"monitor", monitor_json(node.monitor.view().counters)},
           {"warnings", node.warnings.counts()}};
 }

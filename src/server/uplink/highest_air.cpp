@@ -27,8 +27,19 @@ peers::AirRank read_highest_air(const settings::ServerConfig& config) {
   }
 }
 
-HighestAir::HighestAir(const settings::ServerConfig& config, peers::FoldedLog& warnings)
-    : config_(config), warnings_(warnings), highest_(read_highest_air(config)), saved_(highest_) {}
+bool write_highest_air(const settings::ServerConfig& config, peers::AirRank highest,
+                       peers::FoldedLog& warnings) {
+  Bytes bytes;
+  Writer out(bytes);
+  peers::write_air_rank(out, highest);
+  try {
+    os::write_checked_file(file_of(config), kFormat, bytes);
+    return true;
+  } catch (const std::system_error& error) {
+    warnings.warn("cannot write " + file_of(config).string() + ": " + error.code().message());
+    return false;
+  }
+}
 
 peers::AirRank HighestAir::get() const {
   const std::scoped_lock lock(mutex_);
@@ -47,16 +58,7 @@ void HighestAir::raise(peers::AirRank heard) {
 void HighestAir::save() {
   const std::scoped_lock lock(saving_);
   const peers::AirRank highest = get();
-  if (highest == saved_) return;
-  Bytes bytes;
-  Writer out(bytes);
-  peers::write_air_rank(out, highest);
-  try {
-    os::write_checked_file(file_of(config_), kFormat, bytes);
-    saved_ = highest;
-  } catch (const std::system_error& error) {
-    warnings_.warn("cannot write " + file_of(config_).string() + ": " + error.code().message());
-  }
+  if (highest != saved_ && write_(highest)) saved_ = highest;
 }
 
 }  // namespace kestrel::uplink

@@ -1,6 +1,7 @@
 // The highest key and lineage that a server has heard on the air, which terminals will have heard too.
 #pragma once
 
+#include <functional>
 #include <mutex>
 
 #include "server/peers/air_rank.h"
@@ -11,12 +12,17 @@ namespace kestrel::uplink {
 
 /// What the server's data folder records. A missing or damaged file counts as nothing heard.
 peers::AirRank read_highest_air(const settings::ServerConfig& config);
+/// Says whether it could.
+bool write_highest_air(const settings::ServerConfig& config, peers::AirRank highest,
+                       peers::FoldedLog& warnings);
 
 /// Safe to call from any thread.
 class HighestAir {
  public:
-  /// Both must outlive it.
-  HighestAir(const settings::ServerConfig& config, peers::FoldedLog& warnings);
+  /// Says whether the rank is now on disk.
+  using Write = std::function<bool(peers::AirRank)>;
+
+  HighestAir(peers::AirRank saved, Write write) : write_(std::move(write)), highest_(saved), saved_(saved) {}
 
   [[nodiscard]] peers::AirRank get() const;
   /// Blocks for the disk if `heard` is higher than any before.
@@ -25,8 +31,7 @@ class HighestAir {
   void save();
 
  private:
-  const settings::ServerConfig& config_;
-  peers::FoldedLog& warnings_;
+  Write write_;
 
   mutable std::mutex mutex_;
   peers::AirRank highest_;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/config/listen_settings.h"
-#include "base/os/clock.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::uplink {
@@ -20,11 +18,7 @@ Monitor::Monitor(const settings::ServerConfig& config, HighestAir& highest, List
     : alone_(config.servers.size() == 1),
       highest_(highest),
       listeners_(std::move(listeners)),
-      socket_(config::listen_settings(config.air.monitor)),
-      blocks_(config.feed, config.root_key, highest.get().key_serial) {
-  if (const auto& warning = socket_.buffer_warning()) spdlog::warn("{}", *warning);
-  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
-}
+      blocks_(config.feed, config.root_key, highest.get().key_serial) {}
 
 void Monitor::listen_for(Lineage lineage) {
   const std::scoped_lock lock(mutex_);
@@ -50,29 +44,21 @@ Monitor::View Monitor::view() const {
   return {lineage_, tally_.watermark(), tally_.newest(), has_listened_, counters_};
 }
 
-void Monitor::run(const std::stop_token& stop) {
-  const Instant started = os::local_now();
-  std::optional<std::string> silence;
-  while (!stop.stop_requested()) {
-    socket_.wait(std::chrono::milliseconds(50));
-    const Duration listened = os::local_now() - started;
-    socket_.drain([&](ByteView datagram, Instant arrival) {
-      const wire::Received received = blocks_.receive(datagram, arrival);
-      const auto* block = std::get_if<wire::Block>(&received);
-      if (block != nullptr && take(*block) && !alone_) listeners_.on_block(*block);
-      const auto* packet = std::get_if<wire::RepairPacket>(&received);
-      if (packet != nullptr && count(*packet, arrival)) listeners_.on_heard();
-    });
-    while (const std::optional<wire::Block> block = blocks_.salvage(os::local_now())) take(*block);
-    if (silence != socket_.silence_warning()) {
-      silence = socket_.silence_warning();
-      if (silence) spdlog::warn("the monitor: {}", *silence);
-    }
-    blocks_.expire(os::local_now());
-    const std::scoped_lock lock(mutex_);
-    counters_ = blocks_.counters();
-    has_listened_ = has_listened_ || listened_enough(listened, counters_);
-  }
+void Monitor::receive(ByteView datagram, Instant arrival) {
+  const wire::Received received = blocks_.receive(datagram, arrival);
+  const auto* block = std::get_if<wire::Block>(&received);
+  if (block != nullptr && take(*block) && !alone_) listeners_.on_block(*block);
+  const auto* packet = std::get_if<wire::RepairPacket>(&received);
+  if (packet != nullptr && count(*packet, arrival)) listeners_.on_heard();
+}
+
+void Monitor::advance(Instant now) {
+  if (!started_) started_ = now;
+  while (const std::optional<wire::Block> block = blocks_.salvage(now)) take(*block);
+  blocks_.expire(now);
+  const std::scoped_lock lock(mutex_);
+  counters_ = blocks_.counters();
+  has_listened_ = has_listened_ || listened_enough(now - *started_, counters_);
 }
 
 bool Monitor::take(const wire::Block& block) {

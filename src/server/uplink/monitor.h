@@ -1,10 +1,10 @@
 // Listens to the air as a terminal would, and keeps count of the reports that have been heard.
+// It owns no socket, thread or clock.
 #pragma once
 
+#include <atomic>
 #include <mutex>
-#include <thread>
 
-#include "base/os/udp_receiver.h"
 #include "format/repair/report_receiver.h"
 #include "server/sequencer/delivery_watermark.h"
 #include "server/settings/server_config.h"
@@ -15,7 +15,7 @@ namespace kestrel::uplink {
 /// Safe to call from any thread.
 class Monitor {
  public:
-  /// Called from the monitor's thread.
+  /// Called from receive() and advance().
   struct Listeners {
     std::function<void()> on_heard;  ///< It has itself heard something new.
     /// Each whole block of this lineage from a later epoch than its own. What can be salvaged of one that its
@@ -25,6 +25,11 @@ class Monitor {
 
   /// It raises `highest`, which must outlive it, with every block of the feed that it hears.
   Monitor(const settings::ServerConfig& config, HighestAir& highest, Listeners listeners);
+
+  /// These two are for one thread alone. Call the second after the datagrams that had come by `now`, and
+  /// several times a second in any case.
+  void receive(ByteView datagram, Instant arrival);
+  void advance(Instant now);
 
   /// It counts no report until this is set.
   void vouch(bool allowed) { vouching_ = allowed; }
@@ -45,7 +50,6 @@ class Monitor {
   [[nodiscard]] View view() const;
 
  private:
-  void run(const std::stop_token& stop);
   /// Says whether it is of this lineage, and from a later epoch than its own.
   bool take(const wire::Block& block);
   [[nodiscard]] bool counts(const wire::BlockLabel& label) const;
@@ -59,7 +63,7 @@ class Monitor {
   HighestAir& highest_;
   std::atomic<bool> vouching_ = false;
   Listeners listeners_;
-  os::UdpReceiver socket_;
+  std::optional<Instant> started_;
   wire::BlockReceiver blocks_;
 
   mutable std::mutex mutex_;
@@ -69,8 +73,6 @@ class Monitor {
   sequencer::ReportTally tally_;
   bool has_listened_ = false;
   wire::ReceiverCounters counters_;
-
-  std::jthread thread_;
 };
 
 }  // namespace kestrel::uplink

@@ -1,14 +1,6 @@
 #include "server/uplink/transmitter.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-
-#include "base/record/limits.h"
-#include "server/settings/key_files.h"
-#include "server/uplink/popularity.h"
 
 namespace kestrel::uplink {
 namespace {
@@ -18,47 +10,18 @@ constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
 /// The air that is kept queued, against a poll that finds the Broadcaster in use. Every report waits this
 /// long.
 constexpr Duration kQueuedAhead = std::chrono::milliseconds(1);
-constexpr std::size_t kSlowJobThreads = 4;
-constexpr int kSenderNiceness = -10;
-
-os::SenderSettings sender_settings(const settings::AirConfig& air) {
-  os::SenderSettings settings{.hops = air.ttl, .dscp = air.dscp};
-  if (air.multicast) {
-    settings.destinations.push_back(os::UdpAddress::parse(air.multicast->address.to_string()));
-    settings.interface = air.multicast->interface;
-  }
-  for (const config::HostPort& relay : air.destinations) {
-    settings.destinations.push_back(os::UdpAddress::parse(relay.to_string()));
-  }
-  return settings;
-}
 
 }  // namespace
 
-class Transmitter::SlowJobs : public boost::asio::thread_pool {
- public:
-  SlowJobs() : thread_pool(kSlowJobThreads) {}
-};
-
-Transmitter::Transmitter(const settings::ServerConfig& config, peers::FoldedLog& warnings,
+Transmitter::Transmitter(FeedId feed, AirSetup setup, broadcast::Executor slow_jobs,
                          std::function<Instant()> clock)
-    : feed_(config.feed),
-      warnings_(warnings),
-      clock_(std::move(clock)),
-      sender_(sender_settings(config.air)),
-      slow_jobs_(std::make_unique<SlowJobs>()) {
-  reload(config);
-  key_ = offered_key_;
-  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+    : feed_(feed), slow_jobs_(std::move(slow_jobs)), clock_(std::move(clock)), key_(setup.key) {
+  reload(std::move(setup));
 }
-
-Transmitter::~Transmitter() = default;
 
 void Transmitter::attach(Lineage lineage, const store::Store& store) {
   const std::scoped_lock lock(mutex_, key_mutex_);
-  broadcaster_ = std::make_unique<broadcast::Broadcaster>(
-      feed_, lineage, key_, settings_, store,
-      [this](std::function<void()> job) { boost::asio::post(*slow_jobs_, std::move(job)); });
+  broadcaster_ = std::make_unique<broadcast::Broadcaster>(feed_, lineage, key_, settings_, store, slow_jobs_);
 }
 
 void Transmitter::detach() {
@@ -81,18 +44,13 @@ void Transmitter::commit(const std::function<void(broadcast::Broadcaster&)>& act
     action(broadcaster);
     last_commits_ = {last_commits_.back(), clock_() - start};
   });
-  wake();
+  wakeup_.notify();
 }
 
-void Transmitter::reload(const settings::ServerConfig& config) {
-  const wire::SigningKey key = settings::read_signing_key(config);
-  broadcast::AirSettings settings = config.air.settings;
-  if (config.popularity_file) {
-    settings.popular_keys = read_popular_keys(*config.popularity_file, 2 * settings.hot_records);
-  }
+void Transmitter::reload(AirSetup setup) {
   const std::scoped_lock lock(mutex_, key_mutex_, queue_mutex_);
-  offered_key_ = key;
-  settings_ = std::move(settings);
+  offered_key_ = setup.key;
+  settings_ = std::move(setup.settings);
   queue_.configure(settings_);
   rate_ = settings_.rate_bits_per_second;
   if (broadcaster_) broadcaster_->change_settings(settings_);
@@ -156,33 +114,24 @@ std::optional<Instant> Transmitter::try_to_poll() {
   return broadcaster_->next_poll();
 }
 
-void Transmitter::send_due() {
+void Transmitter::send_due(const Send& send) {
   std::unique_lock lock(queue_mutex_);
-  const std::vector<Bytes> datagrams = queue_.take(clock_());
+  std::vector<Bytes> datagrams = queue_.take(clock_());
   lock.unlock();
   if (datagrams.empty()) return;
-  if (!sender_.send(datagrams)) {
-    failed_sends_ = sender_.counters().failed;
-    warnings_.warn(sender_.counters().last_error);
-  }
+  send(std::move(datagrams));
   lock.lock();
   queue_.sent(clock_());
 }
 
-void Transmitter::run(const std::stop_token& stop) {
-  // Air is lost whenever this thread waits for a processor. An unprivileged server may be refused, and runs
-  // on.
-  setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kSenderNiceness);
-  while (!stop.stop_requested()) {
-    send_due();  // First, so that a slow poll holds up nothing that is ready.
-    const std::optional<Instant> next_poll = try_to_poll();
-    send_due();
-    const Instant now = clock_();
-    std::unique_lock lock(queue_mutex_);
-    const Instant next = next_poll && !queue_.busy(now) ? std::max(*next_poll, now) : queue_.next_take(now);
-    lock.unlock();
-    wakeup_.wait(stop, std::min(next - now, kLongestSleep));
-  }
+Duration Transmitter::take_turn(const Send& send) {
+  send_due(send);  // First, so that a slow poll holds up nothing that is ready.
+  const std::optional<Instant> next_poll = try_to_poll();
+  send_due(send);
+  const Instant now = clock_();
+  const std::scoped_lock lock(queue_mutex_);
+  const Instant next = next_poll && !queue_.busy(now) ? std::max(*next_poll, now) : queue_.next_take(now);
+  return std::min(next - now, kLongestSleep);
 }
 
 }  // namespace kestrel::uplink

@@ -1,25 +1,31 @@
-// Runs the Broadcaster on a thread of its own, so that pacing is steady, and sends what it gives.
+// Shares the Broadcaster between the thread that commits and the one that sends, and spaces its packets.
+// It owns no socket or thread.
 #pragma once
 
-#include <thread>
-
-#include "base/os/clock.h"
-#include "base/os/udp_sender.h"
 #include "base/os/waits.h"
 #include "server/broadcast/broadcaster.h"
-#include "server/peers/folded_log.h"
-#include "server/settings/server_config.h"
 #include "server/uplink/send_queue.h"
 
 namespace kestrel::uplink {
 
+/// What a server signs with, and how it uses the air.
+struct AirSetup {
+  wire::SigningKey key;
+  broadcast::AirSettings settings;
+};
+
 /// Safe to call from any thread.
 class Transmitter {
  public:
-  /// Throws InputError if the interface, the signing key or the popularity file cannot be used.
-  Transmitter(const settings::ServerConfig& config, peers::FoldedLog& warnings,
-              std::function<Instant()> clock = os::local_now);
-  ~Transmitter();
+  using Send = std::function<void(std::vector<Bytes>)>;
+
+  /// `slow_jobs` codes pages and trains models.
+  Transmitter(FeedId feed, AirSetup setup, broadcast::Executor slow_jobs, std::function<Instant()> clock);
+
+  /// Sends what is due, and gives the time until the next turn. Only one thread may take turns.
+  Duration take_turn(const Send& send);
+  /// Notified when a turn is due sooner than that.
+  os::Wakeup& wakeup() { return wakeup_; }
 
   /// Starts a new Broadcaster on `store`, which must outlive it.
   void attach(Lineage lineage, const store::Store& store);
@@ -32,11 +38,9 @@ class Transmitter {
   void commit(const std::function<void(broadcast::Broadcaster&)>& action);
   /// Keeps a block for Broadcaster::overheard. It never waits for a version to be applied.
   void overhear(const wire::Block& block);
-  /// Makes the thread poll at once.
-  void wake() { wakeup_.notify(); }
 
-  /// Takes the rate and the other air settings from `config`, and offers its signing key for use_offered_key.
-  void reload(const settings::ServerConfig& config);
+  /// Takes the rate and the other air settings, and offers the signing key for use_offered_key.
+  void reload(AirSetup setup);
   [[nodiscard]] std::uint32_t offered_key_serial() const;
   [[nodiscard]] std::uint32_t key_serial() const;
   /// Does nothing if another has been offered since `serial` was.
@@ -44,26 +48,19 @@ class Transmitter {
 
   [[nodiscard]] std::uint64_t rate_bits_per_second() const { return rate_; }
   [[nodiscard]] Duration report_interval() const { return report_interval_; }
-  [[nodiscard]] std::uint64_t failed_sends() const { return failed_sends_; }
 
  private:
-  class SlowJobs;
-
-  void run(const std::stop_token& stop);
   /// Gives when to poll again, or nothing if the Broadcaster is in use.
   std::optional<Instant> try_to_poll();
   void poll(broadcast::Broadcaster& broadcaster, Duration ahead);
-  void send_due();
+  void send_due(const Send& send);
   void pass_on_overheard(broadcast::Broadcaster& broadcaster);
 
   FeedId feed_;
-  peers::FoldedLog& warnings_;
+  broadcast::Executor slow_jobs_;
   std::function<Instant()> clock_;
-  os::UdpSender sender_;
   std::atomic<std::uint64_t> rate_ = 0;
   std::atomic<Duration> report_interval_{};
-  std::atomic<std::uint64_t> failed_sends_ = 0;
-  std::unique_ptr<SlowJobs> slow_jobs_;
 
   mutable std::mutex key_mutex_;
   wire::SigningKey key_;
@@ -89,7 +86,6 @@ class Transmitter {
   std::vector<Overheard> overheard_;
 
   os::Wakeup wakeup_;
-  std::jthread thread_;
 };
 
 }  // namespace kestrel::uplink

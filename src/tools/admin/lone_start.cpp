@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/os/clock.h"
-#include "server/uplink/monitor.h"
+#include "server/uplink/listening_thread.h"
 #include "tools/admin/lineage.h"
 #include "tools/admin/salvage.h"
 
@@ -15,8 +15,11 @@ namespace {
 peers::AirRank listen_first(const settings::ServerConfig& config, Instant started) {
   os::sleep_until(started + config.air.link_delay);  // Its own last packets may still be on their way.
   peers::FoldedLog warnings;
-  uplink::HighestAir highest(config, warnings);
-  const uplink::Monitor monitor(config, highest, {});
+  uplink::HighestAir highest(uplink::read_highest_air(config), [&](peers::AirRank rank) {
+    return uplink::write_highest_air(config, rank, warnings);
+  });
+  uplink::Monitor monitor(config, highest, {});
+  const uplink::ListeningThread listening(config.air.monitor, monitor);
   while (!monitor.view().has_listened) os::sleep_until(os::local_now() + std::chrono::milliseconds(10));
   return highest.get();
 }

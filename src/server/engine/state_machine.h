@@ -7,7 +7,7 @@
 #include "server/sequencer/committed_state.h"
 #include "server/uplink/transmitter.h"
 
-namespace kestrel::node {
+namespace kestrel::engine {
 
 /// One thread changes it and may use all of it. Other threads may call read() and schema() alone.
 class StateMachine {
@@ -63,4 +63,4 @@ class StateMachine {
   std::shared_ptr<const Schema> schema_;
 };
 
-}  // namespace kestrel::node
+}  // namespace kestrel::engine

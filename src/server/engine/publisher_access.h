@@ -9,7 +9,7 @@
 #include "server/sequencer/publisher_roster.h"
 #include "server/settings/server_config.h"
 
-namespace kestrel::node {
+namespace kestrel::engine {
 
 /// Safe to call from any thread.
 class PublisherAccess {
@@ -46,4 +46,4 @@ class PublisherAccess {
   Listener listener_;
 };
 
-}  // namespace kestrel::node
+}  // namespace kestrel::engine

@@ -1,8 +1,8 @@
-#include "server/node/state_machine.h"
+#include "server/engine/state_machine.h"
 
 #include "base/record/assert.h"
 
-namespace kestrel::node {
+namespace kestrel::engine {
 
 void StateMachine::clear() {
   transmitter_.detach();
@@ -51,4 +51,4 @@ void StateMachine::publish_schema() {
   schema_ = std::make_shared<const Schema>(store().schema());
 }
 
-}  // namespace kestrel::node
+}  // namespace kestrel::engine

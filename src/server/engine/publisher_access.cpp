@@ -1,4 +1,4 @@
-#include "server/node/publisher_access.h"
+#include "server/engine/publisher_access.h"
 
 #include <spdlog/spdlog.h>
 
@@ -6,7 +6,7 @@
 
 #include "server/peers/part_settings.h"
 
-namespace kestrel::node {
+namespace kestrel::engine {
 
 PublisherAccess::PublisherAccess(const settings::ServerConfig& config)
     : feed_(config.feed), servers_(config.servers.size()) {
@@ -93,4 +93,4 @@ std::set<std::string> PublisherAccess::removed() const {
   return names;
 }
 
-}  // namespace kestrel::node
+}  // namespace kestrel::engine

@@ -1,10 +1,10 @@
-#include "server/node/publisher_access.h"
+#include "server/engine/publisher_access.h"
 
 #include <gmock/gmock.h>
 
 #include <deque>
 
-namespace kestrel::node {
+namespace kestrel::engine {
 namespace {
 
 using testing::ElementsAre;
@@ -108,4 +108,4 @@ TEST_F(ThreeServers, ANewCredentialDoesNotRemoveItsPublisher) {
 }
 
 }  // namespace
-}  // namespace kestrel::node
+}  // namespace kestrel::engine

@@ -1,0 +1,1 @@
+kestrel_part(engine LINKS kestrel_failover kestrel_ingest kestrel_uplink PACKAGES spdlog)

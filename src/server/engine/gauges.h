@@ -1,0 +1,29 @@
+// What a server's core is told of its machine at each step, since it reads no clock, disk or socket.
+#pragma once
+
+#include <optional>
+
+#include "base/record/basics.h"
+
+namespace kestrel::engine {
+
+/// The newest checkpoint that this process has written or read back whole.
+struct HeldCheckpoint {
+  Lineage lineage = 0;
+  Version version = 0;
+  std::uintmax_t bytes = 0;
+};
+
+struct Gauges {
+  Instant now;
+  FeedTime wall;              ///< At `now`.
+  bool synchronised = false;  ///< The kernel's word on `wall`.
+  bool disk_full = false;
+  std::optional<HeldCheckpoint> checkpoint;
+  bool writing_checkpoint = false;
+  bool log_reachable = false;  ///< These three are as etcd_log::ReplicatedLog gives them.
+  Duration commit_time{};
+  double quota_used = 0;
+};
+
+}  // namespace kestrel::engine

@@ -1,0 +1,147 @@
+#include "server/engine/leader_session.h"
+
+#include <algorithm>
+
+#include "base/record/assert.h"
+
+namespace kestrel::engine {
+namespace {
+
+/// Heavier work is planned on another thread, while empty entries show that the broadcaster is alive.
+constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
+constexpr Duration kHeavyProposalWait = std::chrono::milliseconds(40);
+
+std::vector<sequencer::ServerClock> clocks_in_touch(std::span<const peers::Heartbeat> heartbeats,
+                                                    Instant now) {
+  const FeedTime local(now.time_since_epoch());
+  std::vector<sequencer::ServerClock> clocks;
+  clocks.reserve(heartbeats.size());
+  for (const peers::Heartbeat& heartbeat : heartbeats)
+    clocks.push_back({heartbeat.name, heartbeat.wall - local, heartbeat.synchronised});
+  return clocks;
+}
+
+}  // namespace
+
+LeaderSession::LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock)
+    : node_(node), epoch_(epoch), clock_(clock), sequencer_(node.for_each) {
+  node_.monitor.sending_in(epoch);
+  node_.leader_inbox.open(epoch);
+}
+
+LeaderSession::~LeaderSession() {
+  node_.transmitter.with_broadcaster([](broadcast::Broadcaster& broadcaster) { broadcaster.stand_down(); });
+  node_.leader_inbox.close();
+  const std::scoped_lock lock(loan_->mutex);
+  loan_->ended = true;
+}
+
+void LeaderSession::begin(const failover::Append& order, std::span<const peers::Heartbeat> heartbeats,
+                          Instant now) {
+  const StateMachine& state_machine = node_.state_machine;
+  node_.leader_inbox.move_into(work_);
+  Draft& draft = draft_.emplace(Draft{.finish_by = now});
+  sequencer::Entry& entry = draft.entry;
+  entry = {.lineage = state_machine.lineage(), .epoch = epoch_, .broadcaster = node_.config.name};
+  entry.commit.version = state_machine.version() + 1;
+
+  entry.successor = order.successor;
+  const sequencer::FeedClock::Review& timing = draft.timing = clock_.review(
+      clocks_in_touch(heartbeats, now), state_machine.controls().clocks, state_machine.time_floor(), now);
+  refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;
+  sequencer::Admission admission{.closed = refusing_};
+  const Version heard = node_.monitor.view().watermark.heard;
+  node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    broadcaster.heard(heard);
+    entry.bookmark = broadcaster.bookmark(now);
+    admission.largest = broadcaster.largest_report();
+    admission.room = std::min(broadcaster.report_room(), admission.largest);
+  });
+  if (work_.schema && !heavy_proposal_) {
+    if (work_.schema->version == state_machine.store().schema().version + 1) entry.schema = work_.schema;
+    work_.schema.reset();
+  } else if (entry.successor.empty()) {
+    propose(draft, admission, now);
+  }
+
+  sequencer::Controls wanted = wanted_controls(heartbeats);
+  wanted.clocks = timing.record;
+  if (wanted != state_machine.controls()) entry.controls = std::move(wanted);
+}
+
+std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
+  const StateMachine& state_machine = node_.state_machine;
+  if (draft_.value().awaits_heavy_proposal && heavy_proposal_.value().done()) {
+    draft_->proposal = std::exchange(heavy_proposal_, std::nullopt)->take();
+  } else if (now < draft_->finish_by) {
+    return std::nullopt;
+  }
+  Draft draft = *std::exchange(draft_, std::nullopt);
+  sequencer::Entry& entry = draft.entry;
+  if (draft.proposal) {
+    entry.commit.changes = std::move(draft.proposal->changes);
+    entry.outcomes = std::move(*draft.proposal).outcomes_at(entry.commit.version);
+  }
+
+  draft.timing.stamp(entry.commit, state_machine.time_floor(), now);
+  KESTREL_ASSERT(entry.commit.time > state_machine.time_floor());
+  entry.commit.schema_version = entry.schema ? entry.schema->version : state_machine.store().schema().version;
+  if (state_machine.time() != FeedTime{})
+    node_.publishers.last_version_at(now -
+                                     std::max(entry.commit.time - state_machine.time(), Duration::zero()));
+  entry.commit.silent_publishers =
+      node_.publishers.silent(state_machine.silent_publishers(), now, node_.access.removed());
+  entry.signs_of_life = node_.publishers.news(now);
+  entry.commit.silent_scopes =
+      node_.publishers.scopes(entry.commit.silent_publishers, state_machine.store().schema());
+  entry.watermark = node_.monitor.view().watermark;
+  return std::move(entry);
+}
+
+sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartbeat> heartbeats) const {
+  sequencer::Controls controls = node_.state_machine.controls();
+  controls.key_serial = std::max(controls.key_serial, node_.transmitter.key_serial());
+  // A later key retires every server that lacks it, so one that still has a choice waits until all hold it.
+  const std::uint32_t offered = node_.transmitter.offered_key_serial();
+  if (offered > controls.key_serial && holders_of_key(heartbeats, offered) == node_.config.servers.size())
+    controls.key_serial = offered;
+  std::vector<sequencer::ListedCredentials> listed;
+  for (const peers::Heartbeat& heartbeat : heartbeats) listed.push_back(heartbeat.credentials);
+  node_.access.update(controls.publishers, listed);
+  return controls;
+}
+
+void LeaderSession::propose(Draft& draft, const sequencer::Admission& admission, Instant now) {
+  const StateMachine& state_machine = node_.state_machine;
+  if (!heavy_proposal_) {
+    for (sequencer::ForwardRequest& request : std::exchange(work_.requests, {}))
+      sequencer_.add(std::move(request), now);
+    if (sequencer_.waiting_weight() < kHeavyWeight) {
+      draft.proposal = sequencer_.proposal(state_machine.store(), state_machine.retries(), admission, now);
+      return;
+    }
+    // The entries committed meanwhile change no record and no receipt, so the proposal stays good.
+    heavy_proposal_.emplace(node_.heavy_plans,
+                            [=, this, loan = loan_, &state_machine, store = state_machine.store()]() mutable {
+                              const store::Store snapshot = std::move(store);
+                              const std::scoped_lock lock(loan->mutex);
+                              if (loan->ended) return sequencer::Proposal();
+                              return sequencer_.proposal(snapshot, state_machine.retries(), admission, now);
+                            });
+  }
+  draft.awaits_heavy_proposal = true;
+  if (!heavy_proposal_->done()) draft.finish_by = now + kHeavyProposalWait;
+}
+
+void LeaderSession::send_after(Version version, Instant now) {
+  node_.transmitter.with_broadcaster(
+      [&](broadcast::Broadcaster& broadcaster) { broadcaster.take_over(epoch_, version, now); });
+  node_.transmitter.wakeup().notify();
+}
+
+std::optional<std::string> LeaderSession::asked_successor() {
+  node_.leader_inbox.move_into(work_);
+  return work_.successor;
+}
+
+}  // namespace kestrel::engine

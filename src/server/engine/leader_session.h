@@ -1,0 +1,65 @@
+// This server's time as the broadcaster: one epoch, in which it composes each entry of the log.
+#pragma once
+
+#include "server/engine/shared_parts.h"
+#include "server/failover/failover_types.h"
+#include "server/sequencer/feed_clock.h"
+#include "server/sequencer/sequencer.h"
+
+namespace kestrel::engine {
+
+/// Used by the server's core alone. Sending stops when it is destroyed.
+class LeaderSession {
+ public:
+  LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock);
+  ~LeaderSession();
+  LeaderSession(const LeaderSession&) = delete;
+  LeaderSession& operator=(const LeaderSession&) = delete;
+
+  /// Why no batch is being committed. Empty if they are.
+  [[nodiscard]] const std::string& refusing() const { return refusing_; }
+
+  /// Begins the next entry, and plans its batches or has them planned. `heartbeats` are as of `now`.
+  void begin(const failover::Append& order, std::span<const peers::Heartbeat> heartbeats, Instant now);
+  [[nodiscard]] bool composing() const { return draft_.has_value(); }
+  /// Stamps that entry. It gives nothing before finish_by(), while a heavy proposal is being made. The
+  /// session must end unless the entry commits, and also if it names a successor.
+  std::optional<sequencer::Entry> finish(Instant now);
+  [[nodiscard]] Instant finish_by() const { return draft_.value().finish_by; }
+  /// Starts to send, or goes back, from the report after `version`.
+  void send_after(Version version, Instant now);
+  /// Whom the operator wants it to hand over to, if anybody. Empty text leaves the choice open.
+  std::optional<std::string> asked_successor();
+
+ private:
+  struct Draft {
+    sequencer::Entry entry;
+    sequencer::FeedClock::Review timing;
+    std::optional<sequencer::Proposal> proposal;
+    bool awaits_heavy_proposal = false;
+    Instant finish_by;
+  };
+  /// A heavy proposal's job holds this, and uses the sequencer and the state machine for as long as it has
+  /// the mutex.
+  struct Loan {
+    std::mutex mutex;
+    bool ended = false;
+  };
+
+  /// The committed controls, with whatever this server would change in them.
+  [[nodiscard]] sequencer::Controls wanted_controls(std::span<const peers::Heartbeat> heartbeats) const;
+  void propose(Draft& draft, const sequencer::Admission& admission, Instant now);
+
+  SharedParts& node_;
+  Epoch epoch_;
+  sequencer::FeedClock& clock_;
+  std::string refusing_;
+  ingest::LeaderInbox::Work work_;
+  sequencer::Sequencer sequencer_;
+  std::optional<Draft> draft_;
+  /// While there is one, `sequencer_` belongs to it.
+  std::optional<broadcast::Job<sequencer::Proposal>> heavy_proposal_;
+  std::shared_ptr<Loan> loan_ = std::make_shared<Loan>();
+};
+
+}  // namespace kestrel::engine

@@ -1,0 +1,376 @@
+#include "server/engine/server_core.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace kestrel::engine {
+namespace {
+
+constexpr Duration kRetryPause = std::chrono::milliseconds(50);
+
+failover::Settings failover_settings(const settings::ServerConfig& config) {
+  return {server_names(config), config.name, config.air.link_delay, config.checkpoint_interval};
+}
+
+failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
+  return {.name = heartbeat.name,
+          .age = heartbeat.age,
+          .ready = heartbeat.ready,
+          .broadcasting = heartbeat.broadcasting,
+          .disk_full = heartbeat.disk_full,
+          .commit_time = heartbeat.commit_time,
+          .newest_heard = heartbeat.newest_heard,
+          .checkpoint = heartbeat.checkpoint.value_or(0)};
+}
+
+failover::LinkHealth::Report report_of(const Commit& commit, FeedTime time,
+                                       std::uint64_t rate_bits_per_second) {
+  Bytes bytes;
+  Writer out(bytes);
+  write_commit(out, commit);
+  const double bits = 8.0 * static_cast<double>(bytes.size());
+  return {commit.version, time, bytes.size(), from_seconds(bits / static_cast<double>(rate_bits_per_second))};
+}
+
+}  // namespace
+
+ServerCore::ServerCore(SharedParts& node, Instant now)
+    : node_(node), clock_(node.config.servers.size()), checkpoints_(node.config.checkpoint_interval, now) {}
+
+Effects ServerCore::step(const Gauges& gauges, bool log_has_news) {
+  if (applied_) finish_applying(gauges);
+  if (composing()) {
+    append_if_composed(gauges);
+  } else if (failover_) {
+    decide(gauges, log_has_news);
+  } else if (gauges.now >= join_at_) {
+    review_rank(node_.heartbeats(gauges), gauges.now);
+    marker_.reset();
+    effects_.errand = node_.state_machine.loaded() ? Errand(WriteMarker()) : LoadCheckpoint();
+  }
+  return conclude(gauges.now);
+}
+
+Instant ServerCore::next_step() const {
+  if (applied_) return applied_->stage_began;
+  if (composing()) return session_->finish_by();
+  return failover_ ? failover_->next_step() : join_at_;
+}
+
+Effects ServerCore::conclude(Instant now) {
+  if (!applied_ && !composing()) publish_status(now);
+  return std::exchange(effects_, {});
+}
+
+Effects ServerCore::checkpoint_loaded(bool loaded, Instant now) {
+  if (loaded) checkpoints_.installed(node_.state_machine);
+  left_behind_ = !loaded;
+  if (marker_) {
+    join(now);
+  } else {
+    if (loaded) enter_lineage(now);
+    effects_.errand = WriteMarker();
+  }
+  return conclude(now);
+}
+
+Effects ServerCore::marker_written(const std::optional<etcd_log::LogHead>& head, Instant now) {
+  const StateMachine& state_machine = node_.state_machine;
+  marker_ = head;
+  if (!head) {
+    join_at_ = now + kRetryPause;
+  } else if (state_machine.loaded() && state_machine.lineage() == head->lineage) {
+    join(now);
+  } else {
+    effects_.errand = LoadCheckpoint{head->lineage};
+  }
+  return conclude(now);
+}
+
+Effects ServerCore::checkpoint_fetched(bool fetched, Instant now) {
+  if (fetched) {
+    checkpoints_.installed(node_.state_machine);
+    left_behind_ = false;
+  } else {
+    effects_.warnings.emplace_back(
+        "waiting for a server that holds a checkpoint from which the log continues");
+    join_at_ = now + 4 * kRetryPause;
+  }
+  return conclude(now);
+}
+
+void ServerCore::join(Instant now) {
+  const StateMachine& state_machine = node_.state_machine;
+  if (left_behind_) {
+    effects_.errand = sources(now);
+    return;
+  }
+  if (state_machine.version() > marker_.value().version) {
+    throw std::runtime_error(
+        fmt::format("the checkpoint is at version {}, but the log of its lineage ends at {}",
+                    state_machine.version(), marker_->version));
+  }
+  enter_lineage(now);
+  failover_.emplace(failover_settings(node_.config),
+                    failover::Base{state_machine.base(), state_machine.starts_lineage()},
+                    state_machine.version(), *marker_, now);
+  status_.role = failover::Role::kCatchingUp;
+  effects_.follow = state_machine.version();
+}
+
+FetchCheckpoint ServerCore::sources(Instant now) const {
+  const StateMachine& state_machine = node_.state_machine;
+  const Lineage lineage = marker_.value().lineage;
+  const bool continues = state_machine.loaded() && state_machine.lineage() == lineage;
+  const Version least = continues ? state_machine.version() + 1 : 0;
+  std::vector<peers::Heartbeat> peers = node_.peers.live(now);
+  std::ranges::sort(peers, std::greater(), &peers::Heartbeat::checkpoint);
+  FetchCheckpoint errand;
+  for (peers::Heartbeat& peer : peers) {
+    if (peer.lineage == lineage && peer.checkpoint >= least) errand.servers.push_back(std::move(peer.name));
+  }
+  return errand;
+}
+
+void ServerCore::part_from_log(const std::string& reason, Instant now) {
+  session_.reset();
+  failover_.reset();
+  checkpoints_.drop_snapshot();
+  effects_.stop_following = true;
+  node_.forwarder.abandon(reason);
+  status_.role = failover::Role::kStarting;
+  publish_status(now);
+}
+
+void ServerCore::enter_lineage(Instant now) {
+  if (node_.monitor.view().lineage == node_.state_machine.lineage()) return;
+  // The old lineage's time must not pass into the new one, through this clock or through a heartbeat.
+  clock_ = sequencer::FeedClock(node_.config.servers.size());
+  status_.feed_offset.reset();
+  status_.stamp_lead = {};
+  publish_status(now);
+  node_.monitor.listen_for(node_.state_machine.lineage());
+}
+
+void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
+  const Instant now = gauges.now;
+  const std::vector<peers::Heartbeat> heartbeats = node_.heartbeats(gauges);
+  review_rank(heartbeats, now);
+  if (status_.role == failover::Role::kCatchingUp &&
+      node_.state_machine.version() >= marker_.value().version && node_.monitor.view().has_listened) {
+    spdlog::info("caught up at version {}", node_.state_machine.version());
+    status_.role = failover::Role::kStandby;
+    open_or_bar_forwarder();
+  }
+  failover::Observation seen = observe(heartbeats);
+  seen.log_has_news = log_has_news;
+  seen.quota_used = gauges.quota_used;
+  const failover::Effects effects = failover_.value().step(seen, now);
+  carry_out(effects, now);
+  if (effects.claim) claim(*effects.claim, heartbeats, now);
+  if (effects.append) {
+    composing_since_ = now;
+    session_.value().begin(*effects.append, heartbeats, now);
+  }
+  node_.forwarder.reaired(failover_->reaired());
+}
+
+failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> heartbeats) {
+  failover::Observation seen{.self = view_of(heartbeats.back()),
+                             .watermark = heartbeats.back().watermark,
+                             .leaving = node_.leaving,
+                             .asked_successor = session_ ? session_->asked_successor() : std::nullopt,
+                             .report_interval = node_.transmitter.report_interval()};
+  seen.self.ready = status_.may_send();
+  std::ranges::transform(heartbeats.first(heartbeats.size() - 1), std::back_inserter(seen.peers), view_of);
+  if (seen.watermark.given_up > failover_.value().reaired()) {
+    node_.transmitter.with_broadcaster(
+        [&](const broadcast::Broadcaster& broadcaster) { seen.cycle = broadcaster.status().cycle; });
+  }
+  return seen;
+}
+
+void ServerCore::carry_out(const failover::Effects& effects, Instant now) {
+  if (!effects.warning.empty()) effects_.warnings.push_back(effects.warning);
+  if (effects.stand_down) session_.reset();
+  if (effects.lead) {
+    spdlog::info("broadcasting from version {}, in epoch {}", node_.state_machine.version() + 1,
+                 *effects.lead);
+    ++status_.takeovers;
+    session_.emplace(node_, *effects.lead, clock_);
+  }
+  if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
+  if (effects.send_after) session_.value().send_after(*effects.send_after, now);
+  if (effects.trim) effects_.trim = effects.trim;
+}
+
+void ServerCore::resign(Instant now) {
+  if (failover_) carry_out(failover_->resign(), now);
+}
+
+void ServerCore::review_rank(std::span<const peers::Heartbeat> heartbeats, Instant now) {
+  if (!node_.state_machine.loaded()) return;
+  const peers::AirRank heard = node_.highest_air.get();
+  const peers::AirRank committed{node_.state_machine.controls().key_serial, node_.state_machine.lineage()};
+  const std::uint32_t current = std::max(committed.key_serial, heard.key_serial);
+  follow_key(current, now);
+  const std::uint32_t key = node_.transmitter.key_serial();
+  // Sending under a later key retires the current one, and those left must still make a majority.
+  status_.holding_back = key > current && holders_of_key(heartbeats, key) <= node_.config.servers.size() / 2;
+  const std::string barred = peers::why_ignored(key, committed, heard);
+  node_.monitor.vouch(barred.empty());
+  if (!barred.empty()) resign(now);
+  if (std::exchange(status_.barred, barred) != barred && status_.role >= failover::Role::kStandby)
+    open_or_bar_forwarder();
+}
+
+void ServerCore::follow_key(std::uint32_t current, Instant now) {
+  const std::uint32_t key = node_.transmitter.key_serial();
+  const std::uint32_t offered = node_.transmitter.offered_key_serial();
+  if (key == current || offered == key || offered < current) return;
+  // A key is committed before it signs anything, as a session's first entry sees to.
+  if (offered != node_.state_machine.controls().key_serial) resign(now);
+  node_.transmitter.use_offered_key(offered);
+}
+
+void ServerCore::open_or_bar_forwarder() {
+  if (!status_.barred.empty()) {
+    spdlog::error("neither sending nor answering: {}", status_.barred);
+    node_.forwarder.abandon(status_.barred);
+  } else if (!node_.leaving) {
+    node_.forwarder.open();
+  }
+}
+
+Effects ServerCore::hear(const sequencer::LogInbox::Event& event, Instant now) {
+  KESTREL_ASSERT(takes_news());
+  std::visit([&](const auto& news) { handle(news, now); }, event);
+  return std::exchange(effects_, {});
+}
+
+void ServerCore::handle(const sequencer::LogInbox::Delivered& delivered, Instant now) {
+  if (delivered.version <= node_.state_machine.version()) return;
+  resign(now);  // Another server wrote this, and applying it must not let this one send.
+  sequencer::Entry entry = sequencer::decode_entry(delivered.entry);
+  if (entry.lineage != node_.state_machine.lineage()) return part_from_log("the feed has a new lineage", now);
+  if (delivered.version > marker_.value().version) clock_.observe(entry.commit, delivered.arrival);
+  // The feed clock dates an entry that comes late or is replayed.
+  if (const std::optional<FeedTime> time = clock_.read(delivered.arrival);
+      time && entry.commit.set_back == clock_.set_back()) {
+    node_.publishers.take(entry.signs_of_life,
+                          delivered.arrival - std::max(*time - entry.commit.reading(), Duration::zero()));
+  }
+  apply({.entry = std::move(entry), .bytes = delivered.entry.size(), .stage_began = now}, delivered.arrival);
+}
+
+void ServerCore::handle(const etcd_log::LogHead& head, Instant now) {
+  if (head.lineage != node_.state_machine.lineage()) return part_from_log("the feed has a new lineage", now);
+  carry_out(failover_.value().head_seen(head, now), now);
+}
+
+void ServerCore::handle(sequencer::LogInbox::Trimmed /*trimmed*/, Instant now) {
+  spdlog::warn("the log has been trimmed past version {}", node_.state_machine.version());
+  left_behind_ = true;
+  part_from_log("the server is catching up", now);
+}
+
+void ServerCore::apply(Passing passing, Instant alive_at) {
+  node_.state_machine.apply(passing.entry, alive_at);
+  applied_ = std::move(passing);
+}
+
+void ServerCore::finish_applying(const Gauges& gauges) {
+  auto [entry, entry_bytes, took, began] = std::exchange(applied_, std::nullopt).value();
+  node_.learn(entry.lineage, entry.watermark);
+  effects_.checkpoint = checkpoints_.applied(node_.state_machine, entry_bytes, entry.watermark.heard,
+                                             node_.checkpoint_wanted, gauges);
+
+  status_.applied_at = gauges.now;
+  status_.stamp_lead = entry.commit.lead;
+  const Duration gap = entry.commit.reading() - std::exchange(last_reading_, entry.commit.reading());
+  elapsed_ += std::clamp(gap, Duration::zero(), kOnAirDeadline);
+  const failover::AppliedEntry applied{
+      entry.epoch, entry.broadcaster, entry.successor, entry_bytes,
+      report_of(entry.commit, elapsed_, node_.transmitter.rate_bits_per_second())};
+  carry_out(failover_.value().applied(applied, gauges.now), gauges.now);
+  status_.epoch = entry.epoch;
+  status_.broadcaster = entry.broadcaster;
+  status_.silent_publishers = entry.commit.silent_publishers;
+  status_.log_bytes += entry_bytes;
+  node_.forwarder.applied(std::move(entry), gauges.now);
+  if (took) account({took->planning, took->appending, gauges.now - began});
+}
+
+void ServerCore::claim(const failover::Claim& order, std::span<const peers::Heartbeat> heartbeats,
+                       Instant now) {
+  // A server that was still replaying saw the last entries late, so another may know the time better.
+  for (const peers::Heartbeat& heartbeat : heartbeats) {
+    if (heartbeat.feed_time) clock_.keep_up_with(*heartbeat.feed_time, heartbeat.set_back, now);
+  }
+  if (clock_.may_lead(heartbeats.size(), node_.state_machine.controls().clocks, now)) {
+    effects_.errand = order;
+  } else {
+    carry_out(failover_.value().claim_ended(etcd_log::LogResult::kRefused, now), now);
+  }
+}
+
+Effects ServerCore::claim_ended(etcd_log::LogResult result, Instant now) {
+  carry_out(failover_.value().claim_ended(result, now), now);
+  return conclude(now);
+}
+
+void ServerCore::append_if_composed(const Gauges& gauges) {
+  std::optional<sequencer::Entry> entry = session_.value().finish(gauges.now);
+  if (!entry) return;
+  Bytes bytes = sequencer::encode_entry(*entry);
+  if (!entry->successor.empty()) {
+    spdlog::info("handing over to {}", entry->successor);
+    session_.reset();  // The successor starts as soon as it sees the entry.
+  }
+  appending_ = {.entry = std::move(*entry), .bytes = bytes.size()};
+  effects_.errand = AppendEntry{appending_->entry.epoch, appending_->entry.commit.version, std::move(bytes)};
+}
+
+Effects ServerCore::append_ended(etcd_log::LogResult result, Instant began, Instant now) {
+  Passing passing = std::exchange(appending_, std::nullopt).value();
+  carry_out(failover_.value().append_ended(result, passing.bytes, began, now), now);
+  if (result == etcd_log::LogResult::kCommitted) {
+    clock_.confirm();
+    passing.took = {.planning = began - composing_since_, .appending = now - began};
+    passing.stage_began = now;
+    apply(std::move(passing), failover_->lease_start());
+  }
+  return conclude(now);
+}
+
+void ServerCore::account(const failover::StageTimes& took) {
+  status_.busy.planning += took.planning;
+  status_.busy.appending += took.appending;
+  status_.busy.applying += took.applying;
+  if (took.planning + took.appending + took.applying < kTakeoverTimeout * 2 / 3) return;
+  spdlog::warn("version {} was slow: {:.3f} s to plan, {:.3f} s to commit and {:.3f} s to apply",
+               node_.state_machine.version(), seconds(took.planning), seconds(took.appending),
+               seconds(took.applying));
+}
+
+void ServerCore::publish_status(Instant now) {
+  const StateMachine& state_machine = node_.state_machine;
+  if (state_machine.loaded()) node_.access.committed(state_machine.controls().publishers);
+  if (status_.role >= failover::Role::kStandby)
+    status_.role = session_ ? failover::Role::kBroadcaster : failover::Role::kStandby;
+  status_.leaving = node_.leaving;
+  status_.lineage = state_machine.loaded() ? state_machine.lineage() : 0;
+  status_.version = state_machine.loaded() ? state_machine.version() : 0;
+  status_.base = state_machine.base();
+  status_.records = state_machine.loaded() ? state_machine.store().record_count() : 0;
+  if (const auto time = clock_.read(now))
+    status_.feed_offset = time->time_since_epoch() - now.time_since_epoch();
+  status_.set_back = clock_.set_back();
+  status_.unheard_for = failover_ ? failover_->unheard_for(now) : Duration::zero();
+  status_.takeover_timeout = failover_ ? failover_->takeover_timeout() : kTakeoverTimeout;
+  status_.refusing = session_ ? session_->refusing() : status_.barred;
+  node_.node_status.set(status_);
+}
+
+}  // namespace kestrel::engine

@@ -1,0 +1,112 @@
+#include "server/engine/shared_parts.h"
+
+#include <algorithm>
+
+#include "base/record/text.h"
+#include "server/failover/leadership.h"
+
+namespace kestrel::engine {
+namespace {
+
+uplink::Monitor::Listeners listeners_for(SharedParts& node) {
+  const auto on_heard = [&node] {
+    for (os::Wakeup& wakeup : node.heartbeat_wakeups) wakeup.notify();
+    const uplink::Monitor::View air = node.monitor.view();
+    node.forwarder.heard(air.lineage, air.watermark);
+  };
+  return {on_heard, [&node](const wire::Block& block) { node.transmitter.overhear(block); }};
+}
+
+}  // namespace
+
+SharedParts::SharedParts(const settings::ServerConfig& settings, Host host)
+    : config(settings),
+      for_each(std::move(host.for_each)),
+      heavy_plans(std::move(host.heavy_plans)),
+      heartbeat_wakeups(config.servers.size()),
+      access(config),
+      publishers(config.publishers, host.clock()),
+      transmitter(config.feed, std::move(host.air), std::move(host.slow_jobs), std::move(host.clock)),
+      state_machine(transmitter, for_each),
+      forwarder(host.origin),
+      highest_air(host.highest_air, std::move(host.write_highest_air)),
+      monitor(config, highest_air, listeners_for(*this)) {}
+
+void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now) {
+  if (!batch.publisher.empty()) {
+    publishers.heard_from(batch.publisher, now);
+    publishers.count_writes(batch);
+  }
+  forwarder.submit(stream, std::move(batch), std::move(done), now);
+}
+
+bool SharedParts::take_request(const sequencer::ForwardRequest& request, Instant now) {
+  if (!leader_inbox.offer(request)) return false;
+  // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
+  for (const sequencer::Submission& submission : request.submissions)
+    publishers.heard_from(submission.batch->publisher, now);
+  return true;
+}
+
+void SharedParts::take_heartbeat(peers::Heartbeat heartbeat, Instant now) {
+  if (std::ranges::count(other_servers(config), heartbeat.name) == 0)
+    throw InputError("it knows no other server named " + in_quotes(heartbeat.name));
+  highest_air.raise(heartbeat.highest_air);
+  learn(heartbeat.lineage, heartbeat.watermark);
+  publishers.take(heartbeat, node_status.get().feed_time(now), now);
+  peers.receive(std::move(heartbeat), now);
+}
+
+void SharedParts::learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {
+  monitor.merge(lineage, watermark);
+  const uplink::Monitor::View air = monitor.view();
+  forwarder.heard(air.lineage, air.watermark);
+}
+
+peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
+  const uplink::Monitor::View air = monitor.view();
+  const failover::NodeStatus status = node_status.get();
+  const std::optional<HeldCheckpoint>& held = gauges.checkpoint;
+  return {.name = config.name,
+          .lineage = air.lineage,
+          .ready = status.may_send(),
+          .disk_full = gauges.disk_full,
+          .watermark = air.watermark,
+          .newest_heard = air.newest,
+          .checkpoint = held && held->lineage == air.lineage ? std::optional(held->version) : std::nullopt,
+          .key_serial = transmitter.offered_key_serial(),
+          .highest_air = highest_air.get(),
+          .wall = gauges.wall,
+          .feed_time = status.feed_time(gauges.now),
+          .publishers = publishers.ages(gauges.now),
+          .credentials = access.listed(),
+          .broadcasting = status.role == failover::Role::kBroadcaster && gauges.log_reachable,
+          .commit_time = gauges.commit_time,
+          .synchronised = gauges.synchronised,
+          .set_back = status.set_back};
+}
+
+std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {
+  peers::Heartbeat own = own_heartbeat(gauges);
+  std::vector<peers::Heartbeat> all = peers.live(gauges.now);
+  std::erase_if(all, [&](const peers::Heartbeat& heartbeat) { return heartbeat.lineage != own.lineage; });
+  all.push_back(std::move(own));
+  return all;
+}
+
+std::size_t holders_of_key(std::span<const peers::Heartbeat> heartbeats, std::uint32_t serial) {
+  return std::ranges::count_if(
+      heartbeats, [&](const peers::Heartbeat& heartbeat) { return heartbeat.key_serial >= serial; });
+}
+
+std::vector<std::string> server_names(const settings::ServerConfig& config) {
+  std::vector<std::string> names;
+  for (const settings::ServerAddress& server : config.servers) names.push_back(server.name);
+  return names;
+}
+
+std::vector<std::string> other_servers(const settings::ServerConfig& config) {
+  return failover::servers_after(server_names(config), config.name);
+}
+
+}  // namespace kestrel::engine

@@ -1,0 +1,69 @@
+// The parts of a server that its core shares with its other threads. None owns a socket, thread or clock.
+#pragma once
+
+#include "server/engine/gauges.h"
+#include "server/engine/publisher_access.h"
+#include "server/engine/state_machine.h"
+#include "server/failover/node_status.h"
+#include "server/ingest/batch_forwarder.h"
+#include "server/ingest/leader_inbox.h"
+#include "server/ingest/publisher_watch.h"
+#include "server/uplink/monitor.h"
+
+namespace kestrel::engine {
+
+/// What a process, or a simulation of one, lends to its server.
+struct Host {
+  uplink::AirSetup air;
+  sequencer::OriginId origin = 0;
+  peers::AirRank highest_air;  ///< As it was last written.
+  uplink::HighestAir::Write write_highest_air;
+  std::function<Instant()> clock;
+  ForEach for_each;                 ///< Shares the work of a large version.
+  broadcast::Executor slow_jobs;    ///< Codes pages and trains models.
+  broadcast::Executor heavy_plans;  ///< Call ServerCore::step after each of these jobs.
+};
+
+/// Its functions are safe to call from any thread.
+struct SharedParts {
+  /// `settings` must outlive it.
+  SharedParts(const settings::ServerConfig& settings, Host host);
+
+  /// Takes a publisher's batch. `stream` stands for its connection.
+  void submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now);
+  /// Takes batches that another server forwards. Says whether this one is the broadcaster of their epoch.
+  bool take_request(const sequencer::ForwardRequest& request, Instant now);
+  /// Throws InputError if it is from no other server of this feed.
+  void take_heartbeat(peers::Heartbeat heartbeat, Instant now);
+  /// Takes in what another server has heard, and acknowledges the batches that waited for it.
+  void learn(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
+
+  [[nodiscard]] peers::Heartbeat own_heartbeat(const Gauges& gauges) const;
+  /// The recent heartbeats of this server's lineage, with its own last.
+  [[nodiscard]] std::vector<peers::Heartbeat> heartbeats(const Gauges& gauges) const;
+
+  const settings::ServerConfig& config;
+  ForEach for_each;
+  broadcast::Executor heavy_plans;
+  failover::SharedNodeStatus node_status;
+  std::atomic<bool> leaving = false;  ///< Set it to hand over if another server is ready, and lead no more.
+  std::atomic<bool> checkpoint_wanted = false;  ///< Set it to have one written at the next entry.
+  peers::Peers peers;
+  std::vector<os::Wakeup> heartbeat_wakeups;  ///< By server, for when there is news for it.
+  PublisherAccess access;
+  ingest::PublisherWatch publishers;
+  ingest::LeaderInbox leader_inbox;
+  uplink::Transmitter transmitter;
+  StateMachine state_machine;
+  ingest::BatchForwarder forwarder;
+  uplink::HighestAir highest_air;
+  uplink::Monitor monitor;
+};
+
+/// How many of those servers hold that signing key, or a later one.
+std::size_t holders_of_key(std::span<const peers::Heartbeat> heartbeats, std::uint32_t serial);
+std::vector<std::string> server_names(const settings::ServerConfig& config);
+/// The other servers' names, starting with the one after this server in the settings and wrapping round.
+std::vector<std::string> other_servers(const settings::ServerConfig& config);
+
+}  // namespace kestrel::engine

@@ -1,0 +1,30 @@
+#include "server/uplink/listening_thread.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/config/listen_settings.h"
+#include "base/os/clock.h"
+
+namespace kestrel::uplink {
+
+ListeningThread::ListeningThread(const config::Line& line, Monitor& monitor)
+    : monitor_(monitor), socket_(config::listen_settings(line)) {
+  if (const auto& warning = socket_.buffer_warning()) spdlog::warn("{}", *warning);
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void ListeningThread::run(const std::stop_token& stop) {
+  std::optional<std::string> silence;
+  while (!stop.stop_requested()) {
+    socket_.wait(std::chrono::milliseconds(50));
+    const Instant woke = os::local_now();
+    socket_.drain([&](ByteView datagram, Instant arrival) { monitor_.receive(datagram, arrival); });
+    monitor_.advance(woke);
+    if (silence != socket_.silence_warning()) {
+      silence = socket_.silence_warning();
+      if (silence) spdlog::warn("the monitor: {}", *silence);
+    }
+  }
+}
+
+}  // namespace kestrel::uplink

@@ -1,0 +1,24 @@
+// The socket and the thread that give a Monitor the air.
+#pragma once
+
+#include <thread>
+
+#include "base/os/udp_receiver.h"
+#include "server/uplink/monitor.h"
+
+namespace kestrel::uplink {
+
+class ListeningThread {
+ public:
+  /// `monitor` must outlive it.
+  ListeningThread(const config::Line& line, Monitor& monitor);
+
+ private:
+  void run(const std::stop_token& stop);
+
+  Monitor& monitor_;
+  os::UdpReceiver socket_;
+  std::jthread thread_;
+};
+
+}  // namespace kestrel::uplink
