@@ -31,6 +31,23 @@ TEST(ReportTally, CountsOnlyWholeReportsWithNoHoleBefore) {
   EXPECT_EQ(tally.watermark(), (sequencer::DeliveryWatermark{4, 0}));
 }
 
+TEST(ReportTally, AReplayClosesAHoleHoweverManyReportsWaitBehindIt) {
+  sequencer::ReportTally tally;
+  const auto air_from = [&](Version first) {
+    for (Version version = first; version <= kReplayableVersions; ++version) {
+      for (const Section section : kSections) {
+        for (const std::uint32_t at : {0, 1})
+          tally.receive(
+              {.section = section, .version = version, .size = 2, .at = at, .bytes = as_bytes("x")});
+      }
+    }
+  };
+  air_from(2);
+  EXPECT_EQ(tally.watermark().heard, 0);
+  air_from(1);
+  EXPECT_EQ(tally.watermark().heard, kReplayableVersions);
+}
+
 using Verdict = LinkHealth::Verdict;
 
 /// A report commits every 25 ms, and monitors hear each after `delay`.

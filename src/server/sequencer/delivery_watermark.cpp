@@ -10,14 +10,18 @@ void ReportTally::receive(const wire::ReportFrame& frame) {
   std::size_t bytes = 0;
   for (const auto& [at, size] : sizes) bytes += at == bytes ? size : 0;
   if (bytes == frame.size) receive(frame.section, frame.version);
-  if (waiting_.size() > kMostWaitingReports) waiting_.erase(waiting_.begin());
+  shed();
 }
 
 void ReportTally::receive(Section section, Version version) {
   if (version <= watermark_.heard) return;
   waiting_[version].whole[section] = true;
   advance();
-  if (waiting_.size() > kMostWaitingReports) waiting_.erase(waiting_.begin());
+  shed();
+}
+
+void ReportTally::shed() {
+  if (waiting_.size() > kMostWaitingReports) waiting_.erase(std::prev(waiting_.end()));
 }
 
 void ReportTally::merge(const DeliveryWatermark& other) {

@@ -51,6 +51,9 @@ class ReportTally {
   static constexpr std::size_t kMostWaitingReports = 4096;
 
   void advance();
+  /// Forgets the newest report if too many wait. A replay begins at the hole and so brings it again, whereas
+  /// the oldest is the one that must become whole before any other counts.
+  void shed();
 
   DeliveryWatermark watermark_;
   Version newest_ = 0;
