@@ -8,6 +8,7 @@ namespace {
 /// Files one frame in the map.
 struct Filing {
   AirMap& map;
+  wire::SchemaCollector& schemas;
   std::uint32_t block;
   Duration at;
   bool warming;
@@ -28,7 +29,9 @@ struct Filing {
   void operator()(const wire::BeaconFrame& beacon) const {
     map.first_packets_time = std::max(map.first_packets_time, beacon.latest - at);
     map.disks[at] = beacon.disks;
-    if (warming) map.beacon = beacon;
+    if (!warming) return;
+    map.beacon = beacon;
+    if (std::optional<Schema> schema = schemas.take(beacon.schema)) map.schema = std::move(*schema);
   }
   void operator()(const wire::PageFrame& page) const {
     // The last slice stands for a page that airs in several.
@@ -71,7 +74,7 @@ class Mapper {
 
   AirMap finish() {
     const Duration cycle = map_.beacon.cycle;
-    if (!map_.pages_by_lower_key.contains("") || cycle == Duration{} || cycle > warm_up_)
+    if (!map_.pages_by_lower_key.contains("") || map_.schema.fields.empty() || cycle > warm_up_)
       throw InputError("the recording must hold a whole cycle before its warm-up ends");
     return std::move(map_);
   }
@@ -96,8 +99,9 @@ class Mapper {
       const std::uint8_t first_shard = shard_at(payload.remaining());
       const auto frame = wire::read_frame(payload);
       if (!frame) continue;
-      std::visit(Filing{map_, place, at, at < warm_up_, first_shard, shard_at(payload.remaining() + 1)},
-                 *frame);
+      std::visit(
+          Filing{map_, schemas_, place, at, at < warm_up_, first_shard, shard_at(payload.remaining() + 1)},
+          *frame);
       if (has_reports) filed.frames.push_back(*frame);
     }
   }
@@ -105,6 +109,7 @@ class Mapper {
   FeedId feed_;
   Duration warm_up_;
   wire::BlockReceiver receiver_;
+  wire::SchemaCollector schemas_;
   AirMap map_;
 };
 

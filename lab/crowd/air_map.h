@@ -66,6 +66,7 @@ struct AirMap {
   /// Only pages that last from the warm-up to the end. They stand in for neighbours that come and go.
   std::map<std::string, PageNumber> pages_by_lower_key;
   wire::BeaconFrame beacon;     ///< The last of the warm-up.
+  Schema schema;                ///< Likewise.
   FeedTime first_packets_time;  ///< Judged from the beacon that came soonest.
 };
 

@@ -32,7 +32,7 @@ Experience run_full_terminal(const RecordedAir& air, const AirMap& map, std::siz
                              const LostPackets& lost, Duration warm_up, const Asking& ask) {
   core::TerminalCore core({air.source.feed, air.source.root_key, cache_bytes}, {}, Instant{},
                           map.first_packets_time);
-  TimedRead prices{{.keys = *ask.keys, .fields = price_fields(map.beacon.schema)}};
+  TimedRead prices{{.keys = *ask.keys, .fields = price_fields(map.schema)}};
   TimedRead records{{.keys = *ask.keys}};
   core::CoreStatus warm;
   auto next_lost = lost.begin();

@@ -41,7 +41,7 @@ Duration outside_gaps(const std::vector<Gap>& gaps, Duration at) {
 
 Needs::Needs(const AirMap& air, const std::vector<std::string>& keys, bool whole)
     : air_(air),
-      groups_(whole ? air.beacon.schema.groups.size() : kFirstGroup + 1),
+      groups_(whole ? air.schema.groups.size() : kFirstGroup + 1),
       section_(section_of(groups_ - 1)) {
   std::set<PageNumber> pages;
   for (const std::string& key : keys)

@@ -30,7 +30,7 @@ class Audit : public testing::Test {
           {.commands = {{.key = "A", .fields = {{1, version}}}, {.key = "B", .fields = {{1, version}}}}},
           kBeginning + version * 100ms);
     }
-    hear(wire::BeaconFrame{.schema = *schema, .cycle = 5s});
+    hear(wire::BeaconFrame{.schema = wire::whole_schema(*schema), .cycle = 5s});
   }
 
   void hear(const wire::Frame& frame) {

@@ -26,7 +26,7 @@ std::vector<Bytes> seeds() {
       written(wire::HistoryFrame{.group = 2, .after = 3, .through = 9, .entries = {{5, coded}, {9, coded}}}),
       written(wire::HistoryFrame{.after = 3, .through = 4, .part = 1, .parts = 2, .entries = {{4, coded}}}),
       written(wire::BeaconFrame{.version = 5,
-                                .schema = sample_store().schema(),
+                                .schema = wire::whole_schema(sample_store().schema()),
                                 .cycle = std::chrono::seconds(5),
                                 .page_count = 2,
                                 .cache_order = {0, 1, 2},

@@ -14,7 +14,8 @@ namespace {
 
 constexpr std::uint64_t kPlainFormat = 1;
 constexpr std::uint64_t kFormatWithImport = 2;
-/// The schema airs in one frame.
+/// A new feed's rules may be longer than kMaxValuationBytes. Fields and groups take less than one frame.
+constexpr std::size_t kMaxFirstValuationBytes = kMaxSchemaBytes - 2 * kMaxFrameBytes;
 constexpr std::size_t kMaxImportBytes = kMaxFrameBytes / 4;
 
 void check_field(const Field& field) {
@@ -96,6 +97,8 @@ void check_schema(const Schema& schema) {
   check_groups(schema);
   if (schema.import.size() > kMaxImportBytes)
     throw InputError(fmt::format("the options for reading files take more than {} bytes", kMaxImportBytes));
+  if (schema.valuation.size() > kMaxFirstValuationBytes)
+    throw InputError(fmt::format("the valuation rules take more than {} bytes", kMaxFirstValuationBytes));
 }
 
 void write_schema(Writer& out, const Schema& schema) {

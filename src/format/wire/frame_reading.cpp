@@ -153,10 +153,17 @@ DiskPlan read_disk(Reader& in) {
           .period = read_duration(in)};
 }
 
+SchemaPart read_schema_part(Reader in) {
+  SchemaPart part{.version = in.bounded<std::uint32_t>(), .size = in.bounded<std::uint32_t>(kMaxSchemaBytes)};
+  part.at = in.bounded<std::uint32_t>(part.size);
+  const ByteView bytes = in.rest();
+  if (bytes.size() > part.size - part.at) throw FormatError("a part of the schema runs past its end");
+  part.bytes.assign(bytes.begin(), bytes.end());
+  return part;
+}
+
 Frame read_beacon(Reader& in) {
-  BeaconFrame frame{.version = in.varint()};
-  Reader schema(in.sized());
-  frame.schema = read_schema(schema);
+  BeaconFrame frame{.version = in.varint(), .schema = read_schema_part(Reader(in.sized()))};
   frame.cycle = read_duration(in);
   frame.report_interval = read_duration(in);
   frame.replay_pending = in.bounded(1) == 1;

@@ -118,7 +118,10 @@ void put(Writer& out, const BeaconFrame& frame) {
   out.varint(frame.version);
   Bytes schema;
   Writer schema_out(schema);
-  write_schema(schema_out, frame.schema);
+  schema_out.varint(frame.schema.version);
+  schema_out.varint(frame.schema.size);
+  schema_out.varint(frame.schema.at);
+  schema_out.raw(frame.schema.bytes);
   out.sized(schema);
   put(out, frame.cycle);
   put(out, frame.report_interval);

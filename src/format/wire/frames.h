@@ -8,6 +8,7 @@
 #include "base/record/schema.h"
 #include "base/record/section.h"
 #include "format/wire/keys.h"
+#include "format/wire/schema_parts.h"
 
 namespace kestrel::wire {
 
@@ -145,7 +146,7 @@ struct DiskPlan {
 
 struct BeaconFrame {
   Version version = 0;  ///< The last one whose report has been sent.
-  Schema schema;
+  SchemaPart schema;
   Duration cycle{};
   Duration report_interval{};
   bool replay_pending = false;  ///< The monitors have missed reports, so the servers will send those again.

@@ -34,7 +34,7 @@ std::vector<Frame> one_of_each() {
                    .through = 9,
                    .entries = {{5, coded}, {9, as_bytes("u")}}},
       BeaconFrame{.version = 9,
-                  .schema = schema,
+                  .schema = whole_schema(schema),
                   .cycle = 40s,
                   .report_interval = 25ms,
                   .page_count = 5,

@@ -1,6 +1,7 @@
 #include "server/broadcast/broadcaster.h"
 
 #include "format/report_codec/section_codec.h"
+#include "server/broadcast/beacon_source.h"
 #include "server/broadcast/bulk_channel.h"
 #include "server/broadcast/pacer.h"
 #include "server/broadcast/repair_plan.h"
@@ -22,9 +23,6 @@ constexpr Duration kLongestReportInterval = 100ms;
 constexpr double kPacketsPerReportInterval = 80;
 /// The most of the air that the signatures and parity of reports take, out of what their changes leave.
 constexpr double kReportOverheadShare = 0.12;
-constexpr Duration kShortestBeaconInterval = 250ms;
-constexpr Duration kLongestBeaconInterval = 2s;
-constexpr double kBeaconShare = 0.02;
 /// For this long after the signing key may have changed, every block carries its certificate.
 constexpr Duration kCertifyingSpan = 2s;
 /// Reports that the monitors have not heard for this long will be sent again.
@@ -187,9 +185,8 @@ struct Broadcaster::Parts {
   }
 
   bool write_beacon(Instant now, Bytes& payload, Version sent) {
-    if (now < beacon_due) return false;
+    if (!beacons.due(now)) return false;
     wire::BeaconFrame beacon{.version = sent,
-                             .schema = store.schema(),
                              .report_interval = report_interval(),
                              .replay_pending = replay_pending(now),
                              .page_count = store.page_count(),
@@ -198,10 +195,7 @@ struct Broadcaster::Parts {
                              .latest = latest,
                              .set_back = set_back};
     schedule.describe(beacon);
-    wire::write_frame(payload, beacon);
-    beacon_due =
-        now + std::clamp(from_seconds(static_cast<double>(payload.size()) / (payload_rate() * kBeaconShare)),
-                         kShortestBeaconInterval, kLongestBeaconInterval);
+    beacons.write(std::move(beacon), payload_rate(), now, payload);
     return true;
   }
 
@@ -238,6 +232,7 @@ struct Broadcaster::Parts {
   BlockMaker maker;
   ReportJournal journal;
   std::optional<ReportChannel> reports;  ///< While it is the sender.
+  BeaconSource beacons;
   BulkChannel bulk;
   Schedule schedule;
 
@@ -253,7 +248,6 @@ struct Broadcaster::Parts {
   std::optional<Version> heard;
   Instant planned;
   Instant certify_until;
-  Instant beacon_due;
   double bulk_owed = 0;
   Duration bulk_transit{};
   double report_efficiency = 1;
@@ -283,12 +277,12 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
       before != FeedTime() ? std::max(parts.latest - before, Duration::zero()) : Duration::zero();
   parts.unmetered += passed;
   parts.bookmark_age += passed;
-  if (std::exchange(parts.set_back, commit.set_back) != commit.set_back) parts.beacon_due = {};
+  if (std::exchange(parts.set_back, commit.set_back) != commit.set_back) parts.beacons.hasten();
   const Schema& schema = parts.store.schema();
   if (parts.maker.schema_version() != schema.version) {
     parts.layout = Layout(schema);
     parts.maker.set_schema_version(schema.version);
-    parts.beacon_due = {};
+    parts.beacons.change_schema(schema);
   }
   const BySection<std::size_t> sizes = parts.journal.add(
       commit.version,
@@ -310,6 +304,7 @@ void Broadcaster::overheard(const wire::Block& block, Instant now) {
       if (!frame) continue;
       if (const auto* report = std::get_if<wire::ReportFrame>(&*frame))
         parts_->journal.overheard(*report, block.label.epoch);
+      if (const auto* beacon = std::get_if<wire::BeaconFrame>(&*frame)) parts_->beacons.overheard(*beacon);
       parts_->schedule.overheard(*frame, before - payload.remaining(), now - parts_->bulk_transit);
     }
   } catch (const FormatError&) {
@@ -344,7 +339,7 @@ void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
   parts.reports.emplace(parts.journal, parts.maker, heard, now);
   parts.schedule.start(now);
   parts.replan(now);
-  parts.beacon_due = {};
+  parts.beacons.hasten();
   parts.certify_until = now + kCertifyingSpan;
 }
 
@@ -388,6 +383,8 @@ std::size_t Broadcaster::largest_report() const {
 }
 
 std::size_t Broadcaster::report_room() const {
+  // A report is of no use to terminals until they have its schema.
+  if (parts_->beacons.schema_delay(parts_->payload_rate()) > kMostBacklog) return 0;
   const auto most =
       static_cast<std::size_t>(parts_->payload_rate() * (1 - parts_->bulk_floor()) * seconds(kMostBacklog));
   return std::min(largest_report(), most - std::min(most, parts_->backlog_bytes()));

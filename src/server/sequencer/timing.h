@@ -18,9 +18,9 @@ inline constexpr Duration kReceiptDeadline = std::chrono::seconds(9);
 inline constexpr Duration kStallPatience = std::chrono::seconds(1);
 
 /// A broadcaster of which monitors hear nothing for this long hands over. It doubles while handovers do not
-/// help. A slow link holds reports for longer, to fill its blocks.
+/// help. A slow link holds reports for longer, to fill its blocks, and a block with a beacon is long on it.
 constexpr Duration least_patience(Duration report_interval) {
-  return std::chrono::milliseconds(300) + 2 * report_interval;
+  return std::chrono::milliseconds(200) + 6 * report_interval;
 }
 /// The same where monitors listen to a downlink, which fades.
 inline constexpr Duration kFadePatience = std::chrono::seconds(2);

@@ -14,18 +14,18 @@ LocalCache::LocalCache(Schema schema, repair::ReportReceiver& reports, const Cor
   policy_.hear({});
 }
 
-void LocalCache::hear(const wire::BeaconFrame& beacon) {
-  if (beacon.schema.version > schema_->version) {
-    const Schema& later = beacon.schema;
-    const auto extends = [](const auto& longer, const auto& shorter) {
-      return longer.size() >= shorter.size() && std::equal(shorter.begin(), shorter.end(), longer.begin());
-    };
-    if (!extends(later.fields, schema_->fields) || !extends(later.groups, schema_->groups)) {
-      throw FormatError("the schema changed other than by growing");
-    }
-    schema_ = std::make_shared<const Schema>(later);
-    layout_ = Layout(later);
+void LocalCache::extend(Schema later) {
+  const auto extends = [](const auto& longer, const auto& shorter) {
+    return longer.size() >= shorter.size() && std::equal(shorter.begin(), shorter.end(), longer.begin());
+  };
+  if (!extends(later.fields, schema_->fields) || !extends(later.groups, schema_->groups)) {
+    throw FormatError("the schema changed other than by growing");
   }
+  schema_ = std::make_shared<const Schema>(std::move(later));
+  layout_ = Layout(*schema_);
+}
+
+void LocalCache::hear(const wire::BeaconFrame& beacon) {
   report_interval_ = std::max<Duration>(beacon.report_interval, std::chrono::milliseconds(1));
   policy_.hear(beacon);
 }

@@ -25,6 +25,8 @@ class LocalCache {
   /// The heading of the first section's last report.
   [[nodiscard]] const Commit& head() const { return head_; }
 
+  /// Takes a later schema. Throws FormatError unless it only adds to the present one.
+  void extend(Schema later);
   void hear(const wire::BeaconFrame& beacon);
   /// Takes a section's next report. `heading` is that of the first section's. Throws NewerFormat too, having
   /// changed nothing.

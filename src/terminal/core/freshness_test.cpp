@@ -271,8 +271,10 @@ class FreeRunning : public Freshness {
  protected:
   /// Signed beacons alone, which are all that the clock takes from the air. Whole days of it are too slow.
   void hear_beacons(Duration span) {
-    wire::BeaconFrame beacon{
-        .version = store.version(), .schema = store.schema(), .cycle = kMinCycle, .report_interval = 25ms};
+    wire::BeaconFrame beacon{.version = store.version(),
+                             .schema = wire::whole_schema(store.schema()),
+                             .cycle = kMinCycle,
+                             .report_interval = 25ms};
     for (const Instant end = now + span; now < end;) {
       now += 3s;
       beacon.latest = true_time();

@@ -30,6 +30,7 @@ void Tuner::reset(Instant now) {
   listener_.on_reset();
   if (std::exchange(cache_, nullptr) != nullptr) gaps_.cache_dropped(now);
   beacon_ = {};
+  next_schema_ = {};
   reports_ = {};
   deferred_.clear();
   deferred_bytes_ = 0;
@@ -78,9 +79,21 @@ void Tuner::take_block(const wire::Block& block) {
   });
 }
 
+bool Tuner::take_schema(const wire::SchemaPart& part) {
+  if (cache_ && part.version <= cache_->schema()->version) return true;
+  std::optional<Schema> schema = next_schema_.take(part);
+  if (!schema) return false;
+  if (cache_) {
+    cache_->extend(std::move(*schema));
+  } else {
+    resume(lineage_, std::move(*schema));
+  }
+  return true;
+}
+
 void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
   if (clock_.is_void(beacon.set_back)) return;
-  if (!cache_) resume(lineage_, beacon.schema);
+  if (!take_schema(beacon.schema)) return;
   // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
   if (beacon.version != 0 && beacon.version < beacon_.version && beacon.latest <= beacon_.latest) return;
   beacon_ = beacon;
@@ -92,7 +105,7 @@ void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
 void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
   if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) take_beacon(*beacon, block.arrival);
   // A saved cache may lack fields that the feed has gained.
-  if (!cache_ || beacon_.schema.fields.empty()) return;
+  if (!cache_ || beacon_.schema.version == 0) return;
   reports_.take(frame, block);
   if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) take_model(*model, block.arrival);
   if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) cache_->take(*window);
@@ -209,8 +222,7 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
   const std::size_t comfortable = memory_bytes(reads) + settings_.cache_bytes / 64;
   if (comfortable > settings_.cache_bytes) receiver_.shed(room(comfortable - receiver_.memory_bytes()), now);
   if (cache_) {
-    cache_->fit(room(receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes),
-                reads.unwatched_keys, now);
+    cache_->fit(room(reception_bytes() + reads.bytes), reads.unwatched_keys, now);
   }
   if (const std::size_t total = memory_bytes(reads); total > settings_.cache_bytes)
     receiver_.shrink(room(total - receiver_.memory_bytes()), now);
@@ -227,9 +239,12 @@ void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
   }
 }
 
+std::size_t Tuner::reception_bytes() const {
+  return receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + next_schema_.memory_bytes();
+}
+
 std::size_t Tuner::memory_bytes(const ReadLoad& reads) const {
-  return receiver_.memory_bytes() + reports_.own_bytes() + deferred_bytes_ + reads.bytes +
-         (cache_ ? cache_->memory_bytes(reads.unwatched_keys) : 0);
+  return reception_bytes() + reads.bytes + (cache_ ? cache_->memory_bytes(reads.unwatched_keys) : 0);
 }
 
 bool is_silent(const wire::BeaconFrame& beacon, const repair::ReportReceiver& reports, Instant now) {

@@ -50,7 +50,7 @@ class Tuner {
   /// Drops everything, for when what is held turns out not to be consistent.
   void start_again(Instant now);
 
-  /// Null until a beacon has been heard.
+  /// Null until beacons have brought the schema.
   [[nodiscard]] LocalCache* cache() const { return cache_.get(); }
   [[nodiscard]] const wire::BeaconFrame& beacon() const { return beacon_; }
   [[nodiscard]] Lineage lineage() const { return lineage_; }
@@ -84,6 +84,8 @@ class Tuner {
   void reset(Instant now);
   void take_block(const wire::Block& block);
   void take_frame(const wire::Frame& frame, const wire::Block& block);
+  /// Says whether the cache now has the schema that this is a part of.
+  bool take_schema(const wire::SchemaPart& part);
   void take_beacon(const wire::BeaconFrame& beacon, Instant arrival);
   void take_model(const wire::ModelFrame& model, Instant arrival);
   void take_values(const wire::Frame& frame, Instant arrival);
@@ -91,6 +93,8 @@ class Tuner {
   bool apply_next(Section section, Instant now);
   /// Gives up on repair while evicting is not enough.
   void skip_until_it_fits(Instant now, const ReadLoad& reads);
+  /// The memory of what has been received and is not yet in the cache.
+  [[nodiscard]] std::size_t reception_bytes() const;
   /// Starts again if the action finds that signed data contradicts itself.
   void guarded(Instant now, const std::function<void()>& action);
 
@@ -100,6 +104,7 @@ class Tuner {
   wire::BlockReceiver receiver_;
   Lineage lineage_;
   wire::BeaconFrame beacon_;
+  wire::SchemaCollector next_schema_;
   repair::ReportReceiver reports_;
   std::unique_ptr<LocalCache> cache_;
   BySection<bool> at_report_{};

@@ -31,8 +31,7 @@ void record_air(const std::filesystem::path& path) {
           payload, wire::ReportFrame{
                        .stream = {.row_bytes = 100}, .version = version, .size = 1, .bytes = as_bytes("x")});
     wire::write_frame(payload, wire::BeaconFrame{.version = version,
-                                                 .schema = {.fields = {{.name = "key"}, {.name = "note"}},
-                                                            .groups = {{0}, {1}}},
+                                                 .schema = {.version = 1},
                                                  .cache_bytes = 8'000'000,
                                                  .page_budget = 6'500'000,
                                                  .disks = {{.end_page = 4, .period = 5s},

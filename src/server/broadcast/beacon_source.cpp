@@ -1,0 +1,75 @@
+#include "server/broadcast/beacon_source.h"
+
+#include "base/record/limits.h"
+
+namespace kestrel::broadcast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kShortestInterval = 250ms;
+constexpr Duration kLongestUsualInterval = 2s;
+/// Of the air. Beacons slow down to stay within it, as far as the longest usual interval.
+constexpr double kUsualShare = 0.02;
+/// The most of the air that the schema takes, and the most that the rest of the beacon does.
+constexpr double kMostShare = 0.08;
+/// The same while a new schema is on its first airing.
+constexpr double kMostHurriedShare = 0.25;
+/// Reports wait behind a beacon, and monitors must go on hearing them.
+constexpr Duration kLongestBeacon = 150ms;
+/// The schema gets this much of a beacon's air, however many groups the rest of it describes.
+constexpr Duration kShortestPart = kLongestBeacon / 2;
+
+}  // namespace
+
+void BeaconSource::change_schema(const Schema& schema) {
+  schema_ = wire::whole_schema(schema);
+  next_at_ = 0;
+  unaired_bytes_ = schema_.size;
+  hasten();
+}
+
+void BeaconSource::overheard(const wire::BeaconFrame& beacon) {
+  if (beacon.schema.version == schema_.version && beacon.schema.size == schema_.size) aired(beacon.schema);
+}
+
+void BeaconSource::aired(const wire::SchemaPart& part) {
+  const std::size_t end = part.at + part.bytes.size();
+  next_at_ = static_cast<std::uint32_t>(end < part.size ? end : 0);
+  unaired_bytes_ -= std::min(unaired_bytes_, part.bytes.size());
+}
+
+BeaconSource::Pace BeaconSource::pace(double rate) const {
+  const auto time_for = [&](std::size_t bytes, double share) {
+    return from_seconds(static_cast<double>(bytes) / (rate * share));
+  };
+  const bool hurried = unaired_bytes_ > 0;
+  const double share = hurried ? kMostHurriedShare : kMostShare;
+  const Duration usual = std::clamp(time_for(other_bytes_ + schema_.size, kUsualShare), kShortestInterval,
+                                    kLongestUsualInterval);
+  const Duration interval = std::max(hurried ? kShortestInterval : usual, time_for(other_bytes_, share));
+  const Duration longest_part = std::max(kLongestBeacon - time_for(other_bytes_, 1), kShortestPart);
+  const double part_bytes = rate * std::min(seconds(interval) * share, seconds(longest_part));
+  return {interval, std::min(static_cast<std::size_t>(part_bytes) + 1, kMaxFrameBytes / 2)};
+}
+
+void BeaconSource::write(wire::BeaconFrame beacon, double rate, Instant now, Bytes& payload) {
+  Bytes without_schema;
+  wire::write_frame(without_schema, beacon);
+  other_bytes_ = without_schema.size();
+
+  const Pace next = pace(rate);
+  const ByteView rest = ByteView(schema_.bytes).subspan(next_at_);
+  const ByteView part = rest.first(std::min(rest.size(), next.part_bytes));
+  beacon.schema = {schema_.version, schema_.size, next_at_, {part.begin(), part.end()}};
+  wire::write_frame(payload, beacon);
+  aired(beacon.schema);
+  due_ = now + next.interval;
+}
+
+Duration BeaconSource::schema_delay(double rate) const {
+  const Pace next = pace(rate);
+  return next.interval * static_cast<Duration::rep>(unaired_bytes_ / next.part_bytes);
+}
+
+}  // namespace kestrel::broadcast

@@ -1,0 +1,39 @@
+// Paces the beacons, and gives each as much of the schema as the link has room for.
+#pragma once
+
+#include "format/wire/frames.h"
+
+namespace kestrel::broadcast {
+
+/// Rates are in bytes of payload a second, for the whole link.
+class BeaconSource {
+ public:
+  /// Terminals can apply no report until they have the new schema, so its first airing is hurried.
+  void change_schema(const Schema& schema);
+  /// Makes the next beacon due at once.
+  void hasten() { due_ = {}; }
+  /// A standby follows the sender's place in the schema, so that a takeover does not hurry it again.
+  void overheard(const wire::BeaconFrame& beacon);
+
+  [[nodiscard]] bool due(Instant now) const { return now >= due_; }
+  /// Appends the beacon, with the next part of the schema.
+  void write(wire::BeaconFrame beacon, double rate, Instant now, Bytes& payload);
+  /// About how long it will be until the present schema has aired whole for the first time.
+  [[nodiscard]] Duration schema_delay(double rate) const;
+
+ private:
+  struct Pace {
+    Duration interval{};
+    std::size_t part_bytes = 0;
+  };
+  [[nodiscard]] Pace pace(double rate) const;
+  void aired(const wire::SchemaPart& part);
+
+  wire::SchemaPart schema_;
+  std::uint32_t next_at_ = 0;
+  std::size_t unaired_bytes_ = 0;
+  std::size_t other_bytes_ = 0;  ///< Of the last beacon, without its part of the schema.
+  Instant due_;
+};
+
+}  // namespace kestrel::broadcast
