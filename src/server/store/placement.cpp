@@ -9,7 +9,8 @@
 namespace kestrel::store {
 namespace {
 
-/// Moved records air whole. This bounds those of one split, and those of all the merges in one version.
+/// Moved records air whole. This bounds those of one split, and those of all the merges in one version,
+/// on a link that has room for them.
 constexpr std::size_t kMovedBytes = 32 * 1024;
 /// A page with fewer records than this merges into a neighbour that has room.
 constexpr std::size_t kSparseRecords = 64;
@@ -18,7 +19,6 @@ constexpr std::size_t kMostRecordsAfterMerge = 192;
 constexpr std::size_t kRisingKeys = 8;
 /// A page of more bytes is never sorted. Its records are so long that their order costs little beside them.
 constexpr std::size_t kMostSortedBytes = 2 * kMovedBytes;
-constexpr std::size_t kMostSortedBytesInVersion = kMaxReportBytes / 2;
 /// A page is worth sorting once it has a hole, or a key below the one before, for every so many records.
 constexpr std::size_t kRecordsPerBreak = 16;
 /// Every page has a turn to be sorted in this many versions, unless that makes turns too frequent. A link
@@ -48,6 +48,15 @@ bool is_out_of_order(const Page& page) {
 }
 
 }  // namespace
+
+// Sorting, merging and one split together leave an eighth of the largest report to the batch that caused
+// them.
+Placement::Placement(const Store& store, std::size_t largest_report, std::function<Row(RecordId)> latest_row)
+    : store_(store),
+      latest_row_(std::move(latest_row)),
+      most_split_bytes_(std::min(kMovedBytes, largest_report / 4)),
+      most_merged_bytes_(std::min(kMovedBytes, largest_report / 8)),
+      most_sorted_bytes_(largest_report / 2) {}
 
 Placement::PagePlan& Placement::plan_for(PageNumber number) {
   const auto [place, fresh] = pages_.try_emplace(number);
@@ -120,7 +129,7 @@ void Placement::sort_one_page() {
 
 void Placement::sort_if_worthwhile(PagePlan& page) {
   const std::size_t bytes = page.staying.count() * mean_record_bytes(*page.stored);
-  if (bytes > kMostSortedBytes || sorted_bytes_ + bytes > kMostSortedBytesInVersion ||
+  if (bytes > kMostSortedBytes || sorted_bytes_ + bytes > most_sorted_bytes_ ||
       !is_out_of_order(*page.stored))
     return;
   sorted_bytes_ += bytes;
@@ -144,7 +153,7 @@ bool Placement::try_merge(PagePlan& lower, PagePlan& upper, std::size_t most_rec
   if (const std::size_t count = closed.record_count(); count > 0) {
     if (count >= kSparseRecords || count + kept.record_count() > most_records) return false;
     const std::size_t bytes = closed.staying.count() * mean_record_bytes(*closed.stored);
-    if (merged_bytes_ + bytes > kMovedBytes) return false;
+    if (merged_bytes_ + bytes > most_merged_bytes_) return false;
     merged_bytes_ += bytes;
   }
   move_all(closed, kept);
@@ -180,8 +189,8 @@ void Placement::split(PagePlan& page, bool ascending) {
     const std::optional<std::size_t> slot = page.stored->find(key_of(row));
     resident.push_back(slot && page.staying[*slot]);
   }
-  const Split cut = choose_split(resident, ascending,
-                                 std::max<std::size_t>(1, kMovedBytes / mean_record_bytes(*page.stored)));
+  const Split cut = choose_split(
+      resident, ascending, std::max<std::size_t>(1, most_split_bytes_ / mean_record_bytes(*page.stored)));
 
   const KeyRange whole = page.range;
   const auto range_of = [&](Piece piece) {

@@ -9,12 +9,11 @@
 
 namespace kestrel::store {
 
-/// Serves for one version. The result depends only on the store and the keys.
+/// Serves for one version. The result depends only on the store, the keys and the largest report.
 class Placement {
  public:
   /// `latest_row` gives a stored record as this version leaves it, should it have to move.
-  Placement(const Store& store, std::function<Row(RecordId)> latest_row)
-      : store_(store), latest_row_(std::move(latest_row)) {}
+  Placement(const Store& store, std::size_t largest_report, std::function<Row(RecordId)> latest_row);
 
   void delist(RecordId id);
   void list(Row row);
@@ -52,6 +51,9 @@ class Placement {
 
   const Store& store_;
   std::function<Row(RecordId)> latest_row_;
+  std::size_t most_split_bytes_;   ///< Of the records that one split moves.
+  std::size_t most_merged_bytes_;  ///< Of those that all of the version's merges move.
+  std::size_t most_sorted_bytes_;  ///< Likewise for sorting.
   std::map<PageNumber, PagePlan> pages_;
   std::size_t merged_bytes_ = 0;
   std::size_t sorted_bytes_ = 0;

@@ -51,8 +51,8 @@ struct Planner::Parts {
     });
   }
 
-  Changes place() {
-    Placement placement(store, [this](RecordId id) {
+  Changes place(std::size_t largest_report) {
+    Placement placement(store, largest_report, [this](RecordId id) {
       const std::optional<PartPlan>& plan = plans[part_of(page_of(id))];
       return plan ? plan->latest_row(id) : store.row(id);
     });
@@ -92,10 +92,10 @@ std::vector<std::vector<CommandResult>> Planner::add_together(std::span<const Ba
   return results;
 }
 
-Plan Planner::plan() const {
+Plan Planner::plan(std::size_t largest_report) const {
   Parts& parts = *parts_;
   parts.for_each_plan([&](std::size_t part) { parts.plans[part]->sort(); });
-  Plan plan{parts.place()};
+  Plan plan{parts.place(largest_report)};
   std::array<std::size_t, kParts + 1> starts{};
   for (std::size_t part = 0; part < kParts; ++part) {
     if (parts.plans[part]) parts.plans[part]->leave_out(plan.changes.removals);

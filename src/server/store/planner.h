@@ -3,13 +3,14 @@
 
 #include "base/record/batch.h"
 #include "base/record/for_each.h"
+#include "base/record/limits.h"
 #include "server/store/store.h"
 
 namespace kestrel::store {
 
 struct Plan {
   Changes changes;              ///< Every edit is absolute, and alters its field.
-  std::vector<Value> previous;  ///< What each edit replaces, for encode_changes.
+  std::vector<Value> previous;  ///< What each edit replaces, for encode_report.
 };
 
 /// Plans the version after the store's. The store must outlive the planner, and not change meanwhile.
@@ -28,7 +29,8 @@ class Planner {
 
   /// The net effect of the batches so far. More may be added afterwards. It includes the records
   /// that move as pages split, merge and are sorted, even if there has been no batch.
-  [[nodiscard]] Plan plan() const;
+  /// Those moves are kept to a part of `largest_report`, or for zero to the fewest that the batches need.
+  [[nodiscard]] Plan plan(std::size_t largest_report = kMaxReportBytes) const;
 
  private:
   struct Parts;
