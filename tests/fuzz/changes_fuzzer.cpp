@@ -1,4 +1,5 @@
-// Coded changes, one version to a piece, decoded and applied to a store.
+// Logged reports, one version to a piece, decoded and applied to a store.
+#include "format/report_codec/section_codec.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/fuzz/sample_feed.h"
 
@@ -12,7 +13,9 @@ std::vector<Bytes> seeds() {
     store::Planner planner(store);
     planner.add({.commands = sample_commands(step)});
     const store::Plan plan = planner.plan();
-    append_piece(input, report_codec::encode_changes(store.schema(), plan.changes, plan.previous));
+    // Earlier releases logged plain coded changes.
+    const auto encode = step % 2 == 0 ? report_codec::encode_report : report_codec::encode_changes;
+    append_piece(input, encode(store.schema(), plan.changes, plan.previous, nullptr));
     inputs.push_back(input);
     store.apply(plan.changes);
   }
@@ -23,7 +26,7 @@ void try_input(ByteView input) {
   store::Store store = sample_store();
   Changes changes;
   for (const ByteView piece : pieces_of(input)) {
-    report_codec::decode_changes(store.schema(), piece, changes);
+    report_codec::decode_report(store.schema(), piece, changes);
     store.apply(changes);
     static_cast<void>(store.find(store_testing::numbered_key(330)));
   }

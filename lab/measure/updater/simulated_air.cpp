@@ -1,6 +1,6 @@
 #include "lab/measure/updater/simulated_air.h"
 
-#include "format/report_codec/change_codec.h"
+#include "format/report_codec/section_codec.h"
 #include "lab/workload/link_profile.h"
 #include "server/uplink/popularity.h"
 
@@ -29,9 +29,9 @@ void SimulatedAir::commit() {
   const Commit commit{.version = store_.version() + 1,
                       .time = wall(),
                       .schema_version = store_.schema().version,
-                      .changes = report_codec::encode_changes(store_.schema(), plan.changes, plan.previous)};
+                      .changes = report_codec::encode_report(store_.schema(), plan.changes, plan.previous)};
   Changes changes;
-  report_codec::decode_changes(store_.schema(), commit.changes, changes);
+  report_codec::decode_report(store_.schema(), commit.changes, changes);
   broadcaster_.committed(commit, changes, store_.apply(changes), now());
 }
 

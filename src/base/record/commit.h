@@ -16,7 +16,7 @@ struct Commit {
   std::uint32_t schema_version = 1;
   bool mark = false;
   std::vector<std::string> silent_publishers;  ///< All that are past their silence deadline at this version.
-  Bytes changes;                               ///< From encode_changes. Empty if nothing changed.
+  Bytes changes;                               ///< From encode_report. Empty if nothing changed.
   WriteScopes silent_scopes;                   ///< What the silent publishers may write. Each is compact.
   /// How far `time`, which cannot go back, is ahead of a feed clock that has.
   Duration lead{};

@@ -26,8 +26,8 @@ inline constexpr std::size_t kMaxSchemaBytes = 8 * kMaxFrameBytes;  ///< As writ
 inline constexpr std::size_t kMaxValuationBytes = 4096;  ///< For rules that are changed live, as JSON.
 /// It leaves room in a frame for a header, ids and a key range.
 inline constexpr std::size_t kMaxCodedPageBytes = kMaxFrameBytes - 4096;
-inline constexpr std::size_t kMaxReportBytes = 4 * 1024 * 1024;  ///< As the log codes it.
-/// On air a report is cut into pieces, and text that it repeats is then coded once in each.
+inline constexpr std::size_t kMaxReportBytes = 4 * 1024 * 1024;  ///< In the log, and so on air.
+/// A report that an earlier release logged is coded afresh for the air, where it can be far larger.
 inline constexpr std::size_t kMaxSectionBytes = 16 * kMaxReportBytes;
 
 /// Reports stay ready for a replay while they are within both of these, or younger than kOnAirDeadline.

@@ -1,13 +1,19 @@
 #include "format/report_codec/section_codec.h"
 
+#include "base/record/assert.h"
 #include "format/report_codec/piece_cutter.h"
+#include "format/report_codec/section_joiner.h"
 
 namespace kestrel::report_codec {
 namespace {
 
 constexpr std::uint64_t kCoding = 1;
+/// A logged report starts with this. One of 0.1.0 or 0.2.0 is plain coded changes, whose first bit is set.
+constexpr std::uint8_t kInSections = 0;
 /// Bounds what a terminal holds while it decodes.
 constexpr std::size_t kMostPlainBytesInPiece = 512 * 1024;
+/// Of a report, for judging whether its decoding is worth sharing among threads.
+constexpr std::size_t kUsualBytesInRecord = 8;
 
 /// Sorts one version's changes into the pieces of one section. A section with no groups still says which
 /// slots are emptied, because a snapshot from before then may later read a group that the schema has gained.
@@ -16,7 +22,7 @@ class SectionCutter {
   SectionCutter(const Layout& layout, Section section)
       : layout_(layout), section_(section), groups_(groups_of(section) & layout.all_groups()) {}
 
-  std::vector<PlainPiece> cut(const Changes& changes, const Replaced& replaced) && {
+  std::vector<PlainPiece> cut(const Changes& changes, std::span<const Value> previous) && {
     for (const RangeChange& change : changes.range_changes) cutter_.add(change, reshaped());
     add_removals(changes);
     if (section_ == kFirstSection) {
@@ -29,8 +35,8 @@ class SectionCutter {
         add_as_edits(as_edits.front());
         as_edits = as_edits.subspan(1);
       } else {
-        const Value* previous = &replaced.edited[changes.edits.size() - edits.size()];
-        add_edits(take_record(edits), previous);
+        const Value* replaced = &previous[changes.edits.size() - edits.size()];
+        add_edits(take_record(edits), replaced);
       }
     }
     return std::move(cutter_).finish();
@@ -70,14 +76,11 @@ class SectionCutter {
     }
   }
 
-  /// A group that the log restates whole stays so, since that counts as its airing.
   void add_edits(std::span<const Edit> record, const Value* previous) {
-    const GroupSet restated = layout_.restated_by(record);
     for (std::size_t at = 0; at < record.size(); ++at) {
       const GroupSet group = own_group(record[at].field);
       if (group == 0) continue;
-      const bool may_be_difference =
-          (group & restated) == 0 && std::holds_alternative<std::int64_t>(previous[at]);
+      const bool may_be_difference = std::holds_alternative<std::int64_t>(previous[at]);
       Edit edit{record[at].id, record[at].field, false, record[at].relative ? previous[at] : Value()};
       record[at].apply_to(edit.value);
       cutter_.add(std::move(edit), may_be_difference ? previous[at] : Value(), group);
@@ -90,27 +93,14 @@ class SectionCutter {
   PieceCutter cutter_{kMostPlainBytesInPiece};
 };
 
-Bytes begin_section(Section section, const Commit& commit) {
-  Bytes body;
-  Writer(body).varint(kCoding);
-  if (section != kFirstSection) return body;
-  Commit without_changes = commit;
-  without_changes.changes.clear();
-  Bytes heading;
-  Writer heading_out(heading);
-  write_commit(heading_out, without_changes);
-  Writer(body).sized(heading);
-  return body;
-}
-
-}  // namespace
-
-BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, const Commit& commit,
-                                 const Changes& changes, const Replaced& replaced, const ForEach& for_each) {
+/// Each section's pieces, end to end.
+BySection<Bytes> encode_pieces(const Schema& schema, const Layout& layout, const Changes& changes,
+                               std::span<const Value> previous, const ForEach& for_each) {
+  KESTREL_ASSERT(previous.size() == changes.edits.size());
   const std::size_t records = changes.edits.size() / kUsualEditsInRecord + changes.listings.size();
   BySection<std::vector<PlainPiece>> pieces;
   share_out(for_each, records, kSections.size(), [&](std::size_t index) {
-    pieces[index] = SectionCutter(layout, kSections[index]).cut(changes, replaced);
+    pieces[index] = SectionCutter(layout, kSections[index]).cut(changes, previous);
   });
   std::vector<PlainPiece*> all;
   for (std::vector<PlainPiece>& section : pieces) {
@@ -124,7 +114,6 @@ BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, con
   BySection<Bytes> bodies;
   auto next = coded.begin();
   for (const Section section : kSections) {
-    bodies[section] = begin_section(section, commit);
     Writer out(bodies[section]);
     for (const PlainPiece& piece : pieces[section]) {
       out.varint(std::min(piece.first, piece.last));
@@ -134,6 +123,85 @@ BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, con
     }
   }
   return bodies;
+}
+
+Piece read_piece(Reader& in) {
+  return {.first = in.bounded<RecordId>(),
+          .last = in.bounded<RecordId>(),
+          .groups = in.varint(),
+          .coded = in.sized()};
+}
+
+struct LoggedReport {
+  std::uint64_t coding = 0;
+  BySection<ByteView> pieces;
+};
+
+/// Gives nothing for a report that is not in sections.
+std::optional<LoggedReport> read_logged(ByteView report) {
+  Reader in(report);
+  if (in.done() || in.fixed<std::uint8_t>() != kInSections) return std::nullopt;
+  return LoggedReport{in.varint(), {in.sized(), in.rest()}};
+}
+
+Bytes write_section(Section section, const Commit& commit, ByteView pieces) {
+  Bytes body;
+  Writer out(body);
+  out.varint(kCoding);
+  if (section == kFirstSection) {
+    Commit without_changes = commit;
+    without_changes.changes.clear();
+    Bytes heading;
+    Writer heading_out(heading);
+    write_commit(heading_out, without_changes);
+    out.sized(heading);
+  }
+  out.raw(pieces);
+  return body;
+}
+
+}  // namespace
+
+Bytes encode_report(const Schema& schema, const Changes& changes, std::span<const Value> previous,
+                    const ForEach& for_each) {
+  if (changes == Changes()) return {};
+  const BySection<Bytes> pieces = encode_pieces(schema, Layout(schema), changes, previous, for_each);
+  Bytes report;
+  Writer out(report);
+  out.fixed(kInSections);
+  out.varint(kCoding);
+  out.sized(pieces[kFirstSection]);
+  out.raw(pieces[kOtherSection]);
+  return report;
+}
+
+void decode_report(const Schema& schema, ByteView report, Changes& changes, const ForEach& for_each) {
+  const std::optional<LoggedReport> logged = read_logged(report);
+  if (!logged) return decode_changes(schema, report, changes);
+  if (logged->coding != kCoding)
+    throw NewerFormat("a logged report is in a later coding than this release reads");
+  BySection<std::vector<Changes>> pieces;
+  std::vector<std::pair<ByteView, Changes*>> tasks;
+  for (const Section section : kSections) {
+    std::vector<ByteView> coded;
+    for (Reader in(logged->pieces[section]); !in.done();) coded.push_back(read_piece(in).coded);
+    pieces[section].resize(coded.size());
+    for (std::size_t at = 0; at < coded.size(); ++at) tasks.emplace_back(coded[at], &pieces[section][at]);
+  }
+  share_out(for_each, report.size() / kUsualBytesInRecord, tasks.size(),
+            [&](std::size_t task) { decode_changes(schema, tasks[task].first, *tasks[task].second); });
+  join_sections(std::move(pieces), changes);
+}
+
+BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, const Commit& commit,
+                                 const Changes& changes, const Replaced& replaced, const ForEach& for_each) {
+  const auto bodies = [&](const auto& pieces) -> BySection<Bytes> {
+    return {write_section(kFirstSection, commit, pieces[kFirstSection]),
+            write_section(kOtherSection, commit, pieces[kOtherSection])};
+  };
+  const std::optional<LoggedReport> logged = read_logged(commit.changes);
+  if (logged && logged->coding == kCoding) return bodies(logged->pieces);
+  return bodies(encode_pieces(schema, layout, changes, replaced.edited, for_each));
 }
 
 SectionReader::SectionReader(Section section, ByteView body) : section_(section), in_(body) {
@@ -148,10 +216,7 @@ Commit SectionReader::heading() const {
 
 bool SectionReader::next(Piece& piece) {
   if (in_.done()) return false;
-  piece = {.first = in_.bounded<RecordId>(),
-           .last = in_.bounded<RecordId>(),
-           .groups = in_.varint(),
-           .coded = in_.sized()};
+  piece = read_piece(in_);
   // A slot is also emptied in the groups that the schema has gained since.
   if ((piece.groups & only(kKeyGroup)) != 0) piece.groups |= groups_of(section_);
   return true;

@@ -7,9 +7,19 @@
 
 namespace kestrel::report_codec {
 
-/// The first section has the commit's heading, and all that happens to keys and the first group. The other
-/// has the remaining groups, where a listing is a removal followed by edits. Equal arguments give equal
-/// bytes.
+/// Codes a version's changes for the log: the coding's number, and each section's pieces as they will air.
+/// `previous` has what each edit replaces. No changes give no bytes.
+///
+/// The first section has all that happens to keys and the first group. The other has the remaining groups,
+/// where a listing is a removal followed by edits.
+Bytes encode_report(const Schema& schema, const Changes& changes, std::span<const Value> previous,
+                    const ForEach& for_each = nullptr);
+/// Replaces `changes` with those of a report that any release has logged. Throws FormatError.
+void decode_report(const Schema& schema, ByteView report, Changes& changes,
+                   const ForEach& for_each = nullptr);
+
+/// The sections' bodies on air, the first with the commit's heading. The commit's pieces are copied if they
+/// are in today's coding, and otherwise coded afresh from `changes`. Equal arguments give equal bytes.
 BySection<Bytes> encode_sections(const Schema& schema, const Layout& layout, const Commit& commit,
                                  const Changes& changes, const Replaced& replaced,
                                  const ForEach& for_each = nullptr);

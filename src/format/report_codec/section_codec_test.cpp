@@ -93,6 +93,42 @@ TEST_F(Sections, CutALargeReportIntoPiecesWhicheverIsCodedFirst) {
               }));
 }
 
+TEST_F(Sections, AirAsTheyWereLoggedAndJoinToTheChangesAgain) {
+  rename_many();
+  changes.range_changes = {{4, RangeChange::Kind::kOpened, {"B"}}};
+  changes.removals = {600, 1025};
+  changes.listings = {{1024, {"B", 20, "Bee"}}, {1025, {"C", Value(), "Sea"}}, {1026, {"D", 40}}};
+  changes.edits.insert(changes.edits.begin() + 1, {1, kBid});
+  replaced.edited.insert(replaced.edited.begin() + 1, 5);
+  const Commit commit{.version = 9, .changes = encode_report(schema, changes, replaced.edited)};
+
+  const BySection<Bytes> aired = encode_sections(schema, layout, commit, {}, {});
+  EXPECT_TRUE(aired == encode());
+  EXPECT_NEAR(aired[kFirstSection].size() + aired[kOtherSection].size(), commit.changes.size(), 20);
+  Changes joined;
+  decode_report(schema, commit.changes, joined);
+  EXPECT_TRUE(joined == changes);
+}
+
+TEST_F(Sections, AreCodedAfreshFromWhatAnEarlierReleaseLogged) {
+  changes = {.listings = {{2, {"B", 20, "Bee"}}}, .edits = {{3, kBid, true, 5}}};
+  replaced = {.edited = {30}};
+  const Commit commit{.version = 9, .changes = encode_changes(schema, changes)};
+  Changes read;
+  decode_report(schema, commit.changes, read);
+  EXPECT_EQ(read, changes);
+  EXPECT_EQ(encode_sections(schema, layout, commit, read, replaced), encode());
+}
+
+TEST_F(Sections, InTheLogAreRefusedInALaterCodingOrOutOfOrder) {
+  Bytes report = encode_report(schema, {.edits = {{3, kName, false, "New"}}}, std::vector<Value>(1));
+  Bytes twice = report;
+  twice.insert(twice.end(), report.begin() + 3, report.end());
+  EXPECT_THROW(decode_report(schema, twice, changes), FormatError);
+  ++report[1];
+  EXPECT_THROW(decode_report(schema, report, changes), NewerFormat);
+}
+
 TEST_F(Sections, OfALaterCodingAreToldFromDamage) {
   Bytes body = encode()[kOtherSection];
   ++body.front();

@@ -7,7 +7,7 @@
 
 #include "base/os/thread_pool.h"
 #include "base/record/limits.h"
-#include "format/report_codec/change_codec.h"
+#include "format/report_codec/section_codec.h"
 #include "server/store/test_support.h"
 
 namespace kestrel::store_testing {
@@ -141,8 +141,8 @@ TEST_P(ModelTest, StoreEqualsAMapOfRowsAtEveryVersion) {
     const store::Plan plan = planner.plan();
 
     Changes decoded;
-    report_codec::decode_changes(
-        store.schema(), report_codec::encode_changes(store.schema(), plan.changes, plan.previous), decoded);
+    report_codec::decode_report(
+        store.schema(), report_codec::encode_report(store.schema(), plan.changes, plan.previous), decoded);
     const Replaced replaced = store.apply(decoded, pool_.as_for_each());
 
     EXPECT_EQ(replaced.edited, plan.previous);
@@ -167,7 +167,7 @@ TEST(SharedWork, ThreadsMakeTheSameVersionAsOneDoes) {
     store::Planner planner(store, for_each);
     planner.add(batch);
     const store::Plan plan = planner.plan();
-    const Bytes coded = report_codec::encode_changes(store.schema(), plan.changes, plan.previous, for_each);
+    const Bytes coded = report_codec::encode_report(store.schema(), plan.changes, plan.previous, for_each);
     return std::pair(coded, store.apply(plan.changes, for_each).edited);
   };
   const auto expected = commit(alone, nullptr);

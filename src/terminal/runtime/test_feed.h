@@ -10,7 +10,7 @@
 #include "base/os/clock.h"
 #include "base/os/scratch_folder.h"
 #include "base/record/text.h"
-#include "format/report_codec/change_codec.h"
+#include "format/report_codec/section_codec.h"
 #include "kestrel/terminal.h"
 #include "server/broadcast/broadcaster.h"
 #include "server/store/test_support.h"
@@ -85,8 +85,9 @@ class TestFeed {
     const store::Plan plan = planner.plan();
     committed_ = os::local_now();
     const FeedTime time = wall_at_start_ + (committed_ - started_);
-    const Commit entry{version, time, 1,
-                       false,   {},   report_codec::encode_changes(store_.schema(), plan.changes)};
+    const Commit entry{version, time,
+                       1,       false,
+                       {},      report_codec::encode_report(store_.schema(), plan.changes, plan.previous)};
     broadcaster_.committed(entry, plan.changes, store_.apply(plan.changes), committed_);
   }
 
