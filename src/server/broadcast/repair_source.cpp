@@ -13,6 +13,8 @@ constexpr std::uint8_t kMostClasses = 128;
 }  // namespace
 
 void RepairSource::add(wire::StreamOffset offset, ByteView bytes, Instant committed) {
+  // The window starts at a whole row that this server has, which may be the last one that has begun.
+  if (starts_.empty()) window_.first_row = (offset + buffer_.row_bytes() - 1) / buffer_.row_bytes();
   buffer_.write(buffer_.position_of(offset), bytes);
   starts_.emplace_back(committed, offset);
   window_.end = offset + bytes.size();
@@ -31,9 +33,7 @@ std::size_t RepairSource::advance(const RepairPlan& plan, Instant now) {
   const auto too_old = [&](const std::pair<Instant, wire::StreamOffset>& start) {
     return starts_.back().first - start.first > plan.window || window_.end - start.second > plan.window_bytes;
   };
-  // It starts at a whole row that this server has, which may be the last one that has begun.
   const std::size_t row_bytes = buffer_.row_bytes();
-  if (window_.first_row == 0) window_.first_row = (starts_.front().second + row_bytes - 1) / row_bytes;
   while (starts_.size() > 1 && too_old(starts_.front())) starts_.pop_front();
   window_.first_row = std::max(window_.first_row, starts_.front().second / row_bytes);
   buffer_.discard_before(buffer_.row_start(window_.first_row));
