@@ -10,17 +10,35 @@ Pending missed() {
                    "the terminal was not listening at the time that the snapshot names, or it has passed");
 }
 
+/// After the feed clock has been set back, stamps stall ahead of it. A time is one of that clock, unless it
+/// is exactly a version's stamp.
+bool has_reached(const Commit& commit, FeedTime time) {
+  return commit.reading() >= time || commit.time == time;
+}
+
+/// The version that a time names, if the ring has it.
+std::optional<Commit> version_at(const ReportRing& ring, FeedTime time) {
+  const auto& entries = ring.entries();
+  const auto stamped = std::ranges::lower_bound(entries, time, {}, &ReportRing::Entry::time);
+  const auto first = std::find_if(stamped, entries.end(),
+                                  [&](const auto& entry) { return has_reached(ring.heading(entry), time); });
+  if (first == entries.begin() || first == entries.end()) return std::nullopt;
+  return ring.heading(*first);
+}
+
 }  // namespace
 
 PinId Pins::add(PinStart start, const ReportRing* ring, Version floor) {
   Pin& pin = pins_[++last_id_] = {start};
-  if (!start.time || *start.time > latest_) return last_id_;
-  if (ring != nullptr) {
-    const auto first = std::ranges::lower_bound(ring->entries(), *start.time, {}, &ReportRing::Entry::time);
-    if (first != ring->entries().begin() && first != ring->entries().end() && first->record.version >= floor)
-      pin.version = ring->heading(*first);
+  if (!start.time) return last_id_;
+  const bool passed = *start.time <= latest_;
+  const std::optional<Commit> named = ring != nullptr ? version_at(*ring, *start.time) : std::nullopt;
+  if (!passed && !(named && named->time == *start.time)) return last_id_;
+  if (named && named->version >= floor) {
+    pin.version = named;
+  } else {
+    pin.aborted = missed();
   }
-  if (!pin.version) pin.aborted = missed();
   return last_id_;
 }
 
@@ -30,9 +48,9 @@ Pin* Pins::find(PinId id) {
 }
 
 void Pins::committed(const Commit& commit, bool after_skip) {
-  latest_ = std::max(latest_, commit.time);
+  latest_ = commit.reading();
   for (auto& [id, pin] : pins_) {
-    if (pin.version || pin.aborted || !pin.start.time || commit.time < *pin.start.time) continue;
+    if (pin.version || pin.aborted || !pin.start.time || !has_reached(commit, *pin.start.time)) continue;
     // A later version would give this terminal other numbers than the rest, which defeats naming a time.
     if (after_skip && commit.time != *pin.start.time) {
       pin.aborted = missed();

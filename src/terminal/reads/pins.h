@@ -29,6 +29,8 @@ class Pins {
 
   /// Call with each commit that is applied. `after_skip` says that the one before it is not known.
   void committed(const Commit& commit, bool after_skip);
+  /// Call when the commits so far say nothing of the next ones' times, as in a new lineage.
+  void forget_time() { latest_ = {}; }
   /// Aborts the pins that have a version, and for which `test` holds.
   void abort_if(const std::function<bool(const Commit&)>& test, AbortCause cause, const char* reason);
 
@@ -40,7 +42,7 @@ class Pins {
  private:
   std::map<PinId, Pin> pins_;
   PinId last_id_ = 0;
-  FeedTime latest_;  ///< Of any commit so far. The ring may have let that one go.
+  FeedTime latest_;  ///< The feed clock at the last commit. The ring may have let that one go.
 };
 
 }  // namespace kestrel::core

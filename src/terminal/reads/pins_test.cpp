@@ -22,5 +22,22 @@ TEST(Pins, OneThatNamesAPastTimeNeverTakesTheNextVersionWhenTheRingIsEmpty) {
   EXPECT_EQ(pins.find(future)->version.value().version, 8);
 }
 
+TEST(Pins, OneAheadWaitsForItsTimeOnceAFastClockHasBeenSetBack) {
+  Pins pins;
+  const FeedTime stalled(1h);
+  const auto commit_at = [&](Version version, Duration reading) {
+    const FeedTime stamp = stalled + Duration(version);
+    pins.committed({.version = version, .time = stamp, .lead = stamp - FeedTime(reading)}, false);
+  };
+  pins.committed({.version = 1, .time = stalled}, false);
+  commit_at(2, 10s);
+  const PinId by_clock = pins.add({FeedTime(12s)}, nullptr, 0);
+  const PinId by_stamp = pins.add({stalled + Duration(3)}, nullptr, 0);
+  commit_at(3, 11s);
+  commit_at(4, 12s);
+  EXPECT_EQ(pins.find(by_clock)->version.value().version, 4);
+  EXPECT_EQ(pins.find(by_stamp)->version.value().version, 3);
+}
+
 }  // namespace
 }  // namespace kestrel::core
