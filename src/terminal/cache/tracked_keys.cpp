@@ -40,6 +40,29 @@ void TrackedKeys::release(Entry& entry) {
   ++released_;
 }
 
+TrackedKeys::SubscriptionId TrackedKeys::subscribe(KeyRange range, GroupSet groups, std::size_t most) {
+  subscriptions_.emplace(++last_subscription_, Subscription{std::move(range), groups, most});
+  return last_subscription_;
+}
+
+void TrackedKeys::unsubscribe(SubscriptionId id) {
+  const auto subscription = subscriptions_.extract(id);
+  for (Entry* entry : subscription.mapped().held) release(*entry);
+}
+
+void TrackedKeys::hold_for_subscribers(std::span<const Listing> listings) {
+  if (subscriptions_.empty() || listings.empty()) return;
+  std::vector<std::string_view> keys;
+  for (const Listing& listing : listings) keys.emplace_back(std::get<std::string>(listing.row[kKeyField]));
+  std::ranges::sort(keys);
+  for (auto& [id, subscription] : subscriptions_) {
+    auto& [range, groups, most, held] = subscription;
+    auto key = std::ranges::lower_bound(keys, std::string_view(range.lower));
+    for (; key != keys.end() && range.contains(*key) && held.size() < most; ++key)
+      held.push_back(&hold(std::string(*key), groups));
+  }
+}
+
 std::vector<TrackedKeys::Entry*> TrackedKeys::released_up_to(std::uint64_t release) {
   std::vector<Entry*> idle;
   for (Entry& entry : by_key_) {
@@ -118,6 +141,9 @@ void TrackedKeys::resolve(Entry& entry, std::optional<RecordId> id) {
 }
 
 void TrackedKeys::apply(const Changes& changes) {
+  if (!changes.range_changes.empty() || !changes.removals.empty() || !changes.listings.empty())
+    ++key_changes_;
+  hold_for_subscribers(changes.listings);
   for (const RecordId id : changes.removals) {
     if (const auto found = listed_.find(id); found != listed_.end()) resolve(*found->second, std::nullopt);
   }
@@ -128,6 +154,7 @@ void TrackedKeys::apply(const Changes& changes) {
 }
 
 void TrackedKeys::forget_places() {
+  ++key_changes_;
   for (Entry& entry : by_key_) {
     if (entry.second.resolved()) set_state(entry, State::kUnknown);
   }

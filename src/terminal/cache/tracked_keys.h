@@ -29,6 +29,15 @@ struct TrackedKey {
 class TrackedKeys {
  public:
   using Entry = std::pair<const std::string, TrackedKey>;
+  /// Holds keys from the moment that they are listed in a range. A listing carries the whole record, which
+  /// would otherwise have to be awaited from its pages.
+  struct Subscription {
+    KeyRange range;
+    GroupSet groups = 0;
+    std::size_t most = 0;  ///< Further listings are passed over.
+    std::vector<Entry*> held;
+  };
+  using SubscriptionId = std::uint64_t;
   /// Roughly what a key and its item cost, before their own bytes.
   static constexpr std::size_t kRecordBytes = 280;
 
@@ -39,6 +48,9 @@ class TrackedKeys {
   Entry& hold(const std::string& key, GroupSet groups);
   /// A key that no read holds is still kept current, until shed().
   void release(Entry& entry);
+  SubscriptionId subscribe(KeyRange range, GroupSet groups, std::size_t most);
+  /// Releases the keys that it holds.
+  void unsubscribe(SubscriptionId id);
   /// Forgets the longest-released keys until at most `count` of them are left.
   void shed(std::size_t count);
   /// Forgets the keys that no read has held since the sweep before.
@@ -66,10 +78,13 @@ class TrackedKeys {
   [[nodiscard]] std::size_t released() const { return released_; }
   /// Rises whenever a key gains or loses its place.
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
+  /// Rises whenever any key, tracked or not, may have been listed, moved or removed.
+  [[nodiscard]] std::uint64_t key_changes() const { return key_changes_; }
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
   void set_state(Entry& entry, TrackedKey::State state);
+  void hold_for_subscribers(std::span<const Listing> listings);
   void let_item_go(TrackedKey& key);
   std::vector<Entry*> released_up_to(std::uint64_t release);
   void forget(std::span<Entry* const> entries);
@@ -80,6 +95,9 @@ class TrackedKeys {
   std::unordered_map<RecordId, Entry*> listed_;
   std::set<std::string_view> unknown_;
   std::vector<KeyCopy> staged_;
+  std::map<SubscriptionId, Subscription> subscriptions_;
+  SubscriptionId last_subscription_ = 0;
+  std::uint64_t key_changes_ = 0;
   std::size_t released_ = 0;
   std::size_t key_bytes_ = 0;
   std::uint64_t generation_ = 1;

@@ -182,10 +182,18 @@ struct TerminalCore::Parts final : TunerListener {
     return more;
   }
 
+  /// Whether the feed may have moved on unheard, so that even its schema is in doubt.
+  [[nodiscard]] bool is_stale(Instant now) const {
+    const std::optional<Pending> hindered = hindrance(now);
+    return hindered && hindered->condition >= Condition::kNoSignal;
+  }
+
   /// Why a read will never be answered, if so.
   std::optional<Pending> doom(ReadId id, Instant now) {
     const Read& read = reads.find(id);
     if (!read.refusal().empty()) return Pending{Condition::kRefused, read.refusal()};
+    if (read.choice() && !read.choice()->refusal.empty() && !is_stale(now))
+      return Pending{Condition::kRefused, read.choice()->refusal};
     if (!read.query().pin) return std::nullopt;
     const Pin* pin = reads.pins().find(*read.query().pin);
     if (pin == nullptr) return abort_for(AbortCause::kOther, "the snapshot has been released");

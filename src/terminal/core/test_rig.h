@@ -110,6 +110,18 @@ class Rig {
     traffic = usual;
   }
 
+  /// Adds a field of numbers, in a group of its own, with the next version.
+  FieldIndex add_field(std::string name) {
+    const auto field = static_cast<FieldIndex>(store.schema().fields.size());
+    Schema later = store.schema();
+    ++later.version;
+    later.fields.push_back({std::move(name), FieldType::kInt});
+    later.groups.push_back({field});
+    store.extend_schema(std::move(later));
+    commit();
+    return field;
+  }
+
   [[nodiscard]] SavedCache save_cache() const {
     SavedCache pieces;
     terminal->save_cache([&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });

@@ -2,36 +2,61 @@
 
 namespace kestrel::core {
 
-void CurrentRead::hold(LocalCache& cache, std::vector<Entry*> entries) {
+void CurrentRead::hold(LocalCache& cache, std::vector<Entry*> entries, std::vector<Entry*> reserve) {
   for (Entry* entry : std::exchange(entries_, std::move(entries))) cache.tracked().keys().release(*entry);
+  for (Entry* entry : std::exchange(reserve_, std::move(reserve))) cache.tracked().keys().release(*entry);
   in_hand_at_ = 0;
   fetched_ = 0;
   unfetched_.clear();
-  std::ranges::copy_if(entries_, std::back_inserter(unfetched_),
-                       [&](const Entry* entry) { return !entry->second.has(choice()->groups); });
+  const auto lacks = [&](const Entry* entry) { return !entry->second.has(choice()->groups); };
+  std::ranges::copy_if(entries_, std::back_inserter(unfetched_), lacks);
+  std::ranges::copy_if(reserve_, std::back_inserter(unfetched_), lacks);
   // In key order, neighbours share pages.
   std::ranges::sort(unfetched_, {}, [](const Entry* entry) { return std::string_view(entry->first); });
 }
 
+void CurrentRead::subscribe(TrackedKeys& keys, std::optional<KeyRange> range) {
+  if (subscription_) keys.unsubscribe(*std::exchange(subscription_, std::nullopt));
+  if (range) subscription_ = keys.subscribe(std::move(*range), choice()->groups, query().limit);
+}
+
 void CurrentRead::rescan(LocalCache& cache) {
+  TrackedKeys& keys = cache.tracked().keys();
   const Version version = cache.ring(kFirstSection).head();
-  if (std::exchange(scanned_at_, version) == version) return;
-  KeyScan scan = cache.lookup().scan(range_of(query()), query().limit + 1, version);
-  more_ = scan.keys.size() > query().limit;
+  const bool same_keys = std::exchange(scanned_key_changes_, keys.key_changes()) == keys.key_changes();
+  if (scanned_at_ == version || (scanned_at_ && same_keys && !scan_needs().key)) return;
+  scanned_at_ = version;
+
+  // The reserve stays at twice what removals have taken since the read was last in hand.
+  const std::size_t limit = query().limit;
+  const auto removed = std::ranges::count(entries_, TrackedKey::State::kAbsent,
+                                          [](const Entry* entry) { return entry->second.state; });
+  removed_ = (std::exchange(was_in_hand_, false) ? 0 : removed_) + static_cast<std::size_t>(removed);
+  reserve_wanted_ = std::clamp(2 * removed_, reserve_wanted_, std::max(limit, kSlotsPerPage));
+
+  KeyRange range = range_of(query());
+  KeyScan scan = cache.lookup().scan(range, limit + reserve_wanted_ + 1, version);
+  more_ = scan.keys.size() > limit;
   set_scan_needs({std::move(scan.pages), more_ ? std::nullopt : scan.resume});
   if (scan_needs().key) return;
-  scan.keys.resize(std::min(scan.keys.size(), query().limit));
-  std::vector<Entry*> entries;
-  for (const auto& [key, id] : scan.keys) {
-    Entry& entry = *entries.emplace_back(&cache.tracked().keys().hold(key, choice()->groups));
-    if (!entry.second.resolved()) cache.tracked().keys().resolve(entry, id);
+  if (scan.keys.size() > limit + reserve_wanted_) {
+    range.upper = scan.keys[limit + reserve_wanted_].first;
+    scan.keys.resize(limit + reserve_wanted_);
   }
-  hold(cache, std::move(entries));
+  std::vector<Entry*> entries;
+  std::vector<Entry*> reserve;
+  for (const auto& [key, id] : scan.keys) {
+    Entry& entry = keys.hold(key, choice()->groups);
+    if (!entry.second.resolved()) keys.resolve(entry, id);
+    (entries.size() < limit ? entries : reserve).push_back(&entry);
+  }
+  hold(cache, std::move(entries), std::move(reserve));
+  subscribe(keys, std::move(range));
 }
 
 bool CurrentRead::work(LocalCache& cache) {
   if (!refusal().empty()) return false;
-  if (!choice() || choice()->schema != cache.schema()) {
+  if (!has_fields() || choice()->schema != cache.schema()) {
     if (!choose_fields(cache)) return false;
     scanned_at_.reset();
     std::vector<Entry*> entries;
@@ -52,16 +77,19 @@ bool CurrentRead::work(LocalCache& cache) {
 
 void CurrentRead::detach(LocalCache* cache) {
   if (cache != nullptr) {
-    for (Entry* entry : entries_) cache->tracked().keys().release(*entry);
+    hold(*cache, {});
+    subscribe(cache->tracked().keys(), std::nullopt);
   }
   entries_.clear();
+  reserve_.clear();
+  subscription_.reset();
   unfetched_.clear();
   forget_fields();
   set_scan_needs({});
 }
 
 bool CurrentRead::in_hand(LocalCache& cache) {
-  if (!choice() || !refusal().empty() || scan_needs().key) return false;
+  if (!has_fields() || !refusal().empty() || scan_needs().key) return false;
   if (in_hand_at_ == cache.tracked().generation()) return true;
   // This is asked at every version, and the record that was lacking last time usually still is.
   for (std::size_t left = entries_.size(); left > 0; --left, ++lacking_) {
@@ -69,6 +97,7 @@ bool CurrentRead::in_hand(LocalCache& cache) {
     if (!entries_[lacking_]->second.has(choice()->groups)) return false;
   }
   in_hand_at_ = cache.tracked().generation();
+  was_in_hand_ = true;
   return true;
 }
 
@@ -103,6 +132,14 @@ void CurrentRead::write_records(const Layout& layout, CoreAnswer& answer) const 
     values.emplace().reserve(choice()->fields.size());
     for (const FieldIndex field : choice()->fields) values->push_back(row[field]);
   }
+}
+
+std::size_t CurrentRead::record_bytes() const {
+  std::size_t bytes = Read::record_bytes();
+  for (const Entry* entry : entries_)
+    bytes +=
+        entry->first.size() + (entry->second.item != nullptr ? entry->second.item->values.memory_bytes() : 0);
+  return bytes;
 }
 
 std::size_t CurrentRead::memory_bytes() const {

@@ -14,21 +14,33 @@ class CurrentRead final : public Read {
   [[nodiscard]] bool in_hand(LocalCache& cache) override;
   [[nodiscard]] Shortfall shortfall() const override;
   void write_records(const Layout& layout, CoreAnswer& answer) const override;
-  [[nodiscard]] std::size_t tracked() const override { return entries_.size(); }
+  [[nodiscard]] std::size_t tracked() const override { return entries_.size() + reserve_.size(); }
+  [[nodiscard]] std::size_t record_bytes() const override;
   [[nodiscard]] std::size_t memory_bytes() const override;
 
  private:
   using Entry = TrackedKeys::Entry;
 
-  void hold(LocalCache& cache, std::vector<Entry*> entries);
+  /// Takes over keys that have been held for it, and releases those that it had.
+  void hold(LocalCache& cache, std::vector<Entry*> entries, std::vector<Entry*> reserve = {});
   void rescan(LocalCache& cache);
+  /// Follows the listings in this range from now on, or in none.
+  void subscribe(TrackedKeys& keys, std::optional<KeyRange> range);
 
   std::vector<Entry*> entries_;
+  /// The keys just past a scan's limit. They move into the answer as earlier keys are removed, and a read
+  /// that only then began to collect them might never have all its records at once.
+  std::vector<Entry*> reserve_;
+  std::size_t reserve_wanted_ = 0;
+  std::size_t removed_ = 0;   ///< The keys that have left the answer since it was last in hand.
+  bool was_in_hand_ = false;  ///< Since the last scan.
+  std::optional<TrackedKeys::SubscriptionId> subscription_;
   std::vector<Entry*> unfetched_;  ///< Those that the cached pages have not been asked for, in key order.
   std::size_t fetched_ = 0;
   std::size_t lacking_ = 0;       ///< The place of the last entry that was found lacking.
   std::uint64_t in_hand_at_ = 0;  ///< The tracked records' generation.
   std::optional<Version> scanned_at_;
+  std::uint64_t scanned_key_changes_ = 0;
   bool more_ = false;
 };
 

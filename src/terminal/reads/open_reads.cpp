@@ -28,12 +28,25 @@ ReadId OpenReads::add(Query query) {
   return last_id_;
 }
 
+void OpenReads::recount(Open& open) {
+  const Read& read = *open.read;
+  unwatched_keys_ -= open.unwatched_keys;
+  watch_bytes_ -= open.watch_bytes;
+  open.unwatched_keys = read.query().watch ? 0 : read.tracked() + (open.before ? open.before->tracked() : 0);
+  open.watch_bytes = read.query().watch ? read.memory_bytes() : 0;
+  unwatched_keys_ += open.unwatched_keys;
+  watch_bytes_ += open.watch_bytes;
+}
+
+void OpenReads::let_go(Open& open, LocalCache* cache) {
+  open.read->detach(cache);
+  if (open.before) std::exchange(open.before, nullptr)->detach(cache);
+  recount(open);
+  if (cache != nullptr && open.read->query().prefix) protect_scans(*cache);
+}
+
 void OpenReads::close(ReadId id, LocalCache* cache) {
-  auto open = reads_.extract(id);
-  if (!open || cache == nullptr) return;
-  open.mapped().read->detach(cache);
-  if (open.mapped().before) open.mapped().before->detach(cache);
-  if (open.mapped().read->query().prefix) protect_scans(*cache);
+  if (auto open = reads_.extract(id)) let_go(open.mapped(), cache);
 }
 
 Read& OpenReads::find(ReadId id) {
@@ -46,9 +59,11 @@ bool OpenReads::work(Open& open, LocalCache& cache) {
   const std::optional<PinId> pin_id = open.read->query().pin;
   const Pin* pin = pin_id ? pins_.find(*pin_id) : nullptr;
   if (pin_id && (pin == nullptr || pin->aborted)) return false;
+  const ScanNeeds needs = open.read->scan_needs();
   const bool more = open.read->work(cache);
   if (open.before && !more && open.pinned->all_fetched()) std::exchange(open.before, nullptr)->detach(&cache);
-  if (open.read->query().prefix) protect_scans(cache);
+  recount(open);
+  if (open.read->scan_needs() != needs) protect_scans(cache);
   return more;
 }
 
@@ -84,19 +99,40 @@ void OpenReads::protect_scans(LocalCache& cache) {
   cache.protect(std::move(pages), std::move(needed));
 }
 
+bool OpenReads::refuse_one(LocalCache& cache, bool watch, std::size_t bytes) {
+  std::vector<std::pair<Open*, std::size_t>> sizes;
+  std::size_t total = 0;
+  for (auto& [id, open] : reads_) {
+    const std::size_t size = open.read->record_bytes() + open.read->memory_bytes();
+    if (open.read->query().watch != watch || size == 0) continue;
+    sizes.emplace_back(&open, size);
+    total += size;
+  }
+  if (total <= bytes) return false;
+  // The newest goes first, but ending one that is small beside the others would free next to nothing.
+  Open& open = *std::find_if(sizes.rbegin(), sizes.rend(), [&](const auto& read) {
+                  return 2 * read.second * sizes.size() >= total;
+                })->first;
+  let_go(open, &cache);
+  open.read->refuse(cache,
+                    "the open reads and watches want more records than this terminal's cache can hold");
+  return true;
+}
+
 void OpenReads::refuse_excess(LocalCache& cache) {
   // A read's records are its caller's for a moment. A watch's stay, and take the place of pages.
-  const auto too_much = [&](bool for_watch) {
+  const auto watches_too_large = [&] {
+    return cache.tracked_bytes(unwatched_keys_) + watch_bytes_ > most_bytes_;
+  };
+  const auto all_too_large = [&] {
     std::size_t bytes = cache.tracked().memory_bytes();
     for (const auto& [id, open] : reads_) bytes += open.read->memory_bytes();
-    return bytes > 2 * most_bytes_ ||
-           (for_watch && cache.tracked_bytes(unwatched_keys()) + memory_bytes() > most_bytes_);
+    return bytes > 2 * most_bytes_;
   };
-  for (auto open = reads_.rbegin(); open != reads_.rend() && too_much(true); ++open) {
+  while (watches_too_large() || all_too_large()) {
     cache.tracked().keys().shed(0);
-    Read& read = *open->second.read;
-    if (too_much(read.query().watch))
-      read.refuse(cache, "the open reads and watches want more records than this terminal's cache can hold");
+    if (watches_too_large() && refuse_one(cache, true, most_bytes_)) continue;
+    if (!all_too_large() || !(refuse_one(cache, false, 0) || refuse_one(cache, true, 0))) return;
   }
 }
 
@@ -128,25 +164,10 @@ void OpenReads::take(const LocalCache& cache, const wire::HistoryFrame& frame) {
 }
 
 void OpenReads::forget_cache() {
-  for (auto& [id, open] : reads_) {
-    open.read->detach(nullptr);
-    open.before.reset();
-  }
+  for (auto& [id, open] : reads_) let_go(open, nullptr);
+  pins_.forget_time();
   pins_.abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage,
                  "the feed has started a new lineage");
-}
-
-std::size_t OpenReads::unwatched_keys() const {
-  std::size_t keys = 0;
-  for (const auto& [id, open] : reads_)
-    keys += open.read->query().watch ? 0 : open.read->tracked() + (open.before ? open.before->tracked() : 0);
-  return keys;
-}
-
-std::size_t OpenReads::memory_bytes() const {
-  std::size_t bytes = 0;
-  for (const auto& [id, open] : reads_) bytes += open.read->query().watch ? open.read->memory_bytes() : 0;
-  return bytes;
 }
 
 }  // namespace kestrel::core

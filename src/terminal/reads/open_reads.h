@@ -19,7 +19,7 @@ class OpenReads {
   Read& find(ReadId id);
   /// Does a little of a read's work, and returns whether more is left.
   bool work(ReadId id, LocalCache* cache);
-  /// Does a little for each, and refuses the newest while they take too much. Call before the rings are
+  /// Does a little for each, and refuses large ones while they take too much. Call before the rings are
   /// trimmed.
   void maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now);
   /// Call as soon as a ring has taken a version. If a pin has that one, its reads take what they have in hand
@@ -35,9 +35,9 @@ class OpenReads {
   [[nodiscard]] bool outlived(ReadId id, Instant now) const;
   [[nodiscard]] std::uint64_t completions() const { return completions_; }
   /// How many tracked keys belong to reads that are not watches.
-  [[nodiscard]] std::size_t unwatched_keys() const;
+  [[nodiscard]] std::size_t unwatched_keys() const { return unwatched_keys_; }
   /// What watches hold besides their tracked keys.
-  [[nodiscard]] std::size_t memory_bytes() const;
+  [[nodiscard]] std::size_t memory_bytes() const { return watch_bytes_; }
 
  private:
   struct Open {
@@ -47,15 +47,26 @@ class OpenReads {
     std::unique_ptr<Read> before;
     std::optional<Version> awaited_in_vain;
     Instant awaited_since;
+    // Its part of the two totals.
+    std::size_t unwatched_keys = 0;
+    std::size_t watch_bytes = 0;
   };
 
   bool work(Open& open, LocalCache& cache);
   void protect_scans(LocalCache& cache);
+  /// Call after anything that may change what a read holds.
+  void recount(Open& open);
+  void let_go(Open& open, LocalCache* cache);
+  /// Refuses one of the watches, or of the other reads, if together they take more than `bytes`. Returns
+  /// whether it did.
+  bool refuse_one(LocalCache& cache, bool watch, std::size_t bytes);
   void refuse_excess(LocalCache& cache);
 
   std::size_t most_bytes_;
   std::map<ReadId, Open> reads_;
   ReadId last_id_ = 0;
+  std::size_t unwatched_keys_ = 0;
+  std::size_t watch_bytes_ = 0;
   Instant swept_;
   Pins pins_;
   std::uint64_t completions_ = 0;

@@ -95,7 +95,7 @@ void PinnedRead::capture(LocalCache& cache) {
 
 bool PinnedRead::work(LocalCache& cache) {
   if (!refusal().empty() || (complete() && sorted_)) return false;
-  if (!choice() && !choose_fields(cache)) return false;
+  if (!has_fields() && !choose_fields(cache)) return false;
   if (!keys_) keys_.emplace(query(), version_);
 
   std::vector<std::size_t> found;

@@ -21,6 +21,8 @@ struct Shortfall {
 struct ScanNeeds {
   std::set<PageNumber> pages;
   std::optional<std::string> key;
+
+  bool operator==(const ScanNeeds&) const = default;
 };
 
 class Read {
@@ -61,17 +63,20 @@ class Read {
   virtual void write_records(const Layout& layout, CoreAnswer& answer) const = 0;
   /// How many keys or items it has the cache track.
   [[nodiscard]] virtual std::size_t tracked() const = 0;
+  /// About what those take, if no other read shares them.
+  [[nodiscard]] virtual std::size_t record_bytes() const { return tracked() * TrackedKeys::kRecordBytes; }
   /// What it holds besides those.
   [[nodiscard]] virtual std::size_t memory_bytes() const = 0;
 
  protected:
   static constexpr std::size_t kSampled = 32;
 
-  /// Returns false, having refused, if the schema lacks a field.
+  /// Chooses them by the cache's schema. Returns false if that lacks one, which a later schema may have.
   bool choose_fields(const LocalCache& cache) {
-    refusal_ = choice_.emplace(query_, cache.schema(), cache.layout()).refusal;
-    return refusal_.empty();
+    return choice_.emplace(query_, cache.schema(), cache.layout()).refusal.empty();
   }
+  /// Whether it has chosen them, and the schema had them all.
+  [[nodiscard]] bool has_fields() const { return choice_ && choice_->refusal.empty(); }
   void forget_fields() { choice_.reset(); }
   void set_scan_needs(ScanNeeds needs) { scan_needs_ = std::move(needs); }
   /// A few milliseconds, so that a large read does not keep the receiver or a watch waiting.

@@ -1,0 +1,146 @@
+// Reads that have to end, and must not be refused, whatever else happens in the feed or on the terminal.
+#include "terminal/core/test_traffic.h"
+
+namespace kestrel::terminal_testing {
+namespace {
+
+std::vector<std::string> keys_from(std::size_t first, std::size_t count) {
+  std::vector<std::string> keys;
+  while (keys.size() < count) keys.push_back(numbered_key(first + keys.size()));
+  return keys;
+}
+
+/// The names are several times the cache, and a turn of the disks takes about ten seconds.
+class UncachedRange : public testing::Test {
+ public:
+  static constexpr std::size_t kFirst = 15'000;
+
+  UncachedRange() { rig.run(40s); }
+
+  Rig rig{noisy_store(kRecords, 200), 1'000'000};
+  core::Query query{.prefix = "K00015", .limit = 2000};
+};
+
+TEST_F(UncachedRange, IsReadInATurnOrTwoWhileKeysAreListedInIt) {
+  rig.traffic = [&] {
+    std::vector<Command> commands;
+    for (const std::size_t offset : {0, 300, 600})
+      commands.push_back(set_name(
+          fmt::format("{}-{}", numbered_key(kFirst + offset + rig.random() % 300), rig.store.version()),
+          "New"));
+    return commands;
+  };
+  EXPECT_TRUE(rig.read(query, 2 * rig.status().cycle)) << rig.pending.reason;
+}
+
+TEST_F(UncachedRange, StaysLiveOnceItHasBeenReadWhileKeysAreListedInIt) {
+  query.watch = true;
+  query.limit = 500;
+  const core::ReadId watch = rig.terminal->open(query);
+  ASSERT_TRUE(rig.await(watch, 2 * rig.status().cycle));
+  rig.loss = 0;
+  for (std::size_t number = kFirst; number < kFirst + 100; ++number) {
+    rig.commit_now({set_name(numbered_key(number) + "-new", "New")});
+    rig.run(100ms);
+    ASSERT_TRUE(rig.await(watch, 0s)) << rig.pending.reason;
+  }
+}
+
+TEST_F(UncachedRange, ComesToStayLiveWhileRemovalsKeepBringingLaterKeysWithinItsLimit) {
+  query.watch = true;
+  query.limit = 300;
+  rig.loss = 0;
+  rig.traffic = [next = kFirst]() mutable { return std::vector{delete_key(numbered_key(next++))}; };
+  const core::ReadId watch = rig.terminal->open(query);
+  const auto live_for = [&](Duration span) {
+    bool live = true;
+    for (const Instant end = rig.now + span; rig.now < end; rig.run(100ms))
+      live = rig.await(watch, 0s) && live;
+    return live;
+  };
+  const Duration cycle = rig.status().cycle;
+  live_for(3 * cycle);
+  EXPECT_TRUE(live_for(cycle));
+}
+
+TEST(AddedField, IsAwaitedAndNotRefusedByATerminalInAFade) {
+  Rig rig(loaded_store(100));
+  rig.run(5s);
+  const core::PinId pin = rig.pin();
+  rig.loss = 1;
+  rig.add_field("volume");
+  rig.run(1s);
+  core::Query query{.keys = {numbered_key(1)}, .fields = {{"volume"}}};
+  const core::ReadId read = rig.terminal->open(query);
+  const core::ReadId misspelt = rig.terminal->open({.keys = query.keys, .fields = {{"volmue"}}});
+  query.pin = pin;
+  const core::ReadId pinned = rig.terminal->open(query);
+  for (const core::ReadId each : {read, misspelt, pinned}) {
+    EXPECT_FALSE(rig.await(each, 0s));
+    EXPECT_EQ(rig.pending.condition, core::Condition::kNoSignal);
+  }
+  rig.loss = 0;
+  EXPECT_TRUE(rig.await(read, 10s)) << rig.pending.reason;
+  EXPECT_TRUE(rig.await(pinned, 10s)) << rig.pending.reason;
+  EXPECT_FALSE(rig.await(misspelt, 0s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kRefused);
+}
+
+/// All its records are cached, and together they are more than reads may have.
+class Crowded : public testing::Test {
+ public:
+  Crowded() {
+    // Text that repeats is small in a page and large in a read.
+    for (std::size_t first = 0; first < kLarge; first += 100) {
+      std::vector<Command> commands;
+      for (std::string& key : keys_from(first, 100))
+        commands.push_back(set_name(std::move(key), std::string(8000, 'x')));
+      rig.commit_now(std::move(commands));
+    }
+    rig.run(40s);
+  }
+
+  /// Opens a watch of prices after a read of whole records, and gives what has then become of that read.
+  core::Condition read_beside_watch(std::size_t records, std::size_t prices) {
+    const core::ReadId read = rig.terminal->open({.keys = keys_from(0, records)});
+    const core::ReadId watch =
+        rig.terminal->open({.keys = keys_from(kLarge, prices), .fields = {{"bid"}}, .watch = true});
+    rig.run(1s);
+    EXPECT_TRUE(rig.await(watch, 1s)) << rig.pending.reason;
+    return rig.await(read, 1s) ? core::Condition::kLive : rig.pending.condition;
+  }
+
+  static constexpr std::size_t kLarge = 1000;
+  Rig rig{loaded_store(5000)};
+};
+
+TEST_F(Crowded, ASmallWatchOutlivesAnEarlierReadThatIsTooLarge) {
+  EXPECT_EQ(read_beside_watch(kLarge, 1), core::Condition::kRefused);
+}
+
+TEST_F(Crowded, AWatchIsNotChargedForAnotherReadsLongRecords) {
+  EXPECT_EQ(read_beside_watch(450, 3000), core::Condition::kLive);
+}
+
+TEST_F(Crowded, ASmallWatchOutlivesAnEarlierWatchThatIsTooLarge) {
+  const core::ReadId large = rig.terminal->open({.keys = keys_from(0, kLarge / 2), .watch = true});
+  const core::ReadId small =
+      rig.terminal->open({.keys = keys_from(kLarge, 1), .fields = {{"bid"}}, .watch = true});
+  rig.run(1s);
+  EXPECT_TRUE(rig.await(small, 1s)) << rig.pending.reason;
+  EXPECT_FALSE(rig.await(large, 1s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kRefused);
+}
+
+TEST(Fade, IsRepairedWheneverItFallsInANewFeedsFirstWindow) {
+  for (Duration start = 1s; start < 20s; start += 2s) {
+    Rig rig(loaded_store(100), 4'000'000, 2'000'000);
+    rig.run(start);
+    rig.black_out(10s);
+    EXPECT_TRUE(rig.read({.keys = {numbered_key(1)}}, 10s));
+    EXPECT_EQ(rig.status().gaps_abandoned, 0U) << "from " << seconds(start) << " s";
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::terminal_testing
