@@ -125,6 +125,15 @@ bool is_placeholder(std::string_view cell) {
          std::ranges::count(kWords, folded_name(cell)) > 0;
 }
 
+bool is_section_word(std::string_view word) {
+  constexpr auto kWords = std::to_array<std::string_view>(
+      {"equity",  "equities", "stocks",     "shares",      "options",  "bonds",      "futures",
+       "etfs",    "funds",    "mutual",     "fixed",       "income",   "and",        "long",
+       "short",   "shorts",   "open",       "positions",   "holdings", "securities", "investments",
+       "indices", "warrants", "currencies", "commodities", "aktien",   "anleihen",   "fonds"});
+  return std::ranges::count(kWords, word) > 0;
+}
+
 std::size_t names_above_values(std::span<const StoredRow> rows, std::size_t index) {
   const StoredRow& row = rows[index];
   if (!has_only_names(row.cells)) return 0;

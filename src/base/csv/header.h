@@ -16,6 +16,7 @@ struct StoredRow {
   std::vector<std::string> cells;
   bool misquoted = false;
   bool after_blank = false;
+  std::size_t dropped_cells = 0;  ///< Empty ones at its end that its owner did not keep.
 
   static StoredRow copy_of(const TableRow& row);
   /// Good for as long as this row is unchanged.
@@ -42,6 +43,9 @@ std::size_t names_above_values(std::span<const StoredRow> rows, std::size_t inde
 
 /// A cell such as "--", "N/A" or "#N/A", which files write where they have no value.
 bool is_placeholder(std::string_view cell);
+
+/// A word in small letters that titles of sections are made of, such as "bonds" or "positions".
+bool is_section_word(std::string_view word);
 
 enum class RowKind : std::uint8_t {
   kBody,            ///< A record, or else a total, a title or a remark.

@@ -99,11 +99,31 @@ TEST_F(Draft, LeavesOutWhatFollowsTheRecords) {
 
 TEST_F(Draft, AsksAboutARowThatMayBeNoRecord) {
   const std::string start = "symbol,bid\nAAA,1\nBBB,2\n";
-  for (const char* end : {"Equities,\nCCC,3", "EOF,", "2024-01-02,", "AVERAGE,1.5", "TRAILER,2",
-                          "Note 2030,99", "bid,symbol\n3,CCC"})
+  for (const char* end : {"BRK B,\nCCC,3", "EOF,", "2024-01-02,", "AVERAGE,1.5", "TRAILER,2", "Note 2030,99",
+                          "bid,symbol\n3,CCC"})
     EXPECT_THAT(drafted(start + end), AllOf(HasSubstr("line 4"), HasSubstr("--all-rows"))) << end;
   EXPECT_EQ(drafted(start + "EOF,", {.all_rows = true}), "AAA 1 / BBB 2 / EOF ");
   EXPECT_EQ(drafted(start + "CCC,\nSUM,7"), "AAA 1 / BBB 2 / CCC  / SUM 7");
+}
+
+TEST_F(Draft, PassesOverTitlesOfAnyLengthBetweenRecords) {
+  for (const std::string title :
+       {"Bonds", "BONDS", "ETFs", "Energy", "US Equities", "FIXED INCOME", "Section 2", "Öl & Gas",
+        "Exchange traded funds", "Shares that are admitted to trading on the main market"}) {
+    for (const std::string padding : {"", ","}) {
+      const std::string line = title + padding + "\n";
+      EXPECT_EQ(drafted("symbol,bid\nAAA,1\nBBB,2\n" + line + "CCC,3"), "AAA 1 / BBB 2 / CCC 3") << line;
+      EXPECT_THAT(notes, HasSubstr("Passed over line 4")) << line;
+      EXPECT_EQ(drafted("symbol,bid\n" + line + "AAA,1\n\n" + line + "BBB,2"), "AAA 1 / BBB 2") << line;
+      EXPECT_EQ(
+          drafted("name,symbol\nAlpha Mining Ltd,AAA\n" + line + "Beta,BBB", {.key_columns = {"symbol"}}),
+          "AAA 'Alpha Mining Ltd' / BBB 'Beta'")
+          << line;
+    }
+  }
+  EXPECT_EQ(drafted("symbol,bid\nFX\nAAA,1\nETF\nBBB,2"), "AAA 1 / BBB 2");
+  EXPECT_EQ(drafted("symbol,bid\nAAA,1\nOPEN,\nBBB,2"), "AAA 1 / BBB 2 / OPEN ");
+  EXPECT_THAT(drafted("symbol,bid\nAAA,1\nCCC\nBBB,2"), HasSubstr("line 3"));
 }
 
 TEST_F(Draft, RoundsNothingButNoise) {

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/csv/column_name.h"
+#include "base/csv/header.h"
 
 namespace kestrel::importer {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 /// A lone cell with this many more words than any other in its column is a sentence.
 constexpr std::size_t kWordsOfASentence = 3;
 constexpr std::size_t kLongestTicker = 6;
+constexpr std::size_t kShortestSectionWord = 5;
 constexpr std::size_t kLongestLabel = 40;
 
 constexpr auto kLabelWords = std::to_array<std::string_view>(
@@ -71,16 +73,20 @@ bool may_be_trailer(const csv::TableRow& row) {
 
 RemarkFinder::Style RemarkFinder::Style::of(std::string_view cell) {
   cell = csv::trimmed(cell);
-  Style style{.words = cell.empty() ? 0U : 1U, .label = has_label_mark(cell)};
+  Style style{.words = cell.empty() ? 0U : 1U,
+              .only_words = !cell.empty() && cell.find_first_of("0123456789") == std::string::npos,
+              .label = has_label_mark(cell)};
   for (std::size_t at = 0; at < cell.size(); ++at) {
     style.words += cell[at] == ' ' && cell[at - 1] != ' ' ? 1 : 0;
     style.lower_case = style.lower_case || (cell[at] >= 'a' && cell[at] <= 'z');
+    style.capital = style.capital || (cell[at] >= 'A' && cell[at] <= 'Z');
   }
   return style;
 }
 
 void RemarkFinder::Style::widen(const Style& other) {
-  *this = {std::max(words, other.words), lower_case || other.lower_case, label || other.label};
+  *this = {std::max(words, other.words), lower_case || other.lower_case, capital || other.capital,
+           only_words || other.only_words, label || other.label};
 }
 
 void RemarkFinder::preview(const csv::TableRow& row) {
@@ -102,6 +108,24 @@ RowSense RemarkFinder::judge(const csv::TableRow& row) {
   }
   records_ += sense == RowSense::kRecord ? 1 : 0;
   return sense;
+}
+
+bool RemarkFinder::is_title(const csv::TableRow& row) const {
+  const std::size_t column = first_filled(row);
+  if (row.misquoted || styles_.size() < 2 || column >= styles_.size()) return false;
+  const std::string_view cell = csv::trimmed(row.cells[column]);
+  const Style& usual = styles_[column];
+  const Style style = Style::of(cell);
+  if (csv::is_section_word(csv::folded_name(cell)) && cell.size() >= kShortestSectionWord) return true;
+  // A record with no values keeps its separators. A row without them is a title where titles are expected.
+  const bool bare = row.cells.size() == 1;
+  if (bare && (records_ <= 1 || row.after_blank || (style.only_words && !usual.only_words))) return true;
+  if (style.lower_case && style.capital && !(usual.lower_case && usual.capital))
+    return bare || style.only_words || style.words > usual.words;
+  // BRK B and NIFTY 50 are keys.
+  const bool ends_in_word = style.only_words && cell.size() - cell.rfind(' ') > 3;
+  return (style.words > usual.words && (bare || ends_in_word)) ||
+         (bare && style.only_words && cell.size() > kLongestTicker);
 }
 
 RowSense RemarkFinder::judge_suspect(const csv::TableRow& row, std::size_t column) const {

@@ -25,12 +25,16 @@ class RemarkFinder {
   /// Looks at a row ahead of its turn, so that the first rows have something to be compared with.
   void preview(const csv::TableRow& row);
   RowSense judge(const csv::TableRow& row);
+  /// For a lone cell above a record: whether it is the title of a section, and cannot well be a key.
+  [[nodiscard]] bool is_title(const csv::TableRow& row) const;
 
  private:
   struct Style {
     std::size_t words = 0;
     bool lower_case = false;
-    bool label = false;  ///< It has a colon as a label does, or starts like a comment.
+    bool capital = false;
+    bool only_words = false;  ///< It has no digit.
+    bool label = false;       ///< It has a colon as a label does, or starts like a comment.
 
     static Style of(std::string_view cell);
     void widen(const Style& other);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "base/csv/column_name.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMostColumns = 4096;
 constexpr std::size_t kMostNotes = 20;
+constexpr auto kKeyNames = std::to_array<std::string_view>({"symbol", "ticker", "isin", "key", "id", "code"});
 
 std::string without_spaces(std::string name) {
   std::erase(name, ' ');
@@ -58,6 +60,12 @@ TableFile::TableFile(csv::TextSource source, ImportOptions options,
                      held_[start.header.value_or(start.first_row)].line));
   held_.erase(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(start.first_row));
   name_columns();
+  const std::vector<std::string>& keys = options_.key_columns.empty() ? known_names : options_.key_columns;
+  if (!keys.empty()) {
+    key_ = find_column(keys.front());
+  } else if (const auto called = csv::columns_called(columns_, kKeyNames); !called.empty()) {
+    key_ = called.front();
+  }
   ignored_.resize(columns_.size());
   for (const std::string& name : options_.ignored_columns) ignored_[column(name)] = true;
   body_ = csv::TableBody(has_header() ? header_ : options_.column_names);
@@ -218,6 +226,10 @@ const csv::TableRow* TableFile::next() {
       const csv::StoredRow* following = look_ahead(row);
       const bool may_be_title = sense != RowSense::kRecord || row->after_blank || row->cells.size() == 1;
       if (following != nullptr && may_be_title && starts_other_table(*following)) return nullptr;
+      if (following != nullptr && sense != RowSense::kRemark && is_title(*row)) {
+        note(fmt::format("Passed over line {}, which is a title: {}", row->line, shown(*row)));
+        continue;
+      }
       if (following == nullptr && sense == RowSense::kRecord && may_be_trailer(*row))
         sense = RowSense::kDoubtful;
     }
@@ -235,6 +247,19 @@ const csv::StoredRow* TableFile::look_ahead(const csv::TableRow*& row) {
   row = &view_;
   hold(1);
   return held_.empty() ? nullptr : &held_.front();
+}
+
+/// A lone cell is no record if the key is in another column. Otherwise its look decides.
+bool TableFile::is_title(const csv::TableRow& row) {
+  const bool lacks_key = key_ && (*key_ >= row.cells.size() || !csv::is_filled(row.cells[*key_]));
+  const auto has_letter = [](std::string_view cell) {
+    return std::ranges::any_of(cell, [](unsigned char byte) { return byte >= 'A'; });
+  };
+  const bool bare = row.cells.size() == 1 && columns_.size() > 1;
+  const bool title = !row.misquoted && std::ranges::any_of(row.cells, has_letter) &&
+                     (lacks_key || (bare && has_bare_titles_) || remarks_.is_title(row));
+  has_bare_titles_ = has_bare_titles_ || (title && bare);
+  return title;
 }
 
 bool TableFile::starts_other_table(const csv::StoredRow& below_title) {

@@ -57,6 +57,7 @@ class TableFile {
   void check_footer();
   [[nodiscard]] bool has_width(const csv::TableRow& row) const;
   const csv::StoredRow* look_ahead(const csv::TableRow*& row);
+  bool is_title(const csv::TableRow& row);
   bool starts_other_table(const csv::StoredRow& below_title);
   bool ends_table(const csv::TableRow& header, bool titled);
 
@@ -66,6 +67,8 @@ class TableFile {
   std::vector<std::string> header_;  ///< As the file has it.
   std::vector<std::string> columns_;
   std::vector<bool> ignored_;
+  std::optional<std::size_t> key_;  ///< The column that is the key, or likely to be.
+  bool has_bare_titles_ = false;    ///< A title has been seen that had no separators after it.
   std::vector<std::string> notes_;
   csv::TableBody body_{{}};
   RemarkFinder remarks_;
