@@ -57,7 +57,7 @@ function cautions({ unvalued, positions, silent_publishers: silent, unfinished_l
   }
   if (unvalued) list.push(`Partial: ${unvalued} of ${positions.length} positions could not be valued.`);
   for (const { line, symbol, problem } of positions.filter((position) => position.problem).slice(0, MOST_REASONS))
-    list.push(`Line ${line}${symbol ? `, ${symbol}` : ""}: ${problem}`);
+    list.push(`Line ${line}${symbol ? `, ${symbol}` : ""}: ${inPageTerms(problem)}`);
   if (unvalued > MOST_REASONS) list.push(`The other ${unvalued - MOST_REASONS} are in the table.`);
   if (skipped.length) list.push(`Not holdings: line ${skipped.slice(0, 10).join(", ")}${skipped.length > 10 ? " and more" : ""}.`);
   if (unsaved) list.push("This browser could not save the portfolio, so a reload will lose it.");

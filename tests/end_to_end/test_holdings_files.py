@@ -40,3 +40,23 @@ def test_a_total_is_complete_only_when_every_row_is_accounted_for(make_feed, tmp
 
     unnamed = value("Code,Held\nK0010,1\n")
     assert unnamed.returncode == 1 and "--quantity-column" in unnamed.stderr
+
+
+def test_the_options_that_a_message_offers_complete_the_total(make_feed, tmp_path):
+    feed, file = make_feed(), tmp_path / "positions.csv"
+    file.write_text("Day,Pot,Symbol,Free,Pledged\nMon,a,K0010,1,1\nTue,a,K0010,4,5\nTue,b,K0010,1,0\n")
+    options = ["--quantity-column", "Free"]
+
+    def value():
+        return kestrel("value", file, "--config", feed.terminal_config, "--no-names", *options, check=False)
+
+    for offered in [
+        ("--quantity-column", "Free+Pledged"),
+        ("--only", "Day=Tue"),
+        ("--ignore-columns", "Pot"),
+    ]:
+        asked = value()
+        assert asked.returncode == 4 and "{} '{}'".format(*offered) in asked.stdout
+        options = [*(options if offered[0] not in options else []), *offered]
+    done = value()
+    assert done.returncode == 0 and done.stdout.startswith("Total 102.50 USD")

@@ -91,11 +91,11 @@ Json parse_within_limits(const std::string& body) {
 
 void set_option(ValueCall& call, valuation::HoldingsOptions& file, const std::string& name,
                 const std::string& text) {
-  const std::map<std::string_view, std::string*> texts = {{"key_column", &file.key_column},
-                                                          {"quantity_column", &file.quantity_column},
-                                                          {"decimal_mark", &file.decimal_mark},
-                                                          {"encoding", &file.encoding},
-                                                          {"currency", &call.options.currency}};
+  const std::map<std::string_view, std::string*> texts = {
+      {"key_column", &file.key_column},         {"quantity_column", &file.quantity_column},
+      {"ignore_columns", &file.ignore_columns}, {"only", &file.only},
+      {"decimal_mark", &file.decimal_mark},     {"encoding", &file.encoding},
+      {"currency", &call.options.currency}};
   if (const auto found = texts.find(name); found != texts.end()) {
     *found->second = text;
   } else if (name == "price") {

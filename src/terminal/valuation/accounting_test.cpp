@@ -1,51 +1,12 @@
 // A total is complete only when every row of the file is accounted for.
-#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "base/record/basics.h"
-#include "terminal/valuation/valuation.h"
+#include "terminal/valuation/test_market.h"
 
 namespace kestrel::valuation {
 namespace {
 
 using testing::HasSubstr;
-using Type = FieldInfo::Type;
-
-constexpr std::string_view kRules = R"({"price": "last", "currency": "currency", "multiplier": "lot"})";
-
-Record quote(const std::string& key) {
-  const std::map<std::string, std::vector<Cell>> market = {
-      {"AAA", {10, "USD", 1}},    {"BBB", {20, "USD", 1}},   {"EEE", {5, "EUR", 1}},
-      {"000001", {3, "USD", 1}},  {"TOTAL", {50, "USD", 1}}, {"AAA240621C10", {2, "USD", 100}},
-      {"BOND29", {98, "USD", 1}}, {"NA", {7, "USD", 1}}};
-  const auto found = market.find(key);
-  return found == market.end() ? Record{key} : Record{key, true, found->second};
-}
-
-/// The totals, then each unvalued line with its reason. In `text`, " / " separates lines.
-std::string worth(std::string text, const HoldingsOptions& options = {}, const std::string& aliases = "",
-                  std::string_view rules = kRules) try {
-  for (std::size_t at = text.find(" / "); at != std::string::npos; at = text.find(" / "))
-    text.replace(at, 3, "\n");
-  const Portfolio portfolio =
-      read_holdings(csv::whole_text(text), options, read_aliases(csv::whole_text(aliases)));
-  const FeedInfo feed{
-      1, {{"last", Type::kInt}, {"currency", Type::kText}, {"lot", Type::kInt}}, std::string(rules)};
-  Answer answer{.fields = feed.fields};
-  for (const Holding& holding : portfolio.holdings) {
-    if (holding.kind == Holding::Kind::kInstrument) answer.records.push_back(quote(holding.key));
-  }
-  const Valuation valuation = value_portfolio(portfolio, pricing_rules(feed), answer);
-  std::vector<std::string> parts;
-  for (const Total& total : valuation.totals) parts.push_back(total.value.text() + " " + total.currency);
-  for (const Position& position : valuation.positions) {
-    if (!position.value)
-      parts.push_back(fmt::format("line {}: {}", position.holding->line, position.problem));
-  }
-  return fmt::to_string(fmt::join(parts, "; "));
-} catch (const InputError& error) {
-  return std::string("refused: ") + error.what();
-}
 
 testing::Matcher<std::string> starts(const char* text) { return testing::StartsWith(text); }
 
@@ -91,9 +52,9 @@ TEST(Accounting, CountsAPositionAndItsLotsOnce) {
   EXPECT_THAT(worth("Kind,Symbol,Quantity / Summary,AAA,10 / Lot,AAA,4"),
               starts("100 USD; line 3: the lots"));
   EXPECT_THAT(worth("Level,Symbol,Quantity / P,AAA,10 / T,AAA,4 / T,AAA,6"),
-              starts("100 USD; line 3: it may be"));
+              starts("line 2: the rows of this symbol differ in Level"));
   EXPECT_THAT(worth("As of,Symbol,Quantity / 2024-01-02,AAA,10 / 2024-01-03,AAA,10"),
-              starts("line 2: the file has"));
+              starts("line 2: the rows of this symbol differ in As of"));
 }
 
 TEST(Accounting, HonoursCurrencies) {
@@ -212,7 +173,6 @@ TEST(Accounting, DoubtsWhatTheCellsGiveAwayUnderAnUnknownHeader) {
        {"Symbol,Qty,Pos / AAA,10,L / BBB,5,S", "Symbol,Qty,Side / AAA,10,+ / BBB,5,-",
         "Symbol,Qty,Short / AAA,10,0 / BBB,0,5", "Symbol,Qty,Money / AAA,10,USD / BBB,5,CAD",
         "Symbol,Qty,Price / AAA,10,$10 / BBB,5,C$26", "Symbol,Qty,Unit / AAA,10,shares / BBB,5,lots",
-        "Level,Symbol,Qty / Position,AAA,10 / Tranche,AAA,10", "Symbol,Lot ID,Qty / AAA,,10 / AAA,1,10",
         "Symbol,Name,Qty / AAA,Alpha,10 / BBB,BBB JAN 24 190 CALL,1",
         "Symbol,Qty / AAA,10 / Gold bars in the vault,",
         "Symbol,Name,Qty / AAA,Alpha,10 / TOTAL,All holdings,10",
@@ -220,9 +180,10 @@ TEST(Accounting, DoubtsWhatTheCellsGiveAwayUnderAnUnknownHeader) {
         "Symbol,Qty / AAA,10 / Trades / BBB,5"}) {
     EXPECT_THAT(worth(text), starts("100 USD; line 3: ")) << text;
   }
-  EXPECT_THAT(worth("Symbol,Qty,Exchange / AAA,10,NYSE / AAA,10,TSX"), starts("line 2: one symbol on two"));
+  EXPECT_THAT(worth("Symbol,Qty,Exchange / AAA,10,NYSE / AAA,10,TSX"),
+              starts("line 2: the rows of this symbol differ in Exchange"));
   EXPECT_THAT(worth("Date,Symbol,Qty / 2024-01-31,AAA,10 / 2024-02-29,AAA,10"),
-              starts("line 2: the file has"));
+              starts("line 2: the rows of this symbol differ in Date"));
 }
 
 TEST(Accounting, CountsAccountsAndTheirSumOnce) {

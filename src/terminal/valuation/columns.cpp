@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <charconv>
 #include <set>
+#include <sstream>
 
 #include "base/csv/column_name.h"
 #include "base/record/basics.h"
 #include "base/record/text.h"
 #include "terminal/valuation/figures.h"
+#include "terminal/valuation/quantity.h"
+#include "terminal/valuation/side.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
@@ -18,6 +21,14 @@ namespace {
 using Columns = std::vector<std::size_t>;
 
 constexpr std::size_t kMostColumnsListed = 40;
+constexpr std::size_t kMostColumns = 4096;
+
+std::vector<std::string> parts_of(const std::string& list, char between) {
+  std::vector<std::string> parts;
+  std::istringstream stream(list);
+  for (std::string part; std::getline(stream, part, between);) parts.emplace_back(csv::trimmed(part));
+  return parts;
+}
 
 /// A row taken as a header.
 class Header {
@@ -53,12 +64,13 @@ class Header {
   }
 
   [[nodiscard]] Columns quantities(const std::string& option) const {
-    if (!option.empty()) return chosen(option);
+    if (!option.empty()) return chosen(summands(option).front());
     const Columns counts =
-        all({"quantity",       "qty",        "shares",   "sharesheld",  "units",  "unitsheld",
-             "position",       "nominal",    "nominale", "netquantity", "netqty", "quantityheld",
-             "numberofshares", "noofshares", "anzahl",   "menge",       "stück",  "stückzahl",
-             "aantal",         "quantité",   "quantità", "cantidad"});
+        all({"quantity",       "qty",           "shares",   "sharesheld",  "units",  "unitsheld",
+             "position",       "nominal",       "nominale", "netquantity", "netqty", "quantityheld",
+             "numberofshares", "noofshares",    "anzahl",   "menge",       "stück",  "stückzahl",
+             "aantal",         "quantité",      "quantità", "cantidad",    "stk",    "stknominale",
+             "stücknominale",  "totalquantity", "totalqty"});
     // An amount is money, unless the money has columns of its own.
     return counts.empty() && price() && value() ? all({"amount"}) : counts;
   }
@@ -71,13 +83,22 @@ class Header {
 
   [[nodiscard]] Column value() const {
     return first({"marketvalue", "mktval", "mktvalue", "markvalue", "currentvalue", "curval", "positionvalue",
-                  "totalvalue", "localvalue", "lokalewaarde", "value", "marktwert", "kurswert", "wert",
-                  "waarde", "valor", "valeur", "valore"});
+                  "totalvalue", "localvalue", "lokalewaarde", "presentvalue", "value", "marktwert",
+                  "kurswert", "wert", "waarde", "valor", "valeur", "valore"});
+  }
+
+  [[nodiscard]] Columns chosen(const std::string& option) const;
+
+  /// The parts of "Free+Pledged", unless that is a column's name.
+  [[nodiscard]] std::vector<std::string> summands(const std::string& option) const {
+    const auto is_it = [&](const std::string& cell) {
+      return csv::folded_name(cell) == csv::folded_name(option);
+    };
+    return option.empty() || std::ranges::any_of(row_.cells, is_it) ? std::vector{option}
+                                                                    : parts_of(option, '+');
   }
 
  private:
-  [[nodiscard]] Columns chosen(const std::string& option) const;
-
   const csv::StoredRow& row_;
   std::vector<std::string> headings_;
 };
@@ -176,12 +197,6 @@ void find_descriptions(const Header& names, ColumnMap& layout) {
                              "statementdate", "snapshotdate", "stichtag"});
   layout.side = names.first({"side", "longshort", "ls", "longorshort", "direction", "richtung",
                              "positionside", "buysell", "bs", "action", "transactiontype", "transcode"});
-  // A plain date is that of a purchase if the row says what was paid.
-  const auto says_cost = [](std::string_view heading) {
-    return heading.find("cost") != std::string_view::npos || heading.find("price") != std::string_view::npos;
-  };
-  if (!layout.date && std::ranges::none_of(layout.headings, says_cost) && !layout.side)
-    layout.date = names.first({"date"});
   layout.asset_class = names.first({"assetclass", "anlageklasse", "assettype", "assetcategory",
                                     "securitytype", "sectype", "instrumenttype", "producttype"});
   layout.exchange = names.first({"exchange", "listingexchange", "exch", "börse"});
@@ -197,13 +212,62 @@ void find_descriptions(const Header& names, ColumnMap& layout) {
                  "strike", "strikeprice", "putcall", "callput", "callorput", "right", "optiontype"});
 }
 
+/// The columns that an option names, by header or by number. There is at least one.
+Columns named_in(const csv::StoredRow& header, const std::string& name, std::string_view option) {
+  const Column number = column_number(name);
+  Columns columns = number && *number < kMostColumns ? Columns{*number} : Header(header).chosen(name);
+  if (columns.empty())
+    throw InputError(fmt::format("{}: the holdings have no column {}", option, in_quotes(name)));
+  return columns;
+}
+
+/// Gives each column its meaning, and takes the names off those that the user has set aside.
+void find_meanings(const valuation::HoldingsOptions& options, ColumnMap& layout) {
+  const csv::StoredRow header = layout.header;
+  std::ranges::transform(header.cells, std::back_inserter(layout.meanings), meaning_of);
+  for (const std::string& name : parts_of(options.ignore_columns, ',')) {
+    for (const std::size_t column : named_in(header, name, "--ignore-columns")) {
+      layout.meanings.resize(std::max(layout.meanings.size(), column + 1), Meaning::kFigure);
+      layout.meanings[column] = Meaning::kIgnored;
+      if (column < header.cells.size()) layout.header.cells[column].clear();
+    }
+  }
+  // Some daily statements call their own day the trade date. They give no cost.
+  if (const Column column = Header(layout.header).first({"tradedate"});
+      column && (layout.has(Meaning::kCost) || !layout.has(Meaning::kMarket)))
+    layout.meanings[*column] = Meaning::kPurchase;
+}
+
+void find_filter(const std::string& option, ColumnMap& layout) {
+  const std::size_t sign = option.find('=');
+  if (sign == std::string::npos) throw InputError("--only takes COLUMN=VALUE, not " + in_quotes(option));
+  layout.filter = named_in(layout.header, option.substr(0, sign), "--only").front();
+  layout.wanted = csv::trimmed(std::string_view(option).substr(sign + 1));
+}
+
+void find_quantities(const Header& names, Rows rows, const Columns& candidates, const std::string& option,
+                     ColumnMap& layout) {
+  layout.quantity = only(layout.header, rows, candidates, "quantity",
+                         fmt::format("--quantity-column, or add them up with --quantity-column '{}'",
+                                     layout.spell(candidates, "+")));
+  const std::vector<std::string> summands = names.summands(option);
+  for (const std::string& name : std::span(summands).subspan(1)) {
+    const Columns columns = named_in(layout.header, name, "--quantity-column");
+    const std::size_t column = only(layout.header, rows, columns, "quantity", "--quantity-column");
+    if (layout.counts(column)) throw InputError("--quantity-column names one column twice");
+    layout.added_quantities.push_back(column);
+  }
+  layout.rival_quantities = rival_quantities(layout, names.quantities(""));
+}
+
 /// The first column, besides the symbols, that has only `allowed` words and more than one of them.
 Column column_of_words(const ColumnMap& layout, Rows rows,
                        const std::function<bool(std::string_view)>& allowed) {
   for (std::size_t column = 0;
        !rows.empty() && column < std::max(layout.headings.size(), rows[0].cells.size()); ++column) {
     std::set<std::string_view> words;
-    const bool fits = column != layout.key && std::ranges::all_of(rows, [&](const csv::StoredRow& row) {
+    const bool fits = column != layout.key && layout.meaning(column) != Meaning::kIgnored &&
+                      std::ranges::all_of(rows, [&](const csv::StoredRow& row) {
                         if (is_blank(row.cell(column)) || !has_digit(row.cell(layout.quantity))) return true;
                         words.insert(row.cell(column));
                         return allowed(row.cell(column));
@@ -217,6 +281,7 @@ Column column_of_words(const ColumnMap& layout, Rows rows,
 void find_by_cells(Rows rows, ColumnMap& layout) {
   if (!layout.currency && !layout.market_currency && !layout.value_currency_column)
     layout.currency = column_of_words(layout, rows, is_common_currency);
+  find_sides(rows, layout);
   if (!layout.side) {
     layout.possible_side = column_of_words(layout, rows, [](std::string_view cell) {
       return is_one_of(squeezed(cell), {"l", "b", "s", "dr", "cr"});
@@ -225,6 +290,30 @@ void find_by_cells(Rows rows, ColumnMap& layout) {
 }
 
 }  // namespace
+
+bool ColumnMap::has(Meaning wanted_meaning) const { return std::ranges::count(meanings, wanted_meaning) > 0; }
+
+bool ColumnMap::counts(std::size_t column) const {
+  return column == quantity || std::ranges::count(added_quantities, column) > 0;
+}
+
+std::string ColumnMap::spell(const Columns& columns, std::string_view between) const {
+  std::vector<std::string> names;
+  for (const std::size_t column : columns) {
+    const std::string text(header.cell(column));
+    const bool is_safe = !text.empty() && text.find_first_of(",+='\n") == std::string::npos &&
+                         !column_number(text) && std::ranges::count(header.cells, text) == 1;
+    names.push_back(is_safe ? text : std::to_string(column + 1));
+  }
+  return fmt::to_string(fmt::join(names, between));
+}
+
+std::string ColumnMap::to_ignore(Columns columns) const {
+  for (std::size_t column = 0; column < meanings.size(); ++column) {
+    if (meanings[column] == Meaning::kIgnored) columns.push_back(column);
+  }
+  return spell(columns, ",");
+}
 
 std::string heading_of(std::string_view cell) {
   const std::string name = without_currency(cell);
@@ -257,27 +346,27 @@ bool heads_activity(const csv::StoredRow& header) {
 }
 
 ColumnMap layout_of(const csv::StoredRow* header, Rows rows, const valuation::HoldingsOptions& options) {
-  ColumnMap layout;
-  if (header == nullptr) {
-    layout = without_header(rows, options);
-  } else {
-    const Header names(*header);
+  ColumnMap layout = header == nullptr ? without_header(rows, options) : ColumnMap{.header = *header};
+  if (!options.only.empty()) find_filter(options.only, layout);
+  find_meanings(options, layout);
+  layout.has_every_trade = !options.quantity_column.empty();
+  if (header != nullptr) {
+    const Header names(layout.header);
     const Columns keys = names.keys(options.key_column);
     const Columns quantities = those_with_numbers(names.quantities(options.quantity_column), rows);
     if (keys.empty() || quantities.empty()) ask_for_columns(*header, !keys.empty());
-    layout = {.width = header->cells.size(),
-              .headings = names.headings(),
-              .key = only(*header, rows, keys, "symbol", "--key-column"),
-              .quantity = only(*header, rows, quantities, "quantity", "--quantity-column"),
-              .price = names.price()};
+    layout.width = header->cells.size();
+    layout.headings = names.headings();
+    layout.key = only(*header, rows, keys, "symbol", "--key-column");
+    layout.price = names.price();
     find_descriptions(names, layout);
-    find_value(names, *header, rows, layout);
-    if (layout.value == layout.quantity) layout.value.reset();
+    find_quantities(names, rows, quantities, options.quantity_column, layout);
+    find_value(names, layout.header, rows, layout);
+    if (layout.value && layout.counts(*layout.value)) layout.value.reset();
     if (layout.value) layout.width = std::max(layout.width, *layout.value + 1);
   }
   find_by_cells(rows, layout);
-  if (layout.key == layout.quantity)
-    throw InputError("the symbol and the quantity cannot be in the same column");
+  if (layout.counts(layout.key)) throw InputError("the symbol and the quantity cannot be in the same column");
   return layout;
 }
 

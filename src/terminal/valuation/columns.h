@@ -1,6 +1,7 @@
 // Which column of a table of holdings says what.
 #pragma once
 
+#include "terminal/valuation/meaning.h"
 #include "terminal/valuation/portfolio.h"
 #include "terminal/valuation/sheet.h"
 
@@ -11,10 +12,19 @@ using Rows = std::span<const csv::StoredRow>;
 
 struct ColumnMap {
   std::size_t width = SIZE_MAX;       ///< The header's cells.
+  csv::StoredRow header;              ///< Without the names of the columns that are ignored.
   std::vector<std::string> headings;  ///< As heading_of() gives them.
+  std::vector<Meaning> meanings;
   std::size_t key = 0;
   std::size_t quantity = 1;
-  Column name, account, date, exchange, side;
+  std::vector<std::size_t> added_quantities;  ///< The user has these added to `quantity`.
+  std::vector<std::size_t> rival_quantities;  ///< These may hold more of a position.
+  Column name, account, exchange, side;
+  Column date;  ///< The day on which the position stood so.
+  bool lists_trades = false;
+  bool has_every_trade = false;  ///< The user says so, by naming the quantities.
+  Column filter;                 ///< Rows are skipped if they have anything here but `wanted`.
+  std::string wanted;
   Column possible_side;  ///< Its header does not say so, but it has only letters such as L and S.
   Column asset_class;
   Column type;             ///< Of the asset in some files, and of the account in others.
@@ -28,6 +38,16 @@ struct ColumnMap {
   [[nodiscard]] std::string_view heading(std::size_t column) const {
     return column < headings.size() ? std::string_view(headings[column]) : std::string_view();
   }
+  [[nodiscard]] Meaning meaning(std::size_t column) const {
+    return column < meanings.size() ? meanings[column] : Meaning::kFigure;
+  }
+  [[nodiscard]] bool has(Meaning wanted_meaning) const;
+  /// Whether the column is part of the quantity.
+  [[nodiscard]] bool counts(std::size_t column) const;
+  /// The columns as an option takes them: by header where that is safe, and otherwise by number.
+  [[nodiscard]] std::string spell(const std::vector<std::size_t>& columns, std::string_view between) const;
+  /// The value of --ignore-columns that ignores these too.
+  [[nodiscard]] std::string to_ignore(std::vector<std::size_t> columns) const;
 };
 
 /// A column's name in small letters, without spaces, decoration or a currency.

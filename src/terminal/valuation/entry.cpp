@@ -9,6 +9,7 @@
 #include "base/record/basics.h"
 #include "base/record/text.h"
 #include "terminal/valuation/identity.h"
+#include "terminal/valuation/quantity.h"
 #include "terminal/valuation/side.h"
 #include "terminal/valuation/wording.h"
 
@@ -42,6 +43,8 @@ bool is_note(const Entry& entry) {
 Role role_of(const Entry& entry) {
   const valuation::Holding& holding = entry.holding;
   const ColumnMap& layout = *entry.layout;
+  if (const std::string_view cell = entry.row->cell(layout.filter); !is_blank(cell) && cell != layout.wanted)
+    return Role::kNote;
   const bool priced = entry.quantity && is_money(entry.cell(layout.price));
   if (labels_total(holding.symbol)) {
     // In capitals, TOTAL and SUM are tickers too.
@@ -51,9 +54,7 @@ Role role_of(const Entry& entry) {
     if (has_figures(entry) || words_of(holding.symbol).size() <= 2) return Role::kTotal;
   }
   const std::string_view account = entry.cell(layout.account);
-  if (labels_total(account) ||
-      is_one_of(squeezed(account), {"all", "allaccounts", "combined", "consolidated"}))
-    return Role::kTotal;
+  if (labels_total(account) || labels_whole(account)) return Role::kTotal;
   bool labelled = false;
   for (std::size_t column = 0; column < entry.row->cells.size(); ++column) {
     const std::string_view cell = entry.cell(column);
@@ -72,7 +73,9 @@ Role role_of(const Entry& entry) {
 
 void check_shape(const Entry& entry) {
   const csv::StoredRow& row = *entry.row;
-  if (row.cells.size() > entry.layout->width && has_figures(entry)) {
+  // A number in a last column with no name may have been pushed there by a thousands mark.
+  const std::size_t unnamed = is_money(row.cells.back()) ? 0 : entry.layout->header.dropped_cells;
+  if (row.cells.size() > entry.layout->width + unnamed && has_figures(entry)) {
     throw InputError(fmt::format("line {}: {} cells under a header of {}. Does a number or name need quotes?",
                                  row.line, row.cells.size(), entry.layout->width));
   }
@@ -87,7 +90,7 @@ void check_shape(const Entry& entry) {
 Entry read_cells(const csv::StoredRow& row, const ColumnMap& layout, const Figures& figures) {
   Entry entry{.row = &row, .layout = &layout, .holding = {.line = row.line}};
   valuation::Holding& holding = entry.holding;
-  if (is_number(row.cell(layout.quantity))) entry.quantity = figures.exact(row, layout.quantity, "quantity");
+  entry.quantity = quantity_of(row, layout, figures);
   // NA and NAN are tickers.
   const std::string_view symbol = row.cell(layout.key);
   holding.symbol = entry.quantity && looks_like_ticker(symbol) ? symbol : entry.cell(layout.key);
@@ -107,11 +110,24 @@ Entry read_cells(const csv::StoredRow& row, const ColumnMap& layout, const Figur
   return entry;
 }
 
+/// A bond's price may have a percent sign after it, in its own cell or in the next.
+std::optional<valuation::Amount> price_in_percent(const Entry& entry, const Figures& figures) {
+  const Column column = entry.layout->price;
+  const std::string_view price = entry.cell(column);
+  if (price.ends_with('%')) return figures.money(price.substr(0, price.size() - 1));
+  return column && entry.cell(*column + 1) == "%" ? figures.money(price) : std::nullopt;
+}
+
 /// Notes what the row's own multiplier, price and value say, for comparing with the feed.
 void state_figures(Entry& entry, const Figures& figures) {
   valuation::Stated& stated = entry.holding.stated;
   stated.multiplier = figures.money(entry.cell(entry.layout->multiplier));
   if (stated.multiplier && !stated.multiplier->positive()) stated.multiplier.reset();
+  if (const std::optional<valuation::Amount> percent = price_in_percent(entry, figures);
+      percent && entry.quantity && !entry.value) {
+    stated.implied_multiplier = 0.01;
+    stated.value = std::abs(percent->approximate() * entry.quantity->approximate()) / 100;
+  }
   if (!entry.value || entry.value->sign() == 0 || !entry.quantity) return;
   const double value = std::abs(entry.value->approximate());
   if (value < 1) return;  // It is mostly rounding.
@@ -130,7 +146,8 @@ bool has_plain_multiplier(const valuation::Stated& stated) {
 }
 
 /// A file in several currencies may give all its values in one. They then say nothing of a line's size.
-void discount_converted_values(std::span<Entry> entries) {
+/// Returns whether there are several.
+bool discount_converted_values(std::span<Entry> entries) {
   std::set<std::string_view> currencies;
   bool local = true;
   for (const Entry& entry : entries) {
@@ -142,7 +159,7 @@ void discount_converted_values(std::span<Entry> entries) {
   }
   currencies.erase("");
   currencies.erase("$");
-  if (local || currencies.size() < 2) return;
+  if (local || currencies.size() < 2) return currencies.size() > 1;
   for (Entry& entry : entries) {
     if (entry.layout->value_currency.empty() && !entry.layout->value_currency_column &&
         !entry.layout->market_currency)
@@ -151,6 +168,28 @@ void discount_converted_values(std::span<Entry> entries) {
     entry.holding.stated.implied_multiplier.reset();
     entry.holding.stated.value.reset();
   }
+  return true;
+}
+
+/// Whether the row's value cannot be that of its quantity, whatever the feed says. Cash may differ by its
+/// interest, or by a rate of exchange, but a quantity of 1 only stands in for a balance. A future has no
+/// value of its own.
+bool belies_quantity(const Entry& entry, const Figures& figures, bool has_several_currencies) {
+  constexpr double kMostInterest = 0.02;
+  if (!entry.value) return false;
+  const double value = entry.value->approximate();
+  const double quantity = entry.quantity->approximate();
+  if (entry.holding.kind == valuation::Holding::Kind::kCash) {
+    if (std::abs(value - quantity) <= kMostInterest * std::abs(quantity) + 0.5) return false;
+    const std::string& named = entry.layout->value_currency;
+    const bool converted =
+        named.empty() || named == "$" ? has_several_currencies : named != entry.holding.key;
+    return !converted || value * quantity <= 0 || quantity == 1;
+  }
+  if (value != 0 || entry.layout->lists_trades || has_digit(entry.holding.symbol)) return false;
+  const std::optional<valuation::Amount> price = figures.money(entry.cell(entry.layout->price));
+  return price && std::abs(price->approximate() * quantity) >= 1 &&
+         !mentions(text_of(*entry.row), {"future", "futures", "fut"});
 }
 
 /// A row cannot be the total of a symbol that no other row has, whatever its account is called.
@@ -175,6 +214,12 @@ void Entry::doubt(std::string_view reason) {
   takes_alias = false;
 }
 
+valuation::Amount sum_of(std::span<Entry* const> entries) {
+  valuation::Amount sum;
+  for (const Entry* entry : entries) sum += *entry->quantity;
+  return sum;
+}
+
 void read_entries(const Table& table, const Figures& figures, std::vector<Entry>& entries) {
   const std::size_t first = entries.size();
   for (const csv::StoredRow& row : table.rows) {
@@ -185,7 +230,7 @@ void read_entries(const Table& table, const Figures& figures, std::vector<Entry>
   }
   const auto added = std::span(entries).subspan(first);
   keep_sole_rows(added);
-  discount_converted_values(added);
+  const bool has_several_currencies = discount_converted_values(added);
   const Identifier identifier(table, figures);
   std::string_view section = table.title != nullptr ? table.title->cell(0) : "";
   bool among_trades = false;
@@ -195,8 +240,14 @@ void read_entries(const Table& table, const Figures& figures, std::vector<Entry>
     if (entry.role == Role::kNote && labels_section(text_of(*entry.row))) section = entry.row->cells.back();
     if (entry.role != Role::kHolding && entry.role != Role::kPerhapsTotal) continue;
     identifier.identify(entry, section);
-    if (entry.quantity) apply_side(entry, section);
-    if (entry.quantity && among_trades) entry.doubt("it may be a trade");
+    if (!entry.quantity) continue;
+    if (belies_quantity(entry, figures, has_several_currencies)) {
+      entry.doubt(fmt::format("its value does not fit its quantity. Mend one, or give --ignore-columns '{}'",
+                              table.layout.to_ignore({*table.layout.value})));
+    }
+    doubt_rival_quantities(entry);
+    apply_side(entry, section);
+    if (among_trades) entry.doubt("it may be a trade");
   }
 }
 

@@ -25,11 +25,17 @@ struct Entry {
   bool takes_alias_by_symbol = true;
 
   [[nodiscard]] std::string_view cell(Column column) const {
-    return csv::is_placeholder(row->cell(column)) ? std::string_view() : row->cell(column);
+    const bool ignored = column && layout->meaning(*column) == Meaning::kIgnored;
+    return ignored || csv::is_placeholder(row->cell(column)) ? std::string_view() : row->cell(column);
+  }
+  [[nodiscard]] bool is_counted() const {
+    return (role == Role::kHolding || role == Role::kPerhapsTotal) && quantity;
   }
   /// Leaves the line unvalued, whatever the aliases say, and shows its text.
   void doubt(std::string_view reason);
 };
+
+valuation::Amount sum_of(std::span<Entry* const> entries);
 
 /// Reads each row by itself. Throws InputError for one that has too many cells or a spoilt quantity.
 void read_entries(const Table& table, const Figures& figures, std::vector<Entry>& entries);

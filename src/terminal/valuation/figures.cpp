@@ -34,7 +34,10 @@ struct Witnesses {
 
 }  // namespace
 
-bool is_number(std::string_view text) { return csv::plain_number(text, '.') || csv::plain_number(text, ','); }
+bool is_number(std::string_view text) {
+  text = without_unit(text);
+  return csv::plain_number(text, '.') || csv::plain_number(text, ',');
+}
 
 bool is_money(std::string_view text) { return has_digit(text) && is_number(without_currency(text)); }
 
@@ -50,7 +53,9 @@ Figures::Figures(const std::vector<Table>& tables, const std::string& option) {
   for (const Table& table : tables) {
     if (table.kind != Table::Kind::kHoldings) continue;
     for (const csv::StoredRow& row : table.rows) {
-      quantities.hear(row, std::string(row.cell(table.layout.quantity)));
+      for (std::size_t column = 0; column < row.cells.size(); ++column) {
+        if (table.layout.counts(column)) quantities.hear(row, std::string(without_unit(row.cell(column))));
+      }
       for (const Column column : {table.layout.price, table.layout.value})
         amounts.hear(row, without_currency(row.cell(column)));
     }
@@ -64,7 +69,7 @@ Figures::Figures(const std::vector<Table>& tables, const std::string& option) {
 }
 
 valuation::Amount Figures::exact(const csv::StoredRow& row, std::size_t column, std::string_view role) const {
-  const std::string text = without_currency(row.cell(column));
+  const std::string text = without_currency(without_unit(row.cell(column)));
   const auto with_point = csv::plain_number(text, '.');
   const auto with_comma = csv::plain_number(text, ',');
   if (!mark_ && with_point && with_comma && with_point != with_comma) {

@@ -5,7 +5,7 @@
 
 namespace kestrel::holdings_file {
 
-/// Under either decimal mark.
+/// Under either decimal mark. A word for pieces may follow it.
 bool is_number(std::string_view text);
 /// The same, with or without a currency.
 bool is_money(std::string_view text);

@@ -21,13 +21,15 @@ constexpr std::string_view kCashAlias = "cash:";
 constexpr std::string_view kStrayCash = "cash outside the table of holdings";
 
 std::vector<holdings_file::Entry> reconciled_entries(const std::vector<holdings_file::Table>& tables,
-                                                     const holdings_file::Figures& figures) {
+                                                     const holdings_file::Figures& figures,
+                                                     const Sheet& sheet) {
   std::vector<holdings_file::Entry> entries;
   for (const holdings_file::Table& table : tables) {
     if (table.kind == holdings_file::Table::Kind::kHoldings)
       holdings_file::read_entries(table, figures, entries);
   }
-  holdings_file::settle_repeats(entries);
+  holdings_file::settle_lots(entries);
+  holdings_file::doubt_repeats(entries, sheet);
   holdings_file::settle_totals(entries);
   return entries;
 }
@@ -135,7 +137,7 @@ Portfolio read_holdings(csv::TextSource source, const HoldingsOptions& options, 
   const std::vector<holdings_file::Table> tables = holdings_file::find_tables(sheet, options);
   Portfolio portfolio;
   for (holdings_file::Entry& entry :
-       reconciled_entries(tables, holdings_file::Figures(tables, options.decimal_mark))) {
+       reconciled_entries(tables, holdings_file::Figures(tables, options.decimal_mark), sheet)) {
     if (entry.role == holdings_file::Entry::Role::kHolding) {
       apply_alias(entry, aliases);
       entry.holding.has_quantity = entry.quantity.has_value();

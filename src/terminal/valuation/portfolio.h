@@ -48,9 +48,11 @@ using Aliases = std::map<std::string, std::string, std::less<>>;
 /// Each may be left empty. A column is given by its header or by its number from 1.
 struct HoldingsOptions {
   std::string key_column;
-  std::string quantity_column;
-  std::string decimal_mark;  ///< "." or ",".
-  std::string encoding;      ///< As iconv names it. Otherwise UTF-8.
+  std::string quantity_column;  ///< Several that are joined by "+" are added up.
+  std::string decimal_mark;     ///< "." or ",".
+  std::string encoding;         ///< As iconv names it. Otherwise UTF-8.
+  std::string ignore_columns;   ///< Separated by commas. The file is read as if they were empty.
+  std::string only;             ///< COLUMN=VALUE. Rows with another value in that column are skipped.
 };
 
 /// These throw an InputError that names the line and the way out.

@@ -70,9 +70,9 @@ TEST(Holdings, NeverDropsALineThatMayBeAHolding) {
 }
 
 TEST(Holdings, AsksWhichColumnWhenTheHeaderDoesNotTell) {
-  const std::string text = "Code,Held,Lent\nA,5,1\n";
-  EXPECT_THAT(refusal(text), HasSubstr("1 'Code', 2 'Held', 3 'Lent'"));
-  EXPECT_THAT(load(text, {.key_column = "code", .quantity_column = "Lent"}), ElementsAre("A 1"));
+  const std::string text = "Code,Held,Ours\nA,5,1\n";
+  EXPECT_THAT(refusal(text), HasSubstr("1 'Code', 2 'Held', 3 'Ours'"));
+  EXPECT_THAT(load(text, {.key_column = "code", .quantity_column = "Ours"}), ElementsAre("A 1"));
   EXPECT_THAT(load(text, {.key_column = "1", .quantity_column = "2"}), ElementsAre("A 5"));
   EXPECT_THAT(refusal("Symbol,Shares,Units\nA,5,1\n"), HasSubstr("2 'Shares', 3 'Units'"));
   EXPECT_THAT(load("A,5\nB,6\n"), ElementsAre("A 5", "B 6"));

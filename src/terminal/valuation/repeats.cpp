@@ -1,178 +1,250 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
+#include <utility>
 
+#include "base/csv/column_name.h"
 #include "terminal/valuation/reconcile.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
 namespace {
 
-using Role = Entry::Role;
 using Group = std::vector<Entry*>;
+using Cells = std::vector<std::string_view>;
+using Groups = std::map<Cells, Group>;
 
-bool is_counted(const Entry& entry) {
-  return (entry.role == Role::kHolding || entry.role == Role::kPerhapsTotal) && entry.quantity;
-}
+constexpr std::string_view kSumOfAccounts = "it may be the sum of the accounts' positions";
 
-bool is_labelled_lot(const Entry& entry) {
-  for (std::size_t column = 0; column < entry.row->cells.size(); ++column) {
-    const std::string_view cell = entry.cell(column);
-    if (cell.empty() || cell.size() > 12 || (column == entry.layout->key && looks_like_ticker(cell)))
-      continue;
-    const std::string word = squeezed(cell.substr(0, cell.find_last_not_of("0123456789") + 1));
-    if (is_one_of(word, {"lot", "taxlot", "openlot", "detail"})) return true;
+Cells cells_that_mean(const Entry& entry, Meaning meaning) {
+  Cells cells;
+  for (std::size_t column = 0; column < entry.layout->meanings.size(); ++column) {
+    if (entry.layout->meaning(column) == meaning) cells.push_back(entry.cell(column));
   }
-  return false;
+  return cells;
 }
 
-/// Lots under a position may leave its symbol out, or have their date in its place.
-bool continues_position(const Entry& entry) {
-  const std::string& symbol = entry.holding.symbol;
-  if (symbol.empty()) return entry.holding.name.empty() || is_labelled_lot(entry);
-  return squeezed(symbol) == "lot" ? !looks_like_ticker(symbol)
-                                   : symbol.find_first_not_of("0123456789/-.") == std::string::npos &&
-                                         symbol.size() >= 8 && !is_number(symbol);
+Cells instrument_of(const Entry& entry) {
+  Cells cells = {entry.holding.symbol, entry.holding.stated.currency, entry.holding.key};
+  for (const std::size_t column : entry.layout->contract) cells.push_back(entry.cell(column));
+  return cells;
 }
 
-/// The rows of each instrument in each account.
-std::vector<Group> positions_of(std::span<Entry> entries) {
-  std::map<std::tuple<const ColumnMap*, std::string_view, std::string_view, std::string_view>, std::size_t>
-      places;
-  std::vector<Group> groups;
-  std::optional<std::size_t> last;
-  for (Entry& entry : entries) {
-    if (!is_counted(entry) || entry.holding.kind == valuation::Holding::Kind::kCash) {
-      last.reset();
-      continue;
-    }
-    if (!last || !continues_position(entry)) {
-      const auto [place, added] = places.try_emplace({entry.layout, entry.cell(entry.layout->account),
-                                                      entry.holding.symbol, entry.holding.stated.currency},
-                                                     groups.size());
-      if (added) groups.emplace_back();
-      last = place->second;
-    }
-    groups[*last].push_back(&entry);
-  }
+/// One instrument of one holder.
+Cells position_of(const Entry& entry) {
+  Cells cells = instrument_of(entry);
+  std::ranges::copy(cells_that_mean(entry, Meaning::kHolder), std::back_inserter(cells));
+  return cells;
+}
+
+template <typename Key>
+Groups grouped(const Group& entries, const Key& key) {
+  Groups groups;
+  for (Entry* entry : entries) groups[key(*entry)].push_back(entry);
   return groups;
 }
 
-valuation::Amount sum_of(std::span<Entry* const> entries) {
-  valuation::Amount sum;
-  for (const Entry* entry : entries) sum += *entry->quantity;
-  return sum;
+/// Companies may share a ticker, and kinds of cash a currency. Their names tell them apart, if each has one.
+Groups by_name(const Group& group) {
+  const bool named =
+      std::ranges::none_of(group, [](const Entry* entry) { return entry->holding.name.empty(); });
+  return grouped(group, [&](const Entry& entry) { return named ? Cells{entry.holding.name} : Cells(); });
 }
 
-/// Whether some column sets `whole` apart from all of `parts`, as a level of detail would.
-bool stands_apart(const Entry& whole, std::span<Entry* const> parts) {
-  for (std::size_t column = 0; column < std::max(whole.row->cells.size(), parts[0]->row->cells.size());
-       ++column) {
-    const std::string_view own = whole.cell(column);
-    if (has_digit(own)) continue;
-    const auto differs = [&](const Entry* part) { return part->cell(column) != own; };
-    if (std::ranges::all_of(parts, differs)) return true;
-  }
-  return false;
+/// Whether this column singles out rows that are the sum of the others, as a position is of its lots.
+bool parts_whole_from_lots(const Group& group, std::size_t column) {
+  const auto parts = [&](const auto& test) {
+    Group with;
+    Group without;
+    for (Entry* entry : group) (test(entry->cell(column)) ? with : without).push_back(entry);
+    return !with.empty() && !without.empty() && sum_of(with) == sum_of(without);
+  };
+  const bool is_remark = group[0]->layout->meaning(column) == Meaning::kRemark;
+  return parts(labels_whole) || ((group.size() > 2 || !is_remark) && (parts(has_digit) || parts(is_blank)));
 }
 
-bool is_labelled_summary(const Entry& entry) {
-  return std::ranges::any_of(entry.row->cells, [](const std::string& cell) {
-    return is_one_of(squeezed(cell), {"summary", "aggregate", "various", "multiple"});
+/// A plain date is that of a purchase if each row has a cost of its own, and nothing comes from the market.
+bool dates_purchases(const Group& group, std::size_t column) {
+  const ColumnMap& layout = *group[0]->layout;
+  const auto cost = [](const Entry& entry) { return cells_that_mean(entry, Meaning::kCost); };
+  return is_one_of(layout.heading(column), {"date", "datum", "fecha", "data"}) &&
+         !layout.has(Meaning::kMarket) && !layout.value && grouped(group, cost).size() == group.size();
+}
+
+/// A kind of account, a side, a lot or a kind of order, under whatever header.
+bool names_part(std::string_view cell) {
+  const std::vector<std::string> words = words_of(cell);
+  return std::ranges::all_of(words, [&](const std::string& word) {
+    return words[0] == "lot" ||
+           is_one_of(word, {"cash",    "margin",    "long",        "short", "term",   "individual", "joint",
+                            "taxable", "brokerage", "traditional", "roth",  "ira",    "401k",       "isa",
+                            "sipp",    "tfsa",      "rrsp",        "pea",   "market", "limit",      "stop"});
   });
 }
 
-/// Two rows of one size are usually two purchases, unless one is the position or lacks what the other has.
-bool heads_one_lot(const Entry& whole, const Entry& part) {
-  for (std::size_t column = 0; column < part.row->cells.size(); ++column) {
-    const std::string own = squeezed(whole.cell(column));
-    const bool identifies = has_digit(part.cell(column)) && own.empty();
-    if (identifies || (own == "position" && part.cell(column) != whole.cell(column))) return true;
-  }
-  return false;
+bool is_amount(std::string_view cell) {
+  if (cell.ends_with('%')) cell.remove_suffix(1);
+  return cell.empty() || is_money(cell);
 }
 
-void settle_unlabelled(const Group& group) {
-  const std::span all(group);
-  for (const auto& [whole, parts] :
-       {std::pair(all.front(), all.subspan(1)), {all.back(), all.first(all.size() - 1)}}) {
-    const bool summary = is_labelled_summary(*whole);
-    if ((parts.size() < 2 && !summary && !heads_one_lot(*whole, *parts[0])) ||
-        whole->quantity != sum_of(parts) || !stands_apart(*whole, parts))
-      continue;
-    for (Entry* part : parts) {
-      if (summary) {
-        part->role = Role::kLot;
-      } else {
-        part->doubt("it may be a lot of the position on line " + std::to_string(whole->holding.line));
+/// Whether accounts, lots or trades account for the differences in this column.
+bool is_explained(const Group& group, std::size_t column) {
+  const ColumnMap& layout = *group[0]->layout;
+  const auto each = [&](const auto& test) {
+    return std::ranges::all_of(group, [&](const Entry* entry) { return test(entry->cell(column)); });
+  };
+  const std::string_view first = group[0]->cell(column);
+  if (each([&](std::string_view cell) {
+        return cell == first || csv::folded_name(cell) == csv::folded_name(first);
+      }))
+    return true;
+  if (layout.counts(column) || column == layout.side) return true;
+  if (column == layout.date || parts_whole_from_lots(group, column)) return false;
+  if (column == layout.name) return true;
+  if (column == layout.exchange)
+    return layout.lists_trades || layout.name || !group[0]->holding.stated.currency.empty();
+  if (layout.lists_trades && each([](std::string_view cell) { return cell.empty() || has_digit(cell); }))
+    return true;
+  const Meaning meaning = layout.meaning(column);
+  if (meaning == Meaning::kPurchase || meaning == Meaning::kRemark || each(names_part)) return true;
+  // The market has one price at a time.
+  if (meaning == Meaning::kMarket && column == layout.price) return false;
+  if (meaning != Meaning::kUnknown) return each(is_amount);
+  // A whole number under an unknown header could be a day, a version or a sign.
+  const auto is_whole = [](std::string_view cell) {
+    return cell.find_first_not_of("-0123456789") == std::string_view::npos;
+  };
+  return (each(is_amount) && !each(is_whole)) || dates_purchases(group, column);
+}
+
+/// Empty if nothing that differs between the rows is unexplained.
+std::string column_doubt(const Group& group) {
+  const ColumnMap& layout = *group[0]->layout;
+  std::size_t width = 0;
+  for (const Entry* entry : group) width = std::max(width, entry->row->cells.size());
+  std::vector<std::size_t> columns;
+  for (std::size_t column = 0; column < width; ++column) {
+    if (!is_explained(group, column)) columns.push_back(column);
+  }
+  if (columns.empty()) return {};
+  const auto unknown =
+      std::ranges::find(columns, Meaning::kUnknown, [&](std::size_t one) { return layout.meaning(one); });
+  const std::size_t telling = unknown == columns.end() ? columns[0] : *unknown;
+  return fmt::format(
+      "the rows of this symbol differ in {0}, so they may not add up. Choose some, as with --only '{0}={1}', "
+      "or add "
+      "them with --ignore-columns '{2}'",
+      layout.spell({telling}, ""), group.back()->cell(telling), layout.to_ignore(columns));
+}
+
+/// The titles, headers and notes that each row with a quantity stands under.
+class Titles {
+ public:
+  Titles(const Sheet& sheet, const Group& counted) {
+    auto next = counted.begin();
+    Above above;
+    bool after_row = false;
+    for (const csv::StoredRow& row : sheet) {
+      if (next == counted.end()) break;
+      if (&row == (*next)->row) {
+        if (!std::exchange(after_row, true)) above_.emplace(&row, above);
+        ++next;
+        continue;
       }
-    }
-    return;
-  }
-}
-
-void settle_position(const Group& group) {
-  Group lots;
-  Group wholes;
-  for (Entry* entry : group)
-    (is_labelled_lot(*entry) || continues_position(*entry) ? lots : wholes).push_back(entry);
-  if (lots.empty()) settle_unlabelled(group);
-  if (lots.empty() || wholes.empty()) return;
-  const valuation::Amount sum = sum_of(lots);
-  const bool labelled = is_labelled_lot(*lots.front());
-  // One bare number under a position is as likely to be a holding that lost its symbol.
-  const bool adds_up = (sum == sum_of(wholes) || (labelled && -sum == sum_of(wholes))) &&
-                       (labelled || lots.size() > 1 || !lots.front()->holding.symbol.empty());
-  for (Entry* lot : lots) {
-    if (adds_up) {
-      lot->role = Role::kLot;
-    } else if (labelled) {
-      lot->doubt("the lots do not add up to the position on line " + std::to_string(wholes[0]->holding.line));
+      if (std::exchange(after_row, false)) above.title = {};
+      if (row.cells.size() > 3) continue;
+      if (row.cells.size() == 1) above.title = row.cells[0];
+      if (std::string moment = moment_in(text_of(row)); !moment.empty()) above.moment = std::move(moment);
     }
   }
+
+  /// Empty unless the titles date the rows differently, or a table repeats another's row under no new title.
+  [[nodiscard]] std::string doubt(const Group& group) const {
+    const Entry& first = *group[0];
+    for (const Entry* entry : group) {
+      if (above(*entry).moment != above(first).moment)
+        return "this symbol stands under titles of different dates. Keep one date's rows";
+      if (entry->layout != first.layout && entry->row->cells == first.row->cells &&
+          (above(*entry).title.empty() || above(*entry).title == above(first).title))
+        return "two tables have this same row. Keep one, or give each its account as a title";
+    }
+    return {};
+  }
+
+ private:
+  struct Above {
+    std::string_view title;
+    std::string moment;
+  };
+
+  [[nodiscard]] const Above& above(const Entry& entry) const {
+    return std::prev(above_.upper_bound(entry.row))->second;
+  }
+
+  std::map<const csv::StoredRow*, Above> above_;  ///< By the first row of each run.
+};
+
+/// An account may be the sum of the others. One row that adds up is chance, unless it names no account.
+void doubt_sums_over_accounts(const Group& counted) {
+  const Groups instruments = grouped(counted, instrument_of);
+  std::map<const Entry*, std::size_t> summed;
+  for (const auto& [instrument, group] : instruments) {
+    const valuation::Amount sum = sum_of(group);
+    for (Entry* entry : group) {
+      valuation::Amount twice = *entry->quantity;
+      if (sum == (twice += *entry->quantity)) summed[entry] = group.size() - 1;
+      if (group.size() > 1 && std::ranges::any_of(cells_that_mean(*entry, Meaning::kHolder), labels_whole))
+        entry->doubt(kSumOfAccounts);
+    }
+  }
+  const Groups accounts =
+      grouped(counted, [](const Entry& entry) { return cells_that_mean(entry, Meaning::kHolder); });
+  for (const auto& [account, group] : accounts) {
+    const bool named = !std::ranges::all_of(account, &std::string_view::empty);
+    const auto is_sum = [&](const Entry* entry) { return summed.contains(entry); };
+    if (accounts.size() < 3 || (named && (group.size() < 2 || !std::ranges::all_of(group, is_sum)))) continue;
+    for (Entry* entry : group) {
+      if (is_sum(entry) && summed[entry] > 1) entry->doubt(kSumOfAccounts);
+    }
+  }
 }
 
-/// A row with no account may add up the same symbol's rows in the named accounts.
-void doubt_sums_over_accounts(std::span<Entry> entries) {
-  std::map<std::string_view, Group> named;
-  for (Entry& entry : entries) {
-    if (is_counted(entry) && !entry.cell(entry.layout->account).empty())
-      named[entry.holding.symbol].push_back(&entry);
-  }
-  std::map<std::string_view, valuation::Amount> sums;
-  for (const auto& [symbol, group] : named) {
-    if (group.size() > 1) sums[symbol] = sum_of(group);
-  }
-  for (Entry& entry : entries) {
-    const auto sum = sums.find(entry.holding.symbol);
-    if (sum != sums.end() && is_counted(entry) && entry.cell(entry.layout->account).empty() &&
-        entry.quantity == sum->second)
-      entry.doubt("it may be the sum of the accounts' positions");
-  }
+/// A dated history that sells more than it buys probably starts after the first purchase.
+bool lacks_purchases(const Group& group) {
+  const ColumnMap& layout = *group[0]->layout;
+  const auto is_time = [](std::string_view cell) {
+    return mentions(cell, {"date", "time", "datum", "fecha", "data"});
+  };
+  return layout.lists_trades && !layout.has_every_trade && sum_of(group).sign() < 0 &&
+         std::ranges::any_of(layout.header.cells, is_time);
 }
 
-bool differ(const Group& group, Column column) {
-  return std::ranges::any_of(group, [&](const Entry* entry) {
-    return !entry->cell(column).empty() && !group[0]->cell(column).empty() &&
-           entry->cell(column) != group[0]->cell(column);
-  });
+void doubt_position(const Group& group, const Titles& titles) {
+  std::string doubt = titles.doubt(group);
+  if (doubt.empty() && group.size() > 1) doubt = column_doubt(group);
+  if (doubt.empty() && lacks_purchases(group))
+    doubt = "more is sold than bought. If these are all the trades, name their column with --quantity-column";
+  if (doubt.empty()) return;
+  for (Entry* entry : group) entry->doubt(doubt);
 }
 
 }  // namespace
 
-void settle_repeats(std::span<Entry> entries) {
-  doubt_sums_over_accounts(entries);
-  for (const Group& group : positions_of(entries)) {
-    if (group.size() < 2) continue;
-    settle_position(group);
-    const ColumnMap& layout = *group[0]->layout;
-    const bool two_dates = differ(group, layout.date);
-    const bool two_listings =
-        !layout.name && group[0]->holding.stated.currency.empty() && differ(group, layout.exchange);
-    for (Entry* entry : group) {
-      if (two_dates) entry->doubt("the file has this position as of several dates");
-      if (two_listings) entry->doubt("one symbol on two exchanges: add a column of currencies or names");
-    }
+void doubt_repeats(std::span<Entry> entries, const Sheet& sheet) {
+  Group counted;
+  for (Entry& entry : entries) {
+    if (entry.quantity) counted.push_back(&entry);
   }
+  const Titles titles(sheet, counted);
+  std::erase_if(counted, [](const Entry* entry) {
+    return !entry->is_counted() || !entry->takes_alias ||
+           (entry->holding.symbol.empty() && entry->holding.key.empty());
+  });
+  for (const auto& [position, group] : grouped(counted, position_of)) {
+    for (const auto& [name, rows] : by_name(group)) doubt_position(rows, titles);
+  }
+  if (!counted.empty() && counted[0]->layout->has(Meaning::kHolder)) doubt_sums_over_accounts(counted);
 }
 
 }  // namespace kestrel::holdings_file

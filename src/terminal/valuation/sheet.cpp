@@ -21,6 +21,7 @@ csv::StoredRow copy_of(const csv::TableRow& row) {
   csv::StoredRow copy{.line = row.line, .after_blank = row.after_blank};
   const auto last = std::find_if(row.cells.rbegin(), row.cells.rend(),
                                  [](auto cell) { return !csv::trimmed(cell).empty(); });
+  copy.dropped_cells = static_cast<std::size_t>(last - row.cells.rbegin());
   copy.cells.reserve(static_cast<std::size_t>(last.base() - row.cells.begin()));
   for (auto cell = row.cells.begin(); cell != last.base(); ++cell) {
     if (!is_utf8(*cell)) {

@@ -1,36 +1,104 @@
 #include "terminal/valuation/side.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 #include "base/record/text.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::holdings_file {
 namespace {
 
-bool says_short(std::string_view word) {
-  return is_one_of(word, {"short", "sell", "sold", "sellshort", "shortsell", "shortsale", "written",
-                          "verkauf", "leerverkauf", "shortstock", "shortposition", "shortcall", "shortput"});
+enum class Side : std::uint8_t { kUnknown, kLong, kShort, kBuy, kSell };
+
+Side side_of_word(std::string_view word) {
+  if (is_one_of(word,
+                {"buy", "bought", "bot", "purchase", "kauf", "achat", "compra", "acquisto", "koop", "köp"}))
+    return Side::kBuy;
+  if (is_one_of(word, {"sell", "sold", "sld", "sale", "sellshort", "shortsell", "verkauf", "vente", "venta",
+                       "venda", "vendita", "verkoop", "sälj"}))
+    return Side::kSell;
+  if (is_one_of(word, {"short", "written", "leerverkauf"})) return Side::kShort;
+  return word == "long" ? Side::kLong : Side::kUnknown;
 }
 
-/// Columns where Short and Sell are about tax or advice, or are names.
+/// Every word must be understood: "BUY - MARKET" is a side, and "Buy cancel" is none.
+Side side_of(std::string_view cell) {
+  Side side = Side::kUnknown;
+  for (const std::string& word : words_of(cell)) {
+    if (is_one_of(word, {"market", "limit", "stop", "order", "to", "open", "close", "cover", "stock",
+                         "position", "call", "put", "–", "—"}))
+      continue;
+    const Side next = side_of_word(word);
+    if (next == Side::kUnknown || (side != Side::kUnknown && next != Side::kShort && side != Side::kShort))
+      return Side::kUnknown;
+    side = std::max(side, next);
+  }
+  return side;
+}
+
+/// A column that is known to hold sides may abbreviate them.
+Side side_in_column(std::string_view cell) {
+  const std::string word = squeezed(cell);
+  if (word == "s" || cell == "-1") return Side::kShort;
+  if (word == "l" || word == "1") return Side::kLong;
+  return word == "b" ? Side::kBuy : side_of(cell);
+}
+
+/// Columns where Short and Sell are about tax or advice.
 bool is_no_side(const ColumnMap& layout, std::size_t column) {
   const std::string_view heading = layout.heading(column);
   for (const std::string_view part : {"term", "period", "tax", "gain", "rating", "recommend", "analyst"}) {
     if (heading.find(part) != std::string_view::npos) return true;
   }
-  return column == layout.key || column == layout.name || column == layout.side;
+  return column == layout.key || column == layout.side || layout.counts(column);
 }
 
-void read_side_column(Entry& entry) {
+/// Whether a cell outside the column of sides speaks of a sale or a short. Free text must start with it.
+bool hints_short(const Entry& entry, std::size_t column) {
+  const ColumnMap& layout = *entry.layout;
+  const std::vector<std::string> words = words_of(entry.cell(column));
+  if (words.empty()) return false;
+  if (column == layout.name || layout.meaning(column) == Meaning::kRemark) {
+    if (is_one_of(words.front(), {"sold", "verkauf"})) return true;
+    if (column == layout.name || words.size() > 1) return false;
+  }
+  if (is_one_of(layout.heading(column), {"short", "isshort", "shortquantity", "shortqty"}))
+    return !is_one_of(words.front(), {"no", "n", "false"}) && !is_zero(entry.cell(column));
+  return side_of(entry.cell(column)) == Side::kShort ||
+         (column == layout.possible_side && is_one_of(words.front(), {"s", "cr"})) ||
+         (std::ranges::count(words, Side::kSell, side_of_word) > 0 &&
+          !mentions(entry.cell(column), {"for", "wash"}));
+}
+
+/// A status must say that the line is held. Other columns must not say that it is gone.
+bool hints_gone(const Entry& entry, std::size_t column) {
+  const std::string_view heading = entry.layout->heading(column);
+  const std::string word = squeezed(entry.cell(column));
+  if (is_one_of(heading, {"status", "orderstatus", "positionstatus"})) {
+    return !is_one_of(word, {"open", "active", "held", "hold", "ok", "long", "vested", "settled", "filled",
+                             "executed", "complete", "completed", "offen", "ausgeführt"});
+  }
+  return is_one_of(heading, {"datesold", "solddate", "saledate", "selldate", "dateclosed", "closeddate",
+                             "exitdate", "verkaufsdatum"}) ||
+         (column != entry.layout->name && is_one_of(word, {"closed", "expired", "cancelled", "canceled",
+                                                           "rejected", "unvested", "watchlist"}));
+}
+
+Side read_side_column(Entry& entry) {
   const std::string_view cell = entry.row->cell(entry.layout->side);
-  const std::string side = cell == "-" ? "-" : squeezed(entry.cell(entry.layout->side));
+  const Side side = side_in_column(cell);
   valuation::Amount& quantity = *entry.quantity;
-  if (says_short(side) || side == "s" || cell == "-1") {
+  if (side == Side::kShort || side == Side::kSell) {
     if (quantity.positive()) quantity = -quantity;
-  } else if (is_one_of(side, {"long", "l", "buy", "b", "bought", "kauf", "1"})) {
+  } else if (side != Side::kUnknown) {
     if (quantity.sign() < 0) entry.doubt("long, but the quantity is negative");
-  } else if (!side.empty() && quantity.sign() != 0 && entry.holding.kind != valuation::Holding::Kind::kCash) {
+  } else if ((cell == "-" || !squeezed(entry.cell(entry.layout->side)).empty()) && quantity.sign() != 0 &&
+             entry.holding.kind != valuation::Holding::Kind::kCash) {
     entry.doubt("the side " + in_quotes(cell) + " is neither long nor short");
   }
+  return side;
 }
 
 void read_other_columns(Entry& entry) {
@@ -39,37 +107,50 @@ void read_other_columns(Entry& entry) {
   for (std::size_t column = 0; column < entry.row->cells.size(); ++column) {
     const std::string_view cell = entry.cell(column);
     const std::string_view heading = layout.heading(column);
-    if (cell.empty() || column == layout.quantity) continue;
-    const std::string word = has_digit(cell) ? "" : squeezed(cell);
-    const bool flagged = is_one_of(heading, {"short", "isshort", "shortquantity", "shortqty"}) &&
-                         cell.find_first_not_of("0.,") != std::string_view::npos &&
-                         !is_one_of(word, {"no", "n", "false"});
-    const bool hints_short =
-        says_short(word) || (column == layout.possible_side && is_one_of(word, {"s", "cr"}));
-    if ((hints_short || word == "closed") && is_no_side(layout, column)) continue;
-    if (is_one_of(heading, {"unit", "uom", "quantitytype"}) &&
-        is_one_of(word, {"lot", "lots", "thousands"})) {
+    if (cell.empty() ||
+        (is_no_side(layout, column) && !(layout.counts(column) && heading.starts_with("short"))))
+      continue;
+    const auto doubt = [&](std::string_view reason) {
+      entry.doubt(fmt::format("{}, or give --ignore-columns '{}'", reason, layout.to_ignore({column})));
+    };
+    if (is_one_of(heading, {"unit", "uom", "quantitytype"}) && mentions(cell, {"lot", "lots", "thousands"})) {
       entry.doubt("the quantity is not in single units");
-    } else if (is_one_of(word, {"closed", "expired", "cancelled", "canceled"}) && quantity.sign() != 0) {
-      entry.doubt("it may no longer be held");
-    } else if (quantity.positive() && hints_short && word.starts_with("short") &&
-               (column == layout.type || heading == "position")) {
+    } else if (quantity.sign() != 0 && hints_gone(entry, column)) {
+      doubt("it may not be held. Delete the row");
+    } else if (quantity.positive() && (column == layout.type || heading == "position") &&
+               side_of(cell) == Side::kShort) {
       quantity = -quantity;
-    } else if ((quantity.positive() && hints_short) || (flagged && quantity.sign() >= 0)) {
-      entry.doubt("it may be short: write its quantity with a minus, or head the column Side");
+    } else if (quantity.sign() >= 0 && (quantity.positive() || is_number(cell)) &&
+               hints_short(entry, column)) {
+      doubt("it may be short or sold. Write its quantity with a minus, head the column Side");
     }
   }
 }
 
 }  // namespace
 
+void find_sides(Rows rows, ColumnMap& layout) {
+  for (std::size_t column = 0; column < layout.meanings.size() && !layout.side; ++column) {
+    const auto is_trade = [&](const csv::StoredRow& row) { return side_of(row.cell(column)) >= Side::kBuy; };
+    if (mentions(layout.header.cell(column),
+                 {"type", "transaction", "trade", "order", "operation", "activity", "event", "kind", "typ",
+                  "art", "transaktion", "opération", "sens", "tipo", "sell", "verkauf"}) &&
+        !is_no_side(layout, column) && std::ranges::any_of(rows, is_trade))
+      layout.side = column;
+  }
+  const auto is_buy = [&](const csv::StoredRow& row) {
+    return side_in_column(row.cell(layout.side)) == Side::kBuy;
+  };
+  layout.lists_trades = layout.side && !layout.has(Meaning::kMarket) && std::ranges::any_of(rows, is_buy);
+}
+
 void apply_side(Entry& entry, std::string_view section) {
-  read_side_column(entry);
+  const Side side = read_side_column(entry);
   read_other_columns(entry);
   if (!entry.quantity->positive() || !entry.takes_alias) return;
   if (mentions(section, {"short", "shorts"}) && !mentions(section, {"long", "term"})) {
     entry.doubt("it stands among short positions, but the quantity is positive");
-  } else if (entry.value && entry.value->sign() < 0) {
+  } else if (entry.value && entry.value->sign() < 0 && !(side == Side::kBuy && entry.layout->lists_trades)) {
     entry.doubt("the value is negative, but the quantity is positive");
   }
 }

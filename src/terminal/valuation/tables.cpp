@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "base/record/basics.h"
+#include "base/record/text.h"
 #include "terminal/valuation/figures.h"
 #include "terminal/valuation/wording.h"
 
@@ -33,7 +34,7 @@ csv::TableStart first_start(Rows sheet, const valuation::HoldingsOptions& option
 /// A row that stands under a header, but has lost its numbers, must not pass for another header.
 bool heads_other_table(Rows sheet, std::size_t index) {
   const csv::StoredRow& row = sheet[index];
-  if (labels_total(row.cell(0))) return false;
+  if (labels_total(row.cell(0)) || std::ranges::any_of(row.cells, is_number)) return false;
   return heads_activity(row) || heads_amounts(row) ||
          (row.after_blank && csv::names_above_values(sheet, index) > 0);
 }
@@ -129,7 +130,7 @@ class LaterTables {
 
  private:
   [[nodiscard]] bool repeats_first(const Table& table) const {
-    return std::ranges::equal(table.header->cells, first_.layout.headings, {}, heading_of);
+    return std::ranges::equal(table.header->cells, first_.header->cells, {}, heading_of, heading_of);
   }
 
   static bool is_set_aside(const Table& table) {
@@ -154,7 +155,7 @@ class LaterTables {
   /// their lots or their trades.
   bool adds_holdings(Table& table) const {
     if (is_set_aside(table) || is_dated(table) || !options_.key_column.empty() ||
-        !options_.quantity_column.empty())
+        !options_.quantity_column.empty() || !options_.only.empty())
       return false;
     table.layout = layout_of(table.header, table.rows, {});
     const bool titled = table.title != nullptr && labels_section(table.title->cell(0));
@@ -174,6 +175,15 @@ class LaterTables {
   const valuation::HoldingsOptions& options_;
   std::unordered_set<std::string_view> symbols_;
 };
+
+/// A mistyped value would leave only the rows that have none.
+void check_filter(const std::vector<Table>& tables, const ColumnMap& layout) {
+  const auto is_wanted = [&](const csv::StoredRow& row) { return row.cell(layout.filter) == layout.wanted; };
+  if (layout.filter && std::ranges::none_of(tables, [&](const Table& table) {
+        return std::ranges::any_of(table.rows, is_wanted);
+      }))
+    throw InputError(fmt::format("--only: no row has {} in that column", in_quotes(layout.wanted)));
+}
 
 std::vector<Table>::iterator first_holdings(std::vector<Table>& tables, const csv::StoredRow* first_row,
                                             const valuation::HoldingsOptions& options) {
@@ -201,6 +211,8 @@ std::vector<Table> find_tables(const Sheet& sheet, const valuation::HoldingsOpti
   const auto first = first_holdings(tables, sheet.data() + start.first_row, options);
   first->kind = Kind::kHoldings;
   first->layout = layout_of(first->header, first->rows, options);
+  if (lists_activity(*first)) first->layout.lists_trades = true;
+  check_filter(tables, first->layout);
   for (Table& table : std::span(tables.begin(), first)) {
     if (lists_activity(table)) {
       table.kind = Kind::kUnrelated;

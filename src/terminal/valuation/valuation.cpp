@@ -15,6 +15,7 @@ namespace {
 constexpr double kMostDrift = 1.1;
 /// With no price in the file to go by, a value that is this many times off is taken for a misreading.
 constexpr double kMostMove = 8;
+constexpr double kHalfCent = 0.005;
 
 double times_apart(double left, double right) { return std::max(left / right, right / left); }
 
@@ -35,7 +36,13 @@ std::string contradiction(const Position& position, const Amount& value) {
                : fmt::format("the feed gives {}, but the file says {:.2f}", value.grouped(2), *stated.value);
   // A file may quote in pence what the feed quotes in pounds. The values then agree after all.
   const double apart = times_apart(*stated.implied_multiplier, multiplier.approximate());
-  if (apart < kMostDrift + 0.5 / *stated.value || moved < std::sqrt(apart)) return {};
+  // No drift of a price makes the value that of another whole number of units, to the cent.
+  const double held = std::abs(position.holding->quantity.approximate());
+  const double units = held * *stated.implied_multiplier / multiplier.approximate();
+  const double each = *stated.value / units;
+  const bool is_other_count =
+      each >= 1 && std::abs(units - held) > 0.5 && std::abs(units - std::round(units)) * each < kHalfCent;
+  if ((apart < kMostDrift + 0.5 / *stated.value && !is_other_count) || moved < std::sqrt(apart)) return {};
   return fmt::format(
       "the file's value is {:.4g} times its quantity and price, but the feed's multiplier is {}",
       *stated.implied_multiplier, multiplier.text());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 
 #include "base/csv/column_name.h"
 #include "base/csv/header.h"
@@ -108,6 +109,8 @@ bool is_blank(std::string_view cell) { return cell.empty() || csv::is_placeholde
 
 bool has_digit(std::string_view text) { return text.find_first_of("0123456789") != std::string_view::npos; }
 
+bool is_zero(std::string_view text) { return text.find_first_not_of("0.,") == std::string_view::npos; }
+
 bool looks_like_ticker(std::string_view text) {
   return std::ranges::any_of(text, is_capital) && std::ranges::none_of(text, is_small) &&
          text.find(' ') == std::string_view::npos && !text.starts_with('#');
@@ -121,6 +124,10 @@ bool labels_total(std::string_view text) {
                       "gesamtsumme", "gesamtwert", "totaal", "totale", "totalt", "totaux", "合計", "合计"});
   };
   return !words.empty() && (is_total(words.front()) || is_total(words.back()));
+}
+
+bool labels_whole(std::string_view text) {
+  return is_one_of(squeezed(text), {"all", "allaccounts", "combined", "consolidated", "overall", "alle"});
 }
 
 bool labels_cash(std::string_view text) {
@@ -137,12 +144,7 @@ bool states_cash(std::string_view text) {
 
 bool labels_section(std::string_view text) {
   const std::vector<std::string> words = words_of(text);
-  return !words.empty() && !looks_like_ticker(text) && std::ranges::all_of(words, [](std::string_view word) {
-    return is_one_of(
-        word, {"equity",    "equities", "stocks",     "options",     "bonds",  "futures",  "etfs",   "funds",
-               "mutual",    "fixed",    "income",     "and",         "long",   "short",    "shorts", "open",
-               "positions", "holdings", "securities", "investments", "aktien", "anleihen", "fonds"});
-  });
+  return !words.empty() && !looks_like_ticker(text) && std::ranges::all_of(words, csv::is_section_word);
 }
 
 bool labels_activity(std::string_view text) {
@@ -165,6 +167,21 @@ bool is_remark(std::string_view text) {
          (label != text &&
           mentions(label, {"note", "notes", "source", "date", "time", "account", "updated"}) &&
           !mentions(label, {"balance", "value"}));
+}
+
+std::string moment_in(std::string_view text) {
+  static const std::regex moments(
+      R"(\b((19|20)\d\d([-/.]\d\d?\b|\d{4}\b)([-/.]\d\d?)?|\d\d?[-/.]\w{1,3}[-/.](20)?\d\d|\d\d?:\d\d|)"
+      R"((\d\d? )?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\.? \d+(,? \d{4})?|)"
+      R"(q[1-4]|opening|closing|beginning|ending|today|yesterday|previous|prior)\b)",
+      std::regex::icase);
+  constexpr std::size_t kLongestTitle = 120;
+  if (text.size() > kLongestTitle) return {};
+  std::string moment;
+  for (std::cregex_iterator match(text.begin(), text.end(), moments); match != std::cregex_iterator();
+       ++match)
+    moment += match->str() + " ";
+  return moment;
 }
 
 bool is_common_currency(std::string_view text) {
@@ -194,6 +211,18 @@ std::string without_currency(std::string_view text) {
     rest.erase(mark->at, end - mark->at);
   }
   return std::string(csv::trimmed(rest));
+}
+
+std::string_view without_unit(std::string_view text) {
+  const std::size_t end = text.find_last_of("0123456789)") + 1;
+  const bool has_unit =
+      end > 0 && end < text.size() &&
+      is_one_of(squeezed(csv::trimmed(text.substr(end))),
+                {"share",     "shares",   "shs",    "unit", "units", "pcs",     "pieces", "contract",
+                 "contracts", "stück",    "stueck", "stk",  "st",    "anteile", "stuks",  "parts",
+                 "titres",    "acciones", "azioni", "株",   "股",    "주"}) &&
+      text.find('-', end) == std::string_view::npos;
+  return has_unit ? text.substr(0, end) : text;
 }
 
 }  // namespace kestrel::holdings_file

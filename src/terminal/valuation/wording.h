@@ -19,11 +19,15 @@ bool mentions(std::string_view text, Choices words);
 /// Empty, or a placeholder such as "--".
 bool is_blank(std::string_view cell);
 bool has_digit(std::string_view text);
+/// Has no digit but 0, and no letter.
+bool is_zero(std::string_view text);
 /// One word with no small letters.
 bool looks_like_ticker(std::string_view text);
 
 /// Starts or ends with a word such as "total".
 bool labels_total(std::string_view text);
+/// A word such as "All" or "Combined", where the other rows name an account or a lot.
+bool labels_whole(std::string_view text);
 bool labels_cash(std::string_view text);
 /// Gives an amount of cash in a few words, as "Cash balance: 500" does.
 bool states_cash(std::string_view text);
@@ -34,6 +38,9 @@ bool labels_activity(std::string_view text);
 /// Reads as a sentence, a comment or a footer, and not as the name of a security.
 bool is_remark(std::string_view text);
 
+/// The dates in a title, and its words such as "opening" and "March". Empty if it has none.
+std::string moment_in(std::string_view text);
+
 /// Whether it is the code of a widely traded currency, in capitals.
 bool is_common_currency(std::string_view text);
 /// In capitals. Pence, written GBp, become GBX.
@@ -42,5 +49,7 @@ std::string currency_code(std::string_view text);
 std::string currency_in(std::string_view text);
 /// The text without a currency's code or sign.
 std::string without_currency(std::string_view text);
+/// A number without the word for pieces after it: "5,5 Stück" gives "5,5".
+std::string_view without_unit(std::string_view text);
 
 }  // namespace kestrel::holdings_file

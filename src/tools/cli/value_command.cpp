@@ -44,7 +44,10 @@ struct ValuePortfolio {
     app.add_option("--aliases", alias_file, "A CSV file of spellings and the feed's keys for them");
     app.add_option("--key-column", file_options.key_column, "The symbols' column, by header or number");
     app.add_option("--quantity-column", file_options.quantity_column,
-                   "The quantities' column, by header or number");
+                   "The quantities' column, by header or number. A+B adds up two");
+    app.add_option("--ignore-columns", file_options.ignore_columns,
+                   "Columns to leave unread, separated by commas");
+    app.add_option("--only", file_options.only, "COLUMN=VALUE: skip the rows that have another value there");
     app.add_option("--decimal-mark", file_options.decimal_mark,
                    "'.' or ',', where the quantities do not tell");
     app.add_option("--encoding", file_options.encoding, "The file's encoding, if it is not UTF-8");
@@ -81,6 +84,8 @@ struct ValuePortfolio {
     DaemonCall call{flags.watch ? "/v1/value/watch" : "/v1/value",
                     {{"key_column", file_options.key_column},
                      {"quantity_column", file_options.quantity_column},
+                     {"ignore_columns", file_options.ignore_columns},
+                     {"only", file_options.only},
                      {"decimal_mark", file_options.decimal_mark},
                      {"encoding", file_options.encoding},
                      {"currency", options.currency},

@@ -1,0 +1,84 @@
+#include "terminal/valuation/meaning.h"
+
+#include <algorithm>
+
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+/// Headers run words together, as CostBasis and Kaufdatum do. A short stem must be a word by itself.
+bool has_stem(std::string_view cell, Choices stems) {
+  constexpr std::size_t kShortest = 4;
+  const std::string letters = squeezed(cell);
+  return mentions(cell, stems) || std::ranges::any_of(stems, [&](std::string_view stem) {
+           return stem.size() >= kShortest && letters.find(stem) != std::string::npos;
+         });
+}
+
+bool names_holder(std::string_view cell) {
+  std::string name = squeezed(cell);
+  for (const std::string_view end : {"name", "number", "nummer", "num", "no", "nr", "id", "code", "type"}) {
+    if (name.ends_with(end)) name.resize(name.size() - end.size());
+  }
+  return name.ends_with("account") ||
+         is_one_of(
+             name,
+             {"acct",         "acc",       "ac",      "accountalias", "accountnick", "portfolio",   "broker",
+              "brokerage",    "custodian", "bank",    "platform",     "institution", "wallet",      "owner",
+              "holder",       "client",    "entity",  "fund",         "strategy",    "sleeve",      "book",
+              "desk",         "trader",    "manager", "konto",        "depot",       "lagerstelle", "compte",
+              "portefeuille", "cuenta",    "cartera", "conto",        "conta",       "rekening",    "口座"});
+}
+
+bool names_figure(std::string_view cell) {
+  return cell.find_first_of("%$") != std::string_view::npos ||
+         is_one_of(squeezed(cell), {"", "no", "nr", "id", "row", "line", "sno", "srno"}) ||
+         has_stem(
+             cell,
+             {"price",    "value",  "val",      "amount",      "gain",    "loss",    "profit",  "pl",
+              "pnl",      "p",      "return",   "change",      "chg",     "weight",  "percent", "pct",
+              "yield",    "income", "dividend", "interest",    "accrued", "fee",     "fees",    "commission",
+              "rate",     "per",    "days",     "outstanding", "size",    "average", "avg",     "exposure",
+              "invested", "kurs",   "wert",     "betrag",      "gewinn",  "valeur",  "valor",   "prix",
+              "cours",    "precio", "prezzo",   "waarde",      "koers"});
+}
+
+}  // namespace
+
+Meaning meaning_of(std::string_view header_cell) {
+  const auto has = [&](Choices stems) { return has_stem(header_cell, stems); };
+  if (names_holder(header_cell) && header_cell.find('%') == std::string_view::npos) return Meaning::kHolder;
+  const bool is_time = has({"date", "datum", "time", "fecha"});
+  const bool bought =
+      has({"acqui", "purchase", "bought", "buy", "kauf", "erwerb", "anschaff", "achat", "compra", "aankoop",
+           "opendate", "opentime", "opened", "entry", "grant", "vestdate", "vesting"}) &&
+      !has({"verkauf", "sell", "type"});
+  if (!is_time && (has({"cost", "paid", "einstand"}) || (bought && names_figure(header_cell))))
+    return has({"average", "avg"}) ? Meaning::kFigure : Meaning::kCost;
+  if (is_one_of(squeezed(header_cell), {"last", "ltp", "mark", "close", "closing", "kurswert"}) ||
+      (!is_time && names_figure(header_cell) &&
+       has({"market", "mkt", "mark", "current", "cur", "last", "clos"})))
+    return Meaning::kMarket;
+  if (names_state(header_cell) && has({"amount"})) return Meaning::kCount;
+  if (!is_time && names_figure(header_cell)) return Meaning::kFigure;
+  if (!is_time &&
+      (names_state(header_cell) || has({"quantit", "qty", "shares", "units", "contracts", "stück", "stk",
+                                        "anzahl", "menge", "bestand", "aantal", "cantidad"})))
+    return Meaning::kCount;
+  if (bought || has({"lot", "lotid", "taxlot", "tranche", "originating"})) return Meaning::kPurchase;
+  return has({"note", "comment", "memo", "remark", "notiz", "holdingperiod", "covered", "wash"}) ||
+                 mentions(header_cell, {"term"})
+             ? Meaning::kRemark
+             : Meaning::kUnknown;
+}
+
+bool names_state(std::string_view header_cell) {
+  return mentions(header_cell, {"lent"}) ||
+         has_stem(header_cell,
+                  {"avail",    "free",    "sellable", "tradable",  "settled",  "pledged",   "collateral",
+                   "t1",       "loan",    "locked",   "frozen",    "staked",   "vested",    "restricted",
+                   "reserved", "pending", "transit",  "verfügbar", "gesperrt", "disponible"});
+}
+
+}  // namespace kestrel::holdings_file

@@ -1,0 +1,27 @@
+// What kind of thing a column holds, as far as its header tells.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace kestrel::holdings_file {
+
+/// An unknown header is never taken to be harmless, so a word that is missing here costs a question.
+enum class Meaning : std::uint8_t {
+  kUnknown,
+  kHolder,    ///< An account, a broker or a strategy. Its positions add to the others'.
+  kPurchase,  ///< Which lot, or when it was bought.
+  kCost,      ///< What a lot cost.
+  kMarket,    ///< The market's price or value, which a list of trades would not give.
+  kFigure,    ///< Another amount, a ratio or the row's number.
+  kCount,     ///< A quantity, or a part of one.
+  kRemark,    ///< A note, or a lot's standing for tax.
+  kIgnored,   ///< The user said so.
+};
+
+Meaning meaning_of(std::string_view header_cell);
+
+/// Whether the header limits a quantity to what is in some state, such as available or pledged.
+bool names_state(std::string_view header_cell);
+
+}  // namespace kestrel::holdings_file

@@ -1,0 +1,79 @@
+#include "terminal/valuation/quantity.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "terminal/valuation/wording.h"
+
+namespace kestrel::holdings_file {
+namespace {
+
+bool share_a_word(std::string_view left, std::string_view right) {
+  return std::ranges::any_of(
+      words_of(left), [&](const std::string& word) { return word.size() > 3 && mentions(right, {word}); });
+}
+
+}  // namespace
+
+std::vector<std::size_t> rival_quantities(const ColumnMap& layout, const std::vector<std::size_t>& named) {
+  const std::string_view chosen = layout.header.cell(layout.quantity);
+  const bool is_part = names_state(chosen);
+  if (!is_part && mentions(chosen, {"total", "net", "gesamt"})) return {};
+  const auto is_plain = [&](std::size_t column) {
+    return std::ranges::count(named, column) > 0 && !names_state(layout.header.cell(column)) &&
+           (layout.header.cell(column).find('(') == std::string_view::npos || named.size() == 1);
+  };
+  std::vector<std::size_t> rivals;
+  for (std::size_t column = 0; column < layout.meanings.size(); ++column) {
+    const std::string_view other = layout.header.cell(column);
+    if (layout.counts(column) || column == layout.key || column == layout.multiplier) continue;
+    const bool counts = layout.meaning(column) == Meaning::kCount ||
+                        (layout.meaning(column) == Meaning::kUnknown &&
+                         (is_part || (!is_plain(layout.quantity) && share_a_word(chosen, other))));
+    // What is free to sell lies within a position. What is pledged or unsettled may lie outside it.
+    const bool lies_within =
+        (mentions(other, {"term"}) && !mentions(chosen, {"term"})) ||
+        (is_plain(layout.quantity) && !mentions(other, {"not", "non", "nicht"}) &&
+         (is_plain(column) ||
+          mentions(other, {"available", "free", "sellable", "tradable", "settled", "verfügbar", "disponible",
+                           "original", "previous", "target"})));
+    if (counts && !lies_within) rivals.push_back(column);
+  }
+  return rivals;
+}
+
+std::optional<valuation::Amount> quantity_of(const csv::StoredRow& row, const ColumnMap& layout,
+                                             const Figures& figures) {
+  std::optional<valuation::Amount> sum;
+  if (is_number(row.cell(layout.quantity))) sum = figures.exact(row, layout.quantity, "quantity");
+  if (!sum && !is_blank(row.cell(layout.quantity))) return {};
+  for (const std::size_t column : layout.added_quantities) {
+    if (is_blank(row.cell(column))) continue;
+    sum = sum.value_or(valuation::Amount()) += figures.exact(row, column, "quantity");
+  }
+  return sum;
+}
+
+void doubt_rival_quantities(Entry& entry) {
+  const ColumnMap& layout = *entry.layout;
+  std::vector<std::size_t> filled = layout.rival_quantities;
+  std::erase_if(filled, [&](std::size_t column) {
+    return !is_number(entry.cell(column)) ||
+           entry.cell(column).find_first_of("123456789") == std::string_view::npos;
+  });
+  if (filled.empty()) return;
+  const bool vouched_for = std::abs(entry.holding.stated.implied_multiplier.value_or(0) - 1) < 0.001;
+  if (vouched_for && !names_state(layout.header.cell(layout.quantity))) return;
+  std::vector<std::size_t> all = layout.added_quantities;
+  all.insert(all.begin(), layout.quantity);
+  std::ranges::copy_if(layout.rival_quantities, std::back_inserter(all),
+                       [&](std::size_t column) { return is_number(entry.cell(column)); });
+  entry.doubt(
+      fmt::format("there is a second quantity. Add it with --quantity-column '{}', or leave it out with "
+                  "--ignore-columns '{}'",
+                  layout.spell(all, "+"), layout.to_ignore(filled)));
+}
+
+}  // namespace kestrel::holdings_file
