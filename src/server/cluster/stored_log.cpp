@@ -50,11 +50,12 @@ StoredLog read_stored_log(const std::filesystem::path& member_folder) {
   if (wal.snapshot_index > applied.index && exists(received)) applied = read_database(received);
   replay_entries(wal, applied);
 
+  const auto voters = read_snapshot_voters(snapshots, wal);
   const etcd_log::LogState state = etcd_log::read_state(applied.pairs);
   StoredLog log{{state.head.lineage, state.generation, wal.last_term, applied.index},
                 std::move(applied.pairs),
                 wal.damage,
-                read_members(applied.members, wal)};
+                voters ? read_members(applied.members, *voters, wal) : StoredMembers()};
   check_entries(log, state);
   return log;
 }

@@ -13,8 +13,8 @@ namespace kestrel::cluster {
 struct StoredLog {
   LogPosition position;
   etcd_log::KeyValues pairs;
-  std::string damage;  ///< If set, the log is sound as far as `position.head`, but may have gone further.
-  StoredMembers members;
+  std::string damage;     ///< If set, the log is sound as far as `position.head`, but may have gone further.
+  StoredMembers members;  ///< Empty if the disk cannot say who votes.
 
   /// Gives nothing if the entry is not kept.
   [[nodiscard]] std::optional<Bytes> entry(Version version) const;

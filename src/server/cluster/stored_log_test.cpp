@@ -1,12 +1,14 @@
 // Reading folders that real members have written.
 #include "server/cluster/stored_log.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <random>
 
 #include "base/os/file.h"
 #include "server/cluster/log_folder.h"
+#include "server/cluster/member_start.h"
 #include "server/cluster/test_cluster.h"
 #include "server/etcd_log/etcd_log.h"
 
@@ -29,6 +31,27 @@ std::size_t find_entry(const fs::path& file, const Bytes& entry) {
 
 void overwrite(const fs::path& file, std::size_t offset, const std::string& bytes) {
   std::fstream(file, std::ios::in | std::ios::out).seekp(static_cast<std::streamoff>(offset)) << bytes;
+}
+
+/// Past 5,000 entries a learner is sent a snapshot.
+void make_learners_need_a_snapshot(TestCluster& cluster) {
+  std::vector<std::jthread> writers;
+  for (int writer = 0; writer < 50; ++writer) {
+    writers.emplace_back([&] {
+      for (int write = 0; write < 140; ++write) cluster.serves(0);
+    });
+  }
+}
+
+/// Leaves a stopped member's database as etcd 3.5.1 to 3.5.19 would, whose records still say "learner".
+void forget_promotions(const fs::path& member) {
+  const fs::path database = member / "member/snap/db";
+  const Bytes bytes = os::read_file(database);
+  const std::string_view text = as_text(bytes);
+  const std::string_view unused = R"("clientURLs":[)";
+  for (std::size_t at = text.find(unused); at != std::string::npos; at = text.find(unused, at + 1))
+    overwrite(database, at, fmt::format("{:{}}", R"("isLearner":true)", text.find(']', at) + 1 - at));
+  ASSERT_NE(as_text(os::read_file(database)).find(R"("isLearner":true)"), std::string::npos);
 }
 
 /// The database is put back to before the entries, so that only the write-ahead log holds them.
@@ -101,19 +124,13 @@ TEST(StoredLog, HoldsEntriesThatTheMemberDidNotKnowToBeCommitted) {
   }
 }
 
-// Past 5,000 entries a learner is sent a snapshot. The entries also fill several write-ahead files.
+// The entries also fill several write-ahead files.
 TEST(StoredLog, ReadsAMemberThatJoinedFromASnapshot) {
   TestCluster cluster(3);
   ASSERT_NO_FATAL_FAILURE(cluster.create());
   cluster.crash(2);
   cluster.append(0, 1, 100);
-  std::vector<std::jthread> writers;
-  for (int writer = 0; writer < 50; ++writer) {
-    writers.emplace_back([&] {
-      for (int write = 0; write < 140; ++write) cluster.serves(0);
-    });
-  }
-  writers.clear();
+  make_learners_need_a_snapshot(cluster);
   ASSERT_EQ(cluster.log(0).append(1, 101, test_entry(101, 70'000'000), kTestPatience),
             etcd_log::LogResult::kCommitted);
   ASSERT_EQ(cluster.log(0).trim(101, kTestPatience), etcd_log::LogResult::kCommitted);
@@ -127,6 +144,27 @@ TEST(StoredLog, ReadsAMemberThatJoinedFromASnapshot) {
     EXPECT_EQ(log.entry(110), test_entry(110));
     EXPECT_FALSE(log.entry(100));
   }
+}
+
+// The third member joins from a snapshot, so its write-ahead log lacks the second's promotion.
+TEST(StoredLog, KnowsWhoVotesThoughTheDatabaseForgetsPromotions) {
+  TestCluster cluster(3);
+  ASSERT_NO_FATAL_FAILURE(cluster.create());
+  cluster.crash(2);
+  make_learners_need_a_snapshot(cluster);
+  cluster.start(2);
+  ASSERT_TRUE(cluster.all_serve());
+  cluster.crash_all();
+  const fs::path member = cluster.member_folder(2);
+  const auto voters = [&] { return voters_of(read_stored_log(member).members, cluster.settings(2)).latest; };
+  ASSERT_NO_FATAL_FAILURE(forget_promotions(member));
+  EXPECT_EQ(voters(), ServerSet(0b111));
+
+  for (const auto& file : fs::directory_iterator(member / "member/snap")) {
+    if (file.path().extension() == ".snap") overwrite(file, file.file_size() / 2, "?!");
+  }
+  EXPECT_EQ(voters(), ServerSet()) << "without raft's snapshot, who votes is unknown";
+  EXPECT_EQ(read_stored_log(member).damage, "");
 }
 
 TEST(StoredLog, ADamagedDatabaseNeverGivesAWrongEntry) {

@@ -41,12 +41,14 @@ void apply_change(const std::string& bytes, bool committed, Members& members, St
 
 }  // namespace
 
-StoredMembers read_members(std::span<const std::string> applied, const WalContents& wal) {
+StoredMembers read_members(std::span<const std::string> applied,
+                           const std::set<std::uint64_t>& snapshot_voters, const WalContents& wal) {
   Members members;
   StoredMembers stored;
   try {
     for (const std::string& record : applied) {
-      const Member member = parse_member(nlohmann::json::parse(record));
+      Member member = parse_member(nlohmann::json::parse(record));
+      if (snapshot_voters.contains(member.id())) member.set_is_learner(false);
       members[member.id()] = member;
     }
     for (const auto& [index, change] : wal.membership_changes)

@@ -18,7 +18,9 @@ struct StoredMembers {
   bool pending = false;        ///< The last change is not known to be committed.
 };
 
-/// `applied` holds the members in the database. Throws FormatError.
-StoredMembers read_members(std::span<const std::string> applied, const WalContents& wal);
+/// `applied` holds the members in the database, where etcd 3.5.1 to 3.5.19 never record a promotion. Raft's
+/// own files do: each is among `snapshot_voters` or still in the log. Throws FormatError.
+StoredMembers read_members(std::span<const std::string> applied,
+                           const std::set<std::uint64_t>& snapshot_voters, const WalContents& wal);
 
 }  // namespace kestrel::cluster

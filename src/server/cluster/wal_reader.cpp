@@ -1,10 +1,9 @@
 #include "server/cluster/wal_reader.h"
 
+#include <fmt/format.h>
 #include <isa-l/crc.h>
 
 #include <algorithm>
-#include <optional>
-#include <set>
 #include <utility>
 
 #include "server/cluster/etcd_disk.pb.h"
@@ -24,6 +23,11 @@ Message parse(std::string_view bytes) {
     throw FormatError("a record cannot be parsed");
   }
   return message;
+}
+
+/// CRC-32C. ISA-L takes no const pointer.
+std::uint32_t extend_checksum(std::uint32_t checksum, std::string& data) {
+  return ~crc32_iscsi(reinterpret_cast<std::uint8_t*>(data.data()), static_cast<int>(data.size()), ~checksum);
 }
 
 /// etcd writes into zeroed space, so a write that lost power part way leaves a sector of zeros.
@@ -66,8 +70,7 @@ class WalReader {
     if (record.type() == disk::WalRecord::CHECKSUM && !checksum_) checksum_ = record.checksum();
     if (!checksum_ || record.type() == disk::WalRecord::NONE) throw FormatError("a record is out of place");
     std::string& data = *record.mutable_data();
-    checksum_ = ~crc32_iscsi(reinterpret_cast<std::uint8_t*>(data.data()), static_cast<int>(data.size()),
-                             ~*checksum_);
+    checksum_ = extend_checksum(*checksum_, data);
     if (checksum_ != record.checksum()) throw FormatError("a record fails its checksum");
     if (record.type() == disk::WalRecord::ENTRY) accept_entry(parse<disk::RaftEntry>(data));
     if (record.type() == disk::WalRecord::STATE)
@@ -88,7 +91,10 @@ class WalReader {
 
   /// One that a leader sent replaces all before it, even entries with higher indexes.
   void accept_snapshot(const disk::WalSnapshot& snapshot) {
-    contents_.snapshot_index = std::max(contents_.snapshot_index, snapshot.index());
+    if (snapshot.index() > contents_.snapshot_index) {
+      contents_.snapshot_index = snapshot.index();
+      contents_.snapshot_term = snapshot.term();
+    }
     if (snapshot.term() <= contents_.last_term && snapshot.index() <= contents_.last_index) return;
     contents_.entries.clear();
     contents_.membership_changes.clear();
@@ -120,6 +126,22 @@ WalContents read_wal(const std::filesystem::path& folder, std::uint64_t after) {
   }
   if (files.empty()) contents.damage = folder.string() + " is empty";
   return contents;
+}
+
+std::optional<std::set<std::uint64_t>> read_snapshot_voters(const std::filesystem::path& folder,
+                                                            const WalContents& wal) {
+  if (wal.snapshot_index == 0) return std::set<std::uint64_t>();
+  const auto path = folder / fmt::format("{:016x}-{:016x}.snap", wal.snapshot_term, wal.snapshot_index);
+  try {
+    auto file = parse<disk::SnapshotFile>(as_text(MappedFile(path).bytes()));
+    if (file.snapshot().empty() || extend_checksum(0, *file.mutable_snapshot()) != file.checksum())
+      return std::nullopt;
+    const auto snapshot = parse<disk::RaftSnapshot>(file.snapshot());
+    const auto& voters = snapshot.metadata().configuration().voters();
+    return std::set<std::uint64_t>(voters.begin(), voters.end());
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace kestrel::cluster

@@ -1,8 +1,10 @@
-// Reads the write-ahead log of a stopped etcd member.
+// Reads the write-ahead log of a stopped etcd member, and raft's snapshot that it goes on from.
 #pragma once
 
 #include <filesystem>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,10 +22,15 @@ struct WalContents {
   std::uint64_t last_index = 0;
   std::uint64_t committed_index = 0;  ///< As far as the member knew.
   std::uint64_t snapshot_index = 0;   ///< Of the newest snapshot, whether taken here or sent by a leader.
-  std::string damage;                 ///< Why reading ended early. A torn last write is not damage.
+  std::uint64_t snapshot_term = 0;
+  std::string damage;  ///< Why reading ended early. A torn last write is not damage.
 };
 
 /// Checks every record, and keeps the entries after index `after`.
 WalContents read_wal(const std::filesystem::path& folder, std::uint64_t after);
+
+/// The ids of the members that voted at the log's newest snapshot. Nothing if its file is missing or damaged.
+std::optional<std::set<std::uint64_t>> read_snapshot_voters(const std::filesystem::path& folder,
+                                                            const WalContents& wal);
 
 }  // namespace kestrel::cluster
