@@ -87,6 +87,30 @@ a seed one step, and explores only one of the choices that differ by swapping se
 | Four steps from five voters | 12.6 million | 515 s | no error |
 | Four steps from three voters | 13.6 million | 561 s | no error |
 
+## Where the voters are read
+
+We first took them from the `members` bucket of etcd's database, corrected by the write-ahead log. etcd 3.5.1 to 3.5.19 never write a
+promotion to that bucket. Once the promotion had left the log, a voter looked like a learner, and on a real 3.5.16 two stale logs and an
+empty one outvoted an acknowledged write. Our stand-in for 3.5 was 3.4 underneath, so it could not show this.
+
+| Option | Verdict |
+|---|---|
+| Refuse those versions | Debian 13 ships one |
+| Count every learner as a possible voter | Five servers would wait for `recover` where they need not |
+| Keep the voters in a file of our own | Not atomic with raft's change, and existing disks lack it |
+| Read raft's snapshot file | Chosen. With the log after it, it is what raft itself starts from, it has a checksum, and existing disks have it |
+
+## A dead server's name
+
+A joining etcd matches the members that it was given against the cluster's, pair by pair. For lists of URLs that differ but have one
+length, it resolves both, and retries for 30 s. A restart took 30.6 s in place of 0.8 s once a dead server's name was gone.
+
+| Option | Verdict |
+|---|---|
+| Enrol members by IP address | Their certificates name hosts |
+| Remove the dead member first | Changes the voters because of DNS |
+| Give each member a different number of URLs | Chosen. etcd then tells the lists apart without resolving. It leans on the order of etcd's checks, which a test pins, and holds on 3.4.23 and 3.5.16 |
+
 ## One cut link
 
 Cut the link between etcd's leader and one follower. That follower could not write, so after 5 s it replaced its member through

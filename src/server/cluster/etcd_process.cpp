@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <sstream>
 
@@ -40,8 +41,7 @@ std::vector<std::string> command_line(const ClusterSettings& settings, const Etc
       "--listen-peer-urls=https://" + listen_address(settings, self.member_port), "--peer-client-cert-auth",
       "--peer-trusted-ca-file=authority.pem", "--peer-cert-file=own.pem", "--peer-key-file=own.pem",
       // The authority is the feed's own. A peer may call from an address that it does not listen on.
-      "--experimental-peer-skip-client-san-verification",
-      "--initial-advertise-peer-urls=" + peer_url(settings, settings.self),
+      "--experimental-peer-skip-client-san-verification", "--initial-advertise-peer-urls=" + launch.own_urls,
       "--initial-cluster=" + launch.members,
       fmt::format("--initial-cluster-state={}", launch.seeds ? "new" : "existing"),
       fmt::format("--initial-cluster-token={:x}", etcd_log::unique_number()),
@@ -156,6 +156,14 @@ EtcdProgram find_etcd() {
 std::string peer_url(const ClusterSettings& settings, std::size_t server) {
   const MemberAddress& member = settings.members[server];
   return fmt::format("https://{}:{}", member.host, member.member_port);
+}
+
+std::vector<std::string> spell_for_joining(const std::string& url,
+                                           const etcdserverpb::MemberListResponse& members) {
+  std::vector<std::string> urls{url};
+  while (std::ranges::count(members.members(), std::ssize(urls), &etcdserverpb::Member::peer_urls_size) > 0)
+    urls.push_back(std::string(url).insert(url.find("//") + 2, fmt::format("{}@", urls.size())));
+  return urls;
 }
 
 std::string listen_address(const ClusterSettings& settings, std::uint16_t port) {

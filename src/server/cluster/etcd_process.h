@@ -5,6 +5,7 @@
 
 #include "server/cluster/cluster_settings.h"
 #include "server/cluster/log_folder.h"
+#include "server/etcd_log/etcd.pb.h"
 
 namespace kestrel::cluster {
 
@@ -17,6 +18,7 @@ struct EtcdLaunch {
   EtcdProgram program;
   std::filesystem::path folder;  ///< New and empty.
   std::string members;           ///< As name=url,name=url, this member included.
+  std::string own_urls;          ///< As url,url.
   bool seeds = false;            ///< It starts a cluster rather than join one.
 };
 
@@ -40,6 +42,11 @@ class EtcdProcess {
 /// is one whose files we can read.
 EtcdProgram find_etcd();
 std::string peer_url(const ClusterSettings& settings, std::size_t server);
+/// A joining etcd compares the members' lists of URLs with each other. For two lists of one length it
+/// resolves the names, and waits 30 s for one that is gone. So a new member gets a number of URLs that none
+/// of `members` has: `url`, and copies that differ in a user name, which etcd ignores.
+std::vector<std::string> spell_for_joining(const std::string& url,
+                                           const etcdserverpb::MemberListResponse& members);
 /// The IPv4 address on which this server listens. Throws InputError.
 std::string listen_address(const ClusterSettings& settings, std::uint16_t port);
 

@@ -79,10 +79,10 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
   std::optional<StoredLog> log = folder_.best_log();
   require(log && log->position.rank() == statuses[settings_.self]->position->rank(),
           "the log on this disk has changed since it was read");
-  const std::string alone =
-      settings_.members[settings_.self].name + "=" + peer_url(settings_, settings_.self);
+  const std::string url = peer_url(settings_, settings_.self);
+  const std::string alone = settings_.members[settings_.self].name + "=" + url;
   auto member = std::make_unique<RunningMember>(
-      settings_, folder_, EtcdLaunch{program, folder_.make_member_folder(), alone, true});
+      settings_, folder_, EtcdLaunch{program, folder_.make_member_folder(), alone, url, true});
   await(*member, "elect itself", {}, [](const etcd::StatusResponse& status) { return status.leader() != 0; });
   copy_log(*member, std::move(log->pairs), promise.generation);
   status_.prepare_to_vote();
@@ -117,8 +117,9 @@ std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuse
   const std::filesystem::path folder = folder_.make_member_folder();
   const auto enrolment = links_.add_learner(sponsor, peer_url(settings_, settings_.self));
   require(enrolment.has_value(), "the cluster did not take a new learner");
+  const std::string urls = fmt::format("{}", fmt::join(enrolment->added().member().peer_urls(), ","));
   auto member = std::make_unique<RunningMember>(
-      settings_, folder_, EtcdLaunch{program, folder, list_for_launch(enrolment->added())});
+      settings_, folder_, EtcdLaunch{program, folder, list_for_launch(enrolment->added()), urls});
   // etcd's own test would promote a learner that lacks a tenth of the log.
   await(*member, "catch up", sponsor, [&](const etcd::StatusResponse& status) {
     return status.applied_index() >= enrolment->committed_index();

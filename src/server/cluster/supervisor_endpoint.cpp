@@ -72,7 +72,10 @@ class Service final : public supervision::Supervision::Service {
   Status AddLearner(ServerContext* /*context*/, const Request* request,
                     supervision::Enrolment* reply) override {
     return forward(*request, [&](etcd_log::EtcdClient& member) {
-      const auto added = member.add_learner(request->peer_url(), kMembershipTimeout);
+      const auto members = member.members(kMembershipTimeout);
+      if (!members) return false;
+      const auto added =
+          member.add_learner(spell_for_joining(request->peer_url(), *members), kMembershipTimeout);
       const auto status = added ? member.status(kMembershipTimeout) : std::nullopt;
       if (!status) return false;
       *reply->mutable_added() = *added;

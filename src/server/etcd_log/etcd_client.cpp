@@ -122,10 +122,10 @@ std::optional<etcd::MemberListResponse> EtcdClient::members(Duration timeout) {
   return call(cluster_, &etcd::Cluster::Stub::MemberList, {}, timeout);
 }
 
-std::optional<etcd::MemberAddResponse> EtcdClient::add_learner(const std::string& peer_url,
+std::optional<etcd::MemberAddResponse> EtcdClient::add_learner(const std::vector<std::string>& peer_urls,
                                                                Duration timeout) {
   etcd::MemberAddRequest request;
-  request.add_peer_urls(peer_url);
+  request.mutable_peer_urls()->Add(peer_urls.begin(), peer_urls.end());
   request.set_is_learner(true);
   return call(cluster_, &etcd::Cluster::Stub::MemberAdd, request, timeout);
 }

@@ -32,7 +32,8 @@ class EtcdClient {
   std::optional<etcd::StatusResponse> status(Duration timeout);
   /// As far as this member has applied the log.
   std::optional<etcd::MemberListResponse> members(Duration timeout);
-  std::optional<etcd::MemberAddResponse> add_learner(const std::string& peer_url, Duration timeout);
+  std::optional<etcd::MemberAddResponse> add_learner(const std::vector<std::string>& peer_urls,
+                                                     Duration timeout);
   bool promote(MemberId member, Duration timeout);
   bool remove(MemberId member, Duration timeout);
   bool move_leader(MemberId member, Duration timeout);

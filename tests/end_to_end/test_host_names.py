@@ -1,0 +1,42 @@
+"""Servers that are known by name. Each test has a mount namespace, with an /etc/hosts of its own."""
+
+import ctypes
+
+import pytest
+
+from harness import wait_until
+from rig.programs import run
+
+CLONE_NEWNS = 0x20000
+ADDRESSES = {f"h{number}.test": f"127.0.1.{number}" for number in range(1, 6)}
+
+
+@pytest.fixture
+def resolve_only(tmp_path):
+    """Gives a function that sets the names that resolve, for this thread and all that it starts."""
+
+    def set_names(names):
+        lines = (f"{ADDRESSES[name]} {name}\n" for name in names)
+        (tmp_path / "hosts").write_text("127.0.0.1 localhost\n" + "".join(lines))
+
+    assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
+    run("mount", "--make-rprivate", "/")
+    set_names(ADDRESSES)
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\n")
+    for file in ("hosts", "resolv.conf"):
+        run("mount", "--bind", tmp_path / file, f"/etc/{file}")
+    yield set_names
+    run("umount", "/etc/hosts", "/etc/resolv.conf")
+
+
+def test_a_restart_does_not_wait_for_the_name_of_a_dead_server(resolve_only, make_feed):
+    feed = make_feed("--hosts", ",".join(ADDRESSES), "--publisher", "quotes", "--interface", "lo", servers=5)
+    *living, dead = feed.servers
+    dead.kill()
+    resolve_only(server.host for server in living)
+    for server in living:
+        server.stop()
+        server.start()
+        wait_until(lambda: server.status().get("ready"), f"{server.name} to be ready")
+        # etcd logs this once a second, for as long as it waits for a name.
+        assert "failed to resolve URL" not in (server.data / "log/etcd.log").read_text()
