@@ -29,6 +29,13 @@ std::size_t batch_length(std::span<const Bytes> datagrams) {
   return count;
 }
 
+/// Gives whether there were any.
+bool discard_queued_errors(const Descriptor& socket) {
+  bool any = false;
+  for (msghdr nothing{}; recvmsg(socket.get(), &nothing, MSG_ERRQUEUE) >= 0;) any = true;
+  return any;
+}
+
 /// Gives errno, or zero.
 int send_segments(const Descriptor& socket, UdpAddress destination, std::span<const Bytes> batch) {
   std::array<iovec, kMaxBatchDatagrams> pieces{};
@@ -51,6 +58,10 @@ int send_segments(const Descriptor& socket, UdpAddress destination, std::span<co
     header->cmsg_type = UDP_SEGMENT;
     std::memcpy(CMSG_DATA(header), &segment, sizeof segment);
   }
+  if (sendmsg(socket.get(), &message, 0) >= 0) return 0;
+  const int error = errno;
+  // With IP_RECVERR, an ICMP error about an earlier datagram fails this call, which must not cost these ones.
+  if (!discard_queued_errors(socket)) return error;
   return sendmsg(socket.get(), &message, 0) < 0 ? errno : 0;
 }
 
@@ -63,6 +74,8 @@ UdpSender::UdpSender(const SenderSettings& settings) : interface_(settings.inter
     set_option(socket, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes, "send buffer");
     set_option(socket, IPPROTO_IP, IP_TOS, settings.dscp << 2, "DSCP");  // The low two bits are for ECN.
     set_option(socket, IPPROTO_IP, IP_MULTICAST_TTL, settings.hops, "multicast hops");
+    // Otherwise the kernel reports success for a datagram that the interface's queue has dropped.
+    set_option(socket, IPPROTO_IP, IP_RECVERR, 1, "reports of errors");
     lines_.push_back({destination, std::move(socket)});
   }
   choose_interface();

@@ -191,6 +191,23 @@ TEST_F(Udp, FailedSendsAreCountedAndSpareOtherDestinations) {
   EXPECT_EQ(collect(receiver, 1), one);
 }
 
+TEST_F(Udp, WhatTheInterfacesQueueDropsIsCounted) {
+  run("tc qdisc add dev second root pfifo limit 0");
+  UdpSender sender({{group}, "second"});
+  for (int count = 0; count < 10; ++count) EXPECT_FALSE(sender.send(one));
+  EXPECT_EQ(sender.counters().failed, 10);
+  EXPECT_EQ(sender.counters().datagrams, 0);
+}
+
+TEST_F(Udp, ADestinationThatWasClosedGetsTheFirstDatagramAfterItOpens) {
+  const UdpAddress relay = UdpAddress::parse("127.0.0.1:7700");
+  UdpSender sender({{relay}});
+  for (int count = 0; count < 5; ++count) EXPECT_TRUE(sender.send(another));
+  UdpReceiver receiver({relay});
+  EXPECT_TRUE(sender.send(one));
+  EXPECT_EQ(collect(receiver, 1), one);
+}
+
 TEST(UdpAddress, NeedsAHostAndAPort) {
   EXPECT_EQ(UdpAddress::parse("239.1.2.3:80").text(), "239.1.2.3:80");
   for (const char* text : {"", "127.0.0.1", ":80", "127.0.0.1:", "127.0.0.1:65536", "127.0.0.1:8x"}) {
