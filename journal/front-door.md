@@ -11,7 +11,13 @@ Figures are from a shared machine with a load average between 60 and 180, and di
 | For a read behind unanswered writes | |
 |---|---|
 | Wait for the writes, then read the store | The first plan, never built: alternating writes and reads would take a version a pair. |
-| **Send the read down the same ordered stream, as a batch** | Chosen. The pairs share versions. The cost is that such a read is refused when writes are. |
+| Send the read down the same ordered stream, as a batch | Shipped in 0.2.0. The pairs share versions, but every row read passes through the replicated log. |
+| Wait, but let later writes to other keys go ahead | Not built. A read could see another publisher's reaction to a write that was sent after it. |
+| **Use the stream for 512 bytes of rows a write, and wait beyond that** | Chosen. Order stays strict, and a write with one ordinary record read back still shares a version. |
+
+Two connections sent one small write before every 50 reads of 8,000 bytes, for 20 s, on a busy machine. In the stream they read 283 MB and
+added 567 MB to the log, and another publisher waited up to 0.8 s. With the allowance they read 80 MB and added 0.2 MB, and it waited 0.1 s.
+Reads inside a `MULTI` that writes always pass through the log, at most 4 MiB a version, since they are part of the batch's receipt.
 
 A read with nothing before it goes to the store, up to 1,024 keys for one trip through the log.
 

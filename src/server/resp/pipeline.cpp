@@ -16,6 +16,18 @@ Receipt read_keys(const store::Store& store, const Batch& batch) {
   return receipt;
 }
 
+std::optional<std::size_t> largest_result_in(const Receipt& receipt) {
+  std::optional<std::size_t> largest;
+  for (const CommandResult& result : receipt.results) {
+    std::size_t bytes = sizeof result + result.row.size() * sizeof(std::int64_t);
+    for (const Value& value : result.row) {
+      if (const auto* text = std::get_if<std::string>(&value)) bytes += text->size();
+    }
+    largest = std::max(largest.value_or(0), bytes);
+  }
+  return largest;
+}
+
 }  // namespace
 
 /// Rings once for any number of receipts between two calls of `advance`.
@@ -96,6 +108,7 @@ void Pipeline::collect(std::size_t most_output) {
       if (broken_) return;
       entry.receipt = {Receipt::Status::kTryAgain, "this server cannot vouch for the latest state just now"};
     }
+    if (!entry.work.writes()) largest_result_ = std::max(largest_result_, largest_result_in(entry.receipt));
     entry.denial.empty() ? write_reply(entry.work, entry.receipt, output_)
                          : RespWriter(output_).error(entry.denial);
     output_.append(entry.surveyed).append(entry.following);
@@ -109,10 +122,22 @@ void Pipeline::start_next() {
     const std::shared_ptr<Entry>& next = entries_[started_];
     if (started_ == 0) reading_store_ = !next->work.writes();
     if (started_ == 0 && reading_store_) return read_store();
-    if (reading_store_ || next->survey || !next->denial.empty()) return;
+    if (reading_store_ || next->survey || !next->denial.empty() || !admit_to_stream(next->work)) return;
     ++started_;
     submit(next);
   }
+}
+
+bool Pipeline::admit_to_stream(const Work& work) {
+  if (work.writes()) {
+    read_allowance_ = std::min(read_allowance_ + kReadBytesPerWrite, kAssuredBytes);
+    return true;
+  }
+  if (!largest_result_) return false;
+  const std::size_t cost = work.batch.commands.size() * *largest_result_;
+  if (cost > read_allowance_) return false;
+  read_allowance_ -= cost;
+  return true;
 }
 
 void Pipeline::submit(const std::shared_ptr<Entry>& entry) {

@@ -10,7 +10,10 @@
 namespace kestrel::resp {
 
 /// Each command takes effect after those before it, yet many wait for the feed at once. Writes go down one
-/// ordered stream, and a read behind them follows in it. Other reads go to the store together.
+/// ordered stream, and reads go to the store together, once the writes before them are answered.
+///
+/// Alternating writes and reads would then take a version each. So a read may follow writes in the stream.
+/// Its rows pass through the replicated log there, so each write allows only `kReadBytesPerWrite` of them.
 class Pipeline {
  public:
   /// Reads the store as a whole, and gives the reply.
@@ -42,6 +45,8 @@ class Pipeline {
 
   void collect(std::size_t most_output);
   void start_next();
+  /// Whether the work may go into the stream. A write adds to the allowance for reads, and a read spends it.
+  bool admit_to_stream(const Work& work);
   void submit(const std::shared_ptr<Entry>& entry);
   void read_store();
 
@@ -53,6 +58,8 @@ class Pipeline {
   bool reading_store_ = false;  ///< Those are reads of the store, rather than batches in the stream.
   bool broken_ = false;
   std::size_t waiting_bytes_ = 0;
+  std::size_t read_allowance_ = 0;
+  std::optional<std::size_t> largest_result_;  ///< Of the reads so far, as a guess at the next.
   std::string output_;
 };
 

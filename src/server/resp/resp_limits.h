@@ -23,6 +23,9 @@ inline constexpr std::size_t kPipelineBytes = 64 * kMebibyte;
 /// For all connections together. Past it, each is held to the assured amount.
 inline constexpr std::size_t kMaxBufferedBytes = 256 * kMebibyte;
 inline constexpr std::size_t kAssuredBytes = 128 * std::size_t{1024};
+/// Each write lets the reads behind it carry this much through the log, which saves them waiting for its
+/// reply.
+inline constexpr std::size_t kReadBytesPerWrite = 512;
 
 inline constexpr Duration kLoginDeadline = std::chrono::seconds(10);
 /// For a connection that holds more than the assured amount, and neither sends nor receives.

@@ -63,6 +63,27 @@ TEST_F(Publishing, PipelinedCommandsShareAVersionAndKeepTheirOrder) {
   EXPECT_EQ(feed.store.version(), 1);
 }
 
+TEST_F(Publishing, ReadsBehindWritesCarryLittleThroughTheLog) {
+  const std::string name(8000, 'x');
+  say("HSET large name " + name + "\n");
+  std::string commands;
+  std::string replies;
+  for (int bid = 1; bid <= 40; ++bid) {
+    commands += "HSET large bid " + std::to_string(bid) + "\n" + repeated("HMGET large bid name\n", 50);
+    const std::string spelled = std::to_string(bid) + ".00";
+    replies += bid == 1 ? ":1 " : ":0 ";
+    replies += repeated("*2 $" + std::to_string(spelled.size()) + " " + spelled + " $8000 " + name + " ", 50);
+  }
+  EXPECT_TRUE(say(commands) == replies);
+  EXPECT_LE(feed.reads_in_batches * name.size(), 41 * kReadBytesPerWrite);
+}
+
+TEST_F(Publishing, SmallReadsBetweenWritesDoNotTakeAVersionEach) {
+  EXPECT_EQ(say(repeated("HSET a bid 1\nHGET a bid\nDEL a\nHGET a bid\nHSET b bid 2\nDEL b\n", 100)),
+            repeated(":1 $4 1.00 :1 $-1 :1 :1 ", 100));
+  EXPECT_LE(feed.store.version(), 2);
+}
+
 TEST_F(Publishing, OnlyACertainRefusalIsAnswered) {
   feed.outcomes = {Receipt::Status::kTryAgain, Receipt::Status::kRejected, Receipt::Status::kUnknown};
   EXPECT_EQ(say("DEL a\nMULTI\nDEL a\nEXEC\nDEL a\nPING\nDEL a\n"),

@@ -45,6 +45,7 @@ class ManualFeed : public FeedService {
   std::vector<std::function<void(const store::Store*)>> readers;
   std::deque<Receipt::Status> outcomes;
   std::vector<std::string> heard;
+  std::size_t reads_in_batches = 0;
   bool starting = false;
   bool vouches = true;
 
@@ -53,6 +54,7 @@ class ManualFeed : public FeedService {
    public:
     explicit Stream(ManualFeed& feed) : feed_(feed) {}
     void submit(Batch batch, std::function<void(Receipt)> done) override {
+      feed_.reads_in_batches += std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
       feed_.waiting.emplace_back(std::move(batch), std::move(done));
     }
 
