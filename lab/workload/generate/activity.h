@@ -2,6 +2,7 @@
 #pragma once
 
 #include <numeric>
+#include <set>
 #include <vector>
 
 #include "lab/workload/generate/random.h"
@@ -24,6 +25,12 @@ class Activity {
   std::size_t next_updated(Random& random) const {
     const double draw = random.unit();
     return by_rank_[static_cast<std::size_t>(draw * draw * draw * static_cast<double>(by_rank_.size()))];
+  }
+
+  std::set<std::size_t> several_updated(Random& random, std::size_t count) const {
+    std::set<std::size_t> chosen;
+    while (chosen.size() < count) chosen.insert(next_updated(random));
+    return chosen;
   }
 
   /// Only loosely tied to the rank. One record in 200 has about half of all the interest.

@@ -14,6 +14,7 @@ struct Options {
   double scale = 1;
   std::uint64_t seed = 1;
   std::optional<double> updates_per_s;
+  std::optional<double> cache_mb;
   std::optional<int> seconds;
   std::optional<int> tail_seconds;
   std::optional<int> terminals;
@@ -26,6 +27,7 @@ void run(const Options& options) {
   scenario.scale = options.scale;
   scenario.seed = options.seed;
   if (options.updates_per_s) scenario.updates_per_s = *options.updates_per_s / options.scale;
+  if (options.cache_mb) scenario.cache_bytes = *options.cache_mb * 1e6 / options.scale;
   scenario.seconds = options.seconds.value_or(scenario.seconds);
   scenario.tail_seconds = options.tail_seconds.value_or(scenario.tail_seconds);
   scenario.terminals = options.terminals.value_or(scenario.terminals);
@@ -43,6 +45,8 @@ void add_commands(CLI::App& app) {
       ->check(CLI::Range(0.02, 10.0));
   command.add_option("--updates-per-second", options->updates_per_s, "The update rate, whatever the scale")
       ->check(CLI::Range(1.0, 2e6));
+  command.add_option("--cache-mb", options->cache_mb, "Each terminal's cache, whatever the scale")
+      ->check(CLI::Range(1.0, 1e5));
   command.add_option("--seconds", options->seconds, "How long reads are asked for")
       ->check(CLI::Range(1, 86'400));
   command.add_option("--tail-seconds", options->tail_seconds, "How long updates go on after the last read")

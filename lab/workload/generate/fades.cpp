@@ -30,6 +30,17 @@ std::vector<Fade> repeated_fades(const Timetable& table, std::int64_t reading_ms
   return fades;
 }
 
+/// Each eighth of the terminals has one fade in every surge, a second after the eighth before it.
+std::vector<Fade> fades_in_surges(std::int64_t length_ms, std::int64_t reading_ms) {
+  constexpr std::size_t kRegions = 8;
+  return repeated_fades({.lengths_ms = std::vector(kRegions, length_ms),
+                         .regions = kRegions,
+                         .first_ms = (Surge::kFirstS + 1) * 1000,
+                         .stagger_ms = 1000,
+                         .clear_ms = Surge::kPeriodS * 1000 - length_ms},
+                        reading_ms);
+}
+
 constexpr std::size_t kStormRegions = 20;
 constexpr double kStormTimeShare = 0.05;  ///< Taken by fades, and as much again by spells of heavy loss.
 
@@ -105,6 +116,10 @@ std::vector<Fade> fades_of(const Scenario& scenario) {
                             reading_ms);
     case Weather::kStorm:
       return storm_fades(scenario);
+    case Weather::kQuarterSecondFade:
+      return fades_in_surges(250, reading_ms);
+    case Weather::kHalfSecondFade:
+      return fades_in_surges(500, reading_ms);
     default:
       return {};
   }

@@ -8,13 +8,11 @@
 namespace kestrel::lab::generate {
 namespace {
 
-constexpr std::size_t kPortfolioKeys = 500;
 constexpr double kFirstReadGapMs = 12'000;  ///< The mean, for each terminal.
 constexpr std::int64_t kWatchPeriodMs = 10'000;
 constexpr double kWholeWatchShare = 0.25;
 constexpr std::size_t kRecordsForEachGuess = 40;
 constexpr std::size_t kRecordsForEachHottest = 200;
-constexpr std::size_t kChangedKeys = kPortfolioKeys / 10;
 
 struct DueRead {
   std::int64_t at_ms;
@@ -56,23 +54,28 @@ class Portfolios {
  public:
   Portfolios(Random& random, const Scenario& scenario, const std::vector<Readable>& records,
              ReadFields fields)
-      : random_(random), records_(records), fields_(fields), hottest_(guess_popularity(scenario, records)) {
+      : random_(random),
+        records_(records),
+        fields_(fields),
+        keys_(scenario.portfolio_keys),
+        hottest_(guess_popularity(scenario, records)) {
     for (double total = 0; const Readable& record : records) totals_.push_back(total += record.interest);
-    hottest_.resize(std::max(records.size() / kRecordsForEachHottest, kPortfolioKeys + kChangedKeys));
+    hottest_.resize(std::max(records.size() / kRecordsForEachHottest, keys_ + keys_ / 10));
   }
 
   Portfolio filled(Portfolio portfolio) {
     std::unordered_set<std::size_t> chosen(portfolio.records.begin(), portfolio.records.end());
-    while (portfolio.records.size() < kPortfolioKeys) {
+    while (portfolio.records.size() < keys_) {
       const std::size_t record = draw(portfolio.choice);
       if (chosen.insert(record).second) portfolio.records.push_back(record);
     }
     return portfolio;
   }
 
-  /// Replaces the keys that it has had longest.
+  /// Replaces the tenth of its keys that it has had longest.
   Portfolio changed(Portfolio portfolio) {
-    portfolio.records.erase(portfolio.records.begin(), portfolio.records.begin() + kChangedKeys);
+    portfolio.records.erase(portfolio.records.begin(),
+                            portfolio.records.begin() + std::ssize(portfolio.records) / 10);
     return filled(std::move(portfolio));
   }
 
@@ -95,6 +98,7 @@ class Portfolios {
   Random& random_;
   const std::vector<Readable>& records_;
   ReadFields fields_;
+  std::size_t keys_;
   std::vector<Guess> hottest_;
   std::vector<double> totals_;
 };

@@ -32,10 +32,8 @@ Scenario wide(Weather weather, int tail_seconds) {
 }  // namespace
 
 double Scenario::update_rate(std::int64_t at_ms) const {
-  constexpr std::int64_t kFirstSurgeS = 80;
-  constexpr std::int64_t kSurgePeriodS = 100;
-  const std::int64_t since_first = at_ms / 1000 - kFirstSurgeS;
-  const bool surging = since_first >= 0 && since_first % kSurgePeriodS < surge.length_s;
+  const std::int64_t since_first = at_ms / 1000 - Surge::kFirstS;
+  const bool surging = since_first >= 0 && since_first % Surge::kPeriodS < surge.length_s;
   return updates_per_s * scale * (surging ? surge.factor : 1) * (gusts ? gust_factor(seed, at_ms) : 1);
 }
 
@@ -54,6 +52,11 @@ const std::map<std::string, Scenario>& scenarios() {
       {"storm", wide(Weather::kStorm, 420)},
       {"registry",
        {.dataset = Dataset::kRegistry, .dependent_share = 0.5, .hot_watch_share = 0.5, .tail_seconds = 300}},
+      {"brief",
+       {.dataset = Dataset::kBrief,
+        .hot_watch_share = 0.5,
+        .weather = Weather::kMostlyBursts,
+        .tail_seconds = 400}},
       {"sealed", {.dataset = Dataset::kSealed, .hot_watch_share = 0.5, .tail_seconds = 600}},
   };
   return kScenarios;
@@ -64,7 +67,12 @@ const std::map<std::string, Weather>& weathers() {
                                                            {"bursty-loss", Weather::kBurstyLoss},
                                                            {"fades", Weather::kFades},
                                                            {"gaps", Weather::kGaps},
-                                                           {"storm", Weather::kStorm}};
+                                                           {"storm", Weather::kStorm},
+                                                           {"mostly-bursts", Weather::kMostlyBursts},
+                                                           {"bursts-20ms", Weather::kShortBursts},
+                                                           {"bursts-200ms", Weather::kLongBursts},
+                                                           {"fade-250ms", Weather::kQuarterSecondFade},
+                                                           {"fade-500ms", Weather::kHalfSecondFade}};
   return kWeathers;
 }
 

@@ -7,11 +7,25 @@
 
 namespace kestrel::lab::generate {
 
-enum class Dataset : std::uint8_t { kMarket, kHostile, kWide, kRegistry, kSealed };
-enum class Weather : std::uint8_t { kClear, kBurstyLoss, kFades, kGaps, kStorm };
+enum class Dataset : std::uint8_t { kMarket, kHostile, kWide, kRegistry, kBrief, kSealed };
+enum class Weather : std::uint8_t {
+  kClear,
+  kBurstyLoss,
+  kFades,
+  kGaps,
+  kStorm,
+  kMostlyBursts,
+  kShortBursts,
+  kLongBursts,
+  kQuarterSecondFade,
+  kHalfSecondFade
+};
 
 /// A spell of a higher update rate. The first begins once terminals have tuned in.
 struct Surge {
+  static constexpr std::int64_t kFirstS = 80;
+  static constexpr std::int64_t kPeriodS = 100;
+
   double factor = 1;
   int length_s = 0;
 };
@@ -29,6 +43,9 @@ struct Scenario {
   double watch_change_share = 0;  ///< Of a watchlist's repeats replace a tenth of its keys.
   Weather weather = Weather::kClear;
   double loss = 0.01;  ///< Of packets, apart from fades and a storm's bursts.
+
+  double cache_bytes = 64e6;
+  std::size_t portfolio_keys = 500;  ///< Not scaled.
 
   int seconds = 300;       ///< For which reads are asked.
   int tail_seconds = 120;  ///< For which updates go on after that.

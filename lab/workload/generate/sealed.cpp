@@ -1,7 +1,6 @@
 #include "lab/workload/generate/sealed.h"
 
 #include <array>
-#include <set>
 
 #include "lab/workload/generate/activity.h"
 #include "lab/workload/generate/table.h"
@@ -30,10 +29,8 @@ class Sealed : public Source {
   }
 
   std::size_t write_updates(TextFile& out, std::int64_t at_ms, std::size_t wanted) override {
-    std::set<std::size_t> chosen;
-    while (chosen.size() < wanted) chosen.insert(activity_.next_updated(random_));
     Batch batch(kColumns);
-    for (const std::size_t record : chosen) {
+    for (const std::size_t record : activity_.several_updated(random_, wanted)) {
       Row row = {key_of(record), "", ""};
       const std::size_t half = 1 + random_.below(2);
       row[half] = noise(half);

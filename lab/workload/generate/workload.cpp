@@ -1,5 +1,6 @@
 #include "lab/workload/generate/workload.h"
 
+#include "lab/workload/generate/brief.h"
 #include "lab/workload/generate/hostile.h"
 #include "lab/workload/generate/link.h"
 #include "lab/workload/generate/market.h"
@@ -19,6 +20,8 @@ std::unique_ptr<Source> source_of(const Scenario& scenario) {
       return wide_source(scenario);
     case Dataset::kRegistry:
       return registry_source(scenario);
+    case Dataset::kBrief:
+      return brief_source(scenario);
     case Dataset::kSealed:
       return sealed_source(scenario);
     default:

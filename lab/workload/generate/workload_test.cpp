@@ -111,19 +111,50 @@ TEST_F(Workload, HostileReadsAreInTimeOrderAndNameWholePortfolios) {
 
 // Figures are compared across releases on these files. Add a workload in place of changing one.
 TEST_F(Workload, TheWorkloadsThatHaveTargetsAreFrozen) {
-  const std::map<std::string, std::string> frozen = {{"market", "697b92d39025ab25"},
-                                                     {"wide", "8239f0ec4c57c66b"},
-                                                     {"storm", "ddcfc3dcd14b23d0"},
-                                                     {"registry", "0cabe83fc6e50ca6"},
-                                                     {"sealed", "965495efdddd5ada"}};
+  const std::map<std::string, std::string> frozen = {
+      {"market", "697b92d39025ab25"},   {"wide", "8239f0ec4c57c66b"},  {"storm", "ddcfc3dcd14b23d0"},
+      {"registry", "0cabe83fc6e50ca6"}, {"burst", "d76e3ff6126dc4e6"}, {"brief", "8b09ed7bda35d026"},
+      {"sealed", "965495efdddd5ada"}};
   for (const auto& [name, expected] : frozen) {
-    write(name, 60);
+    write(name, name == "burst" ? 90 : 60);
     workload::Digest digest = 0;
     for (const char* file :
          {"schema.json", "records.csv", "updates.jsonl", "reads.jsonl", "popularity.csv", "link.json"})
       digest = workload::combine(workload::digest_text(contents(file)), digest);
     EXPECT_EQ(fmt::format("{:016x}", digest), expected) << name;
   }
+}
+
+TEST_F(Workload, BriefRecordsCompressToAboutHalfAndAnUpdateRewritesAQuarter) {
+  write("brief", 5);
+  const json schema = json::parse(contents("schema.json"));
+  EXPECT_EQ(schema["groups"], json::parse(R"([["bid", "ask", "last"]])"));
+  std::map<std::string, int> widths;
+  int record_bytes = 0;
+  for (const json& field : schema["fields"]) record_bytes += widths[field["name"]] = field["width"];
+  EXPECT_EQ(record_bytes, 200);
+
+  const std::string records = contents("records.csv");
+  std::string packed(ZSTD_compressBound(records.size()), 0);
+  const std::size_t bytes = ZSTD_compress(packed.data(), packed.size(), records.data(), records.size(), 3);
+  EXPECT_NEAR(static_cast<double>(bytes) / 40'000, 110, 15);
+
+  const json batch = json::parse(lines("updates.jsonl").at(0));
+  for (const json& fields : batch.at("set")) {
+    int rewritten = 0;
+    for (const auto& field : fields.items()) rewritten += widths.at(field.key());
+    EXPECT_EQ(rewritten, 50);
+  }
+}
+
+TEST_F(Workload, BriefLosesOnePacketInAHundredMostlyInBursts) {
+  write("brief", 5);
+  const json loss = json::parse(contents("link.json"))["loss"].at(0);
+  const double burst_ms = loss["mean_bad_ms"];
+  const double in_bursts = burst_ms / (burst_ms + loss["mean_good_ms"].get<double>());
+  EXPECT_EQ(burst_ms, 30);
+  EXPECT_NEAR(in_bursts * loss["loss_bad"].get<double>(), 0.008, 1e-9);
+  EXPECT_NEAR((1 - in_bursts) * loss["loss_good"].get<double>(), 0.002, 1e-9);
 }
 
 TEST_F(Workload, WideUpdatesComeInGustsAndThreeInFourMoveAPrice) {
