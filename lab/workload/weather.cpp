@@ -69,8 +69,10 @@ std::vector<std::uint32_t> Weather::losses_among(std::span<const Duration> arriv
 }
 
 Fate Weather::next(Duration at) {
-  if (happens(loss_at(at))) return {.lost = true};
-  Fate fate{.duplicated = happens(link_.duplicate_share)};
+  constexpr double kDeafLoss = 0.9;
+  const double loss = loss_at(at);
+  if (happens(loss)) return {.lost = true, .deaf = loss >= kDeafLoss};
+  Fate fate{.deaf = loss >= kDeafLoss, .duplicated = happens(link_.duplicate_share)};
   if (link_.jitter > Duration::zero()) {
     last_in_order_ = std::max(last_in_order_, at + from_seconds(uniform() * seconds(link_.jitter)));
     fate.held = last_in_order_ - at;

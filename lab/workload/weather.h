@@ -10,6 +10,7 @@ namespace kestrel::lab::workload {
 
 struct Fate {
   bool lost = false;
+  bool deaf = false;  ///< The terminal is losing 90% or more, so that no design could answer.
   bool duplicated = false;
   bool reordered = false;
   Duration held{};  ///< Jitter and reordering.

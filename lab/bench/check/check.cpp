@@ -105,8 +105,8 @@ Result check_run(const std::filesystem::path& workload, const recording::RunFold
 
   Result result = {{"violations", findings.total()}};
   for (const char* name :
-       {"answers_checked", "wait_s", "age_ms", "answer_age_s", "ack_ms", "aborted_share", "refused_share",
-        "cycle_s", "air_mbit_s", "terminal_rss_mb", "terminal_cpu_share", "failover_s"}) {
+       {"answers_checked", "wait_s", "listening_wait_s", "age_ms", "answer_age_s", "ack_ms", "aborted_share",
+        "refused_share", "cycle_s", "air_mbit_s", "terminal_rss_mb", "terminal_cpu_share", "failover_s"}) {
     result[name] = nullptr;  // These come first, in this order.
   }
   describe(std::move(conduct), result);

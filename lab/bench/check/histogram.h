@@ -14,6 +14,8 @@ using Result = nlohmann::ordered_json;
 
 class Histogram {
  public:
+  static constexpr double kEndless = 1e9;
+
   /// For what never happened.
   void add_endless(std::uint64_t weight = 1) {
     endless_ += weight;
@@ -33,13 +35,14 @@ class Histogram {
   [[nodiscard]] Result summary(Duration unit) const {
     return {{"count", count_},
             {"p50", percentile(50, unit)},
+            {"p90", percentile(90, unit)},
+            {"p95", percentile(95, unit)},
             {"p99", percentile(99, unit)},
             {"max", percentile(100, unit)}};
   }
 
  private:
   static constexpr unsigned kBits = 10;
-  static constexpr double kEndless = 1e9;
 
   static std::size_t bucket_of(std::uint64_t value) {
     const std::size_t shift = std::max<std::size_t>(std::bit_width(value), kBits + 1) - kBits - 1;

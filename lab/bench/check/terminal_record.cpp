@@ -21,6 +21,7 @@ struct LogReader {
   void operator()(const recording::Started& started) const {
     // A process that was stopped is known to have lived only until its last report.
     if (!record->lives.empty()) life().on.to = std::max(life().on.from, life().usage.at);
+    record->deafness.note(started.at, false);
     record->lives.push_back({.on = {started.at, end}});
   }
   void operator()(const recording::Answered& answer) const {
@@ -60,6 +61,9 @@ struct LogReader {
   }
   void operator()(const recording::SilenceBegan& silence) const { life().silences.push_back({silence.at}); }
   void operator()(const recording::SilenceEnded& silence) const { life().silences.back().to = silence.at; }
+  void operator()(const recording::DeafnessChanged& change) const {
+    record->deafness.note(change.at, change.deaf);
+  }
   void operator()(const recording::PacketsDropped& drops) const {
     record->dropped.insert(record->dropped.end(), drops.packets.begin(), drops.packets.end());
   }
@@ -80,16 +84,17 @@ std::vector<Life::Step>::const_iterator Life::first_step_after(recording::Time t
   return std::ranges::upper_bound(steps, time, {}, [](const Step& step) { return step.readable.at; });
 }
 
+PlannedPortfolio planned(recording::Portfolio portfolio) {
+  std::vector<workload::Digest> keys;
+  std::ranges::transform(std::exchange(portfolio.keys, {}), std::back_inserter(keys), workload::digest_text);
+  return {std::move(portfolio), std::move(keys)};
+}
+
 TerminalRecord::TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end)
     : number(terminal) {
-  const auto add_portfolio = [this](recording::Portfolio& portfolio) {
-    PlannedPortfolio& planned = portfolios.emplace_back();
-    std::ranges::transform(std::exchange(portfolio.keys, {}), std::back_inserter(planned.keys),
-                           workload::digest_text);
-    planned.shape = std::move(portfolio);
-  };
   recording::read_events(
-      run.terminal(terminal, "plan"), add_portfolio,
+      run.terminal(terminal, "plan"),
+      [this](recording::Portfolio& portfolio) { portfolios.push_back(planned(std::move(portfolio))); },
       [this](const recording::PowerOn& planned) { power_on = planned.at; },
       [this](const recording::Ask& ask) { asks.push_back(ask); });
   recording::read_events(run.terminal(terminal, "log"), LogReader{this, end});

@@ -1,6 +1,7 @@
 // One terminal's plan and log, in memory.
 #pragma once
 
+#include "lab/bench/check/deafness.h"
 #include "lab/bench/recording/event_log.h"
 
 namespace kestrel::lab::check {
@@ -51,6 +52,8 @@ struct PlannedPortfolio {
   std::vector<workload::Digest> keys;
 };
 
+PlannedPortfolio planned(recording::Portfolio portfolio);
+
 struct TerminalRecord {
   /// `end` is when the run ended.
   TerminalRecord(const recording::RunFolder& run, std::size_t terminal, recording::Time end);
@@ -65,6 +68,7 @@ struct TerminalRecord {
   std::vector<recording::Ask> asks;          ///< By id.
   std::vector<Life> lives;
   std::vector<workload::Digest> dropped;
+  Deafness deafness;
   std::vector<recording::PinAborted> pin_aborts;
   std::vector<recording::ReadRefused> refusals;
 };

@@ -16,23 +16,14 @@ bool is_from_old_version(const Life& life, const recording::Answered& answer) {
 
 }  // namespace
 
-std::string kind_of(const recording::Ask& ask, const recording::Portfolio& portfolio, bool tuned_in,
-                    bool repeat) {
-  if (ask.purpose == recording::Purpose::kPinned) return "pinned";
-  if (ask.purpose == recording::Purpose::kPowerOnWatchlist) return "power_on_watchlist";
-  if (ask.purpose == recording::Purpose::kPowerOn)
-    return portfolio.prices ? "power_on_prices" : "power_on_records";
-  if (!tuned_in) return "tuning_in";
-  if (repeat && portfolio.standing) return "watched";
-  return portfolio.prices ? "new_prices" : "new_records";
-}
-
 void WaitFigures::add(const TerminalRecord& terminal) {
   std::vector<recording::Time> answered(terminal.asks.size(), recording::Time::max());
+  std::vector<std::vector<const recording::Answered*>> steps(terminal.asks.size());
   for (const Life& life : terminal.lives) {
     for (const recording::Answered& answer : life.answers) {
-      if (answer.ask.purpose == recording::Purpose::kAfterGap || answer.step == recording::Step::kFirst)
-        continue;
+      if (answer.ask.purpose == recording::Purpose::kAfterGap) continue;
+      steps.at(answer.ask.id).push_back(&answer);
+      if (answer.step == recording::Step::kFirst) continue;
       answered.at(answer.ask.id) = answer.at - answer.paused;
       if (answer.ask.purpose == recording::Purpose::kPinned) continue;
       if (terminal.portfolios.at(answer.ask.portfolio).shape.follows && is_from_old_version(life, answer)) {
@@ -58,20 +49,9 @@ void WaitFigures::add(const TerminalRecord& terminal) {
       continue;
     }
     const recording::Portfolio& portfolio = terminal.portfolios.at(ask.portfolio).shape;
-    const std::string kind = kind_of(ask, portfolio, due - on >= kTuningIn, repeat);
-    add_wait(kind, due, answered[ask.id]);
-    if (kind == "watched" || kind.starts_with("new_")) add_wait("all", due, answered[ask.id]);
-    if (kind == "pinned" && due - on >= kTuningIn) add_wait("pinned_tuned_in", due, answered[ask.id]);
-    if (kind.starts_with("new_"))
-      add_wait(portfolio.follows ? "new_dependent" : "new_declared", due, answered[ask.id]);
-  }
-}
-
-void WaitFigures::add_wait(const std::string& kind, recording::Time due, recording::Time answered) {
-  if (answered > std::min(due + kLongestWait, evidence_.run.to)) {
-    waits_[kind].add_endless();
-  } else {
-    waits_[kind].add(answered - due);
+    const bool in_time = answered[ask.id] <= std::min(due + kLongestWait, evidence_.run.to);
+    waits_.add(ask, portfolio, due - on >= kTuningIn, repeat,
+               in_time ? std::optional(wait_of(steps[ask.id], due, terminal.deafness)) : std::nullopt);
   }
 }
 
@@ -87,18 +67,8 @@ void WaitFigures::add_age(const recording::Answered& answer) {
 }
 
 void WaitFigures::describe(Result& result) const {
-  constexpr Duration kUnit = std::chrono::seconds(1);
-  const auto summary = [&](const char* kind) {
-    return (waits_.contains(kind) ? waits_.at(kind) : Histogram()).summary(kUnit);
-  };
-  for (const char* kind :
-       {"all", "watched", "new_prices", "new_records", "power_on_prices", "power_on_records", "pinned"}) {
-    result["wait_s"][kind] = summary(kind);
-  }
-  for (const char* kind :
-       {"power_on_watchlist", "tuning_in", "new_declared", "new_dependent", "pinned_tuned_in"})
-    result["other_wait_s"][kind] = summary(kind);
-  result["answer_age_s"] = ages_.summary(kUnit);
+  waits_.describe(result);
+  result["answer_age_s"] = ages_.summary(std::chrono::seconds(1));
   result["answers_from_old_versions"] = from_old_versions_;
   result["terminals"]["reads_cut_short_by_restarts"] = interrupted_;
   result["terminals"]["reads_refused_at_first"] = refusals_;

@@ -32,7 +32,10 @@ std::uint64_t WeatherSource::overflows() const { return sockets_->overflows(); }
 
 void WeatherSource::receive(const Packet& packet, BootTime drained, const PacketSink& sink) {
   ++counts_.packets;
-  const workload::Fate fate = weather_.next(recording::run_time(packet.arrival.time_since_epoch()) - start_);
+  const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
+  const workload::Fate fate = weather_.next(arrival - start_);
+  if (std::exchange(deaf_, fate.deaf) != fate.deaf)
+    log_.write(recording::DeafnessChanged{arrival, fate.deaf});
   if (fate.lost) {
     dropped_.packets.push_back(workload::digest_text(as_text(packet.bytes)));
     return;

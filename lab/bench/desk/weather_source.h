@@ -45,6 +45,7 @@ class WeatherSource : public PacketSource {
   recording::Time last_delivered_ = recording::now();
   recording::Time next_count_;
   bool silent_ = false;
+  bool deaf_ = false;
 };
 
 }  // namespace kestrel::lab::desk

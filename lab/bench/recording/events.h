@@ -152,6 +152,11 @@ struct SilenceBegan {
 struct SilenceEnded {
   Time at;
 };
+/// From this packet on, the weather takes 90% or more, or no longer does.
+struct DeafnessChanged {
+  Time at;
+  bool deaf = false;
+};
 /// Totals for this process so far.
 struct Usage {
   Time at;
@@ -260,6 +265,6 @@ using Event =
                  PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
                  SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
                  ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
-                 ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ManifestBegan>;
+                 ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ManifestBegan, DeafnessChanged>;
 
 }  // namespace kestrel::lab::recording

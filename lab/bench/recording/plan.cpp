@@ -2,46 +2,12 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 #include <random>
 
-#include "lab/workload/csv_rows.h"
-#include "lab/workload/json_file.h"
-#include "lab/workload/layout.h"
-#include "lab/workload/link_profile.h"
+#include "lab/bench/recording/portfolios.h"
 
 namespace kestrel::lab::recording {
 namespace {
-
-constexpr std::size_t kWatchlistKeys = 100;
-constexpr std::size_t kHottestRecords = 10'000;
-constexpr double kFullRate = 40e6;
-
-Portfolio whole_records(const workload::Layout& layout) {
-  Portfolio portfolio{.fields = std::vector<std::uint32_t>(layout.field_count()), .whole = true};
-  std::iota(portfolio.fields.begin(), portfolio.fields.end(), 0);
-  return portfolio;
-}
-
-Portfolio read_portfolio(workload::Json line, const workload::Layout& layout) {
-  Portfolio portfolio = workload::member(line, "fields") ? Portfolio{} : whole_records(layout);
-  const auto include = [&](std::string_view name) {
-    const auto field = static_cast<std::uint32_t>(layout.index_of(name));
-    if (std::ranges::count(portfolio.fields, field) == 0) portfolio.fields.push_back(field);
-    return field;
-  };
-  for (const workload::Json name : workload::list_at(line, "fields")) include(name);
-  if (const auto followed = workload::member(line, "then_follow")) {
-    portfolio.follows = true;
-    portfolio.followed_field = include(*followed);
-  }
-  for (const workload::Json key : workload::list_at(line, "symbols")) portfolio.keys.emplace_back(key);
-  const auto watch = workload::member(line, "watch");
-  portfolio.standing = watch && static_cast<bool>(*watch);
-  portfolio.prices =
-      std::ranges::all_of(portfolio.fields, [&](std::size_t field) { return layout.in_first_group(field); });
-  return portfolio;
-}
 
 workload::Digest identity_of(const Portfolio& portfolio) {
   workload::Digest identity = portfolio.follows ? portfolio.followed_field + 1 : 0;
@@ -124,17 +90,13 @@ Plans start_plans(const RunFolder& run, const workload::LinkProfile& link, const
   return plans;
 }
 
-/// The hottest records are as many as on the full link, or fewer in proportion on a slower one.
 void add_watchlists(Plans& plans, const std::filesystem::path& workload, const workload::LinkProfile& link) {
-  const double scale = std::min(1.0, static_cast<double>(link.rate_bits_per_second) / kFullRate);
-  const auto hottest = workload::popular_keys(workload, static_cast<std::size_t>(kHottestRecords * scale));
+  const auto hottest = hottest_keys(workload, link);
   const workload::Layout layout(workload);
   std::mt19937_64 random(link.seed);
   for (auto& [terminal, plan] : plans) {
     if (hottest.empty() || !plan.awaits_first_read()) continue;
-    Portfolio watchlist = whole_records(layout);
-    std::ranges::sample(hottest, std::back_inserter(watchlist.keys), kWatchlistKeys, random);
-    plan.add(std::move(watchlist), plan.power_on(), Purpose::kPowerOnWatchlist);
+    plan.add(watchlist_among(hottest, layout, random), plan.power_on(), Purpose::kPowerOnWatchlist);
   }
 }
 
