@@ -14,6 +14,7 @@ class SimulatedAir {
   static constexpr FeedId kFeed = 1;
   static constexpr wire::KeySeed kRoot{1};
   static constexpr Instant kStart{std::chrono::hours(1)};
+  static constexpr FeedTime kWallStart{std::chrono::hours(500'000)};
 
   SimulatedAir(const std::filesystem::path& workload, const broadcast::AirSettings& settings);
 
@@ -22,7 +23,7 @@ class SimulatedAir {
 
   [[nodiscard]] Duration elapsed() const { return elapsed_; }
   [[nodiscard]] Instant now() const { return kStart + elapsed_; }
-  [[nodiscard]] FeedTime wall() const { return FeedTime(std::chrono::hours(500'000) + elapsed_); }
+  [[nodiscard]] FeedTime wall() const { return kWallStart + elapsed_; }
   [[nodiscard]] bool updates_ended() const { return updater_.done(); }
   [[nodiscard]] const store::Store& store() const { return store_; }
   [[nodiscard]] broadcast::AirStatus status() const { return broadcaster_.status(); }

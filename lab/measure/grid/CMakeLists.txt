@@ -1,0 +1,1 @@
+kestrel_part(grid LINKS kestrel_updater kestrel_generate kestrel_check kestrel_core)

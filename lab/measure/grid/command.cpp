@@ -1,0 +1,113 @@
+// kestrel-lab grid: the waits at every size of market, rate of updates and weather, in simulated time.
+#include "lab/command.h"
+
+#include <fmt/format.h>
+
+#include <semaphore>
+
+#include "base/os/thread_pool.h"
+#include "lab/measure/grid/row.h"
+#include "lab/measure/grid/table.h"
+#include "lab/workload/generate/text_file.h"
+
+namespace kestrel::lab::grid {
+namespace {
+
+struct Options {
+  std::vector<std::string> patterns;
+  bool crossed = false;
+  bool list = false;
+  Settings settings;
+  unsigned jobs = std::thread::hardware_concurrency();
+  unsigned rows = 0;
+  std::optional<std::filesystem::path> json;
+};
+
+std::vector<std::span<const Cell>> rows_of(std::span<const Cell> cells) {
+  std::vector<std::span<const Cell>> rows;
+  for (; !cells.empty(); cells = cells.subspan(rows.back().size())) {
+    const auto end =
+        std::ranges::find_if_not(cells, std::bind_front(&Cell::shares_sender_with, cells.front()));
+    rows.emplace_back(cells.begin(), end);
+  }
+  return rows;
+}
+
+/// Rows side by side, with no more threads at work in all than there are jobs.
+check::Result play(std::span<const Cell> cells, const Options& options) {
+  const std::vector<std::span<const Cell>> rows = rows_of(cells);
+  const auto fitting = static_cast<unsigned>(std::ceil(2 / options.settings.scale));
+  std::counting_semaphore<> jobs(options.jobs);
+  std::vector<std::vector<check::Result>> results(rows.size());
+  os::ThreadPool("grid-row", std::min(options.rows > 0 ? options.rows : fitting, options.jobs) - 1)
+      .for_each(rows.size(), [&](std::size_t turn) {
+        const std::size_t row =
+            rows.size() - 1 - turn;  // The largest markets take longest, so they go first.
+        os::ThreadPool pool("grid", options.jobs - 1);
+        results[row] = play_row(rows[row], options.settings, [&](std::size_t count, const auto& task) {
+          pool.for_each(count, [&](std::size_t index) {
+            jobs.acquire();
+            const auto release = [](auto* semaphore) { semaphore->release(); };
+            const std::unique_ptr<decltype(jobs), decltype(release)> held(&jobs);
+            task(index);
+          });
+        });
+        fmt::print(stderr, "played {}/{}\n", rows[row].front().market->name, rows[row].front().traffic->name);
+      });
+  check::Result all = check::Result::array();
+  for (const auto& row : results) std::ranges::copy(row, std::back_inserter(all));
+  return all;
+}
+
+void run(const Options& options) {
+  const std::vector<Cell> cells = choose_cells(options.patterns, options.crossed);
+  if (options.list) {
+    for (const Cell& cell : cells) fmt::print("{}\n", cell.name());
+    return;
+  }
+  std::optional<generate::TextFile> json;
+  if (options.json) json.emplace(*options.json);
+  const check::Result results = play(cells, options);
+  fmt::print("{}", table_of(results));
+  if (json) {
+    const Settings& settings = options.settings;
+    json->print("{}\n", check::Result{{"scale", settings.scale},
+                                      {"seed", settings.seed},
+                                      {"slowdown", settings.slowdown},
+                                      {"cells", results}}
+                            .dump());
+    json->finish();
+  }
+  if (std::ranges::any_of(results, [](const check::Result& cell) { return cell["violations"] != 0; }))
+    throw CLI::RuntimeError(2);
+}
+
+void add_commands(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("grid", "Measure the waits over markets, traffic and weather, in simulated time");
+  command.add_option("cells", options->patterns, "MARKET/TRAFFIC/WEATHER or its first parts, with wildcards");
+  command.add_flag("--crossed", options->crossed, "Every weather meets every traffic");
+  command.add_flag("--list", options->list, "Only name the cells");
+  command.add_option("--json", options->json, "Also write all the figures to this file");
+  const auto add = [&](const char* name, auto& value, const char* help, double least, double most) {
+    command.add_option(name, value, help)->check(CLI::Range(least, most))->capture_default_str();
+  };
+  Settings& settings = options->settings;
+  add("--scale", settings.scale, "Multiplies the records, the rates, the cache and a portfolio's keys", 0.02,
+      10);
+  add("--reads", settings.reads, "The least in each cell", 10, 1e6);
+  add("--terminals", settings.terminals, "How many share them. A storm has 2.5 times as many.", 1, 1000);
+  add("--snapshots", settings.snapshots, "Those with pauses, in each cell", 0, 1e5);
+  add("--seconds", settings.seconds, "How long reads are asked for", 1, 86'400);
+  add("--slowdown", settings.slowdown, "Multiplies the processor time that terminals are charged", 0, 100);
+  add("--jobs", options->jobs, "How many cores to use", 1, 1000);
+  add("--rows", options->rows, "How many senders to play at once. 0 means 2 divided by the scale.", 0, 100);
+  command.add_option("--seed", settings.seed, "Of the markets, the reads and the weather");
+  command.callback([options] { run(*options); });
+}
+
+const Registration kRegistration(add_commands);
+
+}  // namespace
+}  // namespace kestrel::lab::grid

@@ -1,0 +1,149 @@
+#include "lab/measure/grid/row.h"
+
+#include "base/os/scratch_folder.h"
+#include "lab/measure/grid/answer_check.h"
+#include "lab/measure/grid/figures.h"
+#include "lab/workload/generate/link.h"
+#include "lab/workload/generate/workload.h"
+
+namespace kestrel::lab::grid {
+namespace {
+
+using namespace std::chrono_literals;
+using updater::SimulatedAir;
+
+constexpr std::size_t kAnalysts = 2;
+
+std::size_t traders_in(const Cell& cell, const Settings& settings) {
+  return static_cast<std::size_t>(static_cast<double>(settings.terminals) * cell.sky->crowd);
+}
+
+generate::Scenario scenario_of(const Cell& cell, const Settings& settings) {
+  generate::Scenario scenario = cell.scenario(settings.scale);
+  scenario.seed = settings.seed;
+  scenario.seconds = static_cast<int>(kFirstRead / 1s) + settings.seconds;
+  // The same for all weathers, so that a cell's reads do not depend on which others are played.
+  scenario.terminals = Scripts::terminals_to_generate(settings);
+  return scenario;
+}
+
+/// Writes the workload, with updates for as long as any of the cells may need them.
+std::filesystem::path generate_for(std::span<const Cell> cells, const Settings& settings,
+                                   const std::filesystem::path& folder) {
+  generate::Scenario scenario = scenario_of(cells.front(), settings);
+  for (const Cell& cell : cells)
+    scenario.tail_seconds = std::max(scenario.tail_seconds, scenario_of(cell, settings).tail_seconds);
+  generate::write_workload(scenario, folder);
+  return folder;
+}
+
+class Row {
+ public:
+  Row(std::span<const Cell> cells, const Settings& settings)
+      : cells_(cells),
+        settings_(settings),
+        workload_(generate_for(cells, settings, folder_.path() / "workload")),
+        layout_(workload_),
+        scripts_(workload_, settings),
+        air_(std::in_place, workload_, updater::air_settings(workload_)) {
+    for (const Cell& cell : cells) add_terminals(cell);
+  }
+
+  /// The sender makes the next second of the air while the terminals hear this one.
+  void play(const ForEach& for_each) {
+    std::vector<Packet> sent;
+    for (Duration until{};; until += 1s) {
+      std::vector<PlayedTerminal*> playing;
+      for (auto& terminals : terminals_) {
+        for (PlayedTerminal& terminal : terminals) {
+          if (!terminal.done()) playing.push_back(&terminal);
+        }
+      }
+      if (playing.empty()) return air_.reset();
+      std::vector<Packet> next;
+      for_each(1 + playing.size(), [&](std::size_t task) {
+        task == 0 ? send(until + 1s, next) : playing[task - 1]->play(sent, until);
+      });
+      sent = std::move(next);
+    }
+  }
+
+  [[nodiscard]] std::vector<check::Result> judge() const {
+    std::vector<Verdict> verdicts(cells_.size());
+    AnswerCheck check(scripts_.portfolios());
+    for (std::size_t cell = 0; cell < cells_.size(); ++cell) {
+      for (const PlayedTerminal& terminal : terminals_[cell]) {
+        for (const ReadRecord& read : terminal.record().reads) check.add(read, verdicts[cell]);
+      }
+    }
+    check.run(workload_, committed_at_);
+    std::vector<check::Result> results;
+    for (std::size_t index = 0; const Cell& cell : cells_) {
+      results.push_back({{"cell", cell.name()},
+                         {"market_mb", cell.market->coded_mb},
+                         {"cache_mb", cell.market->cache_mb},
+                         {"floor_s", cell.floor_s()},
+                         {"violations", verdicts[index].violations},
+                         {"answers_checked", verdicts[index].answers_checked}});
+      results.back().update(
+          figures_of(terminals_[index++], scripts_.portfolios(), committed_at_, settings_.scale));
+    }
+    return results;
+  }
+
+ private:
+  [[nodiscard]] workload::LinkProfile link_of(const generate::Scenario& scenario) const {
+    generate::TextFile file(folder_.path() / "link.json");
+    generate::write_link(file, scenario);
+    file.finish();
+    return workload::read_link_profile(folder_.path());
+  }
+
+  void add_terminals(const Cell& cell) {
+    const generate::Scenario scenario = scenario_of(cell, settings_);
+    // A smaller market is less work, so the processor is slowed in proportion, as the link is.
+    const Surroundings surroundings{layout_, scripts_.portfolios(), settings_.slowdown / settings_.scale,
+                                    scenario.tail_seconds * 1s};
+    workload::LinkProfile link = link_of(scenario);
+    std::deque<PlayedTerminal>& terminals = terminals_.emplace_back();
+    link.terminals = traders_in(cell, settings_);
+    for (std::size_t number = 0; number < link.terminals; ++number)
+      terminals.emplace_back(surroundings, link, number, scripts_.trader(number, link.terminals));
+    link.terminals = std::min(kAnalysts, settings_.snapshots);
+    ++link.seed;
+    for (std::size_t number = 0; number < link.terminals; ++number)
+      terminals.emplace_back(surroundings, link, number, scripts_.analyst(number, link.terminals));
+  }
+
+  void send(Duration until, std::vector<Packet>& sent) {
+    for (SimulatedAir& air = air_.value(); air.elapsed() < until;) {
+      for (Bytes& datagram : air.step())
+        sent.push_back({air.elapsed(), std::make_shared<const Bytes>(std::move(datagram))});
+      committed_at_.resize(air.store().version() + 1, air.elapsed());
+    }
+  }
+
+  std::span<const Cell> cells_;
+  const Settings& settings_;
+  os::ScratchFolder folder_;
+  std::filesystem::path workload_;
+  workload::Layout layout_;
+  Scripts scripts_;
+  std::optional<SimulatedAir> air_;  ///< Let go before the model is built, which takes as much memory.
+  std::vector<Duration> committed_at_;
+  std::deque<std::deque<PlayedTerminal>> terminals_;  ///< By cell.
+};
+
+}  // namespace
+
+std::vector<check::Result> play_row(std::span<const Cell> cells, const Settings& settings,
+                                    const ForEach& for_each) {
+  std::optional<Row> row;
+  std::vector<check::Result> results;
+  for_each(1, [&](std::size_t) { row.emplace(cells, settings); });
+  row.value().play(for_each);
+  for_each(1, [&](std::size_t) { results = row.value().judge(); });
+  return results;
+}
+
+}  // namespace kestrel::lab::grid

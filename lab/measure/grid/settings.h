@@ -1,0 +1,22 @@
+// How the grid's cells are played.
+#pragma once
+
+#include "base/record/basics.h"
+
+namespace kestrel::lab::grid {
+
+/// No weather multiplies the terminals by more.
+inline constexpr double kLargestCrowd = 2.5;
+
+struct Settings {
+  double scale = 1;
+  std::uint64_t seed = 1;
+  std::size_t reads = 2000;     ///< The least in a cell, from terminals that are tuned in.
+  std::size_t terminals = 8;    ///< They share those reads.
+  std::size_t snapshots = 200;  ///< These pause between their steps, on two more terminals.
+  int seconds = 120;            ///< For which reads are asked.
+  /// Multiplies the processor time that terminals are charged. With zero, a run repeats exactly.
+  double slowdown = 1;
+};
+
+}  // namespace kestrel::lab::grid

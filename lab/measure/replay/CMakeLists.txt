@@ -1,1 +1,0 @@
-kestrel_part(replay LINKS kestrel_workload kestrel_inspect kestrel_core)

@@ -1,1 +1,0 @@
-kestrel_part(snapshot_runs LINKS kestrel_updater kestrel_core)
