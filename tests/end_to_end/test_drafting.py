@@ -1,7 +1,6 @@
 """Files as people save them, through `draft`, `create` and the overnight roll."""
 
 import json
-import shutil
 
 import pytest
 
@@ -59,16 +58,6 @@ def test_a_roll_deletes_only_what_its_own_files_listed(feed_of, tmp_path):
     assert set(client.scan_iter()) == {f"K{n}" for n in range(10)}
 
 
-def test_without_a_ledger_a_roll_keeps_the_records_unlike_its_rows(feed_of, tmp_path):
-    feed = feed_of(DAY_ONE)
-    shutil.rmtree(feed.servers[0].bundle / "loads")
-    client = feed.redis()
-    client.hset("EURUSD", "last", "1.10")
-    client.hset("B1", mapping={"venue": "BSE", "last": "1.10"})
-    load(feed, saved(tmp_path, DAY_TWO), "--replace")
-    assert [client.exists(key) for key in ["K0", "EURUSD", "B1"]] == [0, 1, 1]
-
-
 def test_a_roll_keeps_the_keys_that_the_settings_give_to_another_publisher(feed_of, tmp_path):
     feed = feed_of(DAY_ONE + "FX:EURUSD,NSE,1.10\n", start=False)
     with open(feed.servers[0].config, "a") as settings:
@@ -77,12 +66,3 @@ def test_a_roll_keeps_the_keys_that_the_settings_give_to_another_publisher(feed_
     feed.start()
     plan = load(feed, saved(tmp_path, DAY_TWO), "--replace", "--publisher", "files").stdout
     assert "1 to delete: 'K0'" in plan and "1 kept" in plan
-
-
-def test_a_damaged_ledger_deletes_nothing(feed_of, tmp_path):
-    feed = feed_of(DAY_ONE)
-    ledger = feed.servers[0].bundle / "loads" / "keys"
-    ledger.write_bytes(ledger.read_bytes()[:-1])
-    done = load(feed, saved(tmp_path, DAY_TWO), "--replace", check=False)
-    assert done.returncode == 1 and "damaged" in done.stderr
-    assert feed.redis().exists("K0")

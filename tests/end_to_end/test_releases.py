@@ -123,14 +123,15 @@ def grpc_status(server, offset, method):
     return int(re.findall(r"grpc-status: (\d+)", reply.stdout)[0])
 
 
-def test_the_calls_of_the_first_releases_servers_are_refused(feed):
+def test_the_calls_of_earlier_releases_servers_are_refused(feed):
     unimplemented = 12
     for offset, method in (
         (PEER_CALLS, "kestrel.peer.v{}.Peer/Ask"),
         (SUPERVISOR, "kestrel.supervision.v{}.Supervision/Ask"),
     ):
-        assert grpc_status(feed.servers[0], offset, method.format(1)) == unimplemented
-        assert grpc_status(feed.servers[0], offset, method.format(2)) != unimplemented
+        for earlier in (1, 2):
+            assert grpc_status(feed.servers[0], offset, method.format(earlier)) == unimplemented
+        assert grpc_status(feed.servers[0], offset, method.format(3)) != unimplemented
 
 
 def test_status_names_a_server_that_does_not_know_this_releases_calls(feed):

@@ -49,7 +49,7 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   const sequencer::FeedClock::Review& timing = draft.timing = clock_.review(
       clocks_in_touch(heartbeats, now), state_machine.controls().clocks, state_machine.time_floor(), now);
   refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;
-  sequencer::Admission admission{.closed = refusing_};
+  sequencer::Admission admission{.closed = refusing_, .loads = state_machine.loads().unfinished};
   const Version heard = node_.monitor.view().watermark.heard;
   node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
     broadcaster.heard(heard);
@@ -80,11 +80,13 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   sequencer::Entry& entry = draft.entry;
   if (draft.proposal) {
     entry.commit.changes = std::move(draft.proposal->changes);
+    entry.loads = std::move(draft.proposal->loads);
     entry.outcomes = std::move(*draft.proposal).outcomes_at(entry.commit.version);
   }
 
   draft.timing.stamp(entry.commit, state_machine.time_floor(), now);
   KESTREL_ASSERT(entry.commit.time > state_machine.time_floor());
+  state_machine.loads().stamp(entry.loads, entry.commit);
   entry.commit.schema_version = entry.schema ? entry.schema->version : state_machine.store().schema().version;
   if (state_machine.time() != FeedTime{})
     node_.publishers.last_version_at(now -

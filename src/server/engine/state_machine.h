@@ -42,6 +42,9 @@ class StateMachine {
     return state().server_state().silent_publishers;
   }
 
+  /// Another thread may use it within read(), once that has given it a store.
+  [[nodiscard]] const loads::LoadState& loads() const { return state().server_state().loads; }
+
   /// Gives null if nothing is loaded.
   void read(const std::function<void(const store::Store*)>& reader) const;
   [[nodiscard]] std::shared_ptr<const Schema> schema() const;

@@ -13,6 +13,7 @@ class PublisherService final : public resp::FeedService {
   [[nodiscard]] std::uint64_t air_bits_per_second() const override;
   std::unique_ptr<resp::PublishStream> open_stream() override;
   void read(std::function<void(const store::Store*)> reader) override;
+  [[nodiscard]] const loads::LoadState& loads() const override { return node_.state_machine.loads(); }
   void heard_from(const std::string& publisher) override;
 
  private:

@@ -82,6 +82,21 @@ Json peers_json(const NodeContext& node) {
   return peers;
 }
 
+Json loads_json(const NodeContext& node, std::optional<FeedTime> now) {
+  Json list = Json::array();
+  node.state_machine.read([&](const store::Store* store) {
+    if (store == nullptr) return;
+    for (const loads::UnfinishedLoad& load : node.state_machine.loads().unfinished) {
+      const Duration idle = std::max(now.value_or(load.last_batch) - load.last_batch, Duration::zero());
+      list.push_back({{"name", load.name},
+                      {"publisher", load.publisher},
+                      {"batches", load.batches},
+                      {"idle_s", seconds(idle)}});
+    }
+  });
+  return list;
+}
+
 }  // namespace
 
 status::Report own_report(NodeContext& node, const std::string& member, const resp::RespCounters& counters) {
@@ -118,6 +133,7 @@ status::Report own_report(NodeContext& node, const std::string& member, const re
             {"apply", seconds(status.busy.applying)}}},
           {"refusing", status.refusing},
           {"silent_publishers", status.silent_publishers},
+          {"unfinished_loads", loads_json(node, heartbeat.feed_time)},
           {"peers", peers_json(node)},
           {"log",
            {{"member", member},

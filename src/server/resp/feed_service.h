@@ -6,6 +6,7 @@
 
 #include "base/record/batch.h"
 #include "base/record/schema.h"
+#include "server/loads/load_state.h"
 #include "server/store/store.h"
 
 namespace kestrel::resp {
@@ -43,6 +44,8 @@ class FeedService {
   /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this
   /// call, or with null if this server cannot vouch for that. The store is good for that call alone.
   virtual void read(std::function<void(const store::Store*)> reader) = 0;
+  /// Only for a `reader` that has been given a store, during its call. It is of the same version.
+  [[nodiscard]] virtual const loads::LoadState& loads() const = 0;
   /// A sign of life from a publisher that has nothing to change.
   virtual void heard_from(const std::string& publisher) = 0;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "server/resp/access.h"
+#include "server/resp/load_commands.h"
 
 namespace kestrel::resp {
 namespace {
@@ -13,10 +14,16 @@ constexpr std::string_view kOk = "+OK\r\n";
 constexpr std::string_view kQueued = "+QUEUED\r\n";
 constexpr std::string_view kNoMemory = "publishers' requests fill the memory set aside for them";
 
-Pipeline::Survey survey_for(Verb verb, Words words, const std::shared_ptr<Scanner>& scanner) {
+Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
+                            const PublisherAccount& account) {
+  if (verb == Verb::kLoads || verb == Verb::kLedger) {
+    return [&feed = shared.feed, survey = load_survey(verb, words, account)](const store::Store&) {
+      return survey(feed.loads());
+    };
+  }
   if (verb == Verb::kDbsize)
     return [](const store::Store& store) { return fmt::format(":{}\r\n", store.record_count()); };
-  return [scanner, request = parse_scan(words)](const store::Store& store) {
+  return [scanner = shared.scanner, request = parse_scan(words)](const store::Store& store) {
     const ScanResult found = scanner->scan(store, request);
     std::string text;
     RespWriter out(text);
@@ -135,7 +142,7 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
   if (!schema_) return refuse(kStarting);
   Work work = new_work(false);
   if (spec.role == Role::kSurvey)
-    return pipeline_.add(std::move(work), survey_for(spec.verb, words, shared_.scanner));
+    return pipeline_.add(std::move(work), survey_for(spec.verb, words, shared_, *client_.account()));
   add_command(work, spec, words, *client_.account());
   if (work.bytes > kAssuredBytes && shared_.short_of_memory()) return refuse(kNoMemory);
   pipeline_.add(std::move(work));

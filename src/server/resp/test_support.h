@@ -17,6 +17,7 @@ class ManualFeed : public FeedService {
   void read(std::function<void(const store::Store*)> reader) override {
     readers.push_back(std::move(reader));
   }
+  [[nodiscard]] const loads::LoadState& loads() const override { return load_state; }
   void heard_from(const std::string& publisher) override { heard.push_back(publisher); }
 
   /// Makes one version of the waiting batches. Any in `outcomes` meet those instead, oldest first.
@@ -48,6 +49,7 @@ class ManualFeed : public FeedService {
   std::size_t reads_in_batches = 0;
   bool starting = false;
   bool vouches = true;
+  loads::LoadState load_state;
 
  private:
   class Stream : public PublishStream {

@@ -5,20 +5,11 @@
 
 #include "base/record/text.h"
 #include "server/resp/access.h"
+#include "server/resp/load_commands.h"
 #include "server/resp/work.h"
 
 namespace kestrel::resp {
 namespace {
-
-/// Fields tend to be named in the schema's order, so the search starts after the last one found.
-FieldIndex field_named(const Schema& schema, std::string_view name, std::size_t previous = kKeyField) {
-  for (std::size_t index = previous + 1; index < schema.fields.size(); ++index) {
-    if (schema.fields[index].name == name) return static_cast<FieldIndex>(index);
-  }
-  const std::optional<FieldIndex> index = schema.find(name);
-  if (!index) throw InputError(fmt::format("unknown field {}: KESTREL.SCHEMA lists them", in_quotes(name)));
-  return *index;
-}
 
 void add_values(Command& command, const Schema& schema, Words pairs) {
   command.fields.reserve(pairs.size() / 2);
@@ -99,12 +90,22 @@ Effect effect_of(const CommandSpec& spec) {
   return spec.role == CommandSpec::Role::kWrite ? Effect::kPlain : Effect::kNone;
 }
 
+FieldIndex field_named(const Schema& schema, std::string_view name, std::size_t previous) {
+  for (std::size_t index = previous + 1; index < schema.fields.size(); ++index) {
+    if (schema.fields[index].name == name) return static_cast<FieldIndex>(index);
+  }
+  const std::optional<FieldIndex> index = schema.find(name);
+  if (!index) throw InputError(fmt::format("unknown field {}: KESTREL.SCHEMA lists them", in_quotes(name)));
+  return *index;
+}
+
 void add_command(Work& work, const CommandSpec& spec, Words words, const PublisherAccount& account) {
   const Words keys =
       spec.last_key < 0 ? words.subspan(1) : words.subspan(1, static_cast<std::size_t>(spec.last_key));
   const Words arguments = words.subspan(1 + keys.size());
   ReplyShape shape{.verb = spec.verb, .commands = static_cast<std::uint32_t>(keys.size())};
   if (spec.verb == Verb::kBatch) number_batch(work, words);
+  if (spec.verb == Verb::kLoad) add_load_command(work, words, account);
   if (spec.role == CommandSpec::Role::kRead) choose_fields(work, shape, arguments);
   for (const std::string_view key : keys) {
     Command& command = work.batch.commands.emplace_back(command_for(*work.schema, spec.verb, key, arguments));

@@ -45,6 +45,7 @@ void write_shape(const Work& work, const ReplyShape& shape, const Receipt& recei
     case Verb::kExists:
       return out.integer(total_count(results));
     case Verb::kHmset:
+    case Verb::kLoad:
       return out.status("OK");
     case Verb::kHmget:
       out.array(shape.fields.size());

@@ -4,6 +4,17 @@
 #include "format/report_codec/change_codec.h"
 
 namespace kestrel::sequencer {
+namespace {
+
+/// A record that only moves to another page is among the removals too, and is still listed.
+void forget_delisted(const Replaced& replaced, const store::Store& store, loads::KeyLedger& ledger) {
+  for (const Row& row : replaced.removed) {
+    const auto& key = std::get<std::string>(row[kKeyField]);
+    if (!store.find(key)) ledger.forget(loads::key_hash(key));
+  }
+}
+
+}  // namespace
 
 CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each)
     : checkpoint_(std::move(checkpoint)),
@@ -16,7 +27,10 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around) {
   report_codec::decode_changes(entry.schema ? *entry.schema : store.schema(), entry.commit.changes, changes_);
   const auto write = [&] {
     if (entry.schema) store.extend_schema(*entry.schema);
-    return store.apply(changes_, for_each_);
+    Replaced replaced = store.apply(changes_, for_each_);
+    server_state_.loads.apply(entry.loads);
+    forget_delisted(replaced, store, server_state_.loads.ledger);
+    return replaced;
   };
   if (around) {
     around(changes_, write);

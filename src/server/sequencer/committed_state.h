@@ -8,8 +8,8 @@ namespace kestrel::sequencer {
 
 class CommittedState {
  public:
-  /// Is given an entry's decoded changes, and must call `write` once. Only that call changes the store, so
-  /// this is the place to lock readers out, and to tell the broadcaster.
+  /// Is given an entry's decoded changes, and must call `write` once. Only that call changes the store and
+  /// the loads, so this is the place to lock readers out, and to tell the broadcaster.
   using AroundWrite = std::function<void(const Changes& changes, const std::function<Replaced()>& write)>;
 
   /// Throws FormatError if the checkpoint's server state cannot be read.

@@ -5,7 +5,7 @@
 namespace kestrel::sequencer {
 namespace {
 
-constexpr std::uint8_t kEntryFormat = 2;
+constexpr std::uint8_t kEntryFormat = 3;
 constexpr std::uint64_t kNewOrigin = 1;
 constexpr std::uint64_t kRemembered = 2;
 
@@ -81,6 +81,7 @@ Bytes encode_entry(const Entry& entry) {
     out.text(name);
     out.signed_varint(ago.count());
   }
+  loads::write_load_changes(out, entry.loads);
   return bytes;
 }
 
@@ -109,6 +110,7 @@ Entry decode_entry(ByteView bytes) {
       entry.signs_of_life[name] = Duration(in.signed_varint());
     }
   }
+  if (format >= 3) entry.loads = loads::read_load_changes(in);
   if (!in.done()) throw FormatError("a log entry has bytes after its end");
   return entry;
 }

@@ -42,6 +42,7 @@ struct Entry {
   Bytes bookmark;                    ///< The broadcaster's place in the schedule. Most entries have none.
   /// Publishers with a deadline that have been heard since the entry before, and how long before this one.
   std::map<std::string, Duration> signs_of_life;
+  loads::LoadChanges loads;
 
   bool operator==(const Entry&) const = default;
 };

@@ -17,20 +17,23 @@ Entry sample_entry() {
                            .version = 7,
                            .position = 3,
                            .results = {{2, {}}, {1, {"K", std::int64_t{-5}, Value()}}}};
-  return {.lineage = 2,
-          .epoch = 3,
-          .broadcaster = "s1",
-          .successor = "s2",
-          .watermark = {6, 1},
-          .schema = quote_schema(),
-          .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}, {}, 2s, 5s},
-          .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
-                       {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
-                       {UINT64_MAX, 1, {}, encode_receipt(read)}},
-          .controls = Controls{.key_serial = 4,
-                               .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}},
-          .bookmark = {4, 5},
-          .signs_of_life = {{"pricer", 3ms}}};
+  return {
+      .lineage = 2,
+      .epoch = 3,
+      .broadcaster = "s1",
+      .successor = "s2",
+      .watermark = {6, 1},
+      .schema = quote_schema(),
+      .commit = {7, FeedTime(9s), 1, true, {"pricer"}, {1, 2, 3}, {}, 2s, 5s},
+      .outcomes = {{11, 500, RetryKey{"series", 4}, encode_receipt(read)},
+                   {11, 20, {}, encode_receipt(refusal(resp::Receipt::Status::kTryAgain, "busy"))},
+                   {UINT64_MAX, 1, {}, encode_receipt(read)}},
+      .controls = Controls{.key_serial = 4,
+                           .clocks = {5s, FeedTime(6s), FeedTime(7s), {{"s2", ClockStanding::kExcused}}}},
+      .bookmark = {4, 5},
+      .signs_of_life = {{"pricer", 3ms}},
+      .loads = {loads::UnfinishedLoads{{"day", "files", "roll", LoadScope("A", "B", {}), 2, FeedTime(8s)}},
+                {{7, {1, UINT64_MAX}}}}};
 }
 
 TEST(Entry, ComesBackAsItWasWritten) {
@@ -48,7 +51,7 @@ TEST(Entry, IsRefusedWhenCutShortOrOfAnotherFormat) {
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_THROW(decode_entry(ByteView(bytes).first(size)), FormatError) << size;
   }
-  bytes[0] = 3;
+  bytes[0] = 4;
   EXPECT_THROW(decode_entry(bytes), FormatError);
 }
 
@@ -57,9 +60,10 @@ TEST(Entry, OfFormatOneChangesNoControl) {
   entry.controls.reset();
   entry.bookmark.clear();
   entry.signs_of_life.clear();
+  entry.loads = {};
   Bytes bytes = encode_entry(entry);
   bytes.front() = 1;
-  bytes.resize(bytes.size() - 3);
+  bytes.resize(bytes.size() - 5);
   EXPECT_EQ(decode_entry(bytes), entry);
 }
 
@@ -83,7 +87,11 @@ TEST(ServerState, KeepsItsControlsUntilAnEntryChangesThem) {
 }
 
 TEST(ForwardRequest, ComesBackAsItWasWritten) {
-  const Batch batch{"pricer", {{"run", 9}}, {set_bid("A", -1), delete_key("B")}};
+  const Batch batch{"pricer",
+                    {{"run", 9}},
+                    {set_bid("A", -1), delete_key("B")},
+                    {{LoadStep::Kind::kClear, "day", "roll", LoadScope("A", "B", {}), 3, true}},
+                    {{7, {1, 2}}}};
   const ForwardRequest request =
       decode_forward_request(encode_forward_request({4, {{1, 2, 3, std::make_shared<Batch>(batch), 0}}}));
   ASSERT_EQ(request.submissions.size(), 1);
@@ -92,6 +100,8 @@ TEST(ForwardRequest, ComesBackAsItWasWritten) {
             std::tuple(4, 1, 2, 3));
   EXPECT_EQ(submission.weight, weight_of(batch));
   EXPECT_EQ(submission.batch->sequence, batch.sequence);
+  EXPECT_EQ(submission.batch->load_steps, batch.load_steps);
+  EXPECT_EQ(submission.batch->ledger_changes, batch.ledger_changes);
   EXPECT_EQ(submission.batch->commands[0].fields, batch.commands[0].fields);
   EXPECT_EQ(submission.batch->commands[1].kind, Command::Kind::kDelete);
 }

@@ -60,7 +60,7 @@ std::vector<const Batch*> ProposalBuilder::plain_writes(std::span<const Waiting>
   std::map<std::string, std::uint64_t> latest;
   for (const Waiting& waiting : batches) {
     const Batch& batch = *waiting.submission.batch;
-    if (reads_in(batch) > 0) break;
+    if (reads_in(batch) > 0 || !batch.load_steps.empty() || !batch.ledger_changes.empty()) break;
     if (const std::optional<RetryKey> key = retry_key_of(batch)) {
       const auto [series, first] = latest.try_emplace(key->series);
       if (!follows(key->sequence, first ? last_in(key->series) : series->second)) break;
@@ -128,10 +128,19 @@ resp::Receipt ProposalBuilder::plan(const Batch& batch) {
                    "a batch may read at most " + std::to_string(kMostReadsInBatch) + " records");
   }
   try {
-    return acknowledge(planner_.add(batch));
+    return acknowledge(take(batch));
   } catch (const InputError& error) {
     return refusal(Status::kRejected, error.what());
   }
+}
+
+std::vector<CommandResult> ProposalBuilder::take(const Batch& batch) {
+  std::optional<loads::UnfinishedLoads> after;
+  if (!batch.load_steps.empty()) after = loads::after_batch(unfinished_, batch);
+  std::vector<CommandResult> results = planner_.add(batch);
+  if (after) load_changes_.unfinished = unfinished_ = std::move(*after);
+  std::ranges::copy(batch.ledger_changes, std::back_inserter(load_changes_.ledger));
+  return results;
 }
 
 resp::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> results) {
@@ -141,7 +150,7 @@ resp::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> results) {
 Proposal ProposalBuilder::finish() && {
   const store::Plan planned = planner_.plan();
   return {report_codec::encode_changes(store_.schema(), planned.changes, planned.previous, for_each_),
-          std::move(decisions_)};
+          std::move(decisions_), std::move(load_changes_)};
 }
 
 }  // namespace kestrel::sequencer

@@ -20,6 +20,7 @@ struct Decision {
 struct Proposal {
   Bytes changes;
   std::vector<Decision> decisions;
+  loads::LoadChanges loads;
 
   [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;
 };
@@ -29,8 +30,13 @@ class ProposalBuilder {
  public:
   static constexpr std::size_t kMostReadsInBatch = 10'000;
 
-  ProposalBuilder(const store::Store& store, const RetryTable& retries, const ForEach& for_each)
-      : store_(store), retries_(retries), for_each_(for_each), planner_(store, for_each) {}
+  ProposalBuilder(const store::Store& store, const RetryTable& retries, loads::UnfinishedLoads unfinished,
+                  const ForEach& for_each)
+      : store_(store),
+        retries_(retries),
+        for_each_(for_each),
+        planner_(store, for_each),
+        unfinished_(std::move(unfinished)) {}
 
   /// Decides the first of `batches`, and as many after it as can be planned together. Returns how many.
   std::size_t add(std::span<const Waiting> batches);
@@ -48,12 +54,16 @@ class ProposalBuilder {
   /// The answer to a batch that is not the next of its series.
   [[nodiscard]] std::optional<resp::Receipt> out_of_turn(const RetryKey& key) const;
   resp::Receipt plan(const Batch& batch);
+  /// Throws InputError, and then the batch has no effect.
+  std::vector<CommandResult> take(const Batch& batch);
   resp::Receipt acknowledge(std::vector<CommandResult> results);
 
   const store::Store& store_;
   const RetryTable& retries_;
   ForEach for_each_;
   store::Planner planner_;
+  loads::UnfinishedLoads unfinished_;  ///< After the batches so far.
+  loads::LoadChanges load_changes_;
   std::vector<Decision> decisions_;
   std::map<std::string, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
   std::uint32_t position_ = 0;

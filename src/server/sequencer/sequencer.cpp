@@ -63,7 +63,7 @@ std::vector<Waiting> Sequencer::choose(std::size_t room) {
 Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
                         const Admission& admission) {
   while (!batches.empty()) {
-    ProposalBuilder builder(store, retries, for_each_);
+    ProposalBuilder builder(store, retries, admission.loads, for_each_);
     for (std::span<const Waiting> rest = batches; !rest.empty() && builder.bytes_read() <= kMostBytesRead;)
       rest = rest.subspan(builder.add(rest));
     const std::size_t bytes_read = builder.bytes_read();

@@ -7,9 +7,10 @@
 namespace kestrel::sequencer {
 
 struct Admission {
-  std::size_t room = 0;     ///< The most bytes of changes that the next version may have.
-  std::size_t largest = 0;  ///< The most that any version may have.
-  std::string closed;       ///< If not empty, why nothing may be committed for now.
+  std::size_t room = 0;          ///< The most bytes of changes that the next version may have.
+  std::size_t largest = 0;       ///< The most that any version may have.
+  std::string closed;            ///< If not empty, why nothing may be committed for now.
+  loads::UnfinishedLoads loads;  ///< A batch of a load must agree with these.
 };
 
 class Sequencer {

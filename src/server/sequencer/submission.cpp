@@ -1,6 +1,7 @@
 #include "server/sequencer/submission.h"
 
 #include "base/record/limits.h"
+#include "server/loads/load_state.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -25,6 +26,8 @@ void write_batch(Writer& out, const Batch& batch) {
       write_value(out, value);
     }
   }
+  loads::write_load_steps(out, batch.load_steps);
+  loads::write_ledger_changes(out, batch.ledger_changes);
 }
 
 Command read_command(Reader& in) {
@@ -50,6 +53,8 @@ Batch read_batch(Reader& in) {
     batch.sequence.emplace(name, in.varint());
   }
   for (auto left = in.bounded(in.remaining()); left > 0; --left) batch.commands.push_back(read_command(in));
+  batch.load_steps = loads::read_load_steps(in);
+  batch.ledger_changes = loads::read_ledger_changes(in);
   return batch;
 }
 
@@ -66,6 +71,9 @@ std::size_t weight_of(const Batch& batch) {
       weight += kBytesForEachPart + (text == nullptr ? 0 : text->size());
     }
   }
+  weight += batch.load_steps.size() * sizeof(LoadStep);
+  for (const LedgerChange& change : batch.ledger_changes)
+    weight += kBytesForEachPart + change.key_hashes.size() * sizeof(std::uint64_t);
   return weight;
 }
 

@@ -6,11 +6,15 @@
 #include <cmath>
 
 #include "base/record/limits.h"
+#include "base/record/text.h"
 
 namespace kestrel::status {
 namespace {
 
 using Problems = std::vector<std::string>;
+
+/// A loader gives up after this long without a working server, unless it is told otherwise.
+constexpr Duration kLoadAbandonedAfter = std::chrono::seconds(60);
 
 bool answers(const Report& report) { return report.at("reachable") == true; }
 std::string text_at(const Report& report, const char* name) { return report.at(name).get<std::string>(); }
@@ -43,6 +47,17 @@ void check_feed_time(const std::vector<Report>& reports, Problems& problems) {
   const double least = std::ranges::min(far_off, {}, [](double skew) { return std::abs(skew); });
   problems.push_back(fmt::format("Feed time is {:.0f} s {} the servers' clocks.", std::abs(least),
                                  least > 0 ? "behind" : "ahead of"));
+}
+
+void check_loads(const Report* broadcaster, Problems& problems) {
+  if (broadcaster == nullptr) return;
+  for (const Report& load : broadcaster->value("unfinished_loads", Report::array())) {
+    if (load.at("idle_s") < seconds(kLoadAbandonedAfter)) continue;
+    problems.push_back(
+        fmt::format("The load {} has stopped partway, so answers may mix old and new records. Run it again, "
+                    "or give up on it with `kestrel load --clear`.",
+                    in_quotes(text_at(load, "name"))));
+  }
 }
 
 /// Empty if the server could take over now, and the log could spare another.
@@ -93,6 +108,7 @@ Problems feed_problems(const std::vector<Report>& reports) {
   check_air(broadcaster, problems);
   check_refusals(reports, problems);
   check_feed_time(reports, problems);
+  check_loads(broadcaster, problems);
   for (const Report& report : reports) {
     if (const std::string trouble = trouble_of(report, broadcaster); !trouble.empty())
       problems.push_back(fmt::format("{} {}.", text_at(report, "name"), trouble));

@@ -50,6 +50,13 @@ class FeedHealth : public testing::Test {
   std::vector<Report> reports_{sound_report("s1"), sound_report("s2"), sound_report("s3")};
 };
 
+TEST_F(FeedHealth, NamesALoadOnceItHasStopped) {
+  reports_[0]["unfinished_loads"] = Report::array({{{"name", "day.csv@1"}, {"idle_s", 2.0}}});
+  EXPECT_THAT(problems(), IsEmpty());
+  reports_[0]["unfinished_loads"][0]["idle_s"] = 61.0;
+  EXPECT_THAT(problems(), ElementsAre(testing::HasSubstr("'day.csv@1' has stopped partway")));
+}
+
 TEST_F(FeedHealth, IsGoodWhenEveryServerIsSound) {
   EXPECT_THAT(problems(), IsEmpty());
   reports_.resize(1);

@@ -38,6 +38,8 @@ constexpr auto kMetrics = std::to_array<Metric>({
      "The silence after which this server would take over"},
     {"busy_seconds_total", "/busy_s", "The broadcaster's time spent on versions, by stage", "stage"},
     {"silent_publishers", "/silent_publishers", "Publishers removed, or past their silence deadline"},
+    {"unfinished_loads", "/unfinished_loads",
+     "Loads that have committed their first batch and not their last"},
     {"log_quota_used_ratio", "/log/quota_used", "The share of the log's quota in use"},
     {"log_bytes_total", "/log/bytes", "Bytes of log entries applied"},
     {"connections", "/publishing/connections", "Publishers' open connections"},

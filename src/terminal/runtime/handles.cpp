@@ -28,7 +28,8 @@ std::optional<WatchUpdate> changes_in(Answer answer, std::optional<Answer>& told
   for (std::size_t row = 0; row < told->records.size(); ++row) {
     if (told->records[row] != earlier->records[row]) changes.records.push_back(told->records[row]);
   }
-  if (changes.records.empty() && changes.stamp.silent_publishers == earlier->stamp.silent_publishers)
+  if (changes.records.empty() && changes.stamp.silent_publishers == earlier->stamp.silent_publishers &&
+      changes.stamp.unfinished_load == earlier->stamp.unfinished_load)
     return {};
   return WatchUpdate{progress, std::move(changes), true};
 }

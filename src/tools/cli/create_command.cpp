@@ -12,7 +12,6 @@
 #include "tools/importer/choose_groups.h"
 #include "tools/importer/read_records.h"
 #include "tools/importer/saved_options.h"
-#include "tools/loader/key_ledger.h"
 
 namespace kestrel::cli {
 namespace {
@@ -83,7 +82,7 @@ struct Create {
   }
 
   /// Also fills in the keys of the records.
-  [[nodiscard]] store::Store initial_store(std::size_t cache_bytes, loader::KeySet& keys) const {
+  [[nodiscard]] store::Store initial_store(std::size_t cache_bytes, loads::KeyLedger& ledger) const {
     const std::string json(as_text(os::read_file(schema_file)));
     Schema schema = schema_from_json(json);
     importer::ImportedFile imported;
@@ -96,7 +95,10 @@ struct Create {
     }
     schema.import = imported.options;
     check_schema(schema);
-    keys = loader::KeySet(imported.records);
+    LedgerChange first_series{kNoSeries + 1};
+    for (std::size_t index = 0; index < imported.records.size(); ++index)
+      first_series.key_hashes.push_back(loads::key_hash(imported.records.key(index)));
+    ledger.apply(first_series);
     store::StoreBuilder builder(schema);
     for (std::size_t index = 0; index < imported.records.size(); ++index)
       builder.add(imported.records.row(index));
@@ -120,17 +122,15 @@ struct Create {
     admin::check_unused(folder);
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
-    loader::KeySet keys;
-    admin::NewFeed feed{text, settings, initial_store(settings.air.settings.terminal_cache_bytes, keys),
+    loads::KeyLedger ledger;
+    ledger.apply({});  // Even a feed without records has one.
+    admin::NewFeed feed{text, settings, initial_store(settings.air.settings.terminal_cache_bytes, ledger),
                         std::nullopt, tls || !settings.on_loopback()};
+    feed.ledger = std::move(ledger);
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     if (!predecessor.root_file.empty()) feed.predecessor = predecessor;
     const std::size_t records = feed.store.record_count();
     const FeedId id = admin::create_feed(folder, feed);
-    for (const settings::ServerAddress& server : settings.servers) {
-      loader::KeyLedger::update(loader::KeyLedger::path_in(std::filesystem::path(folder) / server.name),
-                                [&](loader::KeyLedger& ledger) { ledger.add_roll(keys); });
-    }
     fmt::print("Created feed {} with {} records in {}\n", config::feed_id_text(id), records, folder);
     describe_files(feed);
     return 0;

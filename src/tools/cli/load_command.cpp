@@ -7,12 +7,15 @@
 #include "server/settings/server_config.h"
 #include "tools/cli/import_flags.h"
 #include "tools/cli/subcommand.h"
+#include "tools/loader/bundle_ledger.h"
 #include "tools/loader/load.h"
 
 namespace kestrel::cli {
 namespace {
 
 constexpr Duration kProgressInterval = std::chrono::seconds(5);
+
+void print_note(std::string_view note) { fmt::print(stderr, "{}\n", note); }
 
 void print_keys(std::string_view what, const loader::LoadSummary::Keys& keys) {
   std::vector<std::string> shown;
@@ -33,6 +36,8 @@ void print_plan(const loader::LoadSummary& summary) {
 
 struct Load {
   std::string file;
+  std::string to_clear;
+  bool import_ledger = false;
   std::string config_file;
   std::vector<std::string> servers;
   std::string credential_file;
@@ -42,7 +47,7 @@ struct Load {
   importer::ImportOptions spelling;
 
   void declare(CLI::App& app) {
-    app.add_option("file", file, "CSV or the like: plain, gzip or zip. - is standard input")->required();
+    auto* records = app.add_option("file", file, "CSV or the like: plain, gzip or zip. - is standard input");
     auto* replace = app.add_flag("--replace", options.replace,
                                  "Also delete the keys that earlier such files listed, and this one lacks");
     app.add_flag("--delete-others", options.delete_others,
@@ -56,10 +61,17 @@ struct Load {
         ->check(CLI::Range(0.0, 100.0))
         ->capture_default_str()
         ->needs(replace);
-    app.add_flag("--dry-run", options.dry_run, "Say what would change, and change nothing");
-    app.add_option("--air-percent", options.air_percent, "How much of the link's rate to take")
-        ->check(CLI::Range(0.1, 100.0))
-        ->capture_default_str();
+    auto* dry_run = app.add_flag("--dry-run", options.dry_run, "Say what would change, and change nothing");
+    app.add_option(
+           "--air-percent", options.air_percent,
+           fmt::format("How much of the link's rate to take. Otherwise one batch if it fits, or else {}",
+                       loader::kUsualAirPercent))
+        ->check(CLI::Range(0.1, 100.0));
+    auto* clear = app.add_option("--clear", to_clear, "Instead, give up on the unfinished load of this name")
+                      ->excludes(records, dry_run);
+    app.add_flag("--import-ledger", import_ledger,
+                 "Instead, move the bundle's key ledger from release 0.2.0 into the feed")
+        ->excludes(records, dry_run, clear);
     declare_access(*app.add_option_group("How to reach the feed"));
     add_import_options(app, spelling);
   }
@@ -106,7 +118,7 @@ struct Load {
   [[nodiscard]] loader::LoadOptions chosen_options() const {
     loader::LoadOptions chosen = options;
     if (config_file.empty()) return chosen;
-    chosen.ledger = loader::KeyLedger::path_in(std::filesystem::absolute(config_file).parent_path());
+    chosen.bundle_ledger = loader::bundle_ledger_path(std::filesystem::absolute(config_file).parent_path());
     for (const settings::PublisherConfig& publisher : settings::load_server_config(config_file).publishers) {
       auto& prefixes =
           publisher.name == access.publisher ? chosen.rights.own_prefixes : chosen.rights.others_prefixes;
@@ -116,9 +128,22 @@ struct Load {
   }
 
   [[nodiscard]] int run() const {
+    if (import_ledger) {
+      if (config_file.empty()) throw InputError("--import-ledger needs the bundle's --config");
+      loader::import_ledger(chosen_access(), chosen_options(), print_note);
+    } else if (!to_clear.empty()) {
+      loader::clear_load(to_clear, chosen_access(), print_note);
+      fmt::print("Cleared. Its records stay as they are, and answers no longer warn of it\n");
+    } else {
+      load();
+    }
+    return 0;
+  }
+
+  void load() const {
+    if (file.empty()) throw InputError("name a file to load");
     const Instant start = os::local_now();
     Instant next_report = start + kProgressInterval;
-    const auto on_note = [](std::string_view note) { fmt::print(stderr, "{}\n", note); };
     const auto on_plan = [&](const loader::LoadSummary& summary) {
       print_plan(summary);
       next_report = os::local_now() + kProgressInterval;
@@ -126,12 +151,11 @@ struct Load {
     const auto on_progress = [&](std::size_t done, std::size_t total) {
       if (os::local_now() < next_report) return;
       next_report = os::local_now() + kProgressInterval;
-      on_note(fmt::format("{} of {} done", done, total));
+      print_note(fmt::format("{} of {} done", done, total));
     };
-    loader::load_file(file, spelling, chosen_access(), chosen_options(), {on_note, on_plan, on_progress});
+    loader::load_file(file, spelling, chosen_access(), chosen_options(), {print_note, on_plan, on_progress});
     fmt::print("{}\n", options.dry_run ? "Dry run: nothing was changed"
                                        : fmt::format("Loaded in {:.1f} s", seconds(os::local_now() - start)));
-    return 0;
   }
 };
 

@@ -1,6 +1,7 @@
 // `kestrel status`: who broadcasts, and how each server is doing.
 #include <fmt/format.h>
 
+#include "base/record/text.h"
 #include "server/status/server_reports.h"
 #include "tools/cli/subcommand.h"
 
@@ -28,6 +29,11 @@ void print_broadcaster(const Json& server) {
              air["repair_window_s"]["first"].get<double>(), air["repair_window_s"]["other"].get<double>());
   const auto silent = server["silent_publishers"].get<std::vector<std::string>>();
   if (!silent.empty()) fmt::print("Silent publishers: {}.\n", fmt::join(silent, ", "));
+  for (const Json& load : server["unfinished_loads"]) {
+    fmt::print("Unfinished load: {}, after {} batches, the last {:.0f} s ago.\n",
+               in_quotes(load["name"].get<std::string>()), load["batches"].dump(),
+               load["idle_s"].get<double>());
+  }
 }
 
 void print_feed(const Json& feed) {

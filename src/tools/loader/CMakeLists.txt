@@ -1,3 +1,3 @@
 kestrel_part(loader
-  LINKS kestrel_config kestrel_os kestrel_resp kestrel_importer
-  PACKAGES hiredis libxxhash openssl)
+  LINKS kestrel_config kestrel_loads kestrel_os kestrel_resp kestrel_importer
+  PACKAGES hiredis openssl)

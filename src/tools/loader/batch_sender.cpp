@@ -1,12 +1,13 @@
 #include "tools/loader/batch_sender.h"
 
-#include <fmt/format.h>
-
+#include <cmath>
 #include <deque>
-#include <random>
 
 #include "base/os/clock.h"
+#include "base/record/batch.h"
+#include "server/resp/resp_limits.h"
 #include "server/resp/resp_writer.h"
+#include "tools/loader/batch_numbers.h"
 
 namespace kestrel::loader {
 namespace {
@@ -14,73 +15,74 @@ namespace {
 /// About one version's worth, so that live updates never wait long behind a batch.
 constexpr Duration kAirTimeOfBatch = std::chrono::milliseconds(25);
 constexpr std::size_t kMostBatchBytes = 512 * std::size_t{1024};
-constexpr std::size_t kBatchesInFlight = 16;
 /// The servers keep the whole of a deleted record for each old version on air.
 constexpr std::uint32_t kAirBytesForADelete = 128;
-
-std::string fresh_series() {
-  std::random_device source;
-  return fmt::format("load-{:016x}", std::uniform_int_distribution<std::uint64_t>()(source));
-}
+/// A feed that is too busy for one large batch may still take small ones.
+constexpr unsigned kMostTriesAtOnce = 3;
 
 /// Spells the writes and then the deletes as one run of commands.
 class BatchMaker {
  public:
-  BatchMaker(const Schema& schema, const importer::ImportedFile& file, const Differences& differences)
-      : schema_(schema), file_(file), differences_(differences) {}
+  explicit BatchMaker(const Shipment& shipment) : shipment_(shipment) {}
 
   struct Made {
     std::string request;
+    std::size_t records = 0;
     std::size_t commands = 0;
     double air_bytes = 0;
   };
 
-  [[nodiscard]] bool done() const {
-    return next_ == differences_.writes.size() + differences_.deletes.size();
-  }
+  [[nodiscard]] bool done() const { return next_ == shipment_.differences.size(); }
 
-  Made make(double air_bytes) {
+  Made make(double air_bytes, std::size_t request_bytes) {
     Made batch;
-    append_request(batch.request, {"MULTI"});
-    append_request(batch.request, {"KESTREL.BATCH", series_, std::to_string(++sequence_)});
-    for (; !done() && batch.air_bytes <= air_bytes && batch.request.size() < kMostBatchBytes;
-         ++batch.commands) {
-      batch.air_bytes += append_command(next_++, batch.request);
-    }
-    append_request(batch.request, {"EXEC"});
+    std::string commands;
+    const bool first = next_ == 0;
+    for (; !done() && batch.air_bytes <= air_bytes && commands.size() < request_bytes; ++batch.records)
+      batch.air_bytes += append_command(next_++, commands);
+    const std::vector<std::string> marks = shipment_.marks.commands(first, done());
+    for (const std::string& mark : marks) commands += mark;
+    batch.commands = batch.records + marks.size();
+    batch.request = numbers_.next_batch(commands);
     return batch;
   }
 
  private:
   std::uint32_t append_command(std::size_t number, std::string& request) const {
-    if (number >= differences_.writes.size()) {
-      append_request(request, {"DEL", differences_.deletes[number - differences_.writes.size()]});
+    const Differences& differences = shipment_.differences;
+    if (number >= differences.writes.size()) {
+      request += request_of({"DEL", differences.deletes[number - differences.writes.size()]});
       return kAirBytesForADelete;
     }
     // Every column is sent, so that the record equals its row even if somebody has changed it since it was
     // read.
-    const RecordToWrite& write = differences_.writes[number];
-    const Row row = file_.records.row(write.index);
+    const RecordToWrite& write = differences.writes[number];
+    const importer::ImportedFile& file = shipment_.file;
+    const Row row = file.records.row(write.index);
     resp::RespWriter out(request);
     const auto add = [&](FieldIndex field) {
-      out.bulk(schema_.fields[field].name);
-      out.bulk(format_value(schema_.fields[field], row[field]));
+      out.bulk(shipment_.schema.fields[field].name);
+      out.bulk(format_value(shipment_.schema.fields[field], row[field]));
     };
-    out.array(4 + 2 * file_.fields.size());
+    out.array(4 + 2 * file.fields.size());
     out.bulk("HSET");
-    out.bulk(file_.records.key(write.index));
+    out.bulk(file.records.key(write.index));
     add(kKeyField);
-    for (const FieldIndex field : file_.fields) add(field);
+    for (const FieldIndex field : file.fields) add(field);
     return write.air_bytes;
   }
 
-  const Schema& schema_;
-  const importer::ImportedFile& file_;
-  const Differences& differences_;
-  std::string series_ = fresh_series();
-  std::uint64_t sequence_ = 0;
+  const Shipment& shipment_;
+  BatchNumbers numbers_;
   std::size_t next_ = 0;
 };
+
+/// Spares the servers a batch that they would certainly refuse. Only they know what it takes on air.
+bool may_fit_a_batch(const Shipment& shipment) {
+  const std::size_t values = shipment.differences.writes.size() * shipment.file.fields.size();
+  return shipment.differences.size() * sizeof(Command) + values * sizeof(std::pair<FieldIndex, Value>) <=
+         resp::kMaxTransactionBytes;
+}
 
 }  // namespace
 
@@ -90,28 +92,52 @@ std::uint64_t air_bytes_of(const Differences& differences) {
   return total;
 }
 
-void send_differences(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
-                      const Differences& differences, double air_bytes_per_second,
-                      const std::function<void(std::size_t)>& on_progress) {
-  BatchMaker maker(schema, file, differences);
-  std::deque<std::size_t> unanswered_sizes;
+bool send_at_once(FeedLink& link, const Shipment& shipment) {
+  if (shipment.differences.size() == 0 && !shipment.marks.finishes_any()) return true;
+  if (!may_fit_a_batch(shipment)) return false;
+  BatchMaker maker(shipment);
+  BatchMaker::Made batch = maker.make(INFINITY, resp::kMaxTransactionBytes);
+  if (!maker.done()) return false;
+  unsigned tries = 0;
+  bool given_up = false;
+  const auto read = [&](ReplyReader& replies) {
+    try {
+      read_batch_replies(replies, batch.commands);
+    } catch (const PassingError& error) {
+      given_up = batch.records > 1 && ++tries == kMostTriesAtOnce;
+      if (!given_up) throw;
+      throw Refusal(error.what());
+    }
+  };
+  try {
+    link.send(std::move(batch.request), read);
+  } catch (const Refusal& refusal) {
+    if (given_up || std::string_view(refusal.what()).ends_with("split it")) return false;
+    throw;
+  }
+  return true;
+}
+
+void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_per_second,
+                   const std::function<void(std::size_t)>& on_progress) {
+  BatchMaker maker(shipment);
+  std::deque<BatchMaker::Made> unanswered;
   std::size_t acknowledged = 0;
   Instant due = os::local_now();
   const auto next = [&]() -> std::optional<std::string> {
     if (maker.done()) return std::nullopt;
-    BatchMaker::Made batch = maker.make(air_bytes_per_second * seconds(kAirTimeOfBatch));
+    BatchMaker::Made& batch =
+        unanswered.emplace_back(maker.make(air_bytes_per_second * seconds(kAirTimeOfBatch), kMostBatchBytes));
     os::sleep_until(due);
     // Time lost to a slow feed is not made up for.
     due = std::max(due, os::local_now() - kAirTimeOfBatch) +
           from_seconds(batch.air_bytes / air_bytes_per_second);
-    unanswered_sizes.push_back(batch.commands);
     return std::move(batch.request);
   };
   const auto read = [&](ReplyReader& replies) {
-    constexpr std::size_t kFramingCommands = 3;
-    for (std::size_t left = unanswered_sizes.front() + kFramingCommands; left > 0; --left) replies.next();
-    acknowledged += unanswered_sizes.front();
-    unanswered_sizes.pop_front();
+    read_batch_replies(replies, unanswered.front().commands);
+    acknowledged += unanswered.front().records;
+    unanswered.pop_front();
     on_progress(acknowledged);
   };
   link.run({kBatchesInFlight, next, read});

@@ -1,17 +1,27 @@
-// Publishes the differences between a file and a feed, paced to the air.
+// Publishes the differences between a file and a feed: as one batch, or in parts that are paced to the air.
 #pragma once
 
-#include "tools/loader/differences.h"
+#include "tools/loader/load_marks.h"
 
 namespace kestrel::loader {
 
-/// Sends numbered batches, so each applies once however often it is sent. A record is never split between
-/// two, and deletes come last. `on_progress` hears how many writes and deletes have been acknowledged.
-void send_differences(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
-                      const Differences& differences, double air_bytes_per_second,
-                      const std::function<void(std::size_t)>& on_progress);
+/// All that one load sends.
+struct Shipment {
+  const Schema& schema;
+  const importer::ImportedFile& file;
+  const Differences& differences;
+  const LoadMarks& marks;
+};
 
-/// What `send_differences` paces by.
+/// Returns false if the feed cannot take it all in one batch.
+bool send_at_once(FeedLink& link, const Shipment& shipment);
+
+/// A record is never split between two batches, and deletes come last. `on_progress` hears how many writes
+/// and deletes have been acknowledged.
+void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_per_second,
+                   const std::function<void(std::size_t)>& on_progress);
+
+/// What `send_in_parts` paces by.
 std::uint64_t air_bytes_of(const Differences& differences);
 
 }  // namespace kestrel::loader

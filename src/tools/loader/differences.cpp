@@ -119,13 +119,18 @@ std::vector<RecordToWrite> find_writes(FeedLink& link, const Schema& schema,
   return comparison.take_writes();
 }
 
-void find_deletes(FeedLink& link, const importer::RecordSet& records, std::vector<std::string> prefixes,
-                  Differences& found) {
+std::vector<std::string> live_keys(FeedLink& link, std::vector<std::string> prefixes) {
   if (prefixes.empty()) prefixes.emplace_back();
   std::vector<std::string> live;
   for (const std::string& prefix : prefixes) scan_keys(link, prefix, live);
   if (!std::ranges::is_sorted(live)) std::ranges::sort(live);
   live.erase(std::unique(live.begin(), live.end()), live.end());
+  return live;
+}
+
+void find_deletes(FeedLink& link, const importer::RecordSet& records,
+                  const std::vector<std::string>& prefixes, Differences& found) {
+  std::vector<std::string> live = live_keys(link, prefixes);
   found.live_keys = live.size();
   std::size_t index = 0;
   for (std::string& key : live) {

@@ -17,14 +17,19 @@ struct Differences {
   std::vector<std::string> deletes;
   std::vector<std::string> kept;  ///< The file lacks them too, but they are not its own.
   std::size_t live_keys = 0;      ///< Those that were looked at for deletion.
+
+  [[nodiscard]] std::size_t size() const { return writes.size() + deletes.size(); }
 };
 
 /// The file's records that are new, or that differ in a field for which the file has a column.
 std::vector<RecordToWrite> find_writes(FeedLink& link, const Schema& schema,
                                        const importer::ImportedFile& file);
 
-/// Fills in the live keys with any of the prefixes that the file lacks. No prefixes means every key.
-void find_deletes(FeedLink& link, const importer::RecordSet& records, std::vector<std::string> prefixes,
-                  Differences& found);
+/// In order. No prefixes means every key.
+std::vector<std::string> live_keys(FeedLink& link, std::vector<std::string> prefixes);
+
+/// Fills in the live keys with any of the prefixes that the file lacks.
+void find_deletes(FeedLink& link, const importer::RecordSet& records,
+                  const std::vector<std::string>& prefixes, Differences& found);
 
 }  // namespace kestrel::loader

@@ -19,10 +19,12 @@ constexpr Duration kLongestPause = std::chrono::seconds(1);
 
 }  // namespace
 
-void append_request(std::string& requests, std::initializer_list<std::string_view> words) {
-  resp::RespWriter out(requests);
+std::string request_of(const std::vector<std::string_view>& words) {
+  std::string request;
+  resp::RespWriter out(request);
   out.array(words.size());
   for (const std::string_view word : words) out.bulk(word);
+  return request;
 }
 
 FeedLink::Open::Open(const config::HostPort& server, const std::filesystem::path& authority)
@@ -42,10 +44,8 @@ FeedLink::Open& FeedLink::connection() {
   if (open_) return *open_;
   open_ = std::make_unique<Open>(access_.servers[turn_ % access_.servers.size()], access_.authority);
   if (!access_.credential.empty()) {
-    std::string login;
-    append_request(login,
-                   {"AUTH", access_.publisher.empty() ? "default" : access_.publisher, access_.credential});
-    open_->socket.send(login);
+    open_->socket.send(
+        request_of({"AUTH", access_.publisher.empty() ? "default" : access_.publisher, access_.credential}));
     open_->replies.next();
   }
   return *open_;
@@ -73,15 +73,22 @@ void FeedLink::run(const Exchange& exchange) {
     } catch (const PassingError& error) {
       sent = 0;
       give_up_or_wait(error);
+    } catch (const Refusal&) {
+      open_.reset();  // It may have replies that were not read.
+      failing_since_.reset();
+      throw;
     }
   }
 }
 
-void FeedLink::ask(std::initializer_list<std::string_view> words,
+void FeedLink::send(std::string request, const std::function<void(ReplyReader&)>& read) {
+  std::optional unsent = std::move(request);
+  run({.next = [&] { return std::exchange(unsent, std::nullopt); }, .read = read});
+}
+
+void FeedLink::ask(const std::vector<std::string_view>& words,
                    const std::function<void(ReplyReader&)>& read) {
-  std::optional<std::string> request = "";
-  append_request(*request, words);
-  run({.next = [&] { return std::exchange(request, std::nullopt); }, .read = read});
+  send(request_of(words), read);
 }
 
 void FeedLink::give_up_or_wait(const PassingError& error) {

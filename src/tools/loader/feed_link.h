@@ -29,9 +29,10 @@ class FeedLink {
   FeedLink(FeedAccess access, std::function<void(std::string_view)> on_trouble);
 
   /// After a passing failure it sends the unanswered requests again, in order, to the next server.
-  /// Throws InputError for a refusal, and once its patience is spent.
+  /// Throws Refusal, or InputError once its patience is spent.
   void run(const Exchange& exchange);
-  void ask(std::initializer_list<std::string_view> words, const std::function<void(ReplyReader&)>& read);
+  void send(std::string request, const std::function<void(ReplyReader&)>& read);
+  void ask(const std::vector<std::string_view>& words, const std::function<void(ReplyReader&)>& read);
 
  private:
   struct Open {
@@ -50,6 +51,6 @@ class FeedLink {
   std::optional<Instant> failing_since_;
 };
 
-void append_request(std::string& requests, std::initializer_list<std::string_view> words);
+std::string request_of(const std::vector<std::string_view>& words);
 
 }  // namespace kestrel::loader

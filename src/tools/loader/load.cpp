@@ -4,13 +4,19 @@
 
 #include <cmath>
 
+#include "base/record/text.h"
 #include "server/resp/request_parser.h"
 #include "tools/loader/batch_sender.h"
+#include "tools/loader/bundle_ledger.h"
 
 namespace kestrel::loader {
 namespace {
 
 constexpr std::size_t kKeysShown = 5;
+/// A load with a pace of its own is tried as one batch only if it takes no longer at that pace.
+constexpr Duration kLongestPacedBatch = std::chrono::seconds(1);
+/// The last batches of a loader that was just stopped may commit while the next one compares.
+constexpr unsigned kMostComparisons = 3;
 
 std::string ask_text(FeedLink& link, std::string_view command) {
   std::string text;
@@ -53,78 +59,162 @@ void guard_deletes(const Differences& differences, double max_percent) {
                   differences.deletes.size(), own_keys, max_percent, std::ceil(percent)));
 }
 
-void plan_deletes(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
-                  const LoadOptions& options, Differences& differences) {
-  find_deletes(link, file.records, options.prefixes, differences);
-  if (options.delete_others) return;
-  keep_others_keys(options.rights, file.records, differences);
-  if (const std::optional<KeyLedger> ledger = KeyLedger::read(options.ledger)) {
-    keep_unlisted_keys(ledger->series_of(KeySet(file.records)), differences);
-  } else {
-    keep_unlike_records(link, schema, file, differences);
-  }
+FeedLink open_link(const FeedAccess& access, const Notes& on_note) {
+  return {access, [on_note](std::string_view cause) { on_note(fmt::format("Trying again: {}", cause)); }};
 }
 
-/// The ledger may name keys that a load cut short never listed or deleted, so that the next run finishes it.
-void enter_load(KeyLedger& ledger, const importer::RecordSet& records, const Differences& differences,
-                bool is_roll) {
-  KeySet keys(records);
-  if (is_roll) {
-    keys.add(KeySet(differences.deletes));
-    return ledger.add_roll(keys);
-  }
-  std::vector<std::string> listed;
-  for (const RecordToWrite& write : differences.writes) {
-    if (write.is_new) listed.emplace_back(records.key(write.index));
-  }
-  ledger.add_load(keys, KeySet(listed));
+void take_bundle_ledger(FeedLink& link, FeedLedger& ledger, const LoadOptions& options,
+                        const Notes& on_note) {
+  const std::filesystem::path& file = options.bundle_ledger;
+  const std::size_t keys = import_bundle_ledger(file, link, ledger);
+  if (options.dry_run) return;
+  on_note(fmt::format("The feed's ledger took {} keys from {}", keys, file.string()));
+  // A publisher enters only the keys that it may write, so the file stays for the others.
+  if (!options.rights.own_prefixes.empty()) return;
+  std::error_code error;
+  std::filesystem::rename(file, file.string() + ".imported", error);
+  if (error) on_note(fmt::format("It is no longer needed, but could not be renamed: {}", error.message()));
 }
 
-/// A ledger that misses a load keeps too many keys, which is no reason to withhold the day's records. Only a
-/// roll starts one, since nothing else knows all of a file's keys.
-void update_ledger(const LoadOptions& options, const LoadListener& listener,
-                   const std::function<void(KeyLedger&)>& change) {
-  if (options.ledger.empty() || (!options.replace && !std::filesystem::exists(options.ledger))) return;
-  try {
-    KeyLedger::update(options.ledger, change);
-  } catch (const std::system_error& error) {
-    listener.on_note(
-        fmt::format("A later --replace will not know this file's new keys as its own: {}", error.what()));
+/// One try at making the feed agree with a file.
+class Attempt {
+ public:
+  Attempt(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
+          const LoadOptions& options, const LoadListener& listener)
+      : link_(link), schema_(schema), file_(file), options_(options), listener_(listener) {
+    for (std::size_t index = 0; index < file.records.size(); ++index)
+      keys_.push_back(file.records.key(index));
   }
-}
+
+  /// `unfinished` must have been listed before this, so that no batch of theirs slips in after the
+  /// comparison.
+  void run(const std::filesystem::path& path, const std::vector<ListedLoad>& unfinished) {
+    compare();
+    listener_.on_plan(summarize(differences_, file_.records, pace_));
+    guard_deletes(differences_, options_.max_delete_percent);
+    if (options_.dry_run) return;
+    enter_keys();
+    send(marks_for(path, unfinished));
+  }
+
+ private:
+  void compare() {
+    differences_.writes = find_writes(link_, schema_, file_);
+    const bool imports = std::filesystem::exists(options_.bundle_ledger);
+    if (!imports && !options_.replace && std::ranges::none_of(differences_.writes, &RecordToWrite::is_new))
+      return;
+    FeedLedger& ledger = ledger_.emplace(link_, options_.dry_run);
+    if (imports) take_bundle_ledger(link_, ledger, options_, listener_.on_note);
+    series_ = options_.replace ? ledger.series_for_roll(keys_) : ledger.series_for_load(keys_);
+    if (options_.replace) plan_deletes(ledger);
+  }
+
+  void plan_deletes(const FeedLedger& ledger) {
+    find_deletes(link_, file_.records, options_.prefixes, differences_);
+    if (options_.delete_others) return;
+    keep_others_keys(options_.rights, file_.records, differences_);
+    if (ledger.started()) {
+      keep_unlisted_keys(ledger, series_, differences_);
+    } else {
+      keep_unlike_records(link_, schema_, file_, differences_);
+    }
+  }
+
+  /// This comes before the records, so that the next roll knows the keys that a load cut short has listed, or
+  /// has yet to delete. Only a roll starts a ledger, since nothing else knows all of a file's keys.
+  void enter_keys() {
+    if (!ledger_ || (!options_.replace && !ledger_->started())) return;
+    std::vector<std::string_view> own(differences_.deletes.begin(), differences_.deletes.end());
+    if (options_.replace) {
+      own.insert(own.begin(), keys_.begin(), keys_.end());
+    } else {
+      for (const RecordToWrite& write : differences_.writes) {
+        if (write.is_new) own.push_back(keys_[write.index]);
+      }
+    }
+    ledger_->enter(series_, std::move(own));
+  }
+
+  [[nodiscard]] LoadMarks marks_for(const std::filesystem::path& path,
+                                    std::vector<ListedLoad> unfinished) const {
+    const std::string as_file = source_of_file(file_);
+    const std::string source = options_.replace ? source_of_roll(file_, series_, options_.prefixes) : as_file;
+    std::erase_if(unfinished,
+                  [&](const ListedLoad& load) { return load.source != source && load.source != as_file; });
+    LoadMarks marks(path, source, std::move(unfinished));
+    marks.cover(schema_, file_, differences_);
+    return marks;
+  }
+
+  void send(const LoadMarks& marks) {
+    const Shipment shipment{schema_, file_, differences_, marks};
+    const bool paced = options_.air_percent &&
+                       static_cast<double>(air_bytes_of(differences_)) > pace_ * seconds(kLongestPacedBatch);
+    if (!paced && send_at_once(link_, shipment)) return;
+    listener_.on_note("This goes in several batches. Until the last, the answers that it may change say so");
+    bool sent_any = false;
+    try {
+      send_in_parts(link_, shipment, pace_, [&](std::size_t done) {
+        sent_any = true;
+        listener_.on_progress(done, differences_.size());
+      });
+    } catch (const InputError& error) {
+      if (!sent_any && dynamic_cast<const Refusal*>(&error) != nullptr) throw;
+      throw InputError(
+          fmt::format("{}\nThe load may be partly done. Running it again sends only the rest", error.what()));
+    }
+  }
+
+  FeedLink& link_;
+  const Schema& schema_;
+  const importer::ImportedFile& file_;
+  const LoadOptions& options_;
+  const LoadListener& listener_;
+  double pace_ = air_bytes_per_second(link_) * options_.air_percent.value_or(kUsualAirPercent) / 100;
+  std::vector<std::string_view> keys_;
+  Differences differences_;
+  std::optional<FeedLedger> ledger_;  ///< Fetched only if keys may come or go.
+  SeriesId series_ = kNoSeries;
+};
 
 }  // namespace
 
 void load_file(const std::filesystem::path& file, const importer::ImportOptions& spelling,
                const FeedAccess& access, const LoadOptions& options, const LoadListener& listener) {
-  FeedLink link(access,
-                [&](std::string_view cause) { listener.on_note(fmt::format("Trying again: {}", cause)); });
+  FeedLink link = open_link(access, listener.on_note);
   const Schema schema = schema_from_json(ask_text(link, "KESTREL.SCHEMA"));
-  const double pace = air_bytes_per_second(link) * options.air_percent / 100;
   const importer::ImportedFile imported = importer::read_records(file, schema, spelling);
   for (const std::string& note : imported.notes) listener.on_note(note);
   if (options.replace && imported.bad_rows > 0) {
     throw InputError(
         "nothing was changed: --replace would delete the records of the bad rows, so mend them first");
   }
-  Differences differences{.writes = find_writes(link, schema, imported)};
-  if (options.replace) plan_deletes(link, schema, imported, options, differences);
-  listener.on_plan(summarize(differences, imported.records, pace));
-  guard_deletes(differences, options.max_delete_percent);
-  if (options.dry_run) return;
-  update_ledger(options, listener, [&](KeyLedger& ledger) {
-    enter_load(ledger, imported.records, differences, options.replace);
-  });
-  const std::size_t total = differences.writes.size() + differences.deletes.size();
-  try {
-    send_differences(link, schema, imported, differences, pace,
-                     [&](std::size_t done) { listener.on_progress(done, total); });
-  } catch (const InputError& error) {
-    throw InputError(
-        fmt::format("{}\nThe load may be partly done. Running it again sends only the rest", error.what()));
+  for (unsigned comparisons = 1;; ++comparisons) {
+    const std::vector<ListedLoad> unfinished = unfinished_loads(link);
+    try {
+      Attempt(link, schema, imported, options, listener).run(file, unfinished);
+      break;
+    } catch (const Refusal&) {
+      if (comparisons == kMostComparisons || unfinished_loads(link) == unfinished) throw;
+      listener.on_note("Another load has changed the feed meanwhile, so the file is compared again");
+    }
   }
-  if (differences.deletes.empty()) return;
-  update_ledger(options, listener, [&](KeyLedger& ledger) { ledger.remove(KeySet(differences.deletes)); });
+  for (const ListedLoad& load : unfinished_loads(link)) {
+    listener.on_note(fmt::format("The load {} is unfinished. Run it again, or give up on it with --clear",
+                                 in_quotes(load.name)));
+  }
+}
+
+void clear_load(std::string_view name, const FeedAccess& access, const Notes& on_note) {
+  FeedLink link = open_link(access, on_note);
+  send_clear(link, name);
+}
+
+void import_ledger(const FeedAccess& access, const LoadOptions& options, const Notes& on_note) {
+  if (!std::filesystem::exists(options.bundle_ledger)) return on_note("This bundle has no ledger to import");
+  FeedLink link = open_link(access, on_note);
+  FeedLedger ledger(link, options.dry_run);
+  take_bundle_ledger(link, ledger, options, on_note);
 }
 
 }  // namespace kestrel::loader

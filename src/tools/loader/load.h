@@ -6,14 +6,17 @@
 
 namespace kestrel::loader {
 
+inline constexpr double kUsualAirPercent = 25;
+
 struct LoadOptions {
   bool replace = false;               ///< Also delete the keys that the file has dropped.
   bool delete_others = false;         ///< And every other key that it lacks.
   std::vector<std::string> prefixes;  ///< Those of the keys that may be deleted. Empty means all.
   double max_delete_percent = 20;
-  double air_percent = 25;  ///< Of the link's rate.
+  /// Of the link's rate. Without it, a load takes all that one batch may, or else goes at the usual pace.
+  std::optional<double> air_percent;
   bool dry_run = false;
-  std::filesystem::path ledger;  ///< See KeyLedger. Empty to go without.
+  std::filesystem::path bundle_ledger;  ///< It is imported, if there is such a file.
   KeyRights rights;
 };
 
@@ -30,8 +33,10 @@ struct LoadSummary {
   Duration air_time{};  ///< How long the changes take at the pace asked for.
 };
 
+using Notes = std::function<void(std::string_view)>;
+
 struct LoadListener {
-  std::function<void(std::string_view)> on_note;
+  Notes on_note;
   std::function<void(const LoadSummary&)>
       on_plan;  ///< Before anything changes, and before the guard refuses.
   std::function<void(std::size_t done, std::size_t total)> on_progress;
@@ -40,5 +45,11 @@ struct LoadListener {
 /// Sends only what differs, so running it again after an interruption resumes. Throws InputError.
 void load_file(const std::filesystem::path& file, const importer::ImportOptions& spelling,
                const FeedAccess& access, const LoadOptions& options, const LoadListener& listener);
+
+/// Gives up on an unfinished load, and leaves its records as they are. Throws InputError.
+void clear_load(std::string_view name, const FeedAccess& access, const Notes& on_note);
+
+/// Imports the bundle's ledger, as the next load would. Throws InputError.
+void import_ledger(const FeedAccess& access, const LoadOptions& options, const Notes& on_note);
 
 }  // namespace kestrel::loader

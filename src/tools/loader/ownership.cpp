@@ -57,8 +57,8 @@ void keep_others_keys(const KeyRights& rights, const importer::RecordSet& record
   });
 }
 
-void keep_unlisted_keys(const KeySet& series, Differences& differences) {
-  keep_if(differences, [&](const std::string& key) { return !series.contains(key); });
+void keep_unlisted_keys(const FeedLedger& ledger, SeriesId series, Differences& differences) {
+  keep_if(differences, [&](const std::string& key) { return ledger.series_of(key) != series; });
 }
 
 void keep_unlike_records(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,

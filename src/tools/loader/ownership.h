@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tools/loader/differences.h"
-#include "tools/loader/key_ledger.h"
+#include "tools/loader/feed_ledger.h"
 
 namespace kestrel::loader {
 
@@ -17,7 +17,7 @@ struct KeyRights {
 void keep_others_keys(const KeyRights& rights, const importer::RecordSet& records, Differences& differences);
 
 /// Keeps the keys that no earlier file of the series listed.
-void keep_unlisted_keys(const KeySet& series, Differences& differences);
+void keep_unlisted_keys(const FeedLedger& ledger, SeriesId series, Differences& differences);
 
 /// For a feed without a ledger. Keeps the records that could not be rows of the file: they lack a value that
 /// every row has, or differ in a word that every row shares, such as the exchange.

@@ -19,7 +19,7 @@ void throw_any_error(const redisReply& reply) {
   if (reply.type != REDIS_REPLY_ERROR) return;
   const std::string text(text_of(reply));
   if (text.starts_with("TRYAGAIN") || text.starts_with("ERR max number of clients")) throw PassingError(text);
-  throw InputError("the server refused: " + text);
+  throw Refusal("the server refused: " + text);
 }
 
 }  // namespace

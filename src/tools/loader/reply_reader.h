@@ -6,10 +6,18 @@
 #include <optional>
 #include <string>
 
+#include "base/record/basics.h"
+
 struct redisReader;
 struct redisReply;
 
 namespace kestrel::loader {
+
+/// A server's answer that asking again would not change.
+class Refusal : public InputError {
+ public:
+  using InputError::InputError;
+};
 
 /// A reply or one of its elements. Asking for a shape that it does not have throws FormatError.
 class Reply {
@@ -31,7 +39,7 @@ class ReplyReader {
   /// `receive` appends at least one byte to its argument, or throws.
   explicit ReplyReader(std::function<void(std::string&)> receive);
 
-  /// A TRYAGAIN anywhere in the reply is thrown as PassingError, any other error as InputError, and what is
+  /// A TRYAGAIN anywhere in the reply is thrown as PassingError, any other error as Refusal, and what is
   /// not RESP as FormatError.
   Reply next();
 

@@ -1,0 +1,1 @@
+kestrel_part(loads LINKS kestrel_record PACKAGES libxxhash)

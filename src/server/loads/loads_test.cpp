@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "server/loads/load_state.h"
+
+namespace kestrel::loads {
+namespace {
+
+using Kind = LoadStep::Kind;
+
+LoadStep begin(const std::string& name, std::string_view first = "A", std::string_view last = "B") {
+  return {.kind = Kind::kBegin, .load = name, .source = name, .scope = LoadScope(first, last, {})};
+}
+
+Batch batch_of(std::vector<LoadStep> steps, std::string publisher = "files") {
+  return {.publisher = std::move(publisher), .load_steps = std::move(steps)};
+}
+
+LoadState copied(const LoadState& state) {
+  Bytes bytes;
+  Writer out(bytes);
+  write_load_state(out, state);
+  Reader in(bytes);
+  LoadState copy = read_load_state(in);
+  EXPECT_TRUE(in.done());
+  return copy;
+}
+
+TEST(UnfinishedLoads, LastFromTheFirstBatchToTheLast) {
+  LoadState state;
+  const auto commit = [&](std::vector<LoadStep> steps, int second) {
+    LoadChanges changes;
+    if (!steps.empty()) changes.unfinished = after_batch(state.unfinished, batch_of(std::move(steps)));
+    Commit heading{.time = FeedTime(std::chrono::seconds(second))};
+    state.stamp(changes, heading);
+    state.apply(changes);
+    state = copied(state);
+    return heading.loading;
+  };
+  EXPECT_EQ(commit({}, 1), std::nullopt);
+  EXPECT_EQ(commit({begin("one")}, 2), LoadScope("A", "B", {}));
+  EXPECT_EQ(commit({}, 3), LoadScope("A", "B", {}));
+  EXPECT_EQ(commit({begin("two", "X", "Y")}, 4), LoadScope("A", "Y", {}));
+  commit({{Kind::kPart, "one"}}, 5);
+  EXPECT_EQ(state.unfinished[0].last_batch, FeedTime(std::chrono::seconds(5)));
+  EXPECT_EQ(state.unfinished[1].last_batch, FeedTime(std::chrono::seconds(4)));
+  EXPECT_EQ(commit({{Kind::kEnd, "one"}}, 6), LoadScope("X", "Y", {}));
+  EXPECT_EQ(commit({{Kind::kClear, "two"}}, 7), std::nullopt);
+}
+
+TEST(UnfinishedLoads, OneThatResumesAnotherAnswersForBoth) {
+  const UnfinishedLoads abandoned = after_batch({}, batch_of({begin("old", "A", "Z")}));
+  LoadStep again = begin("new", "M", "Z");
+  again.source = "old";
+  EXPECT_THROW(after_batch(abandoned, batch_of({again})), InputError);
+  const UnfinishedLoads resumed =
+      after_batch(abandoned, batch_of({again, {.kind = Kind::kClear, .load = "old", .batches = 1}}));
+  EXPECT_EQ(scope_of(resumed), LoadScope("A", "Z", {}));
+  EXPECT_THROW(after_batch(resumed, batch_of({{Kind::kPart, "old"}})), InputError);
+}
+
+TEST(UnfinishedLoads, OneThatHasMovedOnIsNotTakenForAbandoned) {
+  const UnfinishedLoads running = after_batch({}, batch_of({begin("old"), {Kind::kPart, "old"}}));
+  EXPECT_THROW(after_batch(running, batch_of({{.kind = Kind::kClear, .load = "old", .batches = 1}})),
+               InputError);
+}
+
+TEST(UnfinishedLoads, BelongToTheirPublishers) {
+  const UnfinishedLoads loads = after_batch({}, batch_of({begin("one")}));
+  for (const Kind kind : {Kind::kPart, Kind::kEnd, Kind::kClear})
+    EXPECT_THROW(after_batch(loads, batch_of({{kind, "one"}}, "fx")), InputError);
+  const LoadStep by_right{.kind = Kind::kClear, .load = "one", .of_any_publisher = true};
+  EXPECT_TRUE(after_batch(loads, batch_of({by_right}, "fx")).empty());
+}
+
+TEST(UnfinishedLoads, AreBounded) {
+  UnfinishedLoads loads;
+  while (loads.size() < kMostUnfinishedLoads)
+    loads = after_batch(loads, batch_of({begin(std::to_string(loads.size()))}));
+  EXPECT_THROW(after_batch(loads, batch_of({begin("more")})), InputError);
+  EXPECT_EQ(copied({loads}).unfinished, loads);
+}
+
+TEST(KeyLedger, AgreesWithAMapAndSurvivesBeingWritten) {
+  std::mt19937 random(1);
+  const auto any_hash = [&] { return key_hash(std::to_string(random() % 30'000)); };
+  LoadState state;
+  std::map<std::uint64_t, SeriesId> model;
+  for (int round = 0; round < 200; ++round) {
+    LedgerChange change{static_cast<SeriesId>(1 + random() % 3)};
+    while (change.key_hashes.size() < 300) model[change.key_hashes.emplace_back(any_hash())] = change.series;
+    state.ledger.apply(change);
+    for (int count = 0; count < 100; ++count) {
+      const std::uint64_t hash = any_hash();
+      model.erase(hash);
+      state.ledger.forget(hash);
+    }
+  }
+  const KeyLedger ledger = copied(state).ledger;
+  EXPECT_EQ(ledger.size_of(1) + ledger.size_of(2) + ledger.size_of(3), model.size());
+  for (int key = 0; key < 30'000; ++key) {
+    const std::uint64_t hash = key_hash(std::to_string(key));
+    ASSERT_EQ(ledger.series_of(hash), model[hash]);
+  }
+}
+
+TEST(KeyLedger, AnEmptyOneDiffersFromNone) {
+  LoadState state;
+  EXPECT_FALSE(copied(state).ledger.started());
+  state.ledger.apply({});
+  EXPECT_TRUE(copied(state).ledger.started());
+}
+
+}  // namespace
+}  // namespace kestrel::loads

@@ -1,0 +1,27 @@
+#include "tools/loader/batch_numbers.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+namespace kestrel::loader {
+
+std::string unique_tag() {
+  std::random_device source;
+  return fmt::format("{:016x}", std::uniform_int_distribution<std::uint64_t>()(source));
+}
+
+std::string BatchNumbers::next_batch(std::string_view commands) {
+  std::string request = request_of({"MULTI"});
+  request += request_of({"KESTREL.BATCH", series_, std::to_string(++sequence_)});
+  request += commands;
+  request += request_of({"EXEC"});
+  return request;
+}
+
+void read_batch_replies(ReplyReader& replies, std::size_t commands) {
+  constexpr std::size_t kFramingCommands = 3;
+  for (std::size_t left = commands + kFramingCommands; left > 0; --left) replies.next();
+}
+
+}  // namespace kestrel::loader

@@ -1,0 +1,26 @@
+// A loader's numbered batches, each of which applies once however often it is sent.
+#pragma once
+
+#include "tools/loader/feed_link.h"
+
+namespace kestrel::loader {
+
+inline constexpr std::size_t kBatchesInFlight = 16;
+
+/// Sixteen hex digits that no other loader has.
+std::string unique_tag();
+
+class BatchNumbers {
+ public:
+  /// Wraps spelled commands as the next batch.
+  std::string next_batch(std::string_view commands);
+
+ private:
+  std::string series_ = "load-" + unique_tag();
+  std::uint64_t sequence_ = 0;
+};
+
+/// Reads all the replies to a batch of that many commands.
+void read_batch_replies(ReplyReader& replies, std::size_t commands);
+
+}  // namespace kestrel::loader

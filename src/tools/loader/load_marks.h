@@ -1,0 +1,47 @@
+// How a load makes itself known to the feed, and recognises the abandoned loads that it finishes.
+#pragma once
+
+#include "base/record/load_step.h"
+#include "tools/loader/differences.h"
+
+namespace kestrel::loader {
+
+/// An unfinished load, as the feed lists it.
+struct ListedLoad {
+  std::string name;
+  std::string source;
+  std::string batches;
+
+  bool operator==(const ListedLoad&) const = default;
+};
+
+/// Those that this publisher may clear.
+std::vector<ListedLoad> unfinished_loads(FeedLink& link);
+void send_clear(FeedLink& link, std::string_view name);
+
+/// The same for any file with these keys and columns, since loading it leaves nothing of a load of another.
+std::string source_of_file(const importer::ImportedFile& file);
+/// The same for any roll of a series with these columns and prefixes, which also deletes what another listed.
+std::string source_of_roll(const importer::ImportedFile& file, SeriesId series,
+                           std::vector<std::string> prefixes);
+
+/// The KESTREL.LOAD commands that go with each batch of one load.
+class LoadMarks {
+ public:
+  /// The load's first batch clears `finishes`, and is refused if any of them has moved on.
+  LoadMarks(const std::filesystem::path& file, std::string source, std::vector<ListedLoad> finishes);
+
+  /// Takes the keys and fields that the load may change.
+  void cover(const Schema& schema, const importer::ImportedFile& file, const Differences& differences);
+  /// A load's only batch needs no mark of its own.
+  [[nodiscard]] std::vector<std::string> commands(bool first, bool last) const;
+  [[nodiscard]] bool finishes_any() const { return !finishes_.empty(); }
+
+ private:
+  std::string name_;
+  std::string source_;
+  std::vector<ListedLoad> finishes_;
+  std::vector<std::string> scope_;  ///< The first key, the last, and any fields.
+};
+
+}  // namespace kestrel::loader

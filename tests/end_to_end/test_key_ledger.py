@@ -1,0 +1,132 @@
+"""The feed itself knows which keys its files listed, whichever machine a roll runs on."""
+
+import shutil
+
+import pytest
+
+from harness import ROOT, Feed, kestrel, wait_until
+from test_importing import load, saved
+
+KEYS = [f"K{n:04}" for n in range(1, 1001)]
+EXPIRING = [f"EXPIRING{n}" for n in range(89)]
+
+
+def file_of(tmp_path, keys):
+    return saved(tmp_path, "symbol,bid\n" + "".join(f"{key},1.00\n" for key in keys))
+
+
+def roll(server, file, *options):
+    return kestrel("load", file, "--config", server.config, "--replace", *options)
+
+
+def listed(feed):
+    return set(feed.broadcaster().redis().scan_iter(count=10_000))
+
+
+def test_a_roll_deletes_what_expired_after_the_last_rolls_server_is_replaced(make_feed, tmp_path):
+    feed = make_feed(servers=3, start=False)
+    lost, other, _ = feed.servers
+    spare = shutil.copytree(lost.bundle, tmp_path / "spare", ignore=shutil.ignore_patterns("data"))
+    feed.start()
+    roll(lost, file_of(tmp_path, KEYS + EXPIRING))
+    other.redis().hset("EURUSD", "bid", "1.10")
+    lost.kill()
+    wait_until(lambda: shutil.rmtree(lost.bundle, ignore_errors=True) or not lost.bundle.exists())
+    shutil.copytree(spare, lost.bundle)
+    feed.start()
+    assert "89 to delete" in roll(lost, file_of(tmp_path, KEYS)).stdout
+    assert listed(feed) == {*KEYS, "EURUSD"}
+
+
+def test_a_backup_has_the_ledger_of_its_own_version(make_feed, tmp_path):
+    feed = make_feed()
+    server, backup = feed.servers[0], tmp_path / "backup"
+    roll(server, file_of(tmp_path, KEYS + EXPIRING))
+    feed.redis().hset("EURUSD", "bid", "1.10")
+    kestrel("backup", "--config", server.config, backup)
+    roll(server, file_of(tmp_path, KEYS))
+    server.stop()
+    shutil.rmtree(server.data)
+    kestrel("restore", "--config", server.config, backup)
+    feed.start()
+    kestrel("load", file_of(tmp_path, KEYS), "--replace", "--server", f"{server.host}:{server.port}")
+    assert listed(feed) == {*KEYS, "EURUSD"}
+
+
+def test_a_key_that_moves_to_another_page_stays_in_its_series(make_feed, tmp_path):
+    feed = make_feed()
+    others = [f"{key}-{n}" for key in KEYS for n in range(2)]
+    writes = feed.redis().pipeline(transaction=False)
+    for key in others:
+        writes.hset(key, "bid", "1.00")
+    writes.execute()
+    roll(feed.servers[0], file_of(tmp_path, KEYS[:1]), "--max-delete-percent", 100)
+    assert listed(feed) == {KEYS[0], *others}
+
+
+def test_a_publisher_cannot_take_keys_that_it_may_not_write(make_feed, tmp_path):
+    feed = make_feed(start=False)
+    with open(feed.servers[0].config, "a") as settings:
+        settings.write(f'\n[[publishers]]\nname = "files"\ncredential = "{"a" * 32}"\n')
+        settings.write(f'[[publishers]]\nname = "fx"\ncredential = "{"b" * 32}"\nkey_prefixes = ["FX:"]\n')
+    feed.start()
+    feed.redis(username="fx", password="b" * 32).execute_command("KESTREL.LOAD", "OWN", 7, "K0001")
+    assert (
+        "1 to delete: 'K0001'"
+        in roll(feed.servers[0], file_of(tmp_path, KEYS[1:]), "--publisher", "files").stdout
+    )
+
+
+@pytest.fixture
+def upgraded(tmp_path):
+    """A feed from 0.2.0, whose bundle's ledger has K0001 to K1000. K0002 has gone, and NEW came over RESP."""
+    shutil.unpack_archive(ROOT / "tests" / "releases" / "0.2.0" / "stored.tar.xz", tmp_path / "stored")
+    feed = Feed(tmp_path / "stored" / "feed")
+    yield feed.start()
+    feed.kill()
+    shutil.rmtree(feed.servers[0].data)
+
+
+def ledger_of(feed):
+    return feed.servers[0].bundle / "loads" / "keys"
+
+
+def test_a_roll_imports_its_bundles_ledger(upgraded, tmp_path):
+    file = file_of(tmp_path, KEYS[10:])
+    assert "9 to delete" in load(upgraded, file, "--replace", "--dry-run").stdout
+    assert upgraded.redis().execute_command("KESTREL.LEDGER", 0) == "" and ledger_of(upgraded).exists()
+    load(upgraded, file, "--replace")
+    assert listed(upgraded) == {*KEYS[10:], "NEW"} and not ledger_of(upgraded).exists()
+
+
+def test_an_imported_ledger_serves_without_its_bundle(upgraded, tmp_path):
+    server = upgraded.servers[0]
+    assert "took 999 keys" in kestrel("load", "--import-ledger", "--config", server.config).stderr
+    kestrel("load", file_of(tmp_path, KEYS[10:]), "--replace", "--server", f"{server.host}:{server.port}")
+    assert listed(upgraded) == {*KEYS[10:], "NEW"}
+
+
+def test_a_bundles_ledger_adds_to_the_feeds_and_takes_nothing_from_it(upgraded, tmp_path):
+    server = upgraded.servers[0]
+    client = upgraded.redis()
+    client.execute_command("KESTREL.LOAD", "OWN", 7, *KEYS[100:], "NEW")
+    client.execute_command("KESTREL.LOAD", "OWN", 8, "K0003")
+    roll(server, file_of(tmp_path, KEYS[10:]))
+    assert listed(upgraded) == {*KEYS[10:], "K0003"}
+
+
+def test_without_a_ledger_a_roll_keeps_the_records_unlike_its_rows(upgraded, tmp_path):
+    ledger_of(upgraded).unlink()
+    client = upgraded.redis()
+    client.hset("EURUSD", "bid", "1.10")
+    client.hset("B1", mapping={"currency": "EUR", "bid": "1.10"})
+    rows = "".join(f"{key},USD,1.00\n" for key in KEYS[1:])
+    load(upgraded, saved(tmp_path, "symbol,currency,bid\n" + rows), "--replace")
+    assert [client.exists(key) for key in ["K0001", "EURUSD", "B1"]] == [0, 1, 1]
+
+
+def test_a_damaged_ledger_deletes_nothing(upgraded, tmp_path):
+    ledger_of(upgraded).write_bytes(ledger_of(upgraded).read_bytes()[:-1])
+    done = load(upgraded, file_of(tmp_path, KEYS[10:]), "--replace", check=False)
+    assert done.returncode == 1 and "damaged" in done.stderr
+    assert upgraded.redis().exists("K0001")
