@@ -57,7 +57,7 @@ other publishers had listed. Most feeds name no publishers, so rights alone do n
 | An owner for each key, in the committed state | Exact from any machine, but it changes the log, checkpoints and the store for one command's sake. |
 | A field that names the file | Every terminal would carry it, and feeds that exist lack it. |
 | Judge by the record: does it look like a row? | No state, but blind to a publisher that fills the same fields. Kept for loads that have no ledger. |
-| **A ledger of the keys that files listed, in the bundle** | Chosen. When it is behind, keys are kept and reported. It takes 16 MB for 2 million keys. |
+| **A ledger of the keys that files listed, in the bundle** | Chosen at first. When it is behind, keys are kept and reported. It takes 16 MB for 2 million keys. It [later moved into the committed state](unfinished-loads.md#the-key-ledger). |
 
 Files are grouped by the keys that they share, and not by header or publisher, because two exchanges' files can have
 the same header and the same anonymous publisher.

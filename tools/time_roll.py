@@ -16,6 +16,7 @@ import urllib.error
 import urllib.request
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
@@ -62,14 +63,14 @@ def write_next_day(today: Path, tomorrow: Path) -> dict[str, tuple[Quote, Quote]
     return sample
 
 
-def read(keys: list[str]) -> tuple[dict[str, Quote], float]:
-    """Asks until the terminal answers. Gives the quotes and their age in milliseconds."""
+def read(keys: list[str]) -> tuple[dict[str, Quote], dict[str, Any]]:
+    """Asks until the terminal answers. Gives the quotes and the whole answer."""
     body = json.dumps({"keys": keys, "fields": CHECKED}).encode()
     request = urllib.request.Request(f"http://{TERMINAL}/v1/read", body, {"Content-Type": "application/json"})
     while True:
         with contextlib.suppress(urllib.error.URLError):
             answer = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request))
-            return {r["key"]: quote_of(r["values"]) for r in answer["records"]}, answer["age_ms"]
+            return {r["key"]: quote_of(r["values"]) for r in answer["records"]}, answer
         time.sleep(0.2)
 
 
@@ -77,10 +78,12 @@ def watch(load: "subprocess.Popen[bytes]", sample: dict[str, tuple[Quote, Quote]
     keys, waits, ages = list(sample), [], []
     while load.poll() is None:
         start = time.monotonic()
-        quotes, age = read(random.sample(keys, 500))
+        quotes, answer = read(random.sample(keys, 500))
         waits.append(1000 * (time.monotonic() - start))
-        ages.append(age)
+        ages.append(answer["age_ms"])
         assert all(quote in sample[key] for key, quote in quotes.items()), "a record is of neither day"
+        one_day = any(all(quote == sample[key][day] for key, quote in quotes.items()) for day in (0, 1))
+        assert one_day or answer["unfinished_load"], "an answer mixes the days without saying so"
         time.sleep(0.2)
     assert load.returncode == 0
     for name, figures in (("wait", sorted(waits)), ("age", sorted(ages))):

@@ -12,7 +12,7 @@ struct Checkpoint {
   Lineage lineage = 0;
   FeedTime time;  ///< That of the store's version.
   store::Store store;
-  Bytes server_state;  ///< Opaque here. Empty when `kestrel create` or `kestrel restore` wrote the file.
+  Bytes server_state;  ///< Opaque here. Empty stands for a new feed's.
 };
 
 /// Replaces `file` atomically and durably, or throws std::system_error and leaves it as it was.

@@ -148,7 +148,7 @@ Attempt<Stamp> FunctionTransaction::commit() {
   Stamp stamp = stamp_;
   stamp.silent_publishers.clear();
   for (std::size_t step = 0; step < next_step_; ++step)
-    add_silent_publishers(steps_[step].answer.value().stamp, stamp);
+    add_cautions(steps_[step].answer.value().stamp, stamp);
   if (std::optional<Progress> setback = final_check(state_, stamp, taken_)) return *setback;
   leaving_ = std::move(lock);
   return stamp;

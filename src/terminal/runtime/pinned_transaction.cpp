@@ -37,7 +37,7 @@ Attempt<Stamp> PinnedTransaction::commit() {
   SharedState& state = *pin_.state;
   AnswerOrder::Lock lock = state.order.lock();
   Stamp stamp = answers_.back().stamp;
-  for (const Answer& answer : answers_) add_silent_publishers(answer.stamp, stamp);
+  for (const Answer& answer : answers_) add_cautions(answer.stamp, stamp);
   overtaken_ = !state.order.allows(stamp);
   if (overtaken_) give_up();
   if (state.order.reserved_by_another()) return contended();

@@ -179,7 +179,7 @@ Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& pr
   return out;
 }
 
-void add_silent_publishers(const Stamp& read, Stamp& transaction) {
+void add_cautions(const Stamp& read, Stamp& transaction) {
   std::set<std::string> names(read.silent_publishers.begin(), read.silent_publishers.end());
   names.insert(transaction.silent_publishers.begin(), transaction.silent_publishers.end());
   transaction.silent_publishers.assign(names.begin(), names.end());

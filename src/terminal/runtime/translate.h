@@ -13,8 +13,8 @@ core::Query to_query(const Request& request, std::optional<core::PinId> pin = {}
 core::Query to_watch_query(const Request& request);
 /// `prefix` is the request's.
 Answer to_answer(core::CoreAnswer&& answer, const std::optional<std::string>& prefix);
-/// Adds those of one read to the stamp of a transaction that made several. They stay in order.
-void add_silent_publishers(const Stamp& read, Stamp& transaction);
+/// Gives a transaction the silent publishers, in order, and any unfinished load of one of its reads.
+void add_cautions(const Stamp& read, Stamp& transaction);
 FeedInfo to_feed_info(const Schema& schema);
 TerminalStatus to_status(const core::CoreStatus& status);
 
