@@ -27,6 +27,8 @@ constexpr double kReportOverheadShare = 0.12;
 constexpr Duration kCertifyingSpan = 2s;
 /// Reports that the monitors have not heard for this long will be sent again.
 constexpr Duration kUnheardForTooLong = 1100ms;
+/// While the feed is on air, reports are heard at least this often, unless they queue.
+constexpr Duration kLongestHearingStep = kLongestHold + kLongestReportInterval;
 constexpr Duration kShortestBookmarkInterval = 500ms;
 /// Of the log. A bookmark grows as the pages' order on air parts from that of their numbers.
 constexpr double kMostBookmarkBytesPerSecond = 16'000;
@@ -246,6 +248,7 @@ struct Broadcaster::Parts {
   Instant bookmark_due;
   SetBack set_back{};
   std::optional<Version> heard;
+  bool heard_more = true;  ///< Since the last poll. With no monitor, all counts as heard.
   Instant planned;
   Instant certify_until;
   double bulk_owed = 0;
@@ -297,6 +300,7 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
 
 void Broadcaster::overheard(const wire::Block& block, Instant now) {
   if (parts_->reports || block.label.lineage != parts_->maker.lineage()) return;
+  parts_->schedule.on_air(now, kLongestHearingStep);
   try {
     for (Reader payload(block.payload); !payload.done();) {
       const std::size_t before = payload.remaining();
@@ -355,6 +359,9 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
   const double spilled = parts.pacer.refill(now);
   if (!parts.reports || now - parts.last_commit > kTakeoverTimeout) return;
   parts.sending.tick(now, parts.report_interval() + from_seconds(1 / parts.pacer.packets_per_second()));
+  // A sender that nobody hears is not on air.
+  if (std::exchange(parts.heard_more, !parts.heard))
+    parts.schedule.on_air(now, kLongestHearingStep + parts.backlog());
   if (was_short)
     parts.unused_air.add(
         static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
@@ -371,7 +378,9 @@ Instant Broadcaster::next_poll() const {
   return parts_->reports ? parts_->pacer.next_batch() : parts_->planned + kReplanInterval;
 }
 
-void Broadcaster::heard(Version version) { parts_->heard = version; }
+void Broadcaster::heard(Version version) {
+  parts_->heard_more = std::exchange(parts_->heard, version) < version || parts_->heard_more;
+}
 
 void Broadcaster::left_at(Instant time) { parts_->pacer.left_at(time); }
 

@@ -11,9 +11,6 @@ using namespace std::chrono_literals;
 constexpr Duration kChoiceSpan = 150ms;
 /// Pages that are this far into their periods are chosen from first, which spares sorting the rest.
 constexpr double kLeastUrgency = 0.8;
-/// A longer wait comes from an outage. Announcing it as the cycle would let terminals call old versions
-/// fresh.
-constexpr int kMostTurnsWaited = 3;
 // Larger pages are mostly noise, which is quick to code and costly to keep.
 constexpr std::size_t kMostRememberedBytes = 8192;
 
@@ -80,15 +77,20 @@ void PageDisks::measure_demand(Instant now, const AirSettings& settings, const D
 
 void PageDisks::announce(Instant now) {
   announced_ = layout_.disks;
-  for (wire::DiskPlan& disk : announced_) disk.period = from_seconds(seconds(disk.period) * stretch_);
+  Duration planned{};
+  for (wire::DiskPlan& disk : announced_) {
+    planned = std::max(planned, disk.period);
+    disk.period = from_seconds(seconds(disk.period) * stretch_);
+  }
+  Duration longest_wait = ledger_.longest_wait(now);
   for (const GroupIndex group : demand_.order) {
     if (demand_.groups[group].cacheable) continue;
+    longest_wait = std::max(longest_wait, rows_.longest_wait(group, now));
+    planned = std::max(planned, uncached_period());
     announced_.push_back({wire::DiskPlan::Kind::kUncachedPages, group, 0, ledger_.page_count(),
                           std::max(rows_.longest_wait(group, now), uncached_period())});
   }
-  Duration slowest{};
-  for (const wire::DiskPlan& disk : announced_) slowest = std::max(slowest, disk.period);
-  cycle_ = std::clamp(ledger_.longest_wait(now), slowest, kMostTurnsWaited * slowest);
+  gauge_.measure(now - longest_wait, planned);
 }
 
 void PageDisks::replan(Instant now, const AirSettings& settings, const DiskBudget& budget, bool sending) {

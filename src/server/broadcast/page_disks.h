@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/broadcast/air_settings.h"
+#include "server/broadcast/cycle_gauge.h"
 #include "server/broadcast/disk_layout.h"
 #include "server/broadcast/frame_work.h"
 #include "server/broadcast/page_frames.h"
@@ -44,8 +45,8 @@ class PageDisks {
   [[nodiscard]] std::vector<double> bytes() const;
   [[nodiscard]] Duration uncached_period() const { return from_seconds(periods_.uncached); }
   [[nodiscard]] double window_share() const { return periods_.window_share; }
-  /// The longest that any item has waited or is expected to.
-  [[nodiscard]] Duration cycle() const { return cycle_; }
+  [[nodiscard]] Duration cycle() const { return gauge_.cycle(); }
+  void on_air(Instant now, Duration longest_step) { gauge_.on_air(now, longest_step); }
 
  private:
   /// A page's coded bytes, kept while it seems not to change.
@@ -75,7 +76,7 @@ class PageDisks {
   DiskLayout layout_;
   std::vector<wire::DiskPlan> announced_;
   double stretch_ = 1;  ///< The real periods over the planned ones.
-  Duration cycle_{};
+  CycleGauge gauge_;
 
   std::deque<std::pair<GroupIndex, Slice>> slices_;  ///< To be coded next.
   std::vector<std::vector<Remembered>> remembered_;  ///< By group, then page.

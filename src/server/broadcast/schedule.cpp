@@ -75,9 +75,9 @@ void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget&
   };
   free_air_ = budget.free;
   history_air_ = share_of_air(settings.history_share);
-  history_.replan(now, oldest_snapshot(cycle_), history_air_, disks_.disks(), sending);
+  history_.replan(now, oldest_snapshot(disks_.cycle()), history_air_, disks_.disks(), sending);
   hot_.replan(now, settings, std::max(1.0, share_of_air(settings.hot_share)),
-              std::reduce(bytes.begin(), bytes.end()), cycle_);
+              std::reduce(bytes.begin(), bytes.end()), disks_.cycle());
 
   const auto used = [&](Use use) { return uses_[use].meter.per_second(); };
   const double others =
@@ -91,10 +91,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget&
   for (const Section section : kSections)
     page_budget_ += budget.change_rate[section] * budget.ring[section] * (1 - window_share());
 
-  model_period_ = std::min(settings.hot_period, cycle_ / 5);
-  // Snapshots live for two cycles, so a cycle that fell at once would abort them.
-  const Duration expected = disks_.cycle() + disks_.cycle() / 32 + kInterleaveSpan;
-  cycle_ = std::max({kMinCycle, expected, std::min(cycle_, kMaxSnapshotAge / 2) - (now - planned_) / 2});
+  model_period_ = std::min(settings.hot_period, disks_.cycle() / 5);
   planned_ = now;
 }
 
@@ -195,7 +192,7 @@ Duration Schedule::write_history(Instant now, std::size_t target_bytes) {
 }
 
 void Schedule::describe(wire::BeaconFrame& beacon) const {
-  beacon.cycle = cycle_;
+  beacon.cycle = disks_.cycle();
   beacon.page_budget = static_cast<std::uint64_t>(page_budget_);
   beacon.cache_order = disks_.cache_order();
   beacon.disks = disks_.disks();

@@ -30,6 +30,8 @@ class Schedule {
   void committed(const Layout& layout, const Changes& changes, const Replaced& replaced, Instant now,
                  const ForEach& for_each);
   void overheard(const wire::Frame& frame, std::size_t frame_bytes, Instant now);
+  /// Call at each sign that the feed is on air. More than `longest_step` since the last one is an outage.
+  void on_air(Instant now, Duration longest_step) { disks_.on_air(now, longest_step); }
   /// Begins with the models, which terminals need for all the rest.
   void start(Instant now);
   /// Call when the blocks that hold the frames given from this time on have been thrown out.
@@ -84,7 +86,6 @@ class Schedule {
   std::deque<Bytes> frames_;
   Instant planned_;
 
-  Duration cycle_ = kMinCycle;
   Duration model_period_{};
   double free_air_ = 1;
   double history_air_ = 0;

@@ -1,4 +1,4 @@
-// The cycle goes on turning while the broadcast passes from one server to another.
+// The cycle goes on turning, and is announced truly, through outages and changes of sender.
 #include <gtest/gtest.h>
 
 #include <map>
@@ -68,8 +68,7 @@ class Takeovers : public testing::Test {
       sender_->apply(log_[at].first, log_[at].second, replay);
       sender_->broadcaster.poll(replay, none);
     }
-    commit();
-    sender_->broadcaster.take_over(++epoch_, heard_, now_);
+    take_over_again();
   }
 
   void run(Duration span, bool heard = true) {
@@ -79,12 +78,47 @@ class Takeovers : public testing::Test {
       std::vector<Bytes> datagrams;
       sender_->broadcaster.poll(now_, datagrams);
       if (!heard) continue;
+      on_air_ += 5ms;
       for (const Bytes& datagram : datagrams) listen(datagram);
     }
   }
 
   void stall(Duration span) { now_ += span; }
-  void forget_waits() { longest_wait = longest_announced = {}; }
+  /// The sender runs, but has no quorum to commit with. Then it begins another epoch.
+  void lose_quorum(Duration span) {
+    std::vector<Bytes> lost;
+    for (const Instant end = now_ + span; now_ < end;) sender_->broadcaster.poll(now_ += 5ms, lost);
+    take_over_again();
+  }
+  void take_over_again() {
+    commit();
+    sender_->broadcaster.take_over(++epoch_, heard_, now_);
+  }
+  void set_rate(std::uint64_t bits_per_second) {
+    sender_->broadcaster.change_settings(
+        {.rate_bits_per_second = bits_per_second, .terminal_cache_bytes = 8'000'000});
+  }
+  void forget_waits() {
+    longest_wait = longest_announced = {};
+    announcements_.clear();
+  }
+
+  /// The most by which a beacon overstated the real cycle: the longest time on air between two airings of a
+  /// page, of those that the beacon fell between. It runs on until they have all ended.
+  double worst_overstatement() {
+    const auto announcements = announcements_;
+    run(2 * quiet_cycle);
+    double worst = 0;
+    for (const auto& [at, announced] : announcements) {
+      Duration real = kMinCycle;
+      for (const auto& [from, to] : turns_) {
+        if (from <= at && at <= to) real = std::max(real, to - from);
+      }
+      worst = std::max(worst, seconds(announced) / seconds(real));
+    }
+    return worst;
+  }
+  [[nodiscard]] Duration announced() const { return announcements_.back().second; }
 
   Duration quiet_cycle{};
   Duration longest_wait{};  ///< Between two airings of a page.
@@ -122,11 +156,14 @@ class Takeovers : public testing::Test {
     for (Reader payload(block->payload); !payload.done();) {
       const wire::Frame frame = wire::read_frame(payload).value();
       if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) heard_ = report->version;
-      if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame))
+      if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
         longest_announced = std::max(longest_announced, beacon->cycle);
+        announcements_.emplace_back(on_air_, beacon->cycle);
+      }
       if (const auto* page = std::get_if<wire::PageFrame>(&frame)) {
         Instant& aired = aired_.try_emplace({page->group, page->page}, now_).first->second;
         longest_wait = std::max(longest_wait, now_ - std::exchange(aired, now_));
+        turns_.emplace_back(std::exchange(turn_began_[{page->group, page->page}], on_air_), on_air_);
       }
     }
   }
@@ -138,7 +175,11 @@ class Takeovers : public testing::Test {
   std::unique_ptr<Server> sender_;
   wire::BlockReceiver receiver_{kFeed, wire::public_key_of(kRoot), 0};
   std::map<std::pair<GroupIndex, PageNumber>, Instant> aired_;
-  std::mt19937_64 random_{2};  // NOLINT(cert-*): tests must repeat
+  Duration on_air_{};  ///< A clock that stands still while nothing is heard. The next three are by it.
+  std::map<std::pair<GroupIndex, PageNumber>, Duration> turn_began_;
+  std::vector<std::pair<Duration, Duration>> turns_;
+  std::vector<std::pair<Duration, Duration>> announcements_;  ///< When, and what.
+  std::mt19937_64 random_{2};                                 // NOLINT(cert-*): tests must repeat
   Instant now_{1000s};
   Instant committed_;
   Epoch epoch_ = 0;
@@ -171,6 +212,55 @@ TEST_F(Takeovers, PagesThatNobodyHeardAreSentAgainFirst) {
   replace_sender(0s);
   run(3 * quiet_cycle);
   EXPECT_LT(seconds(longest_wait - kUnheard), 1.25 * seconds(quiet_cycle));
+}
+
+class AnnouncedCycle : public Takeovers {
+ public:
+  void expect_true_from_now() {
+    run(2 * quiet_cycle);
+    EXPECT_GE(announced(), quiet_cycle * 9 / 10);
+    EXPECT_LE(worst_overstatement(), 1.25);
+  }
+};
+
+TEST_F(AnnouncedCycle, CoversTheRealOneOnASteadyFeed) {
+  expect_true_from_now();
+  EXPECT_GE(longest_announced, longest_wait);
+}
+
+TEST_F(AnnouncedCycle, IsNotLengthenedByALossOfQuorum) {
+  lose_quorum(60s);
+  expect_true_from_now();
+}
+
+TEST_F(AnnouncedCycle, IsNotLengthenedByASenderThatKeepsPausing) {
+  for (int pause = 0; pause < 10; ++pause) {
+    stall(4s);
+    run(1s);
+  }
+  expect_true_from_now();
+}
+
+TEST_F(AnnouncedCycle, IsNotLengthenedByALinkThatNobodyHears) {
+  run(20s, false);
+  take_over_again();
+  expect_true_from_now();
+}
+
+TEST_F(AnnouncedCycle, IsNotLengthenedByAnOutageThatTheNextSenderNeverSaw) {
+  lose_quorum(60s);
+  run(1s);
+  run(2s, false);
+  replace_sender(30s);
+  expect_true_from_now();
+}
+
+TEST_F(AnnouncedCycle, FollowsTheRealOneUpAndDown) {
+  set_rate(1'500'000);
+  run(6 * quiet_cycle);
+  EXPECT_GT(announced(), 2 * quiet_cycle);
+  set_rate(4'000'000);
+  expect_true_from_now();
 }
 
 }  // namespace
