@@ -53,9 +53,12 @@ inline constexpr Duration kOnAirDeadline = std::chrono::seconds(10);
 inline constexpr Duration kTakeoverTimeout = std::chrono::milliseconds(300);
 inline constexpr Duration kMinCycle = std::chrono::seconds(5);
 inline constexpr Duration kMaxSnapshotAge = std::chrono::seconds(160);
-/// No answer is older than two cycles.
-constexpr Duration oldest_snapshot(Duration cycle) {
-  return std::min(2 * std::max(cycle, kMinCycle), kMaxSnapshotAge);
+/// The beacon's cycle is longer than the real one by at most one part in this many.
+inline constexpr int kCycleErrorDivisor = 4;
+/// No answer is older than two real cycles, so this allows for the error in the one that is announced.
+constexpr Duration oldest_snapshot(Duration announced_cycle) {
+  const Duration least_real = announced_cycle - announced_cycle / (kCycleErrorDivisor + 1);
+  return std::min(2 * std::max(least_real, kMinCycle), kMaxSnapshotAge);
 }
 /// A synchronised clock is believed while the kernel's bound on its error is within this.
 inline constexpr Duration kSynchronisedBound = std::chrono::seconds(2);

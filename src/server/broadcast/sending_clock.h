@@ -16,11 +16,15 @@ class SendingClock {
   /// Call whenever it sends. More than `longest_step` since the last call is a stall.
   void tick(Instant now, Duration longest_step) {
     if (last_ != Instant() && now - last_ > longest_step) stalls_.emplace_back(last_, now);
-    while (!stalls_.empty() && now - stalls_.front().second > memory_) stalls_.pop_front();
+    known_from_ = std::min(known_from_, now);
+    for (; !stalls_.empty() && now - stalls_.front().second > memory_; stalls_.pop_front())
+      known_from_ = stalls_.front().second;
     last_ = now;
   }
 
   [[nodiscard]] Instant last() const { return last_; }
+  /// It knows of every stall from this time on.
+  [[nodiscard]] Instant known_from() const { return known_from_; }
   /// The time from which it had sent for `span` by `end`.
   [[nodiscard]] Instant before(Instant end, Duration span) const {
     Instant start = end - span;
@@ -39,6 +43,7 @@ class SendingClock {
 
  private:
   Duration memory_ = std::chrono::minutes(1);
+  Instant known_from_ = Instant::max();
   Instant last_;
   std::deque<std::pair<Instant, Instant>> stalls_;
 };

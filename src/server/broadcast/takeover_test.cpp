@@ -241,6 +241,13 @@ TEST_F(AnnouncedCycle, IsNotLengthenedByASenderThatKeepsPausing) {
   expect_true_from_now();
 }
 
+TEST_F(AnnouncedCycle, IsNotLengthenedByTwoNightsOffTheAirInOneTurn) {
+  stall(14h);
+  run(1s);
+  stall(14h);
+  expect_true_from_now();
+}
+
 TEST_F(AnnouncedCycle, IsNotLengthenedByALinkThatNobodyHears) {
   run(20s, false);
   take_over_again();

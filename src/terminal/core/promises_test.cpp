@@ -135,6 +135,18 @@ store::Store incompressible_store(std::size_t records) {
   return builder.finish();
 }
 
+TEST(PinnedSnapshot, AllowsForACycleThatIsAnnouncedAQuarterTooLong) {
+  Rig rig(incompressible_store(20'000), 4'000'000, 1'000'000);
+  rig.run(60s);
+  ASSERT_GT(rig.status().cycle, 3 * kMinCycle);
+  const core::ReadId read = rig.terminal->open({.keys = kFirstKey.keys, .pin = rig.pin()});
+  double oldest_in_cycles = 0;
+  for (; const auto answer = rig.await(read, 0s); rig.run(100ms))
+    oldest_in_cycles = std::max(oldest_in_cycles, seconds(answer->age) / seconds(rig.status().cycle));
+  EXPECT_LE(oldest_in_cycles * 1.25, 2);
+  EXPECT_GT(oldest_in_cycles, 1.25);
+}
+
 TEST(HotRecords, AreBroughtUpToTheVersionOfTheAnswer) {
   Rig rig(incompressible_store(20'000), 4'000'000, 1'000'000);
   core::Query hot{.fields = {{"name"}}};

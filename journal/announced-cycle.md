@@ -1,0 +1,37 @@
+# The cycle that the beacon announces
+
+A terminal judges P4 by the announced cycle. After a 60 s loss of quorum that went from 13.5 to 67 s, and a 70 s old answer was
+served. No checker saw it: the simulation and the audit took the announced cycle, and the bench counted the outage as part of a turn.
+
+Three things made it too long. Waits included outages, and were allowed to triple the plan. The same waits doubled the plan itself.
+And it fell by only half a second each second, so that snapshots would not abort.
+
+## What the real cycle is when it changes
+
+An item's turn runs from one airing to the next, less the time off the air. The real cycle at a moment is the longest turn then under
+way. An answer may be as old as two of the longest real cycles in its life. So a snapshot from a slow spell must abort when the disks
+speed up: it is then more than two cycles old.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Announce the plan | A replay of reports leaves the disks a twentieth of the air for a few seconds. The plan then says twenty turns, and the turn grows by those seconds. |
+| The lesser of the plan and the longest wait | A replay follows an outage, so both are too long at once. |
+| Run the whole schedule on a clock that stops when nothing is heard | With deaf monitors no page would fall due, though terminals may still hear. |
+| **The oldest item's wait, in the time that the feed was heard, and an eighth more** | Chosen. |
+
+That wait is part of a turn under way, so it cannot overstate the real cycle, whatever the schedule. Whatever is in doubt counts as
+an outage, which can only end a snapshot early. A server cannot measure its first turn, and announces its shortest plan meanwhile.
+
+The worst ratio of announced to real before the change, in simulated time, from the `AnnouncedCycle` tests. All are now within 1.25.
+
+| Fault | Before |
+|---|---|
+| No quorum for 60 s | 5.1 |
+| Ten pauses of 4 s | 3.7 |
+| Nobody hears the link for 20 s | 2.3 |
+| Two outages, then a sender that has just started | 6.2 |
+| The rate rises from 1.5 to 4 Mbit/s, with no outage | 3.5 |
+
+The price is a snapshot's life. A terminal allows for a quarter's error, and so gives it about 1.8 real cycles in place of 2.1.
