@@ -22,11 +22,21 @@ void LocalCache::extend(Schema later) {
     throw FormatError("the schema changed other than by growing");
   }
   schema_ = std::make_shared<const Schema>(std::move(later));
-  layout_ = Layout(*schema_);
+  const GroupSet old_groups = std::exchange(layout_, Layout(*schema_)).all_groups();
+  // No report in the later schema has been applied, so at the last one the new groups had no values.
+  if (head_.version == 0) return;
+  const GroupSet added = layout_.all_groups() & ~old_groups;
+  tracked_.items().add_blank_groups(old_groups, added);
+  for (GroupSet groups = added; groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    for (PageNumber page = 0; page < page_count_; ++page)
+      pages_.put({.version = head_.version, .page = page, .group = group}, {});
+  }
 }
 
 void LocalCache::hear(const wire::BeaconFrame& beacon) {
   report_interval_ = std::max<Duration>(beacon.report_interval, std::chrono::milliseconds(1));
+  page_count_ = std::max(page_count_, beacon.page_count);
   policy_.hear(beacon);
 }
 
@@ -52,6 +62,7 @@ void LocalCache::apply(Section section, const repair::StreamRecord& record,
         for (const RangeChange& change : changes.range_changes) {
           pages_.apply(section, record.version, change);
           ring.note(record.version, change);
+          page_count_ = std::max<PageNumber>(page_count_, change.page + 1);
           ranges_changed = true;
         }
         if (section == kFirstSection) tracked_.keys().apply(changes);

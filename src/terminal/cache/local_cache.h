@@ -87,6 +87,7 @@ class LocalCache {
   std::shared_ptr<const Schema> schema_;
   Layout layout_;
   Commit head_;
+  PageNumber page_count_ = 0;  ///< The most that a beacon or a report has shown.
   BySection<ReportRing> rings_;
   PageReader reader_{layout_};
   PageCache pages_;

@@ -166,6 +166,16 @@ void TrackedItems::apply(Section section, const Changes& changes) {
   }
 }
 
+void TrackedItems::add_blank_groups(GroupSet old_groups, GroupSet added) {
+  for (auto item = items_.begin(); item != items_.end(); ++item) {
+    if ((item->second.wanted | only(kKeyGroup)) != old_groups) continue;
+    item->second.wanted |= added;
+    item->second.valid |= added;
+    groups_ |= added;
+    changed(item);
+  }
+}
+
 void TrackedItems::suspect(Section section) {
   suspect_at_[section] = rings_[section].head();
   const GroupSet groups = groups_of(section);

@@ -59,6 +59,8 @@ class TrackedItems {
   [[nodiscard]] GroupSet groups() const { return groups_; }
   /// Takes a piece of a section's next version.
   void apply(Section section, const Changes& changes);
+  /// Gives the items that want whole records some `added` groups, in which no record has a value yet.
+  void add_blank_groups(GroupSet old_groups, GroupSet added);
   /// Call before the section's ring skips.
   void suspect(Section section);
   /// Stages the items that a window shows to be unchanged since then.

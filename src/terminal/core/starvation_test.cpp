@@ -63,6 +63,58 @@ TEST_F(UncachedRange, ComesToStayLiveWhileRemovalsKeepBringingLaterKeysWithinIts
   EXPECT_TRUE(live_for(cycle));
 }
 
+Command set_field(std::string key, FieldIndex field, std::int64_t value) {
+  return {Command::Kind::kSet, std::move(key), {{field, value}}};
+}
+
+/// Adds a field, and has every version from then on give it a value in one of these records.
+void add_and_fill_field(Rig& rig, const std::vector<std::string>& keys) {
+  rig.traffic = [&rig, &keys, field = rig.add_field("volume")] {
+    return std::vector{set_field(keys[rig.random() % keys.size()], field, std::ssize(rig.sent))};
+  };
+}
+
+TEST(AddedField, KeepsNoReadOfWholeRecordsWaitingOnAWarmTerminal) {
+  Rig rig(noisy_store(kRecords, 200), 8'000'000);
+  rig.loss = 0;
+  rig.run(40s);
+  const std::vector<std::string> keys = rig.some_keys(500, kRecords);
+  add_and_fill_field(rig, keys);
+  for (int moment = 0; moment < 20; ++moment) {
+    rig.run(500ms);
+    const std::optional<core::CoreAnswer> answer = rig.read({.keys = keys_from(moment * 900, 900)}, 0s);
+    ASSERT_TRUE(answer) << rig.pending.reason;
+    EXPECT_EQ(answer->fields.size(), rig.store.schema().fields.size());
+  }
+}
+
+TEST(AddedField, LeavesAWatchOfWholeRecordsLiveBeyondTheCache) {
+  Rig rig(noisy_store(kRecords, 200), 1'000'000);
+  rig.loss = 0;
+  const std::vector<std::string> keys = rig.some_keys(500, kRecords);
+  const core::ReadId watch = rig.terminal->open({.keys = keys, .watch = true});
+  ASSERT_TRUE(rig.await(watch, 60s));
+  add_and_fill_field(rig, keys);
+  for (int moment = 0; moment < 40; ++moment) {
+    rig.run(250ms);
+    ASSERT_TRUE(rig.await(watch, 0s)) << rig.pending.reason;
+  }
+}
+
+TEST(AddedField, IsNotTakenForBlankAfterAFadeThatHidItsFirstValues) {
+  for (const Duration fade : {Duration(3s), 2 * kLongestRepairWindow}) {
+    Rig rig(loaded_store(1000), 4'000'000, 1'000'000);
+    const std::vector<std::string> keys = keys_from(0, 100);
+    const core::ReadId watch = rig.terminal->open({.keys = keys, .watch = true});
+    ASSERT_TRUE(rig.await(watch, 10s));
+    rig.loss = 1;
+    add_and_fill_field(rig, keys);
+    rig.run(fade);
+    rig.loss = 0;
+    EXPECT_TRUE(rig.await(watch, 20s));
+  }
+}
+
 TEST(AddedField, IsAwaitedAndNotRefusedByATerminalInAFade) {
   Rig rig(loaded_store(100));
   rig.run(5s);
