@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kTrialPages = 300;
+/// No page of a group can air until it has a model, so its first is learned from only this many.
+constexpr std::size_t kRoughSamplePages = 8;
 /// A group is trained again once a record takes this much more than its least.
 constexpr double kMostDrift = 1.005;
 /// Data can also change in ways that a model could gain from, without costing more.
@@ -88,6 +90,7 @@ ColumnRefs columns_of(const store::Page& page, const std::vector<FieldIndex>& fi
 GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
   results_.resize(store_.schema().groups.size());
   const std::size_t records = store_.record_count();
+  const bool lacking = models_.size() < results_.size();
   GroupSet groups = 0;
   for (std::size_t group = 0; group < results_.size(); ++group) {
     Results& results = results_[group];
@@ -97,11 +100,15 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
     const bool changing = record_bytes > results.least_record_bytes * kMostDrift ||
                           records > 2 * results.records + kSlotsPerPage;
     const bool outdated = changing || now - results.trained > results.patience;
-    if (group < models_.size() && !(sending && outdated && now >= rested_)) continue;
+    const bool improvable = sending && !lacking && (results.rough || (outdated && now >= rested_));
+    if (group < models_.size() && !improvable) continue;
     groups |= only(group);
     const Duration patience =
         group < models_.size() ? (changing ? 1 : 2) * results.patience : kLongestBetweenTrainings;
-    results = {.records = records, .trained = now, .patience = std::min(patience, kLongestBetweenTrainings)};
+    results = {.records = records,
+               .trained = now,
+               .patience = std::min(patience, kLongestBetweenTrainings),
+               .rough = lacking && store_.page_count() >= kRoughSamplePages};
   }
   return groups;
 }
@@ -109,9 +116,12 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
 bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes) {
   if (const GroupSet groups = training_ ? 0 : due(now, sending, bytes); groups != 0) {
     training_began_ = now;
-    training_.emplace(executor_, Training{store_.schema(), groups,
-                                          sample_pages(store_, page_training::kWantedSamplePages, 0),
-                                          sample_pages(store_, kTrialPages, 1), models_, max_model_bytes});
+    const bool rough = models_.size() < results_.size();
+    training_.emplace(
+        executor_,
+        Training{store_.schema(), groups,
+                 sample_pages(store_, rough ? kRoughSamplePages : page_training::kWantedSamplePages, 0),
+                 sample_pages(store_, rough ? kRoughSamplePages : kTrialPages, 1), models_, max_model_bytes});
   }
   if (!training_ || !training_->done()) return false;
   std::vector<GroupModel> trained = std::exchange(training_, std::nullopt)->take();

@@ -29,7 +29,8 @@ class Models {
   Models(const store::Store& store, Executor executor) : store_(store), executor_(std::move(executor)) {}
 
   /// Starts training where it is due and collects what has finished. Returns whether a model changed. Only
-  /// the sender replaces a model, when the `bytes` that its group takes on air have drifted up.
+  /// the sender replaces a model: a group's rough first one, and any when the `bytes` that its group takes on
+  /// air have drifted up.
   bool maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes);
   void adopt(const wire::ModelFrame& frame);
 
@@ -44,6 +45,7 @@ class Models {
     std::size_t records = 0;  ///< At that training.
     Instant trained;
     Duration patience{};  ///< How long after that it is trained again, whatever it costs.
+    bool rough = false;   ///< It was learned from a few pages, to be soon on air.
   };
 
   GroupSet due(Instant now, bool sending, std::span<const double> bytes);

@@ -24,6 +24,9 @@ void check_air(const Report* broadcaster, Problems& problems) {
     problems.emplace_back("No server is broadcasting, so publishing is refused.");
   } else if (broadcaster->at("on_air") == false) {
     problems.emplace_back("No monitor hears the air.");
+  } else if (std::ranges::none_of(broadcaster->at("air").at("disks"),
+                                  [](const Report& disk) { return disk.at("kind") == "pages"; })) {
+    problems.emplace_back("No page is on air yet, so a terminal that has just started cannot answer.");
   }
 }
 

@@ -30,7 +30,7 @@ Report sound_report(const std::string& name) {
             {"repair_window_s", {{"first", 17}, {"other", 17}}},
             {"repair_speed", {{"first", 3}, {"other", 2}}},
             {"history_versions", 400},
-            {"disks", Report::array()}}}};
+            {"disks", Report::array({{{"kind", "pages"}}})}}}};
 }
 
 class FeedHealth : public testing::Test {
@@ -55,6 +55,11 @@ TEST_F(FeedHealth, NamesALoadOnceItHasStopped) {
   EXPECT_THAT(problems(), IsEmpty());
   reports_[0]["unfinished_loads"][0]["idle_s"] = 61.0;
   EXPECT_THAT(problems(), ElementsAre(testing::HasSubstr("'day.csv@1' has stopped partway")));
+}
+
+TEST_F(FeedHealth, IsBadUntilPagesAir) {
+  reports_[0]["air"]["disks"] = Report::array({{{"kind", "hot"}}});
+  EXPECT_THAT(problems(), ElementsAre(testing::HasSubstr("No page is on air")));
 }
 
 TEST_F(FeedHealth, IsGoodWhenEveryServerIsSound) {
