@@ -103,6 +103,8 @@ void add_commands(CLI::App& app) {
   add("--slowdown", settings.slowdown, "Multiplies the processor time that terminals are charged", 0, 100);
   add("--jobs", options->jobs, "How many cores to use", 1, 1000);
   add("--rows", options->rows, "How many senders to play at once. 0 means 2 divided by the scale.", 0, 100);
+  command.add_option("--patience", settings.patience_s, "A read counts as endless after this many seconds")
+      ->check(CLI::Range(1, 86'400));
   command.add_option("--seed", settings.seed, "Of the markets, the reads and the weather");
   command.callback([options] { run(*options); });
 }

@@ -21,8 +21,9 @@ class ReadFigures {
     for (const recording::Answered& step : read.steps) steps.push_back(&step);
     std::optional<check::Wait> wait;
     if (read.finished) wait = check::wait_of(steps, recording::Time(read.ask.due), deafness);
-    waits_.add(read.ask, portfolio, true, portfolio.standing, wait);
-    if (read.ask.purpose != recording::Purpose::kWorkload) return;
+    const bool tuned_in = !portfolio.standing || is_warm(terminal, read);
+    waits_.add(read.ask, portfolio, tuned_in, portfolio.standing, wait);
+    if (read.ask.purpose != recording::Purpose::kWorkload || !tuned_in) return;
 
     const Duration age = read.finished ? age_of(read.steps.back()) : Duration::max();
     if (read.finished && !portfolio.follows) ages_.add(age);
@@ -56,6 +57,14 @@ class ReadFigures {
  private:
   static constexpr Duration kAtOnce = 100ms;
 
+  /// A watch that is still collecting its records since power-on would hide the stalls of those that have
+  /// them. Reads come in the order in which they ended.
+  bool is_warm(std::size_t terminal, const ReadRecord& read) {
+    const std::pair watch(terminal, read.ask.portfolio);
+    if (read.finished) first_answered_.try_emplace(watch, read.steps.back().at.time_since_epoch());
+    return first_answered_.contains(watch) && first_answered_.at(watch) <= read.ask.due;
+  }
+
   [[nodiscard]] Duration age_of(const recording::Answered& answer) const {
     return answer.at.time_since_epoch() - committed_at_[std::min(answer.version, committed_at_.size() - 1)];
   }
@@ -69,6 +78,7 @@ class ReadFigures {
 
   std::span<const Duration> committed_at_;
   check::Waits waits_;
+  std::map<std::pair<std::size_t, std::uint32_t>, Duration> first_answered_;
   check::Histogram ages_;
   std::uint64_t watch_reads_ = 0;
   std::uint64_t fresh_watch_reads_ = 0;

@@ -54,7 +54,7 @@ TEST(Grid, ATerminalThatCannotKeepUpIsLateAndLosesPackets) {
   const check::Result result =
       play_row(cells_called({"market/steady/clear"}), small(100), one_by_one).front();
   EXPECT_GT(result["terminals"]["packets_lost_by_lateness"], 0);
-  EXPECT_GT(result["wait_s"]["watched"]["p50"], 0.1);
+  EXPECT_GT(result["wait_s"]["new_prices"]["p50"], 0.1);
   EXPECT_EQ(result["violations"], 0);
 }
 

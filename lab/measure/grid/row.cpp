@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 using updater::SimulatedAir;
 
 constexpr std::size_t kAnalysts = 2;
+/// Updates are written this far ahead of the terminals, so that the sender never meets the end of their file.
+constexpr std::chrono::seconds kUpdatesAhead = 5s;
 
 std::size_t traders_in(const Cell& cell, const Settings& settings) {
   return static_cast<std::size_t>(static_cast<double>(settings.terminals) * cell.sky->crowd);
@@ -21,20 +23,11 @@ std::size_t traders_in(const Cell& cell, const Settings& settings) {
 generate::Scenario scenario_of(const Cell& cell, const Settings& settings) {
   generate::Scenario scenario = cell.scenario(settings.scale);
   scenario.seed = settings.seed;
+  scenario.tail_seconds = settings.patience_s.value_or(scenario.tail_seconds);
   scenario.seconds = static_cast<int>(kFirstRead / 1s) + settings.seconds;
   // The same for all weathers, so that a cell's reads do not depend on which others are played.
   scenario.terminals = Scripts::terminals_to_generate(settings);
   return scenario;
-}
-
-/// Writes the workload, with updates for as long as any of the cells may need them.
-std::filesystem::path generate_for(std::span<const Cell> cells, const Settings& settings,
-                                   const std::filesystem::path& folder) {
-  generate::Scenario scenario = scenario_of(cells.front(), settings);
-  for (const Cell& cell : cells)
-    scenario.tail_seconds = std::max(scenario.tail_seconds, scenario_of(cell, settings).tail_seconds);
-  generate::write_workload(scenario, folder);
-  return folder;
 }
 
 class Row {
@@ -42,17 +35,19 @@ class Row {
   Row(std::span<const Cell> cells, const Settings& settings)
       : cells_(cells),
         settings_(settings),
-        workload_(generate_for(cells, settings, folder_.path() / "workload")),
+        workload_(folder_.path() / "workload"),
+        writer_(scenario_of(cells.front(), settings), workload_),
         layout_(workload_),
-        scripts_(workload_, settings),
-        air_(std::in_place, workload_, updater::air_settings(workload_)) {
+        scripts_(workload_, settings) {
+    writer_.write_updates_until(kUpdatesAhead);
+    air_.emplace(workload_, updater::air_settings(workload_));
     for (const Cell& cell : cells) add_terminals(cell);
   }
 
   /// The sender makes the next second of the air while the terminals hear this one.
   void play(const ForEach& for_each) {
     std::vector<Packet> sent;
-    for (Duration until{};; until += 1s) {
+    for (std::chrono::seconds until{};; until += 1s) {
       std::vector<PlayedTerminal*> playing;
       for (auto& terminals : terminals_) {
         for (PlayedTerminal& terminal : terminals) {
@@ -61,8 +56,10 @@ class Row {
       }
       if (playing.empty()) return air_.reset();
       std::vector<Packet> next;
-      for_each(1 + playing.size(), [&](std::size_t task) {
-        task == 0 ? send(until + 1s, next) : playing[task - 1]->play(sent, until);
+      for_each(2 + playing.size(), [&](std::size_t task) {
+        if (task == 0) send(until + 1s, next);
+        if (task == 1) writer_.write_updates_until(until + kUpdatesAhead);
+        if (task >= 2) playing[task - 2]->play(sent, until);
       });
       sent = std::move(next);
     }
@@ -127,6 +124,7 @@ class Row {
   const Settings& settings_;
   os::ScratchFolder folder_;
   std::filesystem::path workload_;
+  generate::WorkloadWriter writer_;
   workload::Layout layout_;
   Scripts scripts_;
   std::optional<SimulatedAir> air_;  ///< Let go before the model is built, which takes as much memory.

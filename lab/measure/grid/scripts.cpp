@@ -72,7 +72,9 @@ Script Scripts::trader(std::size_t terminal, std::size_t terminals) const {
   const auto ask = [&](std::uint32_t portfolio, Duration at, Purpose purpose) {
     script.asks.push_back({.portfolio = portfolio, .due = at, .purpose = purpose});
   };
-  for (const auto& watches : watches_) script.watches.push_back(watches.at(terminal));
+  for (const auto& watches : watches_) {
+    ask(script.watches.emplace_back(watches.at(terminal)), script.power_on, Purpose::kWorkload);
+  }
   for (const auto& reads : power_on_reads_) ask(reads.at(terminal), script.power_on, Purpose::kPowerOn);
   ask(watchlists_.at(terminal), script.power_on, Purpose::kPowerOnWatchlist);
 

@@ -1,6 +1,8 @@
 // How the grid's cells are played.
 #pragma once
 
+#include <optional>
+
 #include "base/record/basics.h"
 
 namespace kestrel::lab::grid {
@@ -17,6 +19,7 @@ struct Settings {
   int seconds = 120;            ///< For which reads are asked.
   /// Multiplies the processor time that terminals are charged. With zero, a run repeats exactly.
   double slowdown = 1;
+  std::optional<int> patience_s;  ///< In place of each cell's own.
 };
 
 }  // namespace kestrel::lab::grid

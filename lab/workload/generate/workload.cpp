@@ -29,36 +29,43 @@ std::unique_ptr<Source> source_of(const Scenario& scenario) {
   }
 }
 
-void write_updates(TextFile& out, const Scenario& scenario, Source& source) {
-  const std::int64_t end_ms = std::int64_t{scenario.seconds + scenario.tail_seconds} * 1000;
-  double due = 0;
-  for (std::int64_t at_ms = 0; at_ms < end_ms; at_ms += kBatchIntervalMs) {
-    const double interval_share = scenario.update_rate(at_ms) * kBatchIntervalMs / 1000;
-    due += interval_share;
-    // A large batch is paid off a little at a time, so that the feed does not fall silent after it.
-    const double wanted = std::max(due, interval_share / 2);
-    if (wanted >= 1)
-      due -= static_cast<double>(source.write_updates(out, at_ms, static_cast<std::size_t>(wanted)));
-  }
+const std::filesystem::path& made(const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
+  return folder;
 }
 
 }  // namespace
 
-void write_workload(const Scenario& scenario, const std::filesystem::path& folder) {
-  std::filesystem::create_directories(folder);
+WorkloadWriter::WorkloadWriter(const Scenario& scenario, const std::filesystem::path& folder)
+    : scenario_(scenario), source_(source_of(scenario)), updates_(made(folder) / "updates.jsonl") {
   const auto write = [&](const char* name, const auto& fill) {
     TextFile file(folder / name);
     fill(file);
     file.finish();
   };
-  const std::unique_ptr<Source> source = source_of(scenario);
   std::vector<Readable> records;
-  write("schema.json", [&](TextFile& out) { source->write_schema(out); });
+  write("schema.json", [&](TextFile& out) { source_->write_schema(out); });
   write("link.json", [&](TextFile& out) { write_link(out, scenario); });
-  write("records.csv", [&](TextFile& out) { records = source->write_records(out); });
+  write("records.csv", [&](TextFile& out) { records = source_->write_records(out); });
   write("popularity.csv", [&](TextFile& out) { write_popularity(out, scenario, records); });
-  write("reads.jsonl", [&](TextFile& out) { write_reads(out, scenario, records, source->read_fields()); });
-  write("updates.jsonl", [&](TextFile& out) { write_updates(out, scenario, *source); });
+  write("reads.jsonl", [&](TextFile& out) { write_reads(out, scenario, records, source_->read_fields()); });
+}
+
+void WorkloadWriter::write_updates_until(std::chrono::milliseconds end) {
+  for (; at_ms_ < end.count(); at_ms_ += kBatchIntervalMs) {
+    const double interval_share = scenario_.update_rate(at_ms_) * kBatchIntervalMs / 1000;
+    due_ += interval_share;
+    // A large batch is paid off a little at a time, so that the feed does not fall silent after it.
+    const double wanted = std::max(due_, interval_share / 2);
+    if (wanted >= 1)
+      due_ -= static_cast<double>(source_->write_updates(updates_, at_ms_, static_cast<std::size_t>(wanted)));
+  }
+  updates_.finish();
+}
+
+void write_workload(const Scenario& scenario, const std::filesystem::path& folder) {
+  WorkloadWriter(scenario, folder)
+      .write_updates_until(std::chrono::seconds(scenario.seconds + scenario.tail_seconds));
 }
 
 }  // namespace kestrel::lab::generate
