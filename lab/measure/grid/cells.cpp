@@ -45,7 +45,10 @@ std::string Cell::name() const { return fmt::format("{}/{}/{}", market->name, tr
 generate::Scenario Cell::scenario(double scale) const {
   generate::Scenario scenario = generate::scenarios().at(market->workload);
   scenario.scale = scale;
-  scenario.cache_bytes = market->cache_mb * 1e6;
+  // A terminal's models and buffers do not shrink with the market. If its whole cache did, no market would
+  // fit.
+  constexpr double kFixedMb = 1;
+  scenario.cache_bytes = (market->cache_mb - kFixedMb + kFixedMb / scale) * 1e6;
   scenario.portfolio_keys =
       static_cast<std::size_t>(std::lround(static_cast<double>(scenario.portfolio_keys) * scale));
   scenario.updates_per_s *= traffic->rate_factor;

@@ -40,7 +40,9 @@ class Row {
         layout_(workload_),
         scripts_(workload_, settings) {
     writer_.write_updates_until(kUpdatesAhead);
-    air_.emplace(workload_, updater::air_settings(workload_));
+    broadcast::AirSettings air = updater::air_settings(workload_);
+    air.hot_records = static_cast<std::size_t>(static_cast<double>(air.hot_records) * settings.scale);
+    air_.emplace(workload_, air);
     for (const Cell& cell : cells) add_terminals(cell);
   }
 
