@@ -112,6 +112,10 @@ def test_the_result_has_every_figure(run):
     assert set(result["wait_s"]) == waits
     for spread in [*result["wait_s"].values(), result["age_ms"], result["ack_ms"], result["failover_s"]]:
         assert list(spread) == ["count", "p50", "p99", "max"]
+    for kind in waits:
+        listening = result["listening_wait_s"][kind]
+        assert list(listening) == ["count", "p50", "p90", "p95", "p99", "max"]
+        assert listening["count"] == result["wait_s"][kind]["count"]
     for name in ["cycle_s", "air_mbit_s", "terminal_rss_mb", "terminal_cpu_share"]:
         assert result[name] > 0
     assert {"watched_fresh_share", "recovery_s", "answers_from_old_versions"} <= set(result)

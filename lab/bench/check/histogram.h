@@ -32,13 +32,13 @@ class Histogram {
     largest_ = std::max(largest_, microseconds);
   }
 
-  [[nodiscard]] Result summary(Duration unit) const {
-    return {{"count", count_},
-            {"p50", percentile(50, unit)},
-            {"p90", percentile(90, unit)},
-            {"p95", percentile(95, unit)},
-            {"p99", percentile(99, unit)},
-            {"max", percentile(100, unit)}};
+  [[nodiscard]] Result summary(Duration unit,
+                               std::initializer_list<std::uint64_t> percents = {50, 99}) const {
+    Result spread = {{"count", count_}};
+    for (const std::uint64_t percent : percents)
+      spread["p" + std::to_string(percent)] = percentile(percent, unit);
+    spread["max"] = percentile(100, unit);
+    return spread;
   }
 
  private:

@@ -42,17 +42,18 @@ void Waits::add(const recording::Ask& ask, const recording::Portfolio& portfolio
 }
 
 void Waits::describe(Result& result) const {
-  const auto summary = [](const std::map<std::string, Histogram>& waits, const char* kind) {
-    return (waits.contains(kind) ? waits.at(kind) : Histogram()).summary(std::chrono::seconds(1));
+  constexpr Duration kUnit = std::chrono::seconds(1);
+  const auto find = [](const std::map<std::string, Histogram>& waits, const char* kind) {
+    return waits.contains(kind) ? waits.at(kind) : Histogram();
   };
   for (const char* kind :
        {"all", "watched", "new_prices", "new_records", "power_on_prices", "power_on_records", "pinned"}) {
-    result["wait_s"][kind] = summary(whole_, kind);
-    result["listening_wait_s"][kind] = summary(listening_, kind);
+    result["wait_s"][kind] = find(whole_, kind).summary(kUnit);
+    result["listening_wait_s"][kind] = find(listening_, kind).summary(kUnit, {50, 90, 95, 99});
   }
   for (const char* kind : {"power_on_watchlist", "tuning_in", "new_declared", "new_declared_records",
                            "new_dependent", "pinned_tuned_in"})
-    result["other_wait_s"][kind] = summary(whole_, kind);
+    result["other_wait_s"][kind] = find(whole_, kind).summary(kUnit);
 }
 
 }  // namespace kestrel::lab::check

@@ -34,27 +34,29 @@ TEST(Grid, TheFloorIsZeroIfTheMarketFitsAndGrowsWithTheReports) {
 }
 
 TEST(Grid, EveryReadIsAnsweredAndCheckedAndOnlyDeafTimeLeavesTheListeningWait) {
-  const std::vector<Cell> cells = cells_called({"market/burst/clear", "market/burst/fade-500ms"});
-  Settings settings = small(0);
-  settings.reads = 200;
-  const std::vector<check::Result> results = play_row(cells, settings, one_by_one);
+  const std::vector<Cell> cells = cells_called({"wide/steady/clear", "wide/steady/bursts-20ms"});
+  const std::vector<check::Result> results = play_row(cells, small(0), one_by_one);
   for (const check::Result& result : results) {
     EXPECT_EQ(result["violations"], 0);
-    EXPECT_EQ(result["wait_s"]["all"]["count"], 200);
+    EXPECT_EQ(result["wait_s"]["all"]["count"], 50);
     EXPECT_LT(result["wait_s"]["all"]["max"], check::Histogram::kEndless);
-    EXPECT_GT(result["answers_checked"], 200);
+    EXPECT_GT(result["answers_checked"], 50);
     EXPECT_EQ(result["terminals"]["longest_between_drains_s"], 0.025);
   }
-  EXPECT_EQ(results[0]["listening_wait_s"], results[0]["wait_s"]);
-  EXPECT_NE(results[1]["listening_wait_s"], results[1]["wait_s"]);
-  EXPECT_NE(table_of(results).find("market/burst/fade-500ms"), std::string::npos);
+  const auto from_power_on = [&](std::size_t cell, const char* kind) {
+    return results[cell][kind]["power_on_records"]["max"].get<double>();
+  };
+  EXPECT_EQ(from_power_on(0, "listening_wait_s"), from_power_on(0, "wait_s"));
+  EXPECT_LT(from_power_on(1, "listening_wait_s"), from_power_on(1, "wait_s"));
+  EXPECT_NE(table_of(results).find("wide/steady/bursts-20ms"), std::string::npos);
 }
 
 TEST(Grid, ATerminalThatCannotKeepUpIsLateAndLosesPackets) {
-  const check::Result result =
-      play_row(cells_called({"market/steady/clear"}), small(100), one_by_one).front();
+  Settings settings = small(100);
+  settings.patience_s = 1;
+  const check::Result result = play_row(cells_called({"wide/steady/clear"}), settings, one_by_one).front();
   EXPECT_GT(result["terminals"]["packets_lost_by_lateness"], 0);
-  EXPECT_GT(result["wait_s"]["new_prices"]["p50"], 0.1);
+  EXPECT_GT(result["wait_s"]["new_prices"]["p50"], 1);
   EXPECT_EQ(result["violations"], 0);
 }
 
