@@ -1,1 +1,0 @@
-kestrel_part(record_air LINKS kestrel_updater kestrel_inspect)
