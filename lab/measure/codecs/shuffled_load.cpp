@@ -6,6 +6,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/record/limits.h"
 #include "format/report_codec/change_codec.h"
 #include "server/store/placement.h"
 
@@ -19,7 +20,7 @@ store::Store load_shuffled(const Schema& schema, const importer::RecordSet& reco
   double listings = 0;
   double bytes = 0;
   for (std::size_t at = 0; at < order.size();) {
-    store::Placement placement(store, [&](RecordId id) { return store.row(id); });
+    store::Placement placement(store, kMaxReportBytes, [&](RecordId id) { return store.row(id); });
     for (const std::size_t end = std::min(order.size(), at + batch); at < end; ++at)
       placement.list(records.row(order[at]));
     const Changes changes = placement.finish();

@@ -23,13 +23,19 @@ void AdmissionQueue::add(ForwardRequest request, Instant now) {
   }
 }
 
-std::vector<Waiting> AdmissionQueue::take(const std::function<bool(const Waiting&)>& accept) {
+std::vector<Waiting> AdmissionQueue::take(std::size_t room,
+                                          const std::function<bool(const Waiting&)>& accept) {
   std::erase_if(queues_, [](const auto& at) { return at.second.batches.empty(); });
   const auto finish = [](const PublisherQueue* queue) {
     return queue->served + queue->batches.front().submission.weight;
   };
+  const auto turn = [&](const PublisherQueue* queue) {
+    const Waiting& batch = queue->batches.front();
+    const bool goes_first = batch.passed_over && batch.air_bytes.value_or(0) <= room;
+    return std::pair(!goes_first, finish(queue));
+  };
   const auto later = [&](const PublisherQueue* left, const PublisherQueue* right) {
-    return finish(left) > finish(right);
+    return turn(left) > turn(right);
   };
   std::priority_queue<PublisherQueue*, std::vector<PublisherQueue*>, decltype(later)> turns(later);
   for (auto& [key, queue] : queues_) turns.push(&queue);
@@ -44,6 +50,7 @@ std::vector<Waiting> AdmissionQueue::take(const std::function<bool(const Waiting
     queue->batches.pop_front();
     if (!queue->batches.empty()) turns.push(queue);
   }
+  if (!turns.empty()) turns.top()->batches.front().passed_over = true;
   weight_ -= total_weight(taken);
   KESTREL_ASSERT(turns.empty() == (weight_ == 0));
   return taken;
@@ -51,6 +58,7 @@ std::vector<Waiting> AdmissionQueue::take(const std::function<bool(const Waiting
 
 void AdmissionQueue::put_back(std::vector<Waiting> batches) {
   weight_ += total_weight(batches);
+  batches.front().passed_over = true;
   for (std::size_t left = batches.size(); left > 0; --left) {
     Waiting& batch = batches[left - 1];
     PublisherQueue& queue = queue_for(batch.submission);

@@ -13,6 +13,7 @@ struct Waiting {
   Submission submission;
   Instant arrived;
   std::optional<std::size_t> air_bytes;  ///< Known once it has been coded alone and did not fit.
+  bool passed_over = false;              ///< Its turn has come, but the version was too full for it.
 };
 
 std::size_t total_weight(const std::vector<Waiting>& batches);
@@ -24,8 +25,10 @@ class AdmissionQueue {
   /// Skips any submission that has been added before, so that a request may be sent twice.
   void add(ForwardRequest request, Instant now);
 
-  /// Takes batches in fair order for as long as `accept` agrees.
-  std::vector<Waiting> take(const std::function<bool(const Waiting&)>& accept);
+  /// Takes batches in fair order for as long as `accept` agrees. One that was passed over goes first,
+  /// unless it is known to need more than `room`. Otherwise a trickle of small batches, each of them ahead of
+  /// a large one that must go alone, would keep that waiting for ever.
+  std::vector<Waiting> take(std::size_t room, const std::function<bool(const Waiting&)>& accept);
   /// Undoes the end of the last take().
   void put_back(std::vector<Waiting> batches);
   /// Takes the batches that arrived before `limit`.

@@ -1,7 +1,7 @@
 #include "server/sequencer/committed_state.h"
 
 #include "base/record/assert.h"
-#include "format/report_codec/change_codec.h"
+#include "format/report_codec/section_codec.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -24,7 +24,8 @@ CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_ea
 void CommittedState::apply(const Entry& entry, const AroundWrite& around) {
   store::Store& store = checkpoint_.store;
   if (entry.commit.version != store.version() + 1) throw FormatError("a log entry is out of order");
-  report_codec::decode_changes(entry.schema ? *entry.schema : store.schema(), entry.commit.changes, changes_);
+  report_codec::decode_report(entry.schema ? *entry.schema : store.schema(), entry.commit.changes, changes_,
+                              for_each_);
   const auto write = [&] {
     if (entry.schema) store.extend_schema(*entry.schema);
     Replaced replaced = store.apply(changes_, for_each_);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/record/assert.h"
-#include "format/report_codec/change_codec.h"
+#include "format/report_codec/section_codec.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -147,10 +147,16 @@ resp::Receipt ProposalBuilder::acknowledge(std::vector<CommandResult> results) {
   return {.status = Status::kAcknowledged, .position = position_++, .results = std::move(results)};
 }
 
-Proposal ProposalBuilder::finish() && {
-  const store::Plan planned = planner_.plan();
-  return {report_codec::encode_changes(store_.schema(), planned.changes, planned.previous, for_each_),
-          std::move(decisions_), std::move(load_changes_)};
+Bytes ProposalBuilder::coded(const store::Plan& plan) const {
+  return report_codec::encode_report(store_.schema(), plan.changes, plan.previous, for_each_);
+}
+
+Proposal ProposalBuilder::finish(std::size_t largest_report) && {
+  const store::Plan planned = planner_.plan(largest_report);
+  Bytes changes = coded(planned);
+  // Records that move are among the removals. A batch must not be refused for moves that could wait.
+  if (changes.size() > largest_report && !planned.changes.removals.empty()) changes = coded(planner_.plan(0));
+  return {std::move(changes), std::move(decisions_), std::move(load_changes_)};
 }
 
 }  // namespace kestrel::sequencer

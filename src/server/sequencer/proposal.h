@@ -18,7 +18,7 @@ struct Decision {
 };
 
 struct Proposal {
-  Bytes changes;
+  Bytes changes;  ///< As they will air.
   std::vector<Decision> decisions;
   loads::LoadChanges loads;
 
@@ -42,7 +42,8 @@ class ProposalBuilder {
   std::size_t add(std::span<const Waiting> batches);
   /// Roughly what the rows read so far add to the entry.
   [[nodiscard]] std::size_t bytes_read() const { return bytes_read_; }
-  [[nodiscard]] Proposal finish() &&;
+  /// Its changes take at most `largest_report`, unless the batches need more even when no page is tidied.
+  [[nodiscard]] Proposal finish(std::size_t largest_report) &&;
 
  private:
   /// The first batches, for as long as each only writes, and is in turn if those before it commit.
@@ -56,6 +57,7 @@ class ProposalBuilder {
   resp::Receipt plan(const Batch& batch);
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
+  [[nodiscard]] Bytes coded(const store::Plan& plan) const;
   resp::Receipt acknowledge(std::vector<CommandResult> results);
 
   const store::Store& store_;

@@ -47,7 +47,7 @@ Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retrie
 std::vector<Waiting> Sequencer::choose(std::size_t room) {
   std::size_t air = 0;
   std::size_t weight = 0;
-  return waiting_.take([&](const Waiting& batch) {
+  return waiting_.take(room, [&](const Waiting& batch) {
     // The first is tried whatever the estimate, since only coding it tells whether it can ever fit.
     const bool untried_first = weight == 0 && !batch.air_bytes;
     const auto estimate = static_cast<std::size_t>(air_for_weight_ * share(batch.submission.weight, 1));
@@ -67,7 +67,7 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store,
     for (std::span<const Waiting> rest = batches; !rest.empty() && builder.bytes_read() <= kMostBytesRead;)
       rest = rest.subspan(builder.add(rest));
     const std::size_t bytes_read = builder.bytes_read();
-    Proposal proposal = std::move(builder).finish();
+    Proposal proposal = std::move(builder).finish(admission.largest);
     const std::size_t air = proposal.changes.size();
     if (air > 0) air_for_weight_ = (air_for_weight_ + share(air, total_weight(batches))) / 2;
     if (air <= admission.room && bytes_read <= kMostBytesRead) return proposal;

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "format/report_codec/change_codec.h"
+#include "format/report_codec/section_codec.h"
 #include "server/sequencer/timing.h"
 #include "server/store/test_support.h"
 
@@ -41,7 +41,7 @@ class SequencerTest : public testing::Test {
   std::size_t commit() {
     Proposal proposal = sequencer.proposal(store, retries, admission, now);
     Changes changes;
-    report_codec::decode_changes(store.schema(), proposal.changes, changes);
+    report_codec::decode_report(store.schema(), proposal.changes, changes);
     store.apply(changes);
     const std::size_t size = proposal.changes.size();
     for (const Outcome& outcome : std::move(proposal).outcomes_at(store.version())) {
@@ -178,6 +178,65 @@ TEST_F(SequencerTest, OverloadIsSharedFairlyAndInOrder) {
   }
   EXPECT_EQ(accepted["modest"], 300);
   EXPECT_NEAR(accepted["busy"] * 10 / (accepted["flood"] * 50), 1, 0.1);
+}
+
+TEST_F(SequencerTest, ATrickleOfTicksDoesNotStarveABatchThatMustGoAlone) {
+  admission = {kMaxReportBytes, kMaxReportBytes};
+  Batch roll{"operations"};
+  while (weight_of(roll) <= Sequencer::kMostWeightInVersion) {
+    for (std::size_t number = 0; number < 5000; ++number)
+      roll.commands.push_back(set_bid(numbered_key(number), 0));
+  }
+  const Ticket large = submit(roll);
+  for (int version = 0; version < 4; ++version) {
+    submit(noise("ticks", 1));
+    commit();
+  }
+  EXPECT_EQ(receipts[large].status, Status::kAcknowledged);
+  EXPECT_EQ(receipts.size(), 5) << "the ticks go on too";
+}
+
+TEST_F(SequencerTest, ATrickleOfTicksDoesNotStarveABatchThatNearlyFillsAVersion) {
+  const Batch large = noise("operations", 1000);
+  store::Planner planner(store);
+  planner.add(large);
+  const store::Plan plan = planner.plan();
+  admission.room = admission.largest =
+      report_codec::encode_report(store.schema(), plan.changes, plan.previous).size() + 20;
+  const Ticket ticket = submit(large);
+  for (int version = 0; version < 6; ++version) {
+    submit(noise("ticks", 10));
+    commit();
+  }
+  EXPECT_EQ(receipts[ticket].status, Status::kAcknowledged);
+}
+
+TEST_F(SequencerTest, TextThatTheAirRepeatsInEachPieceIsCountedInEach) {
+  std::vector<std::string> notices(5, std::string(4000, ' '));
+  for (std::string& notice : notices) std::ranges::generate(notice, [&] { return 'a' + random() % 26; });
+  Batch batch;
+  for (std::size_t number = 0; number < 2000; ++number)
+    batch.commands.push_back({.key = numbered_key(number), .fields = {{kName, notices[random() % 5]}}});
+  const Ticket ticket = submit(batch);
+  commit();
+  EXPECT_EQ(receipts.at(ticket).status, Status::kRejected);
+  EXPECT_THAT(receipts.at(ticket).reason, HasSubstr("split it"));
+}
+
+TEST_F(SequencerTest, OnASlowLinkANewKeyIsListedHoweverFullItsPage) {
+  admission = {4000, 4000};
+  const auto name = [&](std::size_t bytes) {
+    std::string text(bytes, ' ');
+    std::ranges::generate(text, [&] { return random(); });
+    return text;
+  };
+  // Most records are small, and some take most of a report, which leaves no room for moves beside them.
+  for (int count = 0; count < 600; ++count) {
+    const Ticket ticket = submit({.commands = {{.key = numbered_key(random() % 100) + std::to_string(count),
+                                                .fields = {{kName, name(count % 50 == 49 ? 1700 : 200)}}}}});
+    commit();
+    ASSERT_EQ(receipts.at(ticket).status, Status::kAcknowledged) << count << receipts.at(ticket).reason;
+  }
 }
 
 TEST(RetryTable, StaysWithinItsBoundsAndSurvivesACheckpoint) {

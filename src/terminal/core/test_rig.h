@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "format/report_codec/change_codec.h"
+#include "format/report_codec/section_codec.h"
 #include "server/broadcast/broadcaster.h"
 #include "server/store/test_support.h"
 #include "terminal/core/terminal_core.h"
@@ -167,9 +167,9 @@ class Rig {
                         store.schema().version,
                         false,
                         {},
-                        report_codec::encode_changes(store.schema(), plan.changes, plan.previous)};
+                        report_codec::encode_report(store.schema(), plan.changes, plan.previous)};
     Changes changes;
-    report_codec::decode_changes(store.schema(), commit.changes, changes);
+    report_codec::decode_report(store.schema(), commit.changes, changes);
     broadcaster.committed(commit, changes, store.apply(changes), now);
     last_commit_ = now;
   }
