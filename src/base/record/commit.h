@@ -4,24 +4,63 @@
 #include <optional>
 #include <string>
 
+#include "base/record/changes.h"
 #include "base/record/load_scope.h"
 #include "base/record/write_scope.h"
 
 namespace kestrel {
 inline namespace record {
 
+/// Says that a commit names only some of the silent publishers, since all would take too much of the air.
+struct SilentPart {
+  std::uint64_t digest = 0;           ///< Of the whole list.
+  std::optional<KeyRange> run;        ///< The commit names every silent publisher in this range of names.
+  std::vector<std::string> returned;  ///< Some that are no longer silent.
+
+  bool operator==(const SilentPart&) const = default;
+};
+
+inline void write_names(Writer& out, const std::vector<std::string>& names) {
+  out.varint(names.size());
+  for (const std::string& name : names) out.text(name);
+}
+
+inline std::vector<std::string> read_names(Reader& in) {
+  std::vector<std::string> names;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) names.emplace_back(in.text());
+  return names;
+}
+
+inline void write_silent_part(Writer& out, const SilentPart& part) {
+  out.fixed(part.digest);
+  out.varint(part.run ? 1 + (part.run->upper ? 1 : 0) : 0);
+  if (part.run) out.text(part.run->lower);
+  if (part.run && part.run->upper) out.text(*part.run->upper);
+  write_names(out, part.returned);
+}
+
+inline SilentPart read_silent_part(Reader& in) {
+  SilentPart part{.digest = in.fixed<std::uint64_t>()};
+  const std::size_t bounds = in.bounded(2);
+  if (bounds > 0) part.run = {std::string(in.text())};
+  if (bounds > 1) part.run->upper = in.text();
+  part.returned = read_names(in);
+  return part;
+}
+
 struct Commit {
   Version version = 0;
   FeedTime time;
   std::uint32_t schema_version = 1;
   bool mark = false;
-  std::vector<std::string> silent_publishers;  ///< All that are past their silence deadline at this version.
+  std::vector<std::string> silent_publishers;  ///< Those past their silence deadline at this version.
   Bytes changes;                               ///< From encode_report. Empty if nothing changed.
   WriteScopes silent_scopes;                   ///< What the silent publishers may write. Each is compact.
   /// How far `time`, which cannot go back, is ahead of a feed clock that has.
   Duration lead{};
   SetBack set_back{};
   std::optional<LoadScope> loading;  ///< What the loads that are unfinished at this version may change.
+  std::optional<SilentPart> silent_part;
 
   /// The feed clock at the commit. Age runs from this.
   [[nodiscard]] FeedTime reading() const { return time - lead; }
@@ -32,6 +71,7 @@ struct Commit {
 inline constexpr std::uint64_t kCommitIsMark = 1;
 inline constexpr std::uint64_t kCommitHasScopes = 2;
 inline constexpr std::uint64_t kCommitHasClock = 4;
+inline constexpr std::uint64_t kCommitHasSilentPart = 8;
 inline constexpr std::uint64_t kCommitHasLoad = 16;
 
 inline void write_commit(Writer& out, const Commit& commit) {
@@ -41,11 +81,13 @@ inline void write_commit(Writer& out, const Commit& commit) {
   const bool scoped = !commit.silent_scopes.empty();
   const bool clocked = commit.lead != Duration::zero() || commit.set_back != SetBack::zero();
   out.varint((commit.mark ? kCommitIsMark : 0) | (scoped ? kCommitHasScopes : 0) |
-             (clocked ? kCommitHasClock : 0) | (commit.loading ? kCommitHasLoad : 0));
+             (clocked ? kCommitHasClock : 0) | (commit.silent_part ? kCommitHasSilentPart : 0) |
+             (commit.loading ? kCommitHasLoad : 0));
   if (clocked) {
     out.varint(commit.lead.count());
     out.varint(commit.set_back.count());
   }
+  if (commit.silent_part) write_silent_part(out, *commit.silent_part);
   if (commit.loading) commit.loading->write(out);
   out.varint(commit.silent_publishers.size());
   for (const std::string& name : commit.silent_publishers) {
@@ -70,12 +112,14 @@ inline Commit read_commit(Reader& in) {
   commit.version = in.varint();
   commit.time = read_feed_time(in);
   commit.schema_version = in.bounded<std::uint32_t>();
-  const std::uint64_t flags = in.bounded(kCommitIsMark | kCommitHasScopes | kCommitHasClock | kCommitHasLoad);
+  const std::uint64_t flags =
+      in.bounded(kCommitIsMark | kCommitHasScopes | kCommitHasClock | kCommitHasSilentPart | kCommitHasLoad);
   commit.mark = (flags & kCommitIsMark) != 0;
   if ((flags & kCommitHasClock) != 0) {
     commit.lead = Duration(in.bounded(commit.time.time_since_epoch().count()));
     commit.set_back = read_set_back(in);
   }
+  if ((flags & kCommitHasSilentPart) != 0) commit.silent_part = read_silent_part(in);
   if ((flags & kCommitHasLoad) != 0) commit.loading = LoadScope::read(in);
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     const std::string& name = commit.silent_publishers.emplace_back(in.text());

@@ -24,7 +24,11 @@ std::vector<sequencer::ServerClock> clocks_in_touch(std::span<const peers::Heart
 }  // namespace
 
 LeaderSession::LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedClock& clock)
-    : node_(node), epoch_(epoch), clock_(clock), sequencer_(node.for_each) {
+    : node_(node),
+      epoch_(epoch),
+      clock_(clock),
+      sequencer_(node.for_each),
+      silent_list_(node.state_machine.silent_publishers()) {
   node_.monitor.sending_in(epoch);
   node_.leader_inbox.open(epoch);
 }
@@ -91,13 +95,21 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   if (state_machine.time() != FeedTime{})
     node_.publishers.last_version_at(now -
                                      std::max(entry.commit.time - state_machine.time(), Duration::zero()));
-  entry.commit.silent_publishers =
-      node_.publishers.silent(state_machine.silent_publishers(), now, node_.access.removed());
+  name_silent_publishers(entry, now);
   entry.signs_of_life = node_.publishers.news(now);
-  entry.commit.silent_scopes =
-      node_.publishers.scopes(entry.commit.silent_publishers, state_machine.store().schema());
   entry.watermark = node_.monitor.view().watermark;
   return std::move(entry);
+}
+
+void LeaderSession::name_silent_publishers(sequencer::Entry& entry, Instant now) {
+  const std::vector<std::string>& before = node_.state_machine.silent_publishers();
+  std::vector<std::string> names = node_.publishers.silent(before, now, node_.access.removed());
+  wire::SilentList silent = node_.publishers.scopes(names, node_.state_machine.store().schema());
+  for (const std::string& name : names) silent.try_emplace(name);
+  const double link_bytes = static_cast<double>(node_.transmitter.rate_bits_per_second()) / 8 *
+                            seconds(node_.transmitter.report_interval());
+  silent_list_.write(silent, link_bytes, entry.commit);
+  if (entry.commit.silent_part && names != before) entry.silent_publishers = std::move(names);
 }
 
 sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartbeat> heartbeats) const {

@@ -1,6 +1,7 @@
 // This server's time as the broadcaster: one epoch, in which it composes each entry of the log.
 #pragma once
 
+#include "format/wire/silent_list.h"
 #include "server/engine/shared_parts.h"
 #include "server/failover/failover_types.h"
 #include "server/sequencer/feed_clock.h"
@@ -49,6 +50,7 @@ class LeaderSession {
   /// The committed controls, with whatever this server would change in them.
   [[nodiscard]] sequencer::Controls wanted_controls(std::span<const peers::Heartbeat> heartbeats) const;
   void propose(Draft& draft, const sequencer::Admission& admission, Instant now);
+  void name_silent_publishers(sequencer::Entry& entry, Instant now);
 
   SharedParts& node_;
   Epoch epoch_;
@@ -56,6 +58,7 @@ class LeaderSession {
   std::string refusing_;
   ingest::LeaderInbox::Work work_;
   sequencer::Sequencer sequencer_;
+  wire::SilentListWriter silent_list_;
   std::optional<Draft> draft_;
   /// While there is one, `sequencer_` belongs to it.
   std::optional<broadcast::Job<sequencer::Proposal>> heavy_proposal_;

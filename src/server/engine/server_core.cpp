@@ -296,7 +296,7 @@ void ServerCore::finish_applying(const Gauges& gauges) {
   carry_out(failover_.value().applied(applied, gauges.now), gauges.now);
   status_.epoch = entry.epoch;
   status_.broadcaster = entry.broadcaster;
-  status_.silent_publishers = entry.commit.silent_publishers;
+  status_.silent_publishers = node_.state_machine.silent_publishers();
   status_.log_bytes += entry_bytes;
   node_.forwarder.applied(std::move(entry), gauges.now);
   if (took) account({took->planning, took->appending, gauges.now - began});

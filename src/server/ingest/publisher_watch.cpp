@@ -84,7 +84,7 @@ std::vector<std::string> PublisherWatch::silent(const std::vector<std::string>& 
   for (const auto& [name, watched] : watched_) {
     const bool overdue =
         now - watched.heard.value_or(watched.added.value_or(unheard_since_)) > watched.deadline;
-    const bool was_silent = std::ranges::find(before, name) != before.end();
+    const bool was_silent = std::ranges::binary_search(before, name);
     if (overdue || (was_silent && !watched.heard)) names.insert(name);
   }
   return {names.begin(), names.end()};

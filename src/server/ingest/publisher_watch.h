@@ -43,6 +43,7 @@ class PublisherWatch {
   /// tell a successor of a write that has committed.
   std::map<std::string, Duration> news(Instant now);
   /// One that was silent at the last version stays so until it is heard from. The `removed` are silent too.
+  /// `before` is sorted, like the result.
   [[nodiscard]] std::vector<std::string> silent(const std::vector<std::string>& before, Instant now,
                                                 std::set<std::string> removed = {}) const;
   /// The rights of those among `names` that have a deadline and may not write everything.

@@ -82,6 +82,8 @@ Bytes encode_entry(const Entry& entry) {
     out.signed_varint(ago.count());
   }
   loads::write_load_changes(out, entry.loads);
+  out.varint(entry.silent_publishers ? 1 : 0);
+  if (entry.silent_publishers) write_names(out, *entry.silent_publishers);
   return bytes;
 }
 
@@ -110,7 +112,10 @@ Entry decode_entry(ByteView bytes) {
       entry.signs_of_life[name] = Duration(in.signed_varint());
     }
   }
-  if (format >= 3) entry.loads = loads::read_load_changes(in);
+  if (format >= 3) {
+    entry.loads = loads::read_load_changes(in);
+    if (in.bounded(1) == 1) entry.silent_publishers = read_names(in);
+  }
   if (!in.done()) throw FormatError("a log entry has bytes after its end");
   return entry;
 }

@@ -43,6 +43,8 @@ struct Entry {
   /// Publishers with a deadline that have been heard since the entry before, and how long before this one.
   std::map<std::string, Duration> signs_of_life;
   loads::LoadChanges loads;
+  /// All of the silent publishers, if they have changed and the commit names only a part of them.
+  std::optional<std::vector<std::string>> silent_publishers;
 
   bool operator==(const Entry&) const = default;
 };

@@ -63,7 +63,7 @@ TEST(Entry, OfFormatOneChangesNoControl) {
   entry.loads = {};
   Bytes bytes = encode_entry(entry);
   bytes.front() = 1;
-  bytes.resize(bytes.size() - 5);
+  bytes.resize(bytes.size() - 6);
   EXPECT_EQ(decode_entry(bytes), entry);
 }
 
@@ -84,6 +84,18 @@ TEST(ServerState, KeepsItsControlsUntilAnEntryChangesThem) {
   EXPECT_EQ(read.controls.key_serial, 4);
   EXPECT_EQ(read.silent_publishers, std::vector<std::string>{"pricer"});
   EXPECT_FALSE(read.starts_lineage);
+}
+
+TEST(ServerState, KnowsEverySilentPublisherWhileCommitsNameOnlySome) {
+  const std::vector<std::string> all{"a", "b", "c"};
+  Entry entry{.commit = {.silent_publishers = {"b"}, .silent_part = SilentPart{7, KeyRange{"b", "c"}, {"d"}}},
+              .silent_publishers = all};
+  EXPECT_EQ(decode_entry(encode_entry(entry)), entry);
+  ServerState state;
+  state.apply(entry);
+  entry.silent_publishers.reset();
+  state.apply(entry);
+  EXPECT_EQ(state.silent_publishers, all);
 }
 
 TEST(ForwardRequest, ComesBackAsItWasWritten) {

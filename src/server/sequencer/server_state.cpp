@@ -9,7 +9,8 @@ constexpr std::uint8_t kServerStateFormat = 3;
 
 void ServerState::apply(const Entry& entry) {
   starts_lineage = false;
-  silent_publishers = entry.commit.silent_publishers;
+  if (!entry.commit.silent_part) silent_publishers = entry.commit.silent_publishers;
+  if (entry.silent_publishers) silent_publishers = *entry.silent_publishers;
   if (entry.controls) controls = *entry.controls;
   for (const Outcome& outcome : entry.outcomes) {
     if (outcome.remember) retries.remember(*outcome.remember, outcome.receipt);
@@ -21,8 +22,7 @@ Bytes encode_server_state(const ServerState& state) {
   Writer out(bytes);
   out.fixed(kServerStateFormat);
   state.retries.write(out);
-  out.varint(state.silent_publishers.size());
-  for (const std::string& name : state.silent_publishers) out.text(name);
+  write_names(out, state.silent_publishers);
   out.varint(state.starts_lineage ? 1 : 0);
   write_controls(out, state.controls);
   loads::write_load_state(out, state.loads);
@@ -35,8 +35,7 @@ ServerState decode_server_state(ByteView bytes) {
   const auto format = in.fixed<std::uint8_t>();
   if (format == 0 || format > kServerStateFormat) throw FormatError("a later release wrote it");
   ServerState state{.retries = RetryTable::read(in), .starts_lineage = false};
-  for (auto left = in.bounded(in.remaining()); left > 0; --left)
-    state.silent_publishers.emplace_back(in.text());
+  state.silent_publishers = read_names(in);
   if (format == 1) return state;
   state.starts_lineage = in.bounded(1) == 1;
   state.controls = read_controls(in);

@@ -31,6 +31,7 @@ void Tuner::reset(Instant now) {
   if (std::exchange(cache_, nullptr) != nullptr) gaps_.cache_dropped(now);
   beacon_ = {};
   next_schema_ = {};
+  silent_publishers_ = {};
   reports_ = {};
   deferred_.clear();
   deferred_bytes_ = 0;
@@ -157,6 +158,7 @@ bool Tuner::apply_next(Section section, Instant now) {
     if (heading && heading->schema_version > cache_->schema()->version) return false;
     if (!heading && !at_report_[kFirstSection]) throw NewerFormat("its schema is not known");
     if (skips && begun_[section]) gaps_.skipped(section, now, cache_->head().version);
+    if (heading) silent_publishers_.complete(*heading);
     cache_->apply(section, *record, heading);
     const bool after_skip = !std::exchange(at_report_[section], true) || skips;
     if (heading) listener_.on_commit(*heading, after_skip);

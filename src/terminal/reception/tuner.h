@@ -1,6 +1,7 @@
 // Follows the air: datagrams in, and a cache of the newest lineage kept in step with its reports.
 #pragma once
 
+#include "format/wire/silent_list.h"
 #include "terminal/cache/local_cache.h"
 #include "terminal/reception/gap_record.h"
 #include "terminal/reception/terminal_clock.h"
@@ -105,6 +106,7 @@ class Tuner {
   Lineage lineage_;
   wire::BeaconFrame beacon_;
   wire::SchemaCollector next_schema_;
+  wire::SilentListReader silent_publishers_;
   repair::ReportReceiver reports_;
   std::unique_ptr<LocalCache> cache_;
   BySection<bool> at_report_{};

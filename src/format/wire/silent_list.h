@@ -1,0 +1,51 @@
+// The silent publishers as commits carry them: all in each if they are few, and otherwise a part in each.
+#pragma once
+
+#include "base/record/commit.h"
+
+namespace kestrel::wire {
+
+/// Every silent publisher, with what it may write.
+using SilentList = std::map<std::string, WriteScope>;
+
+/// Stands for the silent publishers that a terminal has not heard named yet. They may write anything.
+inline constexpr const char* kUnnamedPublishers = "(others)";
+
+/// Serves one broadcaster's commits, in order. Each has what has changed, so that a terminal stays exact, and
+/// the next run of the whole list, for one that starts or has skipped versions.
+class SilentListWriter {
+ public:
+  /// `before` names those that were silent at the last commit.
+  explicit SilentListWriter(const std::vector<std::string>& before = {});
+
+  /// Fills in the commit's silent publishers. `link_bytes` is what the link carries from one commit to the
+  /// next.
+  void write(const SilentList& silent, double link_bytes, Commit& commit);
+
+ private:
+  void tell_changes(SilentPart& part, SilentList& named);
+  void tell_next_run(SilentPart& part, SilentList& named);
+
+  SilentList silent_;
+  Bytes written_;  ///< The same, as the digest covers it.
+  std::uint64_t digest_ = 0;
+  SilentList told_;  ///< What a terminal holds that has had every commit.
+  std::string next_name_;
+  /// The bytes that each kind of telling may still take. One long name can overdraw them.
+  double for_changes_ = 0;
+  double for_runs_ = 0;
+};
+
+/// Takes one lineage's commits in order. Some may be missing.
+class SilentListReader {
+ public:
+  /// Puts the whole list in a commit that has a part. Until that is exactly known, it is what has been heard
+  /// and kUnnamedPublishers.
+  void complete(Commit& commit);
+
+ private:
+  SilentList known_;
+  std::optional<std::uint64_t> digest_;  ///< Of `known_`, unless that has changed since.
+};
+
+}  // namespace kestrel::wire
