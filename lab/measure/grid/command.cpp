@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
 #include <semaphore>
 
 #include "base/os/thread_pool.h"
@@ -33,30 +34,74 @@ std::vector<std::span<const Cell>> rows_of(std::span<const Cell> cells) {
   return rows;
 }
 
-/// Rows side by side, with no more threads at work in all than there are jobs.
+/// Lets no more threads work at once than there are jobs, over all the rows.
+class Jobs {
+ public:
+  explicit Jobs(unsigned count) : free_(count) {}
+
+  void lock() { free_.acquire(); }
+  void unlock() { free_.release(); }
+
+ private:
+  std::counting_semaphore<> free_;
+};
+
+/// The results so far. The file is rewritten after each row, so that a run which is stopped leaves those.
+class Results {
+ public:
+  Results(const Options& options, std::size_t rows) : options_(options), rows_(rows) { save(); }
+
+  void add(std::size_t row, std::vector<check::Result> cells) {
+    const std::scoped_lock lock(mutex_);
+    for (const check::Result& cell : cells) fmt::print(stderr, "{}", table_line(cell));
+    rows_[row] = std::move(cells);
+    save();
+  }
+
+  [[nodiscard]] check::Result cells() const {
+    check::Result all = check::Result::array();
+    for (const auto& row : rows_) std::ranges::copy(row, std::back_inserter(all));
+    return all;
+  }
+
+ private:
+  void save() const {
+    if (!options_.json) return;
+    const Settings& settings = options_.settings;
+    const check::Result all = {{"scale", settings.scale},
+                               {"seed", settings.seed},
+                               {"slowdown", settings.slowdown},
+                               {"cells", cells()}};
+    generate::TextFile file(*options_.json);
+    file.print("{}\n", all.dump());
+    file.finish();
+  }
+
+  const Options& options_;
+  std::mutex mutex_;
+  std::vector<std::vector<check::Result>> rows_;
+};
+
 check::Result play(std::span<const Cell> cells, const Options& options) {
   const std::vector<std::span<const Cell>> rows = rows_of(cells);
-  const auto fitting = static_cast<unsigned>(std::ceil(2 / options.settings.scale));
-  std::counting_semaphore<> jobs(options.jobs);
-  std::vector<std::vector<check::Result>> results(rows.size());
-  os::ThreadPool("grid-row", std::min(options.rows > 0 ? options.rows : fitting, options.jobs) - 1)
+  const unsigned at_once =
+      options.rows > 0 ? options.rows : static_cast<unsigned>(std::ceil(2 / options.settings.scale));
+  Jobs jobs(options.jobs);
+  Results results(options, rows.size());
+  os::ThreadPool("grid-row", std::min(at_once, options.jobs) - 1)
       .for_each(rows.size(), [&](std::size_t turn) {
         const std::size_t row =
             rows.size() - 1 - turn;  // The largest markets take longest, so they go first.
         os::ThreadPool pool("grid", options.jobs - 1);
-        results[row] = play_row(rows[row], options.settings, [&](std::size_t count, const auto& task) {
+        const auto for_each = [&](std::size_t count, const auto& task) {
           pool.for_each(count, [&](std::size_t index) {
-            jobs.acquire();
-            const auto release = [](auto* semaphore) { semaphore->release(); };
-            const std::unique_ptr<decltype(jobs), decltype(release)> held(&jobs);
+            const std::scoped_lock job(jobs);
             task(index);
           });
-        });
-        fmt::print(stderr, "played {}/{}\n", rows[row].front().market->name, rows[row].front().traffic->name);
+        };
+        results.add(row, play_row(rows[row], options.settings, for_each));
       });
-  check::Result all = check::Result::array();
-  for (const auto& row : results) std::ranges::copy(row, std::back_inserter(all));
-  return all;
+  return results.cells();
 }
 
 void run(const Options& options) {
@@ -65,19 +110,9 @@ void run(const Options& options) {
     for (const Cell& cell : cells) fmt::print("{}\n", cell.name());
     return;
   }
-  std::optional<generate::TextFile> json;
-  if (options.json) json.emplace(*options.json);
   const check::Result results = play(cells, options);
-  fmt::print("{}", table_of(results));
-  if (json) {
-    const Settings& settings = options.settings;
-    json->print("{}\n", check::Result{{"scale", settings.scale},
-                                      {"seed", settings.seed},
-                                      {"slowdown", settings.slowdown},
-                                      {"cells", results}}
-                            .dump());
-    json->finish();
-  }
+  fmt::print("{}", table_head());
+  for (const check::Result& cell : results) fmt::print("{}", table_line(cell));
   if (std::ranges::any_of(results, [](const check::Result& cell) { return cell["violations"] != 0; }))
     throw CLI::RuntimeError(2);
 }

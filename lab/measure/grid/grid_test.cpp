@@ -48,7 +48,7 @@ TEST(Grid, EveryReadIsAnsweredAndCheckedAndOnlyDeafTimeLeavesTheListeningWait) {
   };
   EXPECT_EQ(from_power_on(0, "listening_wait_s"), from_power_on(0, "wait_s"));
   EXPECT_LT(from_power_on(1, "listening_wait_s"), from_power_on(1, "wait_s"));
-  EXPECT_NE(table_of(results).find("wide/steady/bursts-20ms"), std::string::npos);
+  EXPECT_NE(table_line(results[1]).find("wide/steady/bursts-20ms"), std::string::npos);
 }
 
 TEST(Grid, ATerminalThatCannotKeepUpIsLateAndLosesPackets) {

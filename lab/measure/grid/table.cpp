@@ -53,12 +53,12 @@ std::string line(std::string_view name, const auto& text_of) {
 
 }  // namespace
 
-std::string table_of(const check::Result& cells) {
-  std::string table =
-      line("", std::mem_fn(&Column::upper)) + line("Waits in seconds", std::mem_fn(&Column::lower));
-  for (const check::Result& cell : cells)
-    table += line(cell["cell"].get<std::string>(), [&](const Column& column) { return spell(cell, column); });
-  return table;
+std::string table_head() {
+  return line("", std::mem_fn(&Column::upper)) + line("Waits in seconds", std::mem_fn(&Column::lower));
+}
+
+std::string table_line(const check::Result& cell) {
+  return line(cell["cell"].get<std::string>(), [&](const Column& column) { return spell(cell, column); });
 }
 
 }  // namespace kestrel::lab::grid

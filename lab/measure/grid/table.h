@@ -5,6 +5,7 @@
 
 namespace kestrel::lab::grid {
 
-std::string table_of(const check::Result& cells);
+std::string table_head();
+std::string table_line(const check::Result& cell);
 
 }  // namespace kestrel::lab::grid
