@@ -20,7 +20,7 @@ UDPCAST_S = {"market": 47, "brief": 95, "sealed": 155}
 
 
 def cells_by_label(arguments: list[str]) -> dict[str, list[Result]]:
-    cells = defaultdict(list)
+    cells: dict[str, list[Result]] = defaultdict(list)
     for argument in arguments:
         label, _, file = argument.partition("=")
         cells[label] += json.loads(Path(file).read_text())["cells"]
@@ -54,7 +54,9 @@ def plot(results: dict[str, list[Result]], traffics: list[str], weather: str, im
         axes.plot(*zip(*floor), "k--", label="Floor")
         peer = [(size_of(by_market[name]), wait) for name, wait in UDPCAST_S.items() if name in by_market]
         axes.plot(*zip(*peer), "s:", color="gray", label="udpcast")
-        axes.set(title=f"{traffic}, {weather}", xlabel=f"Market, MB, beside a cache of {CACHE_MB}", xscale="log")
+        axes.set(
+            title=f"{traffic}, {weather}", xlabel=f"Market, MB, beside a cache of {CACHE_MB}", xscale="log"
+        )
         axes.set_xticks([50, 75, 100, 200, 350], ["50", "75", "100", "200", "350"])
         axes.minorticks_off()
         axes.grid(alpha=0.3)
