@@ -104,8 +104,10 @@ struct Broadcaster::Parts {
     const double spread_rate = std::min(
         bulk_rate, static_cast<double>(settings.terminal_cache_bytes) / 4 / seconds(kInterleaveSpan));
     bulk.set_rate(spread_rate / static_cast<double>(settings.max_packet_bytes), maker);
-    RepairLoad load{
-        .link = payload_rate(), .first_read_wait = schedule.first_read_wait(), .interval = block_interval()};
+    RepairLoad load{.link = payload_rate(),
+                    .first_read_wait = schedule.first_read_wait(),
+                    .interval = block_interval(),
+                    .market_bytes = schedule.market_bytes()};
     for (const Section section : kSections) {
       load.reports[section] =
           std::max(recent_changes[section].per_second(), steady_changes[section].per_second());

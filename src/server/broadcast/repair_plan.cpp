@@ -22,6 +22,12 @@ constexpr double kLeastSpeed = 0.08;
 constexpr double kLeastBlocksMended = 3;
 /// The most of repair's air and memory that the first section takes while the other wants some.
 constexpr double kFirstSectionShare = 0.6;
+/// Air is spare if the pages turn this often without it. A feed that small has the shortest cycle, so its
+/// snapshots have the least time to wait for repair.
+constexpr Duration kAmpleTurn = kMinCycle / 2;
+/// Spare air repairs a whole window in this time. A terminal takes about as long to notice that a fade is
+/// over.
+constexpr double kQuickestRepairSeconds = 0.25;
 
 /// Divides `amount` between two that want it.
 BySection<double> divide(double amount, const BySection<double>& wanted) {
@@ -37,6 +43,17 @@ BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& lo
       divide(most, {load.lasting[kFirstSection] * window, load.lasting[kOtherSection] * window});
   const double spare = (most - first - other) / kSections.size();
   return {first + spare, other + spare};
+}
+
+/// Raises the two sections' air towards the quickest repair, as long as together they stay within `most`.
+void add_spare_air(double most, const AirSettings& settings, const RepairLoad& load, BySection<double>& air) {
+  const double speed = seconds(settings.repair_window) / kQuickestRepairSeconds;
+  const double spare = std::max(most - air[kFirstSection] - air[kOtherSection], 0.0);
+  BySection<double> wanted{};
+  for (const Section section : kSections)
+    wanted[section] = std::max(load.reports[section] * speed - air[section], 0.0);
+  const BySection<double> given = divide(spare, wanted);
+  for (const Section section : kSections) air[section] += given[section];
 }
 
 }  // namespace
@@ -64,11 +81,13 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   for (const Section section : kSections) air[section] -= least[section];
   air = divide(std::max(std::min(most, usual) - least[kFirstSection] - least[kOtherSection], 0.0), air);
 
+  for (const Section section : kSections)
+    air[section] = std::max(least[section] + air[section], load.link * kLeastShare);
+  add_spare_air(std::min(most, left - load.market_bytes / seconds(kAmpleTurn)), settings, load, air);
+
   BySection<RepairPlan> plans;
-  for (const Section section : kSections) {
-    plans[section] = {settings.repair_window, static_cast<std::size_t>(memory[section]),
-                      std::max(least[section] + air[section], load.link * kLeastShare)};
-  }
+  for (const Section section : kSections)
+    plans[section] = {settings.repair_window, static_cast<std::size_t>(memory[section]), air[section]};
   return plans;
 }
 

@@ -1,6 +1,8 @@
 // How much of the air and of a terminal's cache repair gets, under the present load.
 #pragma once
 
+#include <cmath>
+
 #include "base/record/section.h"
 #include "server/broadcast/air_settings.h"
 #include "server/broadcast/repair_source.h"
@@ -14,10 +16,11 @@ struct RepairLoad {
   Duration first_read_wait{};
   Duration interval{};          ///< Between blocks of reports.
   BySection<double> lasting{};  ///< The reports' rate without gusts. What leaves a window never comes back.
+  double market_bytes = INFINITY;  ///< What it takes to air every page once.
 };
 
 /// Repair shrinks as reports fill the air, and as first reads come to need it, but never stops. The first
-/// section is served first.
+/// section is served first. Air that the pages have no use for makes it quicker than the settings ask.
 BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad& load);
 
 }  // namespace kestrel::broadcast

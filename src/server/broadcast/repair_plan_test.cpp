@@ -51,6 +51,17 @@ TEST(RepairPlan, GivesWayToFirstReadsThatWait) {
   EXPECT_LT(air_of(plan_repair({}, {kLink, {5e5, 5e5}, 100s})), air_of(plan_repair({}, {kLink, {5e5, 5e5}})));
 }
 
+TEST(RepairPlan, TakesMoreOnlyFromAirThatThePagesLeaveIdle) {
+  const AirSettings settings;
+  const auto air_beside = [&](double market_bytes) {
+    return air_of(
+        plan_repair(settings, {.link = kLink, .reports = {5e4, 1e4}, .market_bytes = market_bytes}));
+  };
+  EXPECT_EQ(air_beside(kLink * seconds(kMinCycle)), air_beside(INFINITY));
+  EXPECT_GT(air_beside(kLink), air_beside(INFINITY));
+  EXPECT_LE(air_beside(0), kLink * settings.repair_share + 1);
+}
+
 TEST(RepairPlan, AGustShortensNeitherWindow) {
   const BySection<double> lasting{6e4, 1.9e5};
   const AirSettings settings;

@@ -1,6 +1,8 @@
 // Decides what the bulk channel carries next, and shares out the air that reports leave.
 #pragma once
 
+#include <numeric>
+
 #include "server/broadcast/history.h"
 #include "server/broadcast/hot_disk.h"
 #include "server/broadcast/page_disks.h"
@@ -47,6 +49,11 @@ class Schedule {
   /// Fills in the cycle, the budget, the cache order, the disks and the history's reach.
   void describe(wire::BeaconFrame& beacon) const;
   [[nodiscard]] Duration first_read_wait() const { return disks_.uncached_period(); }
+  /// What it takes to air every page once. It is zero until the pages have been sized up.
+  [[nodiscard]] double market_bytes() const {
+    const std::vector<double> bytes = disks_.bytes();
+    return std::reduce(bytes.begin(), bytes.end());
+  }
   /// Of the budget's ring, what terminals have room for.
   [[nodiscard]] double window_share() const { return disks_.window_share(); }
   [[nodiscard]] std::uint64_t bytes_sent(Use use) const { return uses_[use].bytes; }

@@ -184,6 +184,16 @@ TEST_F(Crowded, ASmallWatchOutlivesAnEarlierWatchThatIsTooLarge) {
   EXPECT_EQ(rig.pending.condition, core::Condition::kRefused);
 }
 
+TEST(Fade, InASmallFeedIsRepairedLongBeforeAPinInsideItExpires) {
+  Rig rig(loaded_store(kRecords), 4'000'000, 2'000'000);
+  tick_prices(rig, 20);
+  rig.run(20s);
+  const core::ReadId read =
+      rig.terminal->open({.keys = rig.some_keys(30, kRecords), .pin = rig.pin({rig.wall() + 5s})});
+  rig.black_out(10s);
+  EXPECT_TRUE(rig.await(read, 1s)) << rig.pending.reason;
+}
+
 TEST(Fade, IsRepairedWheneverItFallsInANewFeedsFirstWindow) {
   for (Duration start = 1s; start < 20s; start += 2s) {
     Rig rig(loaded_store(100), 4'000'000, 2'000'000);
