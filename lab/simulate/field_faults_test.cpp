@@ -105,6 +105,9 @@ TEST_F(WarmTerminal, RepairsAFadeThoughEachRepairPacketHasAForgeryAheadOfIt) {
 }
 
 TEST_F(WarmTerminal, KeepsItsCacheThroughFramesAndModelsOfALaterRelease) {
+  // The count of pages stands still only once the cache has filled, and while no page splits.
+  updates_per_version = 0;
+  run(15s);
   const std::size_t held = desk.status(now).pages_held;
   for (Bytes& packet : exchange.frames_of_a_later_release()) in_flight.emplace(now, std::move(packet));
   EXPECT_EQ(run(1s), 1s / kStep);

@@ -123,8 +123,10 @@ TEST(Terminal, RepairsAOneSecondGapWithoutReloading) {
   EXPECT_FALSE(rig.await(watch, 100ms));
   EXPECT_EQ(rig.pending.condition, core::Condition::kGap);
   EXPECT_TRUE(rig.await(watch, 900ms));
-  EXPECT_EQ(kinds(rig.terminal->take_events()),
-            (std::vector{core::CoreEvent::Kind::kGapOpened, core::CoreEvent::Kind::kGapRepaired}));
+  // Prices may come back a moment before whole records.
+  std::vector events = kinds(rig.terminal->take_events());
+  std::erase(events, core::CoreEvent::Kind::kFirstGroupResumed);
+  EXPECT_EQ(events, (std::vector{core::CoreEvent::Kind::kGapOpened, core::CoreEvent::Kind::kGapRepaired}));
   EXPECT_EQ(rig.terminal->status(rig.now).pages_loaded, loaded);
 }
 
