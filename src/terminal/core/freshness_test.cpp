@@ -329,6 +329,40 @@ TEST_P(Freshness, ANewLineageStartsTimeAfreshAndIsCheckedAgain) {
   EXPECT_EQ(returned.first, 2U);
 }
 
+TEST_P(Freshness, ACacheFromALaterLineageThanTheFloorStartsTimeAfreshToo) {
+  set_back = std::chrono::ceil<SetBack>(1s);
+  ASSERT_EQ(run(5s), core::Condition::kLive);
+  const core::Remembered old_floor = remembered;
+  set_back = {};
+  begin_lineage(2);
+  run(1s);
+  SavedCache cache;
+  terminal->save_cache([&](ByteView piece) { cache.emplace_back(piece.begin(), piece.end()); });
+
+  remembered = old_floor;
+  restart();
+  for (const Bytes& piece : cache) terminal->restore_cache(piece);
+  EXPECT_EQ(run(5s), core::Condition::kLive);
+}
+
+TEST_P(Freshness, APinAheadIsAnsweredOnceAFastClockHasBeenCured) {
+  for (const bool by_a_restore : {true, false}) {
+    ASSERT_EQ(run(5s), core::Condition::kLive);
+    set_feed_error(1h);
+    run(1s);
+    set_feed_error({});
+    if (by_a_restore) begin_lineage(2);
+    run(1s);
+    const FeedTime time = true_time() + 1s;
+    const core::ReadId pinned =
+        terminal->open({.keys = {numbered_key(1)}, .pin = terminal->pin({time}, now)});
+    run(2s);
+    const core::Outcome outcome = terminal->answer(pinned, now);
+    ASSERT_TRUE(std::holds_alternative<core::CoreAnswer>(outcome)) << std::get<core::Pending>(outcome).reason;
+    EXPECT_EQ(committed_at[std::get<core::CoreAnswer>(outcome).version], time);
+  }
+}
+
 TEST_P(Freshness, SaysWhenOnlyALowerLineageIsOnAir) {
   begin_lineage(5);
   ASSERT_EQ(run(5s), core::Condition::kLive);

@@ -416,7 +416,8 @@ void TerminalCore::restore_cache(ByteView piece) {
   if (stage == Parts::Restore::kNotBegun) {
     std::optional<SavedHeading> heading = read_saved_heading(parts.settings.feed, piece);
     if (!heading || heading->lineage < parts.tuner.lineage()) return;
-    parts.tuner.resume(heading->lineage, std::move(heading->schema));
+    parts.tuner.raise_lineage(heading->lineage, parts.started);
+    parts.tuner.resume(std::move(heading->schema));
   } else {
     restore_piece(piece, *parts.tuner.cache());
     parts.tuner.fit(parts.started, {});

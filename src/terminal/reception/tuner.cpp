@@ -20,8 +20,14 @@ Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, Termina
       receiver_(settings.feed, settings.root_key, remembered.key_serial),
       lineage_(remembered.lineage) {}
 
-LocalCache& Tuner::resume(Lineage lineage, Schema schema) {
+void Tuner::raise_lineage(Lineage lineage, Instant now) {
+  if (lineage <= lineage_) return;
+  reset(now);
   lineage_ = lineage;
+  clock_.begin_lineage();
+}
+
+LocalCache& Tuner::resume(Schema schema) {
   cache_ = std::make_unique<LocalCache>(std::move(schema), reports_, settings_);
   return *cache_;
 }
@@ -65,11 +71,7 @@ void Tuner::take_block(const wire::Block& block) {
     ++old_lineage_blocks_;
     return;
   }
-  if (block.label.lineage > lineage_) {
-    reset(block.arrival);
-    lineage_ = block.label.lineage;
-    clock_.begin_lineage();
-  }
+  raise_lineage(block.label.lineage, block.arrival);
   // Silence that has ended is still a gap, and the record of events must show it.
   check_gap(block.arrival);
   guarded(block.arrival, [&] {
@@ -87,7 +89,7 @@ bool Tuner::take_schema(const wire::SchemaPart& part) {
   if (cache_) {
     cache_->extend(std::move(*schema));
   } else {
-    resume(lineage_, std::move(*schema));
+    resume(std::move(*schema));
   }
   return true;
 }

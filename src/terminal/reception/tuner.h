@@ -46,8 +46,10 @@ class Tuner {
   /// Gives things up until all fits the cache, but keeps the report and the two blocks that are arriving.
   /// Throws FormatError.
   void fit(Instant now, const ReadLoad& reads);
-  /// Starts a cache for saved pages to go into. The lineage must not be below lineage().
-  LocalCache& resume(Lineage lineage, Schema schema);
+  /// Moves to this lineage if it is higher, and forgets the cache and the times of the one before.
+  void raise_lineage(Lineage lineage, Instant now);
+  /// Starts an empty cache for the present lineage.
+  LocalCache& resume(Schema schema);
   /// Drops everything, for when what is held turns out not to be consistent.
   void start_again(Instant now);
 
