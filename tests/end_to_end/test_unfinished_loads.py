@@ -4,13 +4,14 @@ import json
 import random
 import shutil
 import subprocess
+import time
 
 import pytest
 import redis
 
 from harness import DEADLINE_S, KESTREL, kestrel, wait_until
 from server_rig import checkpoint_every_second, wait_for_successor
-from terminal_daemon import Daemon
+from terminal_daemon import Daemon, next_update
 from test_importing import load
 from test_traders_page import Page
 
@@ -55,25 +56,23 @@ def read_afresh(feed):
     return json.loads(kestrel("read", "K0001", *options).stdout)
 
 
-def prices_in(answer):
-    return {str(record["last"]) for record in answer.values()}
-
-
 def answers_during(feed, tmp_path, *options):
     """The prices and the warning in each answer of a watch, from before a load until after it."""
     load(feed, day(tmp_path, "1.00"))
-    with terminal_of(feed, tmp_path / "state") as terminal, terminal.watch(KEYS[::2], ["last"]) as watch:
-        watch.read()
-        command = [KESTREL, "load", day(tmp_path, "2.00"), "--config", feed.servers[0].config, *options]
-        seen = []
+    command = [KESTREL, "load", day(tmp_path, "2.00"), "--config", feed.servers[0].config, *options]
+    request, seen = {"keys": KEYS[::2], "fields": ["last"]}, []
+    with Daemon(feed, tmp_path / "state") as daemon, daemon.open("/v1/watch", request) as lines:
+
+        def note_next():
+            answer = next_update(lines, lambda update: update["state"] == "live")
+            seen.append(({each["values"]["last"] for each in answer["records"]}, answer["unfinished_load"]))
+
+        note_next()
         with subprocess.Popen(command) as process:
-
-            def finished():
-                answer = watch.read()
-                seen.append((prices_in(answer), answer.stamp.unfinished_load))
-                return seen[-1] == ({"2.00"}, False)
-
-            wait_until(finished, "the second day")
+            deadline = time.monotonic() + DEADLINE_S
+            while seen[-1] != ({"2.00"}, False):
+                assert time.monotonic() < deadline, "the second day never came"
+                note_next()
             assert process.wait(DEADLINE_S) == 0
     return seen
 

@@ -1,1 +1,1 @@
-kestrel_part(checkpoint LINKS kestrel_os kestrel_store PACKAGES libzstd)
+kestrel_part(checkpoint LINKS kestrel_loads kestrel_os kestrel_store PACKAGES libzstd)

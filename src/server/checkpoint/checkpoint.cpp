@@ -12,7 +12,7 @@
 namespace kestrel::checkpoint {
 namespace {
 
-constexpr os::FileFormat kFormat{"checkpoint", 1};
+constexpr os::FileFormat kFormat{"checkpoint", 2};
 constexpr std::size_t kDigits = 20;
 
 constexpr int kCompressionLevel = 1;

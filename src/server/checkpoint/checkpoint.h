@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "server/loads/load_state.h"
 #include "server/store/store.h"
 
 namespace kestrel::checkpoint {
@@ -12,7 +13,8 @@ struct Checkpoint {
   Lineage lineage = 0;
   FeedTime time;  ///< That of the store's version.
   store::Store store;
-  Bytes server_state;  ///< Opaque here. Empty stands for a new feed's.
+  Bytes server_state;      ///< Opaque here. Empty stands for a new feed's.
+  loads::LoadState loads;  ///< Kept beside the store, since it changes with that and may be as long to write.
 };
 
 /// Replaces `file` atomically and durably, or throws std::system_error and leaves it as it was.

@@ -109,6 +109,7 @@ void encode_checkpoint(Checkpoint checkpoint, const std::function<void(ByteView)
   out.fixed(checkpoint.time.time_since_epoch().count());
   out.varint(store.page_count());
   write_schema(out, store.schema());
+  loads::write_load_state(out, std::exchange(checkpoint.loads, {}));
   write(piece);
   write(checkpoint.server_state);
   for (store::PagePointer& page : std::move(checkpoint.store).into_pages()) {
@@ -134,6 +135,8 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
   const FeedTime time(Duration(heading.fixed<std::int64_t>()));
   const std::size_t page_count = heading.bounded(kMaxPages);
   Schema schema = read_schema(heading);
+  // Format 1 ends with the schema.
+  loads::LoadState loads = heading.done() ? loads::LoadState() : loads::read_load_state(heading);
 
   Bytes server_state = expanded(stored());
   std::vector<std::shared_ptr<store::Page>> pages;
@@ -148,8 +151,12 @@ Checkpoint decode_checkpoint(const std::function<std::optional<ByteView>()>& nex
     });
   }
   if (next()) throw FormatError("the checkpoint goes on past its last page");
-  return {feed, lineage, time, store::Store(std::move(schema), version, std::move(pages)),
-          std::move(server_state)};
+  return {feed,
+          lineage,
+          time,
+          store::Store(std::move(schema), version, std::move(pages)),
+          std::move(server_state),
+          std::move(loads)};
 }
 
 }  // namespace kestrel::checkpoint

@@ -43,7 +43,7 @@ class StateMachine {
   }
 
   /// Another thread may use it within read(), once that has given it a store.
-  [[nodiscard]] const loads::LoadState& loads() const { return state().server_state().loads; }
+  [[nodiscard]] const loads::LoadState& loads() const { return state().loads(); }
 
   /// Gives null if nothing is loaded.
   void read(const std::function<void(const store::Store*)>& reader) const;

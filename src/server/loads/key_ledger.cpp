@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/record/unshare.h"
+
 namespace kestrel::loads {
 namespace {
 
@@ -38,24 +40,28 @@ bool KeyLedger::Bucket::has_at(std::size_t place, std::uint64_t hash) const {
 
 SeriesId KeyLedger::series_of(std::uint64_t hash) const {
   if (!started()) return kNoSeries;
-  const Bucket& bucket = buckets_[bucket_of(hash)];
+  const Bucket& bucket = *buckets_[bucket_of(hash)];
   const std::size_t place = bucket.place_of(hash);
   return bucket.has_at(place, hash) ? bucket.series[place] : kNoSeries;
 }
 
 std::size_t KeyLedger::size_of(SeriesId series) const {
   std::size_t size = 0;
-  for (const Bucket& bucket : buckets_) size += std::ranges::count(bucket.series, series);
+  for (const auto& bucket : buckets_) size += std::ranges::count(bucket->series, series);
   return size;
 }
 
+void KeyLedger::start() {
+  if (!started()) buckets_.assign(kBuckets, std::make_shared<Bucket>());
+}
+
 void KeyLedger::apply(const LedgerChange& change) {
-  buckets_.resize(kBuckets);
+  start();
   for (const std::uint64_t hash : change.key_hashes) assign(hash, change.series);
 }
 
 void KeyLedger::assign(std::uint64_t hash, SeriesId series) {
-  Bucket& bucket = buckets_[bucket_of(hash)];
+  Bucket& bucket = unshare(buckets_[bucket_of(hash)]);
   const std::size_t place = bucket.place_of(hash);
   if (bucket.has_at(place, hash)) {
     bucket.series[place] = series;
@@ -67,7 +73,7 @@ void KeyLedger::assign(std::uint64_t hash, SeriesId series) {
 
 void KeyLedger::forget(std::uint64_t hash) {
   if (!started()) return;
-  Bucket& bucket = buckets_[bucket_of(hash)];
+  Bucket& bucket = unshare(buckets_[bucket_of(hash)]);
   const std::size_t place = bucket.place_of(hash);
   if (!bucket.has_at(place, hash)) return;
   bucket.hashes.erase(bucket.hashes.begin() + static_cast<std::ptrdiff_t>(place));
@@ -76,17 +82,17 @@ void KeyLedger::forget(std::uint64_t hash) {
 
 void KeyLedger::write_piece(std::size_t piece, Writer& out) const {
   constexpr std::size_t kInPiece = kBuckets / kPieces;
-  for (const Bucket& bucket : std::span(buckets_).subspan(piece * kInPiece, kInPiece)) {
-    if (bucket.hashes.empty()) continue;
-    out.varint(bucket.hashes.size());
-    write_numbers(out, bucket.hashes);
-    write_numbers(out, bucket.series);
+  for (const auto& bucket : std::span(buckets_).subspan(piece * kInPiece, kInPiece)) {
+    if (bucket->hashes.empty()) continue;
+    out.varint(bucket->hashes.size());
+    write_numbers(out, bucket->hashes);
+    write_numbers(out, bucket->series);
   }
   out.varint(0);
 }
 
 void KeyLedger::read_piece(Reader& in) {
-  buckets_.resize(kBuckets);
+  start();
   for (std::vector<std::uint64_t> run = read_hashes(in); !run.empty(); run = read_hashes(in)) {
     for (const std::uint64_t hash : run) assign(hash, in.fixed<SeriesId>());
   }

@@ -1,6 +1,8 @@
 // Which keys were listed by files, so that a roll deletes only those of its own earlier files.
 #pragma once
 
+#include <memory>
+
 #include "base/record/load_step.h"
 
 namespace kestrel::loads {
@@ -8,7 +10,8 @@ namespace kestrel::loads {
 /// The ledger knows a key by these 64 bits.
 std::uint64_t key_hash(std::string_view key);
 
-/// Gives each key one series at most. It is part of the committed state, and never airs.
+/// Gives each key one series at most. It is part of the committed state, and never airs. A copy is cheap,
+/// since it shares what neither has changed.
 class KeyLedger {
  public:
   /// It is written in this many pieces, so that no reply to a loader is very long.
@@ -28,8 +31,6 @@ class KeyLedger {
   /// Adds a piece's keys, and starts the ledger. Throws FormatError.
   void read_piece(Reader& in);
 
-  bool operator==(const KeyLedger&) const = default;
-
  private:
   /// The hashes that share their highest bits, in order. A bucket is short, so a change moves little.
   struct Bucket {
@@ -39,12 +40,12 @@ class KeyLedger {
     /// Where the hash is, or would go.
     [[nodiscard]] std::size_t place_of(std::uint64_t hash) const;
     [[nodiscard]] bool has_at(std::size_t place, std::uint64_t hash) const;
-    bool operator==(const Bucket&) const = default;
   };
 
+  void start();
   void assign(std::uint64_t hash, SeriesId series);
 
-  std::vector<Bucket> buckets_;
+  std::vector<std::shared_ptr<const Bucket>> buckets_;
 };
 
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes);

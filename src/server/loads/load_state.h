@@ -23,8 +23,6 @@ struct LoadState {
   /// Completes the next version once it has its time: the commit says what is unfinished after `changes`,
   /// and the loads that have a batch in it take its time.
   void stamp(LoadChanges& changes, Commit& commit) const;
-
-  bool operator==(const LoadState&) const = default;
 };
 
 void write_load_changes(Writer& out, const LoadChanges& changes);

@@ -106,6 +106,17 @@ TEST(KeyLedger, AgreesWithAMapAndSurvivesBeingWritten) {
   }
 }
 
+TEST(KeyLedger, ACopyKeepsItsOwnVersion) {
+  KeyLedger ledger;
+  ledger.apply({1, {10, 11}});
+  const KeyLedger snapshot = ledger;
+  ledger.forget(10);
+  ledger.apply({2, {11, 12}});
+  EXPECT_EQ(snapshot.size_of(1), 2);
+  EXPECT_EQ(snapshot.size_of(2), 0);
+  EXPECT_EQ(ledger.size_of(2), 2);
+}
+
 TEST(KeyLedger, AnEmptyOneDiffersFromNone) {
   LoadState state;
   EXPECT_FALSE(copied(state).ledger.started());

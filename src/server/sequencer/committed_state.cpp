@@ -29,8 +29,8 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around) {
   const auto write = [&] {
     if (entry.schema) store.extend_schema(*entry.schema);
     Replaced replaced = store.apply(changes_, for_each_);
-    server_state_.loads.apply(entry.loads);
-    forget_delisted(replaced, store, server_state_.loads.ledger);
+    checkpoint_.loads.apply(entry.loads);
+    forget_delisted(replaced, store, checkpoint_.loads.ledger);
     return replaced;
   };
   if (around) {

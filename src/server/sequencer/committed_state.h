@@ -24,6 +24,7 @@ class CommittedState {
   [[nodiscard]] Lineage lineage() const { return checkpoint_.lineage; }
   [[nodiscard]] FeedTime time() const { return checkpoint_.time; }
   [[nodiscard]] const store::Store& store() const { return checkpoint_.store; }
+  [[nodiscard]] const loads::LoadState& loads() const { return checkpoint_.loads; }
   [[nodiscard]] const ServerState& server_state() const { return server_state_; }
 
  private:

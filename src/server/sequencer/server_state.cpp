@@ -3,7 +3,7 @@
 namespace kestrel::sequencer {
 namespace {
 
-constexpr std::uint8_t kServerStateFormat = 3;
+constexpr std::uint8_t kServerStateFormat = 2;
 
 }  // namespace
 
@@ -25,7 +25,6 @@ Bytes encode_server_state(const ServerState& state) {
   write_names(out, state.silent_publishers);
   out.varint(state.starts_lineage ? 1 : 0);
   write_controls(out, state.controls);
-  loads::write_load_state(out, state.loads);
   return bytes;
 }
 
@@ -39,7 +38,6 @@ ServerState decode_server_state(ByteView bytes) {
   if (format == 1) return state;
   state.starts_lineage = in.bounded(1) == 1;
   state.controls = read_controls(in);
-  if (format >= 3) state.loads = loads::read_load_state(in);
   return state;
 }
 

@@ -10,9 +10,7 @@ struct ServerState {
   std::vector<std::string> silent_publishers;
   Controls controls;
   bool starts_lineage = true;  ///< No entry of this lineage has been applied yet.
-  loads::LoadState loads;
 
-  /// Changes all but `loads`, which must change together with the store.
   void apply(const Entry& entry);
 };
 

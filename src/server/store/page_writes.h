@@ -1,21 +1,10 @@
 // Copy-on-write changes to a page that the store alone holds.
 #pragma once
 
-#include <atomic>
-
+#include "base/record/unshare.h"
 #include "server/store/page.h"
 
 namespace kestrel::store {
-
-/// Copies the object first if anybody else holds it. It must not have been created const.
-template <typename Held>
-std::remove_const_t<Held>& unshare(std::shared_ptr<Held>& pointer) {
-  using Object = std::remove_const_t<Held>;
-  if (pointer.use_count() > 1) pointer = std::make_shared<Object>(*pointer);
-  // Orders our writes after the reads of a thread that has just let go of it.
-  std::atomic_thread_fence(std::memory_order_acquire);
-  return const_cast<Object&>(*pointer);  // NOLINT(cppcoreguidelines-pro-type-const-cast)
-}
 
 void fill_slot(Page& page, std::size_t slot, const Row& row);
 void empty_slot(Page& page, std::size_t slot);

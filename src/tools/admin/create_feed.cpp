@@ -71,7 +71,7 @@ class FeedWriter {
     lineage_ = lineage_after(predecessor.above_lineage, os::wall_now());
     signing_key_ = next_signing_key(predecessor.root_file, predecessor.above_serial);
     root_ = settings::read_root_key(predecessor.root_file);
-    state_.controls.key_serial = signing_key_.serial;
+    server_state_ = sequencer::encode_server_state({.controls = {.key_serial = signing_key_.serial}});
   }
 
   void write_bundle(const settings::ServerAddress& server) const {
@@ -96,7 +96,7 @@ class FeedWriter {
     os::write_file(config.signing_key_file, as_bytes(settings::signing_key_text(signing_key_)),
                    os::kPrivateFile);
     if (!config.tls) settings::write_peer_key(config.peer_key_file, peer_key_);
-    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, sequencer::encode_server_state(state_)});
+    start_lineage(config, {root_.feed, lineage_, {}, feed_.store, server_state_, {.ledger = feed_.ledger}});
   }
 
   fs::path folder_;
@@ -104,7 +104,7 @@ class FeedWriter {
   settings::RootKey root_;
   wire::SigningKey signing_key_;
   Lineage lineage_ = kFirstLineage;
-  sequencer::ServerState state_{.loads = {.ledger = std::move(feed_.ledger)}};
+  Bytes server_state_;
   wire::KeySeed peer_key_ = wire::random_seed();
   std::optional<cluster::CertifiedKey> authority_;
 };
