@@ -17,6 +17,18 @@ The loader does not predict whether a file fits. Its estimate is at least 16 byt
 high. It sends the one batch, and goes in parts when the server says to split it, or after three passing failures. Any other
 refusal, such as one key outside the publisher's rights, then leaves the feed untouched.
 
+That NSE roll (40,440 records of 34 fields), beside a publisher of single ticks, on a busy machine:
+
+| Link | Sent as | Mixed answers | Of those, unmarked | Time | The ticks' slowest acknowledgement |
+|---|---|---|---|---|---|
+| 4 Mbit/s | Parts | 108 | 0 | 16.8 s | 0.11 s |
+| 4 Mbit/s | One batch | 0 | 0 | 3.6 s | 1.7 s |
+| 40 Mbit/s, two runs | Parts | 43, 35 | 0 | 13.2, 13.0 s | 0.04, 0.10 s |
+| 40 Mbit/s, two runs | One batch | 0 | 0 | 3.2, 3.1 s | 0.67, 0.65 s |
+
+The runs in parts include three refused tries at one batch: admission then starved a large batch beside ticks. One batch
+costs the other publishers a pause, so an explicit `--air-percent` still paces a load.
+
 ## What the mark says
 
 | Option | |
