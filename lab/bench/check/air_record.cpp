@@ -3,19 +3,15 @@
 #include <boost/icl/interval_set.hpp>
 #include <numeric>
 
-#include "lab/bench/check/cycle_meter.h"
-
 namespace kestrel::lab::check {
 namespace {
 
 constexpr std::uint32_t kPacketNumbers = 1U << 24U;
-constexpr Duration kShortestCycle = std::chrono::seconds(5);
-constexpr Duration kOldestSnapshot = std::chrono::seconds(160);
 
 }  // namespace
 
-AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start, Findings& findings) {
-  CycleMeter meter(start);
+AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start, Findings& findings)
+    : meter_(start) {
   recording::BlockAired carrier;
   const auto add_block = [&](const recording::BlockAired& aired) {
     if (lineage_ != 0 && aired.lineage != lineage_) {
@@ -23,6 +19,7 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
                      fmt::format("the air changed to lineage {}", aired.lineage));
     }
     lineage_ = aired.lineage;
+    meter_.on_air(aired.at);
     if (aired.at >= start && aired.epoch > epoch_ && epoch_ != 0) ++takeovers_;
     epoch_ = std::max(epoch_, aired.epoch);
     block(aired.block).aired = carrier = aired;
@@ -34,24 +31,35 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
   recording::read_events(
       tap_log, add_block, add_packet,
       [&](const recording::ReportAired& report) { add_report(report, carrier, findings); },
-      [&](const recording::ManifestBegan& began) {
-        block(began.block).aired.block = began.block;
-        block(began.block).salvageable = began.at;
+      [&](const recording::FrameSalvaged& frame) {
+        salvaged_.emplace_back(frame.block, frame.at);
+        for (const workload::Digest packet : frame.packets) salvaged_from_.emplace(packet, frame.block);
+      },
+      [&](const recording::ReportRepaired& report) {
+        Section& section = sections_.try_emplace({report.version, report.section}, report.size).first->second;
+        section.repaired = std::min(section.repaired, report.at);
       },
       [&](const recording::RepairAired& repair) { repairs_.push_back(repair); },
       [&](const recording::RepairAnnounced& frame) {
         for (std::uint32_t number = frame.first_number; const std::uint32_t section : frame.sections)
           vouchers_[{carrier.epoch, number++ % kPacketNumbers}] = {carrier.block, section};
       },
-      [&](const recording::PageAired& page) { meter.aired(page, carrier.at); },
-      [&](const recording::RowsAired& rows) { meter.aired(rows, carrier.at); },
+      [&](const recording::PageAired& page) { meter_.aired(page, carrier.at); },
+      [&](const recording::RowsAired& rows) { meter_.aired(rows, carrier.at); },
       [&](const recording::BeaconAired& beacon) {
         announced_cycle_ = std::max(announced_cycle_, beacon.cycle);
+        meter_.announced(beacon.cycle, carrier.at);
       },
       [&](const recording::AirTotals& totals) { totals_ = totals; });
-  cycle_complete_ = meter.complete();
-  cycle_ = meter.longest();
+  cycle_complete_ = meter_.complete();
+  cycle_ = meter_.longest();
   if (!cycle_complete_) cycle_ = std::max(cycle_, carrier.at - start);
+  worst_announcement_ = meter_.worst_announcement();
+  if (worst_announcement_.too_long()) {
+    findings.broke(Promise::kFresh, worst_announcement_.at,
+                   fmt::format("a cycle of {:.1f} s was announced, and the real one was {:.1f} s",
+                               seconds(worst_announcement_.cycle), seconds(worst_announcement_.real)));
+  }
 }
 
 AirRecord::Block& AirRecord::block(std::uint32_t number) {
@@ -80,7 +88,12 @@ void AirRecord::add_report(const recording::ReportAired& report, const recording
 }
 
 recording::Time AirRecord::aired(std::uint64_t version) const {
-  return std::max(reception(version, 0, {}).whole, reception(version, 1, {}).whole);
+  const auto whole = [&](std::uint32_t number) {
+    const auto section = sections_.find({version, number});
+    if (section == sections_.end()) return recording::Time::max();
+    return std::min(reception(version, number, {}).whole, section->second.repaired);
+  };
+  return std::max(whole(0), whole(1));
 }
 
 recording::Time AirRecord::first_seen(std::uint64_t version) const {
@@ -105,7 +118,10 @@ Losses AirRecord::losses(const std::vector<workload::Digest>& dropped) const {
   Losses losses;
   for (const workload::Digest digest : dropped) {
     const auto packet = packets_.find(digest);
-    if (packet != packets_.end() && ++drops[digest] == packet->second.airings) ++losses[packet->second.block];
+    if (packet == packets_.end() || ++drops[digest] != packet->second.airings) continue;
+    ++losses[packet->second.block];
+    for (auto [frame, end] = salvaged_from_.equal_range(digest); frame != end; ++frame)
+      ++losses[frame->second];
   }
   return losses;
 }
@@ -150,19 +166,15 @@ recording::Time AirRecord::repairable(std::uint64_t version, std::uint32_t secti
 }
 
 bool AirRecord::could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const {
-  return std::ranges::any_of(blocks_, [&](const Block& block) {
-    const bool finished = block.aired.at != recording::Time::max();
-    const recording::Time first = std::min(block.aired.at, block.salvageable);
-    const std::uint32_t needed = block.salvageable <= to ? 1 : block.aired.packets_needed;
-    return (block.aired.revalidates || !finished) && (finished ? block.aired.at : first) >= from &&
-           first <= to && keeps(block, needed, losses);
-  });
-}
-
-Duration AirRecord::oldest_allowed() const {
-  const Duration measured = std::max(cycle_, kShortestCycle);
-  const Duration cycle = std::clamp(announced_cycle_, measured, measured * 5 / 4);
-  return std::min(2 * cycle, kOldestSnapshot);
+  const auto in_span = [&](recording::Time at) { return from <= at && at <= to; };
+  const auto whole_block = [&](const Block& block) {
+    return block.aired.revalidates && in_span(block.aired.at) &&
+           keeps(block, block.aired.packets_for_some, losses);
+  };
+  const auto salvaged_frame = [&](const auto& frame) {
+    return in_span(frame.second) && !losses.contains(frame.first);
+  };
+  return std::ranges::any_of(blocks_, whole_block) || std::ranges::any_of(salvaged_, salvaged_frame);
 }
 
 void AirRecord::describe(Result& result) const {
@@ -171,6 +183,7 @@ void AirRecord::describe(Result& result) const {
   Result& air = result["air"];
   air = {{"cycle_seen_whole", cycle_complete_},
          {"announced_cycle_s", seconds(announced_cycle_)},
+         {"announced_over_real", worst_announcement_.excess()},
          {"takeovers", takeovers_},
          {"packets", totals_.packets},
          {"dropped_over_rate", totals_.over_rate},

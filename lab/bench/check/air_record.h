@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "lab/bench/check/cycle_meter.h"
 #include "lab/bench/check/findings.h"
 #include "lab/bench/recording/event_log.h"
 
@@ -15,11 +16,12 @@ using Losses = absl::flat_hash_map<std::uint32_t, std::uint32_t>;
 
 class AirRecord {
  public:
-  /// Finds forks in the versions on air. The cycle is measured from `start`.
+  /// Finds forks in the versions on air, and a cycle that is announced too long. The cycle is measured from
+  /// `start`.
   AirRecord(const std::filesystem::path& tap_log, recording::Time start, Findings& findings);
 
   [[nodiscard]] std::uint64_t lineage() const { return lineage_; }
-  /// When the whole of a version's report had aired, or Time::max().
+  /// When the whole of a version's report had aired, or could be rebuilt from repair. Or Time::max().
   [[nodiscard]] recording::Time aired(std::uint64_t version) const;
   /// When any of it, or of a later one, first aired. It had been committed by then. Or Time::max().
   [[nodiscard]] recording::Time first_seen(std::uint64_t version) const;
@@ -41,16 +43,15 @@ class AirRecord {
   /// Whether it could rebuild anything in this span that can clear a suspect item.
   [[nodiscard]] bool could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const;
 
-  /// Twice the cycle. The announced cycle counts only as far as the measured one bears it out.
-  [[nodiscard]] Duration oldest_allowed() const;
+  [[nodiscard]] const CycleMeter& meter() const { return meter_; }
+  [[nodiscard]] Duration cycle() const { return cycle_; }
   [[nodiscard]] Duration announced_cycle() const { return announced_cycle_; }
   void describe(Result& result) const;
 
  private:
   struct Block {
     recording::BlockAired aired{.at = recording::Time::max()};
-    std::uint32_t packets = 0;                             ///< Distinct ones.
-    recording::Time salvageable = recording::Time::max();  ///< From when, if it has a manifest.
+    std::uint32_t packets = 0;  ///< Distinct ones.
   };
   struct Packet {
     std::uint32_t block = 0;
@@ -73,6 +74,7 @@ class AirRecord {
   struct Section {
     std::uint32_t size = 0;
     std::map<std::pair<std::uint32_t, std::uint32_t>, Part> parts;  ///< By where they begin and end.
+    recording::Time repaired = recording::Time::max();
   };
 
   Block& block(std::uint32_t number);
@@ -84,11 +86,16 @@ class AirRecord {
   std::vector<Block> blocks_;
   absl::flat_hash_map<workload::Digest, Packet> packets_;
   std::map<std::pair<std::uint64_t, std::uint32_t>, Section> sections_;  ///< By version and number.
+  std::vector<std::pair<std::uint32_t, recording::Time>>
+      salvaged_;                                                  ///< Frames: the number of each, and when.
+  std::multimap<workload::Digest, std::uint32_t> salvaged_from_;  ///< By packet.
   std::vector<recording::RepairAired> repairs_;
   absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, Voucher> vouchers_;  ///< By epoch and number.
   std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
   std::uint32_t epoch_ = 0;
   std::uint64_t takeovers_ = 0;
+  CycleMeter meter_;
+  CycleMeter::Announcement worst_announcement_;
   Duration cycle_{};
   bool cycle_complete_ = false;
   Duration announced_cycle_{};

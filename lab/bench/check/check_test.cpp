@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr recording::Time kStart(1'800'000'000s);
 constexpr std::uint64_t kVersions = 200;       // One a second. Version v airs at v seconds, in packet v.
 constexpr std::uint32_t kApart = 500;          // A packet and block of no version's own.
+constexpr std::uint32_t kFiller = 400;         // Blocks that only show the feed to be on air.
 constexpr std::uint32_t kRepairPackets = 600;  // The first of them.
 constexpr std::size_t kBid = 1;
 constexpr std::size_t kParent = 2;
@@ -56,10 +57,39 @@ class CheckTest : public testing::Test {
   void air(std::uint64_t version, workload::Digest bytes) {
     const auto block = static_cast<std::uint32_t>(version);
     tap.insert(tap.end(), {recording::PacketAired{version, block},
-                           recording::BlockAired{block, at(block), 1, 1, 1, version % 10 == 0},
+                           recording::BlockAired{block, at(block), 1, 1, 1, version % 10 == 0, 1},
                            recording::ReportAired{version, 0, 1, 0, 1, bytes},
                            recording::ReportAired{version, 1, 1, 0, 1, bytes}});
     if (version % 10 == 0) tap.emplace_back(recording::PageAired{0, 0, true});
+    for (const double later : {0.3, 0.6})
+      tap.emplace_back(recording::BlockAired{kFiller, at(block + later), 1, 1, 1});
+  }
+
+  /// Nothing airs after version 100 for a minute.
+  void go_off_the_air() {
+    const auto later = [](recording::Event& event) {
+      auto* block = std::get_if<recording::BlockAired>(&event);
+      if (block != nullptr && block->at >= at(101)) block->at += 60s;
+    };
+    std::ranges::for_each(tap, later);
+  }
+
+  void announce(std::uint32_t version, Duration cycle) {
+    const auto report = std::ranges::find_if(tap, [&](const recording::Event& event) {
+      return std::holds_alternative<recording::ReportAired>(event) &&
+             std::get<recording::ReportAired>(event).version == version;
+    });
+    tap.insert(report, recording::BeaconAired{cycle});
+  }
+
+  /// Gives a cached answer after a gap that repair did not close, with packet `kApart` lost.
+  void answer_after_an_unrepaired_gap() {
+    terminal.insert(terminal.end(),
+                    {recording::PacketsDropped{{kApart}}, recording::GapOpened{at(45), at(45)},
+                     recording::GapClosed{at(46), false}});
+    answer_prices(47.5, 47);
+    tap.insert(tap.end(),
+               {recording::PacketAired{kApart, kApart}, recording::PacketAired{kApart + 1, kApart}});
   }
 
   static recording::BatchEnded acknowledgement(std::uint64_t line, std::uint32_t version) {
@@ -305,9 +335,33 @@ TEST_F(CheckTest, CatchesARewindAcrossARestart) {
   expect_only("P3");
 }
 
+TEST_F(CheckTest, CatchesAReadBelowASnapshotsAnswer) {
+  answer(ask(60, 0, recording::Purpose::kPinned), 65, 65, {quote("A", 100)}, recording::Step::kFirst);
+  answer(ask(60), 65.4, 64, {quote("A", 100), quote("B", 200)});
+  expect_only("P3");
+}
+
 TEST_F(CheckTest, CatchesAStaleAnswerWhateverCycleIsAnnounced) {
-  tap.emplace_back(recording::BeaconAired{80s});
-  answer_prices(60, 30);
+  announce(50, 12s);
+  answer_prices(49.5, 30);
+  EXPECT_EQ(check()["violations"], 0);
+  answer_prices(50.5, 30);
+  expect_only("P4");
+}
+
+TEST_F(CheckTest, CatchesAnAnswerFromBeforeAnOutage) {
+  go_off_the_air();
+  EXPECT_NEAR(check()["cycle_s"].get<double>(), 10, 0.01);
+  answer(ask(162, 1), 162, 100, followed_after_80());
+  expect_only("P4");
+}
+
+TEST_F(CheckTest, CatchesACycleThatIsAnnouncedOverAQuarterTooLong) {
+  go_off_the_air();
+  announce(105, 11s);
+  EXPECT_EQ(check()["violations"], 0);
+  EXPECT_NEAR(check()["air"]["announced_over_real"].get<double>(), 1.1, 0.05);
+  announce(106, 13s);
   expect_only("P4");
 }
 
@@ -424,18 +478,23 @@ TEST_F(CheckTest, CatchesPricesBeforeTheyResumeAndAfterTheGapWidensAgain) {
 }
 
 TEST_F(CheckTest, APartOfABlockRevalidatesOnlyIfItHasAManifest) {
-  terminal.insert(terminal.end(), {recording::PacketsDropped{{kApart}}, recording::GapOpened{at(45), at(45)},
-                                   recording::GapClosed{at(46), false}});
-  answer_prices(47.5, 47);
-  tap.insert(tap.end(), {recording::PacketAired{kApart, kApart}, recording::PacketAired{kApart + 1, kApart},
-                         recording::BlockAired{kApart, at(47), 2, 1, 1, true}});
+  answer_after_an_unrepaired_gap();
+  tap.emplace_back(recording::BlockAired{kApart, at(47), 2, 1, 1, true, 2});
   expect_only("P5");
-  tap.emplace_back(recording::ManifestBegan{kApart, at(46.9)});
+  std::get<recording::BlockAired>(tap.back()).packets_for_some = 1;
   EXPECT_EQ(check()["violations"], 0);
-  tap.erase(tap.end() - 2);
-  EXPECT_EQ(check()["violations"], 0) << "the block was never finished";
   terminal.emplace_back(recording::PacketsDropped{{kApart + 1}});
   expect_only("P5");
+}
+
+TEST_F(CheckTest, AnUnfinishedBlockRevalidatesOnlyByAFrameOfWhichNothingWasLost) {
+  answer_after_an_unrepaired_gap();
+  expect_only("P5");
+  tap.emplace_back(recording::FrameSalvaged{kApart + 1, at(47), {kApart, kApart + 1}});
+  tap.emplace_back(recording::FrameSalvaged{kApart + 2, at(48), {kApart + 1}});
+  expect_only("P5");
+  tap.emplace_back(recording::FrameSalvaged{kApart + 3, at(47), {kApart + 1}});
+  EXPECT_EQ(check()["violations"], 0);
 }
 
 TEST_F(CheckTest, PassesAGapThatWasAdmittedAndRevalidated) {
@@ -454,6 +513,18 @@ TEST_F(CheckTest, CatchesAnUpdateThatAServerLost) {
 TEST_F(CheckTest, CatchesAnUpdateThatNeverAired) {
   publisher[1] = acknowledgement(1, kVersions + 1);
   expect_only("P1");
+}
+
+TEST_F(CheckTest, AReportThatTheLinkLostHasAiredOnceBothSectionsAreRepairedInTime) {
+  std::erase_if(tap, [](const recording::Event& event) {
+    const auto* report = std::get_if<recording::ReportAired>(&event);
+    return report != nullptr && report->version == 80;
+  });
+  tap.insert(tap.end(),
+             {recording::ReportRepaired{80, 0, 1, at(80.1)}, recording::ReportRepaired{80, 1, 1, at(91)}});
+  expect_only("P1");
+  tap.emplace_back(recording::ReportRepaired{80, 1, 1, at(80.2)});
+  EXPECT_EQ(check()["violations"], 0);
 }
 
 TEST_F(CheckTest, CatchesARefusedUpdateThatWasApplied) {

@@ -5,7 +5,15 @@
 namespace kestrel::lab::check {
 namespace {
 
-constexpr Duration kSamplingPeriod = std::chrono::seconds(20);
+using namespace std::chrono_literals;
+
+constexpr Duration kSamplingPeriod = 20s;
+constexpr Duration kShortestCycle = 5s;
+constexpr Duration kOldestSnapshot = 160s;
+/// A longer silence is an outage.
+constexpr Duration kLongestSilence = 500ms;
+/// What a beacon says stands until the next one has come.
+constexpr Duration kBeaconLife = 3s;
 
 }  // namespace
 
@@ -14,31 +22,109 @@ CycleMeter::Group& CycleMeter::group(std::size_t number) {
   return groups_[number];
 }
 
+void CycleMeter::on_air(recording::Time at) {
+  if (at <= last_block_) return;
+  if (!last_block_ || at - *last_block_ > kLongestSilence) resumed_[at] = now_;
+  last_block_ = at;
+  now_ = air_time(at);
+}
+
+CycleMeter::AirTime CycleMeter::air_time(recording::Time at) const {
+  const auto next = resumed_.upper_bound(at);
+  if (next == resumed_.begin()) return {};
+  const AirTime reading = std::prev(next)->second + (at - std::prev(next)->first);
+  return next == resumed_.end() ? reading : std::min(reading, next->second);
+}
+
 void CycleMeter::aired(const recording::PageAired& frame, recording::Time at) {
   if (frame.has_range) retire_pages_within(frame);
-  if (at < start_) return;
-  Duration& longest = group(frame.group).longest_for_a_page;
+  Group& counted = group(frame.group);
   std::vector<Airings>& page = pages_[frame.page];
   page.resize(groups_.size());
   Airings& airings = page[frame.group];
   for (std::uint32_t slot = frame.first_slot; slot <= frame.last_slot; ++slot) airings.slots.set(slot);
   if (!airings.slots.all()) return;
   airings.slots.reset();
-  if (airings.count++ > 0) longest = std::max(longest, at - airings.last);
-  airings.last = at;
+  const AirTime now = air_time(at);
+  const std::optional<AirTime> before = std::exchange(airings.last, now);
+  if (at >= start_ && airings.count++ > 0)
+    counted.longest_for_a_page = std::max(counted.longest_for_a_page, now - before.value());
+  if (!before || before < counted.last_rows) return;
+  AirTime& earliest = turns_.try_emplace(now, *before).first->second;
+  earliest = std::min(earliest, *before);
 }
 
 void CycleMeter::aired(const recording::RowsAired& frame, recording::Time at) {
-  if (frame.ids.empty() || at < start_) return;
+  if (frame.ids.empty()) return;
   Group& rows = group(frame.group);
-  rows.by_record = true;
+  const AirTime now = air_time(at);
+  const AirTime start = air_time(start_);
+  rows.by_record = rows.by_record || at >= start_;
+  rows.last_rows = now;
+  auto& [began, ended] = rows.soonest_by_second.try_emplace(now / 1s, AirTime(), now).first->second;
   for (const std::uint32_t id : frame.ids) {
-    const recording::Time before = std::exchange(rows.record_aired[id], at);
-    if (before == recording::Time()) continue;
+    const auto [aired, is_new] = rows.record_aired.try_emplace(id);
+    const AirTime before = std::exchange(aired->second, now);
+    if (now - before < ended - began) std::tie(began, ended) = std::pair(before, now);
+    if (is_new || before < start) continue;
     Duration& soonest =
-        rows.soonest_by_period.try_emplace((at - start_) / kSamplingPeriod, at - before).first->second;
-    soonest = std::min(soonest, at - before);
+        rows.soonest_by_period.try_emplace((now - start) / kSamplingPeriod, now - before).first->second;
+    soonest = std::min(soonest, now - before);
   }
+}
+
+void CycleMeter::announced(Duration cycle, recording::Time at) { announcements_.push_back({at, cycle}); }
+
+CycleMeter::AirTime CycleMeter::oldest_airing() const {
+  std::optional<AirTime> oldest;
+  for (const auto& [number, page] : pages_) {
+    for (std::size_t index = 0; index < page.size(); ++index) {
+      const std::optional<AirTime> last = page[index].last;
+      if (last && last >= groups_[index].last_rows) oldest = std::min(*last, oldest.value_or(*last));
+    }
+  }
+  return oldest.value_or(AirTime());
+}
+
+Duration CycleMeter::real_cycle(AirTime from, AirTime to, AirTime oldest) const {
+  Duration cycle = kShortestCycle;
+  const auto count = [&](AirTime began, AirTime ended) {
+    if (began <= to && ended >= from) cycle = std::max(cycle, ended - began);
+  };
+  count(oldest, now_);
+  for (auto turn = turns_.lower_bound(from); turn != turns_.end(); ++turn) count(turn->second, turn->first);
+  for (const Group& rows : groups_) {
+    for (const auto& [second, turn] : rows.soonest_by_second) count(turn.first, turn.second);
+  }
+  return cycle;
+}
+
+Duration CycleMeter::cycle_during(recording::Time from, recording::Time to) const {
+  return real_cycle(air_time(from) - kBeaconLife, air_time(to), oldest_airing());
+}
+
+// Not every item has begun a turn until one cycle has aired. So early in the air, a claim that the cycle has
+// some length is held against all the turns that begin within that length.
+Duration CycleMeter::oldest_allowed(recording::Time committed, recording::Time answered) const {
+  const Duration claimed = (answered - committed) / 2;
+  if (claimed <= kShortestCycle) return 2 * kShortestCycle;
+  const AirTime oldest = oldest_airing();
+  if (air_time(answered) < claimed && oldest <= claimed) return kOldestSnapshot;
+  const Duration cycle =
+      real_cycle(air_time(committed) - kBeaconLife, std::max(air_time(answered), claimed), oldest);
+  return std::min(2 * cycle, kOldestSnapshot);
+}
+
+CycleMeter::Announcement CycleMeter::worst_announcement() const {
+  const AirTime oldest = oldest_airing();
+  Announcement worst;
+  for (Announcement next : announcements_) {
+    const AirTime to = std::max(air_time(next.at), next.cycle);
+    if (to >= oldest) continue;
+    next.real = real_cycle(air_time(next.at) - kBeaconLife, to, oldest);
+    if (next.excess() > worst.excess()) worst = next;
+  }
+  return worst;
 }
 
 // A group that has stopped airing counts for as long as its page's keys have gone on.
@@ -51,7 +137,7 @@ Duration CycleMeter::longest() const {
   for (const auto& [number, page] : pages_) {
     for (std::size_t index = 0; index < page.size(); ++index) {
       if (groups_[index].by_record || page[index].count == 0 || page[0].count == 0) continue;
-      longest = std::max(longest, page[0].last - page[index].last);
+      longest = std::max(longest, page[0].last.value() - page[index].last.value());
     }
   }
   return longest;

@@ -1,4 +1,4 @@
-// Finds the longest time between two airings of any item, from the frames' headers alone.
+// Measures the real cycle from the frames' headers alone, and judges P4 by it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -10,21 +10,47 @@
 
 namespace kestrel::lab::check {
 
+/// An item's turn is the time from one of its airings to the next, less the time in which the feed was off
+/// the air. The real cycle at any moment is the longest turn that is then under way, and at least 5 s.
 class CycleMeter {
  public:
+  CycleMeter() = default;
+  /// longest() and complete() leave out what aired before `start`.
   explicit CycleMeter(recording::Time start) : start_(start) {}
 
+  /// Call for every block, before its frames.
+  void on_air(recording::Time at);
   void aired(const recording::PageAired& frame, recording::Time at);
   void aired(const recording::RowsAired& frame, recording::Time at);
+  void announced(Duration cycle, recording::Time at);
 
   [[nodiscard]] Duration longest() const;
   /// Whether nearly all aired twice. Pages that were opened or closed during the run may not have.
   [[nodiscard]] bool complete() const;
 
+  /// The longest real cycle in a span.
+  [[nodiscard]] Duration cycle_during(recording::Time from, recording::Time to) const;
+  /// Two of the longest real cycles in an answer's life, or 160 s. It is 10 s for any answer that young.
+  [[nodiscard]] Duration oldest_allowed(recording::Time committed, recording::Time answered) const;
+
+  struct Announcement {
+    recording::Time at;
+    Duration cycle{};
+    Duration real{};
+
+    [[nodiscard]] double excess() const { return real > Duration() ? seconds(cycle) / seconds(real) : 0; }
+    [[nodiscard]] bool too_long() const { return cycle > real * 5 / 4; }
+  };
+  /// The one that most overstated the real cycle, of those whose turns have all ended.
+  [[nodiscard]] Announcement worst_announcement() const;
+
  private:
+  /// A reading of a clock that starts with the air, and stands still while the feed is off it.
+  using AirTime = Duration;
+
   struct Airings {
-    std::uint32_t count = 0;
-    recording::Time last;
+    std::uint32_t count = 0;  ///< Since the start.
+    std::optional<AirTime> last;
     std::bitset<256> slots;  ///< Of the airing under way. It counts once its slices have covered the page.
   };
 
@@ -33,17 +59,29 @@ class CycleMeter {
   /// records that came round soonest: those that no report rewrote in between.
   struct Group {
     Duration longest_for_a_page{};
-    bool by_record = false;
-    absl::flat_hash_map<std::uint32_t, recording::Time> record_aired;
+    bool by_record = false;  ///< Since the start.
+    std::optional<AirTime> last_rows;
+    absl::flat_hash_map<std::uint32_t, AirTime> record_aired;
     std::map<std::int64_t, Duration> soonest_by_period;
+    std::map<std::int64_t, std::pair<AirTime, AirTime>> soonest_by_second;
   };
 
+  [[nodiscard]] AirTime air_time(recording::Time at) const;
+  /// When the oldest of the pages' unfinished turns began.
+  [[nodiscard]] AirTime oldest_airing() const;
+  [[nodiscard]] Duration real_cycle(AirTime from, AirTime to, AirTime oldest) const;
   Group& group(std::size_t number);
   void retire_pages_within(const recording::PageAired& frame);
 
   recording::Time start_;
+  std::optional<recording::Time> last_block_;
+  std::map<recording::Time, AirTime> resumed_;  ///< The first block, and the first after each outage.
+  AirTime now_{};
   std::vector<Group> groups_;
   std::map<std::uint32_t, std::vector<Airings>> pages_;
+  std::map<AirTime, AirTime>
+      turns_;  ///< For each moment at which pages aired, the earliest of their last airings.
+  std::vector<Announcement> announcements_;
   std::map<std::uint32_t, std::string> lower_of_;
   std::map<std::string, std::uint32_t> page_from_;
 };

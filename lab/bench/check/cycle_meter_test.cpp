@@ -9,8 +9,27 @@ using namespace std::chrono_literals;
 
 constexpr recording::Time kStart(1000s);
 
-TEST(CycleMeter, GivesTheSlowestPageOfTheSlowestGroup) {
+/// The feed is on air for five minutes from the start.
+CycleMeter meter_of_steady_air() {
   CycleMeter meter(kStart);
+  for (Duration at{}; at <= 5min; at += 250ms) meter.on_air(kStart + at);
+  return meter;
+}
+
+TEST(CycleMeter, JudgesAnAnswerByTheCyclesOfItsOwnLife) {
+  CycleMeter meter = meter_of_steady_air();
+  for (auto at = 0s; at <= 5min; at += at < 2min ? 40s : 10s)
+    meter.aired(recording::PageAired{0, 0, true}, kStart + at);
+  EXPECT_EQ(meter.oldest_allowed(kStart + 100s, kStart + 130s), 80s);
+  EXPECT_EQ(meter.oldest_allowed(kStart + 130s, kStart + 160s), 20s);
+  meter.announced(45s, kStart + 100s);
+  EXPECT_FALSE(meter.worst_announcement().too_long());
+  meter.announced(45s, kStart + 130s);
+  EXPECT_TRUE(meter.worst_announcement().too_long());
+}
+
+TEST(CycleMeter, GivesTheSlowestPageOfTheSlowestGroup) {
+  CycleMeter meter = meter_of_steady_air();
   for (const auto at : {0s, 10s, 20s, 30s}) meter.aired(recording::PageAired{0, 0, true}, kStart + at);
   meter.aired(recording::PageAired{0, 1}, kStart + 1s);
   EXPECT_FALSE(meter.complete());
@@ -20,7 +39,7 @@ TEST(CycleMeter, GivesTheSlowestPageOfTheSlowestGroup) {
 }
 
 TEST(CycleMeter, DoesNotCountTheTimeForWhichAPageWasClosed) {
-  CycleMeter meter(kStart);
+  CycleMeter meter = meter_of_steady_air();
   meter.aired(recording::PageAired{1, 0, true, "M", ""}, kStart);
   for (const auto at : {5s, 15s, 25s}) meter.aired(recording::PageAired{0, 0, true, "", ""}, kStart + at);
   meter.aired(recording::PageAired{1, 0, true, "T", ""}, kStart + 30s);
@@ -28,7 +47,7 @@ TEST(CycleMeter, DoesNotCountTheTimeForWhichAPageWasClosed) {
 }
 
 TEST(CycleMeter, TimesAGroupThatAirsByRecordOnRecordsThatNoReportRewrote) {
-  CycleMeter meter(kStart);
+  CycleMeter meter = meter_of_steady_air();
   for (const auto at : {0s, 10s}) meter.aired(recording::PageAired{0, 0, true}, kStart + at);
   meter.aired(recording::RowsAired{1, {1, 1000}}, kStart);
   meter.aired(recording::RowsAired{1, {2, 2000}}, kStart + 50s);
@@ -39,7 +58,7 @@ TEST(CycleMeter, TimesAGroupThatAirsByRecordOnRecordsThatNoReportRewrote) {
 }
 
 TEST(CycleMeter, CountsASlicedPageOnlyWhenAllOfItHasAired) {
-  CycleMeter meter(kStart);
+  CycleMeter meter = meter_of_steady_air();
   for (const auto at : {0s, 10s, 20s, 30s}) {
     meter.aired(recording::PageAired{0, 0, true}, kStart + at);
     if (at != 20s) meter.aired(recording::PageAired{.group = 1, .last_slot = 127}, kStart + at);

@@ -22,7 +22,7 @@ class Judge {
 
   void order() {
     std::vector<std::pair<recording::Time, std::uint64_t>>
-        floors;  // Raised by each answer that is not pinned.
+        floors;  // Every answer raises it, a pinned one too.
     std::vector<const recording::Answered*> answers;
     for (const Life& life : terminal_.lives) {
       for (const recording::Answered& answer : life.answers) answers.push_back(&answer);
@@ -41,11 +41,10 @@ class Judge {
       const auto later =
           std::ranges::upper_bound(floors, from, {}, &std::pair<recording::Time, std::uint64_t>::first);
       const std::uint64_t floor = later == floors.begin() ? 0 : std::prev(later)->second;
-      if (answer->version < floor) {
+      if (answer->version < floor)
         broke(Promise::kNeverBackwards, *answer, fmt::format("it had already answered from {}", floor));
-      } else if (answer->step == recording::Step::kWhole) {
-        floors.emplace_back(from, answer->version);
-      }
+      if (floors.empty() || answer->version > floors.back().second)
+        floors.emplace_back(made_at(*answer), answer->version);
       if (answer->step == recording::Step::kFirst)
         pins[{answer->ask.purpose, answer->ask.id}] = answer->version;
     }
@@ -55,10 +54,13 @@ class Judge {
     const recording::Time committed = evidence_.publishing.committed_by(answer.version);
     if (answer.lineage != evidence_.air.lineage() || committed > answer.at + 1s) {
       broke(Promise::kOneVersion, answer, "no such version had aired");
-    } else if (const Duration age = made_at(answer) - committed; age > evidence_.air.oldest_allowed()) {
+      return;
+    }
+    const Duration age = made_at(answer) - committed;
+    if (const Duration allowed = evidence_.air.meter().oldest_allowed(committed, made_at(answer));
+        age > allowed) {
       broke(Promise::kFresh, answer,
-            fmt::format("it was {:.1f} s old, and {:.1f} s is allowed", seconds(age),
-                        seconds(evidence_.air.oldest_allowed())));
+            fmt::format("it was {:.1f} s old, and {:.1f} s is allowed", seconds(age), seconds(allowed)));
     }
   }
 

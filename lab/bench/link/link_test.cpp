@@ -2,6 +2,7 @@
 
 #include "base/os/scratch_folder.h"
 #include "format/repair/stream_record.h"
+#include "format/repair/window_code.h"
 #include "format/report_codec/section_codec.h"
 #include "format/wire/block_encoder.h"
 #include "format/wire/frames.h"
@@ -98,6 +99,76 @@ TEST(Tap, ReadsTheProductsStampsSlicesAndRepair) {
         heard.insert(heard.end(), {repair.epoch, repair.number, repair.bytes});
       });
   EXPECT_THAT(heard, testing::ElementsAre(1'800'000'000, 64, 127, 70'000, 1, 0, 4, 70'001, 500));
+}
+
+/// What the tap records of these packets, of one kind.
+template <typename Event>
+std::vector<Event> tapped(const std::vector<Bytes>& packets) {
+  const os::ScratchFolder folder;
+  Tap tap(folder.path() / "tap");
+  for (const Bytes& packet : packets) tap.hear(as_text(packet), recording::Time(1s));
+  tap.finish({});
+  std::vector<Event> events;
+  recording::read_events(folder.path() / "tap", [&](const Event& event) { events.push_back(event); });
+  return events;
+}
+
+TEST(Tap, SalvagesFromAnUnfinishedBlockOnlyWholeFramesThatRevalidate) {
+  const Bytes filler(4000, 7);
+  Bytes payload;
+  wire::write_frame(payload, wire::ModelFrame{1, filler});
+  while (payload.size() < 60'000) wire::write_frame(payload, wire::PageFrame{.group = 1, .coded = filler});
+  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
+  const auto packets = encoder.encode({.channel = wire::Channel::kBulk}, payload, 2);
+  const auto salvaged = [&](std::initializer_list<std::size_t> indexes) {
+    std::vector<Bytes> heard;
+    for (const Bytes& packet : packets) {
+      if (std::ranges::count(indexes, std::get<wire::AirPacket>(wire::read_packet(packet)).index) > 0)
+        heard.push_back(packet);
+    }
+    return tapped<recording::FrameSalvaged>(heard);
+  };
+  EXPECT_THAT(salvaged({0, 1, 2, 3, 4, 5}), testing::IsEmpty()) << "a model, and part of a page";
+  EXPECT_THAT(salvaged({3, 4, 5, 6}), testing::IsEmpty()) << "no head";
+  const auto frames = salvaged({0, 2, 3, 4, 5, 6, 7});
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(frames[0].packets.size(), 4);
+}
+
+TEST(Tap, CountsALostReportOnlyIfItsRepairReallySolves) {
+  constexpr std::size_t kRowBytes = 500;
+  const wire::StreamId stream{.epoch = 1, .row_bytes = kRowBytes};
+  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
+  const auto block_of = [&](const wire::Frame& frame) {
+    Bytes payload;
+    wire::write_frame(payload, frame);
+    return encoder.encode({.epoch = 1}, payload, 0).at(0);
+  };
+  repair::StreamBuffer sent(kRowBytes, 0);
+  wire::StreamOffset end = 0;
+  std::vector<Bytes> reports;
+  for (const Version version : {1, 2}) {
+    const Bytes record = repair::make_record(version, Bytes(100, 7));
+    const auto size = static_cast<std::uint32_t>(record.size());
+    sent.write(sent.position_of(end), record);
+    reports.push_back(block_of(wire::ReportFrame{.stream = stream,
+                                                 .version = version,
+                                                 .offset = std::exchange(end, end + size),
+                                                 .size = size,
+                                                 .bytes = record}));
+  }
+  const wire::RepairWindow window{.end = end, .classes = 1};
+  const auto repaired_with = [&](const Bytes& row) {
+    const wire::RepairFrame frame{.stream = stream,
+                                  .windows = {window, window},
+                                  .packets = {{kFirstSection, 0, wire::short_digest_of(row)}}};
+    return tapped<recording::ReportRepaired>({reports[0], block_of(frame), encoder.encode_repair(1, 0, row)});
+  };
+  Bytes row = repair::sum_rows(sent, {window, 0, wire::block_id(1, wire::Channel::kRepair, 0)});
+  EXPECT_THAT(repaired_with(row),
+              testing::ElementsAre(testing::Field(&recording::ReportRepaired::version, 2)));
+  ++row[150];
+  EXPECT_THAT(repaired_with(row), testing::IsEmpty());
 }
 
 }  // namespace

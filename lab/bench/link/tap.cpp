@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::size_t kPacketHeader = 21;
 constexpr std::size_t kManifestEntry = 18;
+constexpr std::size_t kNoFrameStarts = 0xFFFF;
+/// No terminal salvages a block after a shorter wait.
+constexpr Duration kShortestStall = std::chrono::milliseconds(50);
 constexpr Duration kBlockLife = std::chrono::seconds(10);
 
 /// Throws std::out_of_range at the end of its bytes.
@@ -15,6 +18,7 @@ class Cursor {
   explicit Cursor(std::string_view bytes) : rest_(bytes) {}
 
   [[nodiscard]] bool more() const { return !rest_.empty(); }
+  [[nodiscard]] std::size_t left() const { return rest_.size(); }
   std::string_view take(std::size_t count) {
     const std::string_view after = rest_.substr(count);
     return std::exchange(rest_, after).substr(0, count);
@@ -157,17 +161,70 @@ std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::E
   }
 }
 
+bool revalidates(const std::string& use) {
+  return use != "reports" && use != "beacon" && use != "models" && use != "repair";
+}
+
+/// What stands before a block's frames.
+struct Seal {
+  std::uint64_t lineage = 0;
+  std::string_view manifest;
+  std::size_t payload_start = 0;
+  std::size_t payload_bytes = 0;
+};
+
+Seal read_seal(std::string_view bytes, std::size_t listed_shards) {
+  Cursor in(bytes);
+  Seal seal;
+  in.take(64);
+  seal.lineage = in.little_endian(8);
+  in.take(8);
+  seal.payload_bytes = in.little_endian(4);
+  in.take(1);
+  if (in.little_endian(1) == 1) in.take(96);
+  seal.manifest = in.take(listed_shards * kManifestEntry);
+  seal.payload_start = bytes.size() - in.left();
+  return seal;
+}
+
+/// Where each revalidating frame begins and ends, from `start` up to the first that is cut off.
+std::vector<std::pair<std::size_t, std::size_t>> revalidating_frames(std::string_view bytes,
+                                                                     std::size_t start) {
+  std::vector<std::pair<std::size_t, std::size_t>> frames;
+  std::vector<recording::Event> unused;
+  try {
+    for (Cursor in(bytes.substr(start)); in.more();) {
+      const std::size_t begin = bytes.size() - in.left();
+      const std::uint64_t kind = in.little_endian(1);
+      if (revalidates(read_frame(kind, Cursor(in.sized()), unused)))
+        frames.emplace_back(begin, bytes.size() - in.left());
+    }
+  } catch (const std::out_of_range&) {
+    return frames;
+  }
+  return frames;
+}
+
 }  // namespace
 
 void Tap::hear(std::string_view packet, recording::Time at) {
   all_bytes_ += packet.size() + kIpAndUdpBytes;
   try {
+    sweep(at);
     take_packet(packet, at);
   } catch (const std::out_of_range&) {
     ++unreadable_;
+  } catch (const FormatError&) {
+    ++unreadable_;
   }
+}
+
+void Tap::sweep(recording::Time at) {
   if (at < next_sweep_) return;
   next_sweep_ = at + std::chrono::seconds(1);
+  for (auto& [identity, block] : blocks_) {
+    if (at - block.last_heard > kShortestStall) salvage(block);
+  }
   std::erase_if(blocks_, [at](const auto& entry) { return at - entry.second.last_heard > kBlockLife; });
 }
 
@@ -189,19 +246,26 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   const std::string identity = std::string(packet.substr(5, 13)) + std::to_string(packet.size());
   const auto [entry, is_new] = blocks_.try_emplace(identity);
   OpenBlock& block = entry->second;
-  if (is_new) block.number = block_count_++;
-  if (is_new && head < needed) log_.write(recording::ManifestBegan{block.number, at});
+  if (is_new) block = {.number = block_count_++, .data = needed, .head = head};
+  if (at - block.last_heard > kShortestStall) salvage(block);
   block.last_heard = at;
   if (index >= needed + parity) return;  // The head's own parity cannot make a block whole.
-  log_.write(recording::PacketAired{workload::digest_text(packet), block.number});
+  const workload::Digest digest = workload::digest_text(packet);
+  log_.write(recording::PacketAired{digest, block.number});
   if (block.read) return;
+  block.packets.emplace(index, digest);
   block.shards.emplace(index, packet.substr(kPacketHeader));
   if (block.shards.size() < needed) return;
   const std::string bytes = rebuild(block.shards);
   block.read = true;
   block.shards.clear();
-  read_block({.block = block.number, .at = at, .packets_needed = needed, .epoch = epoch}, bytes,
-             needed - head);
+  block.packets.clear();
+  read_block({.block = block.number,
+              .at = at,
+              .packets_needed = needed,
+              .epoch = epoch,
+              .packets_for_some = head < needed ? 1 : needed},
+             bytes, needed - head);
 }
 
 void Tap::take_repair(std::string_view packet, recording::RepairAired repair) {
@@ -210,31 +274,64 @@ void Tap::take_repair(std::string_view packet, recording::RepairAired repair) {
   repair.block = block_count_++;
   repair.bytes = static_cast<std::uint32_t>(packet.size() - kPacketHeader);
   log_.write(repair);
+  solver_.take_repair(packet.substr(kPacketHeader), repair);
+}
+
+// The tap loses next to nothing, so it does not rebuild a head from the head's own parity.
+void Tap::salvage(OpenBlock& block) {
+  if (block.head == block.data) return;
+  std::map<std::size_t, std::string>
+      runs;  // Of data shards with none missing between, by the first one's index.
+  std::size_t next = SIZE_MAX;
+  for (const auto& [index, shard] : block.shards) {
+    if (index >= block.data) break;
+    (index == next ? runs.rbegin()->second : runs[index]) += shard;
+    next = index + 1;
+  }
+  if (!runs.contains(0)) return;
+  const std::size_t size = block.shards.at(0).size();
+  if (runs.at(0).size() < block.head * size) return;
+  const Seal seal = read_seal(runs.at(0), block.data - block.head);
+  const std::size_t payload_end = seal.payload_start + seal.payload_bytes;
+  for (const auto& [first, run] : runs) {
+    const std::string_view bytes =
+        std::string_view(run).substr(0, payload_end - std::min(payload_end, first * size));
+    std::size_t start = first == 0 ? seal.payload_start : SIZE_MAX;
+    for (std::size_t shard = 0; start == SIZE_MAX && shard * size < run.size(); ++shard) {
+      const std::size_t offset =
+          Cursor(seal.manifest.substr((first + shard - block.head + 1) * kManifestEntry - 2))
+              .little_endian(2);
+      if (offset != kNoFrameStarts) start = shard * size + offset;
+    }
+    for (const auto& [begin, end] : revalidating_frames(bytes, start)) {
+      if (!block.salvaged.insert(first * size + begin).second) continue;
+      recording::FrameSalvaged frame{block_count_++, block.last_heard};
+      for (std::size_t shard = begin / size; shard * size < end; ++shard)
+        frame.packets.push_back(block.packets.at(first + shard));
+      log_.write(frame);
+    }
+  }
 }
 
 void Tap::read_block(recording::BlockAired block, std::string_view bytes, std::size_t listed_shards) {
-  Cursor seal(bytes);
-  seal.take(64);
-  block.lineage = seal.little_endian(8);
-  seal.take(8);
-  const std::size_t length = seal.little_endian(4);
-  seal.take(1);
-  if (seal.little_endian(1) == 1) seal.take(96);
-  seal.take(listed_shards * kManifestEntry);
+  const Seal seal = read_seal(bytes, listed_shards);
+  block.lineage = seal.lineage;
+  const std::string_view frame_bytes = Cursor(bytes.substr(seal.payload_start)).take(seal.payload_bytes);
   std::vector<recording::Event> frames;
-  for (Cursor payload(seal.take(length)); payload.more();) {
+  for (Cursor payload(frame_bytes); payload.more();) {
     const std::uint64_t kind = payload.little_endian(1);
     const std::string_view body = payload.sized();
     const std::string use = read_frame(kind, Cursor(body), frames);
     frame_bytes_[use] += body.size();
-    block.revalidates =
-        block.revalidates || (use != "reports" && use != "beacon" && use != "models" && use != "repair");
+    block.revalidates = block.revalidates || revalidates(use);
   }
   log_.write(block);
   for (const recording::Event& frame : frames) log_.write(frame);
+  if (!block.revalidates) solver_.take_block(frame_bytes, block.epoch, block.at);
 }
 
 void Tap::finish(recording::AirTotals totals) {
+  for (auto& [identity, block] : blocks_) salvage(block);
   totals.unreadable = unreadable_;
   auto uses = frame_bytes_;
   uses["parity"] = parity_bytes_;

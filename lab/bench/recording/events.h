@@ -203,12 +203,15 @@ struct BlockAired {
   std::uint32_t packets_needed = 0;
   std::uint64_t lineage = 0;
   std::uint32_t epoch = 0;
-  bool revalidates = false;  ///< It carries pages, rows, windows or history.
+  bool revalidates = false;            ///< It carries pages, rows, windows or history.
+  std::uint32_t packets_for_some = 0;  ///< With fewer, none of its frames can be vouched for.
 };
-/// The first packet of a block with a manifest. Frames can be salvaged from it even if it is never finished.
-struct ManifestBegan {
-  std::uint32_t block = 0;
+/// A frame that can revalidate, and that lay whole in what had come of a block with a manifest when it
+/// stalled.
+struct FrameSalvaged {
+  std::uint32_t block = 0;  ///< A number of its own.
   Time at;
+  std::vector<workload::Digest> packets;
 };
 /// A packet that is no block: one equation over the reports before it.
 struct RepairAired {
@@ -217,6 +220,13 @@ struct RepairAired {
   std::uint32_t bytes = 0;
   std::uint32_t epoch = 0;
   std::uint32_t number = 0;
+};
+/// The tap has one section of a report whole, thanks to repair.
+struct ReportRepaired {
+  std::uint64_t version = 0;
+  std::uint32_t section = 0;
+  std::uint32_t size = 0;
+  Time at;
 };
 // These five are the frames of the last block.
 struct RepairAnnounced {
@@ -260,11 +270,11 @@ struct AirTotals {
 };
 
 /// A kind's position is its number on disk, so add new kinds at the end.
-using Event =
-    std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started, Answered,
-                 PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
-                 SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
-                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
-                 ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ManifestBegan, DeafnessChanged>;
+using Event = std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started,
+                           Answered, PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost,
+                           PacketsDropped, SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack,
+                           PacketAired, BlockAired, ReportAired, PageAired, BeaconAired, AirTotals,
+                           ServersBack, RowsAired, StillInGap, ProbeBegan, PricesResumed, RepairAired,
+                           RepairAnnounced, FrameSalvaged, ReportRepaired, DeafnessChanged>;
 
 }  // namespace kestrel::lab::recording
