@@ -11,7 +11,7 @@ from typing import Any
 from urllib.parse import quote
 
 from audit.plan import HOST, Plan, daemon_port
-from audit.record import Answer, Cycle, NoAnswer, Readings, Recorder, Rows, Trouble
+from audit.record import Answer, NoAnswer, Readings, Recorder, Rows, Trouble
 from audit.values import FIELDS, Naming, tags_of
 from audit.whole_scan import Piece
 
@@ -52,7 +52,6 @@ class HttpTerminal:
     def note_status(self) -> None:
         with self._get("/v1/status") as connection:
             status = json.load(connection.getresponse())
-        self._recorder.add(Cycle(time.time(), status["cycle_ms"] / 1000))
         self._recorder.add(Readings(self._number, time.time(), status["readings"], self._cache_bytes))
 
     def read(

@@ -8,7 +8,7 @@ from datetime import datetime, timezone
 from typing import Any
 
 from audit.plan import Plan
-from audit.record import Answer, Cycle, NoAnswer, Readings, Recorder, Rows
+from audit.record import Answer, NoAnswer, Readings, Recorder, Rows
 from audit.values import BUSY_KEYS, FIELDS, QUIET_KEYS, Naming, tags_of
 from audit.whole_scan import Piece
 
@@ -38,7 +38,6 @@ class LibraryTerminal:
 
     def note_status(self) -> None:
         status = self._terminal.status()
-        self._recorder.add(Cycle(time.time(), status.cycle))
         self._recorder.add(Readings(self._number, time.time(), status.readings, self._cache_bytes))
 
     def read(

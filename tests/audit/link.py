@@ -123,7 +123,7 @@ def carry_air(plan: Plan) -> None:
     dishes = [Dish(plan, terminal, recorder) for terminal in range(plan.terminals)]
     recent: Packets = deque()
     next_look = 0.0
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as air:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as air, plan.capture.open("wb") as capture:
         air.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 20)
         air.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         air.bind((HOST, LINK_PORT))
@@ -131,6 +131,7 @@ def carry_air(plan: Plan) -> None:
             packet, notes, _, _ = air.recvmsg(65536, 64)
             seconds, nanoseconds = struct.unpack("qq", notes[0][2])
             meter.count(seconds + nanoseconds / 1e9, len(packet) + HEADER_BYTES)
+            capture.write(struct.pack("qq", seconds * 10**9 + nanoseconds, len(packet)) + packet)
             now = time.time()
             recent.append((now, packet))
             if now > next_look:

@@ -78,6 +78,11 @@ class Plan:
         return self.folder / "scratch"
 
     @property
+    def capture(self) -> Path:
+        """Every packet that reached the link, in the form that `kestrel-lab cycles` reads."""
+        return self.scratch / "capture"
+
+    @property
     def feed(self) -> Path:
         return self.scratch / "feed"
 

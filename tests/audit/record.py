@@ -118,6 +118,9 @@ class NoAnswer:
 
 @dataclass
 class Cycle:
+    """The real one, as measured on the air in the second from `at`."""
+
+    lineage: int
     at: float
     seconds: float
 

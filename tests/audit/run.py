@@ -10,7 +10,7 @@ from audit.faults import spawn
 from audit.feed import Feed
 from audit.link import carry_air
 from audit.plan import Plan, Stuck
-from audit.record import Recorder, Run, Trouble
+from audit.record import Cycle, Recorder, Run, Trouble
 from audit.scenarios import SCENARIOS
 from audit.servers import create_feed
 
@@ -20,6 +20,13 @@ def generate_workload(plan: Plan) -> None:
     options |= {"seconds": round(plan.seconds), "tail-seconds": 200}
     command = [f"{plan.kestrel}-lab", "generate", "market", *(f"--{k}={v}" for k, v in options.items())]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def measure_cycles(plan: Plan) -> None:
+    recorder = Recorder(plan.record)
+    lines = subprocess.check_output([f"{plan.kestrel}-lab", "cycles", plan.capture], text=True).splitlines()
+    for lineage, at, seconds in map(str.split, lines):
+        recorder.add(Cycle(int(lineage), float(at), float(seconds)))
 
 
 def play(plan: Plan) -> None:
@@ -49,4 +56,6 @@ def make_record(plan: Plan) -> None:
     finally:
         for process in multiprocessing.active_children():
             process.kill()
+        if plan.capture.exists():
+            measure_cycles(plan)
         shutil.rmtree(plan.scratch, ignore_errors=True)

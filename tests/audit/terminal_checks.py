@@ -29,9 +29,8 @@ def by_opening(answers: list[Answer]) -> list[list[Answer]]:
 
 
 def floors(history: History) -> dict[int, Highest]:
-    returned = [answer for answer in history.answers if answer.kind not in PINNED]
     terminals = {answer.terminal for answer in history.answers}
-    return {t: Highest((a.ended, a.order) for a in returned if a.terminal == t) for t in terminals}
+    return {t: Highest((a.ended, a.order) for a in history.answers if a.terminal == t) for t in terminals}
 
 
 def right_values(history: History, *kinds: str) -> Cases:
@@ -113,11 +112,10 @@ def never_too_old(history: History) -> Cases:
     for answer in history.answers:
         age, cycle = max(least_age(history, answer), answer.age), 5.0
         if age > 2 * cycle:
-            cycle = max(
-                [cycle] + [c.seconds for c in cycles if answer.started - age <= c.at <= answer.ended + 1]
-            )
+            in_its_life = (c for c in cycles if answer.started - age - 1 <= c.at <= answer.ended)
+            cycle = max([cycle] + [c.seconds for c in in_its_life if c.lineage == answer.lineage])
         yield unless(
-            age <= min(160, 2 * cycle), f"{name(answer)} is {age:.2f} s old, with a cycle of {cycle} s"
+            age <= min(160, 2 * cycle), f"{name(answer)} is {age:.2f} s old, with a real cycle of {cycle} s"
         )
 
 

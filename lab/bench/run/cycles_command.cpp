@@ -1,0 +1,75 @@
+// kestrel-lab cycles: the real cycle in each second of a capture, for checks that have no parser of the air.
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "base/os/scratch_folder.h"
+#include "lab/bench/check/cycle_meter.h"
+#include "lab/bench/link/tap.h"
+#include "lab/command.h"
+
+namespace kestrel::lab::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Each packet of a capture follows one of these. The last may be cut short.
+struct CapturedPacket {
+  std::int64_t unix_nanoseconds = 0;
+  std::int64_t bytes = 0;
+};
+
+void tap_capture(const std::filesystem::path& capture, const std::filesystem::path& log) {
+  std::ifstream in(capture, std::ios::binary);
+  link::Tap tap(log);
+  std::string packet;
+  for (CapturedPacket header; in.read(reinterpret_cast<char*>(&header), sizeof header);) {
+    if (header.bytes < 0 || header.bytes > UINT16_MAX) throw InputError(capture.string() + " is no capture");
+    packet.resize(static_cast<std::size_t>(header.bytes));
+    if (in.read(packet.data(), header.bytes))
+      tap.hear(packet, recording::Time(Duration(header.unix_nanoseconds)));
+  }
+  tap.finish({});
+}
+
+void print_cycles(const std::filesystem::path& capture) {
+  struct Lineage {
+    recording::Time began;
+    recording::Time ended;
+    check::CycleMeter meter;
+  };
+  const os::ScratchFolder folder;
+  tap_capture(capture, folder.path() / "tap");
+  std::map<std::uint64_t, Lineage> lineages;
+  Lineage* current = nullptr;
+  recording::read_events(
+      folder.path() / "tap",
+      [&](const recording::BlockAired& block) {
+        current = &lineages.try_emplace(block.lineage, Lineage{block.at}).first->second;
+        current->ended = block.at;
+        current->meter.on_air(block.at);
+      },
+      [&](const recording::PageAired& page) { current->meter.aired(page, current->ended); },
+      [&](const recording::RowsAired& rows) { current->meter.aired(rows, current->ended); });
+  for (const auto& [number, lineage] : lineages) {
+    for (recording::Time at = lineage.began; at <= lineage.ended; at += 1s) {
+      fmt::print("{} {:.3f} {:.3f}\n", number, seconds(at.time_since_epoch()),
+                 seconds(lineage.meter.cycle_during(at, at + 1s)));
+    }
+  }
+}
+
+void add_cycles(CLI::App& app) {
+  const auto capture = std::make_shared<std::filesystem::path>();
+  CLI::App* command = app.add_subcommand(
+      "cycles", "Print the lineage, Unix time and real cycle for each second of a capture");
+  command->add_option("capture", *capture, "Packets, each after its Unix nanoseconds and its size as two i64")
+      ->required()
+      ->check(CLI::ExistingFile);
+  command->callback([capture] { print_cycles(*capture); });
+}
+
+const Registration kCycles(add_cycles);
+
+}  // namespace
+}  // namespace kestrel::lab::bench
