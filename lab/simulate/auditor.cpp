@@ -57,11 +57,27 @@ void check_values(const core::Query& query, const core::CoreAnswer& answer, cons
 
 }  // namespace
 
-void Auditor::started(const core::Remembered& remembered) {
-  tap_ = Tap(remembered.key_serial);
+void Auditor::started(const core::Remembered& remembered, const Hearing& saved) {
+  tap_ = Tap(remembered.key_serial, saved);
+  heard_ = {};
   pins_.clear();
   settled_lineage_ = 1;
   gap_open_ = {};
+}
+
+std::size_t Auditor::least_memory() const { return tap_.working_bytes() + kFixedBytes; }
+
+// A cache that cannot hold the blocks that are arriving has to give some up. The tap judges that by the sizes
+// on air. Any other terminal has had every block whose packets came, whatever it says.
+void Auditor::received(ByteView datagram, Time arrival, bool admitted) {
+  const Position before{tap_.lineage(), tap_.newest_report()};
+  if (!tap_.hear(datagram, arrival)) return;
+  const Position after{tap_.lineage(), tap_.newest_report()};
+  if (settings_.cache_bytes >= least_memory() || (admitted && after != before)) {
+    heard_ = after;
+  } else if (after != before) {
+    ++tally_["blocks given up by a cache smaller than what is arriving"];
+  }
 }
 
 void Auditor::count_repair(Version through) {
@@ -86,9 +102,7 @@ void Auditor::told(const core::CoreEvent& event) {
           "the cache was dropped without a new lineage");
 }
 
-void Auditor::pinned(core::PinId pin, const core::PinStart& start) {
-  pins_[pin] = {start, floor_, {tap_.lineage(), tap_.newest_report()}};
-}
+void Auditor::pinned(core::PinId pin, const core::PinStart& start) { pins_[pin] = {start, floor_, heard_}; }
 
 void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Time now) {
   const auto found = truth_.find(answer.lineage);
@@ -102,7 +116,7 @@ void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Ti
   require(query.pin || position >= floor_, "P3: version {} after version {}", answer.version, floor_.second);
   floor_ = std::max(floor_, position);
   check_age(answer, now);
-  require(answer.lineage >= tap_.lineage(), "P3: an answer from lineage {} after a later one was heard",
+  require(answer.lineage >= heard_.first, "P3: an answer from lineage {} after a later one was heard",
           answer.lineage);
   if (!query.pin) {
     check_gap(answer, now);
@@ -125,8 +139,8 @@ void Auditor::count(const core::Query& query, const core::CoreAnswer& answer) {
 }
 
 void Auditor::check_memory(std::size_t bytes) const {
-  require(bytes <= std::max(settings_.cache_bytes, tap_.working_bytes() + kFixedBytes),
-          "a cache of {} bytes holds {}", settings_.cache_bytes, bytes);
+  require(bytes <= std::max(settings_.cache_bytes, least_memory()), "a cache of {} bytes holds {}",
+          settings_.cache_bytes, bytes);
 }
 
 void Auditor::check_reloading(const core::CoreAnswer& answer, const Chronicle& chronicle) {
@@ -180,8 +194,8 @@ void Auditor::check_gap(const core::CoreAnswer& answer, Time now) const {
     require(!gap_open_[section_of(layout.group_of(field))],
             "P5: field {} is served during a gap in its group", field);
   require(!gap_open_[kFirstSection], "P5: an answer during a gap that the terminal announced");
-  require(answer.version >= tap_.newest_report(), "P5: an answer at version {} after report {} was heard",
-          answer.version, tap_.newest_report());
+  require(Position(answer.lineage, answer.version) >= heard_,
+          "P5: an answer at version {} after report {} was heard", answer.version, heard_.second);
   require(now - tap_.last_block() <= kLongestUnnoticedSilence, "P5: an answer after {:.3f} s of silence",
           seconds(now - tap_.last_block()));
 }

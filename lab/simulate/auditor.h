@@ -11,13 +11,12 @@ class Auditor {
  public:
   Auditor(const Truth& truth, const core::CoreSettings& settings) : truth_(truth), settings_(settings) {}
 
-  /// The terminal has started afresh.
-  void started(const core::Remembered& remembered);
+  /// The terminal has started afresh, with a cache that was saved when it had heard `saved`.
+  void started(const core::Remembered& remembered, const Hearing& saved = {});
+  [[nodiscard]] Hearing hearing() const { return tap_.hearing(); }
   /// Call with all that the terminal is given, and all that it tells.
-  /// `ended_block` is false for a datagram that gave the terminal none, as when it had no room for the rest.
-  void received(ByteView datagram, Time arrival, bool ended_block = true) {
-    tap_.hear(datagram, arrival, ended_block);
-  }
+  /// `admitted` says that the terminal itself counts a block as ended by this datagram.
+  void received(ByteView datagram, Time arrival, bool admitted = false);
   void advance(Time now) { tap_.advance(now); }
   /// A terminal that has given up part of a block salvages the rest at a moment of its own.
   void salvaged(Time now) { tap_.salvage(now + wire::ShardCollector::kPatience); }
@@ -44,12 +43,15 @@ class Auditor {
   void check_age(const core::CoreAnswer& answer, Time now) const;
   void check_gap(const core::CoreAnswer& answer, Time now) const;
   void check_reloading(const core::CoreAnswer& answer, const Chronicle& chronicle);
+  /// What a terminal holds however small its cache.
+  [[nodiscard]] std::size_t least_memory() const;
   void count_repair(Version through);
   void count(const core::Query& query, const core::CoreAnswer& answer);
 
   const Truth& truth_;
   core::CoreSettings settings_;
   Tap tap_;
+  Position heard_;  ///< The latest lineage, and its newest report, that the terminal is known to have had.
   Position floor_;
   std::map<core::PinId, Pin> pins_;
   Lineage settled_lineage_ = 1;  ///< The least that the cache can belong to.

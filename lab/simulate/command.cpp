@@ -24,6 +24,8 @@ void run(const Options& options) {
     const RunResult result = simulate(options.seed + number, options.trace);
     const std::scoped_lock lock(mutex);
     for (const auto& [name, count] : result.tally) total[name] += count;
+    if (result.tally.contains(kPinsNeedLighterLoad))
+      fmt::print("seed {} finished its pins only under a lighter load\n", options.seed + number);
     if (!result.failure) return;
     ++failures;
     fmt::print("seed {} failed {}\n", options.seed + number, *result.failure);

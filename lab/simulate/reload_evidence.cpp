@@ -44,7 +44,14 @@ Version ReloadEvidence::last_lost(Section section, Version through) const {
     if (covered == stream.repairable.end() || !boost::icl::contains(covered->second, before->second.end))
       return *hole + 1;
   }
-  return std::min(stream.heard.begin()->first - 1, through);
+  return last_lost_before_start(section, std::min(stream.heard.begin()->first - 1, through));
+}
+
+Version ReloadEvidence::last_lost_before_start(Section section, Version through) const {
+  if (!saved_) return through;
+  const auto& heard = saved_->streams_[section].heard;
+  if (heard.empty()) return saved_->last_lost_before_start(section, through);
+  return heard.rbegin()->first >= through ? saved_->last_lost(section, through) : through;
 }
 
 bool ReloadEvidence::vouches_for(GroupIndex group, RecordId id, Version lost) const {
@@ -53,6 +60,7 @@ bool ReloadEvidence::vouches_for(GroupIndex group, RecordId id, Version lost) co
     return found != latest.end() && found->second >= lost;
   };
   return reaches(pages_, page_of(id)) || reaches(rows_, id) ||
+         (saved_ && saved_->vouches_for(group, id, lost)) ||
          std::ranges::any_of(windows_, [&](const wire::WindowFrame& window) {
            return window.group == group && window.version >= lost &&
                   window.unchanged_since(page_of(id)).value_or(lost) < lost;

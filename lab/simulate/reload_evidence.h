@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/icl/interval_set.hpp>
+#include <memory>
 #include <set>
 
 #include "format/wire/frames.h"
@@ -13,6 +14,9 @@ namespace kestrel::lab::simulate {
 /// For one lineage, since one start. In doubt it sides with the terminal.
 class ReloadEvidence {
  public:
+  /// `saved` is what stood behind the cache that the terminal started with.
+  explicit ReloadEvidence(std::shared_ptr<const ReloadEvidence> saved = nullptr) : saved_(std::move(saved)) {}
+
   void note(const wire::Frame& frame);
 
   /// The last version up to `through` whose report was neither heard nor within reach of repair, or zero.
@@ -35,7 +39,10 @@ class ReloadEvidence {
 
   void note_report(const wire::ReportFrame& report);
   void note_repair(const wire::RepairFrame& repair);
+  /// The same as last_lost(), for a version from before the first that was heard in this start.
+  [[nodiscard]] Version last_lost_before_start(Section section, Version through) const;
 
+  std::shared_ptr<const ReloadEvidence> saved_;
   BySection<Stream> streams_;
   std::map<std::pair<GroupIndex, PageNumber>, Version> pages_;  ///< The latest of each.
   std::map<std::pair<GroupIndex, RecordId>, Version> rows_;

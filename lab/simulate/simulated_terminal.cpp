@@ -16,15 +16,9 @@ SimulatedTerminal::SimulatedTerminal(Dice dice, const Truth& truth, const core::
 }
 
 void SimulatedTerminal::receive(ByteView datagram, Time arrival) {
-  const auto blocks = [&] {
-    const wire::ReceiverCounters counters = status(arrival).receiver;
-    return counters.blocks + counters.blocks_salvaged;
-  };
-  const std::uint64_t before = blocks();
+  const std::uint64_t blocks = status(arrival).receiver.blocks;
   core_->receive(datagram, local(arrival));
-  // Only a terminal that has been short of memory may have given up a block whose packets all came.
-  was_full_ = was_full_ || status(arrival).cache_bytes > settings_.cache_bytes / 10 * 9;
-  auditor_.received(datagram, arrival, !was_full_ || blocks() > before);
+  auditor_.received(datagram, arrival, status(arrival).receiver.blocks > blocks);
 }
 
 void SimulatedTerminal::advance(Time now) {
@@ -76,6 +70,7 @@ void SimulatedTerminal::pass_on_events() {
 void SimulatedTerminal::save_cache() {
   saved_cache_.clear();
   core_->save_cache([&](ByteView piece) { saved_cache_.emplace_back(piece.begin(), piece.end()); });
+  saved_hearing_ = auditor_.hearing();
 }
 
 void SimulatedTerminal::choose_disk(Disk disk) {
@@ -83,16 +78,16 @@ void SimulatedTerminal::choose_disk(Disk disk) {
   if (disk != Disk::kEmpty) return;
   written_.resize(1);
   saved_cache_.clear();
+  saved_hearing_ = {};
 }
 
 void SimulatedTerminal::restart(Disk disk, Time now) {
   choose_disk(disk);
   writing_.reset();
-  was_full_ = false;
   reads_.clear();
   booted_ = Instant(dice_.span(5s, 1000h)) - now;
   core_ = std::make_unique<core::TerminalCore>(settings_, written_.back(), local(now), wall(now));
-  auditor_.started(written_.back());
+  auditor_.started(written_.back(), saved_hearing_);
   for (const Bytes& piece : saved_cache_) core_->restore_cache(piece);
 }
 

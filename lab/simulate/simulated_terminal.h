@@ -55,12 +55,12 @@ class SimulatedTerminal {
   core::CoreSettings settings_;
   Auditor auditor_;
   Instant booted_;
-  bool was_full_ = false;
   std::unique_ptr<core::TerminalCore> core_;
   std::map<core::ReadId, core::Query> reads_;
   std::vector<core::Remembered> written_{core::Remembered{}};  ///< All that the disk has held.
   std::optional<std::pair<Time, core::Remembered>> writing_;
   std::vector<Bytes> saved_cache_;
+  Hearing saved_hearing_;  ///< When that was saved.
 };
 
 }  // namespace kestrel::lab::simulate

@@ -2,7 +2,7 @@
 
 namespace kestrel::lab::simulate {
 
-std::optional<wire::Block> Tap::hear(ByteView datagram, Time now, bool heeded) {
+std::optional<wire::Block> Tap::hear(ByteView datagram, Time now) {
   const auto parsed = wire::read_packet(datagram);
   if (const auto* packet = std::get_if<wire::AirPacket>(&parsed)) {
     // Shards are kept in runs of sixteen.
@@ -14,9 +14,7 @@ std::optional<wire::Block> Tap::hear(ByteView datagram, Time now, bool heeded) {
   const wire::Received received = receiver_.receive(datagram, Instant(now));
   const auto* block = std::get_if<wire::Block>(&received);
   if (block == nullptr) return std::nullopt;
-  const std::pair before{lineage_, newest_report_};
   note(*block, now);
-  if (!heeded) newest_report_ = before.first == lineage_ ? before.second : 0;
   return *block;
 }
 
@@ -43,7 +41,7 @@ void Tap::note(const wire::Block& block, Time arrival) {
     whole_.clear();
     newest_report_ = 0;
     beacon_time_.reset();
-    evidence_ = {};
+    evidence_ = ReloadEvidence();
     models_.clear();
     epoch_ = 0;
   }

@@ -11,13 +11,20 @@
 
 namespace kestrel::lab::simulate {
 
+/// What a terminal had heard at one moment, and so the most that a cache saved then can rest on.
+struct Hearing {
+  Lineage lineage = 0;
+  std::shared_ptr<const ReloadEvidence> evidence;
+};
+
 class Tap {
  public:
-  explicit Tap(std::uint32_t least_key_serial = 0)
-      : receiver_(kFeed, wire::public_key_of(kRootSeed), least_key_serial) {}
+  explicit Tap(std::uint32_t least_key_serial = 0, const Hearing& saved = {})
+      : receiver_(kFeed, wire::public_key_of(kRootSeed), least_key_serial),
+        lineage_(saved.lineage),
+        evidence_(saved.evidence) {}
 
-  /// Without `heeded`, a block that it completes does not count for newest_report().
-  std::optional<wire::Block> hear(ByteView datagram, Time now, bool heeded = true);
+  std::optional<wire::Block> hear(ByteView datagram, Time now);
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
   void advance(Time now);
   /// Takes what it can of the blocks that will have stalled by then.
@@ -33,6 +40,7 @@ class Tap {
   [[nodiscard]] Duration cycle() const { return cycle_; }
 
   [[nodiscard]] const ReloadEvidence& evidence() const { return evidence_; }
+  [[nodiscard]] Hearing hearing() const { return {lineage_, std::make_shared<ReloadEvidence>(evidence_)}; }
   /// The highest epoch of a block of reports.
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// How many models have aired beyond each group's first.
