@@ -8,7 +8,7 @@ PYTEST := $(PYTHON) -m pytest -q -rs -n $(TEST_JOBS) --dist loadfile --durations
 # These test the lab, the packages and other programs than `kestrel`, so the sanitizers would add only time.
 UNSANITIZED := audit bench demo layering library_use machines_trial packages python_package supervisor_model traders_page
 
-.PHONY: all setup everything test lint tidy unit ioredis end-to-end sanitize planted-bugs demo package clean
+.PHONY: all setup everything test lint tidy unit seeds ioredis end-to-end sanitize planted-bugs demo package clean
 .NOTPARALLEL:
 
 all: setup
@@ -21,7 +21,7 @@ setup:
 everything: all
 	ninja -C build -j$(JOBS)
 
-test: lint unit end-to-end sanitize tidy
+test: lint unit seeds end-to-end sanitize tidy
 
 lint: setup
 	tools/lint
@@ -31,6 +31,10 @@ tidy: everything
 
 unit: everything
 	ctest --test-dir build -j$(JOBS) --output-on-failure
+
+# About four minutes on two cores.
+seeds: all
+	build/kestrel-lab simulate --count 200 --jobs $(JOBS)
 
 # Debian has no ioredis. Without npm, the tests of that client are skipped.
 ioredis:

@@ -1,71 +1,97 @@
 #include "lab/simulate/exchange.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/record/limits.h"
-#include "format/report_codec/change_codec.h"
-#include "server/store/planner.h"
 #include "server/store/store_builder.h"
 
 namespace kestrel::lab::simulate {
 namespace {
 
-constexpr Duration kCheckpointInterval = 12s;
-constexpr Duration kUnheardTimeout = 1s;
+/// A longer step is a sleep of the whole world, and counts against no deadline.
+constexpr Duration kLongestStep = 50ms;
+
+checkpoint::Checkpoint first_checkpoint(const Schema& schema, const std::vector<Row>& rows) {
+  store::StoreBuilder builder(schema);
+  for (const Row& row : rows) builder.add(row);
+  return {.feed = kFeed, .lineage = 1, .time = kBeginning, .store = builder.finish()};
+}
 
 }  // namespace
 
 Exchange::Exchange(Dice dice, broadcast::AirSettings settings, const Schema& schema,
-                   const std::vector<Row>& rows, Publishers publishers)
-    : dice_(dice), settings_(std::move(settings)), publishers_(std::move(publishers)), key_(signing_key(1)) {
+                   const std::vector<Row>& rows, Publishers publishers, const ClusterSettings& cluster,
+                   std::size_t connections)
+    : dice_(dice),
+      settings_(std::move(settings)),
+      publishers_(std::move(publishers)),
+      backup_(first_checkpoint(schema, rows)),
+      cluster_(dice_.fork(), cluster, settings_, backup_, [this](ByteView entry) { committed(entry); }),
+      publishing_(dice_.fork(), cluster_, connections,
+                  [this](Version version) { return version <= aired_; }) {
+  static std::once_flag silenced;
+  std::call_once(silenced, [] { spdlog::set_level(spdlog::level::off); });
+  state_.emplace(backup_);
   Chronicle& history = truth_.emplace(1, Chronicle(schema, rows)).first->second;
-  store::StoreBuilder builder(schema);
-  for (const Row& row : rows) builder.add(row);
-  checkpoints_.push_back(builder.finish());
   for (const Row& row : rows) {
     const auto& key = std::get<std::string>(row[kKeyField]);
-    history.place(key, checkpoints_.back().find(key).value());
+    history.place(key, backup_.store.find(key).value());
   }
-  for (auto& server : servers_) server = start_station({});
+  cluster_.on_forward = std::bind_front(&Publishing::forwarded, &publishing_);
+  cluster_.on_warning = [](std::size_t, const std::string&) {};
 }
 
-std::unique_ptr<SimulatedServer> Exchange::start_station(Time at) {
-  auto server =
-      std::make_unique<SimulatedServer>(dice_.fork(), lineage(), key_, settings_, checkpoints_.front());
-  server->troubles.paused_until = at;
-  return server;
-}
-
-void Exchange::restart(bool sender, Time back_at) {
-  servers_[(sender_ + (sender ? 0 : 1 + dice_.below(2))) % servers_.size()] = start_station(back_at);
+Exchange::~Exchange() {
+  for (auto& server : cluster_.servers) server.reset();
 }
 
 void Exchange::restore(Time back_at) {
-  checkpoints_.erase(checkpoints_.begin() + 1, checkpoints_.end());
-  const store::Store& backup = checkpoints_.front();
+  for (const ServerDisk& disk : cluster_.disks) {
+    if (!disk.checkpoints.empty() && disk.checkpoints.front().lineage == lineage())
+      backup_ = disk.checkpoints.front();
+  }
   Chronicle fork = chronicle();
-  fork.rewind(backup.version(), backup.schema());
-  truth_.emplace(lineage() + 1, std::move(fork));
-  log_.clear();
+  fork.rewind(backup_.store.version(), backup_.store.schema());
+  backup_.lineage = lineage() + 1;
+  truth_.emplace(backup_.lineage, std::move(fork));
+  state_.emplace(backup_);
+  cluster_.restore(backup_, back_at);
+  publishing_.begin_lineage();
   next_schema_.reset();
-  epoch_ = 0;
-  heard_ = backup.version();
-  for (auto& server : servers_) server = start_station(back_at);
+  epochs_.clear();
+  aired_ = backup_.store.version();
+  given_up_ = 0;
+  reports_ = AiredReports(lineage());
+  unaired_changes_.clear();
 }
 
 void Exchange::rotate_key() {
-  key_ = signing_key(key_.serial + 1);
-  for (auto& server : servers_) server->broadcaster().change_key(key_);
+  cluster_.reconfigure([](ServerDisk& disk) { disk.key = signing_key(disk.key.serial + 1); });
 }
 
-void Exchange::change_rate(std::uint64_t bits_per_second, Time now) {
-  former_rate_ = std::max(now < former_rate_until_ ? former_rate_ : 0, settings_.rate_bits_per_second);
-  former_rate_until_ = now + 1s;
-  settings_.rate_bits_per_second = bits_per_second;
-  for (auto& server : servers_) server->broadcaster().change_settings(settings_);
+void Exchange::change_rate(std::uint64_t bits_per_second) {
+  broadcast::AirSettings settings = settings_;
+  settings.rate_bits_per_second = bits_per_second;
+  change_air(settings);
 }
 
 void Exchange::change_packet_bytes(std::size_t bytes) {
-  settings_.max_packet_bytes = bytes;
-  for (auto& server : servers_) server->broadcaster().change_settings(settings_);
+  broadcast::AirSettings settings = settings_;
+  settings.max_packet_bytes = bytes;
+  change_air(settings);
+}
+
+void Exchange::change_air(const broadcast::AirSettings& settings) {
+  former_settings_ = allowed();
+  former_until_ = now_ + 1s;
+  settings_ = settings;
+  cluster_.reconfigure([&](ServerDisk& disk) { disk.config.air.settings = settings; });
+}
+
+Exchange::Allowance Exchange::allowed() const {
+  const Allowance former = now_ < former_until_ ? former_settings_ : Allowance();
+  return {std::max(former.bits_per_second, settings_.rate_bits_per_second),
+          std::max(former.packet_bytes, settings_.max_packet_bytes)};
 }
 
 std::vector<Bytes> Exchange::frames_of_a_later_release() {
@@ -74,139 +100,124 @@ std::vector<Bytes> Exchange::frames_of_a_later_release() {
   const auto group = static_cast<GroupIndex>(dice_.below(chronicle().schema().groups.size()));
   wire::write_frame(payload, wire::ModelFrame{group, model});
   if (group != kKeyGroup) {
-    wire::write_frame(payload, wire::PageFrame{.version = heard_,
+    wire::write_frame(payload, wire::PageFrame{.version = aired_,
                                                .page = static_cast<PageNumber>(dice_.below(4)),
                                                .group = group,
                                                .model = wire::model_id(group, model),
                                                .coded = as_bytes("unreadable")});
   }
-  return wire::BlockEncoder(kFeed, key_, settings_.max_packet_bytes)
+  const std::uint32_t serial = std::max(cluster_.disks.front().highest_air.key_serial, 1U);
+  return wire::BlockEncoder(kFeed, signing_key(serial), settings_.max_packet_bytes)
       .encode({.epoch = --stray_epoch_, .lineage = lineage(), .with_certificate = true}, payload, 0);
 }
 
 std::vector<Bytes> Exchange::step(Time now) {
-  std::vector<Bytes> air;
-  const std::size_t first = dice_.below(servers_.size());
-  for (std::size_t turn = 0; turn < servers_.size(); ++turn) {
-    const std::size_t index = (first + turn) % servers_.size();
-    SimulatedServer& server = *servers_[index];
-    if (now < server.troubles.paused_until) continue;
-    transmit(server, now, air);  // First, so that a deposed sender wakes before it learns the news.
-    if (now >= std::max(server.troubles.paused_until, server.troubles.cut_from_log_until))
-      follow_log(index, now);
-  }
-  check_rate(air, now);
+  const Duration length = std::min(now - std::exchange(now_, now), kLongestStep);
+  offer_schema();
+  std::vector<Bytes> air = cluster_.transmit(now);
+  check_rate(air);
   // No sender can take back what it had already handed on, so this one batch is outside the rate.
-  while (!held_.empty() && held_.begin()->first <= now)
-    air.push_back(std::move(held_.extract(held_.begin()).mapped()));
-  listen(air, now);
+  std::ranges::move(cluster_.release_held(now), back_inserter(air));
+  listen(air);
+  check_deadline(length);
+  cluster_.listen(air, now);
+  publishing_.step(now, length);
+  if (now < next_batch_) return air;
+  const auto& sender = cluster_.servers[cluster_.broadcaster()];
+  next_batch_ =
+      now + std::max<Duration>(sender ? sender->parts().transmitter.report_interval() : 100ms, 25ms);
+  if (Batch batch = publishers_(chronicle()); !batch.commands.empty())
+    publishing_.publish(std::move(batch), now);
   return air;
 }
 
-void Exchange::follow_log(std::size_t index, Time now) {
-  SimulatedServer& server = *servers_[index];
-  const bool unheard = packets_went_missing_ && now - last_hearing_ > kUnheardTimeout;
-  if (server.epoch != 0 && (server.epoch != epoch_ || unheard)) {
-    server.broadcaster().stand_down();
-    server.epoch = 0;
-  }
-  while (server.store().version() < chronicle().head())
-    server.apply(log_.at(server.store().version() + 1), now);
-  if (server.epoch == 0 && now >= server.troubles.cut_from_air_until &&
-      now - last_sign_of_life_ > kTakeoverTimeout)
-    take_over(index, now);
-  if (server.epoch != 0) server.broadcaster().heard(heard_);
-  if (server.epoch != 0 && now >= next_commit_) commit(server, now);
+void Exchange::offer_schema() {
+  if (next_schema_ && next_schema_->version <= chronicle().schema().version) next_schema_.reset();
+  const auto& sender = cluster_.servers[cluster_.broadcaster()];
+  if (!next_schema_ || !sender || now_ < next_offer_) return;
+  sender->parts().leader_inbox.propose(*next_schema_);
+  next_offer_ = now_ + 500ms;
 }
 
-void Exchange::take_over(std::size_t index, Time now) {
-  SimulatedServer& server = *servers_[index];
-  sender_ = index;
-  server.epoch = ++epoch_;
-  takeovers_.push_back(now);
-  next_commit_ = last_hearing_ = now;
-  packets_went_missing_ = false;
-  // What the servers know to have been heard lags a little.
-  server.broadcaster().take_over(epoch_, heard_ - std::min<Version>(heard_, dice_.below(4)),
-                                 server.clock(now));
-}
-
-void Exchange::commit(SimulatedServer& server, Time now) {
+void Exchange::committed(ByteView bytes) {
+  const sequencer::Entry entry = sequencer::decode_entry(bytes);
   Chronicle& history = truth_.rbegin()->second;
-  sequencer::Entry entry{.schema = std::exchange(next_schema_, std::nullopt),
-                         .commit = {.version = history.head() + 1, .time = kBeginning + now + 1ns}};
-  entry.bookmark = server.broadcaster().bookmark(server.clock(now));
-  Batch batch = publishers_(history);
-  store::Planner planner(server.store());
-  planner.add(batch);
-  store::Plan plan = planner.plan();
-  entry.commit.changes = report_codec::encode_changes(history.schema(), plan.changes, plan.previous);
-  if (entry.commit.changes.size() > server.broadcaster().report_room()) {
-    entry.commit.changes.clear();
-    batch = {};
-    plan = {};
+  require(entry.lineage == lineage() && entry.commit.version == history.head() + 1,
+          "P6: version {} follows version {} in the log", entry.commit.version, history.head());
+  require(epochs_.empty() || entry.commit.time > history.time(history.head()),
+          "feed time goes back at version {}", entry.commit.version);
+  if (entry.epoch > epoch_of(history.head())) {
+    epochs_[entry.commit.version] = entry.epoch;
+    ++takeovers_;
   }
+  given_up_ = std::max(given_up_, entry.watermark.given_up);
   if (entry.schema) history.extend_schema(*entry.schema);
-  entry.commit.schema_version = history.schema().version;
-  history.commit(batch, entry.commit.time);
-  for (const auto& [id, row] : plan.changes.listings)
-    history.place(std::get<std::string>(row[kKeyField]), id);
-  server.apply(log_[history.head()] = std::move(entry), now);
-
-  last_sign_of_life_ = now;
-  next_commit_ = now + server.broadcaster().report_interval();
-  if (kBeginning + now - history.time(checkpoints_.back().version()) < kCheckpointInterval) return;
-  checkpoints_.push_back(server.store());
-  if (checkpoints_.size() > 2) checkpoints_.pop_front();
+  const Batch batches = publishing_.committed(entry);
+  if (!batches.commands.empty()) unaired_changes_.push_back(entry.commit.version);
+  history.commit(batches, entry.commit.time, now_);
+  state_.value().apply(entry, [&](const Changes& changes, const auto& write) {
+    write();
+    for (const auto& [id, row] : changes.listings) history.place(std::get<std::string>(row[kKeyField]), id);
+  });
 }
 
-void Exchange::transmit(SimulatedServer& server, Time now, std::vector<Bytes>& air) {
-  std::vector<Bytes> datagrams;
-  server.poll(now, datagrams);
-  if (datagrams.empty()) return;
-  if (now < server.troubles.cut_from_air_until) {
-    packets_went_missing_ = true;
-    return;
-  }
-  if (midway_pause_ == Duration{}) {
-    std::ranges::move(datagrams, back_inserter(air));
-    return;
-  }
-  server.troubles.paused_until = now + std::exchange(midway_pause_, {});
-  for (Bytes& datagram : datagrams) held_.emplace(server.troubles.paused_until, std::move(datagram));
+Epoch Exchange::epoch_of(Version version) const {
+  const auto later = epochs_.upper_bound(version);
+  return later == epochs_.begin() ? 0 : std::prev(later)->second;
 }
 
-void Exchange::listen(const std::vector<Bytes>& air, Time now) {
+void Exchange::listen(const std::vector<Bytes>& air) {
   for (const Bytes& datagram : air) {
-    const auto block = tap_.hear(datagram, now);
-    for (auto& server : servers_) {
-      if (block && server->epoch == 0 && now >= server->troubles.paused_until) {
-        server->broadcaster().overheard(*block, server->clock(now));
-      }
+    if (const auto block = tap_.hear(datagram, now_)) reports_.hear(*block, now_);
+    reports_.hear(datagram, now_);
+  }
+  tap_.advance(now_);
+  const auto has = [&](Version version) {
+    return (tap_.lineage() == lineage() && tap_.has_report(version)) || reports_.has_repaired(version);
+  };
+  while (aired_ < given_up_ || has(aired_ + 1)) ++aired_;
+  while (!unaired_changes_.empty() && unaired_changes_.front() <= aired_) unaired_changes_.pop_front();
+}
+
+void Exchange::check_deadline(Duration length) {
+  if (cluster_.troubled(now_)) calm_for_ = {};
+  calm_for_ += length;
+  if (unaired_changes_.empty()) return;
+  const Version version = unaired_changes_.front();
+  require(std::min(calm_for_, now_ - chronicle().made(version)) <= kOnAirDeadline,
+          "P1: version {} is not on air after 10 s without a fault", version);
+}
+
+void Exchange::check_rate(const std::vector<Bytes>& air) {
+  const Allowance most = allowed();
+  for (const Bytes& datagram : air) {
+    require(wire::air_bytes(datagram) <= most.packet_bytes, "a packet has {} bytes",
+            wire::air_bytes(datagram));
+    last_second_.add(Instant(now_), wire::air_bytes(datagram));
+  }
+  const std::size_t bits = 8 * last_second_.bytes(Instant(now_));
+  require(bits <= most.bits_per_second, "{} bits in one second pass the rate of {}", bits,
+          most.bits_per_second);
+}
+
+void Exchange::check_stores() {
+  for (std::size_t index = 0; index < cluster_.servers.size(); ++index) {
+    const auto& server = cluster_.servers[index];
+    require(server && server->parts().node_status.get().ready(), "P6: {} is not ready", server_name(index));
+    const store::Store& store = server->parts().state_machine.store();
+    const std::vector<std::string> keys = chronicle().keys_with(
+        "", [](const std::string&) { return true; }, SIZE_MAX, store.version());
+    require(keys.size() == store.record_count(), "P6: {} has {} records, and not {}", server_name(index),
+            store.record_count(), keys.size());
+    for (const std::string& key : keys) {
+      const std::optional<RecordId> id = store.find(key);
+      Row held = id ? store.row(*id) : Row();
+      Row saved = chronicle().row(key, store.version());
+      held.resize(store.schema().fields.size());
+      saved.resize(held.size());
+      require(held == saved, "P6: {} has a wrong record {}", server_name(index), key);
     }
   }
-  tap_.advance(now);
-  for (; tap_.lineage() == lineage() && tap_.has_report(heard_ + 1); ++heard_) last_hearing_ = now;
-  if (heard_ == chronicle().head()) return;
-  // Admission allows for one takeover. Past that the promise rests on the acknowledgement, which waits.
-  const Time committed = chronicle().time(heard_ + 1) - kBeginning;
-  const bool excused = takeovers_.size() > 1 && takeovers_[takeovers_.size() - 2] > committed;
-  require(now - (excused ? takeovers_.back() : committed) <= kOnAirDeadline,
-          "P1: version {} is not on air after 10 s", heard_ + 1);
-  require(now - committed <= 3 * kOnAirDeadline, "P1: takeovers have kept version {} off the air for 30 s",
-          heard_ + 1);
-}
-
-void Exchange::check_rate(const std::vector<Bytes>& air, Time now) {
-  for (const Bytes& datagram : air) {
-    require(wire::air_bytes(datagram) <= settings_.max_packet_bytes, "a packet has {} bytes",
-            wire::air_bytes(datagram));
-    last_second_.add(Instant(now), wire::air_bytes(datagram));
-  }
-  const std::size_t bits = 8 * last_second_.bytes(Instant(now));
-  const std::uint64_t rate =
-      std::max(now < former_rate_until_ ? former_rate_ : 0, settings_.rate_bits_per_second);
-  require(bits <= rate, "{} bits in one second pass the rate of {}", bits, rate);
 }
 
 }  // namespace kestrel::lab::simulate

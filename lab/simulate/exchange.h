@@ -1,35 +1,42 @@
-// The sending side: shipped cores on three stations, around a model of the log and of takeover.
+// The sending side, from publishers to the air: shipped servers, with a record of what they have committed.
 #pragma once
 
 #include "format/wire/last_second.h"
-#include "lab/simulate/simulated_server.h"
+#include "lab/simulate/aired_reports.h"
+#include "lab/simulate/publishing.h"
 #include "lab/simulate/tap.h"
 #include "lab/simulate/truth.h"
+#include "server/sequencer/committed_state.h"
 
 namespace kestrel::lab::simulate {
 
 class Exchange {
  public:
-  /// Asked once for each version. A batch that the air has no room for is refused whole.
+  /// Asked for a batch once in each report interval. One without commands is not sent.
   using Publishers = std::function<Batch(const Chronicle&)>;
 
   Exchange(Dice dice, broadcast::AirSettings settings, const Schema& schema, const std::vector<Row>& rows,
-           Publishers publishers);
+           Publishers publishers, const ClusterSettings& cluster = {}, std::size_t connections = 1);
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+  ~Exchange();
 
-  /// Gives what goes on air at `now`. Throws Violation if that passes the rate, or a report is overdue.
+  /// Gives what goes on air at `now`. Throws Violation if that passes the rate, a report is overdue, or a
+  /// publisher is told anything false.
   std::vector<Bytes> step(Time now);
+  /// Throws Violation unless every server is ready, and holds exactly what was committed.
+  void check_stores();
 
+  ServerCluster& cluster() { return cluster_; }
+  Publishing& publishing() { return publishing_; }
   /// Those of the server that last took over.
-  Troubles& senders_troubles() { return servers_[sender_]->troubles; }
-  /// Stops the sender between taking its next datagrams and sending them.
-  void pause_sender_midway(Duration length) { midway_pause_ = length; }
-  /// Replaces the sender, or a standby, with one that starts from a checkpoint.
-  void restart(bool sender, Time back_at);
+  Troubles& senders_troubles() { return cluster_.machines[cluster_.broadcaster()]; }
+  void pause_sender_midway(Duration length) { cluster_.pause_sender_midway(length); }
   /// Starts a new lineage from a checkpoint.
   void restore(Time back_at);
   void extend_schema(Schema schema) { next_schema_ = std::move(schema); }
   void rotate_key();
-  void change_rate(std::uint64_t bits_per_second, Time now);
+  void change_rate(std::uint64_t bits_per_second);
   /// Smaller packets make the sender start other streams of reports.
   void change_packet_bytes(std::size_t bytes);
   /// A signed block with a frame of an unknown kind, a model in a later coding, and a page that needs it.
@@ -39,44 +46,53 @@ class Exchange {
   [[nodiscard]] const Chronicle& chronicle() const { return truth_.rbegin()->second; }
   [[nodiscard]] Lineage lineage() const { return truth_.rbegin()->first; }
   [[nodiscard]] const Tap& tap() const { return tap_; }
-  [[nodiscard]] std::uint64_t takeovers() const { return takeovers_.size(); }
+  /// The first epoch of each lineage counts too.
+  [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
+  /// Every report up to this one has been on the air, or been given up.
+  [[nodiscard]] Version aired() const { return aired_; }
+  /// The epoch of the entry with that report.
+  [[nodiscard]] Epoch epoch_of(Version version) const;
 
  private:
-  std::unique_ptr<SimulatedServer> start_station(Time at);
-  void follow_log(std::size_t index, Time now);
-  void take_over(std::size_t index, Time now);
-  void commit(SimulatedServer& server, Time now);
-  void transmit(SimulatedServer& server, Time now, std::vector<Bytes>& air);
-  void listen(const std::vector<Bytes>& air, Time now);
-  void check_rate(const std::vector<Bytes>& air, Time now);
+  struct Allowance {
+    std::uint64_t bits_per_second = 0;
+    std::size_t packet_bytes = 0;
+  };
+
+  /// What the air may carry. Just after a change, the former settings still count.
+  [[nodiscard]] Allowance allowed() const;
+  void committed(ByteView bytes);
+  void offer_schema();
+  void change_air(const broadcast::AirSettings& settings);
+  void listen(const std::vector<Bytes>& air);
+  void check_deadline(Duration length);
+  void check_rate(const std::vector<Bytes>& air);
 
   Dice dice_;
   broadcast::AirSettings settings_;
   Publishers publishers_;
   Truth truth_;
-  wire::SigningKey key_;
+  std::optional<sequencer::CommittedState> state_;  ///< It only tells the chronicle of records' ids.
+  checkpoint::Checkpoint backup_;
+  ServerCluster cluster_;
+  Publishing publishing_;
+  Time now_{};
+  Time next_batch_{};
   std::optional<Schema> next_schema_;
-
-  std::map<Version, sequencer::Entry> log_;
-  std::deque<store::Store> checkpoints_;  ///< The last two.
-  Epoch epoch_ = 0;
+  Time next_offer_{};
   Epoch stray_epoch_ = 1'000'000;
-  Time last_sign_of_life_ = -1s;
-  Time next_commit_{};
-  Time last_hearing_{};
-  bool packets_went_missing_ = false;
-  std::vector<Time> takeovers_;
-
-  std::array<std::unique_ptr<SimulatedServer>, 3> servers_;
-  std::size_t sender_ = 0;
-  Duration midway_pause_{};
-  std::multimap<Time, Bytes> held_;
+  std::uint64_t takeovers_ = 0;
+  std::map<Version, Epoch> epochs_;  ///< By the first version of each.
 
   Tap tap_;
-  Version heard_ = 0;
+  AiredReports reports_{1};
+  std::deque<Version> unaired_changes_;  ///< The versions after `aired_` that commit a batch.
+  Version aired_ = 0;
+  Version given_up_ = 0;
+  Duration calm_for_{};
   wire::LastSecond last_second_;
-  std::uint64_t former_rate_ = 0;
-  Time former_rate_until_{};
+  Allowance former_settings_;
+  Time former_until_{};
 };
 
 }  // namespace kestrel::lab::simulate

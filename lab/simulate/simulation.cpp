@@ -1,6 +1,6 @@
 #include "lab/simulate/simulation.h"
 
-#include "lab/simulate/exchange.h"
+#include "lab/simulate/server_faults.h"
 #include "lab/simulate/site.h"
 
 namespace kestrel::lab::simulate {
@@ -32,6 +32,14 @@ broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t 
   return air;
 }
 
+ClusterSettings draw_cluster(Dice dice) {
+  const bool distant = dice.chance(0.25);
+  return {.servers = dice.pick<std::size_t>({3, 3, 3, 3, 5}),
+          .checkpoint_interval = dice.pick<Duration>({3s, 12s, 12s}),
+          .monitor_delay = distant ? 270ms : 0ms,
+          .monitor_loss = distant ? 0.01 : 0};
+}
+
 class Run {
  public:
   Run(std::uint64_t seed, bool trace, RunResult& result)
@@ -45,8 +53,18 @@ class Run {
         updates_per_version_(dice_.count(2, 120)),
         run_chance_(dice_.maybe(0.002, 0.05)),
         between_faults_(dice_.span(2s, 100s)),
-        exchange_(dice_.fork(), air_, traffic_.first_schema(), traffic_.first_rows(),
-                  [this](const Chronicle& chronicle) { return publish(chronicle); }) {
+        between_hostile_batches_(dice_.pick<Duration>({10s, 40s, 1000h, 1000h})),
+        cluster_(draw_cluster(dice_.fork())),
+        exchange_(
+            dice_.fork(), air_, traffic_.first_schema(), traffic_.first_rows(),
+            [this](const Chronicle& chronicle) { return publish(chronicle); }, cluster_,
+            cluster_.servers + dice_.below(3)),
+        faults_(dice_.fork(), exchange_, std::bind_front(&Run::tell, this)) {
+    exchange_.cluster().on_warning = [this](std::size_t server, const std::string& warning) {
+      tell("", fmt::format("{}: {}", server_name(server), warning));
+    };
+    tell("", fmt::format("{} servers, with monitors {:.2f} s away", cluster_.servers,
+                         seconds(cluster_.monitor_delay)));
     // The second terminal's cache may not be what the schedule counts on.
     for (const std::size_t cache : {air_.terminal_cache_bytes, dice_.count(100'000, 5'000'000)}) {
       sites_.push_back(
@@ -61,9 +79,19 @@ class Run {
 
   void play() {
     for (const Time end = dice_.span(25s, 70s); now_ < end;) stir(step());
+    if (dice_.chance(0.02)) faults_.start_long_storm(now_);
+    while (now_ < faults_.over_at()) step();
+    // Terminals start no new mishap meanwhile, since P3 and P4 do not cover fast clocks with a late link.
+    if (dice_.chance(0.04)) faults_.start_fast_clocks(now_);
+    while (now_ < faults_.over_at()) step();
     tell("", "healing");
+    exchange_.cluster().heal();
+    exchange_.publishing().insist();
     for (auto& site : sites_) site->heal(air_.design_loss, now_);
-    demand_progress();
+    demand_acknowledgements();
+    demand_answers();
+    exchange_.check_stores();
+    for (const auto& [name, count] : exchange_.publishing().tally()) result_.tally[name] += count;
     for (auto& site : sites_) site->finish(now_);
     result_.tally["models retrained"] += exchange_.tap().retrainings();
     if (exchange_.tap().heard_row_disk()) ++result_.tally["runs in which a group airs as rows"];
@@ -79,8 +107,14 @@ class Run {
   Batch publish(const Chronicle& chronicle) {
     Batch batch;
     if (now_ < quiet_until_) return batch;
-    traffic_.add_updates(chronicle, dice_.below(updates_per_version_) * (now_ < burst_until_ ? 10 : 1),
-                         batch);
+    const std::size_t parts = dice_.count(1, 4);
+    for (std::size_t part = 0; part < parts; ++part) {
+      if (!batch.commands.empty()) exchange_.publishing().publish(std::exchange(batch, {}), now_);
+      const std::size_t updates = dice_.below(updates_per_version_) * (now_ < burst_until_ ? 10 : 1);
+      traffic_.add_updates(chronicle, (updates + part) / parts, batch);
+    }
+    // A feed with no records has nothing to update, and must acknowledge all the same.
+    if (batch.commands.empty()) batch.commands.push_back({Command::Kind::kDelete, "absent"});
     if (dice_.chance(run_chance_)) traffic_.add_run(chronicle.schema(), 1200, batch);
     return batch;
   }
@@ -89,6 +123,7 @@ class Run {
     const Duration length = 2ms + dice_.up_to(6ms);
     now_ += length;
     acting_ = "the servers";
+    faults_.step(now_);
     std::vector<Bytes> air = exchange_.step(now_);
     for (Bytes& stray : std::exchange(strays_, {})) air.push_back(std::move(stray));
     for (const Bytes& datagram : air)
@@ -109,36 +144,18 @@ class Run {
                             tell(kind, fmt::format("terminal {}: {}", index, detail));
                           });
     }
+    if (dice_.happens(length, between_hostile_batches_)) {
+      Batch batch = traffic_.hostile_batch(exchange_.chronicle().schema());
+      tell("hostile batches",
+           fmt::format("{} commands, weighing {}", batch.commands.size(), sequencer::weight_of(batch)));
+      exchange_.publishing().publish(std::move(batch), now_);
+    }
     if (!dice_.happens(length, between_faults_)) return;
     if (dice_.chance(0.4)) {
       change_feed();
-    } else if (now_ >= troubled_until_) {
-      trouble_server();
-    }
-  }
-
-  /// One server at a time, as the promises assume.
-  void trouble_server() {
-    const Duration length = dice_.span(50ms, 15s);
-    const std::string lasting = fmt::format("{:.2f} s", seconds(length));
-    const Time until = now_ + length;
-    troubled_until_ = until + 1s;
-    const std::size_t draw = dice_.below(11);
-    if (draw < 2) {
-      exchange_.senders_troubles().paused_until = until;
-    } else if (draw < 4) {
-      exchange_.pause_sender_midway(length);
-    } else if (draw < 6) {
-      exchange_.senders_troubles().cut_from_log_until = until;
-    } else if (draw < 8) {
-      exchange_.senders_troubles().cut_from_air_until = until;
     } else {
-      exchange_.restart(draw < 10, until);
+      faults_.start_one(now_);
     }
-    tell(std::array{"sender pauses", "sender pauses", "cuts from the log", "cuts from the air",
-                    "server restarts", "server restarts"}
-             .at(draw / 2),
-         lasting);
   }
 
   void change_feed() {
@@ -147,15 +164,13 @@ class Run {
       exchange_.extend_schema(traffic_.extended(exchange_.chronicle().schema()));
       tell("fields added", "");
     } else if (draw == 2) {
-      troubled_until_ = now_ + dice_.span(1s, 5s);
-      exchange_.restore(troubled_until_);
-      tell("new lineages", "");
+      faults_.restore(now_);
     } else if (draw == 3) {
       exchange_.rotate_key();
       tell("keys rotated", "");
     } else if (draw == 8) {
       const std::uint64_t rate = air_.rate_bits_per_second * (4 + dice_.below(3)) / 4;
-      exchange_.change_rate(rate, now_);
+      exchange_.change_rate(rate);
       tell("rates changed", fmt::format("{} bit/s", rate));
     } else if (draw == 9) {
       exchange_.change_packet_bytes(dice_.pick<std::size_t>({576, 1200, 1500}));
@@ -176,7 +191,7 @@ class Run {
   std::optional<Unfinished> await_answers() {
     // Every pin that was open may abort for what came before, and so may the next two.
     constexpr std::size_t kMostAborts = 7;
-    const Time start = std::max(now_, troubled_until_);
+    const Time start = now_;
     std::vector<std::size_t> aborts(sites_.size());
     std::optional<Unfinished> hopeless;
     for (Duration cycle{};;) {
@@ -198,8 +213,19 @@ class Run {
     }
   }
 
+  /// Every publisher must get through, by way of every server, while the load goes on.
+  void demand_acknowledgements() {
+    // After the clocks have been wrong, the right time must first stand its trial.
+    const Time deadline = now_ + sequencer::FeedClock::kMostTrial + 30s;
+    while (const std::optional<std::string> waiting = exchange_.publishing().unacknowledged()) {
+      acting_ = "after healing";
+      require(now_ < deadline, "{}", *waiting);
+      for (const Time until = now_ + 100ms; now_ < until;) step();
+    }
+  }
+
   /// Reads must finish under any load. Pins may abort while old versions outgrow their share of the air.
-  void demand_progress() {
+  void demand_answers() {
     std::optional<Unfinished> left = await_answers();
     if (left && left->pinned) {
       tell(kPinsNeedLighterLoad, left->description);
@@ -239,11 +265,13 @@ class Run {
   std::size_t updates_per_version_;
   double run_chance_;
   Duration between_faults_;
+  Duration between_hostile_batches_;
+  ClusterSettings cluster_;
   Exchange exchange_;
+  ServerFaults faults_;
   std::vector<std::unique_ptr<Site>> sites_;
   std::vector<Bytes> strays_;
   Time now_{};
-  Time troubled_until_{};
   Time burst_until_{};
   Time quiet_until_{};
   const char* acting_ = "";

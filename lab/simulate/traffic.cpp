@@ -131,6 +131,34 @@ void Traffic::add_run(const Schema& schema, std::size_t longest, Batch& batch) {
   }
 }
 
+Batch Traffic::hostile_batch(const Schema& schema) {
+  Batch batch;
+  const std::size_t kind = dice_.below(6);
+  const std::string busy_key = key(any_number(dice_));
+  std::vector<Command> patterns;
+  for (std::size_t left = dice_.count(1, 100); left > 0; --left) patterns.push_back(whole_record(schema, ""));
+  for (std::size_t left = dice_.count(50, 20'000); left > 0; --left) {
+    const std::string name = key(dice_.below(key_space_));
+    if (kind == 0) {  // Few values, which are cheap to code once and dear to code in every piece.
+      batch.commands.emplace_back(patterns[dice_.below(patterns.size())]).key = name;
+    } else if (kind == 1) {  // Perhaps more than a report can hold.
+      batch.commands.push_back(whole_record(schema, name));
+    } else if (kind == 2) {  // Much to plan, and next to nothing to air.
+      batch.commands.push_back(left % 2 == 0 ? Command{Command::Kind::kDelete, busy_key}
+                                             : whole_record(schema, busy_key));
+    } else if (kind == 3) {  // Much to log, and nothing to air.
+      batch.commands.push_back({Command::Kind::kRead, name});
+    } else if (kind == 4) {  // Most of the feed is delisted.
+      batch.commands.push_back({Command::Kind::kDelete, name});
+    } else {  // Every page that it touches changes a little.
+      const auto field = static_cast<FieldIndex>(schema.fields.size() - 1);
+      batch.commands.push_back({.key = name, .fields = {{field, value(schema.fields[field], {})}}});
+    }
+  }
+  if (dice_.chance(0.1)) batch.commands.push_back({.key = std::string(kMaxKeyBytes + 1, 'K')});
+  return batch;
+}
+
 Command Traffic::whole_record(const Schema& schema, std::string key) {
   Command command{.key = std::move(key)};
   for (std::size_t field = 1; field < schema.fields.size(); ++field) {

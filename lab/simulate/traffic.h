@@ -29,6 +29,8 @@ class Traffic {
   void add_updates(const Chronicle& chronicle, std::size_t count, Batch& batch);
   /// Lists or delists a run of neighbours, which splits or merges pages.
   void add_run(const Schema& schema, std::size_t longest, Batch& batch);
+  /// A legal batch that is meant to be hard on the servers.
+  Batch hostile_batch(const Schema& schema);
 
  private:
   enum class Style : std::uint8_t { kConstant, kFewChoices, kWalk, kNoise, kExtreme, kSparse };

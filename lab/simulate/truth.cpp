@@ -7,9 +7,11 @@ Chronicle::Chronicle(Schema schema, const std::vector<Row>& rows)
   for (const Row& row : rows) rows_[std::get<std::string>(row[kKeyField])][0] = row;
 }
 
-void Chronicle::commit(const Batch& batch, FeedTime time) {
+void Chronicle::commit(const Batch& batch, FeedTime time, std::optional<Time> made) {
   times_.push_back(time);
+  made_.push_back(made.value_or(time - kBeginning));
   for (const Command& command : batch.commands) {
+    if (command.kind == Command::Kind::kRead) continue;
     Row next;
     if (command.kind == Command::Kind::kSet) {
       next = row(command.key, head());
@@ -24,6 +26,7 @@ void Chronicle::commit(const Batch& batch, FeedTime time) {
 void Chronicle::rewind(Version version, Schema schema) {
   schema_ = std::move(schema);
   times_.resize(version + 1);
+  made_.resize(version + 1);
   for (auto& [key, versions] : rows_) versions.erase(versions.upper_bound(version), versions.end());
   for (auto& [key, versions] : ids_) versions.erase(versions.upper_bound(version), versions.end());
 }

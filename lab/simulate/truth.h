@@ -14,8 +14,9 @@ class Chronicle {
  public:
   Chronicle(Schema schema, const std::vector<Row>& rows);
 
-  /// Takes sets and deletes.
-  void commit(const Batch& batch, FeedTime time);
+  /// Takes sets and deletes, and passes over reads. `made` is the true time, if the feed's clock may be
+  /// wrong.
+  void commit(const Batch& batch, FeedTime time, std::optional<Time> made = std::nullopt);
   /// Notes the id that a key has from the head on. Only the check of reloading looks at it.
   void place(const std::string& key, RecordId id) { ids_[key][head()] = id; }
   void extend_schema(Schema schema) { schema_ = std::move(schema); }
@@ -25,6 +26,7 @@ class Chronicle {
   [[nodiscard]] const Schema& schema() const { return schema_; }
   [[nodiscard]] Version head() const { return times_.size() - 1; }
   [[nodiscard]] FeedTime time(Version version) const { return times_.at(version); }
+  [[nodiscard]] Time made(Version version) const { return made_.at(version); }
   /// Empty if the key is absent.
   [[nodiscard]] const Row& row(const std::string& key, Version version) const;
   /// The id of a listed key, unless it was written or moved after `after`, up to `through`.
@@ -37,6 +39,7 @@ class Chronicle {
  private:
   Schema schema_;
   std::vector<FeedTime> times_;
+  std::vector<Time> made_{Time()};
   std::map<std::string, std::map<Version, Row>> rows_;
   std::map<std::string, std::map<Version, RecordId>> ids_;
 };

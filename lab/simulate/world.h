@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <map>
 
 #include "format/wire/keys.h"
@@ -25,6 +26,9 @@ inline wire::SigningKey signing_key(std::uint32_t serial) {
 
 /// Things that happened, by name. They show that the runs reach what they are meant to test.
 using Tally = std::map<std::string, std::uint64_t>;
+
+/// Tells of one event in a run.
+using Narrator = std::function<void(const std::string& kind, const std::string& detail)>;
 
 class Dice : public generate::Random {
  public:

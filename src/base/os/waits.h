@@ -27,6 +27,12 @@ class Wakeup {
     notified_ = false;
   }
 
+  /// Takes a notification, if there is one, without waiting.
+  bool take() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(notified_, false);
+  }
+
  private:
   std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -21,7 +21,8 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
           .disk_full = heartbeat.disk_full,
           .commit_time = heartbeat.commit_time,
           .newest_heard = heartbeat.newest_heard,
-          .checkpoint = heartbeat.checkpoint.value_or(0)};
+          .checkpoint = heartbeat.checkpoint.value_or(0),
+          .recent_holes = heartbeat.recent_holes};
 }
 
 failover::LinkHealth::Report report_of(const Commit& commit, FeedTime time,

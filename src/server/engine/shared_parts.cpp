@@ -73,6 +73,7 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .disk_full = gauges.disk_full,
           .watermark = air.watermark,
           .newest_heard = air.newest,
+          .recent_holes = air.recent_holes,
           .checkpoint = held && held->lineage == air.lineage ? std::optional(held->version) : std::nullopt,
           .key_serial = transmitter.offered_key_serial(),
           .highest_air = highest_air.get(),

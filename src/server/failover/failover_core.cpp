@@ -59,6 +59,12 @@ void FailoverCore::watch_air(const Observation& seen, Instant now) {
   Version newest = seen.self.newest_heard;
   for (const ServerView& peer : seen.peers) newest = std::max(newest, peer.newest_heard);
   link_.heard(seen.watermark, newest, now);
+  // A broadcaster's own monitor counts nothing, so the others speak for it.
+  std::optional<std::uint32_t> holes = leadership_ ? std::nullopt : std::optional(seen.self.recent_holes);
+  for (const ServerView& peer : seen.peers) {
+    if (peer.ready && peer.name != holder_) holes = std::min(holes.value_or(UINT32_MAX), peer.recent_holes);
+  }
+  link_.holes_counted(holes.value_or(0), now);
   heard_ = seen.watermark.heard;
   const bool on_air = heard_ > seen.watermark.given_up && now - last_sign_of_life_ < kTakeoverTimeout &&
                       link_.unheard_for(now) < kTakeoverTimeout;

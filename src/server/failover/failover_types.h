@@ -32,6 +32,7 @@ struct ServerView {
   Duration commit_time{};  ///< Of a small write through its member, lately.
   Version newest_heard = 0;
   Version checkpoint = 0;
+  std::uint32_t recent_holes = 0;  ///< In the air, as its monitor hears it.
 };
 
 struct Observation {

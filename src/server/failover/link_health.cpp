@@ -20,6 +20,11 @@ constexpr Duration kMostDelay = 500ms;
 constexpr Duration kReplayWait = 150ms;
 /// Holes may be mended for this long without a break before the sender is blamed for them.
 constexpr Duration kMendingPatience = 2s;
+/// Parity lets through under one report in ten thousand, so this many holes mean a loss that pages do not
+/// survive.
+constexpr std::uint32_t kHolesOfALossyLink = 4;
+/// If the loss outlasts a handover, it may be the monitors' own, and the next one waits this long.
+constexpr Duration kLossPatience = 60s;
 
 }  // namespace
 
@@ -56,6 +61,16 @@ void LinkHealth::measure_delay(Duration delay, Instant now) {
   delay_ = std::min(*lower_quartile, std::max(link_delay_, kMostDelay));
 }
 
+void LinkHealth::holes_counted(std::uint32_t holes, Instant now) {
+  lossy_ = holes >= kHolesOfALossyLink;
+  if (lossy_) last_lossy_ = now;
+}
+
+void LinkHealth::epoch_began() {
+  ++fruitless_epochs_;
+  if (last_lossy_) loss_borne_until_ = *last_lossy_ + kLossPatience;
+}
+
 void LinkHealth::sending_from(Instant now) {
   sending_from_ = now;
   mending_since_.reset();
@@ -64,6 +79,8 @@ void LinkHealth::sending_from(Instant now) {
 LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now) {
   const Duration patience = distant() ? sequencer::kFadePatience : sequencer::least_patience(report_interval);
   if (overdue(newest_, sending_from_, news_, now) > backed_off(patience)) return Verdict::kHandOver;
+  if (lossy_ && !distant() && now >= std::max(loss_borne_until_, sending_from_ + sequencer::kHoleSpan))
+    return Verdict::kHandOver;
 
   const Instant sent = std::max(sending_from_, replayed_at_);
   // A replay into a fade would be lost, so it waits for a sign that the monitors hear again.

@@ -20,7 +20,7 @@ class LinkHealth {
   enum class Verdict : std::uint8_t {
     kCarryOn,
     kReplay,    ///< The monitors hear this sender, but have missed a report.
-    kHandOver,  ///< They hear nothing, or replays do not help.
+    kHandOver,  ///< They hear nothing, they keep missing reports, or replays do not help.
   };
 
   /// `link_delay` is the least time from the sender to a monitor, until that has been measured.
@@ -30,7 +30,9 @@ class LinkHealth {
   void committed(const Report& report, bool fresh, Instant now);
   /// `newest` is the newest report of which any monitor has heard a part, even beyond a hole.
   void heard(const sequencer::DeliveryWatermark& watermark, Version newest, Instant now);
-  void epoch_began() { ++fruitless_epochs_; }
+  /// `holes` is the fewest that any standby's monitor has counted within kHoleSpan.
+  void holes_counted(std::uint32_t holes, Instant now);
+  void epoch_began();
   /// This server has begun to send, or has resumed after falling silent.
   void sending_from(Instant now);
 
@@ -67,6 +69,9 @@ class LinkHealth {
   Instant sending_from_;
   Instant replayed_at_;
   std::optional<Instant> mending_since_;  ///< The first replay since the monitors last had no hole.
+  bool lossy_ = false;
+  std::optional<Instant> last_lossy_;
+  Instant loss_borne_until_;
   unsigned fruitless_epochs_ = 0;
 };
 

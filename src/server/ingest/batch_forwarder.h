@@ -31,6 +31,7 @@ class BatchForwarder {
   void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
   /// As InflightBatches::reaired.
   void reaired(Version version) { reaired_ = version; }
+  [[nodiscard]] Version reaired() const { return reaired_; }
 
   /// Gives the receipts that are due. Call when news_wakeup() is notified, and every kHeartbeatInterval.
   void settle(Instant now);

@@ -41,7 +41,8 @@ void Monitor::merge(Lineage lineage, const sequencer::DeliveryWatermark& waterma
 
 Monitor::View Monitor::view() const {
   const std::scoped_lock lock(mutex_);
-  return {lineage_, tally_.watermark(), tally_.newest(), has_listened_, counters_};
+  return {lineage_,      tally_.watermark(), tally_.newest(), static_cast<std::uint32_t>(holes_.size()),
+          has_listened_, counters_};
 }
 
 void Monitor::receive(ByteView datagram, Instant arrival) {
@@ -57,6 +58,7 @@ void Monitor::advance(Instant now) {
   while (const std::optional<wire::Block> block = blocks_.salvage(now)) take(*block);
   blocks_.expire(now);
   const std::scoped_lock lock(mutex_);
+  while (!holes_.empty() && now - holes_.front() > sequencer::kHoleSpan) holes_.pop_front();
   counters_ = blocks_.counters();
   has_listened_ = has_listened_ || listened_enough(now - *started_, counters_);
 }
@@ -104,7 +106,10 @@ bool Monitor::count(const wire::Block& block) {
       const std::optional<wire::Frame> frame = wire::read_frame(payload);
       if (!frame) continue;
       reports_.take(*frame, block);
-      if (const auto* report = std::get_if<wire::ReportFrame>(&*frame)) tally_.receive(*report);
+      const auto* report = std::get_if<wire::ReportFrame>(&*frame);
+      if (report == nullptr) continue;
+      if (report->version > tally_.newest() + 1) holes_.push_back(block.arrival);
+      tally_.receive(*report);
     }
     count_repaired(block.arrival);
   } catch (const FormatError& error) {

@@ -1,0 +1,153 @@
+#include "lab/simulate/publishing.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+using Status = resp::Receipt::Status;
+
+/// No simulated record has a key that starts with this.
+constexpr char kMarkPrefix = '~';
+
+}  // namespace
+
+Publishing::Publishing(Dice dice, ServerCluster& cluster, std::size_t connections, Aired aired)
+    : dice_(dice), cluster_(cluster), aired_(std::move(aired)) {
+  for (std::size_t index = 0; index < connections; ++index)
+    connections_.push_back({index % 2 == 1, index % cluster.servers.size(), ++streams_});
+}
+
+void Publishing::publish(Batch batch, Time now) {
+  const std::size_t index = dice_.below(connections_.size());
+  Connection& connection = connections_[index];
+  if (!cluster_.servers[connection.server] || !cluster_.machines[connection.server].runs(now)) {
+    start_afresh({index, connection.server, connection.stream}, "the server does not answer");
+    if (!cluster_.servers[connection.server] || !cluster_.machines[connection.server].runs(now)) return;
+  }
+  const Mark mark = ++marks_;
+  Try& attempt = tries_[mark] = {index, connection.server, connection.stream, std::nullopt, batch.commands};
+  if (connection.numbered) {
+    attempt.sequence = connection.next++;
+    batch.sequence = {fmt::format("series{}", index), *attempt.sequence};
+  }
+  batch.commands.push_back({Command::Kind::kDelete, fmt::format("{}{}", kMarkPrefix, mark)});
+  unanswered_.insert(mark);
+  SimulatedServer& server = *cluster_.servers[connection.server];
+  // A dying process gives its receipts to nobody.
+  const auto done = [this, mark, at = connection.server](resp::Receipt receipt) {
+    if (cluster_.servers[at]) replies_.emplace_back(mark, std::move(receipt));
+  };
+  server.parts().submit(connection.stream, std::move(batch), done, server.clock(now));
+}
+
+void Publishing::step(Time now, Duration length) {
+  for (const auto& [mark, receipt] : std::exchange(replies_, {})) answered(mark, receipt);
+  std::erase_if(unanswered_, [&](Mark mark) {
+    Try& attempt = tries_.at(mark);
+    if (!cluster_.servers[attempt.server]) start_afresh(attempt, "the server has died");
+    if (cluster_.machines[attempt.server].runs(now)) attempt.waited += length;
+    require(attempt.waited <= kOnAirDeadline, "P1: batch {} has no reply after 10 s", mark);
+    return !cluster_.servers[attempt.server];
+  });
+}
+
+void Publishing::forwarded(const sequencer::ForwardRequest& request) {
+  for (const sequencer::Submission& submission : request.submissions)
+    tickets_[{submission.origin, submission.ticket}] =
+        std::stoull(submission.batch->commands.back().key.substr(1));
+}
+
+Batch Publishing::committed(const sequencer::Entry& entry) {
+  std::map<std::uint32_t, Mark> taken;
+  for (const sequencer::Outcome& outcome : entry.outcomes) {
+    const resp::Receipt receipt = sequencer::decode_receipt(outcome.receipt);
+    // A repeat gets the receipt of its first try, which comes before it.
+    if (receipt.status == Status::kAcknowledged && receipt.version == entry.commit.version)
+      taken.try_emplace(receipt.position, tickets_.at({outcome.origin, outcome.ticket}));
+  }
+  Batch all;
+  for (const auto& [position, mark] : taken) {
+    Try& attempt = tries_.at(mark);
+    require(!attempt.place, "P1: batch {} has committed twice", mark);
+    require(!attempt.refused, "P1: batch {} has committed after it was refused", mark);
+    require(std::exchange(last_of_stream_[attempt.stream], mark) < mark,
+            "batch {} has committed after a later one of its connection", mark);
+    if (attempt.sequence) {
+      const std::uint64_t last = connections_[attempt.connection].last_committed++;
+      require(*attempt.sequence == last + 1, "sequence {} has committed after {}", *attempt.sequence, last);
+    }
+    attempt.place = {entry.commit.version, position};
+    places_[*attempt.place] = mark;
+    std::ranges::move(std::exchange(attempt.commands, {}), back_inserter(all.commands));
+  }
+  return all;
+}
+
+void Publishing::answered(Mark mark, const resp::Receipt& receipt) {
+  require(unanswered_.erase(mark) == 1, "batch {} is answered twice", mark);
+  Try& attempt = tries_.at(mark);
+  constexpr std::array kKinds{"acknowledged", "refused for now", "rejected", "of unknown outcome"};
+  ++tally_[fmt::format("batches {}", kKinds.at(static_cast<std::size_t>(receipt.status)))];
+  if (receipt.status == Status::kAcknowledged) return check_acknowledgement(mark, receipt);
+  start_afresh(attempt, receipt.reason);
+  if (receipt.status == Status::kUnknown) return;
+  require(!attempt.place, "P1: batch {} is refused, and had committed: {}", mark, receipt.reason);
+  attempt.refused = true;
+  attempt.commands = {};
+}
+
+void Publishing::check_acknowledgement(Mark mark, const resp::Receipt& receipt) {
+  Try& attempt = tries_.at(mark);
+  const auto saved = places_.find({receipt.version, receipt.position});
+  require(saved != places_.end(), "P1: batch {} is acknowledged at version {}, and is not saved", mark,
+          receipt.version);
+  const Try& first = tries_.at(saved->second);
+  const bool repeats =
+      attempt.sequence && first.sequence == attempt.sequence && first.connection == attempt.connection;
+  require(saved->second == mark || repeats, "P1: batch {} has the receipt of batch {}", mark, saved->second);
+  require(aired_(receipt.version),
+          "P1: batch {} is acknowledged at version {}, which has not been on the air", mark, receipt.version);
+  acknowledged_ = std::max(acknowledged_, receipt.version);
+  Connection& connection = connections_[attempt.connection];
+  connection.acknowledged = std::max(connection.acknowledged, attempt.sequence.value_or(0));
+  if (saved->second == mark) connection.newest_acknowledged = mark;
+  if (saved->second != mark) ++tally_["repeats given their first receipt"];
+  attempt.commands = {};
+}
+
+void Publishing::start_afresh(const Try& failed, const std::string& reason) {
+  Connection& connection = connections_[failed.connection];
+  if (failed.stream != connection.stream) return;
+  connection.refusal = reason;
+  connection.stream = ++streams_;
+  connection.next = connection.acknowledged + 1;
+  connection.server = (insisted_at_ ? failed.connection : dice_.bits()) % cluster_.servers.size();
+}
+
+void Publishing::begin_lineage() {
+  tries_.clear();
+  unanswered_.clear();
+  replies_.clear();
+  tickets_.clear();
+  places_.clear();
+  acknowledged_ = 0;
+  for (Connection& connection : connections_)
+    connection = {connection.numbered, connection.server, ++streams_};
+}
+
+void Publishing::insist() {
+  insisted_at_ = marks_;
+  for (std::size_t index = 0; index < connections_.size(); ++index)
+    start_afresh({index, 0, connections_[index].stream}, "");
+}
+
+std::optional<std::string> Publishing::unacknowledged() const {
+  for (const Connection& connection : connections_) {
+    if (connection.newest_acknowledged > insisted_at_) continue;
+    return fmt::format("no {} batch is acknowledged through {}: {}",
+                       connection.numbered ? "numbered" : "plain", server_name(connection.server),
+                       connection.refusal);
+  }
+  return std::nullopt;
+}
+
+}  // namespace kestrel::lab::simulate

@@ -1,0 +1,83 @@
+// Publishers' connections, and the check of every reply against the log and the air.
+#pragma once
+
+#include <set>
+
+#include "lab/simulate/server_cluster.h"
+
+namespace kestrel::lab::simulate {
+
+/// Each try of a batch ends with a mark of its own, a command that changes nothing, so that the log's
+/// receipts are traced to it without trusting any server. The checks throw Violation.
+class Publishing {
+ public:
+  /// Says whether that version's report has been on the air, with all before it.
+  using Aired = std::function<bool(Version)>;
+
+  /// Every other connection numbers its batches, starting with the second.
+  Publishing(Dice dice, ServerCluster& cluster, std::size_t connections, Aired aired);
+
+  /// Sends it on any connection.
+  void publish(Batch batch, Time now);
+  /// Notes connections that a dead server has dropped, and replies that are overdue.
+  void step(Time now, Duration length);
+  void forwarded(const sequencer::ForwardRequest& request);
+  /// Gives the commands that an entry of the log commits, in order.
+  Batch committed(const sequencer::Entry& entry);
+  /// The servers have forgotten every receipt, and publishers start their series again.
+  void begin_lineage();
+
+  /// From now on each connection stays with a server of its own.
+  void insist();
+  /// A connection that has had no new batch acknowledged since insist(), and its last refusal.
+  [[nodiscard]] std::optional<std::string> unacknowledged() const;
+  /// The newest version for which any batch has been acknowledged.
+  [[nodiscard]] Version acknowledged() const { return acknowledged_; }
+  [[nodiscard]] const Tally& tally() const { return tally_; }
+
+ private:
+  using Mark = std::uint64_t;
+  using Place = std::pair<Version, std::uint32_t>;
+  struct Connection {
+    bool numbered = false;
+    std::size_t server = 0;
+    std::uint64_t stream = 0;  ///< It changes whenever the publisher starts afresh after a refusal.
+    std::uint64_t next = 1;
+    std::uint64_t acknowledged = 0;
+    std::uint64_t last_committed = 0;
+    Mark newest_acknowledged = 0;
+    std::string refusal;
+  };
+  struct Try {
+    std::size_t connection = 0;
+    std::size_t server = 0;
+    std::uint64_t stream = 0;
+    std::optional<std::uint64_t> sequence;
+    std::vector<Command> commands;  ///< Until it has committed, or certainly never will.
+    std::optional<Place> place;
+    bool refused = false;
+    Duration waited{};  ///< While its server ran.
+  };
+
+  void answered(Mark mark, const resp::Receipt& receipt);
+  void check_acknowledgement(Mark mark, const resp::Receipt& receipt);
+  void start_afresh(const Try& failed, const std::string& reason);
+
+  Dice dice_;
+  ServerCluster& cluster_;
+  Aired aired_;
+  std::vector<Connection> connections_;
+  std::uint64_t streams_ = 0;
+  Mark marks_ = 0;
+  std::optional<Mark> insisted_at_;
+  std::map<Mark, Try> tries_;
+  std::set<Mark> unanswered_;
+  std::map<std::pair<sequencer::OriginId, sequencer::Ticket>, Mark> tickets_;
+  std::map<Place, Mark> places_;
+  std::map<std::uint64_t, Mark> last_of_stream_;
+  Version acknowledged_ = 0;
+  std::vector<std::pair<Mark, resp::Receipt>> replies_;
+  Tally tally_;
+};
+
+}  // namespace kestrel::lab::simulate
