@@ -61,11 +61,13 @@ class Market : public Source {
     std::size_t written = write_ticks(out, at_ms, wanted);
     requotes_due_ += static_cast<double>(written) * kRequoteShare / (1 - kRequoteShare);
     while (requotes_due_ > 0 && chain_totals_.back() > 0) {
-      const std::size_t requoted =
-          write_chain(out, at_ms, universe_.families[random_.weighted(chain_totals_)]);
+      const Members chain = requote_chain(at_ms, universe_.families[random_.weighted(chain_totals_)]);
+      write_batch(out, at_ms, chain);
+      const std::size_t requoted = chain.size();
       requotes_due_ -= static_cast<double>(std::max<std::size_t>(requoted, 1));
       written += requoted;
     }
+    if (scenario_.repriced_at_once > 0 && at_ms >= next_repricing_ms_) write_repricing(out, at_ms);
     const double listings_due =
         scenario_.listings_per_s * scenario_.scale * static_cast<double>(at_ms) / 1000;
     for (; listings_ + scenario_.listings_at_once <= listings_due; listings_ += scenario_.listings_at_once) {
@@ -153,7 +155,19 @@ class Market : public Source {
     return sets.size();
   }
 
-  std::size_t write_chain(TextFile& out, std::int64_t at_ms, Family& family) {
+  /// Reprices neighbouring chains in one batch, on top of the usual rate.
+  void write_repricing(TextFile& out, std::int64_t at_ms) {
+    constexpr std::int64_t kIntervalMs = 2000;
+    const auto wanted = static_cast<std::size_t>(scenario_.repriced_at_once * scenario_.scale);
+    Members sets;
+    for (std::size_t family = random_.below(universe_.families.size()); sets.size() < wanted; ++family)
+      std::ranges::move(requote_chain(at_ms, universe_.families[family % universe_.families.size()]),
+                        back_inserter(sets));
+    write_batch(out, at_ms, sets);
+    next_repricing_ms_ += kIntervalMs;
+  }
+
+  Members requote_chain(std::int64_t at_ms, Family& family) {
     family.spot = random_.log_normal(family.spot, 0.001);
     std::int64_t time = event_time(family, at_ms);
     Members sets;
@@ -168,8 +182,7 @@ class Market : public Source {
       stamp(random_, family, instrument, time += std::llround(300 + random_.exponential(4000)));
       sets.push_back(json_update(universe_, index, before));
     }
-    write_batch(out, at_ms, sets);
-    return sets.size();
+    return sets;
   }
 
   /// Lists what has been away longest, so new series come first and deleted keys are reused later.
@@ -208,6 +221,7 @@ class Market : public Source {
   std::vector<double> chain_totals_;
   std::deque<std::size_t> unlisted_;
   std::int64_t next_hot_set_ms_ = kHotSetStepMs;
+  std::int64_t next_repricing_ms_ = 0;
   double requotes_due_ = 0;
   double listings_ = 0;
 };

@@ -45,6 +45,7 @@ const std::map<std::string, Scenario>& scenarios() {
       {"fades", {.weather = Weather::kFades, .seconds = 960}},
       {"burst", {.surge = {10, 10}}},
       {"sustained", {.updates_per_s = 200'000, .seconds = 90, .tail_seconds = 60}},
+      {"chains", {.repriced_at_once = 20'000, .seconds = 90, .tail_seconds = 60}},
       {"overload", {.dataset = Dataset::kHostile, .surge = {3, 30}, .seconds = 120, .tail_seconds = 50}},
       {"churn", {.listings_per_s = 500, .listings_at_once = 100}},
       {"dependent", {.dependent_share = 0.5}},

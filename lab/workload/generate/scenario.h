@@ -38,8 +38,10 @@ struct Scenario {
   bool gusts = false;  ///< The rate keeps its mean, and is four times as high in a gust as between two.
   double listings_per_s = 1;  ///< As many keys are deleted.
   int listings_at_once = 1;
-  double dependent_share = 0;     ///< Of first reads.
-  double hot_watch_share = 0;     ///< Of watchlists are drawn from the most popular records alone.
+  double repriced_at_once =
+      0;                       ///< Records in the atomic batch of whole chains that comes every other second.
+  double dependent_share = 0;  ///< Of first reads.
+  double hot_watch_share = 0;  ///< Of watchlists are drawn from the most popular records alone.
   double watch_change_share = 0;  ///< Of a watchlist's repeats replace a tenth of its keys.
   Weather weather = Weather::kClear;
   double loss = 0.01;  ///< Of packets, apart from fades and a storm's bursts.
