@@ -26,6 +26,7 @@ forwarding and the log. The plain map applies the publishers' own commands, in t
 | A broadcaster whose uplink loses half of its packets was never replaced. The stand-in lost whole reports and had no repair, so its test passed. With the shipped code, parity and repair get a light load's reports through, and no page arrives. | Monitors count holes before repair. Four in 3 s at every standby cause a handover, at most one a minute. |
 | With that rule alone, loss on every uplink caused 16 handovers in 50 s: the old broadcaster's monitor had counted nothing, and so spoke for a clear link. | The wait runs from the last moment at which the link was lossy. |
 | After a storm of 9 minutes at the monitors, on a link of under 2 Mbit/s, the replay of thousands of empty reports kept new ones off the air for over 10 s. | Left. Nothing is acknowledged meanwhile, and giving the reports up would cost a turn of the disks to terminals that had really missed them. The check of 10 s now covers versions that change something. |
+| After six minutes of deaf monitors the announced cycle jumped from 5 to 25 s. Giving a report up had counted as hearing it, and so as time on air. | The sender is told only of what was really heard. |
 | The tap took a report that monitors had rebuilt by repair for one that never aired, in 3 of 400 seeds. | The simulation's own listener now repairs too. |
 
 A seed costs 2.6 s of a core where it cost 1.9, both on a busy machine.

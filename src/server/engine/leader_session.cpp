@@ -54,9 +54,10 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
       clocks_in_touch(heartbeats, now), state_machine.controls().clocks, state_machine.time_floor(), now);
   refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;
   sequencer::Admission admission{.closed = refusing_, .loads = state_machine.loads().unfinished};
-  const Version heard = node_.monitor.view().watermark.heard;
+  const sequencer::DeliveryWatermark watermark = node_.monitor.view().watermark;
   node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    broadcaster.heard(heard);
+    // Giving reports up is no sign that the feed is on air.
+    broadcaster.heard(watermark.heard > watermark.given_up ? watermark.heard : 0);
     entry.bookmark = broadcaster.bookmark(now);
     admission.largest = broadcaster.largest_report();
     admission.room = std::min(broadcaster.report_room(), admission.largest);
