@@ -231,7 +231,7 @@ void Tap::sweep(recording::Time at) {
 void Tap::take_packet(std::string_view packet, recording::Time at) {
   Cursor header(packet);
   header.take(4);
-  if (header.little_endian(1) != 2) throw std::out_of_range("another format");
+  if (header.little_endian(1) != 3) throw std::out_of_range("another format");
   header.take(4);
   const auto epoch = static_cast<std::uint32_t>(header.little_endian(4));
   const auto number = static_cast<std::uint32_t>(header.little_endian(3));

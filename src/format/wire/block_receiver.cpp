@@ -21,7 +21,9 @@ Received BlockReceiver::receive(ByteView datagram, Instant arrival) {
   const auto parsed = read_packet(datagram);
   if (const auto* fault = std::get_if<PacketFault>(&parsed)) {
     if (*fault == PacketFault::kDamaged) ++counters_.damaged;
-    if (*fault == PacketFault::kUnknownFormat) ++counters_.unknown_format;
+    if (*fault == PacketFault::kEarlierFormat) ++counters_.earlier_format;
+    if (*fault == PacketFault::kEarlierFormat || *fault == PacketFault::kLaterFormat)
+      ++counters_.unknown_format;
     return {};
   }
   const auto& packet = std::get<AirPacket>(parsed);

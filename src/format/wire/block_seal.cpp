@@ -18,7 +18,7 @@ Digest signed_message(FeedId feed, BlockId id, BlockShape shape, ByteView bytes)
   out.fixed(shape.data);
   out.fixed(shape.head);
   const ByteView head = bytes.first(bytes.size() / shape.data * shape.head);
-  return digest_of({as_bytes("kestrel block 2"), identity, head.subspan(sizeof(Signature))});
+  return digest_of({as_bytes("kestrel block 3"), identity, head.subspan(sizeof(Signature))});
 }
 
 void fill(std::span<std::uint8_t> field, Reader& in) {

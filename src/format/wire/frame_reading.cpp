@@ -154,7 +154,6 @@ DiskPlan read_disk(Reader& in) {
 }
 
 SchemaPart read_schema_part(Reader in) {
-  if (Reader whole = in; in.varint() != kSchemaPartFormat) return whole_schema(read_schema(whole));
   SchemaPart part{.version = in.bounded<std::uint32_t>(), .size = in.bounded<std::uint32_t>(kMaxSchemaBytes)};
   part.at = in.bounded<std::uint32_t>(part.size);
   const ByteView bytes = in.rest();

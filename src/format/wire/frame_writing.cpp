@@ -118,7 +118,6 @@ void put(Writer& out, const BeaconFrame& frame) {
   out.varint(frame.version);
   Bytes schema;
   Writer schema_out(schema);
-  schema_out.varint(kSchemaPartFormat);
   schema_out.varint(frame.schema.version);
   schema_out.varint(frame.schema.size);
   schema_out.varint(frame.schema.at);

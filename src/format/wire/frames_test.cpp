@@ -74,7 +74,7 @@ TEST(Frames, FollowTheDocumentedLayout) {
                                      .index = 5,
                                      .shard = as_bytes("x")});
   EXPECT_EQ(Bytes(packet.begin() + 4, packet.end()),
-            (Bytes{2, 2, 0, 0, 0, 7, 0, 0, 0, 3, 2, 1, 1, 4, 2, 3, 5, 'x'}));
+            (Bytes{3, 2, 0, 0, 0, 7, 0, 0, 0, 3, 2, 1, 1, 4, 2, 3, 5, 'x'}));
 }
 
 TEST(Frames, UnknownKindsAndAddedFieldsAreSkipped) {

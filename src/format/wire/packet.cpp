@@ -36,7 +36,8 @@ std::variant<AirPacket, PacketFault> read_packet(ByteView datagram) {
   if (datagram.size() <= sizeof(Checksum)) return PacketFault::kDamaged;
   Reader in(datagram);
   if (in.fixed<Checksum>() != checksum_of(datagram.subspan(sizeof(Checksum)))) return PacketFault::kDamaged;
-  if (in.fixed<std::uint8_t>() != kAirFormat) return PacketFault::kUnknownFormat;
+  if (const auto format = in.fixed<std::uint8_t>(); format != kAirFormat)
+    return format < kAirFormat ? PacketFault::kEarlierFormat : PacketFault::kLaterFormat;
   if (datagram.size() <= kPacketHeaderBytes || datagram.size() > kMaxPacketBytes)
     return PacketFault::kDamaged;
   const AirPacket packet{.feed_tag = in.fixed<std::uint32_t>(),

@@ -7,7 +7,7 @@
 
 namespace kestrel::wire {
 
-inline constexpr std::uint8_t kAirFormat = 2;
+inline constexpr std::uint8_t kAirFormat = 3;
 inline constexpr std::size_t kIpAndUdpHeaderBytes = 28;
 inline constexpr std::size_t kPacketHeaderBytes = 21;
 inline constexpr std::size_t kMaxBlockPackets = 255;
@@ -55,7 +55,7 @@ struct AirPacket {
   ByteView shard;
 };
 
-enum class PacketFault : std::uint8_t { kDamaged, kUnknownFormat, kUnknownChannel };
+enum class PacketFault : std::uint8_t { kDamaged, kEarlierFormat, kLaterFormat, kUnknownChannel };
 
 Bytes write_packet(const AirPacket& packet);
 /// The shard points into `datagram`.

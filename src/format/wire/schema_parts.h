@@ -5,10 +5,6 @@
 
 namespace kestrel::wire {
 
-/// Starts a part in a beacon. Recordings of 0.2.0 have a whole schema there, which starts with a lower
-/// number.
-inline constexpr std::uint64_t kSchemaPartFormat = 3;
-
 /// A run of the bytes that write_schema gives. In one lineage, equal versions mean equal bytes.
 struct SchemaPart {
   std::uint32_t version = 0;

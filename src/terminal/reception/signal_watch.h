@@ -18,7 +18,9 @@ class SignalWatch {
     note(block_, counters.blocks - old_lineage, seen_.blocks - seen_old_lineage_);
     note(old_lineage_, old_lineage, seen_old_lineage_);
     note(other_feed_, counters.other_feed, seen_.other_feed);
-    note(unknown_format_, counters.unknown_format, seen_.unknown_format);
+    note(earlier_format_, counters.earlier_format, seen_.earlier_format);
+    note(later_format_, counters.unknown_format - counters.earlier_format,
+         seen_.unknown_format - seen_.earlier_format);
     note(wrong_key_, counters.bad_signature - counters.before_key, seen_.bad_signature - seen_.before_key);
     seen_ = counters;
     seen_old_lineage_ = old_lineage;
@@ -39,7 +41,12 @@ class SignalWatch {
       return Pending{Condition::kWrongKey,
                      "the air is not signed under this terminal's root key, or under a retired key"};
     }
-    if (lately(unknown_format_)) {
+    if (lately(earlier_format_) && !lately(later_format_)) {
+      return Pending{
+          Condition::kUnknownFormat,
+          "the air is in an earlier release's format, so there is no answer until the servers are upgraded"};
+    }
+    if (lately(later_format_)) {
       return Pending{Condition::kUnknownFormat,
                      "the air is in a format that this release cannot read: upgrade the terminal"};
     }
@@ -65,7 +72,8 @@ class SignalWatch {
   Instant block_;
   Instant block_lost_;
   Instant other_feed_;
-  Instant unknown_format_;
+  Instant earlier_format_;
+  Instant later_format_;
   Instant wrong_key_;
 };
 

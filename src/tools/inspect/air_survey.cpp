@@ -4,17 +4,19 @@
 
 #include "format/wire/packet.h"
 #include "tools/inspect/current_reader.h"
-#include "tools/inspect/format1_reader.h"
+#include "tools/inspect/released_reader.h"
 
 namespace kestrel::inspect {
 namespace {
 
 constexpr std::size_t kRecentParts = 20'000;
 
-template <typename Format>
-AirSurvey survey_with(const std::filesystem::path& file) {
+AirSurvey survey_as(std::uint8_t format, const std::filesystem::path& file) {
   RecordingReader recording(file);
-  AirSurvey survey(std::make_unique<Format>(recording.source()));
+  std::unique_ptr<AirReader> reader = std::make_unique<CurrentReader>(recording.source());
+  if (format != wire::kAirFormat)
+    reader = std::make_unique<released::BlockReader>(recording.source(), format);
+  AirSurvey survey(std::move(reader));
   recording.play([&](ByteView datagram, Instant arrival) { survey.add(datagram, arrival); });
   return survey;
 }
@@ -22,10 +24,14 @@ AirSurvey survey_with(const std::filesystem::path& file) {
 }  // namespace
 
 AirSurvey survey_recording(const std::filesystem::path& file) {
-  AirSurvey old = survey_with<format1::BlockReader>(file);
-  if (old.reception().unknown_format == 0) return old;
-  AirSurvey current = survey_with<CurrentReader>(file);
-  return std::move(old.reception().blocks > current.reception().blocks ? old : current);
+  std::optional<AirSurvey> best;
+  for (std::uint8_t format = wire::kAirFormat; format > 0 && (!best || best->reception().unknown_format > 0);
+       --format) {
+    AirSurvey survey = survey_as(format, file);
+    if (!best || survey.reception().unknown_format < best->reception().unknown_format)
+      best.emplace(std::move(survey));
+  }
+  return std::move(best.value());
 }
 
 void AirSurvey::add(ByteView datagram, Instant arrival) {

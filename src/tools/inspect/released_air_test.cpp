@@ -34,17 +34,22 @@ json figures_after(const std::function<void(Bytes&)>& alter, std::optional<wire:
   return figures_of(folder.path() / "air");
 }
 
-TEST(ReleasedAir, OfTheFirstFormatGivesATerminalNoAnswerButTheReason) {
-  RecordingReader recording(first_release());
-  core::TerminalCore terminal({recording.source().feed, recording.source().root_key}, {}, {}, {});
-  const core::ReadId read = terminal.open({.keys = {"K0003"}});
-  recording.play([&](ByteView datagram, Instant arrival) {
-    const Instant now = arrival + std::chrono::seconds(1);
-    terminal.receive(datagram, now);
-    terminal.advance(now);
-    ASSERT_EQ(std::get<core::Pending>(terminal.answer(read, now)).condition, core::Condition::kUnknownFormat);
-  });
-  EXPECT_EQ(terminal.status({}).receiver.unknown_format, figures_of(first_release())["heard"]["packets"]);
+TEST(ReleasedAir, GivesATerminalNoAnswerButTheReason) {
+  for (const auto& release : std::filesystem::directory_iterator(KESTREL_RELEASES)) {
+    RecordingReader recording(release.path() / "air");
+    core::TerminalCore terminal({recording.source().feed, recording.source().root_key}, {}, {}, {});
+    const core::ReadId read = terminal.open({.keys = {"K0003"}});
+    recording.play([&](ByteView datagram, Instant arrival) {
+      const Instant now = arrival + std::chrono::seconds(1);
+      terminal.receive(datagram, now);
+      terminal.advance(now);
+      const auto pending = std::get<core::Pending>(terminal.answer(read, now));
+      ASSERT_EQ(pending.condition, core::Condition::kUnknownFormat);
+      ASSERT_THAT(pending.reason, testing::HasSubstr("until the servers are upgraded"));
+    });
+    EXPECT_EQ(terminal.status({}).receiver.unknown_format,
+              figures_of(release.path() / "air")["heard"]["packets"]);
+  }
 }
 
 TEST(ReleasedAir, OpensWhole) {
@@ -60,8 +65,9 @@ TEST(ReleasedAir, OpensWhole) {
   }
 }
 
-TEST(ReleasedAir, GivesTheFiguresThatTheFirstReleaseGave) {
-  EXPECT_EQ(figures_of(first_release()), json::parse(std::ifstream(first_release() += ".json")));
+TEST(ReleasedAir, GivesTheFiguresThatItsReleaseGave) {
+  for (const auto& release : std::filesystem::directory_iterator(KESTREL_RELEASES))
+    EXPECT_EQ(figures_of(release.path() / "air"), json::parse(std::ifstream(release.path() / "air.json")));
 }
 
 TEST(ReleasedAir, IsRepairedFromItsParity) {

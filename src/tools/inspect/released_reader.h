@@ -1,4 +1,4 @@
-// Reads air format 1, which release 0.1.0 sent, so that its recordings still open. Nothing else reads it.
+// Reads air formats 1 and 2, which releases 0.1.0 and 0.2.0 sent, so that their recordings still open.
 #pragma once
 
 #include <map>
@@ -6,11 +6,11 @@
 
 #include "tools/inspect/air_reader.h"
 
-namespace kestrel::inspect::format1 {
+namespace kestrel::inspect::released {
 
 class BlockReader final : public AirReader {
  public:
-  explicit BlockReader(const AirSource& source) : source_(source) {}
+  BlockReader(const AirSource& source, std::uint8_t format) : source_(source), format_(format) {}
 
   std::optional<BlockAired> receive(ByteView datagram, Instant arrival) override;
   [[nodiscard]] Reception reception() const override { return reception_; }
@@ -28,14 +28,15 @@ class BlockReader final : public AirReader {
 
   std::optional<Packet> read_packet(ByteView datagram);
   std::optional<BlockAired> open(const Packet& packet, const Gathered& block);
-  bool verify(std::uint64_t block, const Seal& seal);
+  bool verify(const Packet& packet, const Seal& seal);
   void forget_idle_blocks(Instant now);
 
   AirSource source_;
+  std::uint8_t format_;
   std::optional<wire::PublicKey> key_;
   std::uint32_t key_serial_ = 0;
   std::map<Shape, Gathered> blocks_;
   Reception reception_;
 };
 
-}  // namespace kestrel::inspect::format1
+}  // namespace kestrel::inspect::released

@@ -1,23 +1,25 @@
-#include "tools/inspect/format1_reader.h"
+#include "tools/inspect/released_reader.h"
 
 #include <isa-l/crc.h>
 
 #include <algorithm>
 
 #include "format/wire/parity.h"
-#include "tools/inspect/format1_frames.h"
+#include "tools/inspect/released_frames.h"
 
-namespace kestrel::inspect::format1 {
+namespace kestrel::inspect::released {
 namespace {
 
 constexpr std::size_t kChecksumBytes = 4;
-constexpr std::size_t kHeaderBytes = 20;
+constexpr std::size_t kManifestEntryBytes = 18;
 constexpr std::size_t kIpAndUdpBytes = 28;
 constexpr std::size_t kMostPacketBytes = 9000;
 constexpr std::size_t kMostBlockPackets = 255;
 constexpr std::size_t kMostBlocks = 8192;
 constexpr Duration kPatience = std::chrono::seconds(4);
 constexpr Duration kReadBlocksStay = std::chrono::seconds(10);
+
+std::size_t header_bytes(std::uint8_t format) { return format == 1 ? 20 : 21; }
 
 bool has_sound_checksum(ByteView datagram) {
   if (datagram.size() <= kChecksumBytes) return false;
@@ -37,32 +39,42 @@ Array read_array(Reader& in) {
 
 struct BlockReader::Packet {
   std::uint32_t feed_tag = 0;
-  std::uint64_t block = 0;  ///< From the low bits up: the epoch, a 24-bit number, and 0 for reports or 1.
+  std::uint64_t block = 0;  ///< From the low bits up: the epoch, a 24-bit number, and the channel.
   std::size_t data_packets = 0;
   std::size_t parity_packets = 0;
+  std::size_t head_packets = 0;  ///< Those that the signature covers. They hold a digest of each of the rest.
   std::uint8_t index = 0;
   ByteView shard;
 
   [[nodiscard]] std::uint64_t channel() const { return block >> 56U; }
-  [[nodiscard]] std::size_t packets() const { return data_packets + parity_packets; }
+  [[nodiscard]] std::size_t packets() const { return data_packets + parity_packets + head_parity(); }
+  [[nodiscard]] std::size_t head_parity() const { return head_packets < data_packets ? head_packets + 1 : 0; }
 };
 
 struct BlockReader::Seal {
   /// Throws FormatError.
-  explicit Seal(ByteView block) {
+  Seal(std::uint8_t format, const Packet& packet, ByteView block) {
     Reader in(block);
     signature = read_array<wire::Signature>(in);
     lineage = in.fixed<std::uint64_t>();
     in.fixed<std::uint32_t>();  // The schema's version.
     key_serial = in.fixed<std::uint32_t>();
     const std::size_t length = in.fixed<std::uint32_t>();
+    if (format > 1) in.fixed<std::uint8_t>();  // The cipher, which no release used.
     if (in.fixed<std::uint8_t>() != 0) {
       key = read_array<wire::PublicKey>(in);
       certificate = read_array<wire::Signature>(in);
     }
+    for (std::size_t shard = packet.head_packets; shard < packet.data_packets; ++shard) {
+      const ByteView bytes = block.subspan(shard * packet.shard.size(), packet.shard.size());
+      Reader entry(in.raw(kManifestEntryBytes));
+      if (read_array<wire::ShortDigest>(entry) != wire::short_digest_of(bytes))
+        throw FormatError("a shard does not match its digest");
+    }
     payload = in.raw(length);
     padding = in.remaining();
-    covered = block.first(block.size() - padding).subspan(signature.size());
+    covered = block.first(format == 1 ? block.size() - padding : packet.head_packets * packet.shard.size())
+                  .subspan(signature.size());
   }
 
   wire::Signature signature{};
@@ -77,7 +89,9 @@ struct BlockReader::Seal {
 
 std::optional<BlockAired> BlockReader::receive(ByteView datagram, Instant arrival) {
   const std::optional<Packet> packet = read_packet(datagram);
-  if (!packet) return std::nullopt;
+  // Neither repair nor the parity of a head is of use to a survey.
+  if (!packet || packet->channel() > 1 || packet->index >= packet->data_packets + packet->parity_packets)
+    return std::nullopt;
   const Shape shape{packet->block, packet->data_packets, packet->shard.size()};
   if (!blocks_.contains(shape)) forget_idle_blocks(arrival);
   Gathered& block = blocks_[shape];
@@ -98,14 +112,17 @@ std::optional<BlockReader::Packet> BlockReader::read_packet(ByteView datagram) {
     return std::nullopt;
   };
   if (!has_sound_checksum(datagram)) return refuse(reception_.damaged);
-  if (datagram[kChecksumBytes] != 1) return refuse(reception_.unknown_format);
-  if (datagram.size() <= kHeaderBytes || datagram.size() > kMostPacketBytes)
+  if (datagram[kChecksumBytes] != format_) return refuse(reception_.unknown_format);
+  if (datagram.size() <= header_bytes(format_) || datagram.size() > kMostPacketBytes)
     return refuse(reception_.damaged);
   Reader in(datagram.subspan(kChecksumBytes + 1));
-  const Packet packet{in.fixed<std::uint32_t>(), in.fixed<std::uint64_t>(), in.fixed<std::uint8_t>(),
-                      in.fixed<std::uint8_t>(),  in.fixed<std::uint8_t>(),  in.rest()};
-  if (packet.channel() > 1 || packet.data_packets == 0 || packet.packets() > kMostBlockPackets ||
-      packet.index >= packet.packets()) {
+  Packet packet{in.fixed<std::uint32_t>(), in.fixed<std::uint64_t>(), in.fixed<std::uint8_t>(),
+                in.fixed<std::uint8_t>()};
+  packet.head_packets = format_ == 1 ? packet.data_packets : in.fixed<std::uint8_t>();
+  packet.index = in.fixed<std::uint8_t>();
+  packet.shard = in.rest();
+  if (packet.head_packets == 0 || packet.head_packets > packet.data_packets ||
+      packet.packets() > kMostBlockPackets || packet.index >= packet.packets()) {
     return refuse(reception_.damaged);
   }
   if (packet.feed_tag != static_cast<std::uint32_t>(source_.feed ^ (source_.feed >> 32U)))
@@ -121,17 +138,17 @@ std::optional<BlockAired> BlockReader::open(const Packet& packet, const Gathered
   const std::size_t rebuilt = wire::rebuild_shards(shards, joined);
   std::optional<Seal> seal;
   try {
-    seal.emplace(joined);
+    seal.emplace(format_, packet, joined);
   } catch (const FormatError&) {
     ++reception_.bad_signatures;
     return std::nullopt;
   }
-  if (!verify(packet.block, *seal)) return std::nullopt;
+  if (!verify(packet, *seal)) return std::nullopt;
   ++reception_.blocks;
   if (rebuilt > 0) ++reception_.blocks_repaired;
 
-  const std::size_t headers = packet.packets() * (kIpAndUdpBytes + kHeaderBytes);
-  const std::size_t parity = packet.parity_packets * packet.shard.size();
+  const std::size_t headers = packet.packets() * (kIpAndUdpBytes + header_bytes(format_));
+  const std::size_t parity = (packet.packets() - packet.data_packets) * packet.shard.size();
   BlockAired aired{.lineage = seal->lineage,
                    .epoch = static_cast<std::uint32_t>(packet.block),
                    .bytes = headers + parity + joined.size(),
@@ -139,21 +156,27 @@ std::optional<BlockAired> BlockReader::open(const Packet& packet, const Gathered
                             {packet.channel() == 0 ? "report_parity" : "bulk_parity", parity},
                             {"signatures", joined.size() - seal->payload.size() - seal->padding},
                             {"padding", seal->padding}}};
-  aired.readable = read_frames(seal->payload, aired.uses);
+  aired.readable = read_frames(format_, seal->payload, aired.uses);
+  for (const AirUse& use : aired.uses) aired.bytes += use.bytes_beside;
   return aired;
 }
 
-bool BlockReader::verify(std::uint64_t block, const Seal& seal) {
+bool BlockReader::verify(const Packet& packet, const Seal& seal) {
   const bool known = key_ && seal.key_serial == key_serial_;
   const bool retired = seal.key_serial < key_serial_;
   if (!known && !retired && !seal.key) return false;  // It only came before its key's certificate.
   const wire::PublicKey key = seal.key ? *seal.key : key_.value_or(wire::PublicKey{});
   Bytes identity;
   Writer(identity).fixed(source_.feed);
-  Writer(identity).fixed(block);
+  Writer(identity).fixed(packet.block);
+  if (format_ > 1) {
+    for (const std::size_t count : {packet.data_packets, packet.head_packets})
+      identity.push_back(static_cast<std::uint8_t>(count));
+  }
   const bool trusted = (known && key == key_) || wire::is_certified_by(source_.root_key, source_.feed, key,
                                                                        seal.key_serial, seal.certificate);
-  const wire::Digest message = wire::digest_of({as_bytes("kestrel block 1"), identity, seal.covered});
+  const wire::Digest message = wire::digest_of(
+      {as_bytes(format_ == 1 ? "kestrel block 1" : "kestrel block 2"), identity, seal.covered});
   if (retired || !trusted || !wire::is_signed_by(key, message, seal.signature)) {
     ++reception_.bad_signatures;
     return false;
@@ -173,4 +196,4 @@ void BlockReader::forget_idle_blocks(Instant now) {
   });
 }
 
-}  // namespace kestrel::inspect::format1
+}  // namespace kestrel::inspect::released

@@ -1,0 +1,137 @@
+#include "tools/inspect/released_frames.h"
+
+#include <algorithm>
+
+namespace kestrel::inspect::released {
+namespace {
+
+using Fact = decltype(AirUse::fact);
+
+constexpr std::uint32_t kRecordsInAPage = 256;
+constexpr std::uint8_t kGroupOfKeys = 0;
+constexpr std::uint8_t kCachedDisk = 0;
+constexpr std::uint8_t kHotDisk = 1;
+/// The IP, UDP and packet headers of a repair packet.
+constexpr std::size_t kRepairHeaderBytes = 49;
+
+/// A longer span than a year is taken as a year, so that its multiples cannot overflow.
+Duration read_span(Reader& in) {
+  return Duration(std::min<std::uint64_t>(in.varint(), Duration(std::chrono::years(1)).count()));
+}
+
+void skip_numbers(Reader& in, int count) {
+  while (count-- > 0) in.varint();
+}
+
+Fact read_report(std::uint8_t format, Reader& in) {
+  if (format == 1) return ReportAired{in.varint(), in.bounded<std::uint32_t>()};
+  skip_numbers(in, 3);  // The stream's id.
+  const auto section = in.bounded<std::uint8_t>();
+  ReportAired report{in.varint(), in.varint(), section};
+  in.varint();  // The report's size.
+  report.part += in.varint();
+  return report;
+}
+
+/// The air that the packets take for which a repair frame vouches.
+std::size_t read_repair_bytes(Reader& in) {
+  skip_numbers(in, 2);  // The rest of the stream's id.
+  const std::size_t row_bytes = in.bounded<std::uint16_t>();
+  skip_numbers(in, 7);  // Both windows, and the first packet's number.
+  return in.bounded<std::uint16_t>() * (kRepairHeaderBytes + row_bytes);
+}
+
+Fact read_page(Reader& in) {
+  return PageAired{in.varint(), in.bounded<std::uint32_t>(), {in.fixed<std::uint8_t>()}};
+}
+
+/// Rows with their keys belong to the hot disk. Rows without stand in for their page.
+Fact read_rows(Reader& in) {
+  HotRecordsAired rows{in.varint()};
+  std::uint32_t id = 0;
+  for (auto left = in.bounded(kRecordsInAPage); left > 0; --left)
+    rows.ids.push_back(id += in.bounded<std::uint32_t>());
+  std::vector<std::uint8_t> groups;
+  for (auto left = in.varint(); left > 0; --left) {
+    groups.push_back(in.fixed<std::uint8_t>());
+    in.fixed<std::uint32_t>();  // The model.
+    in.sized();                 // The coded rows.
+  }
+  if (rows.ids.empty() || groups.empty()) return {};
+  if (groups.front() == kGroupOfKeys) return rows;
+  return PageAired{rows.version, rows.ids.front() / kRecordsInAPage, std::move(groups)};
+}
+
+Fact read_beacon(std::uint8_t format, Reader& in) {
+  const Version version = in.varint();
+  Reader schema(in.sized());
+  schema.varint();  // Its format.
+  BeaconAired beacon{schema.bounded<std::uint32_t>(), read_span(in), read_span(in)};
+  in.varint();  // The delay of repeats, or whether a replay is pending.
+  beacon.page_count = in.bounded<std::uint32_t>();
+  beacon.record_count = in.varint();
+  if (format > 1) beacon.cache = CachePlan{in.varint(), in.varint()};
+  in.sized();  // The order in which terminals keep groups.
+  for (auto left = in.varint(); left > 0; --left) {
+    const auto kind = in.fixed<std::uint8_t>();
+    beacon.disks.push_back({kind == kHotDisk, in.fixed<std::uint8_t>(), in.bounded<std::uint32_t>(),
+                            in.bounded<std::uint32_t>(), read_span(in)});
+    if (format > 1) beacon.disks.back().cached = kind == kCachedDisk;
+  }
+  auto left = in.varint();
+  if (format == 1) {
+    for (beacon.marks.emplace(); left > 0; --left) {
+      beacon.marks->push_back(in.varint());
+      in.fixed<std::int64_t>();  // Its time.
+    }
+    return beacon;
+  }
+  Version history_after = left == 0 ? version : 0;
+  for (; left > 0; --left) {
+    in.varint();  // The page that divides a group's two plans.
+    history_after = std::max({history_after, in.varint(), in.varint()});
+  }
+  beacon.history_versions = version - std::min(version, history_after);
+  return beacon;
+}
+
+AirUse read_use(std::uint8_t format, std::uint8_t kind, Reader body) {
+  switch (kind) {
+    case 1:
+      return {.name = "reports", .fact = read_report(format, body)};
+    case 2:
+      return {.name = "pages", .fact = read_page(body)};
+    case 3:
+      return {.name = "rows", .fact = read_rows(body)};
+    case 4:
+      return {"models"};
+    case 5:
+      return {"windows"};
+    case 6:
+      return {"history"};
+    case 7:
+      return {.name = "beacons", .fact = read_beacon(format, body)};
+    case 8:
+      return {.name = "repair", .bytes_beside = read_repair_bytes(body)};
+    default:
+      return {"unknown_frames"};
+  }
+}
+
+}  // namespace
+
+bool read_frames(std::uint8_t format, ByteView payload, std::vector<AirUse>& uses) {
+  try {
+    for (Reader in(payload); !in.done();) {
+      const std::size_t before = in.remaining();
+      const auto kind = in.fixed<std::uint8_t>();
+      uses.push_back(read_use(format, kind, Reader(in.sized())));
+      uses.back().bytes = before - in.remaining();
+    }
+  } catch (const FormatError&) {
+    return false;
+  }
+  return true;
+}
+
+}  // namespace kestrel::inspect::released
