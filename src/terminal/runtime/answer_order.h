@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "kestrel/terminal.h"
@@ -24,10 +25,15 @@ class AnswerOrder {
   /// Every version wakes every watch. They queue among themselves first, so a read waits for one, not for
   /// all.
   struct WatchLock {
-    Lock turn;
+    std::unique_lock<std::timed_mutex> turn;
     Lock order;
   };
-  [[nodiscard]] WatchLock lock_for_watch() { return {std::unique_lock(watches_), lock()}; }
+  /// Gives nothing if the watch's turn has not come by `deadline`.
+  [[nodiscard]] std::optional<WatchLock> lock_for_watch(Wait::Clock::time_point deadline) {
+    std::unique_lock turn(watches_, deadline);
+    if (!turn) return std::nullopt;
+    return WatchLock{std::move(turn), lock()};
+  }
 
   [[nodiscard]] bool allows(const Stamp& stamp) const { return position_of(stamp) >= latest_; }
   [[nodiscard]] bool would_advance(const Stamp& stamp) const { return position_of(stamp) > latest_; }
@@ -55,7 +61,7 @@ class AnswerOrder {
   }
 
  private:
-  std::mutex watches_;
+  std::timed_mutex watches_;
   std::mutex mutex_;
   Position latest_;
   std::thread::id holder_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <latch>
 
 namespace kestrel::runtime {
@@ -20,7 +21,7 @@ TEST(AnswerOrder, AReadDoesNotQueueBehindEveryWatch) {
   for (int watch = 0; watch < kWatches; ++watch) {
     watches.emplace_back([&] {
       started.count_down();
-      const auto lock = order.lock_for_watch();
+      const auto lock = order.lock_for_watch(Wait::Clock::now() + std::chrono::minutes(1));
       std::this_thread::sleep_for(10ms);
       ++served;
     });
@@ -32,6 +33,21 @@ TEST(AnswerOrder, AReadDoesNotQueueBehindEveryWatch) {
   held.lock();
   EXPECT_LT(served, kWatches / 2);
   held.unlock();
+}
+
+TEST(AnswerOrder, AWatchGivesUpItsPlaceInTheQueueAtItsDeadline) {
+  AnswerOrder order;
+  const auto gets_a_turn = [&] {
+    return std::async(std::launch::async,
+                      [&] { return order.lock_for_watch(Wait::Clock::now()).has_value(); })
+        .get();
+  };
+  {
+    const auto busy = order.lock_for_watch(Wait::Clock::now());
+    ASSERT_TRUE(busy);
+    EXPECT_FALSE(gets_a_turn());
+  }
+  EXPECT_TRUE(gets_a_turn());
 }
 
 }  // namespace

@@ -5,6 +5,11 @@
 namespace kestrel {
 namespace {
 
+// How long a watch waits for its turn among the others. A caller who only polls still gets one, and a long
+// queue keeps no caller from its deadline or from being cancelled.
+constexpr auto kShortestQueueing = std::chrono::milliseconds(100);
+constexpr auto kLongestQueueing = std::chrono::seconds(1);
+
 /// Spares decoding an answer that the caller already has.
 bool still_live_at(runtime::SharedState& state, runtime::Position position) {
   const core::CoreStatus status =
@@ -34,8 +39,11 @@ std::optional<WatchUpdate> changes_in(Answer answer, std::optional<Answer>& told
   return WatchUpdate{progress, std::move(changes), true};
 }
 
-std::optional<WatchUpdate> news_of(Watch::Inner& watch) {
-  const auto lock = watch.state->order.lock_for_watch();
+std::optional<WatchUpdate> news_of(Watch::Inner& watch, const Wait& wait) {
+  const auto now = Wait::Clock::now();
+  const auto lock = watch.state->order.lock_for_watch(
+      std::clamp(wait.deadline, now + kShortestQueueing, now + kLongestQueueing));
+  if (!lock) return {};
   const bool was_live = watch.told && watch.told->readiness == Readiness::kLive;
   if (was_live && still_live_at(*watch.state, watch.told_position)) return {};
   runtime::Attempt<Answer> outcome = watch.read.try_to_give();
@@ -61,7 +69,7 @@ std::optional<WatchUpdate> news_of(Watch::Inner& watch) {
 Answer Watch::read(const Wait& wait) const { return inner_->read.give(wait); }
 
 std::optional<WatchUpdate> Watch::next(const Wait& wait) const {
-  return runtime::Waiter(inner_->state->notifier, wait).until_some([this] { return news_of(*inner_); });
+  return runtime::Waiter(inner_->state->notifier, wait).until_some([&] { return news_of(*inner_, wait); });
 }
 
 Snapshot::Inner::Inner(std::shared_ptr<runtime::SharedState> shared, core::PinStart start)
