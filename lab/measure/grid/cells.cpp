@@ -51,6 +51,10 @@ generate::Scenario Cell::scenario(double scale) const {
   scenario.cache_bytes = (market->cache_mb - kFixedMb + kFixedMb / scale) * 1e6;
   scenario.portfolio_keys =
       static_cast<std::size_t>(std::lround(static_cast<double>(scenario.portfolio_keys) * scale));
+  // Each of these reads is a snapshot. With more, a terminal has scores open at once, where a real one has
+  // one.
+  constexpr double kMostDependent = 0.1;
+  scenario.dependent_share = std::min(scenario.dependent_share, kMostDependent);
   scenario.updates_per_s *= traffic->rate_factor;
   if (traffic->bursts)
     scenario.surge = {market->burst_factor, generate::scenarios().at("burst").surge.length_s};
