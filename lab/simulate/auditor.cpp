@@ -150,6 +150,8 @@ void Auditor::check_reloading(const core::CoreAnswer& answer, const Chronicle& c
   while (groups != 0) {
     const GroupIndex group = take_lowest(groups);
     const Version lost = tap_.evidence().last_lost(section_of(group), answer.version);
+    // The reports since have all that was ever in a group that was added later.
+    if (lost < chronicle.added_at(group)) continue;
     for (std::size_t index = 0; lost != 0 && index < answer.keys.size(); ++index) {
       const auto id = answer.records[index]
                           ? chronicle.id_if_untouched(answer.keys[index], lost, answer.version)

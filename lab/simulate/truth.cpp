@@ -3,7 +3,7 @@
 namespace kestrel::lab::simulate {
 
 Chronicle::Chronicle(Schema schema, const std::vector<Row>& rows)
-    : schema_(std::move(schema)), times_{kBeginning} {
+    : schema_(std::move(schema)), added_at_(schema_.groups.size()), times_{kBeginning} {
   for (const Row& row : rows) rows_[std::get<std::string>(row[kKeyField])][0] = row;
 }
 
@@ -23,8 +23,14 @@ void Chronicle::commit(const Batch& batch, FeedTime time, std::optional<Time> ma
   }
 }
 
+void Chronicle::extend_schema(Schema schema) {
+  schema_ = std::move(schema);
+  added_at_.resize(schema_.groups.size(), head() + 1);
+}
+
 void Chronicle::rewind(Version version, Schema schema) {
   schema_ = std::move(schema);
+  added_at_.resize(schema_.groups.size());
   times_.resize(version + 1);
   made_.resize(version + 1);
   for (auto& [key, versions] : rows_) versions.erase(versions.upper_bound(version), versions.end());

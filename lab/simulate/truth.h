@@ -19,7 +19,8 @@ class Chronicle {
   void commit(const Batch& batch, FeedTime time, std::optional<Time> made = std::nullopt);
   /// Notes the id that a key has from the head on. Only the check of reloading looks at it.
   void place(const std::string& key, RecordId id) { ids_[key][head()] = id; }
-  void extend_schema(Schema schema) { schema_ = std::move(schema); }
+  /// Call before the commit that brings it.
+  void extend_schema(Schema schema);
   /// Forgets all that came after `version`.
   void rewind(Version version, Schema schema);
 
@@ -27,6 +28,8 @@ class Chronicle {
   [[nodiscard]] Version head() const { return times_.size() - 1; }
   [[nodiscard]] FeedTime time(Version version) const { return times_.at(version); }
   [[nodiscard]] Time made(Version version) const { return made_.at(version); }
+  /// The first version that had a group.
+  [[nodiscard]] Version added_at(GroupIndex group) const { return added_at_.at(group); }
   /// Empty if the key is absent.
   [[nodiscard]] const Row& row(const std::string& key, Version version) const;
   /// The id of a listed key, unless it was written or moved after `after`, up to `through`.
@@ -38,6 +41,7 @@ class Chronicle {
 
  private:
   Schema schema_;
+  std::vector<Version> added_at_;  ///< By group.
   std::vector<FeedTime> times_;
   std::vector<Time> made_{Time()};
   std::map<std::string, std::map<Version, Row>> rows_;
