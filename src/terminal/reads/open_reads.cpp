@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "terminal/reads/current_read.h"
 
 namespace kestrel::core {
@@ -12,6 +14,9 @@ constexpr Duration kOutlivedGrace = std::chrono::seconds(3);
 /// Keeping a record current costs a pass over every report. If its page is cached, that pays only for a
 /// caller who asks again this soon.
 constexpr Duration kSweepInterval = std::chrono::seconds(2);
+/// The cache's count of what watches take is a mean over all records. Weighing each watch costs a pass over
+/// its keys, so watches that turn out to fit are left alone for this long.
+constexpr Duration kWeighingInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -99,7 +104,8 @@ void OpenReads::protect_scans(LocalCache& cache) {
   cache.protect(std::move(pages), std::move(needed));
 }
 
-bool OpenReads::refuse_one(LocalCache& cache, bool watch, std::size_t bytes) {
+bool OpenReads::refuse_some(LocalCache& cache, bool watch, std::size_t excess, std::size_t allowed) {
+  if (excess == 0) return false;
   std::vector<std::pair<Open*, std::size_t>> sizes;
   std::size_t total = 0;
   for (auto& [id, open] : reads_) {
@@ -108,31 +114,37 @@ bool OpenReads::refuse_one(LocalCache& cache, bool watch, std::size_t bytes) {
     sizes.emplace_back(&open, size);
     total += size;
   }
-  if (total <= bytes) return false;
-  // The newest goes first, but ending one that is small beside the others would free next to nothing.
-  Open& open = *std::find_if(sizes.rbegin(), sizes.rend(), [&](const auto& read) {
-                  return 2 * read.second * sizes.size() >= total;
-                })->first;
-  let_go(open, &cache);
-  open.read->refuse(cache,
-                    "the open reads and watches want more records than this terminal's cache can hold");
+  if (total <= allowed) return false;
+  // The newest go first, but ending one that is small beside the others would free next to nothing.
+  const std::size_t half_the_mean = total / sizes.size() / 2;
+  std::size_t freed = 0;
+  for (const auto& [open, size] : std::views::reverse(sizes)) {
+    if (size < half_the_mean) continue;
+    let_go(*open, &cache);
+    open->read->refuse(cache,
+                       "the open reads and watches want more records than this terminal's cache can hold");
+    freed += size;
+    if (freed >= std::min(excess, total - allowed)) break;
+  }
   return true;
 }
 
-void OpenReads::refuse_excess(LocalCache& cache) {
+void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
+  const auto over = [](std::size_t bytes, std::size_t most) { return bytes - std::min(bytes, most); };
   // A read's records are its caller's for a moment. A watch's stay, and take the place of pages.
-  const auto watches_too_large = [&] {
-    return cache.tracked_bytes(unwatched_keys_) + watch_bytes_ > most_bytes_;
+  const auto watch_excess = [&] {
+    return now < next_weighing_ ? 0 : over(cache.tracked_bytes(unwatched_keys_) + watch_bytes_, most_bytes_);
   };
-  const auto all_too_large = [&] {
+  const auto excess = [&] {
     std::size_t bytes = cache.tracked().memory_bytes();
     for (const auto& [id, open] : reads_) bytes += open.read->memory_bytes();
-    return bytes > 2 * most_bytes_;
+    return over(bytes, 2 * most_bytes_);
   };
-  while (watches_too_large() || all_too_large()) {
+  for (bool refused = true; refused && watch_excess() + excess() > 0;) {
     cache.tracked().keys().shed(0);
-    if (watches_too_large() && refuse_one(cache, true, most_bytes_)) continue;
-    if (!all_too_large() || !(refuse_one(cache, false, 0) || refuse_one(cache, true, 0))) return;
+    refused = refuse_some(cache, true, watch_excess(), most_bytes_) ||
+              refuse_some(cache, false, excess(), 0) || refuse_some(cache, true, excess(), 0);
+    if (!refused && watch_excess() > 0) next_weighing_ = now + kWeighingInterval;
   }
 }
 
@@ -146,7 +158,7 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
         open.pinned != nullptr ? open.pinned->awaited_in_vain(beacon) : std::nullopt;
     if (std::exchange(open.awaited_in_vain, gone) != gone) open.awaited_since = now;
   }
-  refuse_excess(cache);
+  refuse_excess(cache, now);
   if (now - swept_ < kSweepInterval || !cache.policy().holds_all()) return;
   swept_ = now;
   cache.tracked().keys().sweep();

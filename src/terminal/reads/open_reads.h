@@ -57,10 +57,10 @@ class OpenReads {
   /// Call after anything that may change what a read holds.
   void recount(Open& open);
   void let_go(Open& open, LocalCache* cache);
-  /// Refuses one of the watches, or of the other reads, if together they take more than `bytes`. Returns
-  /// whether it did.
-  bool refuse_one(LocalCache& cache, bool watch, std::size_t bytes);
-  void refuse_excess(LocalCache& cache);
+  /// Refuses watches, or other reads, to free about `excess` bytes, but none once they take at most
+  /// `allowed`. Returns whether it refused any.
+  bool refuse_some(LocalCache& cache, bool watch, std::size_t excess, std::size_t allowed);
+  void refuse_excess(LocalCache& cache, Instant now);
 
   std::size_t most_bytes_;
   std::map<ReadId, Open> reads_;
@@ -68,6 +68,7 @@ class OpenReads {
   std::size_t unwatched_keys_ = 0;
   std::size_t watch_bytes_ = 0;
   Instant swept_;
+  Instant next_weighing_;
   Pins pins_;
   std::uint64_t completions_ = 0;
 };
