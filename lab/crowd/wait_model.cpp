@@ -9,27 +9,6 @@
 namespace kestrel::lab::crowd {
 namespace {
 
-/// Terminals keep the pages of a group that are below this.
-PageNumber kept_end(const std::vector<wire::DiskPlan>& disks, GroupIndex group) {
-  const auto disk = std::ranges::find_if(disks, [&](const wire::DiskPlan& plan) {
-    return plan.kind == wire::DiskPlan::Kind::kCachedPages && plan.group == group;
-  });
-  return disk == disks.end() ? 0 : disk->end_page;
-}
-
-/// For each end of the kept pages that the beacons reach from `asked` on, when they first do. The schedule
-/// moves a page to a kept disk only once terminals have had time to take it.
-std::map<PageNumber, Duration> kept_ends(const AirMap& air, GroupIndex group, Duration asked,
-                                         PageNumber last) {
-  std::map<PageNumber, Duration> ends{{kept_end(air.disks_at(asked), group), Duration{}}};
-  for (auto beacon = air.disks.upper_bound(asked); beacon != air.disks.end() && ends.rbegin()->first <= last;
-       ++beacon) {
-    const PageNumber end = kept_end(beacon->second, group);
-    if (end > ends.rbegin()->first) ends.emplace(end, beacon->first);
-  }
-  return ends;
-}
-
 Duration outside_gaps(const std::vector<Gap>& gaps, Duration at) {
   for (const Gap& gap : gaps) {
     if (at >= gap.open.start && at < gap.open.end) at = gap.open.end;
@@ -72,21 +51,17 @@ Duration Needs::first_chance(std::span<const AirMap::Chance> chances, const Hear
 Duration Needs::all_in_hand(const Hearing& hearing, Duration asked, Duration by) const {
   Duration last = asked;
   for (GroupIndex group = 0; group < groups_; ++group) {
-    const auto ends = kept_ends(air_, group, asked, pages_.empty() ? 0 : pages_.back());
     for (const PageNumber page : pages_) {
       const auto chances = air_.chances_of(page, group);
-      const auto kept = ends.upper_bound(page);
-      Duration in_hand = kept == ends.end() ? kNever : kept->second;
-      if (in_hand > asked)
-        in_hand = std::min(in_hand, first_chance(chances, hearing, asked, 0, std::nullopt));
+      Duration in_hand{};
       std::optional<Version> held;
       for (const Hearing::Skip& skip : hearing.skips[section_of(group)]) {
         if (skip.at > by) break;
         if (in_hand <= skip.at) held = skip.from;
         if (!held && skip.at < asked) continue;
         // Pages are taken during a gap too, but a window clears only what has become suspect.
-        const Duration listening = kept == ends.end() ? asked : Duration{};
-        in_hand = std::min(first_chance(chances, hearing, listening, skip.to, std::nullopt),
+
+        in_hand = std::min(first_chance(chances, hearing, Duration{}, skip.to, std::nullopt),
                            first_chance(chances, hearing, skip.at, skip.to, held));
       }
       last = std::max(last, in_hand);

@@ -19,8 +19,6 @@ EXTREMES = {
         repair_share = 0.01
         first_repair_speed = 0.1
         other_repair_speed = 0.1
-        first_read_weight = 0.1
-        warm_up_s = 0
         terminal_cache_bytes = 256_000
         rate_bits_per_s = 64_000""",
     "most": """design_loss = 0.3
@@ -32,8 +30,6 @@ EXTREMES = {
         repair_share = 0.5
         first_repair_speed = 20
         other_repair_speed = 20
-        first_read_weight = 1000
-        warm_up_s = 3600
         max_packet_bytes = 9000
         rate_bits_per_s = 2_000_000""",
 }

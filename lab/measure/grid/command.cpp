@@ -71,6 +71,7 @@ class Results {
     const check::Result all = {{"scale", settings.scale},
                                {"seed", settings.seed},
                                {"slowdown", settings.slowdown},
+                               {"spare_core", settings.spare_core},
                                {"cells", cells()}};
     generate::TextFile file(*options_.json);
     file.print("{}\n", all.dump());
@@ -135,6 +136,7 @@ void add_commands(CLI::App& app) {
   add("--terminals", settings.terminals, "How many share them. A storm has 2.5 times as many.", 1, 1000);
   add("--snapshots", settings.snapshots, "Those with pauses, in each cell", 0, 1e5);
   add("--seconds", settings.seconds, "How long reads are asked for", 1, 86'400);
+  command.add_flag("!--no-spare-core", settings.spare_core, "Terminals never have time for background work");
   add("--slowdown", settings.slowdown, "Multiplies the processor time that terminals are charged", 0, 100);
   add("--jobs", options->jobs, "How many cores to use", 1, 1000);
   add("--rows", options->rows, "How many senders to play at once. 0 means 2 divided by the scale.", 0, 100);

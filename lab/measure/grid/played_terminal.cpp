@@ -20,12 +20,16 @@ PlayedTerminal::PlayedTerminal(Surroundings surroundings, const workload::LinkPr
       link_delay_(link.delay),
       buffer_bytes_(link.rate_bits_per_second / 8 * (kSocketBuffer / 1s)),
       processor_(script_.power_on, surroundings.slowdown),
+      spare_(processor_),
       last_tick_(script_.power_on) {
-  core_.emplace(core::CoreSettings{.feed = SimulatedAir::kFeed,
-                                   .root_key = wire::public_key_of(SimulatedAir::kRoot),
-                                   .cache_bytes = link.terminal_cache_bytes,
-                                   .link_delay = link.delay},
-                core::Remembered{}, processor_.now(), processor_.wall());
+  core_.emplace(
+      core::CoreSettings{
+          .feed = SimulatedAir::kFeed,
+          .root_key = wire::public_key_of(SimulatedAir::kRoot),
+          .cache_bytes = link.terminal_cache_bytes,
+          .link_delay = link.delay,
+          .background = [this](std::function<void()> job) { background_.push_back(std::move(job)); }},
+      core::Remembered{}, processor_.now(), processor_.wall());
   for (const std::uint32_t watch : script_.watches)
     watches_[watch] = core_->open(query_for(surroundings_.portfolios[watch], surroundings_.layout));
 }
@@ -34,7 +38,8 @@ void PlayedTerminal::play(std::span<const Packet> sent, Duration until) {
   if (done()) return;
   for (const Packet& packet : sent) pass_through_weather(packet);
   while (!done() && work_once(until)) continue;
-  if (until > script_.power_on) record_.samples.push_back({until, last_status_, processor_.worked_s()});
+  if (until > script_.power_on)
+    record_.samples.push_back({until, last_status_, processor_.worked_s() + spare_.worked_s()});
   if (done()) core_.reset();
 }
 
@@ -91,6 +96,15 @@ void PlayedTerminal::tick() {
   record_.receiving_s += processor_.worked_s() - worked_before;
   while (!arriving_.empty() && arriving_.front().at <= last_tick_) arriving_.pop_front();
   if (news) std::ranges::for_each(readings_, &Reading::notify);
+  work_in_background();
+}
+
+// A job's result is there as soon as it begins, but the next begins only when the spare core is free again.
+void PlayedTerminal::work_in_background() {
+  if (!surroundings_.spare_core) return background_.clear();
+  spare_.idle_until(last_tick_);
+  for (; !background_.empty() && spare_.elapsed() < last_tick_ + kTick; background_.pop_front())
+    spare_.run(background_.front());
 }
 
 void PlayedTerminal::drain() {

@@ -35,6 +35,7 @@ struct Surroundings {
   const std::deque<recording::Portfolio>& portfolios;
   double slowdown = 1;
   Duration patience{};
+  bool spare_core = true;
 };
 
 class PlayedTerminal {
@@ -54,6 +55,7 @@ class PlayedTerminal {
   bool work_once(Duration until);
   void tick();
   void drain();
+  void work_in_background();
 
   Surroundings surroundings_;
   Script script_;
@@ -61,6 +63,8 @@ class PlayedTerminal {
   Duration link_delay_;
   std::size_t buffer_bytes_;
   Processor processor_;
+  Processor spare_;
+  std::deque<std::function<void()>> background_;
   std::optional<core::TerminalCore> core_;  ///< Let go once it is done.
   std::map<std::uint32_t, core::ReadId> watches_;
   std::deque<Packet> arriving_;  ///< In order of arrival.

@@ -102,7 +102,7 @@ class Row {
     const generate::Scenario scenario = scenario_of(cell, settings_);
     // A smaller market is less work, so the processor is slowed in proportion, as the link is.
     const Surroundings surroundings{layout_, scripts_.portfolios(), settings_.slowdown / settings_.scale,
-                                    scenario.tail_seconds * 1s};
+                                    scenario.tail_seconds * 1s, settings_.spare_core};
     workload::LinkProfile link = link_of(scenario);
     std::deque<PlayedTerminal>& terminals = terminals_.emplace_back();
     link.terminals = traders_in(cell, settings_);

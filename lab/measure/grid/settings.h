@@ -20,6 +20,7 @@ struct Settings {
   /// Multiplies the processor time that terminals are charged. With zero, a run repeats exactly.
   double slowdown = 1;
   std::optional<int> patience_s;  ///< In place of each cell's own.
+  bool spare_core = true;         ///< Each terminal has a second core for its background work.
 };
 
 }  // namespace kestrel::lab::grid

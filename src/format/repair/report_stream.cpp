@@ -135,6 +135,8 @@ ByteView ReportStream::body(const StreamRecord& record, Bytes& scratch) const {
   return open_record(decoder_->buffer().read(record.position, record.size, scratch)).second;
 }
 
+const StreamBuffer& ReportStream::buffer() const { return decoder_->buffer(); }
+
 Position ReportStream::window_start() const {
   return decoder_ ? decoder_->buffer().row_start(window_.first_row) : cursor_;
 }

@@ -51,6 +51,8 @@ class ReportStream {
 
   /// Any number of threads may call this at once.
   [[nodiscard]] ByteView body(const StreamRecord& record, Bytes& scratch) const;
+  /// What holds the records, for a caller who wants a copy. Only once there has been one.
+  [[nodiscard]] const StreamBuffer& buffer() const;
   /// Where the bytes that repair needs start.
   [[nodiscard]] Position window_start() const;
   [[nodiscard]] Position cursor() const { return cursor_; }

@@ -20,7 +20,9 @@ Position StreamBuffer::chunk_of(Position at) const {
 }
 
 Bytes& StreamBuffer::chunk_at(Position start) {
-  Bytes& chunk = chunks_.try_emplace(start, chunk_bytes_).first->second;
+  std::shared_ptr<Bytes>& shared = chunks_[start];
+  if (shared.use_count() != 1) shared = std::make_shared<Bytes>(shared ? *shared : Bytes(chunk_bytes_));
+  Bytes& chunk = *shared;
   auto row = lone_rows_.lower_bound(start);
   for (; row != lone_rows_.end() && row->first < start + std::ssize(chunk); row = lone_rows_.erase(row))
     std::memcpy(&chunk[row->first - start], row->second.data(), row_bytes_);
@@ -53,7 +55,7 @@ ByteView StreamBuffer::read(Position at, std::size_t size, Bytes& scratch) const
     const Position start = chunk_of(at);
     const Position in_row = (at - start) % static_cast<Position>(row_bytes_);
     const auto chunk = chunks_.find(start);
-    const ByteView rest = chunk != chunks_.end() ? ByteView(chunk->second).subspan(at - start)
+    const ByteView rest = chunk != chunks_.end() ? ByteView(*chunk->second).subspan(at - start)
                                                  : ByteView(lone_rows_.at(at - in_row)).subspan(in_row);
     if (scratch.empty() && rest.size() >= size) return rest.first(size);
     Writer(scratch).raw(rest.first(std::min(rest.size(), size - scratch.size())));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "base/record/bytes.h"
 
@@ -10,6 +11,7 @@ namespace kestrel::repair {
 /// A place in the buffer. A stream's offset 0 is at the buffer's origin, and an earlier stream may lie below.
 using Position = std::int64_t;
 
+/// A copy shares its bytes with the original, and another thread may read it while the original changes.
 class StreamBuffer {
  public:
   StreamBuffer(std::size_t row_bytes, Position origin);
@@ -40,13 +42,13 @@ class StreamBuffer {
 
   /// Where the chunk that holds a position starts.
   [[nodiscard]] Position chunk_of(Position at) const;
-  /// Makes it if need be, and moves its lone rows into it.
+  /// Makes it if need be, or copies it if it is shared, and moves its lone rows into it.
   Bytes& chunk_at(Position start);
 
   std::size_t row_bytes_;
   std::size_t chunk_bytes_;
   Position origin_;
-  std::map<Position, Bytes> chunks_;
+  std::map<Position, std::shared_ptr<Bytes>> chunks_;
   std::map<Position, Bytes> lone_rows_;  ///< Those whose chunks have not been made.
 };
 

@@ -143,8 +143,8 @@ TEST_F(Sections, OldValuesPutBackRemovedMovedAndEditedRecords) {
     return decode_undo(schema, group, encode_undo(schema, group, undo[group]).at(0), nullptr);
   };
   EXPECT_THAT(on_air(kKeyGroup).keys, ElementsAre(KeyUndo{"A", 1}, KeyUndo{"B", 2}, KeyUndo{"N"}));
-  EXPECT_THAT(on_air(kFirstGroup).edits,
-              ElementsAre(Edit{1, kBid, false, 10}, Edit{2, kBid, false, 20}, Edit{3, kBid, false, 30}));
+  EXPECT_THAT(on_air(kFirstGroup).edits, ElementsAre(Edit{1, kBid, false, 10}, Edit{2, kBid, false, 20},
+                                                     Edit{3, kBid, false, 30}, Edit{300, kBid}));
   EXPECT_THAT(on_air(kNames).edits, ElementsAre(Edit{1, kName, false, "Ay"}, Edit{2, kName}));
 }
 

@@ -66,6 +66,12 @@ std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Re
     for (std::size_t field = kKeyField + 1; field < layout.field_count(); ++field)
       add(changes.removals[at], static_cast<FieldIndex>(field), field < row.size() ? row[field] : Value());
   }
+  for (const auto& [id, row] : changes.listings) {
+    if (std::ranges::binary_search(changes.removals, id)) continue;
+    for (std::size_t field = kKeyField + 1; field < row.size(); ++field) {
+      if (has_value(row[field])) add(id, static_cast<FieldIndex>(field), Value());
+    }
+  }
   return undo;
 }
 

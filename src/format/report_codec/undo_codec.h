@@ -14,8 +14,8 @@ struct KeyUndo {
   bool operator==(const KeyUndo&) const = default;
 };
 
-/// One group's old values. A group of fields has absolute edits that put back each field that was edited, and
-/// every field of a record that was removed.
+/// One group's old values. A group of fields has absolute edits that put back each field that was edited or
+/// that a listing filled, and every field of a record that was removed.
 struct Undo {
   std::vector<KeyUndo> keys;
   std::vector<Edit> edits;

@@ -126,12 +126,9 @@ Frame read_window(Reader& in) {
 }
 
 Frame read_history(Reader& in) {
-  HistoryFrame frame{.group = read_group(in),
-                     .first_page = read_page_bound(in),
-                     .end_page = read_page_bound(in),
-                     .after = read_position(in)};
-  if (frame.first_page >= frame.end_page) throw FormatError("old values are of no page");
+  HistoryFrame frame{.after = read_position(in)};
   frame.through = frame.after + in.bounded<std::uint32_t>();
+  frame.groups = ~in.varint();
   frame.part = in.bounded<std::uint32_t>();
   frame.parts = in.bounded<std::uint32_t>();
   if (frame.part >= frame.parts || (frame.parts > 1 && frame.through != frame.after + 1))
@@ -140,16 +137,15 @@ Frame read_history(Reader& in) {
   for (auto left = read_count(in); left > 0; --left) {
     version += in.bounded(frame.through - version);
     if (version == frame.after) throw FormatError("an old value is outside its frame's versions");
-    frame.entries.push_back({version, in.sized()});
+    frame.entries.push_back({version, read_group(in), in.sized()});
   }
   return frame;
 }
 
 DiskPlan read_disk(Reader& in) {
   return {.kind = static_cast<DiskPlan::Kind>(in.fixed<std::uint8_t>()),
-          .group = read_group(in),
-          .first_page = read_page_bound(in),
-          .end_page = read_page_bound(in),
+          .groups = in.varint(),
+          .bytes = read_position(in),
           .period = read_duration(in)};
 }
 
@@ -170,11 +166,8 @@ Frame read_beacon(Reader& in) {
   frame.page_count = read_page_bound(in);
   frame.record_count = in.varint();
   frame.cache_bytes = in.varint();
-  frame.page_budget = in.varint();
-  for (const std::uint8_t group : in.sized()) frame.cache_order.push_back(checked_group(group));
   for (auto left = read_count(in); left > 0; --left) frame.disks.push_back(read_disk(in));
-  for (auto left = read_count(in, kMaxGroups); left > 0; --left)
-    frame.history.push_back({read_page_bound(in), {in.varint(), in.varint()}});
+  frame.history_after = in.varint();
   frame.latest = read_feed_time(in);
   frame.set_back = read_set_back(in);
   return frame;

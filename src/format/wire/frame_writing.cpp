@@ -91,26 +91,24 @@ void put(Writer& out, const WindowFrame& frame) {
 }
 
 void put(Writer& out, const HistoryFrame& frame) {
-  out.fixed(frame.group);
-  out.varint(frame.first_page);
-  out.varint(frame.end_page);
   out.varint(frame.after);
   out.varint(frame.through - frame.after);
+  out.varint(~frame.groups);
   out.varint(frame.part);
   out.varint(frame.parts);
   out.varint(frame.entries.size());
   Version previous = frame.after;
   for (const HistoryFrame::Entry& entry : frame.entries) {
     out.varint(entry.version - std::exchange(previous, entry.version));
+    out.fixed(entry.group);
     out.sized(entry.undo);
   }
 }
 
 void put(Writer& out, const DiskPlan& disk) {
   out.fixed(static_cast<std::uint8_t>(disk.kind));
-  out.fixed(disk.group);
-  out.varint(disk.first_page);
-  out.varint(disk.end_page);
+  out.varint(disk.groups);
+  out.varint(disk.bytes);
   put(out, disk.period);
 }
 
@@ -129,15 +127,10 @@ void put(Writer& out, const BeaconFrame& frame) {
   out.varint(frame.page_count);
   out.varint(frame.record_count);
   out.varint(frame.cache_bytes);
-  out.varint(frame.page_budget);
-  out.sized(frame.cache_order);
+
   out.varint(frame.disks.size());
   for (const DiskPlan& disk : frame.disks) put(out, disk);
-  out.varint(frame.history.size());
-  for (const HistoryPlan& plan : frame.history) {
-    out.varint(plan.divide);
-    for (const Version version : plan.after) out.varint(version);
-  }
+  out.varint(frame.history_after);
   out.fixed(frame.latest.time_since_epoch().count());
   out.varint(frame.set_back.count());
 }

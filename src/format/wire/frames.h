@@ -107,41 +107,29 @@ struct WindowFrame {
   }
 };
 
-/// The old values, in some pages of one group, that the versions after `after`, up to `through`, replaced.
+/// The old values, in some groups, that the versions after `after`, up to `through`, replaced.
 struct HistoryFrame {
   struct Entry {
     Version version = 0;
+    GroupIndex group = 0;
     ByteView undo;
   };
-  GroupIndex group = 0;
-  PageNumber first_page = 0;  ///< Old keys are not told apart by page.
-  PageNumber end_page = kMaxPages;
   Version after = 0;
   Version through = 0;
+  GroupSet groups = 0;
   std::uint32_t part = 0;  ///< A large version takes several frames, which hold no other.
   std::uint32_t parts = 1;
   std::vector<Entry> entries;  ///< By version. One that replaced nothing has none.
 };
 
-/// Which of one group's old values will air. Its pages are in two zones: those that terminals cache, and the
-/// rest.
-struct HistoryPlan {
-  static constexpr std::size_t kZones = 2;
-
-  [[nodiscard]] std::size_t zone_of(PageNumber page) const { return page < divide ? 0 : 1; }
-
-  PageNumber divide = 0;
-  std::array<Version, kZones> after{};  ///< The values that versions up to these replaced will not.
-};
-
-/// One disk of the schedule: some pages of one group, or the hot records.
+/// How some groups air, or the hot records. The keys and the first group each have one to themselves. Pages
+/// air in the order of their numbers.
 struct DiskPlan {
-  enum class Kind : std::uint8_t { kCachedPages, kHotRecords, kUncachedPages };
-  Kind kind = Kind::kCachedPages;
-  GroupIndex group = 0;
-  PageNumber first_page = 0;
-  PageNumber end_page = 0;
-  Duration period{};
+  enum class Kind : std::uint8_t { kPages, kHotRecords, kRows };
+  Kind kind = Kind::kPages;
+  GroupSet groups = 0;
+  std::uint64_t bytes = 0;  ///< Of all their pages.
+  Duration period{};        ///< At the present rate of updates.
 };
 
 struct BeaconFrame {
@@ -152,28 +140,12 @@ struct BeaconFrame {
   bool replay_pending = false;  ///< The monitors have missed reports, so the servers will send those again.
   PageNumber page_count = 0;
   std::uint64_t record_count = 0;
-  std::uint64_t cache_bytes = 0;        ///< The cache that the schedule counts on.
-  std::uint64_t page_budget = 0;        ///< Of that, what it counts on terminals having for pages.
-  std::vector<GroupIndex> cache_order;  ///< Terminals keep groups in this order, and low pages before high.
+  std::uint64_t cache_bytes = 0;  ///< The cache that the feed's settings expect terminals to have.
   std::vector<DiskPlan> disks;
-  std::vector<HistoryPlan> history;  ///< By group.
-  FeedTime latest;                   ///< The feed clock at the last commit, whose report may still be queued.
-  SetBack set_back{};                ///< Of that commit.
+  Version history_after = 0;  ///< The values that versions up to this one replaced will not air any more.
+  FeedTime latest;            ///< The feed clock at the last commit, whose report may still be queued.
+  SetBack set_back{};         ///< Of that commit.
 };
-
-/// How many versions back from `version` the old values of every group are on air.
-inline Version history_reach(std::span<const HistoryPlan> plans, Version version) {
-  Version after = plans.empty() ? version : 0;
-  for (const HistoryPlan& plan : plans) after = std::max(after, std::ranges::max(plan.after));
-  return version - std::min(version, after);
-}
-
-/// What a page or a slice counts for in a beacon's page budget. A terminal should keep it in no more.
-inline std::size_t cached_bytes_of(const PageFrame& frame) {
-  constexpr std::size_t kEntryBytes = 20;
-  const std::size_t range = frame.range.lower.size() + (frame.range.upper ? frame.range.upper->size() : 0);
-  return kEntryBytes + frame.coded.size() + (frame.group == kKeyGroup ? kEntryBytes + range : 0);
-}
 
 using Frame = std::variant<ReportFrame, PageFrame, RowsFrame, ModelFrame, WindowFrame, HistoryFrame,
                            BeaconFrame, RepairFrame>;

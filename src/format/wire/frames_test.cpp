@@ -27,20 +27,15 @@ std::vector<Frame> one_of_each() {
       RowsFrame{.version = 7, .ids = {0, 5, 70'000}, .parts = {{0, 1, coded}, {2, 3, {}}}},
       ModelFrame{.group = 3, .model = coded},
       WindowFrame{.version = 9, .group = 1, .first_page = 4, .span_starts = {8, 2}, .spans = {1, 0, 1}},
-      HistoryFrame{.group = 2,
-                   .first_page = 7,
-                   .end_page = 900,
-                   .after = 3,
-                   .through = 9,
-                   .entries = {{5, coded}, {9, as_bytes("u")}}},
+      HistoryFrame{
+          .after = 3, .through = 9, .groups = ~only(1), .entries = {{5, 2, coded}, {9, 0, as_bytes("u")}}},
       BeaconFrame{.version = 9,
                   .schema = whole_schema(schema),
                   .cycle = 40s,
                   .report_interval = 25ms,
                   .page_count = 5,
-                  .cache_order = {0, 1},
-                  .disks = {{.group = 1, .end_page = 5, .period = 19s}},
-                  .history = {{0, {3, 4}}, {700, {5, 2}}},
+                  .disks = {{.groups = 6, .bytes = 5000, .period = 19s}},
+                  .history_after = 4,
                   .latest = FeedTime(5s),
                   .set_back = 3s},
       RepairFrame{kStream, {{{2, 250, 4}, {0, 7, 1}}}, 6, {{kFirstSection, 3, {0xAA}}}},
@@ -64,7 +59,7 @@ TEST(Frames, FollowTheDocumentedLayout) {
   EXPECT_EQ(written(frames[0]), (Bytes{1,    20,   3, 1, 100, 1, 0x80, 0x80, 0x80, 0x80, 0x80,
                                        0x20, 0xAC, 2, 9, 4,   5, 'c',  'o',  'd',  'e',  'd'}));
   EXPECT_EQ(written(frames[5]),
-            (Bytes{6, 19, 2, 7, 0x84, 7, 3, 6, 0, 1, 2, 2, 5, 'c', 'o', 'd', 'e', 'd', 4, 1, 'u'}));
+            (Bytes{6, 18, 3, 6, 2, 0, 1, 2, 2, 2, 5, 'c', 'o', 'd', 'e', 'd', 4, 0, 1, 'u'}));
   Bytes repair{8, 29, 3, 1, 100, 2, 50, 4, 0, 7, 1, 6, 1, 0, 3, 0xAA};
   repair.resize(repair.size() + 15);
   EXPECT_EQ(written(frames[7]), repair);
@@ -104,7 +99,7 @@ TEST(Frames, ImpossibleValuesAreRefused) {
            ReportFrame{.version = 1, .size = 1, .bytes = as_bytes("x")},
            RepairFrame{.stream = kStream, .windows = {{{.classes = 0}}}},
            RepairFrame{.stream = kStream, .packets = {{.row_class = 1}}},
-           HistoryFrame{.through = 1, .part = 1}, HistoryFrame{.first_page = 5, .end_page = 5, .through = 1},
+           HistoryFrame{.through = 1, .part = 1}, HistoryFrame{.through = 1, .entries = {{1, 64}}},
            HistoryFrame{.through = 2, .parts = 2}, HistoryFrame{.through = 1, .entries = {{2}}},
            HistoryFrame{.through = 1, .entries = {{0}}}, PageFrame{.first_slot = 1},
            PageFrame{.group = 1, .first_slot = 9, .end_slot = 9}, PageFrame{.page = 1U << 20U},

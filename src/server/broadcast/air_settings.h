@@ -23,19 +23,15 @@ struct AirSettings {
   std::uint64_t rate_bits_per_second = 40'000'000;  ///< Counts IP and UDP headers.
   std::size_t max_packet_bytes = 1500;              ///< Likewise.
   double encapsulation_overhead = 0;  ///< What the link adds to each byte. It comes out of the rate.
-  std::size_t terminal_cache_bytes = 64'000'000;  ///< The schedule counts on terminals keeping this much.
+  std::size_t terminal_cache_bytes = 64'000'000;  ///< What terminals have. Repair is sized for it.
   double design_loss = 0.01;                      ///< The usual packet loss, which parity is sized for.
-  double history_share = 0.05;                    ///< Of the air, for old versions.
+  double history_share = 0.1;                     ///< The most of the air that old versions take.
 
   Duration repair_window = std::chrono::seconds(17);  ///< About the longest gap that is repaired.
   double repair_share = 0.15;                         ///< The most of the air that repair takes.
   /// How many seconds of a gap are repaired in one second: for keys and the first group, and for the rest.
   double first_repair_speed = 3.3;
   double other_repair_speed = 1.8;
-
-  /// What a second of a first read's wait costs, if a second of waiting from power-on costs 1.
-  double first_read_weight = 20;
-  Duration warm_up = std::chrono::seconds(60);  ///< After this, a new terminal's waits count as first reads'.
 
   std::size_t hot_records = 10'000;  ///< The most that the hot disk carries.
   Duration hot_period = std::chrono::milliseconds(3500);

@@ -11,7 +11,8 @@ namespace kestrel::broadcast {
 /// disk need only carry the records that have gone longest without one.
 class AiringOrder {
  public:
-  void aired(RecordId id, Instant now) {
+  /// `now` is the time that the feed has been on air.
+  void aired(RecordId id, Duration now) {
     remove(id);
     insert(id, kEnds, whole_seconds(now));
   }
@@ -33,7 +34,7 @@ class AiringOrder {
   [[nodiscard]] std::size_t size() const { return size_; }
   /// Not for an empty order.
   [[nodiscard]] RecordId oldest() const { return nodes_[kEnds].next - 1; }
-  [[nodiscard]] Duration longest_wait(Instant now) const {
+  [[nodiscard]] Duration longest_wait(Duration now) const {
     return std::chrono::seconds(size_ == 0 ? 0 : whole_seconds(now) - nodes_[nodes_[kEnds].next].aired_at);
   }
 
@@ -46,8 +47,8 @@ class AiringOrder {
     std::uint32_t aired_at = 0;
     bool listed = false;
   };
-  static std::uint32_t whole_seconds(Instant time) {
-    return static_cast<std::uint32_t>(time.time_since_epoch() / std::chrono::seconds(1));
+  static std::uint32_t whole_seconds(Duration time) {
+    return static_cast<std::uint32_t>(time / std::chrono::seconds(1));
   }
 
   void insert(RecordId id, Link before, std::uint32_t aired_at) {

@@ -1,35 +1,26 @@
-// The sender's place in the schedule, which it commits now and then so that any successor can go on from
+// The sender's place in the schedule, which it commits with each version so that any successor can go on from
 // there.
 #pragma once
 
-#include <vector>
+#include <array>
 
 #include "base/record/bytes.h"
 
 namespace kestrel::broadcast {
 
-/// When each page last aired, to a quarter of a second. docs/log-format.md describes its bytes.
-class Bookmark {
- public:
-  struct Run {
-    GroupIndex group = 0;
-    PageNumber first = 0;
-    PageNumber end = 0;
-    Instant aired;
+/// It leaves out what the monitors may not have heard. docs/log-format.md describes its bytes.
+struct Bookmark {
+  struct Turn {
+    PageNumber page = 0;  ///< The next to air.
+    Duration period{};
   };
 
-  explicit Bookmark(Instant made) : made_(made) {}
-  /// `made` is by this machine's clock. Throws FormatError.
-  static Bookmark read(ByteView bytes, Instant made);
-
-  /// Call in order of group, then of page.
-  void add(GroupIndex group, PageNumber page, Instant aired);
+  /// One that an earlier release wrote gives the start of every disk. Throws FormatError.
+  static Bookmark read(ByteView bytes);
   [[nodiscard]] Bytes write() const;
-  [[nodiscard]] const std::vector<Run>& runs() const { return runs_; }
 
- private:
-  Instant made_;
-  std::vector<Run> runs_;
+  std::array<Turn, 2> turns;  ///< Of the quick disk and the flat disk.
+  Version old_values = 0;     ///< Those of the versions up to this one have aired.
 };
 
 }  // namespace kestrel::broadcast

@@ -15,8 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReplanInterval = 250ms;
-/// The disks do not follow changes that pass their lasting rate by less than this. Every page that leaves the
-/// plan for a moment costs terminals a turn to get back.
+/// Repair's windows do not follow changes that pass their lasting rate by less than this.
 constexpr double kGust = 1.3;
 constexpr Duration kShortestReportInterval = 25ms;
 constexpr Duration kLongestReportInterval = 100ms;
@@ -29,9 +28,6 @@ constexpr Duration kCertifyingSpan = 2s;
 constexpr Duration kUnheardForTooLong = 1100ms;
 /// While the feed is on air, reports are heard at least this often, unless they queue.
 constexpr Duration kLongestHearingStep = kLongestHold + kLongestReportInterval;
-constexpr Duration kShortestBookmarkInterval = 500ms;
-/// Of the log. A bookmark grows as the pages' order on air parts from that of their numbers.
-constexpr double kMostBookmarkBytesPerSecond = 16'000;
 
 /// Reports never take this share of the air, so the cycle turns under any load.
 constexpr double kBulkFloor = 0.045;
@@ -60,7 +56,7 @@ struct Broadcaster::Parts {
         settings(std::move(air)),
         pacer(settings),
         maker(feed, lineage, key, settings),
-        schedule(store, executor) {
+        schedule(store, on_air, executor) {
     size_blocks(pacer.rate());
   }
 
@@ -105,7 +101,7 @@ struct Broadcaster::Parts {
         bulk_rate, static_cast<double>(settings.terminal_cache_bytes) / 4 / seconds(kInterleaveSpan));
     bulk.set_rate(spread_rate / static_cast<double>(settings.max_packet_bytes), maker);
     RepairLoad load{.link = payload_rate(),
-                    .first_read_wait = schedule.first_read_wait(),
+                    .first_read_wait = schedule.outlook().record_wait,
                     .interval = block_interval(),
                     .market_bytes = schedule.market_bytes()};
     for (const Section section : kSections) {
@@ -119,19 +115,18 @@ struct Broadcaster::Parts {
             plan_repair(settings, load)};
   }
 
-  [[nodiscard]] AirBudget budget(double bulk_rate) const {
-    AirBudget budget{.whole = pacer.rate() * bulk.efficiency(), .free = bulk_rate * bulk.efficiency()};
+  [[nodiscard]] AirLoad load(double bulk_rate) const {
+    AirLoad load{.link = pacer.rate() * bulk.efficiency(), .free = bulk_rate * bulk.efficiency()};
     // Open blocks are a little over half full on average, and the one that completes is there twice more.
-    budget.reception_bytes =
+    load.terminal_overhead =
         0.6 * static_cast<double>(bulk.bytes_in_flight()) + 2.0 * static_cast<double>(bulk.capacity());
     for (const Section section : kSections) {
-      const double rate = budget.change_rate[section] = lasting_rate(section);
+      const double rate = load.reports[section] = steady_changes[section].per_second();
       const RepairPlan& plan = pace.repair[section];
-      budget.ring[section] =
-          std::min(seconds(plan.window), static_cast<double>(plan.window_bytes) / (rate + 1));
-      budget.reception_bytes += rate * std::max(budget.ring[section], 2.0);
+      load.repair_window[section] =
+          std::min(plan.window, from_seconds(static_cast<double>(plan.window_bytes) / (rate + 1)));
     }
-    return budget;
+    return load;
   }
 
   void replan(Instant now) {
@@ -158,12 +153,7 @@ struct Broadcaster::Parts {
     size_blocks(bulk_rate);
     bulk_transit =
         from_seconds(static_cast<double>(bulk.bytes_in_flight() + 2 * bulk.capacity()) / bulk_rate);
-    schedule.replan(now, settings, budget(bulk_rate), reports.has_value());
-    for (RepairPlan& plan : pace.repair) {
-      plan.window = from_seconds(seconds(plan.window) * schedule.window_share());
-      plan.window_bytes =
-          static_cast<std::size_t>(static_cast<double>(plan.window_bytes) * schedule.window_share());
-    }
+    schedule.replan(now, settings, load(bulk_rate), reports.has_value());
   }
 
   [[nodiscard]] const ReportJournal::Entry* first_unheard() const {
@@ -238,6 +228,7 @@ struct Broadcaster::Parts {
   std::optional<ReportChannel> reports;  ///< While it is the sender.
   BeaconSource beacons;
   BulkChannel bulk;
+  OnAirClock on_air;
   Schedule schedule;
 
   bool stopped_by_rate = false;  ///< The last poll had more to send.
@@ -246,8 +237,6 @@ struct Broadcaster::Parts {
   FeedTime latest;
   Duration unmetered{};  ///< The feed time whose changes have not been settled.
   Bytes bookmark;
-  Duration bookmark_age{};  ///< At the last commit.
-  Instant bookmark_due;
   SetBack set_back{};
   std::optional<Version> heard;
   bool heard_more = true;  ///< Since the last poll. With no monitor, all counts as heard.
@@ -278,10 +267,9 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
   Parts& parts = *parts_;
   parts.last_commit = now;
   const FeedTime before = std::exchange(parts.latest, commit.reading());
-  const Duration passed =
+  parts.unmetered +=
       before != FeedTime() ? std::max(parts.latest - before, Duration::zero()) : Duration::zero();
-  parts.unmetered += passed;
-  parts.bookmark_age += passed;
+
   if (std::exchange(parts.set_back, commit.set_back) != commit.set_back) parts.beacons.hasten();
   const Schema& schema = parts.store.schema();
   if (parts.maker.schema_version() != schema.version) {
@@ -297,12 +285,12 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
     parts.steady_changes[section].add(sizes[section]);
     parts.lasting_changes[section].add(sizes[section]);
   }
-  parts.schedule.committed(parts.layout, changes, replaced, now, for_each);
+  parts.schedule.committed(parts.layout, changes, replaced, sizes, now, for_each);
 }
 
-void Broadcaster::overheard(const wire::Block& block, Instant now) {
+void Broadcaster::overheard(const wire::Block& block) {
   if (parts_->reports || block.label.lineage != parts_->maker.lineage()) return;
-  parts_->schedule.on_air(now, kLongestHearingStep);
+  parts_->on_air.tick(block.arrival, kLongestHearingStep);
   try {
     for (Reader payload(block.payload); !payload.done();) {
       const std::size_t before = payload.remaining();
@@ -311,7 +299,7 @@ void Broadcaster::overheard(const wire::Block& block, Instant now) {
       if (const auto* report = std::get_if<wire::ReportFrame>(&*frame))
         parts_->journal.overheard(*report, block.label.epoch);
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&*frame)) parts_->beacons.overheard(*beacon);
-      parts_->schedule.overheard(*frame, before - payload.remaining(), now - parts_->bulk_transit);
+      parts_->schedule.overheard(*frame, before - payload.remaining());
     }
   } catch (const FormatError&) {
     // Following the sender only saves time after a takeover, so the rest of this block can go unread.
@@ -319,37 +307,29 @@ void Broadcaster::overheard(const wire::Block& block, Instant now) {
   }
 }
 
-Bytes Broadcaster::bookmark(Instant now) {
-  Parts& parts = *parts_;
-  if (!parts.reports || now < parts.bookmark_due) return {};
-  Bytes bytes = parts.schedule.bookmark(now, parts.unsure_from()).write();
-  parts.bookmark_due =
-      now + std::max(kShortestBookmarkInterval,
-                     from_seconds(static_cast<double>(bytes.size()) / kMostBookmarkBytesPerSecond));
-  return bytes;
+Bytes Broadcaster::bookmark() const {
+  return parts_->reports ? parts_->schedule.bookmark(parts_->unsure_from()).write() : Bytes();
 }
 
 void Broadcaster::keep_bookmark(ByteView bookmark) {
-  if (bookmark.empty()) return;
-  parts_->bookmark.assign(bookmark.begin(), bookmark.end());
-  parts_->bookmark_age = {};
+  if (!bookmark.empty()) parts_->bookmark.assign(bookmark.begin(), bookmark.end());
 }
 
 void Broadcaster::take_over(Epoch epoch, Version heard, Instant now) {
   stand_down();
   Parts& parts = *parts_;
-  parts.schedule.resume_from(Bookmark::read(parts.bookmark, now - parts.bookmark_age));
   parts.maker.set_epoch(epoch);
   parts.pacer.empty(now);
   parts.sending = {};
   parts.reports.emplace(parts.journal, parts.maker, heard, now);
-  parts.schedule.start(now);
+  parts.schedule.start(Bookmark::read(parts.bookmark), now);
   parts.replan(now);
   parts.beacons.hasten();
   parts.certify_until = now + kCertifyingSpan;
 }
 
 void Broadcaster::stand_down() {
+  keep_bookmark(bookmark());
   parts_->abandon_bulk();
   parts_->reports.reset();
 }
@@ -363,7 +343,7 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
   parts.sending.tick(now, parts.report_interval() + from_seconds(1 / parts.pacer.packets_per_second()));
   // A sender that nobody hears is not on air.
   if (std::exchange(parts.heard_more, !parts.heard))
-    parts.schedule.on_air(now, kLongestHearingStep + parts.backlog());
+    parts.on_air.tick(now, kLongestHearingStep + parts.backlog());
   if (was_short)
     parts.unused_air.add(
         static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
@@ -429,14 +409,14 @@ AirStatus Broadcaster::status() const {
                    .cycle = plan.cycle,
                    .backlog = parts.backlog(),
                    .disks = std::move(plan.disks),
-                   .page_budget = plan.page_budget,
+                   .page_count = parts.store.page_count(),
+                   .outlook = parts.schedule.outlook(),
                    .bytes_sent = {{"reports", parts.report_bytes}, {"repair", parts.repair_bytes}}};
-  status.history_versions = wire::history_reach(plan.history, parts.store.version());
-  const AirBudget budget = parts.budget(0);
+  status.history_versions = parts.store.version() - std::min(parts.store.version(), plan.history_after);
+  const AirLoad load = parts.load(0);
   for (const Section section : kSections) {
-    status.repair[section] = {
-        from_seconds(budget.ring[section]),
-        parts.pace.repair[section].bytes_per_second / (budget.change_rate[section] + 1)};
+    status.repair[section] = {load.repair_window[section],
+                              parts.pace.repair[section].bytes_per_second / (load.reports[section] + 1)};
   }
   for (std::size_t use = 0; use < Schedule::kUseCount; ++use)
     status.bytes_sent.emplace_back(Schedule::kUseNames[use],

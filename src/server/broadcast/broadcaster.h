@@ -4,10 +4,10 @@
 #include <functional>
 
 #include "base/record/commit.h"
+#include "base/record/executor.h"
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
-#include "server/broadcast/air_settings.h"
-#include "server/broadcast/executor.h"
+#include "server/broadcast/air_plan.h"
 #include "server/store/store.h"
 
 namespace kestrel::broadcast {
@@ -22,7 +22,8 @@ struct AirStatus {
   Duration cycle{};
   Duration backlog{};  ///< How long the reports still queued will take to send.
   std::vector<wire::DiskPlan> disks;
-  std::uint64_t page_budget = 0;  ///< What the schedule counts on terminals having for pages.
+  PageNumber page_count = 0;
+  Outlook outlook;
   BySection<RepairStatus> repair;
   Version history_versions = 0;  ///< How far back the old values on air reach.
   std::vector<std::pair<std::string, std::uint64_t>> bytes_sent;  ///< By use, since start.
@@ -41,15 +42,13 @@ class Broadcaster {
   void committed(const Commit& commit, const Changes& changes, const Replaced& replaced, Instant now,
                  const ForEach& for_each = nullptr);
 
-  /// Call on a standby with each block that its monitor hears. It learns the sender's models, streams and
-  /// place in the schedule, so that a takeover disturbs neither repair nor the cycle.
-  void overheard(const wire::Block& block, Instant now);
+  /// Call on a standby with each block that its monitor hears. It learns the sender's models and streams, and
+  /// the sizes of pages, so that a takeover disturbs neither repair nor the plan.
+  void overheard(const wire::Block& block);
 
-  /// The sender's place in the schedule, to be committed with the next version. It is empty unless one is
-  /// due.
-  Bytes bookmark(Instant now);
-  /// Call after committed() with that version's bookmark. A server that has just started, or whose monitor
-  /// was deaf, has no other way to know which pages are next.
+  /// The sender's place in the schedule, to be committed with the next version. It is empty on a standby.
+  [[nodiscard]] Bytes bookmark() const;
+  /// Call after committed() with that version's bookmark. It tells a successor which pages are next.
   void keep_bookmark(ByteView bookmark);
 
   /// Starts sending, with the reports after `heard`, as far back as limits.h says that they are kept.

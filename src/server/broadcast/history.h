@@ -1,66 +1,80 @@
-// Keeps the old values that each version replaced, and airs them within a fixed share of the air.
+// Airs the old values that each version replaced.
 #pragma once
 
-#include "format/wire/frames.h"
-#include "server/broadcast/executor.h"
-#include "server/broadcast/history_series.h"
+#include <deque>
+
+#include "base/record/executor.h"
+#include "format/report_codec/undo_codec.h"
+#include "server/broadcast/air_plan.h"
 
 namespace kestrel::broadcast {
 
-/// A terminal keeps its old pages for a snapshot while it can, so the share goes first to the pages that it
-/// does not cache. A pass that has too little air falls behind and then skips ahead. So some snapshots are
-/// served, where thinning all versions alike would serve none.
+/// Each version's old values air once, straight after it, and terminals keep them while a snapshot is open.
+/// Where the plan has room they air again some seconds later, for terminals that lost them in a fade.
 class History {
  public:
+  enum Pass : std::uint8_t { kFirstAiring, kRepeat };
+
   explicit History(Executor executor) : executor_(std::move(executor)) {}
 
+  /// `report_bytes` is what the version's own report takes.
   void committed(const Schema& schema, const Layout& layout, Version version, const Changes& changes,
-                 const Replaced& replaced, Instant now);
+                 const Replaced& replaced, const BySection<std::size_t>& report_bytes, Instant now);
+  /// The bytes of old values that have lately gone with each byte of a section's reports.
+  [[nodiscard]] double weight(Section section) const { return sampled_old_[section] / sampled_new_[section]; }
+  /// `life` is a snapshot's.
+  void follow(const HistoryPlan& plan, Duration life, bool sending, Instant now);
 
-  /// `life` is a snapshot's, and `air` is in bytes a second.
-  void replan(Instant now, Duration life, double air, std::span<const wire::DiskPlan> disks, bool sending);
+  /// Goes on after this version, or as near to it as it can.
+  void resume_after(Version version);
+  /// The version up to which all had been given out by then.
+  [[nodiscard]] Version aired_by(Instant time) const;
 
-  /// Has what was due from this time on aired again, since its blocks may not have been finished.
-  void retract_since(Instant time);
-
-  /// The next frame, of about `target_bytes`, or nothing if none is due.
-  std::optional<Bytes> next(Instant now, std::size_t target_bytes);
-  /// By group.
-  [[nodiscard]] std::vector<wire::HistoryPlan> plans() const;
+  /// A pass's next frame, of about `target_bytes`, or nothing if none is due.
+  std::optional<Bytes> next(Pass pass, Instant now, std::size_t target_bytes);
+  /// The old values of the versions up to this one will not air any more.
+  [[nodiscard]] Version airs_after() const;
 
  private:
-  using Pass = HistorySeries::Pass;
-  /// By group, then zone.
-  using Parts = std::vector<std::vector<Bytes>>;
-
-  struct Coding {
+  /// Some of one version's old values in one group, which decode alone.
+  struct Part {
+    GroupIndex group = 0;
+    Bytes undo;
+  };
+  struct Entry {
     Version version = 0;
-    std::vector<PageNumber> divides;
-    std::optional<Job<Parts>> parts;  ///< None if nothing changed.
+    Instant committed;
+    Instant aired = Instant::max();
+    GroupSet groups = 0;  ///< Those whose old values are to air.
+    /// Only a sender codes them, apart from the samples that weight() rests on.
+    std::function<std::vector<Part>()> code;
+    std::optional<Job<std::vector<Part>>> coding;
+    std::optional<BySection<std::size_t>> sample_of;  ///< The size of its report.
+    std::vector<Part> parts;
+  };
+  struct Cursor {
+    Version version = 0;     ///< Every version up to this has been given out,
+    std::uint32_t part = 0;  ///< and this many parts of the next.
+    Instant rested;          ///< When it last reached its end.
   };
 
-  void collect();
-  void move_divides(std::span<const wire::DiskPlan> disks);
-  /// Gives the passes air in order of their use, for as long as it lasts.
-  void fund();
-  void tend(HistorySeries& series, Instant now, bool sending);
-  [[nodiscard]] bool is_cheap(const HistorySeries& series) const;
-  /// The last version that was committed by then.
+  /// Sees to it that the entry is coded, and says whether it has been.
+  bool is_coded(Entry& entry);
+  [[nodiscard]] Version oldest() const { return latest_ - entries_.size(); }
   [[nodiscard]] Version version_at(Instant time) const;
-  /// How far a pass may go now.
-  [[nodiscard]] Version end_of(const HistorySeries& series, Pass pass, Instant now) const;
+  Bytes write(Cursor& cursor, Version through, std::size_t target_bytes);
 
   Executor executor_;
   std::shared_ptr<const Schema> schema_;
-  std::deque<Coding> codings_;
-  std::deque<std::pair<Instant, Version>> commits_;
-  std::vector<PageNumber> divides_;                  ///< By group.
-  std::vector<HistorySeries> series_;                ///< By group, then zone.
-  std::vector<std::pair<std::size_t, Pass>> order_;  ///< The funded passes of each series, most useful first.
-  Duration life_{};
-  double air_ = 0;
-  bool ample_ = false;
-  std::optional<Instant> planned_;
+  std::deque<Entry> entries_;  ///< One for each version, up to `latest_`.
+  Version latest_ = 0;
+  std::array<Cursor, 2> cursors_;  ///< By pass.
+  Version delayed_ = 0;            ///< The last version that is due for its second airing.
+  Version expired_ = 0;            ///< The last that is older than any snapshot.
+  HistoryPlan plan_;
+  bool sending_ = false;
+  BySection<double> sampled_old_{1, 1};
+  BySection<double> sampled_new_{1, 1};
 };
 
 }  // namespace kestrel::broadcast

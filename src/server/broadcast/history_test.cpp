@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <set>
 
 #include "format/report_codec/undo_codec.h"
 #include "format/wire/frames.h"
@@ -21,9 +22,8 @@ constexpr Duration kLife = 10s;
 
 /// What a listener has gathered of one group's old values.
 struct Heard {
-  std::map<std::pair<Version, std::uint32_t>, Bytes> parts;
-  std::map<Version, int> airings;  ///< How often each version has been covered whole, in the last pages.
-  std::map<Version, int> first_page_airings;
+  std::set<std::pair<Version, Bytes>> parts;
+  std::map<Version, int> airings;  ///< How often each version has been covered whole.
 };
 
 class OldValues : public testing::Test {
@@ -31,13 +31,10 @@ class OldValues : public testing::Test {
   /// Each version moves a price and gives `renamed` records new names. Some list or remove runs of keys.
   void run(Duration span, std::size_t renamed = 1) {
     for (const Instant end = now + span; now < end; now += kInterval) {
-      history.replan(now, kLife, air, disks, true);
+      history.follow(plan, kLife, sending, now);
       commit(commands(renamed));
-      credit_ = std::min(credit_, 0.0) + air * seconds(kInterval);
-      while (const std::optional<Bytes> frame = credit_ > 0 ? history.next(now, 4000) : std::nullopt) {
-        credit_ -= static_cast<double>(frame->size());
-        hear(*frame);
-      }
+      if (sending) air(History::kFirstAiring, plan.air);
+      if (sending) air(History::kRepeat, plan.repeat_air);
     }
   }
 
@@ -47,8 +44,8 @@ class OldValues : public testing::Test {
     std::map<std::pair<RecordId, FieldIndex>, Value> values;
     for (GroupIndex group = 0; group <= kNames; ++group) {
       for (Version at = version + 1; at <= later; ++at) ASSERT_GT(heard[group].airings[at], 0) << at;
-      for (const auto& [place, part] : heard[group].parts) {
-        if (place.first <= version || place.first > later) continue;
+      for (const auto& [at, part] : heard[group].parts) {
+        if (at <= version || at > later) continue;
         const report_codec::Undo undo = report_codec::decode_undo(store.schema(), group, part, nullptr);
         for (const auto& [key, id] : undo.keys) ids.try_emplace(key, id);
         for (const Edit& edit : undo.edits) values.try_emplace({edit.id, edit.field}, edit.value);
@@ -67,25 +64,27 @@ class OldValues : public testing::Test {
     }
   }
 
-  /// By group, for the pages that are not cached.
-  [[nodiscard]] std::vector<Version> kept_after() const {
-    std::vector<Version> versions;
-    for (const wire::HistoryPlan& plan : history.plans()) versions.push_back(plan.after[1]);
-    return versions;
-  }
-
   store::Store store = loaded_store(kKeys / 2, 2);
   std::map<Version, store::Store> states;
   History history{[](const auto& job) { job(); }};
   std::array<Heard, 3> heard;
   Instant now{1h};
-  double air = 2e6;
-  std::vector<wire::DiskPlan> disks;
-  bool reshaping = true;  ///< Otherwise no key comes or goes, and a fifth of the records are past page 0.
+  HistoryPlan plan{.groups = ~GroupSet{0}, .air = 2e6};
+  bool sending = true;
+  std::uint32_t most_parts = 0;
 
  private:
+  void air(History::Pass pass, double rate) {
+    double& credit = credit_[pass];
+    credit = std::min(credit, 0.0) + rate * seconds(kInterval);
+    while (const std::optional<Bytes> frame = credit > 0 ? history.next(pass, now, 4000) : std::nullopt) {
+      credit -= static_cast<double>(frame->size());
+      hear(*frame);
+    }
+  }
+
   std::vector<Command> commands(std::size_t renamed) {
-    const auto any_key = [this] { return numbered_key(random_() % kKeys & ~(reshaping ? 0U : 1U)); };
+    const auto any_key = [this] { return numbered_key(random_() % kKeys); };
     const std::int64_t bid = random_() % 1000;
     std::vector<Command> made{set_bid(any_key(), bid)};
     while (made.size() <= renamed) {
@@ -93,7 +92,7 @@ class OldValues : public testing::Test {
       for (char& character : name) character = static_cast<char>(random_());
       made.push_back({Command::Kind::kSet, any_key(), {{kName, name}}});
     }
-    for (std::size_t number = 50; reshaping && number < 350 && store.version() % 30 == 9; ++number)
+    for (std::size_t number = 50; number < 350 && store.version() % 30 == 9; ++number)
       made.push_back(store.version() % 60 == 9 ? set_bid(numbered_key(number), 1)
                                                : delete_key(numbered_key(number)));
     return made;
@@ -104,7 +103,8 @@ class OldValues : public testing::Test {
     planner.add({.commands = std::move(made)});
     const Changes changes = planner.plan().changes;
     const Replaced replaced = store.apply(changes);
-    history.committed(store.schema(), Layout(store.schema()), store.version(), changes, replaced, now);
+    history.committed(store.schema(), Layout(store.schema()), store.version(), changes, replaced, {100, 100},
+                      now);
     states.emplace(store.version(), store);
   }
 
@@ -112,17 +112,18 @@ class OldValues : public testing::Test {
     ASSERT_LE(bytes.size(), kMaxFrameBytes);
     Reader in(bytes);
     const auto frame = std::get<wire::HistoryFrame>(wire::read_frame(in).value());
-    for (const auto& [version, undo] : frame.entries)
-      heard.at(frame.group).parts[{version, frame.part}].assign(undo.begin(), undo.end());
+    for (const auto& [version, group, undo] : frame.entries)
+      heard.at(group).parts.emplace(version, Bytes(undo.begin(), undo.end()));
+    most_parts = std::max(most_parts, frame.parts);
     for (Version version = frame.after + 1; version <= frame.through && frame.part + 1 == frame.parts;
          ++version) {
-      heard.at(frame.group).airings[version] += frame.end_page == kMaxPages ? 1 : 0;
-      heard.at(frame.group).first_page_airings[version] += frame.first_page == 0 ? 1 : 0;
+      for (GroupIndex group = 0; group <= kNames; ++group)
+        heard[group].airings[version] += (frame.groups & only(group)) != 0 ? 1 : 0;
     }
   }
 
   std::mt19937 random_{5};  // NOLINT(cert-*): tests must repeat
-  double credit_ = 0;
+  std::array<double, 2> credit_{};
 };
 
 TEST_F(OldValues, TakeEveryRecordBackThroughSplitsMergesAndLargeVersions) {
@@ -131,95 +132,101 @@ TEST_F(OldValues, TakeEveryRecordBackThroughSplitsMergesAndLargeVersions) {
   run(2s);
   const Version later = store.version();
   run(2s);
-  ASSERT_TRUE(
-      std::ranges::any_of(heard[kNames].parts, [](const auto& part) { return part.first.second > 1; }));
+  ASSERT_GT(most_parts, 3);
   for (Version version = states.begin()->first; version < later; version += 7) expect_to_undo(later, version);
 }
 
-TEST_F(OldValues, AirAgainForTheirLifeAndNoLonger) {
+TEST_F(OldValues, AirOnceAndAtOnceAndAreThenSaidToBeGone) {
+  run(2s);
+  const Version version = store.version();
+  run(250ms);
+  EXPECT_EQ(heard[kNames].airings[version], 1);
+  EXPECT_GE(history.airs_after(), version);
+  run(kLife);
+  for (Version at = 1; at <= version; ++at) ASSERT_EQ(heard[kNames].airings[at], 1) << at;
+}
+
+TEST_F(OldValues, AirAgainAfterAnyShortFadeWhereThereIsRoom) {
+  plan.repeat_air = 400'000;
+  run(kLife, 10);
+  for (int fade = 0; fade < 20; ++fade) {
+    const Version first = store.version();
+    run(1500ms, 10);
+    const Version last = store.version();
+    heard = {};
+    run(kLife / 2, 10);
+    for (Version at = first; at <= last; ++at) ASSERT_GT(heard[kNames].airings[at], 0) << fade << ", " << at;
+  }
+}
+
+TEST_F(OldValues, GoRoundAndRoundForTheirLifeAndNoLongerWhereTheyAreFew) {
+  plan.repeat_air = 2e6;
+  plan.loops = true;
   run(kLife / 2);
   const Version version = store.version();
   run(kLife - 1s);
-  EXPECT_THAT(kept_after(), testing::Each(testing::Lt(version)));
-  EXPECT_GT(heard[kNames].airings[version], 2);
+  EXPECT_LT(history.airs_after(), version);
+  EXPECT_GT(heard[kNames].airings[version], 3);
   run(2s);
-  EXPECT_GE(kept_after()[kNames], version);
+  EXPECT_GE(history.airs_after(), version);
   const int airings = heard[kNames].airings[version];
   run(3s);
   EXPECT_EQ(heard[kNames].airings[version], airings);
 }
 
-TEST_F(OldValues, ThatComeTooFastStillServeSomeSnapshotsAndSpareOtherGroups) {
-  air = 100'000;
-  run(4 * kLife, 20);
-  const Version last = store.version() - 2s / kInterval;
-  const Version recent = last - 2 * kLife / kInterval;
-  const auto covered = [&](GroupIndex group) {
-    return std::ranges::count_if(heard[group].airings, [&](const auto& airing) {
-      return airing.first > recent && airing.first <= last && airing.second > 0;
-    });
-  };
-  EXPECT_EQ(covered(kKeyGroup), last - recent);
-  EXPECT_GT(covered(kNames), (last - recent) / 10);
-  EXPECT_LT(covered(kNames), last - recent);
+TEST_F(OldValues, NeverAirOnceTheyAreSaidToBeGone) {
+  plan.repeat_air = 400'000;
+  for (int round = 0; round < 10; ++round) {
+    const Version gone = history.airs_after();
+    heard = {};
+    run(2s, 10);
+    ASSERT_GT(heard[kNames].airings.begin()->first, gone);
+  }
 }
 
-TEST_F(OldValues, AirAfterAMomentAndAgainAfterADelayWhenThereIsNoAirForALoop) {
-  air = 500'000;
-  run(2 * kLife, 10);
-  const Version version = store.version();
-  run(500ms, 10);
-  EXPECT_EQ(heard[kNames].airings[version], 0) << "a second step may not have opened yet";
-  run(500ms, 10);
-  EXPECT_EQ(heard[kNames].airings[version], 1);
-  run(kLife / 3 - 1500ms, 10);
-  EXPECT_LT(kept_after()[kNames], version);
-  run(kLife / 2, 10);
-  EXPECT_EQ(heard[kNames].airings[version], 2);
-  EXPECT_GE(kept_after()[kNames], version);
+TEST_F(OldValues, AirOnlyInTheGroupsThatThePlanHasRoomFor) {
+  plan.groups = groups_of(kFirstSection);
+  run(kLife);
+  EXPECT_EQ(heard[kFirstGroup].airings[40], 1);
+  EXPECT_EQ(heard[kNames].airings[40], 0);
+  EXPECT_TRUE(heard[kNames].parts.empty());
+  EXPECT_GT(history.weight(kOtherSection), 2) << "what they would take is still measured";
 }
 
 TEST_F(OldValues, LeaveNoHoleWhenTheirAirFailsForAMoment) {
   for (const auto& [span, bytes] : {std::pair(3s, 280'000), {1s, 1000}, {2s, 500'000}}) {
-    air = bytes;
+    plan.air = bytes;
     run(span, 10);
   }
   for (Version version = 3s / kInterval; version < Version{4s / kInterval}; ++version)
     ASSERT_GT(heard[kNames].airings[version], 0) << version;
 }
 
+TEST_F(OldValues, SkipAheadOnceTheyAreTooLateForAnySnapshot) {
+  plan.air = 100'000;
+  run(1s, 300);
+  run(kLife);
+  EXPECT_GT(history.airs_after(), store.version() - 1s / kInterval);
+}
+
 TEST_F(OldValues, AirAgainIfTheSenderWasInterrupted) {
-  air = 500'000;
   run(2s, 10);
-  const Version version = store.version();
+  const Version version = store.version() + 1;
   run(1s, 10);
-  history.retract_since(now - 1s);
+  history.resume_after(history.aired_by(now - 1s));
   run(1500ms, 10);
   EXPECT_EQ(heard[kNames].airings[version], 2);
 }
 
-TEST_F(OldValues, OfPagesThatTerminalsCacheGiveWayToTheRest) {
-  using enum wire::DiskPlan::Kind;
-  disks = {{kCachedPages, kNames, 0, 1}, {kUncachedPages, kNames, 1, kMaxPages}};
-  // Names change by 120 KB a second. The air has room for those that are not cached, and few of the others.
-  reshaping = false;
-  air = 75'000;
-  run(3 * kLife, 6);
-  ASSERT_EQ(history.plans()[kNames].divide, 1);
-  const Version last = store.version() - 2s / kInterval;
-  int cached = 0;
-  for (Version version = last - kLife / kInterval; version < last; ++version) {
-    ASSERT_GT(heard[kNames].airings[version], 0) << version;
-    cached += heard[kNames].first_page_airings[version];
-  }
-  EXPECT_LT(cached, kLife / kInterval / 2);
-}
-
-TEST_F(OldValues, AreSaidToBeGoneAsSoonAsTheyHaveNoAir) {
-  run(1s + 3 * kInterval);
-  air = 0;
-  run(4 * kInterval);
-  EXPECT_THAT(kept_after(), testing::Each(testing::Ge(store.version() - 1)));
+TEST_F(OldValues, ThatTheLastSenderHadNotAiredAreAiredByItsSuccessor) {
+  sending = false;
+  run(kLife);
+  const Version version = store.version() - 1s / kInterval;
+  history.resume_after(version);
+  sending = true;
+  run(1s);
+  EXPECT_EQ(heard[kNames].airings[version], 0);
+  expect_to_undo(version + 1500ms / kInterval, version);
 }
 
 }  // namespace

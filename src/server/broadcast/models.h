@@ -3,9 +3,9 @@
 
 #include <optional>
 
+#include "base/record/executor.h"
 #include "format/page_codec/page_codec.h"
 #include "format/wire/frames.h"
-#include "server/broadcast/executor.h"
 #include "server/store/store.h"
 
 namespace kestrel::broadcast {

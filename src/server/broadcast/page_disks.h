@@ -1,85 +1,75 @@
-// The disks of current values: which pages are on which, how fast each turns, and what airs next.
+// The disks of current values: how far each has turned, and what airs next.
 #pragma once
 
-#include "server/broadcast/air_settings.h"
-#include "server/broadcast/cycle_gauge.h"
-#include "server/broadcast/disk_layout.h"
+#include "server/broadcast/air_plan.h"
+#include "server/broadcast/bookmark.h"
+#include "server/broadcast/disk_cursor.h"
 #include "server/broadcast/frame_work.h"
-#include "server/broadcast/page_frames.h"
+#include "server/broadcast/known_codings.h"
+#include "server/broadcast/on_air_clock.h"
+#include "server/broadcast/page_sizes.h"
 #include "server/broadcast/row_disks.h"
 
 namespace kestrel::broadcast {
 
-/// What the rest of the air leaves for the disks.
-struct DiskBudget {
-  double air = 1;                   ///< Bytes a second.
-  double room = 0;                  ///< In a terminal's cache.
-  BySection<double> change_rate{};  ///< Bytes a second of reports.
-  BySection<double> ring{};         ///< The seconds of them that terminals hold.
-};
-
+/// A disk of pages airs them in the order of their numbers, each in all of the disk's groups. So a terminal
+/// can tell from the last page that it heard which ones will air soonest.
 class PageDisks {
  public:
-  /// Both must outlive it.
-  PageDisks(const store::Store& store, const Models& models)
-      : store_(store), models_(models), ledger_(store, models), rows_(store) {}
+  /// All must outlive it.
+  PageDisks(const store::Store& store, const Models& models, const OnAirClock& clock)
+      : store_(store), models_(models), clock_(clock), sizes_(store, models), rows_(store, clock) {}
 
-  void committed(const Layout& layout, const Changes& changes, Instant now);
-  void overheard(const wire::Frame& frame, std::size_t frame_bytes, Instant now);
-  void replan(Instant now, const AirSettings& settings, const DiskBudget& budget, bool sending);
-  /// Has what was sent from this time on aired again, since its blocks may not have been finished.
+  void committed(const Layout& layout, const Changes& changes) { rows_.committed(layout, changes); }
+  void overheard(const wire::Frame& frame, std::size_t frame_bytes);
+
+  /// Adds up the groups, decides which of them air as rows, and gives what one turn of each disk carries.
+  ByDisk<double> take_stock(Duration elapsed, std::size_t terminal_cache_bytes);
+  /// As of the last such call.
+  [[nodiscard]] const std::vector<double>& group_bytes() const { return group_bytes_; }
+  void follow(const AirPlan& plan);
+
+  void start(const Bookmark& bookmark, Instant now);
+  /// Has what was given out from this time on aired again, since its blocks may not have been finished.
   void retract_since(Instant time);
-  [[nodiscard]] Bookmark bookmark(Instant now, Instant unsure_from) const {
-    return ledger_.bookmark(now, unsure_from);
-  }
-  void resume_from(Bookmark bookmark) { ledger_.resume_from(std::move(bookmark)); }
+  /// Leaves out what was given out from `unsure_from` on.
+  void mark(Bookmark& bookmark, Instant unsure_from) const;
 
-  /// About `target_bytes` of what is most overdue, if anything is. No slice is to be larger.
-  std::optional<FrameWork> next(Instant now, std::size_t target_bytes);
+  /// What is due next, if anything is. No frame is to be much larger than `frame_bytes`.
+  std::optional<FrameWork> next(Instant now, std::size_t frame_bytes);
   /// Call with each frame that such work gave.
   void coded(ByteView frame);
 
-  [[nodiscard]] const std::vector<GroupIndex>& cache_order() const { return demand_.order; }
-  [[nodiscard]] const std::vector<wire::DiskPlan>& disks() const { return announced_; }
-  /// By group.
-  [[nodiscard]] std::vector<double> bytes() const;
-  [[nodiscard]] Duration uncached_period() const { return from_seconds(periods_.uncached); }
-  [[nodiscard]] double window_share() const { return periods_.window_share; }
-  [[nodiscard]] Duration cycle() const { return gauge_.cycle(); }
-  void on_air(Instant now, Duration longest_step) { gauge_.on_air(now, longest_step); }
+  [[nodiscard]] std::vector<wire::DiskPlan> describe() const;
+  /// The longest that any item has waited on air for its turn.
+  [[nodiscard]] Duration cycle() const;
 
  private:
-  /// A page's coded bytes, kept while it seems not to change.
-  struct Remembered {
-    Version version = 0;
-    wire::ModelId model = 0;
-    Bytes coded;
+  struct Turning {
+    DiskCursor cursor;
+    std::deque<std::pair<GroupIndex, Slice>> slices;  ///< What is left of the cursor's page.
   };
 
-  void measure_demand(Instant now, const AirSettings& settings, const DiskBudget& budget);
-  void announce(Instant now);
-  void choose_slices(Instant now, std::size_t target_bytes);
-  [[nodiscard]] FrameWork next_slices(Instant now, std::size_t target_bytes);
-  [[nodiscard]] FrameWork next_rows(Instant now, std::size_t target_bytes);
-  Remembered& remembered(PagePlace place);
+  [[nodiscard]] Disk disk_of(GroupIndex group) const;
+  [[nodiscard]] Duration period_of(Disk disk) const;
+  [[nodiscard]] bool is_due(Disk disk, Instant now) const;
+  void cut_page(Disk disk, std::size_t frame_bytes);
+  [[nodiscard]] FrameWork next_slices(Disk disk, Instant now, std::size_t frame_bytes);
+  [[nodiscard]] FrameWork next_rows(Instant now, std::size_t frame_bytes);
 
   const store::Store& store_;
   const Models& models_;
-  PageLedger ledger_;
+  const OnAirClock& clock_;
+  PageSizes sizes_;
+  KnownCodings known_;
   RowDisks rows_;
-  std::vector<Meter> edits_;  ///< By group: their weight, which stands for their bytes.
-  Instant planned_;
-  Instant chosen_;
+  std::array<Turning, kRowDisk> turning_;
 
-  Demand demand_;
-  Periods periods_;
-  DiskLayout layout_;
-  std::vector<wire::DiskPlan> announced_;
-  double stretch_ = 1;  ///< The real periods over the planned ones.
-  CycleGauge gauge_;
-
-  std::deque<std::pair<GroupIndex, Slice>> slices_;  ///< To be coded next.
-  std::vector<std::vector<Remembered>> remembered_;  ///< By group, then page.
+  std::vector<double> group_bytes_;
+  ByDisk<double> disk_bytes_{};
+  ByDisk<double> air_{};
+  ByDisk<Duration> periods_{};
+  ByDisk<double> served_{};  ///< In seconds of each one's own air. The one that has had least goes next.
 };
 
 }  // namespace kestrel::broadcast

@@ -4,11 +4,11 @@ namespace kestrel::broadcast {
 
 using namespace std::chrono_literals;
 
-void RowDisks::committed(const Layout& layout, const Changes& changes, Instant now) {
+void RowDisks::committed(const Layout& layout, const Changes& changes) {
   rewrites_.resize(layout.group_count(), Meter(2s));
   for (auto& [group, order] : orders_) {
     for (const RecordId id : changes.removals) order.remove(id);
-    for (const Listing& listing : changes.listings) order.aired(listing.id, now);
+    for (const Listing& listing : changes.listings) order.aired(listing.id, clock_.on_air());
   }
   for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
     const std::span<const Edit> record = take_record(edits);
@@ -16,16 +16,16 @@ void RowDisks::committed(const Layout& layout, const Changes& changes, Instant n
       const GroupIndex group = take_lowest(whole);
       rewrites_[group].add(1);
       if (const auto found = orders_.find(group); found != orders_.end())
-        found->second.aired(record.front().id, now);
+        found->second.aired(record.front().id, clock_.on_air());
     }
   }
 }
 
-void RowDisks::overheard(const wire::RowsFrame& frame, Instant now) {
+void RowDisks::overheard(const wire::RowsFrame& frame) {
   for (const wire::RowsFrame::Part& part : frame.parts) {
     const auto found = orders_.find(part.group);
     if (found == orders_.end()) continue;
-    for (const RecordId id : frame.ids) found->second.aired(id, now);
+    for (const RecordId id : frame.ids) found->second.aired(id, clock_.on_air());
   }
 }
 
@@ -34,7 +34,7 @@ void RowDisks::settle(Duration elapsed) {
 }
 
 std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, double turn_seconds,
-                                             double cache_bytes, Instant now) {
+                                             double cache_bytes) {
   const double rate = group < rewrites_.size() ? rewrites_[group].per_second() : 0;
   const double rewrites_per_turn = rate * turn_seconds / static_cast<double>(store_.record_count() + 1);
   if (rewrites_per_turn < 0.2) orders_.erase(group);
@@ -44,7 +44,7 @@ std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, dou
     for (PageNumber number = 0; number < store_.page_count(); ++number) {
       const store::Page* page = store_.peek(number);
       for (std::size_t slot = 0; page != nullptr && slot < page->slot_count(); ++slot) {
-        if (page->holds(slot)) order.aired(record_id(number, slot), now);
+        if (page->holds(slot)) order.aired(record_id(number, slot), clock_.on_air());
       }
     }
   }
@@ -54,9 +54,9 @@ std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, dou
   return rewrites / std::expm1(rewrites);
 }
 
-GroupIndex RowDisks::most_overdue(Instant now) const {
-  return std::ranges::max_element(orders_, {},
-                                  [&](const auto& entry) { return entry.second.longest_wait(now); })
+GroupIndex RowDisks::most_overdue() const {
+  return std::ranges::max_element(
+             orders_, {}, [&](const auto& entry) { return entry.second.longest_wait(clock_.on_air()); })
       ->first;
 }
 
@@ -70,7 +70,7 @@ std::vector<RecordId> RowDisks::take(GroupIndex group, std::size_t count, Instan
       continue;
     }
     ids.push_back(id);
-    order.aired(id, now);
+    order.aired(id, clock_.on_air());
   }
   sent_.push_back({now, group, ids});
   while (now - sent_.front().at > 1min) sent_.pop_front();

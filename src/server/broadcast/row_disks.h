@@ -7,6 +7,7 @@
 #include "format/wire/frames.h"
 #include "server/broadcast/airing_order.h"
 #include "server/broadcast/meter.h"
+#include "server/broadcast/on_air_clock.h"
 #include "server/store/store.h"
 
 namespace kestrel::broadcast {
@@ -14,21 +15,22 @@ namespace kestrel::broadcast {
 /// Each rewrite is an airing, so these disks carry only the records that have gone longest without one.
 class RowDisks {
  public:
-  explicit RowDisks(const store::Store& store) : store_(store) {}
+  /// Both must outlive it.
+  RowDisks(const store::Store& store, const OnAirClock& clock) : store_(store), clock_(clock) {}
 
-  void committed(const Layout& layout, const Changes& changes, Instant now);
-  void overheard(const wire::RowsFrame& frame, Instant now);
+  void committed(const Layout& layout, const Changes& changes);
+  void overheard(const wire::RowsFrame& frame);
   void settle(Duration elapsed);
 
   /// Decides whether a group of `bytes` airs as rows, and returns how much of it one turn must then carry.
-  std::optional<double> share_to_air(GroupIndex group, double bytes, double turn_seconds, double cache_bytes,
-                                     Instant now);
+  std::optional<double> share_to_air(GroupIndex group, double bytes, double turn_seconds, double cache_bytes);
   [[nodiscard]] bool empty() const { return orders_.empty(); }
-  [[nodiscard]] Duration longest_wait(GroupIndex group, Instant now) const {
-    return orders_.at(group).longest_wait(now);
+  [[nodiscard]] bool carries(GroupIndex group) const { return orders_.contains(group); }
+  [[nodiscard]] Duration longest_wait(GroupIndex group) const {
+    return orders_.at(group).longest_wait(clock_.on_air());
   }
   /// The group whose oldest record has waited longest. Not while empty().
-  [[nodiscard]] GroupIndex most_overdue(Instant now) const;
+  [[nodiscard]] GroupIndex most_overdue() const;
 
   /// Up to `count` of its oldest records, which now count as aired.
   std::vector<RecordId> take(GroupIndex group, std::size_t count, Instant now);
@@ -43,6 +45,7 @@ class RowDisks {
   };
 
   const store::Store& store_;
+  const OnAirClock& clock_;
   std::map<GroupIndex, AiringOrder> orders_;
   std::vector<Meter> rewrites_;  ///< By group.
   std::deque<Sent> sent_;

@@ -14,17 +14,18 @@ using namespace store_testing;
 TEST(RowDisks, ALongerTurnNeverHasToCarryMore) {
   constexpr GroupIndex kNames = 2;
   store::Store store = loaded_store(1000);
-  RowDisks rows(store);
+  const OnAirClock clock;
+  RowDisks rows(store, clock);
   std::vector<Command> renames;
   for (std::size_t number = 0; number < 500; ++number)
     renames.push_back({Command::Kind::kSet, numbered_key(number), {{kName, "Renamed"}}});
-  const Instant now{1h};
-  rows.committed(Layout(store.schema()), commit(store, renames), now);
+
+  rows.committed(Layout(store.schema()), commit(store, renames));
   rows.settle(1s);
 
   double before = 1;
   for (const double turn : {3, 10, 100, 10'000}) {
-    const double share = rows.share_to_air(kNames, 1e6, turn, 1e5, now).value();
+    const double share = rows.share_to_air(kNames, 1e6, turn, 1e5).value();
     EXPECT_LE(share, before) << turn;
     before = share;
   }

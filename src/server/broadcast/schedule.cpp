@@ -15,84 +15,73 @@ constexpr PageNumber kPagesInWindow = 4096;
 constexpr Duration kCodingLead = 60ms;
 /// A use that is further behind than this does not try to catch up.
 constexpr Duration kMostLag = 1s;
-
-// The most that each may take: of the link for a model, and of the free air for the rest.
-constexpr double kModelSeconds = 0.014;
-constexpr double kModelsShare = 0.03;
-constexpr double kWindowsShare = 0.015;
-/// When reports leave little, the hot disk and the history may take this many times their shares of that.
-constexpr double kSharesUnderPressure = 1.6;
+/// The page that has waited longest has yet to air. The margin for that is half of the error that terminals
+/// allow for.
+constexpr int kCycleMarginDivisor = 2 * kCycleErrorDivisor;
 
 }  // namespace
 
-void Schedule::committed(const Layout& layout, const Changes& changes, const Replaced& replaced, Instant now,
-                         const ForEach& for_each) {
+void Schedule::committed(const Layout& layout, const Changes& changes, const Replaced& replaced,
+                         const BySection<std::size_t>& report_bytes, Instant now, const ForEach& for_each) {
   const std::array<std::function<void()>, 3> accounts{
-      [&] { history_.committed(store_.schema(), layout, store_.version(), changes, replaced, now); },
-      [&] { disks_.committed(layout, changes, now); }, [&] { hot_.committed(changes); }};
+      [&] {
+        history_.committed(store_.schema(), layout, store_.version(), changes, replaced, report_bytes, now);
+      },
+      [&] { disks_.committed(layout, changes); }, [&] { hot_.committed(changes); }};
   share_out(for_each, changes.edits.size() / kUsualEditsInRecord, accounts.size(),
             [&](std::size_t index) { accounts[index](); });
 }
 
-void Schedule::overheard(const wire::Frame& frame, std::size_t frame_bytes, Instant now) {
-  disks_.overheard(frame, frame_bytes, now);
+void Schedule::overheard(const wire::Frame& frame, std::size_t frame_bytes) {
+  disks_.overheard(frame, frame_bytes);
   if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) models_.adopt(*model);
 }
 
-void Schedule::start(Instant now) {
+void Schedule::start(const Bookmark& bookmark, Instant now) {
   for (Account& use : uses_) use.due = now;
+  disks_.start(bookmark, now);
+  history_.resume_after(bookmark.old_values);
 }
 
 void Schedule::interrupted(Instant since) {
   coding_.clear();
   frames_.clear();
   disks_.retract_since(since - 2 * kCodingLead);
-  history_.retract_since(since - 2 * kCodingLead);
+  history_.resume_after(history_.aired_by(since - 2 * kCodingLead));
 }
 
-Bookmark Schedule::bookmark(Instant now, Instant unsure_from) const {
-  return disks_.bookmark(now, unsure_from - 2 * kCodingLead);
+Bookmark Schedule::bookmark(Instant unsure_from) const {
+  Bookmark bookmark{.old_values = history_.aired_by(unsure_from - 2 * kCodingLead)};
+  disks_.mark(bookmark, unsure_from - 2 * kCodingLead);
+  return bookmark;
 }
 
-double Schedule::room_for_pages(const AirSettings& settings, const AirBudget& budget) const {
-  double models = 0;
-  for (std::size_t group = 0; group < models_.count(); ++group)
-    models += static_cast<double>(models_.of(static_cast<GroupIndex>(group)).codec.memory_bytes());
-  const auto cache = static_cast<double>(settings.terminal_cache_bytes);
-  return cache - models - budget.reception_bytes -
-         static_cast<double>(watch_allowance(settings.terminal_cache_bytes));
-}
+void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bool sending) {
+  const Duration elapsed = now - std::exchange(planned_, now);
+  for (Account& use : uses_) use.meter.settle(elapsed);
+  // The size of a model depends on the link alone.
+  if (models_.maintain(now, sending, disks_.group_bytes(), plan_air(settings, load).most_model_bytes))
+    uses_[kModels].due = now - kMostLag;
 
-void Schedule::replan(Instant now, const AirSettings& settings, const AirBudget& budget, bool sending) {
-  for (Account& use : uses_) use.meter.settle(now - planned_);
-  const std::vector<double> bytes = disks_.bytes();
-  const auto model_bytes =
-      static_cast<std::size_t>(std::clamp(budget.whole * kModelSeconds, 2048.0, 60'000.0));
-  if (models_.maintain(now, sending, bytes, model_bytes)) uses_[kModels].due = now - kMostLag;
-
-  const auto share_of_air = [&](double share) {
-    return share * std::min(budget.whole, budget.free * kSharesUnderPressure);
-  };
-  free_air_ = budget.free;
-  history_air_ = share_of_air(settings.history_share);
-  history_.replan(now, oldest_snapshot(disks_.cycle()), history_air_, disks_.disks(), sending);
-  hot_.replan(now, settings, std::max(1.0, share_of_air(settings.hot_share)),
-              std::reduce(bytes.begin(), bytes.end()), disks_.cycle());
-
-  const auto used = [&](Use use) { return uses_[use].meter.per_second(); };
-  const double others =
-      used(kModels) + used(kWindows) + hot_.rate() + (sending ? used(kHistory) : history_air_);
-  page_budget_ = std::max(0.0, room_for_pages(settings, budget));
-  disks_.replan(
-      now, settings,
-      {std::max(budget.free - others, budget.free / 2), page_budget_, budget.change_rate, budget.ring},
-      sending);
-
+  load.disk_bytes = disks_.take_stock(elapsed, settings.terminal_cache_bytes);
+  load.pages = store_.page_count() * models_.count();
   for (const Section section : kSections)
-    page_budget_ += budget.change_rate[section] * budget.ring[section] * (1 - window_share());
+    load.old_values[section] = load.reports[section] * history_.weight(section);
+  load.history_groups = plan_.history.groups;
+  load.hot = hot_.rate();
+  load.models_and_windows = uses_[kModels].meter.per_second() + uses_[kWindows].meter.per_second();
+  for (std::size_t group = 0; group < models_.count(); ++group)
+    load.terminal_overhead +=
+        static_cast<double>(models_.of(static_cast<GroupIndex>(group)).codec.memory_bytes());
+  plan_ = plan_air(settings, load);
 
-  model_period_ = std::min(settings.hot_period, disks_.cycle() / 5);
-  planned_ = now;
+  free_air_ = load.free;
+  disks_.follow(plan_);
+  const Duration waited = sending ? disks_.cycle() : std::ranges::max(plan_.periods);
+  cycle_ = std::max(kMinCycle, waited + waited / kCycleMarginDivisor);
+  model_period_ = std::min(settings.hot_period, cycle_ / 5);
+  history_.follow(plan_.history, oldest_snapshot(cycle_), sending, now);
+  hot_.replan(now, settings, plan_.hot, market_bytes(), cycle_);
 }
 
 void Schedule::ready(Use use, Bytes frame) {
@@ -151,7 +140,7 @@ Duration Schedule::serve(Use use, Instant now, std::size_t target_bytes) {
     case kWindows:
       return write_window();
     default:
-      return write_history(now, target_bytes);
+      return write_history(use, now, target_bytes);
   }
 }
 
@@ -164,7 +153,7 @@ Duration Schedule::write_models() {
     bytes += static_cast<double>(frame.size());
     ready(kModels, std::move(frame));
   }
-  return std::max(model_period_, from_seconds(bytes / (free_air_ * kModelsShare)));
+  return std::max(model_period_, from_seconds(bytes / plan_.models));
 }
 
 Duration Schedule::write_hot_records(std::size_t target_bytes) {
@@ -180,25 +169,26 @@ Duration Schedule::write_window() {
   const auto first = static_cast<PageNumber>(window_cursor_ % runs * kPagesInWindow);
   ready(kWindows, broadcast::write_window(store_, static_cast<GroupIndex>(window_cursor_ / runs), first,
                                           std::min(first + kPagesInWindow, store_.page_count())));
-  return std::max<Duration>(kWindowPeriod / count, from_seconds(static_cast<double>(frames_.back().size()) /
-                                                                (free_air_ * kWindowsShare)));
+  return std::max<Duration>(kWindowPeriod / count,
+                            from_seconds(static_cast<double>(frames_.back().size()) / plan_.windows));
 }
 
-Duration Schedule::write_history(Instant now, std::size_t target_bytes) {
-  std::optional<Bytes> frame = history_air_ > 0 ? history_.next(now, target_bytes) : std::nullopt;
-  if (!frame) return 50ms;
-  ready(kHistory, std::move(*frame));
-  return from_seconds(static_cast<double>(frames_.back().size()) / history_air_);
+Duration Schedule::write_history(Use use, Instant now, std::size_t target_bytes) {
+  const bool repeats = use == kRepeats;
+  std::optional<Bytes> frame =
+      history_.next(repeats ? History::kRepeat : History::kFirstAiring, now, target_bytes);
+  if (!frame) return 25ms;
+  ready(use, std::move(*frame));
+  return from_seconds(static_cast<double>(frames_.back().size()) /
+                      (repeats ? plan_.history.repeat_air : plan_.history.air));
 }
 
 void Schedule::describe(wire::BeaconFrame& beacon) const {
-  beacon.cycle = disks_.cycle();
-  beacon.page_budget = static_cast<std::uint64_t>(page_budget_);
-  beacon.cache_order = disks_.cache_order();
-  beacon.disks = disks_.disks();
+  beacon.cycle = cycle_;
+  beacon.disks = disks_.describe();
   if (const std::optional<Duration> period = hot_.period())
     beacon.disks.push_back({.kind = wire::DiskPlan::Kind::kHotRecords, .period = *period});
-  beacon.history = history_.plans();
+  beacon.history_after = history_.airs_after();
 }
 
 }  // namespace kestrel::broadcast

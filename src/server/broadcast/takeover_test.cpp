@@ -139,7 +139,7 @@ class Takeovers : public testing::Test {
                .time = FeedTime(now_.time_since_epoch()),
                .schema_version = schema.version,
                .changes = report_codec::encode_changes(schema, plan.changes, plan.previous)},
-        sender_->broadcaster.bookmark(now_));
+        sender_->broadcaster.bookmark());
     sender_->apply(commit, bookmark, now_);
     committed_ = now_;
     if (log_.size() <= kMostEntries) return;

@@ -58,7 +58,7 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
     // Giving reports up is no sign that the feed is on air.
     broadcaster.heard(watermark.heard > watermark.given_up ? watermark.heard : 0);
-    entry.bookmark = broadcaster.bookmark(now);
+    entry.bookmark = broadcaster.bookmark();
     admission.largest = broadcaster.largest_report();
     admission.room = std::min(broadcaster.report_room(), admission.largest);
   });

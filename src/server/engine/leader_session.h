@@ -61,7 +61,7 @@ class LeaderSession {
   wire::SilentListWriter silent_list_;
   std::optional<Draft> draft_;
   /// While there is one, `sequencer_` belongs to it.
-  std::optional<broadcast::Job<sequencer::Proposal>> heavy_proposal_;
+  std::optional<Job<sequencer::Proposal>> heavy_proposal_;
   std::shared_ptr<Loan> loan_ = std::make_shared<Loan>();
 };
 

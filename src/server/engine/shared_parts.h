@@ -19,9 +19,9 @@ struct Host {
   peers::AirRank highest_air;  ///< As it was last written.
   uplink::HighestAir::Write write_highest_air;
   std::function<Instant()> clock;
-  ForEach for_each;                 ///< Shares the work of a large version.
-  broadcast::Executor slow_jobs;    ///< Codes pages and trains models.
-  broadcast::Executor heavy_plans;  ///< Call ServerCore::step after each of these jobs.
+  ForEach for_each;      ///< Shares the work of a large version.
+  Executor slow_jobs;    ///< Codes pages and trains models.
+  Executor heavy_plans;  ///< Call ServerCore::step after each of these jobs.
 };
 
 /// Its functions are safe to call from any thread.
@@ -44,7 +44,7 @@ struct SharedParts {
 
   const settings::ServerConfig& config;
   ForEach for_each;
-  broadcast::Executor heavy_plans;
+  Executor heavy_plans;
   failover::SharedNodeStatus node_status;
   std::atomic<bool> leaving = false;  ///< Set it to hand over if another server is ready, and lead no more.
   std::atomic<bool> checkpoint_wanted = false;  ///< Set it to have one written at the next entry.

@@ -10,15 +10,23 @@ using Json = status::Report;
 
 constexpr std::array kRoleNames{"starting", "catching_up", "standby", "broadcaster"};
 
-Json disk_json(const wire::DiskPlan& disk) {
-  if (disk.kind == wire::DiskPlan::Kind::kHotRecords)
-    return {{"kind", "hot"}, {"period_s", seconds(disk.period)}};
-  return {{"kind", "pages"},
-          {"group", disk.group},
-          {"first_page", disk.first_page},
-          {"end_page", disk.end_page},
-          {"cached", disk.kind == wire::DiskPlan::Kind::kCachedPages},
-          {"period_s", seconds(disk.period)}};
+Json disks_json(const broadcast::AirStatus& air) {
+  Json disks = Json::array();
+  for (const wire::DiskPlan& disk : air.disks) {
+    if (disk.kind == wire::DiskPlan::Kind::kHotRecords)
+      disks.push_back({{"kind", "hot"}, {"period_s", seconds(disk.period)}});
+    for (GroupSet groups = disk.groups; groups != 0;) {
+      const GroupIndex group = take_lowest(groups);
+      const Duration wait = group <= kFirstGroup ? air.outlook.price_wait : air.outlook.record_wait;
+      disks.push_back({{"kind", "pages"},
+                       {"group", group},
+                       {"first_page", 0},
+                       {"end_page", air.page_count},
+                       {"cached", disk.kind == wire::DiskPlan::Kind::kPages && wait == Duration::zero()},
+                       {"period_s", seconds(disk.period)}});
+    }
+  }
+  return disks;
 }
 
 Json by_section(double first, double other) { return {{"first", first}, {"other", other}}; }
@@ -37,16 +45,16 @@ Json air_json(NodeContext& node) {
             {"cycle_s", seconds(air.cycle)},
             {"backlog_s", seconds(air.backlog)},
             {"room_bytes", room},
-            {"page_budget_bytes", air.page_budget},
+            {"page_budget_bytes", static_cast<std::uint64_t>(air.outlook.room_for_pages)},
             {"repair_window_s", by_section(seconds(first.window), seconds(other.window))},
             {"repair_speed", by_section(first.speed, other.speed)},
             {"history_versions", air.history_versions},
             {"key_serial", transmitter.key_serial()},
             {"failed_sends", node.sending.failed_sends()},
             {"bytes_sent", Json::object()},
-            {"disks", Json::array()}};
+            {"disks", disks_json(air)}};
   for (const auto& [use, bytes] : air.bytes_sent) json["bytes_sent"][use] = bytes;
-  for (const wire::DiskPlan& disk : air.disks) json["disks"].push_back(disk_json(disk));
+
   return json;
 }
 

@@ -39,7 +39,7 @@ struct Entry {
   Commit commit;
   std::vector<Outcome> outcomes;
   std::optional<Controls> controls;  ///< All of them, if any has changed.
-  Bytes bookmark;                    ///< The broadcaster's place in the schedule. Most entries have none.
+  Bytes bookmark;                    ///< The broadcaster's place in the schedule.
   /// Publishers with a deadline that have been heard since the entry before, and how long before this one.
   std::map<std::string, Duration> signs_of_life;
   loads::LoadChanges loads;

@@ -112,35 +112,16 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
   air.repair_share = table.real("repair_share", 0.01, 0.5, air.repair_share);
   air.first_repair_speed = table.real("first_repair_speed", 0.1, 20, air.first_repair_speed);
   air.other_repair_speed = table.real("other_repair_speed", 0.1, 20, air.other_repair_speed);
-  air.first_read_weight = table.real("first_read_weight", 0.1, 1000, air.first_read_weight);
-  air.warm_up = span("warm_up_s", 0, 3600, air.warm_up);
   return air;
 }
 
 AirConfig read_air(const config::SettingsTable& table) {
-  table.allow_only({"group",
-                    "interface",
-                    "sources",
-                    "ttl",
-                    "dscp",
-                    "encapsulation_overhead",
-                    "destinations",
-                    "monitor",
-                    "link_delay_ms",
-                    "rate_bits_per_s",
-                    "max_packet_bytes",
-                    "terminal_cache_bytes",
-                    "design_loss",
-                    "history_share",
-                    "hot_records",
-                    "hot_period_s",
-                    "hot_share",
-                    "repair_window_s",
-                    "repair_share",
-                    "first_repair_speed",
-                    "other_repair_speed",
-                    "first_read_weight",
-                    "warm_up_s"});
+  table.allow_only({"group", "interface", "sources", "ttl", "dscp", "encapsulation_overhead", "destinations",
+                    "monitor", "link_delay_ms", "rate_bits_per_s", "max_packet_bytes", "terminal_cache_bytes",
+                    "design_loss", "history_share", "hot_records", "hot_period_s", "hot_share",
+                    "repair_window_s", "repair_share", "first_repair_speed", "other_repair_speed",
+                    // The settings files of 0.2.0 may have these two, which have no effect.
+                    "first_read_weight", "warm_up_s"});
   AirConfig air;
   air.settings = read_air_settings(table);
   if (table.has("group")) {

@@ -13,8 +13,7 @@ constexpr Duration kQueuedAhead = std::chrono::milliseconds(1);
 
 }  // namespace
 
-Transmitter::Transmitter(FeedId feed, AirSetup setup, broadcast::Executor slow_jobs,
-                         std::function<Instant()> clock)
+Transmitter::Transmitter(FeedId feed, AirSetup setup, Executor slow_jobs, std::function<Instant()> clock)
     : feed_(feed), slow_jobs_(std::move(slow_jobs)), clock_(std::move(clock)), key_(setup.key) {
   reload(std::move(setup));
 }
@@ -86,8 +85,7 @@ void Transmitter::pass_on_overheard(broadcast::Broadcaster& broadcaster) {
     const std::scoped_lock lock(overheard_mutex_);
     blocks.swap(overheard_);
   }
-  for (const Overheard& block : blocks)
-    broadcaster.overheard({block.label, block.payload, block.arrival}, clock_());
+  for (const Overheard& block : blocks) broadcaster.overheard({block.label, block.payload, block.arrival});
 }
 
 void Transmitter::poll(broadcast::Broadcaster& broadcaster, Duration ahead) {

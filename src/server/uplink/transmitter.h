@@ -20,7 +20,7 @@ class Transmitter {
   using Send = std::function<void(std::vector<Bytes>)>;
 
   /// `slow_jobs` codes pages and trains models.
-  Transmitter(FeedId feed, AirSetup setup, broadcast::Executor slow_jobs, std::function<Instant()> clock);
+  Transmitter(FeedId feed, AirSetup setup, Executor slow_jobs, std::function<Instant()> clock);
 
   /// Sends what is due, and gives the time until the next turn. Only one thread may take turns.
   Duration take_turn(const Send& send);
@@ -57,7 +57,7 @@ class Transmitter {
   void pass_on_overheard(broadcast::Broadcaster& broadcaster);
 
   FeedId feed_;
-  broadcast::Executor slow_jobs_;
+  Executor slow_jobs_;
   std::function<Instant()> clock_;
   std::atomic<std::uint64_t> rate_ = 0;
   std::atomic<Duration> report_interval_{};

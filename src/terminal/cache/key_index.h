@@ -28,6 +28,7 @@ class KeyIndex {
     entries_.erase(std::prev(found.base()));
   }
   void clear() { entries_.clear(); }
+  [[nodiscard]] std::size_t size() const { return entries_.size(); }
   [[nodiscard]] std::size_t memory_bytes() const { return entries_.capacity() * sizeof(Entry); }
 
   /// The last page whose lower bound is not above `key`.

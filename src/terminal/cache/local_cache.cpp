@@ -9,10 +9,8 @@ LocalCache::LocalCache(Schema schema, repair::ReportReceiver& reports, const Cor
       rings_{ReportRing(kFirstSection, reports.stream(kFirstSection), schema_, settings.for_each),
              ReportRing(kOtherSection, reports.stream(kOtherSection), schema_, settings.for_each)},
       pages_(layout_, reader_, rings_, cache_bytes_),
-      policy_(layout_, reader_, pages_, rings_, cache_bytes_, settings.for_each),
-      lookup_(reader_, pages_, rings_, settings.for_each) {
-  policy_.hear({});
-}
+      policy_(layout_, reader_, pages_, rings_, old_values_, disks_, settings),
+      lookup_(reader_, pages_, rings_, settings.for_each) {}
 
 void LocalCache::extend(Schema later) {
   const auto extends = [](const auto& longer, const auto& shorter) {
@@ -30,14 +28,13 @@ void LocalCache::extend(Schema later) {
   for (GroupSet groups = added; groups != 0;) {
     const GroupIndex group = take_lowest(groups);
     for (PageNumber page = 0; page < page_count_; ++page)
-      pages_.put({.version = head_.version, .page = page, .group = group}, {});
+      pages_.put({.version = head_.version, .page = page, .group = group});
   }
 }
 
 void LocalCache::hear(const wire::BeaconFrame& beacon) {
-  report_interval_ = std::max<Duration>(beacon.report_interval, std::chrono::milliseconds(1));
   page_count_ = std::max(page_count_, beacon.page_count);
-  policy_.hear(beacon);
+  disks_.hear(beacon);
 }
 
 void LocalCache::apply(Section section, const repair::StreamRecord& record,
@@ -79,7 +76,7 @@ void LocalCache::skip_to(Section section, Version version) {
   tracked_.keys().shed(0);  // Nobody is waiting for those that no read holds.
   tracked_.items().suspect(section);
   if (section == kFirstSection) tracked_.keys().forget_places();
-  policy_.empty_ring(section);
+
   pages_.suspect_before(section, version);
   rings_[section].skip_to(version);
   tracked_.retry();
@@ -93,11 +90,8 @@ bool LocalCache::scan_needs(const wire::PageFrame& frame) const {
 bool LocalCache::take(const wire::PageFrame& frame) {
   if (frame.group >= layout_.group_count()) return true;
   policy_.expect(section_of(frame.group), frame.version);
-  const CachedPage* old = pages_.usable(frame.group, record_id(frame.page, frame.first_slot));
-  const bool is_new = old == nullptr;
-  const wire::DiskPlan* disk = policy_.disk_of(frame.group, frame.page);
-  const Duration period = disk != nullptr ? disk->period : Duration();
-  disk_clocks_[frame.group].aired(frame.version, old, seconds(period) / seconds(report_interval_));
+  disks_.hear(frame);
+  const bool is_new = pages_.usable(frame.group, record_id(frame.page, frame.first_slot)) == nullptr;
   // A page that can be read is not given up for one whose model has not come, or is in a later coding.
   const bool decodable = reader_.knows(reader_.number_of(frame.group, frame.model));
   const bool for_scan = is_new && scan_needs(frame);
@@ -106,7 +100,7 @@ bool LocalCache::take(const wire::PageFrame& frame) {
   const bool stalls_scan = frame.group == kKeyGroup && scanned_pages_.contains(frame.page) &&
                            frame.version > rings_[kFirstSection].head();
   if (for_scan || ((is_new || (decodable && !stalls_scan)) && policy_.admits(frame))) {
-    pages_.put(frame, period);
+    pages_.put(frame);
     if (is_new && frame.first_slot == 0) ++pages_loaded_;
   }
   if (for_scan) {
@@ -164,7 +158,9 @@ void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
   if (keys.released() > 0) {
     const std::size_t key_bytes = std::max<std::size_t>(bytes_per_key(), 1);
     const std::size_t watched = tracked_bytes(unwatched) - keys.released() * key_bytes;
-    const std::size_t allowance = policy_.strained(now) ? 0 : watch_allowance(cache_bytes_);
+    // They would take the place of pages that every other read needs.
+    const bool tight = policy_.has_room_for_all() && policy_.has_lately_evicted(now);
+    const std::size_t allowance = tight ? 0 : watch_allowance(cache_bytes_);
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
   policy_.fit(bytes - std::min(bytes, reader_.memory_bytes() + tracked_bytes(unwatched)), now);

@@ -3,7 +3,6 @@
 
 #include "format/repair/report_receiver.h"
 #include "terminal/cache/cache_policy.h"
-#include "terminal/cache/next_airing.h"
 #include "terminal/cache/tracked_records.h"
 #include "terminal/types/terminal_types.h"
 
@@ -38,6 +37,7 @@ class LocalCache {
   bool take(const wire::PageFrame& frame);
   bool take(const wire::RowsFrame& frame);
   void take(const wire::WindowFrame& frame);
+  void take(const wire::HistoryFrame& frame) { old_values_.take(frame); }
   /// Returns whether the model is new. Throws NewerFormat too, having changed nothing.
   bool take(const wire::ModelFrame& frame);
 
@@ -66,13 +66,8 @@ class LocalCache {
   [[nodiscard]] PageCache& pages() { return pages_; }
   [[nodiscard]] const PageCache& pages() const { return pages_; }
   [[nodiscard]] const PageReader& reader() const { return reader_; }
-  /// The turns until these records of one group next air, if their neighbours tell. See next_airings().
-  [[nodiscard]] std::optional<std::vector<double>> next_airings(GroupIndex group,
-                                                                std::span<const RecordId> ids,
-                                                                Duration period) const {
-    return core::next_airings(pages_.table(group), ids, disk_clocks_[group],
-                              seconds(period) / seconds(report_interval_));
-  }
+  [[nodiscard]] const HeardDisks& disks() const { return disks_; }
+  [[nodiscard]] const OldValues& old_values() const { return old_values_; }
   [[nodiscard]] std::uint64_t pages_loaded() const { return pages_loaded_; }
   [[nodiscard]] std::uint64_t pages_revalidated() const { return pages_revalidated_; }
 
@@ -91,14 +86,14 @@ class LocalCache {
   BySection<ReportRing> rings_;
   PageReader reader_{layout_};
   PageCache pages_;
+  OldValues old_values_;
+  HeardDisks disks_;
   CachePolicy policy_;
   PageLookup lookup_;
   TrackedRecords tracked_{layout_, reader_, lookup_, rings_};
   std::size_t keyless_items_ = 0;
   std::set<PageNumber> scanned_pages_;
   std::vector<std::string> scan_needs_;
-  std::array<DiskClock, kMaxGroups> disk_clocks_;
-  Duration report_interval_ = std::chrono::milliseconds(1);
   std::uint64_t pages_loaded_ = 0;
   std::uint64_t pages_revalidated_ = 0;
 };

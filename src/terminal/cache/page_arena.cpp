@@ -84,7 +84,7 @@ ByteView PageArena::read(Location location, std::size_t size, Bytes& scratch) co
 bool PageArena::is_stranded(Location location, std::size_t size) const {
   bool stranded = false;
   each_part(location, size, [&](std::uint32_t index, std::size_t, std::size_t) {
-    stranded = stranded || (!chunks_[index].filling && chunks_[index].live_bytes < chunk_bytes_ / 4 * 3);
+    stranded = stranded || (!chunks_[index].filling && chunks_[index].live_bytes < chunk_bytes_ / 32 * 31);
   });
   return stranded;
 }

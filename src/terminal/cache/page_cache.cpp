@@ -1,5 +1,8 @@
 #include "terminal/cache/page_cache.h"
 
+#include "base/record/assert.h"
+#include "terminal/cache/suspicion.h"
+
 namespace kestrel::core {
 namespace {
 
@@ -20,9 +23,8 @@ std::size_t range_bytes(ByteView stored) {
   return kRangeSizesBytes + stored[0] + std::max<std::size_t>(stored[1], 1) - 1;
 }
 
-PageArena::Lane lane_of(GroupIndex group, Duration period) {
-  return group * 64U + static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(seconds(period))));
-}
+/// The pages that one disk airs are replaced or evicted in the order in which they came.
+PageArena::Lane lane_of(GroupIndex group, bool aired) { return section_of(group) * 2U + (aired ? 1 : 0); }
 
 }  // namespace
 
@@ -31,14 +33,13 @@ const CachedPage* PageCache::usable(GroupIndex group, RecordId id) const {
   if (cached == nullptr || cached->suspect) return nullptr;
   if (reader_.knows(cached->model) || cached->size == 0) return cached;
   Bytes scratch;
-  return group == kKeyGroup && image(group, page_of(id), *cached, scratch).coded.empty() ? cached : nullptr;
+  return group == kKeyGroup && image(group, *cached, scratch).coded.empty() ? cached : nullptr;
 }
 
-PageImage PageCache::image(GroupIndex group, PageNumber page, const CachedPage& cached,
-                           Bytes& scratch) const {
+PageImage PageCache::image(GroupIndex group, const CachedPage& cached, Bytes& scratch) const {
   const ByteView stored = arena_.read(cached.location, cached.size, scratch);
   return {group, cached.model, cached.first_slot,
-          stored.subspan(group == kKeyGroup ? range_bytes(stored) : 0), tables_[group].log_of(page, cached)};
+          stored.subspan(group == kKeyGroup ? range_bytes(stored) : 0)};
 }
 
 KeyRange PageCache::range_of(PageNumber page) const {
@@ -70,7 +71,7 @@ void PageCache::set_indexed(PageNumber page, bool indexed) {
 }
 
 void PageCache::store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range,
-                      ByteView coded, Duration period) {
+                      ByteView coded, bool aired) {
   const Bytes bounds = range != nullptr ? write_range(*range) : Bytes();
   const bool to_be_indexed = cached.indexed;
   if (range != nullptr) {
@@ -78,14 +79,14 @@ void PageCache::store(GroupIndex group, PageNumber page, CachedPage cached, cons
     cached.indexed = old != nullptr && old->indexed && range_of(page).lower == range->lower;
     if (!cached.indexed) set_indexed(page, false);
   }
-  cached.logged = false;
+
   cached.size = static_cast<std::uint16_t>(bounds.size() + coded.size());
-  cached.location = arena_.add(lane_of(group, period), {bounds, coded});
+  cached.location = arena_.add(lane_of(group, aired), {bounds, coded});
   tables_[group].put(page, cached, arena_);
   if (range != nullptr) set_indexed(page, to_be_indexed);
 }
 
-void PageCache::store(const wire::PageFrame& frame, const KeyRange& range, bool suspect, Duration period) {
+void PageCache::store(const wire::PageFrame& frame, const KeyRange& range, bool suspect) {
   if (frame.version > CachedPage::kMostVersion) throw FormatError("a page's version is out of range");
   const bool keys = frame.group == kKeyGroup;
   store(frame.group, frame.page,
@@ -95,26 +96,16 @@ void PageCache::store(const wire::PageFrame& frame, const KeyRange& range, bool 
          .suspect = suspect,
          .indexed = keys && !suspect,
          .model = reader_.number_of(frame.group, frame.model)},
-        keys ? &range : nullptr, frame.coded, period);
+        keys ? &range : nullptr, frame.coded, true);
 }
 
-void PageCache::put(const wire::PageFrame& frame, Duration period) {
+void PageCache::put(const wire::PageFrame& frame) {
   const ReportRing& ring = rings_[section_of(frame.group)];
-  if (frame.version < ring.resumed()) return store(frame, frame.range, true, period);
+  if (frame.version < ring.resumed()) return store(frame, frame.range, true);
   const RangeChange* change = ring.range_change_after(frame.version, frame.page);
   if (frame.version < ring.tail() || (change != nullptr && change->kind == RangeChange::Kind::kClosed))
     return;
-  store(frame, change != nullptr ? change->range : frame.range, false, period);
-}
-
-void PageCache::put_suspect(const wire::PageFrame& frame, const EditLog& log) {
-  store(frame, frame.range, true, {});
-  log.each_edit([&](Edit edit) {
-    if (edit.id < frame.first_slot || edit.id >= frame.end_slot)
-      throw FormatError("a log has another slice's slot");
-    edit.id = record_id(frame.page, edit.id);
-    tables_[frame.group].log({&edit, 1});
-  });
+  store(frame, change != nullptr ? change->range : frame.range, false);
 }
 
 void PageCache::replace(GroupIndex group, PageNumber page, CachedPage old, Version version, ModelNumber model,
@@ -124,6 +115,14 @@ void PageCache::replace(GroupIndex group, PageNumber page, CachedPage old, Versi
   old.version = version;
   old.model = model;
   store(group, page, old, group == kKeyGroup ? &range : nullptr, coded);
+}
+
+void PageCache::renew(GroupIndex group, PageNumber page, CachedPage old, Version version) {
+  tables_[group].each(
+      [&](PageNumber, CachedPage& cached) {
+        if (cached.first_slot == old.first_slot) cached.version = version;
+      },
+      page, page + 1);
 }
 
 void PageCache::erase(GroupIndex group, PageNumber page) {
@@ -138,7 +137,7 @@ void PageCache::set_range(PageNumber page, const KeyRange& range) {
   const ByteView stored = arena_.read(cached.location, cached.size, scratch);
   const ByteView coded = stored.subspan(range_bytes(stored));
   const Bytes bounds = write_range(range);
-  const PageArena::Location moved = arena_.add(lane_of(kKeyGroup, {}), {bounds, coded});
+  const PageArena::Location moved = arena_.add(lane_of(kKeyGroup, false), {bounds, coded});
   arena_.remove(std::exchange(cached.location, moved), cached.size);
   cached.size = static_cast<std::uint16_t>(bounds.size() + coded.size());
   set_indexed(page, true);
@@ -151,39 +150,32 @@ void PageCache::apply(Section section, Version version, const RangeChange& chang
     if (std::ranges::any_of(cached, [&](const CachedPage& page) { return page.version >= version; }))
       continue;
     if (change.kind == RangeChange::Kind::kOpened) {
-      store({.version = version - 1, .page = change.page, .group = group}, change.range, false, {});
-    } else if (group != kKeyGroup || cached.empty() || cached.front().suspect) {
-      continue;
-    } else if (change.kind == RangeChange::Kind::kResized) {
+      store({.version = version - 1, .page = change.page, .group = group}, change.range, false);
+    } else if (change.kind == RangeChange::Kind::kClosed) {
+      erase(group, change.page);
+    } else if (group == kKeyGroup && !cached.empty() && !cached.front().suspect) {
       set_range(change.page, change.range);
-    } else {
-      // Its pages stay until the version leaves the ring, for snapshots from before it.
-      set_indexed(change.page, false);
     }
   }
 }
 
-void PageCache::fold_logs_near(GroupIndex group, PageNumber page) {
-  std::vector<std::pair<PageNumber, CachedPage>> logged;
-  const PageNumber first = page - page % PageTable::kPagesOnShelf;
-  tables_[group].each(
-      [&](PageNumber number, CachedPage& cached) {
-        if (cached.logged) logged.emplace_back(number, cached);
-      },
-      first, first + PageTable::kPagesOnShelf);
-  Bytes scratch;
-  for (const auto& [number, cached] : logged) {
-    if (tables_[group].find(record_id(number, cached.first_slot)) == nullptr) continue;
-    const auto recoded = reader_.recoded(image(group, number, cached, scratch));
-    recoded ? replace(group, number, cached, cached.version, recoded->first, recoded->second)
-            : erase(group, number);
+void PageCache::drop_touched_by(Section section, const ReportRing::Entry& entry) {
+  const Version version = entry.record.version;
+  GroupSet late = 0;
+  for (GroupSet groups = entry.groups & groups_of(section) & layout_.all_groups(); groups != 0;) {
+    const GroupIndex group = take_lowest(groups);
+    if (tables_[group].oldest() < version) late |= only(group);
   }
-}
-
-void PageCache::log(GroupIndex group, Version version, std::span<const Edit> record) {
-  const CachedPage* cached = tables_[group].find(record.front().id);
-  if (cached == nullptr || cached->suspect || cached->version >= version) return;
-  if (tables_[group].log(record)) fold_logs_near(group, page_of(record.front().id));
+  const auto drop = [&](const Edit& edit) {
+    for (GroupSet groups = layout_.touched_by({&edit, 1}) & late; groups != 0;) {
+      const GroupIndex group = take_lowest(groups);
+      const CachedPage* cached = tables_[group].find(edit.id);
+      if (cached != nullptr && !cached->suspect && cached->version < version) erase(group, page_of(edit.id));
+    }
+  };
+  rings_[section].each_piece(
+      entry, late, [](RecordId, GroupSet) { return true; },
+      [&](const Changes& changes) { report_codec::each_slot_edit(changes, drop); });
 }
 
 void PageCache::suspect_before(Section section, Version version) {
@@ -205,14 +197,11 @@ void PageCache::suspect_before(Section section, Version version) {
 std::size_t PageCache::revalidate(const wire::WindowFrame& window) {
   const ReportRing& ring = rings_[section_of(window.group)];
   PageTable& table = tables_[window.group];
-  if (table.suspect_pages() == 0 || window.version < ring.tail() || window.version > CachedPage::kMostVersion)
-    return 0;
+  if (table.suspect_pages() == 0 || window.version > CachedPage::kMostVersion) return 0;
   std::vector<PageNumber> cleared;
   table.each(
       [&](PageNumber page, CachedPage& cached) {
-        if (!cached.suspect || window.unchanged_since(page) > Version{cached.version} ||
-            window.version < cached.version)
-          return;
+        if (!cached.suspect || !window_clears(window, ring, page, cached.version)) return;
         cached.suspect = false;
         cached.version = window.version;
         cleared.push_back(page);
@@ -235,7 +224,7 @@ void PageCache::compact() {
       if (arena_.is_stranded(cached.location, cached.size)) stranded.push_back(&cached);
     });
     for (CachedPage* cached : stranded) {
-      const PageArena::Location moved = arena_.add(lane_of(static_cast<GroupIndex>(group), {}),
+      const PageArena::Location moved = arena_.add(lane_of(static_cast<GroupIndex>(group), false),
                                                    {arena_.read(cached->location, cached->size, scratch)});
       arena_.remove(std::exchange(cached->location, moved), cached->size);
     }
@@ -250,16 +239,35 @@ void PageCache::forget_unused_models() {
   reader_.forget_models(used);
 }
 
-std::size_t PageCache::log_bytes() const {
-  std::size_t bytes = 0;
-  for (std::size_t group = 0; group < layout_.group_count(); ++group) bytes += tables_[group].log_bytes();
-  return bytes;
-}
-
 std::size_t PageCache::memory_bytes() const {
   std::size_t bytes = arena_.memory_bytes() + key_index_.memory_bytes();
   for (std::size_t group = 0; group < layout_.group_count(); ++group) bytes += tables_[group].memory_bytes();
   return bytes;
+}
+
+void PageCache::check_invariants() const {
+  std::size_t bytes = 0;
+  std::size_t indexed = 0;
+  for (std::size_t index = 0; index < layout_.group_count(); ++index) {
+    const auto group = static_cast<GroupIndex>(index);
+    const PageTable& table = tables_[group];
+    RecordId next_slot = 0;
+    Version oldest = kNever;
+    std::size_t pages = 0;
+    table.each([&](PageNumber page, const CachedPage& cached) {
+      KESTREL_ASSERT(record_id(page, cached.first_slot) >= next_slot &&
+                     cached.first_slot <= cached.last_slot);
+      KESTREL_ASSERT(!cached.indexed || (group == kKeyGroup && !cached.suspect));
+      KESTREL_ASSERT(cached.suspect || cached.version >= rings_[section_of(group)].resumed());
+      next_slot = record_id(page, cached.last_slot) + 1;
+      if (!cached.suspect) oldest = std::min<Version>(oldest, cached.version);
+      pages += cached.first_slot == 0 ? 1 : 0;
+      indexed += cached.indexed ? 1 : 0;
+      bytes += cached.size;
+    });
+    KESTREL_ASSERT(oldest == table.oldest() && pages == table.pages() + table.suspect_pages());
+  }
+  KESTREL_ASSERT(bytes == arena_.live_bytes() && indexed == key_index_.size());
 }
 
 }  // namespace kestrel::core

@@ -20,55 +20,58 @@ class PageCache {
   [[nodiscard]] const PageTable& table(GroupIndex group) const { return tables_[group]; }
   /// Null unless the slot's page can be decoded and brought up to date.
   [[nodiscard]] const CachedPage* usable(GroupIndex group, RecordId id) const;
-  /// The version at which a page is true with its log.
+  /// The earliest version that the ring has and at which a page is true.
   [[nodiscard]] Version version_of(GroupIndex group, const CachedPage& cached) const {
     return cached.suspect ? cached.version
                           : std::max<Version>(cached.version, rings_[section_of(group)].tail());
   }
   /// Any number of threads may call this at once. The image is good while `scratch` and the cache stay as
   /// they are.
-  [[nodiscard]] PageImage image(GroupIndex group, PageNumber page, const CachedPage& cached,
-                                Bytes& scratch) const;
+  [[nodiscard]] PageImage image(GroupIndex group, const CachedPage& cached, Bytes& scratch) const;
   /// Of a page of keys that is cached.
   [[nodiscard]] KeyRange range_of(PageNumber page) const;
   /// The usable page of keys whose range holds `key`.
   [[nodiscard]] std::optional<PageNumber> page_for(std::string_view key) const;
 
-  /// Keeps an airing, unless the reports that followed it have left the ring. `period` is its disk's.
-  void put(const wire::PageFrame& frame, Duration period);
+  /// Keeps an airing, unless the reports that followed it have left the ring.
+  void put(const wire::PageFrame& frame);
   /// Keeps a page from an earlier run, which a window may yet clear.
-  void put_suspect(const wire::PageFrame& frame, const EditLog& log);
+  void put_suspect(const wire::PageFrame& frame) { store(frame, frame.range, true); }
   /// Replaces a page by the same records coded afresh, as they stand at `version`.
   void replace(GroupIndex group, PageNumber page, CachedPage old, Version version, ModelNumber model,
                ByteView coded);
+  /// Notes that no edit up to `version` has touched a page.
+  void renew(GroupIndex group, PageNumber page, CachedPage old, Version version);
   void erase(GroupIndex group, PageNumber page);
 
   /// Follows a change that the ring's next version makes.
   void apply(Section section, Version version, const RangeChange& change);
-  /// Takes a record's edits in one group from the report that is leaving the ring, if its page is older.
-  void log(GroupIndex group, Version version, std::span<const Edit> record);
-  /// Call when the ring is empty and about to skip to `version`. Older pages are not used again until a
-  /// window clears them.
+  /// Drops the pages that would need a report which is about to leave the ring. Throws FormatError.
+  void drop_touched_by(Section section, const ReportRing::Entry& entry);
+  /// Call when the ring is about to skip to `version`. Older pages are not used again until a window clears
+  /// them.
   void suspect_before(Section section, Version version);
   /// Returns how many pages it cleared.
   std::size_t revalidate(const wire::WindowFrame& window);
 
-  /// Moves pages out of chunks that are largely empty.
+  /// Moves pages out of chunks that have holes.
   void compact();
   void forget_unused_models();
   [[nodiscard]] std::size_t wasted_bytes() const { return arena_.wasted_bytes(); }
   [[nodiscard]] std::size_t page_bytes() const { return arena_.live_bytes(); }
-  [[nodiscard]] std::size_t log_bytes() const;
+
   [[nodiscard]] std::size_t memory_bytes() const;
+  /// Asserts that the tables, the arena, the key index and the rings agree.
+  void check_invariants() const;
 
  private:
   /// `range` is given for a page of keys.
   void store(GroupIndex group, PageNumber page, CachedPage cached, const KeyRange* range, ByteView coded,
-             Duration period = {});
-  void store(const wire::PageFrame& frame, const KeyRange& range, bool suspect, Duration period);
+             bool aired = false);
+  void store(const wire::PageFrame& frame, const KeyRange& range, bool suspect);
   void set_range(PageNumber page, const KeyRange& range);
   void set_indexed(PageNumber page, bool indexed);
-  void fold_logs_near(GroupIndex group, PageNumber page);
+
   [[nodiscard]] KeyIndex::LowerOf lower_of() const;
 
   const Layout& layout_;

@@ -16,7 +16,7 @@ TEST(PageCache, APageOfKeysFollowsItsRangeWhetherOrNotItsNeighbourIsCached) {
   const BySection<ReportRing> rings{ReportRing(kFirstSection, stream, schema, one_by_one),
                                     ReportRing(kOtherSection, stream, schema, one_by_one)};
   PageCache pages(layout, reader, rings, 1'000'000);
-  pages.put({.version = 1}, {});
+  pages.put({.version = 1});
 
   pages.apply(kFirstSection, 2, {0, kResized, {"", "M"}});
   pages.apply(kFirstSection, 2, {1, kOpened, {"M"}});

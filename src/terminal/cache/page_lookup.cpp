@@ -66,7 +66,7 @@ std::vector<KeyCopy> PageLookup::copy_keys(std::span<const std::string_view> key
         const PageNumber page = *numbers[first];
         const CachedPage& cached = *pages_.usable(kKeyGroup, record_id(page, 0));
         Bytes scratch;
-        return core::copy_keys(reader_, pages_.image(kKeyGroup, page, cached, scratch), page,
+        return core::copy_keys(reader_, pages_.image(kKeyGroup, cached, scratch), page,
                                pages_.version_of(kKeyGroup, cached), keys.subspan(first, count));
       });
 }
@@ -87,7 +87,7 @@ std::vector<ItemCopy> PageLookup::copy_items(std::span<const ItemPlace> places, 
                                }));
           rest = rest.subspan(some.size());
           if (cached == nullptr || pages_.version_of(group, *cached) > latest) continue;
-          std::ranges::move(core::copy_items(reader_, pages_.image(group, page_of(id), *cached, scratch),
+          std::ranges::move(core::copy_items(reader_, pages_.image(group, *cached, scratch),
                                              pages_.version_of(group, *cached), some),
                             std::back_inserter(copies));
         }
@@ -106,10 +106,9 @@ std::vector<Column> PageLookup::keys_at(std::span<const PageNumber> pages, Versi
   }
   for_each_(pages.size(), [&](std::size_t at) {
     Bytes scratch;
-    keys[at] = reader_
-                   .columns(pages_.image(kKeyGroup, pages[at],
-                                         *pages_.usable(kKeyGroup, record_id(pages[at], 0)), scratch))
-                   .front();
+    keys[at] =
+        reader_.columns(pages_.image(kKeyGroup, *pages_.usable(kKeyGroup, record_id(pages[at], 0)), scratch))
+            .front();
   });
   rings_[kFirstSection].each_key_change(oldest, version, [&](Version at, const Changes& changes) {
     const auto set = [&](RecordId id, const Value& key) {

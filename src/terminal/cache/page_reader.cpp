@@ -74,51 +74,18 @@ std::vector<Column>& PageReader::decode(const PageImage& page, std::size_t rows,
   return columns;
 }
 
-std::size_t PageReader::place_of(GroupIndex group, FieldIndex field) const {
-  if (field >= layout_.field_count() || layout_.group_of(field) != group)
-    throw FormatError("a log has another group's field");
-  return layout_.place_of(field);
-}
-
 std::vector<Column>& PageReader::columns(const PageImage& page) const {
-  std::vector<Column>& columns = decode(page, kSlotsPerPage, 0);
-  page.log.each_edit([&](const Edit& edit) {
-    if (edit.id < page.first_slot) throw FormatError("a log has another slice's slot");
-    const std::size_t row = edit.id - page.first_slot;
-    for (Column& column : columns) {
-      column.grow(row + 1);
-      if (edit.field == kEveryField) column.set(row, {});
-    }
-    if (edit.field == kEveryField) return;
-    Column& column = columns[place_of(page.group, edit.field)];
-    Value value = edit.relative ? column.get(row) : Value();
-    edit.apply_to(value);
-    column.set(row, value);
-  });
-  return columns;
-}
-
-std::optional<std::size_t> PageReader::find(const PageImage& page, std::string_view key) const {
-  std::optional<std::size_t> slot;
-  if (!page.coded.empty()) slot = models_[page.model].codec.value().find(page.coded, key);
-  page.log.each_edit([&](const Edit& edit) {
-    const auto* text = std::get_if<std::string>(&edit.value);
-    if (text != nullptr && *text == key) {
-      slot = edit.id;
-    } else if (slot == edit.id) {
-      slot.reset();
-    }
-  });
-  return slot;
+  return decode(page, kSlotsPerPage, 0);
 }
 
 std::vector<std::optional<std::size_t>> PageReader::slots_of(const PageImage& page,
                                                              std::span<const std::string_view> keys) const {
-  const Column* all = keys.size() >= kManyRows ? &columns(page).front() : nullptr;
+  const Column* all = keys.size() >= kManyRows || page.coded.empty() ? &columns(page).front() : nullptr;
   std::vector<std::optional<std::size_t>> slots;
   slots.reserve(keys.size());
   for (const std::string_view key : keys)
-    slots.push_back(all != nullptr ? slot_with(*all, key) : find(page, key));
+    slots.push_back(all != nullptr ? slot_with(*all, key)
+                                   : models_[page.model].codec.value().find(page.coded, key));
   return slots;
 }
 
@@ -131,29 +98,23 @@ std::vector<std::vector<Value>> PageReader::items_at(const PageImage& page,
     items[at].reserve(decoded.size());
     for (const Column& column : decoded) items[at].push_back(column.get(slots[at] - page.first_slot));
   }
-  page.log.each_edit([&](const Edit& edit) {
-    const auto slot = std::ranges::lower_bound(slots, edit.id);
-    if (slot == slots.end() || *slot != edit.id) return;
-    std::vector<Value>& item = items[slot - slots.begin()];
-    if (edit.field == kEveryField) {
-      std::ranges::fill(item, Value{});
-    } else {
-      edit.apply_to(item[place_of(page.group, edit.field)]);
-    }
-  });
   return items;
 }
 
-std::optional<std::pair<ModelNumber, Bytes>> PageReader::recoded(const PageImage& page) const {
-  const auto newest = std::ranges::find_if(
-      models_, [&](const Model& model) { return model.newest && model.group == page.group; });
-  if (newest == models_.end() || !(page.coded.empty() || knows(page.model))) return std::nullopt;
+const PageReader::Model* PageReader::newest_of(GroupIndex group) const {
+  const auto newest =
+      std::ranges::find_if(models_, [&](const Model& model) { return model.newest && model.group == group; });
+  return newest == models_.end() ? nullptr : &*newest;
+}
+
+std::pair<wire::ModelId, Bytes> PageReader::encode(GroupIndex group, const std::vector<Column>& columns,
+                                                   ByteView earlier) const {
   ColumnRefs refs;
-  for (const Column& column : columns(page)) refs.push_back(&column);
-  const page_codec::PageCodec& codec = newest->codec.value();
-  return std::pair(
-      static_cast<ModelNumber>(newest - models_.begin()),
-      page.group == kKeyGroup ? codec.encode(refs, refs.front()) : codec.encode_again(refs, page.coded));
+  for (const Column& column : columns) refs.push_back(&column);
+  const Model& model = *newest_of(group);
+  const page_codec::PageCodec& codec = model.codec.value();
+  return {model.id,
+          group == kKeyGroup ? codec.encode(refs, refs.front()) : codec.encode_again(refs, earlier)};
 }
 
 }  // namespace kestrel::core

@@ -5,26 +5,26 @@
 
 #include "format/page_codec/page_codec.h"
 #include "format/wire/frames.h"
-#include "terminal/cache/edit_log.h"
 
 namespace kestrel::core {
 
 /// The reader's own short name for a model, which it may not have heard yet.
 using ModelNumber = std::uint16_t;
 
-/// A page's coded bytes, and what has changed in it since.
+/// A page's coded bytes, or a slice's.
 struct PageImage {
   GroupIndex group = 0;
   ModelNumber model = 0;
   std::size_t first_slot = 0;
   ByteView coded;  ///< None for a page without records.
-  EditLog log;
 };
 
 class PageReader {
  public:
   /// `layout` must outlive the reader, and may grow.
   explicit PageReader(const Layout& layout) : layout_(layout) {}
+  /// It has the same models under the same numbers.
+  PageReader(const PageReader& other, const Layout& layout) : layout_(layout), models_(other.models_) {}
 
   /// Throws FormatError if there are too many.
   ModelNumber number_of(GroupIndex group, wire::ModelId id);
@@ -43,7 +43,7 @@ class PageReader {
   // These may run on several threads at once, and throw FormatError. Columns are good until the same thread's
   // next call.
 
-  /// Every row, with the log applied.
+  /// Every row.
   [[nodiscard]] std::vector<Column>& columns(const PageImage& page) const;
   /// The slot of each key in a page of keys, or nothing where it is absent.
   [[nodiscard]] std::vector<std::optional<std::size_t>> slots_of(
@@ -51,8 +51,10 @@ class PageReader {
   /// The group's values for each of some ascending slots.
   [[nodiscard]] std::vector<std::vector<Value>> items_at(const PageImage& page,
                                                          std::span<const std::size_t> slots) const;
-  /// The page coded afresh with its log, by its own model or a newer one. Nothing if its group has none yet.
-  [[nodiscard]] std::optional<std::pair<ModelNumber, Bytes>> recoded(const PageImage& page) const;
+  [[nodiscard]] bool can_encode(GroupIndex group) const { return newest_of(group) != nullptr; }
+  /// Codes a page by its group's newest model. `earlier` is how it was coded before its last edits.
+  [[nodiscard]] std::pair<wire::ModelId, Bytes> encode(GroupIndex group, const std::vector<Column>& columns,
+                                                       ByteView earlier) const;
 
  private:
   struct Model {
@@ -64,8 +66,7 @@ class PageReader {
   };
 
   std::vector<Column>& decode(const PageImage& page, std::size_t rows, std::size_t first) const;
-  [[nodiscard]] std::optional<std::size_t> find(const PageImage& page, std::string_view key) const;
-  [[nodiscard]] std::size_t place_of(GroupIndex group, FieldIndex field) const;
+  [[nodiscard]] const Model* newest_of(GroupIndex group) const;
 
   const Layout& layout_;
   std::vector<Model> models_;

@@ -1,15 +1,18 @@
-// Where one group's cached pages are, and the edits to them that have outlived the ring.
+// Where one group's cached pages are.
 #pragma once
 
-#include "terminal/cache/edit_log.h"
+#include <functional>
+#include <span>
+
+#include "base/record/limits.h"
 #include "terminal/cache/page_arena.h"
 
 namespace kestrel::core {
 
 inline constexpr Version kNever = UINT64_MAX;
 
-/// A page in one group, or a slice of one. With its log it is true at its version, and from there on the ring
-/// and the log between them have every edit.
+/// A page in one group, or a slice of one. It is true at its version, and unless it is suspect the ring has
+/// every edit since.
 struct CachedPage {
   static constexpr Version kMostVersion = (Version{1} << 40U) - 1;
 
@@ -19,7 +22,7 @@ struct CachedPage {
   std::uint64_t place : 4 = 0;  ///< Its page's number, within its shelf.
   std::uint64_t first_slot : 8 = 0;
   std::uint64_t last_slot : 8 = kSlotsPerPage - 1;
-  bool logged : 1 = false;
+
   bool suspect : 1 = false;  ///< Versions since its own have been missed.
   bool indexed : 1 = false;  ///< A page of keys that is in the key index.
   PageArena::Location location = 0;
@@ -38,41 +41,30 @@ class PageTable {
   /// Those that hold any of these slots of a page.
   [[nodiscard]] std::span<const CachedPage> overlapping(PageNumber page, std::size_t first_slot = 0,
                                                         std::size_t end_slot = kSlotsPerPage) const;
-  /// Replaces those that it overlaps, with their logs, and gives their bytes back to the arena.
+  /// Replaces those that it overlaps, and gives their bytes back to the arena.
   void put(PageNumber page, CachedPage cached, PageArena& arena);
   void erase(PageNumber page, std::size_t first_slot, std::size_t end_slot, PageArena& arena);
 
-  /// Appends the edits of one record. Says whether the logs there have outgrown their pages.
-  bool log(std::span<const Edit> record);
-  /// A page's log, with its edits in order.
-  [[nodiscard]] EditLog log_of(PageNumber page, const CachedPage& cached) const;
-
-  /// No page that is not suspect has a lower version: among all, or near one record.
+  /// No page that is not suspect has a lower version.
   [[nodiscard]] Version oldest() const;
-  [[nodiscard]] Version oldest_near(RecordId id) const {
-    return shelf_of(page_of(id)) < oldest_.size() ? oldest_[shelf_of(page_of(id))] : kNever;
-  }
 
   /// Visits the pages from `first` up to `end`, in order. The visitor may change a page, but not its slots.
   void each(const std::function<void(PageNumber, CachedPage&)>& visit, PageNumber first = 0,
             PageNumber end = kMaxPages);
   void each(const std::function<void(PageNumber, const CachedPage&)>& visit) const;
-  /// The highest page below `end` of which anything is cached.
-  [[nodiscard]] std::optional<PageNumber> last_before(PageNumber end) const;
+  /// Visits those that are not suspect and are older than a version.
+  void each_before(Version version, const std::function<void(PageNumber, const CachedPage&)>& visit) const;
+  /// The lowest page from `first` on of which anything is cached, or `end` if there is none below that.
+  [[nodiscard]] PageNumber first_between(PageNumber first, PageNumber end) const;
 
   [[nodiscard]] std::size_t pages() const { return pages_; }
   [[nodiscard]] std::size_t suspect_pages() const { return suspect_pages_; }
-  [[nodiscard]] std::size_t log_bytes() const { return log_bytes_; }
+
   [[nodiscard]] std::size_t memory_bytes() const;
 
-  static constexpr PageNumber kPagesOnShelf = 16;
-
  private:
-  struct Shelf {
-    std::vector<CachedPage> pages;  ///< By place, then slot.
-    Bytes log;  ///< Runs of edits, each after its page's place, its first slot and its size.
-    std::int64_t anchor = 0;
-  };
+  static constexpr PageNumber kPagesOnShelf = 16;
+  using Shelf = std::vector<CachedPage>;  ///< By place, then slot.
 
   static std::size_t shelf_of(PageNumber page) { return page / kPagesOnShelf; }
   /// Every change to a shelf happens between these two.
@@ -81,12 +73,10 @@ class PageTable {
   void remove_overlapping(PageNumber page, std::size_t first_slot, std::size_t end_slot, PageArena& arena);
 
   std::vector<Shelf> shelves_;
-  std::vector<Version>
-      oldest_;  ///< By shelf. It stands apart, since every edit that leaves the ring looks here.
+  std::vector<Version> oldest_;  ///< By shelf.
   std::size_t pages_ = 0;
   std::size_t suspect_pages_ = 0;
   std::size_t entry_bytes_ = 0;
-  std::size_t log_bytes_ = 0;
 };
 
 }  // namespace kestrel::core

@@ -2,27 +2,80 @@
 
 #include <algorithm>
 
+#include "format/repair/stream_record.h"
+
 namespace kestrel::core {
 namespace {
 
 /// Bounds the decoded edits that wait to be visited.
 constexpr std::size_t kReportBytesAtOnce = 1024 * 1024;
 
-}  // namespace
+using Wants = std::function<bool(RecordId, GroupSet)>;
+constexpr std::pair<RecordId, RecordId> kEveryId{0, UINT32_MAX};
 
-std::vector<PageNumber> ReportRing::pop() {
-  entries_.pop_front();
-  ++tail_;
-  std::vector<PageNumber> closed;
-  for (; !range_changes_.empty() && range_changes_.front().first <= tail_; range_changes_.pop_front()) {
-    const RangeChange& change = range_changes_.front().second;
-    if (change.kind == RangeChange::Kind::kClosed && range_change_after(tail_, change.page) == nullptr)
-      closed.push_back(change.page);
+void decode_pieces(const Schema& schema, report_codec::SectionReader section, GroupSet groups,
+                   std::pair<RecordId, RecordId> ids, const Wants& wants,
+                   const std::function<void(Changes&)>& visit) {
+  Changes changes;
+  for (report_codec::Piece piece; section.next(piece);) {
+    if ((piece.groups & groups) == 0 || piece.last < ids.first || piece.first > ids.second) continue;
+    report_codec::decode_changes(schema, piece.coded, changes,
+                                 [&](RecordId id) { return wants(id, piece.groups); });
+    visit(changes);
   }
-  return closed;
 }
 
-void ReportRing::skip_to(Version version) { tail_ = resumed_ = version; }
+/// Decoding picks among the edits, but gives every removal and listing.
+template <typename Visit>
+void each_wanted_edit(Changes& changes, const Wants& wants, const Visit& visit) {
+  std::erase_if(changes.removals, [&](RecordId id) { return !wants(id, ~GroupSet{0}); });
+  std::erase_if(changes.listings, [&](const Listing& listing) { return !wants(listing.id, ~GroupSet{0}); });
+  report_codec::each_slot_edit(changes, visit);
+}
+
+}  // namespace
+
+void ReportRing::pop() {
+  entries_.pop_front();
+  ++tail_;
+  while (!range_changes_.empty() && range_changes_.front().first <= tail_) range_changes_.pop_front();
+}
+
+void ReportRing::skip_to(Version version) {
+  entries_.clear();
+  range_changes_.clear();
+  tail_ = resumed_ = version;
+}
+
+Version ReportRing::last_before_window() const {
+  const repair::Position start = stream_.window_start();
+  const auto in_window = std::ranges::partition_point(
+      entries_, [&](const Entry& entry) { return entry.record.position + entry.record.size <= start; });
+  return tail_ + (in_window - entries_.begin());
+}
+
+RingExcerpt ReportRing::excerpt(Version after, Version through) const {
+  const auto at = [&](Version version) {
+    return entries_.begin() + static_cast<std::ptrdiff_t>(std::max(version, tail_) - tail_);
+  };
+  return {section_, schema_, {at(after), at(through)}, stream_.buffer()};
+}
+
+void RingExcerpt::take_edits(GroupSet groups, std::pair<RecordId, RecordId> ids,
+                             const std::function<bool(RecordId, Version)>& wants,
+                             const std::function<void(Version, const Edit&)>& visit) {
+  Bytes scratch;
+  for (const ReportRing::Entry& entry : std::exchange(entries_, {})) {
+    const auto [version, position, size] = entry.record;
+    bytes_.discard_before(position);
+    if ((entry.groups & groups) == 0) continue;
+    const Wants wanted = [&, at = version](RecordId id, GroupSet) { return wants(id, at); };
+    const ByteView body = repair::open_record(bytes_.read(position, size, scratch)).second;
+    decode_pieces(*schema_, {section_, body}, groups, ids, wanted, [&, at = version](Changes& changes) {
+      each_wanted_edit(changes, wanted, [&](const Edit& edit) { visit(at, edit); });
+    });
+  }
+}
 
 void ReportRing::release_bytes(bool all) {
   const repair::Position first = entries_.empty() ? stream_.cursor() : entries_.front().record.position;
@@ -47,14 +100,7 @@ void ReportRing::each_piece(const Entry& entry, GroupSet groups,
                             const std::function<void(Changes&)>& visit) const {
   if ((entry.groups & groups) == 0) return;
   Bytes scratch;
-  report_codec::SectionReader section(section_, stream_.body(entry.record, scratch));
-  Changes changes;
-  for (report_codec::Piece piece; section.next(piece);) {
-    if ((piece.groups & groups) == 0) continue;
-    report_codec::decode_changes(*schema_, piece.coded, changes,
-                                 [&](RecordId id) { return wants(id, piece.groups); });
-    visit(changes);
-  }
+  decode_pieces(*schema_, {section_, stream_.body(entry.record, scratch)}, groups, kEveryId, wants, visit);
 }
 
 void ReportRing::each_edit(const EditQuery& query,
@@ -79,12 +125,9 @@ void ReportRing::each_edit(const EditQuery& query,
     found.assign(batch.size(), {});
     for_each_(batch.size(), [&](std::size_t at) {
       const Version version = batch[at]->record.version;
-      const auto wants = [&](RecordId id, GroupSet groups) { return query.wants(id, version, groups); };
+      const Wants wants = [&](RecordId id, GroupSet groups) { return query.wants(id, version, groups); };
       each_piece(*batch[at], wanted_groups(version), wants, [&](Changes& changes) {
-        std::erase_if(changes.removals, [&](RecordId id) { return !wants(id, ~GroupSet{0}); });
-        std::erase_if(changes.listings,
-                      [&](const Listing& listing) { return !wants(listing.id, ~GroupSet{0}); });
-        report_codec::each_slot_edit(changes, [&](const Edit& edit) { found[at].push_back(edit); });
+        each_wanted_edit(changes, wants, [&](const Edit& edit) { found[at].push_back(edit); });
       });
     });
     for (std::size_t at = 0; at < batch.size(); ++at) {
@@ -102,14 +145,16 @@ void ReportRing::each_key_change(Version after, Version through,
   }
 }
 
-std::size_t ReportRing::report_bytes() const {
-  if (entries_.empty()) return 0;
-  return static_cast<std::size_t>(entries_.back().record.position - entries_.front().record.position) +
-         entries_.back().record.size;
+std::size_t ReportRing::bytes_between(Version after, Version through) const {
+  after = std::max(after, tail_);
+  if (through <= after) return 0;
+  const repair::StreamRecord& last = entries_[through - 1 - tail_].record;
+  return static_cast<std::size_t>(last.position - entries_[after - tail_].record.position) + last.size;
 }
 
 std::size_t ReportRing::memory_bytes() const {
-  return entries_.size() * sizeof(Entry) + range_changes_.size() * (sizeof(RangeChange) + 32);
+  return stream_.memory_bytes() + entries_.size() * sizeof(Entry) +
+         range_changes_.size() * (sizeof(RangeChange) + 32);
 }
 
 }  // namespace kestrel::core

@@ -17,6 +17,8 @@ struct EditQuery {
   std::function<bool(RecordId, Version, GroupSet)> wants;
 };
 
+class RingExcerpt;
+
 /// It has every version after tail(), up to head(), and decodes them only when asked.
 class ReportRing {
  public:
@@ -40,9 +42,9 @@ class ReportRing {
 
   void push(const Entry& entry) { entries_.push_back(entry); }
   void note(Version version, const RangeChange& change) { range_changes_.emplace_back(version, change); }
-  /// Lets the oldest report go, and gives the pages that it closed for good.
-  std::vector<PageNumber> pop();
-  /// Only when it is empty.
+  /// Lets the oldest report go.
+  void pop();
+  /// Lets all go, and goes on after a hole.
   void skip_to(Version version);
   /// Frees the bytes that no entry needs. Those that repair needs stay unless `all`.
   void release_bytes(bool all);
@@ -50,6 +52,10 @@ class ReportRing {
   /// The last change to a page's range after a version, or null.
   [[nodiscard]] const RangeChange* range_change_after(Version version, PageNumber page) const;
   [[nodiscard]] Commit heading(const Entry& entry) const;
+  /// The last version whose report lies wholly before the bytes that repair needs, or else the tail.
+  [[nodiscard]] Version last_before_window() const;
+  /// The reports after `after` and up to `through`, of which it must have at least one.
+  [[nodiscard]] RingExcerpt excerpt(Version after, Version through) const;
 
   // These throw FormatError.
 
@@ -62,9 +68,9 @@ class ReportRing {
   void each_key_change(Version after, Version through,
                        const std::function<void(Version, const Changes&)>& visit) const;
 
-  /// The bytes of its reports.
-  [[nodiscard]] std::size_t report_bytes() const;
-  /// Without those, which the stream counts.
+  /// The bytes of its reports after `after` and up to `through`.
+  [[nodiscard]] std::size_t bytes_between(Version after, Version through) const;
+  /// With all that its stream holds.
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
@@ -76,6 +82,30 @@ class ReportRing {
   Version resumed_ = 0;
   std::deque<Entry> entries_;
   std::deque<std::pair<Version, RangeChange>> range_changes_;
+};
+
+/// Some of a ring's reports, which another thread may read while the ring moves on.
+class RingExcerpt {
+ public:
+  /// Visits in order the edits that `wants` picks, to slots from the first id up to the last, in reports that
+  /// change these groups. It lets each report go once it has been read. Throws FormatError.
+  void take_edits(GroupSet groups, std::pair<RecordId, RecordId> ids,
+                  const std::function<bool(RecordId, Version)>& wants,
+                  const std::function<void(Version, const Edit&)>& visit);
+
+ private:
+  friend class ReportRing;
+  RingExcerpt(Section section, std::shared_ptr<const Schema> schema, std::vector<ReportRing::Entry> entries,
+              repair::StreamBuffer bytes)
+      : section_(section),
+        schema_(std::move(schema)),
+        entries_(std::move(entries)),
+        bytes_(std::move(bytes)) {}
+
+  Section section_;
+  std::shared_ptr<const Schema> schema_;
+  std::vector<ReportRing::Entry> entries_;
+  repair::StreamBuffer bytes_;
 };
 
 }  // namespace kestrel::core

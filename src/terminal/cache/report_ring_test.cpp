@@ -115,7 +115,7 @@ TEST_F(Rings, FreeWhatHasLeftThemAndKeepTheRestReadable) {
   expect_to_roll(store.version() - 25, store.version());
 }
 
-TEST_F(Rings, GiveUpAClosedPageWhenItsVersionLeavesUnlessItHasOpenedAgain) {
+TEST_F(Rings, KnowTheLastChangeToARangeUntilItsVersionLeaves) {
   using enum RangeChange::Kind;
   run(2);
   ReportRing& ring = rings[kFirstSection];
@@ -126,8 +126,9 @@ TEST_F(Rings, GiveUpAClosedPageWhenItsVersionLeavesUnlessItHasOpenedAgain) {
   ring.note(first + 1, {4, kOpened});
   EXPECT_EQ(ring.range_change_after(first - 1, 4)->kind, kOpened);
   EXPECT_EQ(ring.range_change_after(first, 5), nullptr);
-  EXPECT_THAT(ring.pop(), testing::ElementsAre(3));
-  EXPECT_THAT(ring.pop(), testing::IsEmpty());
+  ring.pop();
+  EXPECT_EQ(ring.range_change_after(first - 1, 3), nullptr);
+  EXPECT_EQ(ring.range_change_after(first, 4)->kind, kOpened);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "terminal/cache/tracked_items.h"
 
+#include "terminal/cache/suspicion.h"
+
 namespace kestrel::core {
 
 void PackedRow::pack(const Row& row) {
@@ -187,12 +189,14 @@ void TrackedItems::suspect(Section section) {
 }
 
 void TrackedItems::revalidate(const wire::WindowFrame& window) {
-  const Version good_at = suspect_at_[section_of(window.group)];
+  const Section section = section_of(window.group);
   const auto end = static_cast<PageNumber>(window.first_page + window.spans.size());
   std::vector<ItemCopy> copies;
   for (const auto [group, id] : lacking(window.group, record_id(window.first_page, 0), record_id(end, 0))) {
     const TrackedItem& item = items_.at(id);
-    if ((item.suspect & only(group)) == 0 || window.unchanged_since(page_of(id)) > good_at) continue;
+    if ((item.suspect & only(group)) == 0 ||
+        !window_clears(window, rings_[section], page_of(id), suspect_at_[section]))
+      continue;
     item.values.unpack(row_, layout_.field_count());
     ItemCopy& copy = copies.emplace_back(ItemCopy{id, group, window.version});
     for (const FieldIndex field : layout_.fields(group)) copy.values.push_back(row_[field]);

@@ -68,7 +68,7 @@ TEST(CachePolicy, PagesThatNeverAirAgainAreRecodedAndStayCurrent) {
   }
 }
 
-TEST(CachePolicy, PagesThatNeverAirAgainFollowSplitsAndMergesThroughTheirLogs) {
+TEST(CachePolicy, PagesThatNeverAirAgainFollowSplitsAndMerges) {
   Rig rig(loaded_store(kRecords / 2, 2));
   rig.loss = 0;
   rig.run(10s);
@@ -79,6 +79,80 @@ TEST(CachePolicy, PagesThatNeverAirAgainFollowSplitsAndMergesThroughTheirLogs) {
     ASSERT_TRUE(rig.read({.keys = rig.some_keys(1000, kRecords)}, 100ms)) << round;
   }
   EXPECT_TRUE(rig.read({.prefix = "K0001", .limit = 5000}, 100ms));
+}
+
+TEST(CachePolicy, AFirstReadWaitsInProportionToWhatDoesNotFit) {
+  for (const std::size_t cache_bytes : {3'000'000, 2'400'000, 1'600'000}) {
+    Rig rig(noisy_store(kRecords, 150), cache_bytes);
+    tick_prices(rig);
+    rig.run(20s);
+    const wire::DiskPlan names = rig.broadcaster.status().disks.at(2);
+    for (int round = 0; round < 5; ++round, rig.run(1700ms)) {
+      const double missing =
+          1 - static_cast<double>(rig.status().page_bytes) / static_cast<double>(names.bytes);
+      const Instant asked = rig.now;
+      ASSERT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 30s));
+      EXPECT_NEAR(seconds(rig.now - asked), missing * seconds(names.period), 0.8) << cache_bytes;
+    }
+  }
+}
+
+/// A market that fits, until a burst of updates brings more reports than there is room for.
+std::size_t fewest_pages_in_a_burst(const Executor& background) {
+  Rig rig(noisy_store(kRecords, 150), 4'400'000);
+  rig.settings.background = background;
+  rig.power_on();
+  rig.run(20s);
+  rename_too(rig, 150, 150);
+  std::size_t fewest = rig.status().pages_held;
+  for (int round = 0; round < 30; ++round) {
+    run_within_cache(rig, 500ms);
+    fewest = std::min(fewest, rig.status().pages_held);
+    EXPECT_TRUE(rig.read(some_bids(rig), 200ms));
+  }
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 2 * rig.status().cycle));
+  return fewest;
+}
+
+TEST(CachePolicy, ABurstEvictsPagesOnlyIfThereIsNoTimeToRecodeThem) {
+  const std::size_t all = Rig(noisy_store(kRecords, 150)).store.page_count() * 3;
+  EXPECT_EQ(fewest_pages_in_a_burst(at_once), all);
+  EXPECT_LT(fewest_pages_in_a_burst([](const auto&) {}), all);
+}
+
+TEST(CachePolicy, RecodingThatEndsLateChangesNoAnswer) {
+  Rig rig(noisy_store(kRecords, 150), 4'400'000);
+  std::vector<std::function<void()>> jobs;
+  rig.settings.background = [&](std::function<void()> job) { jobs.push_back(std::move(job)); };
+  rig.power_on();
+  rig.run(20s);
+  rename_too(rig, 150, 150);
+  std::size_t done = 0;
+  for (int round = 0; round < 12; ++round, rig.run(2500ms)) {
+    done += jobs.size();
+    for (const auto& job : std::exchange(jobs, {})) job();
+    rig.run(5ms);
+    ASSERT_TRUE(rig.read({.keys = rig.some_keys(2000, kRecords)}, 2 * rig.status().cycle));
+  }
+  EXPECT_GT(done, 10U);
+}
+
+TEST(CachePolicy, WithNoTimeToRecodeKeysOutlastTheReportsThatDoNotTouchThem) {
+  Rig rig(loaded_store(kRecords), 600'000);
+  rig.settings.background = [](const auto&) {};
+  rig.loss = 0;
+  rig.power_on();
+  rig.run(10s);
+  miss_every_page(rig);
+  rig.commit_now({delete_key(numbered_key(7))});
+  tick_prices(rig, 1000);
+  run_within_cache(rig, 60s);
+  const auto read_key = [&](std::size_t number) {
+    return rig.read({.keys = {numbered_key(number)}, .fields = {{rig.store.schema().fields[kKeyField].name}}},
+                    100ms);
+  };
+  EXPECT_TRUE(read_key(10'000));
+  EXPECT_FALSE(read_key(7));
 }
 
 TEST(CachePolicy, APageThatComesAfterItsReportsHaveLeftTheRingIsNotTaken) {
@@ -122,14 +196,12 @@ TEST_F(SlicedPages, AreCachedAndFollowChangesOfSize) {
   }
 }
 
-TEST_F(SlicedPages, AreSavedWithTheirChangesAndRevalidated) {
-  miss_every_page(rig);
+TEST_F(SlicedPages, AreSavedAndRevalidated) {
   rename_too(rig, 1, 10, kWideRecords);
   rig.run(3s);
   rig.traffic = [] { return std::vector<Command>(); };
   rig.run(10s);
   const SavedCache cache = rig.save_cache();
-  rig.drops = [](ByteView) { return false; };
   rig.remembered = {};
   rig.restart_with(cache);
   EXPECT_TRUE(rig.read(some_records(), 3500ms)) << rig.pending.reason;

@@ -10,36 +10,45 @@ namespace {
 /// Loss is named as a cause if it makes a wait this many times as long.
 constexpr double kNotableSlowing = 1.25;
 constexpr double kNotableLoss = 0.01;
+constexpr double kWorstLoss = 0.99;
 
 /// What is still missing may be anywhere on its disk, and a few items stand for all.
 Duration longest_period(const Shortfall& shortfall, GroupSet groups, const wire::BeaconFrame& beacon) {
+  if (!shortfall.keys_unknown) groups = 0;
+  for (const ItemPlace& place : shortfall.sample) groups |= only(place.group);
   Duration longest{};
   for (const wire::DiskPlan& disk : beacon.disks) {
-    const bool needed = std::ranges::any_of(shortfall.sample, [&](const ItemPlace& place) {
-      return place.group == disk.group && page_of(place.id) >= disk.first_page &&
-             page_of(place.id) < disk.end_page;
-    });
-    const bool may_be_needed = shortfall.keys_unknown && (groups & only(disk.group)) != 0;
-    if (disk.kind != wire::DiskPlan::Kind::kHotRecords && (needed || may_be_needed))
-      longest = std::max(longest, disk.period);
+    if ((disk.groups & groups) != 0) longest = std::max(longest, disk.period);
   }
   return longest;
 }
 
-/// The turns left for a read that lacks just a few slices of one disk, whose places in the turn are known.
-std::optional<double> turns_for_last_few(const Shortfall& shortfall, const LocalCache& cache, Duration period,
-                                         double loss) {
-  if (shortfall.keys_unknown || shortfall.needs_history || shortfall.sample.empty() ||
-      shortfall.records_held + shortfall.sample.size() < shortfall.records_wanted)
-    return std::nullopt;
-  const GroupIndex group = shortfall.sample.front().group;
-  std::vector<RecordId> ids;
-  for (const ItemPlace& place : shortfall.sample) {
-    if (place.group != group) return std::nullopt;
-    ids.push_back(place.id);
+/// The median of the turns until all have come, if each airing is lost with that chance.
+double turns_until_all_come(const std::set<double>& next_airings, double loss) {
+  loss = std::min(loss, kWorstLoss);
+  const auto count = static_cast<double>(next_airings.size());
+  // In each turn, those that have aired again are likelier to have come than the rest.
+  for (double turn = 0;; ++turn) {
+    double again = 0;
+    for (const double airing : next_airings) {
+      ++again;
+      const double chance =
+          std::pow(1 - std::pow(loss, turn + 1), again) * std::pow(1 - std::pow(loss, turn), count - again);
+      if (chance >= 0.5) return turn + airing;
+    }
   }
-  const auto airings = cache.next_airings(group, ids, period);
-  return airings ? std::optional(turns_until_all_come(*airings, loss)) : std::nullopt;
+}
+
+/// When each missing page of the slowest disk next airs, as a share of its period. Empty if that is not
+/// known.
+std::set<double> next_airings(const Shortfall& shortfall, const HeardDisks& disks, Duration period) {
+  std::set<double> airings;
+  if (shortfall.keys_unknown) return airings;
+  for (const auto [group, id] : shortfall.sample) {
+    if (disks.plan(group).kind != wire::DiskPlan::Kind::kPages || !disks.is_located(group)) return {};
+    if (disks.plan(group).period == period) airings.insert(disks.turns_until(group, page_of(id)));
+  }
+  return airings;
 }
 
 std::string blame(PageLoss loss) {
@@ -70,9 +79,15 @@ Pending describe_wait(const Read& read, const LocalCache& cache, const wire::Bea
   const bool faded = loss.total - loss.scattered >= kNotableLoss;
   const double turns = std::max(pace.turns_left(loss.scattered), faded ? 0.5 : 0);
   if (turns > kNotableSlowing * pace.turns_left(0)) pending.reason += ", slowly" + blame(loss);
-  const std::optional<double> known =
-      all_hot ? std::nullopt : turns_for_last_few(shortfall, cache, period, loss.scattered);
-  pending.expected_wait = from_seconds(seconds(period) * known.value_or(turns));
+  const std::set<double> airings =
+      all_hot ? std::set<double>() : next_airings(shortfall, cache.disks(), period);
+  double expected = turns;
+  if (!airings.empty() && shortfall.sample.size() < Shortfall::kSampled) {
+    expected = turns_until_all_come(airings, loss.scattered);
+  } else if (!airings.empty()) {
+    expected = *airings.rbegin() + pace.turns_left(loss.scattered) - pace.turns_left(0);
+  }
+  pending.expected_wait = from_seconds(seconds(period) * expected);
   return pending;
 }
 

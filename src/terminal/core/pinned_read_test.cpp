@@ -11,9 +11,17 @@ class Snapshots : public testing::Test {
  public:
   static constexpr std::size_t kCacheBytes = 1'500'000;
   static constexpr std::uint64_t kRate = 4'000'000;
-  static constexpr std::size_t kFirst = 19'000;  ///< No name from here on is cached.
+  static constexpr std::size_t kFirst =
+      19'000;  ///< At the start, the names from here on have just been evicted.
 
-  Snapshots() { rig.run(25s); }
+  Snapshots() {
+    rig.run(25s);
+    // Each key is asked for once, since a record that has been read stays in hand.
+    std::size_t number = kRecords;
+    for (const bool cached : {true, false}) {
+      while (rig.read({.keys = {numbered_key(--number)}}, 0s).has_value() != cached) rig.run(250ms);
+    }
+  }
 
   void stop_history() {
     rig.broadcaster.change_settings(
@@ -189,7 +197,7 @@ TEST_F(Snapshots, OneThatNamesATimeTakesItsRecordsAsRepairPassesThatVersion) {
       rig.terminal->open({.keys = keys(kFirst, 100), .pin = rig.pin({rig.wall() + 20s})});
   rig.run(15s);
   rig.black_out(10s);
-  rig.run(10s);
+  for (const Instant end = rig.now + 10s; rig.now < end && !rig.status().all_groups_live;) rig.run(5ms);
   EXPECT_TRUE(rig.await(read, 0s)) << rig.pending.reason;
 }
 

@@ -43,7 +43,7 @@ struct TerminalCore::Parts final : TunerListener {
     last_stamp = {};
   }
   void on_applied(Version version) override { reads.reached(version, *tuner.cache()); }
-  void on_history(const wire::HistoryFrame& frame) override { reads.take(*tuner.cache(), frame); }
+
   void on_commit(const Commit& commit, bool after_skip) override {
     last_stamp = commit.reading();
     reads.pins().committed(commit, after_skip);
@@ -349,6 +349,10 @@ CoreStatus TerminalCore::status(Instant now) const {
   status.pages_revalidated = cache->pages_revalidated();
   status.pages_loaded = cache->pages_loaded();
   return status;
+}
+
+void TerminalCore::check_invariants() const {
+  if (const LocalCache* cache = parts_->tuner.cache()) cache->pages().check_invariants();
 }
 
 ReadId TerminalCore::open(Query query) {

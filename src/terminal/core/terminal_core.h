@@ -29,6 +29,9 @@ class TerminalCore {
   /// Null until a beacon has been heard. A new object appears when the schema or the lineage changes.
   [[nodiscard]] std::shared_ptr<const Schema> schema() const;
   [[nodiscard]] CoreStatus status(Instant now) const;
+  /// Asserts that the parts of the cache agree. It reads every page's entry, so it is for simulations and
+  /// tests.
+  void check_invariants() const;
 
   /// Starts collecting what a query needs, and keeps it current until the read is closed.
   /// Throws InputError at once if its keys could not fit the cache.

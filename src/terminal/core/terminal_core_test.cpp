@@ -65,10 +65,8 @@ TEST(Terminal, LosesNoTurnWhenTheSameServerTakesOverAgain) {
   Rig rig(noisy_store(kRecords, 200), 3'000'000, 4'000'000);
   rig.run(60s);
   const core::ReadId read = rig.terminal->open({.keys = rig.some_keys(500, kRecords)});
-  ASSERT_FALSE(rig.await(read, 3s));
-  const std::vector<wire::DiskPlan> disks = rig.broadcaster.status().disks;
-  const Duration turn =
-      std::ranges::find(disks, wire::DiskPlan::Kind::kUncachedPages, &wire::DiskPlan::kind)->period;
+  ASSERT_FALSE(rig.await(read, 2s));
+  const Duration turn = rig.broadcaster.status().outlook.record_wait;
   rig.broadcaster.take_over(2, rig.store.version() - 2, rig.now);
   EXPECT_TRUE(rig.await(read, turn - 500ms));
 }

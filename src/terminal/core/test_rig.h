@@ -69,6 +69,7 @@ class Rig {
         if (!std::bernoulli_distribution(loss)(random) && !drops(datagram)) terminal->receive(datagram, now);
       }
       terminal->advance(now);
+      if (now == last_commit_) terminal->check_invariants();
       if (const auto due = terminal->to_remember(now, wall())) terminal->saved(remembered = *due);
     }
   }

@@ -109,8 +109,8 @@ Shortfall CurrentRead::shortfall() const {
       ++shortfall.records_held;
     } else if (!key.resolved()) {
       shortfall.keys_unknown = true;
-    } else if (shortfall.sample.size() < kSampled) {
-      for (GroupSet left = choice()->groups & ~key.item->valid & ~only(kKeyGroup); left != 0;)
+    } else if (shortfall.sample.size() < Shortfall::kSampled) {
+      for (GroupSet left = choice()->groups & key.item->lacking(); left != 0;)
         shortfall.sample.push_back({take_lowest(left), key.id});
     }
   }

@@ -154,12 +154,12 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
     // A scan of the newest version is redone only when it is asked for its answer.
     if (!open.read->query().prefix || open.pinned != nullptr) work(open, cache);
     if (open.read->newly_in_hand(cache)) ++completions_;
-    const std::optional<Version> gone =
-        open.pinned != nullptr ? open.pinned->awaited_in_vain(beacon) : std::nullopt;
+    const std::optional<Version> awaited = open.pinned != nullptr ? open.pinned->awaited() : std::nullopt;
+    const std::optional<Version> gone = awaited <= beacon.history_after ? awaited : std::nullopt;
     if (std::exchange(open.awaited_in_vain, gone) != gone) open.awaited_since = now;
   }
   refuse_excess(cache, now);
-  if (now - swept_ < kSweepInterval || !cache.policy().holds_all()) return;
+  if (now - swept_ < kSweepInterval || !cache.policy().has_room_for_all()) return;
   swept_ = now;
   cache.tracked().keys().sweep();
 }
@@ -167,12 +167,6 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
 bool OpenReads::outlived(ReadId id, Instant now) const {
   const Open& open = reads_.at(id);
   return open.awaited_in_vain && now - open.awaited_since > kOutlivedGrace;
-}
-
-void OpenReads::take(const LocalCache& cache, const wire::HistoryFrame& frame) {
-  for (auto& [id, open] : reads_) {
-    if (open.pinned != nullptr) open.pinned->take(cache, frame);
-  }
 }
 
 void OpenReads::forget_cache() {

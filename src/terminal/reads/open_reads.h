@@ -25,7 +25,7 @@ class OpenReads {
   /// Call as soon as a ring has taken a version. If a pin has that one, its reads take what they have in hand
   /// as it stands, and so need no old values for it.
   void reached(Version version, LocalCache& cache);
-  void take(const LocalCache& cache, const wire::HistoryFrame& frame);
+
   /// For when the cache has been replaced.
   void forget_cache();
 

@@ -2,7 +2,8 @@
 
 namespace kestrel::core {
 
-PinnedKeys::PinnedKeys(const Query& query, Version version) : query_(query), version_(version) {
+PinnedKeys::PinnedKeys(const Query& query, GroupSet groups, Version version)
+    : query_(query), groups_(groups), version_(version) {
   if (query.prefix) {
     unscanned_ = range_of(query);
     return;
@@ -29,10 +30,15 @@ void PinnedKeys::try_pages(LocalCache& cache, std::size_t count, std::vector<std
       found.push_back(place);
     } else {
       late_.push_back(
-          {place, entries.emplace_back(&cache.tracked().keys().hold(places_[place].key, only(kKeyGroup)))});
+          {place, entries.emplace_back(&cache.tracked().keys().hold(places_[place].key, groups_))});
     }
   }
   if (!entries.empty()) cache.tracked().fetch(entries);
+}
+
+void PinnedKeys::follow(const LocalCache& cache) {
+  rewind_->follow(cache.ring(kFirstSection));
+  rewind_->hear(*cache.schema(), cache.old_values());
 }
 
 void PinnedKeys::rewind_late(LocalCache& cache, std::vector<std::size_t>& found) {
@@ -43,26 +49,26 @@ void PinnedKeys::rewind_late(LocalCache& cache, std::vector<std::size_t>& found)
     });
   }
   const ReportRing& ring = cache.ring(kFirstSection);
-  rewind_->follow(ring);
+  follow(cache);
   waiting_ = false;
   for (Late& late : late_) {
-    if (late.entry == nullptr || !late.entry->second.resolved()) continue;
+    if (late.found_at || !late.entry->second.resolved()) continue;
     const TrackedKey& key = late.entry->second;
     if (key.state == TrackedKey::State::kListed) places_[late.place].id = key.id;
     late.found_at = ring.head();
-    cache.tracked().keys().release(*std::exchange(late.entry, nullptr));
   }
   std::erase_if(late_, [&](const Late& late) {
-    if (late.entry != nullptr) return false;
+    if (!late.found_at) return false;
     auto& [key, id] = places_[late.place];
-    const bool unmoved = rewind_->unmoved(key, id, late.found_at);
-    if (!unmoved && rewind_->awaited() <= late.found_at) {
+    const bool unmoved = rewind_->unmoved(key, id, *late.found_at);
+    if (!unmoved && rewind_->awaited() <= *late.found_at) {
       waiting_ = true;
       return false;
     }
-    if (!unmoved) id = rewind_->earlier_id(key, id, late.found_at);
+    if (!unmoved) id = rewind_->earlier_id(key, id, *late.found_at);
     route_ = std::max(route_, unmoved ? Route::kRing : Route::kHistory);
     found.push_back(late.place);
+    cache.tracked().keys().release(*late.entry);
     return true;
   });
 }
@@ -82,9 +88,9 @@ void PinnedKeys::accept(KeyScan scan, std::vector<std::size_t>& found) {
   }
 }
 
-bool PinnedKeys::rewind_scan(const ReportRing& ring) {
+bool PinnedKeys::rewind_scan(const LocalCache& cache) {
   auto& [scan, scanned_at] = *late_scan_;
-  rewind_->follow(ring);
+  follow(cache);
   const bool unmoved = rewind_->all_unmoved(scanned_at);
   waiting_ = !unmoved && rewind_->awaited() <= scanned_at;
   if (waiting_) return false;
@@ -101,6 +107,16 @@ bool PinnedKeys::rewind_scan(const ReportRing& ring) {
   return true;
 }
 
+void PinnedKeys::hold_scanned(LocalCache& cache) {
+  for (const auto& [key, id] : late_scan_->first.keys)
+    scanned_.push_back(&cache.tracked().keys().hold(key, groups_));
+  cache.tracked().fetch(scanned_);
+}
+
+void PinnedKeys::release_scanned(LocalCache& cache) {
+  for (TrackedKeys::Entry* entry : std::exchange(scanned_, {})) cache.tracked().keys().release(*entry);
+}
+
 bool PinnedKeys::scan(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found) {
   const ReportRing& ring = cache.ring(kFirstSection);
   const std::size_t wanted = query_.limit + 1 - places_.size();
@@ -115,14 +131,18 @@ bool PinnedKeys::scan(LocalCache& cache, std::size_t count, std::vector<std::siz
       rewind_.emplace(version_,
                       [this](std::string_view key) { return unscanned_ && unscanned_->contains(key); });
     }
-    rewind_->follow(ring);
+    follow(cache);
     // One wait for old keys can serve many pages.
     scan = cache.lookup().scan(*unscanned_, wanted, ring.head());
     scan_needs_ = {.key = scan.pages.empty() ? std::optional(unscanned_->lower) : std::nullopt};
     if (scan.pages.empty()) return false;
     late_scan_.emplace(std::move(scan), ring.head());
   }
-  if (!rewind_scan(ring)) return false;
+  if (!rewind_scan(cache)) {
+    if (scanned_.empty()) hold_scanned(cache);
+    return false;
+  }
+  release_scanned(cache);
   accept(std::exchange(late_scan_, std::nullopt)->first, found);
   return unscanned_.has_value();
 }
@@ -134,14 +154,9 @@ bool PinnedKeys::work(LocalCache& cache, std::size_t count, std::vector<std::siz
   return tried_ < order_.size();
 }
 
-void PinnedKeys::take(const Schema& schema, const wire::HistoryFrame& frame) {
-  if (rewind_ && !done()) rewind_->take(schema, frame);
-}
-
 void PinnedKeys::detach(LocalCache& cache) {
-  for (const Late& late : std::exchange(late_, {})) {
-    if (late.entry != nullptr) cache.tracked().keys().release(*late.entry);
-  }
+  release_scanned(cache);
+  for (const Late& late : std::exchange(late_, {})) cache.tracked().keys().release(*late.entry);
 }
 
 }  // namespace kestrel::core

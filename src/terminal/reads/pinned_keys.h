@@ -15,8 +15,8 @@ class PinnedKeys {
     std::optional<RecordId> id;
   };
 
-  /// `query` must outlive it.
-  PinnedKeys(const Query& query, Version version);
+  /// `query` must outlive it, and reads these groups.
+  PinnedKeys(const Query& query, GroupSet groups, Version version);
   PinnedKeys(const PinnedKeys&) = delete;
   PinnedKeys& operator=(const PinnedKeys&) = delete;
   ~PinnedKeys() = default;
@@ -24,7 +24,7 @@ class PinnedKeys {
   /// Tries up to `count` more keys, and appends the numbers of the places that have become known. Returns
   /// whether more can be done at once.
   bool work(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found);
-  void take(const Schema& schema, const wire::HistoryFrame& frame);
+
   void detach(LocalCache& cache);
 
   /// As asked, or in order for a prefix.
@@ -32,7 +32,7 @@ class PinnedKeys {
   [[nodiscard]] bool done() const { return tried_ == order_.size() && late_.empty() && !unscanned_; }
   [[nodiscard]] bool more() const { return more_; }
   [[nodiscard]] const ScanNeeds& scan_needs() const { return scan_needs_; }
-  [[nodiscard]] std::size_t tracked() const { return late_.size(); }
+  [[nodiscard]] std::size_t tracked() const { return late_.size() + scanned_.size(); }
   /// The first version whose old keys it is waiting for, if it is.
   [[nodiscard]] std::optional<Version> awaited() const {
     return waiting_ ? std::optional(rewind_->awaited()) : std::nullopt;
@@ -43,18 +43,23 @@ class PinnedKeys {
   /// A key whose page is later than the version, or is not cached.
   struct Late {
     std::size_t place = 0;
-    TrackedKeys::Entry* entry = nullptr;  ///< Until it has been found.
-    Version found_at = 0;
+    /// Its record is collected meanwhile, since the key has probably not moved.
+    TrackedKeys::Entry* entry = nullptr;
+    std::optional<Version> found_at;
   };
 
   void try_pages(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found);
   void rewind_late(LocalCache& cache, std::vector<std::size_t>& found);
   bool scan(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found);
   /// False while that has to wait for old keys.
-  bool rewind_scan(const ReportRing& ring);
+  bool rewind_scan(const LocalCache& cache);
+  void follow(const LocalCache& cache);
+  void hold_scanned(LocalCache& cache);
+  void release_scanned(LocalCache& cache);
   void accept(KeyScan scan, std::vector<std::size_t>& found);
 
   const Query& query_;
+  GroupSet groups_;
   Version version_;
   std::vector<Place> places_;
   std::vector<std::size_t> order_;  ///< Of the keys that were asked for.
@@ -66,6 +71,7 @@ class PinnedKeys {
 
   std::optional<KeyRange> unscanned_;
   std::optional<std::pair<KeyScan, Version>> late_scan_;
+  std::vector<TrackedKeys::Entry*> scanned_;  ///< Its records are collected while it waits for old keys.
   ScanNeeds scan_needs_;
   bool more_ = false;
 };

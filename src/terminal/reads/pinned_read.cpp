@@ -27,7 +27,6 @@ void PinnedRead::fetch(LocalCache& cache, Section section) {
       late_.emplace(place,
                     Late{{version_, cache.layout().fields(place.group).size()}, &cache.hold_item(place)});
       late.push_back(place);
-      followed_[section] = 0;
     }
   }
   roll_forward(cache.layout(), cache.ring(section), copies, version_);
@@ -36,42 +35,72 @@ void PinnedRead::fetch(LocalCache& cache, Section section) {
   if (late.empty()) return;
   cache.tracked().fetch(std::move(late));
   cache.tracked().catch_up();
-  captured_at_ = 0;
+  rewound_at_ = {};
 }
 
 void PinnedRead::follow(const LocalCache& cache, Section section) {
   const ReportRing& ring = cache.ring(section);
-  if (std::exchange(followed_[section], ring.head()) == ring.head()) return;
+  const auto follows = [&](const LateItems::value_type& late) {
+    const ItemRewind& rewind = late.second.rewind;
+    return section_of(late.first.group) == section && rewind.known() >= ring.tail();
+  };
   const Layout& layout = cache.layout();
   EditQuery query{.after = std::vector(layout.group_count(), kNever), .through = ring.head()};
   IdFilter filter(late_.size());
   GroupSet groups = 0;
-  for (auto& [place, late] : late_) {
-    if (section_of(place.group) != section) continue;
-    if (late.rewind.following() && late.rewind.followed() < ring.tail()) late.rewind.stop_following();
-    if (!late.rewind.following()) continue;
+  for (const auto& item : late_) {
+    const auto& [place, late] = item;
+    if (!follows(item) || !late.rewind.wants_more()) continue;
     filter.add(place.id);
     groups |= only(place.group);
-    query.after[place.group] = std::min(query.after[place.group], late.rewind.followed());
+    query.after[place.group] = std::min(query.after[place.group], late.rewind.known());
   }
   query.wants = [&](RecordId id, Version, GroupSet) { return filter.may_have(id); };
   ring.each_edit(query, [&](Version version, const Edit& edit) {
     for (GroupSet touched = layout.touched_by({&edit, 1}) & groups; touched != 0;) {
       const auto late = late_.find({take_lowest(touched), edit.id});
-      if (late != late_.end() && version > late->second.rewind.followed())
+      if (late != late_.end() && follows(*late))
         late->second.rewind.follow(version, edit,
                                    edit.field == kEveryField ? 0 : layout.place_of(edit.field));
     }
   });
-  for (auto& [place, late] : late_) {
-    if (section_of(place.group) == section) late.rewind.followed_to(ring.head());
+  for (auto& late : late_) {
+    if (follows(late)) late.second.rewind.followed_to(ring.head());
   }
 }
 
+void PinnedRead::take_old_values(const LocalCache& cache, GroupIndex group) {
+  const std::ranges::subrange items(late_.lower_bound({group, 0}), late_.upper_bound({group, UINT32_MAX}));
+  if (items.empty()) return;
+  const ItemRewind::Sources sources{cache.old_values().coverage(group), cache.ring(section_of(group)).tail()};
+  std::set<std::pair<Version, Version>> runs;
+  IdFilter filter(late_.size());
+  for (const auto& [place, late] : items) {
+    late.rewind.each_wanted(sources, [&, id = place.id](Version after, Version through) {
+      runs.emplace(after, through);
+      filter.add(id);
+    });
+  }
+  if (runs.empty()) return;
+  Coverage wanted;
+  for (const auto& [after, through] : runs) wanted.add(after, through);
+  const Layout& layout = cache.layout();
+  const auto is_late = [&](RecordId id) { return filter.may_have(id) && late_.contains({group, id}); };
+  cache.old_values().each(group, runs.begin()->first, kNever, [&](Version version, ByteView undo) {
+    if (wanted.reach(version - 1) < version) return;
+    for (const Edit& edit : report_codec::decode_undo(*cache.schema(), group, undo, is_late).edits) {
+      if (layout.group_of(edit.field) != group) throw FormatError("an old value is of another group");
+      late_.at({group, edit.id})
+          .rewind.take_old_value(sources, version, layout.place_of(edit.field), edit.value);
+    }
+  });
+  for (auto& [place, late] : items) late.rewind.took_old_values(sources);
+}
+
 void PinnedRead::capture(LocalCache& cache) {
-  const bool news = std::exchange(captured_at_, cache.tracked().generation()) != cache.tracked().generation();
   Row row;
-  for (auto at = late_.begin(); news && at != late_.end();) {
+  awaited_.reset();
+  for (auto at = late_.begin(); at != late_.end();) {
     auto& [place, late] = *at;
     if (late.tracked != nullptr && (late.tracked->valid & only(place.group)) != 0) {
       late.tracked->values.unpack(row, cache.layout().field_count());
@@ -83,9 +112,14 @@ void PinnedRead::capture(LocalCache& cache) {
       cache.release_item(place);
     }
     if (!late.rewind.done()) {
+      if (const std::optional<Version> version =
+              late.rewind.awaited(cache.ring(section_of(place.group)).tail()))
+        awaited_ = std::min(*version, awaited_.value_or(kNever));
       ++at;
       continue;
     }
+    // The old values of a record that was removed are all of it.
+    if (late.tracked != nullptr) cache.release_item(place);
     route_ = std::max(route_, late.rewind.used_history() ? Route::kHistory : Route::kRing);
     items_.push_back({place.id, place.group, version_, std::move(late.rewind).values()});
     sorted_ = false;
@@ -93,10 +127,24 @@ void PinnedRead::capture(LocalCache& cache) {
   }
 }
 
+void PinnedRead::rewind(LocalCache& cache) {
+  const std::array<std::uint64_t, 4> news{cache.ring(kFirstSection).head(), cache.ring(kOtherSection).head(),
+                                          cache.tracked().generation(), cache.old_values().generation()};
+  if (std::exchange(rewound_at_, news) == news) return;
+  // Old values may lead up to the ring, and the ring may show which others are needed.
+  const auto take_all_old_values = [&] {
+    for (GroupSet groups = choice()->groups; groups != 0;) take_old_values(cache, take_lowest(groups));
+  };
+  take_all_old_values();
+  for (const Section section : kSections) follow(cache, section);
+  take_all_old_values();
+  capture(cache);
+}
+
 bool PinnedRead::work(LocalCache& cache) {
   if (!refusal().empty() || (complete() && sorted_)) return false;
   if (!has_fields() && !choose_fields(cache)) return false;
-  if (!keys_) keys_.emplace(query(), version_);
+  if (!keys_) keys_.emplace(query(), choice()->groups, version_);
 
   std::vector<std::size_t> found;
   // A scan's keys lie together, so many more take the same time.
@@ -110,51 +158,15 @@ bool PinnedRead::work(LocalCache& cache) {
   for (const Section section : kSections) {
     if (!unfetched_[section].empty() && cache.ring(section).head() >= version_) fetch(cache, section);
   }
-  if (!late_.empty()) {
-    for (const Section section : kSections) follow(cache, section);
-    capture(cache);
-  }
+  if (!late_.empty()) rewind(cache);
   if (complete() && !std::exchange(sorted_, true) && !std::ranges::is_sorted(items_, {}, order_of))
     std::ranges::sort(items_, {}, order_of);
   return more;
 }
 
-void PinnedRead::take(const LocalCache& cache, const wire::HistoryFrame& frame) {
-  if (!keys_ || frame.through <= version_) return;
-  if (frame.group == kKeyGroup) return keys_->take(*cache.schema(), frame);
-  const auto first = late_.lower_bound({frame.group, record_id(frame.first_page, 0)});
-  const auto end = late_.lower_bound({frame.group, record_id(frame.end_page, 0)});
-  const auto wants_any = [&](const LateItems::value_type& late) {
-    return late.second.rewind.wants_history(frame.through);
-  };
-  if (std::none_of(first, end, wants_any)) return;
-  const Layout& layout = cache.layout();
-  for (const auto& [version, undo] : frame.entries) {
-    const auto wanted = [&, at = version](RecordId id) {
-      const auto late = late_.find({frame.group, id});
-      return late != late_.end() && late->second.rewind.wants_history(at);
-    };
-    for (const Edit& edit : report_codec::decode_undo(*cache.schema(), frame.group, undo, wanted).edits) {
-      if (layout.group_of(edit.field) != frame.group) throw FormatError("an old value is of another group");
-      late_.at({frame.group, edit.id})
-          .rewind.take_old_value(version, layout.place_of(edit.field), edit.value);
-    }
-  }
-  for (auto late = first; late != end; ++late) late->second.rewind.cover(frame);
-  captured_at_ = 0;
-}
-
-std::optional<Version> PinnedRead::awaited_in_vain(const wire::BeaconFrame& beacon) const {
-  std::optional<Version> first;
-  const auto consider = [&](ItemPlace place, std::optional<Version> awaited) {
-    if (!awaited || place.group >= beacon.history.size()) return;
-    const wire::HistoryPlan& plan = beacon.history[place.group];
-    if (*awaited <= plan.after[plan.zone_of(page_of(place.id))])
-      first = std::min(*awaited, first.value_or(kNever));
-  };
-  if (keys_) consider({kKeyGroup, 0}, keys_->awaited());
-  for (const auto& [place, late] : late_) consider(place, late.rewind.awaited());
-  return first;
+std::optional<Version> PinnedRead::awaited() const {
+  const std::optional<Version> for_keys = keys_ ? keys_->awaited() : std::nullopt;
+  return for_keys && awaited_ ? std::min(for_keys, awaited_) : std::max(for_keys, awaited_);
 }
 
 void PinnedRead::detach(LocalCache* cache) {
@@ -165,6 +177,7 @@ void PinnedRead::detach(LocalCache* cache) {
     }
   }
   late_.clear();
+  awaited_.reset();
   keys_.reset();
   items_.clear();
   set_scan_needs({});
@@ -173,12 +186,12 @@ void PinnedRead::detach(LocalCache* cache) {
 Shortfall PinnedRead::shortfall() const {
   Shortfall shortfall{.records_wanted = keys_ ? keys_->places().size() : query().keys.size(),
                       .keys_unknown = !keys_ || (!keys_->done() && !keys_->awaited()),
-                      .needs_history = keys_ && keys_->awaited()};
+                      .needs_history = awaited().has_value()};
   std::set<RecordId> lacking;
   for (const auto& [place, late] : late_) {
     lacking.insert(place.id);
-    if (!late.rewind.captured() && shortfall.sample.size() < kSampled) shortfall.sample.push_back(place);
-    shortfall.needs_history = shortfall.needs_history || late.rewind.awaited();
+    if (late.tracked != nullptr && late.rewind.wants_more() && shortfall.sample.size() < Shortfall::kSampled)
+      shortfall.sample.push_back(place);
   }
   shortfall.lacks_only_history =
       shortfall.needs_history && !shortfall.keys_unknown && shortfall.sample.empty();

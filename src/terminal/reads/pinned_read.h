@@ -24,10 +24,8 @@ class PinnedRead final : public Read {
   [[nodiscard]] bool all_fetched() const {
     return std::ranges::all_of(unfetched_, &std::vector<RecordId>::empty);
   }
-  /// Throws FormatError.
-  void take(const LocalCache& cache, const wire::HistoryFrame& frame);
-  /// The first version whose old values it is waiting for, and that by the beacon will not air.
-  [[nodiscard]] std::optional<Version> awaited_in_vain(const wire::BeaconFrame& beacon) const;
+  /// The first version whose old values it is waiting for, if it is.
+  [[nodiscard]] std::optional<Version> awaited() const;
 
  private:
   /// An item whose page is later than the version, or is not cached.
@@ -39,7 +37,10 @@ class PinnedRead final : public Read {
 
   void fetch(LocalCache& cache, Section section);
   void follow(const LocalCache& cache, Section section);
+  void take_old_values(const LocalCache& cache, GroupIndex group);
   void capture(LocalCache& cache);
+  /// Takes the late items as far back as they can go for now.
+  void rewind(LocalCache& cache);
 
   Version version_;
   std::optional<PinnedKeys> keys_;
@@ -47,8 +48,10 @@ class PinnedRead final : public Read {
   std::vector<ItemCopy> items_;  ///< True at the version. They are put in order once all are here.
   bool sorted_ = true;
   LateItems late_;
-  BySection<Version> followed_{};
-  std::uint64_t captured_at_ = 0;  ///< The tracked records' generation.
+  /// What the late items were last rewound by: the rings' heads, and the generations of the tracked records
+  /// and the old values.
+  std::array<std::uint64_t, 4> rewound_at_{};
+  std::optional<Version> awaited_;
   Route route_ = Route::kHeld;
 };
 

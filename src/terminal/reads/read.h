@@ -9,6 +9,8 @@ namespace kestrel::core {
 
 /// What a read still lacks.
 struct Shortfall {
+  static constexpr std::size_t kSampled = 64;
+
   std::size_t records_held = 0;
   std::size_t records_wanted = 0;
   std::vector<ItemPlace> sample;  ///< A few of the items. A key that is not known stands for every page.
@@ -69,8 +71,6 @@ class Read {
   [[nodiscard]] virtual std::size_t memory_bytes() const = 0;
 
  protected:
-  static constexpr std::size_t kSampled = 32;
-
   /// Chooses them by the cache's schema. Returns false if that lacks one, which a later schema may have.
   bool choose_fields(const LocalCache& cache) {
     return choice_.emplace(query_, cache.schema(), cache.layout()).refusal.empty();

@@ -3,86 +3,77 @@
 #include <algorithm>
 
 namespace kestrel::core {
-namespace {
 
-constexpr std::uint32_t kMostParts = 1U << 16U;
-
-}  // namespace
-
-void Coverage::add(Version after, Version through) {
-  std::erase_if(spans_, [&](const std::pair<Version, Version>& span) {
-    if (span.second < after || span.first > through) return false;
-    std::tie(after, through) = std::pair(std::min(after, span.first), std::max(through, span.second));
-    return true;
-  });
-  spans_.insert(std::ranges::lower_bound(spans_, std::pair(after, through)), {after, through});
-}
-
-void Coverage::add(const wire::HistoryFrame& frame) {
-  if (frame.parts == 1) return add(frame.after, frame.through);
-  const std::tuple whole(frame.through, frame.first_page, frame.end_page);
-  std::vector<bool>& heard = parts_[whole];
-  if (heard.size() != frame.parts) heard.assign(std::min(frame.parts, kMostParts), false);
-  if (frame.parts > kMostParts) return;
-  heard[frame.part] = true;
-  if (std::ranges::find(heard, false) != heard.end()) return;
-  parts_.erase(whole);
-  add(frame.after, frame.through);
-}
-
-Version Coverage::reach(Version after) const {
-  for (const auto& [from, through] : spans_) {
-    if (from <= after && after < through) return through;
-  }
-  return after;
-}
-
-/// A version counts only once all of its edits are known to be differences.
+/// A version's differences count only once it is known to have no other edit of their fields.
 void ItemRewind::settle() {
   for (FieldRewind& field : fields_)
     field.difference = wrapping_add(field.difference, std::exchange(field.pending, 0));
 }
 
 void ItemRewind::follow(Version version, const Edit& edit, std::size_t place) {
-  if (!following()) return;
+  if (version <= known_ || version > captured_) return;
   if (std::exchange(pending_version_, version) != version) settle();
-  followed_ = version - 1;
-  following_ = edit.relative;
-  if (edit.relative) fields_[place].pending = std::get<std::int64_t>(edit.value);
+  const std::span all(fields_);
+  for (FieldRewind& field : edit.field == kEveryField ? all : all.subspan(place, 1)) {
+    if (field.is_replaced()) continue;
+    if (edit.relative) {
+      field.pending = std::get<std::int64_t>(edit.value);
+    } else {
+      field = {.difference = field.difference, .replaced_at = version, .awaited = true};
+      used_history_ = true;
+    }
+  }
 }
 
 void ItemRewind::followed_to(Version version) {
-  if (!following() || version <= followed_) return;
   settle();
-  followed_ = version;
+  known_ = std::max(known_, version);
 }
 
 void ItemRewind::capture(std::vector<Value> values, Version version) {
-  for (std::size_t place = 0; place < fields_.size(); ++place)
-    fields_[place].later = std::move(values[place]);
+  for (std::size_t place = 0; place < fields_.size(); ++place) {
+    if (!fields_[place].is_replaced()) fields_[place].value = std::move(values[place]);
+  }
   captured_ = version;
-  following_ = following_ && followed_ >= version;
 }
 
-void ItemRewind::take_old_value(Version version, std::size_t place, const Value& value) {
+Version ItemRewind::bridged_to(const Sources& sources) const {
+  return std::max(known_, std::min({sources.old_values.reach(known_), sources.ring_tail, captured_}));
+}
+
+void ItemRewind::each_wanted(const Sources& sources,
+                             const std::function<void(Version, Version)>& visit) const {
+  for (const FieldRewind& field : fields_) {
+    if (field.can_be_given(sources.old_values)) visit(field.replaced_at - 1, field.replaced_at);
+  }
+  if (const Version through = bridged_to(sources); through > known_ && wants_more()) visit(known_, through);
+}
+
+void ItemRewind::take_old_value(const Sources& sources, Version version, std::size_t place,
+                                const Value& value) {
   FieldRewind& field = fields_[place];
-  if (wants_history(version) && version < field.replaced_at)
-    std::tie(field.replaced_at, field.replaced) = std::tie(version, value);
+  const bool bridges = version > known_ && version <= bridged_to(sources) && version < field.replaced_at;
+  if (bridges || (field.awaited && version == field.replaced_at))
+    std::tie(field.replaced_at, field.value) = std::tie(version, value);
 }
 
-void ItemRewind::cover(const wire::HistoryFrame& frame) {
-  if (wants_history(frame.through)) coverage_.add(frame);
+void ItemRewind::took_old_values(const Sources& sources) {
+  for (FieldRewind& field : fields_) field.awaited = field.awaited && !field.can_be_given(sources.old_values);
+  const Version through = bridged_to(sources);
+  used_history_ = used_history_ || through > known_;
+  known_ = through;
 }
 
-std::optional<Version> ItemRewind::awaited() const {
-  return following_ || done() ? std::nullopt : std::optional(coverage_.reach(followed_) + 1);
+std::optional<Version> ItemRewind::awaited(Version ring_tail) const {
+  Version first = wants_more() && known_ < ring_tail ? known_ + 1 : UINT64_MAX;
+  for (const FieldRewind& field : fields_) first = field.awaited ? std::min(first, field.replaced_at) : first;
+  return first == UINT64_MAX ? std::nullopt : std::optional(first);
 }
 
 std::vector<Value> ItemRewind::values() && {
   std::vector<Value> values;
   for (FieldRewind& field : fields_) {
-    Value& value =
-        values.emplace_back(std::move(field.replaced_at <= captured_ ? field.replaced : field.later));
+    Value& value = values.emplace_back(std::move(field.value));
     if (field.difference != 0)
       Edit{.relative = true, .value = wrapping_subtract(0, field.difference)}.apply_to(value);
   }
@@ -101,16 +92,16 @@ void KeyRewind::follow(const ReportRing& ring) {
   followed_ = std::max(followed_, ring.head());
 }
 
-void KeyRewind::take(const Schema& schema, const wire::HistoryFrame& frame) {
-  for (const auto& [version, undo] : frame.entries) {
-    if (version <= snapshot_) continue;
+void KeyRewind::hear(const Schema& schema, const OldValues& old_values) {
+  const Version after = std::exchange(heard_, old_values.coverage(kKeyGroup).reach(heard_));
+  if (heard_ == after) return;
+  old_values.each(kKeyGroup, after, heard_, [&](Version version, ByteView undo) {
     for (report_codec::KeyUndo& old : report_codec::decode_undo(schema, kKeyGroup, undo, nullptr).keys) {
       if (!wanted_(old.key)) continue;
       auto& move = first_moves_.try_emplace(std::move(old.key), version, old.id).first->second;
       if (version < move.first) move = {version, old.id};
     }
-  }
-  coverage_.add(frame);
+  });
 }
 
 bool KeyRewind::unmoved(std::string_view key, std::optional<RecordId> id, Version version) const {

@@ -114,8 +114,7 @@ void Tuner::take_frame(const wire::Frame& frame, const wire::Block& block) {
   if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) cache_->take(*window);
   // Old values may name a field whose beacon was lost.
   const auto* history = std::get_if<wire::HistoryFrame>(&frame);
-  if (history != nullptr && block.label.schema_version <= cache_->schema()->version)
-    listener_.on_history(*history);
+  if (history != nullptr && block.label.schema_version <= cache_->schema()->version) cache_->take(*history);
   take_values(frame, block.arrival);
 }
 
@@ -192,8 +191,7 @@ repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
   // Pages are taken during a gap too, so after a turn of its disks a section has no need of repair.
   Duration turn = reads.pinned ? kLongestRepairWindow : kMinCycle;
   for (const wire::DiskPlan& disk : beacon.disks) {
-    if (disk.kind != wire::DiskPlan::Kind::kHotRecords && section_of(disk.group) == section)
-      turn = std::max(turn, disk.period);
+    if ((disk.groups & groups_of(section)) != 0) turn = std::max(turn, disk.period);
   }
   std::size_t waiting = 0;
   for (const Section each : kSections) waiting += reports.stream(each).waiting_bytes();
@@ -222,7 +220,7 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
   const auto room = [&](std::size_t taken) {
     return settings_.cache_bytes - std::min(settings_.cache_bytes, taken);
   };
-  // Evicting a page that the schedule counts on costs a disk's turn, so the remains of blocks go first.
+  // Evicting a page makes reads wait, so the remains of blocks go first.
   const std::size_t comfortable = memory_bytes(reads) + settings_.cache_bytes / 64;
   if (comfortable > settings_.cache_bytes) receiver_.shed(room(comfortable - receiver_.memory_bytes()), now);
   if (cache_) {

@@ -18,7 +18,6 @@ class TunerListener {
   virtual void on_commit(const Commit& commit, bool after_skip) = 0;
   /// Either section has taken this version. For the first, that follows on_commit().
   virtual void on_applied(Version version) = 0;
-  virtual void on_history(const wire::HistoryFrame& frame) = 0;
 };
 
 /// What the open reads mean for the cache.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/config/terminal_config.h"
+#include "base/os/spare_time.h"
 #include "base/os/thread_pool.h"
 #include "terminal/runtime/function_transaction.h"
 #include "terminal/runtime/handles.h"
@@ -89,18 +90,19 @@ class Running {
   }
 
   std::unique_ptr<core::TerminalCore> make_core(const config::TerminalConfig& config, bool trusts_clock) {
-    const core::CoreSettings settings{
-        .feed = config.feed,
-        .root_key = config.root_key,
-        .cache_bytes = config.cache_bytes,
-        .link_delay = config.link_delay,
-        .clock_bound = config.clock_bound,
-        .for_each = [pool = std::make_shared<os::ThreadPool>("kestrel-decode", 5)](std::size_t count,
-                                                                                   const auto& task) {
-          // Fewer are done before a sleeping thread has woken.
-          if (count < 32) return one_by_one(count, task);
-          pool->for_each(count, task);
-        }};
+    const core::CoreSettings settings{.feed = config.feed,
+                                      .root_key = config.root_key,
+                                      .cache_bytes = config.cache_bytes,
+                                      .link_delay = config.link_delay,
+                                      .clock_bound = config.clock_bound,
+                                      .for_each =
+                                          [pool = std::make_shared<os::ThreadPool>("kestrel-decode", 5)](
+                                              std::size_t count, const auto& task) {
+                                            // Fewer are done before a sleeping thread has woken.
+                                            if (count < 32) return one_by_one(count, task);
+                                            pool->for_each(count, task);
+                                          },
+                                      .background = os::spare_time_executor("kestrel-recode")};
     core::Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {

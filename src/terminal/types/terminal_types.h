@@ -6,6 +6,7 @@
 #include <memory>
 #include <variant>
 
+#include "base/record/executor.h"
 #include "base/record/for_each.h"
 #include "base/record/load_scope.h"
 #include "base/record/schema.h"
@@ -22,6 +23,7 @@ struct CoreSettings {
   Duration link_delay{};                           ///< The least time from the sender to here.
   Duration clock_bound = std::chrono::seconds(2);  ///< How slow the corrected wall clock may be.
   ForEach for_each = one_by_one;                   ///< Decodes the pages of a read.
+  Executor background = at_once;  ///< Recodes pages. It should run only when there is time to spare.
 };
 
 /// What must survive a restart.
@@ -153,7 +155,7 @@ struct CoreStatus {
   std::size_t pages_suspect = 0;
   std::size_t cache_bytes = 0;
   std::size_t page_bytes = 0;           ///< Of those, the pages' own.
-  std::size_t planned_cache_bytes = 0;  ///< What the schedule counts on.
+  std::size_t planned_cache_bytes = 0;  ///< What the feed's settings expect terminals to have.
   double page_loss = 0;                 ///< The share of the pages on air that have lately been lost.
   bool all_groups_live = false;         ///< `condition` speaks of keys and the first group.
   std::uint64_t gaps = 0;

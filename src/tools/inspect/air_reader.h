@@ -36,13 +36,13 @@ struct AnnouncedDisk {
   PageNumber first_page = 0;
   PageNumber end_page = 0;
   Duration period{};
-  std::optional<bool> cached;  ///< Whether terminals are to keep these pages. From format 2.
+  std::optional<bool> cached;  ///< Whether terminals are to keep these pages. Only format 2 says.
 };
 
-/// What the schedule counts on each terminal having.
+/// What the feed expects each terminal to have.
 struct CachePlan {
   std::uint64_t bytes = 0;
-  std::uint64_t page_budget = 0;
+  std::optional<std::uint64_t> page_budget;  ///< Only format 2 has one.
 };
 
 struct BeaconAired {

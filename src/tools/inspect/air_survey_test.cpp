@@ -30,16 +30,13 @@ void record_air(const std::filesystem::path& path) {
       wire::write_frame(
           payload, wire::ReportFrame{
                        .stream = {.row_bytes = 100}, .version = version, .size = 1, .bytes = as_bytes("x")});
-    wire::write_frame(payload, wire::BeaconFrame{.version = version,
-                                                 .schema = {.version = 1},
-                                                 .cache_bytes = 8'000'000,
-                                                 .page_budget = 6'500'000,
-                                                 .disks = {{.end_page = 4, .period = 5s},
-                                                           {.kind = wire::DiskPlan::Kind::kUncachedPages,
-                                                            .group = 1,
-                                                            .end_page = 4,
-                                                            .period = 9s}},
-                                                 .history = {{}, {2, {0, version / 4}}}});
+    wire::write_frame(payload,
+                      wire::BeaconFrame{.version = version,
+                                        .schema = {.version = 1},
+                                        .page_count = 4,
+                                        .cache_bytes = 8'000'000,
+                                        .disks = {{.groups = 1, .period = 5s}, {.groups = 2, .period = 9s}},
+                                        .history_after = version / 4});
     const auto datagrams = encoder.encode({.epoch = 2, .with_certificate = true}, payload, 1);
     for (const Bytes& datagram : std::span(datagrams).subspan(1))
       recording.add(datagram, Instant(version * 1s));
@@ -67,9 +64,8 @@ TEST(AirSurvey, MeasuresARecording) {
   EXPECT_EQ(json["heard"]["blocks_repaired"], 20);
   EXPECT_EQ(json["announced"]["history_versions"], 15);
   EXPECT_FALSE(json["announced"].contains("marks"));
-  EXPECT_EQ(json["disks"][0]["cached"], true);
-  EXPECT_EQ(json["disks"][1]["cached"], false);
-  EXPECT_THAT(survey_as_text(survey), testing::HasSubstr("Page budget: 6.5 MB of a 8.0 MB cache"));
+  EXPECT_EQ(json["disks"][1]["announced_period_s"], 9);
+  EXPECT_EQ(json["announced"]["terminal_cache_bytes"], 8'000'000);
   EXPECT_THAT(survey_as_text(survey), testing::ContainsRegex("pages 0 to 3 +4 .* 5.0 s +4.0 s +4.0 s"));
 }
 

@@ -33,11 +33,13 @@ AirUse use_of(const wire::BeaconFrame& frame) {
   BeaconAired beacon{frame.schema.version, frame.cycle, frame.report_interval, frame.page_count,
                      frame.record_count};
   for (const wire::DiskPlan& disk : frame.disks) {
-    beacon.disks.push_back({disk.kind == wire::DiskPlan::Kind::kHotRecords, disk.group, disk.first_page,
-                            disk.end_page, disk.period, disk.kind == wire::DiskPlan::Kind::kCachedPages});
+    if (disk.kind == wire::DiskPlan::Kind::kHotRecords)
+      beacon.disks.push_back({.hot = true, .period = disk.period});
+    for (GroupSet groups = disk.groups; groups != 0;)
+      beacon.disks.push_back({false, take_lowest(groups), 0, frame.page_count, disk.period});
   }
-  beacon.cache = CachePlan{frame.cache_bytes, frame.page_budget};
-  beacon.history_versions = wire::history_reach(frame.history, frame.version);
+  beacon.cache = CachePlan{frame.cache_bytes};
+  beacon.history_versions = frame.version - std::min(frame.version, frame.history_after);
   return {.name = "beacons", .fact = std::move(beacon)};
 }
 

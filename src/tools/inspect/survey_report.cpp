@@ -45,7 +45,7 @@ Json describe_beacon(const BeaconAired& beacon) {
   if (beacon.marks) json["marks"] = *beacon.marks;
   if (beacon.cache) {
     json["terminal_cache_bytes"] = beacon.cache->bytes;
-    json["page_budget_bytes"] = beacon.cache->page_budget;
+    if (beacon.cache->page_budget) json["page_budget_bytes"] = *beacon.cache->page_budget;
   }
   if (beacon.history_versions) json["history_versions"] = *beacon.history_versions;
   return json;
@@ -113,9 +113,9 @@ std::string beacon_lines(const BeaconAired& beacon) {
   std::string text = fmt::format("Announced: {} records in {} pages, a cycle of {:.1f} s\n",
                                  beacon.record_count, beacon.page_count, seconds(beacon.cycle));
   if (beacon.marks) text += fmt::format("Marks: {}\n", beacon.marks->size());
-  if (beacon.cache) {
+  if (beacon.cache && beacon.cache->page_budget) {
     text += fmt::format("Page budget: {:.1f} MB of a {:.1f} MB cache\n",
-                        static_cast<double>(beacon.cache->page_budget) / 1e6,
+                        static_cast<double>(*beacon.cache->page_budget) / 1e6,
                         static_cast<double>(beacon.cache->bytes) / 1e6);
   }
   if (beacon.history_versions) text += fmt::format("History: {} versions\n", *beacon.history_versions);

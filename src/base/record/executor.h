@@ -1,14 +1,17 @@
-// How the sending core, which owns no thread, has slow work done.
+// How a core, which owns no thread, has slow work done.
 #pragma once
 
 #include <functional>
 #include <future>
 #include <memory>
 
-namespace kestrel::broadcast {
+namespace kestrel {
+inline namespace record {
 
 /// Runs a job that touches nothing shared, on another thread or at once.
 using Executor = std::function<void(std::function<void()>)>;
+
+inline void at_once(const std::function<void()>& job) { job(); }
 
 /// Work that has been handed to an executor. If this is destroyed before the work has begun, it never does.
 template <typename Result>
@@ -33,4 +36,5 @@ class Job {
   std::future<Result> result_;
 };
 
-}  // namespace kestrel::broadcast
+}  // namespace record
+}  // namespace kestrel

@@ -1,0 +1,130 @@
+#include "server/broadcast/air_plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace kestrel::broadcast {
+namespace {
+
+/// A model may take this long of the link, since a terminal that has just started reads nothing without it.
+constexpr double kModelSeconds = 0.014;
+constexpr double kLeastModelBytes = 2048;
+constexpr double kMostModelBytes = 60'000;
+// Of the free air, the most that models and windows take.
+constexpr double kModelsShare = 0.03;
+constexpr double kWindowsShare = 0.015;
+/// When reports leave little, the hot disk and old values may take this many times their shares of that.
+constexpr double kSharesUnderPressure = 1.6;
+
+/// Old values that have stopped start again only once they need this much less than their share. Each stop
+/// leaves a hole that aborts the snapshots across it.
+constexpr double kRestartMargin = 0.9;
+/// The second airing of old values runs a little faster than they are made, so that it never falls behind.
+constexpr double kRepeatSpeed = 1.1;
+/// It gets at least this share of their cap, so that the few old values of a quiet feed come round quickly.
+constexpr double kLeastRepeatShare = 0.1;
+/// At this many times their own rate, a loop brings each of them round three times in a snapshot's life.
+constexpr double kLeastLoopSpeed = 4;
+
+/// A second of waiting for keys and prices from power-on counts as this many seconds of waiting for the rest.
+/// It is below 1 because the flat disk's period also sets the wait of every first read beyond the cache.
+constexpr double kQuickDiskWeight = 0.8;
+
+/// What a terminal spends on finding each page.
+constexpr double kBytesToIndexPage = 24;
+/// A page reaches a terminal about this long after its version, so the reports kept reach back that much
+/// more.
+constexpr double kPageLagSeconds = 1;
+
+/// The old values of keys always air. Those of a section's fields air whole or not at all, because a snapshot
+/// that lacks any of them aborts.
+HistoryPlan plan_history(double cap, const AirLoad& load, double& need) {
+  if (cap <= 0) return {};
+  HistoryPlan plan{.groups = only(kKeyGroup), .air = cap};
+  for (const Section section : kSections) {
+    const bool airing = (groups_of(section) & ~load.history_groups) == 0;
+    if (need + load.old_values[section] > cap * (airing ? 1 : kRestartMargin)) return plan;
+    need += load.old_values[section];
+    plan.groups |= groups_of(section);
+  }
+  const double repeat = std::max(need * kRepeatSpeed, cap * kLeastRepeatShare);
+  if (need + repeat <= cap) plan.repeat_air = repeat;
+  plan.loops = plan.repeat_air > need * kLeastLoopSpeed;
+  return plan;
+}
+
+/// The square-root rule: a weighted sum of periods is least when each disk's period goes with the root of its
+/// size over its weight. Keys and prices never turn slower than the rest.
+void turn_disks(double air, const ByDisk<double>& bytes, AirPlan& plan) {
+  const double quick = std::max(bytes[kQuickDisk], 1.0);
+  const double rest = std::max(bytes[kFlatDisk] + bytes[kRowDisk], 1.0);
+  const double ratio = std::min(std::sqrt(quick / (kQuickDiskWeight * rest)), 1.0);
+  const double shortest = seconds(kShortestPeriod);
+  const double quick_period = std::max((quick + rest * ratio) / air, shortest);
+  const double rest_period = std::max(rest / (air - quick / quick_period), quick_period);
+  const ByDisk<double> periods{quick_period, rest_period, rest_period};
+  for (std::size_t disk = 0; disk < kDiskCount; ++disk) {
+    plan.periods[disk] = from_seconds(periods[disk]);
+    plan.disk_air[disk] = std::max(bytes[disk], 1.0) / periods[disk];
+  }
+}
+
+/// A terminal keeps the pages of one disk that aired last, with the reports since the oldest of them.
+struct KeptPages {
+  double air;
+  double period;
+  double reports;
+  double window;
+
+  [[nodiscard]] double report_bytes(double span) const {
+    return reports * std::max(span + kPageLagSeconds, window);
+  }
+  [[nodiscard]] double bytes(double span) const { return air * span + report_bytes(span); }
+  /// How many seconds of the disk fit.
+  [[nodiscard]] double span_in(double room) const {
+    const double span =
+        std::min((room - reports * window) / air, (room - reports * kPageLagSeconds) / (air + reports));
+    return std::clamp(span, 0.0, period);
+  }
+};
+
+Outlook outlook_for(const AirSettings& settings, const AirLoad& load, const AirPlan& plan) {
+  const auto kept = [&](Disk disk, Section section) {
+    return KeptPages{plan.disk_air[disk], seconds(plan.periods[disk]), load.reports[section],
+                     seconds(load.repair_window[section])};
+  };
+  const KeptPages quick = kept(kQuickDisk, kFirstSection);
+  const KeptPages flat = kept(kFlatDisk, kOtherSection);
+  const double room = static_cast<double>(settings.terminal_cache_bytes) - load.terminal_overhead -
+                      static_cast<double>(load.pages) * kBytesToIndexPage;
+  const double quick_span = quick.span_in(room - flat.report_bytes(0));
+  const double flat_span = flat.span_in(room - quick.bytes(quick_span));
+  Outlook outlook{
+      .room_for_pages = std::max(room - quick.report_bytes(quick_span) - flat.report_bytes(flat_span), 0.0),
+      .headroom = room - quick.bytes(quick.period) - flat.bytes(flat.period) - load.disk_bytes[kRowDisk],
+      .price_wait = from_seconds(quick.period - quick_span)};
+  outlook.record_wait = outlook.price_wait;
+  if (load.disk_bytes[kFlatDisk] > 0)
+    outlook.record_wait = std::max(outlook.record_wait, from_seconds(flat.period - flat_span));
+  if (load.disk_bytes[kRowDisk] > 0) outlook.record_wait = plan.periods[kRowDisk];
+  return outlook;
+}
+
+}  // namespace
+
+AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
+  const double for_shares = std::min(load.link, load.free * kSharesUnderPressure);
+  double old_values = 0;
+  AirPlan plan{.models = load.free * kModelsShare,
+               .windows = load.free * kWindowsShare,
+               .hot = std::max(settings.hot_share * for_shares, 1.0),
+               .most_model_bytes = static_cast<std::size_t>(
+                   std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
+               .history = plan_history(settings.history_share * for_shares, load, old_values)};
+  const double others = load.models_and_windows + load.hot + old_values + plan.history.repeat_air;
+  turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, plan);
+  plan.outlook = outlook_for(settings, load, plan);
+  return plan;
+}
+
+}  // namespace kestrel::broadcast

@@ -1,0 +1,73 @@
+// Shares out the air that reports leave, and works out the waits that follow from that.
+#pragma once
+
+#include <vector>
+
+#include "base/record/section.h"
+#include "server/broadcast/air_settings.h"
+
+namespace kestrel::broadcast {
+
+// Amounts are in bytes of payload, and rates in bytes a second.
+
+/// The disks that carry every current value. The hot disk repeats a few of them more often.
+enum Disk : std::uint8_t {
+  kQuickDisk,  ///< Keys and the first group.
+  kFlatDisk,   ///< The other groups.
+  kRowDisk,    ///< Groups that publishers rewrite whole, which air as rows. It turns with the flat disk.
+  kDiskCount
+};
+template <typename Each>
+using ByDisk = std::array<Each, kDiskCount>;
+
+/// The link, the market and its traffic.
+struct AirLoad {
+  double link = 1;
+  double free = 1;  ///< What reports and their repair leave of the link.
+  ByDisk<double> disk_bytes{};
+  std::size_t pages = 0;  ///< Counted once for each group.
+  BySection<double> reports{};
+  BySection<double> old_values{};  ///< What airing all of a section's would take.
+  BySection<Duration> repair_window{};
+  double hot = 0;                 ///< What the hot disk takes, within its share.
+  double models_and_windows = 0;  ///< What those take.
+  double terminal_overhead = 0;   ///< The bytes that a terminal needs for models and packets on their way.
+  GroupSet history_groups = 0;    ///< Those whose old values have been airing.
+};
+
+/// Which old values air, and how fast.
+struct HistoryPlan {
+  GroupSet groups = 0;
+  double air = 0;         ///< The most that their first airing may take.
+  double repeat_air = 0;  ///< For airing them again. It is zero unless there is room to repeat them all.
+  bool loops = false;  ///< They are so few that they go round and round, instead of once more after a delay.
+};
+
+/// What a terminal with the cache of the settings can expect. Nothing on air depends on it but repair's
+/// share.
+struct Outlook {
+  double room_for_pages = 0;
+  double headroom = 0;     ///< What the market could grow by and still fit. Negative if it does not fit.
+  Duration price_wait{};   ///< For a first read of keys and the first group, once the cache is warm.
+  Duration record_wait{};  ///< The same for whole records.
+};
+
+struct AirPlan {
+  // The most that each may take.
+  double models = 1;
+  double windows = 1;
+  double hot = 1;
+  std::size_t most_model_bytes = 0;
+
+  HistoryPlan history;
+  ByDisk<double> disk_air{};
+  ByDisk<Duration> periods{};
+  Outlook outlook;
+};
+
+/// No disk turns faster, since that would cost terminals more processor time than it saved them in waiting.
+inline constexpr Duration kShortestPeriod = std::chrono::seconds(1);
+
+AirPlan plan_air(const AirSettings& settings, const AirLoad& load);
+
+}  // namespace kestrel::broadcast

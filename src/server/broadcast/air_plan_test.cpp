@@ -1,0 +1,75 @@
+#include "server/broadcast/air_plan.h"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::broadcast {
+namespace {
+
+using namespace std::chrono_literals;
+
+AirLoad market_of(double quick_bytes, double other_bytes) {
+  return {.link = 4.4e6,
+          .free = 3.6e6,
+          .disk_bytes = {quick_bytes, other_bytes},
+          .pages = 40'000,
+          .reports = {70e3, 150e3},
+          .old_values = {80e3, 170e3},
+          .repair_window = {17s, 17s},
+          .hot = 100e3,
+          .terminal_overhead = 1e6};
+}
+
+TEST(AirPlan, UsesAllTheFreeAirAndNeverTurnsPricesSlowerThanTheRest) {
+  for (const double quick : {1e6, 10e6, 350e6}) {
+    for (const double other : {0.0, 10e6, 200e6}) {
+      const AirPlan plan = plan_air({}, market_of(quick + 4e6, other));
+      EXPECT_NEAR(plan.disk_air[kQuickDisk] + plan.disk_air[kFlatDisk], 3.6e6 - 100e3 - 250e3, 1e3);
+      EXPECT_LE(plan.periods[kQuickDisk], plan.periods[kFlatDisk]);
+    }
+  }
+}
+
+TEST(AirPlan, TurnsNoDiskFasterThanIsOfUse) {
+  for (const double bytes : {0.0, 1e3}) {
+    for (const Duration period : plan_air({}, market_of(bytes, bytes)).periods)
+      EXPECT_EQ(period, kShortestPeriod);
+  }
+}
+
+TEST(AirPlan, DoesNotDependOnTheCache) {
+  const AirLoad load = market_of(10e6, 60e6);
+  EXPECT_EQ(plan_air({.terminal_cache_bytes = 1'000'000}, load).periods, plan_air({}, load).periods);
+}
+
+TEST(AirPlan, ForeseesAWaitThatGrowsWithTheMarketWithoutAStep) {
+  Duration before{};
+  for (double other = 30e6; other < 300e6; other += 1e6) {
+    const AirPlan plan = plan_air({}, market_of(10e6, other));
+    EXPECT_EQ(plan.outlook.headroom<0, plan.outlook.record_wait> 1ms) << other;
+    EXPECT_EQ(plan.outlook.price_wait, 0s);
+    EXPECT_GE(plan.outlook.record_wait, before);
+    EXPECT_LT(plan.outlook.record_wait - std::exchange(before, plan.outlook.record_wait), 600ms);
+  }
+  EXPECT_GT(before, 60s);
+}
+
+TEST(AirPlan, AirsOldValuesASectionAtATimeAndRepeatsThemOnlyWithRoomToSpare) {
+  const auto history = [](BySection<double> need, GroupSet airing = 0) {
+    AirLoad load = market_of(10e6, 40e6);
+    load.old_values = need;
+    load.history_groups = airing;
+    return plan_air({}, load).history;
+  };
+  EXPECT_GT(history({10e3, 100e3}).repeat_air, 110e3);
+  EXPECT_EQ(history({100e3, 200e3}).groups, ~GroupSet{0});
+  EXPECT_EQ(history({100e3, 200e3}).repeat_air, 0);
+  EXPECT_EQ(history({100e3, 900e3}).groups, groups_of(kFirstSection));
+  EXPECT_EQ(history({900e3, 0}).groups, only(kKeyGroup));
+  EXPECT_EQ(history({100e3, 330e3}).groups, groups_of(kFirstSection));
+  EXPECT_EQ(history({100e3, 330e3}, ~GroupSet{0}).groups, ~GroupSet{0})
+      << "they do not start and stop at one rate";
+  EXPECT_EQ(plan_air({.history_share = 0}, market_of(1, 1)).history.groups, 0);
+}
+
+}  // namespace
+}  // namespace kestrel::broadcast

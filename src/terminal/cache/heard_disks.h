@@ -1,0 +1,66 @@
+// What a terminal knows of the disks: the beacon's word on each group, and the page that aired last.
+#pragma once
+
+#include "format/wire/frames.h"
+
+namespace kestrel::core {
+
+/// Pages air in the order of their numbers, so the last one heard tells when every other will come.
+class HeardDisks {
+ public:
+  void hear(const wire::BeaconFrame& beacon) {
+    for (const wire::DiskPlan& disk : beacon.disks) {
+      for (GroupSet groups = disk.groups; groups != 0;)
+        groups_[take_lowest(groups)].plan = {disk.kind, disk.groups, disk.bytes / std::popcount(disk.groups),
+                                             disk.period};
+    }
+    page_count_ = std::max<PageNumber>(beacon.page_count, 1);
+    report_interval_ = std::max<Duration>(beacon.report_interval, std::chrono::milliseconds(1));
+    cycle_ = std::max(beacon.cycle, kMinCycle);
+  }
+
+  /// A page that was delayed, or that repair brought late, does not turn the disk back.
+  void hear(const wire::PageFrame& frame) {
+    Group& group = groups_[frame.group];
+    if (frame.version < group.version) return;
+    if (frame.version == group.version && frame.page + 1 != group.next_page &&
+        turns_until(frame.group, frame.page) > 0.5)
+      return;
+    group.version = frame.version;
+    group.next_page = frame.page + 1;
+    group.mid_page = frame.end_slot < kSlotsPerPage;
+  }
+
+  /// Its bytes are the group's equal share, and its period is zero until the group is on air.
+  [[nodiscard]] const wire::DiskPlan& plan(GroupIndex group) const { return groups_[group].plan; }
+  [[nodiscard]] PageNumber page_count() const { return page_count_; }
+  [[nodiscard]] Duration cycle() const { return cycle_; }
+  [[nodiscard]] Version versions_in(Duration span) const {
+    return static_cast<Version>(span / report_interval_);
+  }
+
+  /// Whether any of the group's pages has been heard.
+  [[nodiscard]] bool is_located(GroupIndex group) const { return groups_[group].version != 0; }
+  [[nodiscard]] PageNumber next_page(GroupIndex group) const { return groups_[group].next_page; }
+  /// The share of its disk's period until a page next airs.
+  [[nodiscard]] double turns_until(GroupIndex group, PageNumber page) const {
+    if (groups_[group].mid_page && page + 1 == next_page(group)) return 0;
+    const PageNumber count = std::max({page_count_, page + 1, next_page(group)});
+    return static_cast<double>((page + count - next_page(group)) % count + 1) / count;
+  }
+
+ private:
+  struct Group {
+    wire::DiskPlan plan;
+    Version version = 0;
+    PageNumber next_page = 0;
+    bool mid_page = false;  ///< Slices of the page before are still to come.
+  };
+
+  std::array<Group, kMaxGroups> groups_;
+  PageNumber page_count_ = 1;
+  Duration report_interval_ = std::chrono::milliseconds(25);
+  Duration cycle_ = kMinCycle;
+};
+
+}  // namespace kestrel::core

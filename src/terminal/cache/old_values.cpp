@@ -1,0 +1,86 @@
+#include "terminal/cache/old_values.h"
+
+#include <algorithm>
+
+namespace kestrel::core {
+namespace {
+
+/// Two nodes of a map and a block of the heap.
+constexpr std::size_t kBytesPerFrame = 200;
+
+}  // namespace
+
+void Coverage::add(Version after, Version through) {
+  if (spans_.empty() || spans_.back().second < after) spans_.emplace_back(after, through);
+  spans_.back().second = std::max(spans_.back().second, through);
+}
+
+Version Coverage::reach(Version after) const {
+  const auto span = std::ranges::upper_bound(spans_, after, {}, &std::pair<Version, Version>::second);
+  return span != spans_.end() && span->first <= after ? span->second : after;
+}
+
+void OldValues::take(const wire::HistoryFrame& frame) {
+  if (frame.through <= dropped_) return;
+  // A repeat is cut into frames differently from the first airing, and usually brings nothing new.
+  Version reach = frame.after;
+  for (auto run = runs_.begin(); run != runs_.end() && run->first.first <= reach; ++run) {
+    if (run->second.covers(kKeyGroup) && (frame.groups & ~run->second.groups) == 0)
+      reach = std::max(reach, run->first.second);
+  }
+  if (reach >= frame.through) return;
+
+  const std::pair versions(frame.after, frame.through);
+  // Two broadcasters may air one version in different groups or parts.
+  if (const auto known = runs_.find(versions);
+      known != runs_.end() && (known->second.groups != frame.groups || known->second.parts != frame.parts))
+    erase(known);
+  Run& run = runs_.try_emplace(versions, Run{frame.groups, frame.parts}).first->second;
+  const auto [stored, is_new] = run.frames.try_emplace(frame.part);
+  if (!is_new) return;
+  wire::write_frame(stored->second, frame);
+  stored->second.shrink_to_fit();
+  bytes_ += stored->second.size() + kBytesPerFrame;
+  ++generation_;
+}
+
+OldValues::Runs::iterator OldValues::erase(Runs::iterator run) {
+  for (const auto& [part, frame] : run->second.frames) bytes_ -= frame.size() + kBytesPerFrame;
+  return runs_.erase(run);
+}
+
+void OldValues::drop_through(Version version) {
+  dropped_ = version;
+  for (auto run = runs_.begin(); run != runs_.end() && run->first.first < version;)
+    run = run->first.second <= version ? erase(run) : std::next(run);
+}
+
+void OldValues::shrink_to(std::size_t bytes) {
+  while (bytes_ > bytes) erase(runs_.begin());
+}
+
+Coverage OldValues::coverage(GroupIndex group) const {
+  Coverage coverage;
+  for (const auto& [versions, run] : runs_) {
+    if (run.covers(group)) coverage.add(versions.first, versions.second);
+  }
+  return coverage;
+}
+
+void OldValues::each(GroupIndex group, Version after, Version through,
+                     const std::function<void(Version, ByteView)>& visit) const {
+  for (const auto& [versions, run] : runs_) {
+    if (versions.first >= through) break;
+    if (versions.second <= after || !run.covers(group)) continue;
+    for (const auto& [part, bytes] : run.frames) {
+      Reader in(bytes);
+      const auto frame = std::get<wire::HistoryFrame>(wire::read_frame(in).value());
+      for (const wire::HistoryFrame::Entry& entry : frame.entries) {
+        if (entry.group == group && entry.version > after && entry.version <= through)
+          visit(entry.version, entry.undo);
+      }
+    }
+  }
+}
+
+}  // namespace kestrel::core

@@ -1,0 +1,62 @@
+// The old values that the air has carried, kept for the snapshots that may need them.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "format/wire/frames.h"
+
+namespace kestrel::core {
+
+/// The versions whose old values, in one group, are all in hand.
+class Coverage {
+ public:
+  /// Call in order of `after`.
+  void add(Version after, Version through);
+  /// The highest version up to which everything after `after` is covered.
+  [[nodiscard]] Version reach(Version after) const;
+
+ private:
+  std::vector<std::pair<Version, Version>> spans_;  ///< After and through, in order and apart.
+};
+
+class OldValues {
+ public:
+  void take(const wire::HistoryFrame& frame);
+  /// Lets go of those that no later version than this replaced, and takes no more of them.
+  void drop_through(Version version);
+  /// Lets the oldest go until the rest take at most `bytes`.
+  void shrink_to(std::size_t bytes);
+
+  [[nodiscard]] Coverage coverage(GroupIndex group) const;
+  /// Visits the coded old values of one group, for the versions after `after` and up to `through`. They may
+  /// come in any order, and more than once.
+  void each(GroupIndex group, Version after, Version through,
+            const std::function<void(Version, ByteView undo)>& visit) const;
+
+  /// Rises whenever more versions are covered.
+  [[nodiscard]] std::uint64_t generation() const { return generation_; }
+  [[nodiscard]] std::size_t memory_bytes() const { return bytes_; }
+
+ private:
+  /// The frames that cover one run of versions. Only a large version has more than one.
+  struct Run {
+    GroupSet groups = 0;
+    std::uint32_t parts = 0;
+    std::map<std::uint32_t, Bytes> frames;
+
+    [[nodiscard]] bool covers(GroupIndex group) const {
+      return frames.size() == parts && (groups & only(group)) != 0;
+    }
+  };
+  using Runs = std::map<std::pair<Version, Version>, Run>;  ///< By after and through.
+
+  Runs::iterator erase(Runs::iterator run);
+
+  Runs runs_;
+  Version dropped_ = 0;
+  std::size_t bytes_ = 0;
+  std::uint64_t generation_ = 0;
+};
+
+}  // namespace kestrel::core

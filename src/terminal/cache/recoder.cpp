@@ -1,0 +1,137 @@
+#include "terminal/cache/recoder.h"
+
+namespace kestrel::core {
+namespace {
+
+/// One is at work and the next is ready, so the executor does not wait for the receiver to wake.
+constexpr std::size_t kMostBatches = 2;
+// Each batch takes a pass over the ring, which calls for large ones. But its pages are all decoded at once,
+// at up to 3 KB for each field of each.
+constexpr std::size_t kMostBytesInBatch = 768 * 1024;
+constexpr std::size_t kMostColumnsInBatch = 2048;
+
+void apply(const Layout& layout, const Edit& edit, std::size_t row, std::vector<Column>& columns) {
+  for (Column& column : columns) {
+    column.grow(row + 1);
+    if (edit.field == kEveryField) column.set(row, {});
+  }
+  if (edit.field == kEveryField) return;
+  Column& column = columns[layout.place_of(edit.field)];
+  Value value = edit.relative ? column.get(row) : Value();
+  edit.apply_to(value);
+  column.set(row, value);
+}
+
+}  // namespace
+
+/// It has its own copy of all that it reads.
+struct Recoder::Work {
+  GroupIndex group;
+  Layout layout;
+  PageReader reader;
+  RingExcerpt reports;
+  std::vector<Page> pages;  ///< In order.
+
+  /// The page that holds a slot, if it is older than the version.
+  Page* older(RecordId id, Version version) {
+    const auto page = std::ranges::partition_point(
+        pages, [&](const Page& each) { return record_id(each.number, each.cached.last_slot) < id; });
+    const bool holds = page != pages.end() && record_id(page->number, page->cached.first_slot) <= id;
+    return holds && page->cached.version < version ? &*page : nullptr;
+  }
+
+  std::vector<Page> operator()() {
+    const PageReader own(reader, layout);
+    std::map<Page*, std::vector<Column>> edited;
+    const auto wants = [&](RecordId id, Version version) { return older(id, version) != nullptr; };
+    const RecordId first = record_id(pages.front().number, 0);
+    const RecordId last = record_id(pages.back().number, kSlotsPerPage - 1);
+    reports.take_edits(only(group), {first, last}, wants, [&](Version version, const Edit& edit) {
+      if (edit.field != kEveryField && layout.group_of(edit.field) != group) return;
+      Page& page = *older(edit.id, version);
+      const auto [columns, is_first] = edited.try_emplace(&page);
+      if (is_first)
+        columns->second = own.columns({group, page.cached.model, page.cached.first_slot, page.coded});
+      apply(layout, edit, slot_of(edit.id) - page.cached.first_slot, columns->second);
+    });
+    for (auto& [page, columns] : edited)
+      std::tie(page->model, page->coded) = own.encode(group, std::exchange(columns, {}), page->coded);
+    return std::move(pages);
+  }
+};
+
+bool Recoder::has_room() const { return batches_.size() < kMostBatches; }
+
+std::vector<Recoder::Page> Recoder::choose(GroupIndex group, Version before) const {
+  std::vector<RecordId> taken;
+  for (const Batch& batch : batches_) {
+    if (batch.group == group) taken.insert(taken.end(), batch.first_slots.begin(), batch.first_slots.end());
+  }
+  std::ranges::sort(taken);
+  std::vector<Page> pages;
+  if (!reader_.can_encode(group)) return pages;
+  pages_.table(group).each_before(before, [&](PageNumber number, const CachedPage& cached) {
+    const RecordId id = record_id(number, cached.first_slot);
+    if (pages_.usable(group, id) != nullptr && !std::ranges::binary_search(taken, id))
+      pages.push_back({number, cached});
+  });
+  std::ranges::stable_sort(pages, {}, [](const Page& page) -> Version { return page.cached.version; });
+  std::size_t count = 0;
+  const std::size_t most = kMostColumnsInBatch / layout_.fields(group).size();
+  for (std::size_t bytes = 0; count < std::min(pages.size(), most) && bytes < kMostBytesInBatch; ++count)
+    bytes += pages[count].cached.size;
+  pages.resize(count);
+  std::ranges::sort(pages, {},
+                    [](const Page& page) { return record_id(page.number, page.cached.first_slot); });
+  return pages;
+}
+
+bool Recoder::start(GroupSet groups, Version before, Version target) {
+  std::vector<GroupIndex> oldest_first;
+  while (groups != 0) oldest_first.push_back(take_lowest(groups));
+  std::ranges::sort(oldest_first, {}, [&](GroupIndex group) { return pages_.table(group).oldest(); });
+  for (const GroupIndex group : oldest_first) {
+    std::vector<Page> pages = choose(group, before);
+    if (pages.empty()) continue;
+    std::vector<RecordId> first_slots;
+    Version oldest = kNever;
+    Bytes scratch;
+    for (Page& page : pages) {
+      const ByteView coded = pages_.image(group, page.cached, scratch).coded;
+      page.coded.assign(coded.begin(), coded.end());
+      first_slots.push_back(record_id(page.number, page.cached.first_slot));
+      oldest = std::min<Version>(oldest, page.cached.version);
+    }
+    Work work{group, layout_, reader_, rings_[section_of(group)].excerpt(oldest, target), std::move(pages)};
+    batches_.push_back({group, target, std::move(first_slots), {executor_, std::move(work)}});
+    return true;
+  }
+  return false;
+}
+
+bool Recoder::collect() {
+  const bool any = !batches_.empty() && batches_.front().job.done();
+  while (!batches_.empty() && batches_.front().job.done()) {
+    Batch batch = std::move(batches_.front());
+    batches_.pop_front();
+    for (const Page& page : batch.job.take()) {
+      // It may have aired again since, or been evicted or fallen under suspicion.
+      const CachedPage* now = pages_.usable(batch.group, record_id(page.number, page.cached.first_slot));
+      if (now == nullptr || now->version != page.cached.version ||
+          now->first_slot != page.cached.first_slot || now->last_slot != page.cached.last_slot)
+        continue;
+      if (!page.model) {
+        pages_.renew(batch.group, page.number, *now, batch.target);
+      } else if (const ModelNumber model = reader_.number_of(batch.group, *page.model);
+                 reader_.knows(model)) {
+        pages_.replace(batch.group, page.number, *now, batch.target, model, page.coded);
+      }
+    }
+  }
+  // One that the executor has had no time for must not keep reports that the ring has let go.
+  std::erase_if(batches_,
+                [&](const Batch& batch) { return batch.target <= rings_[section_of(batch.group)].tail(); });
+  return any;
+}
+
+}  // namespace kestrel::core

@@ -1,0 +1,52 @@
+// Codes old pages afresh in the background, so that the ring need not reach back to them.
+#pragma once
+
+#include <list>
+
+#include "base/record/executor.h"
+#include "terminal/cache/page_cache.h"
+
+namespace kestrel::core {
+
+/// Nothing depends on its work. If the executor has no time for it, pages are evicted instead.
+class Recoder {
+ public:
+  /// The references must outlive it.
+  Recoder(const Layout& layout, PageReader& reader, PageCache& pages, const BySection<ReportRing>& rings,
+          Executor executor)
+      : layout_(layout), reader_(reader), pages_(pages), rings_(rings), executor_(std::move(executor)) {}
+
+  /// Whether it could start another batch.
+  [[nodiscard]] bool has_room() const;
+  /// Starts on a batch of the oldest pages in some groups of one section, from before `before`, which are to
+  /// be coded as they stand at `target`. Returns whether there were any.
+  bool start(GroupSet groups, Version before, Version target);
+  /// Puts the finished pages in the cache, and returns whether there were any. Throws FormatError.
+  bool collect();
+
+ private:
+  struct Page {
+    PageNumber number = 0;
+    CachedPage cached;
+    Bytes coded;
+    std::optional<wire::ModelId> model;  ///< Once it has been coded afresh. Nothing if no edit touched it.
+  };
+  struct Work;
+  struct Batch {
+    GroupIndex group = 0;
+    Version target = 0;
+    std::vector<RecordId> first_slots;
+    Job<std::vector<Page>> job;
+  };
+
+  [[nodiscard]] std::vector<Page> choose(GroupIndex group, Version before) const;
+
+  const Layout& layout_;
+  PageReader& reader_;
+  PageCache& pages_;
+  const BySection<ReportRing>& rings_;
+  Executor executor_;
+  std::list<Batch> batches_;
+};
+
+}  // namespace kestrel::core
