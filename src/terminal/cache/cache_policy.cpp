@@ -183,28 +183,20 @@ Version CachePolicy::worth_recoding(Section section, GroupSet groups) const {
   const bool overdue = ring.entries().size() > disks_.versions_in(2 * disks_.cycle());
   if (!overdue && memory_bytes() + growth + share_of(cache_bytes_, kRecodingHeadStart) < budget_) return 0;
 
+  const auto pays = [&](Version before, std::size_t page_bytes) {
+    return ring.bytes_between(ring.tail(), before) + growth >= share_of(page_bytes, kLeastGainFromRecoding);
+  };
+  // Pages that have missed their airing would hold the ring back for another turn.
+  const Version missed = std::min(limit, ring.head() - std::min(ring.head(), disks_.versions_in(period + kUsualLag)));
   std::size_t all_bytes = 0;
-  std::vector<std::size_t> bytes_at(limit - ring.tail());
+  std::size_t missed_bytes = 0;
   while (groups != 0) {
     const GroupIndex group = take_lowest(groups);
     all_bytes += disks_.plan(group).bytes;
-    pages_.table(group).each_before(limit, [&](PageNumber, const CachedPage& cached) {
-      bytes_at[pages_.version_of(group, cached) - ring.tail()] += cached.size;
-    });
+    pages_.table(group).each_before(missed, [&](PageNumber, const CachedPage& cached) { missed_bytes += cached.size; });
   }
-  if (ring.bytes_between(ring.tail(), limit) + growth >= share_of(all_bytes, kLeastGainFromRecoding))
-    return limit;
-  // A few pages that have missed their airing hold back a great deal of the ring.
-  Version before = 0;
-  std::size_t page_bytes = 0;
-  for (Version version = ring.tail() + 1; version <= limit; ++version) {
-    page_bytes += bytes_at[version - 1 - ring.tail()];
-    const std::size_t gain = ring.bytes_between(ring.tail(), version);
-    if (gain >= share_of(page_bytes, kLeastGainFromRecoding) &&
-        (overdue || gain >= share_of(cache_bytes_, kWasteShare)))
-      before = version;
-  }
-  return before;
+  if (pays(limit, all_bytes)) return limit;
+  return missed > ring.tail() && pays(missed, missed_bytes) ? missed : 0;
 }
 
 void CachePolicy::recode() {
