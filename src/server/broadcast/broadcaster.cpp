@@ -412,7 +412,9 @@ AirStatus Broadcaster::status() const {
                    .page_count = parts.store.page_count(),
                    .outlook = parts.schedule.outlook(),
                    .bytes_sent = {{"reports", parts.report_bytes}, {"repair", parts.repair_bytes}}};
-  status.history_versions = parts.store.version() - std::min(parts.store.version(), plan.history_after);
+  if (parts.schedule.airs_all_old_values())
+    status.history_versions =
+        std::max<Version>(parts.store.version() - std::min(parts.store.version(), plan.history_after), 1);
   const AirLoad load = parts.load(0);
   for (const Section section : kSections) {
     status.repair[section] = {load.repair_window[section],

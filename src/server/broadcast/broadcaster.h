@@ -25,7 +25,7 @@ struct AirStatus {
   PageNumber page_count = 0;
   Outlook outlook;
   BySection<RepairStatus> repair;
-  Version history_versions = 0;  ///< How far back the old values on air reach.
+  Version history_versions = 0;  ///< How far back the old values on air reach. Zero if some do not air.
   std::vector<std::pair<std::string, std::uint64_t>> bytes_sent;  ///< By use, since start.
 };
 

@@ -187,13 +187,15 @@ Version CachePolicy::worth_recoding(Section section, GroupSet groups) const {
     return ring.bytes_between(ring.tail(), before) + growth >= share_of(page_bytes, kLeastGainFromRecoding);
   };
   // Pages that have missed their airing would hold the ring back for another turn.
-  const Version missed = std::min(limit, ring.head() - std::min(ring.head(), disks_.versions_in(period + kUsualLag)));
+  const Version missed =
+      std::min(limit, ring.head() - std::min(ring.head(), disks_.versions_in(period + kUsualLag)));
   std::size_t all_bytes = 0;
   std::size_t missed_bytes = 0;
   while (groups != 0) {
     const GroupIndex group = take_lowest(groups);
     all_bytes += disks_.plan(group).bytes;
-    pages_.table(group).each_before(missed, [&](PageNumber, const CachedPage& cached) { missed_bytes += cached.size; });
+    pages_.table(group).each_before(
+        missed, [&](PageNumber, const CachedPage& cached) { missed_bytes += cached.size; });
   }
   if (pays(limit, all_bytes)) return limit;
   return missed > ring.tail() && pays(missed, missed_bytes) ? missed : 0;
