@@ -67,6 +67,12 @@ void BeaconSource::write(wire::BeaconFrame beacon, double rate, Instant now, Byt
   due_ = now + next.interval;
 }
 
+double BeaconSource::share(double rate) const {
+  const Pace next = pace(rate);
+  const std::size_t bytes = other_bytes_ + std::min<std::size_t>(next.part_bytes, schema_.size);
+  return static_cast<double>(bytes) / seconds(next.interval) / rate;
+}
+
 Duration BeaconSource::schema_delay(double rate) const {
   const Pace next = pace(rate);
   return next.interval * static_cast<Duration::rep>(unaired_bytes_ / next.part_bytes);

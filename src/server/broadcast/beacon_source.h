@@ -18,6 +18,8 @@ class BeaconSource {
   [[nodiscard]] bool due(Instant now) const { return now >= due_; }
   /// Appends the beacon, with the next part of the schema.
   void write(wire::BeaconFrame beacon, double rate, Instant now, Bytes& payload);
+  /// The share of the air that beacons take at present.
+  [[nodiscard]] double share(double rate) const;
   /// About how long it will be until the present schema has aired whole for the first time.
   [[nodiscard]] Duration schema_delay(double rate) const;
 

@@ -70,8 +70,16 @@ struct Broadcaster::Parts {
     return std::max(lasting_changes[section].per_second(), steady_changes[section].per_second() / kGust);
   }
   [[nodiscard]] std::size_t backlog_bytes() const { return reports ? reports->backlog_bytes() : 0; }
+  /// The least rate at which queued reports leave. They share their air with beacons and repair, and on a
+  /// slow link their blocks are so small that parity and signatures take half of it.
+  [[nodiscard]] double drain_rate() const {
+    const double repair =
+        pace.repair[kFirstSection].bytes_per_second + pace.repair[kOtherSection].bytes_per_second;
+    const double air = (pacer.rate() * (1 - bulk_floor()) - repair) * held_block_efficiency;
+    return air * (1 - beacons.share(payload_rate()));
+  }
   [[nodiscard]] Duration backlog() const {
-    return from_seconds(static_cast<double>(backlog_bytes()) / report_rate());
+    return from_seconds(static_cast<double>(backlog_bytes()) / drain_rate());
   }
 
   [[nodiscard]] double bulk_floor() const {
@@ -96,6 +104,7 @@ struct Broadcaster::Parts {
   void size_blocks(double bulk_rate) {
     const double report_packets = pacer.packets_per_second() * seconds(kLongestHold);
     report_efficiency = maker.efficiency(wire::Channel::kReport, wire::kMaxBlockPackets);
+    held_block_efficiency = maker.efficiency(wire::Channel::kReport, report_packets);
     // A terminal holds the blocks in flight within its cache, so a small one limits how far they are spread.
     const double spread_rate = std::min(
         bulk_rate, static_cast<double>(settings.terminal_cache_bytes) / 4 / seconds(kInterleaveSpan));
@@ -244,7 +253,8 @@ struct Broadcaster::Parts {
   Instant certify_until;
   double bulk_owed = 0;
   Duration bulk_transit{};
-  double report_efficiency = 1;
+  double report_efficiency = 1;      ///< Of the largest block.
+  double held_block_efficiency = 1;  ///< Of one that takes kLongestHold.
   BySection<Meter> recent_changes{Meter(2s), Meter(2s)};
   BySection<Meter> steady_changes{Meter(12s), Meter(12s)};
   BySection<Meter> lasting_changes{Meter(90s), Meter(90s)};
@@ -376,9 +386,10 @@ std::size_t Broadcaster::largest_report() const {
 std::size_t Broadcaster::report_room() const {
   // A report is of no use to terminals until they have its schema.
   if (parts_->beacons.schema_delay(parts_->payload_rate()) > kMostBacklog) return 0;
-  const auto most =
-      static_cast<std::size_t>(parts_->payload_rate() * (1 - parts_->bulk_floor()) * seconds(kMostBacklog));
-  return std::min(largest_report(), most - std::min(most, parts_->backlog_bytes()));
+  // A report that is large enough to matter has a large block to itself.
+  const double left = seconds(kMostBacklog - std::min(kMostBacklog, parts_->backlog()));
+  return std::min(largest_report(),
+                  static_cast<std::size_t>(parts_->payload_rate() * (1 - parts_->bulk_floor()) * left));
 }
 
 void Broadcaster::change_settings(AirSettings settings) {

@@ -20,6 +20,10 @@ constexpr double kHalvingWaitSeconds = 15;
 // A block is lost whole, and one burst can take the end of one and the start of the next.
 constexpr double kLeastSpeed = 0.08;
 constexpr double kLeastBlocksMended = 3;
+/// Where reports would fill the air, repair keeps this speed, and publishers are refused the sooner.
+constexpr double kReservedSpeed = 0.2;
+/// The reserve begins once the reports leave less than this many times its full size.
+constexpr double kReserveOnset = 2.5;
 /// The most of repair's air and memory that the first section takes while the other wants some.
 constexpr double kFirstSectionShare = 0.6;
 /// Air is spare if the pages turn this often without it. A feed that small has the shortest cycle, so its
@@ -43,6 +47,14 @@ BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& lo
       divide(most, {load.lasting[kFirstSection] * window, load.lasting[kOtherSection] * window});
   const double spare = (most - first - other) / kSections.size();
   return {first + spare, other + spare};
+}
+
+/// The air that repair keeps for each byte of reports. It is taken from publishers and not from the disks, so
+/// there is none until the reports leave little more than the reserve itself.
+double reserved_speed(const AirSettings& settings, const RepairLoad& load) {
+  const double reports = load.reports[kFirstSection] + load.reports[kOtherSection];
+  const double full = std::min(reports * kReservedSpeed, load.link * settings.repair_share);
+  return std::clamp(kReserveOnset * full - (load.link - reports), 0.0, full) / (reports + 1);
 }
 
 /// Raises the two sections' air towards the quickest repair, as long as together they stay within `most`.
@@ -81,8 +93,10 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   for (const Section section : kSections) air[section] -= least[section];
   air = divide(std::max(std::min(most, usual) - least[kFirstSection] - least[kOtherSection], 0.0), air);
 
+  const double reserved = reserved_speed(settings, load);
   for (const Section section : kSections)
-    air[section] = std::max(least[section] + air[section], load.link * kLeastShare);
+    air[section] =
+        std::max({least[section] + air[section], load.link * kLeastShare, load.reports[section] * reserved});
   add_spare_air(std::min(most, left - load.market_bytes / seconds(kAmpleTurn)), settings, load, air);
 
   BySection<RepairPlan> plans;

@@ -19,8 +19,9 @@ struct RepairLoad {
   double market_bytes = INFINITY;  ///< What it takes to air every page once.
 };
 
-/// Repair shrinks as reports fill the air, and as first reads come to need it, but never stops. The first
-/// section is served first. Air that the pages have no use for makes it quicker than the settings ask.
+/// Repair shrinks as reports grow, and as first reads come to need the air, but never stops. Once reports
+/// would fill the air it has a reserve, which admission leaves to it. The first section is served first. Air
+/// that the pages have no use for makes it quicker than the settings ask.
 BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad& load);
 
 }  // namespace kestrel::broadcast

@@ -1,0 +1,49 @@
+// Publishers that take all the air that admission gives them.
+#include "terminal/core/test_traffic.h"
+
+namespace kestrel::terminal_testing {
+namespace {
+
+constexpr std::size_t kNameBytes = 150;
+
+/// Renames some of the first `busy` records: at most `most` in each version, and as many as there is room
+/// for.
+void fill_the_air(Rig& rig, std::size_t busy, std::size_t most) {
+  rig.traffic = [&rig, busy, most] {
+    const std::size_t room = rig.broadcaster.report_room() / (kNameBytes + 10);
+    std::vector<Command> commands;
+    for (std::string& key : rig.some_keys(std::min(room, most), busy))
+      commands.push_back(set_name(std::move(key), noise(rig.random, kNameBytes)));
+    return commands;
+  };
+}
+
+TEST(Overload, LeavesRepairEnoughAirForAReadToEndThroughBurstsOfLoss) {
+  constexpr std::size_t kStored = 4000;
+  Rig rig(noisy_store(kStored, kNameBytes), 16'000'000);
+  fill_the_air(rig, kStored / 4, 400);
+  rig.run(30s);
+  ASSERT_GT(rig.broadcaster.status().backlog, 2s);
+  rig.drops = [&](ByteView) { return rig.now.time_since_epoch() % 3100ms < 50ms; };
+  rig.power_on();
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kStored)}, 300s)) << rig.pending.reason;
+}
+
+TEST(Overload, OnTheSlowestLinkQueuesNoMoreThanATakeoverCouldSendAgainInTime) {
+  broadcast::AirSettings air{.rate_bits_per_second = 64'000};
+  air.fit_packets_to_rate();
+  Rig rig(noisy_store(100, kNameBytes), air.terminal_cache_bytes, air.rate_bits_per_second);
+  rig.broadcaster.change_settings(air);
+  rig.loss = 0;
+  rig.run(5s);
+  fill_the_air(rig, 100, 3);
+  Version most_behind = 0;
+  for (int second = 0; second < 60; ++second, rig.run(1s))
+    most_behind = std::max(most_behind, rig.store.version() - rig.status().version);
+  const Duration longest_wait = most_behind * rig.broadcaster.report_interval();
+  EXPECT_GT(longest_wait, 1s);
+  EXPECT_LT(longest_wait, kOnAirDeadline / 2 - 1s);
+}
+
+}  // namespace
+}  // namespace kestrel::terminal_testing
