@@ -88,6 +88,7 @@ void Publishing::answered(Mark mark, const resp::Receipt& receipt) {
   constexpr std::array kKinds{"acknowledged", "refused for now", "rejected", "of unknown outcome"};
   ++tally_[fmt::format("batches {}", kKinds.at(static_cast<std::size_t>(receipt.status)))];
   if (receipt.status == Status::kAcknowledged) return check_acknowledgement(mark, receipt);
+  if (receipt.reason.ends_with("split it")) ++tally_["batches too large"];
   start_afresh(attempt, receipt.reason);
   if (receipt.status == Status::kUnknown) return;
   require(!attempt.place, "P1: batch {} is refused, and had committed: {}", mark, receipt.reason);

@@ -1,0 +1,101 @@
+// No legal input stops the feed: shipped servers meet hostile input, and must then acknowledge again.
+#include "lab/simulate/hostile_input.h"
+
+#include <gtest/gtest.h>
+
+#include "lab/simulate/exchange.h"
+#include "lab/simulate/simulated_terminal.h"
+#include "server/sequencer/timing.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+constexpr Duration kStep = 5ms;
+/// The largest schema's first airing takes most of this on the slowest link.
+constexpr Duration kRecovery = 60s;
+
+/// Exchange checks all the while that each report airs in time, and that every reply is true and in time.
+class HostileFeed : public testing::TestWithParam<int> {
+ protected:
+  HostileFeed() {
+    for (ServerDisk& disk : exchange.cluster().disks) disk.config.publishers = publishers;
+  }
+
+  /// Gives whether `done` came true within the span.
+  bool run(
+      Duration most, const std::function<bool()>& done = [] { return false; }) {
+    for (const Time end = now + most; now < end && !done(); now += kStep) {
+      for (const Bytes& datagram : exchange.step(now)) desk.receive(datagram, now);
+      desk.advance(now);
+      if (!publishers.empty() && dice.chance(liveliness)) {
+        SimulatedServer& server = *exchange.cluster().servers.front();
+        server.parts().publishers.heard_from(publishers[dice.below(publishers.size())].name,
+                                             server.clock(now));
+      }
+    }
+    return done();
+  }
+
+  void expect_acknowledgements() {
+    next_batch = [&] { return input.tick(); };
+    exchange.publishing().insist();
+    EXPECT_TRUE(run(kRecovery, [&] { return !exchange.publishing().unacknowledged(); }))
+        << exchange.publishing().unacknowledged().value_or("");
+  }
+
+  std::uint64_t replies(const std::string& kind) {
+    return Tally(exchange.publishing().tally())["batches " + kind];
+  }
+
+  Dice dice{static_cast<std::uint64_t>(GetParam()), 0};
+  HostileInput input{dice.fork()};
+  const std::vector<settings::PublisherConfig> publishers = input.publishers();
+  const double liveliness = dice.maybe(0.001, 1);
+  std::function<Batch()> next_batch = [] { return Batch(); };
+  Exchange exchange{dice.fork(),
+                    input.air(),
+                    input.first_schema(),
+                    input.records(),
+                    [this](const Chronicle& /*chronicle*/) { return next_batch(); },
+                    {.servers = dice.pick<std::size_t>({1, 3, 3})},
+                    /*connections=*/4};
+  SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(64'000'000, {}), {}, {}};
+  Time now{};
+};
+
+TEST_P(HostileFeed, AcknowledgesAgainAndNeverHandsOver) {
+  SCOPED_TRACE(fmt::format("{} bit/s in packets of {}, {} fields in {} groups, {} publishers, {} servers",
+                           input.air().rate_bits_per_second, input.air().max_packet_bytes,
+                           input.first_schema().fields.size(), input.first_schema().groups.size(),
+                           publishers.size(), exchange.cluster().servers.size()));
+  expect_acknowledgements();
+  Time next_large = now;
+  next_batch = [&] {
+    if (now < next_large) return input.tick();
+    next_large = now + dice.span(200ms, 4s);
+    if (dice.chance(0.05)) exchange.extend_schema(input.grown(exchange.chronicle().schema()));
+    return input.large_batch(exchange.chronicle().schema());
+  };
+  run(20s);
+  expect_acknowledgements();
+
+  run(sequencer::kReceiptDeadline);
+  const std::uint64_t too_large = replies("too large");
+  const std::uint64_t enough = replies("acknowledged") + kSlotsPerPage;
+  next_batch = [&] { return input.new_key(); };
+  EXPECT_TRUE(run(3 * kRecovery, [&] { return replies("acknowledged") >= enough; }));
+  EXPECT_EQ(replies("too large"), too_large) << "one new key is never too much";
+
+  const Version acknowledged = exchange.publishing().acknowledged();
+  EXPECT_TRUE(run(kOnAirDeadline, [&] { return desk.status(now).version >= acknowledged; }));
+  EXPECT_EQ(exchange.takeovers(), 1);
+  EXPECT_EQ(replies("of unknown outcome"), 0);
+  exchange.check_stores();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HostileFeed, testing::Range(0, 6));
+// For a longer run, with --gtest_also_run_disabled_tests.
+INSTANTIATE_TEST_SUITE_P(DISABLED_MoreSeeds, HostileFeed, testing::Range(0, 1000));
+
+}  // namespace
+}  // namespace kestrel::lab::simulate
