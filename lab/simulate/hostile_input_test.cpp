@@ -97,5 +97,30 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HostileFeed, testing::Range(0, 6));
 // For a longer run, with --gtest_also_run_disabled_tests.
 INSTANTIATE_TEST_SUITE_P(DISABLED_MoreSeeds, HostileFeed, testing::Range(0, 1000));
 
+TEST(SilentCrowd, LeavesASlowLinkFreeAndIsNamedInAnswers) {
+  Dice dice(1, 0);
+  const Schema schema{.fields = {{"key"}, {"bid", FieldType::kInt}}, .groups = {{kKeyField}, {1}}};
+  Exchange exchange(dice.fork(), {.rate_bits_per_second = 500'000}, schema, {{"A", std::int64_t{1}}},
+                    [](const Chronicle& /*chronicle*/) { return Batch(); });
+  std::vector<std::string> names;
+  while (names.size() < 300) {
+    const std::string& name = names.emplace_back(fmt::format("market-maker-{:04}", names.size()));
+    for (ServerDisk& disk : exchange.cluster().disks)
+      disk.config.publishers.push_back({name, name, {name}, {}, 1s});
+  }
+  SimulatedTerminal desk(dice.fork(), exchange.truth(), desk_settings(1'000'000, {}), {}, {});
+  const core::ReadId read = desk.open({.keys = {"A"}});
+  Time now{};
+  for (; now < 30s; now += kStep) {
+    for (const Bytes& datagram : exchange.step(now)) desk.receive(datagram, now);
+    desk.advance(now);
+  }
+  const auto answer = std::get<core::CoreAnswer>(desk.ask(read, now));
+  EXPECT_LT(answer.age, 1s);
+  EXPECT_EQ(answer.silent_publishers, names);
+  for (const auto& server : exchange.cluster().servers)
+    EXPECT_EQ(server->parts().node_status.get().silent_publishers, names);
+}
+
 }  // namespace
 }  // namespace kestrel::lab::simulate
