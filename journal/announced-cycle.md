@@ -22,7 +22,7 @@ speed up: it is then more than two cycles old.
 | **The oldest item's wait, in the time that the feed was heard, and an eighth more** | Chosen. |
 
 That wait is part of a turn under way, so it cannot overstate the real cycle, whatever the schedule. Whatever is in doubt counts as
-an outage, which can only end a snapshot early. A server cannot measure its first turn, and announces its shortest plan meanwhile.
+an outage, which can only end a snapshot early.
 
 The worst ratio of announced to real before the change, in simulated time, from the `AnnouncedCycle` tests. All are now within 1.25.
 
@@ -35,3 +35,20 @@ The worst ratio of announced to real before the change, in simulated time, from 
 | The rate rises from 1.5 to 4 Mbit/s, with no outage | 3.5 |
 
 The price is a snapshot's life. A terminal allows for a quarter's error, and so gives it about 1.8 real cycles in place of 2.1.
+
+## What the simulation then found
+
+Once it judged every beacon by the real cycle, about 120 of 1,000 seeds announced too much, and one served an answer that was too old.
+Each cause was an estimate that stood in for a measurement.
+
+| Cause | Now |
+|---|---|
+| A new sender guessed its first turn from the plan and the last period. | The bookmark carries how long each sixteenth of a disk has waited. |
+| A new feed announced its plan, which was up to twice the turn that followed. | It announces only what it has measured. No answer is older than the feed. |
+| A disk with no groups counted its idle time when a field was added. | Its waits start afresh. |
+| Pages that were taken back as unheard counted as never aired. | A page counts once it is given out. |
+| When a disk grew or shrank, a sector was passed late or not at all. | A sector stays timed by the same page until that has aired. |
+
+What is left needs a feed of one to three pages that each take seconds to air: the time from coding a page to hearing it then changes by
+a good part of a turn. The worst ratio seen was 1.5. Taking a page's share off the announced cycle would cure it, but a snapshot
+would then not live for one turn.

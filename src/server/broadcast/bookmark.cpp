@@ -5,8 +5,7 @@
 namespace kestrel::broadcast {
 namespace {
 
-using std::chrono::milliseconds;
-
+constexpr Duration kWaitUnit = std::chrono::milliseconds(100);
 /// No bookmark of release 0.2.0 starts with this.
 constexpr std::uint8_t kForm = 0;
 
@@ -16,8 +15,10 @@ Bookmark Bookmark::read(ByteView bytes) {
   Bookmark bookmark;
   Reader in(bytes);
   if (in.done() || in.fixed<std::uint8_t>() != kForm) return bookmark;
-  for (Turn& turn : bookmark.turns)
-    turn = {in.bounded<PageNumber>(kMaxPages), milliseconds(in.bounded<std::uint32_t>())};
+  for (Turn& turn : bookmark.turns) {
+    turn.page = in.bounded<PageNumber>(kMaxPages);
+    for (Duration& wait : turn.waits) wait = in.bounded<std::uint32_t>() * kWaitUnit;
+  }
   bookmark.old_values = in.varint();
   return bookmark;
 }
@@ -27,7 +28,7 @@ Bytes Bookmark::write() const {
   Writer out(bytes);
   for (const Turn& turn : turns) {
     out.varint(turn.page);
-    out.varint(std::min<std::uint64_t>(turn.period / milliseconds(1), UINT32_MAX));
+    for (const Duration wait : turn.waits) out.varint(std::min<std::uint64_t>(wait / kWaitUnit, UINT32_MAX));
   }
   out.varint(old_values);
   return bytes;

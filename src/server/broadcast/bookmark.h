@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/record/bytes.h"
+#include "server/broadcast/turn_meter.h"
 
 namespace kestrel::broadcast {
 
@@ -12,7 +13,7 @@ namespace kestrel::broadcast {
 struct Bookmark {
   struct Turn {
     PageNumber page = 0;  ///< The next to air.
-    Duration period{};
+    TurnMeter::Waits waits{};
   };
 
   /// One that an earlier release wrote gives the start of every disk. Throws FormatError.

@@ -7,15 +7,14 @@
 
 namespace kestrel::broadcast {
 
-/// A disk airs its pages in the order of their numbers. `on_air` is a clock that stops while nothing is sent.
+/// A disk airs its pages in the order of their numbers.
 class DiskCursor {
  public:
-  /// `period` is the one that the last sender measured, or zero.
-  void start(PageNumber page, Duration period, Instant now, Duration on_air);
+  void start(PageNumber page, Instant now);
 
   /// The page that is airing, or that airs next.
   [[nodiscard]] PageNumber page() const { return place_.page; }
-  void advance(PageNumber page_count, Instant now, Duration on_air);
+  void advance(PageNumber page_count, Instant now);
   /// The first page that had not been given out by then.
   [[nodiscard]] PageNumber page_at(Instant time) const { return mark_at(time)->place.page; }
   /// Goes back to that page.
@@ -23,9 +22,6 @@ class DiskCursor {
 
   /// Whether the page last aired within this span.
   [[nodiscard]] bool has_aired_within(Duration span, Instant now) const;
-  /// How long the page has waited on air since it last aired. In the first turn, the pages that are still to
-  /// come count as taking their share of the period that is `expected`.
-  [[nodiscard]] Duration period(PageNumber page_count, Duration expected, Duration on_air) const;
 
  private:
   struct Place {
@@ -36,7 +32,6 @@ class DiskCursor {
   struct Mark {
     Place place;
     Instant at;
-    Duration on_air{};
   };
 
   [[nodiscard]] std::deque<Mark>::const_iterator mark_at(Instant time) const;
@@ -44,7 +39,6 @@ class DiskCursor {
   [[nodiscard]] const Mark* last_airing() const;
 
   Place place_;
-  Duration inherited_{};
   std::deque<Mark> trail_{1};  ///< The places that it has reached in the last turn, and a little more.
 };
 

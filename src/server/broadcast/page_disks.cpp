@@ -30,6 +30,9 @@ ByDisk<double> PageDisks::take_stock(Duration elapsed, std::size_t terminal_cach
         group, group_bytes_[group], seconds(periods_[kRowDisk]), static_cast<double>(terminal_cache_bytes));
     disk_bytes_[disk_of(group)] += group_bytes_[group] * share.value_or(1);
   }
+  for (const Disk disk : {kQuickDisk, kFlatDisk}) {
+    if (disk_bytes_[disk] <= 0) turning_[disk].meter.start({}, clock_.on_air());
+  }
   return disk_bytes_;
 }
 
@@ -40,7 +43,8 @@ void PageDisks::follow(const AirPlan& plan) {
 
 void PageDisks::start(const Bookmark& bookmark, Instant now) {
   for (std::size_t disk = 0; disk < turning_.size(); ++disk) {
-    turning_[disk].cursor.start(bookmark.turns[disk].page, bookmark.turns[disk].period, now, clock_.on_air());
+    turning_[disk].cursor.start(bookmark.turns[disk].page, now);
+    turning_[disk].meter.start(bookmark.turns[disk].waits, clock_.on_air());
     turning_[disk].slices.clear();
   }
 }
@@ -55,7 +59,8 @@ void PageDisks::retract_since(Instant time) {
 
 void PageDisks::mark(Bookmark& bookmark, Instant unsure_from) const {
   for (const Disk disk : {kQuickDisk, kFlatDisk})
-    bookmark.turns[disk] = {turning_[disk].cursor.page_at(unsure_from), period_of(disk)};
+    bookmark.turns[disk] = {turning_[disk].cursor.page_at(unsure_from),
+                            turning_[disk].meter.waits(clock_.on_air())};
 }
 
 bool PageDisks::is_due(Disk disk, Instant now) const {
@@ -88,7 +93,7 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
     Slice slice;
     Bytes known;
   };
-  auto& [cursor, slices] = turning_[disk];
+  auto& [cursor, meter, slices] = turning_[disk];
   std::map<GroupIndex, GroupCoder> coders;
   std::vector<Part> parts;
   double bytes = 0;
@@ -105,7 +110,9 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
       parts.push_back({group, std::move(page), slice, std::move(known)});
     }
     if (!slices.empty()) slices.pop_front();
-    if (slices.empty()) cursor.advance(store_.page_count(), now, clock_.on_air());
+    if (!slices.empty()) continue;
+    meter.aired(cursor.page(), store_.page_count(), clock_.on_air());
+    cursor.advance(store_.page_count(), now);
   }
   auto code = [coders = std::move(coders), version = store_.version(), parts = std::move(parts)]() mutable {
     std::vector<Bytes> frames;
@@ -166,14 +173,13 @@ std::vector<wire::DiskPlan> PageDisks::describe() const {
   return disks;
 }
 
-Duration PageDisks::period_of(Disk disk) const {
-  if (disk_bytes_[disk] <= 0) return {};
-  return turning_[disk].cursor.period(store_.page_count(), periods_[disk], clock_.on_air());
-}
-
 Duration PageDisks::cycle() const {
-  Duration cycle = std::max(period_of(kQuickDisk), period_of(kFlatDisk));
-  if (!rows_.empty()) cycle = std::max(cycle, rows_.longest_wait(rows_.most_overdue()));
+  Duration cycle{};
+  for (const Turning& turning : turning_)
+    cycle = std::max(cycle, turning.meter.longest_wait(clock_.on_air()));
+  // Rows are timed in whole seconds.
+  if (!rows_.empty())
+    cycle = std::max(cycle, rows_.longest_wait(rows_.most_overdue()) - std::chrono::seconds(1));
   return cycle;
 }
 

@@ -47,11 +47,11 @@ class PageDisks {
  private:
   struct Turning {
     DiskCursor cursor;
+    TurnMeter meter;
     std::deque<std::pair<GroupIndex, Slice>> slices;  ///< What is left of the cursor's page.
   };
 
   [[nodiscard]] Disk disk_of(GroupIndex group) const;
-  [[nodiscard]] Duration period_of(Disk disk) const;
   [[nodiscard]] bool is_due(Disk disk, Instant now) const;
   void cut_page(Disk disk, std::size_t frame_bytes);
   [[nodiscard]] FrameWork next_slices(Disk disk, Instant now, std::size_t frame_bytes);

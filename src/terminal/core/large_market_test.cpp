@@ -23,7 +23,7 @@ TEST(LargeMarket, PricesThatTheCacheCannotHoldDoNotWaitForWholeRecords) {
   Rig rig(store_with_long_names(), 1, 1'000'000);
   rig.loss = 0;
   rig.run(10s);
-  const Duration cycle = rig.broadcaster.status().cycle;
+  const Duration cycle = std::ranges::max(rig.broadcaster.status().disks, {}, &wire::DiskPlan::period).period;
   ASSERT_GT(cycle, 160s);
   // One turn for the keys and one for the prices, or for the records.
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords), .fields = {{"bid"}}}, 120s));

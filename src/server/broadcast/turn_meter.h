@@ -1,0 +1,49 @@
+// Measures how long a disk's pages have waited on air.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "base/record/basics.h"
+
+namespace kestrel::broadcast {
+
+/// Terminals judge an answer's age by the announced cycle, so this must never overstate a wait. It divides
+/// the disk into sectors, and notes when the last page of each was last given out, whether or not that page
+/// was heard. Times are those of an OnAirClock.
+class TurnMeter {
+ public:
+  static constexpr std::size_t kSectors = 16;
+  using Waits = std::array<Duration, kSectors>;
+
+  /// Goes on from another sender's waits, or from none.
+  void start(const Waits& waits, Duration now) {
+    std::ranges::transform(waits, aired_.begin(), [&](Duration wait) { return now - wait; });
+    timed_by_ = {};
+  }
+  void aired(PageNumber page, PageNumber page_count, Duration now) {
+    const std::size_t pages = std::max(page_count, page + 1);
+    for (std::size_t sector = 0; sector < kSectors; ++sector) {
+      // The disk may have grown or shrunk since the sector was last timed.
+      const auto last = static_cast<PageNumber>(((sector + 1) * pages - 1) / kSectors);
+      std::optional<PageNumber>& timed_by = timed_by_[sector];
+      const bool starts_afresh = page == last || timed_by >= pages;
+      if (starts_afresh || page == timed_by) aired_[sector] = now;
+      if (starts_afresh || !timed_by) timed_by = last;
+    }
+  }
+
+  [[nodiscard]] Waits waits(Duration now) const {
+    Waits waits;
+    std::ranges::transform(aired_, waits.begin(), [&](Duration aired) { return now - aired; });
+    return waits;
+  }
+  [[nodiscard]] Duration longest_wait(Duration now) const { return now - std::ranges::min(aired_); }
+
+ private:
+  Waits aired_{};
+  std::array<std::optional<PageNumber>, kSectors> timed_by_;
+};
+
+}  // namespace kestrel::broadcast
