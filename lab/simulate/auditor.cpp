@@ -116,6 +116,7 @@ void Auditor::check(const core::Query& query, const core::CoreAnswer& answer, Ti
   require(query.pin || position >= floor_, "P3: version {} after version {}", answer.version, floor_.second);
   floor_ = std::max(floor_, position);
   check_age(answer, now);
+  answer_times_[position] = now;
   require(answer.lineage >= heard_.first, "P3: an answer from lineage {} after a later one was heard",
           answer.lineage);
   if (!query.pin) {
@@ -172,7 +173,8 @@ void Auditor::check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicl
           pin.floor.second);
   require(pin.taken.value_or(position) == position, "P2: a pin moved to version {}", answer.version);
   if (pin.start.time) {
-    require(answer.time >= *pin.start.time && chronicle.time(answer.version - 1) < *pin.start.time,
+    require(chronicle.has_reached(answer.version, *pin.start.time) &&
+                !chronicle.has_reached(answer.version - 1, *pin.start.time),
             "P2: version {} is not the first at its pin's time", answer.version);
   } else {
     require(position >= pin.newest_heard, "P5: version {} was pinned after report {} was heard",
@@ -184,7 +186,8 @@ void Auditor::check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicl
 
 void Auditor::check_age(const core::CoreAnswer& answer, Time now) const {
   const Duration age = kBeginning + now - answer.time;
-  require(age <= std::min(2 * tap_.cycle(), kMaxSnapshotAge),
+  // The real cycle may be a fifth shorter than the one that the terminal has heard.
+  require(age <= std::clamp<Duration>(2 * (tap_.cycle() - tap_.cycle() / 5), 2 * kMinCycle, kMaxSnapshotAge),
           "P4: an answer {:.3f} s old (said to be {:.3f}), with a cycle of {:.3f} s", seconds(age),
           seconds(answer.age), seconds(tap_.cycle()));
   require(age - answer.age <= 2 * settings_.clock_bound,

@@ -1,6 +1,7 @@
 // Holds one terminal's answers to the promises, across its restarts. Every check throws Violation.
 #pragma once
 
+#include "lab/simulate/real_cycles.h"
 #include "lab/simulate/tap.h"
 #include "lab/simulate/truth.h"
 #include "terminal/types/terminal_types.h"
@@ -28,6 +29,7 @@ class Auditor {
 
   /// Of what it has seen, across restarts.
   [[nodiscard]] const Tally& tally() const { return tally_; }
+  [[nodiscard]] const AnswerTimes& answer_times() const { return answer_times_; }
 
  private:
   using Position = std::pair<Lineage, Version>;
@@ -59,6 +61,7 @@ class Auditor {
   Version gap_after_ = 0;  ///< With `gap_epoch_`: as the latest gap opened.
   Epoch gap_epoch_ = 0;
   Tally tally_;
+  AnswerTimes answer_times_;
 };
 
 }  // namespace kestrel::lab::simulate

@@ -155,6 +155,7 @@ void Exchange::committed(ByteView bytes) {
   const Batch batches = publishing_.committed(entry);
   if (!batches.commands.empty()) unaired_changes_.push_back(entry.commit.version);
   history.commit(batches, entry.commit.time, now_);
+  history.note_reading(entry.commit.reading());
   state_.value().apply(entry, [&](const Changes& changes, const auto& write) {
     write();
     for (const auto& [id, row] : changes.listings) history.place(std::get<std::string>(row[kKeyField]), id);
@@ -168,7 +169,10 @@ Epoch Exchange::epoch_of(Version version) const {
 
 void Exchange::listen(const std::vector<Bytes>& air) {
   for (const Bytes& datagram : air) {
-    if (const auto block = tap_.hear(datagram, now_)) reports_.hear(*block, now_);
+    if (const auto block = tap_.hear(datagram, now_)) {
+      reports_.hear(*block, now_);
+      cycles_.hear(*block, now_);
+    }
     reports_.hear(datagram, now_);
   }
   tap_.advance(now_);

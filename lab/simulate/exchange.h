@@ -4,6 +4,7 @@
 #include "format/wire/last_second.h"
 #include "lab/simulate/aired_reports.h"
 #include "lab/simulate/publishing.h"
+#include "lab/simulate/real_cycles.h"
 #include "lab/simulate/tap.h"
 #include "lab/simulate/truth.h"
 #include "server/sequencer/committed_state.h"
@@ -46,6 +47,7 @@ class Exchange {
   [[nodiscard]] const Chronicle& chronicle() const { return truth_.rbegin()->second; }
   [[nodiscard]] Lineage lineage() const { return truth_.rbegin()->first; }
   [[nodiscard]] const Tap& tap() const { return tap_; }
+  [[nodiscard]] const RealCycles& cycles() const { return cycles_; }
   /// The first epoch of each lineage counts too.
   [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
   /// Every report up to this one has been on the air, or been given up.
@@ -85,6 +87,7 @@ class Exchange {
   std::map<Version, Epoch> epochs_;  ///< By the first version of each.
 
   Tap tap_;
+  RealCycles cycles_;
   AiredReports reports_{1};
   std::deque<Version> unaired_changes_;  ///< The versions after `aired_` that commit a batch.
   Version aired_ = 0;

@@ -91,6 +91,10 @@ class Run {
     demand_acknowledgements();
     demand_answers();
     exchange_.check_stores();
+    acting_ = "looking back";
+    for (const auto& site : sites_)
+      exchange_.cycles().check_ages(site->auditor().answer_times(), exchange_.truth());
+    exchange_.cycles().check_announcements();
     for (const auto& [name, count] : exchange_.publishing().tally()) result_.tally[name] += count;
     for (auto& site : sites_) site->finish(now_);
     result_.tally["models retrained"] += exchange_.tap().retrainings();

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/simulate/real_cycles.h"
+
 namespace kestrel::lab::simulate {
 namespace {
 
@@ -76,6 +78,47 @@ TEST_F(Audit, CatchesARewindAcrossARestart) {
 }
 
 TEST_F(Audit, CatchesAStaleAnswer) { expect_caught(answer_at(3), 11s, "P4"); }
+
+TEST_F(Audit, CatchesAnAnswerThatOnlyTheAnnouncedCycleAllows) {
+  RealCycles cycles;
+  for (Time now{}; now < 60s; now += 250ms) {
+    Bytes payload;
+    wire::write_frame(payload, wire::BeaconFrame{.cycle = 20s, .page_count = 100});
+    if (now % 6s == 0s) wire::write_frame(payload, wire::PageFrame{});
+    cycles.hear({.label = {.lineage = 1}, .payload = payload}, now);
+  }
+  const Time made = truth.at(1).made(3);
+  EXPECT_NO_THROW(cycles.check_ages({{{1, 3}, made + 12s}}, truth));
+  EXPECT_THROW(cycles.check_ages({{{1, 3}, made + 13s}}, truth), Violation);
+  EXPECT_THROW(cycles.check_announcements(), Violation);
+}
+
+TEST_F(Audit, TakesNoTerminalsWordThatABlockNeverCame) {
+  Bytes payload;
+  wire::write_frame(payload, wire::BeaconFrame{.cycle = 5s});
+  for (const Section section : kSections) {
+    wire::write_frame(payload, wire::ReportFrame{.stream = {.row_bytes = 1000},
+                                                 .section = section,
+                                                 .version = 3,
+                                                 .size = 1,
+                                                 .bytes = as_bytes("x")});
+  }
+  auditor.received(encoder.encode({.lineage = 1, .with_certificate = true}, payload, 0).front(), 300ms,
+                   false);
+  expect_caught(answer_at(2), 300ms, "after report 3");
+}
+
+TEST(ReloadEvidence, CountsAVersionFromBeforeAStartAsLostUnlessTheSavedCacheHadIt) {
+  const auto heard = [](Version first, Version last, std::shared_ptr<const ReloadEvidence> saved) {
+    auto evidence = std::make_shared<ReloadEvidence>(std::move(saved));
+    for (Version version = first; version <= last; ++version)
+      evidence->note(wire::ReportFrame{.version = version});
+    return evidence;
+  };
+  EXPECT_EQ(heard(92, 99, nullptr)->last_lost(kFirstSection, 99), 91);
+  EXPECT_EQ(heard(92, 99, heard(5, 90, nullptr))->last_lost(kFirstSection, 99), 91);
+  EXPECT_EQ(heard(92, 99, heard(5, 91, nullptr))->last_lost(kFirstSection, 99), 4);
+}
 
 TEST_F(Audit, CatchesAnAnswerInAGap) {
   expect_caught(answer_at(1), 2s, "P5");

@@ -23,6 +23,7 @@ class Site {
   /// Adds to the tally what it has counted.
   void finish(Time now);
 
+  [[nodiscard]] const Auditor& auditor() const { return desk_.auditor(); }
   Trader& trader() { return trader_; }
   [[nodiscard]] core::CoreStatus status(Time now) const { return desk_.status(now); }
 

@@ -28,6 +28,11 @@ void Chronicle::extend_schema(Schema schema) {
   added_at_.resize(schema_.groups.size(), head() + 1);
 }
 
+bool Chronicle::has_reached(Version version, FeedTime wanted) const {
+  const auto reading = readings_.find(version);
+  return time(version) == wanted || (reading != readings_.end() ? reading->second : time(version)) >= wanted;
+}
+
 void Chronicle::rewind(Version version, Schema schema) {
   schema_ = std::move(schema);
   added_at_.resize(schema_.groups.size());

@@ -17,6 +17,8 @@ class Chronicle {
   /// Takes sets and deletes, and passes over reads. `made` is the true time, if the feed's clock may be
   /// wrong.
   void commit(const Batch& batch, FeedTime time, std::optional<Time> made = std::nullopt);
+  /// Notes what the feed clock read at the head. Stamps stall ahead of it after it has been set back.
+  void note_reading(FeedTime reading) { readings_[head()] = reading; }
   /// Notes the id that a key has from the head on. Only the check of reloading looks at it.
   void place(const std::string& key, RecordId id) { ids_[key][head()] = id; }
   /// Call before the commit that brings it.
@@ -30,6 +32,8 @@ class Chronicle {
   [[nodiscard]] Time made(Version version) const { return made_.at(version); }
   /// The first version that had a group.
   [[nodiscard]] Version added_at(GroupIndex group) const { return added_at_.at(group); }
+  /// Whether the feed clock had reached a time at that version, or the time is exactly its stamp.
+  [[nodiscard]] bool has_reached(Version version, FeedTime wanted) const;
   /// Empty if the key is absent.
   [[nodiscard]] const Row& row(const std::string& key, Version version) const;
   /// The id of a listed key, unless it was written or moved after `after`, up to `through`.
@@ -43,6 +47,7 @@ class Chronicle {
   Schema schema_;
   std::vector<Version> added_at_;  ///< By group.
   std::vector<FeedTime> times_;
+  std::map<Version, FeedTime> readings_;
   std::vector<Time> made_{Time()};
   std::map<std::string, std::map<Version, Row>> rows_;
   std::map<std::string, std::map<Version, RecordId>> ids_;

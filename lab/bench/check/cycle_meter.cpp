@@ -39,6 +39,7 @@ CycleMeter::AirTime CycleMeter::air_time(recording::Time at) const {
 void CycleMeter::aired(const recording::PageAired& frame, recording::Time at) {
   if (frame.has_range) retire_pages_within(frame);
   Group& counted = group(frame.group);
+  if (!counted.first_frame) counted.first_frame = air_time(at);
   std::vector<Airings>& page = pages_[frame.page];
   page.resize(groups_.size());
   Airings& airings = page[frame.group];
@@ -49,9 +50,26 @@ void CycleMeter::aired(const recording::PageAired& frame, recording::Time at) {
   const std::optional<AirTime> before = std::exchange(airings.last, now);
   if (at >= start_ && airings.count++ > 0)
     counted.longest_for_a_page = std::max(counted.longest_for_a_page, now - before.value());
-  if (!before || before < counted.last_rows) return;
-  AirTime& earliest = turns_.try_emplace(now, *before).first->second;
-  earliest = std::min(earliest, *before);
+  counted.last_page = now;
+  note_turn(before ? *before : first_wait_began(frame.group), now);
+  counted.first_airings += before ? 0 : 1;
+  last_keys_aired_ = last_keys_aired_ || (frame.has_range && frame.upper.empty());
+  counted.has_turned = counted.has_turned || (last_keys_aired_ && counted.first_airings >= pages_.size());
+}
+
+CycleMeter::AirTime CycleMeter::first_wait_began(std::size_t group) const {
+  if (groups_[group].by_record) return {};
+  if (!groups_[group].has_turned) return groups_[group].first_frame.value();
+  AirTime oldest = now_;
+  for (const auto& [number, page] : pages_) {
+    if (group < page.size()) oldest = std::min(oldest, page[group].last.value_or(oldest));
+  }
+  return oldest;
+}
+
+void CycleMeter::note_turn(AirTime began, AirTime ended) {
+  AirTime& earliest = turns_.try_emplace(ended, began).first->second;
+  earliest = std::min(earliest, began);
 }
 
 void CycleMeter::aired(const recording::RowsAired& frame, recording::Time at) {
@@ -60,12 +78,10 @@ void CycleMeter::aired(const recording::RowsAired& frame, recording::Time at) {
   const AirTime now = air_time(at);
   const AirTime start = air_time(start_);
   rows.by_record = rows.by_record || at >= start_;
-  rows.last_rows = now;
-  auto& [began, ended] = rows.soonest_by_second.try_emplace(now / 1s, AirTime(), now).first->second;
+  note_turn(rows.last_page, now);
   for (const std::uint32_t id : frame.ids) {
     const auto [aired, is_new] = rows.record_aired.try_emplace(id);
     const AirTime before = std::exchange(aired->second, now);
-    if (now - before < ended - began) std::tie(began, ended) = std::pair(before, now);
     if (is_new || before < start) continue;
     Duration& soonest =
         rows.soonest_by_period.try_emplace((now - start) / kSamplingPeriod, now - before).first->second;
@@ -78,9 +94,8 @@ void CycleMeter::announced(Duration cycle, recording::Time at) { announcements_.
 CycleMeter::AirTime CycleMeter::oldest_airing() const {
   std::optional<AirTime> oldest;
   for (const auto& [number, page] : pages_) {
-    for (std::size_t index = 0; index < page.size(); ++index) {
-      const std::optional<AirTime> last = page[index].last;
-      if (last && last >= groups_[index].last_rows) oldest = std::min(*last, oldest.value_or(*last));
+    for (const Airings& airings : page) {
+      if (airings.last) oldest = std::min(*airings.last, oldest.value_or(*airings.last));
     }
   }
   return oldest.value_or(AirTime());
@@ -93,9 +108,6 @@ Duration CycleMeter::real_cycle(AirTime from, AirTime to, AirTime oldest) const 
   };
   count(oldest, now_);
   for (auto turn = turns_.lower_bound(from); turn != turns_.end(); ++turn) count(turn->second, turn->first);
-  for (const Group& rows : groups_) {
-    for (const auto& [second, turn] : rows.soonest_by_second) count(turn.first, turn.second);
-  }
   return cycle;
 }
 

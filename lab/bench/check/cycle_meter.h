@@ -56,20 +56,26 @@ class CycleMeter {
 
   /// A group may air record by record, the longest unaired first, where a report that rewrites a record
   /// counts as its airing. The tap cannot see into reports, so it takes the turn of such a group from the
-  /// records that came round soonest: those that no report rewrote in between.
+  /// records that came round soonest: those that no report rewrote in between. That is too rough to
+  /// accuse anybody with, so for P4 its turn lasts for as long as its pages stay off the air.
   struct Group {
     Duration longest_for_a_page{};
     bool by_record = false;  ///< Since the start.
-    std::optional<AirTime> last_rows;
+    AirTime last_page{};
+    std::optional<AirTime> first_frame;
+    std::size_t first_airings = 0;
+    bool has_turned = false;  ///< Whether every page has aired.
     absl::flat_hash_map<std::uint32_t, AirTime> record_aired;
     std::map<std::int64_t, Duration> soonest_by_period;
-    std::map<std::int64_t, std::pair<AirTime, AirTime>> soonest_by_second;
   };
 
   [[nodiscard]] AirTime air_time(recording::Time at) const;
   /// When the oldest of the pages' unfinished turns began.
   [[nodiscard]] AirTime oldest_airing() const;
   [[nodiscard]] Duration real_cycle(AirTime from, AirTime to, AirTime oldest) const;
+  /// When a page that has never aired counts as having begun to wait.
+  [[nodiscard]] AirTime first_wait_began(std::size_t group) const;
+  void note_turn(AirTime began, AirTime ended);
   Group& group(std::size_t number);
   void retire_pages_within(const recording::PageAired& frame);
 
@@ -82,6 +88,7 @@ class CycleMeter {
   std::map<AirTime, AirTime>
       turns_;  ///< For each moment at which pages aired, the earliest of their last airings.
   std::vector<Announcement> announcements_;
+  bool last_keys_aired_ = false;
   std::map<std::uint32_t, std::string> lower_of_;
   std::map<std::string, std::uint32_t> page_from_;
 };

@@ -1,0 +1,52 @@
+#include "lab/simulate/real_cycles.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+void measure(const wire::Frame& frame, recording::Time at, check::CycleMeter& meter) {
+  // Where a feed has very few pages, the sender knows a turn only to within the time that one of them takes.
+  if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame))
+    meter.announced(beacon->cycle - beacon->cycle / (beacon->page_count + 1), at);
+  if (const auto* page = std::get_if<wire::PageFrame>(&frame)) {
+    meter.aired(recording::PageAired{page->page, page->group, page->group == kKeyGroup, page->range.lower,
+                                     page->range.upper.value_or(""), page->first_slot, page->end_slot - 1U},
+                at);
+  }
+  // Hot records air with their keys, and besides their turn on a disk.
+  const auto* rows = std::get_if<wire::RowsFrame>(&frame);
+  if (rows != nullptr && rows->parts.front().group != kKeyGroup)
+    meter.aired(recording::RowsAired{rows->parts.front().group, rows->ids}, at);
+}
+
+}  // namespace
+
+void RealCycles::hear(const wire::Block& block, Time now) {
+  check::CycleMeter& meter = meters_[block.label.lineage];
+  meter.on_air(recording::Time(now));
+  for (Reader payload(block.payload); !payload.done();) {
+    if (const auto frame = wire::read_frame(payload)) measure(*frame, recording::Time(now), meter);
+  }
+}
+
+void RealCycles::check_ages(const AnswerTimes& answers, const Truth& truth) const {
+  for (const auto& [position, answered] : answers) {
+    const auto [lineage, version] = position;
+    const Time made = truth.at(lineage).made(version);
+    const Duration allowed =
+        meters_.at(lineage).oldest_allowed(recording::Time(made), recording::Time(answered));
+    require(answered - made <= allowed,
+            "P4: the answer at {:.3f} s was {:.3f} s old, and two real cycles are {:.3f} s",
+            seconds(answered), seconds(answered - made), seconds(allowed));
+  }
+}
+
+void RealCycles::check_announcements() const {
+  for (const auto& [lineage, meter] : meters_) {
+    const check::CycleMeter::Announcement worst = meter.worst_announcement();
+    require(!worst.too_long(),
+            "P4: at {:.3f} s a cycle of over {:.3f} s was announced, and the real one was {:.3f} s",
+            seconds(worst.at.time_since_epoch()), seconds(worst.cycle), seconds(worst.real));
+  }
+}
+
+}  // namespace kestrel::lab::simulate

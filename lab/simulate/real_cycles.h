@@ -1,0 +1,27 @@
+// Judges P4 by the cycle that really turned on the air, which is known only afterwards.
+#pragma once
+
+#include "format/wire/block_receiver.h"
+#include "format/wire/frames.h"
+#include "lab/bench/check/cycle_meter.h"
+#include "lab/simulate/truth.h"
+
+namespace kestrel::lab::simulate {
+
+/// When each version of each lineage last gave an answer.
+using AnswerTimes = std::map<std::pair<Lineage, Version>, Time>;
+
+class RealCycles {
+ public:
+  /// Call with every block that airs.
+  void hear(const wire::Block& block, Time now);
+
+  // These throw Violation.
+  void check_ages(const AnswerTimes& answers, const Truth& truth) const;
+  void check_announcements() const;
+
+ private:
+  std::map<Lineage, check::CycleMeter> meters_;
+};
+
+}  // namespace kestrel::lab::simulate
