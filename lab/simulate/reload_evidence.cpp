@@ -78,7 +78,7 @@ bool ReloadEvidence::restores(const Schema& schema, GroupIndex group, RecordId i
   for (const auto& [of, at, undo] : old_values_) {
     if (of != group || at <= version) continue;
     const auto is_it = [&](RecordId other) { return other == id; };
-    for (const Edit& edit : report_codec::decode_undo(schema, group, undo, is_it).edits)
+    for (const Edit& edit : report_codec::decode_undo(schema, group, undo, {.wants = is_it}).edits)
       fields.erase(edit.field);
   }
   return fields.empty();

@@ -7,25 +7,35 @@
 namespace kestrel::fuzz {
 namespace {
 
-void try_section(Section section, ByteView body, const report_codec::RecordFilter& wanted) {
+void try_section(Section section, ByteView body, const report_codec::RecordFilter& filter) {
   report_codec::SectionReader reader(section, body);
   if (section == kFirstSection) static_cast<void>(reader.heading());
-  Changes some;
   Changes all;
   for (report_codec::Piece piece; reader.next(piece);) {
-    report_codec::decode_changes(sample_store().schema(), piece.coded, some, wanted);
+    const report_codec::CodedChanges coded(sample_store().schema(), piece.coded);
+    Changes some;
+    coded.read_range_changes(some.range_changes);
+    coded.read_removals(some.removals, filter);
+    coded.read_listings(some.listings, filter);
+    coded.read_edits(some.edits, filter);
     report_codec::decode_changes(sample_store().schema(), piece.coded, all);
-    std::erase_if(all.edits, [&](const Edit& edit) { return !wanted(edit.id); });
+    std::erase_if(all.removals, std::not_fn(filter.wants));
+    std::erase_if(all.listings, [&](const Listing& listing) { return !filter.wants(listing.id); });
+    std::erase_if(all.edits, [&](const Edit& edit) { return !filter.wants(edit.id); });
     insist(some == all, "a filter changes what it lets through");
+    report_codec::decode_changes(sample_store().schema(), piece.coded, all);
+    report_codec::decode_changes(sample_store().schema(),
+                                 report_codec::encode_changes(sample_store().schema(), all), some);
+    insist(some == all, "changes differ when coded and decoded");
   }
 }
 
-void try_undo(GroupIndex group, ByteView part, const report_codec::RecordFilter& wanted) {
+void try_undo(GroupIndex group, ByteView part, const report_codec::RecordFilter& filter) {
   const Schema& schema = sample_store().schema();
-  const report_codec::Undo undo = report_codec::decode_undo(schema, group, part, wanted);
+  const report_codec::Undo undo = report_codec::decode_undo(schema, group, part, filter);
   report_codec::Undo again;
   for (const Bytes& coded : report_codec::encode_undo(schema, group, undo)) {
-    const report_codec::Undo some = report_codec::decode_undo(schema, group, coded, nullptr);
+    const report_codec::Undo some = report_codec::decode_undo(schema, group, coded);
     std::ranges::copy(some.keys, std::back_inserter(again.keys));
     std::ranges::copy(some.edits, std::back_inserter(again.edits));
   }
@@ -64,11 +74,18 @@ void try_input(ByteView input) {
   Reader in(input);
   const std::size_t kind =
       in.fixed<std::uint8_t>() % (kSections.size() + sample_store().schema().groups.size());
-  const auto wanted = [picks = in.fixed<std::uint8_t>()](RecordId id) { return (picks >> id % 8 & 1) != 0; };
+  // The second byte picks some ids of the first few pages, from all of them to one in 64.
+  const unsigned picks = in.fixed<std::uint8_t>();
+  const auto wants = [picks](RecordId id) { return id < picks * 8 && id % (1 + picks % 8 * 9) == 0; };
+  report_codec::IdFilter ids;
+  for (RecordId id = 0; id < picks * 8; ++id) {
+    if (wants(id)) ids.add(id);
+  }
+  const report_codec::RecordFilter filter{&ids, wants};
   if (kind < kSections.size()) {
-    try_section(kSections[kind], in.rest(), wanted);
+    try_section(kSections[kind], in.rest(), filter);
   } else {
-    try_undo(static_cast<GroupIndex>(kind - kSections.size()), in.rest(), wanted);
+    try_undo(static_cast<GroupIndex>(kind - kSections.size()), in.rest(), filter);
   }
 }
 

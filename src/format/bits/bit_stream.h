@@ -65,9 +65,16 @@ class BitWriter {
     }
   }
 
-  void append(const BitWriter& other) {
-    raw(as_text(other.bytes().first(other.position_ / 8)));
-    few_bits(other.pending_, other.position_ % 8);
+  void append(const BitWriter& other) { append(other, 0, other.position_); }
+  /// Appends another's bits from `first` up to `end`.
+  void append(const BitWriter& other, std::size_t first, std::size_t end) {
+    while (first < end) {
+      const auto count = static_cast<unsigned>(std::min<std::size_t>(end - first, kBitsAtOnce));
+      std::uint64_t word = 0;
+      std::memcpy(&word, other.bytes_.data() + first / 8, sizeof word);
+      few_bits(low_bits(word >> first % 8, count), count);
+      first += count;
+    }
   }
 
   [[nodiscard]] std::size_t bit_count() const { return position_; }
@@ -75,7 +82,8 @@ class BitWriter {
 
  private:
   void few_bits(std::uint64_t number, std::size_t count) {
-    if (position_ / 8 + sizeof number > bytes_.size()) bytes_.resize(2 * bytes_.size() + 256);
+    // A whole word can then be read from any bit that has been written.
+    if (position_ / 8 + 2 * sizeof number > bytes_.size()) bytes_.resize(2 * bytes_.size() + 256);
     pending_ |= number << (position_ % 8);
     std::memcpy(bytes_.data() + position_ / 8, &pending_, sizeof pending_);
     pending_ >>= (position_ % 8 + count) / 8 * 8;
@@ -153,6 +161,8 @@ class BitReader {
     for (; at < out.size(); ++at) out[at] = static_cast<char>(few_bits(8));
   }
 
+  [[nodiscard]] ByteView bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t position() const { return position_; }
   [[nodiscard]] std::size_t bits_left() const { return bytes_.size() * 8 - position_; }
 
  private:

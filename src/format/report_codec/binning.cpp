@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <bit>
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <cmath>
+#include <numeric>
+
+#include "format/bits/bit_stream.h"
 
 namespace kestrel::report_codec {
 namespace {
@@ -74,7 +78,7 @@ class Splitter {
 
 }  // namespace
 
-Binning find_bins(std::vector<std::int64_t> numbers, std::size_t total, std::size_t most_bins) {
+std::vector<Bin> find_bins(std::vector<std::int64_t> numbers, std::size_t total, std::size_t most_bins) {
   if (numbers.empty()) return {};
   boost::sort::pdqsort_branchless(numbers.begin(), numbers.end());
   const Splitter splitter(numbers, total);
@@ -86,13 +90,50 @@ Binning find_bins(std::vector<std::int64_t> numbers, std::size_t total, std::siz
     *best = splitter.planned(best->begin, best->cut);
     ranges.insert(best + 1, upper);
   }
-  Binning binning{.bits = static_cast<double>(
-                      std::bit_width(static_cast<std::uint64_t>(numbers[0] ^ (numbers[0] >> 63))))};
-  for (const auto& [begin, end, cut, gain] : ranges) {
-    binning.bins.push_back({numbers[begin], splitter.reach(begin, end), end - begin});
-    binning.bits += splitter.bits(begin, end);
+  std::vector<Bin> bins;
+  bins.reserve(ranges.size());
+  for (const auto& [begin, end, cut, gain] : ranges)
+    bins.push_back({numbers[begin], splitter.reach(begin, end), end - begin});
+  return bins;
+}
+
+std::int64_t common_divisor(std::span<const std::int64_t> numbers) {
+  std::uint64_t divisor = 0;
+  for (std::size_t at = 0; at < numbers.size() && divisor != 1 && numbers.size() > 1; ++at) {
+    const std::uint64_t magnitude = bits::magnitude_of(numbers[at]);
+    if (divisor == 0 || magnitude % divisor != 0) divisor = std::gcd(divisor, magnitude);
   }
-  return binning;
+  return divisor == 0 || divisor > INT64_MAX ? 1 : static_cast<std::int64_t>(divisor);
+}
+
+double estimate_bits(std::span<const std::int64_t> sample, double share) {
+  constexpr float kBitsForRepeat = 4;  // For a bin of its own.
+  constexpr float kLog2OfE = 1.44F;
+  std::vector<std::int64_t> sorted(sample.begin(), sample.end());
+  boost::sort::pdqsort_branchless(sorted.begin(), sorted.end());
+  const float grid = rough_log2(common_divisor(sorted));
+  const float whole = rough_log2(sorted.size());
+  const auto gap_before = [&](std::size_t at) {
+    if (at == 0 || at == sorted.size()) return INFINITY;
+    return rough_log2(static_cast<std::uint64_t>(sorted[at]) - static_cast<std::uint64_t>(sorted[at - 1])) -
+           grid;
+  };
+  // A number that stands alone takes the bits of the room around it. A wide gap is paid for once, by the
+  // code.
+  float numbers = 0;
+  auto code = static_cast<float>(bits::width_of(bits::magnitude_of(sorted.front())));
+  float before = INFINITY;
+  for (std::size_t first = 0, end = 0; first < sorted.size(); first = end) {
+    while (end < sorted.size() && sorted[end] == sorted[first]) ++end;
+    const float after = gap_before(end);
+    const float nearest = std::min(before, after);
+    const std::size_t count = end - first;
+    const float room = count > 1 || nearest == INFINITY ? 0 : nearest + std::min(nearest, 1.F) + kLog2OfE / 2;
+    numbers += static_cast<float>(count) * (whole - rough_log2(count)) + room + kLog2OfE / 2;
+    if (before != INFINITY) code += before - room + (count > 1 ? std::min(before, kBitsForRepeat) : 0);
+    before = after;
+  }
+  return numbers + code * share;
 }
 
 }  // namespace kestrel::report_codec

@@ -13,12 +13,14 @@ struct Bin {
   std::size_t count = 0;
 };
 
-struct Binning {
-  std::vector<Bin> bins;  ///< Ascending.
-  double bits = 0;        ///< About what the numbers and the bins' descriptions take.
-};
+/// The numbers are some of a series that has `total`. The bins ascend.
+std::vector<Bin> find_bins(std::vector<std::int64_t> numbers, std::size_t total, std::size_t most_bins);
 
-/// The numbers are some of a series that has `total`.
-Binning find_bins(std::vector<std::int64_t> numbers, std::size_t total, std::size_t most_bins);
+/// About how many bits a sample of a series would take, judged by the spacing of its numbers. It is a `share`
+/// of the series, and bears that much of the cost of the code.
+double estimate_bits(std::span<const std::int64_t> sample, double share);
+
+/// The greatest common divisor of two or more numbers, or else 1.
+std::int64_t common_divisor(std::span<const std::int64_t> numbers);
 
 }  // namespace kestrel::report_codec

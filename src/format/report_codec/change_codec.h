@@ -1,9 +1,12 @@
 // Codes one version's changes. The bytes stand alone: they need no model and no earlier report.
 #pragma once
 
+#include <array>
+
 #include "base/record/changes.h"
 #include "base/record/for_each.h"
 #include "base/record/schema.h"
+#include "format/report_codec/id_filter.h"
 
 namespace kestrel::report_codec {
 
@@ -12,13 +15,26 @@ namespace kestrel::report_codec {
 Bytes encode_changes(const Schema& schema, const Changes& changes, std::span<const Value> previous = {},
                      const ForEach& for_each = nullptr);
 
-/// Picks the records whose edits are wanted. It is asked about each once, in order.
-using RecordFilter = std::function<bool(RecordId)>;
+/// Reads any part of coded changes without the others, and any record without most of the rest. What comes
+/// back is sorted, within the limits and true to the schema's types, or FormatError is thrown.
+class CodedChanges {
+ public:
+  /// Both must outlive it. `schema` may be later than the one that coded the changes.
+  CodedChanges(const Schema& schema, ByteView bytes);
 
-/// Replaces `changes`, reusing its storage. `schema` may be later than the one that coded them.
-/// What comes back is sorted, within the limits and true to the schema's types, or FormatError is thrown.
-/// With a filter it gives only the edits that are wanted, and stops once it has those.
-void decode_changes(const Schema& schema, ByteView bytes, Changes& changes,
-                    const RecordFilter& wanted = nullptr);
+  // These append.
+  void read_range_changes(std::vector<RangeChange>& range_changes) const;
+  void read_removals(std::vector<RecordId>& removals, const RecordFilter& filter = {}) const;
+  void read_listings(std::vector<Listing>& listings, const RecordFilter& filter = {}) const;
+  void read_edits(std::vector<Edit>& edits, const RecordFilter& filter = {}) const;
+
+ private:
+  const Schema& schema_;
+  std::array<ByteView, 4> parts_;
+};
+
+/// Replaces `changes`, reusing its storage. It also reads the earlier coding that stored logs hold. Throws
+/// FormatError.
+void decode_changes(const Schema& schema, ByteView bytes, Changes& changes);
 
 }  // namespace kestrel::report_codec

@@ -1,10 +1,14 @@
 #include "format/report_codec/change_codec.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
+
+#include <set>
 
 #include "base/record/limits.h"
 #include "format/bits/test_support.h"
 #include "format/page_training/sample_table.h"
+#include "format/report_codec/stored_samples.h"
 
 namespace kestrel::report_codec {
 namespace {
@@ -142,6 +146,123 @@ TEST(ChangeCodec, PerfectlyRegularChangesStillPayForWhatTheyExpandTo) {
   EXPECT_TRUE(resolved(schema(), bytes, {}) == changes);
   bytes.resize(bytes.size() - 100);
   EXPECT_THROW(resolved(schema(), bytes, {}), FormatError);
+}
+
+/// What a filter should give of some changes.
+Changes only_those(Changes changes, const std::function<bool(RecordId)>& wanted) {
+  changes.range_changes.clear();
+  std::erase_if(changes.removals, std::not_fn(wanted));
+  std::erase_if(changes.listings, [&](const Listing& listing) { return !wanted(listing.id); });
+  std::erase_if(changes.edits, [&](const Edit& edit) { return !wanted(edit.id); });
+  return changes;
+}
+
+Changes sought(const Bytes& bytes, const std::set<RecordId>& ids) {
+  IdFilter passed(ids.size() / 64);
+  for (const RecordId id : ids) passed.add(id);
+  const RecordFilter filter{&passed, [&](RecordId id) { return ids.contains(id); }};
+  const CodedChanges coded(schema(), bytes);
+  Changes changes;
+  coded.read_removals(changes.removals, filter);
+  coded.read_listings(changes.listings, filter);
+  coded.read_edits(changes.edits, filter);
+  return changes;
+}
+
+TEST(ChangeCodec, AnyRecordsCanBeReadWithoutTheOthers) {
+  page_training::SampleTable table(6);
+  for (std::int64_t records = 1; records < 8000; records += 1 + records / 6) {
+    const auto [changes, previous] = random_report(table, records);
+    const Bytes bytes = encode_changes(schema(), changes, previous);
+    Changes whole;
+    decode_changes(schema(), bytes, whole);
+    for (const std::int64_t one_in : {2, 30, 700}) {
+      std::set<RecordId> ids;
+      for (const Edit& edit : whole.edits) {
+        if (table.below(4 * one_in) == 0) ids.insert(edit.id + table.below(2));
+      }
+      for (const Listing& listing : whole.listings) {
+        if (table.below(one_in) == 0) ids.insert(listing.id);
+      }
+      ASSERT_EQ(sought(bytes, ids), only_those(whole, [&](RecordId id) { return ids.contains(id); }))
+          << records;
+    }
+  }
+}
+
+TEST(ChangeCodec, RoundTripsIdsOfEverySpacing) {
+  page_training::SampleTable table(7);
+  constexpr RecordId kLast = kMaxPages * kSlotsPerPage - 1;
+  for (std::size_t round = 0; round < 3000; ++round) {
+    const std::array<std::int64_t, 3> reaches = {1 << table.below(4), 1 << table.below(14),
+                                                 1 << table.below(29)};
+    const std::int64_t rarity = 1 + table.below(200);
+    Changes changes;
+    for (std::int64_t id = table.below(reaches[1]);
+         id < kLast && std::ssize(changes.removals) < 2 * rarity;) {
+      changes.removals.push_back(static_cast<RecordId>(id));
+      id += 1 + table.below(reaches[table.below(rarity) == 0 ? 2 : table.below(2)]);
+    }
+    if (round % 2 == 0) changes.removals.push_back(kLast);
+    const Bytes bytes = encode_changes(schema(), changes);
+    ASSERT_EQ(resolved(schema(), bytes, {}), changes) << round;
+    const RecordId one = changes.removals[table.below(std::ssize(changes.removals))];
+    ASSERT_EQ(sought(bytes, {one}).removals, std::vector{one}) << round;
+  }
+}
+
+TEST(ChangeCodec, IdsInClustersCostLittleMoreThanTheClusters) {
+  page_training::SampleTable table(8);
+  Changes alone;
+  Changes in_fours;
+  for (RecordId id = 0; alone.removals.size() < 500;) {
+    alone.removals.push_back(id += 4 + table.below(10'000));
+    for (RecordId next = id; next < id + 4; ++next) in_fours.removals.push_back(next);
+  }
+  EXPECT_LT(encode_changes(schema(), alone).size(), 500 * 14 / 8);
+  EXPECT_LT(encode_changes(schema(), in_fours).size(), 500 * (15 + 3 * 1.1) / 8);
+}
+
+TEST(ChangeCodec, RoundTripsTextsThatRepeatOrShareTheirEnds) {
+  page_training::SampleTable table(9);
+  for (const std::int64_t kinds : {1, 2, 9, 400, 1'000'000}) {
+    for (const std::string frame : {"", "a", "aaaaaaaa", "The Northern Trust"}) {
+      Changes changes;
+      for (RecordId id = 0; id < 700; id += 1 + table.below(3)) {
+        const std::string middle(table.below(kinds) % 5, 'a');
+        changes.edits.push_back(
+            {id, 10, false, fmt::format("{0}{1}{2}{0}", frame, middle, kinds > 9 ? table.below(kinds) : 0)});
+        changes.edits.push_back({id, 12, false, middle});
+      }
+      ASSERT_EQ(resolved(schema(), encode_changes(schema(), changes), {}), changes) << kinds << frame;
+    }
+  }
+}
+
+TEST(ChangeCodec, ReadsWhatEarlierReleasesLoggedAndRefusesItsDamage) {
+  EXPECT_EQ(resolved(stored::schema(), stored::plain(), {}), stored::changes());
+  const Bytes good = stored::plain();
+  for (std::size_t size = 1; size < good.size(); ++size)
+    EXPECT_THROW(resolved(stored::schema(), {good.data(), good.data() + size}, {}), FormatError) << size;
+}
+
+TEST(ChangeCodec, DamageNeverMakesASeekDifferFromAWholeDecoding) {
+  page_training::SampleTable table(10);
+  const Changes good = random_report(table, 100).changes;
+  std::size_t compared = 0;
+  for (const Bytes& bytes : bits::damaged_copies(encode_changes(schema(), good), 20'000)) {
+    Changes whole;
+    try {
+      decode_changes(schema(), bytes, whole);
+    } catch (const FormatError&) {
+      continue;
+    }
+    if (whole.edits.empty() || (bytes.front() & 1U) != 0) continue;
+    const RecordId last = whole.edits.back().id;
+    ASSERT_EQ(sought(bytes, {last}), only_those(whole, [&](RecordId id) { return id == last; }));
+    ++compared;
+  }
+  EXPECT_GT(compared, 0U);
 }
 
 TEST(ChangeCodec, DamagedBytesAreRefusedOrWellFormed) {

@@ -5,15 +5,13 @@
 namespace kestrel::report_codec {
 
 ColumnSetReader::ColumnSetReader(bits::BitReader& in, const Schema& schema, std::size_t records,
-                                 Allowance& allowance, std::pmr::memory_resource& memory)
-    : columns_(&memory), masks_(&memory), residuals_(&memory) {
+                                 Allowance& allowance) {
   if (records == 0) return;
   read_columns(in, schema);
   read_masks(in, records, allowance);
-  residuals_.reserve(columns_.size());
   for (std::size_t place = 0; place < columns_.size(); ++place) {
     CodedColumn& column = columns_[place];
-    cells_ += allowance.spend(column.count);
+    allowance.spend(column.count);
     if (column.cleared) continue;
     if (is_textual(schema.fields[column.field].type)) {
       column.texts = read_texts(in, column.count, allowance);
@@ -37,8 +35,8 @@ void ColumnSetReader::read_masks(bits::BitReader& in, std::size_t records, Allow
   allowance.spend(records * (columns_.size() / kColumnsPerMask));
   for (std::size_t first = 0; first < columns_.size(); first += kColumnsPerMask) {
     const std::int64_t all = (1 << std::min(kColumnsPerMask, columns_.size() - first)) - 1;
-    std::pmr::vector<std::int64_t>& masks = masks_.emplace_back(records, all);
-    if (records > 1) read_series(in, masks);
+    Series& masks = masks_.emplace_back(records, all);
+    if (records > 1) masks = read_series(in, records);
     for (const std::int64_t mask : masks) {
       if ((mask & ~all) != 0) throw FormatError("a record has a column that does not exist");
       for (auto rest = static_cast<std::uint64_t>(mask); rest != 0; rest &= rest - 1) {
@@ -54,8 +52,7 @@ void ColumnSetReader::read_numbers(bits::BitReader& in, std::size_t place) {
   if (const std::size_t reference = in.bounded(place + 1); reference != 0) {
     column.base = &columns_[place + 1 - reference].latest;
   }
-  read_series(in, residuals_.emplace_back(column.count));
-  column.residuals = residuals_.back();
+  column.residuals = read_series(in, column.count);
 }
 
 }  // namespace kestrel::report_codec

@@ -1,39 +1,47 @@
 #include "format/report_codec/prefix_code.h"
 
-#include <queue>
-
 namespace kestrel::report_codec {
-namespace {
 
-using Lengths = std::array<std::uint8_t, PrefixCode::kMaxSymbols>;
-
-Lengths huffman_lengths(std::span<const std::size_t> counts, std::size_t least_count) {
-  using Subtree = std::pair<std::size_t, std::uint64_t>;  // Its weight, and a bit for each of its symbols.
-  std::priority_queue<Subtree, std::vector<Subtree>, std::greater<>> lightest;
+void find_code_lengths(std::span<const std::size_t> counts, unsigned longest,
+                       std::span<std::uint8_t> lengths) {
+  constexpr std::size_t kMost = 256;
+  // NOLINTBEGIN(*-member-init): only what is used may be touched
+  std::array<std::uint64_t, kMost> leaves;  // Each is a count, with its symbol in the low byte.
+  std::array<std::uint64_t, 2 * kMost> weights;
+  std::array<std::uint16_t, 2 * kMost> parents;
+  // NOLINTEND(*-member-init)
+  std::size_t used = 0;
   for (std::size_t symbol = 0; symbol < counts.size(); ++symbol) {
-    lightest.emplace(std::max(counts[symbol], least_count), std::uint64_t{1} << symbol);
+    if (counts[symbol] != 0) leaves[used++] = counts[symbol] * kMost + symbol;
   }
-  Lengths lengths{};
-  while (lightest.size() > 1) {
-    const Subtree one = lightest.top();
-    lightest.pop();
-    const Subtree joined = {one.first + lightest.top().first, one.second | lightest.top().second};
-    lightest.pop();
-    for (std::uint64_t rest = joined.second; rest != 0; rest &= rest - 1) ++lengths[std::countr_zero(rest)];
-    lightest.push(joined);
+  if (used < 2) return;
+  std::sort(leaves.begin(), leaves.begin() + used);
+  // Treating rare symbols as less rare flattens the tree.
+  for (std::uint64_t least = 1 + (leaves[used - 1] / kMost >> longest);; least *= 2) {
+    for (std::size_t leaf = 0; leaf < used; ++leaf) weights[leaf] = std::max(leaves[leaf] / kMost, least);
+    // The joined nodes follow the leaves, and are made in order of weight too.
+    const std::size_t root = 2 * used - 2;
+    for (std::size_t leaf = 0, joined = used, node = used; node <= root; ++node) {
+      weights[node] = 0;
+      for (int child = 0; child < 2; ++child) {
+        const std::size_t lightest =
+            leaf < used && (joined == node || weights[leaf] <= weights[joined]) ? leaf++ : joined++;
+        weights[node] += weights[lightest];
+        parents[lightest] = static_cast<std::uint16_t>(node);
+      }
+    }
+    auto& depths = weights;
+    depths[root] = 0;
+    for (std::size_t node = root; node-- > 0;) depths[node] = depths[parents[node]] + 1;
+    if (*std::max_element(depths.begin(), depths.begin() + used) > longest) continue;
+    for (std::size_t leaf = 0; leaf < used; ++leaf)
+      lengths[leaves[leaf] % kMost] = static_cast<std::uint8_t>(depths[leaf]);
+    return;
   }
-  return lengths;
 }
 
-}  // namespace
-
 PrefixCode::PrefixCode(std::span<const std::size_t> counts) : symbols_(counts.size()) {
-  // Treating rare symbols as less rare flattens the tree.
-  std::size_t least_count = 1 + std::ranges::max(counts) / 256;
-  do {
-    lengths_ = huffman_lengths(counts, least_count);
-    least_count *= 2;
-  } while (std::ranges::max(lengths_) > kLongestCode);
+  find_code_lengths(counts, kLongestCode, lengths_);
   assign_codes();
 }
 
@@ -55,22 +63,17 @@ void PrefixCode::write_lengths(bits::BitWriter& out) const {
   }
 }
 
-// Shorter codes come first. Each is stored reversed, because the stream gives its lowest bit first.
 void PrefixCode::assign_codes() {
-  longest_ = std::ranges::max(lengths_);
-  unsigned next = 0;
-  for (unsigned length = 1; length <= longest_; ++length, next *= 2) {
-    for (std::size_t symbol = 0; symbol < symbols_; ++symbol) {
-      if (lengths_[symbol] != length) continue;
-      unsigned reversed = 0;
-      for (unsigned bit = 0; bit < length; ++bit) reversed = reversed << 1U | (next >> bit & 1U);
-      ++next;
-      codes_[symbol] = static_cast<std::uint8_t>(reversed);
-      for (; reversed < 1U << longest_; reversed += 1U << length) {
-        symbols_by_bits_[reversed] = static_cast<std::uint8_t>(symbol);
-      }
-    }
-  }
+  each_code(
+      std::span(lengths_).first(symbols_),
+      [&](unsigned half) {
+        std::copy_n(symbols_by_bits_.begin(), half, symbols_by_bits_.begin() + half);
+        ++longest_;
+      },
+      [&](std::size_t symbol, std::uint16_t code) {
+        codes_[symbol] = static_cast<std::uint8_t>(code);
+        symbols_by_bits_[code] = static_cast<std::uint8_t>(symbol);
+      });
 }
 
 }  // namespace kestrel::report_codec

@@ -7,7 +7,8 @@
 namespace kestrel::report_codec {
 namespace {
 
-constexpr std::uint64_t kCoding = 1;
+/// Stored logs also hold pieces of coding 1, which are by column.
+constexpr std::uint64_t kCoding = 2;
 /// A logged report starts with this. One of 0.1.0 or 0.2.0 is plain coded changes, whose first bit is set.
 constexpr std::uint8_t kInSections = 0;
 /// Bounds what a terminal holds while it decodes.
@@ -108,7 +109,7 @@ BySection<Bytes> encode_pieces(const Schema& schema, const Layout& layout, const
   }
   std::vector<Bytes> coded(all.size());
   share_out(for_each, records, all.size(), [&](std::size_t index) {
-    coded[index] = encode_changes(schema, all[index]->changes, all[index]->previous);
+    coded[index] = encode_changes(schema, all[index]->changes, all[index]->previous, for_each);
   });
 
   BySection<Bytes> bodies;
@@ -178,7 +179,7 @@ Bytes encode_report(const Schema& schema, const Changes& changes, std::span<cons
 void decode_report(const Schema& schema, ByteView report, Changes& changes, const ForEach& for_each) {
   const std::optional<LoggedReport> logged = read_logged(report);
   if (!logged) return decode_changes(schema, report, changes);
-  if (logged->coding != kCoding)
+  if (logged->coding > kCoding)
     throw NewerFormat("a logged report is in a later coding than this release reads");
   BySection<std::vector<Changes>> pieces;
   std::vector<std::pair<ByteView, Changes*>> tasks;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/record/limits.h"
+#include "format/report_codec/stored_samples.h"
 #include "format/report_codec/undo_codec.h"
 
 namespace kestrel::report_codec {
@@ -111,13 +112,20 @@ TEST_F(Sections, AirAsTheyWereLoggedAndJoinToTheChangesAgain) {
 }
 
 TEST_F(Sections, AreCodedAfreshFromWhatAnEarlierReleaseLogged) {
-  changes = {.listings = {{2, {"B", 20, "Bee"}}}, .edits = {{3, kBid, true, 5}}};
-  replaced = {.edited = {30}};
-  const Commit commit{.version = 9, .changes = encode_changes(schema, changes)};
-  Changes read;
-  decode_report(schema, commit.changes, read);
-  EXPECT_EQ(read, changes);
-  EXPECT_EQ(encode_sections(schema, layout, commit, read, replaced), encode());
+  const Schema old_schema = stored::schema();
+  const Layout old_layout(old_schema);
+  Changes absolute = stored::changes();
+  for (Edit& edit : absolute.edits) {
+    replaced.edited.push_back(std::exchange(edit.relative, false) ? Value(std::int64_t{0}) : Value());
+  }
+  const auto aired = encode_sections(old_schema, old_layout, {.version = 9}, absolute, replaced);
+  for (const auto& [logged, expected] :
+       {std::pair(stored::plain(), stored::changes()), {stored::in_sections(), absolute}}) {
+    const Commit commit{.version = 9, .changes = logged};
+    decode_report(old_schema, commit.changes, changes);
+    EXPECT_EQ(changes, expected);
+    EXPECT_EQ(encode_sections(old_schema, old_layout, commit, changes, replaced), aired);
+  }
 }
 
 TEST_F(Sections, InTheLogAreRefusedInALaterCodingOrOutOfOrder) {
@@ -140,7 +148,7 @@ TEST_F(Sections, OldValuesPutBackRemovedMovedAndEditedRecords) {
   replaced = {.removed = {{"A", 10, "Ay"}, {"B", 20}}, .edited = {30}};
   const std::vector<Undo> undo = undo_of(layout, changes, replaced, layout.all_groups());
   const auto on_air = [&](GroupIndex group) {
-    return decode_undo(schema, group, encode_undo(schema, group, undo[group]).at(0), nullptr);
+    return decode_undo(schema, group, encode_undo(schema, group, undo[group]).at(0));
   };
   EXPECT_THAT(on_air(kKeyGroup).keys, ElementsAre(KeyUndo{"A", 1}, KeyUndo{"B", 2}, KeyUndo{"N"}));
   EXPECT_THAT(on_air(kFirstGroup).edits, ElementsAre(Edit{1, kBid, false, 10}, Edit{2, kBid, false, 20},
@@ -154,15 +162,14 @@ TEST_F(Sections, OldValuesComeInPartsThatFitAFrame) {
   for (const Bytes& part :
        encode_undo(schema, kNames, undo_of(layout, changes, replaced, only(kNames))[kNames])) {
     EXPECT_LE(part.size(), kMaxCodedPageBytes);
-    for (const Edit& edit : decode_undo(schema, kNames, part, nullptr).edits) names.push_back(edit.value);
+    for (const Edit& edit : decode_undo(schema, kNames, part).edits) names.push_back(edit.value);
   }
   EXPECT_TRUE(names == replaced.edited);
 }
 
 TEST_F(Sections, AnOldValueThatIsADifferenceIsRefused) {
-  EXPECT_THROW(
-      decode_undo(schema, kFirstGroup, encode_changes(schema, {.edits = {{3, kBid, true, 5}}}), nullptr),
-      FormatError);
+  EXPECT_THROW(decode_undo(schema, kFirstGroup, encode_changes(schema, {.edits = {{3, kBid, true, 5}}})),
+               FormatError);
 }
 
 }  // namespace

@@ -28,11 +28,7 @@ struct TextParts {
 };
 
 void add_new_text(TextParts& parts, std::string_view text, std::string_view before) {
-  std::size_t prefix = bits::common_prefix(text, before);
-  if (prefix < kShortestShared) prefix = 0;
-  const auto rest = std::views::reverse(text.substr(prefix));
-  std::size_t suffix = std::ranges::mismatch(rest, std::views::reverse(before)).in1 - rest.begin();
-  if (suffix < kShortestShared) suffix = 0;
+  const auto [prefix, suffix] = shared_ends(text, before);
   const std::string_view middle = text.substr(prefix, text.size() - prefix - suffix);
   parts.prefixes.push_back(static_cast<std::int64_t>(prefix));
   parts.suffixes.push_back(static_cast<std::int64_t>(suffix));
@@ -64,11 +60,6 @@ std::string read_characters(bits::BitReader& in, std::size_t count) {
   return characters;
 }
 
-std::size_t checked(std::int64_t number, std::size_t most) {
-  if (static_cast<std::uint64_t>(number) > most) throw FormatError("a text is misspelled");
-  return static_cast<std::size_t>(number);
-}
-
 TextParts read_parts(bits::BitReader& in, std::size_t count, Allowance allowance) {
   TextParts parts{.repeats = read_series(in, count)};
   const std::size_t new_count = std::ranges::count(parts.repeats, kNew);
@@ -76,7 +67,7 @@ TextParts read_parts(bits::BitReader& in, std::size_t count, Allowance allowance
     *lengths = read_series(in, new_count);
   std::size_t total = 0;
   for (const std::int64_t middle : parts.middles) {
-    total += checked(middle, kMaxRecordBytes);
+    total += checked_size(middle, kMaxRecordBytes);
     allowance.spend(middle / Allowance::kTextBytesPerCell);
   }
   parts.characters = read_characters(in, total);
@@ -84,6 +75,15 @@ TextParts read_parts(bits::BitReader& in, std::size_t count, Allowance allowance
 }
 
 }  // namespace
+
+SharedEnds shared_ends(std::string_view text, std::string_view before) {
+  std::size_t prefix = bits::common_prefix(text, before);
+  if (prefix < kShortestShared) prefix = 0;
+  const auto rest = std::views::reverse(text.substr(prefix));
+  std::size_t suffix = std::ranges::mismatch(rest, std::views::reverse(before)).in1 - rest.begin();
+  if (suffix < kShortestShared) suffix = 0;
+  return {prefix, suffix};
+}
 
 void write_texts(bits::BitWriter& out, std::span<const std::string_view> texts) {
   TextParts parts;
@@ -112,16 +112,16 @@ std::vector<std::string> read_texts(bits::BitReader& in, std::size_t count, Allo
     if (parts.repeats[at] == kNew) {
       const std::size_t index = new_ones.size();
       const std::string_view before = index == 0 ? "" : new_ones.back();
-      texts[at] = before.substr(0, checked(parts.prefixes[index], before.size()));
+      texts[at] = before.substr(0, checked_size(parts.prefixes[index], before.size()));
       texts[at] += characters.substr(0, parts.middles[index]);
-      texts[at] += before.substr(before.size() - checked(parts.suffixes[index], before.size()));
+      texts[at] += before.substr(before.size() - checked_size(parts.suffixes[index], before.size()));
       characters.remove_prefix(parts.middles[index]);
       new_ones.emplace_back(texts[at]);
     } else {
-      const std::size_t repeat = checked(parts.repeats[at], at == 0 ? 0 : new_ones.size() + 1);
+      const std::size_t repeat = checked_size(parts.repeats[at], at == 0 ? 0 : new_ones.size() + 1);
       texts[at] = repeat == kSameAsLast ? texts[at - 1] : new_ones[repeat - kFirstEarlier];
     }
-    allowance.spend(checked(std::ssize(texts[at]), kMaxRecordBytes) / Allowance::kTextBytesPerCell);
+    allowance.spend(checked_size(std::ssize(texts[at]), kMaxRecordBytes) / Allowance::kTextBytesPerCell);
   }
   return texts;
 }

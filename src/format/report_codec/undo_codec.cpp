@@ -86,11 +86,8 @@ std::vector<Bytes> encode_undo(const Schema& schema, GroupIndex group, Undo undo
 Undo decode_undo(const Schema& schema, GroupIndex group, ByteView part, const RecordFilter& wanted) {
   Undo undo;
   if (group != kKeyGroup) {
-    Changes changes;
-    decode_changes(schema, part, changes, wanted);
-    if (std::ranges::any_of(changes.edits, &Edit::relative))
-      throw FormatError("an old value is a difference");
-    undo.edits = std::move(changes.edits);
+    CodedChanges(schema, part).read_edits(undo.edits, wanted);
+    if (std::ranges::any_of(undo.edits, &Edit::relative)) throw FormatError("an old value is a difference");
     return undo;
   }
   for (Reader in(part); !in.done();) {

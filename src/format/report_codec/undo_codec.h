@@ -30,6 +30,6 @@ std::vector<Undo> undo_of(const Layout& layout, const Changes& changes, const Re
 /// In parts that each decode alone and fit a frame.
 std::vector<Bytes> encode_undo(const Schema& schema, GroupIndex group, Undo undo);
 /// Gives only the edits that `wanted` picks. Throws FormatError.
-Undo decode_undo(const Schema& schema, GroupIndex group, ByteView part, const RecordFilter& wanted);
+Undo decode_undo(const Schema& schema, GroupIndex group, ByteView part, const RecordFilter& wanted = {});
 
 }  // namespace kestrel::report_codec

@@ -46,7 +46,7 @@ class OldValues : public testing::Test {
       for (Version at = version + 1; at <= later; ++at) ASSERT_GT(heard[group].airings[at], 0) << at;
       for (const auto& [at, part] : heard[group].parts) {
         if (at <= version || at > later) continue;
-        const report_codec::Undo undo = report_codec::decode_undo(store.schema(), group, part, nullptr);
+        const report_codec::Undo undo = report_codec::decode_undo(store.schema(), group, part);
         for (const auto& [key, id] : undo.keys) ids.try_emplace(key, id);
         for (const Edit& edit : undo.edits) values.try_emplace({edit.id, edit.field}, edit.value);
       }

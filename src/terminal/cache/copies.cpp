@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "terminal/cache/id_filter.h"
 #include "terminal/cache/page_table.h"
 
 namespace kestrel::core {
@@ -11,16 +10,16 @@ namespace kestrel::core {
 void roll_forward(const Layout& layout, const ReportRing& ring, std::span<ItemCopy> copies, Version target) {
   if (!std::ranges::is_sorted(copies, {}, &ItemCopy::id)) std::ranges::sort(copies, {}, &ItemCopy::id);
   IdFilter filter(copies.size());
-  EditQuery query{.after = std::vector(layout.group_count(), kNever), .through = target};
+  EditQuery query{.after = std::vector(layout.group_count(), kNever), .through = target, .ids = &filter};
   for (const ItemCopy& copy : copies) {
     filter.add(copy.id);
     query.after[copy.group] = std::min(query.after[copy.group], copy.version);
   }
   const auto copies_of = [&](RecordId id) { return std::ranges::equal_range(copies, id, {}, &ItemCopy::id); };
   query.wants = [&](RecordId id, Version version, GroupSet groups) {
-    return filter.may_have(id) && std::ranges::any_of(copies_of(id), [&](const ItemCopy& copy) {
-             return copy.version < version && (groups & only(copy.group)) != 0;
-           });
+    return std::ranges::any_of(copies_of(id), [&](const ItemCopy& copy) {
+      return copy.version < version && (groups & only(copy.group)) != 0;
+    });
   };
   ring.each_edit(query, [&](Version version, const Edit& edit) {
     for (ItemCopy& copy : copies_of(edit.id)) {

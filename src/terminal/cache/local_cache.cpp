@@ -47,8 +47,7 @@ void LocalCache::apply(Section section, const repair::StreamRecord& record,
   if (record.version > CachedPage::kMostVersion) throw FormatError("a report's version is out of range");
   if (record.version != ring.head() + 1) skip_to(section, record.version - 1);
 
-  // Most reports are never decoded: only those that change a range or list a key, and those that a read
-  // wants.
+  // Of the edits, only those that a read wants are decoded.
   TrackedItems& items = tracked_.items();
   const GroupSet groups = groups_of(section);
   bool ranges_changed = false;
@@ -64,7 +63,8 @@ void LocalCache::apply(Section section, const repair::StreamRecord& record,
         }
         if (section == kFirstSection) tracked_.keys().apply(changes);
         items.apply(section, changes);
-      });
+      },
+      &items.filter());
   ring.push(entry);
   if (heading) head_ = *heading;
   // A split or a merge can bring a key that was waiting for its page into one that is cached.

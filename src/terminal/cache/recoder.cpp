@@ -44,9 +44,12 @@ struct Recoder::Work {
     const PageReader own(reader, layout);
     std::map<Page*, std::vector<Column>> edited;
     const auto wants = [&](RecordId id, Version version) { return older(id, version) != nullptr; };
-    const RecordId first = record_id(pages.front().number, 0);
-    const RecordId last = record_id(pages.back().number, kSlotsPerPage - 1);
-    reports.take_edits(only(group), {first, last}, wants, [&](Version version, const Edit& edit) {
+    IdFilter ids(pages.size() * kSlotsPerPage);
+    for (const Page& page : pages) {
+      for (std::size_t slot = page.cached.first_slot; slot <= page.cached.last_slot; ++slot)
+        ids.add(record_id(page.number, slot));
+    }
+    reports.take_edits(only(group), ids, wants, [&](Version version, const Edit& edit) {
       if (edit.field != kEveryField && layout.group_of(edit.field) != group) return;
       Page& page = *older(edit.id, version);
       const auto [columns, is_first] = edited.try_emplace(&page);

@@ -7,30 +7,36 @@
 namespace kestrel::core {
 namespace {
 
+using report_codec::CodedChanges;
+using report_codec::Piece;
+
 /// Bounds the decoded edits that wait to be visited.
-constexpr std::size_t kReportBytesAtOnce = 1024 * 1024;
+constexpr std::size_t kReportBytesAtOnce = 8 * 1024 * 1024;
+/// What one thread takes at a time.
+constexpr std::size_t kReportsInTask = 16;
 
-using Wants = std::function<bool(RecordId, GroupSet)>;
-constexpr std::pair<RecordId, RecordId> kEveryId{0, UINT32_MAX};
-
-void decode_pieces(const Schema& schema, report_codec::SectionReader section, GroupSet groups,
-                   std::pair<RecordId, RecordId> ids, const Wants& wants,
-                   const std::function<void(Changes&)>& visit) {
-  Changes changes;
-  for (report_codec::Piece piece; section.next(piece);) {
-    if ((piece.groups & groups) == 0 || piece.last < ids.first || piece.first > ids.second) continue;
-    report_codec::decode_changes(schema, piece.coded, changes,
-                                 [&](RecordId id) { return wants(id, piece.groups); });
-    visit(changes);
+/// Visits the pieces that `groups` cares for.
+template <typename Visit>
+void each_coded(const Schema& schema, report_codec::SectionReader section, GroupSet groups,
+                const Visit& visit) {
+  for (Piece piece; section.next(piece);) {
+    if ((piece.groups & groups) != 0) visit(CodedChanges(schema, piece.coded), piece);
   }
 }
 
-/// Decoding picks among the edits, but gives every removal and listing.
-template <typename Visit>
-void each_wanted_edit(Changes& changes, const Wants& wants, const Visit& visit) {
-  std::erase_if(changes.removals, [&](RecordId id) { return !wants(id, ~GroupSet{0}); });
-  std::erase_if(changes.listings, [&](const Listing& listing) { return !wants(listing.id, ~GroupSet{0}); });
-  report_codec::each_slot_edit(changes, visit);
+/// Appends the edits to slots that one report has for the records that `ids` has and `wants` picks.
+template <typename Wants>
+void seek_edits(const Schema& schema, report_codec::SectionReader section, GroupSet groups,
+                const IdFilter& ids, const Wants& wants, std::vector<Edit>& edits) {
+  each_coded(schema, section, groups, [&](const CodedChanges& coded, const Piece& piece) {
+    if (!ids.may_have(piece.first, piece.last)) return;
+    const report_codec::RecordFilter filter{&ids, [&](RecordId id) { return wants(id, piece.groups); }};
+    Changes slots;
+    coded.read_removals(slots.removals, filter);
+    coded.read_listings(slots.listings, filter);
+    report_codec::each_slot_edit(slots, [&](const Edit& edit) { edits.push_back(edit); });
+    coded.read_edits(edits, filter);
+  });
 }
 
 }  // namespace
@@ -61,19 +67,21 @@ RingExcerpt ReportRing::excerpt(Version after, Version through) const {
   return {section_, schema_, {at(after), at(through)}, stream_.buffer()};
 }
 
-void RingExcerpt::take_edits(GroupSet groups, std::pair<RecordId, RecordId> ids,
+void RingExcerpt::take_edits(GroupSet groups, const IdFilter& ids,
                              const std::function<bool(RecordId, Version)>& wants,
                              const std::function<void(Version, const Edit&)>& visit) {
   Bytes scratch;
+  std::vector<Edit> edits;
   for (const ReportRing::Entry& entry : std::exchange(entries_, {})) {
     const auto [version, position, size] = entry.record;
     bytes_.discard_before(position);
     if ((entry.groups & groups) == 0) continue;
-    const Wants wanted = [&, at = version](RecordId id, GroupSet) { return wants(id, at); };
     const ByteView body = repair::open_record(bytes_.read(position, size, scratch)).second;
-    decode_pieces(*schema_, {section_, body}, groups, ids, wanted, [&, at = version](Changes& changes) {
-      each_wanted_edit(changes, wanted, [&](const Edit& edit) { visit(at, edit); });
-    });
+    edits.clear();
+    seek_edits(
+        *schema_, {section_, body}, groups, ids,
+        [&, at = version](RecordId id, GroupSet) { return wants(id, at); }, edits);
+    for (const Edit& edit : edits) visit(version, edit);
   }
 }
 
@@ -97,10 +105,19 @@ Commit ReportRing::heading(const Entry& entry) const {
 
 void ReportRing::each_piece(const Entry& entry, GroupSet groups,
                             const std::function<bool(RecordId, GroupSet)>& wants,
-                            const std::function<void(Changes&)>& visit) const {
+                            const std::function<void(Changes&)>& visit, const IdFilter* ids) const {
   if ((entry.groups & groups) == 0) return;
   Bytes scratch;
-  decode_pieces(*schema_, {section_, stream_.body(entry.record, scratch)}, groups, kEveryId, wants, visit);
+  each_coded(*schema_, {section_, stream_.body(entry.record, scratch)}, groups,
+             [&](const CodedChanges& coded, const Piece& piece) {
+               Changes changes;
+               coded.read_range_changes(changes.range_changes);
+               coded.read_removals(changes.removals);
+               coded.read_listings(changes.listings);
+               if (ids == nullptr || ids->may_have(piece.first, piece.last))
+                 coded.read_edits(changes.edits, {ids, [&](RecordId id) { return wants(id, piece.groups); }});
+               visit(changes);
+             });
 }
 
 void ReportRing::each_edit(const EditQuery& query,
@@ -123,12 +140,15 @@ void ReportRing::each_edit(const EditQuery& query,
       bytes += entry.record.size;
     }
     found.assign(batch.size(), {});
-    for_each_(batch.size(), [&](std::size_t at) {
-      const Version version = batch[at]->record.version;
-      const Wants wants = [&](RecordId id, GroupSet groups) { return query.wants(id, version, groups); };
-      each_piece(*batch[at], wanted_groups(version), wants, [&](Changes& changes) {
-        each_wanted_edit(changes, wants, [&](const Edit& edit) { found[at].push_back(edit); });
-      });
+    for_each_((batch.size() + kReportsInTask - 1) / kReportsInTask, [&](std::size_t task) {
+      Bytes scratch;
+      for (std::size_t at = task * kReportsInTask; at < std::min(batch.size(), (task + 1) * kReportsInTask);
+           ++at) {
+        const Version version = batch[at]->record.version;
+        const auto wants = [&](RecordId id, GroupSet groups) { return query.wants(id, version, groups); };
+        seek_edits(*schema_, {section_, stream_.body(batch[at]->record, scratch)}, wanted_groups(version),
+                   *query.ids, wants, found[at]);
+      }
     });
     for (std::size_t at = 0; at < batch.size(); ++at) {
       for (const Edit& edit : found[at]) visit(batch[at]->record.version, edit);
@@ -137,11 +157,22 @@ void ReportRing::each_edit(const EditQuery& query,
 }
 
 void ReportRing::each_key_change(Version after, Version through,
-                                 const std::function<void(Version, const Changes&)>& visit) const {
+                                 const std::function<void(Version, const Changes&)>& visit,
+                                 const report_codec::RecordFilter& listed) const {
+  Changes changes;
+  Bytes scratch;
   for (Version done = std::max(after, tail_); done < std::min(through, head()); ++done) {
-    each_piece(
-        entries_[done - tail_], only(kKeyGroup), [](RecordId, GroupSet) { return false; },
-        [&](const Changes& changes) { visit(done + 1, changes); });
+    const Entry& entry = entries_[done - tail_];
+    if ((entry.groups & only(kKeyGroup)) == 0) continue;
+    each_coded(*schema_, {section_, stream_.body(entry.record, scratch)}, only(kKeyGroup),
+               [&](const CodedChanges& coded, const Piece& piece) {
+                 changes.removals.clear();
+                 changes.listings.clear();
+                 coded.read_removals(changes.removals);
+                 if (listed.ids == nullptr || listed.ids->may_have(piece.first, piece.last))
+                   coded.read_listings(changes.listings, listed);
+                 visit(done + 1, changes);
+               });
   }
 }
 

@@ -8,12 +8,14 @@
 
 namespace kestrel::core {
 
+using report_codec::IdFilter;
+
 /// Which edits a scan of the ring gives.
 struct EditQuery {
   std::vector<Version> after;  ///< By group. Reports up to this are of no interest for it.
   Version through = 0;
-  /// Whether a record's edits are wanted from a version that changes these groups. Many threads call it at
-  /// once.
+  const IdFilter* ids = nullptr;  ///< It has every record that may be wanted.
+  /// Whether one of those is wanted from a version that changes these groups. Many threads call it at once.
   std::function<bool(RecordId, Version, GroupSet)> wants;
 };
 
@@ -59,14 +61,17 @@ class ReportRing {
 
   // These throw FormatError.
 
-  /// Visits each piece of one report that `groups` cares for, with only the edits that `wants` picks.
+  /// Visits each piece of one report that `groups` cares for. It has only the edits that `wants` picks, among
+  /// those to `ids` if they are given.
   void each_piece(const Entry& entry, GroupSet groups, const std::function<bool(RecordId, GroupSet)>& wants,
-                  const std::function<void(Changes&)>& visit) const;
+                  const std::function<void(Changes&)>& visit, const IdFilter* ids = nullptr) const;
   /// Visits the edits to slots that a query asks for, in order.
   void each_edit(const EditQuery& query, const std::function<void(Version, const Edit&)>& visit) const;
-  /// Visits the removals and listings of the versions after `after`, up to `through`, in order.
+  /// Visits the removals, and the listings that a filter picks, of the versions after `after`, up to
+  /// `through`, in order.
   void each_key_change(Version after, Version through,
-                       const std::function<void(Version, const Changes&)>& visit) const;
+                       const std::function<void(Version, const Changes&)>& visit,
+                       const report_codec::RecordFilter& listed = {}) const;
 
   /// The bytes of its reports after `after` and up to `through`.
   [[nodiscard]] std::size_t bytes_between(Version after, Version through) const;
@@ -87,10 +92,9 @@ class ReportRing {
 /// Some of a ring's reports, which another thread may read while the ring moves on.
 class RingExcerpt {
  public:
-  /// Visits in order the edits that `wants` picks, to slots from the first id up to the last, in reports that
-  /// change these groups. It lets each report go once it has been read. Throws FormatError.
-  void take_edits(GroupSet groups, std::pair<RecordId, RecordId> ids,
-                  const std::function<bool(RecordId, Version)>& wants,
+  /// Visits in order the edits to the slots that `ids` has and `wants` picks, in reports that change these
+  /// groups. It lets each report go once it has been read. Throws FormatError.
+  void take_edits(GroupSet groups, const IdFilter& ids, const std::function<bool(RecordId, Version)>& wants,
                   const std::function<void(Version, const Edit&)>& visit);
 
  private:

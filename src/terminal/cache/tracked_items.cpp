@@ -23,7 +23,7 @@ void PackedRow::unpack(Row& row, std::size_t fields) const {
 }
 
 void TrackedItems::rebuild_filter() {
-  filter_ = IdFilter(2 * items_.size());
+  filter_ = IdFilter(items_.size() * 3 / 2);
   groups_ = 0;
   for (const auto& [id, item] : items_) {
     filter_.add(id);

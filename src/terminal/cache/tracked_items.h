@@ -4,7 +4,6 @@
 #include <set>
 #include <unordered_map>
 
-#include "terminal/cache/id_filter.h"
 #include "terminal/cache/page_lookup.h"
 
 namespace kestrel::core {
@@ -55,6 +54,8 @@ class TrackedItems {
   bool catch_up();
 
   [[nodiscard]] bool wants(RecordId id, GroupSet groups) const;
+  /// It has every item's id.
+  [[nodiscard]] const IdFilter& filter() const { return filter_; }
   /// All that any item wants, and perhaps more.
   [[nodiscard]] GroupSet groups() const { return groups_; }
   /// Takes a piece of a section's next version.

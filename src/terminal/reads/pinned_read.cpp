@@ -55,7 +55,8 @@ void PinnedRead::follow(const LocalCache& cache, Section section) {
     groups |= only(place.group);
     query.after[place.group] = std::min(query.after[place.group], late.rewind.known());
   }
-  query.wants = [&](RecordId id, Version, GroupSet) { return filter.may_have(id); };
+  query.ids = &filter;
+  query.wants = [](RecordId, Version, GroupSet) { return true; };
   ring.each_edit(query, [&](Version version, const Edit& edit) {
     for (GroupSet touched = layout.touched_by({&edit, 1}) & groups; touched != 0;) {
       const auto late = late_.find({take_lowest(touched), edit.id});
@@ -85,7 +86,7 @@ void PinnedRead::take_old_values(const LocalCache& cache, GroupIndex group) {
   Coverage wanted;
   for (const auto& [after, through] : runs) wanted.add(after, through);
   const Layout& layout = cache.layout();
-  const auto is_late = [&](RecordId id) { return filter.may_have(id) && late_.contains({group, id}); };
+  const report_codec::RecordFilter is_late{&filter, [&](RecordId id) { return late_.contains({group, id}); }};
   cache.old_values().each(group, runs.begin()->first, kNever, [&](Version version, ByteView undo) {
     if (wanted.reach(version - 1) < version) return;
     for (const Edit& edit : report_codec::decode_undo(*cache.schema(), group, undo, is_late).edits) {

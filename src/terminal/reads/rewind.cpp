@@ -96,7 +96,7 @@ void KeyRewind::hear(const Schema& schema, const OldValues& old_values) {
   const Version after = std::exchange(heard_, old_values.coverage(kKeyGroup).reach(heard_));
   if (heard_ == after) return;
   old_values.each(kKeyGroup, after, heard_, [&](Version version, ByteView undo) {
-    for (report_codec::KeyUndo& old : report_codec::decode_undo(schema, kKeyGroup, undo, nullptr).keys) {
+    for (report_codec::KeyUndo& old : report_codec::decode_undo(schema, kKeyGroup, undo).keys) {
       if (!wanted_(old.key)) continue;
       auto& move = first_moves_.try_emplace(std::move(old.key), version, old.id).first->second;
       if (version < move.first) move = {version, old.id};

@@ -1,0 +1,200 @@
+#include "format/report_codec/row_reader.h"
+
+#include <list>
+
+#include "format/report_codec/change_parts.h"
+#include "format/report_codec/id_list.h"
+#include "format/report_codec/row_format.h"
+#include "format/report_codec/text_column.h"
+
+namespace kestrel::report_codec {
+namespace {
+
+using bits::BitReader;
+
+constexpr std::size_t kMostMasks = kMaxFields * kMostColumnsOfField / kColumnsPerMask + 1;
+
+class RowReader {
+ public:
+  /// Reads the codes, which `in` begins with. All must outlive it.
+  RowReader(BitReader in, const Schema& schema, const IdList& list, std::size_t records_in_chunk,
+            Allowance& allowance, std::pmr::memory_resource& memory)
+      : list_(list),
+        records_in_chunk_(records_in_chunk),
+        allowance_(allowance),
+        memory_(memory),
+        lengths_(in),
+        rows_(in) {
+    divide_ = static_cast<RecordId>(in.bounded(kIdLimit));
+    const std::size_t count = 1 + in.bounded(schema.fields.size() * kMostColumnsOfField - 1, 1);
+    columns_.reserve(count);
+    latest_.resize(1 + count);
+    anchors_.resize(1 + count);
+    for (std::size_t field = 0; columns_.size() < count;) {
+      field += in.bounded(schema.fields.size() - 1 - field, 1);
+      read_column(in, static_cast<FieldIndex>(field), is_textual(schema.fields[field].type));
+    }
+    masks_.resize((count - 1) / kColumnsPerMask + 1);
+    for (Codes& codes : masks_) {
+      const bool split = divide_ != 0 && in.flag();
+      codes[0].numbers = NumberDecoder::read_short_code(in, memory);
+      codes[1].numbers = split ? NumberDecoder::read_short_code(in, memory) : codes[0].numbers;
+    }
+    read_chunk_lengths(in);
+  }
+
+  /// Records must be asked for in order.
+  void read(std::size_t record, std::vector<Edit>& cells) {
+    if (next_ <= record - record % records_in_chunk_) enter_chunk(record / records_in_chunk_);
+    while (next_ < record) read_row<false>(cells);
+    read_row<true>(cells);
+  }
+
+  /// Call after the last record.
+  void finish() { expect_padding(rows_); }
+
+ private:
+  struct Code {
+    NumberDecoder numbers;
+    std::size_t base = 0;  ///< A place in `latest_`.
+  };
+  using Codes = std::array<Code, 2>;  ///< For far records, and for close ones.
+  struct Column {
+    FieldIndex field = 0;
+    bool has_numbers = false;
+    bool relative = false;
+    TextColumnReader* texts = nullptr;
+    Codes codes;
+  };
+
+  void read_column(BitReader& in, FieldIndex field, bool textual) {
+    Column& column = columns_.emplace_back(Column{field});
+    if (in.flag()) return;
+    if (textual) {
+      column.texts = &texts_.emplace_back(in, allowance_, memory_);
+      return;
+    }
+    column.has_numbers = true;
+    column.relative = in.flag();
+    const bool split = divide_ != 0 && in.flag();
+    column.codes[0] = read_code(in);
+    column.codes[1] = split ? read_code(in) : column.codes[0];
+  }
+
+  Code read_code(BitReader& in) {
+    std::size_t base = 0;
+    if (const std::size_t reference = in.bounded(columns_.size()); reference != kNoReference) {
+      base = columns_.size() + kOwnLatest - reference;
+      if (in.flag()) anchors_[base] = unzigzag(read_wide(in));
+    }
+    return {NumberDecoder::read_short_code(in, memory_), base};
+  }
+
+  void read_chunk_lengths(BitReader& in) {
+    const std::size_t lengths = (list_.count - 1) / records_in_chunk_;
+    if (lengths != 0) {
+      least_length_ = in.bounded(in.bits_left(), 8);
+      length_width_ = static_cast<unsigned>(in.bounded(32, 2));
+    }
+    lengths_ = in;
+    in.skip(lengths * length_width_);
+    rows_ = in;
+    chunk_start_ = in.position();
+  }
+
+  void enter_chunk(std::size_t chunk) {
+    for (; chunk_ < chunk; ++chunk_) chunk_start_ += least_length_ + lengths_.bits(length_width_);
+    // A reader that comes from the chunk before must be where one that seeks would be.
+    if (next_ == chunk * records_in_chunk_ ? chunk_start_ != rows_.position()
+                                           : chunk_start_ < rows_.position())
+      throw FormatError("a chunk of records has the wrong length");
+    rows_.skip(chunk_start_ - rows_.position());
+    next_ = chunk * records_in_chunk_;
+    first_in_chunk_ = next_;
+    std::ranges::copy(anchors_, latest_.begin());
+    for (TextColumnReader& texts : texts_) texts.begin_chunk();
+  }
+
+  template <bool Wanted>
+  void read_row(std::vector<Edit>& cells) {
+    const RecordId* const id = &list_.ids[next_];
+    const std::size_t set = is_close(id, next_++ - first_in_chunk_, divide_) ? 1 : 0;
+    BitReader in = rows_;
+    std::array<std::uint64_t, kMostMasks> present;  // NOLINT(*-member-init): one is set for each mask
+    const std::size_t masks = masks_.size();
+    for (std::size_t mask = 0; mask < masks; ++mask) {
+      const auto width =
+          static_cast<unsigned>(std::min(kColumnsPerMask, columns_.size() - mask * kColumnsPerMask));
+      present[mask] = bits::low_bits(~static_cast<std::uint64_t>(masks_[mask][set].numbers.get(in)), width);
+    }
+    std::int64_t* const latest = latest_.data();
+    std::size_t count = 0;
+    for (std::size_t mask = 0; mask < masks; ++mask) {
+      for (std::uint64_t rest = present[mask]; rest != 0; rest &= rest - 1, ++count) {
+        const std::size_t place = mask * kColumnsPerMask + std::countr_zero(rest);
+        const Column& column = columns_[place];
+        Edit* const cell = Wanted ? &add_cell(cells, *id, column, count == 0) : nullptr;
+        if (column.has_numbers) [[likely]] {
+          const Code& code = column.codes[set];
+          const std::int64_t number = latest[1 + place] =
+              wrapping_add(latest[code.base], code.numbers.get(in));
+          if (Wanted) cell->value.emplace<std::int64_t>(number);
+        } else if (column.texts != nullptr) {
+          rows_ = in;
+          const std::string_view text = column.texts->get(rows_, allowance_);
+          in = rows_;
+          if (Wanted) cell->value.emplace<std::string>(text);
+        }
+      }
+    }
+    allowance_.spend(masks + count);
+    rows_ = in;
+  }
+
+  static Edit& add_cell(std::vector<Edit>& cells, RecordId id, const Column& column, bool is_first) {
+    if (!is_first && cells.back().field == column.field) throw FormatError("a record repeats a field");
+    Edit& cell = cells.emplace_back();
+    cell.id = id;
+    cell.field = column.field;
+    cell.relative = column.relative;
+    return cell;
+  }
+
+  const IdList& list_;
+  std::size_t records_in_chunk_;
+  Allowance& allowance_;
+  std::pmr::memory_resource& memory_;
+  RecordId divide_ = 0;
+  std::pmr::vector<Column> columns_{&memory_};
+  std::pmr::vector<Codes> masks_{&memory_};
+  std::pmr::list<TextColumnReader> texts_{&memory_};
+  /// Zero, and then each column's latest number.
+  std::pmr::vector<std::int64_t> latest_{&memory_};
+  std::pmr::vector<std::int64_t> anchors_{&memory_};
+
+  std::size_t least_length_ = 0;
+  unsigned length_width_ = 0;
+  BitReader lengths_;  ///< At the length of `chunk_`.
+  std::size_t chunk_ = 0;
+  std::size_t chunk_start_ = 0;
+  std::size_t first_in_chunk_ = 0;
+  BitReader rows_;  ///< At the record `next_`.
+  std::size_t next_ = 0;
+};
+
+}  // namespace
+
+void read_rows(const Schema& schema, ByteView bytes, std::size_t records_in_chunk, const RecordFilter& filter,
+               std::vector<Edit>& cells) {
+  std::array<std::byte, 48 * 1024> usual_room;  // NOLINT(*-member-init): only what is used may be touched
+  std::pmr::monotonic_buffer_resource memory(usual_room.data(), usual_room.size());
+  BitReader in(bytes);
+  Allowance allowance(bytes.size());
+  const IdList list = read_ids(in, filter, allowance, memory);
+  if (list.picked.empty()) return;
+  RowReader reader(in, schema, list, records_in_chunk, allowance, memory);
+  for (const std::uint32_t record : list.picked) reader.read(record, cells);
+  if (list.picked.back() + 1 == list.count) reader.finish();
+}
+
+}  // namespace kestrel::report_codec

@@ -1,0 +1,15 @@
+// Reads the records that a filter picks, and decodes only the chunks that hold them.
+#pragma once
+
+#include "base/record/changes.h"
+#include "base/record/schema.h"
+#include "format/report_codec/id_filter.h"
+
+namespace kestrel::report_codec {
+
+/// Appends the cells of the picked records, by id and then field, which may be the key. They are true to the
+/// schema's types. Throws FormatError, though a filter may pass over damage.
+void read_rows(const Schema& schema, ByteView bytes, std::size_t records_in_chunk, const RecordFilter& filter,
+               std::vector<Edit>& cells);
+
+}  // namespace kestrel::report_codec
