@@ -37,7 +37,8 @@ std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, dou
                                              double cache_bytes) {
   const double rate = group < rewrites_.size() ? rewrites_[group].per_second() : 0;
   const double rewrites_per_turn = rate * turn_seconds / static_cast<double>(store_.record_count() + 1);
-  if (rewrites_per_turn < 0.2) orders_.erase(group);
+  // Only pages are measured, so a group whose pages were last seen nearly empty must air as pages again.
+  if (rewrites_per_turn < 0.2 || bytes < cache_bytes) orders_.erase(group);
   // Rows cannot be cached as pages can, so this pays only where most of the group would not be cached anyway.
   if (!orders_.contains(group) && rewrites_per_turn >= 1 && bytes >= 2 * cache_bytes) {
     AiringOrder& order = orders_[group];

@@ -31,5 +31,19 @@ TEST(RowDisks, ALongerTurnNeverHasToCarryMore) {
   }
 }
 
+// Rows are always due, and only their expected size limits how many are given out to be coded.
+TEST(RowDisks, AGroupThatSeemsToFitTheCacheGoesBackToPages) {
+  constexpr GroupIndex kNames = 2;
+  store::Store store = loaded_store(1000);
+  const OnAirClock clock;
+  RowDisks rows(store, clock);
+  rows.committed(Layout(store.schema()),
+                 commit(store, {{Command::Kind::kSet, numbered_key(1), {{kName, "New"}}}}));
+  rows.settle(1s);
+  ASSERT_TRUE(rows.share_to_air(kNames, 1e6, 10'000, 1e5));
+  EXPECT_TRUE(rows.share_to_air(kNames, 1.5e5, 10'000, 1e5));
+  EXPECT_FALSE(rows.share_to_air(kNames, 4, 10'000, 1e5));
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast
