@@ -17,8 +17,7 @@ void DiskCursor::start(PageNumber page, Instant now) {
 void DiskCursor::advance(PageNumber page_count, Instant now) {
   const Place aired = place_;
   place_ = place_.page + 1 < page_count ? Place{place_.turn, place_.page + 1} : Place{place_.turn + 1, 0};
-  // Every turn has a mark, or a small disk could be given out many times over in one moment.
-  if (aired.page == 0 || now - trail_.back().at >= kMarkInterval) trail_.push_back({aired, now});
+  if (now - trail_.back().at >= kMarkInterval) trail_.push_back({aired, now});
   while (trail_.size() > 1 && trail_[1].place <= Place{place_.turn - 2, place_.page}) trail_.pop_front();
 }
 

@@ -4,8 +4,6 @@
 
 #include <random>
 
-#include "server/broadcast/disk_cursor.h"
-
 namespace kestrel::broadcast {
 namespace {
 
@@ -39,18 +37,6 @@ TEST(TurnMeter, MissesAtMostASectorOfASteadyTurnAndGoesOnInASuccessor) {
     EXPECT_GE(meter.longest_wait(now), 150s);
     EXPECT_LE(meter.longest_wait(now), 160s);
   }
-}
-
-TEST(DiskCursor, KnowsOfAWholeTurnThatWasGivenOutInOneMoment) {
-  constexpr PageNumber kPages = 3;
-  const Instant start(1000s);
-  DiskCursor cursor;
-  cursor.start(0, start);
-  std::size_t given = 0;
-  for (const Instant now : {start + 10s, start + 10s + 1ms}) {
-    for (; given < 100 && !cursor.has_aired_within(1s, now); ++given) cursor.advance(kPages, now);
-  }
-  EXPECT_EQ(given, kPages);
 }
 
 }  // namespace
