@@ -17,6 +17,7 @@ Duration timeout_for(ByteView request) {
 
 void forward_batches(NodeContext& node, std::map<std::string, peers::PeerClient>& peers,
                      const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-forward");
   const auto deliver = [&](const sequencer::ForwardRequest& request, const std::string& broadcaster) {
     if (broadcaster == node.config.name) return node.leader_inbox.offer(request);
     const auto peer = peers.find(broadcaster);
@@ -38,12 +39,14 @@ void forward_batches(NodeContext& node, std::map<std::string, peers::PeerClient>
 }
 
 void settle_batches(ingest::BatchForwarder& forwarder, const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-settle");
   for (; !stop.stop_requested(); forwarder.news_wakeup().wait(stop, sequencer::kHeartbeatInterval))
     forwarder.settle(os::local_now());
 }
 
 void send_heartbeats(NodeContext& node, peers::PeerClient& peer, os::Wakeup& news,
                      const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-beat");
   for (; !stop.stop_requested(); news.wait(stop, sequencer::kHeartbeatInterval)) {
     try {
       peer.ask(peers::PeerRequest::kHeartbeat, peers::encode_heartbeat(node.own_heartbeat(node.gauges())),

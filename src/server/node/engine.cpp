@@ -14,6 +14,7 @@ void Engine::check() const {
 }
 
 void Engine::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-engine");
   stop_ = stop;
   try {
     for (; !stop.stop_requested(); wait_for_step())

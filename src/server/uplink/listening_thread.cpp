@@ -14,6 +14,7 @@ ListeningThread::ListeningThread(const config::Line& line, Monitor& monitor)
 }
 
 void ListeningThread::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-monitor");
   std::optional<std::string> silence;
   while (!stop.stop_requested()) {
     socket_.wait(std::chrono::milliseconds(50));

@@ -40,6 +40,7 @@ SendingThread::SendingThread(const settings::AirConfig& air, Transmitter& transm
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void SendingThread::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "kestrel-send");
   // Air is lost whenever this thread waits for a processor. An unprivileged server may be refused, and runs
   // on.
   setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kSenderNiceness);
