@@ -42,12 +42,18 @@ store::Store build_store(const Schema& schema, const importer::RecordSet& record
   return builder.finish();
 }
 
-store::Plan Updater::plan_until(const store::Store& store, Duration time) {
-  store::Planner planner(store);
+std::vector<Batch> Updater::batches_until(const Schema& schema, Duration time) {
+  std::vector<Batch> batches;
   for (; next_ != nullptr && next_->at < time; next_ = stream_.next()) {
-    planner.add(batch_of(store.schema(), *next_));
+    batches.push_back(batch_of(schema, *next_));
     records_updated_ += next_->records();
   }
+  return batches;
+}
+
+store::Plan Updater::plan_until(const store::Store& store, Duration time) {
+  store::Planner planner(store);
+  for (const Batch& batch : batches_until(store.schema(), time)) planner.add(batch);
   return planner.plan();
 }
 

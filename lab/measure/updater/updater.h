@@ -16,6 +16,7 @@ class Updater {
  public:
   explicit Updater(const std::filesystem::path& workload) : stream_(workload), next_(stream_.next()) {}
 
+  std::vector<Batch> batches_until(const Schema& schema, Duration time);
   /// One version, of the updates that come before this time.
   store::Plan plan_until(const store::Store& store, Duration time);
   [[nodiscard]] bool done() const { return next_ == nullptr; }
