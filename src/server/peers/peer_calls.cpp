@@ -26,6 +26,56 @@ Envelope envelope_of(FeedId feed, ByteView body) {
   return envelope;
 }
 
+/// A stream that stays open between requests. Setting up a call costs more than most requests do.
+class Conversation {
+ public:
+  explicit Conversation(Peer::Stub& stub) : stream_(stub.AsyncKeepAsking(&context_, &queue_, this)) {}
+  Conversation(const Conversation&) = delete;
+  Conversation& operator=(const Conversation&) = delete;
+  ~Conversation() {
+    context_.TryCancel();
+    etcd_log::drain(queue_);
+  }
+
+  /// After a failure, this is of no more use.
+  grpc::Status ask(const Envelope& request, Envelope& answer, Duration timeout) {
+    const gpr_timespec deadline = etcd_log::rpc_deadline(timeout);
+    if (await(deadline)) {
+      stream_->Write(request, this);
+      stream_->Read(&answer_, this);
+      pending_ = 2;
+      if (await(deadline)) {
+        answer = std::move(answer_);
+        return grpc::Status::OK;
+      }
+    }
+    if (pending_ > 0) return {grpc::DEADLINE_EXCEEDED, ""};
+    stream_->Finish(&status_, this);
+    pending_ = 1;
+    return await(deadline) && !status_.ok() ? status_ : grpc::Status(grpc::UNAVAILABLE, "");
+  }
+
+ private:
+  /// Says whether every operation under way has succeeded in time.
+  bool await(gpr_timespec deadline) {
+    bool succeeded = true;
+    for (; pending_ > 0; --pending_) {
+      void* tag = nullptr;
+      bool ok = false;
+      if (queue_.AsyncNext(&tag, &ok, deadline) != grpc::CompletionQueue::GOT_EVENT) return false;
+      succeeded = succeeded && ok;
+    }
+    return succeeded;
+  }
+
+  grpc::CompletionQueue queue_;
+  grpc::ClientContext context_;
+  Envelope answer_;
+  grpc::Status status_;
+  int pending_ = 1;
+  std::unique_ptr<grpc::ClientAsyncReaderWriter<Envelope, Envelope>> stream_;
+};
+
 }  // namespace
 
 class PeerClient::Connection {
@@ -45,6 +95,7 @@ class PeerClient::Connection {
 
   void check(const grpc::Status& status) {
     if (status.ok()) return;
+    conversation.reset();
     if (status.error_code() == grpc::FAILED_PRECONDITION)
       throw PeerError(name_ + ": " + status.error_message());
     if (status.error_code() == grpc::UNIMPLEMENTED) {
@@ -60,6 +111,7 @@ class PeerClient::Connection {
 
   FeedId feed;
   std::unique_ptr<Peer::Stub> stub;
+  std::optional<Conversation> conversation;
 
  private:
   std::string name_;
@@ -75,10 +127,17 @@ PeerClient::PeerClient(PeerClient&& other) noexcept = default;
 Bytes PeerClient::ask(PeerRequest kind, ByteView arguments, Duration timeout) {
   Bytes body{static_cast<std::uint8_t>(kind)};
   Writer(body).raw(arguments);
-  grpc::ClientContext context;
-  context.set_deadline(etcd_log::rpc_deadline(timeout));
+  const Envelope request = envelope_of(connection_->feed, body);
   Envelope answer;
-  connection_->check(connection_->stub->Ask(&context, envelope_of(connection_->feed, body), &answer));
+  // The first request on a stream whose server has restarted fails, so it suits only those that are repeated.
+  if (kind == PeerRequest::kHeartbeat || kind == PeerRequest::kForward) {
+    if (!connection_->conversation) connection_->conversation.emplace(*connection_->stub);
+    connection_->check(connection_->conversation->ask(request, answer, timeout));
+  } else {
+    grpc::ClientContext context;
+    context.set_deadline(etcd_log::rpc_deadline(timeout));
+    connection_->check(connection_->stub->Ask(&context, request, &answer));
+  }
   return {answer.body().begin(), answer.body().end()};
 }
 
@@ -110,6 +169,15 @@ class PeerServer::Service final : public Peer::Service {
       const auto kind = static_cast<PeerRequest>(in.fixed<std::uint8_t>());
       *answer = envelope_of(feed_, handlers_.answer(kind, in.rest()));
     });
+  }
+
+  grpc::Status KeepAsking(grpc::ServerContext* context, grpc::ServerReaderWriter<Envelope, Envelope>* stream) override {
+    Envelope answer;
+    for (Envelope request; stream->Read(&request);) {
+      if (grpc::Status status = Ask(context, &request, &answer); !status.ok()) return status;
+      stream->Write(answer);
+    }
+    return grpc::Status::OK;
   }
 
   grpc::Status FetchCheckpoint(grpc::ServerContext* /*context*/, const Envelope* request,
@@ -153,6 +221,8 @@ PeerServer::PeerServer(const settings::ServerConfig& config, Handlers handlers)
   builder.AddListeningPort(address, cluster::server_credentials(cluster_settings_of(config)));
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  // A stream holds a thread, so one from a machine that has lost power must end.
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 5 * kKeepaliveMilliseconds);
   builder.SetMaxReceiveMessageSize(kMostEnvelopeBytes);
   builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
   builder.RegisterService(service_.get());
