@@ -10,7 +10,11 @@ namespace {
 
 uplink::Monitor::Listeners listeners_for(SharedParts& node) {
   const auto on_heard = [&node] {
-    for (os::Wakeup& wakeup : node.heartbeat_wakeups) wakeup.notify();
+    // A standby has a monitor of its own, and the next entry tells it whatever that has missed.
+    const std::string broadcaster = node.node_status.get().broadcaster;
+    for (std::size_t index = 0; index < node.config.servers.size(); ++index) {
+      if (node.config.servers[index].name == broadcaster) node.heartbeat_wakeups[index].notify();
+    }
     const uplink::Monitor::View air = node.monitor.view();
     node.forwarder.heard(air.lineage, air.watermark);
   };

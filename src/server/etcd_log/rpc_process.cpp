@@ -1,5 +1,7 @@
 #include "server/etcd_log/rpc_process.h"
 
+#include <absl/synchronization/mutex.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -41,6 +43,8 @@ void prepare_process_for_rpc() {
   // gRPC's own resolver waits for DNS even when /etc/hosts has the name, so a DNS outage would part the
   // servers.
   setenv("GRPC_DNS_RESOLVER", "native", 1);  // NOLINT(concurrency-mt-unsafe)
+  // Debian's Abseil looks for deadlocks at each of gRPC's locks, under one spin lock for the whole process.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
 }
 
 void end_process(int status) {

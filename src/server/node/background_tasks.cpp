@@ -6,7 +6,7 @@
 namespace kestrel::node {
 namespace {
 
-/// Gathers single writes into requests, so that a busy server makes few calls.
+/// The least time between two requests, in which single writes gather, so that a busy server makes few calls.
 constexpr Duration kGatherTime = std::chrono::milliseconds(1);
 constexpr Duration kRetryPause = std::chrono::milliseconds(5);
 
@@ -32,9 +32,11 @@ void forward_batches(NodeContext& node, std::map<std::string, peers::PeerClient>
   };
   using enum ingest::BatchForwarder::Forwarding;
   while (!stop.stop_requested()) {
-    const ingest::BatchForwarder::Forwarding done = node.forwarder.forward(deliver, os::local_now());
+    const Instant began = os::local_now();
+    const ingest::BatchForwarder::Forwarding done = node.forwarder.forward(deliver, began);
     if (done == kIdle) node.forwarder.request_wakeup().wait(stop, sequencer::kHeartbeatInterval);
-    if (done != kDelivered) os::pause(stop, done == kIdle ? kGatherTime : kRetryPause);
+    if (done != kIdle)
+      os::sleep_until(done == kDelivered ? began + kGatherTime : os::local_now() + kRetryPause);
   }
 }
 

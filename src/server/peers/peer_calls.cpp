@@ -171,7 +171,8 @@ class PeerServer::Service final : public Peer::Service {
     });
   }
 
-  grpc::Status KeepAsking(grpc::ServerContext* context, grpc::ServerReaderWriter<Envelope, Envelope>* stream) override {
+  grpc::Status KeepAsking(grpc::ServerContext* context,
+                          grpc::ServerReaderWriter<Envelope, Envelope>* stream) override {
     Envelope answer;
     for (Envelope request; stream->Read(&request);) {
       if (grpc::Status status = Ask(context, &request, &answer); !status.ok()) return status;
