@@ -277,6 +277,9 @@ void ServerCore::handle(sequencer::LogInbox::Trimmed /*trimmed*/, Instant now) {
 }
 
 void ServerCore::apply(Passing passing, Instant alive_at) {
+  // Only a lone server counts its own air.
+  if (!passing.took || node_.config.servers.size() == 1)
+    node_.awaited_report.expect(passing.entry.commit.version);
   node_.state_machine.apply(passing.entry, alive_at);
   applied_ = std::move(passing);
 }

@@ -8,6 +8,7 @@
 #include "server/ingest/batch_forwarder.h"
 #include "server/ingest/leader_inbox.h"
 #include "server/ingest/publisher_watch.h"
+#include "server/uplink/awaited_report.h"
 #include "server/uplink/monitor.h"
 
 namespace kestrel::engine {
@@ -58,6 +59,7 @@ struct SharedParts {
   ingest::BatchForwarder forwarder;
   uplink::HighestAir highest_air;
   uplink::Monitor monitor;
+  uplink::AwaitedReport awaited_report;
 };
 
 /// How many of those servers hold that signing key, or a later one.

@@ -44,7 +44,7 @@ NodeContext::NodeContext(const settings::ServerConfig& settings, etcd_log::Repli
       trimmer(log, trimmed),
       checkpoints(config, warnings, for_each),
       sending(config.air, transmitter, warnings),
-      listening(config.air.monitor, monitor) {}
+      listening(config.air.monitor, monitor, awaited_report) {}
 
 engine::Gauges NodeContext::gauges() const {
   engine::Gauges gauges{

@@ -4,19 +4,21 @@
 #include <thread>
 
 #include "base/os/udp_receiver.h"
+#include "server/uplink/awaited_report.h"
 #include "server/uplink/monitor.h"
 
 namespace kestrel::uplink {
 
 class ListeningThread {
  public:
-  /// `monitor` must outlive it.
-  ListeningThread(const config::Line& line, Monitor& monitor);
+  /// Both must outlive it.
+  ListeningThread(const config::Line& line, Monitor& monitor, AwaitedReport& awaited);
 
  private:
   void run(const std::stop_token& stop);
 
   Monitor& monitor_;
+  AwaitedReport& awaited_;
   os::UdpReceiver socket_;
   std::jthread thread_;
 };

@@ -19,7 +19,8 @@ peers::AirRank listen_first(const settings::ServerConfig& config, Instant starte
     return uplink::write_highest_air(config, rank, warnings);
   });
   uplink::Monitor monitor(config, highest, {});
-  const uplink::ListeningThread listening(config.air.monitor, monitor);
+  uplink::AwaitedReport none;
+  const uplink::ListeningThread listening(config.air.monitor, monitor, none);
   while (!monitor.view().has_listened) os::sleep_until(os::local_now() + std::chrono::milliseconds(10));
   return highest.get();
 }
