@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/record/assert.h"
+#include "format/report_codec/section_codec.h"
 
 namespace kestrel::engine {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 /// Heavier work is planned on another thread, while empty entries show that the broadcaster is alive.
 constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
 constexpr Duration kHeavyProposalWait = std::chrono::milliseconds(40);
+constexpr std::size_t kLeastBytesDecodedApart = std::size_t{16} << 10U;
 
 std::vector<sequencer::ServerClock> clocks_in_touch(std::span<const peers::Heartbeat> heartbeats,
                                                     Instant now) {
@@ -85,6 +87,7 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   sequencer::Entry& entry = draft.entry;
   if (draft.proposal) {
     entry.commit.changes = std::move(draft.proposal->changes);
+    spent_ = std::move(draft.proposal->spent);
     entry.loads = std::move(draft.proposal->loads);
     entry.outcomes = std::move(*draft.proposal).outcomes_at(entry.commit.version);
   }
@@ -100,6 +103,19 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   entry.signs_of_life = node_.publishers.news(now);
   entry.watermark = node_.monitor.view().watermark;
   return std::move(entry);
+}
+
+std::optional<Job<Changes>> LeaderSession::decode_meanwhile(const sequencer::Entry& entry) {
+  std::vector<sequencer::Waiting> spent = std::exchange(spent_, {});
+  if (entry.commit.changes.size() < kLeastBytesDecodedApart) return std::nullopt;
+  Job<Changes> job(node_.heavy_plans, [schema = node_.state_machine.schema(),
+                                                  report = entry.commit.changes, for_each = node_.for_each] {
+    Changes changes;
+    report_codec::decode_report(*schema, report, changes, for_each);
+    return changes;
+  });
+  node_.heavy_plans([batches = std::move(spent)]() mutable { batches.clear(); });
+  return job;
 }
 
 void LeaderSession::name_silent_publishers(sequencer::Entry& entry, Instant now) {

@@ -280,12 +280,14 @@ void ServerCore::apply(Passing passing, Instant alive_at) {
   // Only a lone server counts its own air.
   if (!passing.took || node_.config.servers.size() == 1)
     node_.awaited_report.expect(passing.entry.commit.version);
-  node_.state_machine.apply(passing.entry, alive_at);
+  const bool decoded = passing.decoding && passing.decoding->done();
+  node_.state_machine.apply(passing.entry, alive_at,
+                            decoded ? std::optional(passing.decoding->take()) : std::nullopt);
   applied_ = std::move(passing);
 }
 
 void ServerCore::finish_applying(const Gauges& gauges) {
-  auto [entry, entry_bytes, took, began] = std::exchange(applied_, std::nullopt).value();
+  auto [entry, entry_bytes, took, began, decoding] = std::exchange(applied_, std::nullopt).value();
   node_.learn(entry.lineage, entry.watermark);
   effects_.checkpoint = checkpoints_.applied(node_.state_machine, entry_bytes, entry.watermark.heard,
                                              node_.checkpoint_wanted, gauges);
@@ -333,6 +335,7 @@ void ServerCore::append_if_composed(const Gauges& gauges) {
     session_.reset();  // The successor starts as soon as it sees the entry.
   }
   appending_ = {.entry = std::move(*entry), .bytes = bytes.size()};
+  if (session_) appending_->decoding = session_->decode_meanwhile(appending_->entry);
   effects_.errand = AppendEntry{appending_->entry.epoch, appending_->entry.commit.version, std::move(bytes)};
 }
 

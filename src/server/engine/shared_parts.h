@@ -22,7 +22,7 @@ struct Host {
   std::function<Instant()> clock;
   ForEach for_each;      ///< Shares the work of a large version.
   Executor slow_jobs;    ///< Codes pages and trains models.
-  Executor heavy_plans;  ///< Call ServerCore::step after each of these jobs.
+  Executor heavy_plans;  ///< Works beside the core. Call ServerCore::step after each job.
 };
 
 /// Its functions are safe to call from any thread.

@@ -22,17 +22,20 @@ void StateMachine::install(checkpoint::Checkpoint checkpoint) {
   transmitter_.attach(lineage(), store());
 }
 
-void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at) {
+void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::optional<Changes> decoded) {
   KESTREL_ASSERT(entry.lineage == lineage());
-  state_->apply(entry, [&](const Changes& changes, const auto& write) {
-    Replaced replaced;  // Freed outside the locks.
-    const std::scoped_lock lock(store_mutex_);
-    transmitter_.commit([&](broadcast::Broadcaster& broadcaster) {
-      replaced = write();
-      broadcaster.committed(entry.commit, changes, replaced, alive_at, for_each_);
-      broadcaster.keep_bookmark(entry.bookmark);
-    });
-  });
+  state_->apply(
+      entry,
+      [&](const Changes& changes, const auto& write) {
+        Replaced replaced;  // Freed outside the locks.
+        const std::scoped_lock lock(store_mutex_);
+        transmitter_.commit([&](broadcast::Broadcaster& broadcaster) {
+          replaced = write();
+          broadcaster.committed(entry.commit, changes, replaced, alive_at, for_each_);
+          broadcaster.keep_bookmark(entry.bookmark);
+        });
+      },
+      std::move(decoded));
   if (entry.schema) publish_schema();
 }
 

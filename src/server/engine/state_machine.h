@@ -22,7 +22,7 @@ class StateMachine {
   /// Throws FormatError if the checkpoint's server state cannot be read.
   void install(checkpoint::Checkpoint checkpoint);
   /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
-  void apply(const sequencer::Entry& entry, Instant alive_at);
+  void apply(const sequencer::Entry& entry, Instant alive_at, std::optional<Changes> decoded = std::nullopt);
   [[nodiscard]] checkpoint::Checkpoint snapshot() const { return state().snapshot(); }
 
   [[nodiscard]] bool loaded() const { return state_ != nullptr; }

@@ -21,11 +21,15 @@ CommittedState::CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_ea
       server_state_(decode_server_state(std::exchange(checkpoint_.server_state, {}))),
       for_each_(std::move(for_each)) {}
 
-void CommittedState::apply(const Entry& entry, const AroundWrite& around) {
+void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::optional<Changes> decoded) {
   store::Store& store = checkpoint_.store;
   if (entry.commit.version != store.version() + 1) throw FormatError("a log entry is out of order");
-  report_codec::decode_report(entry.schema ? *entry.schema : store.schema(), entry.commit.changes, changes_,
-                              for_each_);
+  if (decoded) {
+    changes_ = std::move(*decoded);
+  } else {
+    report_codec::decode_report(entry.schema ? *entry.schema : store.schema(), entry.commit.changes, changes_,
+                                for_each_);
+  }
   const auto write = [&] {
     if (entry.schema) store.extend_schema(*entry.schema);
     Replaced replaced = store.apply(changes_, for_each_);

@@ -17,7 +17,9 @@ class CommittedState {
 
   /// Moves to the next version. Throws FormatError if the entry does not fit, and must then not be used
   /// again.
-  void apply(const Entry& entry, const AroundWrite& around = nullptr);
+  /// `decoded` saves decoding the entry's changes, if that has been done already.
+  void apply(const Entry& entry, const AroundWrite& around = nullptr,
+             std::optional<Changes> decoded = std::nullopt);
   /// Cheap, since it shares the store's pages.
   [[nodiscard]] checkpoint::Checkpoint snapshot() const;
 

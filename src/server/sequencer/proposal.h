@@ -21,6 +21,7 @@ struct Proposal {
   Bytes changes;  ///< As they will air.
   std::vector<Decision> decisions;
   loads::LoadChanges loads;
+  std::vector<Waiting> spent;  ///< Its batches, which take long enough to free for that to be done later.
 
   [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;
 };

@@ -70,7 +70,10 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store,
     Proposal proposal = std::move(builder).finish(admission.largest);
     const std::size_t air = proposal.changes.size();
     if (air > 0) air_for_weight_ = (air_for_weight_ + share(air, total_weight(batches))) / 2;
-    if (air <= admission.room && bytes_read <= kMostBytesRead) return proposal;
+    if (air <= admission.room && bytes_read <= kMostBytesRead) {
+      proposal.spent = std::move(batches);
+      return proposal;
+    }
 
     short_of_room_ = air > admission.room;
     if (batches.size() == 1) return turn_away(std::move(batches.front()), air, bytes_read, admission);
