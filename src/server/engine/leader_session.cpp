@@ -108,8 +108,8 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
 std::optional<Job<Changes>> LeaderSession::decode_meanwhile(const sequencer::Entry& entry) {
   std::vector<sequencer::Waiting> spent = std::exchange(spent_, {});
   if (entry.commit.changes.size() < kLeastBytesDecodedApart) return std::nullopt;
-  Job<Changes> job(node_.heavy_plans, [schema = node_.state_machine.schema(),
-                                                  report = entry.commit.changes, for_each = node_.for_each] {
+  Job<Changes> job(node_.heavy_plans, [schema = node_.state_machine.schema(), report = entry.commit.changes,
+                                       for_each = node_.for_each] {
     Changes changes;
     report_codec::decode_report(*schema, report, changes, for_each);
     return changes;

@@ -1,6 +1,7 @@
 #include "server/node/background_tasks.h"
 
 #include "base/os/clock.h"
+#include "base/os/huge_pages.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::node {
@@ -46,6 +47,25 @@ void settle_batches(ingest::BatchForwarder& forwarder, const std::stop_token& st
     forwarder.settle(os::local_now());
 }
 
+/// Updates land all over the store, so with small pages most of them miss in the page tables.
+void keep_store_in_huge_pages(const NodeContext& node, const std::stop_token& stop) {
+  constexpr Duration kInterval = std::chrono::seconds(10);
+  while (node.node_status.role() < failover::Role::kCatchingUp &&
+         !os::stopped_during(sequencer::kHeartbeatInterval, stop)) {
+  }
+  for (; !stop.stop_requested(); os::pause(stop, kInterval)) {
+    std::vector<const void*> columns;
+    node.state_machine.read([&](const store::Store* store) {
+      // Each page gives one column, since all lie together and the store must soon be let go.
+      for (PageNumber number = 0; store != nullptr && number < store->page_count(); ++number) {
+        if (const store::Page* page = store->peek(number))
+          columns.push_back(page->columns[number % page->columns.size()].get());
+      }
+    });
+    os::use_huge_pages(columns);
+  }
+}
+
 void send_heartbeats(NodeContext& node, peers::PeerClient& peer, os::Wakeup& news,
                      const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-beat");
@@ -75,6 +95,7 @@ BackgroundTasks::BackgroundTasks(NodeContext& node) {
   threads_.emplace_back([&node, peers = std::move(forwarding_to)](const std::stop_token& stop) mutable {
     forward_batches(node, peers, stop);
   });
+  threads_.emplace_back([&node](const std::stop_token& stop) { keep_store_in_huge_pages(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { settle_batches(node.forwarder, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) {
     for (; !stop.stop_requested(); os::pause(stop, sequencer::kHeartbeatLifetime)) node.highest_air.save();
