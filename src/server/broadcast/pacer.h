@@ -8,17 +8,23 @@
 
 namespace kestrel::broadcast {
 
-/// A token bucket that fills slower than the link by its own depth, so that no burst can pass the rate. It
-/// decides how much the broadcaster may give out. The transmitter's SendQueue spaces the packets on the wire.
+/// A token bucket that decides how much the broadcaster may give out. The transmitter's SendQueue spaces the
+/// packets on the wire, in bursts of burst_bytes() at most. The rate is the link's less one such burst, so
+/// that no second passes the link's.
 class Pacer {
  public:
   explicit Pacer(const AirSettings& settings)
       : packet_bytes_(static_cast<double>(settings.max_packet_bytes)),
         depth_(std::max(link_rate(settings) * kDepthSeconds, 2 * packet_bytes_)),
-        rate_(std::max(link_rate(settings) * kTimingMargin - depth_, link_rate(settings) / 4)) {}
+        burst_(std::max(std::clamp(kBurstBytes, link_rate(settings) * kShortestBurstSeconds,
+                                   link_rate(settings) * kDepthSeconds),
+                        1.5 * packet_bytes_)),
+        rate_(std::max(link_rate(settings) * kTimingMargin - burst_ - packet_bytes_ / 2,
+                       link_rate(settings) / 4)) {}
 
   /// Bytes a second, IP and UDP headers included.
   [[nodiscard]] double rate() const { return rate_; }
+  [[nodiscard]] double burst_bytes() const { return burst_; }
   [[nodiscard]] double packets_per_second() const { return rate_ / packet_bytes_; }
 
   /// Returns the bytes of air that have gone unused since the last refill, because the sender was late.
@@ -55,13 +61,18 @@ class Pacer {
 
  private:
   static constexpr double kDepthSeconds = 0.012;
-  static constexpr double kTimingMargin = 0.997;
+  /// The longest burst is also how late the sender may wake and lose no air. It fits a 16 KB queue with room
+  /// to spare, except on links so fast that this would be too short a time.
+  static constexpr double kBurstBytes = 12'000;
+  static constexpr double kShortestBurstSeconds = 0.0024;
+  static constexpr double kTimingMargin = 0.999;
   static double link_rate(const AirSettings& settings) {
     return static_cast<double>(settings.rate_bits_per_second) / 8 / (1 + settings.encapsulation_overhead);
   }
 
   double packet_bytes_;
   double depth_;
+  double burst_;
   double rate_;
   double tokens_ = 0;
   double spilled_ = 0;  ///< Negative while more has been given out than has fallen due.

@@ -5,24 +5,12 @@
 #include "server/broadcast/pacer.h"
 
 namespace kestrel::uplink {
-namespace {
-
-using namespace std::chrono_literals;
-
-/// The longest burst is also how late the sender may wake and lose no air. It fits a 16 KB queue with room
-/// to spare, except on links so fast that this would be too short a time.
-constexpr std::size_t kBurstBytes = 12'000;
-constexpr Duration kShortestBurst = 2400us;
-/// No more than the pacer leaves unused in each second.
-constexpr Duration kLongestBurst = 12ms;
-
-}  // namespace
 
 void SendQueue::configure(const broadcast::AirSettings& settings) {
-  rate_ = broadcast::Pacer(settings).rate();
+  const broadcast::Pacer pacer(settings);
+  rate_ = pacer.rate();
   max_packet_bytes_ = settings.max_packet_bytes;
-  burst_ = std::max(std::clamp(air_time(kBurstBytes), kShortestBurst, kLongestBurst),
-                    air_time(max_packet_bytes_ * 3 / 2));
+  burst_ = from_seconds(pacer.burst_bytes() / rate_);
 }
 
 Duration SendQueue::air_time(std::size_t bytes) const {

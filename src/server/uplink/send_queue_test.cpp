@@ -99,6 +99,13 @@ TEST(SendQueue, LosesNoAirToCommitsAndKeepsNoReportWaiting) {
   EXPECT_LT(link.unused_bytes, 1500);
 }
 
+TEST(SendQueue, LeavesUnusedNoMoreThanOneBurstASecondAndAThousandth) {
+  ShapedLink link({});
+  for (; link.now < ShapedLink::kStart + 3s; link.send()) link.poll(1ms);
+  const auto rate = static_cast<double>(broadcast::AirSettings().rate_bits_per_second);
+  EXPECT_GT(link.busiest_second_bits, 0.999 * rate - 8 * 16'000);
+}
+
 TEST(SendQueue, TellsThePacerOfAirThatALateSenderLost) {
   ShapedLink link({});
   link.poll(1ms);
