@@ -131,7 +131,7 @@ TEST(FailoverSimulation, ABroadcasterWithASlowDiskIsReplacedWithinThreeSeconds) 
 
 TEST(FailoverSimulation, ASlowStandbyIsPassedOver) {
   for_seeds(2, {}, [](Cluster& cluster) {
-    const std::size_t sick = cluster.broadcaster() + 1;
+    const std::size_t sick = (cluster.broadcaster() + 1) % cluster.machines.size();
     cluster.machines[sick].disk = 250ms;
     cluster.run(5s);
     EXPECT_EQ(cluster.epoch(), 1);
@@ -154,8 +154,11 @@ TEST(FailoverSimulation, TheFeedStaysOnAirWhenEveryDiskIsSlow) {
 
 TEST(FailoverSimulation, OneCutLinkCostsAtMostOneTakeover) {
   for_seeds(12, {}, [](Cluster& cluster) {
-    const std::size_t one = cluster.dice.below(2);
-    cluster.machines.cut(one, 1 + cluster.dice.below(2), kForEver);
+    const auto after_broadcaster = [&](std::size_t places) {
+      return (cluster.broadcaster() + places) % cluster.machines.size();
+    };
+    const std::size_t one = after_broadcaster(cluster.dice.below(2));
+    cluster.machines.cut(one, after_broadcaster(1 + cluster.dice.below(2)), kForEver);
     EXPECT_LT(cluster.run_until_heard() + cluster.run_until_heard() + kLinkDelay, 3s);
     expect_steady(cluster, 100ms);
     EXPECT_LE(cluster.epoch(), 2);

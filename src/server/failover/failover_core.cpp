@@ -26,6 +26,14 @@ bool holds_on(const Observation& seen, const std::string& holder) {
   return peer != seen.peers.end() && peer->broadcasting && peer->age < sequencer::kHeartbeatFreshness;
 }
 
+std::uint32_t fewest_holes(std::span<const ServerView> peers) {
+  std::optional<std::uint32_t> fewest;
+  for (const ServerView& peer : peers) {
+    if (peer.ready) fewest = std::min(fewest.value_or(UINT32_MAX), peer.recent_holes);
+  }
+  return fewest.value_or(0);
+}
+
 }  // namespace
 
 FailoverCore::FailoverCore(Settings settings, Base base, Version applied, const etcd_log::LogHead& head,
@@ -59,12 +67,7 @@ void FailoverCore::watch_air(const Observation& seen, Instant now) {
   Version newest = seen.self.newest_heard;
   for (const ServerView& peer : seen.peers) newest = std::max(newest, peer.newest_heard);
   link_.heard(seen.watermark, newest, now);
-  // A broadcaster's own monitor counts nothing, so the others speak for it.
-  std::optional<std::uint32_t> holes = leadership_ ? std::nullopt : std::optional(seen.self.recent_holes);
-  for (const ServerView& peer : seen.peers) {
-    if (peer.ready && peer.name != holder_) holes = std::min(holes.value_or(UINT32_MAX), peer.recent_holes);
-  }
-  link_.holes_counted(holes.value_or(0), now);
+  link_.holes_counted(leadership_ ? fewest_holes(seen.peers) : seen.self.recent_holes, now);
   heard_ = seen.watermark.heard;
   const bool on_air = heard_ > seen.watermark.given_up && now - last_sign_of_life_ < kTakeoverTimeout &&
                       link_.unheard_for(now) < kTakeoverTimeout;

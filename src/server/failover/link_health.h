@@ -30,7 +30,8 @@ class LinkHealth {
   void committed(const Report& report, bool fresh, Instant now);
   /// `newest` is the newest report of which any monitor has heard a part, even beyond a hole.
   void heard(const sequencer::DeliveryWatermark& watermark, Version newest, Instant now);
-  /// `holes` is the fewest that any standby's monitor has counted within kHoleSpan.
+  /// Within kHoleSpan. A standby gives its own monitor's count, and the broadcaster the lowest of the
+  /// standbys'.
   void holes_counted(std::uint32_t holes, Instant now);
   void epoch_began();
   /// This server has begun to send, or has resumed after falling silent.
