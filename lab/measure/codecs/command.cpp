@@ -15,6 +15,7 @@ struct Options {
   double interval_ms = 25;
   std::size_t model_bytes = 60'000;
   std::size_t cache_bytes = 64'000'000;
+  page_codec::Vectors vectors = page_codec::best_vectors();
   bool stale = false;
   std::size_t shuffled_batch = 0;
 };
@@ -32,7 +33,7 @@ void run(const Options& options) {
     print_report_figures(store, options.folder, from_seconds(options.interval_ms / 1000),
                          from_seconds(options.seconds));
   }
-  print_page_figures(store, options.stale ? initial : store, options.model_bytes);
+  print_page_figures(store, options.stale ? initial : store, options.model_bytes, options.vectors);
 }
 
 void add_commands(CLI::App& app) {
@@ -54,6 +55,12 @@ void add_commands(CLI::App& app) {
       ->capture_default_str();
   command.add_option("--cache-bytes", options->cache_bytes, "The cache that the groups are chosen for")
       ->capture_default_str();
+  const std::map<std::string, page_codec::Vectors> sets = {{"none", page_codec::Vectors::kNone},
+                                                           {"portable", page_codec::Vectors::kPortable},
+                                                           {"avx2", page_codec::Vectors::kAvx2},
+                                                           {"avx512", page_codec::Vectors::kAvx512}};
+  command.add_option("--vectors", options->vectors, "The widest instructions to decode with")
+      ->transform(CLI::CheckedTransformer(sets));
   command.add_flag("--stale", options->stale, "Train on the records as they were before the updates");
   command.add_option("--shuffled", options->shuffled_batch,
                      "List the records in random order, this many in each version");

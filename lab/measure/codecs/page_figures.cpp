@@ -15,7 +15,10 @@ namespace kestrel::lab::codecs {
 namespace {
 
 constexpr std::size_t kItemizedPages = 1000;
-constexpr std::size_t kTimedDecodes = 5000;
+constexpr std::size_t kTimedDecodes = 1000;
+constexpr std::size_t kPortfolioRows = 500;
+constexpr std::size_t kTimedPortfolios = 21;
+constexpr std::size_t kSweptBytes = 64'000'000;
 
 struct GroupPages {
   std::vector<ColumnRefs> training;
@@ -57,26 +60,58 @@ void check_round_trips(const page_codec::PageCodec& codec, const std::vector<Col
   }
 }
 
-enum class Access : std::uint8_t { kWhole, kByRow, kByKey };
-
-/// Microseconds for a page picked at random, whole or for one of its rows.
-double decode_time(const page_codec::PageCodec& codec, const std::vector<ColumnRefs>& pages,
-                   const std::vector<Bytes>& coded, Access access) {
+/// Microseconds for a whole page picked at random.
+double page_time(const page_codec::PageCodec& codec, const std::vector<Bytes>& coded) {
   std::minstd_rand random;
   std::vector<Column> decoded;
   return 1e6 / kTimedDecodes * seconds_taken([&] {
-           for (std::size_t count = 0; count < kTimedDecodes; ++count) {
-             const std::size_t at = random() % coded.size();
-             const Column& first = *pages[at].front();
-             const std::size_t row = random() % std::max<std::size_t>(first.size(), 1);
-             if (access == Access::kByKey && row < first.size()) {
-               std::ignore = codec.find(coded[at], first.text(row));
-             } else {
-               codec.decode(coded[at], decoded, access == Access::kWhole ? kSlotsPerPage : row + 1,
-                            access == Access::kWhole ? 0 : row);
-             }
-           }
+           for (std::size_t count = 0; count < kTimedDecodes; ++count)
+             codec.decode(coded[random() % coded.size()], decoded);
          });
+}
+
+/// Empties the processor's caches, as the time between two reads does.
+void sweep_caches() {
+  static std::vector<std::uint8_t> swept(kSweptBytes);
+  for (std::size_t at = 0; at < swept.size(); at += 64) ++swept[at];
+}
+
+/// Seconds to read rows picked at random, or to find their keys. The results are checked.
+double read_once(const page_codec::PageCodec& codec, const std::vector<ColumnRefs>& pages,
+                 const std::vector<Bytes>& coded, bool by_key, std::size_t count, std::minstd_rand& random) {
+  std::vector<const ColumnRefs*> sources;
+  std::vector<page_codec::WantedRow> rows;
+  std::vector<page_codec::WantedText> texts;
+  page_codec::FlatValues values;
+  while (rows.size() < count) {
+    const std::size_t at = random() % coded.size();
+    const std::size_t slot = random() % kSlotsPerPage;
+    const Column& first = *pages[at].front();
+    if (slot >= first.size() || (by_key && first.present[slot] == 0)) continue;
+    sources.push_back(&pages[at]);
+    rows.push_back({coded[at], slot, values.add(pages[at].size())});
+    if (by_key) texts.push_back({coded[at], first.text(slot)});
+  }
+  if (count > 1) sweep_caches();
+  const double seconds =
+      seconds_taken([&] { by_key ? codec.find_texts(texts) : codec.read_rows(rows, values); });
+  for (std::size_t at = 0; at < count; ++at) {
+    for (std::size_t cell = rows[at].first_cell; const Column* column : *sources[at]) {
+      if (by_key ? texts[at].slot != rows[at].slot : values.get(cell++) != column->get(rows[at].slot))
+        throw std::runtime_error("a row did not come back as it went in");
+    }
+  }
+  return seconds;
+}
+
+/// The median of some such reads.
+double read_time(const page_codec::PageCodec& codec, const std::vector<ColumnRefs>& pages,
+                 const std::vector<Bytes>& coded, bool by_key, std::size_t count) {
+  std::minstd_rand random;
+  std::vector<double> times(count > 1 ? kTimedPortfolios : kTimedDecodes);
+  for (double& time : times) time = read_once(codec, pages, coded, by_key, count, random);
+  std::ranges::sort(times);
+  return times[times.size() / 2];
 }
 
 void print_columns(const page_codec::PageCodec& codec, const std::vector<Field>& fields,
@@ -94,7 +129,7 @@ void print_columns(const page_codec::PageCodec& codec, const std::vector<Field>&
 
 /// Returns the bytes a row.
 double print_group(const store::Store& store, const store::Store& learned_from, GroupIndex group,
-                   std::size_t max_model_bytes) {
+                   std::size_t max_model_bytes, page_codec::Vectors vectors) {
   const GroupPages pages = divide_pages(store, group);
   const GroupPages earlier = divide_pages(learned_from, group);
   const std::vector<Field> fields = store.schema().fields_of(group);
@@ -106,7 +141,7 @@ double print_group(const store::Store& store, const store::Store& learned_from, 
                                             earlier.training_keys)
                 .serialize();
   });
-  const page_codec::PageCodec codec = page_codec::PageCodec::parse(fields, model);
+  const page_codec::PageCodec codec = page_codec::PageCodec::parse(fields, model).with(vectors);
   std::vector<Bytes> coded;
   const double encoding = seconds_taken([&] {
     for (const ColumnRefs& page : pages.held_out)
@@ -116,12 +151,11 @@ double print_group(const store::Store& store, const store::Store& learned_from, 
   double bytes = 0;
   for (const Bytes& page : coded) bytes += static_cast<double>(page.size());
   const auto page_count = static_cast<double>(coded.size());
-  fmt::print("group {:<20}{:>8.2f}{:>10.1f}{:>10.1f}{:>10.1f}{:>9.2f}{:>10.1f}{:>11.1f}\n", group,
-             bytes / pages.held_out_rows, encoding * 1e6 / page_count,
-             decode_time(codec, pages.held_out, coded, Access::kWhole),
-             decode_time(codec, pages.held_out, coded, group == kKeyGroup ? Access::kByKey : Access::kByRow),
-             training, static_cast<double>(model.size()) / 1e3,
-             static_cast<double>(codec.memory_bytes()) / 1e3);
+  fmt::print("group {:<20}{:>8.2f}{:>10.1f}{:>10.1f}{:>10.1f}{:>13.2f}{:>9.2f}{:>10.1f}{:>11.1f}\n", group,
+             bytes / pages.held_out_rows, encoding * 1e6 / page_count, page_time(codec, coded),
+             1e6 * read_time(codec, pages.held_out, coded, group == kKeyGroup, 1),
+             1e3 * read_time(codec, pages.held_out, coded, group == kKeyGroup, kPortfolioRows), training,
+             static_cast<double>(model.size()) / 1e3, static_cast<double>(codec.memory_bytes()) / 1e3);
   print_columns(codec, fields, pages);
   return bytes / pages.held_out_rows;
 }
@@ -129,12 +163,12 @@ double print_group(const store::Store& store, const store::Store& learned_from, 
 }  // namespace
 
 void print_page_figures(const store::Store& store, const store::Store& learned_from,
-                        std::size_t max_model_bytes) {
-  fmt::print("{:<26}{:>8}{:>10}{:>10}{:>10}{:>9}{:>10}{:>11}\n", "", "B/row", "encode us", "decode us",
-             "a row us", "train s", "model KB", "memory KB");
+                        std::size_t max_model_bytes, page_codec::Vectors vectors) {
+  fmt::print("{:<26}{:>8}{:>10}{:>10}{:>10}{:>13}{:>9}{:>10}{:>11}\n", "", "B/row", "encode us", "decode us",
+             "a row us", "500 cold ms", "train s", "model KB", "memory KB");
   double total = 0;
   for (std::size_t group = 0; group < store.schema().groups.size(); ++group) {
-    total += print_group(store, learned_from, static_cast<GroupIndex>(group), max_model_bytes);
+    total += print_group(store, learned_from, static_cast<GroupIndex>(group), max_model_bytes, vectors);
   }
   fmt::print("{:<26}{:>8.2f}\n", "all groups", total);
 }

@@ -1,6 +1,7 @@
 // What a store's pages take, in bytes and in time.
 #pragma once
 
+#include "format/page_codec/vectors.h"
 #include "server/store/store.h"
 
 namespace kestrel::lab::codecs {
@@ -8,6 +9,6 @@ namespace kestrel::lab::codecs {
 /// Trains on some pages of `learned_from`, codes the store's others, checks that each comes back whole, and
 /// prints a table.
 void print_page_figures(const store::Store& store, const store::Store& learned_from,
-                        std::size_t max_model_bytes);
+                        std::size_t max_model_bytes, page_codec::Vectors vectors);
 
 }  // namespace kestrel::lab::codecs

@@ -6,6 +6,11 @@
 
 namespace kestrel::bits {
 
+/// The nearest multiple of a positive step, in steps. For a negative number it may be the one above.
+constexpr std::int64_t steps_near(std::int64_t number, std::int64_t step) {
+  return step == 1 ? number : wrapping_add(number, step >> 1U) / step;
+}
+
 class Grid {
  public:
   /// `step` is positive.
@@ -29,10 +34,6 @@ class Grid {
   /// Only for a number that it holds.
   [[nodiscard]] constexpr std::int64_t steps_to(std::int64_t number) const {
     return static_cast<std::int64_t>(static_cast<std::uint64_t>(number >> twos_) * inverse_);
-  }
-  /// The nearest step. For a negative number it may be the one above.
-  [[nodiscard]] constexpr std::int64_t steps_near(std::int64_t number) const {
-    return step_ == 1 ? number : wrapping_add(number, step_ >> 1U) / step_;
   }
   [[nodiscard]] constexpr std::int64_t number_at(std::int64_t steps) const {
     return static_cast<std::int64_t>(static_cast<std::uint64_t>(steps) * static_cast<std::uint64_t>(step_));

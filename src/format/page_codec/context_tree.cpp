@@ -7,9 +7,14 @@ namespace kestrel::page_codec {
 ContextTree::ContextTree(std::vector<Node> nodes, std::vector<Leaf> all_leaves)
     : leaves(std::move(all_leaves)), nodes_(std::move(nodes)) {
   std::vector<LeafSet> below(nodes_.size());
+  std::vector<std::uint8_t> places(nodes_.size());
+  questions_.reserve(nodes_.size() / 2);
   for (std::size_t at = nodes_.size(); at-- > 0;) {
     const Node& node = nodes_[at];
     below[at] = node.is_leaf ? LeafSet{1} << node.next : below[node.next] | below[node.next + 1];
+    places[at] = static_cast<std::uint8_t>(node.is_leaf ? node.next : leaves.size() + questions_.size());
+    if (!node.is_leaf)
+      questions_.push_back({node.trait, node.threshold, places[node.next], places[node.next + 1]});
   }
   for (const Node& node : nodes_) {
     if (!node.is_leaf && std::ranges::count(sieves_, node.trait, &Sieve::trait) == 0)
@@ -39,10 +44,15 @@ void ContextTree::add_sieve(TraitOffset trait, std::span<const LeafSet> below) {
   }
 }
 
+bool ContextTree::asks(TraitOffset first, TraitOffset last) const {
+  return std::ranges::any_of(sieves_,
+                             [&](const Sieve& sieve) { return sieve.trait >= first && sieve.trait <= last; });
+}
+
 std::size_t ContextTree::heap_bytes() const {
   std::size_t bytes = nodes_.capacity() * sizeof(Node) + sieves_.capacity() * sizeof(Sieve) +
                       leaf_sets_.capacity() * sizeof(LeafSet) + leaves.capacity() * sizeof(Leaf) +
-                      fallback.heap_bytes();
+                      questions_.capacity() * sizeof(Question) + fallback.heap_bytes();
   for (const Leaf& leaf : leaves) bytes += leaf.table.heap_bytes();
   return bytes;
 }

@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "format/page_codec/lanes.h"
 #include "format/page_codec/symbol_table.h"
 
 namespace kestrel::page_codec {
@@ -23,7 +24,7 @@ class ContextTree {
   };
 
   struct Leaf {
-    SymbolTable table;
+    [[no_unique_address]] SymbolTable table;
     std::uint8_t choice = 0;  ///< Which of several ways to spell a value is used here.
   };
 
@@ -33,12 +34,34 @@ class ContextTree {
 
   /// Each trait rules out some leaves, and one is left. Unlike a walk down the tree, no load waits for
   /// another trait, and no branch depends on the data.
-  [[nodiscard]] const Leaf& find(const std::uint8_t* traits) const {
+  template <std::size_t Width>
+  [[nodiscard]] const Leaf& find(const Lanes<std::uint8_t, Width>* traits, std::size_t lane) const {
     LeafSet possible = ~LeafSet{0};
-    for (const Sieve& sieve : sieves_) possible &= leaf_sets_[sieve.sets[traits[sieve.trait]]];
+    for (const Sieve& sieve : sieves_) possible &= leaf_sets_[sieve.sets[traits[sieve.trait][lane]]];
     return leaves[std::countr_zero(possible)];
   }
 
+  /// Finds the place of every lane's leaf. It puts every question to all lanes, from the bottom of the tree
+  /// up.
+  template <std::size_t Width>
+  void find_all(const Lanes<std::uint8_t, Width>* traits, Lanes<std::uint8_t, Width>& places) const {
+    std::array<Lanes<std::uint8_t, Width>, 2 * kMaxLeaves - 1> answers;
+    const std::size_t leaf_count = leaves.size();
+    for (std::size_t leaf = 0; leaf < leaf_count; ++leaf) fill(answers[leaf], leaf);
+    auto* answer = &answers[leaf_count - 1];
+    for (const Question question : questions_) {
+      ++answer;
+      each_lane<Width>([&](std::size_t lane) {
+        const std::uint8_t low = answers[question.low][lane];
+        const std::uint8_t high = answers[question.high][lane];
+        (*answer)[lane] = traits[question.trait][lane] > question.threshold ? high : low;
+      });
+    }
+    copy(*answer, places);
+  }
+
+  /// Whether any node asks about a trait from `first` to `last`.
+  [[nodiscard]] bool asks(TraitOffset first, TraitOffset last) const;
   [[nodiscard]] const std::vector<Node>& nodes() const { return nodes_; }
   [[nodiscard]] std::size_t heap_bytes() const;
 
@@ -55,8 +78,17 @@ class ContextTree {
     std::array<std::uint8_t, 256> sets{};  ///< For each of its values, which of `leaf_sets_` is left.
   };
 
+  /// A node that is not a leaf. Its children are counted through the leaves and then the questions.
+  struct Question {
+    TraitOffset trait = 0;
+    std::uint8_t threshold = 0;
+    std::uint8_t low = 0;
+    std::uint8_t high = 0;
+  };
+
   void add_sieve(TraitOffset trait, std::span<const LeafSet> below);
 
+  std::vector<Question> questions_;  ///< Children come before their parents.
   std::vector<Sieve> sieves_;
   std::vector<LeafSet> leaf_sets_;
   std::vector<Node> nodes_ = {Node()};

@@ -24,7 +24,7 @@ struct Examples {
 
   /// `spell` takes a choice and gives a Spelling.
   template <typename Spell>
-  void add(const std::uint8_t* row_traits, const Spell& spell) {
+  void add(const Lanes<std::uint8_t, 1>* row_traits, const Spell& spell) {
     if (spellings.size() >= kMostKept * choices) return;
     for (const TraitOffset offset : offsets) traits.push_back(row_traits[offset]);
     for (std::size_t choice = 0; choice < choices; ++choice) {
@@ -36,8 +36,8 @@ struct Examples {
   ContextTree* tree = nullptr;       ///< Whose symbols these are.
   std::vector<TraitOffset> offsets;  ///< The traits that it may ask about.
   std::size_t choices = 1;
-  std::vector<std::uint8_t> traits;  ///< For each example, one for each offset.
-  std::vector<Spelled> spellings;    ///< For each example, one for each choice.
+  std::vector<Lanes<std::uint8_t, 1>> traits;  ///< For each example, one for each offset.
+  std::vector<Spelled> spellings;              ///< For each example, one for each choice.
 };
 
 }  // namespace kestrel::page_codec

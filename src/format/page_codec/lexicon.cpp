@@ -12,7 +12,7 @@ Lexicon::Lexicon(const std::vector<std::string>& words) : table_(std::bit_ceil(2
     starts_.push_back(static_cast<std::uint32_t>(characters_.size()));
     table_[place_of(word)] = static_cast<std::uint16_t>(size());
   }
-  if (!words.empty()) characters_.append(TextColumn::kSlack, '\0');
+  if (!words.empty()) characters_.append(kTextSlack, '\0');
   characters_.shrink_to_fit();
 }
 

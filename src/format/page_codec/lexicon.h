@@ -20,7 +20,7 @@ class Lexicon {
   void write(Writer& out) const;
 
   [[nodiscard]] std::size_t size() const { return starts_.size() - 1; }
-  /// TextColumn::kSlack more bytes can be read after it.
+  /// kTextSlack more bytes can be read after it.
   [[nodiscard]] std::string_view operator[](std::size_t index) const {
     return {characters_.data() + starts_[index], starts_[index + 1] - starts_[index]};
   }

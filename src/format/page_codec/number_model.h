@@ -19,9 +19,11 @@ struct Predictor {
     bool operator==(const Term&) const = default;
   };
 
-  [[nodiscard]] std::int64_t operator()(const std::int64_t* numbers) const {
+  template <std::size_t Width>
+  [[nodiscard]] std::int64_t operator()(const Lanes<std::int64_t, Width>* numbers,
+                                        std::size_t lane = 0) const {
     const auto product = [&](const Term& term) {
-      return static_cast<std::uint64_t>(numbers[term.offset]) * static_cast<std::uint64_t>(term.weight);
+      return static_cast<std::uint64_t>(numbers[term.offset][lane]) * static_cast<std::uint64_t>(term.weight);
     };
     return static_cast<std::int64_t>(product(terms[0]) + product(terms[1]) + product(terms[2])) >> halvings;
   }
@@ -63,7 +65,7 @@ struct NumberModel {
   std::vector<Predictor> predictors = {Predictor()};
   ContextTree tree;  ///< Its choices are the predictors.
 
-  // A decoder leaves out the traits that no tree asks about. These are not written.
+  // A coder leaves out the traits that no tree asks about. These are not written.
   bool level_asked = true;
   bool change_asked = true;
 

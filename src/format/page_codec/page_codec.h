@@ -5,8 +5,24 @@
 
 #include "base/record/column.h"
 #include "base/record/schema.h"
+#include "format/page_codec/flat_values.h"
+#include "format/page_codec/vectors.h"
 
 namespace kestrel::page_codec {
+
+/// A row to be read. Its values go to the cells from `first_cell` on, one for each column.
+struct WantedRow {
+  ByteView page;
+  std::size_t slot = 0;
+  std::size_t first_cell = 0;
+};
+
+/// A text to be found in a page of one text column.
+struct WantedText {
+  ByteView page;
+  std::string_view text;
+  std::optional<std::size_t> slot;  ///< Set to one that holds it, if any does.
+};
 
 /// Immutable, cheap to copy and safe to share between threads. Any model codes any columns of its fields.
 class PageCodec {
@@ -21,13 +37,18 @@ class PageCodec {
   /// For a coder that lacks the keys. It also tries the order of rows of an earlier coding of the same page,
   /// which may be by another model. Throws FormatError.
   [[nodiscard]] Bytes encode_again(const ColumnRefs& columns, ByteView earlier) const;
-  /// Replaces `columns` with at least the first `rows` rows, or all if there are fewer. Throws FormatError.
-  /// Those before `first` may be left without values, which is quicker.
-  void decode(ByteView page, std::vector<Column>& columns, std::size_t rows = kSlotsPerPage,
-              std::size_t first = 0) const;
-  /// A row that holds `text`, in a page of one text column. It is quicker than decode(), most of all when the
-  /// rows were coded in order. Throws FormatError.
-  [[nodiscard]] std::optional<std::size_t> find(ByteView page, std::string_view text) const;
+
+  // These throw FormatError. They decode many segments side by side, so one call for many pages is several
+  // times quicker than a call for each. Items on the same page should stand together.
+
+  /// Replaces `columns` with every row.
+  void decode(ByteView page, std::vector<Column>& columns) const;
+  /// The cells must exist and have no values. They get none from a slot past a page's end.
+  void read_rows(std::span<const WantedRow> wanted, FlatValues& values) const;
+  /// It is quickest for pages whose rows were coded in order.
+  void find_texts(std::span<WantedText> wanted) const;
+  /// The same codec, held to other instructions than best_vectors(), for tests and measurements.
+  [[nodiscard]] PageCodec with(Vectors vectors) const;
 
   /// The bits that each column takes in encode(), for measurements. Zeros if nothing has been learned.
   [[nodiscard]] std::vector<double> bits_by_column(const ColumnRefs& columns,
@@ -40,6 +61,7 @@ class PageCodec {
   struct Model;
   explicit PageCodec(std::shared_ptr<const Model> model) : model_(std::move(model)) {}
   std::shared_ptr<const Model> model_;
+  Vectors vectors_ = best_vectors();
 };
 
 }  // namespace kestrel::page_codec

@@ -5,10 +5,23 @@
 namespace kestrel::page_codec {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 3;
+constexpr std::uint64_t kFormatVersion = 4;
 
 std::span<const ContextTree> trees_of(const NumberModel& model) { return {&model.tree, 1}; }
 std::span<const ContextTree> trees_of(const TextModel& model) { return model.trees; }
+
+void note_asked_local_traits(TextModel& model) {
+  for (std::size_t role = 0; role < TextModel::kRoles; ++role) {
+    model.positions_asked[role] = model.trees[role].asks(TextModel::kPosition, TextModel::kRoomAbove);
+    model.letters_asked[role] = model.trees[role].asks(TextModel::kLastLetter, TextModel::kLetterAbove);
+  }
+  // A length has the traits of the part before it, and a letter may be told from the one above.
+  if (model.positions_asked[TextModel::kLength]) model.positions_asked.set(TextModel::kPart);
+  if (model.letters_asked[TextModel::kLength]) model.letters_asked.set(TextModel::kPart);
+  if (std::ranges::any_of(model.trees[TextModel::kLetter].leaves, std::identity(),
+                          &ContextTree::Leaf::choice))
+    model.letters_asked.set(TextModel::kLetter);
+}
 
 void note_asked_traits(PageModel& model) {
   const SheetShape layout = model.layout();
@@ -20,10 +33,12 @@ void note_asked_traits(PageModel& model) {
     }
   }
   for (ColumnModel& column : model.columns) {
-    auto* numbers = std::get_if<NumberModel>(&column);
-    if (numbers == nullptr) continue;
-    numbers->level_asked = asked[layout.trait(numbers->column, kLevel)];
-    numbers->change_asked = asked[layout.trait(numbers->column, kChange)];
+    std::visit([&](auto& held) { held.level_asked = asked[layout.trait(held.column, kLevel)]; }, column);
+    if (auto* numbers = std::get_if<NumberModel>(&column)) {
+      numbers->change_asked = asked[layout.trait(numbers->column, kChange)];
+    } else {
+      note_asked_local_traits(std::get<TextModel>(column));
+    }
   }
 }
 
@@ -49,7 +64,7 @@ Bytes write_page_model(const PageModel& model) {
   out.varint(kFormatVersion);
   out.fixed(static_cast<std::uint8_t>(model.segment_rows - 1));
   write_list(out, model.columns, [&](const ColumnModel& column) {
-    std::visit([&](const auto& held) { out.varint(held.column); }, column);
+    out.varint(column_of(column));
     std::visit([&](const auto& held) { write_model(out, held); }, column);
   });
   std::vector<const Lexicon*> lists;

@@ -11,6 +11,10 @@ namespace kestrel::page_codec {
 
 using ColumnModel = std::variant<NumberModel, TextModel>;
 
+inline int column_of(const ColumnModel& model) {
+  return std::visit([](const auto& held) { return held.column; }, model);
+}
+
 struct PageModel {
   [[nodiscard]] SheetShape layout() const { return {static_cast<int>(textual.size())}; }
   [[nodiscard]] std::size_t heap_bytes() const;

@@ -49,11 +49,4 @@ void read_plain_rows(Reader& in, std::vector<Column>& columns) {
   }
 }
 
-std::optional<std::size_t> search_plain_rows(Reader& in, std::size_t rows, std::string_view text) {
-  for (std::size_t row = 0; row < rows; ++row) {
-    if ((in.fixed<std::uint8_t>() & 1U) != 0 && in.text() == text) return row;
-  }
-  return std::nullopt;
-}
-
 }  // namespace kestrel::page_codec

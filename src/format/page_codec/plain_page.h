@@ -1,8 +1,6 @@
 // A page coded without a model: the form of last resort, which bounds every page's size.
 #pragma once
 
-#include <optional>
-
 #include "base/record/column.h"
 
 namespace kestrel::page_codec {
@@ -10,7 +8,5 @@ namespace kestrel::page_codec {
 void write_plain_rows(Writer& out, const ColumnRefs& columns);
 /// Fills columns that have their length and no values yet. Throws FormatError.
 void read_plain_rows(Reader& in, std::vector<Column>& columns);
-/// The first row that holds `text`, in a page of one text column. Throws FormatError.
-std::optional<std::size_t> search_plain_rows(Reader& in, std::size_t rows, std::string_view text);
 
 }  // namespace kestrel::page_codec

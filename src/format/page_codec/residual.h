@@ -26,23 +26,15 @@ constexpr Spelling spell_residual(std::int64_t residual, Symbol first_symbol = 0
           static_cast<std::uint8_t>(bit_count), bits::low_bits(magnitude, bit_count)};
 }
 
-/// `symbol` is below kResidualSymbols.
-inline std::int64_t read_residual(std::size_t symbol, SymbolReader& in) {
-  struct SizeClass {
-    std::uint8_t leading;
-    std::uint8_t bit_count;
-  };
-  static constexpr auto kClasses = [] {
-    std::array<SizeClass, kResidualSymbols / 2> classes{};
-    for (std::size_t index = 0; index < classes.size(); ++index) {
-      const std::size_t bit_count = std::max<std::size_t>(index >> kSizeClassBits, 1) - 1;
-      classes[index] = {static_cast<std::uint8_t>(index - (bit_count << kSizeClassBits)),
-                        static_cast<std::uint8_t>(bit_count)};
-    }
-    return classes;
-  }();
-  const auto [leading, bit_count] = kClasses[symbol / 2];
-  const std::uint64_t magnitude = std::uint64_t{leading} << bit_count | in.bits(bit_count);
+/// How many plain bits follow a symbol below kResidualSymbols.
+constexpr Symbol residual_bits(Symbol symbol) {
+  return std::max<Symbol>(symbol >> (kSizeClassBits + 1), 1) - 1;
+}
+
+constexpr std::int64_t residual_of(Symbol symbol, std::uint64_t plain) {
+  const Symbol bit_count = residual_bits(symbol);
+  const Symbol leading = symbol / 2 - (bit_count << kSizeClassBits);
+  const std::uint64_t magnitude = std::uint64_t{leading} << std::uint64_t{bit_count} | plain;
   const std::uint64_t negative = symbol % 2;
   return static_cast<std::int64_t>((magnitude ^ (0 - negative)) + negative);
 }

@@ -1,4 +1,4 @@
-// Some rows of a page, coded against a model so that they stand alone, a few rows of each column at a time.
+// Some rows of a page, coded against a model so that they stand alone, a row at a time.
 #pragma once
 
 #include "base/record/column.h"
@@ -17,17 +17,5 @@ RowSlots segment_of(RowSlots page, std::size_t rows_in_each, std::size_t index);
 /// Adds to `bits_by_column`, if it is given, what each column took.
 void write_segment(SymbolWriter& symbols, const PageModel& model, const ColumnRefs& columns, RowSlots slots,
                    std::span<double> bits_by_column = {});
-
-// These throw FormatError.
-
-/// Fills the slots from `first` up to the columns' end. Text is appended in the order of the rows.
-void read_segment(const PageModel& model, ByteView bytes, RowSlots slots, std::size_t first,
-                  std::vector<Column>& columns);
-
-/// Whether the first text of a model's only column sorts after `text`.
-bool begins_after(const PageModel& model, ByteView bytes, RowSlots slots, std::string_view text);
-/// The slot that holds `text` in a model's only column.
-std::optional<std::size_t> search_segment(const PageModel& model, ByteView bytes, RowSlots slots,
-                                          std::string_view text);
 
 }  // namespace kestrel::page_codec

@@ -1,4 +1,4 @@
-// A page while it is being coded: its occupied rows, and what is known about each of their cells.
+// Segments while they are being coded: their rows, and what is known about each of their cells.
 #pragma once
 
 #include <memory>
@@ -38,30 +38,41 @@ struct SheetShape {
   int columns = 0;
 };
 
-class Sheet {
+/// Holds a segment in each lane.
+template <std::size_t Width>
+class LaneSheet {
  public:
-  /// Makes room for a page, keeping the storage of the last one.
-  void reset(SheetShape new_layout, std::span<const std::uint8_t> new_slots) {
-    layout = new_layout;
-    slots.assign(new_slots.begin(), new_slots.end());
-    grow(numbers_, (kRowsBack + slots.size()) * layout.numbers_per_row());
-    grow(traits_, (kRowsBack + slots.size()) * layout.traits_per_row());
-    grow(texts_, layout.columns);
-    std::fill(numbers_.data(), numbers(0), 0);
-    std::fill(traits_.data(), traits(0), 0);
+  using Numbers = Lanes<std::int64_t, Width>;
+  using Traits = Lanes<std::uint8_t, Width>;
+
+  /// Apart from text.
+  static std::size_t bytes_for(SheetShape shape, int rows) {
+    return index(rows, shape.numbers_per_row() * sizeof(Numbers) + shape.traits_per_row() * sizeof(Traits));
   }
 
-  [[nodiscard]] int rows() const { return static_cast<int>(slots.size()); }
+  /// Makes room for segments of up to so many rows, keeping the storage of the last ones.
+  void reset(SheetShape new_layout, int rows) {
+    layout = new_layout;
+    rows_ = rows;
+    grow(numbers_, index(rows, layout.numbers_per_row()));
+    grow(traits_, index(rows, layout.traits_per_row()));
+    grow(texts_, layout.columns);
+    std::memset(traits_.data(), 0, index(0, layout.traits_per_row()) * sizeof(Traits));
+  }
+
+  [[nodiscard]] int rows() const { return rows_; }
   /// A cell without a value repeats the number above it.
-  std::int64_t* numbers(int row) { return numbers_.data() + index(row, layout.numbers_per_row()); }
-  std::uint8_t* traits(int row) { return traits_.data() + index(row, layout.traits_per_row()); }
-  TextColumn& text(int column) {
-    if (!texts_[column]) texts_[column] = std::make_unique<TextColumn>();
+  Numbers* numbers(int row) { return numbers_.data() + index(row, layout.numbers_per_row()); }
+  Traits* traits(int row) { return traits_.data() + index(row, layout.traits_per_row()); }
+  TextColumn<Width>& text(int column) { return *texts_[column]; }
+  /// Gives a column of text no rows.
+  TextColumn<Width>& start_text(int column) {
+    if (!texts_[column]) texts_[column] = std::make_unique<TextColumn<Width>>();
+    texts_[column]->clear(rows_);
     return *texts_[column];
   }
 
   SheetShape layout;
-  std::vector<std::uint8_t> slots;  ///< Each row's place in the page.
 
  private:
   static std::size_t index(int row, std::size_t per_row) { return (kRowsBack + row) * per_row; }
@@ -70,9 +81,20 @@ class Sheet {
     if (items.size() < size) items.resize(size);
   }
 
-  std::vector<std::int64_t> numbers_;
-  std::vector<std::uint8_t> traits_;
-  std::vector<std::unique_ptr<TextColumn>> texts_;
+  int rows_ = 0;
+  std::vector<Numbers> numbers_;
+  std::vector<Traits> traits_;
+  std::vector<std::unique_ptr<TextColumn<Width>>> texts_;
+};
+
+/// An encoder's one segment.
+struct Sheet : LaneSheet<1> {
+  void reset(SheetShape new_layout, std::span<const std::uint8_t> new_slots) {
+    slots.assign(new_slots.begin(), new_slots.end());
+    LaneSheet::reset(new_layout, static_cast<int>(slots.size()));
+  }
+
+  std::vector<std::uint8_t> slots;  ///< Each row's place in the page.
 };
 
 }  // namespace kestrel::page_codec

@@ -18,12 +18,12 @@ class SymbolWriter {
 
   /// Writes what `spell` gives for the choice of the leaf that the traits lead to, and returns it.
   template <typename Spell>
-  Spelling choose(const ContextTree& tree, const std::uint8_t* traits, const Spell& spell) {
+  Spelling choose(const ContextTree& tree, const Lanes<std::uint8_t, 1>* traits, const Spell& spell) {
     for (Examples& examples : examples_) {
       if (examples.tree == &tree) examples.add(traits, spell);
     }
     ++symbol_count_;
-    const ContextTree::Leaf& leaf = tree.find(traits);
+    const ContextTree::Leaf& leaf = tree.find(traits, 0);
     const Spelling spelling = spell(leaf.choice);
     if (!add(leaf.table, spelling.symbol) && !add(tree.fallback, spelling.symbol)) {
       bits(spelling.symbol, kSymbolBits);
@@ -32,7 +32,7 @@ class SymbolWriter {
     return spelling;
   }
 
-  void put(const ContextTree& tree, const std::uint8_t* traits, std::size_t symbol) {
+  void put(const ContextTree& tree, const Lanes<std::uint8_t, 1>* traits, std::size_t symbol) {
     choose(tree, traits, [symbol](std::size_t) { return Spelling{static_cast<Symbol>(symbol)}; });
   }
 
@@ -45,8 +45,13 @@ class SymbolWriter {
   }
   void raw(std::string_view bytes);
 
-  void reserve(std::size_t symbols) { steps_.reserve(symbols); }
-  [[nodiscard]] Bytes finish() const;
+  void reserve(std::size_t cells) {
+    steps_.reserve(3 * cells);
+    cell_ends_.reserve(cells + 1);
+  }
+  void end_cell() { cell_ends_.push_back(static_cast<std::uint32_t>(steps_.size())); }
+  /// Cells are written a column at a time, and read a row at a time. Every step must lie in a cell.
+  [[nodiscard]] Bytes finish(std::size_t columns) const;
 
   /// All that has been written, give or take the byte that finish() adds.
   [[nodiscard]] double bit_count();
@@ -63,66 +68,17 @@ class SymbolWriter {
 
   bool add(const SymbolTable& table, Symbol symbol) {
     const Share share = table.share_of(symbol);
-    steps_.push_back({share.start, share.size, kProbabilityBits});
-    return share.symbol != kEscape;
+    steps_.push_back({static_cast<std::uint32_t>(share.start()), static_cast<std::uint16_t>(share.size()),
+                      kProbabilityBits});
+    return share.symbol() != kEscape;
   }
 
   std::span<Examples> examples_;
   std::vector<Step> steps_;
+  std::vector<std::uint32_t> cell_ends_ = {0};
   std::size_t symbol_count_ = 0;
   std::size_t counted_steps_ = 0;
   double counted_bits_ = 0;
-};
-
-/// Any bytes give some symbols, and never run out.
-class SymbolReader {
- public:
-  explicit SymbolReader(ByteView bytes);
-
-  Symbol get(const ContextTree& tree, const ContextTree::Leaf& leaf) {
-    Symbol symbol = take(leaf.table);
-    if (symbol != kEscape) [[likely]]
-      return symbol;
-    symbol = take(tree.fallback);
-    return symbol != kEscape ? symbol : static_cast<Symbol>(few_bits(kSymbolBits));
-  }
-
-  Symbol get(const ContextTree& tree, const std::uint8_t* traits) { return get(tree, tree.find(traits)); }
-
-  std::uint64_t bits(unsigned count) {
-    if (count <= kWordBits) [[likely]]
-      return few_bits(count);
-    const std::uint64_t low = few_bits(kWordBits);
-    return low | few_bits(count - kWordBits) << kWordBits;
-  }
-  void raw(std::span<char> out);
-
- private:
-  Symbol take(const SymbolTable& table) {
-    const auto point = static_cast<std::uint32_t>(state_ % kCertainty);
-    const Share share = table.share_at(point);
-    refill(share.size * (state_ / kCertainty) + point - share.start);
-    return share.symbol;
-  }
-
-  std::uint64_t few_bits(unsigned count) {
-    const std::uint64_t number = bits::low_bits(state_, count);
-    refill(state_ >> count);
-    return number;
-  }
-
-  /// Without a branch, since no processor can tell when a word is due.
-  void refill(std::uint64_t state) {
-    std::uint32_t word = 0;
-    std::memcpy(&word, next_, sizeof word);
-    const std::uint64_t due = 0 - static_cast<std::uint64_t>(state < (next_ != end_ ? kLeastState : 0));
-    state_ = state ^ ((state ^ (state << kWordBits | word)) & due);
-    next_ += sizeof word & due;
-  }
-
-  const std::uint8_t* next_;
-  const std::uint8_t* end_;  ///< A word can be read there too.
-  std::uint64_t state_ = 0;
 };
 
 }  // namespace kestrel::page_codec

@@ -46,11 +46,28 @@ SymbolTable::SymbolTable(const SymbolCounts& counts, unsigned escape_bits)
 
 SymbolTable::SymbolTable(Reader& in) : SymbolTable(in.sized()) {}
 
-SymbolTable::SymbolTable(ByteView spelled) : spelled_(spelled.begin(), spelled.end()) {
-  if (spelled.empty()) {
-    finish(0);
-    return;
+SymbolTable::SymbolTable(ByteView spelled) {
+  if (spelled.size() > UINT16_MAX) throw FormatError("a symbol table is too long");
+  const std::vector<Entry> entries = read_entries(spelled);
+  std::vector<std::uint16_t> places(std::bit_ceil(2 * entries.size()));
+  entries_ = static_cast<std::uint16_t>(entries.size());
+  spelled_bytes_ = static_cast<std::uint16_t>(spelled.size());
+  guide_shift_ = static_cast<std::uint8_t>(kProbabilityBits - std::countr_zero(places.size()));
+  std::uint16_t entry = 0;
+  for (std::size_t step = 0; step < places.size(); ++step) {
+    while (entries[entry + 1].start <= step << guide_shift_) ++entry;
+    places[step] = entry;
   }
+  const auto guide_bytes = std::as_bytes(std::span(places));
+  block_.resize(entries.size() + (guide_bytes.size() + spelled.size() + sizeof(Entry) - 1) / sizeof(Entry));
+  std::ranges::copy(entries, block_.begin());
+  auto* const after_entries = reinterpret_cast<std::byte*>(block_.data() + entries_);
+  std::ranges::copy(std::as_bytes(spelled), std::ranges::copy(guide_bytes, after_entries).out);
+}
+
+std::vector<SymbolTable::Entry> SymbolTable::read_entries(ByteView spelled) {
+  if (spelled.empty()) return {{kEscape, 0}, {kEscape, kCertainty}};
+  std::vector<Entry> entries;
   bits::BitReader in(spelled);
   std::vector<std::uint64_t> counts(in.bounded(kAlphabetSize, 2));
   const std::uint64_t spare = kCertainty - counts.size() - (kCertainty / 2 >> in.bits(4));
@@ -59,7 +76,7 @@ SymbolTable::SymbolTable(ByteView spelled) : spelled_(spelled.begin(), spelled.e
     next += in.bounded(kAlphabetSize) + 1;
     rank += unzigzag(in.golomb(kRankOrder));
     if (next > kAlphabetSize || rank > kMostRank) throw FormatError("a symbol table overflows");
-    entries_.push_back({static_cast<Symbol>(next - 1), 0});
+    entries.push_back({static_cast<Symbol>(next - 1), 0});
     count = count_of(static_cast<unsigned>(rank));
   }
   // Symbols seen once tell how often a new one comes (Good and Turing).
@@ -67,23 +84,14 @@ SymbolTable::SymbolTable(ByteView spelled) : spelled_(spelled.begin(), spelled.e
   const std::uint64_t total = std::accumulate(counts.begin(), counts.end(), unseen);
   std::uint64_t counted = 0;
   for (std::size_t entry = 0; entry < counts.size(); counted += counts[entry++])
-    entries_[entry].start = static_cast<std::uint16_t>(counted * spare / total + entry);
-  finish(static_cast<std::uint32_t>(counted * spare / total + counts.size()));
+    entries[entry].start = static_cast<std::uint16_t>(counted * spare / total + entry);
+  entries.push_back({kEscape, static_cast<std::uint16_t>(counted * spare / total + counts.size())});
+  entries.push_back({kEscape, kCertainty});
+  return entries;
 }
 
-void SymbolTable::write(Writer& out) const { out.text(as_text(spelled_)); }
-
-void SymbolTable::finish(std::uint32_t used) {
-  entries_.push_back({kEscape, static_cast<std::uint16_t>(used)});
-  entries_.push_back({kEscape, kCertainty});
-  entries_.shrink_to_fit();
-  guide_.resize(std::bit_ceil(2 * entries_.size()));
-  guide_shift_ = kProbabilityBits - static_cast<unsigned>(std::countr_zero(guide_.size()));
-  std::uint16_t entry = 0;
-  for (std::size_t step = 0; step < guide_.size(); ++step) {
-    while (entries_[entry + 1].start <= step << guide_shift_) ++entry;
-    guide_[step] = entry;
-  }
+void SymbolTable::write(Writer& out) const {
+  out.text(as_text({guide() + sizeof(std::uint16_t) * (kCertainty >> guide_shift_), spelled_bytes_}));
 }
 
 }  // namespace kestrel::page_codec

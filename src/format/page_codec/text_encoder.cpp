@@ -9,18 +9,33 @@ constexpr std::size_t kMaxStepDigits = 15;
 constexpr std::size_t kShortestStay = 4;
 /// A match takes as many bits as this many letters, and more than a word.
 constexpr std::size_t kMatchHandicap = 4;
+constexpr auto kOnlyLane = LaneSet<1>::first(1);
 
 }  // namespace
 
-void TextEncoder::encode(SymbolWriter& out, const Column& column, int begin, int end) {
-  for (int row = begin; row < end; ++row) {
-    open(row);
-    const std::size_t slot = sheet_.slots[row];
-    text_ = column.text(slot);
-    const Symbol opened = column.present[slot] != 0 ? write_cell(out) : write_opening(out, opening::kAbsent);
+void TextEncoder::encode(SymbolWriter& out, const Column& column) {
+  for (int row = 0; row < sheet_.rows(); ++row) {
+    open(row, kOnlyLane);
+    text_ = column.text(slots_[row]);
+    const Symbol opened =
+        column.present[slots_[row]] != 0 ? write_cell(out) : write_opening(out, opening::kAbsent);
+    texts_.ends = texts_.begins;
     if (opened > opening::kAlternate) texts_.append(text_);
-    close(opened);
+    close({{static_cast<std::uint8_t>(opened)}}, kOnlyLane);
+    out.end_cell();
   }
+}
+
+void TextEncoder::begin_parts(Symbol opened) {
+  note(TextModel::kOpened, opened);
+  TextCursor::begin_parts();
+  texts_.append(text_);
+}
+
+/// The draft is cut to what a decoder has at this point.
+void TextEncoder::look_after(TextModel::Role role, std::size_t at) {
+  texts_.ends[0] = texts_.begins[0] + static_cast<std::uint32_t>(at);
+  look_after_drafts(role, kOnlyLane);
 }
 
 Symbol TextEncoder::write_cell(SymbolWriter& out) {
@@ -44,7 +59,7 @@ Symbol TextEncoder::write_opening(SymbolWriter& out, std::size_t symbol) {
 
 std::optional<Symbol> TextEncoder::write_repeat(SymbolWriter& out) {
   const bool same = text_ == above();
-  std::size_t label = texts_.cell(row_ - 1).label;
+  std::size_t label = texts_.cells(row_ - 1).labels[0];
   if (!same) label = model_.wholes.find(text_).value_or(SIZE_MAX) + 1;
   if (same || label != 0) {
     const auto spell = [&](std::size_t prefers_whole) {
@@ -67,20 +82,20 @@ Symbol TextEncoder::write_raw(SymbolWriter& out) {
 }
 
 bool TextEncoder::follows() const {
-  if (follower_ == 0) return false;
-  const Edit edit = followed_edit();
+  if (follower_rows_[0] == 0) return false;
+  const TextEdit edit = followed_edit();
   if (edit.dropped > above().size()) return false;
   const std::string_view kept = above().substr(0, above().size() - edit.dropped);
   return text_.starts_with(kept) && text_.substr(kept.size()) == texts_.text(edit.source).substr(edit.from);
 }
 
-std::optional<TextCursor::Step> TextEncoder::find_step(int back) const {
+std::optional<TextStep> TextEncoder::find_step(int back) const {
   const std::string_view source = texts_.text(row_ - back);
   if (!model_.habits.steps || source.size() != text_.size()) return std::nullopt;
   const std::size_t begin = bits::common_prefix(source, text_);
   std::size_t end = text_.size();
   while (end > begin && source[end - 1] == text_[end - 1]) --end;
-  Step step{back, text_.size() - end, 0};
+  TextStep step{back, text_.size() - end, 0};
   if (step.place >= opening::kStepPlaces || end - begin > kMaxStepDigits) return std::nullopt;
   for (std::size_t at = begin; at < end; ++at) {
     if (source[at] == '.' && text_[at] == '.') continue;
@@ -93,9 +108,9 @@ std::optional<TextCursor::Step> TextEncoder::find_step(int back) const {
 std::optional<Symbol> TextEncoder::write_edit(SymbolWriter& out) {
   const bool followed = follows();
   if (followed && prefers_following_) return write_opening(out, opening::kFollow);
-  std::optional<Step> step = find_step(last_step_.back);
-  prefers_following_ = followed && step != last_step_;
-  if (step == last_step_) return write_opening(out, opening::kAgain);
+  std::optional<TextStep> step = find_step(last_steps_[0].back);
+  prefers_following_ = followed && step != last_steps_[0];
+  if (step == last_steps_[0]) return write_opening(out, opening::kAgain);
   if (followed) return write_opening(out, opening::kFollow);
   if (!step || step->back == 2) step = find_step(1);
   if (!step) step = find_step(2);
@@ -103,8 +118,8 @@ std::optional<Symbol> TextEncoder::write_edit(SymbolWriter& out) {
   const Symbol opened =
       write_opening(out, opening::kFirstStep + (step->back - 1) * opening::kStepPlaces + step->place);
   note(TextModel::kOpened, opened);
-  last_step_ = *step;
-  last_step_symbol_ =
+  last_steps_[0] = *step;
+  last_step_symbols_[0] =
       out.choose(tree(TextModel::kStep), traits_, [&](std::size_t) { return spell_residual(step->amount); })
           .symbol;
   return opened;
@@ -184,13 +199,15 @@ TextEncoder::Part TextEncoder::find_part(std::size_t at) const {
 }
 
 void TextEncoder::write_symbol(SymbolWriter& out, std::size_t symbol, std::size_t at) {
-  look_after(text_.substr(0, at));
-  if (std::exchange(in_words_, symbol == part::kWord)) {
-    if (in_words_) return;
+  const bool after_word = std::exchange(in_words_, symbol == part::kWord);
+  if (after_word && in_words_) return;
+  if (after_word) {
     const bool ends = symbol == part::kFirstSuffix;
+    look_after(TextModel::kWord, at);
     out.put(tree(TextModel::kWord), traits_, ends ? word::kEnd : word::kOtherPart);
     if (ends) return;
   }
+  look_after(TextModel::kPart, at);
   out.put(tree(TextModel::kPart), traits_, symbol);
 }
 
@@ -203,6 +220,7 @@ void TextEncoder::write_length(SymbolWriter& out, Symbol part, std::size_t lengt
 void TextEncoder::write_part(SymbolWriter& out, const Part& chosen, std::size_t at) {
   write_symbol(out, chosen.symbol, at);
   if (chosen.symbol == part::kWord) {
+    look_after(TextModel::kWord, at);
     out.choose(tree(TextModel::kWord), traits_,
                [&](std::size_t) { return spell_word(chosen.source, word::kFirstClass); });
     note_word(chosen.source);
@@ -220,9 +238,12 @@ void TextEncoder::write_runs(SymbolWriter& out, std::size_t begin, std::size_t e
         (at + count == text_.size() ? part::kFirstLastRun : part::kFirstRun) + count - 1;
     write_symbol(out, symbol, at);
     for (std::size_t done = 0; done < count; ++done, ++at) {
-      look_in_run(text_.substr(0, at), done, count);
+      look_after(TextModel::kLetter, at);
+      note(TextModel::kRunDone, done);
+      note(TextModel::kRunLeft, count - done);
       out.choose(tree(TextModel::kLetter), traits_, [&](std::size_t relative) {
-        return Spelling{static_cast<std::uint8_t>(text_[at] - relative * traits_[TextModel::kLetterAbove])};
+        return Spelling{
+            static_cast<std::uint8_t>(text_[at] - relative * traits_[TextModel::kLetterAbove][0])};
       });
     }
     note_capped(TextModel::kLastPart, symbol);

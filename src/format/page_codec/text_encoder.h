@@ -1,4 +1,4 @@
-// Encodes one column of text down one page, choosing greedily among the ways to spell each cell.
+// Encodes one column of text down one segment, choosing greedily among the ways to spell each cell.
 #pragma once
 
 #include "base/record/column.h"
@@ -7,12 +7,12 @@
 
 namespace kestrel::page_codec {
 
-class TextEncoder : TextCursor {
+class TextEncoder : TextCursor<1> {
  public:
-  TextEncoder(const TextModel& model, Sheet& sheet) : TextCursor(model, sheet) {}
+  TextEncoder(const TextModel& model, Sheet& sheet) : TextCursor(model, sheet), slots_(sheet.slots) {}
 
-  /// Rows come in order, and after the same rows of every column that the model refers to.
-  void encode(SymbolWriter& out, const Column& column, int begin, int end);
+  /// Comes after every column that the model refers to.
+  void encode(SymbolWriter& out, const Column& column);
 
  private:
   /// A part, other than a run of letters, that spells `size` characters.
@@ -28,13 +28,15 @@ class TextEncoder : TextCursor {
   Symbol write_raw(SymbolWriter& out);
   Symbol write_parts(SymbolWriter& out);
   Symbol write_opening(SymbolWriter& out, std::size_t symbol);
+  void begin_parts(Symbol opened);
+  void look_after(TextModel::Role role, std::size_t at);
   void write_symbol(SymbolWriter& out, std::size_t symbol, std::size_t at);
   void write_length(SymbolWriter& out, Symbol part, std::size_t length);
   void write_part(SymbolWriter& out, const Part& chosen, std::size_t at);
   void write_runs(SymbolWriter& out, std::size_t begin, std::size_t end);
 
   [[nodiscard]] bool follows() const;
-  [[nodiscard]] std::optional<Step> find_step(int back) const;
+  [[nodiscard]] std::optional<TextStep> find_step(int back) const;
   [[nodiscard]] std::pair<std::size_t, std::size_t> find_prefix() const;
   [[nodiscard]] Part find_part(std::size_t at) const;
   [[nodiscard]] Part find_piece(std::size_t at) const;
@@ -44,6 +46,7 @@ class TextEncoder : TextCursor {
   [[nodiscard]] bool is_suffix(std::size_t at) const;
   [[nodiscard]] std::size_t match_place(std::size_t at) const;
 
+  std::span<const std::uint8_t> slots_;
   std::string_view text_;
   bool prefers_following_ = false;
   bool in_words_ = false;  ///< The last part was a word.

@@ -1,6 +1,8 @@
 // What was learned about one column of text or bytes, and the symbols that spell its cells.
 #pragma once
 
+#include <bitset>
+
 #include "format/page_codec/check_digit.h"
 #include "format/page_codec/known_cells.h"
 #include "format/page_codec/lexicon.h"
@@ -102,6 +104,11 @@ struct TextModel {
   Lexicon words;  ///< Written apart from the rest, with those of other columns.
   std::vector<Piece> pieces;
   std::array<ContextTree, kRoles> trees;
+
+  // A coder leaves out the traits that no tree asks about. These are not written.
+  bool level_asked = true;
+  std::bitset<kRoles> positions_asked = UINT8_MAX;
+  std::bitset<kRoles> letters_asked = UINT8_MAX;
 
   [[nodiscard]] std::size_t heap_bytes() const;
 };

@@ -11,7 +11,7 @@ namespace {
 /// Writes from the end of a buffer towards its start.
 class Backwards {
  public:
-  explicit Backwards(PieceBuffer& buffer) : end_(buffer.data() + buffer.size()), begin_(end_) {}
+  explicit Backwards(PieceBuffer& buffer) : end_(buffer.data() + buffer.size() - kTextSlack), begin_(end_) {}
 
   void put(char character) { *--begin_ = character; }
   /// Writes the last `count` digits, and returns the rest of the number.
@@ -60,9 +60,10 @@ std::string_view spell_date(unsigned part, std::int64_t nanoseconds, Backwards o
   const std::chrono::year_month_day date(
       std::chrono::sys_days(std::chrono::duration_cast<std::chrono::days>(Duration(nanoseconds))));
   const std::size_t month = static_cast<unsigned>(date.month());
-  if (part >= Piece::kUpperMonthName)
-    return (part == Piece::kMonthName ? kNames : kUpperNames).substr(3 * month - 3, 3);
-  if (part <= Piece::kShortYear) {
+  if (part >= Piece::kUpperMonthName) {
+    for (std::size_t back = 1; back <= 3; ++back)
+      out.put((part == Piece::kMonthName ? kNames : kUpperNames)[3 * month - back]);
+  } else if (part <= Piece::kShortYear) {
     out.last_digits(static_cast<int>(date.year()), part == Piece::kYear ? 4 : 2);
   } else {
     out.last_digits(part == Piece::kMonth ? month : static_cast<unsigned>(date.day()), 2);
@@ -72,12 +73,11 @@ std::string_view spell_date(unsigned part, std::int64_t nanoseconds, Backwards o
 
 }  // namespace
 
-std::string_view spell_piece(const Piece& piece, Sheet& sheet, int row, PieceBuffer& buffer) {
-  if (piece.reads_text()) {
-    const std::string_view text = sheet.text(piece.column).text(row);
-    return piece.form == Piece::Form::kText ? text : spell_token(text, piece.detail);
-  }
-  const std::int64_t number = sheet.numbers(row)[sheet.layout.number(piece.column)];
+std::string_view spell_piece(const Piece& piece, std::string_view text) {
+  return piece.form == Piece::Form::kText ? text : spell_token(text, piece.detail);
+}
+
+std::string_view spell_piece(const Piece& piece, std::int64_t number, PieceBuffer& buffer) {
   if (piece.form == Piece::Form::kDate) return spell_date(piece.detail, number, Backwards(buffer));
   return spell_number(piece, number, Backwards(buffer));
 }

@@ -25,9 +25,18 @@ struct Piece {
   unsigned scale = 0;
 };
 
-using PieceBuffer = std::array<char, 64>;
+/// It ends in slack, as the text of a column does.
+using PieceBuffer = std::array<char, 64 + kTextSlack>;
 
-/// The result lies in `buffer` or in the other column.
-std::string_view spell_piece(const Piece& piece, Sheet& sheet, int row, PieceBuffer& buffer);
+std::string_view spell_piece(const Piece& piece, std::string_view text);
+std::string_view spell_piece(const Piece& piece, std::int64_t number, PieceBuffer& buffer);
+
+/// The result lies in `buffer` or in the other column, and kTextSlack more bytes can be read after it.
+template <std::size_t Width>
+std::string_view spell_piece(const Piece& piece, LaneSheet<Width>& sheet, int row, PieceBuffer& buffer,
+                             std::size_t lane = 0) {
+  if (piece.reads_text()) return spell_piece(piece, sheet.text(piece.column).text(row, lane));
+  return spell_piece(piece, sheet.numbers(row)[sheet.layout.number(piece.column)][lane], buffer);
+}
 
 }  // namespace kestrel::page_codec

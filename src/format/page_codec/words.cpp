@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "format/page_codec/symbol_reader.h"
+
 namespace kestrel::page_codec {
 namespace {
 
@@ -30,11 +32,12 @@ Spelled spell_lists(const std::map<std::string_view, std::vector<Symbol>>& class
   return spelled;
 }
 
-void read_next_word(SymbolReader& in, std::span<const ContextTree> tables, std::string& word) {
-  const std::size_t shared = in.get(tables[kShared], nullptr);
+void read_next_word(SymbolReader<PortableEngine<1>>& in, std::span<const ContextTree> tables,
+                    std::string& word) {
+  const std::size_t shared = in.read(tables[kShared], nullptr, 0);
   if (shared > word.size()) throw FormatError("a listed word is misspelled");
   word.resize(shared);
-  for (Symbol letter = 0; (letter = in.get(tables[kLetter], nullptr)) != kEndOfWord;) {
+  for (Symbol letter = 0; (letter = in.read(tables[kLetter], nullptr, 0)) != kEndOfWord;) {
     if (word.size() == kLongestWord) throw FormatError("a listed word is too long");
     word.push_back(static_cast<char>(letter));
   }
@@ -83,8 +86,9 @@ void write_word_lists(Writer& out, std::span<const Lexicon* const> lists) {
   }
   SymbolWriter symbols;
   for (const auto& [role, symbol] : spelled) symbols.put(tables[role], nullptr, symbol);
+  symbols.end_cell();
   out.varint(classes_by_word.size());
-  out.text(as_text(symbols.finish()));
+  out.text(as_text(symbols.finish(1)));
 }
 
 void read_word_lists(Reader& in, std::span<Lexicon* const> lists) {
@@ -92,13 +96,14 @@ void read_word_lists(Reader& in, std::span<Lexicon* const> lists) {
   std::vector<ContextTree> tables(kFirstList + lists.size());
   for (ContextTree& table : tables) table.leaves.front().table = SymbolTable(in);
   std::size_t left = in.bounded(kMaxListedBytes / lists.size());
-  SymbolReader symbols(in.sized());
+  SymbolReader<PortableEngine<1>> symbols;
+  symbols.open(0, in.sized());
   std::vector<std::vector<std::pair<Symbol, std::string>>> listed(lists.size());
   std::size_t bytes = 0;
   for (std::string word; left > 0; --left) {
     read_next_word(symbols, tables, word);
     for (std::size_t list = 0; list < lists.size(); ++list) {
-      const Symbol word_class = symbols.get(tables[kFirstList + list], nullptr);
+      const Symbol word_class = symbols.read(tables[kFirstList + list], nullptr, 0);
       bytes += word_class == 0 ? 1 : sizeof(std::string) + word.size();
       if (word_class != 0) listed[list].emplace_back(word_class, word);
       if (bytes > kMaxListedBytes || listed[list].size() > kMaxWords)

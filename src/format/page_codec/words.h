@@ -26,20 +26,16 @@ constexpr Spelling spell_word(std::size_t word, Symbol first_symbol = 0) {
 
 inline constexpr std::size_t kWordClasses = spell_word(kMaxWords).symbol;
 
-/// `word_class` is below kWordClasses.
-inline std::size_t read_word(std::size_t word_class, SymbolReader& in) {
-  struct Class {
-    std::uint16_t first;
-    std::uint8_t bit_count;
-  };
-  static constexpr auto kClasses = [] {
-    std::array<Class, kWordClasses> classes{};
-    for (std::size_t word = 0; word < kMaxWords; word += std::size_t{1} << spell_word(word).bit_count)
-      classes[spell_word(word).symbol] = {static_cast<std::uint16_t>(word), spell_word(word).bit_count};
-    return classes;
-  }();
-  return kClasses[word_class].first + in.bits(kClasses[word_class].bit_count);
-}
+struct WordClass {
+  std::uint16_t first;
+  std::uint8_t bit_count;
+};
+inline constexpr auto kWordClassList = [] {
+  std::array<WordClass, kWordClasses> classes{};
+  for (std::size_t word = 0; word < kMaxWords; word += std::size_t{1} << spell_word(word).bit_count)
+    classes[spell_word(word).symbol] = {static_cast<std::uint16_t>(word), spell_word(word).bit_count};
+  return classes;
+}();
 
 /// In a column of prose, a space goes without saying between these two characters if a listed word begins
 /// with the second. `before` is zero at the start of a text.

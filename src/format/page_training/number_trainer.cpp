@@ -4,7 +4,7 @@
 #include <numeric>
 #include <unordered_map>
 
-#include "format/page_codec/number_coder.h"
+#include "format/page_codec/number_encoder.h"
 #include "format/page_training/predictor_search.h"
 
 namespace kestrel::page_training {
@@ -15,8 +15,7 @@ using Numbers = std::vector<std::int64_t>;
 Learner learner_of(const Training& training, page_codec::NumberModel& model) {
   return {{{&model.tree, training.traits(model.local_traits()), model.predictors.size()}},
           [&model](page_codec::SymbolWriter& out, SamplePage& page) {
-            page_codec::NumberCoder(model, page.sheet)
-                .encode(out, *page.columns[model.column], 0, page.sheet.rows());
+            page_codec::NumberEncoder(model, page.sheet).encode(out, *page.columns[model.column]);
           }};
 }
 
@@ -87,7 +86,7 @@ std::vector<int> find_echoes(const Training& training) {
   for (SamplePage& page : training.few_pages()) {
     for (int row = 0; row < page.sheet.rows(); ++row) {
       if (page.columns[training.column]->present[page.sheet.slots[row]] == 0) continue;
-      const std::int64_t* numbers = page.sheet.numbers(row);
+      const auto* numbers = page.sheet.numbers(row);
       for (const int offset : offsets)
         counts[offset] += numbers[offset] == numbers[layout.number(training.column)] ? 1 : 0;
       ++rows;

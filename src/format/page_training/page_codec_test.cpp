@@ -47,6 +47,46 @@ bool is_well_formed(const Page& page) {
   });
 }
 
+constexpr std::array kEveryVectors = {page_codec::Vectors::kNone, page_codec::Vectors::kPortable,
+                                      page_codec::Vectors::kAvx2, page_codec::Vectors::kAvx512};
+
+using Rows = std::vector<std::vector<Value>>;
+
+/// Only the pages and slots of `wanted` count.
+Rows read_rows(const page_codec::PageCodec& codec, std::vector<page_codec::WantedRow> wanted,
+               std::size_t fields) {
+  page_codec::FlatValues values;
+  for (page_codec::WantedRow& row : wanted) row.first_cell = values.add(fields);
+  codec.read_rows(wanted, values);
+  Rows rows;
+  for (const page_codec::WantedRow& row : wanted) rows.push_back(values.get(row.first_cell, fields));
+  return rows;
+}
+
+std::vector<Value> row_of(const Page& page, std::size_t slot) {
+  std::vector<Value> row;
+  for (const Column& column : page) row.push_back(column.get(slot));
+  return row;
+}
+
+/// Reads so many slots, some of them twice or past a page's end, with each set of instructions.
+void expect_reads_agree(const page_codec::PageCodec& codec, const std::vector<Page>& pages,
+                        std::size_t count) {
+  std::vector<Bytes> coded;
+  for (const Page& page : pages)
+    coded.push_back(codec.encode(refs_of(page), page.front().textual ? page.data() : nullptr));
+  std::minstd_rand random(count);
+  std::vector<page_codec::WantedRow> wanted;
+  Rows expected;
+  for (std::size_t at = 0; wanted.size() < count; at = random() % 3 == 0 ? at : random() % pages.size()) {
+    wanted.push_back({coded[at], random() % (pages[at].front().size() + 2)});
+    expected.push_back(row_of(pages[at], wanted.back().slot));
+  }
+  for (const page_codec::Vectors vectors : kEveryVectors)
+    ASSERT_EQ(read_rows(codec.with(vectors), wanted, pages.front().size()), expected)
+        << static_cast<int>(vectors);
+}
+
 /// Returns how many of the pages were refused.
 std::size_t decode_all(const page_codec::PageCodec& codec, const std::vector<Bytes>& pages) {
   std::size_t refused = 0;
@@ -109,31 +149,32 @@ TEST(PageCodec, RoundTripsTheLongestText) {
   EXPECT_EQ(round_trip(trained(), page), page);
 }
 
-TEST(PageCodec, DecodesAnyNumberOfLeadingRows) {
-  const Page page = SampleTable(6).next_page(100);
-  const Bytes bytes = trained().encode(refs_of(page));
-  Page decoded;
-  for (std::size_t rows = 0; rows <= 101; ++rows) {
-    trained().decode(bytes, decoded, rows);
-    ASSERT_TRUE(is_well_formed(decoded));
-    for (std::size_t cell = 0; cell < rows * page.size(); ++cell) {
-      ASSERT_EQ(decoded[cell / rows].get(cell % rows), page[cell / rows].get(cell % rows));
+TEST(PageCodec, ReadsAnyNumberOfRowsSideBySideWithEverySetOfInstructions) {
+  SampleTable table(6);
+  std::vector<Page> pages(40);
+  for (std::size_t wildness = 0; Page & page : pages) {
+    page = table.next_page(table.below(kSlotsPerPage + 1));
+    for (std::size_t left = wildness++ % 4 * page.front().size() / 2; left > 0; --left) {
+      Column& column = page[table.below(std::ssize(page))];
+      column.set(table.below(std::ssize(column.present)), table.wild_value(column.textual));
     }
+  }
+  for (const page_codec::PageCodec& codec :
+       {trained(), train(6, DecodeBudget::kInstant), train(0, DecodeBudget::kRelaxed)}) {
+    for (const std::size_t count : {0, 1, 9, 16, 20, 40, 64, 90, 500})
+      expect_reads_agree(codec, pages, count);
   }
 }
 
-TEST(PageCodec, DecodesOneRowOfASegmentedPage) {
-  const page_codec::PageCodec codec = train(6, DecodeBudget::kInstant);
-  const Page page = SampleTable(6).next_page(200);
-  const Bytes bytes = codec.encode(refs_of(page));
-  Page decoded;
-  for (std::size_t row = 0; row < 200; ++row) {
-    codec.decode(bytes, decoded, row + 1, row);
-    ASSERT_TRUE(is_well_formed(decoded));
-    for (std::size_t field = 0; field < page.size(); ++field)
-      ASSERT_EQ(decoded[field].get(row), page[field].get(row));
+TEST(PageCodec, ReadsTextsThatAreTooLongToDecodeSideBySide) {
+  SampleTable table(21);
+  std::vector<Page> pages(30);
+  for (Page& page : pages) {
+    page = table.next_page(20);
+    for (std::size_t slot = 0; slot < 20; ++slot)
+      page[10].set(slot, std::string(kMaxRecordBytes / 2 + slot, static_cast<char>('a' + slot)));
   }
-  EXPECT_LT(std::ranges::count(decoded[0].present, 1), 100) << "earlier segments are passed over";
+  expect_reads_agree(trained(), pages, 70);
 }
 
 TEST(PageCodec, FindsTextsInAnyOrder) {
@@ -142,11 +183,23 @@ TEST(PageCodec, FindsTextsInAnyOrder) {
     const std::vector<Column> pages = {table.next_page(256)[field], table.next_page(256)[field]};
     for (const std::vector<ColumnRefs>& sample : {std::vector<ColumnRefs>{{pages.data()}}, {}}) {
       const page_codec::PageCodec codec = train_page_codec({Field()}, sample, DecodeBudget::kInstant, 10'000);
-      for (const Bytes& bytes : {codec.encode({&pages[1]}), codec.encode({&pages[1]}, &pages[1])}) {
-        for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
-          const std::string text(pages[1].text(slot));
-          ASSERT_EQ(codec.find(bytes, text), text.empty() ? std::nullopt : std::optional(slot));
-          ASSERT_EQ(codec.find(bytes, text + "~"), std::nullopt);
+      const std::array coded = {codec.encode({&pages[1]}), codec.encode({&pages[1]}, &pages[1])};
+      std::vector<std::string> texts;
+      for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
+        const std::string text(pages[1].text(slot));
+        texts.insert(texts.end(), {text, text + "~", "~" + text, text.substr(0, text.size() - 1) + "~"});
+      }
+      // Texts that stand together on one page are found by a scan, and others by a search.
+      for (const std::size_t together : {1, 64}) {
+        std::vector<page_codec::WantedText> wanted;
+        for (std::size_t at = 0; at < 2 * texts.size(); ++at)
+          wanted.push_back({coded[(at / together + at / texts.size()) % 2], texts[at % texts.size()], 7});
+        for (const page_codec::Vectors vectors : kEveryVectors) {
+          codec.with(vectors).find_texts(wanted);
+          for (std::size_t at = 0; at < wanted.size(); ++at) {
+            const bool listed = at % 4 == 0 && !wanted[at].text.empty();
+            ASSERT_EQ(wanted[at].slot, listed ? std::optional(at % texts.size() / 4) : std::nullopt);
+          }
         }
       }
     }
@@ -205,15 +258,7 @@ TEST(PageCodec, DecodesAnyRowsThatWereCodedInKeyOrder) {
       Page decoded;
       codec.decode(bytes, decoded);
       ASSERT_EQ(decoded, page);
-      for (std::size_t first = 0; first < 250; first += 5) {
-        const std::size_t rows = first + 1 + first % 3;
-        codec.decode(bytes, decoded, rows, first);
-        ASSERT_TRUE(is_well_formed(decoded));
-        for (std::size_t cell = first * page.size(); cell < rows * page.size(); ++cell) {
-          const std::size_t field = cell % page.size();
-          ASSERT_EQ(decoded[field].get(cell / page.size()), page[field].get(cell / page.size()));
-        }
-      }
+      expect_reads_agree(codec, {page}, 50);
       EXPECT_GT(decode_all(codec, bits::damaged_copies(bytes, 300)), 0U);
     }
   }
@@ -245,6 +290,7 @@ double bits_per_row(const std::vector<Page>& pages) {
   const Field field{"field", pages.front().front().textual ? FieldType::kText : FieldType::kInt};
   const page_codec::PageCodec codec = train_page_codec({field}, sample, DecodeBudget::kRelaxed, 60'000);
   EXPECT_EQ(round_trip(codec, pages.back()), pages.back());
+  expect_reads_agree(codec, pages, 100);
   EXPECT_EQ(page_codec::PageCodec::parse({field}, codec.serialize()).serialize(), codec.serialize());
   return 8 * static_cast<double>(codec.encode(refs_of(pages.back())).size()) / 200;
 }
@@ -313,12 +359,17 @@ TEST(ContextTree, FindsTheLeafThatAWalkReaches) {
     for (std::uint16_t leaf = 0; ContextTree::Node & node : nodes)
       node.next = node.is_leaf ? leaf++ : node.next;
     const ContextTree tree(nodes, std::vector<ContextTree::Leaf>(leaves));
-    for (int round = 0; round < 500; ++round) {
-      const std::string letters = table.letters(leaves, 0, 256);
-      const ByteView traits = as_bytes(letters);
-      ContextTree::Node node = nodes.front();
-      while (!node.is_leaf) node = nodes[node.next + (traits[node.trait] > node.threshold ? 1 : 0)];
-      ASSERT_EQ(&tree.find(traits.data()), &tree.leaves[node.next]);
+    for (int round = 0; round < 8; ++round) {
+      std::vector<page_codec::Lanes<std::uint8_t, page_codec::kMostLanes>> traits(leaves);
+      for (auto& lanes : traits) std::ranges::copy(table.letters(lanes.size(), 0, 256), lanes.begin());
+      page_codec::Lanes<std::uint8_t, page_codec::kMostLanes> places;
+      tree.find_all(traits.data(), places);
+      for (std::size_t lane = 0; lane < places.size(); ++lane) {
+        ContextTree::Node node = nodes.front();
+        while (!node.is_leaf) node = nodes[node.next + (traits[node.trait][lane] > node.threshold ? 1 : 0)];
+        ASSERT_EQ(&tree.find(traits.data(), lane), &tree.leaves[node.next]);
+        ASSERT_EQ(places[lane], node.next);
+      }
     }
   }
 }
@@ -370,6 +421,30 @@ TEST(PageCodec, DamagedPagesAreRefusedOrWellFormed) {
        {trained(), train(2, DecodeBudget::kInstant), train(0, DecodeBudget::kRelaxed)}) {
     EXPECT_GT(decode_all(codec, bits::damaged_copies(codec.encode(refs_of(page)), 3000)), 0U);
   }
+}
+
+TEST(PageCodec, ADamagedPageGivesTheSameOnEveryPathAndSpoilsNoOtherLane) {
+  const Page page = SampleTable(22).next_page(24);
+  const Bytes sound = trained().encode(refs_of(page));
+  const Bytes copy = sound;
+  std::size_t refused = 0;
+  for (const Bytes& damaged : bits::damaged_copies(sound, 150)) {
+    std::vector<page_codec::WantedRow> wanted;
+    for (std::size_t at = 0; at < 48; ++at)
+      wanted.push_back({at % 3 == 0 ? damaged : at % 3 == 1 ? sound : copy, at / 2});
+    std::vector<std::optional<Rows>> results;
+    for (const page_codec::Vectors vectors : kEveryVectors) {
+      try {
+        results.emplace_back(read_rows(trained().with(vectors), wanted, page.size()));
+        ASSERT_EQ(results.back()->back(), row_of(page, 23));
+      } catch (const FormatError&) {
+        results.emplace_back();
+        ++refused;
+      }
+      ASSERT_EQ(results.back(), results.front());
+    }
+  }
+  EXPECT_GT(refused, 0U);
 }
 
 TEST(PageCodec, DamagedModelsAreRefusedOrStillCodeCorrectly) {

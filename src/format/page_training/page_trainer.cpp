@@ -157,7 +157,7 @@ Weight weigh(const page_codec::PageModel& model, const std::vector<OfferedPage>&
     for (std::size_t index = 0; index * rows_in_each < order.size(); ++index) {
       page_codec::SymbolWriter out;
       page_codec::write_segment(out, model, columns, page_codec::segment_of(order, rows_in_each, index));
-      weight.bytes += static_cast<double>(out.finish().size() + 1);
+      weight.bytes += static_cast<double>(out.finish(columns.size()).size() + 1);
       weight.symbols += static_cast<double>(out.symbol_count());
       ++weight.segments;
     }

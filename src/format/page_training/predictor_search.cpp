@@ -83,17 +83,20 @@ void measure(const Training& training, const page_codec::NumberModel& model, Can
   const page_codec::SheetShape layout = training.layout();
   std::size_t counted = 0;
   for (SamplePage& page : training.few_pages()) {
-    page_codec::Guesser guesser(candidate.hint.value_or(page_codec::Hint()), layout, model.column);
+    page_codec::Guesser<1> guesser(candidate.hint.value_or(page_codec::Hint()), layout, model.column);
     for (int row = 0; row < page.sheet.rows(); ++row) {
-      const std::int64_t* numbers = page.sheet.numbers(row);
-      const std::uint8_t* traits = page.sheet.traits(row) + layout.trait(model.column, 0);
-      const std::int64_t predicted =
-          candidate.hint ? guesser.next(numbers, row).number : candidate.predictor(numbers);
-      const std::int64_t number = numbers[layout.number(model.column)];
-      if (traits[page_codec::kOutcome] == 0 || std::ranges::binary_search(model.favourites, number)) continue;
-      const std::uint64_t miss = bits::magnitude_of(wrapping_subtract(number, predicted));
+      const auto* numbers = page.sheet.numbers(row);
+      const auto* traits = page.sheet.traits(row) + layout.trait(model.column, 0);
+      page_codec::Guesser<1>::Numbers predicted{{candidate.predictor(numbers)}};
+      page_codec::Guesser<1>::Doubts doubt;
+      if (candidate.hint) guesser.next(numbers, row, predicted, doubt);
+      const std::int64_t number = numbers[layout.number(model.column)][0];
+      if (traits[page_codec::kOutcome][0] == 0 || std::ranges::binary_search(model.favourites, number))
+        continue;
+      const std::uint64_t miss = bits::magnitude_of(wrapping_subtract(number, predicted[0]));
       if (counted++ % kRowsPerBlock == 0) candidate.misses.push_back(0);
-      candidate.misses.back() += page_codec::level_of(miss >> model.grids[traits[page_codec::kGrain]].bits());
+      candidate.misses.back() +=
+          page_codec::level_of(miss >> model.grids[traits[page_codec::kGrain][0]].bits());
     }
   }
 }

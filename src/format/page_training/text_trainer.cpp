@@ -15,7 +15,7 @@ constexpr std::size_t kTreeBytesBesideWords = 3000;
 
 Learner learner_of(const Training& training, page_codec::TextModel& model) {
   Learner learner{.encode = [&model](page_codec::SymbolWriter& out, SamplePage& page) {
-    page_codec::TextEncoder(model, page.sheet).encode(out, *page.columns[model.column], 0, page.sheet.rows());
+    page_codec::TextEncoder(model, page.sheet).encode(out, *page.columns[model.column]);
   }};
   for (std::size_t role = 0; role < page_codec::TextModel::kRoles; ++role) {
     learner.blanks.push_back({&model.trees[role], training.traits(page_codec::TextModel::kKnownTraits[role]),

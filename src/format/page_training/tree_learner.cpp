@@ -88,7 +88,7 @@ class QuestionSearch {
     for (std::size_t at = 0; at < size_; ++at) {
       const std::size_t member = members[at * members.size() / size_];
       std::size_t trait = member * traits_.size();
-      for (auto& values : traits_) values[at] = examples.traits[trait++];
+      for (auto& values : traits_) values[at] = examples.traits[trait++][0];
       std::size_t spelling = member * spellings_.size();
       for (auto& values : spellings_) values[at] = examples.spellings[spelling++];
     }
@@ -168,7 +168,7 @@ void plan_split(const page_codec::Examples& examples, const Members& members, Bu
   bud.question = QuestionSearch(examples, members).best();
   if (std::isinf(bud.question.bits)) return;
   for (const std::uint32_t member : members) {
-    const std::uint8_t trait = examples.traits[member * examples.offsets.size() + bud.question.trait];
+    const std::uint8_t trait = examples.traits[member * examples.offsets.size() + bud.question.trait][0];
     bud.sides[trait > bud.question.threshold ? 1 : 0].push_back(member);
   }
   bud.side_fits = {fit(examples, bud.sides[0]), fit(examples, bud.sides[1])};
@@ -260,7 +260,7 @@ void recount_tree(const page_codec::Examples& examples, std::size_t table_bytes)
   std::vector<page_codec::SymbolCounts> counts_by_leaf(tree.leaves.size());
   for (std::size_t example = 0; example < examples.size(); ++example) {
     const page_codec::ContextTree::Leaf& leaf =
-        packed.find(&examples.traits[example * examples.offsets.size()]);
+        packed.find(&examples.traits[example * examples.offsets.size()], 0);
     ++counts_by_leaf[&leaf - packed.leaves.data()]
                     [examples.spellings[example * examples.choices + leaf.choice].symbol];
   }

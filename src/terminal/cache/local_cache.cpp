@@ -10,7 +10,7 @@ LocalCache::LocalCache(Schema schema, repair::ReportReceiver& reports, const Cor
              ReportRing(kOtherSection, reports.stream(kOtherSection), schema_, settings.for_each)},
       pages_(layout_, reader_, rings_, cache_bytes_),
       policy_(layout_, reader_, pages_, rings_, old_values_, disks_, settings),
-      lookup_(reader_, pages_, rings_, settings.for_each) {}
+      lookup_(reader_, pages_, rings_) {}
 
 void LocalCache::extend(Schema later) {
   const auto extends = [](const auto& longer, const auto& shorter) {

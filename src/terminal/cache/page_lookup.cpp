@@ -1,37 +1,53 @@
 #include "terminal/cache/page_lookup.h"
 
+#include <deque>
 #include <map>
 
 namespace kestrel::core {
 namespace {
 
-/// Cuts the numbers below `count` into runs for which `key` stays the same, and visits each run's first and
-/// size through `for_each`. Then it joins what the visits gave.
-template <typename Copy, typename Key, typename Visit>
-std::vector<Copy> by_runs(std::size_t count, const ForEach& for_each, const Key& key, const Visit& visit) {
-  std::vector<std::size_t> starts;
-  for (std::size_t at = 0; at < count; ++at) {
-    if (at == 0 || key(at) != key(at - 1)) starts.push_back(at);
+/// Holds the images of the pages that are decoded together, and bounds the memory that this takes.
+class Round {
+ public:
+  explicit Round(const PageCache& pages) : pages_(pages) {}
+
+  [[nodiscard]] bool has_room() const { return uses_ < kMostUses && gathered_bytes_ < kMostGatheredBytes; }
+
+  const PageImage& image(GroupIndex group, const CachedPage& cached) {
+    ++uses_;
+    if (std::exchange(last_, &cached) == &cached) return image_;
+    if (gathered_.empty() || !gathered_.back().empty()) gathered_.emplace_back();
+    image_ = pages_.image(group, cached, gathered_.back());
+    gathered_bytes_ += gathered_.back().size();
+    return image_;
   }
-  starts.push_back(count);
-  std::vector<std::vector<Copy>> found(starts.size() - 1);
-  for_each(found.size(),
-           [&](std::size_t run) { found[run] = visit(starts[run], starts[run + 1] - starts[run]); });
-  std::vector<Copy> copies;
-  copies.reserve(count);
-  for (std::vector<Copy>& some : found) std::ranges::move(some, std::back_inserter(copies));
-  return copies;
+
+ private:
+  static constexpr std::size_t kMostUses = 4096;
+  static constexpr std::size_t kMostGatheredBytes = 512'000;
+
+  const PageCache& pages_;
+  const CachedPage* last_ = nullptr;
+  PageImage image_;
+  std::deque<Bytes> gathered_;  ///< The pages that do not lie together in the cache.
+  std::size_t gathered_bytes_ = 0;
+  std::size_t uses_ = 0;
+};
+
+std::optional<RecordId> id_in(PageNumber page, std::optional<std::size_t> slot) {
+  return slot ? std::optional(record_id(page, *slot)) : std::nullopt;
 }
 
 }  // namespace
 
 std::vector<KeyCopy> copy_keys(const PageReader& reader, const PageImage& image, PageNumber page,
                                Version version, std::span<const std::string_view> keys) {
+  std::vector<WantedKey> wanted;
+  for (const std::string_view key : keys) wanted.push_back({image, key});
+  reader.find_keys(wanted);
   std::vector<KeyCopy> copies;
-  copies.reserve(keys.size());
-  for (const std::optional<std::size_t> slot : reader.slots_of(image, keys))
-    copies.push_back({std::string(keys[copies.size()]), version,
-                      slot ? std::optional(record_id(page, *slot)) : std::nullopt});
+  for (const WantedKey& each : wanted)
+    copies.push_back({std::string(each.key), version, id_in(page, each.slot)});
   return copies;
 }
 
@@ -56,43 +72,66 @@ std::optional<PageNumber> PageLookup::page_at(std::string_view key, Version vers
                                                                                            : std::nullopt;
 }
 
+std::vector<FoundKey> PageLookup::find_keys(std::span<const std::string_view> keys, Version latest) const {
+  std::vector<FoundKey> found(keys.size());
+  for (std::size_t at = 0; at < keys.size();) {
+    std::vector<WantedKey> wanted;
+    std::vector<std::pair<FoundKey*, PageNumber>> places;
+    Round round(pages_);
+    for (; at < keys.size() && round.has_room(); ++at) {
+      const std::optional<PageNumber> page = page_at(keys[at], latest);
+      if (!page) continue;
+      const CachedPage& cached = *pages_.usable(kKeyGroup, record_id(*page, 0));
+      found[at].version = pages_.version_of(kKeyGroup, cached);
+      wanted.push_back({round.image(kKeyGroup, cached), keys[at]});
+      places.emplace_back(&found[at], *page);
+    }
+    reader_.find_keys(wanted);
+    for (std::size_t index = 0; const auto& [key, page] : places) key->id = id_in(page, wanted[index++].slot);
+  }
+  return found;
+}
+
+FoundItems PageLookup::read_items(std::span<const ItemPlace> places, Version latest) const {
+  FoundItems found{std::vector<FoundItems::Item>(places.size())};
+  std::size_t cells = 0;
+  for (const ItemPlace& place : places) cells += reader_.field_count(place.group);
+  found.values.reserve(cells);
+  for (std::size_t at = 0; at < places.size();) {
+    std::vector<WantedItem> wanted;
+    Round round(pages_);
+    for (; at < places.size() && round.has_room(); ++at) {
+      const auto [group, id] = places[at];
+      const CachedPage* cached = pages_.usable(group, id);
+      if (cached == nullptr || pages_.version_of(group, *cached) > latest) continue;
+      const std::size_t first = found.values.add(reader_.field_count(group));
+      found.items[at] = {pages_.version_of(group, *cached), static_cast<std::uint32_t>(first)};
+      wanted.push_back({round.image(group, *cached), slot_of(id), first});
+    }
+    reader_.read_items(wanted, found.values);
+  }
+  return found;
+}
+
 std::vector<KeyCopy> PageLookup::copy_keys(std::span<const std::string_view> keys, Version latest) const {
-  std::vector<std::optional<PageNumber>> numbers(keys.size());
-  for_each_(keys.size(), [&](std::size_t at) { numbers[at] = page_at(keys[at], latest); });
-  return by_runs<KeyCopy>(
-      keys.size(), for_each_, [&](std::size_t at) { return numbers[at]; },
-      [&](std::size_t first, std::size_t count) -> std::vector<KeyCopy> {
-        if (!numbers[first]) return {};
-        const PageNumber page = *numbers[first];
-        const CachedPage& cached = *pages_.usable(kKeyGroup, record_id(page, 0));
-        Bytes scratch;
-        return core::copy_keys(reader_, pages_.image(kKeyGroup, cached, scratch), page,
-                               pages_.version_of(kKeyGroup, cached), keys.subspan(first, count));
-      });
+  std::vector<KeyCopy> copies;
+  for (std::size_t at = 0; const auto& [version, id] : find_keys(keys, latest)) {
+    if (version != kNever) copies.push_back({std::string(keys[at]), version, id});
+    ++at;
+  }
+  return copies;
 }
 
 std::vector<ItemCopy> PageLookup::copy_items(std::span<const ItemPlace> places, Version latest) const {
-  return by_runs<ItemCopy>(
-      places.size(), for_each_,
-      [&](std::size_t at) { return std::pair(places[at].group, page_of(places[at].id)); },
-      [&](std::size_t first, std::size_t count) {
-        std::vector<ItemCopy> copies;
-        Bytes scratch;
-        for (std::span rest = places.subspan(first, count); !rest.empty();) {
-          const auto [group, id] = rest.front();
-          const CachedPage* cached = pages_.usable(group, id);
-          const std::size_t end_slot = cached != nullptr ? cached->end_slot() : slot_of(id) + 1;
-          const std::span some(rest.begin(), std::ranges::find_if(rest, [&](const ItemPlace& place) {
-                                 return slot_of(place.id) >= end_slot;
-                               }));
-          rest = rest.subspan(some.size());
-          if (cached == nullptr || pages_.version_of(group, *cached) > latest) continue;
-          std::ranges::move(core::copy_items(reader_, pages_.image(group, *cached, scratch),
-                                             pages_.version_of(group, *cached), some),
-                            std::back_inserter(copies));
-        }
-        return copies;
-      });
+  const FoundItems found = read_items(places, latest);
+  std::vector<ItemCopy> copies;
+  copies.reserve(places.size());
+  for (std::size_t at = 0; const auto& [version, first] : found.items) {
+    const auto [group, id] = places[at++];
+    if (version != kNever)
+      copies.push_back({id, group, version, found.values.get(first, reader_.field_count(group))});
+  }
+  return copies;
 }
 
 std::vector<Column> PageLookup::keys_at(std::span<const PageNumber> pages, Version version) const {
@@ -104,12 +143,12 @@ std::vector<Column> PageLookup::keys_at(std::span<const PageNumber> pages, Versi
     places.try_emplace(page, places.size(), since);
     oldest = std::min(oldest, since);
   }
-  for_each_(pages.size(), [&](std::size_t at) {
+  for (std::size_t at = 0; at < pages.size(); ++at) {
     Bytes scratch;
     keys[at] =
         reader_.columns(pages_.image(kKeyGroup, *pages_.usable(kKeyGroup, record_id(pages[at], 0)), scratch))
             .front();
-  });
+  }
   rings_[kFirstSection].each_key_change(oldest, version, [&](Version at, const Changes& changes) {
     const auto set = [&](RecordId id, const Value& key) {
       const auto place = places.find(page_of(id));

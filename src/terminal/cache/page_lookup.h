@@ -1,4 +1,4 @@
-// Takes copies of keys and items from the cached pages, several pages at a time.
+// Takes copies of keys and items from the cached pages, many pages side by side.
 #pragma once
 
 #include <set>
@@ -15,6 +15,21 @@ struct ItemPlace {
   auto operator<=>(const ItemPlace&) const = default;
 };
 
+struct FoundKey {
+  Version version = kNever;  ///< That of its page, or kNever if none was usable.
+  std::optional<RecordId> id;
+};
+
+struct FoundItems {
+  struct Item {
+    Version version = kNever;  ///< That of its page, or kNever if none was usable.
+    std::uint32_t first = 0;   ///< The cell of its group's first field, if it has a version.
+  };
+
+  std::vector<Item> items;
+  page_codec::FlatValues values;
+};
+
 /// The listed keys in a stretch of the key order, at one version.
 struct KeyScan {
   std::vector<std::pair<std::string, RecordId>> keys;  ///< In order.
@@ -26,15 +41,18 @@ struct KeyScan {
 class PageLookup {
  public:
   /// All must outlive it.
-  PageLookup(const PageReader& reader, const PageCache& pages, const BySection<ReportRing>& rings,
-             ForEach for_each)
-      : reader_(reader), pages_(pages), rings_(rings), for_each_(std::move(for_each)) {}
+  PageLookup(const PageReader& reader, const PageCache& pages, const BySection<ReportRing>& rings)
+      : reader_(reader), pages_(pages), rings_(rings) {}
 
-  /// `keys` are in order. A copy need not be true at its own version, but is once it has been rolled to the
-  /// ring's head or to `latest`.
+  /// One for each key. It need not be true at its own version, but is once it has been rolled to the ring's
+  /// head or to `latest`. One call for all keys is far quicker than many, and quickest if they are in order.
+  [[nodiscard]] std::vector<FoundKey> find_keys(std::span<const std::string_view> keys,
+                                                Version latest = kNever) const;
+  /// An item for each place. The same goes for its speed.
+  [[nodiscard]] FoundItems read_items(std::span<const ItemPlace> places, Version latest = kNever) const;
+  /// Copies of those that have a version.
   [[nodiscard]] std::vector<KeyCopy> copy_keys(std::span<const std::string_view> keys,
                                                Version latest = kNever) const;
-  /// `places` are in order.
   [[nodiscard]] std::vector<ItemCopy> copy_items(std::span<const ItemPlace> places,
                                                  Version latest = kNever) const;
   /// The keys of a range, at a version that the ring has. It reads whole pages,
@@ -49,7 +67,6 @@ class PageLookup {
   const PageReader& reader_;
   const PageCache& pages_;
   const BySection<ReportRing>& rings_;
-  ForEach for_each_;
 };
 
 /// The same from one page or slice, such as one that is passing on air.

@@ -1,19 +1,21 @@
 #include "terminal/cache/page_reader.h"
 
 #include <algorithm>
+#include <map>
 
 namespace kestrel::core {
 namespace {
 
-// From this many wanted rows, decoding a page of keys once is cheaper than searching it for each.
-constexpr std::size_t kManyRows = 8;
 constexpr std::size_t kMostModels = 4096;
 
-std::optional<std::size_t> slot_with(const Column& keys, std::string_view key) {
-  for (std::size_t slot = 0; slot < keys.size(); ++slot) {
-    if (keys.present[slot] != 0 && keys.text(slot) == key) return slot;
+/// The places of those whose pages have records, by their models.
+template <typename Wanted>
+std::map<ModelNumber, std::vector<std::size_t>> by_model(std::span<Wanted> wanted) {
+  std::map<ModelNumber, std::vector<std::size_t>> places;
+  for (std::size_t at = 0; at < wanted.size(); ++at) {
+    if (!wanted[at].page.coded.empty()) places[wanted[at].page.model].push_back(at);
   }
-  return std::nullopt;
+  return places;
 }
 
 }  // namespace
@@ -62,42 +64,49 @@ void PageReader::each_model(const std::function<void(const wire::ModelFrame&)>& 
   }
 }
 
-std::vector<Column>& PageReader::decode(const PageImage& page, std::size_t rows, std::size_t first) const {
+std::vector<Column>& PageReader::columns(const PageImage& page) const {
   thread_local std::vector<Column> columns;
   if (page.coded.empty()) {
     columns.clear();
     for (const FieldIndex field : layout_.fields(page.group))
       columns.emplace_back(field == kKeyField || layout_.textual(field));
   } else {
-    models_[page.model].codec.value().decode(page.coded, columns, rows, first);
+    models_[page.model].codec.value().decode(page.coded, columns);
   }
   return columns;
 }
 
-std::vector<Column>& PageReader::columns(const PageImage& page) const {
-  return decode(page, kSlotsPerPage, 0);
+void PageReader::find_keys(std::span<WantedKey> wanted) const {
+  for (const auto& [model, places] : by_model(wanted)) {
+    std::vector<page_codec::WantedText> texts;
+    texts.reserve(places.size());
+    for (const std::size_t at : places) texts.push_back({wanted[at].page.coded, wanted[at].key});
+    models_[model].codec.value().find_texts(texts);
+    for (std::size_t at = 0; at < places.size(); ++at) wanted[places[at]].slot = texts[at].slot;
+  }
 }
 
-std::vector<std::optional<std::size_t>> PageReader::slots_of(const PageImage& page,
-                                                             std::span<const std::string_view> keys) const {
-  const Column* all = keys.size() >= kManyRows || page.coded.empty() ? &columns(page).front() : nullptr;
-  std::vector<std::optional<std::size_t>> slots;
-  slots.reserve(keys.size());
-  for (const std::string_view key : keys)
-    slots.push_back(all != nullptr ? slot_with(*all, key)
-                                   : models_[page.model].codec.value().find(page.coded, key));
-  return slots;
+void PageReader::read_items(std::span<const WantedItem> wanted, page_codec::FlatValues& values) const {
+  for (const auto& [model, places] : by_model(wanted)) {
+    std::vector<page_codec::WantedRow> rows;
+    rows.reserve(places.size());
+    for (const std::size_t at : places) {
+      const auto& [page, slot, first_cell] = wanted[at];
+      rows.push_back({page.coded, slot - page.first_slot, first_cell});
+    }
+    models_[model].codec.value().read_rows(rows, values);
+  }
 }
 
 std::vector<std::vector<Value>> PageReader::items_at(const PageImage& page,
                                                      std::span<const std::size_t> slots) const {
-  const std::vector<Column>& decoded =
-      decode(page, slots.back() + 1 - page.first_slot, slots.front() - page.first_slot);
-  std::vector<std::vector<Value>> items(slots.size());
-  for (std::size_t at = 0; at < slots.size(); ++at) {
-    items[at].reserve(decoded.size());
-    for (const Column& column : decoded) items[at].push_back(column.get(slots[at] - page.first_slot));
-  }
+  const std::size_t fields = field_count(page.group);
+  page_codec::FlatValues values;
+  std::vector<WantedItem> wanted;
+  for (const std::size_t slot : slots) wanted.push_back({page, slot, values.add(fields)});
+  read_items(wanted, values);
+  std::vector<std::vector<Value>> items;
+  for (const WantedItem& item : wanted) items.push_back(values.get(item.first_cell, fields));
   return items;
 }
 

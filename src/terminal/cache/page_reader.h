@@ -19,6 +19,19 @@ struct PageImage {
   ByteView coded;  ///< None for a page without records.
 };
 
+/// A slot whose values go to the cells from `first_cell` on, in the group's order.
+struct WantedItem {
+  PageImage page;
+  std::size_t slot = 0;
+  std::size_t first_cell = 0;
+};
+
+struct WantedKey {
+  PageImage page;
+  std::string_view key;
+  std::optional<std::size_t> slot;  ///< Set to the key's, if the page has it.
+};
+
 class PageReader {
  public:
   /// `layout` must outlive the reader, and may grow.
@@ -37,6 +50,7 @@ class PageReader {
   /// Forgets those that `used` does not flag, apart from each group's newest.
   void forget_models(const std::vector<bool>& used);
   void each_model(const std::function<void(const wire::ModelFrame&)>& visit) const;
+  [[nodiscard]] std::size_t field_count(GroupIndex group) const { return layout_.fields(group).size(); }
   [[nodiscard]] std::size_t model_count() const { return models_.size(); }
   [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
 
@@ -45,10 +59,12 @@ class PageReader {
 
   /// Every row.
   [[nodiscard]] std::vector<Column>& columns(const PageImage& page) const;
-  /// The slot of each key in a page of keys, or nothing where it is absent.
-  [[nodiscard]] std::vector<std::optional<std::size_t>> slots_of(
-      const PageImage& page, std::span<const std::string_view> keys) const;
-  /// The group's values for each of some ascending slots.
+  /// This and the next are several times quicker for many pages at once. Those on one page should stand
+  /// together.
+  void find_keys(std::span<WantedKey> wanted) const;
+  /// The cells must exist and have no values.
+  void read_items(std::span<const WantedItem> wanted, page_codec::FlatValues& values) const;
+  /// The group's values for each of some slots.
   [[nodiscard]] std::vector<std::vector<Value>> items_at(const PageImage& page,
                                                          std::span<const std::size_t> slots) const;
   [[nodiscard]] bool can_encode(GroupIndex group) const { return newest_of(group) != nullptr; }
@@ -65,7 +81,6 @@ class PageReader {
     bool newest = false;
   };
 
-  std::vector<Column>& decode(const PageImage& page, std::size_t rows, std::size_t first) const;
   [[nodiscard]] const Model* newest_of(GroupIndex group) const;
 
   const Layout& layout_;

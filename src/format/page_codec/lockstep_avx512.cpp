@@ -1,0 +1,13 @@
+// Compiles the decoder for AVX-512.
+#include "format/page_codec/lockstep.h"
+
+namespace kestrel::page_codec {
+
+#ifdef __x86_64__
+template std::size_t run_jobs_on<Avx512Engine<kFewerLanes>>(const PageModel&, std::span<const SegmentJob>,
+                                                            FlatValues&);
+template std::size_t run_jobs_on<Avx512Engine<kMostLanes>>(const PageModel&, std::span<const SegmentJob>,
+                                                           FlatValues&);
+#endif
+
+}  // namespace kestrel::page_codec

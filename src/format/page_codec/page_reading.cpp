@@ -1,0 +1,215 @@
+#include "format/page_codec/page_reading.h"
+
+#include "format/page_codec/page_layout.h"
+#include "format/page_codec/plain_page.h"
+#include "format/page_codec/segment_jobs.h"
+
+namespace kestrel::page_codec {
+namespace {
+
+/// A page is seldom in the processor's cache, so its head is asked for this many turns early.
+constexpr std::size_t kPrefetchLead = 12;
+
+/// Gives each run of items on one page to `visit`, with the page's layout.
+template <typename Wanted, typename Visit>
+void by_page(const PageModel& model, std::span<Wanted> wanted, const Visit& visit) {
+  PageLayout layout;
+  for (std::size_t begin = 0, end = 0; begin < wanted.size(); begin = end) {
+    const ByteView page = wanted[begin].page;
+    for (; end < wanted.size() && wanted[end].page.data() == page.data() &&
+           wanted[end].page.size() == page.size();
+         ++end)
+      __builtin_prefetch(wanted[std::min(end + kPrefetchLead, wanted.size() - 1)].page.data());
+    layout.read(model, page);
+    visit(layout, wanted.subspan(begin, end - begin));
+  }
+}
+
+void read_from_plain_page(const PageModel& model, const PageLayout& layout, std::span<const WantedRow> wanted,
+                          FlatValues& values) {
+  const std::size_t last = std::min(kSlotsPerPage, std::ranges::max(wanted, {}, &WantedRow::slot).slot);
+  std::vector<Column> columns;
+  for (const bool textual : model.textual)
+    columns.emplace_back(textual).grow(std::min(last + 1, layout.slots));
+  Reader in(layout.plain_rows);
+  read_plain_rows(in, columns);
+  for (const WantedRow& row : wanted) {
+    for (std::size_t at = 0; at < columns.size() && row.slot < layout.slots; ++at) {
+      const Column& column = columns[at];
+      if (column.present[row.slot] == 0) continue;
+      column.textual ? values.set(row.first_cell + at, column.text(row.slot))
+                     : values.set(row.first_cell + at, column.numbers[row.slot]);
+    }
+  }
+}
+
+/// The search for one text among some of a page's segments.
+struct Search {
+  WantedText* wanted = nullptr;
+  std::size_t begin = 0;  ///< The segments that may hold it.
+  std::size_t end = 0;
+  Finding finding;
+
+  [[nodiscard]] std::size_t middle() const { return (begin + end) / 2; }
+};
+
+/// Searches pages of one text column that ascends, each step of all searches side by side.
+class Searcher {
+ public:
+  Searcher(const PageModel& model, Vectors vectors) : model_(model), vectors_(vectors) {}
+
+  void add(const PageLayout& layout, std::span<WantedText> wanted) {
+    const std::size_t begin = segments_.size();
+    for (const ByteView bytes : layout.segments) {
+      const RowSlots rows = layout.rows(segments_.size() - begin);
+      segments_.push_back({bytes, static_cast<std::uint32_t>(slots_.size()), static_cast<int>(rows.size())});
+      slots_.insert(slots_.end(), rows.begin(), rows.end());
+    }
+    if (layout.segments.empty()) return;
+    for (WantedText& text : wanted) searches_.push_back({&text, begin, segments_.size()});
+  }
+
+  void finish() {
+    while (halve()) continue;
+    for (Search& search : searches_) add_job(search, segments_[search.begin].rows);
+    run();
+    for (const Search& search : searches_) {
+      if (search.finding.row)
+        search.wanted->slot = slots_[segments_[search.begin].first_slot + *search.finding.row];
+    }
+  }
+
+ private:
+  struct Segment {
+    ByteView bytes;
+    std::uint32_t first_slot;  ///< In `slots_`.
+    int rows;
+  };
+
+  /// Narrows each search by the first row of its middle segment. Returns false once all have one segment.
+  bool halve() {
+    for (Search& search : searches_) {
+      if (search.end - search.begin > 1) add_job(search, 1);
+    }
+    if (jobs_.empty()) return false;
+    run();
+    for (Search& search : searches_) {
+      const std::size_t middle = search.middle();
+      if (search.end - search.begin > 1) (search.finding.begins_after ? search.end : search.begin) = middle;
+    }
+    return true;
+  }
+
+  void add_job(Search& search, int rows) {
+    search.finding = {};
+    jobs_.push_back({.bytes = segments_[search.middle()].bytes,
+                     .rows = rows,
+                     .sought = search.wanted->text,
+                     .finding = &search.finding});
+  }
+
+  void run() {
+    FlatValues none;
+    run_jobs(model_, jobs_, none, vectors_);
+    jobs_.clear();
+  }
+
+  const PageModel& model_;
+  Vectors vectors_;
+  std::vector<Segment> segments_;
+  std::vector<std::uint8_t> slots_;
+  std::vector<Search> searches_;
+  std::vector<SegmentJob> jobs_;
+};
+
+/// Decodes whole pages of one text column, and then looks for texts in each.
+class Scanner {
+ public:
+  /// From this many texts, it is quicker than a search for each.
+  static constexpr std::size_t kManyTexts = 4;
+
+  Scanner(const PageModel& model, Vectors vectors) : model_(model), vectors_(vectors) {}
+
+  void add(const PageLayout& layout, std::span<WantedText> wanted) {
+    pages_.push_back({wanted, rows_.size(), layout.order().size(), layout.ascending});
+    for (const std::uint8_t slot : layout.order()) rows_.push_back({wanted.front().page, slot, rows_.size()});
+    if (rows_.size() >= kMostLanes * model_.segment_rows * 2) finish();
+  }
+
+  void finish() {
+    FlatValues values;
+    values.add(rows_.size());
+    read_rows(model_, rows_, values, vectors_);
+    const auto text_of = [&](const WantedRow& row) { return values.text(row.first_cell); };
+    for (const Page& page : pages_) {
+      const auto rows = std::span(rows_).subspan(page.first_row, page.rows);
+      for (WantedText& wanted : page.wanted) {
+        const auto near =
+            page.ascending ? std::span(std::ranges::equal_range(rows, wanted.text, {}, text_of)) : rows;
+        const auto found = std::ranges::find_if(near, [&](const WantedRow& row) {
+          return values.has_value(row.first_cell) && text_of(row) == wanted.text;
+        });
+        if (found != near.end()) wanted.slot = found->slot;
+      }
+    }
+    pages_.clear();
+    rows_.clear();
+  }
+
+ private:
+  struct Page {
+    std::span<WantedText> wanted;
+    std::size_t first_row;
+    std::size_t rows;
+    bool ascending;
+  };
+
+  const PageModel& model_;
+  Vectors vectors_;
+  std::vector<Page> pages_;
+  std::vector<WantedRow> rows_;
+};
+
+}  // namespace
+
+void read_rows(const PageModel& model, std::span<const WantedRow> wanted, FlatValues& values,
+               Vectors vectors) {
+  std::vector<Delivery> deliveries;
+  deliveries.reserve(wanted.size());  // Jobs point into it.
+  std::vector<SegmentJob> jobs;
+  by_page(model, wanted, [&](const PageLayout& layout, std::span<const WantedRow> rows) {
+    if (layout.form == PageForm::kPlain) return read_from_plain_page(model, layout, rows, values);
+    const std::size_t before = deliveries.size();
+    for (const WantedRow& row : rows) {
+      if (const auto place = layout.row_of(row.slot))
+        deliveries.push_back({static_cast<int>(*place), row.first_cell});
+    }
+    std::span<Delivery> left = std::span(deliveries).subspan(before);
+    if (!std::ranges::is_sorted(left, {}, &Delivery::row)) std::ranges::sort(left, {}, &Delivery::row);
+    const auto each = static_cast<int>(layout.rows_in_each);
+    while (!left.empty()) {
+      const int segment = left.front().row / each;
+      std::size_t count = 0;
+      for (; count < left.size() && left[count].row < (segment + 1) * each; ++count)
+        left[count].row -= segment * each;
+      jobs.push_back({layout.segments[segment], left[count - 1].row + 1, left.first(count)});
+      left = left.subspan(count);
+    }
+  });
+  run_jobs(model, jobs, values, vectors);
+}
+
+void find_texts(const PageModel& model, std::span<WantedText> wanted, Vectors vectors) {
+  Searcher searcher(model, vectors);
+  Scanner scanner(model, vectors);
+  by_page(model, wanted, [&](const PageLayout& layout, std::span<WantedText> texts) {
+    for (WantedText& text : texts) text.slot.reset();
+    const bool searched =
+        layout.ascending && layout.form != PageForm::kPlain && texts.size() < Scanner::kManyTexts;
+    searched ? searcher.add(layout, texts) : scanner.add(layout, texts);
+  });
+  searcher.finish();
+  scanner.finish();
+}
+
+}  // namespace kestrel::page_codec
