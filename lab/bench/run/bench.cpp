@@ -32,10 +32,17 @@ void fit_to_machine(BenchSettings& settings, check::Result& notes) {
 
 void make_faults(const BenchSettings& settings, Stage& stage, recording::Time start, Duration asking) {
   Faults faults(stage, settings.fault_seed.value_or(0));
-  if (settings.kill_broadcaster_at) {
-    stage.pass(start + *settings.kill_broadcaster_at - recording::now());
-    faults.make("kill-broadcaster");
-  } else if (settings.fault_seed) {
+  std::multimap<Duration, std::function<void()>> timed;
+  if (settings.kill_broadcaster_at)
+    timed.emplace(*settings.kill_broadcaster_at, [&] { faults.make("kill-broadcaster"); });
+  if (settings.pause_terminals_at)
+    timed.emplace(*settings.pause_terminals_at,
+                  [&] { faults.pause_terminals(stage.desks().running(), settings.pause); });
+  for (const auto& [time, make] : timed) {
+    stage.pass(start + time - recording::now());
+    make();
+  }
+  if (settings.fault_seed) {
     stage.pass(start + std::min<Duration>(asking / 3, 10s) - recording::now());
     faults.make_until(start + asking, settings.fault_kinds.empty() ? Faults::names() : settings.fault_kinds);
   }

@@ -15,6 +15,8 @@ struct BenchSettings {
   std::optional<std::uint64_t> fault_seed;
   std::vector<std::string> fault_kinds;
   std::optional<Duration> kill_broadcaster_at;
+  std::optional<Duration> pause_terminals_at;
+  Duration pause = std::chrono::seconds(12);
   std::filesystem::path air_file;  ///< Where `kestrel inspect` records the air, if anywhere.
   std::filesystem::path keep;      ///< A new folder for the recording and the logs. Empty keeps nothing.
 };

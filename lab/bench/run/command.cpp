@@ -32,8 +32,13 @@ void add_bench(CLI::App& app) {
       ->check(CLI::IsMember(Faults::names()))
       ->delimiter(',')
       ->needs(faults);
-  add_seconds(command, "--kill-broadcaster-at", settings->kill_broadcaster_at, "Make just this one fault")
+  add_seconds(command, "--kill-broadcaster-at", settings->kill_broadcaster_at, "Kill the broadcaster once")
       ->excludes(faults);
+  auto* pause = add_seconds(command, "--pause-terminals-at", settings->pause_terminals_at,
+                            "Pause all the terminals once")
+                    ->excludes(faults);
+  add_seconds(command, "--pause-for", settings->pause, "How long that pause lasts, if not 12 s")
+      ->needs(pause);
   command.add_option("--record-air", settings->air_file, "Also record the air in this file");
   command.add_option("--keep", settings->keep, "Keep the recording and the logs in this new folder");
   const auto* json = command.add_flag("--json")->description("Print the result as JSON");

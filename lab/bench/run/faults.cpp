@@ -300,12 +300,17 @@ void Faults::pause_terminal() {
   const Group terminals = stage_.desks().running();
   if (terminals.empty()) return;
   const std::size_t terminal = terminals[draw(terminals.size())];
-  const Duration span = draw_span(0.3, 20);
-  stage_.record(recording::FaultMade{
-      recording::now(), fmt::format("terminal {} paused for {:.1f} s", terminal, seconds(span))});
-  stage_.desks().signal(terminal, SIGSTOP);
+  pause_terminals({terminal}, draw_span(0.3, 20));
+}
+
+void Faults::pause_terminals(const Group& terminals, Duration span) {
+  const std::string who = terminals.size() == 1 ? fmt::format("terminal {}", terminals.front())
+                                                : fmt::format("{} terminals", terminals.size());
+  stage_.record(
+      recording::FaultMade{recording::now(), fmt::format("{} paused for {:.1f} s", who, seconds(span))});
+  for (const std::size_t terminal : terminals) stage_.desks().signal(terminal, SIGSTOP);
   stage_.pass(span);
-  stage_.desks().signal(terminal, SIGCONT);
+  for (const std::size_t terminal : terminals) stage_.desks().signal(terminal, SIGCONT);
 }
 
 }  // namespace kestrel::lab::bench

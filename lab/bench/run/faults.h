@@ -19,6 +19,7 @@ class Faults {
   void make_until(recording::Time end, std::vector<std::string> kinds);
   /// Gives false if the servers did not come back.
   bool make(const std::string& kind);
+  void pause_terminals(const std::vector<std::size_t>& terminals, Duration span);
 
  private:
   using Maker = void (Faults::*)();
