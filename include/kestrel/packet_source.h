@@ -17,18 +17,23 @@ struct Packet {
 
 using PacketSink = std::function<void(const Packet&)>;
 
-/// Owned by its terminal and called only from the receiver thread. Packets may be lost, repeated, reordered
-/// or damaged: the terminal trusts nothing but their signatures and their arrival times.
+/// Owned by its terminal. Calls never overlap, but may come from any thread that uses the terminal, and must
+/// not call the terminal back. Packets may be lost, repeated, reordered or damaged: the terminal trusts
+/// nothing but their signatures and their arrival times.
 class PacketSource {
  public:
   virtual ~PacketSource() = default;
 
-  /// Hands over what has arrived, without blocking. Called every 10 to 30 ms. A source that holds a packet
-  /// back copies it, and gives it later with the time at which it should have arrived.
+  /// Hands over what has arrived, without blocking. A source that holds a packet back copies it, and gives it
+  /// later with the time at which it should have arrived.
   virtual void drain(const PacketSink& sink) = 0;
 
   /// Packets lost so far on this machine, because they were not drained in time.
   [[nodiscard]] virtual std::uint64_t overflows() const { return 0; }
+
+  /// How many packets it can keep between two drains. With enough, an idle terminal drains only four times a
+  /// second. With zero, it drains at least every 30 ms.
+  [[nodiscard]] virtual std::size_t capacity() const { return 0; }
 };
 
 }  // namespace v1

@@ -6,7 +6,7 @@ namespace kestrel::lab::desk {
 namespace {
 
 constexpr Duration kLongestWait = std::chrono::seconds(600);
-constexpr Duration kCrowdsGlance = std::chrono::milliseconds(200);
+constexpr Duration kCrowdsGlance = std::chrono::milliseconds(500);
 
 /// By portfolio.
 std::map<std::uint32_t, std::uint32_t> last_asks_in(const std::filesystem::path& plan) {
@@ -137,9 +137,10 @@ void Desk::listen() {
     bool in_gap = false;
     for (EventStream events = terminal_.events();;) {
       const recording::Time asked = recording::now();
-      // Events carry their own times, and waking for each version costs a twentieth of what a terminal does.
+      // Waiting for events has the terminal wake for each version, as waiting on a watch does.
       if (settings_.crowded) std::this_thread::sleep_for(kCrowdsGlance);
-      const auto news = events.next(in_gap ? std::chrono::seconds(1) : kLongestWait);
+      const Duration patience = in_gap ? std::chrono::seconds(1) : kLongestWait;
+      const auto news = events.next(settings_.crowded && !in_gap ? Duration::zero() : patience);
       if (news.empty() && in_gap) log_.write(recording::StillInGap{asked});
       for (const TerminalEvent& event : news) {
         log_.write(recorded(event));

@@ -25,6 +25,7 @@ class WeatherSource : public PacketSource {
 
   void drain(const PacketSink& sink) override;
   [[nodiscard]] std::uint64_t overflows() const override;
+  [[nodiscard]] std::size_t capacity() const override { return sockets_->capacity(); }
 
  private:
   void receive(const Packet& packet, BootTime drained, const PacketSink& sink);

@@ -41,12 +41,18 @@ Descriptor open_step_alarm() {
   return alarm;
 }
 
+/// Twice what was granted, since the kernel adds as much again for its own bookkeeping.
+int buffer_limit(const Descriptor& socket) {
+  int doubled = 0;
+  socklen_t length = sizeof doubled;
+  getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &doubled, &length);
+  return doubled;
+}
+
 std::optional<std::string> size_buffer(const Descriptor& socket, std::size_t wanted) {
   const int asked = static_cast<int>(std::min<std::size_t>(wanted, INT_MAX / 2));
   set_option(socket, SOL_SOCKET, SO_RCVBUF, asked, "receive buffer");
-  int doubled = 0;  // The kernel adds as much again for its own bookkeeping.
-  socklen_t length = sizeof doubled;
-  getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &doubled, &length);
+  const int doubled = buffer_limit(socket);
   if (static_cast<std::size_t>(doubled / 2) >= wanted) return std::nullopt;
   return fmt::format(
       "wanted a receive buffer of {} bytes and was granted {}, so short pauses may lose packets: "
@@ -195,6 +201,12 @@ UdpAddress UdpReceiver::address() const {
   socklen_t length = sizeof bound;
   getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&bound), &length);
   return {.host = ntohl(bound.sin_addr.s_addr), .port = ntohs(bound.sin_port)};
+}
+
+std::size_t UdpReceiver::capacity() const {
+  // Some drivers give each datagram a whole page, which the kernel counts along with its header.
+  constexpr std::size_t kMostCharged = 4096 + 256;
+  return static_cast<std::size_t>(buffer_limit(socket_)) / kMostCharged;
 }
 
 SocketCounters UdpReceiver::counters() const {

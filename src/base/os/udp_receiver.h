@@ -47,6 +47,8 @@ class UdpReceiver {
   /// Set during a silence that this machine may be causing: the cause, and its cure.
   [[nodiscard]] const std::optional<std::string>& silence_warning() const { return silence_warning_; }
   [[nodiscard]] SocketCounters counters() const;
+  /// How many datagrams the kernel will queue.
+  [[nodiscard]] std::size_t capacity() const;
 
  private:
   [[nodiscard]] ClockReading read_clocks() const;

@@ -8,12 +8,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Holds up the receiver's thread for as long as somebody else has the mutex.
+/// Holds up the receiver's thread for as long as the test has the mutex. The test's own thread drains
+/// nothing.
 struct StallingSource final : PacketSource {
   StallingSource(std::unique_ptr<PacketSource> source, std::mutex& mutex)
       : inner(std::move(source)), stall(mutex) {}
 
   void drain(const PacketSink& sink) override {
+    if (gettid() == getpid()) return;
     const std::lock_guard lock(stall);
     inner->drain(sink);
   }

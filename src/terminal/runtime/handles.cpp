@@ -89,7 +89,7 @@ std::vector<TerminalEvent> EventStream::next(const Wait& wait) {
   const auto attempt = [&]() -> std::optional<std::vector<TerminalEvent>> {
     std::vector<TerminalEvent> events = state.notifier.events_from(inner_->next_event);
     if (!events.empty()) return events;
-    state.core.use([](core::TerminalCore&, Instant) {});  // Throws if the terminal is closed.
+    state.core.throw_if_closed();
     return {};
   };
   return runtime::Waiter(state.notifier, wait).until_some(attempt).value_or(std::vector<TerminalEvent>{});

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "kestrel/terminal.h"
+#include "terminal/runtime/demand.h"
 
 namespace kestrel::runtime {
 
@@ -21,7 +22,8 @@ class Notifier {
 
   /// Rises with every post. Read it before looking for what you wait for.
   [[nodiscard]] std::uint64_t edition() const;
-  /// Returns at a later edition with at least that `news`, at `until` or on a stop.
+  /// Returns at a later edition with at least that `news`, at `until` or on a stop. Meanwhile the receiver
+  /// looks for such news promptly.
   void wait(std::uint64_t edition, News news, Wait::Clock::time_point until, const std::stop_token& stop);
 
   /// The count of events that are no longer kept.
@@ -29,7 +31,10 @@ class Notifier {
   /// The events from the `next`th on. Moves `next` past them.
   std::vector<TerminalEvent> events_from(std::uint64_t& next) const;
 
+  [[nodiscard]] Demand& demand() { return demand_; }
+
  private:
+  Demand demand_;
   mutable std::mutex mutex_;
   std::condition_variable_any posted_;
   std::condition_variable_any posted_other_;

@@ -11,7 +11,7 @@ namespace kestrel::runtime {
 
 class PacketQueue {
  public:
-  /// Enough for a full socket buffer. Normally it holds a batch, or 25 ms of two lines.
+  /// Enough for a full socket buffer.
   static constexpr std::size_t kMaxBytes = std::size_t{8} << 20U;
 
   void push(const Packet& packet) {
@@ -21,7 +21,7 @@ class PacketQueue {
     }
     several_lines_ = several_lines_ || packet.line != 0;
     if (chunks_.empty() || chunks_.back().size() + packet.bytes.size() > chunks_.back().capacity())
-      chunks_.emplace_back().reserve(std::max(2 * kBatchBytes, packet.bytes.size()));
+      chunks_.emplace_back().reserve(std::max(kChunkBytes, packet.bytes.size()));
     Writer(chunks_.back()).raw(packet.bytes);
     entries_.push_back({to_instant(packet.arrival), ByteView(chunks_.back()).last(packet.bytes.size())});
     bytes_ += packet.bytes.size();
@@ -40,14 +40,17 @@ class PacketQueue {
     bytes_ = 0;
   }
 
-  /// Whether to empty it before the drain ends. Lines are drained in turn, so two must wait to be merged.
-  [[nodiscard]] bool has_batch() const { return !several_lines_ && bytes_ >= kBatchBytes; }
+  /// Whether a packet need not queue. Lines are drained in turn, so two must wait to be merged.
+  [[nodiscard]] bool may_be_bypassed_by(const Packet& packet) const {
+    return empty() && !several_lines_ && packet.line == 0;
+  }
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
   [[nodiscard]] bool half_full() const { return bytes_ > kMaxBytes / 2; }
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
 
  private:
-  /// Small enough to stay in the processor's first cache.
-  static constexpr std::size_t kBatchBytes = std::size_t{16} << 10U;
+  static constexpr std::size_t kChunkBytes = std::size_t{32} << 10U;
 
   struct Entry {
     Instant arrival;

@@ -25,16 +25,16 @@ TEST(PacketQueue, CountsWhatItHasNoRoomFor) {
   EXPECT_EQ(queue.overflows(), 3);
 }
 
-TEST(PacketQueue, HasABatchEarlyOnlyWithOneLine) {
+TEST(PacketQueue, IsBypassedOnlyWhileItIsEmptyAndThereIsOneLine) {
   PacketQueue queue;
-  const Bytes packet(PacketQueue::kMaxBytes / 32);
-  EXPECT_FALSE(queue.has_batch());
+  const Bytes packet(100);
+  EXPECT_TRUE(queue.may_be_bypassed_by({packet}));
+  EXPECT_FALSE(queue.may_be_bypassed_by({packet, {}, 1}));
   queue.push({packet});
-  EXPECT_TRUE(queue.has_batch());
+  EXPECT_FALSE(queue.may_be_bypassed_by({packet}));
   queue.push({packet, {}, 1});
   queue.empty_into([](ByteView, Instant) {});
-  queue.push({packet});
-  EXPECT_FALSE(queue.has_batch());
+  EXPECT_FALSE(queue.may_be_bypassed_by({packet}));
 }
 
 TEST(Notifier, TellsAListenerThatFellBehind) {

@@ -11,6 +11,14 @@ namespace kestrel::runtime {
 
 class SharedCore {
  public:
+  struct Hold {
+    std::unique_lock<std::timed_mutex> lock;
+    core::TerminalCore* core = nullptr;  ///< Null once the terminal is closed.
+  };
+
+  /// `catch_up` gives the core the reports that have arrived. It runs before each use().
+  explicit SharedCore(std::function<void()> catch_up) : catch_up_(std::move(catch_up)) {}
+
   void open(std::unique_ptr<core::TerminalCore> core) {
     const std::lock_guard lock(mutex_);
     core_ = std::move(core);
@@ -26,6 +34,7 @@ class SharedCore {
   /// Calls work(core, now) under the lock.
   template <class Work>
   auto use(Work&& work) {
+    catch_up_();
     std::unique_lock turnstile(turnstile_);
     const std::lock_guard lock(mutex_);
     turnstile.unlock();
@@ -33,26 +42,14 @@ class SharedCore {
     return work(*core_, os::local_now());
   }
 
-  /// Calls work(core) unless it is closed, and calls `meanwhile` once every `patience` for as long as
-  /// somebody else has the core.
-  template <class Work, class Meanwhile>
-  void use(Work&& work, Duration patience, Meanwhile&& meanwhile) {
-    std::unique_lock turnstile(turnstile_, std::defer_lock);
-    while (!turnstile.try_lock_for(patience)) meanwhile();
-    std::unique_lock lock(mutex_, std::defer_lock);
-    while (!lock.try_lock_for(patience)) meanwhile();
-    turnstile.unlock();
-    if (core_) work(*core_);
-  }
-
-  /// Calls work(core) only if nobody has the core or is waiting for it.
-  template <class Work>
-  void use_if_free(Work&& work) {
-    std::unique_lock turnstile(turnstile_, std::try_to_lock);
-    if (!turnstile) return;
-    const std::unique_lock lock(mutex_, std::try_to_lock);
-    turnstile.unlock();
-    if (lock && core_) work(*core_);
+  /// Gives nothing if others have had the core for that long.
+  std::optional<Hold> hold(Duration patience) {
+    const auto deadline = std::chrono::steady_clock::now() + patience;
+    const std::unique_lock turnstile(turnstile_, deadline);
+    if (!turnstile) return std::nullopt;
+    std::unique_lock lock(mutex_, deadline);
+    if (!lock) return std::nullopt;
+    return Hold{std::move(lock), core_.get()};
   }
 
   /// For destructors: does nothing once the terminal is closed.
@@ -62,7 +59,13 @@ class SharedCore {
     if (core_) work(*core_);
   }
 
+  void throw_if_closed() {
+    const std::lock_guard lock(mutex_);
+    if (!core_) throw Cancelled(closed_because_);
+  }
+
  private:
+  std::function<void()> catch_up_;
   /// Held while waiting for `mutex_`, so that a caller in a tight loop cannot keep the receiver out.
   std::timed_mutex turnstile_;
   std::timed_mutex mutex_;

@@ -2,18 +2,18 @@
 #pragma once
 
 #include "terminal/runtime/answer_order.h"
-#include "terminal/runtime/notifier.h"
-#include "terminal/runtime/shared_core.h"
+#include "terminal/runtime/intake.h"
 #include "terminal/runtime/silence_warnings.h"
 
 namespace kestrel::runtime {
 
-/// The order's lock is taken before the core's, and the notifier's last.
+/// Locks are taken in this order: the order's, the intake's, the core's, the notifier's.
 struct SharedState {
   AnswerOrder order;
-  SharedCore core;
+  SharedCore core{[this] { intake.take_reports(); }};
   Notifier notifier;
   SilenceWarnings silence;
+  Intake intake{core, notifier};
 };
 
 }  // namespace kestrel::runtime

@@ -15,6 +15,7 @@ class SocketSource final : public PacketSource {
 
   void drain(const PacketSink& sink) override;
   [[nodiscard]] std::uint64_t overflows() const override;
+  [[nodiscard]] std::size_t capacity() const override { return sockets_.front().capacity(); }
   [[nodiscard]] std::optional<std::string> buffer_warning() const {
     return sockets_.front().buffer_warning();
   }

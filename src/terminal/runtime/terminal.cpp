@@ -31,6 +31,17 @@ Snapshot pin_at_first_answer(const std::shared_ptr<SharedState>& state) {
   return Snapshot(std::make_shared<Snapshot::Inner>(state, core::PinStart{.with_first_answer = true}));
 }
 
+/// The core collects finished jobs and starts the next only in a drain, so each job ends by asking for one.
+Executor background_executor(SharedState& state) {
+  return [&demand = state.notifier.demand(),
+          executor = os::spare_time_executor("kestrel-recode")](std::function<void()> job) {
+    executor([&demand, job = std::move(job)] {
+      job();
+      demand.raise(runtime::Awaited::kPages);
+    });
+  };
+}
+
 /// The threads and files of an open terminal.
 class Running {
  public:
@@ -57,7 +68,7 @@ class Running {
 
   void describe(TerminalStatus& status) const {
     status.readings.push_back(
-        {"local_drops", "Packets lost on this machine, not on the link", true, receiver_.overflows()});
+        {"local_drops", "Packets lost on this machine, not on the link", true, state_.intake.losses()});
     status.warnings = folder_.warnings();
     if (buffer_warning_) status.warnings.push_back(*buffer_warning_);
     std::ranges::copy(state_.silence.get(), std::back_inserter(status.warnings));
@@ -102,7 +113,7 @@ class Running {
                                             if (count < 32) return one_by_one(count, task);
                                             pool->for_each(count, task);
                                           },
-                                      .background = os::spare_time_executor("kestrel-recode")};
+                                      .background = background_executor(state_)};
     core::Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {

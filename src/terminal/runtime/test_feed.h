@@ -46,7 +46,7 @@ class TestFeed {
     return folder_.path() / "state" / fmt::format("{:016x}.{}", kFeed, kind);
   }
 
-  /// For one terminal at a time, which the feed outlives. The feed runs on that terminal's receiver thread.
+  /// For one terminal at a time, which the feed outlives. The feed runs whenever that terminal drains it.
   TerminalOptions options() {
     return {.wrap_source = [this](std::unique_ptr<PacketSource>) { return std::make_unique<Source>(*this); }};
   }

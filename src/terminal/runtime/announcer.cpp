@@ -1,0 +1,49 @@
+#include "terminal/runtime/announcer.h"
+
+#include "terminal/runtime/translate.h"
+
+namespace kestrel::runtime {
+namespace {
+
+TerminalEvent::Kind to_public(core::CoreEvent::Kind kind) {
+  switch (kind) {
+    case core::CoreEvent::Kind::kGapOpened:
+      return TerminalEvent::Kind::kGapOpened;
+    case core::CoreEvent::Kind::kFirstGroupResumed:
+      return TerminalEvent::Kind::kFirstGroupResumed;
+    case core::CoreEvent::Kind::kGapRepaired:
+      return TerminalEvent::Kind::kGapRepaired;
+    case core::CoreEvent::Kind::kGapAbandoned:
+      return TerminalEvent::Kind::kGapAbandoned;
+    case core::CoreEvent::Kind::kNewLineage:
+      break;
+  }
+  return TerminalEvent::Kind::kNewLineage;
+}
+
+}  // namespace
+
+void Announcer::observe(core::TerminalCore& core, Instant now) {
+  const core::CoreStatus status = core.status(now);
+  for (const core::CoreEvent& event : core.take_events()) {
+    events_.push_back({to_public(event.kind), to_boot_time(event.at), status.lineage, event.version});
+  }
+  const Position position(status.lineage, status.version);
+  const bool changed = position != position_ || status.condition != condition_;
+  if (changed) news_ = Notifier::News::kVersion;
+  const bool completed = std::exchange(reads_completed_, status.reads_completed) != status.reads_completed;
+  if (completed || !events_.empty() || status.condition != condition_) news_ = Notifier::News::kOther;
+  if (changed && status.condition == core::Condition::kLive) {
+    events_.push_back({TerminalEvent::Kind::kReadable, to_boot_time(now), status.lineage, status.version});
+  }
+  next_version_due_ = status.next_version_due;
+  position_ = position;
+  condition_ = status.condition;
+}
+
+void Announcer::post() {
+  if (const auto news = std::exchange(news_, std::nullopt)) notifier_.post(events_, *news);
+  events_.clear();
+}
+
+}  // namespace kestrel::runtime

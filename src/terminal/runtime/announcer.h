@@ -1,0 +1,32 @@
+// Tells waiting callers what a drain has changed.
+#pragma once
+
+#include "terminal/core/terminal_core.h"
+#include "terminal/runtime/answer_order.h"
+#include "terminal/runtime/notifier.h"
+
+namespace kestrel::runtime {
+
+/// Calls must not overlap.
+class Announcer {
+ public:
+  explicit Announcer(Notifier& notifier) : notifier_(notifier) {}
+
+  /// Call with the core's lock held.
+  void observe(core::TerminalCore& core, Instant now);
+  /// Call without it, since those who wake will want it.
+  void post();
+
+  [[nodiscard]] Instant next_version_due() const { return next_version_due_; }
+
+ private:
+  Notifier& notifier_;
+  Position position_;
+  core::Condition condition_ = core::Condition::kTuningIn;
+  Instant next_version_due_;
+  std::uint64_t reads_completed_ = 0;
+  std::optional<Notifier::News> news_;
+  std::vector<TerminalEvent> events_;
+};
+
+}  // namespace kestrel::runtime

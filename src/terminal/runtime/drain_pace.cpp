@@ -1,0 +1,48 @@
+#include "terminal/runtime/drain_pace.h"
+
+#include <algorithm>
+
+namespace kestrel::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Under half of the silence that is a gap, and well within the reports that the ring keeps for late pages.
+constexpr Duration kIdlePause = 250ms;
+/// A wait for pages takes a good part of a disk's turn.
+constexpr Duration kPauseForPages = 50ms;
+/// A little over the usual time between versions.
+constexpr Duration kPauseForVersions = 28ms;
+/// A version is looked for this long after it is due, and then each time that its delay has doubled.
+constexpr Duration kLeeway = 2ms;
+
+/// What the kernel's default socket buffer holds, which is assumed of a source that does not say.
+constexpr std::size_t kAssumedCapacity = 180;
+constexpr Duration kCountingSpan = 200ms;
+constexpr double kRateKeptEachSpan = 0.98;
+
+}  // namespace
+
+void DrainPace::drained(std::size_t packets, Instant now) {
+  counted_ += packets;
+  if (now - counting_since_ < kCountingSpan) return;
+  const double rate = static_cast<double>(counted_) / seconds(now - std::exchange(counting_since_, now));
+  const double kept = std::exchange(counted_, 0) == 0 ? 1 : kRateKeptEachSpan;
+  most_packets_a_second_ = std::max(rate, most_packets_a_second_ * kept);
+}
+
+Duration DrainPace::longest_pause() const {
+  // Half of the room is for a wake-up that comes late.
+  const double room = static_cast<double>(capacity_ == 0 ? kAssumedCapacity : capacity_) / 2;
+  return std::clamp(from_seconds(room / most_packets_a_second_), kLeeway,
+                    capacity_ == 0 ? kPauseForVersions : kIdlePause);
+}
+
+Duration DrainPace::pause(Awaited awaited, Instant next_version_due, Instant now) const {
+  if (awaited == Awaited::kNothing) return longest_pause();
+  if (awaited == Awaited::kPages) return std::min(kPauseForPages, longest_pause());
+  const Instant look = next_version_due + kLeeway;
+  return std::min({look > now ? look - now : now - next_version_due, kPauseForVersions, longest_pause()});
+}
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,29 @@
+// Decides when the receiver wakes. Each wake-up finds the processor's caches cold, so fewer cost less.
+#pragma once
+
+#include "terminal/runtime/demand.h"
+
+namespace kestrel::runtime {
+
+class DrainPace {
+ public:
+  /// `capacity` is the source's, in packets, or zero if it does not say.
+  explicit DrainPace(std::size_t capacity) : capacity_(capacity) {}
+
+  /// Call after each drain, to learn the link's rate.
+  void drained(std::size_t packets, Instant now);
+
+  /// How long packets may be left in the source.
+  [[nodiscard]] Duration longest_pause() const;
+  /// The pause after a drain at `now`.
+  [[nodiscard]] Duration pause(Awaited awaited, Instant next_version_due, Instant now) const;
+
+ private:
+  std::size_t capacity_;
+  /// It falls slowly, so that the end of a fade is no surprise. It starts at that of a very fast link.
+  double most_packets_a_second_ = 12'000;
+  Instant counting_since_;
+  std::size_t counted_ = 0;
+};
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,55 @@
+#include "terminal/runtime/drain_pace.h"
+
+#include <gmock/gmock.h>
+
+namespace kestrel::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Drains as the pace says for a minute, and gives the most packets that were ever waiting.
+double follow(DrainPace& pace, Instant& now, double packets_a_second) {
+  double most = 0;
+  for (const Instant end = now + 60s; now < end;) {
+    const Duration pause = pace.pause(Awaited::kNothing, {}, now);
+    now += pause;
+    most = std::max(most, packets_a_second * seconds(pause));
+    pace.drained(static_cast<std::size_t>(packets_a_second * seconds(pause)), now);
+  }
+  return most;
+}
+
+TEST(DrainPace, NeverLetsTheSourceFillEvenAfterAFade) {
+  for (const std::size_t capacity : {97, 500, 2000}) {
+    for (const double rate : {400, 3500, 10'000}) {
+      DrainPace pace(capacity);
+      Instant now(1h);
+      EXPECT_LT(follow(pace, now, rate), static_cast<double>(capacity) * 0.6);
+      follow(pace, now, 0);
+      EXPECT_LT(follow(pace, now, rate), static_cast<double>(capacity) * 0.6);
+    }
+  }
+}
+
+TEST(DrainPace, SleepsLongOnlyWithASourceThatSaysItHasRoom) {
+  DrainPace roomy(2000);
+  DrainPace unknown(0);
+  Instant now(1h);
+  follow(roomy, now, 3500);
+  follow(unknown, now, 10);
+  EXPECT_EQ(roomy.pause(Awaited::kNothing, {}, now), 250ms);
+  EXPECT_LT(unknown.pause(Awaited::kNothing, {}, now), 30ms);
+}
+
+TEST(DrainPace, FindsAnAwaitedVersionSoonAfterItComes) {
+  const DrainPace pace(2000);
+  const Instant due(1h);
+  for (const Duration delay : {0ms, 1ms, 3ms, 9ms, 600ms}) {
+    Instant now = due - 23ms;
+    while (now < due + delay) now += pace.pause(Awaited::kVersion, due, now);
+    EXPECT_LE(now - due - delay, std::clamp<Duration>(delay, 2ms, 28ms));
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::runtime

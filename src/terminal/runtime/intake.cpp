@@ -1,0 +1,159 @@
+#include "terminal/runtime/intake.h"
+
+#include "format/wire/packet.h"
+
+namespace kestrel::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Callers who follow each other this closely share a drain.
+constexpr Duration kFresh = 2ms;
+/// A caller then goes on without a drain. The core counts that time as silence, so nothing stale gets out.
+constexpr Duration kLongestQueueing = 100ms;
+/// Past this, pages are taken in at once even for a caller. It is more than arrives while the receiver
+/// sleeps.
+constexpr std::size_t kMostWaitingPageBytes = 1'500'000;
+
+// A terminal is late if it is nearly far enough behind to count as silent, and a drain has gone on for
+// several times as long as a whole socket buffer takes. So a mere pause, with a processor to return to, costs
+// no page.
+constexpr Duration kLateArrival = 400ms;
+constexpr Duration kSlowDrain = 100ms;
+
+/// A source may stop after a few thousand packets. Timers must not run in the middle of a backlog, but under
+/// a flood they have to run some time.
+constexpr std::size_t kPacketsOfBacklog = 2048;
+constexpr std::size_t kMostPacketsInDrain = 16'384;
+
+bool is_report_packet(ByteView datagram) {
+  const auto parsed = wire::read_packet(datagram);
+  const auto* packet = std::get_if<wire::AirPacket>(&parsed);
+  return packet == nullptr || wire::channel_of(packet->block) != wire::Channel::kBulk;
+}
+
+}  // namespace
+
+void Intake::open(std::unique_ptr<PacketSource> source,
+                  std::function<void(const core::Remembered&)> save_floor) {
+  const std::lock_guard lock(mutex_);
+  pace_ = DrainPace(source->capacity());
+  source_ = std::move(source);
+  save_floor_ = std::move(save_floor);
+}
+
+void Intake::close() {
+  const std::lock_guard lock(mutex_);
+  source_.reset();
+}
+
+std::optional<Instant> Intake::take_all() {
+  const std::lock_guard lock(mutex_);
+  run(false);
+  if (!source_) return std::nullopt;
+  const Instant now = emptied_;
+  const Awaited awaited =
+      std::max(notifier_.demand().at(now), pages_.empty() ? Awaited::kNothing : Awaited::kPages);
+  return now + pace_.pause(awaited, announcer_.next_version_due(), now);
+}
+
+bool Intake::is_fresh() const { return os::local_now() - emptied_.load() < kFresh; }
+
+void Intake::take_reports() {
+  if (is_fresh()) return;
+  const Instant asked = os::local_now();
+  ++callers_waiting_;
+  const std::unique_lock lock(mutex_, kLongestQueueing);
+  --callers_waiting_;
+  if (lock && emptied_.load() < asked) run(true);
+}
+
+void Intake::run(bool for_caller) {
+  if (!source_) return;
+  try {
+    Drain drain{.for_caller = for_caller};
+    empty_source(drain);
+    emptied_ = os::local_now();
+    pace_.drained(drain.packets, emptied_);
+    if (drain.hold && drain.hold->core != nullptr) finish(*drain.hold->core);
+  } catch (const std::exception& error) {
+    source_.reset();
+    core_.close(std::string("the terminal's receiver failed: ") + error.what());
+    notifier_.post();
+  }
+  announcer_.post();
+}
+
+void Intake::empty_source(Drain& drain) {
+  const auto empty_queue = [&] {
+    arrived_.empty_into([&](ByteView datagram, Instant arrival) { pass_on(drain, datagram, arrival); });
+  };
+  const PacketSink sink = [&](const Packet& packet) {
+    if (drain.packets++ == 0) hold_core(drain);
+    if (drain.hold && arrived_.may_be_bypassed_by(packet))
+      return pass_on(drain, packet.bytes, to_instant(packet.arrival));
+    arrived_.push(packet);
+  };
+  for (bool backlog = true; backlog && drain.packets < kMostPacketsInDrain;) {
+    const std::size_t before = drain.packets;
+    source_->drain(sink);
+    backlog = drain.packets - before >= kPacketsOfBacklog;
+    while (!hold_core(drain)) {
+      // Past half, packets are safer in the socket's buffer.
+      if (!arrived_.half_full()) source_->drain(sink);
+    }
+    empty_queue();
+  }
+  if (!drain.for_caller && callers_waiting_ == 0) give_waiting_pages(drain);
+}
+
+bool Intake::hold_core(Drain& drain) {
+  if (drain.hold) return true;
+  drain.hold = core_.hold(pace_.longest_pause() / 2);
+  if (!drain.hold || drain.hold->core == nullptr) return drain.hold.has_value();
+  const os::WallClockReading clock = os::read_wall_clock();
+  drain.hold->core->observe_wall_clock(clock.local, clock.wall, clock.error);
+  drain.began = clock.local;
+  return true;
+}
+
+void Intake::pass_on(Drain& drain, ByteView datagram, Instant arrival) {
+  if (!drain.hold || drain.hold->core == nullptr) return;
+  if (is_report_packet(datagram)) return drain.hold->core->receive(datagram, arrival);
+  if ((drain.for_caller || callers_waiting_ > 0) && pages_.bytes() < kMostWaitingPageBytes)
+    return pages_.push({datagram, to_boot_time(arrival)});
+  give_waiting_pages(drain);
+  give_page(drain, datagram, arrival);
+}
+
+void Intake::give_waiting_pages(Drain& drain) {
+  pages_.empty_into([&](ByteView datagram, Instant arrival) { give_page(drain, datagram, arrival); });
+}
+
+// A late terminal drops all the remaining pages, since scattered holes would give it the work of repairing
+// them.
+void Intake::give_page(Drain& drain, ByteView datagram, Instant arrival) {
+  if (!drain.late) {
+    const Instant now = os::local_now();
+    drain.late = now - arrival > kLateArrival && now - drain.began > kSlowDrain;
+  }
+  if (drain.late) {
+    ++pages_dropped_;
+  } else if (drain.hold && drain.hold->core != nullptr) {
+    drain.hold->core->receive(datagram, arrival);
+  }
+}
+
+void Intake::finish(core::TerminalCore& core) {
+  const Instant now = os::local_now();
+  core.advance(now);
+  const os::WallClockReading clock = os::read_wall_clock();
+  if (const std::optional<core::Remembered> floor = core.to_remember(clock.local, clock.wall))
+    save_floor_(*floor);
+  announcer_.observe(core, now);
+  if (now < next_count_) return;
+  next_count_ = now + 500ms;
+  losses_ = source_->overflows() + arrived_.overflows() + pages_dropped_;
+}
+
+}  // namespace kestrel::runtime

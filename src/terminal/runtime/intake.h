@@ -1,0 +1,70 @@
+// Carries packets from the source to the core. The receiver does that on a timer, and a caller does it for
+// the reports alone before it looks at the core, so an answer is as new as if the receiver never slept.
+#pragma once
+
+#include <atomic>
+
+#include "terminal/runtime/announcer.h"
+#include "terminal/runtime/drain_pace.h"
+#include "terminal/runtime/packet_queue.h"
+#include "terminal/runtime/shared_core.h"
+
+namespace kestrel::runtime {
+
+/// If the source or the core throws, it closes the core: one that was interrupted halfway through a version
+/// must never answer again.
+class Intake {
+ public:
+  /// It keeps both references.
+  Intake(SharedCore& core, Notifier& notifier) : core_(core), notifier_(notifier), announcer_(notifier) {}
+
+  /// `save_floor` must not block.
+  void open(std::unique_ptr<PacketSource> source, std::function<void(const core::Remembered&)> save_floor);
+  /// Neither of those is used after this.
+  void close();
+
+  /// Takes in all that has arrived. Gives when to call it again, or nothing once it is closed.
+  std::optional<Instant> take_all();
+  /// Takes in the reports that have arrived, unless that has only just been done.
+  void take_reports();
+
+  /// Packets lost on this machine.
+  [[nodiscard]] std::uint64_t losses() const { return losses_; }
+
+ private:
+  /// One emptying of the source.
+  struct Drain {
+    bool for_caller = false;
+    Instant began = os::local_now();
+    std::optional<SharedCore::Hold> hold;
+    std::size_t packets = 0;
+    bool late = false;
+  };
+
+  void run(bool for_caller);
+  void empty_source(Drain& drain);
+  bool hold_core(Drain& drain);
+  void pass_on(Drain& drain, ByteView datagram, Instant arrival);
+  void give_waiting_pages(Drain& drain);
+  void give_page(Drain& drain, ByteView datagram, Instant arrival);
+  void finish(core::TerminalCore& core);
+  [[nodiscard]] bool is_fresh() const;
+
+  SharedCore& core_;
+  Notifier& notifier_;
+  std::atomic<Instant> emptied_{};
+  std::atomic<unsigned> callers_waiting_ = 0;
+  std::atomic<std::uint64_t> losses_ = 0;
+
+  std::timed_mutex mutex_;  ///< Guards all that follows.
+  std::unique_ptr<PacketSource> source_;
+  std::function<void(const core::Remembered&)> save_floor_;
+  Announcer announcer_;
+  DrainPace pace_{0};
+  PacketQueue arrived_;  ///< While a caller has the core, or two lines are being merged.
+  PacketQueue pages_;    ///< Those that reports have overtaken.
+  std::uint64_t pages_dropped_ = 0;
+  Instant next_count_;
+};
+
+}  // namespace kestrel::runtime
