@@ -1,0 +1,81 @@
+#!/usr/bin/python3
+"""Plays a workload on a crowd of terminal processes, and prints the main figures and how idle the machine was.
+
+Other options go to `kestrel-lab bench`, such as --kill-broadcaster-at and --pause-terminals-at.
+"""
+
+import argparse
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+LAB = Path(__file__).resolve().parents[3] / "build/kestrel-lab"
+SAMPLE_S = 10
+
+
+def processor_ticks() -> tuple[int, int]:
+    """Those spent idle or waiting for a disk, and all."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return ticks[3] + ticks[4], sum(ticks)
+
+
+def free_gb() -> float:
+    return int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) * 1024 / 1e9
+
+
+def watch_machine(bench: subprocess.Popen[bytes]) -> None:
+    idle_percents: list[int] = []
+    free = [free_gb()]
+    before = processor_ticks()
+    while bench.poll() is None:
+        try:
+            bench.wait(SAMPLE_S)
+        except subprocess.TimeoutExpired:
+            after = processor_ticks()
+            idle_percents.append(round(100 * (after[0] - before[0]) / (after[1] - before[1])))
+            free.append(free_gb())
+            before = after
+    print(f"% idle each {SAMPLE_S} s:", *idle_percents)
+    print(f"GB free: {free[0]:.0f} at first, {min(free):.0f} at least")
+
+
+def summarise(result: dict[str, Any]) -> None:
+    terminals = result["terminals"]
+    print(
+        f"{terminals['count']} terminals, {result['violations']} violations,",
+        f"{terminals['kernel_drops']} drops, {terminals['gaps']} gaps, {terminals['gaps_not_repaired']} given up,",
+        f"{result['terminal_cpu_share']:.2%} of a core, {result['terminal_rss_mb']:.0f} MB,",
+        f"{result['refused_share']:.1%} refused",
+    )
+    recoveries = {name: times for name, times in result["recovery_s"].items() if "_gap_" not in name}
+    figures = {name: result[name] for name in ("ack_ms", "age_ms", "failover_s")}
+    figures |= result["wait_s"] | recoveries
+    print(
+        "p50/p99:",
+        *(f"{name} {each['p50']:.3g}/{each['p99']:.3g}" for name, each in figures.items() if each["count"]),
+    )
+    print(*result["notes"], sep="\n")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("workload", help="A name that `kestrel-lab generate` takes")
+    parser.add_argument("--terminals", default="1000")
+    parser.add_argument("--seconds", default="600")
+    parser.add_argument("--lab", default=LAB, help="The kestrel-lab program")
+    options, others = parser.parse_known_args()
+    with tempfile.TemporaryDirectory(prefix="kestrel-crowd-") as folder, tempfile.TemporaryFile() as output:
+        size = ["--terminals", options.terminals, "--seconds", options.seconds]
+        subprocess.run([options.lab, "generate", options.workload, "--out", folder, *size], check=True)
+        command = [options.lab, "bench", folder, "--per-core", "1000", "--json", *others]
+        with subprocess.Popen(command, stdout=output) as bench:
+            watch_machine(bench)
+        output.seek(0)
+        summarise(json.load(output))
+    raise SystemExit(bench.returncode)
+
+
+if __name__ == "__main__":
+    main()
