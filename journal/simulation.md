@@ -192,3 +192,18 @@ an overloaded link. Pages arrive 10 to 22 versions late, which we take to be mor
 
 Pins need a light load in 11 of 800 seeds, against 0.3% on the former air, and that trips the limit of 1%. The seeds are harsher
 now, and the two causes have not been told apart. One earlier seed failed outright that way, on a terminal that held no pages.
+
+## Blocks that a small cache gives up
+
+The check of P5 once excused any block that a terminal said it had not had, provided that it had ever said it was nine tenths full.
+
+| Tried | Result |
+|---|---|
+| No excuse at all | 63 of 10,004 seeds fail. In the nine that were traced, the cache was 163 to 275 KB, with records of 400 bytes to 2 KB. |
+| A terminal that never gives up a block of reports | It breaks the cache's bound instead, by up to five times. |
+| **An excuse only while the sizes on air show that the cache cannot hold what is arriving** | Chosen. It applied to about 220 blocks in 1,000 seeds. Such a terminal is still held to the blocks that it counts. |
+
+## Why some pins need a light load
+
+Of 16 such seeds among the first 1,000, 15 made old values at 2 to 37 times their share of the air, so these did not air whole. One terminal
+in each had a cache too small to keep the snapshot's pages itself.
