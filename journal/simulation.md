@@ -205,5 +205,5 @@ The check of P5 once excused any block that a terminal said it had not had, prov
 
 ## Why some pins need a light load
 
-Of 16 such seeds among the first 1,000, 15 made old values at 2 to 37 times their share of the air, so these did not air whole. One terminal
-in each had a cache too small to keep the snapshot's pages itself.
+Of 16 such seeds among the first 1,000, 15 made old values at 2 to 37 times their share of the air, so these did not air whole. A snapshot
+then aborts as soon as it needs a record that its terminal does not hold. Each of those seeds had a cache of under 300 KB.
