@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plays a workload on a crowd of terminal processes, and prints the main figures and how idle the machine was.
+"""Plays a workload on a crowd of terminals, and prints the main figures and how idle the machine was.
 
 Other options go to `kestrel-lab bench`, such as --kill-broadcaster-at and --pause-terminals-at.
 """
@@ -45,7 +45,8 @@ def summarise(result: dict[str, Any]) -> None:
     terminals = result["terminals"]
     print(
         f"{terminals['count']} terminals, {result['violations']} violations,",
-        f"{terminals['kernel_drops']} drops, {terminals['gaps']} gaps, {terminals['gaps_not_repaired']} given up,",
+        f"{terminals['kernel_drops']} drops, {terminals['gaps']} gaps,",
+        f"{terminals['gaps_not_repaired']} given up,",
         f"{result['terminal_cpu_share']:.2%} of a core, {result['terminal_rss_mb']:.0f} MB,",
         f"{result['refused_share']:.1%} refused",
     )
@@ -64,10 +65,12 @@ def main() -> None:
     parser.add_argument("workload", help="A name that `kestrel-lab generate` takes")
     parser.add_argument("--terminals", default="1000")
     parser.add_argument("--seconds", default="600")
+    parser.add_argument("--tail-seconds", default="60", help="How long the last reads may wait")
     parser.add_argument("--lab", default=LAB, help="The kestrel-lab program")
     options, others = parser.parse_known_args()
     with tempfile.TemporaryDirectory(prefix="kestrel-crowd-") as folder, tempfile.TemporaryFile() as output:
         size = ["--terminals", options.terminals, "--seconds", options.seconds]
+        size += ["--tail-seconds", options.tail_seconds]
         subprocess.run([options.lab, "generate", options.workload, "--out", folder, *size], check=True)
         command = [options.lab, "bench", folder, "--per-core", "1000", "--json", *others]
         with subprocess.Popen(command, stdout=output) as bench:
