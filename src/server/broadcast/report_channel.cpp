@@ -5,6 +5,8 @@ namespace {
 
 /// A report is always cut the same way, whoever sends it.
 constexpr std::size_t kPartBytes = 16 * 1024;
+/// About what a frame adds to a report. On a slow link that is a good part of a small one.
+constexpr std::size_t kFrameHeadingBytes = 20;
 constexpr std::size_t kMostRepairPacketsInBlock = 128;
 
 // Shares of the interval between versions. The data leaves almost at once, for the sake of freshness. Parity
@@ -30,8 +32,16 @@ ReportChannel::ReportChannel(ReportJournal& journal, BlockMaker& maker, Version 
   }
 }
 
-std::size_t ReportChannel::backlog_bytes() const {
+std::size_t ReportChannel::unsent_bytes() const {
   return journal_.bytes_from(next_.version) - sealed_of_next_ + queued_bytes_;
+}
+
+std::size_t ReportChannel::backlog_bytes() const {
+  const auto& entries = journal_.entries();
+  const Version newest = entries.empty() ? 0 : entries.back().version;
+  const std::size_t versions =
+      std::min<Version>(newest + 1 - std::min(next_.version, newest + 1), entries.size());
+  return unsent_bytes() + versions * kSections.size() * kFrameHeadingBytes;
 }
 
 void ReportChannel::write_reports(std::size_t capacity, Bytes& payload) {
@@ -89,9 +99,9 @@ void ReportChannel::seal_block(Instant now, const ReportPace& pace, const Beacon
   Bytes payload;
   const bool with_certificate = beacon(payload, sent_);
   before_block_ = next_.version - 1;
-  const std::size_t waiting = backlog_bytes();
+  const std::size_t waiting = unsent_bytes();
   write_reports(pace.capacity, payload);
-  const std::size_t reports = waiting - backlog_bytes();
+  const std::size_t reports = waiting - unsent_bytes();
   std::vector<Bytes> repair = write_repair(now, pace, payload);
   auto [datagrams, data_packets] = maker_.seal(wire::Channel::kReport, payload, with_certificate);
   const std::size_t overhead = datagrams.size() * wire::air_bytes(datagrams.front()) - reports;
@@ -106,7 +116,7 @@ void ReportChannel::seal_block(Instant now, const ReportPace& pace, const Beacon
 
 std::optional<ReportChannel::Packet> ReportChannel::take_packet(Instant now, const ReportPace& pace,
                                                                 const BeaconWriter& beacon) {
-  const std::size_t waiting = backlog_bytes() - queued_bytes_;
+  const std::size_t waiting = unsent_bytes() - queued_bytes_;
   const bool block_due = waiting > 0 && (now >= hold_until_ || waiting >= pace.capacity);
   if (block_due && queued_.empty()) seal_block(now, pace, beacon);
   // The rest of one block makes way for the next.

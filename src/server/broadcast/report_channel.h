@@ -39,6 +39,7 @@ class ReportChannel {
 
   /// The last version of which nothing is still to be sent.
   [[nodiscard]] Version sent() const { return queued_.empty() ? next_.version - 1 : before_block_; }
+  /// What is still to be sent, with the frames that will carry it.
   [[nodiscard]] std::size_t backlog_bytes() const;
 
  private:
@@ -48,6 +49,8 @@ class ReportChannel {
     std::size_t at = 0;
   };
 
+  /// The bytes of reports that are in no block yet, and of the packets that are queued.
+  [[nodiscard]] std::size_t unsent_bytes() const;
   void write_reports(std::size_t capacity, Bytes& payload);
   std::vector<Bytes> write_repair(Instant now, const ReportPace& pace, Bytes& payload);
   void seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon);
