@@ -68,11 +68,9 @@ class Results {
   void save() const {
     if (!options_.json) return;
     const Settings& settings = options_.settings;
-    const check::Result all = {{"scale", settings.scale},
-                               {"seed", settings.seed},
-                               {"slowdown", settings.slowdown},
-                               {"spare_core", settings.spare_core},
-                               {"cells", cells()}};
+    const check::Result all = {{"scale", settings.scale},       {"seed", settings.seed},
+                               {"slowdown", settings.slowdown}, {"spare_core", settings.spare_core},
+                               {"stalls", settings.stalls},     {"cells", cells()}};
     generate::TextFile file(*options_.json);
     file.print("{}\n", all.dump());
     file.finish();
@@ -138,6 +136,7 @@ void add_commands(CLI::App& app) {
   add("--seconds", settings.seconds, "How long reads are asked for", 1, 86'400);
   command.add_flag("!--no-spare-core", settings.spare_core, "Terminals never have time for background work");
   add("--slowdown", settings.slowdown, "Multiplies the processor time that terminals are charged", 0, 100);
+  add("--stalls", settings.stalls, "The share of the time in which the sender is held up", 0, 0.5);
   add("--jobs", options->jobs, "How many cores to use", 1, 1000);
   add("--rows", options->rows, "How many senders to play at once. 0 means 2 divided by the scale.", 0, 100);
   command.add_option("--patience", settings.patience_s, "A read counts as endless after this many seconds")

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 using updater::SimulatedAir;
 
 constexpr std::size_t kAnalysts = 2;
+constexpr Duration kStallPeriod = 400ms;
 /// Updates are written this far ahead of the terminals, so that the sender never meets the end of their file.
 constexpr std::chrono::seconds kUpdatesAhead = 5s;
 
@@ -116,7 +117,8 @@ class Row {
 
   void send(Duration until, std::vector<Packet>& sent) {
     for (SimulatedAir& air = air_.value(); air.elapsed() < until;) {
-      for (Bytes& datagram : air.step())
+      const bool held_up = air.elapsed() % kStallPeriod < kStallPeriod * settings_.stalls;
+      for (Bytes& datagram : air.step(held_up))
         sent.push_back({air.elapsed(), std::make_shared<const Bytes>(std::move(datagram))});
       committed_at_.resize(air.store().version() + 1, air.elapsed());
     }

@@ -19,6 +19,10 @@ struct Settings {
   int seconds = 120;            ///< For which reads are asked.
   /// Multiplies the processor time that terminals are charged. With zero, a run repeats exactly.
   double slowdown = 1;
+  /// The share of the time in which the sender is held up, as on a busy machine. It is off because it belongs
+  /// to a machine and not to a design. Turn it on for a market that only just fits: with 0.06, 0.2.0 waits 15
+  /// s on wide/heavy, as real processes do, and without it 0.08 s. See journal/grid.md.
+  double stalls = 0;
   std::optional<int> patience_s;  ///< In place of each cell's own.
   bool spare_core = true;         ///< Each terminal has a second core for its background work.
 };

@@ -35,11 +35,11 @@ void SimulatedAir::commit() {
   broadcaster_.committed(commit, changes, store_.apply(changes), now());
 }
 
-std::vector<Bytes> SimulatedAir::step() {
+std::vector<Bytes> SimulatedAir::step(bool held_up) {
   elapsed_ += std::chrono::milliseconds(2);
   if (elapsed_ >= next_commit_) commit();
   std::vector<Bytes> datagrams;
-  broadcaster_.poll(now(), datagrams);
+  if (!held_up) broadcaster_.poll(now(), datagrams);
   return datagrams;
 }
 

@@ -18,8 +18,8 @@ class SimulatedAir {
 
   SimulatedAir(const std::filesystem::path& workload, const broadcast::AirSettings& settings);
 
-  /// Moves on by 2 ms, and gives what is sent then.
-  std::vector<Bytes> step();
+  /// Moves on by 2 ms, and gives what is sent then. A sender that is `held_up` commits, and sends nothing.
+  std::vector<Bytes> step(bool held_up);
 
   [[nodiscard]] Duration elapsed() const { return elapsed_; }
   [[nodiscard]] Instant now() const { return kStart + elapsed_; }
