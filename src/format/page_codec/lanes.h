@@ -7,6 +7,11 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <memory>
+
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 #include "format/bits/branchless.h"
 
@@ -21,6 +26,26 @@ inline constexpr std::size_t kFewerLanes = 16;
 /// An item for each lane.
 template <typename Item, std::size_t Width>
 struct alignas(std::min<std::size_t>(64, sizeof(Item) * Width)) Lanes : std::array<Item, Width> {};
+
+/// Storage that is not cleared, so that the parts which are never used cost neither time nor memory.
+template <typename Item>
+class Scratch {
+ public:
+  explicit Scratch(std::size_t size = 0) { make_room(size); }
+
+  /// What it held may be lost.
+  void make_room(std::size_t size) {
+    if (size <= size_) return;
+    items_ = std::make_unique_for_overwrite<Item[]>(size);  // NOLINT(*-c-arrays)
+    size_ = size;
+  }
+  [[nodiscard]] Item* data() const { return items_.get(); }
+  [[nodiscard]] std::size_t bytes() const { return size_ * sizeof(Item); }
+
+ private:
+  std::unique_ptr<Item[]> items_;  // NOLINT(*-c-arrays): a vector would clear them
+  std::size_t size_ = 0;
+};
 
 /// `visit` must touch only its own lane. Whatever else it needs should be in local variables, since a
 /// compiler assumes that storing a byte may change any member.
@@ -63,14 +88,18 @@ class LaneSet {
   template <typename Test>
   [[nodiscard]] LaneSet where(const Test& test) const {
     Lanes<std::uint8_t, Width> passed;
-    each_lane<Width>([&](std::size_t lane) { passed[lane] = test(lane) ? 1 : 0; });
-    if constexpr (Width == 1) return LaneSet(members_ & passed[0]);
+    each_lane<Width>([&](std::size_t lane) { passed[lane] = test(lane) ? UINT8_MAX : 0; });
     std::uint64_t members = 0;
-    for (std::size_t lane = 0; lane + 8 <= Width; lane += 8) {
-      std::uint64_t eight = 0;
-      std::memcpy(&eight, &passed[lane], sizeof eight);
-      members |= eight * 0x0102040810204080U >> 56U << lane;  // The product gathers a bit from each byte.
+#ifdef __SSE2__
+    if constexpr (Width % sizeof(__m128i) == 0) {
+      for (std::size_t lane = 0; lane < Width; lane += sizeof(__m128i)) {
+        const __m128i some = _mm_load_si128(reinterpret_cast<const __m128i*>(&passed[lane]));
+        members |= static_cast<std::uint64_t>(_mm_movemask_epi8(some)) << lane;
+      }
+      return LaneSet(members & members_);
     }
+#endif
+    for (std::size_t lane = 0; lane < Width; ++lane) members |= std::uint64_t{passed[lane] & 1U} << lane;
     return LaneSet(members & members_);
   }
 

@@ -54,9 +54,9 @@ class LaneSheet {
   void reset(SheetShape new_layout, int rows) {
     layout = new_layout;
     rows_ = rows;
-    grow(numbers_, index(rows, layout.numbers_per_row()));
-    grow(traits_, index(rows, layout.traits_per_row()));
-    grow(texts_, layout.columns);
+    numbers_.make_room(index(rows, layout.numbers_per_row()));
+    traits_.make_room(index(rows, layout.traits_per_row()));
+    if (std::ssize(texts_) < layout.columns) texts_.resize(layout.columns);
     std::memset(traits_.data(), 0, index(0, layout.traits_per_row()) * sizeof(Traits));
   }
 
@@ -76,14 +76,10 @@ class LaneSheet {
 
  private:
   static std::size_t index(int row, std::size_t per_row) { return (kRowsBack + row) * per_row; }
-  template <typename Item>
-  static void grow(std::vector<Item>& items, std::size_t size) {
-    if (items.size() < size) items.resize(size);
-  }
 
   int rows_ = 0;
-  std::vector<Numbers> numbers_;
-  std::vector<Traits> traits_;
+  Scratch<Numbers> numbers_;
+  Scratch<Traits> traits_;
   std::vector<std::unique_ptr<TextColumn<Width>>> texts_;
 };
 

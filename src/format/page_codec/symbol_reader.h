@@ -20,7 +20,7 @@ class SymbolReader {
 
   /// Throws FormatError.
   void open(std::size_t lane, ByteView bytes) {
-    static constexpr std::array<std::uint8_t, kWordBytes> kNoWord{};
+    static constexpr std::array<std::uint8_t, 2 * kWordBytes> kNoWords{};
     const std::size_t size = bytes.size();
     const bool has_words = size > sizeof states_[lane];
     const ByteView last = bytes.last(has_words ? (size - 1) % kWordBytes + kWordBytes + 1 : size);
@@ -34,8 +34,8 @@ class SymbolReader {
     // Such a lane would take a word in a step that it has no part in.
     if (has_words && state < kLeastState) throw FormatError("a segment begins with too small a state");
     states_[lane] = state;
-    next_[lane] = has_words ? bytes.data() : kNoWord.data();
-    ends_[lane] = has_words ? last.data() : kNoWord.data();
+    next_[lane] = has_words ? bytes.data() : kNoWords.data() + kWordBytes;
+    ends_[lane] = has_words ? last.data() : kNoWords.data() + kWordBytes;
   }
 
   /// Reads into `symbols` and `choices`. The symbols of all other lanes become zero.
@@ -65,7 +65,7 @@ class SymbolReader {
     return low | few_bits(count - kWordBits, lane) << kWordBits;
   }
 
-  /// The same in every lane.
+  /// The same in every lane. A lane that takes any has just read a symbol.
   void bits(const Lanes<std::uint8_t, kWidth>& counts, Lanes<std::uint64_t, kWidth>& out) {
     if constexpr (kWidth == 1) {
       out[0] = bits(counts[0], 0);
@@ -75,8 +75,9 @@ class SymbolReader {
     each_lane<kWidth>([&](std::size_t lane) { most = std::max(most, counts[lane]); });
     fill(out, 0);
     for (std::uint8_t done = 0; done < most; done += kWordBits) {
-      for (const std::size_t lane : Set::first(kWidth).where([&](auto at) { return counts[at] > done; }))
-        fetch(lane);
+      if (done != 0) {
+ for (const std::size_t lane : Set::first(kWidth).where([&](auto at) { return counts[at] > done; })) fetch(lane);
+}
       const std::uint64_t shift = done;
       each_lane<kWidth>([&](std::size_t lane) {
         const std::uint8_t left = std::max(counts[lane], done) - done;
@@ -155,25 +156,25 @@ class SymbolReader {
     return share.symbol();
   }
 
-  /// Comes before each step that may need a word.
+  /// Gets the words for the next two steps.
   void fetch(std::size_t lane) {
-    std::uint32_t word = 0;
-    std::memcpy(&word, next_[lane], sizeof word);
-    words_[lane] = word;
+    const std::uint8_t* const last = ends_[lane] - kWordBytes;
+    std::memcpy(&words_[lane], next_[lane] < last ? next_[lane] : last, sizeof words_[lane]);
   }
 
   /// Without a branch, since no processor can tell when a word is due.
   void refill(std::uint64_t state, std::size_t lane) {
     const std::uint64_t due =
         0 - static_cast<std::uint64_t>(state < (next_[lane] != ends_[lane] ? kLeastState : 0));
-    states_[lane] = state ^ ((state ^ (state << kWordBits | words_[lane])) & due);
+    states_[lane] = state ^ ((state ^ (state << kWordBits | static_cast<std::uint32_t>(words_[lane]))) & due);
+    words_[lane] >>= kWordBits & due;
     next_[lane] += kWordBytes & due;
   }
 
   Lanes<std::uint64_t, kWidth> states_{};
   Lanes<std::uint64_t, kWidth> words_{};
   Lanes<const std::uint8_t*, kWidth> next_{};
-  Lanes<const std::uint8_t*, kWidth> ends_{};  ///< A word can be read there too.
+  Lanes<const std::uint8_t*, kWidth> ends_{};  ///< A word can be read on either side.
 };
 
 }  // namespace kestrel::page_codec

@@ -35,18 +35,19 @@ class TextColumn {
 
   /// Starts afresh, keeping the storage.
   void clear(int rows) {
-    if (std::ssize(cells_) < rows + 2) cells_.resize(rows + 2);
+    cells_.make_room(rows + 2);
+ cells(-2) = cells(-1) = {};
     fill(begins, 0);
     fill(ends, 0);
   }
 
   /// The first row has two empty ones before it.
-  [[nodiscard]] const Cells& cells(int row) const { return cells_[row + 2]; }
-  [[nodiscard]] Cells& cells(int row) { return cells_[row + 2]; }
+  [[nodiscard]] const Cells& cells(int row) const { return cells_.data()[row + 2]; }
+  [[nodiscard]] Cells& cells(int row) { return cells_.data()[row + 2]; }
   [[nodiscard]] const char* characters(std::size_t lane) const {
-    return &characters_[lane * stride_ + kTextSlack];
+    return characters_.data() + lane * stride_ + kTextSlack;
   }
-  [[nodiscard]] char* characters(std::size_t lane) { return &characters_[lane * stride_ + kTextSlack]; }
+  [[nodiscard]] char* characters(std::size_t lane) { return characters_.data() + lane * stride_ + kTextSlack; }
   [[nodiscard]] std::string_view text(int row, std::size_t lane = 0) const {
     return {characters(lane) + cells(row).begins[lane], cells(row).sizes[lane]};
   }
@@ -96,7 +97,7 @@ class TextColumn {
     copy_loosely(characters(lane) + from, count, to);
   }
 
-  [[nodiscard]] std::size_t heap_bytes() const { return characters_.size() + cells_.size() * sizeof(Cells); }
+  [[nodiscard]] std::size_t heap_bytes() const { return characters_.bytes() + cells_.bytes(); }
 
   // Where each draft lies among its lane's characters.
   Sizes begins{};
@@ -110,16 +111,16 @@ class TextColumn {
   [[gnu::noinline]] void grow(std::size_t count, std::size_t lane) {
     if (ends[lane] - begins[lane] + count > kMaxRecordBytes) throw FormatError("a text is too long");
     const std::size_t stride = (2 * (ends[lane] + count + 2 * kTextSlack) / kLineBytes | 1U) * kLineBytes;
-    std::vector<char> larger(Width * stride);
+    Scratch<char> larger(Width * stride);
     for (std::size_t each = 0; each < Width; ++each)
-      std::copy_n(characters(each), ends[each], &larger[each * stride + kTextSlack]);
+      std::copy_n(characters(each), ends[each], larger.data() + each * stride + kTextSlack);
     characters_ = std::move(larger);
     stride_ = stride;
   }
 
   std::size_t stride_ = 5 * kLineBytes;
-  std::vector<char> characters_ = std::vector<char>(Width * stride_);
-  std::vector<Cells> cells_;
+  Scratch<char> characters_{Width * stride_};
+  Scratch<Cells> cells_;
 };
 
 }  // namespace kestrel::page_codec
