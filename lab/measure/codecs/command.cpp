@@ -13,9 +13,8 @@ struct Options {
   std::filesystem::path folder;
   double seconds = 30;
   double interval_ms = 25;
-  std::size_t model_bytes = 60'000;
+  PageOptions pages;
   std::size_t cache_bytes = 64'000'000;
-  page_codec::Vectors vectors = page_codec::best_vectors();
   bool stale = false;
   std::size_t shuffled_batch = 0;
 };
@@ -33,7 +32,7 @@ void run(const Options& options) {
     print_report_figures(store, options.folder, from_seconds(options.interval_ms / 1000),
                          from_seconds(options.seconds));
   }
-  print_page_figures(store, options.stale ? initial : store, options.model_bytes, options.vectors);
+  print_page_figures(store, options.stale ? initial : store, options.pages);
 }
 
 void add_commands(CLI::App& app) {
@@ -51,7 +50,8 @@ void add_commands(CLI::App& app) {
   command.add_option("--interval-ms", options->interval_ms, "The time that one report covers")
       ->check(CLI::Range(0.1, 600'000.0))
       ->capture_default_str();
-  command.add_option("--model-bytes", options->model_bytes, "The most that a group's model may take")
+  command
+      .add_option("--model-bytes", options->pages.max_model_bytes, "The most that a group's model may take")
       ->capture_default_str();
   command.add_option("--cache-bytes", options->cache_bytes, "The cache that the groups are chosen for")
       ->capture_default_str();
@@ -59,8 +59,10 @@ void add_commands(CLI::App& app) {
                                                            {"portable", page_codec::Vectors::kPortable},
                                                            {"avx2", page_codec::Vectors::kAvx2},
                                                            {"avx512", page_codec::Vectors::kAvx512}};
-  command.add_option("--vectors", options->vectors, "The widest instructions to decode with")
+  command.add_option("--vectors", options->pages.vectors, "The widest instructions to decode with")
       ->transform(CLI::CheckedTransformer(sets));
+  command.add_flag("--roomy", options->pages.shortened,
+                   "Use the short segments of a feed that leaves room in the cache");
   command.add_flag("--stale", options->stale, "Train on the records as they were before the updates");
   command.add_option("--shuffled", options->shuffled_batch,
                      "List the records in random order, this many in each version");

@@ -129,19 +129,18 @@ void print_columns(const page_codec::PageCodec& codec, const std::vector<Field>&
 
 /// Returns the bytes a row.
 double print_group(const store::Store& store, const store::Store& learned_from, GroupIndex group,
-                   std::size_t max_model_bytes, page_codec::Vectors vectors) {
+                   const PageOptions& options) {
   const GroupPages pages = divide_pages(store, group);
   const GroupPages earlier = divide_pages(learned_from, group);
   const std::vector<Field> fields = store.schema().fields_of(group);
-  const page_training::DecodeBudget budget =
-      group <= kFirstGroup ? page_training::DecodeBudget::kInstant : page_training::DecodeBudget::kRelaxed;
+  const page_training::DecodeBudget budget = page_training::budget_of(group);
   Bytes model;
   const double training = seconds_taken([&] {
-    model = page_training::train_page_codec(fields, earlier.training, budget, max_model_bytes,
-                                            earlier.training_keys)
-                .serialize();
+    const auto trained = page_training::train_page_codec(fields, earlier.training, budget,
+                                                         options.max_model_bytes, earlier.training_keys);
+    model = (options.shortened ? page_training::shortened(trained, budget) : trained).serialize();
   });
-  const page_codec::PageCodec codec = page_codec::PageCodec::parse(fields, model).with(vectors);
+  const page_codec::PageCodec codec = page_codec::PageCodec::parse(fields, model).with(options.vectors);
   std::vector<Bytes> coded;
   const double encoding = seconds_taken([&] {
     for (const ColumnRefs& page : pages.held_out)
@@ -163,12 +162,12 @@ double print_group(const store::Store& store, const store::Store& learned_from, 
 }  // namespace
 
 void print_page_figures(const store::Store& store, const store::Store& learned_from,
-                        std::size_t max_model_bytes, page_codec::Vectors vectors) {
+                        const PageOptions& options) {
   fmt::print("{:<26}{:>8}{:>10}{:>10}{:>10}{:>13}{:>9}{:>10}{:>11}\n", "", "B/row", "encode us", "decode us",
              "a row us", "500 cold ms", "train s", "model KB", "memory KB");
   double total = 0;
   for (std::size_t group = 0; group < store.schema().groups.size(); ++group) {
-    total += print_group(store, learned_from, static_cast<GroupIndex>(group), max_model_bytes, vectors);
+    total += print_group(store, learned_from, static_cast<GroupIndex>(group), options);
   }
   fmt::print("{:<26}{:>8.2f}\n", "all groups", total);
 }

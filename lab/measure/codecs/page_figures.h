@@ -6,9 +6,15 @@
 
 namespace kestrel::lab::codecs {
 
+struct PageOptions {
+  std::size_t max_model_bytes = 60'000;
+  bool shortened = false;  ///< As for a feed that leaves room in the cache.
+  page_codec::Vectors vectors = page_codec::best_vectors();
+};
+
 /// Trains on some pages of `learned_from`, codes the store's others, checks that each comes back whole, and
 /// prints a table.
 void print_page_figures(const store::Store& store, const store::Store& learned_from,
-                        std::size_t max_model_bytes, page_codec::Vectors vectors);
+                        const PageOptions& options);
 
 }  // namespace kestrel::lab::codecs

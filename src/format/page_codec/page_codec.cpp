@@ -118,6 +118,14 @@ PageCodec PageCodec::with(Vectors vectors) const {
   return other;
 }
 
+std::size_t PageCodec::segment_rows() const { return model_->segment_rows; }
+
+PageCodec PageCodec::with_segment_rows(std::size_t rows) const {
+  auto model = std::make_shared<Model>(*model_);
+  model->segment_rows = rows;
+  return PageCodec(std::move(model));
+}
+
 std::vector<double> PageCodec::bits_by_column(const ColumnRefs& columns, const Column* keys) const {
   std::vector<double> bits(columns.size());
   if (!model_->columns.empty()) encode_modelled(*model_, columns, order_rows(columns, keys), bits);

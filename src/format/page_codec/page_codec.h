@@ -50,6 +50,11 @@ class PageCodec {
   /// The same codec, held to other instructions than best_vectors(), for tests and measurements.
   [[nodiscard]] PageCodec with(Vectors vectors) const;
 
+  /// About how many rows a segment has. A reader decodes half a segment to reach a row.
+  [[nodiscard]] std::size_t segment_rows() const;
+  /// Another model, which differs only in that. `rows` is from 1 to kSlotsPerPage.
+  [[nodiscard]] PageCodec with_segment_rows(std::size_t rows) const;
+
   /// The bits that each column takes in encode(), for measurements. Zeros if nothing has been learned.
   [[nodiscard]] std::vector<double> bits_by_column(const ColumnRefs& columns,
                                                    const Column* keys = nullptr) const;

@@ -76,8 +76,9 @@ class SymbolReader {
     fill(out, 0);
     for (std::uint8_t done = 0; done < most; done += kWordBits) {
       if (done != 0) {
- for (const std::size_t lane : Set::first(kWidth).where([&](auto at) { return counts[at] > done; })) fetch(lane);
-}
+        for (const std::size_t lane : Set::first(kWidth).where([&](auto at) { return counts[at] > done; }))
+          fetch(lane);
+      }
       const std::uint64_t shift = done;
       each_lane<kWidth>([&](std::size_t lane) {
         const std::uint8_t left = std::max(counts[lane], done) - done;

@@ -36,7 +36,7 @@ class TextColumn {
   /// Starts afresh, keeping the storage.
   void clear(int rows) {
     cells_.make_room(rows + 2);
- cells(-2) = cells(-1) = {};
+    cells(-2) = cells(-1) = {};
     fill(begins, 0);
     fill(ends, 0);
   }
@@ -47,7 +47,9 @@ class TextColumn {
   [[nodiscard]] const char* characters(std::size_t lane) const {
     return characters_.data() + lane * stride_ + kTextSlack;
   }
-  [[nodiscard]] char* characters(std::size_t lane) { return characters_.data() + lane * stride_ + kTextSlack; }
+  [[nodiscard]] char* characters(std::size_t lane) {
+    return characters_.data() + lane * stride_ + kTextSlack;
+  }
   [[nodiscard]] std::string_view text(int row, std::size_t lane = 0) const {
     return {characters(lane) + cells(row).begins[lane], cells(row).sizes[lane]};
   }

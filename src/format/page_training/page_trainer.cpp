@@ -31,10 +31,13 @@ constexpr std::size_t kShortestSegment = 8;
 constexpr double kLeastRestartBytes = 2.5;  ///< A size, and what the entropy coder wastes.
 constexpr std::size_t kWeighedPages = 60;
 
-// The bytes that every record may grow by to spare the reader of one row a symbol, which takes about 25 ns.
+// The bytes that every record may grow by to spare the reader of one row a symbol.
 constexpr double kInstantBytesPerSymbol = 0.0014;
 constexpr double kRelaxedBytesPerSymbol = 0.00016;
 constexpr double kLargeRowBytes = 24;  ///< A larger row may grow in proportion.
+
+/// Reports, reception, models and watches take about an eighth of a cache, and more as traffic grows.
+constexpr double kRoomyShare = 0.8;
 
 struct OfferedPage {
   ColumnRefs columns;
@@ -209,6 +212,20 @@ page_codec::PageCodec train_page_codec(const std::vector<Field>& fields,
     offered.push_back({sample[at], page_codec::order_rows(sample[at], keys.empty() ? nullptr : keys[at])});
   return page_codec::PageCodec::parse(
       fields, page_codec::write_page_model(train_page_model(fields, offered, budget, max_bytes)));
+}
+
+DecodeBudget budget_of(GroupIndex group) {
+  return group <= kFirstGroup ? DecodeBudget::kInstant : DecodeBudget::kRelaxed;
+}
+
+bool leaves_room(double page_bytes, std::size_t cache_bytes) {
+  return page_bytes <= kRoomyShare * static_cast<double>(cache_bytes);
+}
+
+page_codec::PageCodec shortened(const page_codec::PageCodec& codec, DecodeBudget budget) {
+  // Keys and prices have short segments already, and each costs them more.
+  const std::size_t parts = budget == DecodeBudget::kInstant ? 2 : 3;
+  return codec.with_segment_rows(std::max(kShortestSegment, codec.segment_rows() / parts));
 }
 
 }  // namespace kestrel::page_training

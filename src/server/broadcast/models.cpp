@@ -20,6 +20,8 @@ constexpr double kUpheavalSaving = 0.05;
 constexpr Duration kShortestBetweenTrainings = 2s;
 /// A terminal holds both models until it has replaced every page, so a new one has to be worth something.
 constexpr double kWorthwhileSize = 0.997;
+/// Where there is room to spare, it is also worth having if its segments are this much shorter.
+constexpr double kWorthwhileLength = 0.6;
 
 /// Up to `count` pages, evenly spread from `first` on.
 std::vector<store::PagePointer> sample_pages(const store::Store& store, std::size_t count, PageNumber first) {
@@ -39,6 +41,8 @@ struct Training {
   std::vector<store::PagePointer> trial;
   std::vector<GroupModel> current;
   std::size_t max_model_bytes = 0;
+  std::size_t terminal_cache_bytes = 0;
+  std::size_t page_count = 0;
 
   [[nodiscard]] GroupModel tried(GroupIndex group, GroupModel model) const {
     std::size_t bytes = 0;
@@ -49,20 +53,26 @@ struct Training {
     return model;
   }
 
-  [[nodiscard]] GroupModel best_for(GroupIndex group) const {
-    using page_training::DecodeBudget;
+  [[nodiscard]] GroupModel trained(GroupIndex group) const {
     std::vector<ColumnRefs> columns;
     ColumnRefs keys;
     for (const store::PagePointer& page : sample) {
       columns.push_back(columns_of(*page, schema.groups[group]));
       keys.push_back(page->keys());
     }
-    const DecodeBudget budget = group <= kFirstGroup ? DecodeBudget::kInstant : DecodeBudget::kRelaxed;
-    GroupModel fresh = tried(group, {group, page_training::train_page_codec(schema.fields_of(group), columns,
-                                                                            budget, max_model_bytes, keys)});
+    return tried(group, {group, page_training::train_page_codec(schema.fields_of(group), columns,
+                                                                page_training::budget_of(group),
+                                                                max_model_bytes, keys)});
+  }
+
+  [[nodiscard]] GroupModel best_for(GroupIndex group, GroupModel fresh, bool roomy) const {
+    if (roomy)
+      fresh = tried(group, {group, page_training::shortened(fresh.codec, page_training::budget_of(group))});
     if (group >= current.size()) return fresh;
     GroupModel old = tried(group, current[group]);
-    if (fresh.bytes_per_page >= old.bytes_per_page * kWorthwhileSize) return old;
+    const bool quicker = roomy && static_cast<double>(fresh.codec.segment_rows()) <
+                                      kWorthwhileLength * static_cast<double>(old.codec.segment_rows());
+    if (!quicker && fresh.bytes_per_page >= old.bytes_per_page * kWorthwhileSize) return old;
     fresh.saving = 1 - fresh.bytes_per_page / old.bytes_per_page;
     return fresh;
   }
@@ -70,9 +80,16 @@ struct Training {
   /// It lets go of its pages as it ends, so that the store need not copy them to write.
   std::vector<GroupModel> operator()() {
     std::vector<GroupModel> models;
-    for (std::size_t group = 0; group < schema.groups.size(); ++group)
-      models.push_back((groups & only(group)) != 0 ? best_for(static_cast<GroupIndex>(group))
-                                                   : current[group]);
+    const auto is_due = [&](std::size_t group) { return (groups & only(group)) != 0; };
+    double bytes = 0;
+    for (std::size_t group = 0; group < schema.groups.size(); ++group) {
+      models.push_back(is_due(group) ? trained(static_cast<GroupIndex>(group)) : current[group]);
+      bytes += models.back().bytes_per_page * static_cast<double>(page_count);
+    }
+    const bool roomy = page_training::leaves_room(bytes, terminal_cache_bytes);
+    for (std::size_t group = 0; group < models.size(); ++group) {
+      if (is_due(group)) models[group] = best_for(static_cast<GroupIndex>(group), models[group], roomy);
+    }
     *this = {};
     return models;
   }
@@ -113,7 +130,8 @@ GroupSet Models::due(Instant now, bool sending, std::span<const double> bytes) {
   return groups;
 }
 
-bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes) {
+bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes,
+                      std::size_t terminal_cache_bytes) {
   if (const GroupSet groups = training_ ? 0 : due(now, sending, bytes); groups != 0) {
     training_began_ = now;
     const bool rough = models_.size() < results_.size();
@@ -121,7 +139,8 @@ bool Models::maintain(Instant now, bool sending, std::span<const double> bytes, 
         executor_,
         Training{store_.schema(), groups,
                  sample_pages(store_, rough ? kRoughSamplePages : page_training::kWantedSamplePages, 0),
-                 sample_pages(store_, rough ? kRoughSamplePages : kTrialPages, 1), models_, max_model_bytes});
+                 sample_pages(store_, rough ? kRoughSamplePages : kTrialPages, 1), models_, max_model_bytes,
+                 terminal_cache_bytes, store_.page_count()});
   }
   if (!training_ || !training_->done()) return false;
   std::vector<GroupModel> trained = std::exchange(training_, std::nullopt)->take();

@@ -31,7 +31,8 @@ class Models {
   /// Starts training where it is due and collects what has finished. Returns whether a model changed. Only
   /// the sender replaces a model: a group's rough first one, and any when the `bytes` that its group takes on
   /// air have drifted up.
-  bool maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes);
+  bool maintain(Instant now, bool sending, std::span<const double> bytes, std::size_t max_model_bytes,
+                std::size_t terminal_cache_bytes);
   void adopt(const wire::ModelFrame& frame);
 
   /// The groups that have a model. The rest cannot air yet.

@@ -13,6 +13,7 @@ using namespace store_testing;
 
 constexpr GroupIndex kNames = 2;
 constexpr std::size_t kModelBytes = 60'000;
+constexpr std::size_t kCacheBytes = 64'000'000;
 
 /// Its names come from a list that is too long to be learned from a few pages.
 store::Store listed_names() {
@@ -29,12 +30,32 @@ TEST(Models, AreRoughAtFirstAndImprovedAsSoonAsTheServerSends) {
   const store::Store store = listed_names();
   Models models(store, [](const auto& job) { job(); });
   const Instant now(std::chrono::hours(1));
-  ASSERT_TRUE(models.maintain(now, false, {}, kModelBytes));
+  ASSERT_TRUE(models.maintain(now, false, {}, kModelBytes, kCacheBytes));
   EXPECT_EQ(models.count(), store.schema().groups.size());
-  EXPECT_FALSE(models.maintain(now, false, {}, kModelBytes)) << "a standby adopts the sender's";
-  EXPECT_TRUE(models.maintain(now, true, {}, kModelBytes));
+  EXPECT_FALSE(models.maintain(now, false, {}, kModelBytes, kCacheBytes)) << "a standby adopts the sender's";
+  EXPECT_TRUE(models.maintain(now, true, {}, kModelBytes, kCacheBytes));
   EXPECT_GT(models.of(kNames).saving, 0);
-  EXPECT_FALSE(models.maintain(now, true, {}, kModelBytes));
+  EXPECT_FALSE(models.maintain(now, true, {}, kModelBytes, kCacheBytes));
+}
+
+TEST(Models, HaveShorterSegmentsOnlyWhileTheCacheHasRoomToSpare) {
+  const store::Store store = listed_names();
+  Models models(store, [](const auto& job) { job(); });
+  Instant now(std::chrono::hours(1));
+  const auto rows_for = [&](std::size_t cache_bytes) {
+    models.maintain(now += std::chrono::hours(1), true, {}, kModelBytes, cache_bytes);
+    return models.of(kNames).codec.segment_rows();
+  };
+  rows_for(1);
+  const std::size_t crowded = rows_for(1);
+  double bytes = 0;
+  for (std::size_t group = 0; group < models.count(); ++group)
+    bytes +=
+        models.of(static_cast<GroupIndex>(group)).bytes_per_page * static_cast<double>(store.page_count());
+  const auto barely_enough = static_cast<std::size_t>(1.1 * bytes);
+  EXPECT_EQ(rows_for(barely_enough), crowded);
+  EXPECT_LE(rows_for(2 * barely_enough), crowded / 2);
+  EXPECT_EQ(rows_for(barely_enough), crowded);
 }
 
 }  // namespace

@@ -60,7 +60,8 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
   const Duration elapsed = now - std::exchange(planned_, now);
   for (Account& use : uses_) use.meter.settle(elapsed);
   // The size of a model depends on the link alone.
-  if (models_.maintain(now, sending, disks_.group_bytes(), plan_air(settings, load).most_model_bytes))
+  if (models_.maintain(now, sending, disks_.group_bytes(), plan_air(settings, load).most_model_bytes,
+                       settings.terminal_cache_bytes))
     uses_[kModels].due = now - kMostLag;
 
   load.disk_bytes = disks_.take_stock(elapsed, settings.terminal_cache_bytes);
