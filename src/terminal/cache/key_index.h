@@ -1,8 +1,11 @@
 // Finds the page of keys whose range may hold a key.
 #pragma once
 
+#include <endian.h>
+
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <functional>
 #include <optional>
 #include <string>
@@ -20,7 +23,7 @@ class KeyIndex {
 
   void insert(PageNumber page, const LowerOf& lower_of) {
     entries_.reserve(entries_.size() / 256 * 256 + 256);
-    entries_.insert(after(lower_of(page), lower_of), {start_of(lower_of(page)), page});
+    entries_.insert(after(lower_of(page), lower_of), entry_of(lower_of(page), page));
   }
   void erase(PageNumber page, const LowerOf& lower_of) {
     const auto found = std::find_if(std::make_reverse_iterator(after(lower_of(page), lower_of)),
@@ -38,23 +41,39 @@ class KeyIndex {
   }
 
  private:
-  using Start = std::array<unsigned char, 12>;  ///< Padded with zeros.
+  /// A bound's first twelve bytes, padded with zeros, as numbers that compare as the bytes do.
   struct Entry {
-    Start start{};
+    std::uint64_t high = 0;
+    std::uint32_t low = 0;
     PageNumber page = 0;
   };
 
-  static Start start_of(std::string_view key) {
-    Start start{};
-    std::copy_n(key.begin(), std::min(key.size(), start.size()), start.begin());
-    return start;
+  static Entry entry_of(std::string_view key, PageNumber page = 0) {
+    std::array<char, sizeof(Entry::high) + sizeof(Entry::low)> start{};
+    key.copy(start.data(), start.size());
+    Entry entry{.page = page};
+    std::memcpy(&entry.high, start.data(), sizeof entry.high);
+    std::memcpy(&entry.low, start.data() + sizeof entry.high, sizeof entry.low);
+    return {be64toh(entry.high), be32toh(entry.low), page};
   }
+
+  /// The index is seldom in the processor's cache. So the search has no branch to mispredict, and asks for
+  /// both of the entries that it may need next.
   [[nodiscard]] std::vector<Entry>::const_iterator after(std::string_view key,
                                                          const LowerOf& lower_of) const {
-    const Start start = start_of(key);
-    return std::ranges::partition_point(entries_, [&](const Entry& entry) {
-      return entry.start != start ? entry.start < start : lower_of(entry.page) <= key;
-    });
+    const Entry sought = entry_of(key);
+    const auto passes = [&](const Entry& entry) -> std::ptrdiff_t {
+      if (entry.high == sought.high) [[unlikely]]
+        return entry.low != sought.low ? entry.low < sought.low : lower_of(entry.page) <= key;
+      return entry.high < sought.high;
+    };
+    auto first = entries_.begin();
+    for (std::ptrdiff_t count = std::ssize(entries_); count > 1; count -= count / 2) {
+      __builtin_prefetch(&first[count / 4]);
+      __builtin_prefetch(&first[count / 2 + count / 4]);
+      first += count / 2 & -passes(first[count / 2]);
+    }
+    return entries_.empty() ? first : first + passes(*first);
   }
 
   std::vector<Entry> entries_;
