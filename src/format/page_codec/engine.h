@@ -10,6 +10,7 @@ namespace kestrel::page_codec {
 template <std::size_t Width>
 struct PortableEngine {
   static constexpr std::size_t kWidth = Width;
+  static constexpr bool kMultiplies = false;  ///< Whether one instruction multiplies 64-bit lanes.
 
   template <typename Stage>
   [[gnu::flatten, gnu::noinline]] static void run(const Stage& stage) {
@@ -22,6 +23,7 @@ struct PortableEngine {
 template <std::size_t Width>
 struct Avx2Engine {
   static constexpr std::size_t kWidth = Width;
+  static constexpr bool kMultiplies = false;
 
   template <typename Stage>
   [[gnu::target("avx2,bmi,bmi2,lzcnt,popcnt"), gnu::flatten, gnu::noinline]] static void run(
@@ -33,6 +35,7 @@ struct Avx2Engine {
 template <std::size_t Width>
 struct Avx512Engine {
   static constexpr std::size_t kWidth = Width;
+  static constexpr bool kMultiplies = true;
 
   template <typename Stage>
   [[gnu::target("avx512f,avx512vl,avx512dq,avx512bw,avx512cd,bmi,bmi2,lzcnt,popcnt"), gnu::flatten,

@@ -34,7 +34,7 @@ class NumberDecoder : NumberCursor<Engine::kWidth> {
       const Set residuals = lanes.where([&](std::size_t lane) { return is_residual(symbols[lane]); });
       Numbers& numbers = numbers_[this->own_number_];
       if (!residuals.empty()) {
-        predict(in.choices, numbers);
+        predict(in.choices, residuals, numbers);
         if (gridded_) count_steps(residuals, numbers);
         add_residuals(in, numbers);
       }
@@ -75,17 +75,21 @@ class NumberDecoder : NumberCursor<Engine::kWidth> {
     in.symbols[lane] = in.read(model_.tree, traits_, lane);
   }
 
-  /// Works out every predictor that some lane has chosen, in all lanes.
-  void predict(const Lanes<std::uint8_t, kWidth>& choices, Numbers& predicted) const {
+  void predict(const Lanes<std::uint8_t, kWidth>& choices, Set lanes, Numbers& predicted) const {
     const Numbers* const known = numbers_;
-    for (std::uint8_t choice = kWidth == 1 ? choices[0] : 0; choice < model_.predictors.size(); ++choice) {
+    if (!Engine::kMultiplies && (kWidth == 1 || model_.predictors.size() > 1)) {
+      const Predictor* const predictors = model_.predictors.data();
+      for (const std::size_t lane : lanes) predicted[lane] = predictors[choices[lane]](known, lane);
+      return;
+    }
+    // It is quicker to work out every predictor in every lane than to look up each lane's.
+    for (std::uint8_t choice = 0; choice < model_.predictors.size(); ++choice) {
       const Predictor predictor = model_.predictors[choice];
       each_lane<kWidth>([&](std::size_t lane) {
         const std::int64_t prediction = predictor(known, lane);
         const std::int64_t other = predicted[lane];
         predicted[lane] = choices[lane] == choice ? prediction : other;
       });
-      if (kWidth == 1) break;
     }
   }
 

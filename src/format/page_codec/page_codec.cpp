@@ -45,9 +45,8 @@ Bytes encode_modelled(const PageModel& model, const ColumnRefs& columns, const R
   return page;
 }
 
-/// Takes every `stride`th cell from `first` on.
+/// Takes every `stride`th cell from `first` on, for as many rows as the column has.
 void fill_column(Column& column, const FlatValues& values, std::size_t first, std::size_t stride) {
-  column.present.resize(values.size() / stride);
   column.numbers.resize(column.size());
   column.characters.clear();
   for (std::size_t slot = 0, cell = first; slot < column.size(); ++slot, cell += stride) {
@@ -87,18 +86,27 @@ Bytes PageCodec::encode_again(const ColumnRefs& columns, ByteView earlier) const
   return as_before.size() < by_slot.size() ? as_before : by_slot;
 }
 
-void PageCodec::decode(ByteView page, std::vector<Column>& columns) const {
-  PageLayout layout;
-  layout.read_head(page);
-  columns.resize(model_->textual.size());
+void PageCodec::decode(std::span<const ByteView> pages, std::span<std::vector<Column>> columns) const {
+  const std::size_t fields = model_->textual.size();
+  std::vector<WantedRow> wanted;
+  std::vector<std::size_t> sizes;
+  wanted.reserve(pages.size() * kSlotsPerPage);
+  for (PageLayout layout; const ByteView page : pages) {
+    layout.read_head(page);
+    for (std::size_t slot = 0; slot < layout.slots; ++slot)
+      wanted.push_back({page, slot, wanted.size() * fields});
+    sizes.push_back(layout.slots);
+  }
   FlatValues values;
-  values.add(layout.slots * columns.size());
-  std::vector<WantedRow> wanted(layout.slots);
-  for (std::size_t slot = 0; slot < layout.slots; ++slot) wanted[slot] = {page, slot, slot * columns.size()};
+  values.add(wanted.size() * fields);
   read_rows(wanted, values);
-  for (std::size_t at = 0; at < columns.size(); ++at) {
-    columns[at].textual = model_->textual[at];
-    fill_column(columns[at], values, at, columns.size());
+  for (std::size_t page = 0, first = 0; page < pages.size(); first += sizes[page++] * fields) {
+    columns[page].resize(fields);
+    for (std::size_t at = 0; Column & column : columns[page]) {
+      column.textual = model_->textual[at];
+      column.present.resize(sizes[page]);
+      fill_column(column, values, first + at++, fields);
+    }
   }
 }
 

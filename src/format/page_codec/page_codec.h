@@ -42,7 +42,8 @@ class PageCodec {
   // times quicker than a call for each. Items on the same page should stand together.
 
   /// Replaces `columns` with every row.
-  void decode(ByteView page, std::vector<Column>& columns) const;
+  void decode(ByteView page, std::vector<Column>& columns) const { decode({&page, 1}, {&columns, 1}); }
+  void decode(std::span<const ByteView> pages, std::span<std::vector<Column>> columns) const;
   /// The cells must exist and have no values. They get none from a slot past a page's end.
   void read_rows(std::span<const WantedRow> wanted, FlatValues& values) const;
   /// It is quickest for pages whose rows were coded in order.

@@ -75,6 +75,9 @@ void expect_reads_agree(const page_codec::PageCodec& codec, const std::vector<Pa
   std::vector<Bytes> coded;
   for (const Page& page : pages)
     coded.push_back(codec.encode(refs_of(page), page.front().textual ? page.data() : nullptr));
+  std::vector<Page> decoded(pages.size());
+  codec.decode(std::vector<ByteView>(coded.begin(), coded.end()), decoded);
+  ASSERT_EQ(decoded, pages);
   std::minstd_rand random(count);
   std::vector<page_codec::WantedRow> wanted;
   Rows expected;

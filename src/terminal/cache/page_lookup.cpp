@@ -6,6 +6,9 @@
 namespace kestrel::core {
 namespace {
 
+/// Their segments fill every lane a few times.
+constexpr std::size_t kWholePagesAtOnce = 32;
+
 /// Holds the images of the pages that are decoded together, and bounds the memory that this takes.
 class Round {
  public:
@@ -135,7 +138,6 @@ std::vector<ItemCopy> PageLookup::copy_items(std::span<const ItemPlace> places, 
 }
 
 std::vector<Column> PageLookup::keys_at(std::span<const PageNumber> pages, Version version) const {
-  std::vector<Column> keys(pages.size());
   std::map<PageNumber, std::pair<std::size_t, Version>> places;
   Version oldest = kNever;
   for (const PageNumber page : pages) {
@@ -143,11 +145,14 @@ std::vector<Column> PageLookup::keys_at(std::span<const PageNumber> pages, Versi
     places.try_emplace(page, places.size(), since);
     oldest = std::min(oldest, since);
   }
-  for (std::size_t at = 0; at < pages.size(); ++at) {
-    Bytes scratch;
-    keys[at] =
-        reader_.columns(pages_.image(kKeyGroup, *pages_.usable(kKeyGroup, record_id(pages[at], 0)), scratch))
-            .front();
+  std::vector<Column> keys;
+  while (keys.size() < pages.size()) {
+    Round round(pages_);
+    std::vector<PageImage> images;
+    for (const PageNumber page :
+         pages.subspan(keys.size(), std::min(kWholePagesAtOnce, pages.size() - keys.size())))
+      images.push_back(round.image(kKeyGroup, *pages_.usable(kKeyGroup, record_id(page, 0))));
+    for (std::vector<Column>& columns : reader_.columns(images)) keys.push_back(std::move(columns.front()));
   }
   rings_[kFirstSection].each_key_change(oldest, version, [&](Version at, const Changes& changes) {
     const auto set = [&](RecordId id, const Value& key) {

@@ -9,11 +9,12 @@ namespace {
 constexpr std::size_t kMostModels = 4096;
 
 /// The places of those whose pages have records, by their models.
-template <typename Wanted>
-std::map<ModelNumber, std::vector<std::size_t>> by_model(std::span<Wanted> wanted) {
+template <typename Wanted, typename PageOf>
+std::map<ModelNumber, std::vector<std::size_t>> by_model(std::span<Wanted> wanted, PageOf page_of) {
   std::map<ModelNumber, std::vector<std::size_t>> places;
   for (std::size_t at = 0; at < wanted.size(); ++at) {
-    if (!wanted[at].page.coded.empty()) places[wanted[at].page.model].push_back(at);
+    const PageImage& page = std::invoke(page_of, wanted[at]);
+    if (!page.coded.empty()) places[page.model].push_back(at);
   }
   return places;
 }
@@ -76,8 +77,22 @@ std::vector<Column>& PageReader::columns(const PageImage& page) const {
   return columns;
 }
 
+std::vector<std::vector<Column>> PageReader::columns(std::span<const PageImage> pages) const {
+  std::vector<std::vector<Column>> all;
+  for (const PageImage& page : pages)
+    all.push_back(page.coded.empty() ? columns(page) : std::vector<Column>());
+  for (const auto& [model, places] : by_model(pages, std::identity())) {
+    std::vector<ByteView> coded;
+    for (const std::size_t at : places) coded.push_back(pages[at].coded);
+    std::vector<std::vector<Column>> decoded(coded.size());
+    models_[model].codec.value().decode(coded, decoded);
+    for (std::size_t at = 0; at < places.size(); ++at) all[places[at]] = std::move(decoded[at]);
+  }
+  return all;
+}
+
 void PageReader::find_keys(std::span<WantedKey> wanted) const {
-  for (const auto& [model, places] : by_model(wanted)) {
+  for (const auto& [model, places] : by_model(wanted, &WantedKey::page)) {
     std::vector<page_codec::WantedText> texts;
     texts.reserve(places.size());
     for (const std::size_t at : places) texts.push_back({wanted[at].page.coded, wanted[at].key});
@@ -87,7 +102,7 @@ void PageReader::find_keys(std::span<WantedKey> wanted) const {
 }
 
 void PageReader::read_items(std::span<const WantedItem> wanted, page_codec::FlatValues& values) const {
-  for (const auto& [model, places] : by_model(wanted)) {
+  for (const auto& [model, places] : by_model(wanted, &WantedItem::page)) {
     std::vector<page_codec::WantedRow> rows;
     rows.reserve(places.size());
     for (const std::size_t at : places) {
