@@ -36,7 +36,7 @@ LeaderSession::LeaderSession(SharedParts& node, Epoch epoch, sequencer::FeedCloc
 }
 
 LeaderSession::~LeaderSession() {
-  node_.transmitter.with_broadcaster([](broadcast::Broadcaster& broadcaster) { broadcaster.stand_down(); });
+  node_.transmitter.stand_down();
   node_.leader_inbox.close();
   const std::scoped_lock lock(loan_->mutex);
   loan_->ended = true;
@@ -164,11 +164,7 @@ void LeaderSession::propose(Draft& draft, const sequencer::Admission& admission,
   if (!heavy_proposal_->done()) draft.finish_by = now + kHeavyProposalWait;
 }
 
-void LeaderSession::send_after(Version version, Instant now) {
-  node_.transmitter.with_broadcaster(
-      [&](broadcast::Broadcaster& broadcaster) { broadcaster.take_over(epoch_, version, now); });
-  node_.transmitter.wakeup().notify();
-}
+void LeaderSession::send_after(Version version) { node_.transmitter.take_over(epoch_, version); }
 
 std::optional<std::string> LeaderSession::asked_successor() {
   node_.leader_inbox.move_into(work_);

@@ -31,7 +31,7 @@ class LeaderSession {
   std::optional<Job<Changes>> decode_meanwhile(const sequencer::Entry& entry);
   [[nodiscard]] Instant finish_by() const { return draft_.value().finish_by; }
   /// Starts to send, or goes back, from the report after `version`.
-  void send_after(Version version, Instant now);
+  void send_after(Version version);
   /// Whom the operator wants it to hand over to, if anybody. Empty text leaves the choice open.
   std::optional<std::string> asked_successor();
 

@@ -46,7 +46,7 @@ Effects ServerCore::step(const Gauges& gauges, bool log_has_news) {
   } else if (failover_) {
     decide(gauges, log_has_news);
   } else if (gauges.now >= join_at_) {
-    review_rank(node_.heartbeats(gauges), gauges.now);
+    review_rank(node_.heartbeats(gauges));
     marker_.reset();
     effects_.errand = node_.state_machine.loaded() ? Errand(WriteMarker()) : LoadCheckpoint();
   }
@@ -157,7 +157,7 @@ void ServerCore::enter_lineage(Instant now) {
 void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
   const Instant now = gauges.now;
   const std::vector<peers::Heartbeat> heartbeats = node_.heartbeats(gauges);
-  review_rank(heartbeats, now);
+  review_rank(heartbeats);
   if (status_.role == failover::Role::kCatchingUp &&
       node_.state_machine.version() >= marker_.value().version && node_.monitor.view().has_listened) {
     spdlog::info("caught up at version {}", node_.state_machine.version());
@@ -168,7 +168,7 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
   seen.log_has_news = log_has_news;
   seen.quota_used = gauges.quota_used;
   const failover::Effects effects = failover_.value().step(seen, now);
-  carry_out(effects, now);
+  carry_out(effects);
   if (effects.claim) claim(*effects.claim, heartbeats, now);
   if (effects.append) {
     composing_since_ = now;
@@ -192,7 +192,7 @@ failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> hear
   return seen;
 }
 
-void ServerCore::carry_out(const failover::Effects& effects, Instant now) {
+void ServerCore::carry_out(const failover::Effects& effects) {
   if (!effects.warning.empty()) effects_.warnings.push_back(effects.warning);
   if (effects.stand_down) session_.reset();
   if (effects.lead) {
@@ -202,36 +202,36 @@ void ServerCore::carry_out(const failover::Effects& effects, Instant now) {
     session_.emplace(node_, *effects.lead, clock_);
   }
   if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
-  if (effects.send_after) session_.value().send_after(*effects.send_after, now);
+  if (effects.send_after) session_.value().send_after(*effects.send_after);
   if (effects.trim) effects_.trim = effects.trim;
 }
 
-void ServerCore::resign(Instant now) {
-  if (failover_) carry_out(failover_->resign(), now);
+void ServerCore::resign() {
+  if (failover_) carry_out(failover_->resign());
 }
 
-void ServerCore::review_rank(std::span<const peers::Heartbeat> heartbeats, Instant now) {
+void ServerCore::review_rank(std::span<const peers::Heartbeat> heartbeats) {
   if (!node_.state_machine.loaded()) return;
   const peers::AirRank heard = node_.highest_air.get();
   const peers::AirRank committed{node_.state_machine.controls().key_serial, node_.state_machine.lineage()};
   const std::uint32_t current = std::max(committed.key_serial, heard.key_serial);
-  follow_key(current, now);
+  follow_key(current);
   const std::uint32_t key = node_.transmitter.key_serial();
   // Sending under a later key retires the current one, and those left must still make a majority.
   status_.holding_back = key > current && holders_of_key(heartbeats, key) <= node_.config.servers.size() / 2;
   const std::string barred = peers::why_ignored(key, committed, heard);
   node_.monitor.vouch(barred.empty());
-  if (!barred.empty()) resign(now);
+  if (!barred.empty()) resign();
   if (std::exchange(status_.barred, barred) != barred && status_.role >= failover::Role::kStandby)
     open_or_bar_forwarder();
 }
 
-void ServerCore::follow_key(std::uint32_t current, Instant now) {
+void ServerCore::follow_key(std::uint32_t current) {
   const std::uint32_t key = node_.transmitter.key_serial();
   const std::uint32_t offered = node_.transmitter.offered_key_serial();
   if (key == current || offered == key || offered < current) return;
   // A key is committed before it signs anything, as a session's first entry sees to.
-  if (offered != node_.state_machine.controls().key_serial) resign(now);
+  if (offered != node_.state_machine.controls().key_serial) resign();
   node_.transmitter.use_offered_key(offered);
 }
 
@@ -252,7 +252,7 @@ Effects ServerCore::hear(const sequencer::LogInbox::Event& event, Instant now) {
 
 void ServerCore::handle(const sequencer::LogInbox::Delivered& delivered, Instant now) {
   if (delivered.version <= node_.state_machine.version()) return;
-  resign(now);  // Another server wrote this, and applying it must not let this one send.
+  resign();  // Another server wrote this, and applying it must not let this one send.
   sequencer::Entry entry = sequencer::decode_entry(delivered.entry);
   if (entry.lineage != node_.state_machine.lineage()) return part_from_log("the feed has a new lineage", now);
   if (delivered.version > marker_.value().version) clock_.observe(entry.commit, delivered.arrival);
@@ -267,7 +267,7 @@ void ServerCore::handle(const sequencer::LogInbox::Delivered& delivered, Instant
 
 void ServerCore::handle(const etcd_log::LogHead& head, Instant now) {
   if (head.lineage != node_.state_machine.lineage()) return part_from_log("the feed has a new lineage", now);
-  carry_out(failover_.value().head_seen(head, now), now);
+  carry_out(failover_.value().head_seen(head, now));
 }
 
 void ServerCore::handle(sequencer::LogInbox::Trimmed /*trimmed*/, Instant now) {
@@ -299,7 +299,7 @@ void ServerCore::finish_applying(const Gauges& gauges) {
   const failover::AppliedEntry applied{
       entry.epoch, entry.broadcaster, entry.successor, entry_bytes,
       report_of(entry.commit, elapsed_, node_.transmitter.rate_bits_per_second())};
-  carry_out(failover_.value().applied(applied, gauges.now), gauges.now);
+  carry_out(failover_.value().applied(applied, gauges.now));
   status_.epoch = entry.epoch;
   status_.broadcaster = entry.broadcaster;
   status_.silent_publishers = node_.state_machine.silent_publishers();
@@ -317,12 +317,12 @@ void ServerCore::claim(const failover::Claim& order, std::span<const peers::Hear
   if (clock_.may_lead(heartbeats.size(), node_.state_machine.controls().clocks, now)) {
     effects_.errand = order;
   } else {
-    carry_out(failover_.value().claim_ended(etcd_log::LogResult::kRefused, now), now);
+    carry_out(failover_.value().claim_ended(etcd_log::LogResult::kRefused, now));
   }
 }
 
 Effects ServerCore::claim_ended(etcd_log::LogResult result, Instant now) {
-  carry_out(failover_.value().claim_ended(result, now), now);
+  carry_out(failover_.value().claim_ended(result, now));
   return conclude(now);
 }
 
@@ -341,7 +341,7 @@ void ServerCore::append_if_composed(const Gauges& gauges) {
 
 Effects ServerCore::append_ended(etcd_log::LogResult result, Instant began, Instant now) {
   Passing passing = std::exchange(appending_, std::nullopt).value();
-  carry_out(failover_.value().append_ended(result, passing.bytes, began, now), now);
+  carry_out(failover_.value().append_ended(result, passing.bytes, began, now));
   if (result == etcd_log::LogResult::kCommitted) {
     clock_.confirm();
     passing.took = {.planning = began - composing_since_, .appending = now - began};

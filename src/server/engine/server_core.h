@@ -61,11 +61,11 @@ class ServerCore {
   void decide(const Gauges& gauges, bool log_has_news);
   failover::Observation observe(std::span<const peers::Heartbeat> heartbeats);
   /// All but a claim or an append.
-  void carry_out(const failover::Effects& effects, Instant now);
-  void resign(Instant now);
+  void carry_out(const failover::Effects& effects);
+  void resign();
   /// Takes up the current signing key, and judges whether terminals would follow this server.
-  void review_rank(std::span<const peers::Heartbeat> heartbeats, Instant now);
-  void follow_key(std::uint32_t current, Instant now);
+  void review_rank(std::span<const peers::Heartbeat> heartbeats);
+  void follow_key(std::uint32_t current);
   void open_or_bar_forwarder();
 
   void handle(const sequencer::LogInbox::Delivered& delivered, Instant now);

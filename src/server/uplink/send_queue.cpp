@@ -21,6 +21,12 @@ Instant SendQueue::free_at(Instant now, Duration ahead) const {
   return std::max(emptied_, now - burst_) + air_time(waiting_bytes_) - ahead;
 }
 
+void SendQueue::start_afresh(Instant now) {
+  waiting_.clear();
+  waiting_bytes_ = 0;
+  emptied_ = std::max(emptied_, now);
+}
+
 void SendQueue::add(std::vector<Bytes> datagrams, Instant now) {
   for (Bytes& datagram : datagrams) {
     waiting_bytes_ += wire::air_bytes(datagram);

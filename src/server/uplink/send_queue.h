@@ -19,6 +19,8 @@ class SendQueue {
   /// For Broadcaster::left_at: when the link counts as free, so that a poll at `now` fills the bucket's room
   /// and `ahead` more.
   [[nodiscard]] Instant free_at(Instant now, Duration ahead) const;
+  /// Drops what waits, and empties the bucket.
+  void start_afresh(Instant now);
   void add(std::vector<Bytes> datagrams, Instant now);
 
   /// What may leave at once. Drops what was added more than kTakeoverTimeout ago: a server that was paused

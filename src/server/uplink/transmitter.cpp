@@ -46,6 +46,23 @@ void Transmitter::commit(const std::function<void(broadcast::Broadcaster&)>& act
   wakeup_.notify();
 }
 
+void Transmitter::take_over(Epoch epoch, Version heard) {
+  with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    const std::scoped_lock lock(queue_mutex_);
+    queue_.start_afresh(clock_());
+    broadcaster.take_over(epoch, heard, clock_());
+  });
+  wakeup_.notify();
+}
+
+void Transmitter::stand_down() {
+  with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    broadcaster.stand_down();
+    const std::scoped_lock lock(queue_mutex_);
+    queue_.start_afresh(clock_());
+  });
+}
+
 void Transmitter::reload(AirSetup setup) {
   const std::scoped_lock lock(mutex_, key_mutex_, queue_mutex_);
   offered_key_ = setup.key;

@@ -36,6 +36,10 @@ class Transmitter {
   /// The same for applying a version, which may take milliseconds. Packets are queued beforehand for as long
   /// as it is likely to take, so the air stays full and the version's report still finds the queue short.
   void commit(const std::function<void(broadcast::Broadcaster&)>& action);
+  /// As the Broadcaster's. A sender stops at once and its successor starts without a burst, so that the two
+  /// together keep to the rate.
+  void take_over(Epoch epoch, Version heard);
+  void stand_down();
   /// Keeps a block for Broadcaster::overheard. It never waits for a version to be applied.
   void overhear(const wire::Block& block);
 
