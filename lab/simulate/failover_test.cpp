@@ -213,6 +213,31 @@ TEST(FailoverSimulation, StallsOfTheLogOrOfOneVersionCauseNoTakeover) {
   });
 }
 
+TEST(FailoverSimulation, MonitorsThatWaitForAProcessorCauseNoTakeover) {
+  for_seeds(1, {}, [](Cluster& cluster) {
+    for (int round = 0; round < 5; ++round) {
+      const Time until = cluster.now + cluster.between(400ms, 1100ms);
+      for (Troubles& machine : cluster.machines) machine.monitor_starved_until = until;
+      cluster.run(3s);
+    }
+    EXPECT_EQ(cluster.epoch(), 1);
+  });
+}
+
+TEST(FailoverSimulation, CommitsThatAreErraticEverywhereCauseNoTakeoverOnceThatIsKnown) {
+  for_seeds(1, {}, [](Cluster& cluster) {
+    const auto run_erratically = [&](Duration span) {
+      for (const Time end = cluster.now + span; cluster.now < end; cluster.run(400ms)) {
+        for (Troubles& machine : cluster.machines) machine.disk = cluster.dice.span(10ms, 250ms);
+      }
+    };
+    run_erratically(5s);
+    const Epoch epoch = cluster.epoch();
+    run_erratically(90s);
+    EXPECT_EQ(cluster.epoch(), epoch);
+  });
+}
+
 TEST(FailoverSimulation, ALostReportIsSentAgainWithoutATakeover) {
   for_seeds(4, {.monitor_loss = 0.01}, [](Cluster& cluster) { expect_steady(cluster, 1s); });
 }

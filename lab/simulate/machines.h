@@ -14,8 +14,9 @@ inline constexpr Time kForEver = Time::max() / 2;
 struct Troubles {
   Time dead_until{};
   Time paused_until{};
-  Time cut_from_log_until{};  ///< Its member of the log hangs, while its heartbeats go on.
-  Time cut_from_air_until{};  ///< What it sends reaches only its own monitor.
+  Time cut_from_log_until{};     ///< Its member of the log hangs, while its heartbeats go on.
+  Time cut_from_air_until{};     ///< What it sends reaches only its own monitor.
+  Time monitor_starved_until{};  ///< Its monitor's thread gets no turn.
   std::array<Time, kMostServers> unheard_by_until{};  ///< What it sends to that machine is lost.
   double uplink_loss = 0;                             ///< Of its packets, for every listener.
   Duration disk = 2ms;                                ///< What it adds to a commit.

@@ -171,10 +171,11 @@ void SimulatedServer::receive(const std::shared_ptr<const Bytes>& datagram, Time
 
 void SimulatedServer::listen(Time now) {
   now_ = now;
-  if (!socket_.empty() || now_ >= next_listen_) {
+  if (now_ >= troubles().monitor_starved_until && (!socket_.empty() || now_ >= next_listen_)) {
     for (; !socket_.empty(); socket_.pop_front())
       parts_.monitor.receive(*socket_.front().second, clock(socket_.front().first));
     parts_.monitor.advance(clock());
+    parts_.awaited_report.listened_until(clock());
     next_listen_ = now_ + 50ms;
   }
   send_heartbeats();

@@ -22,7 +22,8 @@ failover::ServerView view_of(const peers::Heartbeat& heartbeat) {
           .commit_time = heartbeat.commit_time,
           .newest_heard = heartbeat.newest_heard,
           .checkpoint = heartbeat.checkpoint.value_or(0),
-          .recent_holes = heartbeat.recent_holes};
+          .recent_holes = heartbeat.recent_holes,
+          .monitor_lag = heartbeat.monitor_lag};
 }
 
 failover::LinkHealth::Report report_of(const Commit& commit, FeedTime time,

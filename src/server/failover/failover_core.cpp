@@ -55,6 +55,7 @@ FailoverCore::FailoverCore(Settings settings, Base base, Version applied, const 
 Effects FailoverCore::step(const Observation& seen, Instant now) {
   ready_ = seen.self.ready && !seen.leaving;
   watch_air(seen, now);
+  slowdown_.note(seen.self.commit_time, now);
   const std::optional<Version> trim = plan_trim(seen, now);
   Effects effects = leadership_ ? step_as_broadcaster(seen, now) : step_as_standby(seen, now);
   effects.trim = trim;
@@ -146,7 +147,7 @@ Effects FailoverCore::lead(Instant now) {
   holder_ = settings_.self;
   named_ = false;
   next_step_ = now;
-  leadership_.emplace(settings_, link_, now);
+  leadership_.emplace(settings_, link_, slowdown_, now);
   return {.lead = epoch_};
 }
 

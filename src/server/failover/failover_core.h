@@ -68,6 +68,7 @@ class FailoverCore {
   LeaseLength lease_;
   Duration lease_of_last_;  ///< The most that the last entry gave its broadcaster.
   LinkHealth link_;
+  Slowdown slowdown_;
   Reairing reairing_;
   TrimPlanner trims_;
   std::optional<Leadership> leadership_;

@@ -33,6 +33,7 @@ struct ServerView {
   Version newest_heard = 0;
   Version checkpoint = 0;
   std::uint32_t recent_holes = 0;  ///< In the air, as its monitor hears it.
+  Duration monitor_lag{};          ///< As of that heartbeat.
 };
 
 struct Observation {

@@ -9,6 +9,19 @@ namespace kestrel::failover {
 namespace {
 
 constexpr double kMostQuotaUsed = 0.5;
+constexpr Duration kLastingLead = std::chrono::seconds(2);
+/// Heartbeats and a monitor's turns are this far apart when all is well.
+constexpr Duration kUsualUnwatched = 3 * sequencer::kHeartbeatInterval / 2;
+
+/// On a busy machine the monitors' threads, or their heartbeats, may be what is late. Once the heartbeats
+/// have stopped for good, this gives nothing.
+Duration unwatched_for(const Observation& seen) {
+  std::optional<Duration> least;
+  for (const ServerView& peer : seen.peers) {
+    if (peer.ready) least = std::min(least.value_or(Duration::max()), peer.age + peer.monitor_lag);
+  }
+  return std::clamp(least.value_or(Duration()) - kUsualUnwatched, Duration::zero(), sequencer::kMostPatience);
+}
 
 }  // namespace
 
@@ -25,12 +38,13 @@ bool much_slower(Duration commit_time, const ServerView& other) {
 Effects Leadership::next_entry(const Observation& seen, Instant now) {
   entry_due_ = std::max(entry_due_ + seen.report_interval, now);
   excuse_lapse(now);
-  const LinkHealth::Verdict verdict = link_.judge(seen.report_interval, now);
+  compare_logs(seen, now);
+  const LinkHealth::Verdict verdict = link_.judge(seen.report_interval, now, unwatched_for(seen));
   const bool unheard = verdict == LinkHealth::Verdict::kHandOver;
   Effects effects{.append = Append{successor(seen, unheard), refusal(seen, now)}};
   if (unheard) {
     effects.warning = "no monitor hears this server: handing over";
-  } else if (holds_feed_back(seen)) {
+  } else if (holds_feed_back_) {
     effects.warning = "this server's log commits far more slowly than another's: handing over";
   } else if (verdict == LinkHealth::Verdict::kReplay) {
     effects.warning = "every monitor missed a report: sending it again";
@@ -65,7 +79,7 @@ std::string Leadership::refusal(const Observation& seen, Instant now) const {
 std::string Leadership::successor(const Observation& seen, bool unheard) const {
   if (seen.asked_successor && !seen.asked_successor->empty()) return *seen.asked_successor;
   const bool must = unheard || seen.asked_successor;
-  if (!must && !seen.leaving && !holds_feed_back(seen)) return "";
+  if (!must && !seen.leaving && !holds_feed_back_) return "";
   if (const ServerView* next = fittest(seen)) return next->name;
   if (!must) return "";
   // The others may be well and only their heartbeats cut off. A lone server starts a new epoch.
@@ -83,10 +97,14 @@ const ServerView* Leadership::fittest(const Observation& seen) const {
   return best;
 }
 
-bool Leadership::holds_feed_back(const Observation& seen) const {
-  const ServerView* next = slow_spell_.lasts() ? fittest(seen) : nullptr;
+void Leadership::compare_logs(const Observation& seen, Instant now) {
+  const ServerView* next = fittest(seen);
   // Its own probe is the like of the other's. Its entries alone could be slow for being large.
-  return next != nullptr && much_slower(std::min(commit_time_, seen.self.commit_time), *next);
+  const bool slower = next != nullptr && much_slower(std::min(commit_time_, seen.self.commit_time), *next);
+  slower_since_ = slower ? std::optional(slower_since_.value_or(now)) : std::nullopt;
+  // Where commits have long been erratic, as on a starved machine, any server is the slowest at some moment.
+  const bool convincing = slower && (slowdown_.is_sudden(now) || now - *slower_since_ >= kLastingLead);
+  holds_feed_back_ = slow_spell_.lasts() && convincing;
 }
 
 }  // namespace kestrel::failover

@@ -11,11 +11,29 @@ std::vector<std::string> servers_after(std::vector<std::string> servers, const s
 /// Whether a server whose commits take this long holds the feed back, where `other` would not.
 bool much_slower(Duration commit_time, const ServerView& other);
 
+/// Tells a log that has just become slow, after a long time without a slow commit, from one that often is.
+class Slowdown {
+ public:
+  void note(Duration commit_time, Instant now) {
+    if (commit_time <= etcd_log::kSlowCommit) return;
+    if (!last_slow_ || now - *last_slow_ > kCalm) onset_ = now;
+    last_slow_ = now;
+  }
+  [[nodiscard]] bool is_sudden(Instant now) const { return now - onset_ < kSudden; }
+
+ private:
+  static constexpr Duration kCalm = std::chrono::seconds(10);
+  static constexpr Duration kSudden = std::chrono::seconds(3);
+
+  std::optional<Instant> last_slow_;
+  Instant onset_;
+};
+
 class Leadership {
  public:
-  /// The first two must outlive it.
-  Leadership(const Settings& settings, LinkHealth& link, Instant now)
-      : settings_(settings), link_(link), entry_due_(now) {}
+  /// The first three must outlive it.
+  Leadership(const Settings& settings, LinkHealth& link, const Slowdown& slowdown, Instant now)
+      : settings_(settings), link_(link), slowdown_(slowdown), entry_due_(now) {}
 
   [[nodiscard]] Instant entry_due() const { return entry_due_; }
   /// Call once the entry is due. It is over if the effects name a successor.
@@ -32,14 +50,17 @@ class Leadership {
   [[nodiscard]] std::string successor(const Observation& seen, bool unheard) const;
   /// The next in line of those that are ready, passing over any with a slow log.
   [[nodiscard]] const ServerView* fittest(const Observation& seen) const;
-  [[nodiscard]] bool holds_feed_back(const Observation& seen) const;
+  void compare_logs(const Observation& seen, Instant now);
 
   const Settings& settings_;
   LinkHealth& link_;
+  const Slowdown& slowdown_;
   Instant entry_due_;
   std::optional<Instant> lease_end_;
   etcd_log::SlowSpell slow_spell_;
   Duration commit_time_{};
+  std::optional<Instant> slower_since_;  ///< Than the fittest other server's log, without a break.
+  bool holds_feed_back_ = false;
 };
 
 }  // namespace kestrel::failover

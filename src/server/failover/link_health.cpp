@@ -76,9 +76,10 @@ void LinkHealth::sending_from(Instant now) {
   mending_since_.reset();
 }
 
-LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now) {
+LinkHealth::Verdict LinkHealth::judge(Duration report_interval, Instant now, Duration unwatched) {
   const Duration patience = distant() ? sequencer::kFadePatience : sequencer::least_patience(report_interval);
-  if (overdue(newest_, sending_from_, news_, now) > backed_off(patience)) return Verdict::kHandOver;
+  if (overdue(newest_, sending_from_, news_, now - unwatched) > backed_off(patience))
+    return Verdict::kHandOver;
   if (lossy_ && !distant() && now >= std::max(loss_borne_until_, sending_from_ + sequencer::kHoleSpan))
     return Verdict::kHandOver;
 

@@ -38,7 +38,8 @@ class LinkHealth {
   void sending_from(Instant now);
 
   /// For the broadcaster, which must then do as it is told.
-  Verdict judge(Duration report_interval, Instant now);
+  /// `unwatched` is for how long no monitor is known to have looked at the air, which is no silence.
+  Verdict judge(Duration report_interval, Instant now, Duration unwatched = {});
   /// For how long the oldest unheard report has been overdue.
   [[nodiscard]] Duration unheard_for(Instant now) const;
   /// The newest report that may soon be impossible to replay at `time`, or zero.

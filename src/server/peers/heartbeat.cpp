@@ -21,6 +21,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   sequencer::write_watermark(out, heartbeat.watermark);
   out.varint(heartbeat.newest_heard);
   out.varint(heartbeat.recent_holes);
+  out.signed_varint(heartbeat.monitor_lag.count());
   out.varint(heartbeat.checkpoint ? *heartbeat.checkpoint + 1 : 0);
   out.varint(heartbeat.key_serial);
   write_air_rank(out, heartbeat.highest_air);
@@ -54,6 +55,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.watermark = sequencer::read_watermark(in);
   heartbeat.newest_heard = in.varint();
   heartbeat.recent_holes = in.bounded<std::uint32_t>();
+  heartbeat.monitor_lag = Duration(in.signed_varint());
   if (const Version after = in.varint(); after > 0) heartbeat.checkpoint = after - 1;
   heartbeat.key_serial = in.bounded<std::uint32_t>();
   heartbeat.highest_air = read_air_rank(in);

@@ -17,6 +17,7 @@ struct Heartbeat {
   sequencer::DeliveryWatermark watermark;
   Version newest_heard = 0;
   std::uint32_t recent_holes = 0;     ///< As its monitor counts them.
+  Duration monitor_lag{};             ///< Since its monitor last looked at the air.
   std::optional<Version> checkpoint;  ///< The newest that this process has written or read back whole.
   std::uint32_t key_serial = 0;       ///< Of the newest signing key that it holds.
   AirRank highest_air;

@@ -29,6 +29,7 @@ void ListeningThread::run(const std::stop_token& stop) {
     const Instant woke = os::local_now();
     socket_.drain([&](ByteView datagram, Instant arrival) { monitor_.receive(datagram, arrival); });
     monitor_.advance(woke);
+    awaited_.listened_until(woke);
     if (silence != socket_.silence_warning()) {
       silence = socket_.silence_warning();
       if (silence) spdlog::warn("the monitor: {}", *silence);
