@@ -105,7 +105,7 @@ std::optional<sequencer::LogInbox::Event> SimulatedLog::news(std::size_t server,
                                                              Instant clock) const {
   if (!serves(server)) return std::nullopt;
   if (follower.lineage != head_.lineage) return head_;
-  if (follower.version < trimmed_) return sequencer::LogInbox::Trimmed();
+  if (follower.version < trimmed_) return sequencer::LogInbox::Trimmed{trimmed_ + 1};
   if (follower.version < head_.version) {
     const Stored& next = entries_[follower.version - trimmed_];
     if (now_ < next.committed + commit_time(server)) return std::nullopt;

@@ -45,7 +45,8 @@ Effects ServerCore::step(const Gauges& gauges, bool log_has_news) {
   if (composing()) {
     append_if_composed(gauges);
   } else if (failover_) {
-    decide(gauges, log_has_news);
+    // A broadcaster whose next entry is always due must still get through the copies of its own.
+    if (!session_ || !log_has_news) decide(gauges, log_has_news);
   } else if (gauges.now >= join_at_) {
     review_rank(node_.heartbeats(gauges));
     marker_.reset();
@@ -271,7 +272,13 @@ void ServerCore::handle(const etcd_log::LogHead& head, Instant now) {
   carry_out(failover_.value().head_seen(head, now));
 }
 
-void ServerCore::handle(sequencer::LogInbox::Trimmed /*trimmed*/, Instant now) {
+void ServerCore::handle(sequencer::LogInbox::Trimmed trimmed, Instant now) {
+  // A broadcaster has applied its own entries, however far behind the log's delivery of them is.
+  if (trimmed.first_kept <= node_.state_machine.version() + 1) {
+    effects_.stop_following = true;
+    effects_.follow = node_.state_machine.version();
+    return;
+  }
   spdlog::warn("the log has been trimmed past version {}", node_.state_machine.version());
   left_behind_ = true;
   part_from_log("the server is catching up", now);

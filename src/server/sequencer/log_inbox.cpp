@@ -44,7 +44,7 @@ void LogInbox::on_entry(Version version, ByteView entry) {
 
 void LogInbox::on_head(const etcd_log::LogHead& head) { push(head); }
 
-void LogInbox::on_trimmed(Version /*first_kept*/) { push(Trimmed{}); }
+void LogInbox::on_trimmed(Version first_kept) { push(Trimmed{first_kept}); }
 
 void LogInbox::push(Event event) {
   std::unique_lock lock(mutex_);

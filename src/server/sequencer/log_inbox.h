@@ -18,7 +18,9 @@ class LogInbox final : public etcd_log::LogListener {
     Bytes entry;
     Instant arrival;
   };
-  struct Trimmed {};
+  struct Trimmed {
+    Version first_kept = 0;
+  };
   using Event = std::variant<Delivered, etcd_log::LogHead, Trimmed>;
 
   /// Follows the log from construction to destruction.
