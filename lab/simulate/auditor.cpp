@@ -185,7 +185,7 @@ void Auditor::check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicl
 }
 
 void Auditor::check_age(const core::CoreAnswer& answer, Time now) const {
-  const Duration age = kBeginning + now - answer.time;
+  const Duration age = now - truth_.at(answer.lineage).made(answer.version);
   // The real cycle may be a fifth shorter than the one that the terminal has heard.
   require(age <= std::clamp<Duration>(2 * (tap_.cycle() - tap_.cycle() / 5), 2 * kMinCycle, kMaxSnapshotAge),
           "P4: an answer {:.3f} s old (said to be {:.3f}), with a cycle of {:.3f} s", seconds(age),
