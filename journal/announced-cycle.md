@@ -49,6 +49,7 @@ Each cause was an estimate that stood in for a measurement.
 | Pages that were taken back as unheard counted as never aired. | A page counts once it is given out. |
 | When a disk grew or shrank, a sector was passed late or not at all. | A sector stays timed by the same page until that has aired. |
 
-What is left needs a feed of one to three pages that each take seconds to air: the time from coding a page to hearing it then changes by
-a good part of a turn. The worst ratio seen was 1.5. Taking a page's share off the announced cycle would cure it, but a snapshot
+What is left, in 51 of 10,004 seeds, served no answer that was too old. Seven of those pass the quarter by more than a page's share, with ratios of up to
+about 3, and their cause is not known. The ones that were traced need a feed of one to three pages that each take seconds to air: the time from coding a page to hearing it then changes by
+a good part of a turn. Taking a page's share off the announced cycle would cure it, but a snapshot
 would then not live for one turn.
