@@ -57,7 +57,7 @@ for 195 s, or 32 on `wide`, so its p99 is about the worst of 60 reads. No answer
 ## Release 0.2.0
 
 These are p99 in seconds, at full size with the default options. [grid-0.2.0.json](grid-0.2.0.json) has every figure but the timelines and the slowest reads.
-None of the 136,906 answers was wrong. Six cells of `sealed` have under 2,000 answers, because their reads never ended.
+None of the 141,962 answers was wrong. Six cells of `sealed` have under 2,000 answers, because their reads never ended.
 The cells of `registry/steady` in `mostly-bursts`, `bursts-20ms`, `bursts-200ms`, `loss-5`, `loss-7`, `storm` were not played to their end, and are left out.
 
 ![The wait for whole records against the market's size](grid-0.2.0.png)
@@ -100,6 +100,8 @@ The cells of `registry/steady` in `mostly-bursts`, `bursts-20ms`, `bursts-200ms`
 | `registry/steady/clear` | 3.8 | 15 |  | 0.99 | 32 | 27, 30, 31 | 55 | 81 |
 | `registry/heavy/clear` | 4 | 42 |  | 4.8 | 72 | 43, 45, 52 | 55 | 80 |
 | `registry/burst/clear` | 3.8 | 88 |  | 61 | Never | 78, 94, 164 | 55 | 92 |
+| `registry/burst/fade-250ms` | 3.8 | 72 |  | 54 | 100 | 64, 70, 90 | 55 | 88 |
+| `registry/burst/fade-500ms` | 3.8 | 71 |  | 52 | 104 | 64, 68, 88 | 55 | 90 |
 | `brief/steady/clear` | 29 | 57 | 0.16 | 0.062 |  | 57, 57, 57 | 42, 114 | 62 |
 | `brief/steady/mostly-bursts` | 29 | 169 | 4.3 | 0.13 |  | 130, 145, 168 | 80, 225 | 66 |
 | `brief/steady/bursts-20ms` | 29 | 239 | 6.9 | 0.34 |  | 145, 181, 237 | 78, 329 | 69 |
