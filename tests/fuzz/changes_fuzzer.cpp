@@ -1,6 +1,5 @@
 // Logged reports, one version to a piece, decoded and applied to a store.
 #include "format/report_codec/section_codec.h"
-#include "format/report_codec/stored_samples.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/fuzz/sample_feed.h"
 
@@ -9,8 +8,6 @@ namespace kestrel::fuzz {
 std::vector<Bytes> seeds() {
   store::Store store = sample_store();
   std::vector<Bytes> inputs;
-  for (const Bytes& logged : {report_codec::stored::plain(), report_codec::stored::in_sections()})
-    append_piece(inputs.emplace_back(), logged);
   Bytes input;
   for (std::size_t step = 0; step < 8; ++step) {
     store::Planner planner(store);

@@ -1,11 +1,15 @@
-// A section of a report, or a part of one group's old values, as the first byte chooses.
+// A section of a report, a part of one group's old values or a report from an earlier release's log, as the
+// first byte chooses.
 #include "format/report_codec/section_codec.h"
+#include "format/report_codec/stored_samples.h"
 #include "format/report_codec/undo_codec.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/fuzz/sample_feed.h"
 
 namespace kestrel::fuzz {
 namespace {
+
+constexpr std::uint8_t kStored = UINT8_MAX;
 
 void try_section(Section section, ByteView body, const report_codec::RecordFilter& filter) {
   report_codec::SectionReader reader(section, body);
@@ -51,6 +55,8 @@ std::vector<Bytes> seeds() {
   const auto add = [&](std::size_t kind, ByteView bytes) {
     Writer(inputs.emplace_back(Bytes{static_cast<std::uint8_t>(kind), 0xB5})).raw(bytes);
   };
+  add(kStored, report_codec::stored::plain());
+  add(kStored, report_codec::stored::in_sections());
   for (std::size_t step = 0; step < 8; ++step) {
     store::Planner planner(store);
     planner.add({.commands = sample_commands(step)});
@@ -82,7 +88,10 @@ void try_input(ByteView input) {
     if (wants(id)) ids.add(id);
   }
   const report_codec::RecordFilter filter{&ids, wants};
-  if (kind < kSections.size()) {
+  if (input.front() == kStored) {
+    Changes changes;
+    report_codec::decode_report(report_codec::stored::schema(), in.rest(), changes);
+  } else if (kind < kSections.size()) {
     try_section(kSections[kind], in.rest(), filter);
   } else {
     try_undo(static_cast<GroupIndex>(kind - kSections.size()), in.rest(), filter);

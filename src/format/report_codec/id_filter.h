@@ -23,6 +23,10 @@ class IdFilter {
     lowest_ = std::min(lowest_, id);
     highest_ = std::max(highest_, id);
   }
+  /// Adds every id from `first` to `last`.
+  void add(RecordId first, RecordId last) {
+    for (RecordId id = first; id <= last; ++id) add(id);
+  }
   [[nodiscard]] bool may_have(RecordId id) const { return has_bit(words_, id); }
   /// Whether it may have any from `first` to `last`.
   [[nodiscard]] bool may_have(RecordId first, RecordId last) const {

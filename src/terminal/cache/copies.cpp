@@ -3,58 +3,129 @@
 #include <algorithm>
 #include <map>
 
-#include "terminal/cache/page_table.h"
+#include "terminal/cache/page_lookup.h"
 
 namespace kestrel::core {
+namespace {
 
-void roll_forward(const Layout& layout, const ReportRing& ring, std::span<ItemCopy> copies, Version target) {
-  if (!std::ranges::is_sorted(copies, {}, &ItemCopy::id)) std::ranges::sort(copies, {}, &ItemCopy::id);
+/// The copies are in the order of their ids. `apply` takes one with an edit of one field, and that field's
+/// place.
+template <typename Copy, typename Apply>
+void roll_items(const Layout& layout, const ReportRing& ring, std::span<Copy> copies, Version target,
+                const Apply& apply) {
   IdFilter filter(copies.size());
   EditQuery query{.after = std::vector(layout.group_count(), kNever), .through = target, .ids = &filter};
-  for (const ItemCopy& copy : copies) {
+  for (const Copy& copy : copies) {
     filter.add(copy.id);
     query.after[copy.group] = std::min(query.after[copy.group], copy.version);
   }
-  const auto copies_of = [&](RecordId id) { return std::ranges::equal_range(copies, id, {}, &ItemCopy::id); };
+  const auto copies_of = [&](RecordId id) { return std::ranges::equal_range(copies, id, {}, &Copy::id); };
   query.wants = [&](RecordId id, Version version, GroupSet groups) {
-    return std::ranges::any_of(copies_of(id), [&](const ItemCopy& copy) {
+    return std::ranges::any_of(copies_of(id), [&](const Copy& copy) {
       return copy.version < version && (groups & only(copy.group)) != 0;
     });
   };
   ring.each_edit(query, [&](Version version, const Edit& edit) {
-    for (ItemCopy& copy : copies_of(edit.id)) {
+    for (Copy& copy : copies_of(edit.id)) {
       if (copy.version >= version) continue;
       if (edit.field == kEveryField) {
-        std::ranges::fill(copy.values, Value{});
+        for (std::size_t place = 0; place < layout.fields(copy.group).size(); ++place)
+          apply(copy, edit, place);
       } else if (layout.group_of(edit.field) == copy.group) {
-        edit.apply_to(copy.values[layout.place_of(edit.field)]);
+        apply(copy, edit, layout.place_of(edit.field));
       }
     }
   });
-  for (ItemCopy& copy : copies) copy.version = target;
+  for (Copy& copy : copies) copy.version = target;
+}
+
+/// The last version that emptied each slot. A key that was found there before then has gone.
+class EmptiedSlots {
+ public:
+  void note(Version version, const Changes& changes) {
+    for (const RecordId id : changes.removals) versions_[id] = std::max(versions_[id], version);
+  }
+  [[nodiscard]] bool has_left(const FoundKey& place) const {
+    const auto removal = place.id ? versions_.find(*place.id) : versions_.end();
+    return removal != versions_.end() && removal->second > place.version;
+  }
+
+ private:
+  std::map<RecordId, Version> versions_;
+};
+
+}  // namespace
+
+void roll_forward(const Layout& layout, const ReportRing& ring, std::span<ItemCopy> copies, Version target) {
+  if (!std::ranges::is_sorted(copies, {}, &ItemCopy::id)) std::ranges::sort(copies, {}, &ItemCopy::id);
+  roll_items(layout, ring, copies, target,
+             [](ItemCopy& copy, const Edit& edit, std::size_t place) { edit.apply_to(copy.values[place]); });
+}
+
+void roll_forward(const Layout& layout, const ReportRing& ring, std::span<FlatItem> items,
+                  const page_codec::FlatValues& values, Version target) {
+  roll_items(layout, ring, items, target, [&](FlatItem& item, const Edit& edit, std::size_t place) {
+    if (item.edited.empty()) item.edited = values.get(item.first, layout.fields(item.group).size());
+    edit.apply_to(item.edited[place]);
+  });
+}
+
+// A key stays in its slot until that is emptied. So listings, which cost far more to decode than removals,
+// matter only to the few keys that are absent or have left.
+void roll_forward(const ReportRing& ring, std::span<const std::string_view> keys, std::span<FoundKey> places,
+                  Version target, const std::function<PageNumber(std::string_view)>& page_at_target) {
+  IdFilter slots(places.size());
+  Version oldest = target;
+  for (const FoundKey& place : places) {
+    if (place.id) slots.add(*place.id);
+    oldest = std::min(oldest, place.version);
+  }
+  EmptiedSlots emptied;
+  ring.each_key_change(
+      oldest, target, [&](Version version, const Changes& changes) { emptied.note(version, changes); },
+      &slots);
+
+  std::vector<std::size_t> unsettled;
+  oldest = target;
+  for (std::size_t at = 0; at < places.size(); ++at) {
+    if (places[at].id && !emptied.has_left(places[at])) continue;
+    unsettled.push_back(at);
+    oldest = std::min(oldest, places[at].version);
+  }
+  IdFilter pages(page_at_target ? unsettled.size() * kSlotsPerPage : 0);
+  for (std::size_t at = 0; page_at_target && at < unsettled.size(); ++at) {
+    const PageNumber page = page_at_target(keys[unsettled[at]]);
+    pages.add(record_id(page, 0), record_id(page, kSlotsPerPage - 1));
+  }
+  const auto follow = [&](Version version, const Changes& changes) {
+    emptied.note(version, changes);
+    for (const auto& [id, row] : changes.listings) {
+      const std::string_view key = std::get<std::string>(row[kKeyField]);
+      for (const std::size_t at :
+           std::ranges::equal_range(unsettled, key, {}, [&](std::size_t each) { return keys[each]; })) {
+        if (places[at].version < version) places[at] = {version, id};
+      }
+    }
+  };
+  ring.each_key_change(oldest, target, follow, page_at_target ? &pages : nullptr);
+  for (const std::size_t at : unsettled) {
+    if (emptied.has_left(places[at])) places[at].id.reset();
+  }
+  for (FoundKey& place : places) place.version = target;
 }
 
 void roll_forward(const ReportRing& ring, std::span<KeyCopy> copies, Version target) {
   if (copies.empty()) return;
   if (!std::ranges::is_sorted(copies, {}, &KeyCopy::key)) std::ranges::sort(copies, {}, &KeyCopy::key);
-  // The last version that emptied each slot. A copy that was taken from there before then is gone.
-  std::map<RecordId, Version> emptied;
-  ring.each_key_change(std::ranges::min_element(copies, {}, &KeyCopy::version)->version, target,
-                       [&](Version version, const Changes& changes) {
-                         for (const RecordId id : changes.removals) emptied[id] = version;
-                         for (const auto& [id, row] : changes.listings) {
-                           const auto& key = std::get<std::string>(row[kKeyField]);
-                           for (KeyCopy& copy : std::ranges::equal_range(copies, key, {}, &KeyCopy::key)) {
-                             if (copy.version < version)
-                               std::tie(copy.id, copy.version) = std::pair(id, version);
-                           }
-                         }
-                       });
-  for (KeyCopy& copy : copies) {
-    const auto removal = copy.id ? emptied.find(*copy.id) : emptied.end();
-    if (removal != emptied.end() && removal->second > copy.version) copy.id.reset();
-    copy.version = target;
+  std::vector<std::string_view> keys;
+  std::vector<FoundKey> places;
+  for (const KeyCopy& copy : copies) {
+    keys.emplace_back(copy.key);
+    places.push_back({copy.version, copy.id});
   }
+  roll_forward(ring, keys, places, target);
+  for (std::size_t at = 0; at < copies.size(); ++at)
+    std::tie(copies[at].version, copies[at].id) = std::pair(target, places[at].id);
 }
 
 }  // namespace kestrel::core

@@ -1,6 +1,7 @@
 // Values taken from a page or a row at that one's version, and how the ring brings them to a later one.
 #pragma once
 
+#include "format/page_codec/flat_values.h"
 #include "terminal/cache/report_ring.h"
 
 namespace kestrel::core {
@@ -13,6 +14,15 @@ struct ItemCopy {
   std::vector<Value> values;  ///< In the group's order.
 };
 
+/// The same, with its values in flat arrays until an edit changes one.
+struct FlatItem {
+  RecordId id = 0;
+  GroupIndex group = 0;
+  Version version = 0;
+  std::uint32_t first = 0;    ///< The cell of its group's first field.
+  std::vector<Value> edited;  ///< All its values, from then on.
+};
+
 /// Where a key is, if it is listed.
 struct KeyCopy {
   std::string key;
@@ -20,9 +30,22 @@ struct KeyCopy {
   std::optional<RecordId> id;
 };
 
-// Each copy must be of the ring's section, from its tail up to `target`, which it must have reached. Both
-// sort the copies, and throw FormatError.
+struct FoundKey;
+
+// Each copy must be of the ring's section, from its tail up to `target`, which it must have reached. All
+// throw FormatError.
+
+/// These two sort the copies.
 void roll_forward(const Layout& layout, const ReportRing& ring, std::span<ItemCopy> copies, Version target);
 void roll_forward(const ReportRing& ring, std::span<KeyCopy> copies, Version target);
+
+/// The items are in the order of their ids.
+void roll_forward(const Layout& layout, const ReportRing& ring, std::span<FlatItem> items,
+                  const page_codec::FlatValues& values, Version target);
+/// The keys are in order, each with its place. If `page_at_target` can say in which page's range a key then
+/// lies, listings in other pages are not decoded.
+void roll_forward(const ReportRing& ring, std::span<const std::string_view> keys, std::span<FoundKey> places,
+                  Version target,
+                  const std::function<PageNumber(std::string_view)>& page_at_target = nullptr);
 
 }  // namespace kestrel::core

@@ -19,6 +19,7 @@ class LocalCache {
   ~LocalCache() = default;
 
   [[nodiscard]] const std::shared_ptr<const Schema>& schema() const { return schema_; }
+  [[nodiscard]] std::size_t capacity() const { return cache_bytes_; }
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] const ReportRing& ring(Section section) const { return rings_[section]; }
   /// The heading of the first section's last report.
@@ -74,8 +75,10 @@ class LocalCache {
   /// What tracked records take, apart from that many which only reads hold.
   [[nodiscard]] std::size_t tracked_bytes(std::size_t unwatched) const;
 
- private:
+  /// What a tracked record takes, on average.
   [[nodiscard]] std::size_t bytes_per_key() const;
+
+ private:
   [[nodiscard]] bool scan_needs(const wire::PageFrame& frame) const;
 
   std::size_t cache_bytes_;

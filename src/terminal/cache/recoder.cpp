@@ -45,10 +45,8 @@ struct Recoder::Work {
     std::map<Page*, std::vector<Column>> edited;
     const auto wants = [&](RecordId id, Version version) { return older(id, version) != nullptr; };
     IdFilter ids(pages.size() * kSlotsPerPage);
-    for (const Page& page : pages) {
-      for (std::size_t slot = page.cached.first_slot; slot <= page.cached.last_slot; ++slot)
-        ids.add(record_id(page.number, slot));
-    }
+    for (const Page& page : pages)
+      ids.add(record_id(page.number, page.cached.first_slot), record_id(page.number, page.cached.last_slot));
     reports.take_edits(only(group), ids, wants, [&](Version version, const Edit& edit) {
       if (edit.field != kEveryField && layout.group_of(edit.field) != group) return;
       Page& page = *older(edit.id, version);

@@ -158,7 +158,7 @@ void ReportRing::each_edit(const EditQuery& query,
 
 void ReportRing::each_key_change(Version after, Version through,
                                  const std::function<void(Version, const Changes&)>& visit,
-                                 const report_codec::RecordFilter& listed) const {
+                                 const IdFilter* ids) const {
   Changes changes;
   Bytes scratch;
   for (Version done = std::max(after, tail_); done < std::min(through, head()); ++done) {
@@ -166,11 +166,11 @@ void ReportRing::each_key_change(Version after, Version through,
     if ((entry.groups & only(kKeyGroup)) == 0) continue;
     each_coded(*schema_, {section_, stream_.body(entry.record, scratch)}, only(kKeyGroup),
                [&](const CodedChanges& coded, const Piece& piece) {
+                 if (ids != nullptr && !ids->may_have(piece.first, piece.last)) return;
                  changes.removals.clear();
                  changes.listings.clear();
-                 coded.read_removals(changes.removals);
-                 if (listed.ids == nullptr || listed.ids->may_have(piece.first, piece.last))
-                   coded.read_listings(changes.listings, listed);
+                 coded.read_removals(changes.removals, {ids});
+                 coded.read_listings(changes.listings, {ids});
                  visit(done + 1, changes);
                });
   }

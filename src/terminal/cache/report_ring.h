@@ -67,11 +67,11 @@ class ReportRing {
                   const std::function<void(Changes&)>& visit, const IdFilter* ids = nullptr) const;
   /// Visits the edits to slots that a query asks for, in order.
   void each_edit(const EditQuery& query, const std::function<void(Version, const Edit&)>& visit) const;
-  /// Visits the removals, and the listings that a filter picks, of the versions after `after`, up to
-  /// `through`, in order.
+  /// Visits the removals and listings of the versions after `after`, up to `through`, in order. It may leave
+  /// out those that `ids` lacks.
   void each_key_change(Version after, Version through,
                        const std::function<void(Version, const Changes&)>& visit,
-                       const report_codec::RecordFilter& listed = {}) const;
+                       const IdFilter* ids = nullptr) const;
 
   /// The bytes of its reports after `after` and up to `through`.
   [[nodiscard]] std::size_t bytes_between(Version after, Version through) const;

@@ -3,6 +3,18 @@
 #include "terminal/cache/suspicion.h"
 
 namespace kestrel::core {
+namespace {
+
+constexpr std::size_t kEarlierBytes = 112;
+
+/// Passes over what write_value() wrote.
+void skip_value(Reader& in) {
+  const std::uint64_t tag = in.varint();
+  if (tag == 1) in.varint();
+  if (tag > 1) in.raw(tag - 2);
+}
+
+}  // namespace
 
 void PackedRow::pack(const Row& row) {
   thread_local Bytes scratch;
@@ -20,6 +32,19 @@ void PackedRow::unpack(Row& row, std::size_t fields) const {
   row.resize(fields);
   Reader in(bytes_);
   for (Value& value : row) value = in.done() ? Value() : read_value(in);
+}
+
+std::vector<Value> PackedRow::unpack(const Layout& layout, GroupIndex group) const {
+  std::vector<Value> values(layout.fields(group).size());
+  Reader in(bytes_);
+  for (FieldIndex field = 0; !in.done(); ++field) {
+    if (layout.group_of(field) == group) {
+      values[layout.place_of(field)] = read_value(in);
+    } else {
+      skip_value(in);
+    }
+  }
+  return values;
 }
 
 void TrackedItems::rebuild_filter() {
@@ -86,6 +111,43 @@ void TrackedItems::stage(std::vector<ItemCopy> copies) {
   }
 }
 
+void TrackedItems::supersede(Items::iterator item, Section section, Version version) {
+  TrackedItem& tracked = item->second;
+  const Version since = std::exchange(tracked.since[section], version);
+  const GroupSet valid = tracked.valid & groups_of(section);
+  if (valid == 0 || !snapshots_) return;
+  for (const Version snapshot : snapshots_()) {
+    if (snapshot < since || snapshot >= version || earlier_bytes_ >= most_earlier_bytes_) continue;
+    const auto [earlier, added] =
+        earlier_.try_emplace({snapshot, item->first, section}, Earlier{tracked.values, valid});
+    if (added) earlier_bytes_ += kEarlierBytes + earlier->second.values.memory_bytes();
+  }
+}
+
+void TrackedItems::forget_unpinned() {
+  const std::vector<Version> snapshots = earlier_.empty() ? std::vector<Version>() : snapshots_();
+  for (auto at = earlier_.begin(); at != earlier_.end();) {
+    const Version version = std::get<Version>(at->first);
+    if (std::ranges::find(snapshots, version) != snapshots.end()) {
+      at = earlier_.lower_bound({version + 1, 0, kFirstSection});
+    } else {
+      earlier_bytes_ -= kEarlierBytes + at->second.values.memory_bytes();
+      at = earlier_.erase(at);
+    }
+  }
+}
+
+std::optional<ItemCopy> TrackedItems::copy_at(ItemPlace place, Version version) const {
+  const Section section = section_of(place.group);
+  const auto item = filter_.may_have(place.id) ? items_.find(place.id) : items_.end();
+  if (item == items_.end()) return std::nullopt;
+  if (item->second.since[section] <= version && (item->second.valid & only(place.group)) != 0)
+    return ItemCopy{place.id, place.group, version, item->second.values.unpack(layout_, place.group)};
+  const auto earlier = earlier_.find({version, place.id, section});
+  if (earlier == earlier_.end() || (earlier->second.valid & only(place.group)) == 0) return std::nullopt;
+  return ItemCopy{place.id, place.group, version, earlier->second.values.unpack(layout_, place.group)};
+}
+
 void TrackedItems::store(TrackedItem& item) {
   value_bytes_ -= item.values.memory_bytes();
   item.values.pack(row_);
@@ -109,6 +171,7 @@ bool TrackedItems::catch_up() {
       if (item == items_.end() || (item->second.wanted & only(copy.group)) == 0) continue;
       item->second.staged &= ~only(copy.group);
       if (copy.version == ring.head()) {
+        supersede(item, section, ring.head());
         item->second.values.unpack(row_, layout_.field_count());
         for (const FieldIndex field : layout_.fields(copy.group))
           row_[field] = std::move(copy.values[layout_.place_of(field)]);
@@ -131,10 +194,12 @@ bool TrackedItems::wants(RecordId id, GroupSet groups) const {
 }
 
 /// The `gained` groups start again from no values.
-void TrackedItems::apply_edits(Items::iterator item, GroupSet gained, std::span<const Edit> edits) {
+void TrackedItems::apply_edits(Items::iterator item, Section section, GroupSet gained,
+                               std::span<const Edit> edits) {
   TrackedItem& tracked = item->second;
   gained &= tracked.wanted;
   if (((tracked.valid & layout_.touched_by(edits)) | gained) == 0) return;
+  supersede(item, section, rings_[section].head() + 1);
   tracked.values.unpack(row_, layout_.field_count());
   for (GroupSet groups = gained; groups != 0;) {
     for (const FieldIndex field : layout_.fields(take_lowest(groups))) row_[field] = Value();
@@ -163,8 +228,8 @@ void TrackedItems::apply(Section section, const Changes& changes) {
                 })};
     }
     rest = rest.subspan(record.size());
-    apply_edits(items_.find(record.front().id), emptied ? groups_of(section) : layout_.restated_by(record),
-                record);
+    apply_edits(items_.find(record.front().id), section,
+                emptied ? groups_of(section) : layout_.restated_by(record), record);
   }
 }
 
@@ -179,6 +244,7 @@ void TrackedItems::add_blank_groups(GroupSet old_groups, GroupSet added) {
 }
 
 void TrackedItems::suspect(Section section) {
+  forget_earlier();
   suspect_at_[section] = rings_[section].head();
   const GroupSet groups = groups_of(section);
   for (auto item = items_.begin(); item != items_.end(); ++item) {
@@ -197,9 +263,7 @@ void TrackedItems::revalidate(const wire::WindowFrame& window) {
     if ((item.suspect & only(group)) == 0 ||
         !window_clears(window, rings_[section], page_of(id), suspect_at_[section]))
       continue;
-    item.values.unpack(row_, layout_.field_count());
-    ItemCopy& copy = copies.emplace_back(ItemCopy{id, group, window.version});
-    for (const FieldIndex field : layout_.fields(group)) copy.values.push_back(row_[field]);
+    copies.push_back({id, group, window.version, item.values.unpack(layout_, group)});
   }
   stage(std::move(copies));
 }
@@ -210,7 +274,7 @@ std::size_t TrackedItems::memory_bytes() const {
   const std::size_t copy_bytes =
       staged_.empty() ? 0 : sizeof(ItemCopy) + staged_.back().values.size() * sizeof(Value);
   return items_.size() * kItemBytes + value_bytes_ + lacking_.size() * kLackBytes + filter_.memory_bytes() +
-         staged_.size() * copy_bytes;
+         earlier_bytes_ + staged_.size() * copy_bytes;
 }
 
 }  // namespace kestrel::core

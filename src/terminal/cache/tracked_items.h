@@ -1,6 +1,7 @@
 // The slots that reads want, decoded and kept current one by one, whether or not their pages are cached.
 #pragma once
 
+#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -14,6 +15,8 @@ class PackedRow {
   void pack(const Row& row);
   /// Gives `row` exactly `fields` values.
   void unpack(Row& row, std::size_t fields) const;
+  /// One group's values, in its order.
+  [[nodiscard]] std::vector<Value> unpack(const Layout& layout, GroupIndex group) const;
   [[nodiscard]] std::size_t memory_bytes() const { return bytes_.capacity(); }
 
  private:
@@ -28,6 +31,8 @@ struct TrackedItem {
   GroupSet valid = 0;    ///< True at the head of their section's ring.
   GroupSet staged = 0;   ///< A copy is waiting to be brought to that head.
   GroupSet suspect = 0;  ///< True just before their section's latest hole.
+  /// The valid groups of each section have been as they are since this version.
+  BySection<Version> since{};
   std::uint32_t holders = 0;
 };
 
@@ -67,6 +72,22 @@ class TrackedItems {
   /// Stages the items that a window shows to be unchanged since then.
   void revalidate(const wire::WindowFrame& window);
 
+  /// From now on, an item that changes leaves a copy for each of the versions that `snapshots` gives, while
+  /// those take less than `most_bytes`.
+  void keep_for(std::function<std::vector<Version>()> snapshots, std::size_t most_bytes) {
+    snapshots_ = std::move(snapshots);
+    most_earlier_bytes_ = most_bytes;
+  }
+  /// Frees all those copies.
+  void forget_earlier() {
+    earlier_.clear();
+    earlier_bytes_ = 0;
+  }
+  /// Frees the copies for versions that it no longer gives.
+  void forget_unpinned();
+  /// Copies one group of an item as it was at a version that its ring has reached, if that is known.
+  [[nodiscard]] std::optional<ItemCopy> copy_at(ItemPlace place, Version version) const;
+
   /// Rises whenever an item gains or loses a group.
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
   [[nodiscard]] std::size_t memory_bytes() const;
@@ -74,9 +95,17 @@ class TrackedItems {
  private:
   using Items = std::unordered_map<RecordId, TrackedItem>;
 
+  /// A section's groups of an item, as they were at a snapshot's version.
+  struct Earlier {
+    PackedRow values;
+    GroupSet valid = 0;
+  };
+
+  /// Call before a section's groups of an item are changed, as of that version.
+  void supersede(Items::iterator item, Section section, Version version);
   void changed(Items::iterator item);
   void store(TrackedItem& item);
-  void apply_edits(Items::iterator item, GroupSet gained, std::span<const Edit> edits);
+  void apply_edits(Items::iterator item, Section section, GroupSet gained, std::span<const Edit> edits);
   void rebuild_filter();
 
   const Layout& layout_;
@@ -90,6 +119,10 @@ class TrackedItems {
   BySection<Version> suspect_at_{};
   std::size_t value_bytes_ = 0;
   std::uint64_t generation_ = 0;
+  std::function<std::vector<Version>()> snapshots_;
+  std::map<std::tuple<Version, RecordId, Section>, Earlier> earlier_;
+  std::size_t earlier_bytes_ = 0;
+  std::size_t most_earlier_bytes_ = 0;
   Row row_;
 };
 

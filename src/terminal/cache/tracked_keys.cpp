@@ -130,8 +130,9 @@ bool TrackedKeys::catch_up(std::vector<ItemPlace>& lacking) {
   return all_in_time;
 }
 
-void TrackedKeys::resolve(Entry& entry, std::optional<RecordId> id) {
+void TrackedKeys::resolve(Entry& entry, std::optional<RecordId> id, Version version) {
   TrackedKey& key = entry.second;
+  key.since = version;
   set_state(entry, id ? State::kListed : State::kAbsent);
   if (id != key.id) let_item_go(key);
   if (!id) return;
@@ -145,11 +146,12 @@ void TrackedKeys::apply(const Changes& changes) {
     ++key_changes_;
   hold_for_subscribers(changes.listings);
   for (const RecordId id : changes.removals) {
-    if (const auto found = listed_.find(id); found != listed_.end()) resolve(*found->second, std::nullopt);
+    if (const auto found = listed_.find(id); found != listed_.end())
+      resolve(*found->second, std::nullopt, ring_.head() + 1);
   }
   for (const auto& [id, row] : changes.listings) {
     if (const auto found = by_key_.find(std::get<std::string>(row[kKeyField])); found != by_key_.end())
-      resolve(*found, id);
+      resolve(*found, id, ring_.head() + 1);
   }
 }
 

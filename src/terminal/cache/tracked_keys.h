@@ -21,6 +21,7 @@ struct TrackedKey {
   const TrackedItem* item = nullptr;
   GroupSet wanted = 0;
   std::uint64_t released = 0;  ///< Orders the keys that no read holds.
+  Version since = 0;           ///< A key that is resolved has been as it is since this version.
   RecordId id = 0;
   std::uint32_t readers = 0;
   State state = State::kUnknown;
@@ -56,6 +57,11 @@ class TrackedKeys {
   /// Forgets the keys that no read has held since the sweep before.
   void sweep();
 
+  /// Null if it is not tracked.
+  [[nodiscard]] const TrackedKey* find(std::string_view key) const {
+    const auto entry = by_key_.find(key);
+    return entry == by_key_.end() ? nullptr : &entry->second;
+  }
   /// Those in a range, in order, that have no copy.
   [[nodiscard]] std::vector<std::string_view> unknown(const KeyRange& range) const;
   [[nodiscard]] bool is_unknown(std::string_view key) const { return unknown_.contains(key); }
@@ -67,7 +73,7 @@ class TrackedKeys {
   /// Returns false if a copy has fallen behind the tail.
   bool catch_up(std::vector<ItemPlace>& lacking);
   /// Records what is true at the ring's head.
-  void resolve(Entry& entry, std::optional<RecordId> id);
+  void resolve(Entry& entry, std::optional<RecordId> id) { resolve(entry, id, ring_.head()); }
 
   /// Takes a piece of the first section's next version.
   void apply(const Changes& changes);
@@ -83,6 +89,7 @@ class TrackedKeys {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
+  void resolve(Entry& entry, std::optional<RecordId> id, Version version);
   void set_state(Entry& entry, TrackedKey::State state);
   void hold_for_subscribers(std::span<const Listing> listings);
   void let_item_go(TrackedKey& key);

@@ -233,7 +233,11 @@ TEST(Terminal, KeepsARecordCurrentOnlyWhileItIsReadAgainAndAgain) {
   Rig rig(noisy_store(2000, 150));
   rig.run(15s);
   const std::size_t idle = rig.status().cache_bytes;
-  ASSERT_TRUE(rig.read({.keys = rig.some_keys(500, 2000)}, 0s));
+  const core::Query query{.keys = rig.some_keys(500, 2000)};
+  ASSERT_TRUE(rig.read(query, 0s));
+  rig.run(1s);
+  EXPECT_LT(rig.status().cache_bytes, idle + 100'000);
+  ASSERT_TRUE(rig.read(query, 0s));
   rig.run(1s);
   EXPECT_GT(rig.status().cache_bytes, idle + 100'000);
   rig.run(5s);

@@ -4,21 +4,39 @@
 
 #include <ranges>
 
-#include "terminal/reads/current_read.h"
-
 namespace kestrel::core {
 namespace {
 
 /// A beacon overtakes the old values that were queued before it, and a new broadcaster may have others.
 constexpr Duration kOutlivedGrace = std::chrono::seconds(3);
-/// Keeping a record current costs a pass over every report. If its page is cached, that pays only for a
-/// caller who asks again this soon.
+/// A tracked record takes memory, and a little of every report's time. If its page is cached, that pays only
+/// for a caller who asks again this soon.
 constexpr Duration kSweepInterval = std::chrono::seconds(2);
 /// The cache's count of what watches take is a mean over all records. Weighing each watch costs a pass over
 /// its keys, so watches that turn out to fit are left alone for this long.
 constexpr Duration kWeighingInterval = std::chrono::milliseconds(500);
+/// Tracked records as they were at the versions of open snapshots may take this part of the cache.
+constexpr std::size_t kEarlierCopiesDivisor = 32;
+
+/// What trails may track: a small share of a large cache, and a few portfolios in a small one.
+constexpr std::size_t trail_bytes(std::size_t most_bytes) {
+  return std::max(most_bytes / 16, std::min<std::size_t>(most_bytes / 2, 800'000));
+}
 
 }  // namespace
+
+OpenReads::OpenReads(std::size_t most_bytes)
+    : most_bytes_(most_bytes), trails_(trail_bytes(most_bytes) / TrackedKeys::kRecordBytes) {}
+
+bool OpenReads::is_worth_tracking(const Query& query) {
+  if (query.watch || query.prefix) return true;
+  if (!query.pin)
+    return query.keys.size() * TrackedKeys::kRecordBytes <= trail_bytes(most_bytes_) &&
+           recent_.repeats(query.keys, maintained_ - kSweepInterval, maintained_);
+  // A snapshot that names a time may have long to wait for it.
+  const Pin* pin = pins_.find(*query.pin);
+  return pin == nullptr || (pin->start.time && !pin->version);
+}
 
 ReadId OpenReads::add(Query query) {
   const std::size_t most = most_bytes_ / TrackedKeys::kRecordBytes;
@@ -29,7 +47,18 @@ ReadId OpenReads::add(Query query) {
     throw InputError(
         fmt::format("a read of {} records cannot fit this cache, which has room for {}", count, most));
   }
-  reads_.emplace(++last_id_, Open{std::make_unique<CurrentRead>(std::move(query))});
+  Open open;
+  if (query.watch && !query.pin) trails_.add_watch(query);
+  if (query.pin) open.step = trails_.begin(query);
+  if (open.step && trails_.is_standing(*open.step)) open.trail = TrailWork::kDue;
+  if (open.trail == TrailWork::kDue || is_worth_tracking(query)) {
+    open.read = std::make_unique<CurrentRead>(std::move(query));
+  } else {
+    auto untracked = std::make_unique<UntrackedRead>(std::move(query));
+    open.untracked = untracked.get();
+    open.read = std::move(untracked);
+  }
+  reads_.emplace(++last_id_, std::move(open));
   return last_id_;
 }
 
@@ -51,7 +80,21 @@ void OpenReads::let_go(Open& open, LocalCache* cache) {
 }
 
 void OpenReads::close(ReadId id, LocalCache* cache) {
-  if (auto open = reads_.extract(id)) let_go(open.mapped(), cache);
+  auto node = reads_.extract(id);
+  if (!node) return;
+  Open& open = node.mapped();
+  if (open.read->query().watch && !open.read->query().pin) trails_.remove_watch(open.read->query());
+  if (open.step) trails_.end(*open.step, cache != nullptr && open.read->in_hand(*cache));
+  let_go(open, cache);
+  if (cache != nullptr) bound_trails(*cache);
+}
+
+// Nobody has asked for trails, so they give way long before a watch would be refused.
+void OpenReads::bound_trails(LocalCache& cache) {
+  const std::size_t released = cache.tracked().keys().released() * cache.bytes_per_key();
+  const std::size_t held = cache.tracked_bytes(unwatched_keys_) - released + memory_bytes();
+  if (trails_.keys() * cache.bytes_per_key() > trail_bytes(most_bytes_) || held > cache.capacity() / 3)
+    trails_.clear(&cache);
 }
 
 Read& OpenReads::find(ReadId id) {
@@ -60,24 +103,62 @@ Read& OpenReads::find(ReadId id) {
   return *found->second.read;
 }
 
+void OpenReads::name_snapshots(LocalCache& cache) {
+  cache.tracked().items().keep_for([this] { return pins_.versions(kNever, FeedTime::min()); },
+                                   cache.capacity() / kEarlierCopiesDivisor);
+}
+
+bool OpenReads::work_untracked(Open& open, const Pin* pin, LocalCache& cache) {
+  if (pin != nullptr && pin->version) open.untracked->pin_to(pin->version->version);
+  // Records that are tracked already need no decoding.
+  const std::vector<std::string>& keys = open.read->query().keys;
+  const auto is_tracked = [&](const std::string& key) { return cache.tracked().keys().find(key) != nullptr; };
+  if (std::exchange(open.begun, true) || !std::ranges::all_of(keys, is_tracked)) {
+    const bool more = open.untracked->work(cache);
+    if (!open.untracked->gave_up()) return more;
+  }
+  open.untracked = nullptr;
+  if (pin != nullptr && pin->version) {
+    auto pinned = std::make_unique<PinnedRead>(open.read->query(), pin->version->version);
+    open.pinned = pinned.get();
+    open.read = std::move(pinned);
+  } else {
+    open.read = std::make_unique<CurrentRead>(open.read->query());
+  }
+  return false;
+}
+
 bool OpenReads::work(Open& open, LocalCache& cache) {
   const std::optional<PinId> pin_id = open.read->query().pin;
   const Pin* pin = pin_id ? pins_.find(*pin_id) : nullptr;
   if (pin_id && (pin == nullptr || pin->aborted)) return false;
+  if (open.untracked != nullptr) {
+    const bool more = work_untracked(open, pin, cache);
+    if (open.untracked != nullptr) return more;
+  }
+  if (open.trail == TrailWork::kDue) {
+    if (trails_.keep(open.step.value(), open.read->query(), cache)) return true;
+    open.trail = TrailWork::kDone;
+  }
   const ScanNeeds needs = open.read->scan_needs();
   const bool more = open.read->work(cache);
   if (open.before && !more && open.pinned->all_fetched()) std::exchange(open.before, nullptr)->detach(&cache);
   recount(open);
   if (open.read->scan_needs() != needs) protect_scans(cache);
-  return more;
+  // A step that has to wait may abort, and the next try should then find its records in hand.
+  const bool newly_waits = !more && open.step && open.trail == TrailWork::kNone && !open.read->in_hand(cache);
+  if (newly_waits) open.trail = TrailWork::kDue;
+  return more || newly_waits;
 }
 
 bool OpenReads::work(ReadId id, LocalCache* cache) {
   const Query& query = find(id).query();
   if (cache == nullptr) return false;
+  name_snapshots(*cache);
   Open& open = reads_.at(id);
   const Pin* pin = query.pin ? pins_.find(*query.pin) : nullptr;
-  if (pin != nullptr && pin->version && open.pinned == nullptr && open.read->refusal().empty()) {
+  if (pin != nullptr && pin->version && open.pinned == nullptr && open.untracked == nullptr &&
+      open.read->refusal().empty()) {
     // Until its pin had a version it collected as any read does.
     auto pinned = std::make_unique<PinnedRead>(query, pin->version->version);
     open.pinned = pinned.get();
@@ -141,6 +222,8 @@ void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
     return over(bytes, 2 * most_bytes_);
   };
   for (bool refused = true; refused && watch_excess() + excess() > 0;) {
+    trails_.clear(&cache);
+    cache.tracked().items().forget_earlier();
     cache.tracked().keys().shed(0);
     refused = refuse_some(cache, true, watch_excess(), most_bytes_) ||
               refuse_some(cache, false, excess(), 0) || refuse_some(cache, true, excess(), 0);
@@ -149,7 +232,11 @@ void OpenReads::refuse_excess(LocalCache& cache, Instant now) {
 }
 
 void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Instant now) {
+  maintained_ = now;
+  name_snapshots(cache);
+  cache.tracked().items().forget_unpinned();
   cache.tracked().catch_up();
+  trails_.maintain(cache, pins_, now, beacon.cycle);
   for (auto& [id, open] : reads_) {
     // A scan of the newest version is redone only when it is asked for its answer.
     if (!open.read->query().prefix || open.pinned != nullptr) work(open, cache);
@@ -158,6 +245,7 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
     const std::optional<Version> gone = awaited <= beacon.history_after ? awaited : std::nullopt;
     if (std::exchange(open.awaited_in_vain, gone) != gone) open.awaited_since = now;
   }
+  bound_trails(cache);
   refuse_excess(cache, now);
   if (now - swept_ < kSweepInterval || !cache.policy().has_room_for_all()) return;
   swept_ = now;
@@ -171,6 +259,7 @@ bool OpenReads::outlived(ReadId id, Instant now) const {
 
 void OpenReads::forget_cache() {
   for (auto& [id, open] : reads_) let_go(open, nullptr);
+  trails_.clear(nullptr);
   pins_.forget_time();
   pins_.abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage,
                  "the feed has started a new lineage");

@@ -2,14 +2,16 @@
 #pragma once
 
 #include "terminal/reads/pinned_read.h"
-#include "terminal/reads/pins.h"
+#include "terminal/reads/recent_reads.h"
+#include "terminal/reads/trails.h"
+#include "terminal/reads/untracked_read.h"
 
 namespace kestrel::core {
 
 class OpenReads {
  public:
   /// Watches may have the cache track `most_bytes` of records, and all reads together twice that.
-  explicit OpenReads(std::size_t most_bytes) : most_bytes_(most_bytes) {}
+  explicit OpenReads(std::size_t most_bytes);
 
   /// Throws InputError if it could not fit.
   ReadId add(Query query);
@@ -37,14 +39,21 @@ class OpenReads {
   /// How many tracked keys belong to reads that are not watches.
   [[nodiscard]] std::size_t unwatched_keys() const { return unwatched_keys_; }
   /// What watches hold besides their tracked keys.
-  [[nodiscard]] std::size_t memory_bytes() const { return watch_bytes_; }
+  [[nodiscard]] std::size_t memory_bytes() const { return watch_bytes_ + trails_.memory_bytes(); }
 
  private:
+  /// Whether a snapshot's step is to keep its records for later snapshots.
+  enum class TrailWork : std::uint8_t { kNone, kDue, kDone };
+
   struct Open {
     std::unique_ptr<Read> read;
-    PinnedRead* pinned = nullptr;  ///< The same, once its pin has a version that it has to go back to.
+    UntrackedRead* untracked = nullptr;  ///< The same, while it is one.
+    PinnedRead* pinned = nullptr;        ///< The same, once its pin has a version that it has to go back to.
     /// What it was before that, which keeps its records in hand until the pinned read has taken them.
     std::unique_ptr<Read> before;
+    std::optional<Trails::Step> step;
+    TrailWork trail = TrailWork::kNone;
+    bool begun = false;
     std::optional<Version> awaited_in_vain;
     Instant awaited_since;
     // Its part of the two totals.
@@ -52,7 +61,14 @@ class OpenReads {
     std::size_t watch_bytes = 0;
   };
 
+  /// Whether a read is better served by tracking its records, even if their pages are all cached.
+  bool is_worth_tracking(const Query& query);
+  /// Lets a read be untracked for as long as it can, and then puts one that tracks in its place.
+  bool work_untracked(Open& open, const Pin* pin, LocalCache& cache);
   bool work(Open& open, LocalCache& cache);
+  /// Has the cache keep what its tracked records were at the pins' versions.
+  void name_snapshots(LocalCache& cache);
+  void bound_trails(LocalCache& cache);
   void protect_scans(LocalCache& cache);
   /// Call after anything that may change what a read holds.
   void recount(Open& open);
@@ -67,9 +83,12 @@ class OpenReads {
   ReadId last_id_ = 0;
   std::size_t unwatched_keys_ = 0;
   std::size_t watch_bytes_ = 0;
+  Instant maintained_;
   Instant swept_;
   Instant next_weighing_;
   Pins pins_;
+  RecentReads recent_;
+  Trails trails_;
   std::uint64_t completions_ = 0;
 };
 

@@ -15,8 +15,14 @@ PinnedKeys::PinnedKeys(const Query& query, GroupSet groups, Version version)
 }
 
 void PinnedKeys::try_pages(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found) {
-  const std::span some = std::span(order_).subspan(tried_, std::min(count, order_.size() - tried_));
-  tried_ += some.size();
+  std::vector<std::size_t> some;
+  for (const std::size_t end = std::min(tried_ + count, order_.size()); tried_ < end; ++tried_) {
+    auto& [key, id] = places_[order_[tried_]];
+    const TrackedKey* tracked = cache.tracked().keys().find(key);
+    const bool known = tracked != nullptr && tracked->resolved() && tracked->since <= version_;
+    if (known && tracked->state == TrackedKey::State::kListed) id = tracked->id;
+    (known ? found : some).push_back(order_[tried_]);
+  }
   std::vector<std::string_view> keys;
   for (const std::size_t place : some) keys.emplace_back(places_[place].key);
   std::vector<KeyCopy> copies = cache.lookup().copy_keys(keys, version_);

@@ -6,8 +6,8 @@
 
 namespace kestrel::core {
 
-/// It reads the pages of keys that are no later than the version. Others are read as they are now, and
-/// rewound.
+/// It takes the tracked keys that have not moved since, and reads the pages of keys that are no later than
+/// the version. Others are read as they are now, and rewound.
 class PinnedKeys {
  public:
   struct Place {

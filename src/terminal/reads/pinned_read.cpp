@@ -14,7 +14,13 @@ void PinnedRead::fetch(LocalCache& cache, Section section) {
   std::vector<ItemPlace> places;
   for (GroupSet groups = choice()->groups & groups_of(section) & ~only(kKeyGroup); groups != 0;) {
     const GroupIndex group = take_lowest(groups);
-    for (const RecordId id : ids) places.push_back({group, id});
+    for (const RecordId id : ids) {
+      if (std::optional<ItemCopy> copy = cache.tracked().items().copy_at({group, id}, version_)) {
+        items_.push_back(std::move(*copy));
+      } else {
+        places.push_back({group, id});
+      }
+    }
   }
   std::vector<ItemCopy> copies = cache.lookup().copy_items(places, version_);
 
@@ -99,16 +105,12 @@ void PinnedRead::take_old_values(const LocalCache& cache, GroupIndex group) {
 }
 
 void PinnedRead::capture(LocalCache& cache) {
-  Row row;
   awaited_.reset();
   for (auto at = late_.begin(); at != late_.end();) {
     auto& [place, late] = *at;
     if (late.tracked != nullptr && (late.tracked->valid & only(place.group)) != 0) {
-      late.tracked->values.unpack(row, cache.layout().field_count());
-      std::vector<Value> values;
-      for (const FieldIndex field : cache.layout().fields(place.group))
-        values.push_back(std::move(row[field]));
-      late.rewind.capture(std::move(values), cache.ring(section_of(place.group)).head());
+      late.rewind.capture(late.tracked->values.unpack(cache.layout(), place.group),
+                          cache.ring(section_of(place.group)).head());
       late.tracked = nullptr;
       cache.release_item(place);
     }

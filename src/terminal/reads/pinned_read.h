@@ -1,5 +1,5 @@
-// A read at a snapshot's version. Each item comes from a page that is no later, or is rewound from a later
-// one.
+// A read at a snapshot's version. Each item comes from the tracked records or a page that is no later, or
+// else is rewound from a later one.
 #pragma once
 
 #include "terminal/reads/pinned_keys.h"

@@ -26,6 +26,7 @@ class Pins {
   void remove(PinId id) { pins_.erase(id); }
   /// Null if there is no such pin.
   [[nodiscard]] Pin* find(PinId id);
+  [[nodiscard]] bool has(PinId id) const { return pins_.contains(id); }
 
   /// Call with each commit that is applied. `after_skip` says that the one before it is not known.
   void committed(const Commit& commit, bool after_skip);

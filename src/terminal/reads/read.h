@@ -80,7 +80,7 @@ class Read {
   void forget_fields() { choice_.reset(); }
   void set_scan_needs(ScanNeeds needs) { scan_needs_ = std::move(needs); }
   /// A few milliseconds, so that a large read does not keep the receiver or a watch waiting.
-  [[nodiscard]] std::size_t records_at_once() const { return choice_->needs_other_section() ? 256 : 2048; }
+  [[nodiscard]] std::size_t records_at_once() const { return choice_->needs_other_section() ? 512 : 2048; }
 
  private:
   Query query_;

@@ -1,0 +1,136 @@
+// Reads that track nothing, and snapshots that are served from tracked records. The rig holds every answer
+// against its model.
+#include "terminal/core/test_traffic.h"
+
+namespace kestrel::terminal_testing {
+namespace {
+
+/// A warm terminal that holds the whole market.
+class OneOffReads : public testing::Test {
+ public:
+  OneOffReads() {
+    rig.loss = 0;
+    churn(rig);
+    rename_too(rig, 5, 10);
+    rig.run(12s);
+  }
+
+  /// What the cache gains by a read that is answered at once.
+  std::size_t bytes_kept_by(const core::Query& query) {
+    const std::size_t before = rig.status().cache_bytes;
+    EXPECT_TRUE(rig.read(query, 0s)) << rig.pending.reason;
+    return rig.status().cache_bytes - before;
+  }
+
+  Rig rig{noisy_store(kRecords, 10), 16'000'000};
+};
+
+TEST_F(OneOffReads, LeaveNothingInTheCache) {
+  EXPECT_EQ(bytes_kept_by({.keys = rig.some_keys(3000, kRecords + 100)}), 0U);
+  EXPECT_EQ(bytes_kept_by({.keys = rig.some_keys(500, kRecords), .fields = {{"name", "bid"}}}), 0U);
+  const core::PinId pin = rig.pin({.with_first_answer = true});
+  for (int step = 0; step < 3; ++step, rig.run(200ms))
+    EXPECT_EQ(bytes_kept_by({.keys = rig.some_keys(500, kRecords), .pin = pin}), 0U) << step;
+}
+
+TEST_F(OneOffReads, AreTrackedOnceTheyAreRepeated) {
+  core::Query query{.keys = rig.some_keys(500, kRecords)};
+  EXPECT_EQ(bytes_kept_by(query), 0U);
+  rig.run(500ms);
+  query.keys.resize(490);
+  EXPECT_GT(bytes_kept_by(query), 490 * 100U);
+}
+
+TEST_F(OneOffReads, ThatStayOpenFollowEditsMovesAndNewFields) {
+  const core::ReadId read = rig.terminal->open({.keys = rig.some_keys(2000, kRecords)});
+  for (int round = 0; round < 100; ++round) {
+    if (round == 80) rig.add_field("added");
+    rig.run(round == 80 ? 1s : 50ms);
+    ASSERT_TRUE(rig.await(read, 0s)) << rig.pending.reason;
+  }
+}
+
+TEST_F(OneOffReads, ThatStayOpenAreNotServedAcrossAGapThatWasNotRepaired) {
+  rig.traffic = [] { return std::vector<Command>(); };
+  const core::ReadId read = rig.terminal->open({.keys = {numbered_key(kRecords + 7)}});
+  ASSERT_TRUE(rig.await(read, 0s));
+  rig.loss = 1;
+  rig.commit_now({set_bid(numbered_key(kRecords + 7), 5)});
+  rig.run(kLongestRepairWindow + 5s);
+  rig.loss = 0;
+  EXPECT_TRUE(rig.await(read, 30s)) << rig.pending.reason;
+  EXPECT_EQ(rig.status().gaps_abandoned, 1U);
+}
+
+/// A terminal that holds few of the names, on air with no old values. The followed records' names never rest.
+class FollowedKeys : public testing::Test {
+ public:
+  static constexpr std::size_t kCacheBytes = 2'000'000;
+  static constexpr std::uint64_t kRate = 4'000'000;
+
+  FollowedKeys() {
+    rig.broadcaster.change_settings(
+        {.rate_bits_per_second = kRate, .terminal_cache_bytes = kCacheBytes, .history_share = 0});
+    rig.traffic = [this] {
+      const auto version = static_cast<std::int64_t>(rig.store.version());
+      return std::vector{set_name(second[version % 7], std::to_string(version)),
+                         set_bid(first[version % 5], version)};
+    };
+    rig.run(25s);
+  }
+
+  /// One try of a snapshot of two steps, with some versions between them.
+  bool try_both(Duration most) {
+    const core::PinId pin = rig.pin({.with_first_answer = true});
+    bool finished = rig.read({.keys = first, .pin = pin}, most).has_value();
+    rig.run(100ms);
+    finished = finished && rig.read({.keys = second, .pin = pin}, most);
+    rig.terminal->unpin(pin);
+    rig.run(100ms);
+    return finished;
+  }
+
+  Rig rig{noisy_store(kRecords, 150), kCacheBytes, kRate};
+  const std::vector<std::string> first = rig.some_keys(500, kRecords);
+  const std::vector<std::string> second = rig.some_keys(500, kRecords);
+};
+
+TEST_F(FollowedKeys, TheTriesOfASnapshotAddUpWhereNoOldValuesAir) {
+  const Instant began = rig.now;
+  const Duration cycle = rig.status().cycle;
+  std::size_t aborts = 0;
+  while (!try_both(60s)) {
+    ASSERT_EQ(rig.pending.condition, core::Condition::kAborted);
+    ++aborts;
+    ASSERT_LT(rig.now - began, 4 * cycle);
+  }
+  EXPECT_GT(aborts, 0U);
+}
+
+TEST_F(FollowedKeys, AStandingPortfolioIsAnsweredAtOnceWhateverElseIsRead) {
+  const core::ReadId watch = rig.terminal->open({.keys = first, .watch = true});
+  for (int tries = 0; !try_both(60s); ++tries) ASSERT_LT(tries, 20);
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(rig.read({.keys = rig.some_keys(800, kRecords)}, 60s));
+    EXPECT_TRUE(try_both(0s)) << rig.pending.reason;
+  }
+  // Its records go with its watch.
+  rig.terminal->close(watch);
+  ASSERT_TRUE(rig.read({.keys = rig.some_keys(1500, kRecords)}, 60s));
+  EXPECT_FALSE(try_both(0s));
+}
+
+TEST_F(FollowedKeys, ASnapshotSeesAWatchedKeyWhereItWas) {
+  const core::ReadId watch = rig.terminal->open({.keys = second, .watch = true});
+  ASSERT_TRUE(rig.await(watch, 60s));
+  const core::PinId pin = rig.pin();
+  rig.commit_now({delete_key(second.back())});
+  rig.run(200ms);
+  // With no old keys on air, it may also abort.
+  const auto answer = rig.read({.keys = {second.back()}, .fields = {{"bid"}}, .pin = pin}, 10s);
+  EXPECT_TRUE(!answer || answer->records.front());
+  EXPECT_TRUE(rig.read({.keys = {second.begin(), second.begin() + 7}, .pin = pin}, 0s)) << rig.pending.reason;
+}
+
+}  // namespace
+}  // namespace kestrel::terminal_testing

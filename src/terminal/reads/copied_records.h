@@ -1,0 +1,46 @@
+// Some keys' records, decoded from the cached pages into flat arrays and brought to a version in one pass
+// over each ring. The cache knows nothing of them.
+#pragma once
+
+#include "terminal/cache/local_cache.h"
+#include "terminal/reads/field_choice.h"
+
+namespace kestrel::core {
+
+/// Every call that takes the cache may throw FormatError.
+class CopiedRecords {
+ public:
+  /// Gives nothing unless the cache has every page that is needed, from no later than its section's version.
+  /// The rings must have those versions, of which the first section's is not the earlier. The keys are in
+  /// order, and their characters must outlive it.
+  static std::optional<CopiedRecords> take(const LocalCache& cache, std::span<const std::string_view> keys,
+                                           GroupSet groups, BySection<Version> versions);
+
+  /// Whether it is true at these versions.
+  [[nodiscard]] bool is_at(BySection<Version> versions) const;
+  /// Brings it to versions that the rings have reached. Returns false if it must be taken afresh for that,
+  /// and it is then of no more use.
+  bool move_to(const LocalCache& cache, BySection<Version> versions);
+
+  /// The chosen fields of the record of one of the keys, or nothing if that is not listed.
+  [[nodiscard]] std::optional<std::vector<Value>> record(const Layout& layout, const FieldChoice& choice,
+                                                         std::size_t key) const;
+  /// About what it took at first.
+  [[nodiscard]] std::size_t memory_bytes() const { return bytes_ + places_.size() * sizeof(FoundKey); }
+
+ private:
+  CopiedRecords(std::span<const std::string_view> keys, GroupSet groups) : keys_(keys), groups_(groups) {}
+
+  bool find_keys(const LocalCache& cache, Version version);
+  bool read_items(const LocalCache& cache, BySection<Version> versions);
+
+  std::span<const std::string_view> keys_;
+  GroupSet groups_;
+  BySection<Version> versions_{};
+  std::vector<FoundKey> places_;            ///< For each key.
+  BySection<std::vector<FlatItem>> items_;  ///< By id, then group.
+  BySection<page_codec::FlatValues> values_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace kestrel::core

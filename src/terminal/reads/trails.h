@@ -1,0 +1,67 @@
+// Keeps tracking the records that a snapshot's steps read, for the next snapshot that begins with the same
+// keys.
+//
+// Such a trail serves a standing portfolio that follows keys, for as long as a watch has its first keys. It
+// also lets the tries of a snapshot add up: where old values do not air, only a try that has every record in
+// hand can finish.
+#pragma once
+
+#include "terminal/reads/current_read.h"
+#include "terminal/reads/pins.h"
+
+namespace kestrel::core {
+
+class Trails {
+ public:
+  /// One of a trail's reads.
+  struct Step {
+    std::size_t trail = 0;
+    std::size_t number = 0;
+  };
+
+  /// All trails together track at most `most_keys`.
+  explicit Trails(std::size_t most_keys) : most_keys_(most_keys) {}
+
+  /// Call for each watch, as it opens and as it closes.
+  void add_watch(const Query& query) { ++trails_[name_of(query)].watches; }
+  void remove_watch(const Query& query) { --trails_[name_of(query)].watches; }
+
+  /// Call as a pinned read opens. Gives nothing for one that no trail would keep.
+  std::optional<Step> begin(const Query& query);
+  /// Whether the step is likely to be read again, even if it has all that it needs now.
+  [[nodiscard]] bool is_standing(Step step) const;
+  /// Has a step track a query's records from now on, if there is room. Does a little of that work, and
+  /// returns whether more is left.
+  bool keep(Step step, const Query& query, LocalCache& cache);
+  /// Call as the read closes.
+  void end(Step step, bool answered);
+
+  /// Does a little work for each step, and lets go the trails that no watch or pin uses. One whose last read
+  /// went unanswered stays for `patience`.
+  void maintain(LocalCache& cache, const Pins& pins, Instant now, Duration patience);
+  /// Lets all their records go. The cache is null if it is being replaced.
+  void clear(LocalCache* cache);
+  [[nodiscard]] std::size_t keys() const { return keys_; }
+  /// What they hold besides their tracked records.
+  [[nodiscard]] std::size_t memory_bytes() const;
+
+ private:
+  static constexpr std::size_t kMostSteps = 4;
+
+  struct Trail {
+    std::array<std::unique_ptr<CurrentRead>, kMostSteps> steps;
+    std::size_t watches = 0;
+    bool unfinished = false;
+    Instant last_used;
+  };
+
+  static std::size_t name_of(const Query& query);
+  void let_go(std::unique_ptr<CurrentRead>& step, LocalCache* cache);
+
+  std::size_t most_keys_;
+  std::size_t keys_ = 0;
+  std::map<std::size_t, Trail> trails_;
+  std::map<PinId, Step> next_steps_;
+};
+
+}  // namespace kestrel::core

@@ -1,0 +1,77 @@
+#include "terminal/reads/untracked_read.h"
+
+namespace kestrel::core {
+
+UntrackedRead::UntrackedRead(Query asked) : Read(std::move(asked)), order_(query().keys.size()) {
+  const std::vector<std::string>& keys = query().keys;
+  std::iota(order_.begin(), order_.end(), 0);
+  // In key order, neighbours share pages.
+  std::ranges::sort(order_, {}, [&](std::uint32_t place) { return std::string_view(keys[place]); });
+  keys_.reserve(keys.size());
+  for (const std::uint32_t place : order_) keys_.emplace_back(keys[place]);
+}
+
+BySection<Version> UntrackedRead::wanted_versions(const LocalCache& cache) const {
+  return {pinned_.value_or(cache.ring(kFirstSection).head()),
+          pinned_.value_or(cache.ring(kOtherSection).head())};
+}
+
+void UntrackedRead::take(const LocalCache& cache, std::size_t batch) {
+  const std::size_t first = batch * records_at_once();
+  const std::span keys = std::span(keys_).subspan(first, std::min(records_at_once(), keys_.size() - first));
+  batches_[batch] = CopiedRecords::take(cache, keys, choice()->groups, wanted_versions(cache));
+  gave_up_ = !batches_[batch];
+}
+
+bool UntrackedRead::work(LocalCache& cache) {
+  if (!refusal().empty() || gave_up_) return false;
+  if (!has_fields() || choice()->schema != cache.schema()) {
+    batches_.clear();
+    if (!choose_fields(cache)) return false;
+    batches_.resize((keys_.size() + records_at_once() - 1) / records_at_once());
+  }
+  const BySection<Version> versions = wanted_versions(cache);
+  // While a gap is repaired, the other section may not have reached a snapshot's version.
+  gave_up_ = choice()->needs_other_section() && versions[kOtherSection] > cache.ring(kOtherSection).head();
+  if (gave_up_) return false;
+  for (std::optional<CopiedRecords>& batch : batches_) {
+    if (batch && !batch->is_at(versions) && !batch->move_to(cache, versions)) batch.reset();
+  }
+  const auto next = std::ranges::find(batches_, false, &std::optional<CopiedRecords>::has_value);
+  if (next == batches_.end()) return false;
+  take(cache, next - batches_.begin());
+  return !gave_up_ && !in_hand(cache);
+}
+
+void UntrackedRead::detach(LocalCache* /*cache*/) {
+  batches_.clear();
+  forget_fields();
+}
+
+bool UntrackedRead::in_hand(LocalCache& cache) {
+  const BySection<Version> versions = wanted_versions(cache);
+  return has_fields() && refusal().empty() && !gave_up_ &&
+         std::ranges::all_of(batches_, [&](const auto& batch) { return batch && batch->is_at(versions); });
+}
+
+Shortfall UntrackedRead::shortfall() const {
+  const std::size_t taken = std::ranges::count(batches_, true, &std::optional<CopiedRecords>::has_value);
+  return {.records_held = taken == 0 ? 0 : std::min(taken * records_at_once(), keys_.size()),
+          .records_wanted = keys_.size()};
+}
+
+void UntrackedRead::write_records(const Layout& layout, CoreAnswer& answer) const {
+  answer.keys = query().keys;
+  answer.records.resize(keys_.size());
+  const std::size_t in_batch = records_at_once();
+  for (std::size_t at = 0; at < order_.size(); ++at)
+    answer.records[order_[at]] = batches_[at / in_batch].value().record(layout, *choice(), at % in_batch);
+}
+
+std::size_t UntrackedRead::memory_bytes() const {
+  std::size_t bytes = 0;
+  for (const std::optional<CopiedRecords>& batch : batches_) bytes += batch ? batch->memory_bytes() : 0;
+  return bytes;
+}
+
+}  // namespace kestrel::core
