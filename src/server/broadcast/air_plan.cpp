@@ -30,6 +30,10 @@ constexpr double kLeastLoopSpeed = 4;
 /// It is below 1 because the flat disk's period also sets the wait of every first read beyond the cache.
 constexpr double kQuickDiskWeight = 0.8;
 
+/// The page that has waited longest has yet to air. The margin for that is half of the error that terminals
+/// allow for.
+constexpr int kCycleMarginDivisor = 2 * kCycleErrorDivisor;
+
 /// What a terminal spends on finding each page.
 constexpr double kBytesToIndexPage = 24;
 /// A page reaches a terminal about this long after its version, so the reports kept reach back that much
@@ -107,10 +111,16 @@ Outlook outlook_for(const AirSettings& settings, const AirLoad& load, const AirP
   if (load.disk_bytes[kFlatDisk] > 0)
     outlook.record_wait = std::max(outlook.record_wait, from_seconds(flat.period - flat_span));
   if (load.disk_bytes[kRowDisk] > 0) outlook.record_wait = plan.periods[kRowDisk];
+  outlook.price_start = plan.periods[kQuickDisk] + from_seconds(kPageLagSeconds);
+  outlook.record_start = std::ranges::max(plan.periods) + from_seconds(kPageLagSeconds);
   return outlook;
 }
 
 }  // namespace
+
+Duration announced_cycle(Duration longest_wait) {
+  return std::max(kMinCycle, longest_wait + longest_wait / kCycleMarginDivisor);
+}
 
 AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
   const double for_shares = std::min(load.link, load.free * kSharesUnderPressure);

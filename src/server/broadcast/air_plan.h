@@ -50,6 +50,8 @@ struct Outlook {
   double headroom = 0;     ///< What the market could grow by and still fit. Negative if it does not fit.
   Duration price_wait{};   ///< For a first read of keys and the first group, once the cache is warm.
   Duration record_wait{};  ///< The same for whole records.
+  Duration price_start{};  ///< For keys and the first group, from power-on.
+  Duration record_start{};
 };
 
 struct AirPlan {
@@ -67,6 +69,9 @@ struct AirPlan {
 
 /// No disk turns faster, since that would cost terminals more processor time than it saved them in waiting.
 inline constexpr Duration kShortestPeriod = std::chrono::seconds(1);
+
+/// The cycle that the beacon announces when no page waits longer than this for its turn.
+Duration announced_cycle(Duration longest_wait);
 
 AirPlan plan_air(const AirSettings& settings, const AirLoad& load);
 

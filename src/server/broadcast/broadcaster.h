@@ -27,6 +27,13 @@ struct AirStatus {
   BySection<RepairStatus> repair;
   Version history_versions = 0;  ///< How far back the old values on air reach. Zero if some do not air.
   std::vector<std::pair<std::string, std::uint64_t>> bytes_sent;  ///< By use, since start.
+
+  /// Every record once, as it is coded on air.
+  [[nodiscard]] std::uint64_t market_bytes() const {
+    std::uint64_t bytes = 0;
+    for (const wire::DiskPlan& disk : disks) bytes += disk.bytes;
+    return bytes;
+  }
 };
 
 /// Every server runs one and feeds it every commit, so that a standby can take over at once.

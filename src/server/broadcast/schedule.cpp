@@ -15,9 +15,6 @@ constexpr PageNumber kPagesInWindow = 4096;
 constexpr Duration kCodingLead = 60ms;
 /// A use that is further behind than this does not try to catch up.
 constexpr Duration kMostLag = 1s;
-/// The page that has waited longest has yet to air. The margin for that is half of the error that terminals
-/// allow for.
-constexpr int kCycleMarginDivisor = 2 * kCycleErrorDivisor;
 
 }  // namespace
 
@@ -78,8 +75,7 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
 
   free_air_ = load.free;
   disks_.follow(plan_);
-  const Duration waited = sending ? disks_.cycle() : std::ranges::max(plan_.periods);
-  cycle_ = std::max(kMinCycle, waited + waited / kCycleMarginDivisor);
+  cycle_ = announced_cycle(sending ? disks_.cycle() : std::ranges::max(plan_.periods));
   model_period_ = std::min(settings.hot_period, cycle_ / 5);
   history_.follow(plan_.history, oldest_snapshot(cycle_), sending, now);
   hot_.replan(now, settings, plan_.hot, market_bytes(), cycle_);
