@@ -10,6 +10,9 @@ struct PageCodec::Model : PageModel {};
 
 namespace {
 
+/// Whole pages are decoded until they have so many cells, which bounds the memory that those take.
+constexpr std::size_t kMostCellsAtOnce = 40'000;
+
 /// A model that does worse than this does not suit the page, which may be shorter in its plain form.
 std::size_t modest_size(const ColumnRefs& columns) {
   std::size_t size = 0;
@@ -87,11 +90,18 @@ Bytes PageCodec::encode_again(const ColumnRefs& columns, ByteView earlier) const
 }
 
 void PageCodec::decode(std::span<const ByteView> pages, std::span<std::vector<Column>> columns) const {
+  for (std::size_t done = 0; done < pages.size();)
+    done += decode_some(pages.subspan(done), columns.subspan(done));
+}
+
+std::size_t PageCodec::decode_some(std::span<const ByteView> pages,
+                                   std::span<std::vector<Column>> columns) const {
   const std::size_t fields = model_->textual.size();
   std::vector<WantedRow> wanted;
   std::vector<std::size_t> sizes;
-  wanted.reserve(pages.size() * kSlotsPerPage);
+  wanted.reserve(std::min(pages.size() * kSlotsPerPage, kMostCellsAtOnce));
   for (PageLayout layout; const ByteView page : pages) {
+    if (wanted.size() * fields >= kMostCellsAtOnce) break;
     layout.read_head(page);
     for (std::size_t slot = 0; slot < layout.slots; ++slot)
       wanted.push_back({page, slot, wanted.size() * fields});
@@ -100,7 +110,7 @@ void PageCodec::decode(std::span<const ByteView> pages, std::span<std::vector<Co
   FlatValues values;
   values.add(wanted.size() * fields);
   read_rows(wanted, values);
-  for (std::size_t page = 0, first = 0; page < pages.size(); first += sizes[page++] * fields) {
+  for (std::size_t page = 0, first = 0; page < sizes.size(); first += sizes[page++] * fields) {
     columns[page].resize(fields);
     for (std::size_t at = 0; Column & column : columns[page]) {
       column.textual = model_->textual[at];
@@ -108,6 +118,7 @@ void PageCodec::decode(std::span<const ByteView> pages, std::span<std::vector<Co
       fill_column(column, values, first + at++, fields);
     }
   }
+  return sizes.size();
 }
 
 void PageCodec::read_rows(std::span<const WantedRow> wanted, FlatValues& values) const {

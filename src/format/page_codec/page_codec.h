@@ -66,6 +66,9 @@ class PageCodec {
  private:
   struct Model;
   explicit PageCodec(std::shared_ptr<const Model> model) : model_(std::move(model)) {}
+  /// Returns how many pages it decoded.
+  std::size_t decode_some(std::span<const ByteView> pages, std::span<std::vector<Column>> columns) const;
+
   std::shared_ptr<const Model> model_;
   Vectors vectors_ = best_vectors();
 };
