@@ -92,6 +92,8 @@ words in the docs.
 
 ### Reaching a row
 
+[lockstep.md](lockstep.md) continues this.
+
 Once whole records came from the cache, decoding was the wait: 50 ms for 500 records of `market` on one core, and 30 ms for `wide`.
 A third of the time for a number went on walking its tree, and as much on its table.
 

@@ -83,7 +83,8 @@ class NumberDecoder : NumberCursor<Engine::kWidth> {
       return;
     }
     // It is quicker to work out every predictor in every lane than to look up each lane's.
-    for (std::uint8_t choice = 0; choice < model_.predictors.size(); ++choice) {
+    const auto count = static_cast<std::uint8_t>(model_.predictors.size());
+    for (std::uint8_t choice = 0; choice < count; ++choice) {
       const Predictor predictor = model_.predictors[choice];
       each_lane<kWidth>([&](std::size_t lane) {
         const std::int64_t prediction = predictor(known, lane);
