@@ -28,12 +28,13 @@ different ways, so a step often has few lanes at work, and each part is copied b
 | Change | Gain |
 |---|---|
 | 64 lanes, and cells coded row by row (3d168da) | The table below |
-| Finding a table's entry without a branch, then mending the few misses; one block for each table | Not timed apart. Models take 8 to 15% less memory. |
+| Finding a table's entry without a branch, then mending the few misses; one block for each table | Not timed apart. Models take 5 to 15% less memory. |
 | Prefetching the next segments | Fetching words fell from 27% of the profile of ticking numbers to 15% |
 | Adding to eight digits at once | It was 20% of the profile of `wide`'s keys |
-| Two words in each fetch, masks by one instruction, scratch that is not cleared (7927837) | 10 to 25% on text, and within the noise on numbers |
+| Two words in each fetch, masks by one instruction, scratch that is not cleared (7927837), timed together with finding 16 token boundaries at once | 10 to 25% on text, and within the noise on numbers |
 | Shorter segments where the cache has room (53dff70) | `market`: from about 20 ms to 10, for 0.67 bytes a record |
 | Each lane's own predictor, without AVX-512 (523bc2c) | `market`'s ticking group under AVX2: 17 to 12 ms in one pair of runs |
+| The recoder decodes 16 pages at once | A page of ticking numbers: `market` 234 to 125 µs, `wide` 102 to 65. A page of keys gains nothing. |
 | A key index without branches (aa85e0a) | Not timed |
 
 With the same segments and the same bytes, in alternating runs:
@@ -64,9 +65,9 @@ The real files, on a busy machine and with the long segments, went from 38 ms to
 | 16 lanes for one page of three or four segments | Up to 1.4 times slower than one lane. It now takes nine segments to use them. |
 | 32-bit states, for twice the lanes in a vector | Rejected on paper: with 15-bit probabilities they waste bytes, and the scalar look-up would remain. |
 
-The price of one decoder is that a single page decodes up to 1.6 times more slowly than in 0.2.0, and 2.8 times for `brief`'s very regular keys.
-One key takes 5 to 8 µs against 3 to 6. Its profile is flat: each stage stores what the old decoder held in registers. Whoever has many
-pages should decode them in one call. Encoding is no slower.
+The price of one decoder is that a single page of short values decodes 1 to 2.3 times as slowly as in 0.2.0, and `brief`'s very regular keys 2.8 times.
+One key takes 5 to 8 µs against 3 to 6. Its profile is flat: each stage stores what the old decoder held in registers. So scans and
+the recoder decode many pages in one call. Encoding is no slower.
 
 The loops rely on the compiler. `-fopt-info-vec` shows which have become vectors. Two faults were silent: a load inside `?:` kept a loop
 scalar, and GCC dropped the call to a function that only prefetched.

@@ -9,6 +9,8 @@ constexpr std::size_t kMostBatches = 2;
 // at up to 3 KB for each field of each.
 constexpr std::size_t kMostBytesInBatch = 768 * 1024;
 constexpr std::size_t kMostColumnsInBatch = 2048;
+/// Their segments about fill the lanes of the decoder.
+constexpr std::size_t kPagesDecodedTogether = 16;
 
 void apply(const Layout& layout, const Edit& edit, std::size_t row, std::vector<Column>& columns) {
   for (Column& column : columns) {
@@ -40,9 +42,20 @@ struct Recoder::Work {
     return holds && page->cached.version < version ? &*page : nullptr;
   }
 
+  /// Decodes a page together with its neighbours, which are likely to have edits too.
+  void decode_around(const PageReader& own, std::size_t place, std::span<std::vector<Column>> decoded) const {
+    const std::size_t first = place - place % kPagesDecodedTogether;
+    std::vector<PageImage> images;
+    for (const Page& page :
+         std::span(pages).subspan(first, std::min(kPagesDecodedTogether, pages.size() - first)))
+      images.push_back({group, page.cached.model, page.cached.first_slot, page.coded});
+    std::ranges::move(own.columns(images), decoded.subspan(first).begin());
+  }
+
   std::vector<Page> operator()() {
     const PageReader own(reader, layout);
-    std::map<Page*, std::vector<Column>> edited;
+    std::vector<std::vector<Column>> decoded(pages.size());
+    std::vector<bool> edited(pages.size());
     const auto wants = [&](RecordId id, Version version) { return older(id, version) != nullptr; };
     IdFilter ids(pages.size() * kSlotsPerPage);
     for (const Page& page : pages)
@@ -50,13 +63,15 @@ struct Recoder::Work {
     reports.take_edits(only(group), ids, wants, [&](Version version, const Edit& edit) {
       if (edit.field != kEveryField && layout.group_of(edit.field) != group) return;
       Page& page = *older(edit.id, version);
-      const auto [columns, is_first] = edited.try_emplace(&page);
-      if (is_first)
-        columns->second = own.columns({group, page.cached.model, page.cached.first_slot, page.coded});
-      apply(layout, edit, slot_of(edit.id) - page.cached.first_slot, columns->second);
+      const auto place = static_cast<std::size_t>(&page - pages.data());
+      if (decoded[place].empty()) decode_around(own, place, decoded);
+      edited[place] = true;
+      apply(layout, edit, slot_of(edit.id) - page.cached.first_slot, decoded[place]);
     });
-    for (auto& [page, columns] : edited)
-      std::tie(page->model, page->coded) = own.encode(group, std::exchange(columns, {}), page->coded);
+    for (std::size_t place = 0; Page & page : pages) {
+      const std::vector<Column> columns = std::move(decoded[place]);
+      if (edited[place++]) std::tie(page.model, page.coded) = own.encode(group, columns, page.coded);
+    }
     return std::move(pages);
   }
 };
