@@ -133,6 +133,16 @@ TEST(FailoverSimulation, ABroadcasterWithASlowDiskIsReplacedWithinThreeSeconds) 
   }
 }
 
+TEST(FailoverSimulation, ACommitThatIsAnsweredAfterATakeoverLetsNothingBeSent) {
+  for_seeds(2, {}, [](Cluster& cluster) {
+    const std::size_t sick = cluster.broadcaster();
+    cluster.log.move_leader(sick + 1);
+    cluster.machines[sick].disk = 1900ms;
+    cluster.run(5s);
+    EXPECT_NE(cluster.broadcaster(), sick);
+  });
+}
+
 TEST(FailoverSimulation, ASlowStandbyIsPassedOver) {
   for_seeds(2, {}, [](Cluster& cluster) {
     const std::size_t sick = (cluster.broadcaster() + 1) % cluster.machines.size();

@@ -13,7 +13,7 @@ constexpr std::size_t kPacketsQueued = 3;
 
 ServerCluster::ServerCluster(Dice dice, const ClusterSettings& settings, const broadcast::AirSettings& air,
                              const checkpoint::Checkpoint& first, std::function<void(ByteView)> on_commit)
-    : ServerRoom{Machines(settings.servers), SimulatedLog(dice.fork(), machines, std::move(on_commit))},
+    : ServerRoom(dice.fork(), settings.servers, std::move(on_commit)),
       dice_(dice),
       settings_(settings),
       first_version_(first.store.version()) {
@@ -44,6 +44,7 @@ void ServerCluster::start_and_stop(Time now) {
 std::vector<Bytes> ServerCluster::transmit(Time now) {
   start_and_stop(now);
   log.step(now);
+  epochs_begun_.resize(log.head().epoch + 1, now);
   std::vector<Bytes> air;
   const std::size_t first = dice_.below(servers.size());
   for (std::size_t turn = 0; turn < servers.size(); ++turn) {
@@ -60,7 +61,7 @@ void ServerCluster::send(std::size_t sender, std::vector<Bytes> datagrams, Time 
   Troubles& troubles = machines[sender];
   if (midway_pause_ > 0s) troubles.paused_until = now + std::exchange(midway_pause_, {});
   for (Bytes& datagram : datagrams) {
-    check_one_sender(datagram);
+    check_one_sender(datagram, now);
     if (now < troubles.cut_from_air_until) {
       to_monitors_.push_back(
           {now + settings_.monitor_delay, sender, std::make_shared<Bytes>(std::move(datagram))});
@@ -141,11 +142,14 @@ void ServerCluster::heal() {
   midway_pause_ = {};
 }
 
-void ServerCluster::check_one_sender(const Bytes& datagram) {
+void ServerCluster::check_one_sender(const Bytes& datagram, Time now) {
   const auto packet = wire::read_packet(datagram);
   const auto* shard = std::get_if<wire::AirPacket>(&packet);
   if (shard == nullptr) return;
   const Epoch epoch = wire::epoch_of(shard->block);
+  // Its lease had ended by then, and its queue drops what is older than this.
+  require(epoch + 1 >= epochs_begun_.size() || now - epochs_begun_[epoch + 1] <= kTakeoverTimeout,
+          "epoch {} sends long after the next one was claimed", epoch);
   if (epoch > epoch_on_air_) stale_bytes_ = 0;
   epoch_on_air_ = std::max(epoch_on_air_, epoch);
   if (epoch == epoch_on_air_) return;

@@ -55,7 +55,7 @@ class ServerCluster : public ServerRoom {
 
   void start_and_stop(Time now);
   void send(std::size_t sender, std::vector<Bytes> datagrams, Time now, std::vector<Bytes>& air);
-  void check_one_sender(const Bytes& datagram);
+  void check_one_sender(const Bytes& datagram, Time now);
   void check_trimming() const;
 
   Dice dice_;
@@ -66,6 +66,7 @@ class ServerCluster : public ServerRoom {
   double storm_loss_ = 0;
   Time storm_until_{};
   Version first_version_;  ///< Of the present lineage.
+  std::vector<Time> epochs_begun_;
   Epoch epoch_on_air_ = 0;
   std::size_t stale_bytes_ = 0;  ///< Of earlier epochs, since that one came on the air.
 };

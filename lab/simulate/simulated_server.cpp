@@ -48,19 +48,19 @@ engine::Gauges SimulatedServer::gauges() const {
 
 void SimulatedServer::work(Time now, const uplink::Transmitter::Send& send) {
   now_ = now;
-  const auto transmit = [&] {
-    if (now_ >= applying_until_ && wakes(parts_.transmitter.wakeup(), next_send_))
-      next_send_ = now_ + parts_.transmitter.take_turn(send);
-  };
-  transmit();  // First, so that a deposed sender wakes before it learns the news.
+  transmit(send);  // First, so that a deposed sender wakes before it learns the news.
   if (!troubles().runs(now)) return;
   for (const auto& message : std::exchange(mailbox_, {})) message(*this);
   if (room_.log.serves(index_)) commit_time_ = room_.log.commit_time(index_);
   if (writing_ && now_ >= writing_->first) keep(std::exchange(writing_, std::nullopt)->second);
   run_jobs();
   forward_batches();
-  run_core();
-  transmit();
+  run_core(send);
+}
+
+void SimulatedServer::transmit(const uplink::Transmitter::Send& send) {
+  if (now_ >= applying_until_ && wakes(parts_.transmitter.wakeup(), next_send_))
+    next_send_ = now_ + parts_.transmitter.take_turn(send);
 }
 
 void SimulatedServer::run_jobs() {
@@ -77,12 +77,13 @@ void SimulatedServer::run_jobs() {
   step_due_ = true;
 }
 
-void SimulatedServer::run_core() {
+void SimulatedServer::run_core(const uplink::Transmitter::Send& send) {
   const engine::StateMachine& state = parts_.state_machine;
-  for (int steps = 0; steps < kMostStepsInTurn && now_ >= applying_until_; ++steps) {
+  for (int steps = 0; steps < kMostStepsInTurn && now_ >= applying_until_ && troubles().runs(now_); ++steps) {
     const Version before = state.loaded() ? state.version() : 0;
     if (!take_step()) return;
     if (state.loaded() && state.version() == before + 1) applying_until_ = now_ + troubles().work;
+    transmit(send);
   }
 }
 

@@ -20,6 +20,9 @@ class SimulatedServer;
 
 /// What the servers share. It must outlive them.
 struct ServerRoom {
+  ServerRoom(Dice dice, std::size_t count, std::function<void(ByteView)> on_commit)
+      : machines(count), log(dice, machines, std::move(on_commit)) {}
+
   Machines machines;
   SimulatedLog log;
   std::vector<ServerDisk> disks;
@@ -60,7 +63,8 @@ class SimulatedServer {
   bool wakes(os::Wakeup& wakeup, Time due) const { return wakeup.take() || now_ >= due; }
 
   void run_jobs();
-  void run_core();
+  void run_core(const uplink::Transmitter::Send& send);
+  void transmit(const uplink::Transmitter::Send& send);
   /// Says whether the core may go on at once.
   bool take_step();
   void carry_out(engine::Effects effects);

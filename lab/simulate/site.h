@@ -8,9 +8,6 @@
 
 namespace kestrel::lab::simulate {
 
-/// Tells of one event in a run.
-using Narrator = std::function<void(const std::string& kind, const std::string& detail)>;
-
 class Site {
  public:
   Site(Dice dice, const Truth& truth, const Traffic& traffic, std::size_t cache_bytes, Tally& tally);
