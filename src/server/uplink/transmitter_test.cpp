@@ -70,6 +70,26 @@ TEST_F(TransmitterTest, DropsWhatItMadeBeforeALongPause) {
   EXPECT_EQ(wire::epoch_of(std::get<wire::AirPacket>(wire::read_packet(air.at(0))).block), 2);
 }
 
+TEST_F(TransmitterTest, StartsWithoutABurstAndStopsAtOnce) {
+  step = 0ms;
+  transmitter.attach(1, store);
+  transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    const Changes large = megabyte_of_noise(store);
+    const Replaced replaced = store.apply(large);
+    broadcaster.committed({.version = store.version()}, large, replaced, time);
+  });
+  transmitter.take_over(1, store.version() - 1);
+  take_turns();
+  EXPECT_EQ(air.size(), 0);
+  time += 2ms;
+  take_turns();
+  EXPECT_GT(std::exchange(air, {}).size(), 0);
+  transmitter.stand_down();
+  time += 2ms;
+  take_turns();
+  EXPECT_EQ(air.size(), 0);
+}
+
 TEST_F(TransmitterTest, GoesOnSendingDuringASlowCommit) {
   step = 0ms;
   transmitter.attach(1, store);
