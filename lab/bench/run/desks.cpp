@@ -15,7 +15,8 @@ namespace {
 constexpr Duration kTimeToStop = std::chrono::seconds(30);
 // A crowd of terminals yields to the servers and the link, which in service have machines of their own.
 constexpr std::size_t kCrowdPerCore = 8;
-constexpr int kCrowdNiceness = 19;
+// At the greatest niceness, their own threads for spare time would get a fifth as much as the others.
+constexpr int kCrowdNiceness = 15;
 // These still ask as soon as a gap opens, which is when an answer that breaks P5 is likeliest.
 constexpr std::size_t kOnePromptIn = 10;
 constexpr std::size_t kMostSavedCaches = 50;  // More could fill the disk.

@@ -14,12 +14,12 @@ enum class Awaited : std::uint8_t { kNothing, kPages, kVersion };
 /// A wish lapses by itself. So a caller who waits again and again wakes the receiver only the first time.
 class Demand {
  public:
-  /// Longer than a waiting caller sleeps.
-  static constexpr Duration kLapse = std::chrono::milliseconds(150);
-
-  void raise(Awaited awaited) {
+  /// The wish lasts a little longer than `span`.
+  void raise(Awaited awaited, Duration span = {}) {
+    const Instant wanted = os::local_now() + span + std::chrono::milliseconds(100);
     std::atomic<Instant>& until = awaited == Awaited::kVersion ? version_until_ : pages_until_;
-    const Instant before = until.exchange(os::local_now() + kLapse);
+    Instant before = until;
+    while (before < wanted && !until.compare_exchange_weak(before, wanted)) continue;
     if (before <= os::local_now()) raised_.notify();
   }
 

@@ -10,11 +10,13 @@ using namespace std::chrono_literals;
 /// Under half of the silence that is a gap, and well within the reports that the ring keeps for late pages.
 constexpr Duration kIdlePause = 250ms;
 /// A wait for pages takes a good part of a disk's turn.
-constexpr Duration kPauseForPages = 50ms;
+constexpr Duration kPauseForPages = 100ms;
 /// A little over the usual time between versions.
 constexpr Duration kPauseForVersions = 28ms;
-/// A version is looked for this long after it is due, and then each time that its delay has doubled.
-constexpr Duration kLeeway = 2ms;
+/// A version is looked for this long after it is due, and then each time that its delay has tripled.
+constexpr Duration kLeeway = 3ms;
+constexpr int kPausePerLateness = 8;
+constexpr int kWakesInMean = 16;
 
 /// What the kernel's default socket buffer holds, which is assumed of a source that does not say.
 constexpr std::size_t kAssumedCapacity = 180;
@@ -31,6 +33,10 @@ void DrainPace::drained(std::size_t packets, Instant now) {
   most_packets_a_second_ = std::max(rate, most_packets_a_second_ * kept);
 }
 
+void DrainPace::woke(Duration lateness) {
+  lateness_ += (std::clamp(lateness, Duration::zero(), kIdlePause) - lateness_) / kWakesInMean;
+}
+
 Duration DrainPace::longest_pause() const {
   // Half of the room is for a wake-up that comes late.
   const double room = static_cast<double>(capacity_ == 0 ? kAssumedCapacity : capacity_) / 2;
@@ -40,9 +46,12 @@ Duration DrainPace::longest_pause() const {
 
 Duration DrainPace::pause(Awaited awaited, Instant next_version_due, Instant now) const {
   if (awaited == Awaited::kNothing) return longest_pause();
-  if (awaited == Awaited::kPages) return std::min(kPauseForPages, longest_pause());
   const Instant look = next_version_due + kLeeway;
-  return std::min({look > now ? look - now : now - next_version_due, kPauseForVersions, longest_pause()});
+  const Duration wanted = awaited == Awaited::kPages
+                              ? kPauseForPages
+                              : std::min(look > now ? look - now : 2 * (now - next_version_due), kPauseForVersions);
+  // While others queue for the processor, waking often would only lengthen the queue.
+  return std::min(std::max(wanted, kPausePerLateness * (lateness_ - kLeeway)), longest_pause());
 }
 
 }  // namespace kestrel::runtime

@@ -13,6 +13,9 @@ class DrainPace {
   /// Call after each drain, to learn the link's rate.
   void drained(std::size_t packets, Instant now);
 
+  /// Call with how long after its time the receiver got the processor.
+  void woke(Duration lateness);
+
   /// How long packets may be left in the source.
   [[nodiscard]] Duration longest_pause() const;
   /// The pause after a drain at `now`.
@@ -22,6 +25,7 @@ class DrainPace {
   std::size_t capacity_;
   /// It falls slowly, so that the end of a fade is no surprise. It starts at that of a very fast link.
   double most_packets_a_second_ = 12'000;
+  Duration lateness_{};  ///< The mean of the latest wake-ups.
   Instant counting_since_;
   std::size_t counted_ = 0;
 };

@@ -47,8 +47,19 @@ TEST(DrainPace, FindsAnAwaitedVersionSoonAfterItComes) {
   for (const Duration delay : {0ms, 1ms, 3ms, 9ms, 600ms}) {
     Instant now = due - 23ms;
     while (now < due + delay) now += pace.pause(Awaited::kVersion, due, now);
-    EXPECT_LE(now - due - delay, std::clamp<Duration>(delay, 2ms, 28ms));
+    EXPECT_LE(now - due - delay, std::clamp<Duration>(2 * delay, 3ms, 28ms));
   }
+}
+
+TEST(DrainPace, WakesLessOftenOnlyWhileTheProcessorIsShort) {
+  DrainPace pace(100'000);
+  const Instant now(1h);
+  const auto pause_after = [&](Duration lateness) {
+    for (int wake = 0; wake < 100; ++wake) pace.woke(lateness);
+    return pace.pause(Awaited::kVersion, now + 20ms, now);
+  };
+  EXPECT_EQ(pause_after(50ms), pace.longest_pause());
+  EXPECT_EQ(pause_after(1ms), 23ms);
 }
 
 }  // namespace

@@ -48,13 +48,16 @@ void Intake::close() {
 }
 
 std::optional<Instant> Intake::take_all() {
+  const Instant woke = os::local_now();
   const std::lock_guard lock(mutex_);
+  if (next_drain_ != Instant() && woke >= next_drain_) pace_.woke(woke - next_drain_);
   run(false);
   if (!source_) return std::nullopt;
   const Instant now = emptied_;
   const Awaited awaited =
       std::max(notifier_.demand().at(now), pages_.empty() ? Awaited::kNothing : Awaited::kPages);
-  return now + pace_.pause(awaited, announcer_.next_version_due(), now);
+  next_drain_ = std::max(os::local_now(), now + pace_.pause(awaited, announcer_.next_version_due(), now));
+  return next_drain_;
 }
 
 bool Intake::is_fresh() const { return os::local_now() - emptied_.load() < kFresh; }

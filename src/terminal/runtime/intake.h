@@ -64,6 +64,7 @@ class Intake {
   PacketQueue arrived_;  ///< While a caller has the core, or two lines are being merged.
   PacketQueue pages_;    ///< Those that reports have overtaken.
   std::uint64_t pages_dropped_ = 0;
+  Instant next_drain_;
   Instant next_count_;
 };
 

@@ -21,7 +21,7 @@ std::uint64_t Notifier::edition() const {
 
 void Notifier::wait(std::uint64_t edition, News news, Wait::Clock::time_point until,
                     const std::stop_token& stop) {
-  demand_.raise(news == News::kOther ? Awaited::kPages : Awaited::kVersion);
+  demand_.raise(news == News::kOther ? Awaited::kPages : Awaited::kVersion, until - Wait::Clock::now());
   std::unique_lock lock(mutex_);
   if (news == News::kOther) {
     posted_other_.wait_until(lock, stop, until, [&] { return other_edition_ > edition; });

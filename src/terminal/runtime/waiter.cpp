@@ -3,8 +3,11 @@
 namespace kestrel::runtime {
 namespace {
 
-/// The longest sleep, and the time between reports of progress.
-constexpr auto kGlance = std::chrono::milliseconds(100);
+/// The time between reports of progress, and the longest sleep early in a wait.
+constexpr Duration kGlance = std::chrono::milliseconds(100);
+/// News ends nearly every wait, so a caller who wants no reports looks less often as its wait goes on.
+constexpr Duration kLongestGlance = std::chrono::seconds(1);
+constexpr int kGlancesInWait = 8;
 
 }  // namespace
 
@@ -29,7 +32,10 @@ void Waiter::give_up_if_late(const Progress& progress) const {
 }
 
 void Waiter::pause(Notifier::News news) {
-  notifier_.wait(edition_, news, std::min(wait_.deadline, Wait::Clock::now() + kGlance), wait_.stop);
+  const auto now = Wait::Clock::now();
+  const Duration glance =
+      wait_.on_progress ? kGlance : std::clamp((now - began_) / kGlancesInWait, kGlance, kLongestGlance);
+  notifier_.wait(edition_, news, std::min(wait_.deadline, now + glance), wait_.stop);
   edition_ = notifier_.edition();
   throw_if_stopped();
 }

@@ -51,6 +51,7 @@ class Waiter {
   Notifier& notifier_;
   const Wait& wait_;
   std::uint64_t edition_;
+  Wait::Clock::time_point began_ = Wait::Clock::now();
   Cause reported_cause_ = Cause::kNone;
   Wait::Clock::time_point reported_at_;
 };
