@@ -55,7 +55,7 @@ struct Recoder::Work {
   std::vector<Page> operator()() {
     const PageReader own(reader, layout);
     std::vector<std::vector<Column>> decoded(pages.size());
-    std::vector<bool> edited(pages.size());
+    std::map<Page*, std::vector<Column>> edited;
     const auto wants = [&](RecordId id, Version version) { return older(id, version) != nullptr; };
     IdFilter ids(pages.size() * kSlotsPerPage);
     for (const Page& page : pages)
@@ -63,15 +63,17 @@ struct Recoder::Work {
     reports.take_edits(only(group), ids, wants, [&](Version version, const Edit& edit) {
       if (edit.field != kEveryField && layout.group_of(edit.field) != group) return;
       Page& page = *older(edit.id, version);
-      const auto place = static_cast<std::size_t>(&page - pages.data());
-      if (decoded[place].empty()) decode_around(own, place, decoded);
-      edited[place] = true;
-      apply(layout, edit, slot_of(edit.id) - page.cached.first_slot, decoded[place]);
+      const auto [columns, is_first] = edited.try_emplace(&page);
+      if (is_first) {
+        const auto place = static_cast<std::size_t>(&page - pages.data());
+        if (decoded[place].empty()) decode_around(own, place, decoded);
+        columns->second = std::move(decoded[place]);
+      }
+      apply(layout, edit, slot_of(edit.id) - page.cached.first_slot, columns->second);
     });
-    for (std::size_t place = 0; Page & page : pages) {
-      const std::vector<Column> columns = std::move(decoded[place]);
-      if (edited[place++]) std::tie(page.model, page.coded) = own.encode(group, columns, page.coded);
-    }
+    decoded.clear();
+    for (auto& [page, columns] : edited)
+      std::tie(page->model, page->coded) = own.encode(group, std::exchange(columns, {}), page->coded);
     return std::move(pages);
   }
 };
