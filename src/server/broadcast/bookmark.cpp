@@ -17,7 +17,10 @@ Bookmark Bookmark::read(ByteView bytes) {
   if (in.done() || in.fixed<std::uint8_t>() != kForm) return bookmark;
   for (Turn& turn : bookmark.turns) {
     turn.page = in.bounded<PageNumber>(kMaxPages);
-    for (Duration& wait : turn.waits) wait = in.bounded<std::uint32_t>() * kWaitUnit;
+    for (TurnMeter::Wait& wait : turn.waits) {
+      wait.length = in.bounded<std::uint32_t>() * kWaitUnit;
+      if (const auto page = in.bounded<PageNumber>(kMaxPages); page != 0) wait.page = page - 1;
+    }
   }
   bookmark.old_values = in.varint();
   return bookmark;
@@ -28,7 +31,10 @@ Bytes Bookmark::write() const {
   Writer out(bytes);
   for (const Turn& turn : turns) {
     out.varint(turn.page);
-    for (const Duration wait : turn.waits) out.varint(std::min<std::uint64_t>(wait / kWaitUnit, UINT32_MAX));
+    for (const TurnMeter::Wait& wait : turn.waits) {
+      out.varint(std::min<std::uint64_t>(wait.length / kWaitUnit, UINT32_MAX));
+      out.varint(wait.page ? *wait.page + 1 : 0);
+    }
   }
   out.varint(old_values);
   return bytes;

@@ -10,17 +10,23 @@
 namespace kestrel::broadcast {
 
 /// Terminals judge an answer's age by the announced cycle, so this must never overstate a wait. It divides
-/// the disk into sectors, and notes when the last page of each was last given out, whether or not that page
-/// was heard. Times are those of an OnAirClock.
+/// the disk into sectors, and notes when one page of each last left the sender, whether or not that page was
+/// heard. Times are those of an OnAirClock.
 class TurnMeter {
  public:
   static constexpr std::size_t kSectors = 16;
-  using Waits = std::array<Duration, kSectors>;
+  struct Wait {
+    Duration length{};
+    std::optional<PageNumber> page;  ///< Nothing until the sector has been timed.
+  };
+  using Waits = std::array<Wait, kSectors>;
 
   /// Goes on from another sender's waits, or from none.
   void start(const Waits& waits, Duration now) {
-    std::ranges::transform(waits, aired_.begin(), [&](Duration wait) { return now - wait; });
-    timed_by_ = {};
+    for (std::size_t sector = 0; sector < kSectors; ++sector) {
+      aired_[sector] = now - waits[sector].length;
+      timed_by_[sector] = waits[sector].page;
+    }
   }
   void aired(PageNumber page, PageNumber page_count, Duration now) {
     const std::size_t pages = std::max(page_count, page + 1);
@@ -36,13 +42,14 @@ class TurnMeter {
 
   [[nodiscard]] Waits waits(Duration now) const {
     Waits waits;
-    std::ranges::transform(aired_, waits.begin(), [&](Duration aired) { return now - aired; });
+    for (std::size_t sector = 0; sector < kSectors; ++sector)
+      waits[sector] = {now - aired_[sector], timed_by_[sector]};
     return waits;
   }
   [[nodiscard]] Duration longest_wait(Duration now) const { return now - std::ranges::min(aired_); }
 
  private:
-  Waits aired_{};
+  std::array<Duration, kSectors> aired_{};
   std::array<std::optional<PageNumber>, kSectors> timed_by_;
 };
 

@@ -39,5 +39,16 @@ TEST(TurnMeter, MissesAtMostASectorOfASteadyTurnAndGoesOnInASuccessor) {
   }
 }
 
+TEST(TurnMeter, ASuccessorDoesNotChargeAnOldWaitToANewPage) {
+  TurnMeter meter;
+  Duration now{};
+  for (PageNumber page = 0; page < 2; ++page) meter.aired(page, 2, now += 1s);
+  TurnMeter successor;
+  successor.start(meter.waits(now), now);
+  // The disk has grown, and takeovers keep its new pages from their first turn.
+  for (PageNumber step = 0; step < 20; ++step) successor.aired(step % 2, 7, now += 1s);
+  EXPECT_LE(successor.longest_wait(now), 2s);
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast
