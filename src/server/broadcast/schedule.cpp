@@ -76,9 +76,11 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
   free_air_ = load.free;
   disks_.follow(plan_);
   cycle_ = announced_cycle(sending ? disks_.cycle() : std::ranges::max(plan_.periods));
-  model_period_ = std::min(settings.hot_period, cycle_ / 5);
   history_.follow(plan_.history, oldest_snapshot(cycle_), sending, now);
-  hot_.replan(now, settings, plan_.hot, market_bytes(), cycle_);
+  // The measured cycle is still short in a new feed's first turn.
+  const Duration expected = announced_cycle(std::ranges::max(plan_.periods));
+  model_period_ = std::min(settings.hot_period, expected / 5);
+  hot_.replan(now, settings, plan_.hot, market_bytes(), expected);
 }
 
 void Schedule::ready(Use use, Bytes frame) {

@@ -177,7 +177,8 @@ Version CachePolicy::worth_recoding(Section section, GroupSet groups) const {
   if (limit <= ring.tail()) return 0;
 
   // The reports of half a turn at the present rate foretell a burst's size.
-  const Duration period = disks_.plan(static_cast<GroupIndex>(std::countr_zero(groups))).period;
+  const auto lowest = static_cast<GroupIndex>(std::countr_zero(groups));
+const Duration period = disks_.plan(lowest).period;
   const Version second_ago = ring.head() - std::min(ring.head(), disks_.versions_in(1s));
   const std::size_t growth = share_of(ring.bytes_between(second_ago, ring.head()), seconds(period) / 2);
   const bool overdue = ring.entries().size() > disks_.versions_in(2 * disks_.cycle());
@@ -188,7 +189,7 @@ Version CachePolicy::worth_recoding(Section section, GroupSet groups) const {
   };
   // Pages that have missed their airing would hold the ring back for another turn.
   const Version missed =
-      std::min(limit, ring.head() - std::min(ring.head(), disks_.versions_in(period + kUsualLag)));
+      std::min(limit, ring.head() - std::min(ring.head(), disks_.versions_in(disks_.longest_turn(lowest) + kUsualLag)));
   std::size_t all_bytes = 0;
   std::size_t missed_bytes = 0;
   while (groups != 0) {

@@ -120,6 +120,26 @@ TEST(CachePolicy, ABurstEvictsPagesOnlyIfThereIsNoTimeToRecodeThem) {
   EXPECT_LT(fewest_pages_in_a_burst([](const auto&) {}), all);
 }
 
+TEST(CachePolicy, GustsOfUpdatesAloneCauseNoRecoding) {
+  Rig rig(noisy_store(kRecords, 450), 10'400'000);
+  std::size_t jobs = 0;
+  rig.settings.background = [&](const auto& job) {
+    ++jobs;
+    job();
+  };
+  rig.loss = 0;
+  rig.power_on();
+  for (int gust = 0; gust < 12; ++gust) {
+    for (const auto& [names, span] : {std::pair(10, 3s), {2, 9s}}) {
+      rig.traffic = [] { return std::vector<Command>(); };
+      rename_too(rig, names, 450);
+      rig.run(span);
+    }
+  }
+  EXPECT_GT(rig.status().cache_bytes, rig.settings.cache_bytes / 20 * 19);
+  EXPECT_EQ(jobs, 0U);
+}
+
 TEST(CachePolicy, RecodingThatEndsLateChangesNoAnswer) {
   Rig rig(noisy_store(kRecords, 150), 4'400'000);
   std::vector<std::function<void()>> jobs;

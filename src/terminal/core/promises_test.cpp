@@ -147,6 +147,13 @@ TEST(PinnedSnapshot, AllowsForACycleThatIsAnnouncedAQuarterTooLong) {
   EXPECT_GT(oldest_in_cycles, 1.25);
 }
 
+TEST(HotRecords, AirFromTheStartOfANewFeedWhoseCycleHasYetToBeMeasured) {
+  Rig rig(noisy_store(20'000, 500));
+  const core::Query hot{.keys = rig.some_keys(100, 20'000)};
+  rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
+  EXPECT_TRUE(rig.read(hot, 6s)) << rig.pending.reason;
+}
+
 TEST(HotRecords, AreBroughtUpToTheVersionOfTheAnswer) {
   Rig rig(incompressible_store(20'000), 4'000'000, 1'000'000);
   core::Query hot{.fields = {{"name"}}};
