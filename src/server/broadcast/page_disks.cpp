@@ -10,6 +10,14 @@ constexpr Duration kLeastWork = std::chrono::milliseconds(10);
 
 }  // namespace
 
+void PageDisks::committed(const Layout& layout, const Changes& changes) {
+  rows_.committed(layout, changes);
+  for (const RangeChange& change : changes.range_changes) {
+    if (change.kind == RangeChange::Kind::kResized) continue;
+    for (Turning& turning : turning_) turning.meter.closed(change.page, clock_.on_air());
+  }
+}
+
 void PageDisks::overheard(const wire::Frame& frame, std::size_t frame_bytes) {
   if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) rows_.overheard(*rows);
   if (const auto* page = std::get_if<wire::PageFrame>(&frame)) sizes_.measure(*page, frame_bytes);
@@ -72,7 +80,8 @@ bool PageDisks::is_due(Disk disk, Instant now) const {
 void PageDisks::cut_page(Disk disk, std::size_t frame_bytes) {
   const PageNumber number = turning_[disk].cursor.page();
   const store::Page* page = store_.peek(number);
-  for (GroupIndex group = 0; page != nullptr && group < group_bytes_.size(); ++group) {
+  for (std::size_t index = 0; page != nullptr && index < group_bytes_.size(); ++index) {
+    const auto group = static_cast<GroupIndex>(index);
     if (disk_of(group) != disk) continue;
     const double rows = static_cast<double>(page->slot_count() * frame_bytes) / sizes_.of(group, number);
     const std::size_t width = group == kKeyGroup || rows >= static_cast<double>(page->slot_count())
@@ -160,7 +169,8 @@ void PageDisks::coded(ByteView frame) {
 
 std::vector<wire::DiskPlan> PageDisks::describe() const {
   std::vector<wire::DiskPlan> disks;
-  for (GroupIndex group = 0; group < group_bytes_.size(); ++group) {
+  for (std::size_t index = 0; index < group_bytes_.size(); ++index) {
+    const auto group = static_cast<GroupIndex>(index);
     const Disk disk = disk_of(group);
     const auto kind = disk == kRowDisk ? wire::DiskPlan::Kind::kRows : wire::DiskPlan::Kind::kPages;
     auto plan = std::ranges::find_if(disks, [&](const wire::DiskPlan& other) {

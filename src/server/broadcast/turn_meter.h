@@ -40,6 +40,13 @@ class TurnMeter {
     }
   }
 
+  /// No item waits for a page that has closed, or that has started afresh.
+  void closed(PageNumber page, Duration now) {
+    for (std::size_t sector = 0; sector < kSectors; ++sector) {
+      if (timed_by_[sector] == page) aired_[sector] = now;
+    }
+  }
+
   [[nodiscard]] Waits waits(Duration now) const {
     Waits waits;
     for (std::size_t sector = 0; sector < kSectors; ++sector)

@@ -178,7 +178,7 @@ Version CachePolicy::worth_recoding(Section section, GroupSet groups) const {
 
   // The reports of half a turn at the present rate foretell a burst's size.
   const auto lowest = static_cast<GroupIndex>(std::countr_zero(groups));
-const Duration period = disks_.plan(lowest).period;
+  const Duration period = disks_.plan(lowest).period;
   const Version second_ago = ring.head() - std::min(ring.head(), disks_.versions_in(1s));
   const std::size_t growth = share_of(ring.bytes_between(second_ago, ring.head()), seconds(period) / 2);
   const bool overdue = ring.entries().size() > disks_.versions_in(2 * disks_.cycle());
@@ -189,7 +189,8 @@ const Duration period = disks_.plan(lowest).period;
   };
   // Pages that have missed their airing would hold the ring back for another turn.
   const Version missed =
-      std::min(limit, ring.head() - std::min(ring.head(), disks_.versions_in(disks_.longest_turn(lowest) + kUsualLag)));
+      std::min(limit, ring.head() -
+                          std::min(ring.head(), disks_.versions_in(disks_.longest_turn(lowest) + kUsualLag)));
   std::size_t all_bytes = 0;
   std::size_t missed_bytes = 0;
   while (groups != 0) {

@@ -10,8 +10,8 @@ class HeardDisks {
  public:
   void hear(const wire::BeaconFrame& beacon) {
     slowest_ = std::chrono::milliseconds(1);
-for (const wire::DiskPlan& disk : beacon.disks) {
-slowest_ = std::max(slowest_, disk.period);
+    for (const wire::DiskPlan& disk : beacon.disks) {
+      slowest_ = std::max(slowest_, disk.period);
       for (GroupSet groups = disk.groups; groups != 0;)
         groups_[take_lowest(groups)].plan = {disk.kind, disk.groups, disk.bytes / std::popcount(disk.groups),
                                              disk.period};
@@ -37,11 +37,12 @@ slowest_ = std::max(slowest_, disk.period);
   [[nodiscard]] const wire::DiskPlan& plan(GroupIndex group) const { return groups_[group].plan; }
   [[nodiscard]] PageNumber page_count() const { return page_count_; }
   [[nodiscard]] Duration cycle() const { return cycle_; }
-  /// No page of the group waits longer than this for its turn, unless it is lost. A plan follows the traffic of the moment, so this scales it by how much longer the cycle has been.
-[[nodiscard]] Duration longest_turn(GroupIndex group) const {
-  return from_seconds(seconds(plan(group).period) * std::max(seconds(cycle_) / seconds(slowest_), 1.0));
-}
-[[nodiscard]] Version versions_in(Duration span) const {
+  /// No page of the group waits longer than this for its turn, unless it is lost. A plan follows the traffic
+  /// of the moment, so this scales it by how much longer the cycle has been.
+  [[nodiscard]] Duration longest_turn(GroupIndex group) const {
+    return from_seconds(seconds(plan(group).period) * std::max(seconds(cycle_) / seconds(slowest_), 1.0));
+  }
+  [[nodiscard]] Version versions_in(Duration span) const {
     return static_cast<Version>(span / report_interval_);
   }
 
@@ -67,7 +68,7 @@ slowest_ = std::max(slowest_, disk.period);
   PageNumber page_count_ = 1;
   Duration report_interval_ = std::chrono::milliseconds(25);
   Duration cycle_ = kMinCycle;
-Duration slowest_ = kMinCycle; ///< Of the planned periods.
+  Duration slowest_ = kMinCycle;  ///< Of the planned periods.
 };
 
 }  // namespace kestrel::core

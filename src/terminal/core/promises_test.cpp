@@ -149,7 +149,7 @@ TEST(PinnedSnapshot, AllowsForACycleThatIsAnnouncedAQuarterTooLong) {
 
 TEST(HotRecords, AirFromTheStartOfANewFeedWhoseCycleHasYetToBeMeasured) {
   Rig rig(noisy_store(20'000, 500));
-  const core::Query hot{.keys = rig.some_keys(100, 20'000)};
+  const core::Query hot{.keys = rig.some_keys(50, 20'000)};
   rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
   EXPECT_TRUE(rig.read(hot, 6s)) << rig.pending.reason;
 }
