@@ -1,16 +1,21 @@
 // The traders' page. The terminal does all the arithmetic.
 
+import { forgetFold, hideCautions, showCautions } from "./cautions.js";
+import { copyOf, whenRead } from "./copies.js";
+import { chosenOptions, inPageTerms, showOptions } from "./options.js";
 import { forgetPositions, hidePositions, showPositions } from "./positions.js";
-import { forget, load, save } from "./saved.js";
+import { forget, handOn, load, save } from "./saved.js";
 import { Stream } from "./stream.js";
-import { children, element, grouped, money, setText } from "./text.js";
+import { element, grouped, setText } from "./text.js";
+import { hideTotals, showTotals } from "./totals.js";
 
-const MOST_REASONS = 200;
 const BADGES = { empty: "No portfolio", waiting: "Waiting", stale: "Stale", refused: "Not loaded", live: "Live" };
 const WELCOME = [element("notice-title").textContent, element("notice-text").textContent];
-const form = element("option-form");
 
-let portfolio = { options: {} }; // With a file, also its `name` and its bytes as `holdings`.
+// With files, it also has their copies as `holdings` and `aliases`. It is `valued` once a position has had a value.
+// Until then a file may be the wrong one, so `previous` keeps the last portfolio that was valued.
+let portfolio = { options: {} };
+let fresh = null; // The holdings that were read from a file since the page was loaded. Any others are a saved copy.
 let stream = null;
 let unsaved = false;
 
@@ -22,7 +27,8 @@ function setState(state, badge = BADGES[state]) {
 
 /** Anything but a live valuation takes the numbers out of the page. */
 function showNotice(state, title, text, detail = "") {
-  for (const id of ["totals", "conversions", "cautions"]) element(id).replaceChildren();
+  hideTotals();
+  hideCautions();
   hidePositions();
   setState(state);
   setText(element("notice-title"), title);
@@ -40,46 +46,17 @@ function showProgress(update) {
   else element("progress").removeAttribute("value");
 }
 
-/** The terminal names a choice by its command-line flag. Here it has a label. */
-function inPageTerms(reason) {
-  return reason.replace("--decimal-mark . or --decimal-mark ,", "--decimal-mark").replace(/--([a-z-]+)/g, (flag, name) => {
-    const label = form.elements.namedItem(name.replaceAll("-", "_"))?.labels[0].firstChild.textContent.trim();
-    return label ? `“${label}” under Options` : flag;
-  });
-}
-
-function cautions({ unvalued, positions, silent_publishers: silent, unfinished_load: loading, conversions, skipped_lines: skipped }) {
+function notes() {
   const list = [];
-  if (loading) list.push("The feed is partway through loading a file, so these prices may be from two different days.");
-  if (silent.length) list.push(`Prices may be frozen. Silent publishers: ${silent.join(", ")}.`);
-  for (const { from, to, rate } of conversions) {
-    if (rate === null) list.push(`The feed has no rate from ${from ?? "its unnamed currency"} to ${to}, so it is totalled apart.`);
-  }
-  if (unvalued) list.push(`Partial: ${unvalued} of ${positions.length} positions could not be valued.`);
-  for (const { line, symbol, problem } of positions.filter((position) => position.problem).slice(0, MOST_REASONS))
-    list.push(`Line ${line}${symbol ? `, ${symbol}` : ""}: ${inPageTerms(problem)}`);
-  if (unvalued > MOST_REASONS) list.push(`The other ${unvalued - MOST_REASONS} are in the table.`);
-  if (skipped.length) list.push(`Not holdings: line ${skipped.slice(0, 10).join(", ")}${skipped.length > 10 ? " and more" : ""}.`);
+  if (new Date(portfolio.holdings.readAt).toDateString() !== new Date().toDateString())
+    list.push(`These holdings were ${whenRead(portfolio.holdings)}. Open the file again if they have changed since.`);
   if (unsaved) list.push("This browser could not save the portfolio, so a reload will lose it.");
   return list;
 }
 
-function showTotals({ totals, subtotals, conversions, partial }) {
-  const create = () => {
-    const line = document.createElement("p");
-    line.append(document.createElement("span"), document.createElement("small"));
-    return line;
-  };
-  children(element("totals"), Math.max(totals.length, 1), create).forEach((line, index) => {
-    setText(line.firstChild, totals[index] ? grouped(totals[index].value, 2) : "Nothing valued");
-    setText(line.lastChild, totals[index]?.currency ?? "");
-  });
-  element("totals").classList.toggle("partial", partial);
-  const rates = new Map(conversions.map(({ from, rate }) => [from, rate]));
-  const parts = subtotals
-    .filter(({ currency }) => rates.get(currency) !== null)
-    .map(({ value, currency }) => money(value, currency) + (rates.has(currency) ? ` at ${rates.get(currency)}` : ""));
-  setText(element("conversions"), conversions.some(({ rate }) => rate) ? parts.join(" + ") : "");
+function showRefusal({ cause, reason }) {
+  if (!cause) return showNotice("refused", "This portfolio cannot be valued", inPageTerms(reason));
+  showNotice("refused", "This portfolio cannot be valued just now", inPageTerms(reason), "The page keeps trying.");
 }
 
 function showValuation(update) {
@@ -90,26 +67,52 @@ function showValuation(update) {
   setText(element("age"), update.age_ms < 1000 ? `${Math.round(update.age_ms)} ms` : `${(update.age_ms / 1000).toFixed(1)} s`);
   setText(element("time"), new Date(Number(BigInt(update.time_ns) / 1000000n)).toISOString().slice(11, 23));
   setText(element("count"), `${update.positions.length - update.unvalued} of ${update.positions.length}`);
-  const texts = cautions(update);
-  children(element("cautions"), texts.length, () => document.createElement("li")).forEach((item, index) => setText(item, texts[index]));
+  showCautions(update, notes());
   showPositions(update);
 }
 
+function keep(kept) {
+  unsaved = !save(kept);
+}
+
+/** A new file replaces the previous portfolio once it is valued. If it is at fault, a reload brings that one back. */
+function judgeFile({ state, cause, totals }) {
+  if (portfolio.valued) return;
+  const atFault = state === "live" ? !totals.length : state === "refused" && cause !== "rules";
+  if (state === "live" && !atFault) {
+    portfolio = { ...portfolio, valued: true, previous: null };
+    keep(portfolio);
+    element("way-back").hidden = true;
+  } else if (atFault && portfolio.previous && element("way-back").hidden) {
+    keep(portfolio.previous);
+    const { holdings } = portfolio.previous;
+    setText(element("back"), `Back to ${holdings.name}, ${whenRead(holdings)}`);
+    element("way-back").hidden = false;
+  }
+}
+
 function show(update) {
+  judgeFile(update);
   if (update.state === "live") showValuation(update);
   else if (update.state === "waiting") showProgress(update);
-  else if (update.state === "refused") showNotice("refused", "This portfolio cannot be valued", inPageTerms(update.reason));
+  else if (update.state === "refused") showRefusal(update);
   else showNotice("stale", "STALE", update.reason, "The numbers are hidden until they can be trusted again.");
+}
+
+function showFiles({ holdings, aliases }) {
+  setText(element("file-name"), holdings?.name ?? "");
+  setText(element("read-at"), holdings ? `${holdings === fresh ? "" : "saved copy, "}${whenRead(holdings)}` : "");
+  element("close").hidden = !holdings;
+  setText(element("remove-aliases"), `✕ Aliases: ${aliases?.name}`);
+  element("remove-aliases").hidden = !aliases;
+  element("remove-aliases").title = aliases ? `Remove the aliases, which were ${whenRead(aliases)}` : "";
+  element("way-back").hidden = true;
 }
 
 function restart() {
   stream?.stop();
-  const chosen = Object.keys(portfolio.options).length;
-  setText(element("options").firstElementChild, chosen ? `Options (${chosen})` : "Options");
-  setText(element("file-name"), portfolio.name ?? "");
-  setText(element("remove-aliases"), `✕ Aliases: ${portfolio.aliases?.name}`);
-  element("remove-aliases").hidden = !portfolio.aliases;
-  element("close").hidden = !portfolio.holdings;
+  showOptions(portfolio.options);
+  showFiles(portfolio);
   if (!portfolio.holdings) return showNotice("empty", ...WELCOME);
   showProgress({ reason: "Reading the portfolio." });
   stream = new Stream(portfolio, show);
@@ -117,40 +120,57 @@ function restart() {
 
 function change(parts) {
   portfolio = { ...portfolio, ...parts };
+  if (portfolio.holdings) keep(portfolio);
   restart();
-  if (portfolio.holdings) save(portfolio).then(() => (unsaved = false), () => (unsaved = true));
 }
 
-/** Takes a copy of the bytes, so that moving or editing the file breaks nothing. */
-async function takeFile(file, use) {
-  if (file) use(file.name, await file.arrayBuffer());
+/** For other holdings, which are shown with nothing left over from the last. */
+function switchTo(next) {
+  forgetPositions();
+  forgetFold();
+  portfolio = next;
+  change({});
+}
+
+/** What a portfolio gains with a file that has yet to be valued. */
+const onTrial = () => ({ valued: false, previous: portfolio.valued ? portfolio : portfolio.previous });
+
+let reading = Promise.resolve();
+
+/** Files are read in turn, so that a large one cannot overtake a small one that was chosen after it. */
+function takeFile(file, use) {
   element("holdings").value = element("aliases").value = "";
+  if (file) reading = Promise.allSettled([copyOf(file), reading]).then(([{ value: copy }]) => use(copy));
 }
 
 /** Options answer one file's questions, so the next starts without them. */
-function openHoldings(name, holdings) {
-  const options = portfolio.holdings ? {} : portfolio.options;
-  if (portfolio.holdings) form.reset();
-  forgetPositions();
-  change({ name, holdings, options });
+function openHoldings(holdings) {
+  fresh = holdings;
+  switchTo({ ...portfolio, ...onTrial(), holdings, options: portfolio.holdings ? {} : portfolio.options });
 }
 
 element("holdings").addEventListener("change", (event) => takeFile(event.target.files[0], openHoldings));
-form.addEventListener("change", ({ target }) => {
-  if (target.id === "aliases") takeFile(target.files[0], (name, bytes) => change({ aliases: { name, bytes } }));
-  else change({ options: Object.fromEntries([...new FormData(form)].filter(([, value]) => value)) });
+element("option-form").addEventListener("change", ({ target }) => {
+  if (target.id === "aliases") takeFile(target.files[0], (aliases) => change({ ...onTrial(), aliases }));
+  else change({ options: chosenOptions() });
+});
+element("currencies").addEventListener("click", ({ target: { value: currency } }) => {
+  if (currency) change({ options: { ...portfolio.options, currency } });
 });
 element("remove-aliases").addEventListener("click", () => change({ aliases: null }));
+element("back").addEventListener("click", () => switchTo(portfolio.previous));
 element("close").addEventListener("click", () => {
-  forget(portfolio.name);
-  form.reset();
-  forgetPositions();
-  change({ name: null, holdings: null, aliases: null, options: {} });
+  const closed = portfolio;
+  switchTo({ options: {} });
+  forget(closed);
 });
 // After a sleep or Back, what the page last heard must not be shown as live.
 document.addEventListener("resume", restart);
 addEventListener("pageshow", (event) => event.persisted && restart());
-addEventListener("pagehide", () => stream?.stop());
+addEventListener("pagehide", () => {
+  stream?.stop();
+  handOn();
+});
 document.addEventListener("dragover", (event) => event.preventDefault());
 document.addEventListener("drop", (event) => {
   event.preventDefault();
@@ -160,6 +180,5 @@ document.addEventListener("drop", (event) => {
 const saved = await load().catch(console.debug);
 if (saved && !portfolio.holdings) {
   portfolio = saved;
-  for (const [name, value] of Object.entries(saved.options)) form.elements.namedItem(name).value = value;
   restart();
 }

@@ -2,27 +2,32 @@
 // Floats order and weigh the rows. The amounts shown are the terminal's exact ones.
 
 import { children, element, grouped, money, setText } from "./text.js";
+import { converter, orderedTotals } from "./totals.js";
 
 const SPARE_ROWS = 10;
 const TEXT_COLUMNS = ["symbol", "matched_name", "name"];
+const MONEY_COLUMNS = ["value", "weight"]; // These compare only within one total.
 const collator = new Intl.Collator(undefined, { numeric: true });
 
 let positions = null; // Null while there is nothing to be trusted.
-let listed = [];
+let totals = [];
+let listed = []; // Positions, and the titles of their groups.
 let view = { column: "weight", descending: true, filter: "", ...JSON.parse(sessionStorage.view ?? "{}") };
 const moves = new Map(); // By line: the last price, and which way it last moved.
 
-/** A weight is a share of the longs and shorts together, within the total that the position counts in. */
-function weigh({ positions, conversions }) {
-  const rates = new Map(conversions.filter(({ rate }) => rate).map((conversion) => [conversion.from, conversion]));
-  const total = (position) => rates.get(position.currency)?.to ?? position.currency;
-  const gross = new Map();
-  const valued = positions.filter((position) => position.value);
+/** A position's group is the total that it counts in. Its weight is its share of the longs and shorts together there. */
+function weigh(valuation) {
+  const convert = converter(valuation);
+  const groups = new Map(totals.map(({ currency }, group) => [currency, group]));
+  const gross = totals.map(() => 0);
+  const valued = valuation.positions.filter((position) => position.value);
   for (const position of valued) {
-    position.worth = position.value * (rates.get(position.currency)?.rate ?? 1);
-    gross.set(total(position), (gross.get(total(position)) ?? 0) + Math.abs(position.worth));
+    const { to, rate } = convert(position);
+    position.group = groups.get(to);
+    position.worth = position.value * rate;
+    gross[position.group] += Math.abs(position.worth);
   }
-  for (const position of valued) position.weight = position.worth / (gross.get(total(position)) || 1);
+  for (const position of valued) position.weight = position.worth / (gross[position.group] || 1);
 }
 
 function sortKey(position) {
@@ -80,6 +85,19 @@ function fillRow(row, position) {
   row.className = `row ${position.problem ? "unvalued" : direction(position)}`;
 }
 
+function fillTitle(row, title) {
+  const [cell] = children(row, 1, () => box("cell"));
+  setText(cell, title);
+  cell.title = title;
+  row.className = "group";
+}
+
+function titleOf(total) {
+  if (!total) return "Not valued";
+  const count = total.positions === 1 ? "1 position" : `${grouped(String(total.positions))} positions`;
+  return `${total.currency ?? "No currency"} · ${count} · ${money(total.value, total.currency)}`;
+}
+
 function draw() {
   if (!positions) return;
   const [table, rows] = [element("table"), element("rows")];
@@ -88,7 +106,9 @@ function draw() {
   const first = Math.min(Math.max(Math.floor(table.scrollTop / height) - SPARE_ROWS, 0), listed.length);
   const shown = listed.slice(first, first + Math.ceil(table.clientHeight / height) + 2 * SPARE_ROWS);
   rows.style.paddingTop = `${first * height}px`;
-  children(rows, shown.length, () => box("row")).forEach((row, index) => fillRow(row, shown[index]));
+  children(rows, shown.length, () => box("row")).forEach((row, index) =>
+    (typeof shown[index] === "string" ? fillTitle : fillRow)(row, shown[index]),
+  );
 }
 
 function list() {
@@ -96,12 +116,16 @@ function list() {
     button.parentNode.ariaSort = button.name === view.column ? (view.descending ? "descending" : "ascending") : null;
   if (!positions) return;
   const filter = view.filter.trim().toLowerCase();
-  listed = positions
-    .map((position) => ({ position, rank: closeness(position, filter), key: sortKey(position) }))
+  const inGroups = totals.length > 1 && MONEY_COLUMNS.includes(view.column);
+  const groupOf = (position) => (inGroups ? position.group ?? totals.length : 0);
+  const found = positions
+    .map((position) => ({ position, rank: closeness(position, filter), group: groupOf(position), key: sortKey(position) }))
     .filter(({ rank }) => rank < Infinity)
-    .sort((left, right) => left.rank - right.rank || compareKeys(left.key, right.key))
-    .map(({ position }) => position);
-  setText(element("shown"), filter ? `${listed.length} of ${positions.length}` : "");
+    .sort((left, right) => left.rank - right.rank || left.group - right.group || compareKeys(left.key, right.key));
+  listed = found.flatMap(({ position, group }, index) =>
+    inGroups && group !== found[index - 1]?.group ? [titleOf(totals[group]), position] : position,
+  );
+  setText(element("shown"), filter ? `${found.length} of ${positions.length}` : "");
   draw();
 }
 
@@ -113,6 +137,7 @@ function changeView(change) {
 }
 
 export function showPositions(valuation) {
+  totals = orderedTotals(valuation);
   weigh(valuation);
   positions = valuation.positions;
   element("positions").hidden = false;

@@ -1,43 +1,44 @@
-// Keeps each tab's portfolio in the browser. A new tab starts with the one that was saved last.
+// Keeps portfolios in the browser. A tab's own is in its session storage, which no other tab can touch and which the
+// browser drops with the tab. Local storage holds just one more, the last that was saved, for a new tab to start with.
 
-const MOST_KEPT = 20;
+import { savedByEarlierRelease } from "./saved_by_0_2.js";
 
-const done = (request) =>
-  new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
+const lastSaved = () => JSON.parse(localStorage.getItem("last"));
+const readTimes = (portfolio) => [portfolio?.holdings, portfolio?.previous?.holdings].filter(Boolean).map(({ readAt }) => readAt);
 
-let database;
-
-async function shelf() {
-  if (!database) {
-    const request = indexedDB.open("kestrel");
-    request.onupgradeneeded = () => request.result.createObjectStore("portfolios", { autoIncrement: true });
-    database = done(request);
+/** Says whether it fitted. If not, the older one is gone all the same, so that it cannot pass for this one. */
+function put(storage, key, portfolio) {
+  try {
+    storage.setItem(key, "null");
+    storage.setItem(key, JSON.stringify(portfolio));
+    return true;
+  } catch {
+    return false;
   }
-  return (await database).transaction("portfolios", "readwrite").objectStore("portfolios");
 }
 
-/** Gives nothing if this tab's portfolio was closed or has been dropped: never another in its place. */
+/** Gives null if this tab's portfolio was closed: never another in its place. */
 export async function load() {
-  const store = await shelf();
-  sessionStorage.portfolio ??= (await done(store.getAllKeys())).at(-1) ?? 0;
-  return done(store.get(Number(sessionStorage.portfolio)));
-}
-
-/** A changed portfolio gets a new entry, since other tabs may show the old one. */
-export async function save(portfolio) {
-  const store = await shelf();
-  sessionStorage.portfolio = await done(store.add(portfolio));
-  for (const key of (await done(store.getAllKeys())).slice(0, -MOST_KEPT)) store.delete(key);
-}
-
-/** Drops every saved form of the file. */
-export async function forget(name) {
-  sessionStorage.portfolio = 0;
-  const store = await shelf();
-  for (const key of await done(store.getAllKeys())) {
-    if ((await done(store.get(key))).name === name) store.delete(key);
+  if (!sessionStorage.getItem("own")) {
+    const earlier = await savedByEarlierRelease();
+    // A file may have been opened meanwhile.
+    if (!sessionStorage.getItem("own")) put(sessionStorage, "own", earlier ?? lastSaved());
   }
+  return JSON.parse(sessionStorage.getItem("own"));
+}
+
+/** Says whether a reload will find it. A file that may be wrong does not displace another tab's for new tabs. */
+export function save(portfolio) {
+  if (portfolio.valued || portfolio.previous || !lastSaved()?.valued) put(localStorage, "last", portfolio);
+  return put(sessionStorage, "own", portfolio);
+}
+
+/** For a tab that is going away with its portfolio open: a new tab gets that, unless another is waiting for it. */
+export function handOn() {
+  if (!lastSaved()) put(localStorage, "last", JSON.parse(sessionStorage.getItem("own")));
+}
+
+export function forget(portfolio) {
+  put(sessionStorage, "own", null);
+  if (readTimes(lastSaved()).some((time) => readTimes(portfolio).includes(time))) localStorage.removeItem("last");
 }

@@ -1,5 +1,7 @@
-// Keeps valuations coming from the terminal, through its restarts and busy spells. They come on a WebSocket, since a
-// browser would give all tabs together only six streams over plain HTTP.
+// Keeps valuations coming from the terminal, through its restarts, busy spells and changes of the feed's rules. They come
+// on a WebSocket, since a browser would give all tabs together only six streams over plain HTTP.
+
+import { contentsOf, MOST_BYTES, TOO_LARGE } from "./copies.js";
 
 const INTERVAL_MS = 250;
 const HUNG_MS = 1000; // A live stream has a line in each interval.
@@ -7,16 +9,14 @@ const POSITIONS_PER_MS = 50; // A long line takes time to make and to read.
 const SILENCE_MS = 3000; // Any stream has a line each second, once the file is read.
 const FILE_BYTES_PER_MS = 1000;
 const RETRY_MS = 1000;
-// The terminal's limit. It closes on a larger message while the browser is still sending, so its reason can be lost.
-const MOST_BYTES = 16 << 20;
 const NOT_ANSWERING = { state: "stale", reason: "The terminal on this machine is not answering." };
 const BUSY = { state: "stale", reason: "The terminal is busy. Trying again." };
 
 /** The messages that ask for a valuation: a form's type, and the form. */
 async function request({ holdings, aliases }) {
   const form = new FormData();
-  form.set("holdings", new Blob([holdings]), "holdings");
-  if (aliases) form.set("aliases", new Blob([aliases.bytes]), "aliases");
+  form.set("holdings", await contentsOf(holdings), "holdings");
+  if (aliases) form.set("aliases", await contentsOf(aliases), "aliases");
   const encoded = new Response(form);
   return [encoded.headers.get("Content-Type"), await encoded.blob()];
 }
@@ -38,13 +38,16 @@ export class Stream {
   }
 
   async #run(portfolio) {
+    const problem = portfolio.holdings.problem ?? portfolio.aliases?.problem;
+    if (problem) return this.#deliver({ state: "refused", reason: problem });
     const query = new URLSearchParams({ ...portfolio.options, interval_ms: INTERVAL_MS });
     const messages = await request(portfolio);
-    if (messages[1].size > MOST_BYTES) this.#deliver({ state: "refused", reason: "The file is too large." });
+    if (messages[1].size > MOST_BYTES) this.#deliver({ state: "refused", reason: TOO_LARGE });
     while (!this.#stopped) {
-      const { busy } = await this.#follow(query, messages);
-      this.#deliver(busy ? BUSY : NOT_ANSWERING);
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      const { last } = await this.#follow(query, messages);
+      this.#deliver(last ?? NOT_ANSWERING);
+      const rereading = last?.state === "refused" ? messages[1].size / FILE_BYTES_PER_MS : 0;
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS + rereading));
     }
   }
 
@@ -54,7 +57,8 @@ export class Stream {
     this.#show(update);
     if (update.state === "live")
       this.#hung = setTimeout(() => this.#deliver(NOT_ANSWERING), HUNG_MS + update.positions.length / POSITIONS_PER_MS);
-    if (update.state === "refused") this.stop();
+    // A refusal with a cause comes from the feed's rules or the terminal's room, which change. Any other is the file's.
+    if (update.state === "refused" && !update.cause) this.stop();
   }
 
   /** The terminal sends a line only once the last is acknowledged, so none can queue up here. */
@@ -69,7 +73,8 @@ export class Stream {
       clearTimeout(silence);
       silence = setTimeout(giveUp, patience);
       const update = data && JSON.parse(data);
-      if (update.retry) return this.#end({ busy: true });
+      if (update.retry) return this.#end({ last: BUSY });
+      if (update.state === "refused") return this.#end({ last: update });
       if (update) this.#deliver(update);
       socket.send("");
     };

@@ -2,7 +2,9 @@
 
 import contextlib
 import http.client
+import json
 import random
+import re
 import resource
 import signal
 
@@ -11,7 +13,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
-from harness import SCHEMA, wait_until
+from harness import SCHEMA, kestrel, wait_until
 from lines import carrying_air, terminal_on
 from terminal_daemon import Daemon
 
@@ -25,13 +27,38 @@ class Page:
     def find(self, selector):
         return self.browser.find_element(By.CSS_SELECTOR, selector)
 
-    def choose(self, selector, text):
-        file = self.folder / f"{selector[1:]}.csv"
+    def choose(self, selector, text, name=None):
+        file = self.folder / (name or f"{selector[1:]}.csv")
         file.write_text(text)
         self.find(selector).send_keys(str(file))
 
     def run(self, script):
         return self.browser.execute_script(script)
+
+    def resize(self, width):
+        screen = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+        self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+
+    def wait_until_restored(self):
+        """The page's script ends once it has taken up the saved portfolio, or found none."""
+        self.browser.execute_async_script("import('/page.js').then(() => arguments[0]())")
+
+    def reload(self, words):
+        self.browser.refresh()
+        self.wait_until_restored()
+        return self.wait_for(words)
+
+    @contextlib.contextmanager
+    def other_tab(self):
+        url, first = self.browser.current_url, self.browser.current_window_handle
+        self.browser.switch_to.new_window("window")
+        try:
+            self.browser.get(url)
+            self.wait_until_restored()
+            yield
+        finally:
+            self.browser.close()
+            self.browser.switch_to.window(first)
 
     def symbols(self):
         """Of the rows that are drawn, from the top."""
@@ -209,6 +236,199 @@ def test_a_busy_terminal_is_tried_again(browser, feed, tmp_path):
         page.wait_for("666.25")
 
 
+def test_closing_or_opening_files_in_one_tab_leaves_another_tabs_portfolio(page):
+    page.choose("#holdings", "K0301,1\n")
+    page.wait_for("301.25")
+    with page.other_tab():
+        page.wait_for("301.25")
+        page.find("#close").click()
+        page.reload("Open a portfolio")
+    page.reload("301.25")
+    with page.other_tab():
+        page.wait_for("301.25")
+        for number in range(310, 335):
+            page.choose("#holdings", f"K0{number},1\n", f"{number}.csv")
+            page.wait_for(f"{number}.25")
+        page.reload("334.25")
+    page.reload("301.25")
+
+
+def test_a_replaced_portfolio_does_not_come_back_after_close(page):
+    for number in (341, 342):
+        page.choose("#holdings", f"K0{number},1\n", f"{number}.csv")
+        page.wait_for(f"{number}.25")
+    page.find("#close").click()
+    page.reload("Open a portfolio")
+    with page.other_tab():
+        assert page.find("#file-name").text == ""
+
+
+def test_a_saved_copy_says_when_it_was_read(page):
+    page.browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "UTC"})
+    page.run("Date.now = () => Date.UTC(2024, 2, 5, 9, 30)")
+    page.choose("#holdings", "K0351,1\n")
+    assert "saved copy" not in page.wait_for("351.25")
+    text = page.reload("351.25")
+    assert "saved copy, read 5 Mar 2024, 09:30 UTC" in text and "Open the file again" in text
+    page.choose("#holdings", "K0352,1\n")
+    text = page.wait_for("352.25")
+    assert "saved copy" not in text and "Open the file again" not in text
+
+
+@pytest.mark.parametrize(
+    "selector, wrong, words",
+    [
+        ("#holdings", "Dear client,\nwe write to you about fees.\n", "cannot be valued"),
+        ("#holdings", "apples,3\npears,4\n", "Nothing valued"),
+        ("#holdings", "K0001,1\n" * (17 << 17), "too large"),
+        ("#aliases", "this is no alias file\n", "of the aliases"),
+    ],
+    ids=["refused", "unknown", "large", "aliases"],
+)
+def test_a_wrong_file_does_not_replace_a_good_one(page, selector, wrong, words):
+    page.find("summary").click()
+    Select(page.find("[name=decimal_mark]")).select_by_value(".")
+    page.choose("#aliases", "mine,K0361\n")
+    page.choose("#holdings", 'symbol,quantity\nmine,"1,000"\n', "good.csv")
+    page.wait_for("361,250.00")
+    page.choose(selector, wrong, "wrong.csv")
+    page.wait_for(words)
+    with page.other_tab():
+        page.wait_for("361,250.00")
+    page.reload("361,250.00")
+    for name in ("wrong.csv", "worse.csv"):
+        page.choose(selector, wrong, name)
+        wait_until(lambda: name in (text := page.find("body").text) and "Back to good.csv" in text)
+    page.find("#back").click()
+    assert "Back to" not in page.wait_for("361,250.00")
+
+
+def test_a_file_that_is_still_waiting_outlasts_a_reload(page, feed):
+    page.choose("#holdings", "K0371,1\n")
+    page.wait_for("371.25")
+    feed.servers[0].signal(signal.SIGSTOP)
+    try:
+        page.wait_for("The numbers are hidden")
+        page.choose("#holdings", "K0372,1\n", "new.csv")
+        page.wait_for("new.csv")
+        page.reload("new.csv")
+    finally:
+        feed.servers[0].signal(signal.SIGCONT)
+    page.wait_for("372.25")
+
+
+def test_a_portfolio_that_the_browser_cannot_hold_says_so_and_leaves_no_older_one(page):
+    page.choose("#holdings", "K0375,1\n")
+    page.wait_for("375.25")
+    chance = random.Random(1)
+    rows = "".join(f"K0376,1,{chance.randbytes(1000).hex()}\n" for _ in range(5000))
+    page.choose("#holdings", "symbol,quantity,note\n" + rows)
+    assert "a reload will lose it" in page.wait_for("1,881,250.00")
+    page.reload("Open a portfolio")
+
+
+SAVE_AS_RELEASE_0_2 = """
+    const [done, bytes] = [arguments[0], (text) => new TextEncoder().encode(text).buffer];
+    const request = indexedDB.open("kestrel");
+    request.onupgradeneeded = () => {
+        const store = request.result.createObjectStore("portfolios", { autoIncrement: true });
+        const aliases = { name: "aliases.csv", bytes: bytes("mine,K0381\\n") };
+        const holdings = bytes('symbol,quantity\\nmine,"1,000"\\n');
+        store.add({ name: "mine.csv", holdings, aliases, options: { decimal_mark: "." } });
+        store.add({ name: "other.csv", holdings: bytes("K0382,1\\n"), options: {} });
+    };
+    request.onsuccess = () => done(request.result.close());
+    sessionStorage.clear();
+    sessionStorage.portfolio = 1;
+"""
+
+
+def test_a_portfolio_that_an_earlier_release_saved_is_taken_over(page):
+    page.wait_until_restored()
+    page.browser.execute_async_script(SAVE_AS_RELEASE_0_2)
+    assert "saved copy, read at an unknown time" in page.reload("381,250.00")
+    page.find("#close").click()
+    page.reload("Open a portfolio")
+
+
+def apply_rules(feed, folder, rules):
+    (folder / "rules.json").write_text(json.dumps({"valuation": rules}))
+    kestrel("schema", "--config", feed.servers[0].config, "--apply", folder / "rules.json")
+
+
+def test_currencies_are_grouped_and_the_page_says_how_to_get_one_total(make_feed, browser, tmp_path):
+    records = "symbol,last,currency\n7203,2500,JPY\nAAPL,165.03,USD\nF,12,USD\nSAP,150,EUR\nJPYUSD,0.01,USD\n"
+    feed = make_feed(records=records)
+    with Daemon(feed, tmp_path / "state") as daemon:
+        browser.get(daemon.url)
+        page = Page(browser, tmp_path)
+        page.choose("#holdings", "7203,100\nF,1\nNONE,1\nSAP,2\nAAPL,1000\n")
+        text = page.wait_for("4 of 5")
+        assert page.symbols() == ["AAPL", "F", "7203", "SAP", "NONE"]
+        assert re.findall(r"(?m)^\w+ · .*", text) == [
+            "USD · 2 positions · 165,042.00 USD",
+            "JPY · 1 position · 250,000.00 JPY",
+            "EUR · 1 position · 300.00 EUR",
+        ]
+        assert page.find("#totals p").text.startswith("165,042.00")
+        assert "operator adds a rate_key" in text
+        for _ in range(2):
+            page.find("[name=value]").click()
+        assert page.symbols() == ["F", "AAPL", "7203", "SAP", "NONE"]
+        page.find("[name=weight]").click()
+
+        page.find("summary").click()
+        page.find("[name=currency]").send_keys("USD", Keys.TAB)
+        page.wait_for("No rate from EUR, JPY to USD: the feed's schema has no rate_key")
+        page.find("[name=currency]").send_keys(Keys.BACKSPACE * 3, Keys.ESCAPE)
+        apply_rules(feed, tmp_path, SCHEMA["valuation"] | {"rate_key": "{from}{to}"})
+        page.wait_for("For one total")
+        page.find("#currencies [value=USD]").click()
+        text = page.wait_for("USD · 3 positions · 167,542.00 USD")
+        assert "No rate from EUR to USD: the feed has no price for 'EURUSD'" in text
+        assert page.symbols() == ["AAPL", "7203", "F", "SAP", "NONE"]
+
+
+def test_a_refusal_by_the_feeds_rules_ends_when_they_are_restored(make_feed, browser, tmp_path):
+    feed = make_feed()
+    with Daemon(feed, tmp_path / "state") as daemon:
+        browser.get(daemon.url)
+        page = Page(browser, tmp_path)
+        page.choose("#holdings", "K0391,1\n")
+        page.wait_for("391.25")
+        apply_rules(feed, tmp_path, None)
+        assert "391.25" not in page.wait_for("does not say which field is the price")
+        apply_rules(feed, tmp_path, SCHEMA["valuation"])
+        page.wait_for("391.25")
+
+
+def test_the_list_of_unknown_symbols_folds_and_stays_as_it_was_left(page, feed):
+    page.choose("#holdings", "K0401,1\nNONE,1\n")
+    page.wait_for("NONE: not in the feed")
+    page.find("#cautions summary").click()
+    feed.redis().hset("K0401", "last", "401.75")
+    for text in (page.wait_for("401.75"), page.reload("401.75")):
+        assert "1 of 2 positions could not be valued" in text and "not in the feed" not in text
+    page.choose("#holdings", "K0402,1\n" + "".join(f"NONE{number},1\n" for number in range(40)))
+    assert "not in the feed" not in page.wait_for("40 of 41 positions could not be valued")
+    page.find("#cautions summary").send_keys(Keys.ENTER)
+    feed.redis().hset("K0402", "last", "402.75")
+    assert "NONE0: not in the feed" in page.wait_for("402.75")
+
+
+def test_options_close_on_escape_and_on_a_click_elsewhere(page):
+    page.choose("#holdings", "K0411,1\n")
+    page.wait_for("411.25")
+    page.find("summary").click()
+    page.find("[name=price]").send_keys("volume", Keys.ESCAPE)
+    assert not page.find("#option-form").is_displayed()
+    assert page.browser.switch_to.active_element.text == "Options (1)"
+    page.find("summary").click()
+    assert page.find("#option-form").is_displayed()
+    page.find("h1").click()
+    assert not page.find("#option-form").is_displayed()
+
+
 CUT_OFF = """
     return [...document.querySelectorAll('#badge, #totals p, #cautions li, #rows .row > :nth-child(n+4)')]
         .filter(cell => cell.scrollWidth > cell.clientWidth + 1
@@ -217,10 +437,27 @@ CUT_OFF = """
 """
 
 
+CUT_NAMES = """
+    return [...document.querySelectorAll('#file-name, #rows .row > :nth-child(-n+3)')]
+        .filter(cell => cell.scrollWidth > cell.clientWidth + 1).map(cell => cell.textContent);
+"""
+
+
+def test_names_and_numbers_can_be_read_at_every_width(page, feed):
+    feed.redis().hset("K0421", "name", "Toyota Motor")
+    holdings = "symbol,name,quantity\nK0421,Toyota Motor,25000\nK0422,Apple Inc,-1000\n"
+    page.choose("#aliases", "ten,K0010\n")
+    page.choose("#holdings", holdings, "Portfolio_Positions_Jan-06.csv")
+    page.wait_for("Company 422")
+    for width in [*range(360, 1401, 20), 761, 1101]:
+        page.resize(width)
+        assert (page.run(CUT_NAMES), page.run(CUT_OFF)) == ([], []), width
+        assert page.run("return document.documentElement.scrollWidth") <= width
+
+
 @pytest.mark.parametrize("width", [390, 900, 1280])
 def test_a_large_portfolio_is_sorted_searched_and_kept(page, feed, daemon, tmp_path, width):
-    screen = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False}
-    page.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    page.resize(width)
     lines = [f"K{100 + n % 500:04},{n + 1}" for n in range(1997)] + [
         "K0700,-9000000",
         "K07,1",

@@ -3,7 +3,8 @@ find_package(Poco REQUIRED COMPONENTS Net)
 kestrel_part(http LINKS kestrel_valuation Boost::url Poco::Net PACKAGES cpp-httplib prometheus-cpp-core)
 
 # The traders' page is compiled in, so that the program needs no files beside it.
-foreach(name page.html page.css page.js positions.js saved.js stream.js text.js)
+foreach(name page.html page.css page.js cautions.js copies.js options.js positions.js saved.js saved_by_0_2.js
+             stream.js text.js totals.js)
   set(path ${PROJECT_SOURCE_DIR}/web/${name})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
   file(READ ${path} text)

@@ -36,7 +36,9 @@ Reply reply_to_failure(const std::exception_ptr& failure) {
   } catch (const HttpRefusal& error) {
     return {failure_json("refused", error.what(), error.status() == 429), error.status()};
   } catch (const Refused& error) {
-    return {failure_json("refused", error.what()), 400};
+    return {refusal_json("terminal", error.what()), 400};
+  } catch (const valuation::UnusableRules& error) {
+    return {refusal_json("rules", error.what()), 400};
   } catch (const InputError& error) {
     return {failure_json("refused", error.what()), 400};
   } catch (const std::exception& error) {

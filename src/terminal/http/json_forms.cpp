@@ -153,10 +153,13 @@ std::string to_json(const valuation::Valuation& valuation, const valuation::Port
   json["skipped_lines"] = portfolio.skipped_lines;
   json["totals"] = describe(valuation.totals);
   json["subtotals"] = describe(valuation.subtotals);
+  json["convertible"] = valuation.convertible;
   json["conversions"] = Json::array();
   for (const valuation::Conversion& conversion : valuation.conversions) {
-    json["conversions"].push_back(
-        {{"from", or_null(conversion.from)}, {"to", conversion.to}, {"rate", or_null(conversion.rate)}});
+    json["conversions"].push_back({{"from", or_null(conversion.from)},
+                                   {"to", conversion.to},
+                                   {"rate", or_null(conversion.rate)},
+                                   {"problem", or_null(conversion.problem)}});
   }
   return with_list(json, "positions", valuation.positions, write_position);
 }
@@ -183,6 +186,10 @@ std::string to_json(const TerminalStatus& status) {
 
 std::string to_json(const Aborted& abort) {
   return one_line({{"state", "aborted"}, {"reason", abort.what()}, {"abort_cause", name_of(abort.cause())}});
+}
+
+std::string refusal_json(std::string_view cause, std::string_view reason) {
+  return one_line({{"state", "refused"}, {"cause", cause}, {"reason", reason}});
 }
 
 std::string failure_json(std::string_view state, std::string_view reason, bool retry) {

@@ -14,5 +14,7 @@ std::string to_json(const TerminalStatus& status);
 std::string to_json(const Aborted& abort);
 /// `state` is "refused", "failed" or "cancelled". `retry` says that the same request may succeed later.
 std::string failure_json(std::string_view state, std::string_view reason, bool retry = false);
+/// For a refusal that comes from the feed or the terminal as they are now, and not from the request alone.
+std::string refusal_json(std::string_view cause, std::string_view reason);
 
 }  // namespace kestrel::http

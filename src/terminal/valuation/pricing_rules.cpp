@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/record/basics.h"
 #include "base/record/text.h"
 
 namespace kestrel::valuation {
@@ -16,7 +15,8 @@ Amount to_amount(const Json& value) {
   const std::optional<Amount> amount =
       Amount::parse(value.is_string() ? value.get<std::string>() : value.dump());
   if (!amount)
-    throw InputError(fmt::format("the feed's valuation rules: {} is not a number", in_quotes(value.dump())));
+    throw UnusableRules(
+        fmt::format("the feed's valuation rules: {} is not a number", in_quotes(value.dump())));
   return *amount;
 }
 
@@ -28,8 +28,8 @@ void refuse_unknown_rules(const Json& json) {
                                  "name",  "default_currency", "default_multiplier", "rate_key"};
   for (const auto& rule : json.items()) {
     if (std::ranges::find(kKnown, rule.key()) != kKnown.end()) continue;
-    throw InputError(fmt::format("the feed's valuation rule {} is not one of: {}", in_quotes(rule.key()),
-                                 fmt::join(kKnown, ", ")));
+    throw UnusableRules(fmt::format("the feed's valuation rule {} is not one of: {}", in_quotes(rule.key()),
+                                    fmt::join(kKnown, ", ")));
   }
 }
 
@@ -48,7 +48,7 @@ PricingRules parse(const std::string& text) {
     if (json.contains("default_multiplier")) rules.default_multiplier = to_amount(json["default_multiplier"]);
     rules.rate_key = json.value("rate_key", "");
   } catch (const Json::exception& error) {
-    throw InputError(fmt::format("the feed's valuation rules cannot be read: {}", error.what()));
+    throw UnusableRules(fmt::format("the feed's valuation rules cannot be read: {}", error.what()));
   }
   return rules;
 }
@@ -68,7 +68,7 @@ std::string numeric_fields(const FeedInfo& feed) {
 void check_field(const FeedInfo& feed, const std::string& name, std::string_view role, bool numeric) {
   const auto field = std::ranges::find(feed.fields, name, &FieldInfo::name);
   if (field != feed.fields.end() && (!numeric || is_numeric(*field))) return;
-  throw InputError(
+  throw UnusableRules(
       fmt::format("the {} field {} is not {}", role, in_quotes(name),
                   numeric ? "one of the feed's numbers: " + numeric_fields(feed) : "in the feed"));
 }
@@ -99,18 +99,18 @@ PricingRules pricing_rules(const FeedInfo& feed, const std::vector<std::string>&
   PricingRules rules = parse(feed.valuation);
   if (!prices.empty()) rules.prices = prices;
   if (rules.prices.empty()) {
-    throw InputError("the feed does not say which field is the price. Choose with --price from: " +
-                     numeric_fields(feed));
+    throw UnusableRules("the feed does not say which field is the price. Choose with --price from: " +
+                        numeric_fields(feed));
   }
   for (const std::string& price : rules.prices) check_field(feed, price, "price", true);
   if (!rules.multiplier.empty()) check_field(feed, rules.multiplier, "multiplier", true);
   if (!rules.currency.empty()) check_field(feed, rules.currency, "currency", false);
   if (!rules.name.empty()) check_field(feed, rules.name, "name", false);
   if (!rules.rate_key.empty() && rules.rate_key.find("{from}") == std::string::npos) {
-    throw InputError("the feed's rate_key has no {from}");
+    throw UnusableRules("the feed's rate_key has no {from}");
   }
   if (!rules.rate_key.empty() && rules.rate_key.find("{to}") == std::string::npos) {
-    throw InputError("the feed's rate_key has no {to}");
+    throw UnusableRules("the feed's rate_key has no {to}");
   }
   return rules;
 }

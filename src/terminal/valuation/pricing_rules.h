@@ -1,9 +1,16 @@
 // Which fields give an instrument's value. docs/valuation.md describes the JSON.
 #pragma once
 
+#include "base/record/basics.h"
 #include "terminal/valuation/amount.h"
 
 namespace kestrel::valuation {
+
+/// The feed's rules or fields allow no valuation. The same request may succeed once they have changed.
+class UnusableRules : public InputError {
+ public:
+  using InputError::InputError;
+};
 
 struct PricingRules {
   std::vector<std::string> prices;  ///< The first with a value counts.
@@ -23,7 +30,7 @@ struct PricingRules {
   [[nodiscard]] std::string rate_key_for(std::string_view from, std::string_view to) const;
 };
 
-/// The feed's own rules, with `prices` instead of its price fields if any are given. Throws InputError.
+/// The feed's own rules, with `prices` instead of its price fields if any are given. Throws UnusableRules.
 PricingRules pricing_rules(const FeedInfo& feed, const std::vector<std::string>& prices = {});
 
 }  // namespace kestrel::valuation

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <span>
 
+#include "base/record/text.h"
 #include "terminal/valuation/wording.h"
 
 namespace kestrel::valuation {
@@ -169,14 +171,30 @@ std::vector<Total> largest_first(const Totals& totals, const std::string& wanted
   return list;
 }
 
+/// Looks for the rate among `rates`, the records that follow the instruments.
+Conversion find_conversion(const std::string& from, const std::string& to, const PricingRules& rules,
+                           const Pricer& pricer, std::span<const Record> rates) {
+  Conversion conversion{from, to};
+  if (from.empty()) {
+    conversion.problem = "neither the feed nor the file says which currency these prices are in";
+  } else if (rules.rate_key.empty()) {
+    conversion.problem = "the feed's schema has no rate_key to say which records are exchange rates";
+  } else {
+    const std::string key = rules.rate_key_for(from, to);
+    const auto found = std::ranges::find(rates, key, &Record::key);
+    if (found != rates.end()) conversion.rate = pricer.rate(*found);
+    if (!conversion.rate) conversion.problem = "the feed has no price for " + in_quotes(key);
+  }
+  return conversion;
+}
+
 Totals convert(const Totals& totals, const std::string& currency,
-               const std::function<std::optional<Amount>(const std::string&)>& rate_from,
+               const std::function<Conversion(const std::string&)>& conversion_from,
                std::vector<Conversion>& conversions) {
   Totals converted;
   for (const auto& [from, total] : totals) {
-    const bool foreign = from != currency;
-    const std::optional<Amount> rate = foreign && !from.empty() ? rate_from(from) : std::nullopt;
-    if (foreign) conversions.push_back({from, currency, rate});
+    const std::optional<Amount> rate =
+        from == currency ? std::nullopt : conversions.emplace_back(conversion_from(from)).rate;
     Amount value = total.value;
     if (rate) value *= *rate;
     add(converted, rate ? currency : from, value, total.positions);
@@ -189,7 +207,7 @@ Totals convert(const Totals& totals, const std::string& currency,
 Valuation value_portfolio(const Portfolio& portfolio, const PricingRules& rules, const Answer& answer,
                           const std::string& currency) {
   const Pricer pricer(rules, answer);
-  Valuation valuation{.stamp = answer.stamp};
+  Valuation valuation{.stamp = answer.stamp, .convertible = !rules.rate_key.empty()};
   valuation.positions.reserve(portfolio.holdings.size());
   Totals totals;
   auto record = answer.records.begin();
@@ -209,13 +227,11 @@ Valuation value_portfolio(const Portfolio& portfolio, const PricingRules& rules,
       ++valuation.unvalued;
     }
   }
-  const auto rate_from = [&](const std::string& from) {
-    const auto found =
-        std::ranges::find(record, answer.records.end(), rules.rate_key_for(from, currency), &Record::key);
-    return found == answer.records.end() ? std::nullopt : pricer.rate(*found);
+  const auto conversion_from = [&](const std::string& from) {
+    return find_conversion(from, currency, rules, pricer, {record, answer.records.end()});
   };
   valuation.subtotals = largest_first(totals, currency);
-  if (!currency.empty()) totals = convert(totals, currency, rate_from, valuation.conversions);
+  if (!currency.empty()) totals = convert(totals, currency, conversion_from, valuation.conversions);
   valuation.totals = largest_first(totals, currency);
   return valuation;
 }

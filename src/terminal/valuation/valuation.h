@@ -27,6 +27,7 @@ struct Conversion {
   std::string from;
   std::string to;
   std::optional<Amount> rate;  ///< Without one, `from` is totalled apart.
+  std::string problem;         ///< Why there is no rate.
 };
 
 struct Valuation {
@@ -36,6 +37,7 @@ struct Valuation {
   std::vector<Conversion> conversions;
   std::vector<Position> positions;  ///< In the file's order.
   std::size_t unvalued = 0;
+  bool convertible = false;  ///< Whether the feed's rules say where its rates are.
 
   /// Whether the totals leave out a position, or may mix the prices from before and after a load.
   [[nodiscard]] bool partial() const { return unvalued > 0 || stamp.unfinished_load; }

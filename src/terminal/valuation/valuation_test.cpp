@@ -88,6 +88,9 @@ TEST_F(Valuing, ConvertsOnlyCurrenciesWithARate) {
                                        {"JPY/USD"}};
   EXPECT_THAT(totals(value(holdings, records)), ElementsAre("12.5 EUR", "2.5 JPY", "2.5 USD"));
   EXPECT_THAT(totals(value(holdings, records, "USD")), ElementsAre("16.375 USD", "2.5 JPY"));
+  EXPECT_THAT(value(holdings, records, "USD").conversions,
+              ElementsAre(testing::Field(&Conversion::problem, ""),
+                          testing::Field(&Conversion::problem, "the feed has no price for 'JPY/USD'")));
 }
 
 TEST_F(Valuing, PutsTheLargestTotalFirst) {

@@ -1,0 +1,57 @@
+// What a trader must know before trusting a total, and the list of the lines that could not be valued.
+
+import { inPageTerms } from "./options.js";
+import { children, element, setText } from "./text.js";
+
+const MOST_REASONS = 200;
+const MOST_UNFOLDED = 5; // A longer list starts folded.
+const fold = element("unvalued");
+
+function showList(id, texts) {
+  children(element(id), texts.length, () => document.createElement("li")).forEach((item, index) => setText(item, texts[index]));
+}
+
+function warnings({ silent_publishers: silent, unfinished_load: loading, conversions, skipped_lines: skipped }) {
+  const list = [];
+  if (loading) list.push("The feed is partway through loading a file, so these prices may be from two different days.");
+  if (silent.length) list.push(`Prices may be frozen. Silent publishers: ${silent.join(", ")}.`);
+  for (const problem of new Set(conversions.map(({ problem }) => problem))) {
+    const alike = conversions.filter((conversion) => conversion.problem === problem);
+    const currencies = alike.map(({ from }) => from ?? "an unnamed currency").join(", ");
+    if (problem) list.push(`No rate from ${currencies} to ${alike[0].to}: ${problem}.`);
+  }
+  if (skipped.length) list.push(`Not holdings: line ${skipped.slice(0, 10).join(", ")}${skipped.length > 10 ? " and more" : ""}.`);
+  return list;
+}
+
+function reasons({ unvalued, positions }) {
+  const list = positions
+    .filter((position) => position.problem)
+    .slice(0, MOST_REASONS)
+    .map(({ line, symbol, problem }) => `Line ${line}${symbol ? `, ${symbol}` : ""}: ${inPageTerms(problem)}`);
+  if (unvalued > MOST_REASONS) list.push(`The other ${unvalued - MOST_REASONS} are in the table.`);
+  return list;
+}
+
+/** `notes` are the page's own warnings. */
+export function showCautions(valuation, notes) {
+  const { unvalued, positions } = valuation;
+  showList("warnings", [...warnings(valuation), ...notes]);
+  fold.hidden = !unvalued;
+  fold.open = JSON.parse(sessionStorage.unfolded ?? "null") ?? unvalued <= MOST_UNFOLDED;
+  setText(fold.firstElementChild, `Partial: ${unvalued} of ${positions.length} positions could not be valued.`);
+  showList("reasons", reasons(valuation));
+}
+
+export function hideCautions() {
+  showList("warnings", []);
+  showList("reasons", []);
+  fold.hidden = true;
+}
+
+/** The trader's choice to fold or unfold the list lasts for one portfolio. */
+export function forgetFold() {
+  sessionStorage.removeItem("unfolded");
+}
+
+fold.firstElementChild.addEventListener("click", () => (sessionStorage.unfolded = !fold.open));

@@ -1,0 +1,32 @@
+// The Options panel.
+
+import { element, setText } from "./text.js";
+
+const panel = element("options");
+const form = element("option-form");
+
+export const chosenOptions = () => Object.fromEntries([...new FormData(form)].filter(([, value]) => value));
+
+export function showOptions(options) {
+  for (const field of form.elements) if (field.name) field.value = options[field.name] ?? "";
+  const chosen = Object.keys(options).length;
+  setText(panel.firstElementChild, chosen ? `Options (${chosen})` : "Options");
+}
+
+/** The terminal names a choice by its command-line flag. Here it has a label. */
+export function inPageTerms(reason) {
+  return reason.replace("--decimal-mark . or --decimal-mark ,", "--decimal-mark").replace(/--([a-z-]+)/g, (flag, name) => {
+    const label = form.elements.namedItem(name.replaceAll("-", "_"))?.labels[0].firstChild.textContent.trim();
+    return label ? `“${label}” under Options` : flag;
+  });
+}
+
+// Moving the focus out of a field applies what was typed there.
+document.addEventListener("keydown", ({ key, isComposing }) => {
+  if (key !== "Escape" || isComposing || !panel.open) return;
+  panel.firstElementChild.focus();
+  panel.open = false;
+});
+document.addEventListener("click", ({ target }) => {
+  if (!panel.contains(target)) panel.open = false;
+});
