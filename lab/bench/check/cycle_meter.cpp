@@ -168,15 +168,24 @@ bool CycleMeter::complete() const {
   return !pages_.empty();
 }
 
-// A page whose keys another page has taken over was closed, and its number may come back much later.
+// A page whose keys other pages have all taken over was closed, and its number may come back much later. One
+// that has lost only its lower keys to a split is still waiting for its turn.
 void CycleMeter::retire_pages_within(const recording::PageAired& frame) {
-  const auto [known, is_new] = lower_of_.try_emplace(frame.page, frame.lower);
-  if (!is_new) page_from_.erase(std::exchange(known->second, frame.lower));
+  if (const auto known = bounds_of_.find(frame.page); known != bounds_of_.end())
+    page_from_.erase(known->second.first);
+  bounds_of_[frame.page] = {frame.lower, frame.upper};
   auto covered = page_from_.lower_bound(frame.lower);
   while (covered != page_from_.end() && (frame.upper.empty() || covered->first < frame.upper)) {
-    pages_.erase(covered->second);
-    lower_of_.erase(covered->second);
+    const std::uint32_t page = covered->second;
     covered = page_from_.erase(covered);
+    auto& [lower, upper] = bounds_of_.at(page);
+    const bool keeps_some = !frame.upper.empty() && (upper.empty() || upper > frame.upper);
+    if (keeps_some && page_from_.try_emplace(frame.upper, page).second) {
+      lower = frame.upper;
+      break;
+    }
+    pages_.erase(page);
+    bounds_of_.erase(page);
   }
   page_from_[frame.lower] = frame.page;
 }

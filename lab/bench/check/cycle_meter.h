@@ -89,7 +89,7 @@ class CycleMeter {
       turns_;  ///< For each moment at which pages aired, the earliest of their last airings.
   std::vector<Announcement> announcements_;
   bool last_keys_aired_ = false;
-  std::map<std::uint32_t, std::string> lower_of_;
+  std::map<std::uint32_t, std::pair<std::string, std::string>> bounds_of_;  ///< An empty upper one is none.
   std::map<std::string, std::uint32_t> page_from_;
 };
 

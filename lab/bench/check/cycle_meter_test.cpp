@@ -46,6 +46,14 @@ TEST(CycleMeter, DoesNotCountTheTimeForWhichAPageWasClosed) {
   EXPECT_EQ(meter.longest(), 10s);
 }
 
+TEST(CycleMeter, GoesOnTimingAPageThatLostOnlyItsLowerKeys) {
+  CycleMeter meter = meter_of_steady_air();
+  for (const Duration at : {0s, 10s}) meter.aired(recording::PageAired{0, 0, true, "", ""}, kStart + at);
+  meter.aired(recording::PageAired{1, 0, true, "", "M"}, kStart + 30s);
+  meter.aired(recording::PageAired{0, 0, true, "M", ""}, kStart + 40s);
+  EXPECT_EQ(meter.longest(), 30s);
+}
+
 TEST(CycleMeter, TimesAGroupThatAirsByRecordOnRecordsThatNoReportRewrote) {
   CycleMeter meter = meter_of_steady_air();
   for (const auto at : {0s, 10s}) meter.aired(recording::PageAired{0, 0, true}, kStart + at);
