@@ -85,7 +85,7 @@ std::optional<std::int64_t> leading_digits(const Numeral& numeral, std::int64_t 
 }
 
 std::string_view wanted_number(FieldType type) {
-  if (type == FieldType::kTimestamp) return "a timestamp in integer nanoseconds";
+  if (type == FieldType::kTimestamp) return "a timestamp in integer nanoseconds or ISO 8601";
   return type == FieldType::kInt ? "a whole number" : "a decimal number";
 }
 

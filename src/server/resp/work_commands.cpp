@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "base/record/text.h"
+#include "base/record/time_spelling.h"
 #include "server/resp/access.h"
 #include "server/resp/load_commands.h"
 #include "server/resp/work.h"
@@ -17,7 +18,7 @@ void add_values(Command& command, const Schema& schema, Words pairs) {
   for (; !pairs.empty(); pairs = pairs.subspan(2)) {
     index = field_named(schema, pairs[0], index);
     if (index != kKeyField) {
-      command.fields.emplace_back(index, parse_value(schema.fields[index], pairs[1]));
+      command.fields.emplace_back(index, parse_published_value(schema, index, pairs[1]));
     } else if (pairs[1] != command.key) {
       throw InputError(fmt::format("field {} is the key, so it can only be set to {}", in_quotes(pairs[0]),
                                    in_quotes(command.key)));

@@ -66,6 +66,16 @@ std::string utc_text(Timestamp time) {
                      (time - second).count());
 }
 
+/// A time has as many digits of a second as it needs, in threes.
+std::string table_text(const Cell& cell) {
+  const auto* time = std::get_if<Timestamp>(&cell);
+  if (time == nullptr) return to_text(cell);
+  std::string text = utc_text(*time);
+  while (text.ends_with("000Z")) text.erase(text.size() - 4, 3);
+  if (text.ends_with(".Z")) text.erase(text.size() - 2, 1);
+  return text;
+}
+
 TextRow row_of(const valuation::Position& position) {
   const valuation::Holding& holding = *position.holding;
   const bool aliased = holding.kind == valuation::Holding::Kind::kInstrument && holding.key != holding.symbol;
@@ -139,13 +149,13 @@ std::string table_of(const Answer& answer, bool with_header) {
   const std::size_t first = first_value(answer);
   std::string alignment = "<";
   for (const FieldInfo& field : std::span(answer.fields).subspan(first))
-    alignment += field.type == FieldInfo::Type::kText || field.type == FieldInfo::Type::kBytes ? '<' : '>';
+    alignment += field.type == FieldInfo::Type::kInt || field.type == FieldInfo::Type::kDecimal ? '>' : '<';
   std::vector<TextRow> rows;
   if (with_header) rows.push_back(header_of(answer));
   for (const Record& record : answer.records) {
     TextRow& row = rows.emplace_back(TextRow{record.key});
     for (std::size_t column = first; column < record.cells.size(); ++column)
-      row.push_back(to_text(record.cells[column]));
+      row.push_back(table_text(record.cells[column]));
     if (!record.present) row.emplace_back("(absent)");
   }
   return table(std::move(rows), alignment + '<');

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/record/schema.h"
+#include "base/record/time_spelling.h"
 #include "tools/importer/table_file.h"
-#include "tools/importer/time_spelling.h"
 
 namespace kestrel::importer {
 

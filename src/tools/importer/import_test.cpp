@@ -4,9 +4,9 @@
 #include <fstream>
 
 #include "base/os/scratch_folder.h"
+#include "base/record/time_spelling.h"
 #include "tools/importer/draft_schema.h"
 #include "tools/importer/read_records.h"
-#include "tools/importer/time_spelling.h"
 
 namespace kestrel::importer {
 namespace {

@@ -1,13 +1,14 @@
-// Dates and times as files spell them.
+// Dates and times as files, publishers and tables spell them.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/record/basics.h"
+#include "base/record/schema.h"
 
-namespace kestrel::importer {
+namespace kestrel {
+inline namespace record {
 
 class TimeSpelling {
  public:
@@ -27,4 +28,9 @@ class TimeSpelling {
   std::int64_t offset_seconds_ = 0;
 };
 
-}  // namespace kestrel::importer
+/// As parse_value, but a timestamp may also be in ISO 8601. One that states no offset from UTC has that of
+/// the schema's files, so that a publisher and a load agree on what it means.
+Value parse_published_value(const Schema& schema, FieldIndex index, std::string_view text);
+
+}  // namespace record
+}  // namespace kestrel

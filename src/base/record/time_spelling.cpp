@@ -1,15 +1,18 @@
-#include "tools/importer/time_spelling.h"
+#include "base/record/time_spelling.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <ctime>
+#include <nlohmann/json.hpp>
 
-#include "base/record/schema.h"
+#include "base/record/schema_json.h"
 #include "base/record/text.h"
 
-namespace kestrel::importer {
+namespace kestrel {
+inline namespace record {
 namespace {
 
 constexpr std::array<std::string_view, 4> kUnits = {"nanoseconds", "microseconds", "milliseconds", "seconds"};
@@ -42,9 +45,13 @@ std::optional<std::int64_t> take_fraction(std::string& format, std::string& text
   return std::stoll(digits);
 }
 
+bool starts_with_iso_date(std::string_view text) {
+  return text.size() >= kDateSize && text[4] == '-' && text[7] == '-';
+}
+
 /// The format that the text would have if it were ISO 8601.
 std::string iso_format_for(std::string_view text) {
-  if (text.size() < kDateSize || text[4] != '-' || text[7] != '-') return {};
+  if (!starts_with_iso_date(text)) return {};
   if (text.size() == kDateSize) return "%Y-%m-%d";
   const std::string_view time = text.substr(kDateSize + 1);
   const std::size_t zone = time.find_first_of("Z+-");
@@ -72,6 +79,12 @@ void check_format(const std::string& format) {
       fmt::format("the date format {} must name a year, as %d/%m/%Y does, use neither %Z nor %s, or "
                   "be one of {}",
                   in_quotes(format), fmt::join(kUnits, ", ")));
+}
+
+std::string utc_offset_of(const Schema& schema) {
+  if (schema.import.empty()) return "Z";
+  const nlohmann::ordered_json offset = parse_schema_object(schema.import)["utc_offset"];
+  return offset.is_string() && !offset.get<std::string>().empty() ? offset.get<std::string>() : "Z";
 }
 
 }  // namespace
@@ -112,4 +125,14 @@ std::optional<std::int64_t> TimeSpelling::read_as(std::string format, std::strin
   return nanoseconds_at(parts, *fraction);
 }
 
-}  // namespace kestrel::importer
+Value parse_published_value(const Schema& schema, FieldIndex index, std::string_view text) {
+  const Field& field = schema.fields[index];
+  if (field.type != FieldType::kTimestamp || !starts_with_iso_date(text)) return parse_value(field, text);
+  if (const std::optional<std::int64_t> time = TimeSpelling({}, utc_offset_of(schema)).read(text))
+    return *time;
+  throw InputError(fmt::format("field {}: {} is not a time in ISO 8601, from 1678 to 2261",
+                               in_quotes(field.name), in_quotes(text)));
+}
+
+}  // namespace record
+}  // namespace kestrel
