@@ -1,5 +1,6 @@
 """Every server's page, JSON and metrics, and `kestrel status`, say the same of the feed's health."""
 
+import os
 import signal
 
 import pytest
@@ -50,6 +51,24 @@ def test_refused_writes_show_on_the_standbys(make_feed, all_say):
     uplink.cut = {server.name for server in feed.servers}
     all_say(feed.servers, False, "Publishing is refused by")
     uplink.close()
+
+
+def test_no_page_is_green_while_a_full_air_refuses_writes(make_feed, all_say, browser):
+    feed = make_feed(servers=3, rate=200_000)
+    origin, other = standbys(feed)
+    browser.get(f"http://{other.host}:{other.status_port}/")
+
+    def flooded():
+        with origin.redis().pipeline(transaction=False) as pipeline:
+            for number in range(1, 1001):
+                pipeline.hset(f"K{number:04}", "name", os.urandom(200).hex())
+            pipeline.execute(raise_on_error=False)
+        return browser.find_element(By.ID, "state").get_attribute("class") == "caution"
+
+    wait_until(flooded, "a caution on another server's page")
+    assert "refused, because the air is full" in browser.find_element(By.ID, "state").text
+    assert "refused, because the air is full" in kestrel("status", other.config).stdout
+    all_say(feed.servers, True, "The feed is healthy")
 
 
 def test_feed_time_that_is_hours_off_is_not_healthy(make_feed, all_say, tmp_path):

@@ -15,7 +15,10 @@ void BatchForwarder::update(const Change& change) {
   {
     const std::scoped_lock lock(mutex_);
     change(replies);
-    for (const auto& reply : replies) ++counters_.receipts.at(static_cast<std::size_t>(reply.second.status));
+    for (const auto& reply : replies) {
+      ++counters_.receipts.at(static_cast<std::size_t>(reply.second.status));
+      counters_.recent.add(reply.second);
+    }
   }
   for (auto& [done, receipt] : replies) done(std::move(receipt));
 }
@@ -77,6 +80,7 @@ void BatchForwarder::settle(Instant now) {
     }
     news_taken_.notify_one();
     for (const auto& [entry, applied_at] : news.entries) inflight_.applied(entry, applied_at, replies);
+    counters_.recent.advance(now);
     inflight_.reaired(reaired_);
     inflight_.heard(news.lineage, news.watermark, replies);
     if (now - expired_ >= sequencer::kHeartbeatInterval) {
@@ -89,7 +93,7 @@ void BatchForwarder::settle(Instant now) {
 
 BatchForwarder::Counters BatchForwarder::counters() const {
   const std::scoped_lock lock(mutex_);
-  return {inflight_.size(), counters_.receipts};
+  return {inflight_.size(), counters_.receipts, counters_.recent};
 }
 
 BatchForwarder::Forwarding BatchForwarder::forward(const Deliver& deliver, Instant now) {

@@ -7,6 +7,7 @@
 
 #include "base/os/waits.h"
 #include "server/ingest/inflight_batches.h"
+#include "server/ingest/recent_receipts.h"
 
 namespace kestrel::ingest {
 
@@ -49,6 +50,7 @@ class BatchForwarder {
   struct Counters {
     std::size_t unanswered = 0;
     std::array<std::uint64_t, 4> receipts{};  ///< By Receipt::Status.
+    RecentReceipts recent;
   };
   [[nodiscard]] Counters counters() const;
 

@@ -1,5 +1,7 @@
 #include "server/node/status_report.h"
 
+#include <cmath>
+
 #include "base/os/clock.h"
 #include "server/sequencer/timing.h"
 
@@ -40,19 +42,24 @@ Json air_json(NodeContext& node) {
     room = broadcaster.report_room();
   });
   const auto& [first, other] = air.repair;
-  Json json{{"sending", air.sending},
-            {"rate_bits_per_s", transmitter.rate_bits_per_second()},
-            {"cycle_s", seconds(air.cycle)},
-            {"backlog_s", seconds(air.backlog)},
-            {"room_bytes", room},
-            {"page_budget_bytes", static_cast<std::uint64_t>(air.outlook.room_for_pages)},
-            {"repair_window_s", by_section(seconds(first.window), seconds(other.window))},
-            {"repair_speed", by_section(first.speed, other.speed)},
-            {"history_versions", air.history_versions},
-            {"key_serial", transmitter.key_serial()},
-            {"failed_sends", node.sending.failed_sends()},
-            {"bytes_sent", Json::object()},
-            {"disks", disks_json(air)}};
+  Json json{
+      {"sending", air.sending},
+      {"rate_bits_per_s", transmitter.rate_bits_per_second()},
+      {"cycle_s", seconds(air.cycle)},
+      {"backlog_s", seconds(air.backlog)},
+      {"room_bytes", room},
+      {"page_budget_bytes", static_cast<std::uint64_t>(air.outlook.room_for_pages)},
+      {"market_bytes", air.market_bytes()},
+      {"headroom_bytes", std::llround(air.outlook.headroom)},
+      {"first_read_wait_s", by_section(seconds(air.outlook.price_wait), seconds(air.outlook.record_wait))},
+      {"power_on_wait_s", by_section(seconds(air.outlook.price_start), seconds(air.outlook.record_start))},
+      {"repair_window_s", by_section(seconds(first.window), seconds(other.window))},
+      {"repair_speed", by_section(first.speed, other.speed)},
+      {"history_versions", air.history_versions},
+      {"key_serial", transmitter.key_serial()},
+      {"failed_sends", node.sending.failed_sends()},
+      {"bytes_sent", Json::object()},
+      {"disks", disks_json(air)}};
   for (const auto& [use, bytes] : air.bytes_sent) json["bytes_sent"][use] = bytes;
 
   return json;
@@ -70,11 +77,13 @@ Json publishing_json(const NodeContext& node, const resp::RespCounters& counters
   const auto count = [&](resp::Receipt::Status status) {
     return forwarder.receipts.at(static_cast<std::size_t>(status));
   };
+  const ingest::RecentReceipts::Tally& lately = forwarder.recent.tally();
   return {{"connections", counters.connections},
           {"refused_connections", counters.refused_connections},
           {"failed_logins", counters.failed_logins},
           {"unanswered", forwarder.unanswered},
           {"writes", node.publishers.writes()},
+          {"lately", {{"batches", lately.batches}, {"refused", lately.refused}, {"reason", lately.reason}}},
           {"batches",
            {{"acknowledged", count(resp::Receipt::Status::kAcknowledged)},
             {"try_again", count(resp::Receipt::Status::kTryAgain)},

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "base/record/limits.h"
 #include "base/record/text.h"
@@ -87,6 +88,23 @@ void check_links(const std::vector<Report>& reports, Problems& problems) {
   }
 }
 
+/// What an operator should know of a feed that may yet be healthy.
+Problems cautions_of(const std::vector<Report>& reports) {
+  double batches = 0;
+  std::map<std::string, double> refused;
+  for (const Report& report : reports) {
+    if (!answers(report)) continue;
+    const Report& lately = report.at("publishing").at("lately");
+    batches += lately.at("batches").get<double>();
+    if (lately.at("refused") > 0) refused[text_at(lately, "reason")] += lately.at("refused").get<double>();
+  }
+  Problems cautions;
+  for (const auto& [reason, count] : refused)
+    cautions.push_back(fmt::format("{:.0f}% of the latest batches were refused, because {}.",
+                                   std::ceil(100 * count / batches), reason));
+  return cautions;
+}
+
 Report row_of(const Report& report) { return {{"name", report.at("name")}, {"role", report.at("role")}}; }
 
 }  // namespace
@@ -124,10 +142,12 @@ Report server_status(Report own, const std::vector<Report>& reports) {
   const Problems problems = feed_problems(reports);
   own["healthy"] = problems.empty();
   own["problems"] = problems;
+  own["cautions"] = cautions_of(reports);
   for (const Report& report : reports) own["servers"].push_back(row_of(report));
   const Report* broadcaster = broadcaster_among(reports);
-  for (const char* figure : {"cycle_s", "backlog_s", "room_bytes", "page_budget_bytes", "repair_window_s",
-                             "repair_speed", "history_versions"})
+  for (const char* figure :
+       {"cycle_s", "backlog_s", "room_bytes", "page_budget_bytes", "market_bytes", "headroom_bytes",
+        "first_read_wait_s", "power_on_wait_s", "repair_window_s", "repair_speed", "history_versions"})
     own["air"][figure] = broadcaster != nullptr ? broadcaster->at("air").at(figure) : Report();
   own["air"]["disks"] = broadcaster != nullptr ? broadcaster->at("air").at("disks") : Report::array();
   return own;
@@ -139,7 +159,8 @@ Report feed_status(const std::vector<Report>& reports) {
   Report feed{{"broadcaster", broadcaster != nullptr ? broadcaster->at("name") : Report()},
               {"epoch", broadcaster != nullptr ? broadcaster->at("epoch") : Report(0)},
               {"healthy", problems.empty()},
-              {"problems", problems}};
+              {"problems", problems},
+              {"cautions", cautions_of(reports)}};
   for (const Report& report : reports)
     feed["servers"].push_back(answers(report) ? server_status(report, reports) : report);
   return feed;

@@ -22,11 +22,16 @@ Report sound_report(const std::string& name) {
           {"refusing", ""},
           {"peers", Report::object()},
           {"log", {{"member", "voting"}}},
+          {"publishing", {{"lately", {{"batches", 100}, {"refused", 0}, {"reason", ""}}}}},
           {"air",
            {{"cycle_s", leads ? 40.0 : 5.0},
             {"backlog_s", leads ? 2.0 : 0.0},
             {"room_bytes", 100},
             {"page_budget_bytes", leads ? 900 : 1000},
+            {"market_bytes", 500},
+            {"headroom_bytes", 400},
+            {"first_read_wait_s", {{"first", 0}, {"other", 0}}},
+            {"power_on_wait_s", {{"first", 2}, {"other", 4}}},
             {"repair_window_s", {{"first", 17}, {"other", 17}}},
             {"repair_speed", {{"first", 3}, {"other", 2}}},
             {"history_versions", 400},
@@ -55,6 +60,16 @@ TEST_F(FeedHealth, NamesALoadOnceItHasStopped) {
   EXPECT_THAT(problems(), IsEmpty());
   reports_[0]["unfinished_loads"][0]["idle_s"] = 61.0;
   EXPECT_THAT(problems(), ElementsAre(testing::HasSubstr("'day.csv@1' has stopped partway")));
+}
+
+TEST_F(FeedHealth, CautionsOnEveryServerWhileAnyRefusesBatches) {
+  EXPECT_THAT(feed_status(reports_)["cautions"], IsEmpty());
+  reports_[2]["publishing"]["lately"] = {{"batches", 300}, {"refused", 275}, {"reason", "the air is full"}};
+  const Report feed = feed_status(reports_);
+  const Report wanted = Report::array({"55% of the latest batches were refused, because the air is full."});
+  EXPECT_EQ(feed["cautions"], wanted);
+  for (const Report& server : feed["servers"]) EXPECT_EQ(server["cautions"], wanted);
+  EXPECT_THAT(problems(), IsEmpty());
 }
 
 TEST_F(FeedHealth, IsBadUntilPagesAir) {

@@ -20,6 +20,7 @@ inline constexpr const char* kStatusPage = R"page(<!doctype html>
            white-space: pre-line; }
   #state::first-line { font-weight: 600; }
   #state.well { background: #1b6e3c; }
+  #state.caution { background: #ffc233; color: black; }
 </style>
 <h1 id="name">Kestrel Feed</h1>
 <p id="state" role="status">Loading</p>
@@ -27,6 +28,7 @@ inline constexpr const char* kStatusPage = R"page(<!doctype html>
 <script>
 const number = (value) => value === null ? "none" : value.toLocaleString("en");
 const span = (seconds) => seconds === null ? "unknown" : `${seconds.toFixed(seconds < 1 ? 2 : 1)} s`;
+const megabytes = (bytes) => `${(bytes / 1e6).toFixed(bytes < 1e6 ? 2 : 1)} MB`;
 const words = (name) => name.replaceAll("_", " ");
 const counts = (object) => Object.entries(object).map(([name, count]) => [words(name), number(count)]);
 const recent = [];
@@ -60,13 +62,29 @@ function forTerminals(air) {
       `up to ${span(air.repair_window_s[section])}, at ${air.repair_speed[section].toFixed(1)} s a second`;
   return [["repair of keys and group 1", repair("first")], ["repair of other groups", repair("other")],
           ["history", `${number(air.history_versions)} versions`],
-          ["page budget", `${(air.page_budget_bytes / 1e6).toFixed(1)} MB`]];
+          ["page budget", megabytes(air.page_budget_bytes)]];
 }
 
-function announce(lines, well) {
+function market(air) {
+  if (air.cycle_s === null) return [];
+  const waits = (name, wait) => [[`${name}, keys and group 1`, span(wait.first)],
+                                 [`${name}, whole records`, span(wait.other)]];
+  return [["size on air", megabytes(air.market_bytes)],
+          air.headroom_bytes >= 0 ? ["headroom in the cache", megabytes(air.headroom_bytes)] :
+                                    ["beyond the cache", megabytes(-air.headroom_bytes)],
+          ...waits("first read", air.first_read_wait_s), ...waits("from power-on", air.power_on_wait_s)];
+}
+
+function announceHealth({healthy, problems, cautions, broadcaster}) {
+  if (!healthy) return announce(["The feed is NOT healthy.", ...problems, ...cautions], "");
+  if (cautions.length) return announce(["The feed is on air, but is refusing writes.", ...cautions], "caution");
+  announce([`The feed is healthy, and on air from ${broadcaster}.`], "well");
+}
+
+function announce(lines, style) {
   const state = document.getElementById("state");
   if (state.textContent !== lines.join("\n")) state.textContent = lines.join("\n");
-  state.className = well ? "well" : "";
+  state.className = style;
 }
 
 function show(status) {
@@ -77,8 +95,7 @@ function show(status) {
       `group ${plan.group}, pages ${plan.first_page} to ${plan.end_page - 1}` +
       (plan.cached ? "" : ", not cached");
   document.getElementById("name").textContent = `Kestrel Feed: ${status.name}`;
-  announce(status.healthy ? [`The feed is healthy, and on air from ${status.broadcaster}.`] :
-                            ["The feed is NOT healthy.", ...status.problems], status.healthy);
+  announceHealth(status);
   document.getElementById("tables").replaceChildren(
     table("Feed", [["version", number(status.version)], ["heard", number(status.heard)],
                    ["records", number(status.records)], ["cycle", span(air.cycle_s)],
@@ -90,6 +107,7 @@ function show(status) {
                       ["checkpoint", number(status.checkpoint)],
                       ["log quota used", `${(100 * status.log.quota_used).toFixed(1)}%`]]),
     table(`Shares of ${air.rate_bits_per_s / 1e6} Mbit/s, lately`, shares(air)),
+    table("The market and its expected waits", market(air)),
     table("For terminals", forTerminals(air)),
     table("Disks and their periods", air.disks.map((plan) => [disk(plan), span(plan.period_s)])),
     table("Batches taken here", counts(status.publishing.batches)),
@@ -100,7 +118,7 @@ async function refresh() {
   try {
     show(await (await fetch("status.json", {signal: AbortSignal.timeout(3000)})).json());
   } catch {
-    announce(["This server does not answer."], false);
+    announce(["This server does not answer."], "");
     document.getElementById("tables").replaceChildren();
   }
   setTimeout(refresh, 1000);

@@ -25,6 +25,16 @@ void print_broadcaster(const Json& server) {
   fmt::print("\n{} records, lineage {}, epoch {}. The cycle is {:.1f} s and the backlog {:.2f} s.\n",
              server["records"].dump(), server["lineage"].dump(), server["epoch"].dump(),
              air["cycle_s"].get<double>(), air["backlog_s"].get<double>());
+  const double headroom = air["headroom_bytes"].get<double>() / 1e6;
+  fmt::print("The market takes {:.1f} MB on air, {:.1f} MB {} a terminal's cache holds.\n",
+             air["market_bytes"].get<double>() / 1e6, std::abs(headroom),
+             headroom >= 0 ? "less than" : "MORE than");
+  for (const auto& [section, what] :
+       {std::pair("first", "Keys and group 1"), std::pair("other", "Whole records")}) {
+    fmt::print("{} wait {:.1f} s on a first read, and {:.1f} s from power-on.\n", what,
+               air["first_read_wait_s"][section].get<double>(),
+               air["power_on_wait_s"][section].get<double>());
+  }
   fmt::print("Gaps are repaired up to {:.1f} s in keys and group 1, and {:.1f} s in other groups.\n",
              air["repair_window_s"]["first"].get<double>(), air["repair_window_s"]["other"].get<double>());
   const auto silent = server["silent_publishers"].get<std::vector<std::string>>();
@@ -45,7 +55,9 @@ void print_feed(const Json& feed) {
   }
   if (feed["broadcaster"].is_null()) fmt::print("\n");
   for (const Json& problem : feed["problems"]) fmt::print("{}\n", problem.get<std::string>());
-  fmt::print("The feed is {}.\n", feed["healthy"] == true ? "healthy" : "NOT healthy");
+  for (const Json& caution : feed["cautions"]) fmt::print("{}\n", caution.get<std::string>());
+  const char* well = feed["cautions"].empty() ? "healthy" : "healthy, but is refusing writes";
+  fmt::print("The feed is {}.\n", feed["healthy"] == true ? well : "NOT healthy");
 }
 
 struct Status {

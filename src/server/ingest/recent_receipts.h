@@ -1,0 +1,40 @@
+// How many of a server's batches have lately been refused for now, and why.
+#pragma once
+
+#include "server/resp/feed_service.h"
+
+namespace kestrel::ingest {
+
+/// It covers the last 5 to 10 s.
+class RecentReceipts {
+ public:
+  struct Tally {
+    std::uint64_t batches = 0;
+    std::uint64_t refused = 0;
+    std::string reason;  ///< Of the latest refusal.
+  };
+
+  void add(const resp::Receipt& receipt) {
+    for (Tally* tally : {&longer_, &shorter_}) {
+      ++tally->batches;
+      if (receipt.status != resp::Receipt::Status::kTryAgain) continue;
+      ++tally->refused;
+      tally->reason = receipt.reason;
+    }
+  }
+
+  void advance(Instant now) {
+    if (now - turned_ < std::chrono::seconds(5)) return;
+    longer_ = std::exchange(shorter_, {});
+    turned_ = now;
+  }
+
+  [[nodiscard]] const Tally& tally() const { return longer_; }
+
+ private:
+  Tally longer_;
+  Tally shorter_;
+  Instant turned_;
+};
+
+}  // namespace kestrel::ingest
