@@ -3,15 +3,13 @@
 
 #include "base/config/settings_table.h"
 #include "base/os/file.h"
-#include "server/store/store_builder.h"
 #include "server/uplink/popularity.h"
 #include "tools/admin/create_feed.h"
 #include "tools/admin/settings_text.h"
 #include "tools/cli/import_flags.h"
+#include "tools/cli/market_file.h"
 #include "tools/cli/subcommand.h"
-#include "tools/importer/choose_groups.h"
-#include "tools/importer/read_records.h"
-#include "tools/importer/saved_options.h"
+#include "tools/sizing/wording.h"
 
 namespace kestrel::cli {
 namespace {
@@ -27,6 +25,7 @@ struct Create {
   admin::Predecessor predecessor;
   admin::FeedOptions options;
   importer::ImportOptions import_options;
+  TrafficFlags traffic;
 
   void declare(CLI::App& app) {
     app.add_option("folder", folder, "A new or empty folder to fill");
@@ -40,6 +39,8 @@ struct Create {
     app.add_flag("--print-config", print_settings, "Print a commented settings file to start from, and stop")
         ->excludes(file);
     for (CLI::Option* option : declare_settings(app)) option->group("Settings")->excludes(file);
+    for (CLI::Option* option : declare_air(app, options.air)) option->group("Settings")->excludes(file);
+    traffic.declare(app);
     declare_rebuild(app);
     add_import_options(app, import_options);
   }
@@ -74,35 +75,19 @@ struct Create {
             add("--group", options.group, "The multicast group that terminals listen to"),
             app.add_option("--interface", options.interface, "The interface for multicast"),
             add_list("--send-to", options.destinations, "Send the air as unicast to this host:port instead"),
-            add("--rate", options.air.rate_bits_per_second, "The link's rate, in bits a second"),
-            add("--max-packet-bytes", options.air.max_packet_bytes, "The link's MTU"),
-            add("--cache-bytes", options.air.terminal_cache_bytes, "The size of a terminal's cache"),
             add("--link-delay-ms", options.link_delay_ms, "The least time from the sender to a listener"),
             add_list("--publisher", options.publishers, "Make a credential for a publisher of this name")};
   }
 
   /// Also fills in the keys of the records.
   [[nodiscard]] store::Store initial_store(std::size_t cache_bytes, loads::KeyLedger& ledger) const {
-    const std::string json(as_text(os::read_file(schema_file)));
-    Schema schema = schema_from_json(json);
-    importer::ImportedFile imported;
-    if (records_file.empty()) {
-      imported.options = importer::options_to_json(schema, import_options);
-    } else {
-      imported = importer::read_records(records_file, schema, import_options);
-      print_notes(imported.notes);
-      schema = importer::schema_for_records(json, imported.records, cache_bytes);
-    }
-    schema.import = imported.options;
-    check_schema(schema);
+    const Market market = read_market(std::string(as_text(os::read_file(schema_file))), records_file,
+                                      import_options, cache_bytes);
     LedgerChange first_series{kNoSeries + 1};
-    for (std::size_t index = 0; index < imported.records.size(); ++index)
-      first_series.key_hashes.push_back(loads::key_hash(imported.records.key(index)));
+    for (std::size_t index = 0; index < market.records.size(); ++index)
+      first_series.key_hashes.push_back(loads::key_hash(market.records.key(index)));
     ledger.apply(first_series);
-    store::StoreBuilder builder(schema);
-    for (std::size_t index = 0; index < imported.records.size(); ++index)
-      builder.add(imported.records.row(index));
-    return builder.finish();
+    return market.build_store();
   }
 
   [[nodiscard]] int run() const {
@@ -110,9 +95,7 @@ struct Create {
         options.server_count != options.hosts.size()) {
       throw InputError("--servers and --hosts give different numbers of servers");
     }
-    std::string text = settings_file.empty() ? admin::feed_settings_text(options)
-                                             : std::string(as_text(os::read_file(settings_file)));
-    if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
+    const std::string text = settings_text(settings_file, options);
     const settings::ServerConfig settings = settings::parse_feed_settings(text, settings_file);
     if (print_settings) {
       fmt::print("{}", text);
@@ -130,8 +113,12 @@ struct Create {
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
     if (!predecessor.root_file.empty()) feed.predecessor = predecessor;
     const std::size_t records = feed.store.record_count();
+    const sizing::Traffic updates = traffic.read(feed.store.schema());
+    const std::string outlook =
+        records > 0 ? sizing::in_two_lines(sizing::forecast(feed.store, settings.air.settings, updates)) : "";
     const FeedId id = admin::create_feed(folder, feed);
     fmt::print("Created feed {} with {} records in {}\n", config::feed_id_text(id), records, folder);
+    fmt::print("{}", outlook);
     describe_files(feed);
     return 0;
   }

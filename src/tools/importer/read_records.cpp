@@ -151,15 +151,34 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   return imported;
 }
 
-}  // namespace
+ImportedFile read_tape(const std::filesystem::path& file, const Schema& schema) {
+  ImportedFile imported;
+  const std::unique_ptr<TableFile> table = open_table(file, schema, {.all_rows = true}, imported.notes);
+  RecordReader reader(*table, schema);
+  imported.fields = reader.fields();
+  walk_rows(*table, 0, imported.notes,
+            [&](const csv::TableRow& row) { imported.records.add(reader.read(row), row.line); });
+  if (imported.records.size() == 0) throw InputError("it has no updates");
+  return imported;
+}
 
-ImportedFile read_records(const std::filesystem::path& file, const Schema& schema,
-                          const ImportOptions& options) {
+ImportedFile naming_errors(const std::filesystem::path& file, const std::function<ImportedFile()>& read) {
   try {
-    return read_table(file, schema, options);
+    return read();
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", file.string(), error.what()));
   }
+}
+
+}  // namespace
+
+ImportedFile read_updates(const std::filesystem::path& file, const Schema& schema) {
+  return naming_errors(file, [&] { return read_tape(file, schema); });
+}
+
+ImportedFile read_records(const std::filesystem::path& file, const Schema& schema,
+                          const ImportOptions& options) {
+  return naming_errors(file, [&] { return read_table(file, schema, options); });
 }
 
 }  // namespace kestrel::importer

@@ -21,4 +21,7 @@ struct ImportedFile {
 ImportedFile read_records(const std::filesystem::path& file, const Schema& schema,
                           const ImportOptions& options = {});
 
+/// Reads a file in which each row is one update. Its records stay in the file's order, and keys may repeat.
+ImportedFile read_updates(const std::filesystem::path& file, const Schema& schema);
+
 }  // namespace kestrel::importer

@@ -1,0 +1,1 @@
+kestrel_part(sizing LINKS kestrel_broadcast kestrel_importer TEST_LINKS kestrel_core)

@@ -1,0 +1,27 @@
+// Sizes a feed before it exists, by running the real broadcaster over its records in simulated time.
+#pragma once
+
+#include "server/broadcast/broadcaster.h"
+#include "tools/sizing/traffic.h"
+
+namespace kestrel::sizing {
+
+struct Forecast {
+  std::size_t records = 0;
+  std::uint64_t rate_bits_per_second = 0;
+  std::size_t cache_bytes = 0;
+  double updates_per_second = 0;
+  bool sampled = false;  ///< The updates were not made up.
+
+  std::uint64_t market_bytes = 0;
+  double change_bits_per_second = 0;  ///< Before parity, signatures and headers.
+  bool overloaded = false;            ///< The link cannot carry the updates, so what follows means little.
+  Duration cycle{};
+  broadcast::Outlook outlook;
+  std::size_t cache_to_fit = 0;  ///< A cache that holds the market with a little to spare.
+};
+
+/// `store` must have a record. Throws InputError if an update of the sample cannot be applied.
+Forecast forecast(store::Store store, const broadcast::AirSettings& settings, const Traffic& traffic);
+
+}  // namespace kestrel::sizing

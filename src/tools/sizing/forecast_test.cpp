@@ -1,0 +1,84 @@
+// A forecast is held against what a terminal on a lossy link really waits.
+#include "tools/sizing/forecast.h"
+
+#include "terminal/core/test_rig.h"
+
+namespace kestrel::sizing {
+namespace {
+
+using namespace terminal_testing;
+
+constexpr std::size_t kRecords = 40'000;
+constexpr std::size_t kNameBytes = 150;
+constexpr std::uint64_t kRate = 8'000'000;
+constexpr double kUpdatesPerSecond = 800;
+
+Traffic renamings(double updates_per_second) {
+  Traffic traffic{updates_per_second};
+  std::mt19937_64 random(3);  // NOLINT(cert-*): tests must repeat
+  for (std::size_t line = 0; line < 1000; ++line)
+    traffic.sample.add({numbered_key(random() % kRecords), Value(), Value(), noise(random, kNameBytes)},
+                       line);
+  return traffic;
+}
+
+Forecast forecast_for(std::size_t cache_bytes, const Traffic& traffic) {
+  return forecast(noisy_store(kRecords, kNameBytes),
+                  {.rate_bits_per_second = kRate, .terminal_cache_bytes = cache_bytes}, traffic);
+}
+
+void start_renaming(Rig& rig) {
+  rig.traffic = [&rig] {
+    std::vector<Command> commands;
+    while (static_cast<double>(commands.size()) <
+           kUpdatesPerSecond * seconds(rig.broadcaster.report_interval()))
+      commands.push_back(set_name(numbered_key(rig.random() % kRecords), noise(rig.random, kNameBytes)));
+    return commands;
+  };
+  rig.run(30s);
+}
+
+double wait_for_records(Rig& rig) {
+  const Instant start = rig.now;
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, 60s));
+  return seconds(rig.now - start);
+}
+
+TEST(Forecast, IsWithinAQuarterOfTheWaitsBeyondTheCache) {
+  const Forecast expected = forecast_for(4'000'000, renamings(kUpdatesPerSecond));
+  EXPECT_LT(expected.outlook.headroom, 0);
+  Rig rig(noisy_store(kRecords, kNameBytes), 4'000'000, kRate);
+  start_renaming(rig);
+  const auto expect_near = [](Duration planned, double real) {
+    EXPECT_NEAR(seconds(planned), real, real / 4);
+  };
+  expect_near(expected.outlook.record_wait, wait_for_records(rig));
+  expect_near(expected.cycle, seconds(rig.broadcaster.status().cycle));
+  rig.power_on();
+  expect_near(expected.outlook.record_start, wait_for_records(rig));
+}
+
+TEST(Forecast, NamesACacheInWhichNoReadWaits) {
+  const std::size_t cache = forecast_for(4'000'000, renamings(kUpdatesPerSecond)).cache_to_fit;
+  EXPECT_LT(cache, 2 * kRecords * kNameBytes);
+  Rig rig(noisy_store(kRecords, kNameBytes), cache, kRate);
+  start_renaming(rig);
+  EXPECT_EQ(wait_for_records(rig), 0);
+}
+
+TEST(Forecast, GoesOnChangingRecordsOnceAShortSampleHasRunOut) {
+  const Forecast expected = forecast_for(4'000'000, renamings(kUpdatesPerSecond));
+  EXPECT_GT(expected.change_bits_per_second, 0.9 * 8 * kUpdatesPerSecond * kNameBytes);
+  EXPECT_FALSE(expected.overloaded);
+}
+
+TEST(Forecast, RefusesASampleThatIsShorterThanAVersion) {
+  EXPECT_THROW(forecast_for(4'000'000, renamings(100'000)), InputError);
+}
+
+TEST(Forecast, SaysThatUpdatesJustPassTheLink) {
+  EXPECT_TRUE(forecast_for(4'000'000, renamings(static_cast<double>(kRate) / 8 / kNameBytes)).overloaded);
+}
+
+}  // namespace
+}  // namespace kestrel::sizing

@@ -1,0 +1,59 @@
+#include "tools/sizing/traffic.h"
+
+#include <fmt/format.h>
+
+namespace kestrel::sizing {
+namespace {
+
+/// A made-up update moves a number by up to this many units of its last digit.
+constexpr std::int64_t kLargestStep = 8;
+
+}  // namespace
+
+Batch UpdateSource::take(std::size_t count) {
+  if (const std::size_t rows = traffic_.sample.size(); rows > 0 && rows < count)
+    throw InputError(fmt::format(
+        "the sample has {} updates, and one version at this rate has {}: give a longer one", rows, count));
+  Batch batch;
+  while (batch.commands.size() < count)
+    batch.commands.push_back(traffic_.sample.size() > 0 ? sampled() : made_up());
+  return batch;
+}
+
+Command UpdateSource::made_up() {
+  Row row;
+  while (row.empty()) row = store_.row(static_cast<RecordId>(random_() % record_id(store_.page_count(), 0)));
+  const Schema& schema = store_.schema();
+  row.resize(schema.fields.size());
+  Command command{.key = std::get<std::string>(row[kKeyField])};
+  if (schema.groups.size() <= kFirstGroup) return command;
+  std::uniform_int_distribution<std::int64_t> step(-kLargestStep, kLargestStep);
+  for (const FieldIndex field : schema.groups[kFirstGroup]) {
+    if (const auto* number = std::get_if<std::int64_t>(&row[field]))
+      command.fields.emplace_back(field, wrapping_add(*number, step(random_)));
+  }
+  return command;
+}
+
+Command UpdateSource::sampled() {
+  if (next_row_ == traffic_.sample.size()) {
+    Command command = std::move(undo_.front());
+    undo_.pop_front();
+    if (undo_.empty()) next_row_ = 0;
+    return command;
+  }
+  const Row update = traffic_.sample.row(next_row_++);
+  Command command{.key = std::get<std::string>(update[kKeyField])};
+  const std::optional<RecordId> id = store_.find(command.key);
+  Row before = id ? store_.row(*id) : Row();
+  before.resize(update.size());
+  Command& undo = undo_.emplace_back(Command{id ? Command::Kind::kSet : Command::Kind::kDelete, command.key});
+  for (std::size_t field = kKeyField + 1; field < update.size(); ++field) {
+    if (!has_value(update[field])) continue;
+    command.fields.emplace_back(field, update[field]);
+    if (id) undo.fields.emplace_back(field, before[field]);
+  }
+  return command;
+}
+
+}  // namespace kestrel::sizing

@@ -1,0 +1,108 @@
+#include "tools/sizing/wording.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace kestrel::sizing {
+namespace {
+
+std::string megabytes(auto bytes) {
+  const double count = static_cast<double>(bytes) / 1e6;
+  return fmt::format("{:.{}f} MB", count, std::abs(count) < 1 ? 2 : 1);
+}
+
+std::string megabits(auto bits) { return fmt::format("{:.3g} Mbit/s", static_cast<double>(bits) / 1e6); }
+
+std::string span(Duration time) {
+  return time < std::chrono::milliseconds(50) ? "none" : fmt::format("{:.1f} s", seconds(time));
+}
+
+std::string traffic(const Forecast& forecast) {
+  if (forecast.updates_per_second <= 0) return "no updates";
+  return fmt::format("{:.0f} {}updates a second", forecast.updates_per_second,
+                     forecast.sampled ? "" : "made-up ");
+}
+
+std::string overload(const Forecast& forecast) {
+  return fmt::format(
+      "The link cannot carry {}: their changes alone take {} of its {}, and need parity and repair.\n"
+      "Publishers would be refused. Raise --rate, or publish fewer updates or fields.\n",
+      traffic(forecast), megabits(forecast.change_bits_per_second), megabits(forecast.rate_bits_per_second));
+}
+
+std::string fit(const Forecast& forecast) {
+  const double headroom = forecast.outlook.headroom;
+  return fmt::format(
+      fmt::runtime(headroom >= 0 ? "fits a cache of {} with {} to spare" : "passes a cache of {} by {}"),
+      megabytes(forecast.cache_bytes), megabytes(std::abs(headroom)));
+}
+
+std::string advice(const Forecast& forecast) {
+  if (forecast.cache_to_fit == forecast.cache_bytes)
+    return "The market fits. A faster --rate would shorten the waits from power-on.\n";
+  const std::string cache = fmt::format("give terminals --cache-bytes {}", forecast.cache_to_fit);
+  if (forecast.outlook.headroom >= 0)
+    return fmt::format("The market only just fits. To leave it room to grow, {}.\n", cache);
+  return fmt::format(
+      "The market does not fit. For first reads with no wait, {},\n"
+      "or leave out {} of records or fields. A faster --rate shortens every wait.\n",
+      cache, megabytes(-forecast.outlook.headroom));
+}
+
+}  // namespace
+
+std::string in_two_lines(const Forecast& forecast) {
+  if (forecast.overloaded) return overload(forecast);
+  return fmt::format(
+      "The market takes {} on air. With {} it {}\n"
+      "The wait for whole records is {} on a first read and {} from power-on. `kestrel plan` says more\n",
+      megabytes(forecast.market_bytes), traffic(forecast), fit(forecast), span(forecast.outlook.record_wait),
+      span(forecast.outlook.record_start));
+}
+
+std::string in_full(const Forecast& forecast) {
+  std::string text =
+      fmt::format("Market    {} records, {} on air\n", forecast.records, megabytes(forecast.market_bytes));
+  text += fmt::format("Updates   {}, whose changes take {} of the link's {}\n", traffic(forecast),
+                      megabits(forecast.change_bits_per_second), megabits(forecast.rate_bits_per_second));
+  if (forecast.overloaded) return text + "\n" + overload(forecast);
+  const broadcast::Outlook& outlook = forecast.outlook;
+  text += fmt::format("Headroom  {} in a cache of {}\nCycle     {}\n\n", megabytes(outlook.headroom),
+                      megabytes(forecast.cache_bytes), span(forecast.cycle));
+  const auto row = [&](std::string_view name, std::string_view prices, std::string_view records) {
+    text += fmt::format("{:<22}{:>13}{:>16}\n", name, prices, records);
+  };
+  row("Wait for 500 records", "First group", "Whole records");
+  row("A first read", span(outlook.price_wait), span(outlook.record_wait));
+  row("From power-on", span(outlook.price_start), span(outlook.record_start));
+  text += "\n" + advice(forecast);
+  if (forecast.updates_per_second > 0 && !forecast.sampled) {
+    text +=
+        "Made-up updates move only the first group's numbers. If yours change more, give a sample with "
+        "--updates.\n";
+  }
+  return text;
+}
+
+std::string as_json(const Forecast& forecast) {
+  using Json = nlohmann::ordered_json;
+  const broadcast::Outlook& outlook = forecast.outlook;
+  const auto waits = [](Duration first, Duration other) {
+    return Json{{"first", seconds(first)}, {"other", seconds(other)}};
+  };
+  Json json{{"records", forecast.records},
+            {"market_bytes", forecast.market_bytes},
+            {"change_bits_per_s", std::llround(forecast.change_bits_per_second)},
+            {"overloaded", forecast.overloaded}};
+  if (!forecast.overloaded) {
+    json.update({{"headroom_bytes", std::llround(outlook.headroom)},
+                 {"cache_to_fit_bytes", forecast.cache_to_fit},
+                 {"cycle_s", seconds(forecast.cycle)},
+                 {"first_read_wait_s", waits(outlook.price_wait, outlook.record_wait)},
+                 {"power_on_wait_s", waits(outlook.price_start, outlook.record_start)}});
+  }
+  return json.dump(2) + "\n";
+}
+
+}  // namespace kestrel::sizing
