@@ -1,4 +1,4 @@
-# Example Prometheus rules for one feed's servers, scraped under the job name "kestrel".
+# Prometheus rules for one feed's servers, scraped under the job name "kestrel".
 groups:
   - name: kestrel-server
     rules:
@@ -55,6 +55,26 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Changes are crowding out the disks, so terminals wait longer.
+      - alert: MarketNearlyOutgrowsCache
+        # It still fits, but with under a fiftieth of its size to spare, or not for another day at this pace.
+        expr: >-
+          min(kestrel_server_air_headroom_bytes) >= 0 and (
+            min(kestrel_server_air_headroom_bytes) < 0.02 * max(kestrel_server_air_market_bytes)
+            or min(kestrel_server_air_headroom_bytes) < 86400 * max(
+              deriv(kestrel_server_air_market_bytes[6h]) and kestrel_server_air_market_bytes offset 6h))
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The market is about to outgrow terminals' caches. `kestrel plan` says what to change.
+      - alert: MarketOutgrewCache
+        # A market that was planned to be beyond the cache has never fitted, and raises no alert.
+        expr: >-
+          max(kestrel_server_air_headroom_bytes) < 0
+          and max(quantile_over_time(0.9, kestrel_server_air_headroom_bytes[1d])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The market no longer fits terminals' caches, so first reads wait. `kestrel status` says how long.
       - alert: SendsFailing
         expr: rate(kestrel_server_air_failed_sends_total[5m]) > 0
         for: 1m

@@ -14,6 +14,7 @@ import pytest
 
 from harness import BUILD, DEADLINE_S, ROOT, kestrel
 from rig import programs
+from test_installed_manual import dead_links
 
 PACKAGES = BUILD / "packages"
 
@@ -35,6 +36,13 @@ def installed(tmp_path, monkeypatch):
     run(sys.executable, "-m", "pip", "install", *offline, *PACKAGES.glob("*.whl"))
     monkeypatch.setattr(programs, "KESTREL", root / "usr/bin/kestrel")
     return root
+
+
+def test_the_packages_hold_the_manual_the_alerts_and_the_dashboard(installed):
+    manual = (installed / "usr/share/doc/kestrel").resolve()
+    assert (manual / "README.md").is_file() and list(dead_links(manual)) == []
+    shipped = {file.name for file in (installed / "usr/share/kestrel").iterdir()}
+    assert shipped == {"server-alerts.yml", "terminal-alerts.yml", "dashboard.json"}
 
 
 def test_the_packages_value_500_contracts_of_a_real_exchange_file(

@@ -1,10 +1,7 @@
 // Serves a server's status, metrics and readiness over HTTP. Nothing here changes anything or shows a record.
 #pragma once
 
-#include <functional>
-#include <memory>
-
-#include "base/config/address.h"
+#include "server/status/page_server.h"
 
 namespace kestrel::status {
 
@@ -17,11 +14,9 @@ class StatusServer {
 
   /// Throws InputError if the address is taken.
   StatusServer(const config::HostPort& address, const Sources& sources);
-  ~StatusServer();
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  PageServer server_;
 };
 
 }  // namespace kestrel::status

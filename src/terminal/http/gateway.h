@@ -14,6 +14,7 @@ class Gateway {
   Gateway(Terminal& terminal, FeedId feed, const config::HostPort& address, const OnListening& on_listening);
 
   [[nodiscard]] config::HostPort address() const { return server_.address(); }
+  [[nodiscard]] std::string metrics() const { return routes_.metrics(); }
 
  private:
   Routes routes_;

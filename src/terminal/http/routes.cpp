@@ -39,8 +39,7 @@ Reply Routes::handle(HttpRequest request, Caller& caller) {
   const bool get = request.method == "GET";
   const bool post = request.method == "POST";
   if (std::optional<Reply> file = page_file(path); get && file) return std::move(*file);
-  if (get && path == "/metrics")
-    return {metrics_text(terminal_.status(), open_calls_), 200, "text/plain; version=0.0.4"};
+  if (get && path == "/metrics") return {metrics(), 200, "text/plain; version=0.0.4"};
   if (get && path == "/v1/status") return {to_json(terminal_.status())};
   if (get && path == "/v1/feed") return {to_json(terminal_.feed(Duration{}))};
 
@@ -51,6 +50,8 @@ Reply Routes::handle(HttpRequest request, Caller& caller) {
   if (post && path == "/v1/value/watch") watch_value(value_call(std::move(request)), caller);
   throw HttpRefusal(404, "no such path, or not with this method");
 }
+
+std::string Routes::metrics() const { return metrics_text(terminal_.status(), open_calls_); }
 
 std::shared_ptr<void> Routes::take_slot() {
   const std::size_t open = ++open_calls_;

@@ -14,6 +14,8 @@ class Routes {
 
   /// May be called from many threads.
   Reply handle(HttpRequest request, Caller& caller);
+  /// In Prometheus's text format. It holds no record.
+  [[nodiscard]] std::string metrics() const;
 
  private:
   /// Counts as an open call while it lives. Throws HttpRefusal if too many are open.

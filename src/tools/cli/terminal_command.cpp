@@ -5,6 +5,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/stop_signal.h"
+#include "server/status/page_server.h"
 #include "terminal/http/gateway.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_address.h"
@@ -53,14 +54,19 @@ void raise_descriptor_limit() {
 struct RunTerminal {
   TerminalFlags terminal_flags;
   std::string listen = "127.0.0.1:7800";
+  std::string metrics_listen;
 
   void declare(CLI::App& app) {
     terminal_flags.declare(app);
     app.add_option("--listen", listen, "A loopback address for HTTP")->capture_default_str();
+    app.add_option("--metrics-listen", metrics_listen,
+                   "A host:port that serves /metrics alone, and need not be loopback");
   }
 
   [[nodiscard]] int run() const {
     const config::HostPort address = config::HostPort::parse(listen);
+    const std::optional<config::HostPort> metrics_address =
+        metrics_listen.empty() ? std::nullopt : std::optional(config::HostPort::parse(metrics_listen));
     raise_descriptor_limit();
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
     const config::TerminalConfig settings = terminal_flags.settings();
@@ -74,6 +80,12 @@ struct RunTerminal {
       }
     });
     spdlog::info("Serving http://{}/", gateway.address().to_string());
+    std::optional<status::PageServer> metrics;
+    if (metrics_address) {
+      const auto page = [&] { return status::PageServer::Page{gateway.metrics(), status::kMetricsType}; };
+      metrics.emplace(*metrics_address, status::PageServer::Pages{{"/metrics", page}});
+      spdlog::info("Serving http://{}/metrics", metrics_address->to_string());
+    }
     attend_until_stopped(*terminal);
     return 0;
   }
