@@ -62,7 +62,7 @@ def plan(market, *options, check=True):
 def test_the_plan_is_within_a_quarter_of_the_bench(market):
     updates = ["--updates", market / "sample.csv", "--updates-per-second", UPDATES_PER_S]
     planned = json.loads(plan(market, *LINK, *updates, "--json").stdout)
-    code, real = lab("bench", market, "--terminals", 3, "--seconds", 80, "--late-share", 0, "--json")
+    code, real = lab("bench", market, "--terminals", 3, "--seconds", 80, "--late-share", 0.34, "--json")
     assert code == 0
     for figure, wait in [("first_read_wait_s", "new_records"), ("power_on_wait_s", "power_on_records")]:
         assert planned[figure]["other"] == pytest.approx(real["wait_s"][wait]["p50"], rel=0.25)
