@@ -9,16 +9,15 @@ namespace {
 struct Filing {
   AirMap& map;
   wire::SchemaCollector& schemas;
-  std::uint32_t block;
   Duration at;
   bool warming;
-  std::uint8_t first_shard;
-  std::uint8_t last_shard;
+  AirMap::Chance where;
 
   void add(PageNumber page, GroupIndex group, Version version, Version unchanged_since) const {
     if (group >= map.chances.size()) map.chances.resize(group + 1U);
     if (page >= map.chances[group].size()) map.chances[group].resize(page + 1U);
-    map.chances[group][page].push_back({block, version, unchanged_since, first_shard, last_shard});
+    map.chances[group][page].push_back(
+        {at, version, unchanged_since, where.lane, where.first_row, where.last_row});
   }
 
   void operator()(const wire::ReportFrame& report) const {
@@ -52,24 +51,26 @@ struct Filing {
 class Mapper {
  public:
   Mapper(const inspect::AirSource& source, Duration warm_up)
-      : feed_(source.feed), warm_up_(warm_up), receiver_(source.feed, source.root_key, 0) {}
+      : feed_(source.feed), warm_up_(warm_up), receiver_(source.feed, source.root_key) {}
 
   void add(Duration at, ByteView datagram) {
     auto parsed = wire::read_packet(datagram);
     auto* packet = std::get_if<wire::AirPacket>(&parsed);
     if (packet == nullptr || packet->feed_tag != wire::feed_tag(feed_)) return;
     const ByteView shard = std::exchange(packet->shard, {});
-    const auto [place, is_new] = map_.places.try_emplace(packet->block, map_.blocks.size());
-    if (is_new) map_.blocks.push_back({*packet});
-    map_.blocks[place->second].packets.push_back(map_.packets.size());
-    map_.packets.push_back({place->second, packet->index});
+    const wire::BlockId id = packet->block;
+    if (packet->shape.data == 0 && wire::channel_of(id) == wire::Channel::kBulk) {
+      if (!file_row(id)) return;
+    } else {
+      const auto [place, is_new] = map_.places.try_emplace(id, map_.blocks.size());
+      if (is_new) map_.blocks.push_back({*packet});
+      if (is_new && packet->shape.data == 0) map_.blocks.back().contents.assign(shard.begin(), shard.end());
+      map_.blocks[place->second].packets.push_back(map_.packets.size());
+      map_.packets.push_back({place->second, packet->index});
+    }
     map_.arrivals.push_back(at);
     map_.digests.push_back(workload::digest_text(as_text(datagram)));
-    const wire::Received received = receiver_.receive(datagram, Instant(at));
-    if (const auto* block = std::get_if<wire::Block>(&received))
-      file(*block, place->second, shard.size(), at);
-    if (is_new && std::holds_alternative<wire::RepairPacket>(received))
-      map_.blocks.back().contents.assign(shard.begin(), shard.end());
+    receiver_.receive(datagram, Instant(at), [&](const wire::Block& block) { file(block, at); });
   }
 
   AirMap finish() {
@@ -80,35 +81,86 @@ class Mapper {
   }
 
  private:
-  void file(const wire::Block& block, std::uint32_t place, std::size_t shard_bytes, Duration at) {
+  /// What a manifest has said of a packet.
+  struct Announced {
+    std::uint32_t block = 0;
+    std::uint32_t lane = 0;
+    std::uint64_t row = 0;
+    wire::ManifestFrame::Packet packet;
+    wire::ManifestFrame::Window window;
+  };
+
+  /// Leaves out a packet that comes before its manifest, as only those at the recording's start do.
+  bool file_row(wire::BlockId id) {
+    const auto node = announced_.extract(id);
+    if (node.empty()) return false;
+    const auto& [block, lane, row, packet, window] = node.mapped();
+    const auto place = static_cast<std::uint32_t>(map_.packets.size());
+    map_.packets.push_back({.block = block, .in_run = true});
+    if (packet.reach > 0) {
+      map_.lanes[lane].sums.push_back(
+          {place, repair::lane_sum(window.next_sum, window.classes, row - packet.reach, row, 1),
+           window.sums});
+    } else {
+      map_.lanes[lane].rows.emplace_back(row, place);
+      last_row_ = {.lane = lane, .last_row = row};
+    }
+    return true;
+  }
+
+  void announce(wire::ManifestFrame manifest, Epoch epoch, std::uint32_t block) {
+    const auto [first_lane, is_new] = lanes_.try_emplace({epoch, manifest.serial}, map_.lanes.size());
+    if (is_new) map_.lanes.resize(map_.lanes.size() + wire::kLaneCount);
+    frames_end_.resize(map_.lanes.size());
+    row_bytes_ = manifest.row_bytes;
+    for (const wire::ManifestFrame::Packet& packet : manifest.packets) {
+      wire::ManifestFrame::Window& window = manifest.windows[packet.lane];
+      announced_[wire::block_id(epoch, wire::Channel::kBulk, manifest.first_number++)] = {
+          block, first_lane->second + packet.lane, window.next_row, packet, window};
+      ++(packet.reach == 0 ? window.next_row : window.next_sum);
+    }
+  }
+
+  /// A frame comes with its last row, and begins in the one where the frame before it ended.
+  AirMap::Chance locate(std::size_t frame_bytes) {
+    AirMap::Chance where = last_row_;
+    const std::uint64_t most_rows = std::min(frame_bytes / row_bytes_ + 1, where.last_row);
+    where.first_row =
+        std::max(std::exchange(frames_end_[where.lane], where.last_row), where.last_row - most_rows);
+    return where;
+  }
+
+  void file(const wire::Block& block, Duration at) {
     if (map_.lineage != 0 && map_.lineage != block.label.lineage)
       throw InputError("the recording has two lineages");
     map_.lineage = block.label.lineage;
+    const std::uint32_t place = map_.packets.back().block;
     AirMap::Block& filed = map_.blocks[place];
-    if (filed.whole_at != Duration{}) return;
-    filed.whole_at = at;
+    if (!block.from_rows && filed.whole_at != Duration{}) return;
+    if (!block.from_rows) filed.whole_at = at;
     const bool has_reports = block.label.channel == wire::Channel::kReport;
     if (has_reports) filed.contents.assign(block.payload.begin(), block.payload.end());
-    const wire::BlockShape shape = filed.header.shape;
-    const std::size_t end = wire::seal_bytes(block.label.with_certificate) +
-                            (shape.data - shape.head) * wire::kManifestEntryBytes + block.payload.size();
-    const auto shard_at = [&](std::size_t left) {
-      return static_cast<std::uint8_t>((end - left) / shard_bytes);
-    };
+    const Filing filing{map_, schemas_, at, at < warm_up_,
+                        block.from_rows ? locate(block.payload.size()) : AirMap::Chance{}};
     for (Reader payload(has_reports ? filed.contents : block.payload); !payload.done();) {
-      const std::uint8_t first_shard = shard_at(payload.remaining());
       const auto frame = wire::read_frame(payload);
       if (!frame) continue;
-      std::visit(
-          Filing{map_, schemas_, place, at, at < warm_up_, first_shard, shard_at(payload.remaining() + 1)},
-          *frame);
+      std::visit(filing, *frame);
+      if (const auto* manifest = std::get_if<wire::ManifestFrame>(&*frame))
+        announce(*manifest, block.label.epoch, place);
       if (has_reports) filed.frames.push_back(*frame);
     }
   }
 
   FeedId feed_;
   Duration warm_up_;
-  wire::BlockReceiver receiver_;
+  repair::AirReceiver receiver_;
+  std::map<wire::BlockId, Announced> announced_;
+  std::map<std::pair<Epoch, std::uint32_t>, std::uint32_t>
+      lanes_;  ///< The first of each sender's, by its serial.
+  std::size_t row_bytes_ = 1;
+  AirMap::Chance last_row_;
+  std::vector<std::uint64_t> frames_end_;  ///< By lane, the row in which the last frame ended.
   wire::SchemaCollector schemas_;
   AirMap map_;
 };

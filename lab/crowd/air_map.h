@@ -4,8 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "format/wire/block_receiver.h"
-#include "format/wire/frames.h"
+#include "format/repair/air_receiver.h"
 #include "lab/workload/digest.h"
 #include "tools/inspect/recording.h"
 
@@ -27,8 +26,19 @@ struct AirMap {
   ~AirMap() = default;
 
   struct Packet {
-    std::uint32_t block = 0;
+    std::uint32_t block = 0;  ///< For one of the bulk channel's rows or sums, that of its manifest.
     std::uint8_t index = 0;
+    bool in_run = false;  ///< It is such a row or sum.
+  };
+  /// One of the bulk channel's lanes, under one sender.
+  struct Lane {
+    struct Sum {
+      std::uint32_t place = 0;
+      repair::RowSum rows;  ///< Its window's end counts rows, not bytes.
+      std::uint32_t most_unknowns = 0;
+    };
+    std::vector<std::pair<std::uint64_t, std::uint32_t>> rows;  ///< Each one's number and place, in order.
+    std::vector<Sum> sums;
   };
   struct Block {
     wire::AirPacket header;           ///< With no shard.
@@ -40,11 +50,12 @@ struct AirMap {
   /// A way to get a page's group: the page itself, or a window that clears a copy held since some version.
   struct Chance {
     static constexpr Version kWholePage = UINT64_MAX;
-    std::uint32_t block = 0;
+    Duration at{};  ///< For a terminal that loses nothing.
     Version version = 0;
     Version unchanged_since = kWholePage;
-    std::uint8_t first_shard = 0;  ///< With `last_shard`: where its frame lies in the block.
-    std::uint8_t last_shard = 0;
+    std::uint32_t lane = 0;
+    std::uint64_t first_row = 0;  ///< With `last_row`: where its frame lies.
+    std::uint64_t last_row = 0;
   };
 
   /// Empty if the page never airs in this group.
@@ -58,8 +69,9 @@ struct AirMap {
   std::vector<workload::Digest>
       digests;  ///< Of each packet, as the bench's terminals name those that they drop.
   std::deque<Block> blocks;
+  std::vector<Lane> lanes;
   std::map<wire::BlockId, std::uint32_t> places;           ///< In `blocks`.
-  std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of `whole_at`.
+  std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of time.
   std::vector<std::pair<Duration, Version>> newest_aired;  ///< Each time that it rose.
   std::map<Duration, std::vector<wire::DiskPlan>> disks;   ///< From each beacon.
 

@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 // As a terminal has them.
 constexpr Duration kLateness = 500ms;
 constexpr Duration kShortestSilence = 600ms;
-constexpr Duration kSalvageDelay = 60ms;
 
 constexpr std::uint32_t kNeverAired = UINT32_MAX;
 
@@ -64,20 +63,12 @@ class CountingListener {
   }
 
   /// When the block completes, if it does.
-  Duration gather(std::uint32_t number) {
+  [[nodiscard]] Duration gather(std::uint32_t number) const {
     const AirMap::Block& block = air_.map.blocks[number];
-    const wire::BlockShape shape = block.header.shape;
-    wire::ShardFlags present;
-    std::size_t whole_shards = 0;
+    std::size_t shards = 0;
     for (const std::uint32_t place : block.packets) {
-      if (lost_[place] != 0) continue;
-      const std::uint8_t index = air_.map.packets[place].index;
-      present[index] = true;
-      if (index < shape.first_head_parity() && ++whole_shards == shape.data) return air_.map.arrivals[place];
+      if (lost_[place] == 0 && ++shards == block.header.shape.data) return air_.map.arrivals[place];
     }
-    if (shape.head_parity() > 0)
-      hearing_.salvaged[number] = {air_.map.arrivals[block.packets.back()] + kSalvageDelay,
-                                   usable_shards(shape, present)};
     return kNever;
   }
 
@@ -206,7 +197,9 @@ std::optional<CountedAir> CountedAir::of(const AirMap& air, Duration from) {
 }
 
 Hearing listen_by_counting(const CountedAir& air, const LostPackets& lost) {
-  return CountingListener(air, lost).play();
+  Hearing hearing = CountingListener(air, lost).play();
+  hearing.mend_rows(air.map, lost);
+  return hearing;
 }
 
 }  // namespace kestrel::lab::crowd

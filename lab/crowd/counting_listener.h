@@ -18,7 +18,7 @@ struct CountedAir {
 
   const AirMap& map;
   Duration from{};
-  std::vector<Block> blocks;       ///< Of reports and of pages, from that time on.
+  std::vector<Block> blocks;       ///< Of reports and of manifests, from that time on.
   std::vector<Duration> whole_at;  ///< Of every block in the map.
   std::size_t row_bytes = 0;
   const wire::BeaconFrame* beacon = nullptr;  ///< The last before that time.

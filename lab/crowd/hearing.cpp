@@ -9,6 +9,42 @@ void set_open(std::vector<Gap>& gaps, bool open, Duration now) {
   if (!open && was_open) gaps.back().open.end = now;
 }
 
+/// Runs the shipped solver on one lane's coefficients, without their bytes. It takes the cache to hold every
+/// page.
+class LaneModel {
+ public:
+  /// It sets the time of each row that it solves for.
+  explicit LaneModel(std::map<std::uint64_t, Duration>& lost) : lost_(lost) {
+    for (const auto& [row, at] : lost) missing_.push_back(row);
+  }
+
+  void take(const AirMap::Lane::Sum& sum, Duration at) {
+    const auto& [first, end, classes] = sum.rows.window;
+    terms_.clear();
+    for (auto row = std::ranges::lower_bound(missing_, first); row != missing_.end() && *row < end; ++row) {
+      if (*row % classes == sum.rows.row_class)
+        terms_.push_back({{*row}, repair::coefficient(sum.rows.packet, *row)});
+      if (terms_.size() > sum.most_unknowns) return;
+    }
+    if (terms_.empty()) return;
+    repair::LinearSystem& system = systems_[{classes, sum.rows.row_class}];
+    longest_ = std::max(longest_, end - first);
+    system.forget_before(end - std::min(end, 2 * longest_));
+    for (const auto& [unknown, bytes] : system.add(terms_, {})) {
+      if (lost_.at(unknown.row) != kNever) continue;
+      lost_.at(unknown.row) = at;
+      missing_.erase(std::ranges::lower_bound(missing_, unknown.row));
+    }
+  }
+
+ private:
+  std::map<std::uint64_t, Duration>& lost_;
+  std::deque<std::uint64_t> missing_;
+  std::map<std::pair<std::uint8_t, std::uint8_t>, repair::LinearSystem> systems_;
+  std::vector<repair::LinearSystem::Term> terms_;
+  std::uint64_t longest_ = 0;
+};
+
 }  // namespace
 
 void Hearing::observe(core::Gap gap, Duration now) {
@@ -26,13 +62,31 @@ void Hearing::skipped(Section section, const Skip& skip) {
   }
 }
 
-Duration Hearing::arrival(const AirMap::Chance& chance) const {
-  const auto found = salvaged.find(chance.block);
-  if (found == salvaged.end()) return completed[chance.block];
-  for (std::size_t shard = chance.first_shard; shard <= chance.last_shard; ++shard) {
-    if (!found->second.shards[shard]) return completed[chance.block];
+void Hearing::mend_rows(const AirMap& air, const LostPackets& lost) {
+  std::vector<bool> unusable(air.packets.size());
+  for (const std::uint32_t place : lost) unusable[place] = true;
+  const auto lacks = [&](std::uint32_t place) {
+    return unusable[place] || completed[air.packets[place].block] == kNever;
+  };
+  for (const AirMap::Lane& lane : air.lanes) {
+    std::map<std::uint64_t, Duration>& rows = lost_rows.emplace_back();
+    for (const auto& [row, place] : lane.rows) {
+      if (lacks(place)) rows.emplace_hint(rows.end(), row, kNever);
+    }
+    LaneModel model(rows);
+    for (const AirMap::Lane::Sum& sum : lane.sums) {
+      if (!lacks(sum.place)) model.take(sum, air.arrivals[sum.place]);
+    }
   }
-  return found->second.at;
+}
+
+Duration Hearing::arrival(const AirMap::Chance& chance) const {
+  const std::map<std::uint64_t, Duration>& rows = lost_rows[chance.lane];
+  Duration at = chance.at;
+  for (auto row = rows.lower_bound(chance.first_row); row != rows.end() && row->first <= chance.last_row;
+       ++row)
+    at = std::max(at, row->second);
+  return at;
 }
 
 LostPackets draw_losses(const AirMap& air, workload::Weather weather, Duration from, Duration zero) {
@@ -40,15 +94,6 @@ LostPackets draw_losses(const AirMap& air, workload::Weather weather, Duration f
   LostPackets lost = weather.losses_among(std::span(air.arrivals).subspan(first), zero);
   for (std::uint32_t& place : lost) place += first;
   return lost;
-}
-
-wire::ShardFlags usable_shards(wire::BlockShape shape, wire::ShardFlags shards) {
-  std::size_t for_head = (shards >> shape.first_head_parity()).count();
-  for (std::size_t index = 0; index < shape.head; ++index) {
-    for_head += shards[index] ? 1 : 0;
-    shards.set(index);
-  }
-  return for_head >= shape.head ? shards : wire::ShardFlags();
 }
 
 core::Gap gap_of(bool silent, const BySection<Version>& taken, Version latest_sent) {

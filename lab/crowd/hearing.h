@@ -25,19 +25,16 @@ struct Hearing {
     Version to = 0;
   };
 
-  /// What was had of a block that stopped short.
-  struct Salvage {
-    Duration at{};
-    wire::ShardFlags shards;
-  };
-
   void observe(core::Gap gap, Duration now);
   void skipped(Section section, const Skip& skip);
+  /// Works out when the bulk channel's lost rows are solved for, once all blocks have been heard.
+  void mend_rows(const AirMap& air, const LostPackets& lost);
   /// When that frame came, or kNever.
   [[nodiscard]] Duration arrival(const AirMap::Chance& chance) const;
 
   std::vector<Duration> completed;  ///< By block.
-  std::map<std::uint32_t, Salvage> salvaged;
+  std::vector<std::map<std::uint64_t, Duration>>
+      lost_rows;  ///< By lane: when each was solved for, or kNever.
   /// While each section is not served. The other section waits for the first too.
   BySection<std::vector<Gap>> gaps;
   BySection<std::vector<Skip>> skips;
@@ -46,9 +43,6 @@ struct Hearing {
   std::uint64_t unnoticed = 0;
 };
 
-/// The data shards that a terminal can use of a block that stopped short. None unless it can rebuild the
-/// head.
-wire::ShardFlags usable_shards(wire::BlockShape shape, wire::ShardFlags shards);
 core::Gap gap_of(bool silent, const BySection<Version>& taken, Version latest_sent);
 
 }  // namespace kestrel::lab::crowd

@@ -18,29 +18,31 @@ class Listener {
  public:
   Listener(const AirMap& air, Duration warm_up)
       : air_(air), warm_up_(warm_up), due_(air.newest_aired.begin()) {
-    hearing_.completed.assign(air.blocks.size(), kNever);
+    for (const AirMap::Block& block : air.blocks)
+      hearing_.completed.push_back(block.whole_at < warm_up ? block.whole_at : kNever);
   }
 
   void receive(AirMap::Packet packet, Duration at) {
+    if (packet.in_run) return;
     const AirMap::Block& block = air_.blocks[packet.block];
     wire::AirPacket header = block.header;
     if (wire::channel_of(header.block) == wire::Channel::kRepair) {
-      if (reports_.take(wire::RepairPacket{header.block, block.contents})) apply_reports(at);
+      if (reports_.take(wire::RowPacket{header.block, block.contents}, Instant(at))) apply_reports(at);
       return;
     }
     header.index = packet.index;
+    header.shard = as_bytes("-");
     if (!collector_.add(header, Instant(at))) return;
     collector_.settle(header.block, Instant(at));
     hearing_.completed[packet.block] = at;
+    if (block.frames.empty()) return;
     note_gap(at);
     const wire::Block labelled{.label = {.epoch = wire::epoch_of(header.block)}, .arrival = Instant(at)};
     for (const wire::Frame& frame : block.frames) take(frame, labelled);
-    if (!block.frames.empty()) apply_reports(at);
+    apply_reports(at);
   }
 
   void tick(Duration now) {
-    while (const wire::OpenBlock* block = collector_.next_stalled(Instant(now)))
-      hearing_.salvaged[air_.places.at(block->id)] = {now, usable_shards(block->shape, block->present)};
     collector_.expire(Instant(now));
     if (beacon_ == nullptr) return;
     note_gap(now);
@@ -126,7 +128,9 @@ Hearing listen(const AirMap& air, const LostPackets& lost, Duration from) {
       listener.receive(air.packets[place], at);
     }
   }
-  return listener.finish();
+  Hearing hearing = listener.finish();
+  hearing.mend_rows(air, lost);
+  return hearing;
 }
 
 }  // namespace kestrel::lab::crowd

@@ -4,10 +4,11 @@
 #include <ranges>
 #include <set>
 
-#include "format/wire/shard_collector.h"
-
 namespace kestrel::lab::crowd {
 namespace {
+
+/// No page is solved for later than this after it aired.
+constexpr Duration kLongestMending = std::chrono::seconds(15);
 
 Duration outside_gaps(const std::vector<Gap>& gaps, Duration at) {
   for (const Gap& gap : gaps) {
@@ -36,9 +37,8 @@ Needs::Needs(const AirMap& air, const std::vector<std::string>& keys, bool whole
 // current at the version `held`.
 Duration Needs::first_chance(std::span<const AirMap::Chance> chances, const Hearing& hearing, Duration since,
                              Version least, std::optional<Version> held) const {
-  const auto first = std::ranges::partition_point(chances, [&](const AirMap::Chance& chance) {
-    return air_.blocks[chance.block].whole_at < since - wire::ShardCollector::kPatience;
-  });
+  const auto first = std::ranges::partition_point(
+      chances, [&](const AirMap::Chance& chance) { return chance.at < since - kLongestMending; });
   for (const AirMap::Chance& chance : std::ranges::subrange(first, chances.end())) {
     const bool serves =
         chance.unchanged_since == AirMap::Chance::kWholePage || (held && chance.unchanged_since <= *held);

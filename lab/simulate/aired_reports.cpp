@@ -15,7 +15,7 @@ void AiredReports::hear(const wire::Block& block, Time now) {
 void AiredReports::hear(ByteView datagram, Time now) {
   const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
   if (wire::channel_of(packet.block) == wire::Channel::kRepair &&
-      receiver_.take(wire::RepairPacket{packet.block, packet.shard}))
+      receiver_.take(wire::RowPacket{packet.block, packet.shard}, Instant(now)))
     read_streams(now);
 }
 

@@ -19,8 +19,6 @@ class Auditor {
   /// `admitted` says that the terminal itself counts a block as ended by this datagram.
   void received(ByteView datagram, Time arrival, bool admitted = false);
   void advance(Time now) { tap_.advance(now); }
-  /// A terminal that has given up part of a block salvages the rest at a moment of its own.
-  void salvaged(Time now) { tap_.salvage(now + wire::ShardCollector::kPatience); }
   void told(const core::CoreEvent& event);
   void pinned(core::PinId pin, const core::PinStart& start);
 

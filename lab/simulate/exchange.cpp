@@ -169,10 +169,10 @@ Epoch Exchange::epoch_of(Version version) const {
 
 void Exchange::listen(const std::vector<Bytes>& air) {
   for (const Bytes& datagram : air) {
-    if (const auto block = tap_.hear(datagram, now_)) {
-      reports_.hear(*block, now_);
-      cycles_.hear(*block, now_);
-    }
+    tap_.hear(datagram, now_, [this](const wire::Block& block) {
+      reports_.hear(block, now_);
+      cycles_.hear(block, now_);
+    });
     reports_.hear(datagram, now_);
   }
   tap_.advance(now_);

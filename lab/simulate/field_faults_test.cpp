@@ -78,7 +78,7 @@ TEST_F(WarmTerminal, AFloodOfForgedShardsCostsPagesButNoRightAnswerAndNoMemory) 
   for (std::uint8_t index = 0; index < 200; ++index) {
     for (std::uint32_t number = 0; number < 20; ++number) {
       const wire::BlockId block = wire::block_id(99, wire::Channel::kBulk, number);
-      in_flight.emplace(now, wire::write_packet({wire::feed_tag(kFeed), block, {240, 10, 2}, index, shard}));
+      in_flight.emplace(now, wire::write_packet({wire::feed_tag(kFeed), block, {240, 10}, index, shard}));
     }
     run(kStep);
     ASSERT_LE(desk.status(now).cache_bytes, kCacheBytes);

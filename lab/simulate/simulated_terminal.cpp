@@ -22,10 +22,8 @@ void SimulatedTerminal::receive(ByteView datagram, Time arrival) {
 }
 
 void SimulatedTerminal::advance(Time now) {
-  const std::uint64_t salvaged = status(now).receiver.blocks_salvaged;
   core_->advance(local(now));
   core_->check_invariants();
-  if (status(now).receiver.blocks_salvaged > salvaged) auditor_.salvaged(now);
   auditor_.advance(now);
   pass_on_events();
   auditor_.check_memory(status(now).cache_bytes);

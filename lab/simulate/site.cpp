@@ -139,7 +139,7 @@ void Site::count_since_start(Time now) {
   tally_["gaps"] += status.gaps;
   tally_["gaps abandoned"] += status.gaps_abandoned;
   tally_["pages revalidated"] += status.pages_revalidated;
-  tally_["blocks salvaged"] += status.receiver.blocks_salvaged;
+  tally_["rows of pages recovered"] += status.receiver.rows_recovered;
 }
 
 void Site::finish(Time now) {

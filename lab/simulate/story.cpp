@@ -60,24 +60,28 @@ void Story::step() {
 }
 
 void Story::carry(const Bytes& datagram) {
-  const auto block = tap_.hear(datagram, now);
   taken_apart_ = taken_apart_ || fate;
-  // Keeps pace with the sender's block numbers, so that none is used twice. Repair depends on its epoch.
-  if (block && !taken_apart_) encoder_.encode(block->label, {}, 0);
+  tap_.hear(datagram, now, [this](const wire::Block& block) {
+    // Keeps pace with the sender's block numbers, so that none is used twice. Repair depends on its epoch.
+    if (!taken_apart_ && !block.from_rows) encoder_.encode(block.label, {}, 0);
+    if (taken_apart_ && !deaf) carry_frames(block);
+  });
   if (deaf) return;
   const wire::Channel channel =
       wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block);
   if (without_repair && channel == wire::Channel::kRepair) return;
   if (!taken_apart_ || channel == wire::Channel::kRepair) in_flight.emplace(now, datagram);
-  if (!taken_apart_ || !block) return;
-  for (Reader payload(block->payload); !payload.done();) {
+}
+
+void Story::carry_frames(const wire::Block& block) {
+  for (Reader payload(block.payload); !payload.done();) {
     auto frame = wire::read_frame(payload);
     const auto delay = frame && fate ? fate(*frame) : 0s;
     if (!frame || !delay) continue;
     if (alter) alter(*frame);
     Bytes alone;
     wire::write_frame(alone, *frame);
-    for (Bytes& packet : encoder_.encode(block->label, alone, 0))
+    for (Bytes& packet : encoder_.encode(block.label, alone, 0))
       in_flight.emplace(now + *delay, std::move(packet));
   }
 }

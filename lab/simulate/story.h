@@ -51,6 +51,7 @@ class Story {
  private:
   void step();
   void carry(const Bytes& datagram);
+  void carry_frames(const wire::Block& block);
 
   Tap tap_;
   bool taken_apart_ = false;

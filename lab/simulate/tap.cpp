@@ -2,34 +2,27 @@
 
 namespace kestrel::lab::simulate {
 
-std::optional<wire::Block> Tap::hear(ByteView datagram, Time now) {
+bool Tap::hear(ByteView datagram, Time now, const repair::AirReceiver::OnBlock& pass_on) {
   const auto parsed = wire::read_packet(datagram);
   if (const auto* packet = std::get_if<wire::AirPacket>(&parsed)) {
-    // Shards are kept in runs of sixteen.
-    const std::size_t shards =
-        packet->shape.data < 16 ? packet->shape.data : (packet->shape.packets() + 15) / 16 * 16;
     std::size_t& largest = largest_block_[wire::channel_of(packet->block)];
-    largest = std::max(largest, shards * packet->shard.size());
+    largest = std::max(largest, packet->shape.data * packet->shard.size());
   }
-  const wire::Received received = receiver_.receive(datagram, Instant(now));
-  const auto* block = std::get_if<wire::Block>(&received);
-  if (block == nullptr) return std::nullopt;
-  note(*block, now);
-  return *block;
+  bool any = false;
+  receiver_.receive(datagram, Instant(now), [&](const wire::Block& block) {
+    any = true;
+    note(block, now);
+    if (pass_on) pass_on(block);
+  });
+  return any;
 }
 
-void Tap::salvage(Time by) {
-  while (const auto block = receiver_.salvage(Instant(by))) note(*block, block->arrival.time_since_epoch());
-}
-
-void Tap::advance(Time now) {
-  salvage(now);
-  receiver_.expire(Instant(now));
-}
+void Tap::advance(Time now) { receiver_.expire(Instant(now)); }
 
 std::size_t Tap::working_bytes() const {
   std::size_t bytes = largest_report_[kFirstSection] + largest_report_[kOtherSection];
   for (const auto& [channel, largest] : largest_block_) bytes += largest;
+  for (const std::size_t largest : largest_frame_) bytes += largest;
   return bytes;
 }
 
@@ -47,6 +40,11 @@ void Tap::note(const wire::Block& block, Time arrival) {
   }
   if (block.label.channel == wire::Channel::kReport) epoch_ = std::max(epoch_, block.label.epoch);
   last_block_ = std::max(last_block_, arrival);
+  if (block.from_rows) {
+    const std::optional<wire::PageFrame> page = wire::as_page(block.payload);
+    std::size_t& largest = largest_frame_[page ? wire::lane_of(page->group) : wire::kLooseLane];
+    largest = std::max(largest, block.payload.size());
+  }
   for (Reader payload(block.payload); !payload.done();) {
     if (const auto frame = wire::read_frame(payload)) note(*frame);
   }

@@ -5,8 +5,7 @@
 #include <map>
 #include <set>
 
-#include "format/wire/block_receiver.h"
-#include "format/wire/frames.h"
+#include "format/repair/air_receiver.h"
 #include "lab/simulate/reload_evidence.h"
 
 namespace kestrel::lab::simulate {
@@ -20,15 +19,14 @@ struct Hearing {
 class Tap {
  public:
   explicit Tap(std::uint32_t least_key_serial = 0, const Hearing& saved = {})
-      : receiver_(kFeed, wire::public_key_of(kRootSeed), least_key_serial),
+      : receiver_(kFeed, wire::public_key_of(kRootSeed), least_key_serial, {.cache_bytes = kBoundlessBytes}),
         lineage_(saved.lineage),
         evidence_(saved.evidence) {}
 
-  std::optional<wire::Block> hear(ByteView datagram, Time now);
+  /// Says whether the datagram ended a block or a frame, each of which it passes on.
+  bool hear(ByteView datagram, Time now, const repair::AirReceiver::OnBlock& pass_on = nullptr);
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
   void advance(Time now);
-  /// Takes what it can of the blocks that will have stalled by then.
-  void salvage(Time by);
 
   [[nodiscard]] Lineage lineage() const { return lineage_; }
   /// Whether every part of this version's report has come, in the highest lineage heard. Repair is left out.
@@ -47,13 +45,17 @@ class Tap {
   [[nodiscard]] std::size_t retrainings() const { return retrainings_; }
   /// Whether rows have aired without their keys, as the hot disk's never do.
   [[nodiscard]] bool heard_row_disk() const { return heard_row_disk_; }
-  /// What no receiver can do without: the largest block of each channel, and the largest report.
+  /// What no receiver can do without: the largest block of each channel, the largest report, and a frame in
+  /// each lane.
   [[nodiscard]] std::size_t working_bytes() const;
 
   /// How many versions had passed the last page or rows by the time they arrived.
   [[nodiscard]] std::int64_t page_lag() const { return page_lag_; }
 
  private:
+  /// It keeps a copy of every window, so it recovers whatever a terminal can from its cache.
+  static constexpr std::size_t kBoundlessBytes = std::size_t{1} << 40U;
+
   /// The parts of one section of a report that have come.
   struct Parts {
     std::set<std::uint32_t> starts;
@@ -65,7 +67,7 @@ class Tap {
   void note(const wire::Frame& frame);
   void note(const wire::ReportFrame& report);
 
-  wire::BlockReceiver receiver_;
+  repair::AirReceiver receiver_;
   Lineage lineage_ = 0;
   std::map<Version, BySection<Parts>> parts_;
   std::set<Version> whole_;
@@ -81,6 +83,7 @@ class Tap {
   bool heard_row_disk_ = false;
   std::map<wire::Channel, std::size_t> largest_block_;
   BySection<std::size_t> largest_report_{};
+  wire::ByLane<std::size_t> largest_frame_{};
 };
 
 }  // namespace kestrel::lab::simulate

@@ -1,5 +1,6 @@
 // Well-signed blocks with any frames in them, and any repair that those vouch for, into a terminal that is
 // being asked for answers.
+#include "format/repair/air_receiver.h"
 #include "format/repair/stream_record.h"
 #include "format/wire/block_encoder.h"
 #include "tests/fuzz/fuzz_target.h"
@@ -32,7 +33,7 @@ class Sender {
       wire::write_frame(payload, frame);
       send_block(wire::Channel::kReport, 0, payload, now);
     }
-    terminal_.receive(encoder_.encode_repair(kEpoch, number, row), now);
+    terminal_.receive(encoder_.encode_row(wire::block_id(kEpoch, wire::Channel::kRepair, number), row), now);
   }
 
  private:
@@ -75,7 +76,7 @@ void play(ByteView input, Listener& listener) {
 /// The sample air, less the blocks of one channel from the `first` up to the `end`.
 Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end) {
   const SampleAir& air = sample_air();
-  wire::BlockReceiver receiver(Rig::kFeed, air.settings.root_key, 0);
+  repair::AirReceiver receiver(Rig::kFeed, air.settings.root_key);
   Bytes input;
   Instant last = air.start;
   std::size_t blocks = 0;
@@ -87,15 +88,13 @@ Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end) {
       Writer(piece).raw(bytes);
       append_piece(input, piece);
     };
-    const wire::Received received = receiver.receive(datagram, arrival);
-    if (const auto* packet = std::get_if<wire::RepairPacket>(&received))
-      add(wire::Channel::kRepair, rows++, packet->row);
-    const auto* block = std::get_if<wire::Block>(&received);
-    if (block == nullptr) continue;
-    const wire::Channel channel = block->label.channel;
-    if (channel == wire::Channel::kReport) rows = 0;
-    if (channel == lossy) ++blocks;
-    if (channel != lossy || blocks < first || blocks >= end) add(channel, 0, block->payload);
+    const auto packet = receiver.receive(datagram, arrival, [&](const wire::Block& block) {
+      const wire::Channel channel = block.label.channel;
+      if (channel == wire::Channel::kReport) rows = 0;
+      if (channel == lossy) ++blocks;
+      if (channel != lossy || blocks < first || blocks >= end) add(channel, 0, block.payload);
+    });
+    if (packet) add(wire::Channel::kRepair, rows++, packet->row);
   }
   return input;
 }
@@ -104,7 +103,7 @@ Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end) {
 
 std::vector<Bytes> seeds() {
   using enum wire::Channel;
-  return {seed(kReport, 0, 0), seed(kReport, 3, 4), seed(kReport, 3, 6), seed(kBulk, 1, 2)};
+  return {seed(kReport, 0, 0), seed(kReport, 3, 4), seed(kReport, 3, 6), seed(kBulk, 2, 6)};
 }
 
 void try_input(ByteView input) {

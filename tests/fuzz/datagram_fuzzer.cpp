@@ -1,10 +1,11 @@
 // Datagrams with good checksums and any contents, as anybody on the link could send them.
+#include "format/repair/air_receiver.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/fuzz/sample_feed.h"
 
 namespace kestrel::fuzz {
 namespace {
-constexpr std::size_t kFieldBytes = sizeof(wire::BlockId) + 4;
+constexpr std::size_t kFieldBytes = sizeof(wire::BlockId) + 3;
 }  // namespace
 
 std::vector<Bytes> seeds() {
@@ -14,7 +15,7 @@ std::vector<Bytes> seeds() {
     Bytes piece;
     Writer out(piece);
     out.fixed(packet.block);
-    out.raw(std::array{packet.shape.data, packet.shape.parity, packet.shape.head, packet.index});
+    out.raw(std::array{packet.shape.data, packet.shape.parity, packet.index});
     out.raw(packet.shard);
     if (input.size() < 8000) append_piece(input, piece);
   }
@@ -23,23 +24,23 @@ std::vector<Bytes> seeds() {
 
 void try_input(ByteView input) {
   const SampleAir& air = sample_air();
-  wire::BlockReceiver receiver(Rig::kFeed, air.settings.root_key, 0);
+  repair::AirReceiver receiver(Rig::kFeed, air.settings.root_key);
+  const auto ignore = [](const wire::Block&) {};
   Instant now = air.start;
   for (const ByteView piece : pieces_of(input)) {
-    receiver.receive(piece, now);
+    receiver.receive(piece, now, ignore);
     if (piece.size() < kFieldBytes) continue;
     Reader in(piece);
-    receiver.receive(
-        wire::write_packet({wire::feed_tag(Rig::kFeed),
-                            in.fixed<wire::BlockId>(),
-                            {in.fixed<std::uint8_t>(), in.fixed<std::uint8_t>(), in.fixed<std::uint8_t>()},
-                            in.fixed<std::uint8_t>(),
-                            in.rest()}),
-        now);
+    receiver.receive(wire::write_packet({wire::feed_tag(Rig::kFeed),
+                                         in.fixed<wire::BlockId>(),
+                                         {in.fixed<std::uint8_t>(), in.fixed<std::uint8_t>()},
+                                         in.fixed<std::uint8_t>(),
+                                         in.rest()}),
+                     now, ignore, true);
     now += std::chrono::milliseconds(300);
-    while (receiver.salvage(now)) continue;
+    if (piece.size() % 2 == 0) receiver.flush(ignore);
     receiver.expire(now);
-    receiver.shed(50'000, now);
+    receiver.shrink(50'000, now);
   }
 }
 

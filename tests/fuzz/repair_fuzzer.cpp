@@ -107,7 +107,7 @@ void try_input(ByteView input) {
     } else {
       Row row = std::get<Row>(messages[place]);
       if (forged != 0) ++row.bytes[forged % row.bytes.size()];
-      receiver.take({row.id, row.bytes});
+      receiver.take({row.id, row.bytes}, now);
     }
     take_reports(receiver.stream(kFirstSection), now);
   }

@@ -31,10 +31,6 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
   recording::read_events(
       tap_log, add_block, add_packet,
       [&](const recording::ReportAired& report) { add_report(report, carrier, findings); },
-      [&](const recording::FrameSalvaged& frame) {
-        salvaged_.emplace_back(frame.block, frame.at);
-        for (const workload::Digest packet : frame.packets) salvaged_from_.emplace(packet, frame.block);
-      },
       [&](const recording::ReportRepaired& report) {
         Section& section = sections_.try_emplace({report.version, report.section}, report.size).first->second;
         section.repaired = std::min(section.repaired, report.at);
@@ -120,8 +116,6 @@ Losses AirRecord::losses(const std::vector<workload::Digest>& dropped) const {
     const auto packet = packets_.find(digest);
     if (packet == packets_.end() || ++drops[digest] != packet->second.airings) continue;
     ++losses[packet->second.block];
-    for (auto [frame, end] = salvaged_from_.equal_range(digest); frame != end; ++frame)
-      ++losses[frame->second];
   }
   return losses;
 }
@@ -166,15 +160,11 @@ recording::Time AirRecord::repairable(std::uint64_t version, std::uint32_t secti
 }
 
 bool AirRecord::could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const {
-  const auto in_span = [&](recording::Time at) { return from <= at && at <= to; };
-  const auto whole_block = [&](const Block& block) {
-    return block.aired.revalidates && in_span(block.aired.at) &&
-           keeps(block, block.aired.packets_for_some, losses);
-  };
-  const auto salvaged_frame = [&](const auto& frame) {
-    return in_span(frame.second) && !losses.contains(frame.first);
-  };
-  return std::ranges::any_of(blocks_, whole_block) || std::ranges::any_of(salvaged_, salvaged_frame);
+  return std::ranges::any_of(blocks_, [&](const Block& block) {
+    const recording::BlockAired& aired = block.aired;
+    return aired.revalidates && from <= aired.at && aired.at - aired.lasted <= to &&
+           keeps(block, aired.packets_needed, losses);
+  });
 }
 
 void AirRecord::describe(Result& result) const {

@@ -86,9 +86,6 @@ class AirRecord {
   std::vector<Block> blocks_;
   absl::flat_hash_map<workload::Digest, Packet> packets_;
   std::map<std::pair<std::uint64_t, std::uint32_t>, Section> sections_;  ///< By version and number.
-  std::vector<std::pair<std::uint32_t, recording::Time>>
-      salvaged_;                                                  ///< Frames: the number of each, and when.
-  std::multimap<workload::Digest, std::uint32_t> salvaged_from_;  ///< By packet.
   std::vector<recording::RepairAired> repairs_;
   absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, Voucher> vouchers_;  ///< By epoch and number.
   std::vector<Sighting> newest_;  ///< Each version that was the highest so far.

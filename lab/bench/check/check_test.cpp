@@ -57,7 +57,7 @@ class CheckTest : public testing::Test {
   void air(std::uint64_t version, workload::Digest bytes) {
     const auto block = static_cast<std::uint32_t>(version);
     tap.insert(tap.end(), {recording::PacketAired{version, block},
-                           recording::BlockAired{block, at(block), 1, 1, 1, version % 10 == 0, 1},
+                           recording::BlockAired{block, at(block), 1, 1, 1, version % 10 == 0},
                            recording::ReportAired{version, 0, 1, 0, 1, bytes},
                            recording::ReportAired{version, 1, 1, 0, 1, bytes}});
     if (version % 10 == 0) tap.emplace_back(recording::PageAired{0, 0, true});
@@ -477,24 +477,14 @@ TEST_F(CheckTest, CatchesPricesBeforeTheyResumeAndAfterTheGapWidensAgain) {
   EXPECT_EQ(check()["violations"], 2);
 }
 
-TEST_F(CheckTest, APartOfABlockRevalidatesOnlyIfItHasAManifest) {
+TEST_F(CheckTest, ARunOfRowsRevalidatesOnlyIfAPacketOfItCameInTime) {
   answer_after_an_unrepaired_gap();
-  tap.emplace_back(recording::BlockAired{kApart, at(47), 2, 1, 1, true, 2});
+  tap.emplace_back(recording::BlockAired{kApart, at(48), 1, 1, 1, true});
   expect_only("P5");
-  std::get<recording::BlockAired>(tap.back()).packets_for_some = 1;
+  std::get<recording::BlockAired>(tap.back()).lasted = at(48) - at(47);
   EXPECT_EQ(check()["violations"], 0);
   terminal.emplace_back(recording::PacketsDropped{{kApart + 1}});
   expect_only("P5");
-}
-
-TEST_F(CheckTest, AnUnfinishedBlockRevalidatesOnlyByAFrameOfWhichNothingWasLost) {
-  answer_after_an_unrepaired_gap();
-  expect_only("P5");
-  tap.emplace_back(recording::FrameSalvaged{kApart + 1, at(47), {kApart, kApart + 1}});
-  tap.emplace_back(recording::FrameSalvaged{kApart + 2, at(48), {kApart + 1}});
-  expect_only("P5");
-  tap.emplace_back(recording::FrameSalvaged{kApart + 3, at(47), {kApart + 1}});
-  EXPECT_EQ(check()["violations"], 0);
 }
 
 TEST_F(CheckTest, PassesAGapThatWasAdmittedAndRevalidated) {

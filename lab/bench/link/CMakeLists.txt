@@ -1,1 +1,1 @@
-kestrel_part(link LINKS kestrel_recording kestrel_repair PACKAGES libisal TEST_LINKS kestrel_report_codec)
+kestrel_part(link LINKS kestrel_recording kestrel_repair PACKAGES libisal TEST_LINKS kestrel_broadcast)

@@ -8,6 +8,7 @@
 #include "format/wire/frames.h"
 #include "lab/bench/link/rate_limit.h"
 #include "lab/bench/link/tap.h"
+#include "server/broadcast/bulk_channel.h"
 
 namespace kestrel::lab::link {
 namespace {
@@ -82,7 +83,8 @@ TEST(Tap, ReadsTheProductsStampsSlicesAndRepair) {
   const os::ScratchFolder folder;
   Tap tap(folder.path() / "tap");
   tap.hear(as_text(encoder.encode({.epoch = 4}, payload, 0).at(0)), recording::Time(1s));
-  tap.hear(as_text(encoder.encode_repair(4, 70'001, Bytes(500))), recording::Time(1s));
+  tap.hear(as_text(encoder.encode_row(wire::block_id(4, wire::Channel::kRepair, 70'001), Bytes(500))),
+           recording::Time(1s));
   tap.finish({});
 
   std::vector<std::int64_t> heard;
@@ -113,26 +115,27 @@ std::vector<Event> tapped(const std::vector<Bytes>& packets) {
   return events;
 }
 
-TEST(Tap, SalvagesFromAnUnfinishedBlockOnlyWholeFramesThatRevalidate) {
-  const Bytes filler(4000, 7);
-  Bytes payload;
-  wire::write_frame(payload, wire::ModelFrame{1, filler});
-  while (payload.size() < 60'000) wire::write_frame(payload, wire::PageFrame{.group = 1, .coded = filler});
-  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
-  const auto packets = encoder.encode({.channel = wire::Channel::kBulk}, payload, 2);
-  const auto salvaged = [&](std::initializer_list<std::size_t> indexes) {
-    std::vector<Bytes> heard;
-    for (const Bytes& packet : packets) {
-      if (std::ranges::count(indexes, std::get<wire::AirPacket>(wire::read_packet(packet)).index) > 0)
-        heard.push_back(packet);
-    }
-    return tapped<recording::FrameSalvaged>(heard);
+TEST(Tap, ReadsTheProductsRowsAndGoesOnAfterAHole) {
+  constexpr std::uint32_t kPages = 100;
+  broadcast::BlockMaker maker(1, 5, wire::certify({}, 1, {}, 1), {});
+  broadcast::BulkChannel channel;
+  channel.plan(100, broadcast::plan_lanes({}, {}, 0), maker);
+  PageNumber page = 0;
+  const auto source = [&](Bytes& frame) {
+    if (page == kPages) return false;
+    wire::write_frame(
+        frame,
+        wire::PageFrame{.page = page, .group = static_cast<GroupIndex>(page % 3), .coded = Bytes(page * 37)});
+    return ++page > 0;
   };
-  EXPECT_THAT(salvaged({0, 1, 2, 3, 4, 5}), testing::IsEmpty()) << "a model, and part of a page";
-  EXPECT_THAT(salvaged({3, 4, 5, 6}), testing::IsEmpty()) << "no head";
-  const auto frames = salvaged({0, 2, 3, 4, 5, 6, 7});
-  ASSERT_EQ(frames.size(), 1);
-  EXPECT_EQ(frames[0].packets.size(), 4);
+  std::vector<Bytes> packets;
+  for (Instant now(1h); now < Instant(1h + 5s); now += 10ms) {
+    if (const auto packet = channel.take_packet(maker, source, now)) packets.push_back(*packet);
+  }
+  EXPECT_EQ(tapped<recording::PageAired>(packets).size(), kPages);
+  packets.erase(packets.begin() + 90, packets.begin() + 92);
+  EXPECT_THAT(tapped<recording::PageAired>(packets).size(),
+              testing::AllOf(testing::Lt(kPages), testing::Ge(kPages - 4)));
 }
 
 TEST(Tap, CountsALostReportOnlyIfItsRepairReallySolves) {
@@ -162,7 +165,8 @@ TEST(Tap, CountsALostReportOnlyIfItsRepairReallySolves) {
     const wire::RepairFrame frame{.stream = stream,
                                   .windows = {window, window},
                                   .packets = {{kFirstSection, 0, wire::short_digest_of(row)}}};
-    return tapped<recording::ReportRepaired>({reports[0], block_of(frame), encoder.encode_repair(1, 0, row)});
+    return tapped<recording::ReportRepaired>(
+        {reports[0], block_of(frame), encoder.encode_row(wire::block_id(1, wire::Channel::kRepair, 0), row)});
   };
   Bytes row = repair::sum_rows(sent, {window, 0, wire::block_id(1, wire::Channel::kRepair, 0)});
   EXPECT_THAT(repaired_with(row),

@@ -15,7 +15,8 @@ void RepairSolver::take_block(std::string_view payload, std::uint32_t epoch, rec
 }
 
 void RepairSolver::take_repair(std::string_view row, const recording::RepairAired& packet) {
-  if (reports_.take({wire::block_id(packet.epoch, wire::Channel::kRepair, packet.number), as_bytes(row)}))
+  if (reports_.take({wire::block_id(packet.epoch, wire::Channel::kRepair, packet.number), as_bytes(row)},
+                    Instant(packet.at.time_since_epoch())))
     take_reports(packet.at, true);
 }
 

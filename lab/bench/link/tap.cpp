@@ -5,11 +5,11 @@
 namespace kestrel::lab::link {
 namespace {
 
-constexpr std::size_t kPacketHeader = 21;
-constexpr std::size_t kManifestEntry = 18;
-constexpr std::size_t kNoFrameStarts = 0xFFFF;
-/// No terminal salvages a block after a shorter wait.
-constexpr Duration kShortestStall = std::chrono::milliseconds(50);
+constexpr std::size_t kPacketHeader = 20;
+constexpr std::size_t kNoFrameBegins = 0xFFFF;
+constexpr std::uint64_t kManifest = 9;
+constexpr std::uint32_t kLanes = 3;
+constexpr Duration kLongestRun = std::chrono::milliseconds(50);
 constexpr Duration kBlockLife = std::chrono::seconds(10);
 
 /// Throws std::out_of_range at the end of its bytes.
@@ -156,53 +156,15 @@ std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::E
     case kRepair:
       events.emplace_back(read_repair(body));
       return "repair";
+    case kManifest:
+      return "manifests";
     default:
       return "other";
   }
 }
 
 bool revalidates(const std::string& use) {
-  return use != "reports" && use != "beacon" && use != "models" && use != "repair";
-}
-
-/// What stands before a block's frames.
-struct Seal {
-  std::uint64_t lineage = 0;
-  std::string_view manifest;
-  std::size_t payload_start = 0;
-  std::size_t payload_bytes = 0;
-};
-
-Seal read_seal(std::string_view bytes, std::size_t listed_shards) {
-  Cursor in(bytes);
-  Seal seal;
-  in.take(64);
-  seal.lineage = in.little_endian(8);
-  in.take(8);
-  seal.payload_bytes = in.little_endian(4);
-  in.take(1);
-  if (in.little_endian(1) == 1) in.take(96);
-  seal.manifest = in.take(listed_shards * kManifestEntry);
-  seal.payload_start = bytes.size() - in.left();
-  return seal;
-}
-
-/// Where each revalidating frame begins and ends, from `start` up to the first that is cut off.
-std::vector<std::pair<std::size_t, std::size_t>> revalidating_frames(std::string_view bytes,
-                                                                     std::size_t start) {
-  std::vector<std::pair<std::size_t, std::size_t>> frames;
-  std::vector<recording::Event> unused;
-  try {
-    for (Cursor in(bytes.substr(start)); in.more();) {
-      const std::size_t begin = bytes.size() - in.left();
-      const std::uint64_t kind = in.little_endian(1);
-      if (revalidates(read_frame(kind, Cursor(in.sized()), unused)))
-        frames.emplace_back(begin, bytes.size() - in.left());
-    }
-  } catch (const std::out_of_range&) {
-    return frames;
-  }
-  return frames;
+  return use != "reports" && use != "beacon" && use != "models" && use != "repair" && use != "manifests";
 }
 
 }  // namespace
@@ -220,11 +182,9 @@ void Tap::hear(std::string_view packet, recording::Time at) {
 }
 
 void Tap::sweep(recording::Time at) {
+  if (run_ && at - run_->at + run_->lasted > kLongestRun) end_run();
   if (at < next_sweep_) return;
   next_sweep_ = at + std::chrono::seconds(1);
-  for (auto& [identity, block] : blocks_) {
-    if (at - block.last_heard > kShortestStall) salvage(block);
-  }
   std::erase_if(blocks_, [at](const auto& entry) { return at - entry.second.last_heard > kBlockLife; });
 }
 
@@ -237,35 +197,25 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   const auto number = static_cast<std::uint32_t>(header.little_endian(3));
   const bool is_repair = header.little_endian(1) == 2;
   const auto needed = static_cast<std::uint32_t>(header.little_endian(1));
-  const std::size_t parity = header.little_endian(1);
-  const auto head = static_cast<std::uint32_t>(header.little_endian(1));
+  header.take(1);
   const std::size_t index = header.little_endian(1);
   if (is_repair) return take_repair(packet, {.at = at, .epoch = epoch, .number = number});
+  if (needed == 0) return take_row(packet, epoch, number, at);
   if (index >= needed) parity_bytes_ += packet.size() + kIpAndUdpBytes;
 
   const std::string identity = std::string(packet.substr(5, 13)) + std::to_string(packet.size());
   const auto [entry, is_new] = blocks_.try_emplace(identity);
   OpenBlock& block = entry->second;
-  if (is_new) block = {.number = block_count_++, .data = needed, .head = head};
-  if (at - block.last_heard > kShortestStall) salvage(block);
+  if (is_new) block.number = block_count_++;
   block.last_heard = at;
-  if (index >= needed + parity) return;  // The head's own parity cannot make a block whole.
-  const workload::Digest digest = workload::digest_text(packet);
-  log_.write(recording::PacketAired{digest, block.number});
+  log_.write(recording::PacketAired{workload::digest_text(packet), block.number});
   if (block.read) return;
-  block.packets.emplace(index, digest);
   block.shards.emplace(index, packet.substr(kPacketHeader));
   if (block.shards.size() < needed) return;
   const std::string bytes = rebuild(block.shards);
   block.read = true;
   block.shards.clear();
-  block.packets.clear();
-  read_block({.block = block.number,
-              .at = at,
-              .packets_needed = needed,
-              .epoch = epoch,
-              .packets_for_some = head < needed ? 1 : needed},
-             bytes, needed - head);
+  read_block({.block = block.number, .at = at, .packets_needed = needed, .epoch = epoch}, bytes);
 }
 
 void Tap::take_repair(std::string_view packet, recording::RepairAired repair) {
@@ -277,52 +227,87 @@ void Tap::take_repair(std::string_view packet, recording::RepairAired repair) {
   solver_.take_repair(packet.substr(kPacketHeader), repair);
 }
 
-// The tap loses next to nothing, so it does not rebuild a head from the head's own parity.
-void Tap::salvage(OpenBlock& block) {
-  if (block.head == block.data) return;
-  std::map<std::size_t, std::string>
-      runs;  // Of data shards with none missing between, by the first one's index.
-  std::size_t next = SIZE_MAX;
-  for (const auto& [index, shard] : block.shards) {
-    if (index >= block.data) break;
-    (index == next ? runs.rbegin()->second : runs[index]) += shard;
-    next = index + 1;
-  }
-  if (!runs.contains(0)) return;
-  const std::size_t size = block.shards.at(0).size();
-  if (runs.at(0).size() < block.head * size) return;
-  const Seal seal = read_seal(runs.at(0), block.data - block.head);
-  const std::size_t payload_end = seal.payload_start + seal.payload_bytes;
-  for (const auto& [first, run] : runs) {
-    const std::string_view bytes =
-        std::string_view(run).substr(0, payload_end - std::min(payload_end, first * size));
-    std::size_t start = first == 0 ? seal.payload_start : SIZE_MAX;
-    for (std::size_t shard = 0; start == SIZE_MAX && shard * size < run.size(); ++shard) {
-      const std::size_t offset =
-          Cursor(seal.manifest.substr((first + shard - block.head + 1) * kManifestEntry - 2))
-              .little_endian(2);
-      if (offset != kNoFrameStarts) start = shard * size + offset;
-    }
-    for (const auto& [begin, end] : revalidating_frames(bytes, start)) {
-      if (!block.salvaged.insert(first * size + begin).second) continue;
-      recording::FrameSalvaged frame{block_count_++, block.last_heard};
-      for (std::size_t shard = begin / size; shard * size < end; ++shard)
-        frame.packets.push_back(block.packets.at(first + shard));
-      log_.write(frame);
-    }
+// The tap loses next to nothing, so it neither solves for a row nor waits for a manifest that is late.
+void Tap::take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number, recording::Time at) {
+  if (run_ && run_->epoch != epoch) end_run();
+  const auto announced = announced_.extract({epoch, number});
+  if (announced) lineage_ = announced.mapped().lineage;
+  if (lineage_ == 0) return;
+  if (!run_) run_ = {block_count_++, at, 1, lineage_, epoch, true};
+  run_->lasted += at - std::exchange(run_->at, at);
+  log_.write(recording::PacketAired{workload::digest_text(packet), run_->block});
+  if (!announced) return;
+  if (announced.mapped().lane.empty()) {
+    parity_bytes_ += packet.size() + kIpAndUdpBytes;
+  } else {
+    read_row(lanes_[announced.mapped().lane], announced.mapped().row, packet.substr(kPacketHeader));
   }
 }
 
-void Tap::read_block(recording::BlockAired block, std::string_view bytes, std::size_t listed_shards) {
-  const Seal seal = read_seal(bytes, listed_shards);
-  block.lineage = seal.lineage;
-  const std::string_view frame_bytes = Cursor(bytes.substr(seal.payload_start)).take(seal.payload_bytes);
+void Tap::read_row(Lane& lane, std::uint64_t number, std::string_view row) {
+  Cursor in(row);
+  const std::size_t first_frame = in.little_endian(2);
+  if (number != lane.next_row) {
+    if (first_frame == kNoFrameBegins) return;
+    lane.frames.clear();
+    in.take(first_frame);
+  }
+  lane.next_row = number + 1;
+  lane.frames += in.take(in.left());
+  constexpr std::size_t kShortestFrame = 4;
+  while (!lane.frames.empty() && lane.frames.front() != 0) {
+    if (lane.frames.size() < kShortestFrame) return;
+    Cursor frame(lane.frames);
+    const std::uint64_t kind = frame.little_endian(1);
+    const std::size_t size = frame.varint();
+    if (size > frame.left()) return;
+    frame_bytes_[read_frame(kind, Cursor(frame.take(size)), run_frames_)] += size;
+    lane.frames.erase(0, lane.frames.size() - frame.left());
+  }
+  lane.frames.clear();
+}
+
+void Tap::end_run() {
+  if (run_) log_.write(*std::exchange(run_, std::nullopt));
+  for (const recording::Event& frame : std::exchange(run_frames_, {})) log_.write(frame);
+}
+
+void Tap::read_manifest(std::string_view body, const recording::BlockAired& block) {
+  Cursor in(body);
+  const std::string sender = std::to_string(block.epoch) + '.' + std::to_string(in.varint()) + '.';
+  in.varint();
+  std::array<std::uint64_t, kLanes> next_rows{};
+  for (std::uint64_t& row : next_rows) {
+    row = in.varint();
+    for (int of_window = 0; of_window < 4; ++of_window) in.varint();
+  }
+  std::uint32_t number = in.count();
+  for (std::uint32_t left = in.count(); left > 0; --left) {
+    const std::uint64_t role = in.varint();
+    Announced& packet = announced_[{block.epoch, number++ % (1U << 24U)}] = {block.lineage};
+    if (role < kLanes) packet = {block.lineage, sender + std::to_string(role), next_rows[role]++};
+    if (role >= kLanes) in.varint();
+    in.take(16);
+  }
+}
+
+void Tap::read_block(recording::BlockAired block, std::string_view bytes) {
+  Cursor seal(bytes);
+  seal.take(64);
+  block.lineage = seal.little_endian(8);
+  seal.take(8);
+  const std::size_t length = seal.little_endian(4);
+  seal.take(1);
+  const std::uint64_t flags = seal.little_endian(1);
+  seal.take(flags % 2 * 96 + flags / 2 * 16);
+  const std::string_view frame_bytes = seal.take(length);
   std::vector<recording::Event> frames;
   for (Cursor payload(frame_bytes); payload.more();) {
     const std::uint64_t kind = payload.little_endian(1);
     const std::string_view body = payload.sized();
     const std::string use = read_frame(kind, Cursor(body), frames);
     frame_bytes_[use] += body.size();
+    if (kind == kManifest) read_manifest(body, block);
     block.revalidates = block.revalidates || revalidates(use);
   }
   log_.write(block);
@@ -331,7 +316,7 @@ void Tap::read_block(recording::BlockAired block, std::string_view bytes, std::s
 }
 
 void Tap::finish(recording::AirTotals totals) {
-  for (auto& [identity, block] : blocks_) salvage(block);
+  end_run();
   totals.unreadable = unreadable_;
   auto uses = frame_bytes_;
   uses["parity"] = parity_bytes_;

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "lab/bench/link/repair_solver.h"
 
@@ -22,22 +21,36 @@ class Tap {
     std::uint32_t number = 0;
     recording::Time last_heard;
     bool read = false;
-    std::size_t data = 0;
-    std::size_t head = 0;
-    std::map<std::size_t, std::string> shards;        ///< By index.
-    std::map<std::size_t, workload::Digest> packets;  ///< The same.
-    std::set<std::size_t> salvaged;                   ///< Where those frames start.
+    std::map<std::size_t, std::string> shards;  ///< By index.
+  };
+  /// What a manifest has said of a packet.
+  struct Announced {
+    std::uint64_t lineage = 0;
+    std::string lane;  ///< Its name, which is empty for a sum.
+    std::uint64_t row = 0;
+  };
+  struct Lane {
+    std::uint64_t next_row = UINT64_MAX;
+    std::string frames;  ///< From the start of one that is not yet whole.
   };
 
   void sweep(recording::Time at);
   void take_packet(std::string_view packet, recording::Time at);
   void take_repair(std::string_view packet, recording::RepairAired repair);
-  void salvage(OpenBlock& block);
-  void read_block(recording::BlockAired block, std::string_view bytes, std::size_t listed_shards);
+  void take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number, recording::Time at);
+  void read_row(Lane& lane, std::uint64_t number, std::string_view row);
+  void end_run();
+  void read_manifest(std::string_view body, const recording::BlockAired& block);
+  void read_block(recording::BlockAired block, std::string_view bytes);
 
   recording::EventWriter log_;
   RepairSolver solver_{log_};
   std::map<std::string, OpenBlock, std::less<>> blocks_;  ///< By the header's bytes that they have in common.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Announced> announced_;  ///< By epoch and number.
+  std::map<std::string, Lane> lanes_;
+  std::uint64_t lineage_ = 0;                 ///< Of the last of those packets.
+  std::optional<recording::BlockAired> run_;  ///< The latest rows and sums, which are recorded together.
+  std::vector<recording::Event> run_frames_;
   std::uint32_t block_count_ = 0;
   recording::Time next_sweep_;
   std::uint64_t unreadable_ = 0;

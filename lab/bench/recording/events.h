@@ -197,21 +197,16 @@ struct PacketAired {
   workload::Digest packet = 0;
   std::uint32_t block = 0;
 };
+/// A block, or some of the bulk channel's rows and sums.
 struct BlockAired {
   std::uint32_t block = 0;
   Time at;  ///< When enough of its packets had passed to rebuild it.
   std::uint32_t packets_needed = 0;
   std::uint64_t lineage = 0;
   std::uint32_t epoch = 0;
-  bool revalidates = false;            ///< It carries pages, rows, windows or history.
-  std::uint32_t packets_for_some = 0;  ///< With fewer, none of its frames can be vouched for.
-};
-/// A frame that can revalidate, and that lay whole in what had come of a block with a manifest when it
-/// stalled.
-struct FrameSalvaged {
-  std::uint32_t block = 0;  ///< A number of its own.
-  Time at;
-  std::vector<workload::Digest> packets;
+  bool revalidates = false;  ///< It carries pages, rows, windows or history, or sums over those.
+  Duration lasted{};  ///< For a run of rows and sums, each of which is of use alone: how long before `at` it
+                      ///< began.
 };
 /// A packet that is no block: one equation over the reports before it.
 struct RepairAired {
@@ -270,11 +265,11 @@ struct AirTotals {
 };
 
 /// A kind's position is its number on disk, so add new kinds at the end.
-using Event = std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started,
-                           Answered, PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost,
-                           PacketsDropped, SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack,
-                           PacketAired, BlockAired, ReportAired, PageAired, BeaconAired, AirTotals,
-                           ServersBack, RowsAired, StillInGap, ProbeBegan, PricesResumed, RepairAired,
-                           RepairAnnounced, FrameSalvaged, ReportRepaired, DeafnessChanged>;
+using Event =
+    std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started, Answered,
+                 PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
+                 SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
+                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
+                 ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ReportRepaired, DeafnessChanged>;
 
 }  // namespace kestrel::lab::recording

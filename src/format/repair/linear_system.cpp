@@ -15,69 +15,91 @@ bool is_nonzero(std::uint8_t coefficient) { return coefficient != 0; }
 }  // namespace
 
 void LinearSystem::Equation::add(std::uint8_t factor, const Equation& other) {
-  if (factor == 0) return;
-  coefficients.resize(std::max(coefficients.size(), other.coefficients.size()));
   wire::add_multiple(factor, other.coefficients, coefficients);
   wire::add_multiple(factor, other.sum, sum);
 }
 
-std::size_t LinearSystem::column_of(Unknown unknown) {
-  const auto [found, added] = columns_.try_emplace(unknown, by_column_.size());
-  if (added) by_column_.push_back(unknown);
-  return found->second;
+std::size_t LinearSystem::width() const { return (columns_.size() / kColumnsAtOnce + 1) * kColumnsAtOnce; }
+
+std::size_t LinearSystem::column_of(Unknown unknown) const {
+  return std::ranges::lower_bound(columns_, unknown) - columns_.begin();
 }
 
-void LinearSystem::add(std::span<const Term> terms, Bytes sum, const Solved& solved) {
-  Equation given{.sum = std::move(sum)};
-  for (const auto& [unknown, coefficient] : terms) {
-    const std::size_t column = column_of(unknown);
-    given.coefficients.resize(
-        std::max(given.coefficients.size(), (column / kColumnsAtOnce + 1) * kColumnsAtOnce));
-    given.coefficients[column] = coefficient;
+void LinearSystem::open_column(Unknown unknown) {
+  const auto column = static_cast<std::ptrdiff_t>(column_of(unknown));
+  if (column < std::ssize(columns_) && columns_[column] == unknown) return;
+  columns_.insert(columns_.begin() + column, unknown);
+  for (Equation& equation : equations_) {
+    equation.coefficients.resize(width());
+    std::shift_right(equation.coefficients.begin() + column, equation.coefficients.end(), 1);
+    equation.coefficients[column] = 0;
+    if (std::cmp_greater_equal(equation.pivot, column)) ++equation.pivot;
   }
-  for (const Equation& equation : equations_) given.add(given.at(equation.pivot), equation);
-  const auto pivot = std::ranges::find_if(given.coefficients, is_nonzero);
-  if (pivot == given.coefficients.end()) return;
-
-  Equation scaled{.pivot = static_cast<std::size_t>(pivot - given.coefficients.begin()),
-                  .sum = Bytes(given.sum.size())};
-  scaled.add(wire::field_inverse(*pivot), given);
-  for (Equation& equation : equations_) equation.add(equation.at(scaled.pivot), scaled);
-  equations_.push_back(std::move(scaled));
-  report_solved(solved);
 }
 
-void LinearSystem::report_solved(const Solved& solved) {
-  std::erase_if(equations_, [&](const Equation& equation) {
-    // Every coefficient before the pivot is zero, and the last columns are the likeliest not to be.
-    const auto last = std::find_if(equation.coefficients.rbegin(), equation.coefficients.rend(), is_nonzero);
-    if (&*last != &equation.coefficients[equation.pivot]) return false;
-    const Unknown unknown = by_column_[equation.pivot];
-    columns_.erase(unknown);
-    solved(unknown, ByteView(equation.sum).first(unknown.bytes));
-    return true;
-  });
+void LinearSystem::close_columns(std::size_t first, std::size_t count) {
+  const auto erase = [&](auto& vector) {
+    const auto from = vector.begin() + static_cast<std::ptrdiff_t>(first);
+    vector.erase(from, from + static_cast<std::ptrdiff_t>(count));
+  };
+  erase(columns_);
+  for (Equation& equation : equations_) {
+    erase(equation.coefficients);
+    equation.coefficients.resize(width());
+    if (equation.pivot > first) equation.pivot -= count;
+  }
   if (equations_.empty()) *this = {};
 }
 
-std::vector<Unknown> LinearSystem::unknowns() const {
-  std::vector<Unknown> unknowns;
-  unknowns.reserve(columns_.size());
-  for (const auto& [unknown, column] : columns_) unknowns.push_back(unknown);
-  return unknowns;
+std::vector<LinearSystem::Solution> LinearSystem::add(std::span<const Term> terms, Bytes sum) {
+  for (const Term& term : terms) open_column(term.first);
+  Equation given{.coefficients = Bytes(width()), .sum = std::move(sum)};
+  for (const auto& [unknown, coefficient] : terms) given.coefficients[column_of(unknown)] = coefficient;
+  for (const Equation& equation : equations_) given.add(given.coefficients[equation.pivot], equation);
+  const auto pivot = std::ranges::find_if(given.coefficients, is_nonzero);
+  if (pivot == given.coefficients.end()) return {};
+
+  Equation scaled{static_cast<std::size_t>(pivot - given.coefficients.begin()), Bytes(width()),
+                  Bytes(given.sum.size())};
+  scaled.add(wire::field_inverse(*pivot), given);
+  for (Equation& equation : equations_) equation.add(equation.coefficients[scaled.pivot], scaled);
+  equations_.push_back(std::move(scaled));
+  return take_solved();
+}
+
+std::vector<LinearSystem::Solution> LinearSystem::take_solved() {
+  const auto solved = std::ranges::partition(equations_, [&](const Equation& equation) {
+    // The last columns are the likeliest not to be zero.
+    return std::any_of(equation.coefficients.rend() - std::ssize(columns_),
+                       equation.coefficients.rend() - static_cast<std::ptrdiff_t>(equation.pivot + 1),
+                       is_nonzero);
+  });
+  std::vector<Solution> solutions;
+  for (Equation& equation : solved) solutions.emplace_back(columns_[equation.pivot], std::move(equation.sum));
+  equations_.erase(solved.begin(), solved.end());
+  std::ranges::sort(solutions, {}, &Solution::first);
+  for (const Solution& solution : solutions) {
+    if (!columns_.empty()) close_columns(column_of(solution.first), 1);
+  }
+  return solutions;
+}
+
+void LinearSystem::forget_before(std::uint64_t row) {
+  const std::size_t count = column_of({row, 0});
+  if (count == 0) return;
+  std::erase_if(equations_, [&](const Equation& equation) { return equation.pivot < count; });
+  close_columns(0, count);
 }
 
 bool LinearSystem::involves(std::uint64_t row) const {
-  const auto found = columns_.lower_bound({row, 0});
-  return found != columns_.end() && found->first.row == row;
+  const std::size_t column = column_of({row, 0});
+  return column < columns_.size() && columns_[column].row == row;
 }
 
 std::size_t LinearSystem::memory_bytes() const {
-  constexpr std::size_t kBytesPerColumn = 80;
   if (equations_.empty()) return 0;
-  return by_column_.size() * kBytesPerColumn +
-         equations_.size() *
-             (sizeof(Equation) + equations_.back().sum.size() + by_column_.size() + kColumnsAtOnce);
+  return columns_.capacity() * sizeof(Unknown) +
+         equations_.size() * (sizeof(Equation) + equations_.back().sum.size() + width());
 }
 
 }  // namespace kestrel::repair

@@ -1,9 +1,6 @@
 // Solves for the missing rows of one class, as equations come in.
 #pragma once
 
-#include <functional>
-#include <map>
-
 #include "base/record/bytes.h"
 
 namespace kestrel::repair {
@@ -21,34 +18,37 @@ struct Unknown {
 class LinearSystem {
  public:
   using Term = std::pair<Unknown, std::uint8_t>;
-  using Solved = std::function<void(Unknown, ByteView)>;
+  using Solution = std::pair<Unknown, Bytes>;
 
-  /// Says that the terms add up to `sum`, and reports each unknown that this settles.
-  void add(std::span<const Term> terms, Bytes sum, const Solved& solved);
+  /// Says that the terms add up to `sum`, and gives the unknowns that this settles, oldest first.
+  std::vector<Solution> add(std::span<const Term> terms, Bytes sum);
+  /// Gives up on the earlier rows, and keeps all that is known of the others alone.
+  void forget_before(std::uint64_t row);
 
   /// Those that are in an equation, oldest first.
-  [[nodiscard]] std::vector<Unknown> unknowns() const;
+  [[nodiscard]] const std::vector<Unknown>& unknowns() const { return columns_; }
   [[nodiscard]] bool involves(std::uint64_t row) const;
   [[nodiscard]] std::size_t equations() const { return equations_.size(); }
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
   struct Equation {
-    std::size_t pivot = 0;  ///< Its coefficient is 1 here and 0 in every other equation.
-    Bytes coefficients;     ///< By column. Those past the end are 0.
+    std::size_t pivot = 0;  ///< Its first coefficient, which is 1 here and 0 in every other equation.
+    Bytes coefficients;     ///< By column, and then zeros up to the system's width.
     Bytes sum;
 
-    [[nodiscard]] std::uint8_t at(std::size_t column) const {
-      return column < coefficients.size() ? coefficients[column] : 0;
-    }
     void add(std::uint8_t factor, const Equation& other);
   };
 
-  std::size_t column_of(Unknown unknown);
-  void report_solved(const Solved& solved);
+  [[nodiscard]] std::size_t width() const;
+  /// Where it is, or would be.
+  [[nodiscard]] std::size_t column_of(Unknown unknown) const;
+  void open_column(Unknown unknown);
+  /// For columns that are zero in every equation.
+  void close_columns(std::size_t first, std::size_t count);
+  std::vector<Solution> take_solved();
 
-  std::map<Unknown, std::size_t> columns_;  ///< Only those that are unsolved.
-  std::vector<Unknown> by_column_;
+  std::vector<Unknown> columns_;  ///< Oldest first.
   std::vector<Equation> equations_;
 };
 

@@ -5,10 +5,6 @@
 namespace kestrel::repair {
 namespace {
 
-constexpr std::size_t kMostAnnounced = 512;
-constexpr std::size_t kMostEarly = 32;
-/// Nothing vouches for them yet, so they must not crowd out pages.
-constexpr std::size_t kMostEarlyBytes = kMostEarly * 1500;
 /// Frames come more often than this unless the signal has gone.
 constexpr double kLongestStepSeconds = 0.6;
 constexpr double kRateMemorySeconds = 2;
@@ -29,29 +25,29 @@ void ReportReceiver::take(const wire::Frame& frame, const wire::Block& block) {
     learn_of(ends_version ? report->version : report->version - 1, block.arrival);
   } else if (const auto* repair = std::get_if<wire::RepairFrame>(&frame)) {
     measure_rate(*repair, block.arrival);
-    take(*repair, block.label.epoch);
+    take(*repair, block);
   } else if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
     learn_of(beacon->version, block.arrival);
   }
 }
 
-void ReportReceiver::take(const wire::RepairFrame& frame, Epoch epoch) {
+void ReportReceiver::take(const wire::RepairFrame& frame, const wire::Block& block) {
   BySection<bool> wanted{};
   for (const Section section : kSections)
     wanted[section] = streams_[section].take(frame.stream, frame.windows[section]);
-  if (wanted == BySection<bool>{}) {
-    announced_.clear();
-    early_.clear();
-    return;
+  if (wanted == BySection<bool>{}) return vouchers_.clear();
+  const auto id_at = [&](std::uint16_t place) {
+    return wire::block_id(block.label.epoch, wire::Channel::kRepair, frame.first_number + place);
+  };
+  std::vector<Vouchers<Announced>::Voucher> vouchers;
+  for (std::uint16_t place = 0; const auto& [section, row_class, digest] : frame.packets) {
+    if (wanted[section])
+      vouchers.push_back(
+          {{frame.stream, section, {frame.windows[section], row_class, id_at(place)}}, digest, place});
+    ++place;
   }
-  std::uint32_t number = frame.first_number;
-  for (const auto& [section, row_class, digest] : frame.packets) {
-    const wire::BlockId id = wire::block_id(epoch, wire::Channel::kRepair, number++);
-    if (!wanted[section]) continue;
-    if (announced_.size() == kMostAnnounced) announced_.pop_front();
-    announced_.push_back({frame.stream, section, {frame.windows[section], row_class, id}, digest});
-  }
-  std::erase_if(early_, [this](const Early& packet) { return use({packet.id, packet.row}); });
+  vouchers_.expect(id_at(0), frame.packets.size(), std::move(vouchers), block.arrival,
+                   std::bind_front(&ReportReceiver::use, this));
 }
 
 void ReportReceiver::measure_rate(const wire::RepairFrame& frame, Instant arrival) {
@@ -72,34 +68,22 @@ std::optional<Duration> ReportReceiver::repair_time(Section section) const {
   return from_seconds(static_cast<double>(*lacking) * recent_seconds_ / recent_packets_[section]);
 }
 
-bool ReportReceiver::use(const wire::RepairPacket& packet) {
-  const auto found = std::find_if(announced_.rbegin(), announced_.rend(), [&](const Announced& announced) {
-    return announced.sum.packet == packet.id;
+void ReportReceiver::use(const Announced& announced, const wire::RowPacket& packet) {
+  streams_[announced.section].take(announced.stream, announced.sum, packet.row);
+}
+
+bool ReportReceiver::wants_repair() const {
+  return std::ranges::any_of(streams_, &ReportStream::wants_repair);
+}
+
+bool ReportReceiver::take(const wire::RowPacket& packet, Instant arrival) {
+  if (!wants_repair()) return false;
+  bool used = false;
+  vouchers_.take(packet, arrival, [&](const Announced& announced, const wire::RowPacket& vouched) {
+    use(announced, vouched);
+    used = true;
   });
-  if (found == announced_.rend()) return false;
-  if (wire::short_digest_of(packet.row) == found->digest) {
-    streams_[found->section].take(found->stream, found->sum, packet.row);
-    announced_.erase(std::prev(found.base()));
-  }
-  return true;
-}
-
-bool ReportReceiver::take(const wire::RepairPacket& packet) {
-  if (announced_.empty() && std::ranges::none_of(streams_, &ReportStream::wants_repair)) return false;
-  if (use(packet)) return true;
-  early_.push_back({packet.id, {packet.row.begin(), packet.row.end()}});
-  std::size_t bytes = 0;
-  for (const Early& early : early_) bytes += early.row.size();
-  for (; early_.size() > kMostEarly || bytes > kMostEarlyBytes; early_.pop_front())
-    bytes -= early_.front().row.size();
-  return false;
-}
-
-std::size_t ReportReceiver::own_bytes() const {
-  std::size_t bytes = announced_.size() * sizeof(Announced);
-  for (const Early& packet : early_) bytes += sizeof packet + packet.row.size();
-
-  return bytes;
+  return used;
 }
 
 }  // namespace kestrel::repair

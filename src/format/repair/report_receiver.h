@@ -1,11 +1,9 @@
 // Both sections' streams, and the repair packets that signed frames have vouched for.
 #pragma once
 
-#include <deque>
-
 #include "base/record/section.h"
 #include "format/repair/report_stream.h"
-#include "format/wire/block_receiver.h"
+#include "format/repair/vouchers.h"
 
 namespace kestrel::repair {
 
@@ -15,7 +13,8 @@ class ReportReceiver {
   /// Takes report and repair frames, and a beacon's word on what has been sent. It ignores other frames.
   void take(const wire::Frame& frame, const wire::Block& block);
   /// It is used only if a frame gives its digest, so a false one does nothing. Says whether it was.
-  bool take(const wire::RepairPacket& packet);
+  bool take(const wire::RowPacket& packet, Instant arrival);
+  [[nodiscard]] bool wants_repair() const;
 
   [[nodiscard]] ReportStream& stream(Section section) { return streams_[section]; }
   [[nodiscard]] const ReportStream& stream(Section section) const { return streams_[section]; }
@@ -26,29 +25,24 @@ class ReportReceiver {
   /// About how long repair needs to bring a section up to date. Nothing if it cannot.
   [[nodiscard]] std::optional<Duration> repair_time(Section section) const;
   /// Without the streams'.
-  [[nodiscard]] std::size_t own_bytes() const;
+  [[nodiscard]] std::size_t own_bytes() const { return vouchers_.memory_bytes(); }
 
  private:
   struct Announced {
     wire::StreamId stream;
     Section section = kFirstSection;
     RowSum sum;
-    wire::ShortDigest digest{};
   };
-  struct Early {
-    wire::BlockId id = 0;
-    Bytes row;
-  };
+  /// Nothing vouches yet for the packets whose frame is waiting for parity, so they must not crowd out pages.
+  static constexpr std::size_t kMostVoucherBytes = 48'000;
 
-  void take(const wire::RepairFrame& frame, Epoch epoch);
+  void take(const wire::RepairFrame& frame, const wire::Block& block);
   void measure_rate(const wire::RepairFrame& frame, Instant arrival);
-  /// False if no frame has announced it.
-  bool use(const wire::RepairPacket& packet);
+  void use(const Announced& announced, const wire::RowPacket& packet);
   void learn_of(Version version, Instant arrival);
 
   BySection<ReportStream> streams_;
-  std::deque<Announced> announced_;
-  std::deque<Early> early_;  ///< Packets whose frame may still be waiting for parity.
+  Vouchers<Announced> vouchers_{kMostVoucherBytes};
   Version latest_sent_ = 0;
   Instant last_news_;
   /// The packets that recent frames have announced, and the seconds that those took. Both fade with time.

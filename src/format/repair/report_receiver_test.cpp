@@ -89,7 +89,7 @@ class Repair : public testing::Test {
   }
   void hear_repair(const Aired& aired, double loss = 0) {
     for (const auto& [id, row] : aired.repair) {
-      if (!chance(loss)) receiver.take(wire::RepairPacket{id, row});
+      if (!chance(loss)) receiver.take(wire::RowPacket{id, row}, now);
     }
   }
   void hear(const Aired& aired) {
@@ -193,7 +193,7 @@ TEST_F(Repair, SolvingAGapTakesLittleMoreMemoryThanItsReports) {
     const Aired aired = next();
     hear_frames(aired);
     for (const auto& [id, row] : aired.repair) {
-      receiver.take(wire::RepairPacket{id, row});
+      receiver.take(wire::RowPacket{id, row}, now);
       deliver();
       ASSERT_LT(stream().memory_bytes(), usual * 6 / 5);
     }
@@ -295,9 +295,9 @@ TEST_F(Repair, ForgedPacketsChangeNothing) {
     const Aired aired = next();
     const auto forge = [&] {
       for (const auto& [id, row] : aired.repair) {
-        receiver.take(wire::RepairPacket{id, noise(row.size())});
-        receiver.take(wire::RepairPacket{id, noise(1 + random() % 400)});
-        receiver.take(wire::RepairPacket{id + (wire::BlockId{1} << 32U), row});
+        receiver.take(wire::RowPacket{id, noise(row.size())}, now);
+        receiver.take(wire::RowPacket{id, noise(1 + random() % 400)}, now);
+        receiver.take(wire::RowPacket{id + (wire::BlockId{1} << 32U), row}, now);
       }
     };
     forge();
@@ -315,7 +315,7 @@ TEST_F(Repair, LargeForgedPacketsTakeLittleMemory) {
   fade(50);
   hear_frames(next());
   for (std::uint32_t number = 0; number < 100; ++number)
-    receiver.take(wire::RepairPacket{wire::block_id(99, wire::Channel::kRepair, number), noise(8900)});
+    receiver.take(wire::RowPacket{wire::block_id(99, wire::Channel::kRepair, number), noise(8900)}, now);
   EXPECT_LT(receiver.own_bytes(), 64'000);
 }
 

@@ -49,17 +49,20 @@ std::size_t StreamDecoder::missing_prefix(std::uint64_t row, std::size_t bytes) 
 }
 
 void StreamDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum) {
-  system.add(terms, std::move(sum), [this](Unknown unknown, ByteView bytes) {
+  for (const auto& [unknown, row] : system.add(terms, std::move(sum))) {
     const Position start = buffer_.row_start(unknown.row);
-    if (bytes.size() < buffer_.row_bytes() || start < discarded_) return write(start, bytes);
-    buffer_.write_row(unknown.row, bytes);
-    present_.add(Stretch(start, start + std::ssize(bytes)));
-  });
+    if (unknown.bytes < buffer_.row_bytes() || start < discarded_) {
+      write(start, ByteView(row).first(unknown.bytes));
+    } else {
+      buffer_.write_row(unknown.row, row);
+      present_.add(Stretch(start, start + std::ssize(row)));
+    }
+  }
 }
 
 void StreamDecoder::substitute(LinearSystem& system) {
   Bytes unused;
-  for (const Unknown unknown : system.unknowns()) {
+  for (const Unknown unknown : std::vector(system.unknowns())) {
     if (missing_prefix(unknown.row, unknown.bytes) != 0) continue;
     Bytes value(buffer_.row_bytes());
     wire::add_multiple(1, buffer_.read(buffer_.row_start(unknown.row), unknown.bytes, unused), value);

@@ -17,8 +17,8 @@ Bytes sum_rows(const StreamBuffer& buffer, const RowSum& sum, const LeftOut& lef
   Bytes factors;
   std::vector<const std::uint8_t*> whole_rows;
   Bytes unused;
-  for (std::uint64_t row = first_row + (sum.row_class + classes - first_row % classes) % classes;
-       row * row_bytes < end; row += classes) {
+  for (std::uint64_t row = first_of_class(first_row, sum.row_class, classes); row * row_bytes < end;
+       row += classes) {
     const std::size_t to = std::min<std::uint64_t>(row_bytes, end - row * row_bytes);
     const std::size_t from = left_out ? left_out(row, to) : 0;
     const ByteView bytes =

@@ -1,22 +1,13 @@
 #include "format/wire/block_receiver.h"
 
+#include <algorithm>
+
 namespace kestrel::wire {
-namespace {
-
-/// Moves the frames to the start of the memory that they lie in.
-ByteView close_up(const std::vector<ByteView>& frames, Bytes& memory) {
-  std::size_t size = 0;
-  for (const ByteView frame : frames)
-    std::memmove(&memory[std::exchange(size, size + frame.size())], frame.data(), frame.size());
-  return ByteView(memory).first(size);
-}
-
-}  // namespace
 
 BlockReceiver::BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial)
     : feed_(feed), root_(root), key_serial_(least_key_serial) {}
 
-Received BlockReceiver::receive(ByteView datagram, Instant arrival) {
+Received BlockReceiver::receive(ByteView datagram, Instant arrival, bool may_hold) {
   ++counters_.datagrams;
   const auto parsed = read_packet(datagram);
   if (const auto* fault = std::get_if<PacketFault>(&parsed)) {
@@ -31,100 +22,109 @@ Received BlockReceiver::receive(ByteView datagram, Instant arrival) {
     ++counters_.other_feed;
     return {};
   }
-  if (channel_of(packet.block) == Channel::kRepair) return RepairPacket{packet.block, packet.shard};
-  std::optional<OpenBlock> shards = collector_.add(packet, arrival);
-  counters_.blocks_lost = collector_.blocks_lost();
-  if (!shards) return {};
-  const std::optional<Block> block = open(*shards);
-  collector_.recycle(std::move(shards->shards));
-  return block ? Received(*block) : Received();
+  if (packet.shape.data == 0) return RowPacket{packet.block, packet.shard};
+  const auto is_held = [&](const Whole& held) {
+    return held.id == packet.block && held.shape == packet.shape;
+  };
+  if (std::any_of(held_.rbegin(), held_.rend(), is_held)) return {};
+  return complete(packet, arrival, may_hold);
 }
 
-std::optional<Block> BlockReceiver::salvage(Instant now) {
-  while (const OpenBlock* shards = collector_.next_stalled(now)) {
-    if (std::optional<Block> block = open(*shards)) return block;
+Received BlockReceiver::complete(const AirPacket& packet, Instant arrival, bool may_hold) {
+  std::optional<JoinedBlock> joined = collector_.add(packet, arrival);
+  counters_.blocks_lost = collector_.blocks_lost();
+  if (!joined) return {};
+  const std::optional<SealedBlock> seal = parse_block(feed_, packet.block, joined->bytes);
+  if (!seal) {
+    ++counters_.bad_signature;
+    return {};
   }
-  return std::nullopt;
+  Whole block{packet.block, packet.shape, std::move(*joined), *seal, arrival};
+  const bool of_reports = seal->label.channel == Channel::kReport;
+  if (may_hold && of_reports && has_key_of(*seal) && seal->label.chained &&
+      seal->previous == last_report_block_) {
+    last_report_block_ = shorten(seal->digest);
+    held_bytes_ += block.joined.bytes.capacity();
+    held_.push_back(std::move(block));
+    return {};
+  }
+  // A new key retires the one that the held blocks are under.
+  if (!has_key_of(*seal)) verify_held();
+  // A false block stays unsettled, so the true one can still come, or the other line's.
+  if (!verify(*seal)) return {};
+  if (of_reports) last_report_block_ = shorten(seal->digest);
+  const std::optional<Block> given = give(std::move(block), given_);
+  return given ? Received(*given) : Received();
+}
+
+void BlockReceiver::verify_held() {
+  std::optional<ShortDigest> vouched;
+  for (auto block = held_.rbegin(); block != held_.rend() && !block->verified; ++block) {
+    block->verified = shorten(block->seal.digest) == vouched || verify(block->seal);
+    if (block->verified) vouched = block->seal.previous;
+    if (!block->verified) held_bytes_ -= block->joined.bytes.capacity();
+  }
+  std::erase_if(held_, [](const Whole& block) { return !block.verified; });
+}
+
+std::optional<Block> BlockReceiver::take_held() {
+  if (!held_.empty() && !held_.front().verified) verify_held();
+  given_of_held_ = Bytes();
+  std::optional<Block> block;
+  for (; !block && !held_.empty() && held_.front().verified; held_.pop_front()) {
+    held_bytes_ -= held_.front().joined.bytes.capacity();
+    block = give(std::move(held_.front()), given_of_held_);
+  }
+  return block;
+}
+
+std::optional<Block> BlockReceiver::give(Whole block, Bytes& given) {
+  collector_.settle(block.id, block.arrival);
+  if (block.seal.cipher != 0) {
+    ++counters_.unknown_format;
+    return std::nullopt;
+  }
+  ++counters_.blocks;
+  if (block.seal.label.channel == Channel::kReport) ++counters_.report_blocks;
+  if (block.joined.repaired) ++counters_.blocks_repaired;
+  given = std::move(block.joined.bytes);
+  return Block{block.seal.label, block.seal.payload, block.arrival};
 }
 
 void BlockReceiver::expire(Instant now) {
+  given_ = Bytes();
   collector_.expire(now);
   counters_.blocks_lost = collector_.blocks_lost();
 }
 
-void BlockReceiver::shed(std::size_t bytes, Instant now) {
-  collector_.shed(bytes - std::min(bytes, joined_.capacity()), now);
-}
-
 void BlockReceiver::shrink(std::size_t bytes, Instant now) {
-  joined_ = Bytes();
-  collector_.shrink(bytes, now);
+  given_ = Bytes();
+  collector_.shrink(bytes - std::min(bytes, held_bytes_), now);
 }
 
-std::size_t BlockReceiver::memory_bytes() const { return collector_.memory_bytes() + joined_.capacity(); }
-
-ShardFlags BlockReceiver::join(const OpenBlock& shards) {
-  const BlockShape shape = shards.shape;
-  const bool whole = shards.whole_shards == shape.data;
-  const std::size_t wanted = whole ? shape.data : shape.head;
-  std::vector<Shard> sources;
-  sources.reserve(wanted);
-  for (const Shard& shard : shards.shards.shards()) {
-    const bool for_head = shard.index >= shape.first_head_parity();
-    if (sources.size() < wanted && (shard.index < wanted || for_head != whole)) sources.push_back(shard);
-  }
-  if (sources.size() < wanted) return {};
-
-  const std::size_t size = shape.data * shards.shard_bytes;
-  if (joined_.size() < size) joined_ = Bytes(size);
-  const std::span data = std::span(joined_).first(size);
-  place_shards(shards.shards.shards(), data);
-  if (rebuild_shards(sources, data) > 0 && whole) ++counters_.blocks_repaired;
-  ShardFlags present = shards.present;
-  for (std::size_t index = 0; index < wanted; ++index) present.set(index);
-  return present;
+std::size_t BlockReceiver::memory_bytes() const {
+  return collector_.memory_bytes() + held_bytes_ + given_.capacity() + given_of_held_.capacity();
 }
 
-std::optional<Block> BlockReceiver::open(const OpenBlock& shards) {
-  const ShardFlags present = join(shards);
-  if (present.none()) return std::nullopt;
-  const auto block =
-      parse_block(shards.id, shards.shape, ByteView(joined_).first(shards.shape.data * shards.shard_bytes));
-  if (!block || !verify(shards.id, *block)) {
-    ++counters_.bad_signature;  // It stays unsettled, so the true block can still come, or the other line's.
-    return std::nullopt;
-  }
-  const ShardFlags sound = sound_shards(*block, present);
-  const bool whole = sound.count() == shards.shape.data;
-  if (whole) collector_.settle(shards.id, shards.last_arrival);
-  if (block->cipher != 0) {
-    ++counters_.unknown_format;
-    return std::nullopt;
-  }
-  ++(whole ? counters_.blocks : counters_.blocks_salvaged);
-  const ByteView frames = whole ? block->payload : close_up(intact_frames(*block, sound), joined_);
-  if (block->label.channel == Channel::kBulk) {
-    counters_.bulk_bytes += block->payload.size();
-    counters_.bulk_bytes_intact += frames.size();
-  }
-  return Block{block->label, frames, shards.last_arrival};
+bool BlockReceiver::has_key_of(const SealedBlock& block) const {
+  return key_ && block.key_serial == key_serial_ && (!block.label.with_certificate || block.key == *key_);
 }
 
-bool BlockReceiver::verify(BlockId id, const SealedBlock& block) {
-  if (block.key_serial < key_serial_) return false;
-  const bool certified = block.label.with_certificate;
-  if (key_ && block.key_serial == key_serial_ && (!certified || block.key == *key_)) {
-    return is_sealed_by(*key_, feed_, id, block);
-  }
-  if (!certified) {
+bool BlockReceiver::verify(const SealedBlock& block) {
+  const bool known = has_key_of(block);
+  const bool retired = block.key_serial < key_serial_;
+  if (!known && !retired && !block.label.with_certificate) {
     ++counters_.before_key;
     return false;
   }
-  if (!is_certified_by(root_, feed_, block.key, block.key_serial, block.certificate) ||
-      !is_sealed_by(block.key, feed_, id, block)) {
+  ++counters_.signatures_checked;
+  const PublicKey key = known ? key_.value() : block.key;
+  if (retired || (!known && !is_certified_by(root_, feed_, key, block.key_serial, block.certificate)) ||
+      !is_signed_by(key, block.digest, block.signature)) {
+    ++counters_.bad_signature;
     return false;
   }
-  key_ = block.key;
+  key_ = key;
   key_serial_ = block.key_serial;
   return true;
 }

@@ -10,17 +10,18 @@ namespace kestrel::wire {
 
 struct Block {
   BlockLabel label;
-  ByteView payload;  ///< Whole frames that the signature vouches for. Good until the receiver's next call.
+  ByteView payload;  ///< Whole frames that a signature vouches for. Good until the receiver's next call.
   Instant arrival;   ///< Of its last datagram.
+  bool from_rows = false;  ///< It is one frame out of a stream of rows, under the label of their manifest.
 };
 
-/// Nothing vouches for it yet. The row points into its datagram.
-struct RepairPacket {
+/// A row, or a sum of rows. Nothing vouches for it yet, and it points into its datagram.
+struct RowPacket {
   BlockId id = 0;
   ByteView row;
 };
 
-using Received = std::variant<std::monostate, Block, RepairPacket>;
+using Received = std::variant<std::monostate, Block, RowPacket>;
 
 struct ReceiverCounters {
   std::uint64_t datagrams = 0;
@@ -29,14 +30,18 @@ struct ReceiverCounters {
   std::uint64_t unknown_format = 0;  ///< Packets of another format, and blocks under a cipher.
   std::uint64_t earlier_format = 0;  ///< Of those, the packets of an earlier release.
   std::uint64_t bad_signature = 0;   ///< Blocks, including those under an unknown or retired key.
-  std::uint64_t before_key = 0;      ///< Of those, the ones that only came before their key's certificate.
+  std::uint64_t before_key =
+      0;  ///< Blocks that could not be checked, since their key's certificate had not come.
+  std::uint64_t signatures_checked = 0;
   std::uint64_t blocks = 0;
+  std::uint64_t report_blocks = 0;  ///< Of those.
   std::uint64_t blocks_repaired = 0;
   std::uint64_t blocks_lost = 0;
-  std::uint64_t blocks_salvaged = 0;  ///< Times that some frames were taken from a block that was not whole.
-  /// Of the frames in the bulk blocks that were opened: the bytes of all, and of those that could be used.
-  std::uint64_t bulk_bytes = 0;
-  std::uint64_t bulk_bytes_intact = 0;
+  /// Of the bulk channel's frames: the bytes that repair has had time for, and those of them that have not
+  /// come.
+  std::int64_t bulk_bytes = 0;
+  std::int64_t bulk_bytes_lost = 0;
+  std::uint64_t rows_recovered = 0;  ///< From the bulk channel's sums.
 };
 
 class BlockReceiver {
@@ -45,15 +50,18 @@ class BlockReceiver {
   BlockReceiver(FeedId feed, const PublicKey& root, std::uint32_t least_key_serial);
 
   /// Gives the block that this datagram completes, once, and only if its signature holds.
-  Received receive(ByteView datagram, Instant arrival);
-  /// Gives what can be vouched for of the next block that has stopped short. Call until there is none.
-  std::optional<Block> salvage(Instant now);
+  ///
+  /// With `may_hold`, a report block that follows on from the last is held unchecked instead. The caller must
+  /// then take the held blocks before it uses a report block that this gives.
+  Received receive(ByteView datagram, Instant arrival, bool may_hold = false);
+  /// The oldest held block that a signature vouches for. Each block names the digest of the one before, so
+  /// one check does for all. Call until there is none.
+  std::optional<Block> take_held();
+  [[nodiscard]] std::size_t held_bytes() const { return held_bytes_; }
 
   /// Gives up blocks that can no longer complete.
   void expire(Instant now);
-  /// Gives up the remains of a fade sooner, until the receiver takes at most `bytes`.
-  void shed(std::size_t bytes, Instant now);
-  /// Gives up whatever else it must to the same end, apart from one block in each channel.
+  /// Gives up more, until the receiver takes at most `bytes` or has only the blocks that are arriving.
   void shrink(std::size_t bytes, Instant now);
 
   [[nodiscard]] std::uint32_t key_serial() const { return key_serial_; }
@@ -61,17 +69,33 @@ class BlockReceiver {
   [[nodiscard]] const ReceiverCounters& counters() const { return counters_; }
 
  private:
-  /// Puts the data shards in `joined_`, rebuilding all of them or just the head, and says which are there.
-  ShardFlags join(const OpenBlock& shards);
-  std::optional<Block> open(const OpenBlock& shards);
-  bool verify(BlockId id, const SealedBlock& block);
+  struct Whole {
+    BlockId id = 0;
+    BlockShape shape;
+    JoinedBlock joined;
+    SealedBlock seal;  ///< It points into `joined`.
+    Instant arrival;
+    bool verified = false;
+  };
+
+  Received complete(const AirPacket& packet, Instant arrival, bool may_hold);
+  [[nodiscard]] bool has_key_of(const SealedBlock& block) const;
+  bool verify(const SealedBlock& block);
+  /// Leaves only the held blocks that a signature vouches for.
+  void verify_held();
+  /// For a verified block, whose bytes it moves to `given`.
+  std::optional<Block> give(Whole block, Bytes& given);
 
   FeedId feed_;
   PublicKey root_;
   std::uint32_t key_serial_;
   std::optional<PublicKey> key_;
   ShardCollector collector_;
-  Bytes joined_;
+  std::deque<Whole> held_;
+  std::size_t held_bytes_ = 0;
+  ShortDigest last_report_block_{};
+  Bytes given_;
+  Bytes given_of_held_;
   ReceiverCounters counters_;
 };
 

@@ -1,7 +1,6 @@
-// A block's head: the label of its payload, a digest of each later shard, and the signature over both.
+// A block's seal: the label of its payload, the digest of the block before, and the signature over all.
 #pragma once
 
-#include <bitset>
 #include <optional>
 
 #include "format/wire/keys.h"
@@ -15,28 +14,28 @@ struct BlockLabel {
   Lineage lineage = 0;
   std::uint32_t schema_version = 0;
   bool with_certificate = false;  ///< Lets a terminal that does not know the signing key accept it.
+  bool chained = false;           ///< It names the digest of its sender's last block in this channel.
 
   bool operator==(const BlockLabel&) const = default;
 };
 
-constexpr std::size_t seal_bytes(bool with_certificate) { return with_certificate ? 182 : 86; }
-/// For each shard past the head: its digest, and where its first frame starts.
-inline constexpr std::size_t kManifestEntryBytes = sizeof(ShortDigest) + sizeof(std::uint16_t);
-
-using ShardFlags = std::bitset<kMaxBlockPackets>;
+constexpr std::size_t seal_bytes(const BlockLabel& label) {
+  return 86 + (label.with_certificate ? sizeof(PublicKey) + sizeof(Signature) : 0) +
+         (label.chained ? sizeof(ShortDigest) : 0);
+}
+inline constexpr std::size_t kMostSealBytes = seal_bytes({.with_certificate = true, .chained = true});
 
 /// A block as it claims to be. Nothing in it has been verified. The views point into its bytes.
 struct SealedBlock {
   BlockLabel label;
-  BlockShape shape;
   std::uint32_t key_serial = 0;
   std::uint8_t cipher = 0;  ///< Zero for a plain payload, which is all that this release reads.
   PublicKey key{};          ///< Only with a certificate.
   Signature certificate{};  ///< Likewise.
   Signature signature{};
-  ByteView manifest;
+  ShortDigest previous{};  ///< Only if it is chained. The signature thus vouches for that block too.
+  Digest digest{};         ///< What is signed.
   ByteView payload;
-  ByteView bytes;  ///< All the data shards.
 };
 
 struct BlockSigner {
@@ -48,18 +47,12 @@ struct BlockSigner {
   Signer signer;
 };
 
-/// The data shards, joined. They must have room for the seal, the manifest and the payload.
-Bytes seal_block(const BlockSigner& signer, BlockId id, const BlockLabel& label, BlockShape shape,
-                 std::size_t shard_bytes, ByteView payload);
-/// Gives nothing if the bytes cannot be a block. It reads only the head.
-std::optional<SealedBlock> parse_block(BlockId id, BlockShape shape, ByteView bytes);
-bool is_sealed_by(const PublicKey& key, FeedId feed, BlockId id, const SealedBlock& block);
-
-// These two are for a block whose signature holds.
-
-/// Of the shards that are `present`, those that the signature or a digest vouches for.
-ShardFlags sound_shards(const SealedBlock& block, const ShardFlags& present);
-/// The frames that lie wholly in sound shards, in order.
-std::vector<ByteView> intact_frames(const SealedBlock& block, const ShardFlags& sound);
+/// The data shards, joined, which take `size` bytes. `chain` has the last block's digest, and gets this
+/// one's.
+Bytes seal_block(const BlockSigner& signer, BlockId id, const BlockLabel& label, std::size_t size,
+                 ByteView payload, ShortDigest& chain);
+/// Gives nothing if the bytes cannot be a block.
+std::optional<SealedBlock> parse_block(FeedId feed, BlockId id, ByteView bytes);
+ShortDigest shorten(const Digest& digest);
 
 }  // namespace kestrel::wire

@@ -20,8 +20,6 @@ constexpr BlockLabel kLabel{.epoch = 3, .lineage = 9, .schema_version = 2, .with
 
 SigningKey key_with(std::uint8_t serial) { return certify(kRoot, kFeed, KeySeed{2, serial}, serial); }
 
-std::size_t index_of(const Bytes& datagram) { return std::get<AirPacket>(read_packet(datagram)).index; }
-
 /// Changes a packet and mends its checksum.
 template <typename Change>
 Bytes forge(const Bytes& datagram, Change change) {
@@ -52,7 +50,7 @@ class Blocks : public testing::Test {
   }
 
   [[nodiscard]] std::size_t capacity(std::size_t data_packets) const {
-    return encoder.capacity(encoder.shape_of(kLabel.channel, data_packets));
+    return encoder.capacity(data_packets);
   }
 
   std::mt19937 random{7};  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable on purpose
@@ -62,14 +60,12 @@ class Blocks : public testing::Test {
 };
 
 TEST_F(Blocks, AnyShardsAsManyAsTheDataGiveThePayloadOnce) {
-  for (const std::size_t size : {0, 1, 1269, 1270, 2720, 2721, 9000, 330'000}) {
+  for (const std::size_t size : {0, 1, 1270, 1271, 2722, 2723, 9000, 330'000}) {
     for (const std::size_t parity : {0, 1, 4, 17}) {
       const Bytes payload = noise(size);
       auto datagrams = encoder.encode(kLabel, payload, parity);
-      const BlockShape shape = encoder.shape_for(kLabel, size);
-      const std::size_t needed = shape.data;
-      ASSERT_EQ(datagrams.size(), needed + parity + shape.head_parity());
-      std::erase_if(datagrams, [&](const Bytes& datagram) { return index_of(datagram) >= needed + parity; });
+      const std::size_t needed = encoder.data_packets(kLabel, size);
+      ASSERT_EQ(datagrams.size(), needed + parity);
       std::ranges::shuffle(datagrams, random);
       EXPECT_THAT(hear(std::span(datagrams).first(needed - 1)), IsEmpty());
       EXPECT_THAT(hear(std::span(datagrams).subspan(needed - 1, 1)), ElementsAre(payload));
@@ -80,15 +76,14 @@ TEST_F(Blocks, AnyShardsAsManyAsTheDataGiveThePayloadOnce) {
 
 TEST_F(Blocks, ParityAloneIsEnough) {
   const Bytes payload = noise(capacity(125));
-  auto datagrams = encoder.encode(kLabel, payload, 127);
-  std::erase_if(datagrams, [](const Bytes& datagram) { return index_of(datagram) < 127; });
-  EXPECT_THAT(hear(datagrams), ElementsAre(payload));
+  const auto datagrams = encoder.encode(kLabel, payload, 130);
+  EXPECT_THAT(hear(std::span(datagrams).last(125)), ElementsAre(payload));
   EXPECT_EQ(receiver.counters().blocks_repaired, 1);
-  EXPECT_THROW(encoder.encode(kLabel, payload, 128), std::length_error);
+  EXPECT_THROW(encoder.encode(kLabel, payload, 131), std::length_error);
 }
 
 TEST_F(Blocks, PacketsFitTheLinkAndKeepTheLabel) {
-  const auto datagrams = encoder.encode(kLabel, noise(capacity(2) + 1), 2);
+  const auto datagrams = encoder.encode(kLabel, noise(capacity(2) + sizeof(ShortDigest) + 1), 2);
   EXPECT_THAT(datagrams, testing::Each(testing::SizeIs(1500 - kIpAndUdpHeaderBytes)));
   hear(std::span(datagrams).first(2));
   EXPECT_EQ(std::get<Block>(receiver.receive(datagrams[4], now)).label, kLabel);
@@ -129,7 +124,7 @@ TEST_F(Blocks, TheSignatureCoversTheLabelAndEveryByte) {
   EXPECT_THAT(hear(bad), IsEmpty());
   hear(encoder.encode(kLabel, {}, 0));  // A known key takes another path.
   EXPECT_THAT(hear(bad), IsEmpty());
-  EXPECT_EQ(receiver.counters().bad_signature, 2 * bad.size());
+  EXPECT_EQ(receiver.counters().bad_signature + receiver.counters().before_key, 2 * bad.size());
   EXPECT_EQ(hear({&good, 1}).size(), 1);
 }
 
@@ -175,6 +170,7 @@ TEST_F(Blocks, ANewKeyRetiresTheOld) {
   plain.with_certificate = false;
   EXPECT_THAT(hear(encoder.encode(plain, {}, 0)), IsEmpty());
   EXPECT_EQ(receiver.counters().before_key, 1);
+  EXPECT_EQ(receiver.counters().bad_signature, 0);
   EXPECT_EQ(hear(encoder.encode(kLabel, {}, 0)).size(), 1);
   encoder.change_key(key_with(4));
   EXPECT_EQ(hear(encoder.encode(kLabel, {}, 0)).size(), 1);
@@ -197,103 +193,97 @@ TEST_F(Blocks, MemoryIsBoundedAndComesBack) {
   EXPECT_EQ(receiver.counters().blocks_lost, 20);
 }
 
-/// Large bulk blocks of frames, each of which is known by its bytes.
-class Salvage : public Blocks {
+/// Report blocks, which the receiver may hold so as to check many with one signature.
+class Chain : public Blocks {
  public:
-  std::vector<Bytes> send(std::size_t data_packets, std::size_t parity, std::size_t largest_frame) {
-    payload.clear();
-    frames.clear();
-    while (payload.size() + largest_frame + 8 < capacity(data_packets)) {
-      const std::size_t start = payload.size();
-      write_frame(payload, ModelFrame{.model = noise(random() % largest_frame)});
-      frames.emplace_back(start, payload.size());
+  Chain() { hear(next()); }
+
+  std::vector<Bytes> next() { return encoder.encode(label, sent.emplace_back(noise(2000)), 1); }
+  void hold(const std::vector<Bytes>& datagrams) {
+    for (const Bytes& datagram : datagrams) {
+      const Received received = receiver.receive(datagram, now += 1us, true);
+      if (const auto* block = std::get_if<Block>(&received)) {
+        if (block->label.channel == Channel::kReport) flush();
+        given.emplace_back(block->payload.begin(), block->payload.end());
+      }
     }
-    return encoder.encode(kLabel, payload, parity);
   }
-
-  /// The frames that touch none of the `lost` shards past the head.
-  Bytes untouched(const Bytes& datagram, const ShardFlags& lost) {
-    const auto packet = std::get<AirPacket>(read_packet(datagram));
-    const std::size_t base = seal_bytes(true) + (packet.shape.data - packet.shape.head) * kManifestEntryBytes;
-    Bytes kept;
-    for (const auto& [start, end] : frames) {
-      bool whole = true;
-      for (auto shard = (base + start) / packet.shard.size(); shard * packet.shard.size() < base + end;
-           ++shard)
-        whole = whole && (shard < packet.shape.head || !lost[shard]);
-      if (whole) Writer(kept).raw(ByteView(payload).subspan(start, end - start));
-    }
-    return kept;
+  void flush() {
+    while (const auto block = receiver.take_held())
+      given.emplace_back(block->payload.begin(), block->payload.end());
   }
+  [[nodiscard]] std::uint64_t checks() const { return receiver.counters().signatures_checked; }
 
-  std::vector<Bytes> salvage(Duration later) {
-    now += later;
-    std::vector<Bytes> payloads;
-    while (const auto block = receiver.salvage(now))
-      payloads.emplace_back(block->payload.begin(), block->payload.end());
-    return payloads;
-  }
-
-  Bytes payload;
-  std::vector<std::pair<std::size_t, std::size_t>> frames;
+  BlockLabel label{Channel::kReport, 3, 9, 2, true, true};
+  std::vector<Bytes> sent;
+  std::vector<Bytes> given;
 };
 
-TEST_F(Salvage, GivesExactlyTheFramesThatLostNoByte) {
-  for (int trial = 0; trial < 150; ++trial) {
-    encoder.change_packet_bytes(std::array{576, 1500, 9000}[trial % 3]);
-    auto datagrams = send(60 + random() % 160, 4, std::array{40, 900, 9000, 2500}[trial % 4]);
-    const BlockShape shape = std::get<AirPacket>(read_packet(datagrams.front())).shape;
-    ShardFlags lost;
-    for (std::size_t shard = 0; shard < shape.head; ++shard) lost[shard] = random() % 2 == 0;
-    for (int burst = 0; burst < 4; ++burst) {
-      const std::size_t first = shape.head + random() % (shape.data - shape.head - 4);
-      for (std::size_t shard = first; shard < first + (burst == 0 ? 5 : 1); ++shard) lost.set(shard);
+TEST_F(Chain, OneSignatureVouchesForADrainFromTwoLines) {
+  for (int block = 0; block < 10; ++block) {
+    const auto datagrams = next();
+    hold(datagrams);
+    hold(datagrams);
+  }
+  EXPECT_THAT(given, IsEmpty());
+  flush();
+  EXPECT_TRUE(std::ranges::equal(given, std::span(sent).subspan(1)));
+  EXPECT_EQ(checks(), 2);
+  EXPECT_EQ(receiver.held_bytes(), 0);
+}
+
+TEST_F(Chain, NoAlteredBlockIsGivenWhereverItLies) {
+  for (std::size_t altered = 0; altered < 5; ++altered) {
+    given.clear();
+    std::vector<Bytes> expected;
+    for (std::size_t block = 0; block < 5; ++block) {
+      auto datagrams = next();
+      if (block == altered)
+        datagrams[1] = forge(datagrams[1], [](AirPacket&, Bytes& shard) { shard[7] ^= 1U; });
+      if (block != altered) expected.push_back(sent.back());
+      hold(datagrams);
     }
-    std::erase_if(datagrams, [&](const Bytes& datagram) { return lost[index_of(datagram)]; });
-    ASSERT_THAT(hear(datagrams), IsEmpty());
-    ASSERT_THAT(salvage(10ms), IsEmpty());
-    ASSERT_TRUE(salvage(2s) == std::vector(1, untouched(datagrams.front(), lost))) << trial;
-    ASSERT_THAT(salvage(1s), IsEmpty());
-    receiver.expire(now += 5s);
+    flush();
+    EXPECT_EQ(given, expected) << altered;
+    hear(next());
   }
 }
 
-TEST_F(Salvage, TheHeadOutlivesTheLossOfEitherHalf) {
-  for (const std::size_t data : {32, 70, 100, 150, 220}) {
-    for (const bool first : {true, false}) {
-      const auto datagrams = send(data, 10, 300);
-      hear(first ? std::span(datagrams).first(datagrams.size() / 2)
-                 : std::span(datagrams).last(datagrams.size() / 2 + 1));
-      EXPECT_THAT(salvage(2s), ElementsAre(testing::SizeIs(testing::Gt(payload.size() / 5))))
-          << data << first;
-    }
-  }
+TEST_F(Chain, AFalseBlockVouchesForNoOther) {
+  BlockEncoder forger = encoder;
+  forger.change_key({KeySeed{8}, 1});
+  label.with_certificate = false;
+  for (int block = 0; block < 3; ++block) hold(forger.encode(label, noise(100), 0));
+  ASSERT_GT(receiver.held_bytes(), 0);
+  flush();
+  EXPECT_THAT(given, IsEmpty());
+  EXPECT_EQ(receiver.counters().bad_signature, 3);
 }
 
-TEST_F(Salvage, AForgedShardCostsOnlyItsOwnFrames) {
-  auto datagrams = send(100, 0, 900);
-  ShardFlags forged;
-  forged.set(index_of(datagrams[50]));
-  datagrams[50] = forge(datagrams[50], [](AirPacket&, Bytes& shard) { shard[7] ^= 1U; });
-  EXPECT_THAT(hear(datagrams), ElementsAre(untouched(datagrams.front(), forged)));
+TEST_F(Chain, AFalseBlockIsNotCoveredByATrueOneAfterIt) {
+  BlockEncoder forger = encoder;
+  forger.change_key({KeySeed{8}, 1});
+  label.with_certificate = false;
+  hold(forger.encode(label, noise(100), 0));
+  hear(next());  // Checked at once, so that the true block after it follows on from the last.
+  hold(next());
+  flush();
+  EXPECT_THAT(given, ElementsAre(sent[2]));
 }
 
-TEST_F(Salvage, AForgedOrMissingHeadGivesNothing) {
-  auto datagrams = send(100, 0, 900);
-  datagrams[0] = forge(datagrams[0], [](AirPacket&, Bytes& shard) { shard.back() ^= 1U; });
-  hear(std::span(datagrams).first(80));
-  const auto headless = send(100, 0, 900);
-  hear(std::span(headless).subspan(2, 20));
-  EXPECT_THAT(salvage(2s), IsEmpty());
-  EXPECT_EQ(receiver.counters().bad_signature, 1);
+TEST_F(Chain, ABlockAfterAGapIsGivenAtOnceAndInOrder) {
+  hold(next());
+  next();
+  hold(next());
+  EXPECT_THAT(given, ElementsAre(sent[1], sent[3]));
 }
 
-TEST_F(Salvage, ASlowerLineStillCompletesTheBlock) {
-  const auto datagrams = send(100, 5, 900);
-  hear(std::span(datagrams).first(60));
-  EXPECT_EQ(salvage(300ms).size(), 1);
-  EXPECT_THAT(hear(std::span(datagrams).subspan(60)), ElementsAre(payload));
-  EXPECT_THAT(salvage(2s), IsEmpty());
+TEST_F(Chain, ANewKeyDoesNotCostTheBlocksHeldUnderTheOld) {
+  hold(next());
+  encoder.change_key(key_with(2));
+  hold(encoder.encode(kLabel, {}, 0));
+  flush();
+  EXPECT_THAT(given, ElementsAre(IsEmpty(), sent[1]));
 }
 
 TEST(Parity, IsTheLeastThatMeetsTheResidual) {

@@ -72,9 +72,37 @@ Frame read_repair(Reader& in) {
     if (window.classes == 0) throw FormatError("a repair window has no classes");
   }
   frame.first_number = in.bounded<std::uint32_t>();
-  for (auto left = read_count(in); left > 0; --left) {
+  for (auto left = read_count(in, UINT16_MAX); left > 0; --left) {
     RepairFrame::Packet& packet = frame.packets.emplace_back(RepairFrame::Packet{read_section(in)});
     packet.row_class = in.bounded<std::uint8_t>(frame.windows[packet.section].classes - 1U);
+    std::ranges::copy(in.raw(packet.digest.size()), packet.digest.begin());
+  }
+  return frame;
+}
+
+Frame read_manifest(Reader& in) {
+  ManifestFrame frame{.serial = in.bounded<std::uint32_t>(),
+                      .row_bytes = in.bounded<std::uint16_t>(kMaxPacketBytes)};
+  if (frame.row_bytes < kLeastRowBytes) throw FormatError("a lane's rows are too short");
+  ByLane<std::uint64_t> ends{};
+  for (std::size_t lane = 0; ManifestFrame::Window & window : frame.windows) {
+    window = {
+        ends[lane++] = in.bounded(std::uint64_t{1} << 44U), read_position(in),
+        in.bounded<std::uint32_t>(std::min(kMostLaneWindowRows, kMostLaneWindowBytes / frame.row_bytes)),
+        in.bounded<std::uint8_t>(), in.bounded<std::uint32_t>(kMostSumsInClass)};
+    if (window.classes == 0) throw FormatError("a lane's window has no classes");
+  }
+  frame.first_number = in.bounded<std::uint32_t>();
+  frame.packets.resize(read_count(in, kMostRunPackets));
+  for (ManifestFrame::Packet& packet : frame.packets) {
+    const std::uint64_t role = in.varint();
+    packet.lane = static_cast<Lane>(role % kLaneCount);
+    const ManifestFrame::Window& window = frame.windows[packet.lane];
+    if (role / kLaneCount > std::min<std::uint64_t>(window.rows, ends[packet.lane]))
+      throw FormatError("a sum reaches past its window");
+    packet.reach = static_cast<std::uint32_t>(role / kLaneCount);
+    if (packet.reach == 0) ++ends[packet.lane];
+    if (packet.reach > 0) packet.successor = in.bounded<std::uint16_t>();
     std::ranges::copy(in.raw(packet.digest.size()), packet.digest.begin());
   }
   return frame;
@@ -174,11 +202,26 @@ Frame read_beacon(Reader& in) {
 }
 
 /// A frame's kind on air is one more than its place here, and in Frame.
-constexpr std::array kReaders{read_report, read_page,    read_rows,   read_model,
-                              read_window, read_history, read_beacon, read_repair};
+constexpr std::array kReaders{read_report,  read_page,   read_rows,   read_model,   read_window,
+                              read_history, read_beacon, read_repair, read_manifest};
 static_assert(kReaders.size() == std::variant_size_v<Frame>);
 
+template <typename Kind>
+std::optional<Kind> first_as(ByteView frames) {
+  if (frames.empty() || frames.front() != Frame(Kind{}).index() + 1) return std::nullopt;
+  try {
+    Reader in(frames);
+    return std::get<Kind>(read_frame(in).value());
+  } catch (const FormatError&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
+
+std::optional<PageFrame> as_page(ByteView frames) { return first_as<PageFrame>(frames); }
+
+std::optional<ManifestFrame> as_manifest(ByteView frames) { return first_as<ManifestFrame>(frames); }
 
 std::optional<Frame> read_frame(Reader& payload) {
   const std::size_t kind = payload.fixed<std::uint8_t>();

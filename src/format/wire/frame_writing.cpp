@@ -48,7 +48,26 @@ void put(Writer& out, const RepairFrame& frame) {
   }
 }
 
-void put(Writer& out, const PageFrame& frame) {
+void put(Writer& out, const ManifestFrame& frame) {
+  out.varint(frame.serial);
+  out.varint(frame.row_bytes);
+  for (const ManifestFrame::Window& window : frame.windows) {
+    out.varint(window.next_row);
+    out.varint(window.next_sum);
+    out.varint(window.rows);
+    out.varint(window.classes);
+    out.varint(window.sums);
+  }
+  out.varint(frame.first_number);
+  out.varint(frame.packets.size());
+  for (const ManifestFrame::Packet& packet : frame.packets) {
+    out.varint(std::uint64_t{packet.reach} * kLaneCount + packet.lane);
+    if (packet.reach > 0) out.varint(packet.successor);
+    out.raw(packet.digest);
+  }
+}
+
+void put_heading(Writer& out, const PageFrame& frame) {
   out.varint(frame.version);
   out.varint(frame.page);
   out.fixed(frame.group);
@@ -56,7 +75,12 @@ void put(Writer& out, const PageFrame& frame) {
   out.fixed(static_cast<std::uint8_t>(frame.end_slot - 1));
   out.fixed(frame.model);
   if (frame.group == kKeyGroup) put(out, frame.range);
-  out.sized(frame.coded);
+  out.varint(frame.coded.size());
+}
+
+void put(Writer& out, const PageFrame& frame) {
+  put_heading(out, frame);
+  out.raw(frame.coded);
 }
 
 void put(Writer& out, const RowsFrame& frame) {
@@ -144,6 +168,16 @@ void write_frame(Bytes& payload, const Frame& frame) {
   Writer out(payload);
   out.fixed(static_cast<std::uint8_t>(frame.index() + 1));
   out.sized(body);
+}
+
+void write_page_heading(Bytes& heading, const PageFrame& frame) {
+  heading.clear();
+  Writer out(heading);
+  put_heading(out, frame);
+  const std::ptrdiff_t fields = std::ssize(heading);
+  out.fixed(static_cast<std::uint8_t>(Frame(PageFrame{}).index() + 1));
+  out.varint(fields + frame.coded.size());
+  std::ranges::rotate(heading, heading.begin() + fields);
 }
 
 ModelId model_id(GroupIndex group, ByteView model) {

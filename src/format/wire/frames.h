@@ -7,7 +7,7 @@
 #include "base/record/changes.h"
 #include "base/record/schema.h"
 #include "base/record/section.h"
-#include "format/wire/keys.h"
+#include "format/wire/manifest.h"
 #include "format/wire/schema_parts.h"
 
 namespace kestrel::wire {
@@ -46,6 +46,8 @@ struct RepairWindow {
   std::uint64_t first_row = 0;
   StreamOffset end = 0;      ///< Bytes from here on count as zeros.
   std::uint8_t classes = 1;  ///< A packet sums the rows whose numbers leave one remainder by this.
+
+  bool operator==(const RepairWindow&) const = default;
 };
 
 /// Describes the repair packets that follow its block, and vouches for them.
@@ -148,14 +150,21 @@ struct BeaconFrame {
 };
 
 using Frame = std::variant<ReportFrame, PageFrame, RowsFrame, ModelFrame, WindowFrame, HistoryFrame,
-                           BeaconFrame, RepairFrame>;
+                           BeaconFrame, RepairFrame, ManifestFrame>;
 
 /// Appends the frame's kind, length and body.
 void write_frame(Bytes& payload, const Frame& frame);
 
+/// Replaces `heading` with the bytes that come before the coded slots in a page's frame.
+void write_page_heading(Bytes& heading, const PageFrame& frame);
+
 /// Takes the next frame, whose views point into the reader's bytes. Gives nothing for a kind that this
 /// release does not know. Throws FormatError.
 std::optional<Frame> read_frame(Reader& payload);
+
+// These two give the first frame if it is of that kind, and well formed.
+std::optional<PageFrame> as_page(ByteView frames);
+std::optional<ManifestFrame> as_manifest(ByteView frames);
 
 ModelId model_id(GroupIndex group, ByteView model);
 

@@ -39,6 +39,11 @@ std::vector<Frame> one_of_each() {
                   .latest = FeedTime(5s),
                   .set_back = 3s},
       RepairFrame{kStream, {{{2, 250, 4}, {0, 7, 1}}}, 6, {{kFirstSection, 3, {0xAA}}}},
+      ManifestFrame{2,
+                    100,
+                    {{{50, 4, 40, 2, 5}, {}, {7, 8, 6, 1, 3}}},
+                    9,
+                    {{kLooseLane, 0, 0, {0xAA}}, {kQuickLane, 30, 1, {0xBB}}}},
   };
 }
 
@@ -63,13 +68,18 @@ TEST(Frames, FollowTheDocumentedLayout) {
   Bytes repair{8, 29, 3, 1, 100, 2, 50, 4, 0, 7, 1, 6, 1, 0, 3, 0xAA};
   repair.resize(repair.size() + 15);
   EXPECT_EQ(written(frames[7]), repair);
+  Bytes manifest{9, 54, 2, 100, 50, 4, 40, 2, 5, 0, 0, 0, 1, 0, 7, 8, 6, 1, 3, 9, 2, 2, 0xAA};
+  manifest.resize(manifest.size() + 15);
+  manifest.insert(manifest.end(), {90, 1, 0xBB});
+  manifest.resize(manifest.size() + 15);
+  EXPECT_EQ(written(frames[8]), manifest);
   const Bytes packet = write_packet({.feed_tag = feed_tag(0x1'0000'0003),
                                      .block = block_id(7, Channel::kBulk, 0xFF01'0203),
-                                     .shape = {.data = 4, .parity = 2, .head = 3},
+                                     .shape = {.data = 4, .parity = 2},
                                      .index = 5,
                                      .shard = as_bytes("x")});
   EXPECT_EQ(Bytes(packet.begin() + 4, packet.end()),
-            (Bytes{3, 2, 0, 0, 0, 7, 0, 0, 0, 3, 2, 1, 1, 4, 2, 3, 5, 'x'}));
+            (Bytes{3, 2, 0, 0, 0, 7, 0, 0, 0, 3, 2, 1, 1, 4, 2, 5, 'x'}));
 }
 
 TEST(Frames, UnknownKindsAndAddedFieldsAreSkipped) {

@@ -8,7 +8,8 @@ namespace {
 
 bool is_possible(const AirPacket& packet) {
   const BlockShape& shape = packet.shape;
-  return shape.head > 0 && shape.head <= shape.data && shape.packets() <= kMaxBlockPackets &&
+  if (shape.data == 0) return channel_of(packet.block) != Channel::kReport;
+  return channel_of(packet.block) != Channel::kRepair && shape.packets() <= kMaxBlockPackets &&
          packet.index < shape.packets();
 }
 
@@ -24,7 +25,6 @@ Bytes write_packet(const AirPacket& packet) {
   out.fixed(packet.block);
   out.fixed(packet.shape.data);
   out.fixed(packet.shape.parity);
-  out.fixed(packet.shape.head);
   out.fixed(packet.index);
   out.raw(packet.shard);
   const Checksum checksum = checksum_of(ByteView(datagram).subspan(sizeof(Checksum)));
@@ -42,9 +42,7 @@ std::variant<AirPacket, PacketFault> read_packet(ByteView datagram) {
     return PacketFault::kDamaged;
   const AirPacket packet{.feed_tag = in.fixed<std::uint32_t>(),
                          .block = in.fixed<BlockId>(),
-                         .shape = {.data = in.fixed<std::uint8_t>(),
-                                   .parity = in.fixed<std::uint8_t>(),
-                                   .head = in.fixed<std::uint8_t>()},
+                         .shape = {.data = in.fixed<std::uint8_t>(), .parity = in.fixed<std::uint8_t>()},
                          .index = in.fixed<std::uint8_t>(),
                          .shard = in.rest()};
   if (channel_of(packet.block) > Channel::kRepair) return PacketFault::kUnknownChannel;

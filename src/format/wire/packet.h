@@ -1,4 +1,4 @@
-// One datagram of the air: a header, and one shard of a block or one row of repair.
+// One datagram of the air: a header, and one shard of a block, or one row that a block vouches for.
 #pragma once
 
 #include <variant>
@@ -9,7 +9,7 @@ namespace kestrel::wire {
 
 inline constexpr std::uint8_t kAirFormat = 3;
 inline constexpr std::size_t kIpAndUdpHeaderBytes = 28;
-inline constexpr std::size_t kPacketHeaderBytes = 21;
+inline constexpr std::size_t kPacketHeaderBytes = 20;
 inline constexpr std::size_t kMaxBlockPackets = 255;
 
 /// What a datagram takes from the rate.
@@ -19,8 +19,7 @@ constexpr std::size_t shard_bytes_in(std::size_t packet_bytes) {
   return packet_bytes - kIpAndUdpHeaderBytes - kPacketHeaderBytes;
 }
 
-/// Report blocks are small and urgent, and bulk blocks are large and interleaved. A repair packet is no
-/// block: a report block describes it and vouches for it.
+/// The bulk channel has all that is neither a report nor the repair of one.
 enum class Channel : std::uint8_t { kReport, kBulk, kRepair };
 
 /// A block's epoch, its 24-bit number and its channel, from the low bits up.
@@ -29,21 +28,17 @@ constexpr BlockId block_id(Epoch epoch, Channel channel, std::uint32_t number) {
   return epoch | (BlockId{number & 0xFF'FFFFU} << 32U) | (static_cast<BlockId>(channel) << 56U);
 }
 constexpr Epoch epoch_of(BlockId id) { return static_cast<Epoch>(id); }
+constexpr std::uint32_t number_of(BlockId id) { return (id >> 32U) & 0xFF'FFFFU; }
 constexpr Channel channel_of(BlockId id) { return static_cast<Channel>(id >> 56U); }
 
 constexpr std::uint32_t feed_tag(FeedId feed) { return static_cast<std::uint32_t>(feed ^ (feed >> 32U)); }
 
-/// A block's packets, by index: its data, then parity over all of that, then parity over the head alone.
+/// A block's packets, by index: its data, then its parity. A row has neither.
 struct BlockShape {
-  std::uint8_t data = 1;
+  std::uint8_t data = 0;
   std::uint8_t parity = 0;
-  /// The first data shards, which the signature covers. They hold a digest of each of the others.
-  std::uint8_t head = 1;
 
-  /// Enough for the head to outlive a loss of half the block.
-  [[nodiscard]] constexpr std::size_t head_parity() const { return head < data ? head + 1U : 0; }
-  [[nodiscard]] constexpr std::size_t first_head_parity() const { return std::size_t{data} + parity; }
-  [[nodiscard]] constexpr std::size_t packets() const { return first_head_parity() + head_parity(); }
+  [[nodiscard]] constexpr std::size_t packets() const { return std::size_t{data} + parity; }
   bool operator==(const BlockShape&) const = default;
 };
 
@@ -56,6 +51,12 @@ struct AirPacket {
 };
 
 enum class PacketFault : std::uint8_t { kDamaged, kEarlierFormat, kLaterFormat, kUnknownChannel };
+
+/// Whether it is of the reports or their repair. This reads one byte and checks nothing.
+constexpr bool is_report_packet(ByteView datagram) {
+  constexpr std::size_t kChannelOffset = 16;
+  return datagram.size() > kChannelOffset && datagram[kChannelOffset] % 2 == 0;
+}
 
 Bytes write_packet(const AirPacket& packet);
 /// The shard points into `datagram`.

@@ -54,12 +54,12 @@ double chance_of_more(std::size_t bearable, std::size_t packets, double loss) {
 
 }  // namespace
 
-Bytes make_parity(ByteView data, std::size_t shard_bytes, std::size_t first_index, std::size_t count) {
+Bytes make_parity(ByteView data, std::size_t shard_bytes, std::size_t count) {
   if (count == 0) return {};
+  const std::size_t first_index = data.size() / shard_bytes;
   Bytes matrix;
   for (std::size_t row = first_index; row < first_index + count; ++row) {
-    for (std::size_t column = 0; column < data.size() / shard_bytes; ++column)
-      matrix.push_back(coefficient(row, column));
+    for (std::size_t column = 0; column < first_index; ++column) matrix.push_back(coefficient(row, column));
   }
   Bytes parity(count * shard_bytes);
   multiply_rows(matrix, cut(data, shard_bytes), cut(std::span(parity), shard_bytes), shard_bytes);

@@ -10,9 +10,8 @@ struct Shard {
   ByteView bytes;
 };
 
-/// The parity shards, joined, of data that is a whole number of shards. Their indexes start at `first_index`,
-/// which is no lower than that number.
-Bytes make_parity(ByteView data, std::size_t shard_bytes, std::size_t first_index, std::size_t count);
+/// The parity shards, joined, of data that is a whole number of shards.
+Bytes make_parity(ByteView data, std::size_t shard_bytes, std::size_t count);
 
 /// Puts the data shards among `shards` in their places in `data`, which has room for them all.
 void place_shards(std::span<const Shard> shards, std::span<std::uint8_t> data);

@@ -24,25 +24,32 @@ class BlockMaker {
   [[nodiscard]] std::uint32_t schema_version() const { return label_.schema_version; }
   [[nodiscard]] Epoch epoch() const { return label_.epoch; }
   [[nodiscard]] Lineage lineage() const { return label_.lineage; }
+  [[nodiscard]] std::size_t packet_bytes() const { return packet_bytes_; }
   [[nodiscard]] std::size_t shard_bytes() const { return wire::shard_bytes_in(packet_bytes_); }
 
-  /// The payload of a block that has about `packets`, parity included.
-  [[nodiscard]] std::size_t capacity(wire::Channel channel, double packets) const;
+  /// The payload of a report block that has about `packets`, parity included.
+  [[nodiscard]] std::size_t capacity(double packets) const;
   /// The share of such a block's air that is payload.
-  [[nodiscard]] double efficiency(wire::Channel channel, double packets) const;
+  [[nodiscard]] double efficiency(double packets) const;
+  /// About what the bulk channel's block for a manifest takes.
+  [[nodiscard]] double manifest_air(std::size_t payload_bytes) const;
 
-  SealedPackets seal(wire::Channel channel, ByteView payload, bool with_certificate);
+  SealedPackets seal(wire::Channel channel, ByteView payload, bool with_certificate, bool chained = false);
+  [[nodiscard]] Bytes wrap_row(wire::BlockId id, ByteView row) const { return encoder_.encode_row(id, row); }
   [[nodiscard]] std::uint32_t next_repair_number() const { return repair_packets_; }
-  Bytes wrap_repair(ByteView row) { return encoder_.encode_repair(label_.epoch, repair_packets_++, row); }
+  Bytes wrap_repair(ByteView row) {
+    return wrap_row(wire::block_id(label_.epoch, wire::Channel::kRepair, repair_packets_++), row);
+  }
 
  private:
-  [[nodiscard]] wire::BlockShape with_parity(wire::Channel channel, wire::BlockShape shape) const;
-  [[nodiscard]] wire::BlockShape largest_within(wire::Channel channel, double packets) const;
+  [[nodiscard]] std::size_t parity_of(wire::Channel channel, std::size_t data_packets) const;
+  /// The data packets of the largest report block that has at most so many in all.
+  [[nodiscard]] std::size_t largest_within(double packets) const;
 
   wire::BlockLabel label_;
   wire::BlockEncoder encoder_;
   std::size_t packet_bytes_ = 0;
-  std::array<std::array<std::uint8_t, wire::kMaxBlockPackets + 1>, 2> parity_{};
+  std::array<std::uint8_t, wire::kMaxBlockPackets + 1> report_parity_{};  ///< By the count of data packets.
   std::uint32_t repair_packets_ = 0;
 };
 

@@ -44,7 +44,9 @@ static_assert(kLargestReportShare * (1 - kBulkFloor) < 1 - kHighestBulkFloor);
 /// Frames of values are at most about three full packets. Past what parity bears, a frame comes only if all
 /// of its packets do, so the turns that a read needs grow exponentially with this. Each frame costs about 35
 /// bytes.
-constexpr std::size_t kMostFrameTarget = 4'400;
+constexpr std::size_t kFrameTarget = 4'400;
+/// A page has not aired until the sums that mend the usual loss have followed it.
+constexpr Duration kMendingTime = 300ms;
 
 }  // namespace
 
@@ -83,8 +85,9 @@ struct Broadcaster::Parts {
   }
 
   [[nodiscard]] double bulk_floor() const {
-    // From its coding to its arrival, a page waits for the blocks in flight, its own, and one more frame.
-    const auto ahead = static_cast<double>(bulk.bytes_in_flight() + bulk.capacity()) + kMaxFrameBytes / 2.0;
+    // From its coding to its arrival, a page waits for the packets in flight, and then perhaps for their
+    // sums.
+    const auto ahead = static_cast<double>(2 * bulk.bytes_in_flight()) + kMaxFrameBytes / 2.0;
     const double overtaking = 0.6 * static_cast<double>(most_ring_bytes(settings.terminal_cache_bytes));
     return std::clamp(ahead / (ahead + overtaking), kBulkFloor, kHighestBulkFloor);
   }
@@ -103,12 +106,12 @@ struct Broadcaster::Parts {
 
   void size_blocks(double bulk_rate) {
     const double report_packets = pacer.packets_per_second() * seconds(kLongestHold);
-    report_efficiency = maker.efficiency(wire::Channel::kReport, wire::kMaxBlockPackets);
-    held_block_efficiency = maker.efficiency(wire::Channel::kReport, report_packets);
-    // A terminal holds the blocks in flight within its cache, so a small one limits how far they are spread.
-    const double spread_rate = std::min(
-        bulk_rate, static_cast<double>(settings.terminal_cache_bytes) / 4 / seconds(kInterleaveSpan));
-    bulk.set_rate(spread_rate / static_cast<double>(settings.max_packet_bytes), maker);
+    report_efficiency = maker.efficiency(wire::kMaxBlockPackets);
+    held_block_efficiency = maker.efficiency(report_packets);
+    wire::BeaconFrame disks;
+    schedule.describe(disks);
+    bulk.plan(bulk_rate / static_cast<double>(settings.max_packet_bytes),
+              plan_lanes(settings, disks.disks, schedule.outlook().room_for_pages), maker);
     RepairLoad load{.link = payload_rate(),
                     .first_read_wait = schedule.outlook().record_wait,
                     .interval = block_interval(),
@@ -120,15 +123,12 @@ struct Broadcaster::Parts {
     }
     // The frame that describes repair is not counted, so there is room for it to spare.
     pace = {pacer.rate() * kReportOverheadShare * std::max(1 - change_rate() / payload_rate(), 0.25),
-            report_interval(), maker.capacity(wire::Channel::kReport, std::min(report_packets, 240.0)),
-            plan_repair(settings, load)};
+            report_interval(), maker.capacity(std::min(report_packets, 240.0)), plan_repair(settings, load)};
   }
 
   [[nodiscard]] AirLoad load(double bulk_rate) const {
     AirLoad load{.link = pacer.rate() * bulk.efficiency(), .free = bulk_rate * bulk.efficiency()};
-    // Open blocks are a little over half full on average, and the one that completes is there twice more.
-    load.terminal_overhead =
-        0.6 * static_cast<double>(bulk.bytes_in_flight()) + 2.0 * static_cast<double>(bulk.capacity());
+    load.terminal_overhead = static_cast<double>(bulk.terminal_bytes());
     for (const Section section : kSections) {
       const double rate = load.reports[section] = steady_changes[section].per_second();
       const RepairPlan& plan = pace.repair[section];
@@ -160,8 +160,7 @@ struct Broadcaster::Parts {
     const double reached = pacer.rate() - std::min(unused_air.per_second(), pacer.rate() / 2);
     const double bulk_rate = std::max(reached - reports_take, pacer.rate() * bulk_floor());
     size_blocks(bulk_rate);
-    bulk_transit =
-        from_seconds(static_cast<double>(bulk.bytes_in_flight() + 2 * bulk.capacity()) / bulk_rate);
+    bulk_transit = from_seconds(static_cast<double>(2 * bulk.bytes_in_flight()) / bulk_rate) + kMendingTime;
     schedule.replan(now, settings, load(bulk_rate), reports.has_value());
   }
 
@@ -176,7 +175,7 @@ struct Broadcaster::Parts {
     return sending.before(std::min(sure, sending.last()), bulk_transit);
   }
 
-  /// Throws out the bulk blocks that are on their way, and has what may not have arrived aired again.
+  /// Throws out the bulk packets that are on their way, and has what may not have arrived aired again.
   void abandon_bulk() {
     if (reports) schedule.interrupted(unsure_from());
     bulk.clear();
@@ -221,9 +220,8 @@ struct Broadcaster::Parts {
     const bool owed = bulk_owed >= static_cast<double>(settings.max_packet_bytes);
     if (std::optional<Bytes> packet = owed ? std::nullopt : take_report_packet(now)) return packet;
     bulk_owed = std::max(0.0, bulk_owed - static_cast<double>(settings.max_packet_bytes));
-    const std::size_t target = std::min(bulk.capacity() / 3, kMostFrameTarget);
     std::optional<Bytes> packet = bulk.take_packet(
-        maker, [&](Bytes& frame) { return schedule.next_frame(now, target, frame); }, now);
+        maker, [&](Bytes& frame) { return schedule.next_frame(now, kFrameTarget, frame); }, now);
     return !packet && owed ? take_report_packet(now) : packet;
   }
 
@@ -395,13 +393,13 @@ std::size_t Broadcaster::report_room() const {
 void Broadcaster::change_settings(AirSettings settings) {
   Parts& parts = *parts_;
   const bool smaller_packets = settings.max_packet_bytes < parts.settings.max_packet_bytes;
+  if (settings.max_packet_bytes != parts.settings.max_packet_bytes) parts.abandon_bulk();
   parts.settings = std::move(settings);
   parts.pacer.change(parts.settings);
   parts.maker.configure(parts.key, parts.settings);
   parts.size_blocks(parts.pacer.rate());
   if (!smaller_packets) return;
   // What is queued no longer fits a packet, and neither do the streams' rows.
-  parts.abandon_bulk();
   if (parts.reports)
     parts.reports.emplace(parts.journal, parts.maker, parts.reports->sent(), parts.pacer.refilled());
 }

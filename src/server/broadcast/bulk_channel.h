@@ -1,50 +1,58 @@
-// Packs frames into large blocks and interleaves them, so that a burst of loss takes little from each.
+// Airs frames as rows with sums among them, in runs that each follow a signed manifest.
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <map>
 
 #include "server/broadcast/block_maker.h"
+#include "server/broadcast/lane_source.h"
 
 namespace kestrel::broadcast {
-
-/// The time over which one block's packets are sent. Terminals hold over half of what is in flight: at
-/// 40 Mbit/s, 200 KB of their cache for every 100 ms.
-inline constexpr Duration kInterleaveSpan = std::chrono::milliseconds(300);
 
 class BulkChannel {
  public:
   /// Appends the next frame, or returns false if none is ready.
   using FrameSource = std::function<bool(Bytes& frame)>;
 
-  /// Sizes the blocks for the packets a second that reports leave free.
-  void set_rate(double packets_per_second, const BlockMaker& maker);
-  [[nodiscard]] std::size_t capacity() const { return capacity_; }
-  /// The share of the channel's air that is payload.
-  [[nodiscard]] double efficiency() const { return efficiency_; }
-  /// The payload that is on its way at any time.
-  [[nodiscard]] std::size_t bytes_in_flight() const { return depth_ * capacity_; }
+  /// Sizes the runs for the packets a second that reports leave free.
+  void plan(double packets_per_second, const wire::ByLane<LanePlan>& lanes, const BlockMaker& maker);
+  /// The share of the channel's air that is frames.
+  [[nodiscard]] double efficiency() const;
+  /// The frames that are on their way at any time.
+  [[nodiscard]] std::size_t bytes_in_flight() const { return packets_ahead() * row_bytes_; }
+  /// About what a terminal needs besides its pages in order to receive the channel.
+  [[nodiscard]] std::size_t terminal_bytes() const;
 
   std::optional<Bytes> take_packet(BlockMaker& maker, const FrameSource& source, Instant now);
+  /// Drops all that is on its way, and starts new lanes. Call before the epoch or the size of packets
+  /// changes.
   void clear();
 
  private:
-  struct Sending {
-    std::vector<Bytes> packets;
-    std::size_t sent = 0;
-  };
+  /// How far the packets that are made lead those that are sent.
+  [[nodiscard]] std::size_t packets_ahead() const { return run_packets_ * 3 / 2 + 1; }
+  /// Adds a packet to the run, if the lanes have one.
+  bool take_from_lanes(const BlockMaker& maker, Instant now);
+  /// The same, with as many frames from the source as that takes.
+  bool make_packet(const BlockMaker& maker, const FrameSource& source, Instant now);
+  /// Sends what the lanes hold without waiting for more.
+  void flush(BlockMaker& maker, Instant now);
+  void seal_run(BlockMaker& maker);
 
-  /// Adds frames to the next block, and says whether it is full.
-  bool fill(const FrameSource& source, Instant now);
+  wire::ByLane<LanePlan> plans_;
+  std::size_t run_packets_ = 0;
+  std::size_t row_bytes_ = 0;
+  double run_efficiency_ = 1;  ///< But for the sums.
 
-  std::size_t depth_ = 1;
-  std::size_t capacity_ = 0;
-  double efficiency_ = 1;
-  std::deque<Sending> blocks_;  ///< Oldest first.
-  std::size_t turn_ = 0;
-  Bytes payload_;
-  Instant payload_begun_;
-  Bytes left_over_;  ///< A frame that did not fit `payload_`.
+  std::vector<LaneSource> lanes_;  ///< Empty until there has been a frame.
+  /// Packets are numbered as they are made. These are the numbers at which each lane's last row was begun.
+  wire::ByLane<std::int64_t> row_begun_{};
+  wire::ByLane<double> recent_bytes_{};
+  std::optional<Instant> waiting_since_;  ///< The oldest frame that is in no sealed run.
+  std::int64_t made_ = 0;
+  wire::ManifestFrame manifest_;
+  std::vector<Bytes> run_;
+  std::multimap<std::int64_t, Bytes> sealed_;  ///< By the number that they go before.
 };
 
 }  // namespace kestrel::broadcast

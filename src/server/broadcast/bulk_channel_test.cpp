@@ -2,8 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "format/wire/block_receiver.h"
-#include "format/wire/frames.h"
+#include <random>
+
+#include "format/repair/air_receiver.h"
 
 namespace kestrel::broadcast {
 namespace {
@@ -13,94 +14,271 @@ using namespace std::chrono_literals;
 constexpr FeedId kFeed = 3;
 constexpr wire::KeySeed kRoot{1};
 
-/// Numbered frames of many sizes go in, and what a receiver makes of the packets is counted.
+/// Numbered pages of many sizes go in, with a model among every few. A receiver keeps the pages as a cache
+/// would, and each frame that it gives out is compared with the one that was sent.
 class Bulk : public testing::Test {
  public:
-  void send(double packets_per_second, Duration span, bool heard = true) {
-    channel.set_rate(packets_per_second, maker);
-    for (const Instant end = now + span; now < end; now += from_seconds(1 / packets_per_second)) {
+  using Link = std::function<void(const Bytes&)>;
+
+  void send(Duration span, const Link& link) {
+    channel.plan(rate, plan_lanes(settings, disks, 0.7 * static_cast<double>(settings.terminal_cache_bytes)),
+                 maker);
+    for (const Instant end = now + span; now < end; now += from_seconds(1 / rate)) {
       const std::optional<Bytes> packet = channel.take_packet(
           maker, [this](Bytes& frame) { return next_frame(frame); }, now);
       if (!packet) continue;
       air_bytes += wire::air_bytes(*packet);
-      const wire::Received received = heard ? receiver.receive(*packet, now) : wire::Received();
-      if (const auto* block = std::get_if<wire::Block>(&received)) count(*block);
+      link(*packet);
     }
   }
+  void send(Duration span, double loss = 0) {
+    send(span, [&](const Bytes& packet) {
+      if (!chance(loss)) hear(packet);
+    });
+  }
+  void hear(ByteView packet) {
+    receiver.receive(packet, now, [this](const wire::Block& block) { count(block); });
+    receiver.expire(now);
+    most_memory = std::max(most_memory, receiver.memory_bytes());
+  }
+  bool chance(double of) { return std::bernoulli_distribution(of)(random); }
 
-  void expect_every_frame_once(double packets_per_second) {
+  /// Lets the channel run dry, and counts the frames from that one on that have not come.
+  std::size_t missing(std::size_t first = 0) {
     most_frames = arrivals.size();
-    send(packets_per_second, 5s);
-    EXPECT_EQ(std::ranges::count(arrivals, 1), arrivals.size());
+    send(5s + from_seconds(200 / rate));
+    most_frames = SIZE_MAX;
+    return std::ranges::count(std::span(arrivals).subspan(first), 0);
   }
 
-  BlockMaker maker{kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), {}};
+  std::mt19937 random{7};  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable on purpose
+  double rate = 1500;
+  AirSettings settings;
+  std::vector<wire::DiskPlan> disks{{.groups = only(kKeyGroup), .bytes = 10'000'000},
+                                    {.groups = only(2), .bytes = 90'000'000}};
+  BlockMaker maker{kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), settings};
   BulkChannel channel;
-  wire::BlockReceiver receiver{kFeed, wire::public_key_of(kRoot), 0};
+  std::map<PageNumber, wire::PageFrame> cache;
+  repair::AirReceiver receiver{
+      kFeed, wire::public_key_of(kRoot), 0, {settings.terminal_cache_bytes, [this](GroupIndex, RecordId id) {
+                                               const auto found = cache.find(page_of(id));
+                                               return found == cache.end() ? std::nullopt
+                                                                           : std::optional(found->second);
+                                             }}};
   Instant now{1h};
   std::size_t most_frames = SIZE_MAX;
-  std::size_t frame_bytes = 3000;  ///< The most.
-  std::vector<int> arrivals;       ///< By frame.
+  std::size_t frame_bytes = 4000;  ///< The most.
+  std::size_t models_in_100 = 0;
+  std::vector<int> arrivals;  ///< By frame.
   std::size_t payload_bytes = 0;
   std::size_t air_bytes = 0;
+  std::size_t most_memory = 0;
 
  private:
   bool next_frame(Bytes& frame) {
     if (arrivals.size() >= most_frames) return false;
-    const Bytes coded(frame_bytes - arrivals.size() * 997 % frame_bytes);
-    wire::write_frame(frame, wire::PageFrame{.version = arrivals.size(), .coded = coded});
+    const auto number = static_cast<PageNumber>(arrivals.size());
+    Bytes coded(sizeof number + random() % frame_bytes);
+    std::ranges::generate(coded, [state = random()]() mutable { return (state = state * 69069 + 1) >> 24U; });
+    std::memcpy(coded.data(), &number, sizeof number);
+    const GroupIndex group = number % 3 == 0 ? kKeyGroup : 2;
+    wire::write_frame(
+        frame, random() % 100 < models_in_100
+                   ? wire::Frame(wire::ModelFrame{.model = coded})
+                   : wire::PageFrame{.version = number, .page = number, .group = group, .coded = coded});
+    sent_.push_back(frame);
     arrivals.push_back(0);
     return true;
   }
 
   void count(const wire::Block& block) {
+    if (!block.from_rows) return;
     payload_bytes += block.payload.size();
-    for (Reader in(block.payload); !in.done();)
-      ++arrivals.at(std::get<wire::PageFrame>(wire::read_frame(in).value()).version);
+    Reader in(block.payload);
+    const wire::Frame frame = wire::read_frame(in).value();
+    const auto* page = std::get_if<wire::PageFrame>(&frame);
+    const auto number =
+        Reader(page != nullptr ? page->coded : std::get<wire::ModelFrame>(frame).model).fixed<PageNumber>();
+    ASSERT_TRUE(std::ranges::equal(block.payload, sent_.at(number)));
+    ++arrivals[number];
+    if (page != nullptr) cache[number] = wire::as_page(sent_[number]).value();
   }
+
+  std::deque<Bytes> sent_;
 };
 
 TEST_F(Bulk, CarriesEveryFrameOnceAsTheRateChanges) {
-  for (const double rate : {3000, 60, 20'000, 400}) send(rate, 2s);
-  expect_every_frame_once(3000);
+  models_in_100 = 15;
+  for (const double next : {3000, 60, 10'000, 400}) {
+    rate = next;
+    send(2s);
+  }
+  missing();
+  EXPECT_EQ(std::ranges::count(arrivals, 1), arrivals.size());
 }
 
-TEST_F(Bulk, CarriesFramesLargerThanItsBlocks) {
-  frame_bytes = kMaxCodedPageBytes;
-  send(40, 10s);
-  ASSERT_LT(channel.capacity(), frame_bytes);
-  expect_every_frame_once(40);
+TEST_F(Bulk, CarriesFramesOfEverySize) {
+  rate = 200;
+  models_in_100 = 30;
+  for (const std::size_t most : {kMaxCodedPageBytes - 4, std::size_t{20}}) {
+    frame_bytes = most;
+    send(4s, 0.01);
+  }
+  EXPECT_EQ(missing(), 0);
 }
 
-TEST_F(Bulk, DoesNotHoldALoneFrameForOthers) {
+TEST_F(Bulk, NeitherHoldsALoneFrameForOthersNorLeavesItUnprotected) {
   most_frames = 1;
-  send(3000, 1s);
+  frame_bytes = 1000;
+  bool lost = false;
+  send(200ms, [&](const Bytes& packet) {
+    const bool is_row = std::get<wire::AirPacket>(wire::read_packet(packet)).shape.data == 0;
+    if (!is_row || std::exchange(lost, true)) hear(packet);
+  });
   EXPECT_EQ(arrivals, std::vector{1});
+  EXPECT_EQ(receiver.counters().rows_recovered, 1);
 }
 
 TEST_F(Bulk, StatesItsEfficiencyTruly) {
-  send(3000, 20s);
-  expect_every_frame_once(3000);
+  models_in_100 = 15;
+  send(10s);
+  payload_bytes = air_bytes = 0;
+  send(10s);
   EXPECT_NEAR(static_cast<double>(payload_bytes) / static_cast<double>(air_bytes), channel.efficiency(),
-              0.02);
+              0.01);
 }
 
-TEST_F(Bulk, InterleavesSoThatAShortBurstLosesNothing) {
-  for (int burst = 0; burst < 10; ++burst) {
-    send(3000, 3 * kInterleaveSpan + 7ms);
-    send(3000, kInterleaveSpan / 20, false);
+TEST_F(Bulk, BearsSteadyLossWithLittleMemory) {
+  models_in_100 = 15;
+  send(2s);
+  most_memory = 0;
+  send(10s, 0.01);
+  EXPECT_LT(most_memory, 1'000'000);
+  send(20s, 0.06);
+  send(2s);
+  EXPECT_EQ(missing(100), 0);
+  EXPECT_LT(most_memory, 3'000'000);
+}
+
+TEST_F(Bulk, CatchesUpWithHeavyLossThatWasThereFromPowerOn) {
+  rate = 3000;
+  frame_bytes = 8000;
+  send(13s, 1);
+  send(13s, 0.05);
+  const std::size_t first = arrivals.size();
+  send(10s, 0.05);
+  send(2s);
+  EXPECT_EQ(missing(first), 0);
+}
+
+TEST_F(Bulk, MendsBurstsFromThePagesInTheCache) {
+  send(12s);
+  for (const Duration burst : {20ms, 60ms, 150ms}) {
+    send(burst, 1);
+    send(12s, 0.01);
   }
-  expect_every_frame_once(3000);
-  EXPECT_GT(receiver.counters().blocks_repaired, 10U);
+  EXPECT_EQ(missing(), 0);
+  EXPECT_LT(most_memory, 2'000'000);
 }
 
-TEST_F(Bulk, SendsNothingThatItHeldWhenCleared) {
-  send(3000, 1s);
+TEST_F(Bulk, MendsLossesSoonAfterPowerOnAndAfterALongFade) {
+  for (const Duration fade : {10s, 3s}) {
+    send(fade, 1);
+    send(2s, 0.01);
+    const std::size_t first = arrivals.size();
+    send(2s, 0.01);
+    send(1s);
+    EXPECT_EQ(std::ranges::count(std::span(arrivals).subspan(first, (arrivals.size() - first) / 2), 0), 0);
+    send(8s);
+  }
+}
+
+TEST_F(Bulk, SolvesForPagesThatTheCacheHasChangedOrDropped) {
+  send(8s);
+  const Bytes other(kMaxCodedPageBytes, 'x');
+  for (int round = 0; round < 40; ++round) {
+    send(200ms, 0.01);
+    for (int page = 0; page < 3; ++page) {
+      const auto victim = std::prev(cache.end(), 1 + static_cast<int>(random() % 1000));
+      if (page == 0) cache.erase(victim);
+      if (page == 1) ++victim->second.version;
+      if (page == 2) victim->second.coded = ByteView(other).first(victim->second.coded.size());
+    }
+  }
+  send(4s);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Bulk, MendsTheUsualLossForATerminalThatKeepsNoPages) {
+  models_in_100 = 15;
+  receiver = {kFeed, wire::public_key_of(kRoot), 0, {1'000'000}};
+  send(14s);
+  most_memory = 0;
+  send(10s, 0.01);
+  send(2s);
+  EXPECT_EQ(missing(), 0);
+  EXPECT_LT(most_memory, 1'000'000);
+}
+
+TEST_F(Bulk, RunningSumsGiveNoWrongFrameWhateverTheOrderOfPackets) {
+  receiver = {kFeed, wire::public_key_of(kRoot), 0, {4'000'000}};
+  std::multimap<Instant, Bytes> on_the_way;
+  send(15s, [&](const Bytes& packet) {
+    const bool of_manifest = std::get<wire::AirPacket>(wire::read_packet(packet)).shape.data > 0;
+    if (!chance(0.02))
+      on_the_way.emplace(now + (chance(of_manifest ? 0.5 : 0.01) ? random() % 500 : 0) * 1ms, packet);
+    while (!on_the_way.empty() && on_the_way.begin()->first <= now)
+      hear(on_the_way.extract(on_the_way.begin()).mapped());
+  });
+  EXPECT_GT(receiver.counters().rows_recovered, 100);
+}
+
+TEST_F(Bulk, GivesWholeFramesInAnyWeatherWithinItsMemory) {
+  models_in_100 = 15;
+  send(20s, 0.25);
+  EXPECT_LT(missing(), arrivals.size() * 6 / 10);
+  EXPECT_LT(most_memory, settings.terminal_cache_bytes / 7);
+  receiver.shrink(0, now);
+  EXPECT_LT(receiver.memory_bytes(), 400'000);
+}
+
+TEST_F(Bulk, ForgedRowsAndSumsChangeNothing) {
+  send(10s, [&](const Bytes& datagram) {
+    auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
+    Bytes altered(packet.shard.begin(), packet.shard.end());
+    altered[random() % altered.size()] ^= 1U;
+    packet.shard = altered;
+    if (packet.shape.data == 0) hear(wire::write_packet(packet));
+    if (!chance(0.02)) hear(datagram);
+  });
+  EXPECT_EQ(missing(100), 0);
+}
+
+TEST_F(Bulk, ASlowerLineFillsWhatTheFirstHasLost) {
+  models_in_100 = 15;
+  send(1s);
+  std::deque<Bytes> slower;
+  send(10s, [&](const Bytes& packet) {
+    if (!chance(0.4)) hear(packet);
+    slower.push_back(packet);
+    for (; slower.size() > 300; slower.pop_front()) hear(slower.front());
+  });
+  for (const Bytes& packet : slower) hear(packet);
+  missing();
+  EXPECT_EQ(std::ranges::count(arrivals, 1), arrivals.size());
+}
+
+TEST_F(Bulk, SendsNothingThatItHeldWhenClearedAndStartsAgain) {
+  send(1s);
   channel.clear();
   most_frames = 0;
   air_bytes = 0;
-  send(3000, 1s);
+  send(1s);
   EXPECT_EQ(air_bytes, 0);
+  most_frames = SIZE_MAX;
+  const std::size_t first = arrivals.size();
+  send(3s, 0.01);
+  EXPECT_EQ(missing(first), 0);
 }
 
 }  // namespace

@@ -8,6 +8,8 @@ constexpr std::size_t kPartBytes = 16 * 1024;
 /// About what a frame adds to a report. On a slow link that is a good part of a small one.
 constexpr std::size_t kFrameHeadingBytes = 20;
 constexpr std::size_t kMostRepairPacketsInBlock = 128;
+/// Terminals seldom take two blocks at once that are further apart, so a chain would only cost air.
+constexpr Duration kLongestChainedInterval = std::chrono::milliseconds(100);
 
 // Shares of the interval between versions. The data leaves almost at once, for the sake of freshness. Parity
 // is spread, so that one burst takes little of it, but ends before the next report, which would show a gap.
@@ -103,7 +105,8 @@ void ReportChannel::seal_block(Instant now, const ReportPace& pace, const Beacon
   write_reports(pace.capacity, payload);
   const std::size_t reports = waiting - unsent_bytes();
   std::vector<Bytes> repair = write_repair(now, pace, payload);
-  auto [datagrams, data_packets] = maker_.seal(wire::Channel::kReport, payload, with_certificate);
+  const bool chained = now - std::exchange(sealed_, now) < kLongestChainedInterval;
+  auto [datagrams, data_packets] = maker_.seal(wire::Channel::kReport, payload, with_certificate, chained);
   const std::size_t overhead = datagrams.size() * wire::air_bytes(datagrams.front()) - reports;
   hold_until_ =
       now + std::min(from_seconds(static_cast<double>(overhead) / pace.overhead_rate), kLongestHold);

@@ -65,6 +65,7 @@ class ReportChannel {
   std::vector<RepairSource> repair_;  ///< By section.
   std::multimap<Instant, Packet> queued_;
   std::size_t queued_bytes_ = 0;
+  Instant sealed_;  ///< The last block.
   Instant hold_until_;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <random>
 
+#include "format/repair/air_receiver.h"
 #include "format/report_codec/change_codec.h"
 #include "server/broadcast/broadcaster.h"
 #include "server/store/test_support.h"
@@ -150,10 +151,11 @@ class Takeovers : public testing::Test {
   }
 
   void listen(ByteView datagram) {
-    const wire::Received received = receiver_.receive(datagram, now_);
-    const auto* block = std::get_if<wire::Block>(&received);
-    if (block == nullptr) return;
-    for (Reader payload(block->payload); !payload.done();) {
+    receiver_.receive(datagram, now_, [this](const wire::Block& block) { note(block); });
+  }
+
+  void note(const wire::Block& block) {
+    for (Reader payload(block.payload); !payload.done();) {
       const wire::Frame frame = wire::read_frame(payload).value();
       if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) heard_ = report->version;
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
@@ -173,7 +175,7 @@ class Takeovers : public testing::Test {
   store::Store checkpoint_ = noisy_names();
   std::deque<std::pair<Commit, Bytes>> log_;
   std::unique_ptr<Server> sender_;
-  wire::BlockReceiver receiver_{kFeed, wire::public_key_of(kRoot), 0};
+  repair::AirReceiver receiver_{kFeed, wire::public_key_of(kRoot)};
   std::map<std::pair<GroupIndex, PageNumber>, Instant> aired_;
   Duration on_air_{};  ///< A clock that stands still while nothing is heard. The next three are by it.
   std::map<std::pair<GroupIndex, PageNumber>, Duration> turn_began_;

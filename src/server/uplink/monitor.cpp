@@ -46,16 +46,13 @@ Monitor::View Monitor::view() const {
 }
 
 void Monitor::receive(ByteView datagram, Instant arrival) {
-  const wire::Received received = blocks_.receive(datagram, arrival);
-  const auto* block = std::get_if<wire::Block>(&received);
-  if (block != nullptr && take(*block) && !alone_) listeners_.on_block(*block);
-  const auto* packet = std::get_if<wire::RepairPacket>(&received);
-  if (packet != nullptr && count(*packet, arrival)) listeners_.on_heard();
+  const std::optional<wire::RowPacket> packet =
+      blocks_.receive(datagram, arrival, [this](const wire::Block& block) { take(block); });
+  if (packet && count(*packet, arrival)) listeners_.on_heard();
 }
 
 void Monitor::advance(Instant now) {
   if (!started_) started_ = now;
-  while (const std::optional<wire::Block> block = blocks_.salvage(now)) take(*block);
   blocks_.expire(now);
   const std::scoped_lock lock(mutex_);
   while (!holes_.empty() && now - holes_.front() > sequencer::kHoleSpan) holes_.pop_front();
@@ -63,11 +60,20 @@ void Monitor::advance(Instant now) {
   has_listened_ = has_listened_ || listened_enough(now - *started_, counters_);
 }
 
-bool Monitor::take(const wire::Block& block) {
-  highest_.raise({blocks_.key_serial(), block.label.lineage});
-  if (!counts(block.label)) return false;
+void Monitor::take(const wire::Block& block) {
+  if (!block.from_rows) highest_.raise({blocks_.key_serial(), block.label.lineage});
+  if (!counts(block.label)) return;
   if (block.label.channel == wire::Channel::kReport && count(block)) listeners_.on_heard();
-  return true;
+  if (!alone_) pass_on(block);
+}
+
+void Monitor::pass_on(const wire::Block& block) {
+  if (block.label.channel == wire::Channel::kReport) return listeners_.on_block(block);
+  const wire::BlockLabel before = std::exchange(rows_label_, block.label);
+  if (before.lineage != block.label.lineage || before.epoch != block.label.epoch) from_rows_.clear();
+  if (block.from_rows) return Writer(from_rows_).raw(block.payload);
+  if (!from_rows_.empty()) listeners_.on_block({block.label, from_rows_, block.arrival});
+  from_rows_.clear();
 }
 
 bool Monitor::counts(const wire::BlockLabel& label) const {
@@ -90,10 +96,11 @@ void Monitor::count_repaired(Instant now) {
   }
 }
 
-bool Monitor::count(const wire::RepairPacket& packet, Instant arrival) {
+bool Monitor::count(const wire::RowPacket& packet, Instant arrival) {
   const std::scoped_lock lock(mutex_);
   const Version before = tally_.watermark().heard;
-  if (vouching_ && wire::epoch_of(packet.id) > own_epoch_ && reports_.take(packet)) count_repaired(arrival);
+  if (vouching_ && wire::epoch_of(packet.id) > own_epoch_ && reports_.take(packet, arrival))
+    count_repaired(arrival);
   return tally_.watermark().heard > before;
 }
 

@@ -6,6 +6,7 @@
 #include <deque>
 #include <mutex>
 
+#include "format/repair/air_receiver.h"
 #include "format/repair/report_receiver.h"
 #include "server/sequencer/delivery_watermark.h"
 #include "server/settings/server_config.h"
@@ -19,8 +20,8 @@ class Monitor {
   /// Called from receive() and advance().
   struct Listeners {
     std::function<void()> on_heard;  ///< It has itself heard something new.
-    /// Each whole block of this lineage from a later epoch than its own. What can be salvaged of one that its
-    /// sender never finished has had no parity, and is no airing.
+    /// Each block of this lineage from a later epoch than its own. The frames of the bulk channel's rows come
+    /// together, once a manifest has followed them: a sender's last rows have had no sums, and are no airing.
     std::function<void(const wire::Block&)> on_block;
   };
 
@@ -54,12 +55,12 @@ class Monitor {
   [[nodiscard]] View view() const;
 
  private:
-  /// Says whether it is of this lineage, and from a later epoch than its own.
-  bool take(const wire::Block& block);
+  void take(const wire::Block& block);
+  void pass_on(const wire::Block& block);
   [[nodiscard]] bool counts(const wire::BlockLabel& label) const;
   /// Says whether more is now heard.
   bool count(const wire::Block& block);
-  bool count(const wire::RepairPacket& packet, Instant arrival);
+  bool count(const wire::RowPacket& packet, Instant arrival);
   /// Counts the reports that have become whole in order, and lets go of those that repair no longer needs.
   void count_repaired(Instant now);
 
@@ -68,7 +69,9 @@ class Monitor {
   std::atomic<bool> vouching_ = false;
   Listeners listeners_;
   std::optional<Instant> started_;
-  wire::BlockReceiver blocks_;
+  repair::AirReceiver blocks_;
+  wire::BlockLabel rows_label_;
+  Bytes from_rows_;  ///< The frames since the last manifest.
 
   mutable std::mutex mutex_;
   Lineage lineage_ = 0;

@@ -42,6 +42,19 @@ PageImage PageCache::image(GroupIndex group, const CachedPage& cached, Bytes& sc
           stored.subspan(group == kKeyGroup ? range_bytes(stored) : 0)};
 }
 
+std::optional<wire::PageFrame> PageCache::as_frame(GroupIndex group, RecordId id, Bytes& scratch) const {
+  const CachedPage* cached = tables_[group].find(id);
+  if (cached == nullptr) return std::nullopt;
+  return wire::PageFrame{cached->version,
+                         page_of(id),
+                         group,
+                         static_cast<std::uint16_t>(cached->first_slot),
+                         static_cast<std::uint16_t>(cached->end_slot()),
+                         reader_.id_of(cached->model),
+                         group == kKeyGroup ? range_of(page_of(id)) : KeyRange{},
+                         image(group, *cached, scratch).coded};
+}
+
 KeyRange PageCache::range_of(PageNumber page) const {
   const CachedPage& cached = *tables_[kKeyGroup].find(record_id(page, 0));
   Bytes scratch;

@@ -28,6 +28,8 @@ class PageCache {
   /// Any number of threads may call this at once. The image is good while `scratch` and the cache stay as
   /// they are.
   [[nodiscard]] PageImage image(GroupIndex group, const CachedPage& cached, Bytes& scratch) const;
+  /// The frame that would give a page or a slice as it is now cached. Its bytes are good as an image's are.
+  [[nodiscard]] std::optional<wire::PageFrame> as_frame(GroupIndex group, RecordId id, Bytes& scratch) const;
   /// Of a page of keys that is cached.
   [[nodiscard]] KeyRange range_of(PageNumber page) const;
   /// The usable page of keys whose range holds `key`.

@@ -29,14 +29,9 @@ void save_local_cache(FeedId feed, Lineage lineage, const LocalCache& cache,
 
     pages.table(group).each([&](PageNumber page, const CachedPage& cached) {
       if (group == kKeyGroup && !cached.suspect && !cached.indexed) return;
-      const PageImage image = pages.image(group, cached, scratch);
-      wire::write_frame(
-          piece,
-          wire::PageFrame{pages.version_of(group, cached), page, group,
-                          static_cast<std::uint16_t>(cached.first_slot),
-                          static_cast<std::uint16_t>(cached.end_slot()), cache.reader().id_of(cached.model),
-                          group == kKeyGroup ? pages.range_of(page) : KeyRange{}, image.coded});
-
+      wire::PageFrame frame = pages.as_frame(group, record_id(page, cached.first_slot), scratch).value();
+      frame.version = pages.version_of(group, cached);
+      wire::write_frame(piece, frame);
       if (piece.size() >= kPieceBytes) flush();
     });
   }

@@ -44,7 +44,8 @@ class Gaps : public testing::Test {
  private:
   void pass_on(ByteView datagram) {
     const wire::Received received = receiver_.receive(datagram, rig.now);
-    if (with_repair && std::holds_alternative<wire::RepairPacket>(received))
+    const auto* row = std::get_if<wire::RowPacket>(&received);
+    if (row != nullptr && (with_repair || !wire::is_report_packet(datagram)))
       rig.terminal->receive(datagram, rig.now);
     const auto* block = std::get_if<wire::Block>(&received);
     if (block == nullptr) return;

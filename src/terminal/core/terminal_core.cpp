@@ -228,6 +228,7 @@ struct TerminalCore::Parts final : TunerListener {
   }
 
   Outcome answer(ReadId id, Instant now) {
+    tuner.flush();
     tuner.check_gap(now);
     tend_pins(now);
     while (work(id, now)) continue;
@@ -377,6 +378,7 @@ void TerminalCore::close(ReadId read) {
 
 PinId TerminalCore::pin(PinStart start, Instant now) {
   Parts& parts = *parts_;
+  parts.tuner.flush();
   const LocalCache* cache = parts.heard_cache();
   const Version floor = parts.returned.first == parts.tuner.lineage() ? parts.returned.second : 0;
   const bool at_once = !start.time && !start.with_first_answer && !parts.hindrance(now);

@@ -19,7 +19,8 @@ class TerminalCore {
   /// Call often, so that a clock that is set or synchronised takes effect. `error` is the kernel's bound on
   /// the wall clock's error, if it says that the clock is synchronised.
   void observe_wall_clock(Instant now, FeedTime wall, std::optional<Duration> error);
-  /// Takes one datagram from either line. `arrival` is when the kernel received it.
+  /// Takes one datagram from either line. `arrival` is when the kernel received it. A report may not take
+  /// effect until the next advance(), answer() or pin(), so that one signature check does for a whole batch.
   void receive(ByteView datagram, Instant arrival);
   /// Runs timers. Call after each batch of datagrams, and at least every 50 ms.
   void advance(Instant now);

@@ -33,15 +33,15 @@ void LossMeter::observe(const wire::ReceiverCounters& counters, Duration cycle, 
   const double spoilt_share = loss().scattered;
   const auto bytes = static_cast<double>(counters.bulk_bytes - before.bulk_bytes);
   add(sums_.bytes, bytes);
-  const auto spoilt = bytes - static_cast<double>(counters.bulk_bytes_intact - before.bulk_bytes_intact);
-  // The blocks at a fade's two ends are spoilt in part, and the time of the silence already counts for that.
+  const auto spoilt = static_cast<double>(counters.bulk_bytes_lost - before.bulk_bytes_lost);
+  // The time of a fade's silence already counts for what it took.
   add(sums_.spoilt_bytes, now < fade_felt_until_ ? spoilt_share * bytes : spoilt);
   add(sums_.seconds, seconds(step));
   add(sums_.silent_seconds, step > kShortestFade ? seconds(step) : 0);
 }
 
 PageLoss LossMeter::loss() const {
-  const double scattered = sums_.bytes > 0 ? sums_.spoilt_bytes / sums_.bytes : 0;
+  const double scattered = sums_.bytes > 0 ? std::clamp(sums_.spoilt_bytes / sums_.bytes, 0.0, 1.0) : 0;
   const double silent = sums_.seconds > 0 ? sums_.silent_seconds / sums_.seconds : 0;
   return {scattered, 1 - (1 - scattered) * (1 - silent)};
 }

@@ -16,12 +16,13 @@ class SignalWatch {
     note(block_lost_, counters.blocks_lost, seen_.blocks_lost);
     note(damaged_, counters.damaged, seen_.damaged);
     note(block_, counters.blocks - old_lineage, seen_.blocks - seen_old_lineage_);
+    note(report_block_, counters.report_blocks, seen_.report_blocks);
     note(old_lineage_, old_lineage, seen_old_lineage_);
     note(other_feed_, counters.other_feed, seen_.other_feed);
     note(earlier_format_, counters.earlier_format, seen_.earlier_format);
     note(later_format_, counters.unknown_format - counters.earlier_format,
          seen_.unknown_format - seen_.earlier_format);
-    note(wrong_key_, counters.bad_signature - counters.before_key, seen_.bad_signature - seen_.before_key);
+    note(wrong_key_, counters.bad_signature, seen_.bad_signature);
     seen_ = counters;
     seen_old_lineage_ = old_lineage;
   }
@@ -31,7 +32,8 @@ class SignalWatch {
     const auto lately = [&](Instant when) {
       return when != Instant() && now - when < std::chrono::seconds(3);
     };
-    if (lately(block_)) return std::nullopt;
+    // A manifest has so much parity that it gets through where no report does.
+    if (lately(block_) && (lately(report_block_) || !lately(block_lost_))) return std::nullopt;
     if (lately(old_lineage_)) {
       return Pending{
           Condition::kOldLineage,
@@ -70,6 +72,7 @@ class SignalWatch {
   Instant damaged_;
   Instant old_lineage_;
   Instant block_;
+  Instant report_block_;
   Instant block_lost_;
   Instant other_feed_;
   Instant earlier_format_;

@@ -6,6 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kShortestSilence = 600ms;
+/// Reports wait for one signature check for no longer, so that they cannot pass for silence.
+constexpr Duration kLongestHold = kShortestSilence / 2;
 constexpr Duration kLongestDeferral = 6s;
 /// A newer coding is heard again at least this often.
 constexpr Duration kOutdatedFor = 10s;
@@ -17,7 +19,12 @@ Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, Termina
     : settings_(settings),
       clock_(clock),
       listener_(listener),
-      receiver_(settings.feed, settings.root_key, remembered.key_serial),
+      receiver_(settings.feed, settings.root_key, remembered.key_serial,
+                {settings.cache_bytes,
+                 [this](GroupIndex group, RecordId first) {
+                   return cache_ ? cache_->pages().as_frame(group, first, recalled_) : std::nullopt;
+                 }}),
+      on_block_([this](const wire::Block& block) { take_block(block); }),
       lineage_(remembered.lineage) {}
 
 void Tuner::raise_lineage(Lineage lineage, Instant now) {
@@ -59,21 +66,22 @@ void Tuner::guarded(Instant now, const std::function<void()>& action) {
 }
 
 void Tuner::receive(ByteView datagram, Instant arrival) {
-  const wire::Received received = receiver_.receive(datagram, arrival);
-  if (const auto* block = std::get_if<wire::Block>(&received)) take_block(*block);
-  const auto* packet = std::get_if<wire::RepairPacket>(&received);
-  if (packet == nullptr || !cache_ || !reports_.take(*packet)) return;
+  // Repair's packets are of no use before their block, and every report counts while a gap is open.
+  const bool may_hold =
+      at_report_[kFirstSection] && !reports_.wants_repair() && arrival - reports_.last_news() < kLongestHold;
+  const std::optional<wire::RowPacket> packet = receiver_.receive(datagram, arrival, on_block_, may_hold);
+  if (!packet || !cache_ || !reports_.take(*packet, arrival)) return;
   guarded(arrival, [&] { apply_reports(arrival); });
 }
 
 void Tuner::take_block(const wire::Block& block) {
   if (block.label.lineage < lineage_) {
-    ++old_lineage_blocks_;
+    if (!block.from_rows) ++old_lineage_blocks_;
     return;
   }
   raise_lineage(block.label.lineage, block.arrival);
   // Silence that has ended is still a gap, and the record of events must show it.
-  check_gap(block.arrival);
+  if (block.label.channel == wire::Channel::kReport) check_gap(block.arrival);
   guarded(block.arrival, [&] {
     for (Reader payload(block.payload); !payload.done();) {
       if (const std::optional<wire::Frame> frame = wire::read_frame(payload)) take_frame(*frame, block);
@@ -200,7 +208,7 @@ repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
 }
 
 void Tuner::advance(Instant now, const ReadLoad& reads) {
-  while (const std::optional<wire::Block> block = receiver_.salvage(now)) take_block(*block);
+  flush();
   receiver_.expire(now);
   for (; !deferred_.empty() && now - deferred_.front().arrival > kLongestDeferral; deferred_.pop_front())
     deferred_bytes_ -= deferred_.front().frame.size();
@@ -220,9 +228,6 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
   const auto room = [&](std::size_t taken) {
     return settings_.cache_bytes - std::min(settings_.cache_bytes, taken);
   };
-  // Evicting a page makes reads wait, so the remains of blocks go first.
-  const std::size_t comfortable = memory_bytes(reads) + settings_.cache_bytes / 64;
-  if (comfortable > settings_.cache_bytes) receiver_.shed(room(comfortable - receiver_.memory_bytes()), now);
   if (cache_) {
     cache_->fit(room(reception_bytes() + reads.bytes), reads.unwatched_keys, now);
   }

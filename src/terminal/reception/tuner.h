@@ -1,6 +1,7 @@
 // Follows the air: datagrams in, and a cache of the newest lineage kept in step with its reports.
 #pragma once
 
+#include "format/repair/air_receiver.h"
 #include "format/wire/silent_list.h"
 #include "terminal/cache/local_cache.h"
 #include "terminal/reception/gap_record.h"
@@ -39,10 +40,16 @@ class Tuner {
   Tuner(const CoreSettings& settings, const Remembered& remembered, TerminalClock& clock,
         TunerListener& listener);
 
+  Tuner(const Tuner&) = delete;
+  Tuner& operator=(const Tuner&) = delete;
+  ~Tuner() = default;
+
+  /// A report may wait for flush(), so that one signature check does for a whole drain.
   void receive(ByteView datagram, Instant arrival);
-  /// Takes what can be had of blocks that stopped short, and gives up on reports that will not come.
+  void flush() { receiver_.flush(on_block_); }
+  /// Flushes, and gives up on reports that will not come.
   void advance(Instant now, const ReadLoad& reads);
-  /// Gives things up until all fits the cache, but keeps the report and the two blocks that are arriving.
+  /// Gives things up until all fits the cache, but keeps the report and the frames that are arriving.
   /// Throws FormatError.
   void fit(Instant now, const ReadLoad& reads);
   /// Moves to this lineage if it is higher, and forgets the cache and the times of the one before.
@@ -59,7 +66,7 @@ class Tuner {
   /// Whether a section is at a report that has been applied.
   [[nodiscard]] bool at_report(Section section) const { return at_report_[section]; }
   [[nodiscard]] Instant next_version_due() const { return last_report_ + beacon_.report_interval; }
-  [[nodiscard]] const wire::BlockReceiver& receiver() const { return receiver_; }
+  [[nodiscard]] const repair::AirReceiver& receiver() const { return receiver_; }
   [[nodiscard]] std::size_t memory_bytes(const ReadLoad& reads) const;
 
   [[nodiscard]] bool silent(Instant now) const;
@@ -103,7 +110,9 @@ class Tuner {
   CoreSettings settings_;
   TerminalClock& clock_;
   TunerListener& listener_;
-  wire::BlockReceiver receiver_;
+  repair::AirReceiver receiver_;
+  repair::AirReceiver::OnBlock on_block_;
+  Bytes recalled_;
   Lineage lineage_;
   wire::BeaconFrame beacon_;
   wire::SchemaCollector next_schema_;

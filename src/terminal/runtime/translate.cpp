@@ -104,7 +104,8 @@ std::vector<Reading> readings_of(const core::CoreStatus& status) {
       {"blocks", "Blocks received and verified", true, heard.blocks},
       {"blocks_repaired", "Blocks that needed their parity", true, heard.blocks_repaired},
       {"blocks_lost", "Blocks that lost more than their parity could repair", true, heard.blocks_lost},
-      {"blocks_salvaged", "Times that a lost block's sound pages were used", true, heard.blocks_salvaged},
+      {"rows_recovered", "Lost packets of pages and old values that were rebuilt", true,
+       heard.rows_recovered},
       {"blocks_bad_signature", "Blocks under a wrong, unknown or retired key", true, heard.bad_signature},
   };
 }

@@ -12,6 +12,7 @@ AirUse use_of(const wire::RepairFrame& frame) {
   const std::size_t packet = wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes + frame.stream.row_bytes;
   return {.name = "repair", .bytes_beside = frame.packets.size() * packet};
 }
+AirUse use_of(const wire::ManifestFrame& /*frame*/) { return {"signatures"}; }
 AirUse use_of(const wire::PageFrame& frame) {
   return {.name = "pages", .fact = PageAired{frame.version, frame.page, {frame.group}}};
 }
@@ -43,22 +44,23 @@ AirUse use_of(const wire::BeaconFrame& frame) {
   return {.name = "beacons", .fact = std::move(beacon)};
 }
 
-BlockAired describe_framing(const wire::Block& block, const wire::AirPacket& packet) {
+constexpr std::size_t kHeaderBytes = wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes;
+
+/// What a block takes besides its frames, and what the run does that it may describe.
+void add_framing(const wire::Block& block, const wire::AirPacket& packet, std::vector<AirUse>& uses) {
   const wire::BlockShape shape = packet.shape;
-  const std::size_t packets = shape.packets();
-  const std::size_t headers = packets * (wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes);
-  const std::size_t shard = packet.shard.size();
-  const std::size_t seal = wire::seal_bytes(block.label.with_certificate) +
-                           std::size_t{shape.data} * wire::kManifestEntryBytes -
-                           std::size_t{shape.head} * wire::kManifestEntryBytes;
+  const std::size_t seal = wire::seal_bytes(block.label);
   const bool reports = block.label.channel == wire::Channel::kReport;
-  return {block.label.lineage,
-          block.label.epoch,
-          headers + packets * shard,
-          {{"headers", headers},
-           {reports ? "report_parity" : "bulk_parity", (packets - shape.data) * shard},
-           {"signatures", seal},
-           {"padding", shape.data * shard - seal - block.payload.size()}}};
+  uses.insert(uses.end(), {{"headers", shape.packets() * kHeaderBytes},
+                           {reports ? "report_parity" : "bulk_parity", shape.parity * packet.shard.size()},
+                           {"signatures", seal},
+                           {"padding", shape.data * packet.shard.size() - seal - block.payload.size()}});
+  const std::optional<wire::ManifestFrame> run = wire::as_manifest(block.payload);
+  if (!run) return;
+  const auto rows =
+      static_cast<std::size_t>(std::ranges::count(run->packets, 0, &wire::ManifestFrame::Packet::reach));
+  uses.push_back({"headers", run->packets.size() * kHeaderBytes + rows * sizeof(wire::FirstFrame)});
+  uses.push_back({"bulk_parity", (run->packets.size() - rows) * run->row_bytes});
 }
 
 AirUse read_use(Reader& payload) {
@@ -73,22 +75,25 @@ AirUse read_use(Reader& payload) {
 }  // namespace
 
 std::optional<BlockAired> CurrentReader::receive(ByteView datagram, Instant arrival) {
-  const wire::Received received = receiver_.receive(datagram, arrival);
-  const auto* block = std::get_if<wire::Block>(&received);
-  if (block == nullptr) return std::nullopt;
-  BlockAired aired = describe_framing(*block, std::get<wire::AirPacket>(wire::read_packet(datagram)));
-  try {
-    for (Reader payload(block->payload); !payload.done();) aired.uses.push_back(read_use(payload));
-  } catch (const FormatError&) {
-    aired.readable = false;
-  }
-  for (const AirUse& use : aired.uses) aired.bytes += use.bytes_beside;
+  std::optional<BlockAired> aired;
+  receiver_.receive(datagram, arrival, [&](const wire::Block& block) {
+    if (!aired) aired = {block.label.lineage, block.label.epoch};
+    if (!block.from_rows)
+      add_framing(block, std::get<wire::AirPacket>(wire::read_packet(datagram)), aired->uses);
+    try {
+      for (Reader payload(block.payload); !payload.done();) aired->uses.push_back(read_use(payload));
+    } catch (const FormatError&) {
+      aired->readable = false;
+    }
+  });
+  if (!aired) return std::nullopt;
+  for (const AirUse& use : aired->uses) aired->bytes += use.bytes + use.bytes_beside;
   receiver_.expire(arrival);
   return aired;
 }
 
 Reception CurrentReader::reception() const {
-  const wire::ReceiverCounters& counters = receiver_.counters();
+  const wire::ReceiverCounters counters = receiver_.counters();
   return {.packets = counters.datagrams,
           .damaged = counters.damaged,
           .other_feed = counters.other_feed,
@@ -96,7 +101,7 @@ Reception CurrentReader::reception() const {
           .blocks = counters.blocks,
           .blocks_repaired = counters.blocks_repaired,
           .blocks_lost = counters.blocks_lost,
-          .bad_signatures = counters.bad_signature - counters.before_key};
+          .bad_signatures = counters.bad_signature};
 }
 
 }  // namespace kestrel::inspect

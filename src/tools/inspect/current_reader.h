@@ -1,20 +1,20 @@
 // Reads the air that this release sends, with the receiver that terminals use.
 #pragma once
 
-#include "format/wire/block_receiver.h"
+#include "format/repair/air_receiver.h"
 #include "tools/inspect/air_reader.h"
 
 namespace kestrel::inspect {
 
 class CurrentReader final : public AirReader {
  public:
-  explicit CurrentReader(const AirSource& source) : receiver_(source.feed, source.root_key, 0) {}
+  explicit CurrentReader(const AirSource& source) : receiver_(source.feed, source.root_key) {}
 
   std::optional<BlockAired> receive(ByteView datagram, Instant arrival) override;
   [[nodiscard]] Reception reception() const override;
 
  private:
-  wire::BlockReceiver receiver_;
+  repair::AirReceiver receiver_;
 };
 
 }  // namespace kestrel::inspect

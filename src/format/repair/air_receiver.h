@@ -1,0 +1,74 @@
+// Turns datagrams into the frames that a signature vouches for, and recovers those that the bulk channel has
+// lost.
+#pragma once
+
+#include "format/repair/lane_decoder.h"
+#include "format/repair/vouchers.h"
+
+namespace kestrel::repair {
+
+/// What a receiver may keep.
+struct ReceiverMemory {
+  std::size_t cache_bytes = 64'000'000;  ///< Its copies of rows take a part of this.
+  RecallPage recall;                     ///< Without it, only the short sums of a long window are of use.
+};
+
+class AirReceiver {
+ public:
+  /// Gets each block, and each frame of the bulk channel's rows.
+  using OnBlock = std::function<void(const wire::Block&)>;
+
+  /// Refuses signing keys below `least_key_serial`.
+  AirReceiver(FeedId feed, const wire::PublicKey& root, std::uint32_t least_key_serial = 0,
+              ReceiverMemory memory = {});
+
+  /// Gives back a packet of the reports' repair. With `may_hold`, a report block may wait for flush(), so
+  /// that one signature check does for many.
+  std::optional<wire::RowPacket> receive(ByteView datagram, Instant arrival, const OnBlock& on_block,
+                                         bool may_hold = false);
+  void flush(const OnBlock& on_block);
+
+  /// Gives up blocks that can no longer complete.
+  void expire(Instant now) { blocks_.expire(now); }
+  /// Gives up on repair until the receiver takes at most `bytes`, or has only what is arriving.
+  void shrink(std::size_t bytes, Instant now);
+
+  [[nodiscard]] std::uint32_t key_serial() const { return blocks_.key_serial(); }
+  [[nodiscard]] std::size_t memory_bytes() const;
+  [[nodiscard]] wire::ReceiverCounters counters() const;
+
+ private:
+  /// What a manifest says of a packet.
+  struct Role {
+    std::uint64_t row = 0;     ///< Itself, or the one after those that it sums.
+    std::uint64_t number = 0;  ///< Of a sum.
+    std::uint32_t reach = 0;
+    wire::Lane lane = wire::kQuickLane;
+    std::uint8_t classes = 1;
+
+    [[nodiscard]] RowSum sum(std::size_t row_bytes) const {
+      return lane_sum(number, classes, row - reach, row, row_bytes);
+    }
+  };
+
+  void take_block(const wire::Block& block, const OnBlock& on_block);
+  /// Says whether the manifest is of the newest lanes, and moves on to them if they are new.
+  bool follow_lanes(const wire::ManifestFrame& manifest, const wire::BlockLabel& label);
+  void take_manifest(const wire::ManifestFrame& manifest, const wire::Block& block, const OnBlock& on_block);
+  void use(const Role& role, const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block);
+  /// The longest window of which it keeps a copy.
+  [[nodiscard]] std::size_t most_copied(wire::Lane lane) const;
+  /// The most that a lane's copies of rows and its equations may take.
+  [[nodiscard]] std::size_t allowance(wire::Lane lane) const;
+
+  ReceiverMemory memory_;
+  wire::BlockReceiver blocks_;
+  Vouchers<Role> vouchers_;
+  std::vector<LaneDecoder> lanes_;  ///< Empty until a manifest has come.
+  std::uint32_t serial_ = 0;
+  std::uint16_t row_bytes_ = 0;
+  wire::BlockLabel label_;  ///< Of their manifests, with the latest schema version.
+  wire::ReceiverCounters earlier_lanes_;
+};
+
+}  // namespace kestrel::repair

@@ -1,0 +1,101 @@
+// The recent rows of one lane, and the frames that they make up.
+#pragma once
+
+#include <map>
+
+#include "format/repair/page_loans.h"
+#include "format/wire/checksum.h"
+
+namespace kestrel::repair {
+
+/// Where a lane's frames go, and where its pages can be had again.
+struct FrameSink {
+  std::function<void(ByteView frame)> take;
+  const RecallPage& recall;  ///< May be empty.
+};
+
+/// It keeps a copy of a row until all of its frames have been given out. After that it can lend them to the
+/// cache, and keep only a checksum, by which it knows whether the cache has given back the same bytes.
+class LaneRows {
+ public:
+  enum class State : std::uint8_t {
+    kMissing,
+    kUnwanted,  ///< It aired before listening began, or it came and can no longer be had.
+    kThere,
+  };
+
+  /// Listening begins at `next_row`.
+  LaneRows(std::size_t row_bytes, std::uint64_t next_row) : row_bytes_(row_bytes), first_(next_row) {}
+
+  [[nodiscard]] std::size_t row_bytes() const { return row_bytes_; }
+  [[nodiscard]] std::uint64_t end() const { return first_ + checks_.size(); }
+  [[nodiscard]] State state(std::uint64_t row) const;
+  /// How many are, from one row up to another.
+  [[nodiscard]] std::size_t missing(std::uint64_t from, std::uint64_t to) const;
+
+  /// Rows up to `end` have aired, and sums reach back to `window_start`. Nothing before `first` is of use
+  /// now.
+  void advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end, Instant now);
+  /// From now on, the rows in the window are lent or else kept.
+  void set_lending(bool lending);
+  [[nodiscard]] bool lending() const { return lending_; }
+  /// Takes a row that is vouched for, and gives out the frames that it completes.
+  void add(std::uint64_t row, Bytes bytes, const FrameSink& sink);
+  /// A row that is there. It is empty if the row turns out not to be. Good until the next call.
+  ByteView read(std::uint64_t row, const RecallPage& recall);
+
+  void count_from(std::uint64_t row) { counted_from_ = counted_ = std::max(counted_, row); }
+  /// Counts the bytes of the rows up to `due`, and those that have not been given out as lost until they are.
+  void count_to(std::uint64_t due);
+  [[nodiscard]] std::int64_t bytes_counted() const { return bytes_counted_; }
+  [[nodiscard]] std::int64_t bytes_lost() const { return bytes_lost_; }
+
+  /// Lets the oldest copies go until they take at most `bytes`, but not those of the frame that is arriving.
+  /// With no bytes to spare it forgets its loans too.
+  void shed(std::size_t bytes);
+  [[nodiscard]] std::size_t copy_bytes() const { return copies_.size() * (row_bytes_ + kBytesPerCopy); }
+  [[nodiscard]] std::size_t memory_bytes() const {
+    return copy_bytes() + checks_.size() * sizeof(wire::Checksum) + loans_.memory_bytes() +
+           scratch_.capacity();
+  }
+
+ private:
+  static constexpr std::size_t kBytesPerCopy = 112;
+  struct Copy {
+    Bytes bytes;
+    std::size_t unspent = 0;  ///< Of its frames' bytes, those that have not been given out.
+    Instant since;
+
+    [[nodiscard]] wire::FirstFrame first_frame() const { return Reader(bytes).fixed<wire::FirstFrame>(); }
+    [[nodiscard]] ByteView frames() const { return ByteView(bytes).subspan(sizeof(wire::FirstFrame)); }
+  };
+  using Copies = std::map<std::uint64_t, Copy>;
+
+  [[nodiscard]] std::size_t frame_bytes_in_row() const { return row_bytes_ - sizeof(wire::FirstFrame); }
+  /// The first row of the frame that is still arriving.
+  [[nodiscard]] std::uint64_t arriving_from() const;
+  /// Up to `size` bytes from an offset, as far as the copies go on.
+  ByteView gather(std::uint64_t offset, std::size_t size);
+  /// The size of the frame or the padding at an offset, if enough is there to tell.
+  std::optional<std::size_t> size_at(std::uint64_t offset);
+  /// Gives out the frames from `offset` on that have bytes in `row` and are whole.
+  void give_frames(std::uint64_t offset, std::uint64_t row, const FrameSink& sink);
+  Copies::iterator drop(Copies::iterator copy);
+  void spend(std::uint64_t offset, std::size_t size);
+
+  std::size_t row_bytes_;
+  std::uint64_t first_;
+  std::deque<wire::Checksum>
+      checks_;  ///< From that row on. The two lowest values stand for the other states.
+  Copies copies_;
+  PageLoans loans_;
+  bool lending_ = false;
+  std::uint64_t counted_from_ = 0;
+  std::uint64_t counted_ = 0;
+  std::int64_t bytes_counted_ = 0;
+  std::int64_t bytes_lost_ = 0;
+  Instant now_;
+  Bytes scratch_;
+};
+
+}  // namespace kestrel::repair

@@ -1,0 +1,124 @@
+// Matches packets that are no blocks with the signed frames that give their digests, whichever comes first.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "format/wire/block_receiver.h"
+
+namespace kestrel::repair {
+
+/// `Role` is what a frame says of a packet. A false packet costs a hash, and does nothing else.
+template <typename Role>
+class Vouchers {
+ public:
+  struct Voucher {
+    Role role;
+    wire::ShortDigest digest{};
+    std::uint16_t place = 0;  ///< In its run.
+    bool used = false;
+  };
+
+  /// Bounds the memory of the vouchers, and again that of the packets that wait for theirs.
+  explicit Vouchers(std::size_t most_bytes) : most_bytes_(most_bytes) {}
+
+  /// Takes the vouchers, by rising place, for a run of `count` packets whose numbers follow on from `first`.
+  /// Calls `use(role, packet)` for those packets that have already come.
+  template <typename Use>
+  void expect(wire::BlockId first, std::size_t count, std::vector<Voucher> vouchers, Instant now,
+              const Use& use) {
+    if (runs_.size() >= kRunsOnTheirWay) compact(runs_[runs_.size() - kRunsOnTheirWay]);
+    run_bytes_ += runs_.emplace_back(Run{first, count, std::move(vouchers), now}).memory_bytes();
+    for (; runs_.size() > kRunsOnTheirWay &&
+           (run_bytes_ > most_bytes_ || now - runs_.front().heard > wire::ShardCollector::kPatience);
+         runs_.pop_front())
+      run_bytes_ -= runs_.front().memory_bytes();
+    std::erase_if(early_, [&](const Early& packet) {
+      const bool done = redeem({packet.id, packet.row}, use) || now - packet.arrival > kLongestWait;
+      if (done) early_bytes_ -= sizeof packet + packet.row.size();
+      return done;
+    });
+  }
+
+  /// Calls `use(role, packet)` if the packet is vouched for and has not come before.
+  template <typename Use>
+  void take(const wire::RowPacket& packet, Instant arrival, const Use& use) {
+    if (redeem(packet, use)) return;
+    early_.push_back({packet.id, {packet.row.begin(), packet.row.end()}, arrival});
+    early_bytes_ += sizeof(Early) + packet.row.size();
+    shed(most_bytes_);
+  }
+
+  /// Drops the oldest packets that wait, until they take at most `bytes`.
+  void shed(std::size_t bytes) {
+    for (; early_bytes_ > bytes; early_.pop_front())
+      early_bytes_ -= sizeof(Early) + early_.front().row.size();
+  }
+  void forget_runs() {
+    runs_.clear();
+    run_bytes_ = 0;
+  }
+  void clear() {
+    forget_runs();
+    shed(0);
+  }
+  [[nodiscard]] std::size_t memory_bytes() const { return run_bytes_ + early_bytes_; }
+
+ private:
+  static constexpr std::size_t kRunsOnTheirWay = 2;
+  /// For a frame that needs its parity, or a slower line.
+  static constexpr Duration kLongestWait = std::chrono::seconds(1);
+
+  struct Run {
+    wire::BlockId first = 0;
+    std::size_t count = 0;
+    std::vector<Voucher> vouchers;
+    Instant heard;
+
+    /// Past the count if the packet is not of this run.
+    [[nodiscard]] std::size_t place_of(wire::BlockId id) const {
+      const std::uint32_t place = wire::number_of(id - first);
+      return wire::block_id(wire::epoch_of(first), wire::channel_of(first), wire::number_of(first) + place) ==
+                     id
+                 ? place
+                 : count;
+    }
+    [[nodiscard]] std::size_t memory_bytes() const {
+      return sizeof(Run) + vouchers.capacity() * sizeof(Voucher);
+    }
+  };
+  struct Early {
+    wire::BlockId id = 0;
+    Bytes row;
+    Instant arrival;
+  };
+
+  void compact(Run& run) {
+    run_bytes_ -= run.memory_bytes();
+    std::erase_if(run.vouchers, [](const Voucher& voucher) { return voucher.used; });
+    run.vouchers.shrink_to_fit();
+    run_bytes_ += run.memory_bytes();
+  }
+
+  /// Says whether the packet's run is known.
+  template <typename Use>
+  bool redeem(const wire::RowPacket& packet, const Use& use) {
+    const auto run = std::find_if(runs_.rbegin(), runs_.rend(),
+                                  [&](const Run& each) { return each.place_of(packet.id) < each.count; });
+    if (run == runs_.rend()) return false;
+    const std::size_t place = run->place_of(packet.id);
+    const auto voucher = std::ranges::lower_bound(run->vouchers, place, {}, &Voucher::place);
+    if (voucher == run->vouchers.end() || voucher->place != place || voucher->used) return true;
+    voucher->used = wire::short_digest_of(packet.row) == voucher->digest;
+    if (voucher->used) use(voucher->role, packet);
+    return true;
+  }
+
+  std::size_t most_bytes_;
+  std::deque<Run> runs_;
+  std::size_t run_bytes_ = 0;
+  std::deque<Early> early_;
+  std::size_t early_bytes_ = 0;
+};
+
+}  // namespace kestrel::repair

@@ -1,0 +1,26 @@
+// How the bulk channel's erasure code is sized, for the link and for what terminals keep.
+#pragma once
+
+#include "format/wire/frames.h"
+#include "server/broadcast/air_settings.h"
+
+namespace kestrel::broadcast {
+
+/// However small the cache.
+inline constexpr std::size_t kLeastWindowRows = 32;
+
+struct LanePlan {
+  Duration window{};
+  std::size_t window_bytes = 0;
+  bool copied = true;  ///< Terminals keep the window apart from their pages.
+  double loss = 0;     ///< The steady loss that its sums are to bear.
+};
+
+/// `room_for_pages` is what a terminal with the cache of the settings has.
+wire::ByLane<LanePlan> plan_lanes(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
+                                  double room_for_pages);
+
+/// How many sums go with each row. A short window needs more, since its losses vary more.
+double sums_per_row(double loss, double rows_in_class);
+
+}  // namespace kestrel::broadcast
