@@ -222,6 +222,7 @@ struct Broadcaster::Parts {
     bulk_owed = std::max(0.0, bulk_owed - static_cast<double>(settings.max_packet_bytes));
     std::optional<Bytes> packet = bulk.take_packet(
         maker, [&](Bytes& frame) { return schedule.next_frame(now, kFrameTarget, frame); }, now);
+    while (const auto page = bulk.take_sent_page()) schedule.sent(page->first, page->second);
     return !packet && owed ? take_report_packet(now) : packet;
   }
 

@@ -91,6 +91,9 @@ bool BulkChannel::make_packet(const BlockMaker& maker, const FrameSource& source
     }
     const std::optional<wire::PageFrame> page = wire::as_page(frame);
     const wire::Lane lane = page ? wire::lane_of(page->group) : wire::kLooseLane;
+    if (page && page->end_slot == kSlotsPerPage)
+      unsent_pages_.emplace_back(made_ + static_cast<std::int64_t>(frame.size() / manifest_.row_bytes),
+                                 page->group, page->page);
     if (lanes_[lane].add(frame)) row_begun_[lane] = made_;
     const auto bytes = static_cast<double>(frame.size());
     for (double& recent : recent_bytes_) recent *= 1 - bytes / kLaneMemoryBytes;
@@ -144,7 +147,16 @@ std::optional<Bytes> BulkChannel::take_packet(BlockMaker& maker, const FrameSour
   return std::move(sealed_.extract(sealed_.begin()).mapped());
 }
 
+std::optional<std::pair<GroupIndex, PageNumber>> BulkChannel::take_sent_page() {
+  if (unsent_pages_.empty()) return std::nullopt;
+  const auto [packet, group, page] = unsent_pages_.front();
+  if (sealed_.empty() ? waiting_since_.has_value() : packet >= sealed_.begin()->first) return std::nullopt;
+  unsent_pages_.pop_front();
+  return std::pair(group, page);
+}
+
 void BulkChannel::clear() {
+  unsent_pages_.clear();
   lanes_.clear();
   run_.clear();
   sealed_.clear();

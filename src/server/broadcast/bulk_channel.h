@@ -1,6 +1,7 @@
 // Airs frames as rows with sums among them, in runs that each follow a signed manifest.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -24,6 +25,9 @@ class BulkChannel {
   [[nodiscard]] std::size_t terminal_bytes() const;
 
   std::optional<Bytes> take_packet(BlockMaker& maker, const FrameSource& source, Instant now);
+  /// The next page, in one group, whose last frame has now been sent. On a slow link that is long after the
+  /// source gave it.
+  std::optional<std::pair<GroupIndex, PageNumber>> take_sent_page();
   /// Drops all that is on its way, and starts new lanes. Call before the epoch or the size of packets
   /// changes.
   void clear();
@@ -50,6 +54,8 @@ class BulkChannel {
   wire::ByLane<double> recent_bytes_{};
   std::optional<Instant> waiting_since_;  ///< The oldest frame that is in no sealed run.
   std::int64_t made_ = 0;
+  /// By about the number of the packet in which each ends.
+  std::deque<std::tuple<std::int64_t, GroupIndex, PageNumber>> unsent_pages_;
   wire::ManifestFrame manifest_;
   std::vector<Bytes> run_;
   std::multimap<std::int64_t, Bytes> sealed_;  ///< By the number that they go before.

@@ -120,7 +120,9 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
     }
     if (!slices.empty()) slices.pop_front();
     if (!slices.empty()) continue;
-    meter.aired(cursor.page(), store_.page_count(), clock_.on_air());
+    // A closed page has no frame to be sent.
+    if (store_.peek(cursor.page()) == nullptr)
+      meter.aired(cursor.page(), store_.page_count(), clock_.on_air());
     cursor.advance(store_.page_count(), now);
   }
   auto code = [coders = std::move(coders), version = store_.version(), parts = std::move(parts)]() mutable {
@@ -165,6 +167,11 @@ void PageDisks::coded(ByteView frame) {
   if (page == nullptr) return;
   sizes_.measure(*page, frame.size());
   known_.note(*page, store_.peek(page->page));
+}
+
+void PageDisks::sent(GroupIndex group, PageNumber page) {
+  const Disk disk = disk_of(group);
+  if (disk != kRowDisk) turning_[disk].meter.aired(page, store_.page_count(), clock_.on_air());
 }
 
 std::vector<wire::DiskPlan> PageDisks::describe() const {

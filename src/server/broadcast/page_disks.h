@@ -39,6 +39,8 @@ class PageDisks {
   std::optional<FrameWork> next(Instant now, std::size_t frame_bytes);
   /// Call with each frame that such work gave.
   void coded(ByteView frame);
+  /// Call when a page's last frame in a group has left. The cycle is measured by this.
+  void sent(GroupIndex group, PageNumber page);
 
   [[nodiscard]] std::vector<wire::DiskPlan> describe() const;
   /// The longest that any item has waited on air for its turn.

@@ -39,6 +39,9 @@ class Schedule {
   /// Gives the next frame, of up to about `target_bytes`, or false if none is ready.
   bool next_frame(Instant now, std::size_t target_bytes, Bytes& frame);
 
+  /// Call when the last of those frames for a page has really left.
+  void sent(GroupIndex group, PageNumber page) { disks_.sent(group, page); }
+
   /// Fills in the cycle, the disks and how far back old values will air.
   void describe(wire::BeaconFrame& beacon) const;
   [[nodiscard]] bool airs_all_old_values() const { return plan_.history.groups == ~GroupSet{0}; }
