@@ -79,6 +79,12 @@ def test_a_valuation_as_csv_has_every_line(daemon, tmp_path):
     assert done.returncode == 4 and "PARTIAL total" in done.stderr
 
 
+def test_a_valuation_says_why_it_could_not_convert(daemon, tmp_path):
+    (tmp_path / "holdings.csv").write_text("K1000,1\n")
+    done = kestrel("value", tmp_path / "holdings.csv", *daemon.found_by, "--currency", "EUR")
+    assert "totalled apart, since the feed's schema has no rate_key" in done.stdout
+
+
 @pytest.mark.parametrize("command", ["read", "value"])
 def test_a_daemon_gives_what_a_terminal_of_its_own_would(daemon, feed, tmp_path, command):
     def shown(*options):

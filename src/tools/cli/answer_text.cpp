@@ -94,8 +94,9 @@ std::string cautions(const valuation::Valuation& valuation, const valuation::Por
   for (const valuation::Conversion& conversion : valuation.conversions) {
     text += "\n" + printable(conversion.rate ? fmt::format("{} converted to {} at {}", conversion.from,
                                                            conversion.to, conversion.rate->text())
-                                             : fmt::format("No rate from {} to {}: totalled apart",
-                                                           in_quotes(conversion.from), conversion.to));
+                                             : fmt::format("No rate from {} to {}: totalled apart, since {}",
+                                                           in_quotes(conversion.from), conversion.to,
+                                                           conversion.problem));
   }
   if (!portfolio.skipped_lines.empty())
     text += fmt::format("\nSkipped as notes or totals: line {}", fmt::join(portfolio.skipped_lines, ", "));

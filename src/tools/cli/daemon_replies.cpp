@@ -104,8 +104,8 @@ valuation::Valuation valuation_from_json(const std::string& text, const valuatio
         {text_in(total["currency"]), amount_in(total["value"]).value(), count_in(total["positions"])});
   }
   for (const Json conversion : JsonList(json["conversions"])) {
-    valuation.conversions.push_back(
-        {text_in(conversion["from"]), text_in(conversion["to"]), amount_in(conversion["rate"])});
+    valuation.conversions.push_back({text_in(conversion["from"]), text_in(conversion["to"]),
+                                     amount_in(conversion["rate"]), text_in(conversion["problem"])});
   }
   const JsonList positions = json["positions"];
   if (positions.size() != portfolio.holdings.size())
