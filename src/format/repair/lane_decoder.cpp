@@ -10,7 +10,8 @@ using State = LaneRows::State;
 /// A row that has left the window is still solved if the later ones in its equations are. That has this many
 /// more rows to happen in, and half of the window.
 constexpr std::uint64_t kLeastGraceRows = 256;
-/// A long sum costs several times what a short one does, so it is passed over for as few new losses as this.
+/// Writing rows again from the cache costs many times what a running sum does. So this few losses in a class
+/// are left to the running sums, while they are new.
 constexpr std::size_t kFewLosses = 2;
 /// A few pages that the cache has let go are solved for again. More are the start of a run, which would grow
 /// faster than sums come, and spoil the equations that they entered.
@@ -41,6 +42,8 @@ void LaneDecoder::follow(const wire::ManifestFrame::Window& window, std::uint64_
   forget_before(first);
   running_.forget_before(start);
   rows_.advance(first, start, end, now);
+  first_missing_ = std::max(first_missing_, start);
+  while (first_missing_ < end && rows_.state(first_missing_) != State::kMissing) ++first_missing_;
 }
 
 void LaneDecoder::expect(const RowSum& sum, std::uint16_t successor, const RecallPage& recall) {
@@ -52,7 +55,9 @@ void LaneDecoder::expect(const RowSum& sum, std::uint16_t successor, const Recal
   if (rows_.state(first) == State::kThere && !std::exchange(probed_, true) &&
       rows_.read(first, recall).empty())
     running_until_ = end + window_.rows;
-  if (end < running_until_)
+  // Half of them are enough for the usual loss.
+  const bool its_turn = !passed_over_.flip(sum.row_class)[sum.row_class];
+  if (end < running_until_ || (rows_.lending() && sum.window.classes > 1 && its_turn))
     running_.open(lane_sum(sum.packet + successor, sum.window.classes, end, end, rows_.row_bytes()));
 }
 
@@ -90,23 +95,19 @@ void LaneDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term
   }
 }
 
-bool LaneDecoder::is_worth_using(const RowSum& sum, bool running) {
+bool LaneDecoder::is_worth_using(const RowSum& sum, bool running) const {
   const std::uint64_t end = sum.window.end / rows_.row_bytes();
-  std::size_t unknowns = 0;
-  std::size_t gone = 0;
-  std::uint64_t oldest_missing = end;
-  for (std::uint64_t row = first_of_class(sum.window.first_row, sum.row_class, sum.window.classes);
-       row < end && unknowns <= window_.sums; row += sum.window.classes) {
-    const State state = rows_.state(row);
-    if (state == State::kUnwanted && !running) ++gone;
-    if (state == State::kMissing) ++unknowns;
-    if (state == State::kMissing) oldest_missing = std::min(oldest_missing, row);
+  const std::uint64_t from = std::max(sum.window.first_row, first_missing_);
+  std::size_t missing = 0;
+  std::uint64_t oldest = end;
+  for (std::uint64_t row = first_of_class(from, sum.row_class, sum.window.classes);
+       row < end && missing <= window_.sums; row += sum.window.classes) {
+    if (rows_.state(row) == State::kMissing && missing++ == 0) oldest = row;
   }
-  const std::uint64_t other_reach = std::exchange(last_reach_, end - sum.window.first_row);
-  const bool shorter_will_do = rows_.lending() && !running && last_reach_ > 2 * other_reach &&
-                               unknowns <= kFewLosses && end - oldest_missing < other_reach / 4;
-  return oldest_missing < end && unknowns + gone <= window_.sums && gone <= most_gone(window_.sums) &&
-         !shorter_will_do;
+  // With one class the lane is slow, so that the work is little and the wait would be long.
+  const bool can_wait = !running && rows_.lending() && sum.window.classes > 1 && missing <= kFewLosses &&
+                        end - oldest < std::uint64_t{kRowsForRepair} / 2 * sum.window.classes;
+  return missing > 0 && missing <= window_.sums && !can_wait;
 }
 
 void LaneDecoder::take_sum(const RowSum& sum, ByteView bytes, const FrameSink& sink) {

@@ -1,6 +1,8 @@
 // Solves for the rows that one lane has lost.
 #pragma once
 
+#include <bitset>
+
 #include "format/repair/lane_rows.h"
 #include "format/repair/linear_system.h"
 #include "format/repair/running_sums.h"
@@ -38,7 +40,7 @@ class LaneDecoder {
 
  private:
   /// Whether a sum has a missing row, and few enough unknowns ever to be solved.
-  bool is_worth_using(const RowSum& sum, bool running);
+  [[nodiscard]] bool is_worth_using(const RowSum& sum, bool running) const;
   void keep(std::uint64_t row, Bytes bytes, const FrameSink& sink);
   void solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum,
              const FrameSink& sink);
@@ -48,13 +50,14 @@ class LaneDecoder {
   LaneRows rows_;
   RunningSums running_;
   std::uint64_t running_until_ =
-      0;                 ///< Sums are kept running up to this row, since rows have lately been gone.
+      0;  ///< All foretold sums are kept running up to this row, since rows have lately been gone.
   bool probed_ = false;  ///< In this run.
   wire::ManifestFrame::Window window_;
   std::map<std::pair<std::uint8_t, std::uint8_t>, LinearSystem>
-      systems_;                ///< By count of classes, and class.
-  std::uint64_t arrived_ = 0;  ///< The highest row that has come.
-  std::uint64_t last_reach_ = 0;
+      systems_;                         ///< By count of classes, and class.
+  std::uint64_t arrived_ = 0;           ///< The highest row that has come.
+  std::uint64_t first_missing_ = 0;     ///< No earlier row of the window is.
+  std::bitset<UINT8_MAX> passed_over_;  ///< By class: the last sum that was foretold is not kept running.
   std::uint64_t rows_recovered_ = 0;
 };
 

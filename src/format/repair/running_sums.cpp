@@ -6,12 +6,13 @@ namespace kestrel::repair {
 
 void RunningSums::open(const RowSum& sum) {
   if (sum.window.first_row < end_) return;
-  Running& running = sums_[sum.packet] = {sum, Bytes(row_bytes_)};
+  if (std::exchange(classes_, sum.window.classes) != sum.window.classes) sums_.clear();
+  Running& running = sums_[{sum.row_class, sum.packet}] = {sum, Bytes(row_bytes_)};
   running.sum.window.end = UINT64_MAX;
 }
 
 void RunningSums::close(const RowSum& sum) {
-  const auto found = sums_.find(sum.packet);
+  const auto found = sums_.find({sum.row_class, sum.packet});
   if (found == sums_.end()) return;
   found->second.sum.window.end = sum.window.end;
   if (end_ * row_bytes_ > sum.window.end || found->second.sum != sum) sums_.erase(found);
@@ -19,15 +20,17 @@ void RunningSums::close(const RowSum& sum) {
 
 void RunningSums::add(std::uint64_t row, ByteView bytes) {
   end_ = std::max(end_, row + 1);
-  for (auto& [seed, running] : sums_) {
-    const auto& [first_row, end, classes] = running.sum.window;
-    if (row >= first_row && row * row_bytes_ < end && row % classes == running.sum.row_class)
-      wire::add_multiple(coefficient(seed, row), bytes, running.total);
+  const auto row_class = static_cast<std::uint8_t>(row % classes_);
+  for (auto each = sums_.lower_bound({row_class, 0}); each != sums_.end() && each->first.first == row_class;
+       ++each) {
+    auto& [sum, total] = each->second;
+    if (row >= sum.window.first_row && row * row_bytes_ < sum.window.end)
+      wire::add_multiple(coefficient(sum.packet, row), bytes, total);
   }
 }
 
 std::optional<Bytes> RunningSums::take(const RowSum& sum) {
-  auto found = sums_.extract(sum.packet);
+  auto found = sums_.extract({sum.row_class, sum.packet});
   if (found.empty() || found.mapped().sum != sum) return std::nullopt;
   return std::move(found.mapped().total);
 }

@@ -1,4 +1,4 @@
-// Adds up a lane's rows as they pass, for a terminal that cannot have them again when their sum comes.
+// Adds up a lane's rows as they pass, so that they need not be had again when their sum comes.
 #pragma once
 
 #include <map>
@@ -35,8 +35,9 @@ class RunningSums {
   };
 
   std::size_t row_bytes_;
-  std::uint64_t end_ = 0;                  ///< Past every row that has been added.
-  std::map<std::uint64_t, Running> sums_;  ///< By seed.
+  std::uint64_t end_ = 0;                                           ///< Past every row that has been added.
+  std::uint8_t classes_ = 1;                                        ///< Of them all.
+  std::map<std::pair<std::uint8_t, std::uint64_t>, Running> sums_;  ///< By class and seed.
 };
 
 }  // namespace kestrel::repair
