@@ -10,6 +10,9 @@ constexpr std::size_t kFrameHeadingBytes = 20;
 constexpr std::size_t kMostRepairPacketsInBlock = 128;
 /// Terminals seldom take two blocks at once that are further apart, so a chain would only cost air.
 constexpr Duration kLongestChainedInterval = std::chrono::milliseconds(100);
+/// Most of the overhead of a larger block grows with its size, so sharing would delay reports and save
+/// little.
+constexpr std::size_t kPacketsOfAnEfficientBlock = 32;
 
 // Shares of the interval between versions. The data leaves almost at once, for the sake of freshness. Parity
 // is spread, so that one burst takes little of it, but ends before the next report, which would show a gap.
@@ -108,8 +111,9 @@ void ReportChannel::seal_block(Instant now, const ReportPace& pace, const Beacon
   const bool chained = now - std::exchange(sealed_, now) < kLongestChainedInterval;
   auto [datagrams, data_packets] = maker_.seal(wire::Channel::kReport, payload, with_certificate, chained);
   const std::size_t overhead = datagrams.size() * wire::air_bytes(datagrams.front()) - reports;
-  hold_until_ =
-      now + std::min(from_seconds(static_cast<double>(overhead) / pace.overhead_rate), kLongestHold);
+  const Duration hold =
+      std::min(from_seconds(static_cast<double>(overhead) / pace.overhead_rate), kLongestHold);
+  hold_until_ = data_packets < kPacketsOfAnEfficientBlock ? now + hold : now;
 
   const auto share = [&](double part) { return from_seconds(seconds(pace.interval) * part); };
   queue(std::span(datagrams).first(data_packets), false, now, share(kDataSpan));
