@@ -62,10 +62,9 @@ void roll_forward(const Layout& layout, const ReportRing& ring, std::span<ItemCo
              [](ItemCopy& copy, const Edit& edit, std::size_t place) { edit.apply_to(copy.values[place]); });
 }
 
-void roll_forward(const Layout& layout, const ReportRing& ring, std::span<FlatItem> items,
-                  const page_codec::FlatValues& values, Version target) {
+void roll_forward(const Layout& layout, const ReportRing& ring, std::span<FlatItem> items, Version target) {
   roll_items(layout, ring, items, target, [&](FlatItem& item, const Edit& edit, std::size_t place) {
-    if (item.edited.empty()) item.edited = values.get(item.first, layout.fields(item.group).size());
+    if (item.edited.empty()) item.edited = item.values->get(item.first, layout.fields(item.group).size());
     edit.apply_to(item.edited[place]);
   });
 }

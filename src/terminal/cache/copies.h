@@ -19,6 +19,7 @@ struct FlatItem {
   RecordId id = 0;
   GroupIndex group = 0;
   Version version = 0;
+  const page_codec::FlatValues* values = nullptr;
   std::uint32_t first = 0;    ///< The cell of its group's first field.
   std::vector<Value> edited;  ///< All its values, from then on.
 };
@@ -40,8 +41,7 @@ void roll_forward(const Layout& layout, const ReportRing& ring, std::span<ItemCo
 void roll_forward(const ReportRing& ring, std::span<KeyCopy> copies, Version target);
 
 /// The items are in the order of their ids.
-void roll_forward(const Layout& layout, const ReportRing& ring, std::span<FlatItem> items,
-                  const page_codec::FlatValues& values, Version target);
+void roll_forward(const Layout& layout, const ReportRing& ring, std::span<FlatItem> items, Version target);
 /// The keys are in order, each with its place. If `page_at_target` can say in which page's range a key then
 /// lies, listings in other pages are not decoded.
 void roll_forward(const ReportRing& ring, std::span<const std::string_view> keys, std::span<FoundKey> places,

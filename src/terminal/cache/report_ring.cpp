@@ -12,8 +12,8 @@ using report_codec::Piece;
 
 /// Bounds the decoded edits that wait to be visited.
 constexpr std::size_t kReportBytesAtOnce = 8 * 1024 * 1024;
-/// What one thread takes at a time.
-constexpr std::size_t kReportsInTask = 16;
+/// What one thread takes at a time. Fewer are read before a sleeping thread has woken.
+constexpr std::size_t kReportsInTask = 64;
 
 /// Visits the pieces that `groups` cares for.
 template <typename Visit>

@@ -40,6 +40,8 @@ class ReportRing {
   /// The version after the latest hole, or after which listening began.
   [[nodiscard]] Version resumed() const { return resumed_; }
   [[nodiscard]] const std::deque<Entry>& entries() const { return entries_; }
+  /// How the work of a read is spread over threads.
+  [[nodiscard]] const ForEach& for_each() const { return for_each_; }
   [[nodiscard]] const repair::ReportStream& stream() const { return stream_; }
 
   void push(const Entry& entry) { entries_.push_back(entry); }

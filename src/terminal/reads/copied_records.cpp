@@ -1,7 +1,27 @@
 #include "terminal/reads/copied_records.h"
 
+#include <atomic>
+
 namespace kestrel::core {
 namespace {
+
+/// What one thread decodes at a time. It keeps the decoder's lanes busy, and is worth waking a thread for.
+constexpr std::size_t kRecordsInShare = 128;
+
+std::size_t shares_of(std::size_t count) { return (count + kRecordsInShare - 1) / kRecordsInShare; }
+
+/// Visits each share of `count` records in each of `kinds` kinds, as its number, its kind, its first record
+/// and its size.
+template <typename Visit>
+void each_share(const LocalCache& cache, std::size_t count, std::size_t kinds, const Visit& visit) {
+  const std::size_t shares = shares_of(count);
+  const auto task = [&](std::size_t number) {
+    const std::size_t first = number % shares * count / shares;
+    visit(number, number / shares, first, (number % shares + 1) * count / shares - first);
+  };
+  if (count < kRecordsInShare / 2) return one_by_one(kinds * shares, task);
+  cache.ring(kFirstSection).for_each()(kinds * shares, task);
+}
 
 std::size_t bytes_of(const page_codec::FlatValues& values) {
   constexpr std::size_t kCellBytes = 16;
@@ -24,7 +44,10 @@ std::optional<CopiedRecords> CopiedRecords::take(const LocalCache& cache,
 }
 
 bool CopiedRecords::find_keys(const LocalCache& cache, Version version) {
-  places_ = cache.lookup().find_keys(keys_, version);
+  places_.resize(keys_.size());
+  each_share(cache, keys_.size(), 1, [&](std::size_t, std::size_t, std::size_t first, std::size_t count) {
+    std::ranges::copy(cache.lookup().find_keys(keys_.subspan(first, count), version), &places_[first]);
+  });
   if (std::ranges::find(places_, kNever, &FoundKey::version) != places_.end()) return false;
   roll_forward(cache.ring(kFirstSection), keys_, places_, version,
                [&](std::string_view key) { return cache.pages().page_for(key).value(); });
@@ -40,29 +63,39 @@ bool CopiedRecords::read_items(const LocalCache& cache, BySection<Version> versi
   if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
 
-  // Nothing is decoded until every page is known to be there.
-  BySection<std::vector<ItemPlace>> wanted;
-  for (GroupSet groups = groups_ & ~only(kKeyGroup); groups != 0;) {
-    const GroupIndex group = take_lowest(groups);
-    for (const RecordId id : ids) {
-      const CachedPage* page = cache.pages().usable(group, id);
-      if (page == nullptr || cache.pages().version_of(group, *page) > versions[section_of(group)])
-        return false;
-      wanted[section_of(group)].push_back({group, id});
-    }
-  }
+  // The later groups come first, since they have the texts, which take longest.
+  std::vector<GroupIndex> groups;
+  for (GroupSet rest = groups_ & ~only(kKeyGroup); rest != 0;)
+    groups.insert(groups.begin(), take_lowest(rest));
+  std::atomic<bool> lacking = false;
+  decoded_.resize(groups.size() * shares_of(ids.size()));
+  std::vector<FlatItem> items(groups.size() * ids.size());
+  each_share(cache, ids.size(), groups.size(),
+             [&](std::size_t share, std::size_t kind, std::size_t first, std::size_t count) {
+               const GroupIndex group = groups[kind];
+               const Version latest = versions[section_of(group)];
+               std::vector<ItemPlace> places;
+               // Decoding is wasted once a page is known to be missing.
+               for (const RecordId id : std::span(ids).subspan(first, count)) {
+                 if (cache.pages().usable(group, id) == nullptr) lacking = true;
+                 places.push_back({group, id});
+               }
+               if (lacking) return;
+               decoded_[share] = std::make_unique<FoundItems>(cache.lookup().read_items(places, latest));
+               for (std::size_t record = first; const auto [version, cell] : decoded_[share]->items) {
+                 if (version == kNever) lacking = true;
+                 items[record * groups.size() + kind] = {ids[record], group, version,
+                                                         &decoded_[share]->values, cell};
+                 ++record;
+               }
+             });
+  if (lacking) return false;
+  for (const auto& decoded : decoded_)
+    bytes_ += bytes_of(decoded->values) + decoded->items.size() * sizeof(FlatItem);
+  for (FlatItem& item : items) items_[section_of(item.group)].push_back(std::move(item));
   for (const Section section : kSections) {
-    if (wanted[section].empty()) continue;
-    FoundItems found = cache.lookup().read_items(wanted[section]);
-    values_[section] = std::move(found.values);
-    bytes_ += bytes_of(values_[section]) + found.items.size() * sizeof(FlatItem);
-    items_[section].reserve(found.items.size());
-    for (std::size_t record = 0; record < ids.size(); ++record) {
-      for (std::size_t at = record; at < found.items.size(); at += ids.size())
-        items_[section].push_back(
-            {ids[record], wanted[section][at].group, found.items[at].version, found.items[at].first});
-    }
-    roll_forward(cache.layout(), cache.ring(section), items_[section], values_[section], versions[section]);
+    if (!items_[section].empty())
+      roll_forward(cache.layout(), cache.ring(section), items_[section], versions[section]);
   }
   return true;
 }
@@ -83,7 +116,7 @@ bool CopiedRecords::move_to(const LocalCache& cache, BySection<Version> versions
       roll_forward(ring, keys_, places_, versions[section]);
       if (!std::ranges::equal(places_, before, {}, &FoundKey::id, &FoundKey::id)) return false;
     }
-    roll_forward(cache.layout(), ring, items_[section], values_[section], versions[section]);
+    roll_forward(cache.layout(), ring, items_[section], versions[section]);
   }
   return true;
 }
@@ -106,8 +139,8 @@ std::optional<std::vector<Value>> CopiedRecords::record(const Layout& layout, co
       continue;
     }
     const GroupIndex group = layout.group_of(field);
-    const page_codec::FlatValues& cells = values_[section_of(group)];
     const FlatItem& item = *by_group[group];
+    const page_codec::FlatValues& cells = *item.values;
     const std::size_t cell = item.first + layout.place_of(field);
     if (!item.edited.empty()) {
       value = item.edited[layout.place_of(field)];

@@ -37,9 +37,9 @@ class CopiedRecords {
   std::span<const std::string_view> keys_;
   GroupSet groups_;
   BySection<Version> versions_{};
-  std::vector<FoundKey> places_;            ///< For each key.
-  BySection<std::vector<FlatItem>> items_;  ///< By id, then group.
-  BySection<page_codec::FlatValues> values_;
+  std::vector<FoundKey> places_;                      ///< For each key.
+  BySection<std::vector<FlatItem>> items_;            ///< By id.
+  std::vector<std::unique_ptr<FoundItems>> decoded_;  ///< Where their values lie.
   std::size_t bytes_ = 0;
 };
 

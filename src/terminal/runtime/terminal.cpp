@@ -101,19 +101,15 @@ class Running {
   }
 
   std::unique_ptr<core::TerminalCore> make_core(const config::TerminalConfig& config, bool trusts_clock) {
-    const core::CoreSettings settings{.feed = config.feed,
-                                      .root_key = config.root_key,
-                                      .cache_bytes = config.cache_bytes,
-                                      .link_delay = config.link_delay,
-                                      .clock_bound = config.clock_bound,
-                                      .for_each =
-                                          [pool = std::make_shared<os::ThreadPool>("kestrel-decode", 5)](
-                                              std::size_t count, const auto& task) {
-                                            // Fewer are done before a sleeping thread has woken.
-                                            if (count < 32) return one_by_one(count, task);
-                                            pool->for_each(count, task);
-                                          },
-                                      .background = background_executor(state_)};
+    const core::CoreSettings settings{
+        .feed = config.feed,
+        .root_key = config.root_key,
+        .cache_bytes = config.cache_bytes,
+        .link_delay = config.link_delay,
+        .clock_bound = config.clock_bound,
+        .for_each = [pool = std::make_shared<os::ThreadPool>("kestrel-decode", 5)](
+                        std::size_t count, const auto& task) { pool->for_each(count, task); },
+        .background = background_executor(state_)};
     core::Remembered remembered = folder_.load_floor();
     if (trusts_clock) remembered.clock_correction = {};
     const auto cold = [&] {

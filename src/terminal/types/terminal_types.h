@@ -22,7 +22,7 @@ struct CoreSettings {
   std::size_t cache_bytes = 64'000'000;
   Duration link_delay{};                           ///< The least time from the sender to here.
   Duration clock_bound = std::chrono::seconds(2);  ///< How slow the corrected wall clock may be.
-  ForEach for_each = one_by_one;                   ///< Decodes the pages of a read.
+  ForEach for_each = one_by_one;                   ///< Decodes a read's pages and reports.
   Executor background = at_once;  ///< Recodes pages. It should run only when there is time to spare.
 };
 
