@@ -33,8 +33,18 @@ class NumberEncoder {
     const auto [grid, step] = locate(number);
     const std::vector<Bin>& bins = bins_[grid];
     const std::size_t bin = bits::last_not_above(std::span(bins), step, &Bin::lowest);
-    code_.put(out, grid * bins_[0].size() + bin);
-    out.up_to(wrapping_subtract(step, bins[bin].lowest), bins[bin].reach);
+    const std::size_t symbol = grid * bins_[0].size() + bin;
+    const auto offset = static_cast<std::uint64_t>(wrapping_subtract(step, bins[bin].lowest));
+    const unsigned low_width = bits::BitReader::low_width(bins[bin].reach);
+    if (low_width < bits::kBitsAtOnce - PrefixCode::kLongestCode) [[likely]] {
+      // As up_to(), in one word with the code and without a branch.
+      const unsigned length = code_.length_of(symbol);
+      const unsigned top =
+          bits::BitReader::top_bits(bits::low_bits(offset, low_width), low_width, bins[bin].reach);
+      return out.bits(code_.code_of(symbol) | offset << length, length + low_width + top);
+    }
+    out.bits(code_.code_of(symbol), code_.length_of(symbol));
+    out.up_to(offset, bins[bin].reach);
   }
 
  private:

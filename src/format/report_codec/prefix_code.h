@@ -50,7 +50,7 @@ class PrefixCode {
   PrefixCode(bits::BitReader& in, std::size_t symbols);
   void write_lengths(bits::BitWriter& out) const;
 
-  void put(bits::BitWriter& out, std::size_t symbol) const { out.bits(codes_[symbol], lengths_[symbol]); }
+  [[nodiscard]] unsigned code_of(std::size_t symbol) const { return codes_[symbol]; }
 
   /// The symbol whose code starts the bits of each index. There are a power of two.
   [[nodiscard]] ByteView symbols_by_bits() const {
