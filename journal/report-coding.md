@@ -1,5 +1,7 @@
 # Coding reports
 
+This entry is about the codes for numbers. They are now laid out [by row](seekable-reports.md).
+
 ## The problem
 
 Reports have priority and air twice, with parity, so their bytes come out of the carousel more than twice over. A report
