@@ -9,6 +9,7 @@ import pytest
 
 from harness import DEADLINE_S, ROOT, wait_until
 from rig.programs import run
+from server_rig import standbys
 from terminal_daemon import Daemon
 from test_server_operation import fetch
 
@@ -51,6 +52,34 @@ def test_a_reference_terminal_serves_its_metrics_and_nothing_else_beyond_loopbac
     assert ask("/metrics", "POST") == (404, "")
     with pytest.raises(ConnectionRefusedError):
         ask("/metrics", port=reference.port)
+
+
+def test_a_terminal_does_not_blame_its_link_when_the_servers_lose_their_majority(make_feed, tmp_path):
+    feed, seen = make_feed(servers=3), []
+    with Daemon(feed, tmp_path / "state") as daemon:
+
+        def says(words):
+            seen.append(json.dumps(daemon.call("/v1/status")[1]))
+            return words in seen[-1]
+
+        def version():
+            return int(re.search(r"^kestrel_terminal_version (\d+)", metrics(), re.MULTILINE)[1])
+
+        def metrics():
+            with daemon.open("/metrics") as response:
+                return response.read().decode()
+
+        def hear_versions(count):
+            wanted = feed.broadcaster().status()["version"] + count
+            wait_until(lambda: says("") and version() >= wanted, "new versions")
+
+        hear_versions(200)
+        for server in standbys(feed):
+            server.kill()
+        wait_until(lambda: says("the servers have stopped sending"), "the cause")
+        feed.start()
+        hear_versions(40)
+    assert [text for text in seen if "is spoiling" in text or "are spoiling" in text] == []
 
 
 def test_the_rules_and_the_dashboard_name_real_metrics(feed, reference):

@@ -297,7 +297,7 @@ void TerminalCore::advance(Instant now) {
   parts.advanced = now;
   parts.tuner.advance(now, parts.read_load());
   parts.signal.observe(parts.tuner.receiver().counters(), parts.tuner.old_lineage_blocks(), now);
-  parts.losses.observe(parts.tuner.receiver().counters(), parts.tuner.beacon().cycle, now);
+  parts.losses.observe(parts.tuner.receiver().counters(), parts.tuner.beacon(), now);
   parts.tend_pins(now);
   parts.resetting_on_bad_data(now, [&] {
     if (LocalCache* cache = parts.heard_cache()) parts.reads.maintain(*cache, parts.tuner.beacon(), now);

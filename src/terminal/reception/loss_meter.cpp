@@ -18,17 +18,19 @@ constexpr Duration kLongestFade = 15s;
 
 }  // namespace
 
-void LossMeter::observe(const wire::ReceiverCounters& counters, Duration cycle, Instant now) {
+void LossMeter::observe(const wire::ReceiverCounters& counters, const wire::BeaconFrame& beacon,
+                        Instant now) {
   if (counters.blocks == seen_.blocks) return;
   const wire::ReceiverCounters before = std::exchange(seen_, counters);
   const Duration step = now - std::exchange(last_block_, now);
   if (before.datagrams == 0 || step > kLongestFade) {
     sums_ = {};
+    unjudged_silence_ = {};
     counted_from_ = now + kSettling;
   }
-  if (now < counted_from_) return;
+  if (now < counted_from_) return judge_silence(beacon, now);
   if (step > kShortestFade) fade_felt_until_ = now + kSettling;
-  const double kept = std::exp(-seconds(step) / seconds(std::max(cycle, kMinCycle)));
+  const double kept = std::exp(-seconds(step) / seconds(std::max(beacon.cycle, kMinCycle)));
   const auto add = [kept](double& sum, double amount) { sum = sum * kept + amount; };
   const double spoilt_share = loss().scattered;
   const auto bytes = static_cast<double>(counters.bulk_bytes - before.bulk_bytes);
@@ -37,7 +39,19 @@ void LossMeter::observe(const wire::ReceiverCounters& counters, Duration cycle, 
   // The time of a fade's silence already counts for what it took.
   add(sums_.spoilt_bytes, now < fade_felt_until_ ? spoilt_share * bytes : spoilt);
   add(sums_.seconds, seconds(step));
-  add(sums_.silent_seconds, step > kShortestFade ? seconds(step) : 0);
+  sums_.silent_seconds *= kept;
+  if (step > kShortestFade) unjudged_silence_ += step;
+  judge_silence(beacon, now);
+}
+
+void LossMeter::judge_silence(const wire::BeaconFrame& beacon, Instant now) {
+  if (beacon.version == beacon_version_) return;
+  const double versions = static_cast<double>(beacon.version) - static_cast<double>(beacon_version_);
+  const double stopped =
+      std::max(seconds(now - beacon_heard_) - versions * seconds(beacon.report_interval), 0.0);
+  sums_.silent_seconds += std::max(seconds(std::exchange(unjudged_silence_, {})) - stopped, 0.0);
+  beacon_version_ = beacon.version;
+  beacon_heard_ = now;
 }
 
 PageLoss LossMeter::loss() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/wire/block_receiver.h"
+#include "format/wire/frames.h"
 
 namespace kestrel::core {
 
@@ -13,7 +14,7 @@ struct PageLoss {
 
 class LossMeter {
  public:
-  void observe(const wire::ReceiverCounters& counters, Duration cycle, Instant now);
+  void observe(const wire::ReceiverCounters& counters, const wire::BeaconFrame& beacon, Instant now);
   [[nodiscard]] PageLoss loss() const;
 
  private:
@@ -25,11 +26,17 @@ class LossMeter {
     double silent_seconds = 0;
   };
 
+  /// A silence is a fade only as far as the servers went on making versions, which the next beacon shows.
+  void judge_silence(const wire::BeaconFrame& beacon, Instant now);
+
   wire::ReceiverCounters seen_;
   Sums sums_;
   Instant last_block_;  ///< Of any channel.
   Instant counted_from_;
   Instant fade_felt_until_;
+  Duration unjudged_silence_{};
+  Version beacon_version_ = 0;
+  Instant beacon_heard_;
 };
 
 }  // namespace kestrel::core

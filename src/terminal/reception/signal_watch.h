@@ -53,12 +53,13 @@ class SignalWatch {
                      "the air is in a format that this release cannot read: upgrade the terminal"};
     }
     if (lately(other_feed_)) return Pending{Condition::kOtherFeed, "only another feed is on this line"};
-    if (lately(own_packet_) && lately(block_lost_))
+    // A sender that stops leaves its last blocks unfinished, and that is no sign of a weak signal.
+    if (lately(own_packet_) && lately(block_lost_) && own_packet_ - block_ > std::chrono::seconds(1))
       return Pending{Condition::kNoSignal, "the signal is too weak: packet loss is spoiling every report"};
     if (lately(own_packet_)) return std::nullopt;
     if (lately(damaged_))
       return Pending{Condition::kNoSignal, "no signal: only foreign traffic is on this line"};
-    return Pending{Condition::kNoSignal, "no signal"};
+    return Pending{Condition::kNoSignal, "no signal: the servers have stopped sending, or the link is down"};
   }
 
  private:
