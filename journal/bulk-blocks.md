@@ -50,7 +50,7 @@ Parity and the head's parity take 10% of the link, more than anything else but p
 The 49 bytes of IP, UDP and packet headers take 3.3%, of which 21 bytes are ours. Four bytes fewer would be 0.3%.
 
 With the shipped cores on `market`, whole records came 20.6 s after power-on at both 1% and 5% loss, in 21 to 37 s at 7%, and in 40 to 100 s
-at 10%. [docs/weather.md](../docs/weather.md) has the benches.
+at 10%. [The weather page](measured/weather.md) has the benches.
 
 ## How large a frame
 

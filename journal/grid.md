@@ -9,7 +9,7 @@ and five minutes for some 60 reads of whole records.
 
 ## The design
 
-[The grid](../docs/grid.md) plays 66 cells on the shipped cores, through their outer interfaces alone, so that it outlives a redesign.
+[The grid](../docs/lab.md#the-grid) plays 66 cells on the shipped cores, through their outer interfaces alone, so that it outlives a redesign.
 
 | Choice | Instead of | Why |
 |---|---|---|

@@ -73,7 +73,7 @@ One terminal on a feed of one server, at a load of 42, finished eight such reads
 
 ## The share
 
-[weather.md](../docs/weather.md#the-share-of-the-air-for-old-versions) has the curve. The default of 0.05 serves steps that follow
+[The weather page](measured/weather.md#the-share-of-the-air-for-old-versions) has the curve. The default of 0.05 serves steps that follow
 at once, and pauses on a feed that fits the cache. By the table above it cannot serve long pauses on `registry`, which would need about 0.12.
 
 ## Function transactions

@@ -58,7 +58,7 @@ struct Progress {
   std::chrono::nanoseconds expected_wait{};  ///< Zero if unknown.
 };
 
-/// A named count for monitoring. docs/terminal.md lists them. The views last as long as the program.
+/// A named count for monitoring. The daemon serves them as metrics. The views last as long as the program.
 struct Reading {
   std::string_view name;
   std::string_view meaning;

@@ -1,4 +1,4 @@
-// Hundreds of thousands of terminals on one recorded air. docs/simulation.md says what is real in it.
+// Hundreds of thousands of terminals on one recorded air. docs/lab.md says what is real in it.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -15,7 +15,7 @@ import pytest
 from harness import DEADLINE_S, KESTREL, RECORDS, kestrel, wait_until
 
 KOSPI_COLUMNS = "captured,accepted,isin,bid5,bid4,bid3,bid2,bid1,ask1,ask2,ask3,ask4,ask5"
-# The commands in docs/importing.md, each with the file's number of records and one of its values.
+# The commands in docs/publishing.md, each with the file's number of records and one of its values.
 FILES = {
     "nse-fo-bhavcopy-20250224.csv.zip": (
         ["--key", "FinInstrmNm", "--no-value", "LastPric=0.00"],

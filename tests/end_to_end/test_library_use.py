@@ -59,7 +59,7 @@ def assert_the_manual_lists_the_packages_of_its_headers(build):
     )
     packages = set(re.findall(r"^([^:]+):", run("dpkg", "--search", *map(os.path.realpath, headers)), re.M))
     with_the_compiler = re.compile(r"libc6-dev|linux-libc-dev|libstdc\+\+-.*")
-    manual = (ROOT / "docs" / "library.md").read_text()
+    manual = (ROOT / "docs" / "apis.md").read_text()
     assert "libsodium-dev" in packages
     assert {
         name for name in packages if f"`{name}`" not in manual and not with_the_compiler.match(name)

@@ -1,4 +1,4 @@
-"""The README's commands for a reader's own records, run as they are written."""
+"""The commands of the README and of the quick start, run as they are written."""
 
 import json
 import shutil
@@ -47,3 +47,16 @@ def test_the_first_screen_works_with_any_file(file, tmp_path):
         shell.communicate(timeout=DEADLINE_S)
         shutil.rmtree(tmp_path / "feed", ignore_errors=True)
     assert {name: float(value or 0) for name, value in values.items()} == {"bid": 164, "ask": 165}
+
+
+def test_the_quick_start_values_a_portfolio(tmp_path):
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    (tmp_path / "build").mkdir()
+    (tmp_path / "build" / "kestrel").symlink_to(KESTREL)
+    page = (ROOT / "docs" / "quick-start.md").read_text().partition("## Make a feed")[2]
+    steps = "\n".join(line for line in page.splitlines() if line.startswith("    "))
+    script = f"trap 'kill $(jobs -p); wait' EXIT\n{steps}"
+    # `timeout` ends the shell with a signal that runs its trap, so no server outlives a failure.
+    command = ["timeout", str(DEADLINE_S), "bash", "-ec", script]
+    output = subprocess.check_output(command, cwd=tmp_path, text=True)
+    assert "10,654.40 USD" in output and "2 of 2 positions" in output

@@ -48,7 +48,7 @@ def test_the_alert_rules_and_the_manual_name_real_metrics(cluster):
     exported = set(re.findall(r"^kestrel_server_\w+", fetch(cluster.broadcaster(), "/metrics"), re.MULTILINE))
     rules = (ROOT / "packaging" / "server-alerts.yml").read_text()
     assert set(re.findall(r"kestrel_server_\w+", rules)) <= exported
-    manual = (ROOT / "docs" / "monitoring.md").read_text()
+    manual = (ROOT / "docs" / "operations.md").read_text()
     assert [name for name in exported if f"`{name.removeprefix('kestrel_server_')}`" not in manual] == []
 
 

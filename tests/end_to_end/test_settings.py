@@ -41,7 +41,7 @@ def test_the_manual_names_every_setting(make_feed, line):
     edit_settings(server, line, r"\g<0>\nunheard_of = 1")
     refusal = kestrel("serve", server.config, check=False).stderr
     names = refusal.strip().partition("The settings here are: ")[2].split(", ")
-    manual = (ROOT / "docs" / "configuration.md").read_text()
+    manual = (ROOT / "docs" / "install.md").read_text()
     assert len(names) > 4, refusal
     assert [name for name in names if not re.search(rf"`\[*{name}\b", manual)] == []
 

@@ -1,4 +1,4 @@
-// Records what is on air. It is written from docs/air-format.md, and only its RepairSolver shares code with
+// Records what is on air. It is written from docs/formats/air.md, and only its RepairSolver shares code with
 // the product.
 #pragma once
 

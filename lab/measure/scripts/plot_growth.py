@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plots the results of growth_runs.py, as docs/growth.md shows them."""
+"""Plots the results of growth_runs.py, as journal/measured/growth.md shows them."""
 
 import argparse
 import json

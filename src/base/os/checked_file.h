@@ -1,4 +1,4 @@
-// Atomic files of checksummed pieces, written and read as a stream. docs/air-format.md has the layout.
+// Atomic files of checksummed pieces, written and read as a stream. docs/formats/air.md has the layout.
 #pragma once
 
 #include <optional>

@@ -9,7 +9,7 @@
 
 namespace kestrel::broadcast {
 
-/// It leaves out what the monitors may not have heard. docs/log-format.md describes its bytes.
+/// It leaves out what the monitors may not have heard. docs/formats/log.md describes its bytes.
 struct Bookmark {
   struct Turn {
     PageNumber page = 0;  ///< The next to air.

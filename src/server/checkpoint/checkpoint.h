@@ -1,4 +1,4 @@
-// A server's whole state at one version, as one file. docs/disk-formats.md has the layout.
+// A server's whole state at one version, as one file. docs/formats/files.md has the layout.
 #pragma once
 
 #include <filesystem>

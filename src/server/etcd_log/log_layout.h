@@ -1,4 +1,4 @@
-// How the log is laid out in etcd's keys. docs/replicated-log.md has the table.
+// How the log is laid out in etcd's keys. docs/formats/log.md has the table.
 #pragma once
 
 #include <optional>

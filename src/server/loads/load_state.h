@@ -1,4 +1,4 @@
-// What a feed has committed about the loads of files. docs/log-format.md describes its bytes.
+// What a feed has committed about the loads of files. docs/formats/log.md describes its bytes.
 #pragma once
 
 #include "base/record/commit.h"

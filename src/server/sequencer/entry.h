@@ -1,4 +1,4 @@
-// One entry of the replicated log. docs/log-format.md describes its bytes.
+// One entry of the replicated log. docs/formats/log.md describes its bytes.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The committed state that is not in the store. docs/log-format.md describes its bytes in a checkpoint.
+// The committed state that is not in the store. docs/formats/log.md describes its bytes in a checkpoint.
 #pragma once
 
 #include "server/sequencer/retry_table.h"

@@ -1,4 +1,4 @@
-// The JSON that the HTTP interface and the commands' --json share. docs/terminal.md describes it.
+// The JSON that the HTTP interface and the commands' --json share. docs/apis.md describes it.
 #pragma once
 
 #include "terminal/valuation/valuer.h"

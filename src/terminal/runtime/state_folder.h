@@ -1,4 +1,5 @@
-// What a terminal keeps on disk: its version floor and its saved cache. docs/terminal.md has the formats.
+// What a terminal keeps on disk: its version floor and its saved cache. docs/formats/files.md has the
+// formats.
 #pragma once
 
 #include <map>

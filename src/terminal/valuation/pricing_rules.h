@@ -1,4 +1,4 @@
-// Which fields give an instrument's value. docs/valuation.md describes the JSON.
+// Which fields give an instrument's value. docs/terminals.md describes the JSON.
 #pragma once
 
 #include "base/record/basics.h"

@@ -1,6 +1,8 @@
 # Fault runs
 
-`kestrel-lab bench DIR --faults SEED` makes faults on real processes under load, and [judges](lab.md) every answer
+*These are measurements of release 0.2.0, or of the commits before it that are named. [The manual](../../docs/performance.md) has the present figures.*
+
+`kestrel-lab bench DIR --faults SEED` makes faults on real processes under load, and [judges](../../docs/lab.md#the-bench) every answer
 and acknowledgement. Each server has a network namespace of its own. The first fault kills the broadcaster, and the
 kinds then follow in seeded order. Each is undone, and every server answers reads again, before the next begins.
 
@@ -11,32 +13,10 @@ The script plays four workloads at scale 0.05, or the one given, with five serve
 recording and the logs of each run that broke a promise, ended unhealthy or checked no answer. Allow two cores for each
 of `--jobs` at scale 0.05, and four at full size.
 
-## The faults
-
-A minority is one server of three, or one or two of five. `--only` takes these names.
-
-| Kind | What happens |
-|---|---|
-| `kill-broadcaster`, `kill`, `kill-all` | SIGKILL for the broadcaster, a minority or all, with their etcd members. They start again 0.2 to 8 s later. |
-| `kill-etcd` | SIGKILL for one etcd member alone. |
-| `pause-broadcaster`, `pause` | SIGSTOP for 0.2 to 15 s, with or without etcd. |
-| `partition`, `partition-one-way` | A minority's packets to or from the others vanish for 0.5 to 15 s. |
-| `cut-from-peers` | The same for the broadcaster, which keeps the air. |
-| `cut-from-air` | The broadcaster keeps its peers, and what it sends is lost for 1 to 15 s. |
-| `cut-all-from-air` | Nothing reaches the air for 4 to 30 s. |
-| `deafen-monitor` | A minority hears nothing of the air for 1 to 10 s. |
-| `cut-one-link` | Two servers cannot reach each other for 3 to 20 s, and both reach the rest. |
-| `distant-monitors` | Every monitor hears the air 270 ms late and loses 1% of it, through one to four fades of 0.1 to 1.5 s. |
-| `slow-disk` | Each sync by one etcd member, usually the broadcaster's, takes 40 to 400 ms longer for 4 to 15 s. It needs `strace`. |
-| `roll-back-disk` | A server restarts from a copy of its disk that is some seconds old. With three servers, half of the time the second has fallen behind and the third is paused. |
-| `empty-disk` | A server restarts with no data folder. |
-| `restart-terminal` | A terminal is closed and restarted, and then killed and restarted with its current, old or empty state. |
-| `pause-terminal` | SIGSTOP for 0.3 to 20 s. |
-
 ## The runs
 
 All ran on an 8-core AMD EPYC virtual machine with Debian 12. Six runs at a time saturated it, and so at times did two at full size.
-[The journal](../journal/fault-runs.md) has the earlier runs, and the bugs that they found.
+[The journal](../fault-runs.md) has the earlier runs, and the bugs that they found.
 
 | Size | At a time | Seeds | Runs with five servers | Faults | Answers checked | Violations | Ended healthy |
 |---|---|---|---|---|---|---|---|

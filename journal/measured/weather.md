@@ -1,12 +1,14 @@
 # Bad weather and heavy load
 
+*These are measurements of release 0.2.0, or of the commits before it that are named. [The manual](../../docs/performance.md) has the present figures.*
+
     kestrel-lab generate wide --out wide-gaps --weather gaps --terminals 100 --seconds 400
     kestrel-lab bench wide-gaps --terminals 16 --seconds 140
 
-The other runs differ in the [workload](workloads.md), `--weather` and `--loss`. `lab/measure/scripts/weather_runs.py OUT` runs
+The other runs differ in the [workload](../../docs/lab.md#workloads), `--weather` and `--loss`. `lab/measure/scripts/weather_runs.py OUT` runs
 a wider set, with outages, bursts of updates and large batches.
 
-These figures are from [the bench](lab.md) at full size, with 8 to 20 terminals and one run of two to four minutes each.
+These figures are from [the bench](../../docs/lab.md#the-bench) at full size, with 8 to 20 terminals and one run of two to four minutes each.
 **No run broke a promise.** The 32-core AMD EPYC virtual machine (Debian 12) was shared, with a load average of 40 to 80, and
 the sender reached only 80% to 99% of the link's rate. That lengthens every wait for a disk. Figures marked *simulated* are from the same
 broadcaster and terminal cores in simulated time, at the full rate.
@@ -39,7 +41,7 @@ A read keeps what it has collected through every gap that is repaired. *Simulate
 | 3 s every 30 s | 84% | 14 s, 28 s | 4.2 s |
 
 [performance.md](performance.md#against-release-010) has `storm`. Its long waits follow fades that outlast the window, power-on, and pages that a full cache has evicted. A disk's next turn then loses other pages
-to other fades, so a terminal needs two to four turns to have them all. For such a site, add a [second line](terminal.md): two lines that each
+to other fades, so a terminal needs two to four turns to have them all. For such a site, add a [second line](../../docs/terminals.md#the-terminal-file): two lines that each
 lose half of the packets make one whole.
 
 ## Steady loss
@@ -56,7 +58,7 @@ With the default `design_loss`, on `market`:
 
 Pages bear 4% more loss than `design_loss`. Past that, each turn leaves some missing: about a tenth at 10% loss, and half at 20%. A waiting
 read then names packet loss as the cause, and its expected wait counts the extra turns. If terminals usually lose more than 5%, raise
-[`design_loss`](configuration.md#air): each further 1% makes the disks about 2% slower.
+[`design_loss`](../../docs/install.md#air): each further 1% makes the disks about 2% slower.
 
 ## What it costs
 
@@ -88,9 +90,9 @@ and 3,319. One that sent 100 at a time waited up to 2.5 s for them, behind the o
 
 ## The share of the air for old versions
 
-![Aborts and waits against history_share](images/history-share.png)
+![Aborts and waits against history_share](history-share.png)
 
-Each point is 600 snapshots of two steps, with a pause of up to half a cycle, in simulated time with release 0.2.0. [The grid](grid.md)
+Each point is 600 snapshots of two steps, with a pause of up to half a cycle, in simulated time with release 0.2.0. [The grid](../../docs/lab.md#the-grid)
 measures aborts at the default share.
 At this scale a quarter of the ticking pages do not fit the cache, so most snapshots of whole records depend on history.
 

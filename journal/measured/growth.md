@@ -1,14 +1,16 @@
 # Growth
 
+*These are measurements of commit 7a4b3d1, which has the air of release 0.1.0. [The manual](../../docs/performance.md) has the present figures.*
+
     lab/measure/scripts/growth_runs.py OUT [RECORDS:RATE:SECONDS ...]
     lab/measure/scripts/plot_growth.py OUT growth.png
 
 The cycle, a server's memory, its start-up and its checkpoints grow no faster than the data, from 0.2 to 20 million records
 and from 2,000 to 200,000 updates a second.
 
-![Each cost against the records and against the update rate](images/growth.png)
+![Each cost against the records and against the update rate](growth.png)
 
-Each row is one run of [the bench](lab.md) on `market`, with a 40 Mbit/s link, a 64 MB cache and 4 terminals, long enough for
+Each row is one run of [the bench](../../docs/lab.md#the-bench) on `market`, with a 40 Mbit/s link, a 64 MB cache and 4 terminals, long enough for
 every page to air twice. They are from commit 7a4b3d1, which has the air of release 0.1.0, on 8-core AMD EPYC virtual machines with 32 GB and Debian 12. One machine
 ran the whole of a bench. The 20 million and 200,000 a second rows each had a machine of their own, and these differ in speed.
 
@@ -50,4 +52,4 @@ was serving again after 15 s. That is one run at the same commit, on 10 cores of
     kestrel-lab generate sustained --out /tmp/sustained --seconds 70 --tail-seconds 30 --terminals 10
     kestrel-lab bench /tmp/sustained --terminals 3 --late-share 0 --kill-broadcaster-at 47
 
-[journal/growth.md](../journal/growth.md) has the profiles, and what was tried.
+[journal/growth.md](../growth.md) has the profiles, and what was tried.

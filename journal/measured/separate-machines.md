@@ -1,41 +1,13 @@
 # A trial on separate machines
 
+*These are measurements of release 0.2.0, or of the commits before it that are named. [The manual](../../docs/performance.md) has the present figures.*
+
 `lab/measure/machines/trial.py` plays a workload on machines of your own, while you make the faults. It records what the
 publisher was acknowledged, what went on air and what terminals answered, and holds them against each other
 with the bench's checker.
 
     publisher ──TLS──▶ servers ──UDP──▶ uplink (rate limit, tap) ──▶ the servers' monitors
                                            └──long link──▶ site: kestrel relay ──multicast──▶ terminals
-
-## Running it
-
-Every machine needs `kestrel`, `kestrel-lab` and `kestrel-lab-desk` on its PATH, and a clock within a few tens of
-milliseconds of the others. Those that run `trial.py` need a copy of this repository.
-The uplink needs the whole workload, and a site only its `schema.json` and `link.json`.
-
-    kestrel-lab generate market --out market --seconds 400 --tail-seconds 120 --terminals 200 --seed 1
-    lab/measure/machines/trial.py prepare market trial --seconds 400 --terminals 20 \
-        --servers a b c d e --uplink up --sites east west
-
-Copy `trial` to every machine. Choose a time zero about half a minute ahead, in Unix milliseconds.
-
-    up$    lab/measure/machines/trial.py uplink market trial --run up   --start-ms $ZERO --seconds 480 --real-delay
-    east$  lab/measure/machines/trial.py site   market trial --run east --start-ms $ZERO --seconds 480 --host east
-    west$  lab/measure/machines/trial.py site   market trial --run west --start-ms $ZERO --seconds 480 --host west
-    a$     kestrel serve --config trial/feed/s1/server.toml        # and s2 on b, and so on
-
-Leave out `--real-delay` if your network does not have the workload's 270 ms, and the uplink adds it. Pull power and
-cables as you like, but have every server back before the end. Then bring the three recordings together:
-
-    lab/measure/machines/trial.py check market up east west --result result.json
-
-It lists each takeover, writes every figure of a bench to `result.json`, and fails on any broken promise.
-
-| For | Do |
-|---|---|
-| More sites than the uplink can feed | Name machines in `prepare --relays`, and run `site` on each. They have no terminals, and share the sites among them. |
-| `failover_s` in the result | Before `check`: `kestrel-lab note market --run up --fault killed --at-ms $WHEN --lost-broadcaster` |
-| [The crowd's model](simulation.md#the-model-against-real-processes) beside these terminals | Give one `site` the option `--record-air market.air`. Afterwards: `trial.py compare market up east west --air market.air` |
 
 ## An hour with no fault
 
@@ -70,7 +42,7 @@ counted that report's five batches as P1 violations.
     lab/measure/machines/trial.py prepare market trial --seconds 390 --terminals 1000 \
         --servers a b c --uplink up --relays r{1..4} --sites site{1..16}
 
-Then run the parts as above with `--seconds 430` and without `--real-delay`. This is one run, at commit df074f5, and **it lasted 430 s,
+Then run [the parts](../../docs/testing.md#on-separate-machines) with `--seconds 430` and without `--real-delay`. This is one run, at commit df074f5, and **it lasted 430 s,
 short of the 10 minutes aimed for**. The load was full size, and each terminal had its own 1% loss. The broadcaster and its etcd member
 were killed at 195 s, and started again 10 s later. etcd's leadership was not moved first.
 
