@@ -111,7 +111,9 @@ bool LaneDecoder::is_worth_using(const RowSum& sum, bool running) const {
 }
 
 void LaneDecoder::take_sum(const RowSum& sum, ByteView bytes, const FrameSink& sink) {
-  const std::optional<Bytes> running = running_.take(sum);
+  std::optional<Bytes> running = running_.take(sum);
+  // Of the rows before the first, it is not known which have been added.
+  if (sum.window.first_row < rows_.first()) running.reset();
   if (bytes.size() != rows_.row_bytes() || !is_worth_using(sum, running.has_value())) return;
   Bytes rest(bytes.begin(), bytes.end());
   if (running) wire::add_multiple(1, *running, rest);

@@ -28,6 +28,7 @@ class LaneRows {
   LaneRows(std::size_t row_bytes, std::uint64_t next_row) : row_bytes_(row_bytes), first_(next_row) {}
 
   [[nodiscard]] std::size_t row_bytes() const { return row_bytes_; }
+  [[nodiscard]] std::uint64_t first() const { return first_; }
   [[nodiscard]] std::uint64_t end() const { return first_ + checks_.size(); }
   [[nodiscard]] State state(std::uint64_t row) const;
   /// How many are, from one row up to another.

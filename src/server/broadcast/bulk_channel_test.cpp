@@ -233,6 +233,24 @@ TEST_F(Bulk, RunningSumsGiveNoWrongFrameWhateverTheOrderOfPackets) {
   EXPECT_GT(receiver.counters().rows_recovered, 100);
 }
 
+TEST_F(Bulk, AnEarlierManifestThatEndsAfterTheFirstGivesNoWrongFrame) {
+  send(13s, 1);
+  std::vector<Bytes> of_first;
+  // The second manifest is heard, then the first, and only then the rows from the second's run on.
+  for (std::size_t manifests = 0; manifests < 2;) {
+    send(from_seconds(1 / rate), [&](const Bytes& datagram) {
+      const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
+      if (packet.shape.data == 0 || packet.index >= packet.shape.data) return;
+      if (manifests == 0 && packet.index == of_first.size()) of_first.push_back(datagram);
+      if (manifests == 1) hear(datagram);
+      if (packet.index + 1 == packet.shape.data && of_first.size() >= packet.shape.data) ++manifests;
+    });
+  }
+  for (const Bytes& datagram : of_first) hear(datagram);
+  send(4s, 0.02);
+  EXPECT_GT(receiver.counters().rows_recovered, 50);
+}
+
 TEST_F(Bulk, GivesWholeFramesInAnyWeatherWithinItsMemory) {
   models_in_100 = 15;
   send(20s, 0.25);
