@@ -13,7 +13,7 @@ from server_rig import standbys
 from terminal_daemon import Daemon
 from test_server_operation import fetch
 
-ADDRESS, PORT = "10.77.0.1", 7801
+ADDRESS, PORT = "192.0.2.78", 7801
 DASHBOARD = ROOT / "packaging" / "dashboard.json"
 
 
