@@ -47,9 +47,10 @@ Duration DrainPace::longest_pause() const {
 Duration DrainPace::pause(Awaited awaited, Instant next_version_due, Instant now) const {
   if (awaited == Awaited::kNothing) return longest_pause();
   const Instant look = next_version_due + kLeeway;
-  const Duration wanted = awaited == Awaited::kPages
-                              ? kPauseForPages
-                              : std::min(look > now ? look - now : 2 * (now - next_version_due), kPauseForVersions);
+  const Duration wanted =
+      awaited == Awaited::kPages
+          ? kPauseForPages
+          : std::min(look > now ? look - now : 2 * (now - next_version_due), kPauseForVersions);
   // While others queue for the processor, waking often would only lengthen the queue.
   return std::min(std::max(wanted, kPausePerLateness * (lateness_ - kLeeway)), longest_pause());
 }
