@@ -85,6 +85,18 @@ class Rehearsal {
   bool refused_ = false;
 };
 
+/// Updates fill the hot disk only after a minute or so. These keys stand for the records that they would
+/// bring.
+std::vector<std::string> scattered_keys(const store::Store& store, std::size_t most) {
+  std::vector<std::string> keys;
+  const std::size_t slots = record_id(store.page_count(), 0);
+  for (std::size_t id = 0; id < slots && most > 0; id += slots / (2 * most) + 1) {
+    if (const Row row = store.row(static_cast<RecordId>(id)); !row.empty())
+      keys.push_back(std::get<std::string>(row[kKeyField]));
+  }
+  return keys;
+}
+
 /// Repair and the blocks in flight take more of a larger cache, so the broadcaster is asked about each try.
 std::size_t cache_to_fit(Rehearsal& rehearsal, broadcast::AirSettings settings) {
   for (;;) {
@@ -100,8 +112,9 @@ std::size_t cache_to_fit(Rehearsal& rehearsal, broadcast::AirSettings settings) 
 
 }  // namespace
 
-Forecast forecast(store::Store store, const broadcast::AirSettings& settings, const Traffic& traffic) {
+Forecast forecast(store::Store store, broadcast::AirSettings settings, const Traffic& traffic) {
   const std::size_t records = store.record_count();
+  if (traffic.updates_per_second > 0) settings.popular_keys = scattered_keys(store, settings.hot_records);
   Rehearsal rehearsal(std::move(store), settings, traffic);
   rehearsal.run(traffic.updates_per_second > 0 ? kBusyRehearsal : kQuietRehearsal);
   const broadcast::AirStatus air = rehearsal.broadcaster().status();

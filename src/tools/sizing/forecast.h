@@ -22,6 +22,6 @@ struct Forecast {
 };
 
 /// `store` must have a record. Throws InputError if an update of the sample cannot be applied.
-Forecast forecast(store::Store store, const broadcast::AirSettings& settings, const Traffic& traffic);
+Forecast forecast(store::Store store, broadcast::AirSettings settings, const Traffic& traffic);
 
 }  // namespace kestrel::sizing
