@@ -26,6 +26,14 @@ constexpr double kReservedSpeed = 0.2;
 constexpr double kReserveOnset = 2.5;
 /// The most of repair's air and memory that the first section takes while the other wants some.
 constexpr double kFirstSectionShare = 0.6;
+/// Where reports come faster than their window was sized for, it grows until it can mend a fade of this
+/// length, but to no more than so many times its usual size.
+constexpr double kMendedFadeSeconds = 0.8;
+constexpr double kMostWindowGrowth = 2;
+/// A terminal with no room for the market is filled with the last seconds of the air, reports included. The
+/// window may reach back as far as this share of its cache does.
+constexpr double kShareForTheLastSeconds = 0.9;
+constexpr double kMostWindowBytes = kReplayableBytes * 0.9;
 /// Air is spare if the pages turn this often without it. A feed that small has the shortest cycle, so its
 /// snapshots have the least time to wait for repair.
 constexpr Duration kAmpleTurn = kMinCycle / 2;
@@ -41,8 +49,14 @@ BySection<double> divide(double amount, const BySection<double>& wanted) {
 }
 
 BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& load) {
-  const auto most = static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes));
   const double window = seconds(settings.repair_window);
+  const auto cache = static_cast<double>(settings.terminal_cache_bytes);
+  const bool overflows = load.first_read_wait > settings.repair_window;
+  const double ring = overflows ? std::min(cache * kShareForTheLastSeconds / load.link, window) : 0;
+  const double most =
+      std::max(static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes)),
+               std::min((load.lasting[kFirstSection] + load.lasting[kOtherSection]) * ring,
+                        0.5 * static_cast<double>(most_ring_bytes(settings.terminal_cache_bytes))));
   const auto [first, other] =
       divide(most, {load.lasting[kFirstSection] * window, load.lasting[kOtherSection] * window});
   const double spare = (most - first - other) / kSections.size();
@@ -78,7 +92,10 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   double for_bursts = 0;
   for (const Section section : kSections) {
     const double reports = load.reports[section];
-    const double burst_speed = kLeastBlocksMended * reports * seconds(load.interval) / (memory[section] + 1);
+    // Bursts recur, so a window that reaches over the ring is no reason to mend them more slowly.
+    const double usual_window = std::min(
+        memory[section], static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes)));
+    const double burst_speed = kLeastBlocksMended * reports * seconds(load.interval) / (usual_window + 1);
     for_bursts += reports * burst_speed;
     air[section] = std::max(reports * speeds[section], load.link * kQuietShare);
     least[section] = std::min(air[section], reports * std::max(kLeastSpeed, burst_speed));
@@ -100,8 +117,14 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
   add_spare_air(std::min(most, left - load.market_bytes / seconds(kAmpleTurn)), settings, load, air);
 
   BySection<RepairPlan> plans;
-  for (const Section section : kSections)
-    plans[section] = {settings.repair_window, static_cast<std::size_t>(memory[section]), air[section]};
+  for (const Section section : kSections) {
+    const double reports = load.reports[section];
+    const bool gusts = reports > load.lasting[section] * kMostWindowGrowth;
+    const double for_fade = gusts ? reports * kMendedFadeSeconds * reports / air[section] : 0;
+    const double bytes = std::clamp(for_fade, memory[section], memory[section] * kMostWindowGrowth);
+    plans[section] = {settings.repair_window, static_cast<std::size_t>(std::min(bytes, kMostWindowBytes)),
+                      air[section]};
+  }
   return plans;
 }
 

@@ -72,6 +72,21 @@ TEST(RepairPlan, AGustShortensNeitherWindow) {
     EXPECT_GE(plans[section].window_bytes, lasting[section] * seconds(settings.repair_window));
 }
 
+TEST(RepairPlan, CanMendHalfASecondInsideATenfoldBurst) {
+  const BySection<double> burst{1.2e6, 9e5};
+  const auto plans = plan_repair({}, {.link = kLink, .reports = burst, .lasting = {1.2e5, 9e4}});
+  for (const Section section : kSections) {
+    const double window = static_cast<double>(plans[section].window_bytes) / burst[section];
+    EXPECT_GE(plans[section].bytes_per_second * window, burst[section] * 0.7);
+  }
+}
+
+TEST(RepairPlan, UsesTheRingThatTerminalsKeepAnyway) {
+  const BySection<double> reports{1e3, 1.8e6};
+  const RepairPlan plan = plan_repair({}, {kLink, reports, 150s, 25ms, reports})[kOtherSection];
+  EXPECT_GT(static_cast<double>(plan.window_bytes) / reports[kOtherSection], 8);
+}
+
 TEST(RepairPlan, CanMendTwoLostReportsHoweverLongFirstReadsWait) {
   for (const BySection<double> reports : {BySection<double>{2e6, 1e3}, {2e5, 2e6}, {1e6, 1e6}}) {
     const BySection<RepairPlan> plans = plan_repair({}, {kLink, reports, 300s, 25ms, reports});

@@ -8,7 +8,8 @@ namespace {
 // The work of solving grows with the square of a class's rows, and a short gap waits for each class's turn.
 constexpr std::uint64_t kMostRowsInClass = 160;
 constexpr std::uint64_t kLeastRowsInClass = 50;
-constexpr std::uint8_t kMostClasses = 128;
+/// A section is behind while any class has a hole, so under steady loss it would never catch up with more.
+constexpr std::uint8_t kMostClasses = 32;
 
 }  // namespace
 
