@@ -58,7 +58,7 @@ void AirReceiver::take_block(const wire::Block& block, const OnBlock& on_block) 
 bool AirReceiver::follow_lanes(const wire::ManifestFrame& manifest, const wire::BlockLabel& label) {
   const auto order = std::tie(label.lineage, label.epoch, manifest.serial, manifest.row_bytes) <=>
                      std::tie(label_.lineage, label_.epoch, serial_, row_bytes_);
-  if (order > 0) {
+  if (std::is_gt(order)) {
     vouchers_.forget_runs();
     for (const LaneDecoder& lane : std::exchange(lanes_, {})) lane.add_to(earlier_lanes_);
     for (const wire::ManifestFrame::Window& window : manifest.windows)
@@ -67,8 +67,8 @@ bool AirReceiver::follow_lanes(const wire::ManifestFrame& manifest, const wire::
     serial_ = manifest.serial;
     row_bytes_ = manifest.row_bytes;
   }
-  if (order == 0) label_.schema_version = std::max(label_.schema_version, label.schema_version);
-  return order >= 0;
+  if (std::is_eq(order)) label_.schema_version = std::max(label_.schema_version, label.schema_version);
+  return std::is_gteq(order);
 }
 
 void AirReceiver::take_manifest(const wire::ManifestFrame& manifest, const wire::Block& block,
