@@ -1,5 +1,7 @@
 # The terminal's threads
 
+[listening.md](listening.md) supersedes the timer and the batches that are described here.
+
 The core is single-threaded and owns no socket. The shell around it has to feed it 3,400 packets a second, let any
 number of callers read, and save files, without one of these holding up the others. All figures here come from the
 full-size `market` feed on a 32-core virtual machine shared with other work, at a load average of 70 to 130.

@@ -26,12 +26,6 @@ constexpr Duration kSlowDrain = 100ms;
 constexpr std::size_t kPacketsOfBacklog = 2048;
 constexpr std::size_t kMostPacketsInDrain = 16'384;
 
-bool is_report_packet(ByteView datagram) {
-  const auto parsed = wire::read_packet(datagram);
-  const auto* packet = std::get_if<wire::AirPacket>(&parsed);
-  return packet == nullptr || wire::channel_of(packet->block) != wire::Channel::kBulk;
-}
-
 }  // namespace
 
 void Intake::open(std::unique_ptr<PacketSource> source,
@@ -122,7 +116,7 @@ bool Intake::hold_core(Drain& drain) {
 
 void Intake::pass_on(Drain& drain, ByteView datagram, Instant arrival) {
   if (!drain.hold || drain.hold->core == nullptr) return;
-  if (is_report_packet(datagram)) return drain.hold->core->receive(datagram, arrival);
+  if (wire::is_report_packet(datagram)) return drain.hold->core->receive(datagram, arrival);
   if ((drain.for_caller || callers_waiting_ > 0) && pages_.bytes() < kMostWaitingPageBytes)
     return pages_.push({datagram, to_boot_time(arrival)});
   give_waiting_pages(drain);
