@@ -157,8 +157,7 @@ void Auditor::check_reloading(const core::CoreAnswer& answer, const Chronicle& c
       const auto id = answer.records[index]
                           ? chronicle.id_if_untouched(answer.keys[index], lost, answer.version)
                           : std::nullopt;
-      require(!id || tap_.evidence().vouches_for(group, *id, lost) ||
-                  tap_.evidence().restores(*answer.schema, group, *id, answer.version),
+      require(!id || tap_.evidence().vouches_for(group, *id, lost),
               "P5: group {} of {} was neither repaired, revalidated nor reloaded after version {} was lost",
               group, answer.keys[index], lost);
     }

@@ -1,7 +1,5 @@
 #include "lab/simulate/reload_evidence.h"
 
-#include "format/report_codec/undo_codec.h"
-
 namespace kestrel::lab::simulate {
 
 void ReloadEvidence::note_report(const wire::ReportFrame& report) {
@@ -25,10 +23,6 @@ void ReloadEvidence::note(const wire::Frame& frame) {
   if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) note_report(*report);
   if (const auto* repair = std::get_if<wire::RepairFrame>(&frame)) note_repair(*repair);
   if (const auto* window = std::get_if<wire::WindowFrame>(&frame)) windows_.push_back(*window);
-  if (const auto* history = std::get_if<wire::HistoryFrame>(&frame)) {
-    for (const auto& [version, group, undo] : history->entries)
-      old_values_.emplace(group, version, Bytes(undo.begin(), undo.end()));
-  }
   if (const auto* page = std::get_if<wire::PageFrame>(&frame))
     raise(pages_[{page->group, page->page}], page->version);
   if (const auto* rows = std::get_if<wire::RowsFrame>(&frame)) {
@@ -71,17 +65,6 @@ bool ReloadEvidence::vouches_for(GroupIndex group, RecordId id, Version lost) co
            return window.group == group && window.version >= lost &&
                   window.unchanged_since(page_of(id)).value_or(lost) < lost;
          });
-}
-
-bool ReloadEvidence::restores(const Schema& schema, GroupIndex group, RecordId id, Version version) const {
-  std::set<FieldIndex> fields(schema.groups[group].begin(), schema.groups[group].end());
-  for (const auto& [of, at, undo] : old_values_) {
-    if (of != group || at <= version) continue;
-    const auto is_it = [&](RecordId other) { return other == id; };
-    for (const Edit& edit : report_codec::decode_undo(schema, group, undo, {.wants = is_it}).edits)
-      fields.erase(edit.field);
-  }
-  return fields.empty();
 }
 
 bool ReloadEvidence::missed_any(Section section, Version after, Version through) const {

@@ -26,9 +26,6 @@ class ReloadEvidence {
   /// Whether nothing was heard of some report after `after`, up to `through`.
   [[nodiscard]] bool missed_any(Section section, Version after, Version through) const;
 
-  /// Whether the old values that versions after `version` replaced give every field of an item.
-  [[nodiscard]] bool restores(const Schema& schema, GroupIndex group, RecordId id, Version version) const;
-
  private:
   struct Heard {
     wire::StreamId stream;
@@ -50,7 +47,6 @@ class ReloadEvidence {
   std::map<std::pair<GroupIndex, PageNumber>, Version> pages_;  ///< The latest of each.
   std::map<std::pair<GroupIndex, RecordId>, Version> rows_;
   std::vector<wire::WindowFrame> windows_;
-  std::set<std::tuple<GroupIndex, Version, Bytes>> old_values_;
 };
 
 }  // namespace kestrel::lab::simulate
