@@ -16,11 +16,14 @@ void HotDisk::replan(Instant now, const AirSettings& settings, double air, doubl
   if (measured_ == 0)
     record_bytes_ = std::max(1.0, 1.5 * market_bytes / static_cast<double>(store_.record_count() + 1));
   const bool modelled = models_.count() == store_.schema().groups.size();
-  if (modelled && now - chosen_ > (hot_.ids().empty() ? 2s : kChoiceInterval)) {
-    // It carries fewer records rather than take more than a few of its usual periods, or much of a cycle.
-    const Duration longest = std::max(settings.hot_period, cycle / 8);
-    const auto affordable = static_cast<std::size_t>(air * seconds(longest) / record_bytes_);
-    hot_.choose(store_, settings.popular_keys, std::min(settings.hot_records, affordable));
+  // It carries fewer records rather than take more than a few of its usual periods, or much of a cycle.
+  const Duration longest = std::max(settings.hot_period, cycle / 8);
+  const std::size_t room =
+      std::min(settings.hot_records, static_cast<std::size_t>(air * seconds(longest) / record_bytes_));
+  // Records shrink once a group's rough first model has been replaced.
+  const bool has_more_room = room > room_ + room_ / 16 || (room == settings.hot_records && room > room_);
+  if (modelled && now - chosen_ > (hot_.ids().empty() || has_more_room ? 2s : kChoiceInterval)) {
+    hot_.choose(store_, settings.popular_keys, room_ = room);
     chosen_ = now;
   }
   const Duration period = std::max(

@@ -32,6 +32,7 @@ class HotDisk {
   const Models& models_;
   HotRecords hot_;
   Instant chosen_;
+  std::size_t room_ = 0;  ///< For how many records it last chose.
   std::optional<Duration> period_;
   double record_bytes_ = 0;
   std::size_t measured_ = 0;

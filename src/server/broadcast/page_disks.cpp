@@ -8,13 +8,16 @@ namespace {
 /// Each piece of work takes at least this long of its disk's air, so that few threads are woken.
 constexpr Duration kLeastWork = std::chrono::milliseconds(10);
 
+/// About the most that a slow link has on their way, where that is more than a sector of the disk.
+constexpr PageNumber kPagesInFlight = 4;
+
 }  // namespace
 
 void PageDisks::committed(const Layout& layout, const Changes& changes) {
   rows_.committed(layout, changes);
   for (const RangeChange& change : changes.range_changes) {
     if (change.kind == RangeChange::Kind::kResized) continue;
-    for (Turning& turning : turning_) turning.meter.closed(change.page, clock_.on_air());
+    for (Turning& turning : turning_) turning.meter.forget(change.page, clock_.on_air());
   }
 }
 
@@ -54,6 +57,10 @@ void PageDisks::start(const Bookmark& bookmark, Instant now) {
     turning_[disk].cursor.start(bookmark.turns[disk].page, now);
     turning_[disk].meter.start(bookmark.turns[disk].waits, clock_.on_air());
     turning_[disk].slices.clear();
+    // The last sender may have aired the next pages after its bookmark.
+    const PageNumber pages = std::max<PageNumber>(store_.page_count(), 1);
+    for (PageNumber ahead = 0; ahead < pages / TurnMeter::kSectors + kPagesInFlight; ++ahead)
+      turning_[disk].meter.forget((bookmark.turns[disk].page + ahead) % pages, clock_.on_air());
   }
 }
 

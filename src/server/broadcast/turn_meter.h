@@ -40,8 +40,8 @@ class TurnMeter {
     }
   }
 
-  /// No item waits for a page that has closed, or that has started afresh.
-  void closed(PageNumber page, Duration now) {
+  /// Counts no wait so far for a page: one that has closed or started afresh, or that may have aired unseen.
+  void forget(PageNumber page, Duration now) {
     for (std::size_t sector = 0; sector < kSectors; ++sector) {
       if (timed_by_[sector] == page) aired_[sector] = now;
     }
