@@ -74,6 +74,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [lone-server-forks](lone-server-forks.md) | Begin a lineage at each start of a lone server, so that an old disk never mixes two histories. | |
 | [store-speed](store-speed.md) | Prefetch in a flat directory. An update takes 2.9 µs, where it took 6.9. | |
 | [growth](growth.md) | Share each step of a large version among threads. The feed carries 200,000 updates a second, where it carried 142,000. | |
+| [server-speed](server-speed.md) | Overlap only what needs no planned state, and hold no large report back. The engine now keeps up until the link is about full. | |
 | [server-core](server-core.md) | Move the server's decisions into a core without I/O, so that one simulation runs from a batch to an answer. | |
 
 ## Operating
