@@ -1,7 +1,7 @@
 # What listening costs, and the crowd
 
 **The goals were missed.** A terminal was to take 1% of a core with a watch, 1.6% on the bench, and half of that with no watch, so that
-1,000 fit 32 cores with a third idle. It takes about 3% on the bench. No run below had a violation.
+1,000 fit 32 cores with a third idle. It takes 5% on the bench if it waits for every version, and 3 to 4% in a crowd. No run below had a violation.
 
 ## The roofline
 
@@ -31,16 +31,18 @@ The floor leaves out the sliding code over the pages, which came later.
 
 ## What each step gave
 
-On a quiet machine of 8 cores, with one bench terminal that waits for every version, and a daemon without reads or loss beside it. Two runs, and one of the last.
+On a quiet machine of 8 cores, with one bench terminal that waits for every version, and a daemon without reads or loss beside it. Two runs, and one of the last two.
 
 | | Bench terminal | Send to readable, median | Idle daemon |
 |---|---|---|---|
 | a67ef24 | 3.6, 3.6% | 34, 34 ms | 2.2, 2.2% |
 | Draining on demand, with seekable reports and lockstep decoding | 3.2, 3.1% | 32, 31 ms | 2.7, 2.0% |
 | The sliding code and chained reports, before its running sums | 5.1% | 33 ms | 1.6% |
+| 7a54f88, with the running sums, in a shorter run beside another | 5.1% | 35 ms | 1.7% |
 
-So draining on demand has shown no gain for an idle daemon, where a prototype gained a quarter. The cause has not been profiled. The changes were
-not timed one by one. With the sliding code, the top of the profile was each sum recalling its window from the cache. Its running sums are not timed here.
+So draining on demand has shown no gain for an idle daemon, where a prototype gained a quarter. The cause has not been profiled.
+We guessed that it was the daemon's status calls, which drain twice a second, but stopping that changed nothing (1.70% against 1.67%). The changes were
+not timed one by one. With the sliding code, the top of the profile was each sum recalling its window from the cache.
 
 ## The crowd
 
