@@ -20,13 +20,17 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--scenario", choices=SCENARIOS, default="faults")
     parser.add_argument("--rate-factor", type=int, default=1, help="a faster link, for a shorter cycle")
     parser.add_argument("--cache-factor", type=int, default=1, help="a larger cache")
+    parser.add_argument("--traffic", choices=["market", "burst"], default="market", help="the workload")
+    parser.add_argument(
+        "--stormy", action="store_true", help="the bursts of loss of `storm`, in any scenario"
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
         "--scale", type=float, default=1, help="of 2 million records, 20,000 updates a second"
     )
     parser.add_argument("--seconds", type=float, default=160, help="how long `faults` goes on")
     parser.add_argument("--servers", type=int, choices=[3, 5], default=3, help="unless the scenario says")
-    parser.add_argument("--terminals", type=int, choices=range(3, 17), default=5, metavar="3..16")
+    parser.add_argument("--terminals", type=int, choices=range(3, 17), default=6, metavar="3..16")
     parser.add_argument("--workload", type=Path, help="a generated `market` folder, in place of --scale")
     parser.add_argument("--build", type=Path, default=ROOT / "build", help="what `make everything` filled")
     parser.add_argument("--keep", type=Path, help="a new folder for the record and the logs")
@@ -64,7 +68,8 @@ def main() -> int:
             scenario.cache_factor or options.cache_factor,
             options.scenario,
             scenario.fakes_clocks,
-            scenario.stormy,
+            scenario.stormy or options.stormy,
+            options.traffic,
         )
         make_record(plan)
         return 0

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from audit.http_terminal import HttpTerminal
 from audit.library_terminal import LibraryTerminal
 from audit.market import ONE_IN, Market
-from audit.plan import STEADY_TERMINAL, Plan
+from audit.plan import SOLITARY_TERMINAL, STEADY_TERMINAL, Plan
 from audit.record import Recorder, Trouble
 from audit.values import ALL_KEYS, BUSY_KEYS, FIELDS, LISTING_KEYS, LISTING_PREFIX, NEVER_LISTED
 from audit.values import PRICE_FIELDS, QUIET_KEYS
@@ -32,12 +32,28 @@ class Desk:
         # P1 is judged on the steady terminal's watch, so that holds a part of every batch.
         self._watched = BUSY_KEYS + QUIET_KEYS[: None if self._steady else 12] + NEVER_LISTED
         place = plan, number, self._recorder
+        by_http = plan.fakes_clocks or (number % 2 and number != SOLITARY_TERMINAL)
         self._terminal: HttpTerminal | LibraryTerminal = (
-            HttpTerminal(*place) if number % 2 or plan.fakes_clocks else LibraryTerminal(*place)
+            HttpTerminal(*place) if by_http else LibraryTerminal(*place)
         )
 
     def run(self) -> None:
         signal.signal(signal.SIGTERM, lambda *_: self._closing.set())
+        terminal = self._terminal
+        if self._number == SOLITARY_TERMINAL and isinstance(terminal, LibraryTerminal):
+            transact = terminal.transact_around_a_snapshot
+            self._repeat(0.05, lambda: transact(self._dice.sample(QUIET_KEYS, 3)))
+        else:
+            self._ask_everything()
+        while not self._closing.wait(0.1):
+            # A late link may rightly give an answer from before the last batch.
+            is_due = self._plan.reached("final") and not self._plan.reached(f"late-{self._number}")
+            if is_due and terminal.read("final", ALL_KEYS, FIELDS, 100):
+                break
+        self._closing.set()
+        terminal.close()
+
+    def _ask_everything(self) -> None:
         terminal = self._terminal
         # Short timeouts pin down the instant of each answer.
         self._repeat(0.05, self._read_busy_prices)
@@ -62,13 +78,6 @@ class Desk:
         else:
             read_by_command = terminal.read_by_command
             self._repeat(1, lambda: read_by_command(self._some_keys()))
-        while not self._closing.wait(0.1):
-            # A late link may rightly give an answer from before the last batch.
-            is_due = self._plan.reached("final") and not self._plan.reached(f"late-{self._number}")
-            if is_due and terminal.read("final", ALL_KEYS, FIELDS, 100):
-                break
-        self._closing.set()
-        terminal.close()
 
     def _announce_warmth(self) -> None:
         if self._terminal.read("read", self._watched, FIELDS, 100):

@@ -12,6 +12,7 @@ from typing import Any
 
 from audit.access_clients import overreach, write_as_leaver
 from audit.faults import Desks, ServerFaults, copy_over, spawn
+from audit.loads import load_in_parts
 from audit.market import Market
 from audit.plan import HOST, PATIENCE_S, SCRIPTED_TERMINALS, STEADY_TERMINAL, Plan, Stuck, daemon_port
 from audit.publishers import PUBLISHERS, publish
@@ -39,7 +40,7 @@ class Clients:
     def __init__(self, plan: Plan) -> None:
         self.writers = [spawn(publish, plan, number) for number in range(PUBLISHERS)]
         self.writers += [spawn(load_market, plan, share) for share in range(LOADERS)]
-        self.writers += [spawn(job, plan) for job in (doze, pipeline_plainly, overreach)]
+        self.writers += [spawn(job, plan) for job in (doze, pipeline_plainly, overreach, load_in_parts)]
         self.writers += [spawn(write_as_leaver, plan, server) for server in range(plan.servers)]
         self.readers = [
             spawn(job, plan, s) for job in (read_server, list_new_keys) for s in range(plan.servers)

@@ -8,6 +8,7 @@ from audit.plan import STEADY_TERMINAL
 from audit.record import (
     AirSecond,
     Answer,
+    Cycle,
     Event,
     Observation,
     Pipeline,
@@ -173,6 +174,15 @@ def one_bit_too_many(history: History) -> Record:
 def one_byte_too_many(history: History) -> Record:
     last = history.record.all(Readings)[-1]
     return adding(history, replace(last, values=last.values | {"cache_bytes": last.allowed_cache_bytes + 1}))
+
+
+def cycles_overstated(history: History) -> Record:
+    """No announced cycle is under 5 s."""
+    return Record([replace(e, seconds=3.9) if isinstance(e, Cycle) else e for e in history.record.events])
+
+
+def no_load_unfinished(history: History) -> Record:
+    return adding(history, *(replace(answer, unfinished_load=False) for answer in history.answers))
 
 
 def contradiction(history: History) -> Record:

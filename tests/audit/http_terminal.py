@@ -52,7 +52,8 @@ class HttpTerminal:
     def note_status(self) -> None:
         with self._get("/v1/status") as connection:
             status = json.load(connection.getresponse())
-        self._recorder.add(Readings(self._number, time.time(), status["readings"], self._cache_bytes))
+        cycle = status["cycle_ms"] / 1000 if status["state"] == "live" else 0
+        self._recorder.add(Readings(self._number, time.time(), status["readings"], self._cache_bytes, cycle))
 
     def read(
         self, kind: str, keys: list[str], fields: list[str], timeout: float, naming: Naming = tags_of
@@ -155,7 +156,7 @@ class HttpTerminal:
         self, kind: str, started: float, reply: dict[str, Any], fields: list[str], rows: Rows, **more: Any
     ) -> Answer:
         stamp = reply["lineage"], reply["version"], int(reply["time_ns"]), reply["age_ms"] / 1000
-        more |= {"more": reply["more"], "route": reply["route"]}
+        more |= {"more": reply["more"], "route": reply["route"], "unfinished_load": reply["unfinished_load"]}
         return Answer(
             self._number, kind, started, time.time(), *stamp, reply["silent_publishers"], fields, rows, **more
         )

@@ -38,7 +38,8 @@ class LibraryTerminal:
 
     def note_status(self) -> None:
         status = self._terminal.status()
-        self._recorder.add(Readings(self._number, time.time(), status.readings, self._cache_bytes))
+        cycle = status.cycle if status.progress.state == "live" else 0
+        self._recorder.add(Readings(self._number, time.time(), status.readings, self._cache_bytes, cycle))
 
     def read(
         self, kind: str, keys: list[str], fields: list[str], timeout: float, naming: Naming = tags_of
@@ -71,6 +72,22 @@ class LibraryTerminal:
         with self._call("transaction") as started:
             rows, stamp = self._terminal.transact(follow, timeout=90)
             self._note("transaction", started, stamp, FIELDS, rows, asked=list(rows))
+
+    def transact_around_a_snapshot(self, keys: list[str]) -> None:
+        """The first try reads, and then a later snapshot answers. The transaction commits after that."""
+        tries: list[float] = []
+
+        def read(transaction: Any) -> Rows:
+            rows = rows_of(transaction.read(keys, FIELDS), FIELDS)
+            if not tries:
+                time.sleep(0.1)
+                self.pin(0, [BUSY_KEYS[:6]], 0)
+            tries.append(time.time())
+            return rows
+
+        with self._call("transaction"):
+            rows, stamp = self._terminal.transact(read, timeout=90)
+            self._note("transaction", tries[-1], stamp, FIELDS, rows, asked=keys)
 
     def follow_in_a_snapshot(self, first: str) -> None:
         def follow(snapshot: Any) -> None:
@@ -154,4 +171,5 @@ class LibraryTerminal:
         self, kind: str, started: float, stamp: Any, fields: list[str], rows: Rows, **more: Any
     ) -> Answer:
         facts = stamp.lineage, stamp.version, stamp.time_ns, stamp.age, list(stamp.silent_publishers)
+        more |= {"unfinished_load": stamp.unfinished_load}
         return Answer(self._number, kind, started, time.time(), *facts, fields, rows, **more)

@@ -3,7 +3,7 @@ from collections.abc import Callable
 from itertools import pairwise
 
 from audit.history import History
-from audit.record import Lineage, Observation, PlainWrite, Revocation
+from audit.record import Lineage, Observation, Pipeline, PlainWrite, Revocation
 from audit.server_checks import Cases, unless
 from audit.terminal_checks import name
 
@@ -18,7 +18,12 @@ def lineages_rise(history: History) -> Cases:
 
 
 def resenders_are_not_misled(history: History) -> Cases:
-    return (unless(write.outcome != "try_again", str(write)) for write in history.record.all(PlainWrite))
+    """Only a plain write gets `REFUSED`, and only a numbered batch or a read gets `TRYAGAIN`."""
+    yield from (unless(write.outcome != "try_again", str(write)) for write in history.record.all(PlainWrite))
+    yield from (unless(attempt.outcome != "refused", attempt.message) for attempt in history.tries)
+    for pipeline in history.record.all(Pipeline):
+        for verb, outcome, _ in pipeline.steps:
+            yield unless(outcome != ("refused" if verb == "HGET" else "try_again"), str(pipeline))
 
 
 def revoked_for_good(history: History) -> Cases:

@@ -16,6 +16,7 @@ GAP_S = 0.6
 SLACK_S = 0.25
 STEADY_TERMINAL = 0  # It loses no packet and meets no fault.
 SCRIPTED_TERMINALS = (1, 2)  # In a scenario they meet its faults, and no random ones.
+SOLITARY_TERMINAL = 5  # It makes one call at a time, so that only a snapshot can have raised its floor.
 NO_TRADE = "777777777"  # The feed is created with this volume as a mark for no value.
 PATIENCE_S = 13.0  # Longer than the 10 s in which a server must answer or close.
 
@@ -50,6 +51,7 @@ class Plan:
     scenario: str
     fakes_clocks: bool
     stormy: bool
+    traffic: str
     branch: int = 0
 
     def server_port(self, server: int) -> int:

@@ -11,11 +11,13 @@ Rows = dict[str, list[int] | None]
 # A key and the digests of the values that it is given, or None if it is deleted.
 MarketChange = tuple[str, dict[str, int] | None]
 # What an observation is about.
-TOPICS = WITHIN_RIGHTS, ANSWERS_AGAIN, AS_DOCUMENTED, IN_BYTE_ORDER = (
+TOPICS = WITHIN_RIGHTS, ANSWERS_AGAIN, AS_DOCUMENTED, IN_BYTE_ORDER, LOADS_ARE_WHOLE, ADMISSION = (
     "Limited publishers",
     "Terminals answer again",
     "As documented",
     "Whole scans keep order",
+    "Loads whole or flagged",
+    "Admission",
 )
 # The kinds of answer that come from a snapshot, and those that are of the market's own records.
 PINNED = "pin", "first pin", "piece", "first piece"
@@ -68,6 +70,17 @@ class MarketBatch:
 
 
 @dataclass
+class LoadStep:
+    """A batch, and what is unfinished after it. It is recorded when sent, and again with its version."""
+
+    started: float
+    first: str = ""  # Empty if nothing is.
+    last: str = ""
+    fields: list[str] = field(default_factory=list)
+    version: int = 0
+
+
+@dataclass
 class ServerRead:
     kind: str  # "batch", "final", "scan", "plain", a branch's "opening", or the "copy" that it came from
     server: int
@@ -99,6 +112,7 @@ class Answer:
     opened: float = 0  # When its watch or pin was made, which also tells those apart.
     at_ns: int = 0
     route: str = "held"
+    unfinished_load: bool = False
 
     @property
     def order(self) -> int:
@@ -133,6 +147,7 @@ class Readings:
     at: float
     values: dict[str, int]
     allowed_cache_bytes: int
+    announced_cycle: float  # Zero unless it is live.
 
 
 @dataclass
@@ -209,7 +224,7 @@ class Trouble:
     text: str
 
 
-Call = Try | PlainWrite | Pipeline | MarketBatch | ServerRead | Answer | NoAnswer
+Call = Try | PlainWrite | Pipeline | MarketBatch | LoadStep | ServerRead | Answer | NoAnswer
 Event = (
     Call
     | Cycle

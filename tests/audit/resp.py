@@ -73,12 +73,14 @@ def outcome_of(reply: object) -> str:
     return "nil" if reply is None else "acknowledged"
 
 
-def insist(session: Session, commands: Sequence[Command]) -> list[Any]:
-    """Sends one batch until it is acknowledged."""
-    deadline, reply = time.time() + 60, None
+def insist(session: Session, commands: Sequence[Command], go_round: bool = False) -> list[Any]:
+    """Sends one batch until it is acknowledged, to one server or to each in turn."""
+    deadline, reply = time.time() + (300 if go_round else 60), None
     while time.time() < deadline:
         with contextlib.suppress(Lost):
             if outcome_of(reply := session.call(atomic(commands))[-1]) == "acknowledged":
                 return list(reply)
+        if go_round:
+            session.move_on()
         time.sleep(0.1)
     raise Stuck(f"a batch was never acknowledged: {reply}")

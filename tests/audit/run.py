@@ -18,7 +18,7 @@ from audit.servers import create_feed
 def generate_workload(plan: Plan) -> None:
     options = {"out": plan.workload, "scale": plan.scale, "seed": plan.seed, "terminals": 1}
     options |= {"seconds": round(plan.seconds), "tail-seconds": 200}
-    command = [f"{plan.kestrel}-lab", "generate", "market", *(f"--{k}={v}" for k, v in options.items())]
+    command = [f"{plan.kestrel}-lab", "generate", plan.traffic, *(f"--{k}={v}" for k, v in options.items())]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 

@@ -161,7 +161,8 @@ def load_market(plan: Plan, share: int) -> None:
         waiting += commands
     else:
         recorder.add(Trouble("the workload's updates ran out before the faults did"))
-    if plan.scenario != "faults":  # Its outages are as long as it likes.
+    # A scenario's outages are as long as it likes, and a burst is more than these clients can send.
+    if plan.scenario != "faults" or plan.traffic == "burst":
         return
     if load.due:  # Updates that were due and never reached count too.
         load.due = round(load.due * (time.time() - began) / max(due, 0.001))

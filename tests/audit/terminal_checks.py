@@ -119,6 +119,23 @@ def never_too_old(history: History) -> Cases:
         )
 
 
+def announced_cycles(history: History) -> Cases:
+    """Each is held against the turns around it, unless its lineage's air ended before they could."""
+    cycles = history.record.all(Cycle)
+    for readings in history.record.all(Readings):
+        at, announced = readings.at, readings.announced_cycle
+        if readings.terminal != STEADY_TERMINAL or not announced:
+            continue
+        now = {cycle.lineage for cycle in cycles if at - 2 <= cycle.at <= at}
+        own = [cycle for cycle in cycles if cycle.lineage in now]
+        if own and all(any(c.lineage == n and c.at > at + announced for c in own) for n in now):
+            until = max(at, own[0].at + announced)  # In its first cycle, not every turn has begun.
+            real = max(cycle.seconds for cycle in own if at - 2 <= cycle.at <= until)
+            yield unless(
+                announced <= 1.25 * real, f"{announced} s at {at:.3f}, with a real cycle of {real} s"
+            )
+
+
 def truthful_ages(history: History) -> Cases:
     """A wrong clock may add to an age."""
     exact = not any(fault.kind == "clock" for fault in history.record.all(Fault))

@@ -9,7 +9,9 @@ from audit import operation_checks as operations
 from audit import server_checks as servers
 from audit import terminal_checks as terminals
 from audit.history import History
+from audit.loads import unfinished_loads
 from audit.market_checks import first_reads, market_snapshots
+from audit.record import ADMISSION, LOADS_ARE_WHOLE
 from audit.record import AirSecond, Fault, MarketBatch, NoAnswer, PlainWrite, Record, Spell
 from audit.record import ANSWERS_AGAIN, AS_DOCUMENTED, PINNED, TOPICS, Lineage, Run, load_branches
 
@@ -42,11 +44,13 @@ IN_EACH_BRANCH: list[Promise] = [
     ("Pins agree", terminals.pins_agree, forge.pin_at_another_version),
     ("Truthful ages", terminals.truthful_ages, forge.kept_for(2)),
     ("Silent publishers", terminals.silent_publishers, forge.nobody_silent),
+    ("Unfinished loads", unfinished_loads, forge.no_load_unfinished),
     ("Copies are whole", servers.copies_are_whole, forge.outdated("copy")),
 ]
 IN_THE_WHOLE_RUN: list[Promise] = [
     ("P3 never backwards", terminals.never_backwards, forge.step_back),
     ("P5 nothing in a gap", terminals.nothing_in_a_gap, forge.answer_in_a_gap),
+    ("The announced cycle", terminals.announced_cycles, forge.cycles_overstated),
     ("No contradictions", terminals.no_contradictions, forge.contradiction),
     ("The cache's limit", terminals.within_the_cache, forge.one_byte_too_many),
     ("The rate", servers.within_the_rate, forge.one_bit_too_many),
@@ -63,7 +67,14 @@ NEED_RANDOM_FAULTS = {
     "Refusals change nothing",
     "Function transactions",
 }
-NEED_A_SCENARIO = {"Copies are whole", "Revoked for good", ANSWERS_AGAIN, AS_DOCUMENTED}
+NEED_A_SCENARIO = {
+    "Copies are whole",
+    "Revoked for good",
+    ANSWERS_AGAIN,
+    AS_DOCUMENTED,
+    LOADS_ARE_WHOLE,
+    ADMISSION,
+}
 
 
 @dataclass
@@ -122,6 +133,10 @@ def print_coverage(history: History) -> None:
     print(f"Oldest answer: {max((answer.age for answer in history.answers), default=0):.1f} s")
     print("Lineages:", len(record.all(Lineage)))
     print("Market updates acknowledged:", sum(updates_by_version(record)))
+    by_second: Counter[int] = Counter()
+    for batch in record.all(MarketBatch):
+        by_second[int(batch.started)] += batch.updates * bool(batch.receipt)
+    print("Most of them in a second:", max(by_second.values(), default=0))
     print("Versions of over 1,500 market updates:", sum(n > 1500 for n in updates_by_version(record)))
     print(f"Busiest second: {max((second.bits for second in air), default=0) / 1e6:.3f} Mbit\n")
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from audit.feed import Feed
 from audit.plan import LEAVER
-from audit.scenarios import access, clocks, disks, interfaces, keys, sites, weather
+from audit.scenarios import access, clocks, disks, interfaces, keys, publishing, sites, weather
 
 
 @dataclass
@@ -45,6 +45,8 @@ SCENARIOS = {
     "sites": Scenario(sites.move_between_sites),
     "access": Scenario(access.revoke),
     "interfaces": Scenario(interfaces.use_interfaces),
+    "loads": Scenario(publishing.load_files),
+    "flood": Scenario(publishing.overfill_the_air),
     "five": Scenario(disks.replace_two_of_five, servers=5),
     "lone": Scenario(disks.roll_back_a_lone_server, servers=1),
     "late-link": Scenario(clocks.delay_the_link),

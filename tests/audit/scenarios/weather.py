@@ -41,7 +41,7 @@ def weather_a_storm(feed: Feed) -> None:
     for seconds in (1.5, 5):
         feed.expect(f"a fade of {seconds} s is repaired", fade(feed, seconds))
     feed.expect("prices are live before whole records", prices_come_first(feed))
-    for fault in ("kill", "stop", "cut from the air"):
+    for fault in ("kill", "stop", "cut from the air", "copy disk", "pause", "roll back"):
         fade(feed, 6, fault)
     feed.expect("a fade past the window is repaired", fade(feed, PAST_THE_WINDOW_S), False)
     for _ in range(4):  # Each begins before the last has been repaired.
