@@ -150,12 +150,7 @@ void CachePolicy::evict(GroupSet groups, Instant now) {
       first = pages_.table(take_lowest(left)).first_between(page, first);
     return first;
   };
-  // The groups of one disk turn together. Some of them may air as rows instead, or not have begun.
-  GroupIndex guide = lowest;
-  for (GroupSet left = groups;
-       left != 0 && !(disks_.is_located(guide) && disks_.plan(guide).kind == wire::DiskPlan::Kind::kPages);)
-    guide = take_lowest(left);
-  const PageNumber next = disks_.next_page(guide);
+  const PageNumber next = disks_.next_page_of_any(groups);
   int evicted = 0;
   for (const auto& [start, end] : {std::pair(next, PageNumber{kMaxPages}), std::pair(PageNumber{0}, next)}) {
     for (PageNumber page = first_from(start); page < end && is_over(); page = first_from(page + 1)) {

@@ -49,6 +49,18 @@ class HeardDisks {
   /// Whether any of the group's pages has been heard.
   [[nodiscard]] bool is_located(GroupIndex group) const { return groups_[group].version != 0; }
   [[nodiscard]] PageNumber next_page(GroupIndex group) const { return groups_[group].next_page; }
+  /// The first page that none of these groups of one disk has just aired. A group whose last frame was lost
+  /// seems to be behind the others, and some may air as rows instead, or not have begun.
+  [[nodiscard]] PageNumber next_page_of_any(GroupSet groups) const {
+    std::optional<GroupIndex> furthest;
+    while (groups != 0) {
+      const GroupIndex group = take_lowest(groups);
+      if (is_located(group) && plan(group).kind == wire::DiskPlan::Kind::kPages &&
+          (!furthest || turns_until(*furthest, next_page(group) - 1) < 0.5))
+        furthest = group;
+    }
+    return furthest ? next_page(*furthest) : 0;
+  }
   /// The share of its disk's period until a page next airs.
   [[nodiscard]] double turns_until(GroupIndex group, PageNumber page) const {
     if (groups_[group].mid_page && page + 1 == next_page(group)) return 0;
