@@ -121,8 +121,9 @@ void AirReceiver::use(const Role& role, const wire::RowPacket& packet, Instant a
                       const OnBlock& on_block) {
   const auto give = [&](ByteView frame) { on_block({label_, frame, arrival, true}); };
   const FrameSink sink{std::ref(give), memory_.recall};
-  if (role.reach == 0) return lanes_[role.lane].take_row(role.row, packet.row, sink);
-  lanes_[role.lane].take_sum(role.sum(row_bytes_), packet.row, sink);
+  if (role.reach > 0) return lanes_[role.lane].take_sum(role.sum(row_bytes_), packet.row, sink);
+  last_lane_ = role.lane;
+  lanes_[role.lane].take_row(role.row, packet.row, sink);
 }
 
 void AirReceiver::shrink(std::size_t bytes, Instant now) {
@@ -132,6 +133,9 @@ void AirReceiver::shrink(std::size_t bytes, Instant now) {
   for (LaneDecoder& lane : lanes_)
     lane.shed(std::max(room_for(lane.sheddable_bytes()), lane.running_bytes()));
   for (LaneDecoder& lane : lanes_) lane.shed(room_for(lane.sheddable_bytes()));
+  for (std::size_t lane = 0; lane < lanes_.size() && memory_bytes() > bytes; ++lane) {
+    if (lane != last_lane_) lanes_[lane].drop_arriving_frame();
+  }
 }
 
 std::size_t AirReceiver::memory_bytes() const {

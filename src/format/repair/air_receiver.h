@@ -64,6 +64,7 @@ class AirReceiver {
   ReceiverMemory memory_;
   wire::BlockReceiver blocks_;
   Vouchers<Role> vouchers_;
+  std::size_t last_lane_ = 0;       ///< Of the last row that came.
   std::vector<LaneDecoder> lanes_;  ///< Empty until a manifest has come.
   std::uint32_t serial_ = 0;
   std::uint16_t row_bytes_ = 0;

@@ -30,6 +30,7 @@ class LaneDecoder {
   [[nodiscard]] bool is_overwhelmed() const;
   /// Gives up on the oldest rows, until copies of rows, equations and running sums take at most `bytes`.
   void shed(std::size_t bytes);
+  void drop_arriving_frame() { rows_.drop_arriving_frame(); }
   [[nodiscard]] std::size_t running_bytes() const { return running_.memory_bytes(); }
   [[nodiscard]] std::size_t sheddable_bytes() const {
     return rows_.copy_bytes() + equation_bytes() + running_.memory_bytes();

@@ -89,6 +89,10 @@ void LaneRows::shed(std::size_t bytes) {
   scratch_ = Bytes();
 }
 
+void LaneRows::drop_arriving_frame() {
+  for (auto copy = copies_.lower_bound(arriving_from()); copy != copies_.end();) copy = drop(copy);
+}
+
 ByteView LaneRows::gather(std::uint64_t offset, std::size_t size) {
   scratch_.clear();
   std::uint64_t row = offset / frame_bytes_in_row();

@@ -54,6 +54,7 @@ class LaneRows {
   /// Lets the oldest copies go until they take at most `bytes`, but not those of the frame that is arriving.
   /// With no bytes to spare it forgets its loans too.
   void shed(std::size_t bytes);
+  void drop_arriving_frame();
   [[nodiscard]] std::size_t copy_bytes() const { return copies_.size() * (row_bytes_ + kBytesPerCopy); }
   [[nodiscard]] std::size_t memory_bytes() const {
     return copy_bytes() + checks_.size() * sizeof(wire::Checksum) + loans_.memory_bytes() +

@@ -26,11 +26,20 @@ Received BlockReceiver::receive(ByteView datagram, Instant arrival, bool may_hol
   const auto is_held = [&](const Whole& held) {
     return held.id == packet.block && held.shape == packet.shape;
   };
-  if (std::any_of(held_.rbegin(), held_.rend(), is_held)) return {};
-  return complete(packet, arrival, may_hold);
+  const auto held = std::find_if(held_.rbegin(), held_.rend(), is_held);
+  if (held == held_.rend()) return complete(packet, arrival, may_hold);
+  held->later_packets.emplace_back(datagram.begin(), datagram.end());
+  held_bytes_ += datagram.size();
+  return {};
 }
 
-Received BlockReceiver::complete(const AirPacket& packet, Instant arrival, bool may_hold) {
+std::size_t BlockReceiver::Whole::memory_bytes() const {
+  std::size_t bytes = joined.bytes.capacity();
+  for (const Bytes& packet : later_packets) bytes += packet.size();
+  return bytes;
+}
+
+std::optional<BlockReceiver::Whole> BlockReceiver::join(const AirPacket& packet, Instant arrival) {
   std::optional<JoinedBlock> joined = collector_.add(packet, arrival);
   counters_.blocks_lost = collector_.blocks_lost();
   if (!joined) return {};
@@ -39,13 +48,19 @@ Received BlockReceiver::complete(const AirPacket& packet, Instant arrival, bool 
     ++counters_.bad_signature;
     return {};
   }
-  Whole block{packet.block, packet.shape, std::move(*joined), *seal, arrival};
+  return Whole{packet.block, packet.shape, std::move(*joined), *seal, arrival};
+}
+
+Received BlockReceiver::complete(const AirPacket& packet, Instant arrival, bool may_hold) {
+  std::optional<Whole> block = join(packet, arrival);
+  if (!block) return {};
+  const SealedBlock* seal = &block->seal;
   const bool of_reports = seal->label.channel == Channel::kReport;
   if (may_hold && of_reports && has_key_of(*seal) && seal->label.chained &&
       seal->previous == last_report_block_) {
     last_report_block_ = shorten(seal->digest);
-    held_bytes_ += block.joined.bytes.capacity();
-    held_.push_back(std::move(block));
+    held_bytes_ += block->memory_bytes();
+    held_.push_back(std::move(*block));
     return {};
   }
   // A new key retires the one that the held blocks are under.
@@ -53,16 +68,25 @@ Received BlockReceiver::complete(const AirPacket& packet, Instant arrival, bool 
   // A false block stays unsettled, so the true one can still come, or the other line's.
   if (!verify(*seal)) return {};
   if (of_reports) last_report_block_ = shorten(seal->digest);
-  const std::optional<Block> given = give(std::move(block), given_);
+  const std::optional<Block> given = give(std::move(*block), given_);
   return given ? Received(*given) : Received();
 }
 
 void BlockReceiver::verify_held() {
   std::optional<ShortDigest> vouched;
   for (auto block = held_.rbegin(); block != held_.rend() && !block->verified; ++block) {
+    held_bytes_ -= block->memory_bytes();
     block->verified = shorten(block->seal.digest) == vouched || verify(block->seal);
-    if (block->verified) vouched = block->seal.previous;
-    if (!block->verified) held_bytes_ -= block->joined.bytes.capacity();
+    for (const Bytes& datagram : std::exchange(block->later_packets, {})) {
+      if (block->verified) break;
+      std::optional<Whole> other = join(std::get<AirPacket>(read_packet(datagram)), block->arrival);
+      if (!other || !verify(other->seal)) continue;
+      *block = std::move(*other);
+      block->verified = true;
+    }
+    if (!block->verified) continue;
+    vouched = block->seal.previous;
+    held_bytes_ += block->memory_bytes();
   }
   std::erase_if(held_, [](const Whole& block) { return !block.verified; });
 }
@@ -72,7 +96,7 @@ std::optional<Block> BlockReceiver::take_held() {
   given_of_held_ = Bytes();
   std::optional<Block> block;
   for (; !block && !held_.empty() && held_.front().verified; held_.pop_front()) {
-    held_bytes_ -= held_.front().joined.bytes.capacity();
+    held_bytes_ -= held_.front().memory_bytes();
     block = give(std::move(held_.front()), given_of_held_);
   }
   return block;

@@ -76,8 +76,13 @@ class BlockReceiver {
     SealedBlock seal;  ///< It points into `joined`.
     Instant arrival;
     bool verified = false;
+    std::vector<Bytes> later_packets;  ///< If a held block proves false, these may make the true one.
+
+    [[nodiscard]] std::size_t memory_bytes() const;
   };
 
+  /// The block that a packet completes, unchecked.
+  std::optional<Whole> join(const AirPacket& packet, Instant arrival);
   Received complete(const AirPacket& packet, Instant arrival, bool may_hold);
   [[nodiscard]] bool has_key_of(const SealedBlock& block) const;
   bool verify(const SealedBlock& block);

@@ -224,6 +224,10 @@ void CachePolicy::tidy(Instant now) {
   pages_.forget_unused_models();
 }
 
+void CachePolicy::give_up_old_values(std::size_t bytes) {
+  old_values_.shrink_to(old_values_.memory_bytes() - std::min(bytes, old_values_.memory_bytes()));
+}
+
 void CachePolicy::fit(std::size_t bytes, Instant now) {
   budget_ = std::min(bytes, PageArena::kMostBytes);
   tidy(now);

@@ -43,6 +43,8 @@ class CachePolicy {
 
   /// Frees memory until all takes at most `bytes`, giving up what costs least first. Throws FormatError.
   void fit(std::size_t bytes, Instant now);
+  /// Frees this many bytes of the share that fit() leaves them, if nothing else can go.
+  void give_up_old_values(std::size_t bytes);
   [[nodiscard]] std::size_t memory_bytes() const;
   /// Whether the market's pages are smaller than the cache.
   [[nodiscard]] bool has_room_for_all() const { return groups_with_room() == layout_.all_groups(); }

@@ -233,6 +233,8 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
   }
   if (const std::size_t total = memory_bytes(reads); total > settings_.cache_bytes)
     receiver_.shrink(room(total - receiver_.memory_bytes()), now);
+  if (const std::size_t total = memory_bytes(reads); cache_ && total > settings_.cache_bytes)
+    cache_->policy().give_up_old_values(total - settings_.cache_bytes);
 }
 
 void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
