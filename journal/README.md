@@ -40,8 +40,9 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | Entry | Decision, and what it gained | Superseded by |
 |---|---|---|
 | [repair](repair.md) | Repair gaps with an erasure code and not looping disks. A watch is live for 89% of a storm, against 55%. | |
+| [page-code](page-code.md) | Protect pages with a sliding code whose memory is the cache. Bursts of 20 ms no longer cost a read extra turns. It costs processor time, and lengthened some waits in clear sky. | |
 | [report-blocks](report-blocks.md) | Make one log entry one report, finished before the next begins. That ended 0.85 gaps a second. | Its second chance, by repair |
-| [bulk-blocks](bulk-blocks.md) | Salvage frames from damaged blocks, so that reads still end at 10% loss. | The sliding code |
+| [bulk-blocks](bulk-blocks.md) | Salvage frames from damaged blocks, so that reads still end at 10% loss. | page-code |
 | [blocks-and-signatures](blocks-and-signatures.md) | Sign blocks and not packets. Receiving takes 0.8% of a core, where signatures alone would take 20%. | |
 | [pacing](pacing.md) | Queue 1 ms of packets. A modulator's queue of 16 KB loses almost none, where it lost 39%. | |
 
@@ -49,7 +50,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 
 | Entry | Decision, and what it gained | Superseded by |
 |---|---|---|
-| [terminal-threads](terminal-threads.md) | Drain the socket on a timer, with no callbacks. That halved the processor time. | |
+| [terminal-threads](terminal-threads.md) | Drain the socket on a timer, with no callbacks. That halved the processor time. | Its timer, by listening |
+| [listening](listening.md) | Drain on demand, and drop pages when late. It gained little, and 1,000 terminals still do not fit 32 cores. | |
 | [untracked-reads](untracked-reads.md) | Answer a one-off read without tracking it. With that day's other changes, 500 whole records went from 20 ms to 7 at the median. | |
 | [answer-order](answer-order.md) | Pass every answer through one last check. Overlapping answers keep their order, and none leaves during a gap. | |
 | [terminal-time](terminal-time.md) | Count lateness as age, and forgive only drift. A link that is 14 s late no longer passes as fresh. | |
@@ -81,6 +83,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 
 | Entry | Decision, and what it gained | Superseded by |
 |---|---|---|
+| [plan](plan.md) | Size a feed by running the real broadcaster on its file. The forecasts came within about a tenth of the grid's medians. | |
 | [feed-health](feed-health.md) | Judge health in one function, so that every page, metric and command agrees. | |
 | [revocation](revocation.md) | Commit revocations, so that old settings cannot revive a credential. | |
 | [schema-changes](schema-changes.md) | Rebuild a feed under its old identity, so that terminals need no new file. | |

@@ -1,1 +1,1 @@
-"""An outside check of a feed's promises, through public interfaces alone. See docs/audit.md."""
+"""An outside check of a feed's promises, through public interfaces alone. See README.md."""

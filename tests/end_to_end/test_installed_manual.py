@@ -38,6 +38,12 @@ def test_a_link_to_a_missing_page_or_heading_is_dead(tmp_path):
     assert list(dead_links(tmp_path.resolve())) == ["a.md: b.md#code", "a.md: c.md", "a.md: #b"]
 
 
+def test_the_source_names_only_pages_that_exist():
+    search = ["git", "grep", "-ohE", r"\b(docs|journal)/[a-z/-]+\.md"]
+    pages = set(subprocess.check_output(search, cwd=ROOT, text=True).split())
+    assert pages and [page for page in pages if not (ROOT / page).is_file()] == []
+
+
 def test_it_has_the_changelog_and_the_examples_and_no_dead_link(tmp_path):
     subprocess.run([sys.executable, ROOT / "packaging/stage_manual.py", tmp_path], check=True)
     for file in [ROOT / "CHANGELOG.md", *ROOT.glob("examples/*.*"), *ROOT.glob("docs/**/*.md")]:
