@@ -249,6 +249,17 @@ TEST_F(Chain, NoAlteredBlockIsGivenWhereverItLies) {
   }
 }
 
+TEST_F(Chain, AFalseBlockThatIsHeldDoesNotShutOutTheOtherLine) {
+  const auto datagrams = next();
+  auto altered = datagrams;
+  altered[1] = forge(altered[1], [](AirPacket&, Bytes& shard) { shard[7] ^= 1U; });
+  hold(altered);
+  hold(datagrams);
+  flush();
+  EXPECT_THAT(given, ElementsAre(sent[1]));
+  EXPECT_EQ(receiver.held_bytes(), 0);
+}
+
 TEST_F(Chain, AFalseBlockVouchesForNoOther) {
   BlockEncoder forger = encoder;
   forger.change_key({KeySeed{8}, 1});

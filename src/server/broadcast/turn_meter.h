@@ -31,12 +31,12 @@ class TurnMeter {
   void aired(PageNumber page, PageNumber page_count, Duration now) {
     const std::size_t pages = std::max(page_count, page + 1);
     for (std::size_t sector = 0; sector < kSectors; ++sector) {
-      // The disk may have grown or shrunk since the sector was last timed.
+      // The disk may have grown or shrunk since the sector was last timed, or since it was started.
       const auto last = static_cast<PageNumber>(((sector + 1) * pages - 1) / kSectors);
       std::optional<PageNumber>& timed_by = timed_by_[sector];
-      const bool starts_afresh = page == last || timed_by >= pages;
+      const bool starts_afresh = page == last || !timed_by || timed_by >= pages;
       if (starts_afresh || page == timed_by) aired_[sector] = now;
-      if (starts_afresh || !timed_by) timed_by = last;
+      if (starts_afresh) timed_by = last;
     }
   }
 
