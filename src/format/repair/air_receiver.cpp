@@ -134,7 +134,8 @@ void AirReceiver::shrink(std::size_t bytes, Instant now) {
     lane.shed(std::max(room_for(lane.sheddable_bytes()), lane.running_bytes()));
   for (LaneDecoder& lane : lanes_) lane.shed(room_for(lane.sheddable_bytes()));
   for (std::size_t lane = 0; lane < lanes_.size() && memory_bytes() > bytes; ++lane) {
-    if (lane != last_lane_) lanes_[lane].drop_arriving_frame();
+    if (lane != last_lane_ && lanes_[lane].sheddable_bytes() > wire::kLargeFrameBytes)
+      lanes_[lane].drop_arriving_frame();
   }
 }
 

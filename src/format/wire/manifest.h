@@ -28,6 +28,8 @@ inline constexpr FirstFrame kNoFrameBegins = UINT16_MAX;
 inline constexpr std::uint8_t kPadding = 0;
 inline constexpr std::size_t kMostLaneWindowRows = 1 << 17;
 inline constexpr std::size_t kMostLaneWindowBytes = 1 << 28;
+/// The end of a larger frame goes out at once, since a small cache has no room for one in each lane.
+inline constexpr std::size_t kLargeFrameBytes = 32'000;
 /// It bounds the unknowns in an equation, and so a terminal's work.
 inline constexpr std::size_t kMostSumsInClass = 2048;
 inline constexpr std::size_t kMostRunPackets = 4096;

@@ -20,8 +20,6 @@ constexpr double kManifestEntryBytes = sizeof(wire::ShortDigest) + 1.5;
 constexpr Duration kLongestFill = 100ms;
 /// Sums take time to make, so the channel works ahead by no more than this for each packet that it sends.
 constexpr int kPacketsMadeAtOnce = 2;
-/// The end of such a frame goes out at once, since a small cache has no room for one in each lane.
-constexpr std::size_t kLargeFrameBytes = 32'000;
 constexpr double kLaneMemoryBytes = 4e6;
 
 }  // namespace
@@ -97,7 +95,7 @@ bool BulkChannel::make_packet(const BlockMaker& maker, const FrameSource& source
       unsent_pages_.emplace_back(made_ + static_cast<std::int64_t>(frame.size() / manifest_.row_bytes),
                                  page->group, page->page);
     if (lanes_[lane].add(frame)) row_begun_[lane] = made_;
-    if (frame.size() > kLargeFrameBytes) lanes_[lane].pad();
+    if (frame.size() > wire::kLargeFrameBytes) lanes_[lane].pad();
     const auto bytes = static_cast<double>(frame.size());
     for (double& recent : recent_bytes_) recent *= 1 - bytes / kLaneMemoryBytes;
     recent_bytes_[lane] += bytes;
