@@ -45,7 +45,8 @@ std::size_t share_of(std::size_t bytes, double share) {
 GroupSet CachePolicy::groups_with_room() const {
   GroupSet with_room = 0;
   std::uint64_t bytes = 0;
-  for (GroupIndex group = 0; group < layout_.group_count(); ++group) {
+  for (GroupSet left = layout_.all_groups(); left != 0;) {
+    const GroupIndex group = take_lowest(left);
     const wire::DiskPlan& plan = disks_.plan(group);
     bytes += plan.bytes;
     if (bytes >= cache_bytes_ || plan.kind != wire::DiskPlan::Kind::kPages) return with_room;
