@@ -21,16 +21,17 @@ class HeardDisks {
     cycle_ = std::max(beacon.cycle, kMinCycle);
   }
 
-  /// A page that was delayed, or that repair brought late, does not turn the disk back.
-  void hear(const wire::PageFrame& frame) {
+  /// A page that was delayed, or that repair brought late, does not turn the disk back, and gives false.
+  bool hear(const wire::PageFrame& frame) {
     Group& group = groups_[frame.group];
-    if (frame.version < group.version) return;
+    if (frame.version < group.version) return false;
     if (frame.version == group.version && frame.page + 1 != group.next_page &&
         turns_until(frame.group, frame.page) > 0.5)
-      return;
+      return false;
     group.version = frame.version;
     group.next_page = frame.page + 1;
     group.mid_page = frame.end_slot < kSlotsPerPage;
+    return true;
   }
 
   /// Its bytes are the group's equal share, and its period is zero until the group is on air.

@@ -89,9 +89,10 @@ bool LocalCache::scan_needs(const wire::PageFrame& frame) const {
 
 bool LocalCache::take(const wire::PageFrame& frame) {
   if (frame.group >= layout_.group_count()) return true;
-  policy_.expect(section_of(frame.group), frame.version);
-  disks_.hear(frame);
+  const bool in_turn = disks_.hear(frame);
   const bool is_new = pages_.usable(frame.group, record_id(frame.page, frame.first_slot)) == nullptr;
+  // Repair may bring a page many seconds late. One that is held already is not worth a ring of that length.
+  if (in_turn || is_new) policy_.expect(section_of(frame.group), frame.version);
   // A page that can be read is not given up for one whose model has not come, or is in a later coding.
   const bool decodable = reader_.knows(reader_.number_of(frame.group, frame.model));
   const bool for_scan = is_new && scan_needs(frame);
