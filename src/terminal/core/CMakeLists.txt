@@ -1,1 +1,1 @@
-kestrel_part(core LINKS kestrel_reception kestrel_reads TEST_LINKS kestrel_broadcast TEST_SHARDS 8)
+kestrel_part(core LINKS kestrel_reception kestrel_reads TEST_LINKS kestrel_broadcast TEST_SHARDS 16)
