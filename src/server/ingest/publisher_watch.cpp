@@ -27,7 +27,9 @@ void PublisherWatch::reload(const std::vector<settings::PublisherConfig>& publis
 void PublisherWatch::heard_from(const std::string& name, Instant when) {
   const std::scoped_lock lock(mutex_);
   const auto found = watched_.find(name);
-  if (found != watched_.end()) found->second.heard = std::max(found->second.heard.value_or(when), when);
+  if (found == watched_.end()) return;
+  found->second.heard_here = std::max(found->second.heard_here, std::optional(when));
+  found->second.heard = std::max(found->second.heard, std::optional(when));
 }
 
 void PublisherWatch::count_writes(const Batch& batch) {
@@ -50,7 +52,11 @@ void PublisherWatch::take(const peers::Heartbeat& heartbeat, std::optional<FeedT
 }
 
 void PublisherWatch::take(const std::map<std::string, Duration>& ages, Instant made) {
-  for (const auto& [name, ago] : ages) heard_from(name, made - ago);
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, ago] : ages) {
+    if (const auto found = watched_.find(name); found != watched_.end())
+      found->second.heard = std::max(found->second.heard, std::optional(made - ago));
+  }
 }
 
 void PublisherWatch::last_version_at(Instant when) {
@@ -62,7 +68,7 @@ std::map<std::string, Duration> PublisherWatch::ages(Instant now) const {
   const std::scoped_lock lock(mutex_);
   std::map<std::string, Duration> ages;
   for (const auto& [name, watched] : watched_) {
-    if (watched.heard) ages[name] = now - *watched.heard;
+    if (watched.heard_here) ages[name] = now - *watched.heard_here;
   }
   return ages;
 }

@@ -37,9 +37,9 @@ class PublisherWatch {
 
   /// By publisher, since this server started. A feed without credentials has none.
   [[nodiscard]] std::map<std::string, std::uint64_t> writes() const;
-  /// For the other servers.
+  /// For the other servers. It leaves out what they have said, since each hop would make that seem newer.
   [[nodiscard]] std::map<std::string, Duration> ages(Instant now) const;
-  /// For the log: the same, but only of those heard since the last call. A heartbeat may come too late to
+  /// For the log: those that any server has heard since the last call. A heartbeat may come too late to
   /// tell a successor of a write that has committed.
   std::map<std::string, Duration> news(Instant now);
   /// One that was silent at the last version stays so until it is heard from. The `removed` are silent too.
@@ -52,7 +52,8 @@ class PublisherWatch {
  private:
   struct Watched {
     Duration deadline{};
-    std::optional<Instant> heard;
+    std::optional<Instant> heard;  ///< By any server.
+    std::optional<Instant> heard_here;
     std::optional<Instant> logged;  ///< What `heard` was at the last call of news().
     std::optional<Instant> added;   ///< If not at the start.
     std::vector<std::string> key_prefixes;

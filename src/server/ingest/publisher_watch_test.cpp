@@ -36,6 +36,18 @@ TEST(PublisherWatch, ARestartOfEveryServerDoesNotRenewADeadline) {
   EXPECT_THAT(watch.silent({"a"}, kStart + 3s), testing::ElementsAre("b"));
 }
 
+TEST(PublisherWatch, SlowHeartbeatsToAndFroDoNotKeepAPublisherAlive) {
+  PublisherWatch first({{.name = "a", .silence_deadline = 2s}}, kStart);
+  PublisherWatch second({{.name = "a", .silence_deadline = 2s}}, kStart);
+  first.heard_from("a", kStart);
+  for (Instant now = kStart; now < kStart + 2s; now += 200ms) {
+    second.take(first.ages(now), now + 100ms);
+    first.take(second.ages(now + 100ms), now + 200ms);
+  }
+  EXPECT_THAT(first.silent({}, kStart + 2200ms), testing::ElementsAre("a"));
+  EXPECT_THAT(second.silent({}, kStart + 2200ms), testing::ElementsAre("a"));
+}
+
 TEST(PublisherWatch, AHeartbeatThatWasHeldUpDoesNotReviveASilentPublisher) {
   const Instant now = kStart + 1min;
   const FeedTime feed_time{100h};
