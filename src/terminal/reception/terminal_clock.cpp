@@ -91,7 +91,8 @@ void TerminalClock::follow(SetBack set_back) {
   if (step == SetBack::zero()) return;
   forget_air();
   // So much of the correction may have come from the feed. If this clock is slow, the air will give it back.
-  const Duration learnt = positive(own_ - wall_) + std::exchange(borrowed_, {});
+  const Duration learnt = positive(positive(own_ - wall_) + borrowed_);
+  borrowed_ = std::min(borrowed_, Duration::zero());
   own_ -= step < std::chrono::ceil<SetBack>(learnt) ? step : learnt;
 }
 
@@ -167,7 +168,8 @@ Duration TerminalClock::doubt() const {
 void TerminalClock::remember(Remembered& remembered, Instant now, FeedTime wall) const {
   remembered.clock_correction = own_ - offset_of(wall, now);
   remembered.drift_allowance = allowance_;
-  remembered.borrowed = borrowed_;
+  // The next start finds any ignored step in the correction, and must not take that for the feed's doing.
+  remembered.borrowed = borrowed_ + positive(own_ - wall_) - positive(remembered.clock_correction);
   remembered.set_back = set_back_.value_or(SetBack::zero());
 }
 

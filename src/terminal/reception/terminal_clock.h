@@ -70,8 +70,9 @@ class TerminalClock {
   Duration own_;                    ///< The wall clock, corrected for its drift.
   std::optional<Duration> proved_;  ///< The quickest stamp, corrected likewise.
   Duration allowance_;              ///< How much of a disagreement with the air may be drift.
-  Duration borrowed_{};             ///< How much of a negative correction the air has undone.
-  Duration lateness_{};             ///< Of the last sample.
+  Duration
+      borrowed_{};  ///< What the air has added to the correction, less the correction if that is positive.
+  Duration lateness_{};  ///< Of the last sample.
   Sample sample_;
   bool agreed_ = false;
 };

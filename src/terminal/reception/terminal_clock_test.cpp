@@ -266,6 +266,21 @@ TEST(TerminalClock, GivesBackWhatItLearntFromAFeedThatWasAhead) {
   }
 }
 
+TEST(TerminalClock, DoesNotTakeAnIgnoredStepForTimeLearntFromTheFeed) {
+  Machine machine;
+  machine.clock->follow({});
+  machine.listen(1min);
+  machine.step_wall(-5h);
+  machine.listen(1min);
+  machine.restart();
+  machine.lag = 20s;
+  for (const SetBack set_back : {6s, 12s}) {
+    machine.clock->follow(set_back);
+    machine.listen(3s);
+    EXPECT_NEAR(machine.age(), 20, 0.01);
+  }
+}
+
 TEST(TerminalClock, CountsTheKernelsErrorAndDisbelievesALargeOne) {
   TerminalClock clock({.clock_bound = 100ms}, {}, Instant(), FeedTime());
   clock.observe_wall(Instant(), FeedTime(), 700ms);

@@ -35,8 +35,9 @@ struct Remembered {
   Duration drift_allowance{};  ///< How much of the air's lateness may be drift, and is still to be forgiven.
   /// Nor has any answer been later than this. It serves while stamps stall, after the feed clock went back.
   Version floor_version = std::numeric_limits<Version>::max();
-  SetBack set_back{};   ///< Of the feed clock that the correction was learnt from.
-  Duration borrowed{};  ///< How much of a negative correction the air has undone.
+  SetBack set_back{};  ///< Of the feed clock that the correction was learnt from.
+  Duration
+      borrowed{};  ///< What the air has added to the correction, less the correction if that is positive.
 };
 
 using ReadId = std::uint64_t;
