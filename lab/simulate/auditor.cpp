@@ -71,6 +71,8 @@ std::size_t Auditor::least_memory() const { return tap_.working_bytes() + kFixed
 // on air. Any other terminal has had every block whose packets came, whatever it says.
 void Auditor::received(ByteView datagram, Time arrival, bool admitted) {
   const Position before{tap_.lineage(), tap_.newest_report()};
+  // A block that such a cache gave up is news when a slower line brings it again.
+  if (admitted && settings_.cache_bytes < least_memory()) heard_again_ = arrival;
   if (!tap_.hear(datagram, arrival)) return;
   const Position after{tap_.lineage(), tap_.newest_report()};
   if (settings_.cache_bytes >= least_memory() || (admitted && after != before)) {
@@ -201,8 +203,8 @@ void Auditor::check_gap(const core::CoreAnswer& answer, Time now) const {
   require(!gap_open_[kFirstSection], "P5: an answer during a gap that the terminal announced");
   require(Position(answer.lineage, answer.version) >= heard_,
           "P5: an answer at version {} after report {} was heard", answer.version, heard_.second);
-  require(now - tap_.last_block() <= kLongestUnnoticedSilence, "P5: an answer after {:.3f} s of silence",
-          seconds(now - tap_.last_block()));
+  const Duration silence = now - std::max(tap_.last_block(), heard_again_);
+  require(silence <= kLongestUnnoticedSilence, "P5: an answer after {:.3f} s of silence", seconds(silence));
 }
 
 }  // namespace kestrel::lab::simulate

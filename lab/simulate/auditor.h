@@ -52,6 +52,7 @@ class Auditor {
   core::CoreSettings settings_;
   Tap tap_;
   Position heard_;  ///< The latest lineage, and its newest report, that the terminal is known to have had.
+  Time heard_again_{};
   Position floor_;
   std::map<core::PinId, Pin> pins_;
   Lineage settled_lineage_ = 1;  ///< The least that the cache can belong to.
