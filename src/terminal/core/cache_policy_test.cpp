@@ -1,4 +1,5 @@
 // What a terminal keeps when memory is short, when pages miss their airings, and when they come in slices.
+#include "terminal/cache/heard_disks.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -97,18 +98,20 @@ TEST(CachePolicy, AFirstReadWaitsInProportionToWhatDoesNotFit) {
   }
 }
 
-TEST(CachePolicy, AGroupWhoseFrameIsLateCostsTheOthersNoPage) {
-  Rig rig(noisy_store(kRecords, 150), 3'000'000);
-  const FieldIndex lot = rig.add_field("lot");
-  std::vector<Command> lots;
-  for (std::size_t number = 0; number < kRecords; ++number)
-    lots.push_back({Command::Kind::kSet, numbered_key(number), {{lot, static_cast<std::int64_t>(number)}}});
-  rig.commit_now(std::move(lots));
-  tick_prices(rig);
-  rig.run(30s);
-  const Duration turn = rig.broadcaster.status().disks.at(2).period;
-  for (int round = 0; round < 10; ++round, rig.run(1700ms))
-    EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, turn / 2)) << round;
+TEST(CachePolicy, EvictionStartsBeyondAPageThatOnlySomeGroupsHaveHeard) {
+  core::HeardDisks disks;
+  const GroupSet groups = only(2) | only(3);
+  wire::BeaconFrame beacon;
+  beacon.page_count = 100;
+  beacon.disks.push_back({.kind = wire::DiskPlan::Kind::kPages, .groups = groups, .period = 10s});
+  disks.hear(beacon);
+  for (PageNumber turn = 0; turn < 200; ++turn) {
+    const PageNumber page = turn % 100;
+    for (const GroupIndex group : {2, 3}) {
+      if (turn % 7 != group) disks.hear(wire::PageFrame{.version = turn + 1U, .page = page, .group = group});
+    }
+    ASSERT_EQ(disks.next_page_of_any(groups), page + 1) << turn;
+  }
 }
 
 /// A market that fits, until a burst of updates brings more reports than there is room for.
