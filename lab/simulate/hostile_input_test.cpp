@@ -93,9 +93,13 @@ TEST_P(HostileFeed, AcknowledgesAgainAndNeverHandsOver) {
   exchange.check_stores();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, HostileFeed, testing::Range(0, 6));
-// For a longer run, with --gtest_also_run_disabled_tests.
-INSTANTIATE_TEST_SUITE_P(DISABLED_MoreSeeds, HostileFeed, testing::Range(0, 1000));
+/// The environment may ask for a longer run.
+int hostile_seeds() {
+  const char* const wanted = std::getenv("KESTREL_HOSTILE_SEEDS");
+  return wanted != nullptr ? std::stoi(wanted) : 6;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HostileFeed, testing::Range(0, hostile_seeds()));
 
 TEST(SilentCrowd, LeavesASlowLinkFreeAndIsNamedInAnswers) {
   Dice dice(1, 0);
