@@ -255,6 +255,8 @@ void CachePolicy::fit(std::size_t bytes, Instant now) {
     if (is_over()) rings_[section].release_bytes(true);
     cut(section, Keep::kForPagesInFlight, 0);
   }
+  // Where the models alone pass the bound, a shorter ring would only starve the reads.
+  if (reader_.memory_bytes() > cache_bytes_) return;
   for (const Section section : {kOtherSection, kFirstSection})
     cut(section, Keep::kNothing, std::max(cache_bytes_ / 2, kLeastRingBytes) / kSections.size());
 }

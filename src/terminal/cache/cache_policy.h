@@ -21,6 +21,7 @@ class CachePolicy {
   CachePolicy(const Layout& layout, PageReader& reader, PageCache& pages, BySection<ReportRing>& rings,
               OldValues& old_values, const HeardDisks& disks, const CoreSettings& settings)
       : layout_(layout),
+        reader_(reader),
         pages_(pages),
         rings_(rings),
         old_values_(old_values),
@@ -73,6 +74,7 @@ class CachePolicy {
   void tidy(Instant now);
 
   const Layout& layout_;
+  const PageReader& reader_;
   PageCache& pages_;
   BySection<ReportRing>& rings_;
   OldValues& old_values_;

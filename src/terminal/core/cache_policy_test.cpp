@@ -245,6 +245,16 @@ TEST_F(SlicedPages, AreSavedAndRevalidated) {
   EXPECT_GT(rig.status().pages_revalidated, 50U);
 }
 
+TEST(CachePolicy, ACacheSmallerThanTheModelsKeepsTheReportsForPagesInFlight) {
+  Rig rig(noisy_store(kRecords, 200), 64'000'000, 40'000'000);
+  rig.settings.cache_bytes = 10'000;
+  rig.loss = 0;
+  rig.power_on();
+  tick_prices(rig, 4000);
+  rig.run(3s);
+  EXPECT_TRUE(rig.read({.keys = rig.some_keys(50, kRecords)}, 2 * rig.status().cycle)) << rig.pending.reason;
+}
+
 TEST(CachePolicy, ACacheSmallerThanTheBlocksInFlightKeepsItsBoundAndAnswers) {
   Rig rig(noisy_store(kRecords, 1000), 64'000'000, 40'000'000);
   rig.settings.cache_bytes = 900'000;
