@@ -247,11 +247,11 @@ TEST_F(SlicedPages, AreSavedAndRevalidated) {
 
 TEST(CachePolicy, ACacheSmallerThanTheModelsKeepsTheReportsForPagesInFlight) {
   Rig rig(noisy_store(kRecords, 200), 64'000'000, 40'000'000);
-  rig.settings.cache_bytes = 10'000;
+  rig.settings.cache_bytes = 4000;
   rig.loss = 0;
   rig.power_on();
   tick_prices(rig, 4000);
-  rig.run(3s);
+  rig.run(1s);
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(50, kRecords)}, 2 * rig.status().cycle)) << rig.pending.reason;
 }
 
