@@ -106,14 +106,20 @@ std::size_t AirReceiver::most_copied(wire::Lane lane) const {
                                                                 : copied_window_bytes(memory_.cache_bytes);
 }
 
-std::size_t AirReceiver::allowance(wire::Lane lane) const {
+void AirReceiver::drop_backlog() {
+  for (const wire::Lane lane : {wire::kQuickLane, wire::kFlatLane}) {
+    if (!lanes_.empty()) lanes_[lane].shed(allowance(lane, true));
+  }
+}
+
+std::size_t AirReceiver::allowance(wire::Lane lane, bool cramped) const {
   const std::size_t cache = memory_.cache_bytes;
   const std::size_t window = lanes_[lane].window_bytes();
   const std::size_t copies =
       window > most_copied(lane) ? std::min(lanes_[lane].running_bytes(), cache / 2) : window * 3 / 2;
   const std::size_t least =
       copies + std::max(cache / kLeastSolvingDivisor, std::min(cache / 4, kLeastSolvingBytes));
-  const bool is_held = lanes_[lane].sheddable_bytes() <= least || lanes_[lane].is_overwhelmed();
+  const bool is_held = cramped || lanes_[lane].sheddable_bytes() <= least || lanes_[lane].is_overwhelmed();
   return is_held ? least : std::max(least, copies + cache / kSolvingDivisor);
 }
 

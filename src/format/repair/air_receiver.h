@@ -32,6 +32,8 @@ class AirReceiver {
   void expire(Instant now) { blocks_.expire(now); }
   /// Gives up on repair until the receiver takes at most `bytes`, or has only what is arriving.
   void shrink(std::size_t bytes, Instant now);
+  /// Holds the lanes of pages to the memory that the usual loss needs.
+  void drop_backlog();
 
   [[nodiscard]] std::uint32_t key_serial() const { return blocks_.key_serial(); }
   [[nodiscard]] std::size_t memory_bytes() const;
@@ -59,7 +61,7 @@ class AirReceiver {
   /// The longest window of which it keeps a copy.
   [[nodiscard]] std::size_t most_copied(wire::Lane lane) const;
   /// The most that a lane's copies of rows and its equations may take.
-  [[nodiscard]] std::size_t allowance(wire::Lane lane) const;
+  [[nodiscard]] std::size_t allowance(wire::Lane lane, bool cramped = false) const;
 
   ReceiverMemory memory_;
   wire::BlockReceiver blocks_;

@@ -57,6 +57,14 @@ GroupSet CachePolicy::groups_with_room() const {
 
 bool CachePolicy::has_lately_evicted(Instant now) const { return evicted_ && now - *evicted_ < kLately; }
 
+bool CachePolicy::lacks_pages() const {
+  for (GroupSet groups = layout_.all_groups(); groups != 0;) {
+    const PageTable& table = pages_.table(take_lowest(groups));
+    if (table.pages() < disks_.page_count() + table.suspect_pages()) return true;
+  }
+  return false;
+}
+
 bool CachePolicy::is_filling(GroupSet groups) const {
   for (groups &= groups_with_room(); groups != 0;) {
     const GroupIndex group = take_lowest(groups);

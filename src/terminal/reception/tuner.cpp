@@ -228,9 +228,10 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
   const auto room = [&](std::size_t taken) {
     return settings_.cache_bytes - std::min(settings_.cache_bytes, taken);
   };
-  if (cache_) {
-    cache_->fit(room(reception_bytes() + reads.bytes), reads.unwatched_keys, now);
-  }
+  // A cache that holds every page would only lose some by making room for solving heavy loss.
+  if (cache_ && memory_bytes(reads) > settings_.cache_bytes && !cache_->policy().lacks_pages())
+    receiver_.drop_backlog();
+  if (cache_) cache_->fit(room(reception_bytes() + reads.bytes), reads.unwatched_keys, now);
   if (const std::size_t total = memory_bytes(reads); total > settings_.cache_bytes)
     receiver_.shrink(room(total - receiver_.memory_bytes()), now);
   if (const std::size_t total = memory_bytes(reads); cache_ && total > settings_.cache_bytes)
