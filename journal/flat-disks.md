@@ -25,6 +25,23 @@ slow disk, and every first read then waited for most of a slow turn. `wide` answ
 - **Old values air once**, and the terminal keeps the frames while a snapshot is open. An item needs only the old values of the first version in which
   each field was overwritten, so a lost frame aborts a snapshot only if one of its records changed in that frame.
 
+## What it gained, and what stands in the way
+
+[The grid](grid.md#release-030) has all the cells, and [the manual](../docs/performance.md#real-processes) the runs of real processes beside 0.2.0.
+Those include the new codecs and the sliding code, so they are not this design's gain by itself. The cliff is gone: `wide` at 30,000 updates a second waits
+about 1 s where it waited 20. Its median rose from 0.04 s to between 0.3 and 0.7, since a cache that is a little short now costs every read a little.
+
+| Target | Grid, bench | What stands in the way |
+|---|---|---|
+| `wide` at 30,000: 0.5 s | 0.53, 0.9 to 1.2 s | The bench's cycle is 27 to 29 s and the grid's 23.5, probably because its sender shares 8 cores with 12 terminals. A longer turn needs a longer ring. |
+| `wide` in 60 MB: 1.5 s | 1.7, 2.1 s | It waited 1.5 s before the sliding code, whose sums and manifests lengthen a turn by about 8%. |
+| `registry`: 8 s | 10.5, 13 to 14 s | The floor counts the whole link. The flat disk shares it with the keys, old values, hot records and sums. |
+| `brief`: 48 s | 53, 69 to 143 s | The same. A page that the code does not mend costs a further turn, and `brief`'s loss comes in bursts. |
+| `sealed`: 140 s | 150 s on the grid | The same shares. |
+| `burst`: 1 s | 2.8, about 7 s | A burst's reports outrun the recoder. Decoding became twice as quick, but coding a page still takes 0.14 to 0.27 ms, and we found nothing cheap in it. |
+| Aborts under 1% | None in steady clear sky on `registry` and in 60 MB, of 30 snapshots each | A third or more abort in bursts, when old values pass their share. |
+| Prices from power-on: 15 s, and 8 on `market` | 16 s on `wide`, 11 on `market` | A quicker disk of prices would take air from the main number. |
+
 ## What we kept against the plan
 
 **A second airing of old values.** The aim was to delete both the replay and the loop. But a fade takes old values with it, repair brings back only

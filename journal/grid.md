@@ -124,3 +124,27 @@ The cells of `registry/steady` in `mostly-bursts`, `bursts-20ms`, `bursts-200ms`
 | `sealed/burst/clear` | 91 | 218 |  | 0.00083 |  | 217, 218, 218 | 215 | 100 |
 | `sealed/burst/fade-250ms` | 91 | 323 |  | 20 |  | 312, 318, 322 | 394 | 100 |
 | `sealed/burst/fade-500ms` | 91 | 323 |  | 20 |  | 312, 318, 322 | 394 | 100 |
+
+## Release 0.3.0
+
+These are p99 seconds for whole records at e2cd015, with 0.2.0 in brackets. The options were `--seconds 30 --reads 300 --terminals 3 --snapshots 30`,
+so a cell has about a sixth of the reads of the table above, and can miss a rare stall. [grid-0.3.0.json](grid-0.3.0.json) has all 66 cells.
+Of the 60 that both have, 23 are at least twice as quick, and the six in bold are worse by over a tenth.
+
+![The wait for whole records against the market's size](grid-0.3.0.png)
+
+| | `market` | `wide` | `wide-60mb` | `registry` | `brief` | `sealed` |
+|---|---|---|---|---|---|---|
+| `steady/clear` | 0.038 (0.1) | 0.032 (0.065) | 1.7 (4.1) | 10 (15) | 53 (57) | 150 (194) |
+| `heavy/clear` | 0.035 (0.11) | **0.53** (0.081) | 2.8 (5.8) | 9.9 (42) | 53 (62) | 254 (349) |
+| `burst/clear` | 2.8 (23) | 3.5 (22) | 6.7 (24) | 17 (88) | 59 (101) | 167 (218) |
+| `burst/fade-500ms` | 24 (26) | 23 (27) | 26 (39) | 40 (71) | 80 (197) | 188 (323) |
+| `steady/mostly-bursts` | 0.056 (0.12) | 0.042 (0.073) | 2.2 (7.5) | 11 | 102 (169) | 225 (Never) |
+| `steady/bursts-20ms` | 0.074 (0.13) | 0.091 (0.098) | 2.1 (7.6) | 11 | 55 (239) | 151 (Never) |
+| `steady/bursts-200ms` | **0.44** (0.21) | **20** (0.28) | **42** (20) | 65 | 200 (235) | Never (Never) |
+| `steady/loss-5` | 0.08 (0.11) | 0.037 (0.067) | 2.1 (4.1) | 11 | 54 (57) | 205 (Never) |
+| `steady/loss-7` | **26** (0.12) | **7.3** (0.11) | 4.9 (7.1) | 14 | 59 (138) | Never (Never) |
+| `steady/storm` | 2.5 (45) | 16 (40) | 41 (57) | 94 | Never (Never) | Never (Never) |
+
+Since then, e88e156 has taken `market/steady/loss-7` to 0.054 s. Reads that follow keys got worse in `registry/heavy`, where some never end, against 72 s. Every paused snapshot aborts there, probably because
+the old values pass `history_share` and stop airing.

@@ -45,15 +45,38 @@ one or two terminals and 40 to 60 reads, at scale 0.25. So compare a row's cells
 The reports' window now reaches over the ring where the market does not fit, up to a quarter of the cache, and has at most 32 classes.
 That took `sealed` at 5% loss from 211 s to 160 s. In a burst of updates the window may double.
 
+## The whole turn in clear sky
+
+When this code landed, `wide` at 30,000 updates a second went from 0.46 s to 20.6, `wide` in 60 MB from 1.5 s to 20, and `market` in a burst from 3.2 s to 21.
+We blamed the code: pages that snapshots had refused, pages that had been recoded, and sums that were not kept running. All three guesses were wrong.
+Counting showed that only two rows in a run were never solved, and that no page came too late for the ring.
+
+The fault was in eviction, which started at the next page of the disk's *first* group. When that group's frame was lost, the other groups' frames of
+the same page still came, and were evicted at once, a whole turn before their next airing. Blocks had hidden this, since they gave out many pages at a time.
+Eviction now starts beyond the furthest group. With that, the three cells wait 0.53, 1.7 and 2.8 s.
+
+The simulation then found two more faults. A forged shard could make a false block that was held for its signature, and the true block's packets
+were dropped meanwhile. They are now kept until the check. And a small cache could hold a large unfinished frame in each lane. Dropping every
+such frame starved small caches, so only frames of over 32 kB go, and the sender ends their last row at once.
+
+## The solver's memory
+
+At 7% loss the equations evicted pages from `market`, which fits easily. These are p99 seconds on the grid, one run each.
+
+| The solver is held to its least memory | `market` | `wide` | `wide` in 60 MB |
+|---|---|---|---|
+| Never | 26 | 7.3 and 8.1 | 4.9 |
+| Whenever every page is held | Not run | 6.4 | Not run |
+| Whenever a cache that should fit is full | 0.031 | 66 | 78 |
+| When the cache is full and every page is held, which we kept (e88e156) | 0.054 | 7.3 | Not run |
+
 ## What is left
 
-- **A fade of 0.5 s inside a burst of updates still costs a turn:** 21 s on `market`.
-- **A burst in clear sky may be worse than before this code.** `market`'s p99 was 1.7, 2.2, 15.6, 16.3 and 19.3 s in five runs of successive
-  builds, against 1.0 and 3.0 s in two without it. A page that is lost while its neighbours are being recoded is the likely cause. Keeping
-  late pages from lengthening the ring did not help.
-- **`wide` at a steady 7% is worse than in 0.2.0,** which waited 0.2 s at full size. The market only just fits, and the likely cause is that
-  the equations and the rows around the holes evict pages.
+- **A fade of 0.5 s inside a burst of updates still costs a turn:** 24 s on `market`.
+- **Heavy loss on a market that only just fits is far worse than in 0.2.0.** At 7%, `wide` waits 7.3 s against 0.11, and in bursts of 200 ms
+  19 s against 0.28. [The grid](grid.md#release-030) has every cell. In 0.2.0 a page that missed its airing stayed current by its log. Now it holds
+  the ring back until it is recoded, pages are evicted meanwhile, and an evicted page that is then lost costs a turn. That is by reading.
 - **A report block is still lost whole.** At 7% loss a tenth or more of `sealed`'s blocks are, which repair cannot make up. Each block could
   carry the digests of the last one's packets, for about 1% of the reports' air. That was not built.
 - **Blocks interleaved over some seconds were not built,** so the two designs have not been compared on the shipped cores.
-- A burst is mended up to about 0.3 s, by arithmetic. Longer ones still cost a turn.
+- A burst is mended up to about 0.3 s, by arithmetic. On the grid, bursts of 200 ms every 5 s already cost turns.
