@@ -246,6 +246,8 @@ def silent_publishers(history: History) -> Cases:
     writes = [write for write in history.record.all(PlainWrite) if write.publisher == SLEEPER]
     # A write that was not acknowledged may still arrive, when its server wakes or is joined again.
     lives = [(w.started, w.ended + (0 if w.outcome == "acknowledged" else 15)) for w in writes]
+    # After a lone server's restart, a deadline runs from the last version before.
+    restarts = [(lineage.started, lineage.started) for lineage in history.record.all(Lineage)]
     gone = {revocation.publisher for revocation in history.record.all(Revocation)}
     stamps = {
         (a.time_ns / 1e9, tuple(name for name in a.silent if name not in gone)) for a in history.answers
@@ -257,7 +259,7 @@ def silent_publishers(history: History) -> Cases:
         elif (
             lives
             and at > lives[0][1]
-            and not any(a - SLACK_S < at < b + SILENCE_DEADLINE_S + SLACK_S for a, b in lives)
+            and not any(a - SLACK_S < at < b + SILENCE_DEADLINE_S + SLACK_S for a, b in lives + restarts)
         ):
             quiet = at - max(last for first, last in lives if first < at)
             yield unless(silent == (SLEEPER,), f"the version of {at:.3f} names {silent} after {quiet:.1f} s")
