@@ -92,14 +92,19 @@ void roll_forward(const ReportRing& ring, std::span<const std::string_view> keys
     oldest = std::min(oldest, places[at].version);
   }
   IdFilter pages(page_at_target ? unsettled.size() * kSlotsPerPage : 0);
+  std::vector<PageNumber> wanted_pages;
   for (std::size_t at = 0; page_at_target && at < unsettled.size(); ++at) {
     const PageNumber page = page_at_target(keys[unsettled[at]]);
     pages.add(record_id(page, 0), record_id(page, kSlotsPerPage - 1));
+    wanted_pages.push_back(page);
   }
+  std::ranges::sort(wanted_pages);
   const auto follow = [&](Version version, const Changes& changes) {
     emptied.note(version, changes);
     for (const auto& [id, row] : changes.listings) {
       const std::string_view key = std::get<std::string>(row[kKeyField]);
+      // The filter passes some ids of other pages, whose removals it may not pass.
+      if (page_at_target && !std::ranges::binary_search(wanted_pages, page_of(id))) continue;
       for (const std::size_t at :
            std::ranges::equal_range(unsettled, key, {}, [&](std::size_t each) { return keys[each]; })) {
         if (places[at].version < version) places[at] = {version, id};

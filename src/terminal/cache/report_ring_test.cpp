@@ -5,6 +5,7 @@
 #include "format/repair/stream_record.h"
 #include "server/store/test_support.h"
 #include "terminal/cache/copies.h"
+#include "terminal/cache/page_lookup.h"
 
 namespace kestrel::core {
 namespace {
@@ -77,7 +78,7 @@ class Rings : public testing::Test {
   BySection<ReportRing> rings{ReportRing(kFirstSection, streams[kFirstSection], schema, one_by_one),
                               ReportRing(kOtherSection, streams[kOtherSection], schema, one_by_one)};
 
- private:
+ protected:
   void push(Section section, ByteView body) {
     const Bytes record = repair::make_record(store.version(), body);
     const auto size = static_cast<std::uint32_t>(record.size());
@@ -129,6 +130,29 @@ TEST_F(Rings, KnowTheLastChangeToARangeUntilItsVersionLeaves) {
   ring.pop();
   EXPECT_EQ(ring.range_change_after(first - 1, 3), nullptr);
   EXPECT_EQ(ring.range_change_after(first, 4)->kind, kOpened);
+}
+
+TEST_F(Rings, AKeyThatWasRemovedFromAPageOnItsWayIsAbsent) {
+  const std::string key = "MOVED";
+  // Pages 1 and 129 are alike in the low bits of their ids.
+  const FoundKey start{store.version(), record_id(129, 0)};
+  const RecordId on_its_way = record_id(1, 0);
+  Row row(layout.field_count());
+  row[kKeyField] = key;
+  Changes moved;
+  moved.removals = {*start.id};
+  moved.listings = {{on_its_way, row}};
+  Changes removed;
+  removed.removals = {on_its_way};
+  for (const Changes& changes : {moved, removed}) {
+    store.apply({});
+    push(kFirstSection, report_codec::encode_sections(*schema, layout, {.version = store.version()}, changes,
+                                                      {})[kFirstSection]);
+  }
+  const std::array<std::string_view, 1> keys{key};
+  std::array places{start};
+  roll_forward(rings[kFirstSection], keys, places, store.version(), [](std::string_view) { return 129; });
+  EXPECT_EQ(places[0].id, std::nullopt);
 }
 
 }  // namespace
