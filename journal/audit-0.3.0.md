@@ -2,15 +2,22 @@
 
 [The rig](../tests/audit/README.md) records what clients send and get back while servers and terminals fail under load, and holds
 the record against each promise. It found one answer that broke P2, among 808,000 on de3286f and 0da966b, and no other broken P1 to P6.
+61c635c has the fix for that answer. On it, 23 more runs of the rig broke no promise in 454,000 answers.
 The simulation still starves a few reads.
 
 ## Runs
 
-Most ran on virtual machines of 8 cores, which they kept full. The clock scenarios ran on a shared one of 32. The small
+Most ran on virtual machines of 8 cores, which they kept full. Before 61c635c, the clock scenarios ran on a shared one of 32. The small
 scenarios are at `--scale 0.02 --rate-factor 10 --cache-factor 10`, with a rate factor of 2 for `flood`.
 
 | Commit | Run | Server faults | Answers | Acknowledged batches |
 |---|---|---|---|---|
+| 61c635c | All 18 scenarios, small | | 344,490 | 36,921 |
+| 61c635c | Full size, `--traffic burst --seconds 130 --seed 6`, twice | 34 | 47,452 | 11,003 |
+| 61c635c | The same, with seeds 21 and 22 | 29 | 39,087 | 9,220 |
+| 61c635c | Full size, `--stormy --seconds 130 --seed 7` | 15 | 23,438 | 5,156 |
+| e88e156 | `crowded`, `five` and `tour`, small | | 51,035 | 6,691 |
+| e88e156 | Full size, `--traffic burst --seconds 100`, seeds 6, 15 and 17 | 33 | 55,305 | 9,450 |
 | 0da966b | All 18 scenarios, small | | 342,276 | 39,719 |
 | 0da966b | Full size, `--traffic burst --seconds 130 --seed 6`. **One answer broke P2.** | 17 | 24,197 | 5,400 |
 | 0da966b | Full size, `--stormy --seconds 130 --seed 7` | 14 | 21,514 | 4,573 |
@@ -23,30 +30,30 @@ scenarios are at `--scale 0.02 --rate-factor 10 --cache-factor 10`, with a rate 
 | de3286f | The simulation, 600 seeds from 700000 | | 339,828 | 464,805 |
 
 The rig's batches are the numbered ones that it models, and the market's come on top. Its Python clients reached 83,000 updates a second,
-so only the bench ran the whole peak of 200,000. The bench reported no violation.
+so only the bench ran the whole peak of 200,000. The bench reported no violation. This audit did not repeat the bench or the simulation on 61c635c.
 
 ## Cases for each promise
 
 These are the rig's, summed over its runs. Each check also has to catch a doctored copy of the record.
 
-| Promise | Check | de3286f | 0da966b |
-|---|---|---|---|
-| P1 | Saved | 25,784 | 20,889 |
-| P1 | On air in 10 s | 54,137 | 44,278 |
-| P2 | Reads | 255,764 | 236,684, **one wrong** |
-| P2 | Steps of snapshots | 49,040 | 45,703 |
-| P3, P4 | Every answer, with the floor that snapshots raise and the real cycle | 419,931 | 387,987 |
-| P4 | The announced cycle | 1,665 | 1,378 |
-| P5 | Calls in a gap | 14,087 | 9,851 |
-| P5 | First answers after a gap | 588 | 454 |
-| P6 | No rewind | 147,092 | 116,606 |
-| Loads | Answers say when one is unfinished | 383,827 | 355,438 |
-| Loads | A file is whole or flagged | 83 | 86 |
-| Refusals | `REFUSED` for plain writes, and `TRYAGAIN` for the rest | 142,326 | 119,380 |
-| Refusals | They change nothing | 3,678 | 2,998 |
-| Admission | A flood is refused, and a batch that is too large rejected | 3 | 3 |
-| The rate | Seconds of air | 2,105 | 1,777 |
-| The cache's limit | Readings | 11,753 | 10,217 |
+| Promise | Check | de3286f | 0da966b | 61c635c |
+|---|---|---|---|---|
+| P1 | Saved | 25,784 | 20,889 | 25,924 |
+| P1 | On air in 10 s | 54,137 | 44,278 | 55,125 |
+| P2 | Reads | 255,764 | 236,684, **one wrong** | 280,715 |
+| P2 | Steps of snapshots | 49,040 | 45,703 | 51,223 |
+| P3, P4 | Every answer, with the floor that snapshots raise and the real cycle | 419,931 | 387,987 | 454,467 |
+| P4 | The announced cycle | 1,665 | 1,378 | 1,813 |
+| P5 | Calls in a gap | 14,087 | 9,851 | 14,543 |
+| P5 | First answers after a gap | 588 | 454 | 599 |
+| P6 | No rewind | 147,092 | 116,606 | 155,971 |
+| Loads | Answers say when one is unfinished | 383,827 | 355,438 | 402,463 |
+| Loads | A file is whole or flagged | 83 | 86 | 73 |
+| Refusals | `REFUSED` for plain writes, and `TRYAGAIN` for the rest | 142,326 | 119,380 | 150,369 |
+| Refusals | They change nothing | 3,678 | 2,998 | 4,705 |
+| Admission | A flood is refused, and a batch that is too large rejected | 3 | 3 | 3 |
+| The rate | Seconds of air | 2,105 | 1,777 | 2,364 |
+| The cache's limit | Readings | 11,753 | 10,217 | 12,983 |
 
 ## The wrong answer
 
@@ -57,6 +64,9 @@ An untracked read brings its keys forward through the ring, and decodes only the
 That filter goes by the ids' low bits, so it passes some ids of other pages, while whole pieces are skipped by its exact bounds. So it could see a key's
 listing in a page on its way, and miss the removal. The key was then read from an emptied slot, which another record might have taken.
 It needs more than 128 pages. A unit test of `roll_forward` gives the same wrong result, and passes once listings in other pages are passed over.
+
+61c635c passes them over. The run that failed kept P2 there, both times. That alone proves little: the wrong answer came once, and e88e156,
+which lacks the fix, kept P2 too. The unit test is the evidence for the fix.
 
 ## Also found
 
@@ -74,7 +84,9 @@ It needs more than 128 pages. A unit test of `roll_forward` gives the same wrong
 - `lone` failed "Silent publishers" on de3286f in two versions, each the first after a restart. The manual allows that, so the check now leaves out
   the two seconds after a lineage begins. The same record then passes. It failed once more on 0da966b, under the old check, and that record was not judged again. That change, and dropping the check that 80% of the load was sent
   when the traffic is `burst`, were both made after a failure, and nobody else has reviewed them.
-- Some checks missed their forgery in one run, and so proved nothing there: silent publishers in `five` on de3286f, and both scans in `slow-majority` on 0da966b.
+  `lone` kept it on 61c635c, under the new check. That check excuses the start of every lineage, and not only a lone server's.
+- Some checks missed their forgery in a run, and so proved nothing there: silent publishers in `five` on de3286f, e88e156 and 61c635c
+  and in `interfaces` on 61c635c, and both scans in `slow-majority` on 0da966b.
 - P4's real cycle comes from the bench's meter, so the two checks are not independent. A page that is starved of air lengthens the cycle, and with it the age allowed.
 - Power loss, added fields and markets other than `market` were not audited on real processes.
 
