@@ -57,8 +57,8 @@ GroupSet CachePolicy::groups_with_room() const {
 
 bool CachePolicy::has_lately_evicted(Instant now) const { return evicted_ && now - *evicted_ < kLately; }
 
-bool CachePolicy::lacks_pages() const {
-  for (GroupSet groups = layout_.all_groups(); groups != 0;) {
+bool CachePolicy::lacks_pages(GroupSet groups) const {
+  while (groups != 0) {
     const PageTable& table = pages_.table(take_lowest(groups));
     if (table.pages() < disks_.page_count() + table.suspect_pages()) return true;
   }
@@ -70,9 +70,8 @@ bool CachePolicy::is_filling(GroupSet groups) const {
     const GroupIndex group = take_lowest(groups);
     const ReportRing& ring = rings_[section_of(group)];
     const Duration period = disks_.plan(group).period > 0s ? disks_.plan(group).period : disks_.cycle();
-    const PageTable& table = pages_.table(group);
     // Pages are lost, and a disk may run late.
-    const int turns = table.pages() < disks_.page_count() + table.suspect_pages() ? kMostFillingTurns : 1;
+    const int turns = lacks_pages(only(group)) ? kMostFillingTurns : 1;
     if (ring.head() - ring.resumed() < disks_.versions_in(turns * period + kUsualLag)) return true;
   }
   return false;

@@ -49,7 +49,7 @@ class CachePolicy {
   [[nodiscard]] std::size_t memory_bytes() const;
   /// Whether the market's pages are smaller than the cache.
   [[nodiscard]] bool has_room_for_all() const { return groups_with_room() == layout_.all_groups(); }
-  [[nodiscard]] bool lacks_pages() const;
+  [[nodiscard]] bool lacks_pages(GroupSet groups) const;
   [[nodiscard]] bool has_lately_evicted(Instant now) const;
 
  private:

@@ -229,13 +229,15 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
     return settings_.cache_bytes - std::min(settings_.cache_bytes, taken);
   };
   // A cache that holds every page would only lose some by making room for solving heavy loss.
-  if (cache_ && memory_bytes(reads) > settings_.cache_bytes && !cache_->policy().lacks_pages())
+  if (cache_ && memory_bytes(reads) > settings_.cache_bytes &&
+      !cache_->policy().lacks_pages(cache_->layout().all_groups()))
     receiver_.drop_backlog();
   if (cache_) cache_->fit(room(reception_bytes() + reads.bytes), reads.unwatched_keys, now);
-  if (const std::size_t total = memory_bytes(reads); total > settings_.cache_bytes)
-    receiver_.shrink(room(total - receiver_.memory_bytes()), now);
-  if (const std::size_t total = memory_bytes(reads); cache_ && total > settings_.cache_bytes)
-    cache_->policy().give_up_old_values(total - settings_.cache_bytes);
+  const std::size_t total = memory_bytes(reads);
+  if (total <= settings_.cache_bytes) return;
+  receiver_.shrink(room(total - receiver_.memory_bytes()), now);
+  if (const std::size_t left = memory_bytes(reads); cache_ && left > settings_.cache_bytes)
+    cache_->policy().give_up_old_values(left - settings_.cache_bytes);
 }
 
 void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {
