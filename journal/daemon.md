@@ -53,6 +53,12 @@ Beast has no reader for forms. We read mimetic's, and left it: it recurses on ne
 header 128 bytes at a time. Poco's is used, behind a check for the closing boundary: a form that is cut short must not be
 valued as a smaller portfolio.
 
+That left three HTTP libraries, since cpp-httplib still served the status page and made the command line's calls. In 0.3.0 the
+daemon's server serves the status page too, on a pool of four threads as before, the client is on Beast, and a reader of 70 lines
+replaces Poco's. It takes a form only once it has seen the closing boundary, and a test cuts one short at every byte. The program
+loads 78 shared libraries where it loaded 85, and starts in the same 26 ms of processor time. One thing differs: the status port
+holds 256 connections for 2 s each and refuses more, where it queued any number behind its four threads.
+
 ## Reads beside heavy watches
 
 Answers leave one at a time, under one lock, and every version wakes every watch. A read therefore queued behind all of them.

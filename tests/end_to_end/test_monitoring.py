@@ -3,6 +3,7 @@
 import http.client
 import json
 import re
+import socket
 import subprocess
 
 import pytest
@@ -52,6 +53,18 @@ def test_a_reference_terminal_serves_its_metrics_and_nothing_else_beyond_loopbac
     assert ask("/metrics", "POST") == (404, "")
     with pytest.raises(ConnectionRefusedError):
         ask("/metrics", port=reference.port)
+
+
+def test_the_metrics_take_head_but_no_body_and_hang_up_on_the_silent(reference):
+    def exchange(request):
+        with socket.create_connection((ADDRESS, PORT), DEADLINE_S) as connection:
+            connection.sendall(request)
+            return connection.makefile("rb").read()
+
+    head = exchange(b"HEAD /metrics HTTP/1.1\r\n\r\n")
+    assert re.fullmatch(rb"HTTP/1.1 200 .*Content-Length: [1-9].*\r\n\r\n", head, re.DOTALL)
+    assert exchange(b"GET /metrics HTTP/1.1\r\nContent-Length: 1\r\n\r\nx").startswith(b"HTTP/1.1 413")
+    assert exchange(b"GET /metr") == b""
 
 
 def test_a_terminal_does_not_blame_its_link_when_the_servers_lose_their_majority(make_feed, tmp_path):

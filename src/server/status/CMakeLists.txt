@@ -1,1 +1,1 @@
-kestrel_part(status LINKS kestrel_peers PACKAGES cpp-httplib prometheus-cpp-core)
+kestrel_part(status LINKS kestrel_peers kestrel_http PACKAGES prometheus-cpp-core)

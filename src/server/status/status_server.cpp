@@ -6,21 +6,25 @@
 namespace kestrel::status {
 namespace {
 
-using Page = PageServer::Page;
+using Page = http::Reply;
 
-PageServer::Pages pages_of(const StatusServer::Sources& sources) {
+constexpr const char* kText = "text/plain";
+
+http::PageServer::Pages pages_of(const StatusServer::Sources& sources) {
   return {{"/",
            [] {
-             return Page{kStatusPage, "text/html"};
+             return Page{kStatusPage, 200, "text/html"};
            }},
           {"/ready",
-           [=] { return sources.ready() ? Page{"ready\n"} : Page{.body = "not ready\n", .status = 503}; }},
-          {R"(/status\.json)",
            [=] {
-             return Page{sources.status(), "application/json"};
+             return sources.ready() ? Page{"ready\n", 200, kText} : Page{"not ready\n", 503, kText};
+           }},
+          {"/status.json",
+           [=] {
+             return Page{sources.status(), 200, "application/json"};
            }},
           {"/metrics", [=] {
-             return Page{metrics_text(sources.status()), kMetricsType};
+             return Page{metrics_text(sources.status()), 200, http::kMetricsType};
            }}};
 }
 

@@ -1,7 +1,7 @@
 // Serves a server's status, metrics and readiness over HTTP. Nothing here changes anything or shows a record.
 #pragma once
 
-#include "server/status/page_server.h"
+#include "base/http/page_server.h"
 
 namespace kestrel::status {
 
@@ -16,7 +16,7 @@ class StatusServer {
   StatusServer(const config::HostPort& address, const Sources& sources);
 
  private:
-  PageServer server_;
+  http::PageServer server_;
 };
 
 }  // namespace kestrel::status

@@ -1,6 +1,4 @@
-find_package(Boost 1.81 REQUIRED CONFIG COMPONENTS url)
-find_package(Poco REQUIRED COMPONENTS Net)
-kestrel_part(http LINKS kestrel_valuation Boost::url Poco::Net PACKAGES cpp-httplib prometheus-cpp-core)
+kestrel_part(gateway LINKS kestrel_valuation kestrel_http PACKAGES prometheus-cpp-core)
 
 # The traders' page is compiled in, so that the program needs no files beside it.
 foreach(name page.html page.css page.js cautions.js copies.js options.js positions.js saved.js saved_by_0_2.js
@@ -11,4 +9,4 @@ foreach(name page.html page.css page.js cautions.js copies.js options.js positio
   string(APPEND web_files "{\"/${name}\", R\"embedded(${text})embedded\"},\n")
 endforeach()
 file(CONFIGURE OUTPUT web_files.inc CONTENT "@web_files@" @ONLY)
-target_include_directories(kestrel_http PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_include_directories(kestrel_gateway PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

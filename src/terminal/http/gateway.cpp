@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "terminal/http/http_output.h"
+
 namespace kestrel::http {
 namespace {
 
@@ -11,11 +13,27 @@ const config::HostPort& on_loopback(const config::HostPort& address) {
       fmt::format("{} is not a loopback address, and the terminal's HTTP has no credentials", address.host));
 }
 
+Service service_of(Routes& routes) {
+  return {.handle = std::bind_front(&Routes::handle, &routes),
+          .check_head = refuse_foreign_origin,
+          .reply_to_failure = reply_to_failure,
+          .reply_headers = {{"Cache-Control", "no-store"},
+                            {"Content-Security-Policy",
+                             "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'"},
+                            {"Cross-Origin-Resource-Policy", "same-origin"},
+                            {"X-Content-Type-Options", "nosniff"}},
+          .max_connections = kMaxConnections,
+          .max_body_bytes = kMaxBodyBytes,
+          .idle_timeout = kIdleTimeout};
+}
+
 }  // namespace
 
 Gateway::Gateway(Terminal& terminal, FeedId feed, const config::HostPort& address,
-                 const OnListening& on_listening)
-    : routes_(terminal, feed),
-      server_(on_loopback(address), std::bind_front(&Routes::handle, &routes_), on_listening) {}
+                 const OnListening& on_listening) try
+    : routes_(terminal, feed), server_(on_loopback(address), service_of(routes_), on_listening) {
+} catch (const CannotListen& error) {
+  throw InputError(fmt::format("{}. Choose another with --listen", error.what()));
+}
 
 }  // namespace kestrel::http

@@ -1,7 +1,7 @@
 // Lets the programs and browsers on one machine share a terminal, over HTTP and JSON.
 #pragma once
 
-#include "terminal/http/http_server.h"
+#include "base/http/http_server.h"
 #include "terminal/http/routes.h"
 
 namespace kestrel::http {

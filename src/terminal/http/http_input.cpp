@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/config/address.h"
+#include "base/http/form_data.h"
 #include "base/record/text.h"
-#include "terminal/http/form_data.h"
 
 namespace kestrel::http {
 namespace {

@@ -1,11 +1,17 @@
 // What the gateway accepts from a request, and its limits.
 #pragma once
 
-#include "terminal/http/http_message.h"
+#include "base/http/http_message.h"
 #include "terminal/valuation/valuer.h"
 
 namespace kestrel::http {
 
+inline constexpr std::size_t kMaxConnections = 2000;
+inline constexpr std::size_t kMaxOpenCalls = 1500;
+static_assert(kMaxOpenCalls < kMaxConnections, "status and metrics must get through beside waiting calls");
+inline constexpr std::size_t kMaxKeys = 100'000;
+inline constexpr std::size_t kMaxBodyBytes = std::size_t{16} << 20U;
+inline constexpr Duration kIdleTimeout = std::chrono::minutes(2);
 inline constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
 inline constexpr Duration kMaxTimeout = std::chrono::days(365);
 

@@ -1,7 +1,7 @@
 // How the gateway answers: one JSON object, or a stream of them.
 #pragma once
 
-#include "terminal/http/http_message.h"
+#include "base/http/http_message.h"
 #include "terminal/http/json_forms.h"
 
 namespace kestrel::http {

@@ -39,7 +39,7 @@ Reply Routes::handle(HttpRequest request, Caller& caller) {
   const bool get = request.method == "GET";
   const bool post = request.method == "POST";
   if (std::optional<Reply> file = page_file(path); get && file) return std::move(*file);
-  if (get && path == "/metrics") return {metrics(), 200, "text/plain; version=0.0.4"};
+  if (get && path == "/metrics") return {metrics(), 200, kMetricsType};
   if (get && path == "/v1/status") return {to_json(terminal_.status())};
   if (get && path == "/v1/feed") return {to_json(terminal_.feed(Duration{}))};
 

@@ -1,8 +1,8 @@
 #include "tools/cli/daemon_client.h"
 
 #include <fmt/format.h>
-#include <httplib.h>
 
+#include "base/http/http_client.h"
 #include "base/os/stop_signal.h"
 #include "terminal/http/http_input.h"
 #include "tools/cli/daemon_replies.h"
@@ -63,30 +63,14 @@ void DaemonClient::follow(DaemonCall call, Duration interval,
 
 void DaemonClient::post(DaemonCall call, Duration patience,
                         const std::function<bool(const std::string&)>& take) const {
-  httplib::Request request;
-  request.method = "POST";
-  request.path = httplib::append_query_params(call.path, {call.query.begin(), call.query.end()});
-  request.headers = {{"Content-Type", call.content_type}, {"Kestrel-Feed", fmt::format("{:016x}", feed_)}};
-  request.body = std::move(call.body);
-  std::string line;
-  request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
-    std::string_view rest(data, size);
-    for (std::size_t end = 0; (end = rest.find('\n')) != std::string_view::npos;
-         rest.remove_prefix(end + 1)) {
-      if (!take(line.append(rest.substr(0, end)))) return false;
-      line.clear();
-    }
-    line.append(rest);
-    return true;
-  };
-  httplib::Client client(address_.host, address_.port);
-  client.set_url_encode(false);
-  client.set_tcp_nodelay(true);
-  client.set_read_timeout(patience);
-  const httplib::Result result = client.send(request);
-  if (!result && !os::stop_requested())
+  http::HttpRequest request{
+      .method = "POST",
+      .path = std::move(call.path),
+      .query = std::move(call.query),
+      .headers = {{"content-type", call.content_type}, {"kestrel-feed", fmt::format("{:016x}", feed_)}},
+      .body = std::move(call.body)};
+  if (!http::fetch_lines(address_, std::move(request), patience, take) && !os::stop_requested())
     throw InputError(fmt::format("the daemon at {} is not answering", address_.to_string()));
-  if (result && !line.empty()) take(line);
 }
 
 }  // namespace kestrel::cli

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/config/address.h"
+#include "base/http/http_message.h"
 #include "kestrel/terminal.h"
-#include "terminal/http/http_message.h"
 
 namespace kestrel::cli {
 

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "base/http/page_server.h"
 #include "base/os/clock.h"
 #include "base/os/stop_signal.h"
-#include "server/status/page_server.h"
 #include "terminal/http/gateway.h"
 #include "tools/cli/answer_text.h"
 #include "tools/cli/daemon_address.h"
@@ -80,10 +80,10 @@ struct RunTerminal {
       }
     });
     spdlog::info("Serving http://{}/", gateway.address().to_string());
-    std::optional<status::PageServer> metrics;
+    std::optional<http::PageServer> metrics;
     if (metrics_address) {
-      const auto page = [&] { return status::PageServer::Page{gateway.metrics(), status::kMetricsType}; };
-      metrics.emplace(*metrics_address, status::PageServer::Pages{{"/metrics", page}});
+      const auto page = [&] { return http::Reply{gateway.metrics(), 200, http::kMetricsType}; };
+      metrics.emplace(*metrics_address, http::PageServer::Pages{{"/metrics", page}});
       spdlog::info("Serving http://{}/metrics", metrics_address->to_string());
     }
     attend_until_stopped(*terminal);

@@ -1,6 +1,6 @@
 // `kestrel value`: what a holdings file is worth, at one version.
+#include "base/http/form_data.h"
 #include "base/record/basics.h"
-#include "terminal/http/form_data.h"
 #include "terminal/http/json_forms.h"
 #include "tools/cli/answer_csv.h"
 #include "tools/cli/answer_text.h"

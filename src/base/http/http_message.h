@@ -1,4 +1,4 @@
-// Requests and replies as the gateway's paths see them, and the limits on them.
+// Requests and replies as a server's handler sees them.
 #pragma once
 
 #include <map>
@@ -9,14 +9,10 @@
 
 namespace kestrel::http {
 
-inline constexpr std::size_t kMaxConnections = 2000;
-inline constexpr std::size_t kMaxOpenCalls = 1500;
-inline constexpr std::size_t kMaxKeys = 100'000;
 /// The URL and the headers together. Beast cannot hold a header of 64 KiB.
 inline constexpr std::size_t kMaxHeadBytes = 65'000;
-inline constexpr std::size_t kMaxBodyBytes = std::size_t{16} << 20U;
-inline constexpr std::size_t kMaxBytesInAllBodies = 16 * kMaxBodyBytes;
-static_assert(kMaxOpenCalls < kMaxConnections, "status and metrics must get through beside waiting calls");
+
+inline constexpr const char* kMetricsType = "text/plain; version=0.0.4";
 
 /// Bad input whose status is not 400.
 class HttpRefusal : public InputError {

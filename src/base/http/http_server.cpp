@@ -1,10 +1,10 @@
-#include "terminal/http/http_server.h"
+#include "base/http/http_server.h"
 
 #include <fmt/format.h>
 
 #include <thread>
 
-#include "terminal/http/http_connection.h"
+#include "base/http/http_connection.h"
 
 namespace kestrel::http {
 namespace {
@@ -13,10 +13,9 @@ constexpr auto kAcceptPause = std::chrono::milliseconds(50);
 
 Tcp::acceptor listen_on(asio::io_context& io, const config::HostPort& address) {
   try {
-    return {io, *Tcp::resolver(io).resolve(Tcp::v4(), address.host, std::to_string(address.port)).begin()};
+    return {io, resolve(io, address)};
   } catch (const boost::system::system_error& error) {
-    throw InputError(fmt::format("cannot listen on {}: {}. Choose another with --listen", address.to_string(),
-                                 error.code().message()));
+    throw CannotListen(fmt::format("cannot listen on {}: {}", address.to_string(), error.code().message()));
   }
 }
 
@@ -24,10 +23,11 @@ Tcp::acceptor listen_on(asio::io_context& io, const config::HostPort& address) {
 
 class HttpServer::Listener {
  public:
-  Listener(const config::HostPort& wanted, Handler handler, const OnListening& on_listening)
-      : shared_{std::move(handler)},
+  Listener(const config::HostPort& wanted, Service service, const OnListening& on_listening)
+      : shared_{std::move(service)},
         acceptor_(listen_on(io_, wanted)),
         address_{wanted.host, acceptor_.local_endpoint().port()} {
+    if (shared_.service.max_threads) shared_.fixed_pool.emplace(*shared_.service.max_threads);
     if (on_listening) on_listening(address_);
     asio::co_spawn(io_, accept(), asio::detached);
     thread_ = std::jthread([this] { io_.run(); });
@@ -66,8 +66,8 @@ class HttpServer::Listener {
   std::jthread thread_;  ///< Ends with the last connection.
 };
 
-HttpServer::HttpServer(const config::HostPort& address, Handler handler, const OnListening& on_listening)
-    : listener_(std::make_unique<Listener>(address, std::move(handler), on_listening)) {}
+HttpServer::HttpServer(const config::HostPort& address, Service service, const OnListening& on_listening)
+    : listener_(std::make_unique<Listener>(address, std::move(service), on_listening)) {}
 
 HttpServer::~HttpServer() = default;
 

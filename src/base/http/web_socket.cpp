@@ -1,4 +1,4 @@
-#include "terminal/http/web_socket.h"
+#include "base/http/web_socket.h"
 
 #include <boost/beast/websocket.hpp>
 
@@ -23,14 +23,14 @@ WebSocket::WebSocket(boost::beast::tcp_stream& stream) : stream_(std::make_uniqu
 
 WebSocket::~WebSocket() = default;
 
-asio::awaitable<HttpRequest> WebSocket::accept(http::request<http::string_body> upgrade,
-                                               HttpRequest request) {
+asio::awaitable<HttpRequest> WebSocket::accept(http::request<http::string_body> upgrade, HttpRequest request,
+                                               std::size_t max_body_bytes) {
   stream_->next_layer().expires_after(kBodyTimeout);
   co_await stream_->async_accept(upgrade, asio::use_awaitable);
   request.method = "POST";
   std::string type = co_await receive(kMaxShortMessageBytes);
   request.headers["content-type"] = std::move(type);
-  request.body = co_await receive(kMaxBodyBytes);
+  request.body = co_await receive(max_body_bytes);
   co_return request;
 }
 

@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "terminal/http/http_server.h"
-#include "terminal/http/web_socket.h"
+#include "base/http/http_server.h"
+#include "base/http/web_socket.h"
 
 namespace kestrel::http {
 
@@ -12,10 +12,11 @@ class HttpConnection;
 
 /// What a server's connections share. Only the I/O thread changes it.
 struct ListenerState {
-  Handler handler;
+  Service service;
   std::set<HttpConnection*> connections;
   std::vector<std::unique_ptr<asio::thread_pool>> idle_workers;  ///< One thread each.
-  std::size_t body_bytes = 0;                                    ///< Set aside for the requests under way.
+  std::optional<asio::thread_pool> fixed_pool;  ///< Replaces those, if the service limits its threads.
+  std::size_t body_bytes = 0;                   ///< Set aside for the requests under way.
 };
 
 class HttpConnection final : public Caller, public std::enable_shared_from_this<HttpConnection> {
@@ -43,6 +44,8 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   asio::awaitable<std::optional<HttpRequest>> read_request();
   /// Whether it came whole.
   asio::awaitable<bool> read_body(Parser* parser);
+  /// Returns if the error means only that the client has gone.
+  void refuse_if_malformed(const boost::system::error_code& error) const;
   void set_aside(std::size_t body_bytes);
   asio::awaitable<Reply> handle(HttpRequest request);
   void watch_for_hang_up();
@@ -54,6 +57,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   asio::awaitable<void> linger();
 
   ListenerState& server_;
+  const Service& service_ = server_.service;
   bool admitted_;
   boost::beast::tcp_stream stream_;
   boost::beast::flat_buffer buffer_{kMaxHeadBytes};
@@ -61,6 +65,7 @@ class HttpConnection final : public Caller, public std::enable_shared_from_this<
   std::stop_source stop_;
   std::size_t body_bytes_ = 0;
   bool answering_ = false;  ///< From a whole request until the end of its reply.
+  bool head_only_ = false;  ///< The method is HEAD, so the reply has no body.
   http::response<http::buffer_body> response_;
   std::optional<http::response_serializer<http::buffer_body>> serializer_;  ///< Once the reply has begun.
   std::optional<WebSocket> web_socket_;  ///< If the client has asked for one. It then carries the reply.

@@ -1,4 +1,4 @@
-#include "terminal/http/http_target.h"
+#include "base/http/http_target.h"
 
 #include <boost/url.hpp>
 
@@ -20,6 +20,16 @@ HttpRequest parse_target(std::string_view target) {
     request.query.emplace_back(parameter.key.decode(as_form), parameter.value.decode(as_form));
   }
   return request;
+}
+
+std::string target_of(const HttpRequest& request) {
+  const auto escaped = [](std::string_view text) {
+    return boost::urls::encode(text, boost::urls::unreserved_chars);
+  };
+  std::string target = request.path;
+  for (char separator = '?'; const auto& [name, value] : request.query)
+    target += std::exchange(separator, '&') + escaped(name) + '=' + escaped(value);
+  return target;
 }
 
 }  // namespace kestrel::http

@@ -1,39 +1,23 @@
-#include "terminal/http/http_connection.h"
+#include "base/http/http_connection.h"
 
 #include <fmt/format.h>
 #include <poll.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "terminal/http/http_input.h"
-#include "terminal/http/http_output.h"
-#include "terminal/http/http_target.h"
+#include "base/http/http_target.h"
 
 namespace kestrel::http {
 namespace {
 
 using boost::system::error_code;
 
-constexpr auto kIdleTimeout = std::chrono::minutes(2);
+constexpr std::size_t kLargestBodiesAtOnce = 16;
 constexpr auto kHangUpInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMostIdleWorkers = 8;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
 auto with_error() { return asio::as_tuple(asio::use_awaitable); }
-
-/// Returns if the error means only that the client has gone.
-void refuse_if_malformed(const error_code& error) {
-  if (error == http::error::body_limit)
-    throw HttpRefusal(413, fmt::format("a request's body takes at most {} bytes", kMaxBodyBytes));
-  if (error == http::error::header_limit || error == http::error::buffer_overflow) {
-    throw HttpRefusal(
-        414,
-        fmt::format("a URL and its headers take at most {} bytes. POST a long list of keys", kMaxHeadBytes));
-  }
-  if (error != http::error::end_of_stream &&
-      error.category() == make_error_code(http::error::bad_target).category())
-    throw InputError("the request is malformed: " + error.message());
-}
 
 HttpRequest without_body(const http::request_header<>& head) {
   HttpRequest request = parse_target(head.target());
@@ -43,8 +27,8 @@ HttpRequest without_body(const http::request_header<>& head) {
   return request;
 }
 
-asio::awaitable<Reply> run(const Handler* handler, HttpRequest request, Caller* caller) {
-  co_return (*handler)(std::move(request), *caller);
+asio::awaitable<Reply> run(const Service* service, HttpRequest request, Caller* caller) {
+  co_return service->handle(std::move(request), *caller);
 }
 
 }  // namespace
@@ -58,7 +42,7 @@ void HttpConnection::start(Tcp::socket socket, ListenerState& server) {
 
 HttpConnection::HttpConnection(Tcp::socket socket, ListenerState& server)
     : server_(server),
-      admitted_(server.connections.size() < kMaxConnections),
+      admitted_(server.connections.size() < server.service.max_connections),
       stream_(std::move(socket)),
       hang_up_timer_(stream_.get_executor()) {
   server_.connections.insert(this);
@@ -79,6 +63,7 @@ asio::awaitable<void> HttpConnection::serve() {
   do {
     serializer_.reset();
     response_ = {};
+    head_only_ = false;
     // After a request that was not read whole, its body must not be taken for the next request.
     response_.keep_alive(false);
     Reply reply;
@@ -89,7 +74,7 @@ asio::awaitable<void> HttpConnection::serve() {
       watch_for_hang_up();
       reply = co_await handle(std::move(*request));
     } catch (const std::exception&) {
-      reply = reply_to_failure(std::current_exception());
+      reply = service_.reply_to_failure(std::current_exception());
     }
     co_await write_reply(std::move(reply));
     set_aside(0);
@@ -100,35 +85,37 @@ asio::awaitable<void> HttpConnection::serve() {
 }
 
 asio::awaitable<std::optional<HttpRequest>> HttpConnection::read_request() {
-  if (!admitted_) throw HttpRefusal(429, fmt::format("{} connections are open already", kMaxConnections));
+  if (!admitted_)
+    throw HttpRefusal(429, fmt::format("{} connections are open already", service_.max_connections));
   Parser parser;
   parser.header_limit(kMaxHeadBytes);
-  parser.body_limit(kMaxBodyBytes);
-  stream_.expires_after(kIdleTimeout);
+  parser.body_limit(service_.max_body_bytes);
+  stream_.expires_after(service_.idle_timeout);
   const error_code error =
       std::get<0>(co_await http::async_read_header(stream_, buffer_, parser, with_error()));
   refuse_if_malformed(error);
   if (error) co_return std::nullopt;
   HttpRequest request = without_body(parser.get());
-  refuse_foreign_origin(request);
+  head_only_ = request.method == "HEAD";
+  service_.check_head(request);
 
-  if (WebSocket::requested(parser.get())) {
-    set_aside(kMaxBodyBytes);
-    request = co_await web_socket_.emplace(stream_).accept(parser.release(), std::move(request));
+  if (service_.max_body_bytes > 0 && WebSocket::requested(parser.get())) {
+    set_aside(service_.max_body_bytes);
+    request = co_await web_socket_.emplace(stream_).accept(parser.release(), std::move(request),
+                                                           service_.max_body_bytes);
   } else {
     const bool whole = co_await read_body(&parser);
     if (!whole) co_return std::nullopt;
     request.body = std::move(parser.get().body());
     response_.version(parser.get().version());
-    // The refusal of another method has a body, which a client that sent HEAD would take for its next reply.
-    response_.keep_alive(parser.keep_alive() && request.method != "HEAD");
+    response_.keep_alive(parser.keep_alive() && service_.keeps_connections);
   }
   set_aside(request.body.size());
   co_return request;
 }
 
 asio::awaitable<bool> HttpConnection::read_body(Parser* parser) {
-  set_aside(parser->chunked() ? kMaxBodyBytes : parser->content_length().value_or(0));
+  set_aside(parser->chunked() ? service_.max_body_bytes : parser->content_length().value_or(0));
   // Beast reads no more at once than there is room for.
   buffer_.reserve(std::min(body_bytes_, kMaxHeadBytes));
   stream_.expires_after(kBodyTimeout);
@@ -140,21 +127,37 @@ asio::awaitable<bool> HttpConnection::read_body(Parser* parser) {
   co_return !error;
 }
 
+void HttpConnection::refuse_if_malformed(const error_code& error) const {
+  if (error == http::error::body_limit)
+    throw HttpRefusal(413, fmt::format("a request's body takes at most {} bytes", service_.max_body_bytes));
+  if (error == http::error::header_limit || error == http::error::buffer_overflow) {
+    throw HttpRefusal(
+        414,
+        fmt::format("a URL and its headers take at most {} bytes. POST a long list of keys", kMaxHeadBytes));
+  }
+  if (error != http::error::end_of_stream &&
+      error.category() == make_error_code(http::error::bad_target).category())
+    throw InputError("the request is malformed: " + error.message());
+}
+
 void HttpConnection::set_aside(std::size_t body_bytes) {
   server_.body_bytes -= std::exchange(body_bytes_, 0);
-  if (server_.body_bytes + body_bytes > kMaxBytesInAllBodies)
+  if (server_.body_bytes + body_bytes > kLargestBodiesAtOnce * service_.max_body_bytes)
     throw HttpRefusal(429, "too many large requests are under way already");
   body_bytes_ = body_bytes;
   server_.body_bytes += body_bytes;
 }
 
 asio::awaitable<Reply> HttpConnection::handle(HttpRequest request) {
+  if (server_.fixed_pool)
+    co_return co_await asio::co_spawn(*server_.fixed_pool, run(&service_, std::move(request), this),
+                                      asio::use_awaitable);
   auto& idle = server_.idle_workers;
   if (idle.empty()) idle.push_back(std::make_unique<asio::thread_pool>(1));
   std::unique_ptr<asio::thread_pool> worker = std::move(idle.back());
   idle.pop_back();
   auto [failure, reply] =
-      co_await asio::co_spawn(*worker, run(&server_.handler, std::move(request), this), with_error());
+      co_await asio::co_spawn(*worker, run(&service_, std::move(request), this), with_error());
   if (idle.size() < kMostIdleWorkers) idle.push_back(std::move(worker));
   if (failure) std::rethrow_exception(failure);
   co_return std::move(reply);
@@ -175,11 +178,7 @@ void HttpConnection::watch_for_hang_up() {
 void HttpConnection::begin_reply(int status, const char* type) {
   response_.result(static_cast<unsigned>(status));
   response_.set(http::field::content_type, type);
-  response_.set(http::field::cache_control, "no-store");
-  response_.set("Content-Security-Policy",
-                "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'");
-  response_.set("Cross-Origin-Resource-Policy", "same-origin");
-  response_.set("X-Content-Type-Options", "nosniff");
+  for (const auto& [name, value] : service_.reply_headers) response_.set(name, value);
   serializer_.emplace(response_);
 }
 
@@ -190,6 +189,7 @@ asio::awaitable<void> HttpConnection::write_reply(Reply reply) {
   } else {
     response_.content_length(reply.body.size());
     begin_reply(reply.status, reply.type);
+    if (head_only_) reply.body.clear();
   }
   co_await write_body(std::move(reply.body), false);
 }
@@ -214,7 +214,7 @@ asio::awaitable<void> HttpConnection::write_body(std::string text, bool more) {
   auto& serializer = serializer_.value();
   response_.body() = {.data = text.data(), .size = text.size(), .more = more};
   while (!serializer.is_done()) {
-    if (!stream_.socket().is_open()) throw Cancelled("the connection is closed");
+    if (!stream_.socket().is_open()) throw std::runtime_error("the connection is closed");
     stream_.expires_after(kWriteTimeout);
     const error_code error = std::get<0>(co_await http::async_write_some(stream_, serializer, with_error()));
     if (error == http::error::need_buffer) break;

@@ -1,8 +1,8 @@
 // One POST and its reply, carried by a WebSocket. A browser gives a site only six plain connections in all.
 #pragma once
 
-#include "terminal/http/asio.h"
-#include "terminal/http/http_message.h"
+#include "base/http/asio.h"
+#include "base/http/http_message.h"
 
 namespace kestrel::http {
 
@@ -18,7 +18,8 @@ class WebSocket {
   ~WebSocket();
 
   /// Completes the handshake. The first message is the request's content type, and the second its body.
-  asio::awaitable<HttpRequest> accept(http::request<http::string_body> upgrade, HttpRequest request);
+  asio::awaitable<HttpRequest> accept(http::request<http::string_body> upgrade, HttpRequest request,
+                                      std::size_t max_body_bytes);
   /// Waits for the client to answer with an empty message, so that old lines cannot queue up in a browser.
   asio::awaitable<void> send(std::string line);
   asio::awaitable<void> send_last(std::string line);

@@ -1,0 +1,16 @@
+// Makes one HTTP request, and reads its reply as it comes.
+#pragma once
+
+#include <functional>
+
+#include "base/config/address.h"
+#include "base/http/http_message.h"
+
+namespace kestrel::http {
+
+/// Passes on each line of the reply's body, whatever its status. Gives true once the body has come whole,
+/// and false if `take` gives false, the connection fails or the server is silent for `patience`.
+bool fetch_lines(const config::HostPort& server, HttpRequest request, Duration patience,
+                 const std::function<bool(const std::string&)>& take);
+
+}  // namespace kestrel::http

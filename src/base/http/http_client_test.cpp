@@ -1,0 +1,84 @@
+#include "base/http/http_client.h"
+
+#include <gmock/gmock.h>
+
+#include "base/http/http_server.h"
+#include "base/os/waits.h"
+
+namespace kestrel::http {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Duration kLong = std::chrono::minutes(1);
+
+struct Fetched {
+  bool whole = false;
+  std::vector<std::string> lines;
+};
+
+Fetched fetch_from(decltype(Service::handle) handle, HttpRequest request = {"GET", "/"},
+                   Duration patience = kLong, std::size_t most_lines = SIZE_MAX) {
+  const HttpServer server({"127.0.0.1", 0}, {.handle = std::move(handle),
+                                             .check_head = [](const HttpRequest&) {},
+                                             .reply_to_failure =
+                                                 [](const auto&) {
+                                                   return Reply{"failed", 400};
+                                                 },
+                                             .max_connections = 1,
+                                             .max_body_bytes = 100,
+                                             .idle_timeout = kLong});
+  Fetched fetched;
+  fetched.whole = fetch_lines(server.address(), std::move(request), patience, [&](const std::string& line) {
+    fetched.lines.push_back(line);
+    return fetched.lines.size() < most_lines;
+  });
+  return fetched;
+}
+
+TEST(HttpClient, ARequestArrivesAsItWasGiven) {
+  const HttpRequest sent{"POST", "/a/b", {{"key", "GC=F &+%^é"}, {"key", ""}}, {{"colour", "red"}}, "body"};
+  const Fetched fetched = fetch_from(
+      [&](const HttpRequest& got, Caller&) {
+        EXPECT_EQ(std::tie(got.method, got.path, got.query), std::tie(sent.method, sent.path, sent.query));
+        return Reply{got.header("colour") + "\n" + got.body};
+      },
+      sent);
+  EXPECT_TRUE(fetched.whole);
+  EXPECT_THAT(fetched.lines, ElementsAre("red", "body"));
+}
+
+TEST(HttpClient, LinesOfAnyLengthComeWhole) {
+  const std::string large(9'000'000, 'x');
+  const Fetched fetched = fetch_from([&](const HttpRequest&, Caller& caller) {
+    for (const std::string& line : {std::string("a"), std::string(), large}) caller.send_line(line);
+    return Reply{"last"};
+  });
+  EXPECT_TRUE(fetched.whole);
+  EXPECT_TRUE(fetched.lines == std::vector<std::string>({"a", "", large, "last"}));
+}
+
+TEST(HttpClient, ARefusalIsReadEvenIfTheBodyWasNot) {
+  const Fetched fetched =
+      fetch_from(nullptr, {.method = "POST", .path = "/", .body = std::string(20'000'000, 'x')});
+  EXPECT_THAT(fetched.lines, ElementsAre("failed"));
+}
+
+Reply one_line_and_silence(const HttpRequest&, Caller& caller) {
+  caller.send_line("first");
+  EXPECT_TRUE(os::stopped_during(kLong, caller.stop_token()));
+  return {};
+}
+
+TEST(HttpClient, ALineIsPassedOnBeforeTheReplyEnds) {
+  const Fetched fetched = fetch_from(one_line_and_silence, {"GET", "/"}, kLong, 1);
+  EXPECT_FALSE(fetched.whole);
+  EXPECT_THAT(fetched.lines, ElementsAre("first"));
+}
+
+TEST(HttpClient, ASilentServerIsGivenUp) {
+  EXPECT_FALSE(fetch_from(one_line_and_silence, {"GET", "/"}, std::chrono::milliseconds(50)).whole);
+}
+
+}  // namespace
+}  // namespace kestrel::http
