@@ -29,12 +29,16 @@ constexpr double kOldValuesShare = 1.0 / 4;
 /// Each section's repair window, which is larger only if the feed expects a larger cache than this one.
 constexpr double kWindowShare = 1.0 / 6;
 
-/// Recoding a page costs twenty times as much as taking it from the air. So it has to free this share of the
-/// page's size in the ring. The reports of an ordinary turn are a tenth of the pages, and those of a burst
-/// half.
+/// Recoding a page costs many times as much as taking it from the air, and every busy page is recoded once a
+/// turn however little that frees. So it has to make up this share of what the cache would still lack.
 constexpr double kLeastGainFromRecoding = 0.25;
-/// Recoding takes time, so it starts while this share of the cache is still free.
-constexpr double kRecodingHeadStart = 1.0 / 32;
+/// Recoding takes time, so it starts while there is still this share of the cache for a read's sudden needs,
+/// and room for the reports that come before the first pages are done.
+constexpr double kRecodingHeadStart = 1.0 / 128;
+constexpr Duration kRecodingDelay = 500ms;
+/// When reports come faster than the oldest in the ring did, recoding frees less than arrives until it has
+/// been through every page. It starts early enough to have this long for that.
+constexpr Duration kRecodingLead = 4s;
 
 std::size_t share_of(std::size_t bytes, double share) {
   return static_cast<std::size_t>(static_cast<double>(bytes) * share);
@@ -118,6 +122,15 @@ Version CachePolicy::spare_through(Section section, Keep keep) const {
   return std::min({through, oldest_hold(section), ring.last_before_window()});
 }
 
+bool CachePolicy::has_old_values(Section section, Version since) const {
+  const ReportRing& ring = rings_[section];
+  const Version aired = ring.head() - std::min(ring.head(), disks_.versions_in(kUsualLag));
+  for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
+    if (since >= aired || old_values_.coverage(take_lowest(groups)).reach(since) < aired) return false;
+  }
+  return since < aired;
+}
+
 void CachePolicy::trim(Section section) {
   ReportRing& ring = rings_[section];
   const bool cramped = is_over() && ring.memory_bytes() > share_of(cache_bytes_, kWindowShare);
@@ -171,48 +184,77 @@ void CachePolicy::evict(GroupSet groups, Instant now) {
   if (is_over()) trim(section_of(lowest));
 }
 
-Version CachePolicy::worth_recoding(Section section, GroupSet groups) const {
-  const ReportRing& ring = rings_[section];
-  Version limit = spare_through(section, Keep::kForSnapshotsAndRepair);
-  // The other groups are evicted in their turn, and hold the ring back until then.
-  for (GroupSet others = groups_of(section) & layout_.all_groups() & ~groups; others != 0;)
-    limit = std::min(limit, pages_.table(take_lowest(others)).oldest());
-  if (limit <= ring.tail()) return 0;
-
-  // The reports of half a turn at the present rate foretell a burst's size.
-  const auto lowest = static_cast<GroupIndex>(std::countr_zero(groups));
-  const Duration period = disks_.plan(lowest).period;
-  const Version second_ago = ring.head() - std::min(ring.head(), disks_.versions_in(1s));
-  const std::size_t growth = share_of(ring.bytes_between(second_ago, ring.head()), seconds(period) / 2);
-  const bool overdue = ring.entries().size() > disks_.versions_in(2 * disks_.cycle());
-  if (!overdue && memory_bytes() + growth + share_of(cache_bytes_, kRecodingHeadStart) < budget_) return 0;
-
-  const auto pays = [&](Version before, std::size_t page_bytes) {
-    return ring.bytes_between(ring.tail(), before) + growth >= share_of(page_bytes, kLeastGainFromRecoding);
-  };
-  // Pages that have missed their airing would hold the ring back for another turn.
-  const Version missed =
-      std::min(limit, ring.head() -
-                          std::min(ring.head(), disks_.versions_in(disks_.longest_turn(lowest) + kUsualLag)));
-  std::size_t all_bytes = 0;
-  std::size_t missed_bytes = 0;
-  while (groups != 0) {
-    const GroupIndex group = take_lowest(groups);
-    all_bytes += disks_.plan(group).bytes;
-    pages_.table(group).each_before(
-        missed, [&](PageNumber, const CachedPage& cached) { missed_bytes += cached.size; });
+double CachePolicy::shortfall(GroupSet groups) const {
+  double bytes = static_cast<double>(memory_bytes() - pages_.wasted_bytes() +
+                                     share_of(cache_bytes_, kRecodingHeadStart)) -
+                 static_cast<double>(budget_);
+  for (GroupSet left = layout_.all_groups(); left != 0;) {
+    const GroupIndex group = take_lowest(left);
+    const bool wanted = (groups & only(group)) != 0;
+    if (wanted && !lacks_pages(groups)) continue;
+    bytes -= static_cast<double>(pages_.table(group).page_bytes());
+    if (wanted) bytes += static_cast<double>(disks_.plan(group).bytes);
   }
-  if (pays(limit, all_bytes)) return limit;
-  return missed > ring.tail() && pays(missed, missed_bytes) ? missed : 0;
+  for (const ReportRing& ring : rings_) {
+    const double rate = report_rate(ring, 1s);
+    bytes += rate * seconds(kRecodingDelay) +
+             std::max(rate - report_rate(ring, disks_.cycle()), 0.0) * seconds(kRecodingLead);
+  }
+  return bytes;
+}
+
+double CachePolicy::report_rate(const ReportRing& ring, Duration span) const {
+  const Version versions = std::min<Version>(disks_.versions_in(span), ring.entries().size());
+  if (versions == 0) return 0;
+  return static_cast<double>(ring.bytes_between(ring.head() - versions, ring.head())) /
+         seconds(disks_.report_interval() * versions);
+}
+
+CachePolicy::Recodable CachePolicy::recodable(Section section) const {
+  const ReportRing& ring = rings_[section];
+  Recodable found{section, groups_with_room() & groups_of(section), ring.tail()};
+  if (found.groups == 0) return found;
+  found.before = spare_through(section, Keep::kForSnapshotsAndRepair);
+  // The other groups are evicted in their turn, and hold the ring back until then.
+  for (GroupSet others = groups_of(section) & layout_.all_groups() & ~found.groups; others != 0;)
+    found.before = std::min(found.before, pages_.table(take_lowest(others)).oldest());
+  found.bytes = static_cast<double>(ring.bytes_between(ring.tail(), found.before));
+
+  const auto lowest = static_cast<GroupIndex>(std::countr_zero(found.groups));
+  const Version turn = disks_.versions_in(disks_.longest_turn(lowest) + kUsualLag);
+  found.missed_before = std::min(found.before, ring.head() - std::min(ring.head(), turn));
+  const double unrecoded = report_rate(ring, disks_.cycle()) * seconds(disks_.plan(lowest).period);
+  found.gain =
+      std::max(found.bytes, unrecoded - static_cast<double>(ring.bytes_between(found.before, ring.head())));
+  return found;
 }
 
 void CachePolicy::recode() {
-  for (const Section section : kSections) {
-    const GroupSet groups = groups_with_room() & groups_of(section);
-    const Version before = groups != 0 && recoder_.has_room() ? worth_recoding(section, groups) : 0;
-    const Version target = std::min(rings_[section].head(), oldest_hold(section));
-    while (before != 0 && recoder_.has_room() && recoder_.start(groups, before, target)) continue;
+  if (!recoder_.has_room()) return;
+  if (shortfall(layout_.all_groups()) > 0) drop_spare_old_values();
+  const bool is_short = shortfall(layout_.all_groups()) > 0;
+  const auto start = [&](const Recodable& pages, Version before) {
+    const ReportRing& ring = rings_[pages.section];
+    const Version target = std::min(ring.head(), oldest_hold(pages.section));
+    while (before > ring.tail() && recoder_.has_room() && recoder_.start(pages.groups, before, target))
+      continue;
+  };
+  std::array sections{recodable(kFirstSection), recodable(kOtherSection)};
+  if (sections[0].bytes < sections[1].bytes) std::swap(sections[0], sections[1]);
+  // Pages that have missed their airing would hold the ring back for another turn, and every read scans it.
+  for (const Recodable& pages : sections) {
+    if (is_short || rings_[pages.section].entries().size() > disks_.versions_in(2 * disks_.cycle()))
+      start(pages, pages.missed_before);
   }
+  const double lacking = shortfall(groups_with_room());
+  const double lacking_after = lacking - sections[0].bytes - sections[1].bytes;
+  if (lacking <= 0 || sections[0].gain + sections[1].gain < lacking_after * kLeastGainFromRecoding) return;
+  start(sections[0], sections[0].before);
+  if (lacking > sections[0].bytes) start(sections[1], sections[1].before);
+}
+
+void CachePolicy::drop_spare_old_values() {
+  old_values_.drop_through(holds_.empty() ? rings_[kFirstSection].head() : std::ranges::min(holds_));
 }
 
 void CachePolicy::tidy(Instant now) {
@@ -241,14 +283,16 @@ void CachePolicy::fit(std::size_t bytes, Instant now) {
   tidy(now);
   if (!is_over()) return;
 
-  old_values_.drop_through(holds_.empty() ? rings_[kFirstSection].head() : std::ranges::min(holds_));
+  drop_spare_old_values();
   old_values_.shrink_to(share_of(cache_bytes_, kOldValuesShare));
   for (const Section section : kSections) {
     const ReportRing& ring = rings_[section];
     const auto costs_too_much = [&](Version hold) {
       return hold < ring.head() && ring.bytes_between(hold, ring.head()) > share_of(cache_bytes_, kHoldShare);
     };
-    while (costs_too_much(oldest_hold(section))) holds_from_[section] = oldest_hold(section) + 1;
+    while (costs_too_much(oldest_hold(section)) ||
+           (is_over() && has_old_values(section, oldest_hold(section))))
+      holds_from_[section] = oldest_hold(section) + 1;
     if (is_over()) trim(section);
   }
   if (is_over() && pages_.wasted_bytes() > share_of(cache_bytes_, kWasteShare)) pages_.compact();

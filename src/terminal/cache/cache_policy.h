@@ -56,10 +56,22 @@ class CachePolicy {
   /// What a ring is to keep besides the reports that cached pages need. Each includes those after it.
   enum class Keep : std::uint8_t { kForSnapshotsAndRepair, kForPagesInFlight, kNothing };
 
+  /// The pages of a section whose recoding would shorten its ring.
+  struct Recodable {
+    Section section;
+    GroupSet groups = 0;
+    Version before = 0;
+    Version missed_before = 0;  ///< Those older than this have missed their airing.
+    double bytes = 0;           ///< What the ring has before them.
+    double gain = 0;            ///< What it would have if nothing were recoded.
+  };
+
   [[nodiscard]] bool is_over() const { return memory_bytes() > budget_; }
   /// The keys, those and the first group, or all groups: the most of these whose pages could all be cached.
   [[nodiscard]] GroupSet groups_with_room() const;
   [[nodiscard]] Version oldest_hold(Section section) const;
+  /// Whether a snapshot at this version could do without the ring and the older pages.
+  [[nodiscard]] bool has_old_values(Section section, Version since) const;
   /// The version up to which the ring's reports are of use to cached pages alone.
   [[nodiscard]] Version spare_through(Section section, Keep keep) const;
   /// Lets go of the reports that nothing needs.
@@ -69,9 +81,13 @@ class CachePolicy {
   void cut(Section section, Keep keep, std::size_t bytes);
   /// Evicts pages of these groups of one section while memory is over.
   void evict(GroupSet groups, Instant now);
-  /// The version before which a section's pages are worth recoding now, or zero.
-  [[nodiscard]] Version worth_recoding(Section section, GroupSet groups) const;
+  /// The bytes that the cache will soon lack, if it is to hold every page of these groups and no others.
+  [[nodiscard]] double shortfall(GroupSet groups) const;
+  /// The bytes a second of the ring's last reports.
+  [[nodiscard]] double report_rate(const ReportRing& ring, Duration span) const;
+  [[nodiscard]] Recodable recodable(Section section) const;
   void recode();
+  void drop_spare_old_values();
   void tidy(Instant now);
 
   const Layout& layout_;

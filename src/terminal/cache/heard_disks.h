@@ -43,6 +43,7 @@ class HeardDisks {
   [[nodiscard]] Duration longest_turn(GroupIndex group) const {
     return from_seconds(seconds(plan(group).period) * std::max(seconds(cycle_) / seconds(slowest_), 1.0));
   }
+  [[nodiscard]] Duration report_interval() const { return report_interval_; }
   [[nodiscard]] Version versions_in(Duration span) const {
     return static_cast<Version>(span / report_interval_);
   }

@@ -23,8 +23,13 @@ std::size_t range_bytes(ByteView stored) {
   return kRangeSizesBytes + stored[0] + std::max<std::size_t>(stored[1], 1) - 1;
 }
 
-/// The pages that one disk airs are replaced or evicted in the order in which they came.
-PageArena::Lane lane_of(GroupIndex group, bool aired) { return section_of(group) * 2U + (aired ? 1 : 0); }
+/// Each lane has a chunk that is partly empty, so the later groups of a wide schema share one.
+constexpr GroupIndex kLastGroupWithLanes = 5;
+
+/// A group's pages are replaced, recoded or evicted in the order in which they came.
+PageArena::Lane lane_of(GroupIndex group, bool aired) {
+  return std::min(group, kLastGroupWithLanes) * 2U + (aired ? 1 : 0);
+}
 
 }  // namespace
 
@@ -145,15 +150,10 @@ void PageCache::erase(GroupIndex group, PageNumber page) {
 
 void PageCache::set_range(PageNumber page, const KeyRange& range) {
   set_indexed(page, false);
-  CachedPage& cached = *tables_[kKeyGroup].find(record_id(page, 0));
+  CachedPage cached = *tables_[kKeyGroup].find(record_id(page, 0));
+  cached.indexed = true;
   Bytes scratch;
-  const ByteView stored = arena_.read(cached.location, cached.size, scratch);
-  const ByteView coded = stored.subspan(range_bytes(stored));
-  const Bytes bounds = write_range(range);
-  const PageArena::Location moved = arena_.add(lane_of(kKeyGroup, false), {bounds, coded});
-  arena_.remove(std::exchange(cached.location, moved), cached.size);
-  cached.size = static_cast<std::uint16_t>(bounds.size() + coded.size());
-  set_indexed(page, true);
+  store(kKeyGroup, page, cached, &range, image(kKeyGroup, cached, scratch).coded);
 }
 
 void PageCache::apply(Section section, Version version, const RangeChange& change) {
@@ -260,6 +260,7 @@ std::size_t PageCache::memory_bytes() const {
 
 void PageCache::check_invariants() const {
   std::size_t bytes = 0;
+  std::size_t counted = 0;
   std::size_t indexed = 0;
   for (std::size_t index = 0; index < layout_.group_count(); ++index) {
     const auto group = static_cast<GroupIndex>(index);
@@ -278,9 +279,10 @@ void PageCache::check_invariants() const {
       indexed += cached.indexed ? 1 : 0;
       bytes += cached.size;
     });
+    counted += table.page_bytes();
     KESTREL_ASSERT(oldest == table.oldest() && pages == table.pages() + table.suspect_pages());
   }
-  KESTREL_ASSERT(bytes == arena_.live_bytes() && indexed == key_index_.size());
+  KESTREL_ASSERT(bytes == counted && bytes == arena_.live_bytes() && indexed == key_index_.size());
 }
 
 }  // namespace kestrel::core

@@ -33,6 +33,7 @@ const CachedPage* PageTable::find(RecordId id) const {
 void PageTable::count_out(const Shelf& shelf) {
   for (const CachedPage& cached : shelf) {
     if (cached.first_slot == 0) --(cached.suspect ? suspect_pages_ : pages_);
+    page_bytes_ -= cached.size;
   }
   entry_bytes_ -= heap_bytes(shelf.capacity() * sizeof(CachedPage));
 }
@@ -42,6 +43,7 @@ void PageTable::count_in(std::size_t index) {
   oldest_[index] = kNever;
   for (const CachedPage& cached : shelf) {
     if (cached.first_slot == 0) ++(cached.suspect ? suspect_pages_ : pages_);
+    page_bytes_ += cached.size;
     if (!cached.suspect) oldest_[index] = std::min<Version>(oldest_[index], cached.version);
   }
   if (shelf.empty()) shelf = Shelf();

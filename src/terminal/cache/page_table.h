@@ -59,6 +59,8 @@ class PageTable {
 
   [[nodiscard]] std::size_t pages() const { return pages_; }
   [[nodiscard]] std::size_t suspect_pages() const { return suspect_pages_; }
+  /// What its pages take in the arena.
+  [[nodiscard]] std::size_t page_bytes() const { return page_bytes_; }
 
   [[nodiscard]] std::size_t memory_bytes() const;
 
@@ -76,6 +78,7 @@ class PageTable {
   std::vector<Version> oldest_;  ///< By shelf.
   std::size_t pages_ = 0;
   std::size_t suspect_pages_ = 0;
+  std::size_t page_bytes_ = 0;
   std::size_t entry_bytes_ = 0;
 };
 

@@ -137,6 +137,18 @@ TEST(CachePolicy, ABurstEvictsPagesOnlyIfThereIsNoTimeToRecodeThem) {
   EXPECT_LT(fewest_pages_in_a_burst([](const auto&) {}), all);
 }
 
+TEST(CachePolicy, AMarketThatFitsOnlyWithAShortRingIsKeptWhole) {
+  Rig rig(noisy_store(kRecords, 450), 10'400'000);
+  rig.loss = 0;
+  rig.power_on();
+  rename_too(rig, 8, 450);
+  rig.run(3 * rig.status().cycle + 60s);
+  for (int round = 0; round < 40; ++round) {
+    run_within_cache(rig, 500ms);
+    ASSERT_EQ(rig.status().pages_held, rig.status().pages_on_air) << round;
+  }
+}
+
 TEST(CachePolicy, GustsOfUpdatesAloneCauseNoRecoding) {
   Rig rig(noisy_store(kRecords, 450), 10'400'000);
   std::size_t jobs = 0;
