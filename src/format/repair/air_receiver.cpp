@@ -37,7 +37,7 @@ std::optional<wire::RowPacket> AirReceiver::receive(ByteView datagram, Instant a
   if (block != nullptr) take_block(*block, on_block);
   const auto* packet = std::get_if<wire::RowPacket>(&received);
   if (packet == nullptr) return std::nullopt;
-  if (wire::channel_of(packet->id) == wire::Channel::kRepair) return *packet;
+  if (wire::channel_of(packet->id) != wire::Channel::kBulk) return *packet;
   vouchers_.take(*packet, arrival, [&](const Role& role, const wire::RowPacket& vouched) {
     use(role, vouched, arrival, on_block);
   });

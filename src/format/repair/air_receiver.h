@@ -22,7 +22,7 @@ class AirReceiver {
   AirReceiver(FeedId feed, const wire::PublicKey& root, std::uint32_t least_key_serial = 0,
               ReceiverMemory memory = {});
 
-  /// Gives back a packet of the reports' repair. With `may_hold`, a report block may wait for flush(), so
+  /// Gives back a row or a sum of the reports. With `may_hold`, a report block may wait for flush(), so
   /// that one signature check does for many.
   std::optional<wire::RowPacket> receive(ByteView datagram, Instant arrival, const OnBlock& on_block,
                                          bool may_hold = false);

@@ -96,6 +96,15 @@ bool LinearSystem::involves(std::uint64_t row) const {
   return column < columns_.size() && columns_[column].row == row;
 }
 
+bool LinearSystem::depends_only_on(std::uint64_t row, std::uint64_t from) const {
+  const auto older = static_cast<std::ptrdiff_t>(column_of({from, 0}));
+  return std::ranges::any_of(equations_, [&](const Equation& equation) {
+    return columns_[equation.pivot].row == row &&
+           std::count_if(equation.coefficients.begin(), equation.coefficients.begin() + older, is_nonzero) <=
+               1;
+  });
+}
+
 std::size_t LinearSystem::memory_bytes() const {
   if (equations_.empty()) return 0;
   return columns_.capacity() * sizeof(Unknown) +

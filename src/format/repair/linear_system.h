@@ -28,6 +28,8 @@ class LinearSystem {
   /// Those that are in an equation, oldest first.
   [[nodiscard]] const std::vector<Unknown>& unknowns() const { return columns_; }
   [[nodiscard]] bool involves(std::uint64_t row) const;
+  /// Whether an equation gives this row once the unknowns from the row `from` on are known.
+  [[nodiscard]] bool depends_only_on(std::uint64_t row, std::uint64_t from) const;
   [[nodiscard]] std::size_t equations() const { return equations_.size(); }
   [[nodiscard]] std::size_t memory_bytes() const;
 
