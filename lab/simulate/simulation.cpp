@@ -6,13 +6,25 @@
 namespace kestrel::lab::simulate {
 namespace {
 
-std::size_t draw_records(Dice& dice, bool bulky) {
-  if (bulky) return dice.count(500, 1000);
+enum class Market : std::uint8_t {
+  kUsual,
+  kBulky,  ///< A few long records, which every update rewrites.
+  kVast,   ///< Hundreds of pages, so that filters of ids are inexact, and series of keys that come and go.
+};
+
+Market draw_market(Dice dice) {
+  if (dice.chance(0.1)) return Market::kBulky;
+  return dice.chance(0.08) ? Market::kVast : Market::kUsual;
+}
+
+std::size_t draw_records(Dice& dice, Market market) {
+  if (market == Market::kBulky) return dice.count(500, 1000);
+  if (market == Market::kVast) return dice.count(30'000, 70'000);
   return dice.chance(0.05) ? dice.below(3) : dice.count(30, 12'000);
 }
 
 /// The link is sized to the data, so that a cycle takes from a few seconds to about a minute.
-broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records, bool bulky) {
+broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t records, Market market) {
   const std::size_t data_bytes = records * traffic.record_bytes();
   broadcast::AirSettings air{
       .rate_bits_per_second = static_cast<std::uint64_t>(
@@ -25,7 +37,8 @@ broadcast::AirSettings draw_air(Dice& dice, const Traffic& traffic, std::size_t 
       .other_repair_speed = dice.pick({1.8, 1.8, 0.5}),
       .hot_records = dice.pick<std::size_t>({0, 20, 300, 10'000})};
   // Far more than fits, so that records air as rows.
-  if (bulky) air.terminal_cache_bytes = records * 300;
+  if (market == Market::kBulky) air.terminal_cache_bytes = records * 300;
+  if (market == Market::kVast) air.terminal_cache_bytes *= 4;
   if (air.max_packet_bytes == 9000) air.rate_bits_per_second += 2'000'000;
   for (std::size_t left = dice.below(200); left > 0; --left)
     air.popular_keys.push_back(traffic.key(traffic.any_number(dice)));
@@ -46,12 +59,13 @@ class Run {
       : result_(result),
         trace_(trace),
         dice_(seed, 0),
-        bulky_(Dice(seed, 1).chance(0.1)),
-        records_(draw_records(dice_, bulky_)),
-        traffic_(dice_.fork(), records_, bulky_),
-        air_(draw_air(dice_, traffic_, records_, bulky_)),
+        market_(draw_market(Dice(seed, 1))),
+        records_(draw_records(dice_, market_)),
+        traffic_(dice_.fork(), records_, market_ == Market::kBulky),
+        air_(draw_air(dice_, traffic_, records_, market_)),
         updates_per_version_(dice_.count(2, 120)),
         run_chance_(dice_.maybe(0.002, 0.05)),
+        series_chance_(market_ == Market::kVast ? dice_.spread(0.1, 0.8) : 0),
         between_faults_(dice_.span(2s, 100s)),
         between_hostile_batches_(dice_.pick<Duration>({10s, 40s, 1000h, 1000h})),
         cluster_(draw_cluster(dice_.fork())),
@@ -99,6 +113,7 @@ class Run {
     for (auto& site : sites_) site->finish(now_);
     result_.tally["models retrained"] += exchange_.tap().retrainings();
     if (exchange_.tap().heard_row_disk()) ++result_.tally["runs in which a group airs as rows"];
+    if (market_ == Market::kVast) ++result_.tally["runs on a vast market"];
     result_.tally["takeovers"] += exchange_.takeovers() - 1;
     result_.tally["simulated seconds"] += static_cast<std::uint64_t>(seconds(now_));
   }
@@ -120,6 +135,7 @@ class Run {
     // A feed with no records has nothing to update, and must acknowledge all the same.
     if (batch.commands.empty()) batch.commands.push_back({Command::Kind::kDelete, "absent"});
     if (dice_.chance(run_chance_)) traffic_.add_run(chronicle.schema(), 1200, batch);
+    if (series_chance_ > 0 && dice_.chance(series_chance_)) traffic_.add_series(chronicle.schema(), batch);
     return batch;
   }
 
@@ -234,7 +250,7 @@ class Run {
     if (left && left->pinned) {
       tell(kPinsNeedLighterLoad, left->description);
       updates_per_version_ = 2;
-      run_chance_ = 0;
+      run_chance_ = series_chance_ = 0;
       left = await_answers();
     }
     acting_ = "after healing";
@@ -262,12 +278,13 @@ class Run {
   RunResult& result_;
   bool trace_;
   Dice dice_;
-  bool bulky_;
+  Market market_;
   std::size_t records_;
   Traffic traffic_;
   broadcast::AirSettings air_;
   std::size_t updates_per_version_;
   double run_chance_;
+  double series_chance_;
   Duration between_faults_;
   Duration between_hostile_batches_;
   ClusterSettings cluster_;

@@ -51,6 +51,8 @@ class Trader {
     bool waiting = false;  ///< For records, during a gap.
   };
 
+  /// Asks once for a few keys that have just been delisted, and does not wait.
+  void glance(Time now);
   /// Drops a read of keys that is still waiting, has the terminal forget them, and plans to ask for them
   /// again.
   void change_view(const Schema& schema, Time now);

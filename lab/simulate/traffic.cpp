@@ -131,6 +131,25 @@ void Traffic::add_run(const Schema& schema, std::size_t longest, Batch& batch) {
   }
 }
 
+void Traffic::add_series(const Schema& schema, Batch& batch) {
+  constexpr std::size_t kMostExpiring = 8;
+  constexpr std::size_t kMostExpired = 3000;
+  if (expiring_.size() > dice_.below(kMostExpiring)) {
+    std::swap(expiring_[dice_.below(expiring_.size())], expiring_.back());
+    for (auto [number, end] = expiring_.back(); number < end; ++number) {
+      batch.commands.push_back({Command::Kind::kDelete, key(number)});
+      expired_.push_back(number);
+      if (expired_.size() > kMostExpired) expired_.pop_front();
+    }
+    return expiring_.pop_back();
+  }
+  std::size_t number = dice_.below(key_space_);
+  for (std::size_t parts = dice_.count(2, 5); parts > 0; --parts) {
+    const std::size_t end = expiring_.emplace_back(number, number + dice_.count(60, 300)).second;
+    for (; number < end; ++number) batch.commands.push_back(whole_record(schema, key(number)));
+  }
+}
+
 Batch Traffic::hostile_batch(const Schema& schema) {
   Batch batch;
   const std::size_t kind = dice_.below(6);

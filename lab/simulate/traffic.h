@@ -1,6 +1,8 @@
 // A random schema, its records, and what publishers do to them.
 #pragma once
 
+#include <deque>
+
 #include "lab/simulate/truth.h"
 
 namespace kestrel::lab::simulate {
@@ -29,6 +31,11 @@ class Traffic {
   void add_updates(const Chronicle& chronicle, std::size_t count, Batch& batch);
   /// Lists or delists a run of neighbours, which splits or merges pages.
   void add_run(const Schema& schema, std::size_t longest, Batch& batch);
+  /// Lists a run of neighbours, or delists a part of one that it listed earlier, as short-dated options come and
+  /// go. So a key may move and leave, and its page close, before the page that it came from has aired again.
+  void add_series(const Schema& schema, Batch& batch);
+  /// The numbers of the keys that add_series() delisted last.
+  [[nodiscard]] const std::deque<std::size_t>& expired() const { return expired_; }
   /// A legal batch that is meant to be hard on the servers.
   Batch hostile_batch(const Schema& schema);
 
@@ -52,6 +59,8 @@ class Traffic {
   std::map<std::string, Style> styles_;  ///< By field name.
   Schema first_schema_;
   std::size_t record_bytes_ = 0;
+  std::vector<std::pair<std::size_t, std::size_t>> expiring_;  ///< The first and the end of each part.
+  std::deque<std::size_t> expired_;
 };
 
 }  // namespace kestrel::lab::simulate
