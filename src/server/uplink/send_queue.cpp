@@ -9,6 +9,10 @@ namespace kestrel::uplink {
 void SendQueue::configure(const broadcast::AirSettings& settings) {
   const broadcast::Pacer pacer(settings);
   rate_ = pacer.rate();
+  // What left under a higher rate must not silence the feed now.
+  const double link_rate =
+      static_cast<double>(settings.rate_bits_per_second) / 8 / (1 + settings.encapsulation_overhead);
+  if (link_rate < std::exchange(link_rate_, link_rate)) last_second_ = {};
   max_packet_bytes_ = settings.max_packet_bytes;
   burst_ = from_seconds(pacer.burst_bytes() / rate_);
 }
@@ -35,7 +39,9 @@ void SendQueue::add(std::vector<Bytes> datagrams, Instant now) {
 }
 
 std::vector<Bytes> SendQueue::take(Instant now) {
-  const Instant start = emptied_ = std::max(emptied_, now - burst_);
+  emptied_ = std::max(emptied_, now - burst_);
+  const double room = link_rate_ - static_cast<double>(last_second_.bytes(now));
+  taken_bytes_ = 0;
   std::vector<Bytes> due;
   for (; !waiting_.empty(); waiting_.pop_front()) {
     auto& [added, datagram] = waiting_.front();
@@ -43,16 +49,20 @@ std::vector<Bytes> SendQueue::take(Instant now) {
     if (now - added <= kTakeoverTimeout) {
       // A packet that was made before the settings changed may be larger than the bucket.
       if (emptied_ + std::min(air_time(bytes), burst_) > now) break;
+      if (static_cast<double>(taken_bytes_ + bytes) > room) break;
       emptied_ += air_time(bytes);
+      taken_bytes_ += bytes;
       due.push_back(std::move(datagram));
     }
     waiting_bytes_ -= bytes;
   }
-  taken_ = emptied_ - start;
   return due;
 }
 
-void SendQueue::sent(Instant now) { emptied_ = std::max(emptied_, now - burst_ + taken_); }
+void SendQueue::sent(Instant now) {
+  emptied_ = std::max(emptied_, now - burst_ + air_time(taken_bytes_));
+  last_second_.add(now, taken_bytes_);
+}
 
 bool SendQueue::busy(Instant now) const {
   return !waiting_.empty() || emptied_ + air_time(max_packet_bytes_) > now;

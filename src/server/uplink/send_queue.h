@@ -4,11 +4,14 @@
 #include <deque>
 
 #include "base/record/bytes.h"
+#include "format/wire/last_second.h"
 #include "server/broadcast/air_settings.h"
 
 namespace kestrel::uplink {
 
 /// A queue behind a shallow token bucket. In any span it gives no more than the pacer's rate and one burst.
+/// That keeps each second within the link's rate, unless it holds bursts of one size of packets and the pace
+/// of another. So the queue also counts what it has sent.
 class SendQueue {
  public:
   /// The least time between two takes that is worth waking for.
@@ -42,10 +45,12 @@ class SendQueue {
   [[nodiscard]] Duration air_time(std::size_t bytes) const;
 
   double rate_ = 1;
+  double link_rate_ = 0;
   std::size_t max_packet_bytes_ = 0;
   Duration burst_{};
   Instant emptied_;              ///< The bucket holds the air since then, up to `burst_`.
-  Duration taken_{};             ///< The air of the last take.
+  std::size_t taken_bytes_ = 0;  ///< By the last take.
+  wire::LastSecond last_second_;
   std::deque<Waiting> waiting_;  ///< A poll adds no more than the pacer's depth beyond the bucket's room.
   std::size_t waiting_bytes_ = 0;
 };

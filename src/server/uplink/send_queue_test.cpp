@@ -20,6 +20,12 @@ class ShapedLink {
     queue_.configure(settings_);
   }
 
+  void change_packet_bytes(std::size_t bytes) {
+    settings_.max_packet_bytes = bytes;
+    pacer_.change(settings_);
+    queue_.configure(settings_);
+  }
+
   void poll(Duration ahead) {
     pacer_.left_at(queue_.free_at(now, ahead));
     unused_bytes += pacer_.refill(now);
@@ -29,10 +35,10 @@ class ShapedLink {
 
   /// Sends after being held up for `delay`, and sleeps until the next take.
   void send(Duration delay = {}) {
-    const std::size_t packets = queue_.take(now).size();
+    const std::vector<Bytes> packets = queue_.take(now);
     now += delay;
-    for (std::size_t packet = 0; packet < packets; ++packet) carry();
-    if (packets > 0) queue_.sent(now);
+    for (const Bytes& packet : packets) carry(static_cast<double>(wire::air_bytes(packet)));
+    if (!packets.empty()) queue_.sent(now);
     now = queue_.next_take(now);
   }
 
@@ -46,15 +52,14 @@ class ShapedLink {
   double busiest_second_bits = 0;
 
  private:
-  void carry() {
-    const double bytes =
-        static_cast<double>(settings_.max_packet_bytes) * (1 + settings_.encapsulation_overhead);
+  void carry(double packet_bytes) {
+    const double bytes = packet_bytes * (1 + settings_.encapsulation_overhead);
     const double rate = static_cast<double>(settings_.rate_bits_per_second) / 8 * 1.025;
     shaper_free_ = std::max(shaper_free_, now) + from_seconds(bytes / rate);
     deepest_queue_bytes = std::max(deepest_queue_bytes, seconds(shaper_free_ - now) * rate);
     second_.add(now, static_cast<std::size_t>(bytes));
     busiest_second_bits = std::max(busiest_second_bits, 8 * static_cast<double>(second_.bytes(now)));
-    sent_bytes_ += static_cast<double>(settings_.max_packet_bytes);
+    sent_bytes_ += packet_bytes;
   }
 
   broadcast::AirSettings settings_;
@@ -83,6 +88,19 @@ TEST(SendQueue, NeverPassesTheRateOrA16KbQueueHoweverItIsHeldUp) {
     EXPECT_LE(link.busiest_second_bits, settings.rate_bits_per_second);
     EXPECT_GT(link.share_used(), 0.95);
   }
+}
+
+TEST(SendQueue, NeverPassesTheRateWhileTheSizeOfPacketsChanges) {
+  constexpr std::uint64_t kRate = 2'000'000;
+  ShapedLink link({.rate_bits_per_second = kRate});
+  std::mt19937 dice(1);  // NOLINT(cert-msc*)
+  while (link.now < ShapedLink::kStart + 10min) {
+    if (dice() % 100 == 0) link.now += 1ms * static_cast<int>(dice() % 100);
+    link.poll(1ms);
+    if (dice() % 200 == 0) link.change_packet_bytes(std::array{576U, 1200U, 1500U, 9000U}.at(dice() % 4));
+    link.send();
+  }
+  EXPECT_LE(link.busiest_second_bits, kRate);
 }
 
 TEST(SendQueue, LosesNoAirToCommitsAndKeepsNoReportWaiting) {
