@@ -68,8 +68,10 @@ Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store,
       rest = rest.subspan(builder.add(rest));
     const std::size_t bytes_read = builder.bytes_read();
     Proposal proposal = std::move(builder).finish(admission.largest);
-    const std::size_t air = proposal.changes.size();
-    if (air > 0) air_for_weight_ = (air_for_weight_ + share(air, total_weight(batches))) / 2;
+    // Even a batch that changes nothing is acknowledged only once its version has aired, so it needs room.
+    const std::size_t air = std::max<std::size_t>(proposal.changes.size(), 1);
+    if (!proposal.changes.empty())
+      air_for_weight_ = (air_for_weight_ + share(air, total_weight(batches))) / 2;
     if (air <= admission.room && bytes_read <= kMostBytesRead) {
       proposal.spent = std::move(batches);
       return proposal;

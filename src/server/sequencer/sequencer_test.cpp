@@ -143,6 +143,16 @@ TEST_F(SequencerTest, ABatchWaitsBrieflyForRoom) {
   EXPECT_THAT(receipts.at(refused).reason, HasSubstr("air is full"));
 }
 
+TEST_F(SequencerTest, ABatchThatChangesNothingIsRefusedTooWhileTheAirIsFull) {
+  admission.room = 0;
+  const Ticket ticket = submit({.commands = {{Command::Kind::kDelete, "absent"}}});
+  commit();
+  now += kRoomWaitLimit;
+  commit();
+  EXPECT_EQ(receipts.at(ticket).status, Status::kTryAgain);
+  EXPECT_THAT(receipts.at(ticket).reason, HasSubstr("air is full"));
+}
+
 TEST_F(SequencerTest, WhileClosedItGivesTheCauseButNeverDeniesACommit) {
   submit_numbered(1, 10);
   commit();
