@@ -35,7 +35,8 @@ class AiringOrder {
   /// Not for an empty order.
   [[nodiscard]] RecordId oldest() const { return nodes_[kEnds].next - 1; }
   [[nodiscard]] Duration longest_wait(Duration now) const {
-    return std::chrono::seconds(size_ == 0 ? 0 : whole_seconds(now) - nodes_[nodes_[kEnds].next].aired_at);
+    const std::uint32_t aired_at = size_ == 0 ? UINT32_MAX : nodes_[nodes_[kEnds].next].aired_at;
+    return std::chrono::seconds(whole_seconds(now) - std::min(aired_at, whole_seconds(now)));
   }
 
  private:

@@ -351,8 +351,9 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
   if (!parts.reports || now - parts.last_commit > kTakeoverTimeout) return;
   parts.sending.tick(now, parts.report_interval() + from_seconds(1 / parts.pacer.packets_per_second()));
   // A sender that nobody hears is not on air.
-  if (std::exchange(parts.heard_more, !parts.heard))
-    parts.on_air.tick(now, kLongestHearingStep + parts.backlog());
+  const Duration longest_step = kLongestHearingStep + parts.backlog();
+  parts.on_air.pass(now, longest_step);
+  if (std::exchange(parts.heard_more, !parts.heard)) parts.on_air.tick(now, longest_step);
   if (was_short)
     parts.unused_air.add(
         static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));

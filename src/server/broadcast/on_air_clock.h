@@ -2,7 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
+#include <optional>
 
 #include "base/record/basics.h"
 
@@ -12,16 +12,28 @@ namespace kestrel::broadcast {
 /// one that is too short only ends snapshots early. An outage must therefore not count.
 class OnAirClock {
  public:
-  /// Call at each sign that the feed is on air. More than `longest_step` since the last one is an outage.
-  void tick(Instant now, Duration longest_step) {
-    const Duration step = now - std::exchange(last_, std::max(last_, now));
-    if (step > Duration::zero() && step <= longest_step) on_air_ += step;
+  /// Lets time pass. Once more than `longest_step` has passed since the last sign, all of it is an outage.
+  void pass(Instant now, Duration longest_step) {
+    const Duration step = std::max(now - last_sign_, Duration::zero());
+    unconfirmed_ = unconfirmed_ && step <= longest_step ? std::optional(step) : std::nullopt;
   }
+  /// The same, for a sign that the feed is on air.
+  void tick(Instant now, Duration longest_step) {
+    pass(now, longest_step);
+    on_air_ = at_most();
+    unconfirmed_ = Duration::zero();
+    last_sign_ = std::max(last_sign_, now);
+  }
+
+  /// A wait that is under way is measured up to this.
   [[nodiscard]] Duration on_air() const { return on_air_; }
+  /// A wait begins at this, which includes the time that the next sign may confirm.
+  [[nodiscard]] Duration at_most() const { return on_air_ + unconfirmed_.value_or(Duration::zero()); }
 
  private:
-  Instant last_;
+  Instant last_sign_;
   Duration on_air_{};
+  std::optional<Duration> unconfirmed_;  ///< Nothing during an outage.
 };
 
 }  // namespace kestrel::broadcast

@@ -17,7 +17,7 @@ void PageDisks::committed(const Layout& layout, const Changes& changes) {
   rows_.committed(layout, changes);
   for (const RangeChange& change : changes.range_changes) {
     if (change.kind == RangeChange::Kind::kResized) continue;
-    for (Turning& turning : turning_) turning.meter.forget(change.page, clock_.on_air());
+    for (Turning& turning : turning_) turning.meter.forget(change.page, clock_.at_most());
   }
 }
 
@@ -42,7 +42,12 @@ ByDisk<double> PageDisks::take_stock(Duration elapsed, std::size_t terminal_cach
     disk_bytes_[disk_of(group)] += group_bytes_[group] * share.value_or(1);
   }
   for (const Disk disk : {kQuickDisk, kFlatDisk}) {
-    if (disk_bytes_[disk] <= 0) turning_[disk].meter.start({}, clock_.on_air());
+    // A server that has just started has no sizes until it has models, and the last sender's waits go on.
+    if (group_bytes_.empty()) {
+      turning_[disk].meter.forget(std::nullopt, clock_.at_most());
+    } else if (disk_bytes_[disk] <= 0) {
+      turning_[disk].meter.start({}, clock_.at_most());
+    }
   }
   return disk_bytes_;
 }
@@ -55,12 +60,12 @@ void PageDisks::follow(const AirPlan& plan) {
 void PageDisks::start(const Bookmark& bookmark, Instant now) {
   for (std::size_t disk = 0; disk < turning_.size(); ++disk) {
     turning_[disk].cursor.start(bookmark.turns[disk].page, now);
-    turning_[disk].meter.start(bookmark.turns[disk].waits, clock_.on_air());
+    turning_[disk].meter.start(bookmark.turns[disk].waits, clock_.at_most());
     turning_[disk].slices.clear();
     // The last sender may have aired the next pages after its bookmark.
     const PageNumber pages = std::max<PageNumber>(store_.page_count(), 1);
     for (PageNumber ahead = 0; ahead < pages / TurnMeter::kSectors + kPagesInFlight; ++ahead)
-      turning_[disk].meter.forget((bookmark.turns[disk].page + ahead) % pages, clock_.on_air());
+      turning_[disk].meter.forget((bookmark.turns[disk].page + ahead) % pages, clock_.at_most());
   }
 }
 
@@ -129,7 +134,7 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
     if (!slices.empty()) continue;
     // A closed page has no frame to be sent.
     if (store_.peek(cursor.page()) == nullptr)
-      meter.aired(cursor.page(), store_.page_count(), clock_.on_air());
+      meter.aired(cursor.page(), store_.page_count(), clock_.at_most());
     cursor.advance(store_.page_count(), now);
   }
   auto code = [coders = std::move(coders), version = store_.version(), parts = std::move(parts)]() mutable {
@@ -178,7 +183,7 @@ void PageDisks::coded(ByteView frame) {
 
 void PageDisks::sent(GroupIndex group, PageNumber page) {
   const Disk disk = disk_of(group);
-  if (disk != kRowDisk) turning_[disk].meter.aired(page, store_.page_count(), clock_.on_air());
+  if (disk != kRowDisk) turning_[disk].meter.aired(page, store_.page_count(), clock_.at_most());
 }
 
 std::vector<wire::DiskPlan> PageDisks::describe() const {

@@ -8,7 +8,7 @@ void RowDisks::committed(const Layout& layout, const Changes& changes) {
   rewrites_.resize(layout.group_count(), Meter(2s));
   for (auto& [group, order] : orders_) {
     for (const RecordId id : changes.removals) order.remove(id);
-    for (const Listing& listing : changes.listings) order.aired(listing.id, clock_.on_air());
+    for (const Listing& listing : changes.listings) order.aired(listing.id, clock_.at_most());
   }
   for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
     const std::span<const Edit> record = take_record(edits);
@@ -16,7 +16,7 @@ void RowDisks::committed(const Layout& layout, const Changes& changes) {
       const GroupIndex group = take_lowest(whole);
       rewrites_[group].add(1);
       if (const auto found = orders_.find(group); found != orders_.end())
-        found->second.aired(record.front().id, clock_.on_air());
+        found->second.aired(record.front().id, clock_.at_most());
     }
   }
 }
@@ -25,7 +25,7 @@ void RowDisks::overheard(const wire::RowsFrame& frame) {
   for (const wire::RowsFrame::Part& part : frame.parts) {
     const auto found = orders_.find(part.group);
     if (found == orders_.end()) continue;
-    for (const RecordId id : frame.ids) found->second.aired(id, clock_.on_air());
+    for (const RecordId id : frame.ids) found->second.aired(id, clock_.at_most());
   }
 }
 
@@ -45,7 +45,7 @@ std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, dou
     for (PageNumber number = 0; number < store_.page_count(); ++number) {
       const store::Page* page = store_.peek(number);
       for (std::size_t slot = 0; page != nullptr && slot < page->slot_count(); ++slot) {
-        if (page->holds(slot)) order.aired(record_id(number, slot), clock_.on_air());
+        if (page->holds(slot)) order.aired(record_id(number, slot), clock_.at_most());
       }
     }
   }
@@ -71,7 +71,7 @@ std::vector<RecordId> RowDisks::take(GroupIndex group, std::size_t count, Instan
       continue;
     }
     ids.push_back(id);
-    order.aired(id, clock_.on_air());
+    order.aired(id, clock_.at_most());
   }
   sent_.push_back({now, group, ids});
   while (now - sent_.front().at > 1min) sent_.pop_front();

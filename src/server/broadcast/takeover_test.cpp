@@ -30,11 +30,11 @@ store::Store noisy_names() {
 }
 
 struct Server {
-  explicit Server(store::Store checkpoint)
+  Server(store::Store checkpoint, const Executor& executor)
       : store(std::move(checkpoint)),
         broadcaster(kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1),
-                    {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = 8'000'000}, store,
-                    [](const auto& job) { job(); }) {}
+                    {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = 8'000'000}, store, executor) {
+  }
 
   void apply(const Commit& commit, ByteView bookmark, Instant now) {
     Changes changes;
@@ -61,7 +61,10 @@ class Takeovers : public testing::Test {
   /// The new sender has overheard nothing. It loads a checkpoint, and replays the log at ten times its pace.
   void replace_sender(Duration silence) {
     now_ += silence;
-    sender_ = std::make_unique<Server>(checkpoint_);
+    sender_ = std::make_unique<Server>(checkpoint_, [this](std::function<void()> job) {
+      jobs_.push_back(std::move(job));
+      run_jobs();
+    });
     Instant replay = now_ - (log_.empty() ? 0s : log_.back().first.time - log_.front().first.time) / 10;
     std::vector<Bytes> none;
     for (std::size_t at = 0; at < log_.size(); ++at) {
@@ -75,6 +78,7 @@ class Takeovers : public testing::Test {
   void run(Duration span, bool heard = true) {
     for (const Instant end = now_ + span; now_ < end;) {
       now_ += 5ms;
+      run_jobs();
       if (now_ - committed_ >= sender_->broadcaster.report_interval()) commit();
       std::vector<Bytes> datagrams;
       sender_->broadcaster.poll(now_, datagrams);
@@ -84,6 +88,10 @@ class Takeovers : public testing::Test {
     }
   }
 
+  /// No training or coding finishes within this span.
+  void hold_jobs(Duration span) { jobs_held_until_ = now_ + span; }
+  /// The air goes out and terminals have it, but the sender's monitors are deaf.
+  void deafen_monitors(Duration span) { monitors_deaf_until_ = now_ + span; }
   void stall(Duration span) { now_ += span; }
   /// The sender runs, but has no quorum to commit with. Then it begins another epoch.
   void lose_quorum(Duration span) {
@@ -126,6 +134,11 @@ class Takeovers : public testing::Test {
   Duration longest_announced{};
 
  private:
+  void run_jobs() {
+    if (now_ < jobs_held_until_) return;
+    for (const auto& job : std::exchange(jobs_, {})) job();
+  }
+
   void commit() {
     store::Planner planner(sender_->store);
     Batch batch;
@@ -157,7 +170,8 @@ class Takeovers : public testing::Test {
   void note(const wire::Block& block) {
     for (Reader payload(block.payload); !payload.done();) {
       const wire::Frame frame = wire::read_frame(payload).value();
-      if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) heard_ = report->version;
+      const auto* report = std::get_if<wire::ReportFrame>(&frame);
+      if (report != nullptr && now_ >= monitors_deaf_until_) heard_ = report->version;
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
         longest_announced = std::max(longest_announced, beacon->cycle);
         announcements_.emplace_back(on_air_, beacon->cycle);
@@ -174,6 +188,9 @@ class Takeovers : public testing::Test {
 
   store::Store checkpoint_ = noisy_names();
   std::deque<std::pair<Commit, Bytes>> log_;
+  std::vector<std::function<void()>> jobs_;
+  Instant jobs_held_until_;
+  Instant monitors_deaf_until_;
   std::unique_ptr<Server> sender_;
   repair::AirReceiver receiver_{kFeed, wire::public_key_of(kRoot)};
   std::map<std::pair<GroupIndex, PageNumber>, Instant> aired_;
@@ -261,6 +278,25 @@ TEST_F(AnnouncedCycle, IsNotLengthenedByAnOutageThatTheNextSenderNeverSaw) {
   run(1s);
   run(2s, false);
   replace_sender(30s);
+  expect_true_from_now();
+}
+
+TEST_F(AnnouncedCycle, IsNotLengthenedByAReplayAfterTheMonitorsWereDeaf) {
+  // The backlog of the replay is longer than the silence, so that the silence could pass for its air time.
+  deafen_monitors(3 * quiet_cycle);
+  run(3 * quiet_cycle);
+  set_rate(300'000);
+  take_over_again();
+  run(3s);
+  set_rate(4'000'000);
+  expect_true_from_now();
+}
+
+TEST_F(AnnouncedCycle, DoesNotFallWhileASenderThatHasJustStartedLearnsItsModels) {
+  hold_jobs(1s);
+  replace_sender(0s);
+  run(3s);
+  EXPECT_GE(announced(), quiet_cycle * 9 / 10);
   expect_true_from_now();
 }
 

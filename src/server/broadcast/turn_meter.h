@@ -41,7 +41,8 @@ class TurnMeter {
   }
 
   /// Counts no wait so far for a page: one that has closed or started afresh, or that may have aired unseen.
-  void forget(PageNumber page, Duration now) {
+  /// With no page, it counts none for the sectors that have never been timed.
+  void forget(std::optional<PageNumber> page, Duration now) {
     for (std::size_t sector = 0; sector < kSectors; ++sector) {
       if (timed_by_[sector] == page) aired_[sector] = now;
     }
@@ -50,7 +51,7 @@ class TurnMeter {
   [[nodiscard]] Waits waits(Duration now) const {
     Waits waits;
     for (std::size_t sector = 0; sector < kSectors; ++sector)
-      waits[sector] = {now - aired_[sector], timed_by_[sector]};
+      waits[sector] = {std::max(now - aired_[sector], Duration::zero()), timed_by_[sector]};
     return waits;
   }
   [[nodiscard]] Duration longest_wait(Duration now) const { return now - std::ranges::min(aired_); }
