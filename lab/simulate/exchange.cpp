@@ -158,6 +158,7 @@ void Exchange::committed(ByteView bytes) {
   history.note_reading(entry.commit.reading());
   state_.value().apply(entry, [&](const Changes& changes, const auto& write) {
     write();
+    cycles_.committed(lineage(), changes, now_);
     for (const auto& [id, row] : changes.listings) history.place(std::get<std::string>(row[kKeyField]), id);
   });
 }
@@ -168,6 +169,7 @@ Epoch Exchange::epoch_of(Version version) const {
 }
 
 void Exchange::listen(const std::vector<Bytes>& air) {
+  if (now_ < former_until_) cycles_.interrupted(lineage());
   for (const Bytes& datagram : air) {
     tap_.hear(datagram, now_, [this](const wire::Block& block) {
       reports_.hear(block, now_);

@@ -4,9 +4,8 @@ namespace kestrel::lab::simulate {
 namespace {
 
 void measure(const wire::Frame& frame, recording::Time at, check::CycleMeter& meter) {
-  // Where a feed has very few pages, the sender knows a turn only to within the time that one of them takes.
-  if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame))
-    meter.announced(beacon->cycle - beacon->cycle / (beacon->page_count + 1), at);
+  if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) meter.announced(beacon->cycle, at);
+  if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) meter.reported(report->version);
   if (const auto* page = std::get_if<wire::PageFrame>(&frame)) {
     meter.aired(recording::PageAired{page->page, page->group, page->group == kKeyGroup, page->range.lower,
                                      page->range.upper.value_or(""), page->first_slot, page->end_slot - 1U},
@@ -22,9 +21,16 @@ void measure(const wire::Frame& frame, recording::Time at, check::CycleMeter& me
 
 void RealCycles::hear(const wire::Block& block, Time now) {
   check::CycleMeter& meter = meters_[block.label.lineage];
-  meter.on_air(recording::Time(now));
+  meter.on_air(recording::Time(now), block.label.epoch);
   for (Reader payload(block.payload); !payload.done();) {
     if (const auto frame = wire::read_frame(payload)) measure(*frame, recording::Time(now), meter);
+  }
+}
+
+void RealCycles::committed(Lineage lineage, const Changes& changes, Time now) {
+  for (const RangeChange& change : changes.range_changes) {
+    if (change.kind == RangeChange::Kind::kOpened) meters_[lineage].opened(change.page, recording::Time(now));
+    if (change.kind == RangeChange::Kind::kClosed) meters_[lineage].closed(change.page, recording::Time(now));
   }
 }
 
@@ -44,7 +50,7 @@ void RealCycles::check_announcements() const {
   for (const auto& [lineage, meter] : meters_) {
     const check::CycleMeter::Announcement worst = meter.worst_announcement();
     require(!worst.too_long(),
-            "P4: at {:.3f} s a cycle of over {:.3f} s was announced, and the real one was {:.3f} s",
+            "P4: at {:.3f} s a cycle of {:.3f} s was announced, and the real one was {:.3f} s",
             seconds(worst.at.time_since_epoch()), seconds(worst.cycle), seconds(worst.real));
   }
 }

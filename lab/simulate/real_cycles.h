@@ -1,6 +1,7 @@
 // Judges P4 by the cycle that really turned on the air, which is known only afterwards.
 #pragma once
 
+#include "base/record/changes.h"
 #include "format/wire/block_receiver.h"
 #include "format/wire/frames.h"
 #include "lab/bench/check/cycle_meter.h"
@@ -15,6 +16,9 @@ class RealCycles {
  public:
   /// Call with every block that airs.
   void hear(const wire::Block& block, Time now);
+  void committed(Lineage lineage, const Changes& changes, Time now);
+  /// The sender may be airing again what it had on its way.
+  void interrupted(Lineage lineage) { meters_[lineage].rows_interrupted(); }
 
   // These throw Violation.
   void check_ages(const AnswerTimes& answers, const Truth& truth) const;

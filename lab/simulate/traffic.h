@@ -31,8 +31,9 @@ class Traffic {
   void add_updates(const Chronicle& chronicle, std::size_t count, Batch& batch);
   /// Lists or delists a run of neighbours, which splits or merges pages.
   void add_run(const Schema& schema, std::size_t longest, Batch& batch);
-  /// Lists a run of neighbours, or delists a part of one that it listed earlier, as short-dated options come and
-  /// go. So a key may move and leave, and its page close, before the page that it came from has aired again.
+  /// Lists a run of neighbours, or delists a part of one that it listed earlier, as short-dated options come
+  /// and go. So a key may move and leave, and its page close, before the page that it came from has aired
+  /// again.
   void add_series(const Schema& schema, Batch& batch);
   /// The numbers of the keys that add_series() delisted last.
   [[nodiscard]] const std::deque<std::size_t>& expired() const { return expired_; }

@@ -19,7 +19,7 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
                      fmt::format("the air changed to lineage {}", aired.lineage));
     }
     lineage_ = aired.lineage;
-    meter_.on_air(aired.at);
+    meter_.on_air(aired.at, aired.epoch);
     if (aired.at >= start && aired.epoch > epoch_ && epoch_ != 0) ++takeovers_;
     epoch_ = std::max(epoch_, aired.epoch);
     block(aired.block).aired = carrier = aired;
@@ -65,6 +65,7 @@ AirRecord::Block& AirRecord::block(std::uint32_t number) {
 
 void AirRecord::add_report(const recording::ReportAired& report, const recording::BlockAired& carrier,
                            Findings& findings) {
+  meter_.reported(report.version);
   Section& section = sections_.try_emplace({report.version, report.section}, report.size).first->second;
   // Parts that overlap without being equal could not be compared, and no sender cuts a report in two ways.
   const std::pair span(report.begin, report.end);

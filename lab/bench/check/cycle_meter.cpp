@@ -22,7 +22,9 @@ CycleMeter::Group& CycleMeter::group(std::size_t number) {
   return groups_[number];
 }
 
-void CycleMeter::on_air(recording::Time at) {
+void CycleMeter::on_air(recording::Time at, std::uint32_t epoch) {
+  epoch_ = epoch;
+  if (!is_deposed() && terms_.insert_or_assign(epoch, at).second) rows_interrupted();
   if (at <= last_block_) return;
   if (!last_block_ || at - *last_block_ > kLongestSilence) resumed_[at] = now_;
   last_block_ = at;
@@ -37,9 +39,11 @@ CycleMeter::AirTime CycleMeter::air_time(recording::Time at) const {
 }
 
 void CycleMeter::aired(const recording::PageAired& frame, recording::Time at) {
+  if (closed_.contains(frame.page)) return;
   if (frame.has_range) retire_pages_within(frame);
   Group& counted = group(frame.group);
   if (!counted.first_frame) counted.first_frame = air_time(at);
+  counted.record_aired.clear();
   std::vector<Airings>& page = pages_[frame.page];
   page.resize(groups_.size());
   Airings& airings = page[frame.group];
@@ -51,7 +55,7 @@ void CycleMeter::aired(const recording::PageAired& frame, recording::Time at) {
   if (at >= start_ && airings.count++ > 0)
     counted.longest_for_a_page = std::max(counted.longest_for_a_page, now - before.value());
   counted.last_page = now;
-  note_turn(before ? *before : first_wait_began(frame.group), now);
+  note_turn(std::max(before ? *before : first_wait_began(frame.group), counted.all_aired_since), now);
   counted.first_airings += before ? 0 : 1;
   last_keys_aired_ = last_keys_aired_ || (frame.has_range && frame.upper.empty());
   counted.has_turned = counted.has_turned || (last_keys_aired_ && counted.first_airings >= pages_.size());
@@ -60,11 +64,7 @@ void CycleMeter::aired(const recording::PageAired& frame, recording::Time at) {
 CycleMeter::AirTime CycleMeter::first_wait_began(std::size_t group) const {
   if (groups_[group].by_record) return {};
   if (!groups_[group].has_turned) return groups_[group].first_frame.value();
-  AirTime oldest = now_;
-  for (const auto& [number, page] : pages_) {
-    if (group < page.size()) oldest = std::min(oldest, page[group].last.value_or(oldest));
-  }
-  return oldest;
+  return oldest_airing(group).value_or(now_);
 }
 
 void CycleMeter::note_turn(AirTime began, AirTime ended) {
@@ -73,30 +73,73 @@ void CycleMeter::note_turn(AirTime began, AirTime ended) {
 }
 
 void CycleMeter::aired(const recording::RowsAired& frame, recording::Time at) {
-  if (frame.ids.empty()) return;
+  if (frame.ids.empty() || is_deposed()) return;
   Group& rows = group(frame.group);
   const AirTime now = air_time(at);
   const AirTime start = air_time(start_);
   rows.by_record = rows.by_record || at >= start_;
-  note_turn(rows.last_page, now);
+  AirTime all_aired_since = rows.all_aired_since;
   for (const std::uint32_t id : frame.ids) {
     const auto [aired, is_new] = rows.record_aired.try_emplace(id);
     const AirTime before = std::exchange(aired->second, now);
+    if (!is_new) all_aired_since = std::max(all_aired_since, before);
     if (is_new || before < start) continue;
     Duration& soonest =
         rows.soonest_by_period.try_emplace((now - start) / kSamplingPeriod, now - before).first->second;
     soonest = std::min(soonest, now - before);
   }
+  if (all_aired_since == rows.all_aired_since) return;
+  const bool pages_matter = rows.last_page > rows.all_aired_since;
+  note_turn(pages_matter ? oldest_airing(frame.group).value_or(now) : rows.all_aired_since, now);
+  rows.all_aired_since = all_aired_since;
 }
 
-void CycleMeter::announced(Duration cycle, recording::Time at) { announcements_.push_back({at, cycle}); }
+void CycleMeter::reported(std::uint64_t version) {
+  if (version < std::exchange(last_report_, version)) rows_interrupted();
+}
+
+void CycleMeter::rows_interrupted() {
+  for (Group& rows : groups_) rows.record_aired.clear();
+}
+
+void CycleMeter::opened(std::uint32_t page, recording::Time at) {
+  closed(page, at);
+  closed_.erase(page);
+  pages_[page].assign(groups_.size(), {.last = air_time(at)});
+  for (Group& counted : groups_) ++counted.first_airings;
+}
+
+void CycleMeter::closed(std::uint32_t page, recording::Time at) {
+  const auto found = pages_.find(page);
+  for (std::size_t index = 0; found != pages_.end() && index < found->second.size(); ++index) {
+    if (const std::optional<AirTime> last = found->second[index].last)
+      note_turn(std::max(*last, groups_[index].all_aired_since), air_time(at));
+  }
+  pages_.erase(page);
+  closed_.insert(page);
+  if (const auto bounds = bounds_of_.extract(page)) page_from_.erase(bounds.mapped().first);
+}
+
+// A sender that wakes beside its successor speaks of its own time, and terminals keep to the newer beacon.
+void CycleMeter::announced(Duration cycle, recording::Time at) {
+  announcements_.push_back({is_deposed() ? terms_.lower_bound(epoch_)->second : at, cycle});
+}
+
+std::optional<CycleMeter::AirTime> CycleMeter::oldest_airing(std::size_t group) const {
+  std::optional<AirTime> oldest;
+  for (const auto& [number, page] : pages_) {
+    if (group >= page.size()) continue;
+    if (const std::optional<AirTime> last = page[group].last)
+      oldest = std::min(*last, oldest.value_or(*last));
+  }
+  return oldest ? std::optional(std::max(*oldest, groups_[group].all_aired_since)) : std::nullopt;
+}
 
 CycleMeter::AirTime CycleMeter::oldest_airing() const {
   std::optional<AirTime> oldest;
-  for (const auto& [number, page] : pages_) {
-    for (const Airings& airings : page) {
-      if (airings.last) oldest = std::min(*airings.last, oldest.value_or(*airings.last));
-    }
+  for (std::size_t index = 0; index < groups_.size(); ++index) {
+    if (const std::optional<AirTime> last = oldest_airing(index))
+      oldest = std::min(*last, oldest.value_or(*last));
   }
   return oldest.value_or(AirTime());
 }

@@ -5,6 +5,7 @@
 
 #include <bitset>
 #include <map>
+#include <set>
 
 #include "lab/bench/recording/events.h"
 
@@ -19,9 +20,16 @@ class CycleMeter {
   explicit CycleMeter(recording::Time start) : start_(start) {}
 
   /// Call for every block, before its frames.
-  void on_air(recording::Time at);
+  void on_air(recording::Time at, std::uint32_t epoch = 0);
   void aired(const recording::PageAired& frame, recording::Time at);
   void aired(const recording::RowsAired& frame, recording::Time at);
+  /// Call for each part of a report. A sender that goes back to replay reports goes back in its rows too.
+  void reported(std::uint64_t version);
+  /// Call when the order in which records air may have been upset in some other way.
+  void rows_interrupted();
+  /// For a listener that can see into reports. A page's turns begin when it opens, and end when it closes.
+  void opened(std::uint32_t page, recording::Time at);
+  void closed(std::uint32_t page, recording::Time at);
   void announced(Duration cycle, recording::Time at);
 
   [[nodiscard]] Duration longest() const;
@@ -56,12 +64,14 @@ class CycleMeter {
 
   /// A group may air record by record, the longest unaired first, where a report that rewrites a record
   /// counts as its airing. The tap cannot see into reports, so it takes the turn of such a group from the
-  /// records that came round soonest: those that no report rewrote in between. That is too rough to
-  /// accuse anybody with, so for P4 its turn lasts for as long as its pages stay off the air.
+  /// records that came round soonest: those that no report rewrote in between. When a record comes round
+  /// again, every other has had its airing since. A sender that kept no such order would be judged by too
+  /// short a cycle, and never by too long a one.
   struct Group {
     Duration longest_for_a_page{};
     bool by_record = false;  ///< Since the start.
     AirTime last_page{};
+    AirTime all_aired_since{};  ///< As its rows show.
     std::optional<AirTime> first_frame;
     std::size_t first_airings = 0;
     bool has_turned = false;  ///< Whether every page has aired.
@@ -69,8 +79,11 @@ class CycleMeter {
     std::map<std::int64_t, Duration> soonest_by_period;
   };
 
+  /// Whether the last block came from a sender that had been succeeded.
+  [[nodiscard]] bool is_deposed() const { return terms_.upper_bound(epoch_) != terms_.end(); }
   [[nodiscard]] AirTime air_time(recording::Time at) const;
-  /// When the oldest of the pages' unfinished turns began.
+  /// When the oldest of the pages' unfinished turns began, in one group or in all.
+  [[nodiscard]] std::optional<AirTime> oldest_airing(std::size_t group) const;
   [[nodiscard]] AirTime oldest_airing() const;
   [[nodiscard]] Duration real_cycle(AirTime from, AirTime to, AirTime oldest) const;
   /// When a page that has never aired counts as having begun to wait.
@@ -83,6 +96,10 @@ class CycleMeter {
   std::optional<recording::Time> last_block_;
   std::map<recording::Time, AirTime> resumed_;  ///< The first block, and the first after each outage.
   AirTime now_{};
+  std::uint32_t epoch_ = 0;                         ///< Of the last block.
+  std::map<std::uint32_t, recording::Time> terms_;  ///< When each epoch was last the newest on air.
+  std::uint64_t last_report_ = 0;
+  std::set<std::uint32_t> closed_;
   std::vector<Group> groups_;
   std::map<std::uint32_t, std::vector<Airings>> pages_;
   std::map<AirTime, AirTime>

@@ -65,6 +65,68 @@ TEST(CycleMeter, TimesAGroupThatAirsByRecordOnRecordsThatNoReportRewrote) {
   EXPECT_EQ(meter.longest(), 100s);
 }
 
+/// One page, whose second group goes over to rows that come round in 20 s. Reports rewrite all but one
+/// record.
+CycleMeter meter_of_rows() {
+  CycleMeter meter = meter_of_steady_air();
+  meter.aired(recording::PageAired{0, 1}, kStart + 1s);
+  for (auto at = 2s; at <= 5min; at += 2s) {
+    meter.aired(recording::PageAired{0, 0, true}, kStart + at);
+    meter.aired(
+        recording::RowsAired{
+            1, {static_cast<std::uint32_t>(at / 2s % 10), 100 + static_cast<std::uint32_t>(at / 2s % 37)}},
+        kStart + at);
+  }
+  return meter;
+}
+
+TEST(CycleMeter, HoldsAGroupThatAirsByRecordToTheTurnOfItsRecords) {
+  CycleMeter meter = meter_of_rows();
+  EXPECT_EQ(meter.oldest_allowed(kStart + 100s, kStart + 160s), 44s);
+  meter.announced(25s, kStart + 200s);
+  EXPECT_FALSE(meter.worst_announcement().too_long());
+  meter.announced(28s, kStart + 200s);
+  EXPECT_TRUE(meter.worst_announcement().too_long());
+}
+
+TEST(CycleMeter, TakesNoTurnFromRecordsThatASuccessorOrAReplayAirsAgain) {
+  for (const bool replays : {false, true}) {
+    CycleMeter meter = meter_of_steady_air();
+    meter.aired(recording::PageAired{0, 1}, kStart);
+    meter.aired(recording::RowsAired{1, {1}}, kStart + 10s);
+    meter.reported(7);
+    meter.on_air(kStart + 10s, replays ? 0 : 1);
+    meter.reported(replays ? 5 : 8);
+    for (const auto at : {11s, 41s, 71s}) meter.aired(recording::RowsAired{1, {1}}, kStart + at);
+    EXPECT_EQ(meter.cycle_during(kStart + 5s, kStart + 6s), 41s);
+  }
+}
+
+TEST(CycleMeter, CountsTheWaitOfAPageUpToItsClosingAndNoFurther) {
+  CycleMeter meter = meter_of_steady_air();
+  meter.aired(recording::PageAired{1, 0, true, "M", ""}, kStart);
+  for (auto at = 0s; at <= 5min; at += 5s) {
+    meter.aired(recording::PageAired{0, 0, true, "", at < 30s ? "M" : ""}, kStart + at);
+    if (at == 20s) meter.closed(1, kStart + at);
+  }
+  EXPECT_EQ(meter.cycle_during(kStart + 15s, kStart + 15s), 20s);
+  EXPECT_EQ(meter.cycle_during(kStart + 25s, kStart + 25s), 5s);
+}
+
+TEST(CycleMeter, JudgesTheLateBeaconOfADeposedSenderByTheCycleOfItsOwnTime) {
+  for (const Duration announced : {45s, 55s}) {
+    CycleMeter meter;
+    for (Duration at{}; at <= 5min; at += 250ms) {
+      meter.on_air(kStart + at, at < 100s ? 1 : 2);
+      if (at % (at < 2min ? 40s : 10s) == 0s) meter.aired(recording::PageAired{0, 0, true}, kStart + at);
+      if (at != 200s) continue;
+      meter.on_air(kStart + at, 1);
+      meter.announced(announced, kStart + at);
+    }
+    EXPECT_EQ(meter.worst_announcement().too_long(), announced > 50s);
+  }
+}
+
 TEST(CycleMeter, CountsASlicedPageOnlyWhenAllOfItHasAired) {
   CycleMeter meter = meter_of_steady_air();
   for (const auto at : {0s, 10s, 20s, 30s}) {
