@@ -59,8 +59,12 @@ void add_commands(CLI::App& app) {
                                                            {"portable", page_codec::Vectors::kPortable},
                                                            {"avx2", page_codec::Vectors::kAvx2},
                                                            {"avx512", page_codec::Vectors::kAvx512}};
-  command.add_option("--vectors", options->pages.vectors, "The widest instructions to decode with")
+  command.add_option("--vectors", options->pages.vectors, "The widest instructions to code with")
       ->transform(CLI::CheckedTransformer(sets));
+  command
+      .add_option("--batch", options->pages.batch_pages, "How many whole pages to code or decode in one call")
+      ->check(CLI::Range(1, 100'000))
+      ->capture_default_str();
   command.add_flag("--roomy", options->pages.shortened,
                    "Use the short segments of a feed that leaves room in the cache");
   command.add_flag("--stale", options->stale, "Train on the records as they were before the updates");

@@ -60,13 +60,15 @@ void check_round_trips(const page_codec::PageCodec& codec, const std::vector<Col
   }
 }
 
-/// Microseconds for a whole page picked at random.
-double page_time(const page_codec::PageCodec& codec, const std::vector<Bytes>& coded) {
-  std::minstd_rand random;
-  std::vector<Column> decoded;
-  return 1e6 / kTimedDecodes * seconds_taken([&] {
-           for (std::size_t count = 0; count < kTimedDecodes; ++count)
-             codec.decode(coded[random() % coded.size()], decoded);
+/// Microseconds for each whole page.
+double page_time(const page_codec::PageCodec& codec, const std::vector<Bytes>& coded,
+                 std::size_t batch_pages) {
+  const std::vector<ByteView> pages(coded.begin(), coded.end());
+  return 1e6 / static_cast<double>(pages.size()) * seconds_taken([&] {
+           for (std::size_t done = 0; done < pages.size(); done += batch_pages) {
+             std::vector<std::vector<Column>> decoded(std::min(batch_pages, pages.size() - done));
+             codec.decode(std::span(pages).subspan(done, decoded.size()), decoded);
+           }
          });
 }
 
@@ -143,15 +145,19 @@ double print_group(const store::Store& store, const store::Store& learned_from, 
   const page_codec::PageCodec codec = page_codec::PageCodec::parse(fields, model).with(options.vectors);
   std::vector<Bytes> coded;
   const double encoding = seconds_taken([&] {
-    for (const ColumnRefs& page : pages.held_out)
-      coded.push_back(codec.encode(page, pages.held_out_keys[coded.size()]));
+    for (std::vector<page_codec::PageToCode> batch; const ColumnRefs& page : pages.held_out) {
+      batch.push_back({page, pages.held_out_keys[coded.size() + batch.size()]});
+      if (batch.size() < options.batch_pages && &page != &pages.held_out.back()) continue;
+      std::ranges::move(codec.encode_all(std::exchange(batch, {})), std::back_inserter(coded));
+    }
   });
   check_round_trips(codec, pages.held_out, coded);
   double bytes = 0;
   for (const Bytes& page : coded) bytes += static_cast<double>(page.size());
   const auto page_count = static_cast<double>(coded.size());
   fmt::print("group {:<20}{:>8.2f}{:>10.1f}{:>10.1f}{:>10.1f}{:>13.2f}{:>9.2f}{:>10.1f}{:>11.1f}\n", group,
-             bytes / pages.held_out_rows, encoding * 1e6 / page_count, page_time(codec, coded),
+             bytes / pages.held_out_rows, encoding * 1e6 / page_count,
+             page_time(codec, coded, options.batch_pages),
              1e6 * read_time(codec, pages.held_out, coded, group == kKeyGroup, 1),
              1e3 * read_time(codec, pages.held_out, coded, group == kKeyGroup, kPortfolioRows), training,
              static_cast<double>(model.size()) / 1e3, static_cast<double>(codec.memory_bytes()) / 1e3);

@@ -8,7 +8,8 @@ namespace kestrel::lab::codecs {
 
 struct PageOptions {
   std::size_t max_model_bytes = 60'000;
-  bool shortened = false;  ///< As for a feed that leaves room in the cache.
+  std::size_t batch_pages = 128;  ///< Whole pages are coded and decoded so many at a time.
+  bool shortened = false;         ///< As for a feed that leaves room in the cache.
   page_codec::Vectors vectors = page_codec::best_vectors();
 };
 

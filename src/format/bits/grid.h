@@ -13,8 +13,9 @@ constexpr std::int64_t steps_near(std::int64_t number, std::int64_t step) {
 
 class Grid {
  public:
+  constexpr Grid() : Grid(1) {}
   /// `step` is positive.
-  explicit constexpr Grid(std::int64_t step = 1)
+  explicit constexpr Grid(std::int64_t step)
       : step_(step),
         twos_(static_cast<unsigned>(std::countr_zero(static_cast<std::uint64_t>(step)))),
         bits_(width_of(step) - 1),
@@ -29,14 +30,27 @@ class Grid {
   [[nodiscard]] constexpr unsigned bits() const { return bits_; }
 
   [[nodiscard]] constexpr bool holds(std::int64_t number) const {
-    return std::rotr(magnitude_of(number) * inverse_, static_cast<int>(twos_)) <= most_steps_;
+    return holds(number, twos_, inverse_, most_steps_);
   }
   /// Only for a number that it holds.
   [[nodiscard]] constexpr std::int64_t steps_to(std::int64_t number) const {
-    return static_cast<std::int64_t>(static_cast<std::uint64_t>(number >> twos_) * inverse_);
+    return steps_to(number, twos_, inverse_);
   }
   [[nodiscard]] constexpr std::int64_t number_at(std::int64_t steps) const {
     return static_cast<std::int64_t>(static_cast<std::uint64_t>(steps) * static_cast<std::uint64_t>(step_));
+  }
+
+  // The same from a grid's parts, for vector code that has a grid in each lane.
+  [[nodiscard]] constexpr std::uint64_t twos() const { return twos_; }
+  [[nodiscard]] constexpr std::uint64_t inverse() const { return inverse_; }
+  [[nodiscard]] constexpr std::uint64_t most_steps() const { return most_steps_; }
+  static constexpr bool holds(std::int64_t number, std::uint64_t twos, std::uint64_t inverse,
+                              std::uint64_t most_steps) {
+    const std::uint64_t product = magnitude_of(number) * inverse;
+    return (product >> twos | product << 1U << (63 - twos)) <= most_steps;
+  }
+  static constexpr std::int64_t steps_to(std::int64_t number, std::uint64_t twos, std::uint64_t inverse) {
+    return static_cast<std::int64_t>(static_cast<std::uint64_t>(number >> twos) * inverse);
   }
 
   bool operator==(const Grid&) const = default;

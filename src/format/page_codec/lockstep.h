@@ -26,11 +26,13 @@ class Lockstep {
     for (int row = 0; !lanes.empty(); ++row) {
       if (!decode_row(row, lanes, kMostScratchBytes - fixed_bytes)) return false;
       if (jobs.front().finding != nullptr) lanes = search(jobs, row, lanes);
+      if (jobs.front().page.columns != nullptr) deliver_texts(jobs, row, lanes);
       for (const std::size_t lane : lanes.where([&](std::size_t at) { return next_rows_[at] == row; })) {
         deliver(row, lane);
         if (row + 1 == jobs[lane].rows) lanes.remove(lane);
       }
     }
+    if (jobs.front().page.columns != nullptr) deliver_pages(jobs);
     return true;
   }
 
@@ -98,6 +100,49 @@ class Lockstep {
       }
     }
     if (!left.empty()) next_rows_[lane] = left.front().row;
+  }
+
+  void deliver_pages(std::span<const SegmentJob> jobs) {
+    for (const ColumnModel& column : model_.columns) {
+      if (std::holds_alternative<NumberModel>(column)) deliver_numbers(jobs, column_of(column));
+    }
+  }
+
+  void deliver_numbers(std::span<const SegmentJob> jobs, int place) {
+    std::array<std::int64_t*, kWidth> numbers{};
+    std::array<std::uint8_t*, kWidth> present{};
+    for (std::size_t lane = 0; lane < jobs.size(); ++lane) {
+      Column& column = (*jobs[lane].page.columns)[place];
+      numbers[lane] = column.numbers.data();
+      present[lane] = column.present.data();
+    }
+    for (int row = 0; row < sheet_.rows(); ++row) {
+      while (jobs.back().rows == row) jobs = jobs.first(jobs.size() - 1);
+      const auto& cells = sheet_.numbers(row)[sheet_.layout.number(place)];
+      const auto& outcomes = sheet_.traits(row)[sheet_.layout.trait(place, kOutcome)];
+      for (std::size_t lane = 0; lane < jobs.size(); ++lane) {
+        const std::size_t slot = jobs[lane].slots[row];
+        const std::int64_t has_value = outcomes[lane] != 0 ? 1 : 0;
+        numbers[lane][slot] = cells[lane] & -has_value;
+        present[lane][slot] = static_cast<std::uint8_t>(has_value);
+      }
+    }
+  }
+
+  /// A text's check digit is known only until the next row.
+  void deliver_texts(std::span<const SegmentJob> jobs, int row, Set lanes) {
+    auto texts = texts_.begin();
+    for (const ColumnModel& column : model_.columns) {
+      const auto* model = std::get_if<TextModel>(&column);
+      if (model == nullptr) continue;
+      const std::size_t first = (texts - texts_.begin()) * kSlotsPerPage;
+      for (const std::size_t lane : lanes) {
+        if (!has_value(model->column, row, lane)) continue;
+        values_.set(jobs[lane].page.first_cell + first + jobs[lane].slots[row],
+                    sheet_.text(model->column).text(row, lane), texts->check(lane));
+      }
+      ++texts;
+    }
   }
 
   [[nodiscard]] bool has_value(int column, int row, std::size_t lane) {

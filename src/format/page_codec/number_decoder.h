@@ -7,21 +7,19 @@
 namespace kestrel::page_codec {
 
 template <typename Engine>
-class NumberDecoder : NumberCursor<Engine::kWidth> {
+class NumberDecoder : NumberCursor<Engine> {
   static constexpr std::size_t kWidth = Engine::kWidth;
-  using Cursor = NumberCursor<kWidth>;
+  using Cursor = NumberCursor<Engine>;
   using Cursor::model_;
   using Cursor::numbers_;
+  using Cursor::steps_;
   using Cursor::traits_;
   using Model = NumberModel;
   using Numbers = Lanes<std::int64_t, kWidth>;
   using Set = LaneSet<kWidth>;
 
  public:
-  NumberDecoder(const Model& model, LaneSheet<kWidth>& sheet) : Cursor(model, sheet) {
-    fill(steps_, 1);
-    fill(own_steps_, 1);
-  }
+  NumberDecoder(const Model& model, LaneSheet<kWidth>& sheet) : Cursor(model, sheet) { fill(own_steps_, 1); }
 
   /// Rows come in order, and after the same row of every column that the model refers to. Other lanes get a
   /// cell without a value. Throws FormatError.
@@ -34,12 +32,11 @@ class NumberDecoder : NumberCursor<Engine::kWidth> {
       const Set residuals = lanes.where([&](std::size_t lane) { return is_residual(symbols[lane]); });
       Numbers& numbers = numbers_[this->own_number_];
       if (!residuals.empty()) {
-        predict(in.choices, residuals, numbers);
-        if (gridded_) count_steps(residuals, numbers);
+        this->predict(in.choices, residuals, numbers);
         add_residuals(in, numbers);
       }
       if (residuals.size() < kWidth) take_shortcuts(symbols, lanes - residuals, numbers);
-      this->close(symbols, grid_bits_);
+      this->close(symbols);
     });
   }
 
@@ -55,14 +52,11 @@ class NumberDecoder : NumberCursor<Engine::kWidth> {
       return static_cast<Symbol>(in.symbols[lane] - Model::kFirstRegrid) <= Model::kMaxGrids;
     };
     for (const std::size_t lane :
-         lanes.where([&](std::size_t at) { return either(is_regrid(at), grids[at] != held_grids_[at]); })) {
+         lanes.where([&](std::size_t at) { return either(is_regrid(at), this->has_moved(at)); })) {
       if (is_regrid(lane)) read_regrid(in, lane);
-      const std::size_t grid = held_grids_[lane] = grids[lane];
-      steps_[lane] = grid < model_.grids.size() ? model_.grids[grid].step()
-                     : grid == Model::kMaxGrids ? own_steps_[lane]
-                                                : 1;
-      grid_bits_[lane] = bits::width_of(steps_[lane]) - 1;
-      gridded_ |= steps_[lane] != 1;
+      const std::size_t grid = grids[lane];
+      const std::int64_t unlisted = grid == Model::kMaxGrids ? own_steps_[lane] : 1;
+      this->hold_step(grid < model_.grids.size() ? model_.grids[grid].step() : unlisted, lane);
     }
   }
 
@@ -73,45 +67,6 @@ class NumberDecoder : NumberCursor<Engine::kWidth> {
     }
     this->regrid(in.symbols[lane] - Model::kFirstRegrid, lane);
     in.symbols[lane] = in.read(model_.tree, traits_, lane);
-  }
-
-  void predict(const Lanes<std::uint8_t, kWidth>& choices, Set lanes, Numbers& predicted) const {
-    const Numbers* const known = numbers_;
-    if (!Engine::kMultiplies && (kWidth == 1 || model_.predictors.size() > 1)) {
-      const Predictor* const predictors = model_.predictors.data();
-      for (const std::size_t lane : lanes) predicted[lane] = predictors[choices[lane]](known, lane);
-      return;
-    }
-    // It is quicker to work out every predictor in every lane than to look up each lane's.
-    const auto count = static_cast<std::uint8_t>(model_.predictors.size());
-    for (std::uint8_t choice = 0; choice < count; ++choice) {
-      const Predictor predictor = model_.predictors[choice];
-      each_lane<kWidth>([&](std::size_t lane) {
-        const std::int64_t prediction = predictor(known, lane);
-        const std::int64_t other = predicted[lane];
-        predicted[lane] = choices[lane] == choice ? prediction : other;
-      });
-    }
-  }
-
-  /// Turns numbers into the nearest steps of their grids.
-  void count_steps(Set lanes, Numbers& numbers) const {
-    if constexpr (kWidth == 1) {
-      numbers[0] = bits::steps_near(numbers[0], steps_[0]);
-      return;
-    }
-    // The quotient of two doubles is truncated to the right integer as long as both are held exactly.
-    const auto is_small = [&](std::size_t lane) {
-      return (bits::magnitude_of(numbers[lane]) | static_cast<std::uint64_t>(steps_[lane])) >> 52U == 0;
-    };
-    const Set large = lanes.where([&](std::size_t lane) { return both(!is_small(lane), steps_[lane] != 1); });
-    each_lane<kWidth>([&](std::size_t lane) {
-      const std::int64_t number = numbers[lane];
-      const auto rounded = static_cast<double>(is_small(lane) ? wrapping_add(number, steps_[lane] >> 1U) : 0);
-      const auto steps = static_cast<std::int64_t>(rounded / static_cast<double>(steps_[lane]));
-      numbers[lane] = is_small(lane) ? steps : number;
-    });
-    for (const std::size_t lane : large) numbers[lane] = bits::steps_near(numbers[lane], steps_[lane]);
   }
 
   void add_residuals(SymbolReader<Engine>& in, Numbers& numbers) const {
@@ -154,11 +109,7 @@ class NumberDecoder : NumberCursor<Engine::kWidth> {
     }
   }
 
-  Numbers steps_;      ///< Of the grids in `held_grids_`.
   Numbers own_steps_;  ///< Of the grid that each segment stated last.
-  Lanes<std::uint64_t, kWidth> grid_bits_{};
-  Lanes<std::uint8_t, kWidth> held_grids_{};
-  bool gridded_ = false;  ///< Some lane has had a step other than 1.
 };
 
 }  // namespace kestrel::page_codec

@@ -10,6 +10,18 @@
 
 namespace kestrel::page_codec {
 
+/// Up to kSlotsPerPage rows to be coded.
+struct PageToCode {
+  ColumnRefs columns;
+  /// If they are given, the rows are coded in their order, which is far shorter if the slots are not in it.
+  /// Decoding never needs them.
+  const Column* keys = nullptr;
+  /// For a coder that lacks the keys: an earlier coding of the page by any model, whose order of rows it
+  /// tries.
+  ByteView earlier;
+  bool rows_moved = true;  ///< Records may have changed slots since then, so the order of slots is tried too.
+};
+
 /// A row to be read. Its values go to the cells from `first_cell` on, one for each column.
 struct WantedRow {
   ByteView page;
@@ -31,12 +43,10 @@ class PageCodec {
   static PageCodec parse(const std::vector<Field>& fields, ByteView model);
   [[nodiscard]] Bytes serialize() const;
 
-  /// Codes up to kSlotsPerPage rows. Equal columns give equal bytes. Given the page's `keys`, it codes the
-  /// rows in their order, which is far shorter if the slots are not. Decoding never needs them.
+  /// Equal pages give equal bytes. Numbers are coded side by side, so one call for many pages is several
+  /// times quicker than a call for each. Throws FormatError if an earlier coding is damaged.
+  [[nodiscard]] std::vector<Bytes> encode_all(std::span<const PageToCode> pages) const;
   [[nodiscard]] Bytes encode(const ColumnRefs& columns, const Column* keys = nullptr) const;
-  /// For a coder that lacks the keys. It also tries the order of rows of an earlier coding of the same page,
-  /// which may be by another model. Throws FormatError.
-  [[nodiscard]] Bytes encode_again(const ColumnRefs& columns, ByteView earlier) const;
 
   // These throw FormatError. They decode many segments side by side, so one call for many pages is several
   // times quicker than a call for each. Items on the same page should stand together.
@@ -66,8 +76,6 @@ class PageCodec {
  private:
   struct Model;
   explicit PageCodec(std::shared_ptr<const Model> model) : model_(std::move(model)) {}
-  /// Returns how many pages it decoded.
-  std::size_t decode_some(std::span<const ByteView> pages, std::span<std::vector<Column>> columns) const;
 
   std::shared_ptr<const Model> model_;
   Vectors vectors_ = best_vectors();

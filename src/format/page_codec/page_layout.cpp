@@ -23,7 +23,7 @@ void write_page_head(Writer& out, std::size_t slots, PageForm form, bool ascendi
 
 // The sizes of all but the last come first. Each is told as its excess over the mean, which mostly takes one
 // byte.
-void write_segments(Writer& out, const std::vector<Bytes>& segments) {
+void write_segments(Writer& out, std::span<const Bytes> segments) {
   std::int64_t total = 0;
   for (const Bytes& segment : segments) total += std::ssize(segment);
   for (std::size_t at = 0; at + 1 < segments.size(); ++at)

@@ -14,7 +14,7 @@ enum class PageForm : std::uint8_t {
 
 /// `ascending` marks one text column whose rows ascend.
 void write_page_head(Writer& out, std::size_t slots, PageForm form, bool ascending = false);
-void write_segments(Writer& out, const std::vector<Bytes>& segments);
+void write_segments(Writer& out, std::span<const Bytes> segments);
 
 /// Describes one page after another, keeping its storage. Its calls throw FormatError.
 class PageLayout {

@@ -10,6 +10,33 @@ namespace {
 /// A page is seldom in the processor's cache, so its head is asked for this many turns early.
 constexpr std::size_t kPrefetchLead = 12;
 
+/// Whole pages are decoded until they have so many cells of text, which bounds the memory that those take.
+constexpr std::size_t kMostTextsAtOnce = 40'000;
+
+void clear_columns(const PageModel& model, std::size_t slots, std::vector<Column>& columns) {
+  columns.resize(model.textual.size());
+  for (std::size_t at = 0; Column & column : columns) {
+    column.textual = model.textual[at++];
+    column.characters.clear();
+    column.present.assign(slots, 0);
+    column.numbers.assign(slots, 0);
+  }
+}
+
+void gather_texts(const PageModel& model, const FlatValues& values, const WholePage& page) {
+  std::size_t first = page.first_cell;
+  for (const ColumnModel& held : model.columns) {
+    Column& column = (*page.columns)[column_of(held)];
+    if (!column.textual) continue;
+    for (std::size_t slot = 0; slot < column.size(); ++slot) {
+      column.present[slot] = values.has_value(first + slot) ? 1 : 0;
+      column.characters += values.text(first + slot);
+      column.numbers[slot] = std::ssize(column.characters);
+    }
+    first += kSlotsPerPage;
+  }
+}
+
 /// Gives each run of items on one page to `visit`, with the page's layout.
 template <typename Wanted, typename Visit>
 void by_page(const PageModel& model, std::span<Wanted> wanted, const Visit& visit) {
@@ -171,6 +198,38 @@ class Scanner {
 };
 
 }  // namespace
+
+std::size_t read_pages(const PageModel& model, std::span<const ByteView> pages,
+                       std::span<std::vector<Column>> columns, Vectors vectors) {
+  const std::size_t texts_in_each = std::ranges::count(model.textual, true) * kSlotsPerPage;
+  const std::size_t count = std::min(pages.size(), kMostTextsAtOnce / (texts_in_each + 1) + 1);
+  std::vector<PageLayout> layouts(count);
+  std::vector<WholePage> modelled;
+  std::vector<SegmentJob> jobs;
+  FlatValues texts;
+  texts.reserve(count * texts_in_each);
+  for (std::size_t at = 0; at < count; ++at) {
+    PageLayout& layout = layouts[at];
+    layout.read(model, pages[at]);
+    clear_columns(model, layout.slots, columns[at]);
+    if (layout.form == PageForm::kPlain) {
+      Reader in(layout.plain_rows);
+      read_plain_rows(in, columns[at]);
+      continue;
+    }
+    modelled.push_back({&columns[at], texts.add(texts_in_each)});
+    for (std::size_t segment = 0; const ByteView bytes : layout.segments) {
+      const RowSlots rows = layout.rows(segment++);
+      jobs.push_back({.bytes = bytes,
+                      .rows = static_cast<int>(rows.size()),
+                      .page = modelled.back(),
+                      .slots = rows.data()});
+    }
+  }
+  run_jobs(model, jobs, texts, vectors);
+  for (const WholePage& page : modelled) gather_texts(model, texts, page);
+  return count;
+}
 
 void read_rows(const PageModel& model, std::span<const WantedRow> wanted, FlatValues& values,
                Vectors vectors) {

@@ -6,6 +6,10 @@
 
 namespace kestrel::page_codec {
 
+/// Decodes every row of some leading pages, at least one, and returns how many.
+std::size_t read_pages(const PageModel& model, std::span<const ByteView> pages,
+                       std::span<std::vector<Column>> columns, Vectors vectors);
+
 // PageCodec's calls of the same names describe these.
 
 void read_rows(const PageModel& model, std::span<const WantedRow> wanted, FlatValues& values,

@@ -15,16 +15,30 @@ RowSlots segment_of(RowSlots page, std::size_t rows_in_each, std::size_t index) 
   return rest.first(std::min(rest.size(), rows_in_each));
 }
 
+std::vector<RowSlots> segments_of(RowSlots page, std::size_t segment_rows) {
+  const std::size_t rows_in_each = rows_in_segment(page.size(), segment_rows);
+  std::vector<RowSlots> segments;
+  while (segments.size() * rows_in_each < page.size())
+    segments.push_back(segment_of(page, rows_in_each, segments.size()));
+  return segments;
+}
+
+void write_numbers(SymbolWriter& symbols, const NumberModel& model, Sheet& sheet, const ColumnRefs& columns) {
+  const EncodingJob job{&columns, sheet.slots};
+  LaneSegments<1> segments;
+  segments.reset({&job, 1});
+  NumberEncoder<PortableEngine<1>>(model, sheet).encode(symbols, segments);
+}
+
 void write_segment(SymbolWriter& symbols, const PageModel& model, const ColumnRefs& columns, RowSlots slots,
                    std::span<double> bits_by_column) {
   thread_local Sheet sheet;
   sheet.reset(model.layout(), slots);
-  symbols.reserve(columns.size() * slots.size());
   for (const ColumnModel& held : model.columns) {
     const int column = column_of(held);
     if (!bits_by_column.empty()) bits_by_column[column] -= symbols.bit_count();
     if (const auto* numbers = std::get_if<NumberModel>(&held)) {
-      NumberEncoder(*numbers, sheet).encode(symbols, *columns[column]);
+      write_numbers(symbols, *numbers, sheet, columns);
     } else {
       TextEncoder(std::get<TextModel>(held), sheet).encode(symbols, *columns[column]);
     }

@@ -13,6 +13,46 @@ using RowSlots = std::span<const std::uint8_t>;
 std::size_t rows_in_segment(std::size_t rows, std::size_t segment_rows);
 /// The `index`th of a page's segments, which is empty if there are fewer.
 RowSlots segment_of(RowSlots page, std::size_t rows_in_each, std::size_t index);
+/// All of them.
+std::vector<RowSlots> segments_of(RowSlots page, std::size_t segment_rows);
+
+/// Some rows of a page, which are to be coded as a segment.
+struct EncodingJob {
+  const ColumnRefs* columns = nullptr;
+  RowSlots slots;  ///< At least one.
+  Bytes* coded = nullptr;
+};
+
+/// The rows of a job in each lane.
+template <std::size_t Width>
+class LaneSegments {
+ public:
+  /// The longest comes first. They must outlive their use.
+  void reset(std::span<const EncodingJob> jobs) {
+    jobs_ = jobs;
+    for (std::size_t lane = 0; lane < jobs.size(); ++lane) {
+      for (std::size_t row = 0; const std::uint8_t slot : jobs[lane].slots) {
+        slots_[row][lane] = slot;
+        lane_counts_[row++] = static_cast<std::uint8_t>(lane + 1);
+      }
+    }
+  }
+
+  /// Those that have this row.
+  [[nodiscard]] LaneSet<Width> lanes_at(int row) const { return LaneSet<Width>::first(lane_counts_[row]); }
+  [[nodiscard]] std::size_t slot(int row, std::size_t lane) const { return slots_[row][lane]; }
+  [[nodiscard]] const Column& column(int place, std::size_t lane) const {
+    return *(*jobs_[lane].columns)[place];
+  }
+
+ private:
+  std::span<const EncodingJob> jobs_;
+  std::array<Lanes<std::uint8_t, Width>, kSlotsPerPage> slots_;
+  std::array<std::uint8_t, kSlotsPerPage> lane_counts_;
+};
+
+/// Codes the model's column for the sheet's rows, after every column that the model refers to.
+void write_numbers(SymbolWriter& symbols, const NumberModel& model, Sheet& sheet, const ColumnRefs& columns);
 
 /// Adds to `bits_by_column`, if it is given, what each column took.
 void write_segment(SymbolWriter& symbols, const PageModel& model, const ColumnRefs& columns, RowSlots slots,

@@ -12,7 +12,6 @@ namespace kestrel::page_codec {
 template <typename Engine>
 class SymbolReader {
   static constexpr std::size_t kWidth = Engine::kWidth;
-  static constexpr std::size_t kWordBytes = kWordBits / 8;
 
  public:
   using Set = LaneSet<kWidth>;

@@ -25,9 +25,11 @@ struct Share {
   static constexpr std::uint64_t kCertainZero = std::uint64_t{kCertainty} << 48U;
 
   [[nodiscard]] Symbol symbol() const { return static_cast<Symbol>(packed); }
-  [[nodiscard]] std::uint64_t start() const { return packed >> 16U & 0xFFFFU; }
-  [[nodiscard]] std::uint64_t end() const { return packed >> 48U; }
+  [[nodiscard]] constexpr std::uint64_t start() const { return packed >> 16U & 0xFFFFU; }
+  [[nodiscard]] constexpr std::uint64_t end() const { return packed >> 48U; }
   [[nodiscard]] std::uint64_t size() const { return end() - start(); }
+  /// The start in the low half, and the end in the high.
+  [[nodiscard]] constexpr std::uint32_t bounds() const { return start() | end() << 16U; }
 
   std::uint64_t packed;  ///< Two entries of a table, so that one load gets them.
 };
@@ -47,6 +49,12 @@ class SymbolTable {
     const Entry* found =
         &block_[bits::last_not_above(std::span(block_).first(entries_), symbol, &Entry::symbol)];
     return share(found->symbol == symbol ? found : &block_[entries_ - 2]);
+  }
+
+  /// Leaves out the escape.
+  template <typename Visit>
+  void each_share(const Visit& visit) const {
+    for (const Entry& entry : std::span(block_).first(entries_ - 2)) visit(share(&entry));
   }
 
   /// Has no branch. It is the share that holds the point, or seldom one that ends before it.

@@ -15,15 +15,19 @@ constexpr auto kOnlyLane = LaneSet<1>::first(1);
 
 void TextEncoder::encode(SymbolWriter& out, const Column& column) {
   for (int row = 0; row < sheet_.rows(); ++row) {
-    open(row, kOnlyLane);
-    text_ = column.text(slots_[row]);
-    const Symbol opened =
-        column.present[slots_[row]] != 0 ? write_cell(out) : write_opening(out, opening::kAbsent);
-    texts_.ends = texts_.begins;
-    if (opened > opening::kAlternate) texts_.append(text_);
-    close({{static_cast<std::uint8_t>(opened)}}, kOnlyLane);
+    encode_row(out, column, row);
     out.end_cell();
   }
+}
+
+void TextEncoder::encode_row(SymbolWriter& out, const Column& column, int row) {
+  open(row, kOnlyLane);
+  text_ = column.text(slots_[row]);
+  const Symbol opened =
+      column.present[slots_[row]] != 0 ? write_cell(out) : write_opening(out, opening::kAbsent);
+  texts_.ends = texts_.begins;
+  if (opened > opening::kAlternate) texts_.append(text_);
+  close({{static_cast<std::uint8_t>(opened)}}, kOnlyLane);
 }
 
 void TextEncoder::begin_parts(Symbol opened) {

@@ -13,6 +13,8 @@ class TextEncoder : TextCursor<1> {
 
   /// Comes after every column that the model refers to.
   void encode(SymbolWriter& out, const Column& column);
+  /// The same for one row after another. It leaves the cell open.
+  void encode_row(SymbolWriter& out, const Column& column, int row);
 
  private:
   /// A part, other than a run of letters, that spells `size` characters.

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <unordered_map>
 
-#include "format/page_codec/number_encoder.h"
+#include "format/page_codec/segment.h"
 #include "format/page_training/predictor_search.h"
 
 namespace kestrel::page_training {
@@ -15,7 +15,7 @@ using Numbers = std::vector<std::int64_t>;
 Learner learner_of(const Training& training, page_codec::NumberModel& model) {
   return {{{&model.tree, training.traits(model.local_traits()), model.predictors.size()}},
           [&model](page_codec::SymbolWriter& out, SamplePage& page) {
-            page_codec::NumberEncoder(model, page.sheet).encode(out, *page.columns[model.column]);
+            page_codec::write_numbers(out, model, page.sheet, page.columns);
           }};
 }
 

@@ -169,6 +169,53 @@ TEST(PageCodec, ReadsAnyNumberOfRowsSideBySideWithEverySetOfInstructions) {
   }
 }
 
+/// With every set of instructions, and so many pages in one call.
+void expect_codings_agree(const page_codec::PageCodec& codec, std::span<const Page> pages) {
+  std::vector<page_codec::PageToCode> batch;
+  std::vector<Bytes> expected;
+  for (const Page& page : pages) {
+    batch.push_back({refs_of(page)});
+    expected.push_back(codec.with(page_codec::Vectors::kNone).encode(refs_of(page)));
+  }
+  for (const page_codec::Vectors vectors : kEveryVectors) {
+    ASSERT_EQ(codec.with(vectors).encode_all(batch), expected) << static_cast<int>(vectors);
+    std::vector<Page> decoded(pages.size());
+    codec.with(vectors).decode(std::vector<ByteView>(expected.begin(), expected.end()), decoded);
+    ASSERT_TRUE(std::ranges::equal(decoded, pages)) << static_cast<int>(vectors);
+  }
+}
+
+TEST(PageCodec, CodesAnyNumberOfPagesSideBySideAsItWouldEachAlone) {
+  // Only pages with little text are coded side by side.
+  for (const std::string_view texts : {"", "key venue", "name"}) {
+    std::vector<std::size_t> chosen;
+    std::vector<Field> fields;
+    for (std::size_t field = 0; field < SampleTable::fields().size(); ++field) {
+      const Field each = SampleTable::fields()[field];
+      if (is_textual(each.type) && texts.find(each.name) == std::string_view::npos) continue;
+      chosen.push_back(field);
+      fields.push_back(each);
+    }
+    SampleTable table(22);
+    std::vector<Page> pages(60);
+    std::vector<ColumnRefs> sample;
+    for (std::size_t count = 0; Page & page : pages) {
+      const Page whole = table.next_page(table.below(kSlotsPerPage + 1));
+      for (const std::size_t field : chosen) page.push_back(whole[field]);
+      if (count < 20) sample.push_back(refs_of(page));
+      for (std::size_t left = count++ / 20 * page.front().size(); left > 0; --left) {
+        Column& column = page[table.below(std::ssize(page))];
+        column.set(table.below(std::ssize(column.present)), table.wild_value(column.textual));
+      }
+    }
+    const page_codec::PageCodec codec = train_page_codec(fields, sample, DecodeBudget::kRelaxed, 60'000);
+    for (const std::size_t rows : {1, 17, 256}) {
+      for (const std::size_t count : {0, 2, 12, 60})
+        expect_codings_agree(codec.with_segment_rows(rows), std::span(pages).last(count));
+    }
+  }
+}
+
 TEST(PageCodec, ReadsTextsThatAreTooLongToDecodeSideBySide) {
   SampleTable table(21);
   std::vector<Page> pages(30);
@@ -243,14 +290,16 @@ TEST(PageCodec, APageThatIsCodedAgainWithoutItsKeysKeepsItsSize) {
     column.set(200, column.get(7));
     column.set(7, {});
   }
-  const Bytes again = trained().encode_again(refs_of(page), earlier);
+  const auto encode_again = [&](const Page& edited) {
+    return trained().encode_all({{{refs_of(edited), nullptr, earlier}}}).front();
+  };
+  const Bytes again = encode_again(page);
   Page decoded;
   trained().decode(again, decoded);
   EXPECT_EQ(decoded, page);
   EXPECT_LT(again.size(), trained().encode(refs_of(page), page.data()).size() + 30);
   EXPECT_LT(again.size() + 300, trained().encode(refs_of(page)).size());
-  EXPECT_EQ(trained().encode_again(refs_of(sorted), earlier), trained().encode(refs_of(sorted)))
-      << "the slots have since been sorted";
+  EXPECT_EQ(encode_again(sorted), trained().encode(refs_of(sorted))) << "the slots have since been sorted";
 }
 
 TEST(PageCodec, DecodesAnyRowsThatWereCodedInKeyOrder) {

@@ -156,10 +156,9 @@ Weight weigh(const page_codec::PageModel& model, const std::vector<OfferedPage>&
   Weight weight;
   for (std::size_t at = 0; at < offered.size(); at += offered.size() / kWeighedPages + 1) {
     const auto& [columns, order] = offered[at];
-    const std::size_t rows_in_each = page_codec::rows_in_segment(order.size(), segment_rows);
-    for (std::size_t index = 0; index * rows_in_each < order.size(); ++index) {
+    for (const page_codec::RowSlots slots : page_codec::segments_of(order, segment_rows)) {
       page_codec::SymbolWriter out;
-      page_codec::write_segment(out, model, columns, page_codec::segment_of(order, rows_in_each, index));
+      page_codec::write_segment(out, model, columns, slots);
       weight.bytes += static_cast<double>(out.finish(columns.size()).size() + 1);
       weight.symbols += static_cast<double>(out.symbol_count());
       ++weight.segments;

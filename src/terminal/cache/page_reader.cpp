@@ -131,14 +131,10 @@ const PageReader::Model* PageReader::newest_of(GroupIndex group) const {
   return newest == models_.end() ? nullptr : &*newest;
 }
 
-std::pair<wire::ModelId, Bytes> PageReader::encode(GroupIndex group, const std::vector<Column>& columns,
-                                                   ByteView earlier) const {
-  ColumnRefs refs;
-  for (const Column& column : columns) refs.push_back(&column);
+std::pair<wire::ModelId, std::vector<Bytes>> PageReader::encode(
+    GroupIndex group, std::span<const page_codec::PageToCode> pages) const {
   const Model& model = *newest_of(group);
-  const page_codec::PageCodec& codec = model.codec.value();
-  return {model.id,
-          group == kKeyGroup ? codec.encode(refs, refs.front()) : codec.encode_again(refs, earlier)};
+  return {model.id, model.codec.value().encode_all(pages)};
 }
 
 }  // namespace kestrel::core

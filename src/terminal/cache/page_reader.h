@@ -69,9 +69,9 @@ class PageReader {
   [[nodiscard]] std::vector<std::vector<Value>> items_at(const PageImage& page,
                                                          std::span<const std::size_t> slots) const;
   [[nodiscard]] bool can_encode(GroupIndex group) const { return newest_of(group) != nullptr; }
-  /// Codes a page by its group's newest model. `earlier` is how it was coded before its last edits.
-  [[nodiscard]] std::pair<wire::ModelId, Bytes> encode(GroupIndex group, const std::vector<Column>& columns,
-                                                       ByteView earlier) const;
+  /// Codes pages by their group's newest model.
+  [[nodiscard]] std::pair<wire::ModelId, std::vector<Bytes>> encode(
+      GroupIndex group, std::span<const page_codec::PageToCode> pages) const;
 
  private:
   struct Model {

@@ -1,5 +1,7 @@
 #include "terminal/cache/recoder.h"
 
+#include "terminal/cache/page_editor.h"
+
 namespace kestrel::core {
 namespace {
 
@@ -9,21 +11,6 @@ constexpr std::size_t kMostBatches = 2;
 // at up to 3 KB for each field of each.
 constexpr std::size_t kMostBytesInBatch = 768 * 1024;
 constexpr std::size_t kMostColumnsInBatch = 2048;
-/// Their segments about fill the lanes of the decoder.
-constexpr std::size_t kPagesDecodedTogether = 16;
-
-void apply(const Layout& layout, const Edit& edit, std::size_t row, std::vector<Column>& columns) {
-  for (Column& column : columns) {
-    column.grow(row + 1);
-    if (edit.field == kEveryField) column.set(row, {});
-  }
-  if (edit.field == kEveryField) return;
-  Column& column = columns[layout.place_of(edit.field)];
-  Value value = edit.relative ? column.get(row) : Value();
-  edit.apply_to(value);
-  column.set(row, value);
-}
-
 }  // namespace
 
 /// It has its own copy of all that it reads.
@@ -42,38 +29,21 @@ struct Recoder::Work {
     return holds && page->cached.version < version ? &*page : nullptr;
   }
 
-  /// Decodes a page together with its neighbours, which are likely to have edits too.
-  void decode_around(const PageReader& own, std::size_t place, std::span<std::vector<Column>> decoded) const {
-    const std::size_t first = place - place % kPagesDecodedTogether;
-    std::vector<PageImage> images;
-    for (const Page& page :
-         std::span(pages).subspan(first, std::min(kPagesDecodedTogether, pages.size() - first)))
-      images.push_back({group, page.cached.model, page.cached.first_slot, page.coded});
-    std::ranges::move(own.columns(images), decoded.subspan(first).begin());
-  }
-
   std::vector<Page> operator()() {
     const PageReader own(reader, layout);
-    std::vector<std::vector<Column>> decoded(pages.size());
-    std::map<Page*, std::vector<Column>> edited;
+    std::vector<PageImage> images;
+    for (const Page& page : pages)
+      images.push_back({group, page.cached.model, page.cached.first_slot, page.coded});
+    PageEditor editor(layout, own, images);
     const auto wants = [&](RecordId id, Version version) { return older(id, version) != nullptr; };
     IdFilter ids(pages.size() * kSlotsPerPage);
     for (const Page& page : pages)
       ids.add(record_id(page.number, page.cached.first_slot), record_id(page.number, page.cached.last_slot));
     reports.take_edits(only(group), ids, wants, [&](Version version, const Edit& edit) {
-      if (edit.field != kEveryField && layout.group_of(edit.field) != group) return;
-      Page& page = *older(edit.id, version);
-      const auto [columns, is_first] = edited.try_emplace(&page);
-      if (is_first) {
-        const auto place = static_cast<std::size_t>(&page - pages.data());
-        if (decoded[place].empty()) decode_around(own, place, decoded);
-        columns->second = std::move(decoded[place]);
-      }
-      apply(layout, edit, slot_of(edit.id) - page.cached.first_slot, columns->second);
+      editor.apply(older(edit.id, version) - pages.data(), edit);
     });
-    decoded.clear();
-    for (auto& [page, columns] : edited)
-      std::tie(page->model, page->coded) = own.encode(group, std::exchange(columns, {}), page->coded);
+    for (auto& [place, model, coded] : editor.finish())
+      std::tie(pages[place].model, pages[place].coded) = std::pair(model, std::move(coded));
     return std::move(pages);
   }
 };
