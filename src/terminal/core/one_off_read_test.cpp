@@ -107,6 +107,65 @@ TEST_F(FollowedKeys, TheTriesOfASnapshotAddUpWhereNoOldValuesAir) {
   EXPECT_GT(aborts, 0U);
 }
 
+TEST_F(FollowedKeys, TheTriesAddUpInAnyStepAndInAScan) {
+  rig.traffic = [this] {
+    return std::vector{set_name(numbered_key(rig.random() % 40 * 500), noise(rig.random, 150))};
+  };
+  const auto try_all = [this] {
+    const core::PinId pin = rig.pin({.with_first_answer = true});
+    bool finished = true;
+    for (std::size_t step = 0; step < 40 && finished; ++step) {
+      finished = rig.read({.prefix = numbered_key(step * 500), .limit = 1, .pin = pin}, 60s).has_value();
+      rig.run(25ms);
+    }
+    rig.terminal->unpin(pin);
+    return finished;
+  };
+  for (int tries = 0; !try_all(); ++tries) ASSERT_LT(tries, 40) << rig.pending.reason;
+}
+
+TEST_F(FollowedKeys, SnapshotsThatWantMoreThanTheRoomForTheirRecordsFinishOneAfterAnother) {
+  struct Caller {
+    std::array<std::vector<std::string>, 2> steps;
+    std::size_t step = 0;
+    core::PinId pin = 0;
+    core::ReadId read = 0;
+  };
+  std::vector<Caller> callers(6);
+  const auto open = [this](Caller& caller, std::size_t step) {
+    if (step == 0) caller.pin = rig.pin({.with_first_answer = true});
+    caller.read = rig.terminal->open({.keys = caller.steps[caller.step = step], .pin = caller.pin});
+  };
+  std::vector<std::string> busy;
+  for (Caller& caller : callers) {
+    caller.steps = {rig.some_keys(400, kRecords), rig.some_keys(400, kRecords)};
+    busy.insert(busy.end(), caller.steps[1].begin(), caller.steps[1].begin() + 40);
+    open(caller, 0);
+  }
+  rig.traffic = [&] {
+    std::vector<Command> commands;
+    while (commands.size() < 20)
+      commands.push_back(set_name(busy[rig.random() % busy.size()], std::to_string(rig.store.version())));
+    return commands;
+  };
+  const auto finishes = [&](Caller& caller) {
+    const bool answered = rig.await(caller.read, 0s).has_value();
+    if (!answered && rig.pending.condition != core::Condition::kAborted) return false;
+    rig.terminal->close(caller.read);
+    if (!answered || caller.step == 1) rig.terminal->unpin(caller.pin);
+    if (answered && caller.step == 1) return true;
+    rig.run(100ms);
+    open(caller, answered ? 1 : 0);
+    return false;
+  };
+  const Instant end = rig.now + std::ssize(callers) * 3 * rig.status().cycle;
+  for (; !callers.empty(); rig.run(100ms)) {
+    ASSERT_LT(rig.now, end) << callers.size() << " are left";
+    for (auto caller = callers.begin(); caller != callers.end();)
+      caller = finishes(*caller) ? callers.erase(caller) : std::next(caller);
+  }
+}
+
 TEST_F(FollowedKeys, AStandingPortfolioIsAnsweredAtOnceWhateverElseIsRead) {
   const core::ReadId watch = rig.terminal->open({.keys = first, .watch = true});
   for (int tries = 0; !try_both(60s); ++tries) ASSERT_LT(tries, 20);

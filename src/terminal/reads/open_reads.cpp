@@ -18,15 +18,12 @@ constexpr Duration kWeighingInterval = std::chrono::milliseconds(500);
 /// Tracked records as they were at the versions of open snapshots may take this part of the cache.
 constexpr std::size_t kEarlierCopiesDivisor = 32;
 
-/// What trails may track: a small share of a large cache, and a few portfolios in a small one.
+/// What trails usually may track: a small share of a large cache, and a few portfolios in a small one.
 constexpr std::size_t trail_bytes(std::size_t most_bytes) {
   return std::max(most_bytes / 16, std::min<std::size_t>(most_bytes / 2, 800'000));
 }
 
 }  // namespace
-
-OpenReads::OpenReads(std::size_t most_bytes)
-    : most_bytes_(most_bytes), trails_(trail_bytes(most_bytes) / TrackedKeys::kRecordBytes) {}
 
 bool OpenReads::is_worth_tracking(const Query& query) {
   if (query.watch || query.prefix) return true;
@@ -86,15 +83,17 @@ void OpenReads::close(ReadId id, LocalCache* cache) {
   if (open.read->query().watch && !open.read->query().pin) trails_.remove_watch(open.read->query());
   if (open.step) trails_.end(*open.step, cache != nullptr && open.read->in_hand(*cache));
   let_go(open, cache);
-  if (cache != nullptr) bound_trails(*cache);
+  if (cache != nullptr) trails_.fit(room_for_trails(*cache), *cache);
 }
 
 // Nobody has asked for trails, so they give way long before a watch would be refused.
-void OpenReads::bound_trails(LocalCache& cache) {
-  const std::size_t released = cache.tracked().keys().released() * cache.bytes_per_key();
-  const std::size_t held = cache.tracked_bytes(unwatched_keys_) - released + memory_bytes();
-  if (trails_.keys() * cache.bytes_per_key() > trail_bytes(most_bytes_) || held > cache.capacity() / 3)
-    trails_.clear(&cache);
+Trails::Room OpenReads::room_for_trails(LocalCache& cache) const {
+  const std::size_t key_bytes = std::max(cache.bytes_per_key(), TrackedKeys::kRecordBytes);
+  const std::size_t spare = (cache.tracked().keys().released() + trails_.keys()) * cache.bytes_per_key();
+  const std::size_t tracked = cache.tracked_bytes(unwatched_keys_);
+  const std::size_t watched = tracked - std::min(tracked, spare) + memory_bytes();
+  const std::size_t left = cache.capacity() / 3 - std::min(cache.capacity() / 3, watched);
+  return {std::min(trail_bytes(most_bytes_), left) / key_bytes, left / key_bytes};
 }
 
 Read& OpenReads::find(ReadId id) {
@@ -137,7 +136,7 @@ bool OpenReads::work(Open& open, LocalCache& cache) {
     if (open.untracked != nullptr) return more;
   }
   if (open.trail == TrailWork::kDue) {
-    if (trails_.keep(open.step.value(), open.read->query(), cache)) return true;
+    if (trails_.keep(open.step.value(), open.read->query(), room_for_trails(cache), cache)) return true;
     open.trail = TrailWork::kDone;
   }
   const ScanNeeds needs = open.read->scan_needs();
@@ -245,7 +244,7 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
     const std::optional<Version> gone = awaited <= beacon.history_after ? awaited : std::nullopt;
     if (std::exchange(open.awaited_in_vain, gone) != gone) open.awaited_since = now;
   }
-  bound_trails(cache);
+  trails_.fit(room_for_trails(cache), cache);
   refuse_excess(cache, now);
   if (now - swept_ < kSweepInterval || !cache.policy().has_room_for_all()) return;
   swept_ = now;

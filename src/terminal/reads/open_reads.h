@@ -11,7 +11,7 @@ namespace kestrel::core {
 class OpenReads {
  public:
   /// Watches may have the cache track `most_bytes` of records, and all reads together twice that.
-  explicit OpenReads(std::size_t most_bytes);
+  explicit OpenReads(std::size_t most_bytes) : most_bytes_(most_bytes) {}
 
   /// Throws InputError if it could not fit.
   ReadId add(Query query);
@@ -68,7 +68,7 @@ class OpenReads {
   bool work(Open& open, LocalCache& cache);
   /// Has the cache keep what its tracked records were at the pins' versions.
   void name_snapshots(LocalCache& cache);
-  void bound_trails(LocalCache& cache);
+  [[nodiscard]] Trails::Room room_for_trails(LocalCache& cache) const;
   void protect_scans(LocalCache& cache);
   /// Call after anything that may change what a read holds.
   void recount(Open& open);

@@ -1,6 +1,12 @@
 #include "terminal/reads/trails.h"
 
 namespace kestrel::core {
+namespace {
+
+/// A read takes about as much as one more key.
+std::size_t keys_of(const Query& query) { return (query.prefix ? query.limit : query.keys.size()) + 1; }
+
+}  // namespace
 
 /// The order of the keys does not matter. Two trails that share a name only serve each other badly.
 std::size_t Trails::name_of(const Query& query) {
@@ -11,27 +17,41 @@ std::size_t Trails::name_of(const Query& query) {
 
 std::optional<Trails::Step> Trails::begin(const Query& query) {
   const auto [next, is_first] = next_steps_.try_emplace(query.pin.value());
-  if (is_first) next->second.trail = name_of(query);
+  if (is_first) {
+    next->second.trail = name_of(query);
+    if (const auto trail = trails_.find(next->second.trail); trail != trails_.end())
+      trail->second.retried = trail->second.unfinished;
+  }
   const Step step{next->second.trail, next->second.number++};
-  return step.number < kMostSteps && !query.prefix ? std::optional(step) : std::nullopt;
+  return query.piece ? std::nullopt : std::optional(step);
 }
 
 bool Trails::is_standing(Step step) const {
   const auto trail = trails_.find(step.trail);
-  return trail != trails_.end() && (trail->second.watches > 0 || trail->second.steps[step.number] != nullptr);
+  return trail != trails_.end() &&
+         (trail->second.watches > 0 || trail->second.retried || trail->second.steps.contains(step.number));
 }
 
-bool Trails::keep(Step step, const Query& query, LocalCache& cache) {
-  std::unique_ptr<CurrentRead>& kept = trails_[step.trail].steps[step.number];
-  if (kept && kept->query().keys == query.keys && kept->query().fields == query.fields)
-    return kept->work(cache);
-  if (keys_ - (kept ? kept->query().keys.size() : 0) + query.keys.size() > most_keys_) return false;
+bool Trails::keep(Step step, const Query& query, Room room, LocalCache& cache) {
+  Trail& trail = trails_[step.trail];
+  if (trail.began == 0) trail.began = ++begun_;
+  Query unpinned = query;
+  unpinned.pin.reset();
+  const auto kept = trail.steps.find(step.number);
+  if (kept != trail.steps.end() && kept->second->query() == unpinned) return kept->second->work(cache);
+
+  std::size_t keys = keys_of(query);
+  for (const auto& [name, other] : trails_) keys += other.rank() <= trail.rank() ? other.keys : 0;
+  if (kept != trail.steps.end()) keys -= keys_of(kept->second->query());
+  if (keys > trail.most_keys(room)) return false;
   // The records that the two share stay in hand.
-  auto before =
-      std::exchange(kept, std::make_unique<CurrentRead>(Query{.keys = query.keys, .fields = query.fields}));
-  keys_ += query.keys.size();
-  const bool more = kept->work(cache);
-  let_go(before, &cache);
+  std::unique_ptr<CurrentRead>& read = trail.steps[step.number];
+  auto before = std::exchange(read, std::make_unique<CurrentRead>(std::move(unpinned)));
+  trail.keys += keys_of(query);
+  keys_ += keys_of(query);
+  const bool more = read->work(cache);
+  if (before) let_go(trail, std::move(before), &cache);
+  fit(room, cache);
   return more;
 }
 
@@ -40,10 +60,14 @@ void Trails::end(Step step, bool answered) {
     trail->second.unfinished = !answered;
 }
 
-void Trails::let_go(std::unique_ptr<CurrentRead>& step, LocalCache* cache) {
-  if (!step) return;
-  keys_ -= step->query().keys.size();
-  std::exchange(step, nullptr)->detach(cache);
+void Trails::let_go(Trail& trail, std::unique_ptr<CurrentRead> step, LocalCache* cache) {
+  trail.keys -= keys_of(step->query());
+  keys_ -= keys_of(step->query());
+  step->detach(cache);
+}
+
+void Trails::let_go(Trail& trail, LocalCache* cache) {
+  for (auto& [number, step] : std::exchange(trail.steps, {})) let_go(trail, std::move(step), cache);
 }
 
 void Trails::maintain(LocalCache& cache, const Pins& pins, Instant now, Duration patience) {
@@ -53,20 +77,33 @@ void Trails::maintain(LocalCache& cache, const Pins& pins, Instant now, Duration
   }
   for (auto at = trails_.begin(); at != trails_.end();) {
     Trail& trail = at->second;
-    const bool stays =
-        trail.watches > 0 || now - trail.last_used <= (trail.unfinished ? patience : Duration());
-    for (std::unique_ptr<CurrentRead>& step : trail.steps) {
-      if (!stays) let_go(step, &cache);
-      if (step) step->work(cache);
+    const bool in_use = now - trail.last_used <= (trail.unfinished ? patience : Duration());
+    trail.retried = trail.retried && in_use;
+    const bool stays = in_use || trail.watches > 0;
+    if (!stays) let_go(trail, &cache);
+    // A scan follows the listings in its range by itself, and is redone only by the next try.
+    for (auto& [number, step] : trail.steps) {
+      if (!step->query().prefix) step->work(cache);
     }
     at = stays ? std::next(at) : trails_.erase(at);
   }
 }
 
-void Trails::clear(LocalCache* cache) {
+void Trails::fit(Room room, LocalCache& cache) {
+  if (keys_ <= room.usual) return;
+  std::vector<Trail*> ranked;
   for (auto& [name, trail] : trails_) {
-    for (std::unique_ptr<CurrentRead>& step : trail.steps) let_go(step, cache);
+    if (trail.keys > 0) ranked.push_back(&trail);
   }
+  std::ranges::sort(ranked, {}, &Trail::rank);
+  for (std::size_t keys = 0; Trail * trail : ranked) {
+    if (keys + trail->keys > trail->most_keys(room)) let_go(*trail, &cache);
+    keys += trail->keys;
+  }
+}
+
+void Trails::clear(LocalCache* cache) {
+  for (auto& [name, trail] : trails_) let_go(trail, cache);
 }
 
 std::size_t Trails::memory_bytes() const { return keys_ * (sizeof(void*) + sizeof(std::string)); }

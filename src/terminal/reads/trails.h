@@ -18,9 +18,11 @@ class Trails {
     std::size_t trail = 0;
     std::size_t number = 0;
   };
-
-  /// All trails together track at most `most_keys`.
-  explicit Trails(std::size_t most_keys) : most_keys_(most_keys) {}
+  /// How many keys all trails together may track.
+  struct Room {
+    std::size_t usual = 0;
+    std::size_t for_retries = 0;  ///< A snapshot that has aborted may never finish without its trail.
+  };
 
   /// Call for each watch, as it opens and as it closes.
   void add_watch(const Query& query) { ++trails_[name_of(query)].watches; }
@@ -32,13 +34,16 @@ class Trails {
   [[nodiscard]] bool is_standing(Step step) const;
   /// Has a step track a query's records from now on, if there is room. Does a little of that work, and
   /// returns whether more is left.
-  bool keep(Step step, const Query& query, LocalCache& cache);
+  bool keep(Step step, const Query& query, Room room, LocalCache& cache);
   /// Call as the read closes.
   void end(Step step, bool answered);
 
   /// Does a little work for each step, and lets go the trails that no watch or pin uses. One whose last read
   /// went unanswered stays for `patience`.
   void maintain(LocalCache& cache, const Pins& pins, Instant now, Duration patience);
+  /// Lets go the records of the trails for which there is no room. Those of retries go last, and the oldest
+  /// last among them, so that one snapshot after another can finish.
+  void fit(Room room, LocalCache& cache);
   /// Lets all their records go. The cache is null if it is being replaced.
   void clear(LocalCache* cache);
   [[nodiscard]] std::size_t keys() const { return keys_; }
@@ -46,20 +51,26 @@ class Trails {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  static constexpr std::size_t kMostSteps = 4;
-
   struct Trail {
-    std::array<std::unique_ptr<CurrentRead>, kMostSteps> steps;
+    /// The lower has the first claim to room.
+    [[nodiscard]] auto rank() const { return std::tuple(!retried, watches == 0, began); }
+    [[nodiscard]] std::size_t most_keys(Room room) const { return retried ? room.for_retries : room.usual; }
+
+    std::map<std::size_t, std::unique_ptr<CurrentRead>> steps;
+    std::size_t keys = 0;
     std::size_t watches = 0;
-    bool unfinished = false;
+    bool unfinished = false;  ///< Its last read went unanswered.
+    bool retried = false;     ///< A snapshot has begun after that, and none has finished since.
+    std::uint64_t began = 0;  ///< Its place in the order in which trails first kept a step.
     Instant last_used;
   };
 
   static std::size_t name_of(const Query& query);
-  void let_go(std::unique_ptr<CurrentRead>& step, LocalCache* cache);
+  void let_go(Trail& trail, std::unique_ptr<CurrentRead> step, LocalCache* cache);
+  void let_go(Trail& trail, LocalCache* cache);
 
-  std::size_t most_keys_;
   std::size_t keys_ = 0;
+  std::uint64_t begun_ = 0;
   std::map<std::size_t, Trail> trails_;
   std::map<PinId, Step> next_steps_;
 };

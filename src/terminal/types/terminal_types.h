@@ -57,6 +57,8 @@ struct Query {
   /// It is a piece of a whole scan. Its limit shrinks to suit the cache, and it gives its pin a version only
   /// once the cache has had time to fill.
   bool piece = false;
+
+  bool operator==(const Query&) const = default;
 };
 
 /// Which version a pin takes. By default that is the terminal's own, or its first answer's if it is not live.
