@@ -61,7 +61,10 @@ void LocalCache::apply(Section section, const repair::StreamRecord& record,
           page_count_ = std::max<PageNumber>(page_count_, change.page + 1);
           ranges_changed = true;
         }
-        if (section == kFirstSection) tracked_.keys().apply(changes);
+        if (section == kFirstSection) {
+          tracked_.keys().apply(changes);
+          followed_.apply(changes);
+        }
         items.apply(section, changes);
       },
       &items.filter());
@@ -75,16 +78,29 @@ void LocalCache::skip_to(Section section, Version version) {
   tracked_.catch_up();
   tracked_.keys().shed(0);  // Nobody is waiting for those that no read holds.
   tracked_.items().suspect(section);
-  if (section == kFirstSection) tracked_.keys().forget_places();
+  if (section == kFirstSection) {
+    tracked_.keys().forget_places();
+    followed_.clear();
+  }
 
   pages_.suspect_before(section, version);
   rings_[section].skip_to(version);
   tracked_.retry();
 }
 
-bool LocalCache::scan_needs(const wire::PageFrame& frame) const {
-  return frame.group == kKeyGroup &&
-         std::ranges::any_of(scan_needs_, [&](const std::string& key) { return frame.range.contains(key); });
+bool LocalCache::scan_needs(const KeyRange& range) const {
+  return std::ranges::any_of(scan_needs_, [&](const std::string& key) { return range.contains(key); });
+}
+
+void LocalCache::follow_if_needed(const wire::PageFrame& frame) {
+  const ReportRing& ring = rings_[kFirstSection];
+  const std::vector<std::string_view> late_keys =
+      frame.version < ring.tail() ? tracked_.keys().unknown(frame.range) : std::vector<std::string_view>();
+  if (late_keys.empty() && !scan_needs(frame.range)) return;
+  const PageImage image{kKeyGroup, reader_.number_of(kKeyGroup, frame.model), 0, frame.coded};
+  if (!frame.coded.empty() && !reader_.knows(image.model)) return;
+  followed_.take(frame, reader_.columns(image).front());
+  tracked_.keys().stage(followed_.copy_keys(late_keys));
 }
 
 bool LocalCache::take(const wire::PageFrame& frame) {
@@ -95,19 +111,15 @@ bool LocalCache::take(const wire::PageFrame& frame) {
   if (in_turn || is_new) policy_.expect(section_of(frame.group), frame.version);
   // A page that can be read is not given up for one whose model has not come, or is in a later coding.
   const bool decodable = reader_.knows(reader_.number_of(frame.group, frame.model));
-  const bool for_scan = is_new && scan_needs(frame);
   // While reports queue, each airing is ahead of them, and a scan can read only a page that they have
   // reached.
   const bool stalls_scan = frame.group == kKeyGroup && scanned_pages_.contains(frame.page) &&
                            frame.version > rings_[kFirstSection].head();
-  if (for_scan || ((is_new || (decodable && !stalls_scan)) && policy_.admits(frame))) {
+  if ((is_new || (decodable && !stalls_scan)) && policy_.admits(frame)) {
     pages_.put(frame);
     if (is_new && frame.first_slot == 0) ++pages_loaded_;
   }
-  if (for_scan) {
-    scanned_pages_.insert(frame.page);
-    policy_.protect(scanned_pages_);
-  }
+  if (frame.group == kKeyGroup) follow_if_needed(frame);
   return tracked_.take(frame);
 }
 
@@ -133,10 +145,6 @@ bool LocalCache::take(const wire::ModelFrame& frame) {
 void LocalCache::protect(std::set<PageNumber> pages, std::vector<std::string> needed) {
   scanned_pages_ = std::move(pages);
   scan_needs_ = std::move(needed);
-  // A page that has come since a scan asked for it must stay until the scan looks again.
-  for (const std::string& key : scan_needs_) {
-    if (const std::optional<PageNumber> page = pages_.page_for(key)) scanned_pages_.insert(*page);
-  }
   policy_.protect(scanned_pages_);
 }
 
@@ -150,12 +158,16 @@ std::size_t LocalCache::tracked_bytes(std::size_t unwatched) const {
 }
 
 std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {
-  return reader_.memory_bytes() + tracked_bytes(unwatched) + policy_.memory_bytes();
+  return reader_.memory_bytes() + followed_.memory_bytes() + tracked_bytes(unwatched) +
+         policy_.memory_bytes();
 }
 
 void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
-  // Keys that were read lately are kept current too, with what the watches leave of their allowance.
   TrackedKeys& keys = tracked_.keys();
+  followed_.keep_only([&](PageNumber page, const KeyRange& range) {
+    return scanned_pages_.contains(page) || scan_needs(range) || !keys.unknown(range).empty();
+  });
+  // Keys that were read lately are kept current too, with what the watches leave of their allowance.
   if (keys.released() > 0) {
     const std::size_t key_bytes = std::max<std::size_t>(bytes_per_key(), 1);
     const std::size_t watched = tracked_bytes(unwatched) - keys.released() * key_bytes;
@@ -164,7 +176,7 @@ void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
     const std::size_t allowance = tight ? 0 : watch_allowance(cache_bytes_);
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
-  policy_.fit(bytes - std::min(bytes, reader_.memory_bytes() + tracked_bytes(unwatched)), now);
+  policy_.fit(bytes - std::min(bytes, memory_bytes(unwatched) - policy_.memory_bytes()), now);
   if (memory_bytes(unwatched) <= bytes) return;
   keys.shed(0);
   pages_.forget_unused_models();

@@ -3,6 +3,7 @@
 
 #include "format/repair/report_receiver.h"
 #include "terminal/cache/cache_policy.h"
+#include "terminal/cache/followed_pages.h"
 #include "terminal/cache/tracked_records.h"
 #include "terminal/types/terminal_types.h"
 
@@ -42,7 +43,11 @@ class LocalCache {
   /// Returns whether the model is new. Throws NewerFormat too, having changed nothing.
   bool take(const wire::ModelFrame& frame);
 
-  /// Keeps these pages of keys, and any that holds one of `needed`, whatever else must go.
+  /// The keys of a range, as PageLookup gives them, and from the pages that scans have waited for.
+  [[nodiscard]] KeyScan scan(const KeyRange& range, std::size_t count, Version version) const {
+    return followed_.scan(lookup_, range, count, version);
+  }
+  /// Keeps these pages of keys whatever else must go, and follows any that airs with one of `needed`.
   void protect(std::set<PageNumber> pages, std::vector<std::string> needed);
 
   /// Tracks an item that no key leads to, for a pinned read. Like an unwatched key's, it is not counted.
@@ -79,7 +84,10 @@ class LocalCache {
   [[nodiscard]] std::size_t bytes_per_key() const;
 
  private:
-  [[nodiscard]] bool scan_needs(const wire::PageFrame& frame) const;
+  [[nodiscard]] bool scan_needs(const KeyRange& range) const;
+  /// Follows a page of keys that a scan waits for, or that comes too late for the ring with a key that is
+  /// wanted.
+  void follow_if_needed(const wire::PageFrame& frame);
 
   std::size_t cache_bytes_;
   std::shared_ptr<const Schema> schema_;
@@ -93,6 +101,7 @@ class LocalCache {
   HeardDisks disks_;
   CachePolicy policy_;
   PageLookup lookup_;
+  FollowedPages followed_{rings_[kFirstSection]};
   TrackedRecords tracked_{layout_, reader_, lookup_, rings_};
   std::size_t keyless_items_ = 0;
   std::set<PageNumber> scanned_pages_;

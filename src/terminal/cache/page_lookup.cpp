@@ -165,6 +165,16 @@ std::vector<Column> PageLookup::keys_at(std::span<const PageNumber> pages, Versi
   return keys;
 }
 
+void KeyScan::add(PageNumber page, const Column& slots, const KeyRange& range) {
+  const auto before = std::ssize(keys);
+  for (std::size_t slot = 0; slot < slots.size(); ++slot) {
+    const std::string_view key = slots.text(slot);
+    if (slots.present[slot] != 0 && range.contains(key)) keys.emplace_back(key, record_id(page, slot));
+  }
+  if (!std::is_sorted(keys.begin() + before, keys.end())) std::sort(keys.begin() + before, keys.end());
+  pages.insert(page);
+}
+
 KeyScan PageLookup::scan(const KeyRange& range, std::size_t count, Version version) const {
   KeyScan scan{.resume = range.lower};
   for (bool going = true; going && scan.resume && scan.keys.size() < count;) {
@@ -178,17 +188,7 @@ KeyScan PageLookup::scan(const KeyRange& range, std::size_t count, Version versi
       if (scan.resume && !range.contains(*scan.resume)) scan.resume.reset();
     }
     const std::vector<Column> columns = keys_at(pages, version);
-    for (std::size_t at = 0; at < pages.size(); ++at) {
-      const auto before = std::ssize(scan.keys);
-      for (std::size_t slot = 0; slot < columns[at].size(); ++slot) {
-        const std::string_view key = columns[at].text(slot);
-        if (columns[at].present[slot] != 0 && range.contains(key))
-          scan.keys.emplace_back(key, record_id(pages[at], slot));
-      }
-      if (!std::is_sorted(scan.keys.begin() + before, scan.keys.end()))
-        std::sort(scan.keys.begin() + before, scan.keys.end());
-    }
-    scan.pages.insert(pages.begin(), pages.end());
+    for (std::size_t at = 0; at < pages.size(); ++at) scan.add(pages[at], columns[at], range);
   }
   return scan;
 }

@@ -32,6 +32,9 @@ struct FoundItems {
 
 /// The listed keys in a stretch of the key order, at one version.
 struct KeyScan {
+  /// Appends those of the next page's keys that are in the range.
+  void add(PageNumber page, const Column& slots, const KeyRange& range);
+
   std::vector<std::pair<std::string, RecordId>> keys;  ///< In order.
   std::optional<std::string> resume;                   ///< The first key that it did not reach, if any.
   std::set<PageNumber> pages;                          ///< Those that were read.

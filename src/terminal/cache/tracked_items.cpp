@@ -6,6 +6,8 @@ namespace kestrel::core {
 namespace {
 
 constexpr std::size_t kEarlierBytes = 112;
+/// An item's log reaches back this many times as far as a copy has been late.
+constexpr Version kLogReachInLags = 4;
 
 /// Passes over what write_value() wrote.
 void skip_value(Reader& in) {
@@ -59,6 +61,8 @@ void TrackedItems::rebuild_filter() {
 
 void TrackedItems::changed(Items::iterator item) {
   ++generation_;
+  for (GroupSet valid = logs_.empty() ? 0 : item->second.valid; valid != 0;)
+    logs_.erase({item->first, take_lowest(valid)});
   if (item->second.lacking() != 0) {
     lacking_.insert(item->first);
   } else {
@@ -82,6 +86,7 @@ void TrackedItems::release(RecordId id) {
   value_bytes_ -= item->second.values.memory_bytes();
   items_.erase(item);
   lacking_.erase(id);
+  logs_.erase(logs_.lower_bound({id, 0}), logs_.lower_bound({id + 1, 0}));
   if (items_.size() * 5 / 4 < filtered_) rebuild_filter();
   if (items_.size() * 4 < items_.bucket_count()) items_.rehash(0);
 }
@@ -98,13 +103,23 @@ std::vector<ItemPlace> TrackedItems::lacking(GroupIndex group, RecordId first, R
   return places;
 }
 
+bool TrackedItems::roll_by_log(ItemCopy& copy) {
+  const Version head = rings_[section_of(copy.group)].head();
+  EditLog& log = logs_.try_emplace({copy.id, copy.group}, head, 0).first->second;
+  log.reach_at_least(kLogReachInLags * (head - copy.version));
+  return log.roll_forward(copy, head);
+}
+
+void TrackedItems::log(Version version, const Edit& edit) {
+  if (const auto log = logs_.find({edit.id, layout_.group_of(edit.field)}); log != logs_.end())
+    log->second.add(version, layout_.place_of(edit.field), edit);
+}
+
 void TrackedItems::stage(std::vector<ItemCopy> copies) {
   for (ItemCopy& copy : copies) {
     const auto item = items_.find(copy.id);
-    if (item == items_.end() || (item->second.lacking() & only(copy.group)) == 0 ||
-        copy.version < rings_[section_of(copy.group)].tail()) {
-      continue;
-    }
+    if (item == items_.end() || (item->second.lacking() & only(copy.group)) == 0) continue;
+    if (copy.version < rings_[section_of(copy.group)].tail() && !roll_by_log(copy)) continue;
     item->second.staged |= only(copy.group);
     changed(item);
     staged_.push_back(std::move(copy));
@@ -218,6 +233,11 @@ void TrackedItems::apply(Section section, const Changes& changes) {
   report_codec::each_slot_edit(changes, [&](const Edit& edit) {
     if (wants(edit.id, groups_of(section))) edits.push_back(edit);
   });
+  // A slot that is emptied needs no copy, and loses its logs below.
+  for (const Edit& edit : logs_.empty() ? std::span<Edit>() : edits) {
+    if (edit.field != kEveryField && section_of(layout_.group_of(edit.field)) == section)
+      log(rings_[section].head() + 1, edit);
+  }
   for (std::span<const Edit> rest = edits; !rest.empty();) {
     // A slot that is emptied is known, and so is a group that is restated whole.
     const bool emptied = rest.front().field == kEveryField;
@@ -245,6 +265,7 @@ void TrackedItems::add_blank_groups(GroupSet old_groups, GroupSet added) {
 
 void TrackedItems::suspect(Section section) {
   forget_earlier();
+  std::erase_if(logs_, [&](const auto& log) { return section_of(log.first.second) == section; });
   suspect_at_[section] = rings_[section].head();
   const GroupSet groups = groups_of(section);
   for (auto item = items_.begin(); item != items_.end(); ++item) {
@@ -273,8 +294,9 @@ std::size_t TrackedItems::memory_bytes() const {
   constexpr std::size_t kLackBytes = 48;
   const std::size_t copy_bytes =
       staged_.empty() ? 0 : sizeof(ItemCopy) + staged_.back().values.size() * sizeof(Value);
-  return items_.size() * kItemBytes + value_bytes_ + lacking_.size() * kLackBytes + filter_.memory_bytes() +
-         earlier_bytes_ + staged_.size() * copy_bytes;
+  const std::size_t log_bytes = logs_.empty() ? 0 : kLackBytes + logs_.begin()->second.memory_bytes();
+  return logs_.size() * log_bytes + items_.size() * kItemBytes + value_bytes_ + lacking_.size() * kLackBytes +
+         filter_.memory_bytes() + earlier_bytes_ + staged_.size() * copy_bytes;
 }
 
 }  // namespace kestrel::core

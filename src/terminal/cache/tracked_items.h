@@ -5,6 +5,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "terminal/cache/edit_log.h"
 #include "terminal/cache/page_lookup.h"
 
 namespace kestrel::core {
@@ -51,7 +52,8 @@ class TrackedItems {
   [[nodiscard]] std::vector<ItemPlace> lacking(GroupIndex group, RecordId first, RecordId end) const;
   [[nodiscard]] const std::set<RecordId>& lacking_ids() const { return lacking_; }
 
-  /// Keeps the copies that fill a lack, and that the ring can bring forward.
+  /// Keeps the copies that fill a lack. One that is older than the ring starts a log of its item's edits, by
+  /// which the next can be brought forward.
   void stage(std::vector<ItemCopy> copies);
   [[nodiscard]] std::size_t staged() const { return staged_.size(); }
   /// Brings to its ring's head each copy that is not ahead of it. Returns false if one has fallen behind the
@@ -106,6 +108,9 @@ class TrackedItems {
   void changed(Items::iterator item);
   void store(TrackedItem& item);
   void apply_edits(Items::iterator item, Section section, GroupSet gained, std::span<const Edit> edits);
+  /// Brings a copy from before the ring's tail to its head, if the item's log can.
+  bool roll_by_log(ItemCopy& copy);
+  void log(Version version, const Edit& edit);
   void rebuild_filter();
 
   const Layout& layout_;
@@ -113,6 +118,7 @@ class TrackedItems {
   Items items_;
   std::set<RecordId> lacking_;
   std::vector<ItemCopy> staged_;
+  std::map<std::pair<RecordId, GroupIndex>, EditLog> logs_;
   IdFilter filter_;
   std::size_t filtered_ = 0;  ///< The ids that it has been given, which include some that have gone.
   GroupSet groups_ = 0;

@@ -63,6 +63,53 @@ TEST_F(UncachedRange, ComesToStayLiveWhileRemovalsKeepBringingLaterKeysWithinIts
   EXPECT_TRUE(live_for(cycle));
 }
 
+/// Pages come seconds after their versions, and the cache has no room for the reports in between.
+class LatePages : public testing::Test {
+ public:
+  static constexpr std::size_t kKeys = 1000;
+
+  LatePages() {
+    rig.traffic = [this] {
+      std::vector<Command> commands;
+      const auto version = static_cast<std::int64_t>(rig.store.version());
+      for (const std::string& key : rig.some_keys(100, kKeys))
+        commands.push_back(set_bid(key, 1'000'000 + version));
+      for (const std::string& key : rig.some_keys(8, kKeys))
+        commands.push_back(set_name(key, noise(rig.random, 500)));
+      // Every page has keys that come and go, and the last quarter's come back in other slots.
+      commands.push_back(delete_key(numbered_key(kKeys * 3 / 4 + rig.random() % (kKeys / 4))));
+      const std::string passing = numbered_key(rig.random() % 20 * 50) + "+";
+      commands.push_back(version % 2 == 0 ? set_bid(passing, 1) : delete_key(passing));
+      return commands;
+    };
+    rig.drops = [this](ByteView datagram) {
+      for (; !delayed_.empty() && delayed_.front().first <= rig.now; delayed_.pop_front())
+        rig.terminal->receive(delayed_.front().second, rig.now);
+      const bool is_bulk = wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
+                           wire::Channel::kBulk;
+      if (is_bulk) delayed_.emplace_back(rig.now + 4s, Bytes(datagram.begin(), datagram.end()));
+      return is_bulk;
+    };
+    rig.loss = 0;
+    rig.run(20s);
+  }
+
+  Rig rig{noisy_store(kKeys, 100), 200'000};
+
+ private:
+  std::deque<std::pair<Instant, Bytes>> delayed_;
+};
+
+TEST_F(LatePages, ServeAReadByKeyAtTheirNextAiring) {
+  for (int round = 0; round < 3; ++round)
+    ASSERT_TRUE(rig.read({.keys = rig.some_keys(100, kKeys)}, 60s)) << rig.pending.reason;
+}
+
+TEST_F(LatePages, ServeAScanOfSeveralPagesWhoseKeysKeepChanging) {
+  const core::Query query{.prefix = "", .limit = 400, .after = numbered_key(500), .fields = {{"bid"}}};
+  for (int round = 0; round < 3; ++round) ASSERT_TRUE(rig.read(query, 60s)) << rig.pending.reason;
+}
+
 Command set_field(std::string key, FieldIndex field, std::int64_t value) {
   return {Command::Kind::kSet, std::move(key), {{field, value}}};
 }

@@ -35,7 +35,7 @@ void CurrentRead::rescan(LocalCache& cache) {
   reserve_wanted_ = std::clamp(2 * removed_, reserve_wanted_, std::max(limit, kSlotsPerPage));
 
   KeyRange range = range_of(query());
-  KeyScan scan = cache.lookup().scan(range, limit + reserve_wanted_ + 1, version);
+  KeyScan scan = cache.scan(range, limit + reserve_wanted_ + 1, version);
   more_ = scan.keys.size() > limit;
   set_scan_needs({std::move(scan.pages), more_ ? std::nullopt : scan.resume});
   if (scan_needs().key) return;

@@ -127,7 +127,7 @@ bool PinnedKeys::scan(LocalCache& cache, std::size_t count, std::vector<std::siz
   const ReportRing& ring = cache.ring(kFirstSection);
   const std::size_t wanted = query_.limit + 1 - places_.size();
   if (!late_scan_) {
-    KeyScan scan = cache.lookup().scan(*unscanned_, std::min(count, wanted), version_);
+    KeyScan scan = cache.scan(*unscanned_, std::min(count, wanted), version_);
     if (!scan.pages.empty()) {
       scan_needs_ = {};
       accept(std::move(scan), found);
@@ -139,7 +139,7 @@ bool PinnedKeys::scan(LocalCache& cache, std::size_t count, std::vector<std::siz
     }
     follow(cache);
     // One wait for old keys can serve many pages.
-    scan = cache.lookup().scan(*unscanned_, wanted, ring.head());
+    scan = cache.scan(*unscanned_, wanted, ring.head());
     scan_needs_ = {.key = scan.pages.empty() ? std::optional(unscanned_->lower) : std::nullopt};
     if (scan.pages.empty()) return false;
     late_scan_.emplace(std::move(scan), ring.head());
