@@ -24,7 +24,9 @@ void OldValues::take(const wire::HistoryFrame& frame) {
   if (frame.through <= dropped_) return;
   // A repeat is cut into frames differently from the first airing, and usually brings nothing new.
   Version reach = frame.after;
-  for (auto run = runs_.begin(); run != runs_.end() && run->first.first <= reach; ++run) {
+  auto earlier = runs_.upper_bound({frame.after, UINT64_MAX});
+  if (earlier != runs_.begin()) --earlier;
+  for (auto run = earlier; run != runs_.end() && run->first.first <= reach; ++run) {
     if (run->second.covers(kKeyGroup) && (frame.groups & ~run->second.groups) == 0)
       reach = std::max(reach, run->first.second);
   }
