@@ -55,11 +55,16 @@ void check_values(const core::Query& query, const core::CoreAnswer& answer, cons
   }
 }
 
+std::pair<Lineage, Version> newest_report(const Tap& tap) { return {tap.lineage(), tap.newest_report()}; }
+
 }  // namespace
 
 void Auditor::started(const core::Remembered& remembered, const Hearing& saved) {
   tap_ = Tap(remembered.key_serial, saved);
+  sure_ = SureHearing(remembered.key_serial);
+  had_.clear();
   heard_ = {};
+  cycle_ = {};
   pins_.clear();
   settled_lineage_ = 1;
   gap_open_ = {};
@@ -67,19 +72,25 @@ void Auditor::started(const core::Remembered& remembered, const Hearing& saved) 
 
 std::size_t Auditor::least_memory() const { return tap_.working_bytes() + kFixedBytes; }
 
-// A cache that cannot hold the blocks that are arriving has to give some up. The tap judges that by the sizes
-// on air. Any other terminal has had every block whose packets came, whatever it says.
+// A terminal has had every block whose packets came, whatever it says, unless by the sizes on air its cache
+// cannot hold the blocks that are arriving.
 void Auditor::received(ByteView datagram, Time arrival, bool admitted) {
-  const Position before{tap_.lineage(), tap_.newest_report()};
-  // A block that such a cache gave up is news when a slower line brings it again.
-  if (admitted && settings_.cache_bytes < least_memory()) heard_again_ = arrival;
-  if (!tap_.hear(datagram, arrival)) return;
-  const Position after{tap_.lineage(), tap_.newest_report()};
-  if (settings_.cache_bytes >= least_memory() || (admitted && after != before)) {
-    heard_ = after;
-  } else if (after != before) {
-    ++tally_["blocks given up by a cache smaller than what is arriving"];
-  }
+  const Position before = newest_report(tap_);
+  const bool ended = tap_.hear(datagram, arrival);
+  const bool is_tiny = settings_.cache_bytes < least_memory();
+  if (ended && (!is_tiny || (admitted && newest_report(tap_) != before))) heard_ = newest_report(tap_);
+  cycle_ = is_tiny ? std::max(cycle_, tap_.cycle()) : tap_.cycle();
+
+  const auto parsed = wire::read_packet(datagram);
+  const auto* packet = std::get_if<wire::AirPacket>(&parsed);
+  if (packet == nullptr) return;
+  const bool is_sure = sure_.hear(*packet, datagram, arrival);
+  // A block that a tiny cache gave up is news when a slower line brings it again, but only once.
+  const bool is_news = (is_sure || admitted) && had_.emplace(tap_.lineage(), packet->block).second;
+  if (is_news && is_tiny) heard_again_ = arrival;
+  if (!is_sure || sure_.tap().lineage() != tap_.lineage()) return;
+  if (tap_.has_report(sure_.tap().newest_report())) heard_ = std::max(heard_, newest_report(sure_.tap()));
+  if (sure_.tap().cycle() == tap_.cycle()) cycle_ = tap_.cycle();
 }
 
 void Auditor::count_repair(Version through) {
@@ -188,9 +199,9 @@ void Auditor::check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicl
 void Auditor::check_age(const core::CoreAnswer& answer, Time now) const {
   const Duration age = now - truth_.at(answer.lineage).made(answer.version);
   // The real cycle may be a fifth shorter than the one that the terminal has heard.
-  require(age <= std::clamp<Duration>(2 * (tap_.cycle() - tap_.cycle() / 5), 2 * kMinCycle, kMaxSnapshotAge),
+  require(age <= std::clamp<Duration>(2 * (cycle_ - cycle_ / 5), 2 * kMinCycle, kMaxSnapshotAge),
           "P4: an answer {:.3f} s old (said to be {:.3f}), with a cycle of {:.3f} s", seconds(age),
-          seconds(answer.age), seconds(tap_.cycle()));
+          seconds(answer.age), seconds(cycle_));
   require(age - answer.age <= 2 * settings_.clock_bound,
           "P4: an answer {:.3f} s old is said to be {:.3f} s old", seconds(age), seconds(answer.age));
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lab/simulate/real_cycles.h"
-#include "lab/simulate/tap.h"
+#include "lab/simulate/sure_hearing.h"
 #include "lab/simulate/truth.h"
 #include "terminal/types/terminal_types.h"
 
@@ -51,7 +51,10 @@ class Auditor {
   const Truth& truth_;
   core::CoreSettings settings_;
   Tap tap_;
-  Position heard_;  ///< The latest lineage, and its newest report, that the terminal is known to have had.
+  SureHearing sure_;
+  std::set<std::pair<Lineage, wire::BlockId>> had_;  ///< The blocks that it has admitted or been sure to get.
+  Duration cycle_{};  ///< The longest of those that may be the last that the terminal heard announced.
+  Position heard_;    ///< The latest lineage, and its newest report, that the terminal is known to have had.
   Time heard_again_{};
   Position floor_;
   std::map<core::PinId, Pin> pins_;

@@ -32,6 +32,7 @@ Exchange::Exchange(Dice dice, broadcast::AirSettings settings, const Schema& sch
   static std::once_flag silenced;
   std::call_once(silenced, [] { spdlog::set_level(spdlog::level::off); });
   state_.emplace(backup_);
+  cycles_.begin(backup_.lineage, backup_.store);
   Chronicle& history = truth_.emplace(1, Chronicle(schema, rows)).first->second;
   for (const Row& row : rows) {
     const auto& key = std::get<std::string>(row[kKeyField]);
@@ -55,6 +56,7 @@ void Exchange::restore(Time back_at) {
   backup_.lineage = lineage() + 1;
   truth_.emplace(backup_.lineage, std::move(fork));
   state_.emplace(backup_);
+  cycles_.begin(backup_.lineage, backup_.store);
   cluster_.restore(backup_, back_at);
   publishing_.begin_lineage();
   next_schema_.reset();
@@ -158,7 +160,7 @@ void Exchange::committed(ByteView bytes) {
   history.note_reading(entry.commit.reading());
   state_.value().apply(entry, [&](const Changes& changes, const auto& write) {
     write();
-    cycles_.committed(lineage(), changes, now_);
+    cycles_.committed(lineage(), history.schema(), changes, now_);
     for (const auto& [id, row] : changes.listings) history.place(std::get<std::string>(row[kKeyField]), id);
   });
 }

@@ -27,7 +27,16 @@ void RealCycles::hear(const wire::Block& block, Time now) {
   }
 }
 
-void RealCycles::committed(Lineage lineage, const Changes& changes, Time now) {
+void RealCycles::begin(Lineage lineage, const store::Store& store) {
+  check::CycleMeter& meter = meters_[lineage];
+  meter.has_groups(store.schema().groups.size(), {});
+  for (PageNumber page = 0; page < store.page_count(); ++page) {
+    if (store.peek(page) != nullptr) meter.opened(page, {});
+  }
+}
+
+void RealCycles::committed(Lineage lineage, const Schema& schema, const Changes& changes, Time now) {
+  meters_[lineage].has_groups(schema.groups.size(), recording::Time(now));
   for (const RangeChange& change : changes.range_changes) {
     if (change.kind == RangeChange::Kind::kOpened) meters_[lineage].opened(change.page, recording::Time(now));
     if (change.kind == RangeChange::Kind::kClosed) meters_[lineage].closed(change.page, recording::Time(now));

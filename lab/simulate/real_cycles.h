@@ -6,6 +6,7 @@
 #include "format/wire/frames.h"
 #include "lab/bench/check/cycle_meter.h"
 #include "lab/simulate/truth.h"
+#include "server/store/store.h"
 
 namespace kestrel::lab::simulate {
 
@@ -16,7 +17,8 @@ class RealCycles {
  public:
   /// Call with every block that airs.
   void hear(const wire::Block& block, Time now);
-  void committed(Lineage lineage, const Changes& changes, Time now);
+  void begin(Lineage lineage, const store::Store& store);
+  void committed(Lineage lineage, const Schema& schema, const Changes& changes, Time now);
   /// The sender may be airing again what it had on its way.
   void interrupted(Lineage lineage) { meters_[lineage].rows_interrupted(); }
 

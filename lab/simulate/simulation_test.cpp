@@ -108,6 +108,57 @@ TEST_F(Audit, TakesNoTerminalsWordThatABlockNeverCame) {
   expect_caught(answer_at(2), 300ms, "after report 3");
 }
 
+/// Its cache cannot hold the blocks that are arriving.
+class TinyCacheAudit : public Audit {
+ public:
+  TinyCacheAudit() { hear(beacon(5s), 300ms, false); }
+
+  std::vector<Bytes> beacon(Duration cycle) {
+    Bytes payload;
+    wire::write_frame(payload, wire::BeaconFrame{.cycle = cycle});
+    return encoder.encode({.channel = wire::Channel::kReport, .lineage = 1, .with_certificate = true},
+                          payload, 0);
+  }
+  /// In several packets.
+  std::vector<Bytes> report(Version version) {
+    const Bytes bytes(2000);
+    Bytes payload;
+    for (const Section section : kSections)
+      wire::write_frame(payload, wire::ReportFrame{{.row_bytes = 1000}, section, version, 0, 2000, 0, bytes});
+    return encoder.encode({.channel = wire::Channel::kReport, .lineage = 1}, payload, 0);
+  }
+  void hear(std::span<const Bytes> packets, Time now, bool admitted) {
+    for (const Bytes& packet : packets) tiny.received(packet, now, admitted);
+  }
+
+  Auditor tiny{truth, desk_settings(100'000, {})};
+};
+
+TEST_F(TinyCacheAudit, ExcusesABlockOnlyIfAnotherCameBetweenItsPackets) {
+  const std::vector<Bytes> parted = report(2);
+  hear(std::span(parted).first(1), 300ms, false);
+  hear(beacon(5s), 300ms, false);
+  hear(std::span(parted).subspan(1), 300ms, false);
+  EXPECT_NO_THROW(tiny.check(query, answer_at(1), 300ms));
+  hear(report(3), 300ms, false);
+  EXPECT_THAT([&] { tiny.check(query, answer_at(2), 300ms); },
+              ThrowsMessage<Violation>(HasSubstr("after report 3")));
+}
+
+TEST_F(TinyCacheAudit, LetsNoSecondCopyOfABlockEndASilence) {
+  const std::vector<Bytes> packets = report(3);
+  hear(packets, 300ms, false);
+  hear(packets, 2s, true);
+  EXPECT_THAT([&] { tiny.check(query, answer_at(3), 2s); }, ThrowsMessage<Violation>(HasSubstr("silence")));
+}
+
+TEST_F(TinyCacheAudit, HoldsAnAnswerToTheLastCycleThatWasSureToBeHeard) {
+  hear(beacon(60s), 300ms, false);
+  hear(beacon(5s), 11s, false);
+  EXPECT_THAT([&] { tiny.check(query, answer_at(3), 11s); },
+              ThrowsMessage<Violation>(HasSubstr("with a cycle")));
+}
+
 TEST(ReloadEvidence, CountsAVersionFromBeforeAStartAsLostUnlessTheSavedCacheHadIt) {
   const auto heard = [](Version first, Version last, std::shared_ptr<const ReloadEvidence> saved) {
     auto evidence = std::make_shared<ReloadEvidence>(std::move(saved));

@@ -89,7 +89,7 @@ void CycleMeter::aired(const recording::RowsAired& frame, recording::Time at) {
     soonest = std::min(soonest, now - before);
   }
   if (all_aired_since == rows.all_aired_since) return;
-  const bool pages_matter = rows.last_page > rows.all_aired_since;
+  const bool pages_matter = rows.last_page >= rows.all_aired_since;
   note_turn(pages_matter ? oldest_airing(frame.group).value_or(now) : rows.all_aired_since, now);
   rows.all_aired_since = all_aired_since;
 }
@@ -102,11 +102,16 @@ void CycleMeter::rows_interrupted() {
   for (Group& rows : groups_) rows.record_aired.clear();
 }
 
+void CycleMeter::has_groups(std::size_t count, recording::Time at) {
+  if (count <= groups_.size()) return;
+  groups_.resize(count, {.has_turned = true});
+  for (auto& [number, page] : pages_) page.resize(count, {.last = air_time(at)});
+}
+
 void CycleMeter::opened(std::uint32_t page, recording::Time at) {
   closed(page, at);
   closed_.erase(page);
   pages_[page].assign(groups_.size(), {.last = air_time(at)});
-  for (Group& counted : groups_) ++counted.first_airings;
 }
 
 void CycleMeter::closed(std::uint32_t page, recording::Time at) {
@@ -126,6 +131,7 @@ void CycleMeter::announced(Duration cycle, recording::Time at) {
 }
 
 std::optional<CycleMeter::AirTime> CycleMeter::oldest_airing(std::size_t group) const {
+  if (groups_[group].by_record && !groups_[group].has_turned) return groups_[group].all_aired_since;
   std::optional<AirTime> oldest;
   for (const auto& [number, page] : pages_) {
     if (group >= page.size()) continue;

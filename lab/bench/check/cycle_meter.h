@@ -27,7 +27,9 @@ class CycleMeter {
   void reported(std::uint64_t version);
   /// Call when the order in which records air may have been upset in some other way.
   void rows_interrupted();
-  /// For a listener that can see into reports. A page's turns begin when it opens, and end when it closes.
+  /// For a listener that can see into reports. A page's turns begin when it opens or gains a group, and end
+  /// when it closes.
+  void has_groups(std::size_t count, recording::Time at);
   void opened(std::uint32_t page, recording::Time at);
   void closed(std::uint32_t page, recording::Time at);
   void announced(Duration cycle, recording::Time at);
@@ -74,7 +76,7 @@ class CycleMeter {
     AirTime all_aired_since{};  ///< As its rows show.
     std::optional<AirTime> first_frame;
     std::size_t first_airings = 0;
-    bool has_turned = false;  ///< Whether every page has aired.
+    bool has_turned = false;  ///< Whether it is known when the turn of every page began.
     absl::flat_hash_map<std::uint32_t, AirTime> record_aired;
     std::map<std::int64_t, Duration> soonest_by_period;
   };

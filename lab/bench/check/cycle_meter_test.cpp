@@ -89,6 +89,19 @@ TEST(CycleMeter, HoldsAGroupThatAirsByRecordToTheTurnOfItsRecords) {
   EXPECT_TRUE(meter.worst_announcement().too_long());
 }
 
+TEST(CycleMeter, CountsTheWaitOfAGroupThatHasYetToAir) {
+  CycleMeter meter = meter_of_steady_air();
+  meter.has_groups(1, kStart);
+  meter.opened(0, kStart);
+  meter.has_groups(2, kStart + 20s);
+  for (auto at = 0s; at <= 5min; at += 5s) {
+    meter.aired(recording::PageAired{0, 0, true}, kStart + at);
+    if (at >= 50s) meter.aired(recording::PageAired{0, 1}, kStart + at);
+  }
+  EXPECT_EQ(meter.cycle_during(kStart + 10s, kStart + 10s), 5s);
+  EXPECT_EQ(meter.cycle_during(kStart + 40s, kStart + 40s), 30s);
+}
+
 TEST(CycleMeter, TakesNoTurnFromRecordsThatASuccessorOrAReplayAirsAgain) {
   for (const bool replays : {false, true}) {
     CycleMeter meter = meter_of_steady_air();
