@@ -59,8 +59,10 @@ void SimulatedServer::work(Time now, const uplink::Transmitter::Send& send) {
 }
 
 void SimulatedServer::transmit(const uplink::Transmitter::Send& send) {
-  if (now_ >= applying_until_ && wakes(parts_.transmitter.wakeup(), next_send_))
-    next_send_ = now_ + parts_.transmitter.take_turn(send);
+  if (now_ < applying_until_) return;
+  uplink::Transmitter& transmitter = parts_.transmitter;
+  if (wakes(transmitter.making_wakeup(), next_making_)) next_making_ = now_ + transmitter.make_packets();
+  if (wakes(transmitter.wakeup(), next_send_)) next_send_ = now_ + transmitter.take_turn(send);
 }
 
 void SimulatedServer::run_jobs() {

@@ -219,6 +219,7 @@ struct Broadcaster::Parts {
   std::optional<Bytes> take_packet(Instant now) {
     const bool owed = bulk_owed >= static_cast<double>(settings.max_packet_bytes);
     if (std::optional<Bytes> packet = owed ? std::nullopt : take_report_packet(now)) return packet;
+    if (!owed && !pacer.allows_packet()) return std::nullopt;  // Only reports run ahead of the rate.
     bulk_owed = std::max(0.0, bulk_owed - static_cast<double>(settings.max_packet_bytes));
     std::optional<Bytes> packet = bulk.take_packet(
         maker, [&](Bytes& frame) { return schedule.next_frame(now, kFrameTarget, frame); }, now);
@@ -343,12 +344,12 @@ void Broadcaster::stand_down() {
   parts_->reports.reset();
 }
 
-void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
+void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams, Duration lead) {
   Parts& parts = *parts_;
   if (now - parts.planned >= kReplanInterval) parts.replan(now);
   const bool was_short = std::exchange(parts.stopped_by_rate, false);
   const double spilled = parts.pacer.refill(now);
-  if (!parts.reports || now - parts.last_commit > kTakeoverTimeout) return;
+  if (!parts.reports || now > lease_end()) return;
   parts.sending.tick(now, parts.report_interval() + from_seconds(1 / parts.pacer.packets_per_second()));
   // A sender that nobody hears is not on air.
   const Duration longest_step = kLongestHearingStep + parts.backlog();
@@ -357,7 +358,7 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
   if (was_short)
     parts.unused_air.add(
         static_cast<std::size_t>(std::min(spilled, parts.pacer.rate() * seconds(kTakeoverTimeout))));
-  while (parts.pacer.allows_packet()) {
+  while (parts.pacer.allows_packet(lead)) {
     std::optional<Bytes> packet = parts.take_packet(now);
     if (!packet) break;
     parts.pacer.spend(wire::air_bytes(*packet));
@@ -369,6 +370,8 @@ void Broadcaster::poll(Instant now, std::vector<Bytes>& datagrams) {
 Instant Broadcaster::next_poll() const {
   return parts_->reports ? parts_->pacer.next_batch() : parts_->planned + kReplanInterval;
 }
+
+Instant Broadcaster::lease_end() const { return parts_->last_commit + kTakeoverTimeout; }
 
 void Broadcaster::heard(Version version) {
   parts_->heard_more = std::exchange(parts_->heard, version) < version || parts_->heard_more;

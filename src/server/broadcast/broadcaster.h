@@ -65,10 +65,12 @@ class Broadcaster {
   /// the beacon tells terminals to wait for it rather than give up their caches.
   void heard(Version version);
 
-  /// Appends the datagrams that are due. Call at next_poll() and after a commit, on standbys too. It sends
-  /// nothing while its last commit is older than kTakeoverTimeout, and never makes up for lost time.
-  void poll(Instant now, std::vector<Bytes>& datagrams);
+  /// Appends the datagrams that are due. Call at next_poll() and after a commit, on standbys too. It never
+  /// makes up for lost time. A caller that queues the datagrams may let reports run `lead` ahead of the rate.
+  void poll(Instant now, std::vector<Bytes>& datagrams, Duration lead = {});
   [[nodiscard]] Instant next_poll() const;
+  /// Nothing may be sent after this, unless another commit follows.
+  [[nodiscard]] Instant lease_end() const;
   /// Says when the last poll's datagrams had left, so that a sender which was held up does not then burst.
   void left_at(Instant time);
 

@@ -46,7 +46,10 @@ class Pacer {
     tokens_ = std::min(0.0, 2 * (packet_bytes_ - before.packet_bytes_));
   }
   [[nodiscard]] Instant refilled() const { return filled_; }
-  [[nodiscard]] bool allows_packet() const { return tokens_ >= packet_bytes_; }
+  /// Whether a packet may be given out, now or by borrowing the air of the next `lead`.
+  [[nodiscard]] bool allows_packet(Duration lead = {}) const {
+    return tokens_ + rate_ * seconds(lead) >= packet_bytes_;
+  }
   void spend(std::size_t bytes) { tokens_ -= static_cast<double>(bytes); }
   /// Counts all that was spent as having left at `time`, so that the next refill has the air since then.
   /// A later time than the bucket's own holds the sender back, and an earlier one lets it work ahead.

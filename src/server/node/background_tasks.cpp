@@ -1,5 +1,8 @@
 #include "server/node/background_tasks.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include "base/os/clock.h"
 #include "base/os/huge_pages.h"
 #include "server/sequencer/timing.h"
@@ -45,6 +48,14 @@ void settle_batches(ingest::BatchForwarder& forwarder, const std::stop_token& st
   pthread_setname_np(pthread_self(), "kestrel-settle");
   for (; !stop.stop_requested(); forwarder.news_wakeup().wait(stop, sequencer::kHeartbeatInterval))
     forwarder.settle(os::local_now());
+}
+
+void make_packets(uplink::Transmitter& transmitter, const std::stop_token& stop) {
+  constexpr int kNiceness = -10;
+  pthread_setname_np(pthread_self(), "kestrel-packets");
+  // Versions wait while this thread has the Broadcaster. An unprivileged server may be refused, and runs on.
+  setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kNiceness);
+  while (!stop.stop_requested()) transmitter.making_wakeup().wait(stop, transmitter.make_packets());
 }
 
 /// Updates land all over the store, so with small pages most of them miss in the page tables.
@@ -95,6 +106,7 @@ BackgroundTasks::BackgroundTasks(NodeContext& node) {
   threads_.emplace_back([&node, peers = std::move(forwarding_to)](const std::stop_token& stop) mutable {
     forward_batches(node, peers, stop);
   });
+  threads_.emplace_back([&node](const std::stop_token& stop) { make_packets(node.transmitter, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { keep_store_in_huge_pages(node, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) { settle_batches(node.forwarder, stop); });
   threads_.emplace_back([&node](const std::stop_token& stop) {

@@ -5,6 +5,13 @@
 #include "server/broadcast/pacer.h"
 
 namespace kestrel::uplink {
+namespace {
+
+/// A packet is overtaken only by the reports that follow it within this span, so that pages keep their share
+/// of a link that reports could fill.
+constexpr Duration kLongestOvertaking = std::chrono::milliseconds(100);
+
+}  // namespace
 
 void SendQueue::configure(const broadcast::AirSettings& settings) {
   const broadcast::Pacer pacer(settings);
@@ -13,7 +20,6 @@ void SendQueue::configure(const broadcast::AirSettings& settings) {
   const double link_rate =
       static_cast<double>(settings.rate_bits_per_second) / 8 / (1 + settings.encapsulation_overhead);
   if (link_rate < std::exchange(link_rate_, link_rate)) last_second_ = {};
-  max_packet_bytes_ = settings.max_packet_bytes;
   burst_ = from_seconds(pacer.burst_bytes() / rate_);
 }
 
@@ -34,7 +40,8 @@ void SendQueue::start_afresh(Instant now) {
 void SendQueue::add(std::vector<Bytes> datagrams, Instant now) {
   for (Bytes& datagram : datagrams) {
     waiting_bytes_ += wire::air_bytes(datagram);
-    waiting_.push_back({now, std::move(datagram)});
+    const Instant place = wire::is_report_packet(datagram) ? now : now + kLongestOvertaking;
+    waiting_.emplace(place, Waiting{now, std::move(datagram)});
   }
 }
 
@@ -43,8 +50,8 @@ std::vector<Bytes> SendQueue::take(Instant now) {
   const double room = link_rate_ - static_cast<double>(last_second_.bytes(now));
   taken_bytes_ = 0;
   std::vector<Bytes> due;
-  for (; !waiting_.empty(); waiting_.pop_front()) {
-    auto& [added, datagram] = waiting_.front();
+  for (; !waiting_.empty() && now <= lease_end_; waiting_.erase(waiting_.begin())) {
+    auto& [added, datagram] = waiting_.begin()->second;
     const std::size_t bytes = wire::air_bytes(datagram);
     if (now - added <= kTakeoverTimeout) {
       // A packet that was made before the settings changed may be larger than the bucket.
@@ -64,13 +71,9 @@ void SendQueue::sent(Instant now) {
   last_second_.add(now, taken_bytes_);
 }
 
-bool SendQueue::busy(Instant now) const {
-  return !waiting_.empty() || emptied_ + air_time(max_packet_bytes_) > now;
-}
-
-Instant SendQueue::next_take(Instant now) const {
-  const std::size_t bytes = waiting_.empty() ? max_packet_bytes_ : wire::air_bytes(waiting_.front().datagram);
-  return std::max(now + kTick, emptied_ + air_time(bytes));
+std::optional<Instant> SendQueue::next_take(Instant now) const {
+  if (waiting_.empty() || now > lease_end_) return std::nullopt;
+  return std::max(now + kTick, emptied_ + air_time(wire::air_bytes(waiting_.begin()->second.datagram)));
 }
 
 }  // namespace kestrel::uplink

@@ -1,7 +1,8 @@
 // Spaces packets evenly on the wire, so that a modulator's small queue never overflows. It owns no clock.
 #pragma once
 
-#include <deque>
+#include <map>
+#include <optional>
 
 #include "base/record/bytes.h"
 #include "format/wire/last_second.h"
@@ -10,6 +11,7 @@
 namespace kestrel::uplink {
 
 /// A queue behind a shallow token bucket. In any span it gives no more than the pacer's rate and one burst.
+/// Reports overtake the other packets, so the queue can be long and keep no report waiting.
 /// That keeps each second within the link's rate, unless it holds bursts of one size of packets and the pace
 /// of another. So the queue also counts what it has sent.
 class SendQueue {
@@ -25,16 +27,16 @@ class SendQueue {
   /// Drops what waits, and empties the bucket.
   void start_afresh(Instant now);
   void add(std::vector<Bytes> datagrams, Instant now);
+  /// Nothing leaves after `end`, when a successor may be on the air.
+  void lease_until(Instant end) { lease_end_ = end; }
 
-  /// What may leave at once. Drops what was added more than kTakeoverTimeout ago: a server that was paused
-  /// may have a successor on the air by now.
+  /// What may leave at once. Drops what was added more than kTakeoverTimeout ago.
   std::vector<Bytes> take(Instant now);
   /// Says when the last take had left, so that a sender which was held up does not then send a second burst.
   void sent(Instant now);
 
-  /// Whether it is the rate that holds packets back, and not the broadcaster.
-  [[nodiscard]] bool busy(Instant now) const;
-  [[nodiscard]] Instant next_take(Instant now) const;
+  /// Nothing, if no packet can leave until one is added or the lease is renewed.
+  [[nodiscard]] std::optional<Instant> next_take(Instant now) const;
 
  private:
   struct Waiting {
@@ -46,12 +48,13 @@ class SendQueue {
 
   double rate_ = 1;
   double link_rate_ = 0;
-  std::size_t max_packet_bytes_ = 0;
+  Instant lease_end_;
   Duration burst_{};
   Instant emptied_;              ///< The bucket holds the air since then, up to `burst_`.
   std::size_t taken_bytes_ = 0;  ///< By the last take.
   wire::LastSecond last_second_;
-  std::deque<Waiting> waiting_;  ///< A poll adds no more than the pacer's depth beyond the bucket's room.
+  /// In the order of leaving. The pacer bounds it, through free_at().
+  std::multimap<Instant, Waiting> waiting_;
   std::size_t waiting_bytes_ = 0;
 };
 

@@ -18,6 +18,7 @@ class ShapedLink {
  public:
   explicit ShapedLink(broadcast::AirSettings settings) : settings_(std::move(settings)), pacer_(settings_) {
     queue_.configure(settings_);
+    queue_.lease_until(Instant::max());
   }
 
   void change_packet_bytes(std::size_t bytes) {
@@ -39,7 +40,7 @@ class ShapedLink {
     now += delay;
     for (const Bytes& packet : packets) carry(static_cast<double>(wire::air_bytes(packet)));
     if (!packets.empty()) queue_.sent(now);
-    now = queue_.next_take(now);
+    now = queue_.next_take(now).value_or(now + SendQueue::kTick);
   }
 
   [[nodiscard]] double share_used() const { return sent_bytes_ / (seconds(now - kStart) * pacer_.rate()); }
@@ -104,7 +105,7 @@ TEST(SendQueue, NeverPassesTheRateWhileTheSizeOfPacketsChanges) {
   EXPECT_LE(link.busiest_second_bits, kRate);
 }
 
-TEST(SendQueue, LosesNoAirToCommitsAndKeepsNoReportWaiting) {
+TEST(SendQueue, LosesNoAirWhileItHasPacketsAhead) {
   ShapedLink link({});
   link.poll(1ms);
   link.unused_bytes = 0;
@@ -116,6 +117,26 @@ TEST(SendQueue, LosesNoAirToCommitsAndKeepsNoReportWaiting) {
   }
   EXPECT_GT(link.share_used(), 0.999);
   EXPECT_LT(link.unused_bytes, 1500);
+}
+
+TEST(SendQueue, LetsReportsOvertakeAPageButNotForEver) {
+  const auto packet_on = [](wire::Channel channel) {
+    return wire::write_packet({.block = wire::block_id(1, channel, 0), .shard = Bytes(1400)});
+  };
+  SendQueue queue;
+  queue.configure({});
+  queue.lease_until(Instant::max());
+  Instant now = ShapedLink::kStart;
+  queue.start_afresh(now);
+  queue.add({packet_on(wire::Channel::kBulk)}, now);
+  const auto is_page = std::not_fn(wire::is_report_packet);
+  for (bool sent = false; !sent && now < ShapedLink::kStart + 1s; queue.sent(now)) {
+    // Reports alone would more than fill the link.
+    queue.add({4, packet_on(wire::Channel::kReport)}, now);
+    sent = std::ranges::any_of(queue.take(now += 1ms), is_page);
+  }
+  EXPECT_GT(now, ShapedLink::kStart + 50ms);
+  EXPECT_LT(now, ShapedLink::kStart + kTakeoverTimeout / 2);
 }
 
 TEST(SendQueue, LeavesUnusedNoMoreThanOneBurstASecondAndAThousandth) {

@@ -7,9 +7,10 @@ namespace {
 
 constexpr std::size_t kMostOverheardBlocks = 128;
 constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
-/// The air that is kept queued, against a poll that finds the Broadcaster in use. Every report waits this
-/// long.
-constexpr Duration kQueuedAhead = std::chrono::milliseconds(1);
+/// The air that is kept queued. None is lost unless the making of packets is held up for longer.
+constexpr Duration kQueuedAhead = std::chrono::milliseconds(30);
+/// Reports may lengthen the queue to this, so that they need not wait for room in it.
+constexpr Duration kMostQueued = std::chrono::milliseconds(45);
 
 }  // namespace
 
@@ -37,13 +38,9 @@ void Transmitter::with_broadcaster(const std::function<void(broadcast::Broadcast
 
 void Transmitter::commit(const std::function<void(broadcast::Broadcaster&)>& action) {
   with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    // The shorter of the two, since one slow commit must not delay the report of a quick one.
-    poll(broadcaster, kQueuedAhead + std::ranges::min(last_commits_));
-    const Instant start = clock_();
     action(broadcaster);
-    last_commits_ = {last_commits_.back(), clock_() - start};
+    poll(broadcaster, {});
   });
-  wakeup_.notify();
 }
 
 void Transmitter::take_over(Epoch epoch, Version heard) {
@@ -52,7 +49,7 @@ void Transmitter::take_over(Epoch epoch, Version heard) {
     queue_.start_afresh(clock_());
     broadcaster.take_over(epoch, heard, clock_());
   });
-  wakeup_.notify();
+  making_wakeup_.notify();
 }
 
 void Transmitter::stand_down() {
@@ -111,42 +108,37 @@ void Transmitter::poll(broadcast::Broadcaster& broadcaster, Duration ahead) {
   broadcaster.left_at(queue_.free_at(now, ahead));
   lock.unlock();
   std::vector<Bytes> datagrams;
-  broadcaster.poll(now, datagrams);
+  broadcaster.poll(now, datagrams, kMostQueued - ahead);
   report_interval_ = broadcaster.report_interval();
   lock.lock();
+  const bool was_idle = !queue_.next_take(clock_());
+  queue_.lease_until(broadcaster.lease_end());
   queue_.add(std::move(datagrams), now);
-}
-
-std::optional<Instant> Transmitter::try_to_poll() {
-  std::unique_lock turn(turnstile_, std::try_to_lock);
-  if (!turn) return std::nullopt;
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  turn.unlock();
-  if (!lock) return std::nullopt;
-  if (!broadcaster_) return Instant::max();
-  pass_on_overheard(*broadcaster_);
-  poll(*broadcaster_, kQueuedAhead);
-  return broadcaster_->next_poll();
-}
-
-void Transmitter::send_due(const Send& send) {
-  std::unique_lock lock(queue_mutex_);
-  std::vector<Bytes> datagrams = queue_.take(clock_());
+  const bool wake = was_idle && queue_.next_take(now);
   lock.unlock();
-  if (datagrams.empty()) return;
-  send(std::move(datagrams));
-  lock.lock();
-  queue_.sent(clock_());
+  if (wake) sending_wakeup_.notify();
+}
+
+Duration Transmitter::make_packets() {
+  Duration wait = kLongestSleep;
+  with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    pass_on_overheard(broadcaster);
+    poll(broadcaster, kQueuedAhead);
+    wait = std::clamp(broadcaster.next_poll() - clock_(), Duration::zero(), kLongestSleep);
+  });
+  return wait;
 }
 
 Duration Transmitter::take_turn(const Send& send) {
-  send_due(send);  // First, so that a slow poll holds up nothing that is ready.
-  const std::optional<Instant> next_poll = try_to_poll();
-  send_due(send);
+  std::unique_lock lock(queue_mutex_);
+  if (std::vector<Bytes> datagrams = queue_.take(clock_()); !datagrams.empty()) {
+    lock.unlock();
+    send(std::move(datagrams));
+    lock.lock();
+    queue_.sent(clock_());
+  }
   const Instant now = clock_();
-  const std::scoped_lock lock(queue_mutex_);
-  const Instant next = next_poll && !queue_.busy(now) ? std::max(*next_poll, now) : queue_.next_take(now);
-  return std::min(next - now, kLongestSleep);
+  return queue_.next_take(now).value_or(now + kLongestSleep) - now;
 }
 
 }  // namespace kestrel::uplink

@@ -1,5 +1,5 @@
-// Shares the Broadcaster between the thread that commits and the one that sends, and spaces its packets.
-// It owns no socket or thread.
+// Shares the Broadcaster between the thread that commits and the one that makes packets, and queues the
+// packets for a third, which sends them. It owns no socket or thread.
 #pragma once
 
 #include "base/os/waits.h"
@@ -22,10 +22,14 @@ class Transmitter {
   /// `slow_jobs` codes pages and trains models.
   Transmitter(FeedId feed, AirSetup setup, Executor slow_jobs, std::function<Instant()> clock);
 
-  /// Sends what is due, and gives the time until the next turn. Only one thread may take turns.
+  /// Fills the queue, and gives the time until it should be called again.
+  Duration make_packets();
+  /// Sends what is due from the queue, and gives the same. It is for one thread alone, and never waits for
+  /// the Broadcaster.
   Duration take_turn(const Send& send);
-  /// Notified when a turn is due sooner than that.
-  os::Wakeup& wakeup() { return wakeup_; }
+  /// Notified when those are due sooner.
+  os::Wakeup& making_wakeup() { return making_wakeup_; }
+  os::Wakeup& wakeup() { return sending_wakeup_; }
 
   /// Starts a new Broadcaster on `store`, which must outlive it.
   void attach(Lineage lineage, const store::Store& store);
@@ -33,8 +37,7 @@ class Transmitter {
 
   /// Runs `action` while nothing else uses the Broadcaster. Does nothing while none is attached.
   void with_broadcaster(const std::function<void(broadcast::Broadcaster&)>& action);
-  /// The same for applying a version, which may take milliseconds. Packets are queued beforehand for as long
-  /// as it is likely to take, so the air stays full and the version's report still finds the queue short.
+  /// The same for applying a version. Its report is queued at once, without waiting for make_packets().
   void commit(const std::function<void(broadcast::Broadcaster&)>& action);
   /// As the Broadcaster's. A sender stops at once and its successor starts without a burst, so that the two
   /// together keep to the rate.
@@ -54,10 +57,8 @@ class Transmitter {
   [[nodiscard]] Duration report_interval() const { return report_interval_; }
 
  private:
-  /// Gives when to poll again, or nothing if the Broadcaster is in use.
-  std::optional<Instant> try_to_poll();
+  /// Queues pages until `ahead` of air is waiting, and whatever reports are due.
   void poll(broadcast::Broadcaster& broadcaster, Duration ahead);
-  void send_due(const Send& send);
   void pass_on_overheard(broadcast::Broadcaster& broadcaster);
 
   FeedId feed_;
@@ -70,13 +71,12 @@ class Transmitter {
   wire::SigningKey key_;
   wire::SigningKey offered_key_;
 
-  /// Held while waiting for `mutex_`. Without it, a sender that is behind would take that again at once, and
-  /// keep versions from committing. The sender itself waits for neither.
+  /// Held while waiting for `mutex_`. Without it, a maker of packets that is behind would take that again at
+  /// once, and keep versions from committing.
   std::mutex turnstile_;
   std::mutex mutex_;
   broadcast::AirSettings settings_;
   std::unique_ptr<broadcast::Broadcaster> broadcaster_;
-  std::array<Duration, 2> last_commits_{};  ///< How long each took.
 
   std::mutex queue_mutex_;
   SendQueue queue_;
@@ -89,7 +89,8 @@ class Transmitter {
   std::mutex overheard_mutex_;
   std::vector<Overheard> overheard_;
 
-  os::Wakeup wakeup_;
+  os::Wakeup making_wakeup_;
+  os::Wakeup sending_wakeup_;
 };
 
 }  // namespace kestrel::uplink

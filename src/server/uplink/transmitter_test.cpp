@@ -14,10 +14,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Changes megabyte_of_noise(const store::Store& store) {
+Changes megabytes_of_noise(const store::Store& store) {
   std::mt19937 random(1);  // NOLINT(cert-*): tests must repeat
   Batch batch;
-  while (batch.commands.size() < 100) {
+  while (batch.commands.size() < 300) {
     std::string name(10'000, ' ');
     for (char& character : name) character = static_cast<char>(random());
     batch.commands.push_back({Command::Kind::kSet,
@@ -33,8 +33,40 @@ Changes megabyte_of_noise(const store::Store& store) {
 class TransmitterTest : public testing::Test {
  protected:
   void take_turns() {
-    for (int turn = 0; turn < 10; ++turn)
-      transmitter.take_turn([&](std::vector<Bytes> due) { std::ranges::move(due, back_inserter(air)); });
+    for (int turn = 0; turn < 10; ++turn) {
+      transmitter.make_packets();
+      send();
+    }
+  }
+
+  Duration send() {
+    return transmitter.take_turn([&](std::vector<Bytes> due) { std::ranges::move(due, back_inserter(air)); });
+  }
+
+  /// Gives the share of the link that was used. No packets are made meanwhile.
+  double send_for(Duration span) {
+    air.clear();
+    for (const Instant end = time + span; time < end; send()) time += SendQueue::kTick;
+    double bits = 0;
+    for (const Bytes& datagram : air) bits += 8 * static_cast<double>(wire::air_bytes(datagram));
+    return bits / seconds(span) / static_cast<double>(transmitter.rate_bits_per_second());
+  }
+
+  void commit_nothing() {
+    transmitter.commit([&](broadcast::Broadcaster& broadcaster) {
+      const Replaced replaced = store.apply({});
+      broadcaster.committed({.version = store.version()}, {}, replaced, time);
+    });
+  }
+
+  /// Keeps sending for a while after the last commit. The pages then have far more to air.
+  void air_pages_until(Duration since_commit) {
+    step = 0ms;
+    store.apply(megabytes_of_noise(store));
+    transmitter.attach(1, store);
+    commit_nothing();
+    transmitter.take_over(1, store.version() - 1);
+    for (const Instant end = time + since_commit; time < end; send_for(1ms)) transmitter.make_packets();
   }
 
   void send_in(Epoch epoch) {
@@ -74,7 +106,7 @@ TEST_F(TransmitterTest, StartsWithoutABurstAndStopsAtOnce) {
   step = 0ms;
   transmitter.attach(1, store);
   transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    const Changes large = megabyte_of_noise(store);
+    const Changes large = megabytes_of_noise(store);
     const Replaced replaced = store.apply(large);
     broadcaster.committed({.version = store.version()}, large, replaced, time);
   });
@@ -91,24 +123,33 @@ TEST_F(TransmitterTest, StartsWithoutABurstAndStopsAtOnce) {
 }
 
 TEST_F(TransmitterTest, GoesOnSendingDuringASlowCommit) {
-  step = 0ms;
-  transmitter.attach(1, store);
-  transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    const Changes large = megabyte_of_noise(store);
-    const Replaced replaced = store.apply(large);
-    broadcaster.committed({.version = store.version()}, large, replaced, time);
-    broadcaster.take_over(1, store.version() - 1, time);
-  });
-  time += 100ms;
-  const auto slow_commit = [&](broadcast::Broadcaster&) {
-    for (int tick = 0; tick < 8; ++tick) {
-      time += 1ms;
-      std::jthread([&] { take_turns(); }).join();
-      if (tick == 0) air.clear();
-    }
-  };
-  for (int count = 0; count < 3; ++count) transmitter.commit(slow_commit);
-  EXPECT_NEAR(air.size(), 23, 1);  // 7 ms of air.
+  air_pages_until(50ms);
+  double share = 0;
+  transmitter.commit([&](broadcast::Broadcaster&) { std::jthread([&] { share = send_for(25ms); }).join(); });
+  EXPECT_GT(share, 0.98);
+}
+
+TEST_F(TransmitterTest, WakesForItsNextPacketAfterASlowTurn) {
+  air_pages_until(50ms);
+  step = 700us;
+  for (int turn = 0; turn < 20; ++turn) {
+    transmitter.make_packets();
+    EXPECT_LE(send(), SendQueue::kTick);
+  }
+}
+
+TEST_F(TransmitterTest, SendsAReportAheadOfThePagesThatAreQueued) {
+  air_pages_until(50ms);
+  commit_nothing();
+  send_for(SendQueue::kTick);
+  EXPECT_TRUE(wire::is_report_packet(air.at(0)));
+}
+
+TEST_F(TransmitterTest, HoldsItsQueueOnceItsLeaseHasEnded) {
+  air_pages_until(kTakeoverTimeout);
+  EXPECT_EQ(send_for(20ms), 0);
+  commit_nothing();
+  EXPECT_GT(send_for(20ms), 0.98);
 }
 
 }  // namespace
