@@ -28,6 +28,10 @@ class PacketSource {
   /// later with the time at which it should have arrived.
   virtual void drain(const PacketSink& sink) = 0;
 
+  /// Hands over at least the reports that have arrived, and may leave the rest for drain(). It runs before
+  /// each answer and for each awaited version, so a source that keeps the reports apart makes those cheaper.
+  virtual void drain_reports(const PacketSink& sink) { drain(sink); }
+
   /// Packets lost so far on this machine, because they were not drained in time.
   [[nodiscard]] virtual std::uint64_t overflows() const { return 0; }
 

@@ -25,6 +25,10 @@ Weather::Weather(const LinkProfile& link, std::size_t terminal)
   spell_end_ = spell_length();
 }
 
+Weather::Weather(const LinkProfile& link, std::size_t terminal, unsigned port) : Weather(link, terminal) {
+  port_luck_.emplace(combine(combine(link.seed, terminal), port));
+}
+
 Duration Weather::spell_length() {
   return from_seconds(-std::log1p(-uniform()) * seconds(bad_ ? loss_.mean_bad : loss_.mean_good));
 }
@@ -74,7 +78,7 @@ Fate Weather::next(Duration at) {
   if (happens(loss)) return {.lost = true, .deaf = loss >= kDeafLoss};
   Fate fate{.deaf = loss >= kDeafLoss, .duplicated = happens(link_.duplicate_share)};
   if (link_.jitter > Duration::zero()) {
-    last_in_order_ = std::max(last_in_order_, at + from_seconds(uniform() * seconds(link_.jitter)));
+    last_in_order_ = std::max(last_in_order_, at + from_seconds(luck() * seconds(link_.jitter)));
     fate.held = last_in_order_ - at;
   }
   fate.reordered = happens(link_.reorder_share);

@@ -1,6 +1,7 @@
 // What link.json does to one terminal's packets, apart from the delay that all terminals share.
 #pragma once
 
+#include <optional>
 #include <random>
 #include <span>
 
@@ -19,6 +20,8 @@ struct Fate {
 class Weather {
  public:
   Weather(const LinkProfile& link, std::size_t terminal);
+  /// The same spells and fades for the packets of one of a terminal's ports, each with luck of its own.
+  Weather(const LinkProfile& link, std::size_t terminal, unsigned port);
 
   /// For the packet that arrives `at` this long into the run. Call in order of arrival.
   Fate next(Duration at);
@@ -30,7 +33,8 @@ class Weather {
 
  private:
   double uniform() { return std::generate_canonical<double, 53>(random_); }
-  bool happens(double chance) { return chance > 0 && uniform() < chance; }
+  double luck() { return port_luck_ ? std::generate_canonical<float, 24>(*port_luck_) : uniform(); }
+  bool happens(double chance) { return chance > 0 && luck() < chance; }
   Duration spell_length();
   double loss_at(Duration at);
   [[nodiscard]] Duration next_change(Duration at) const;
@@ -38,6 +42,7 @@ class Weather {
   LinkProfile link_;  ///< With only the fades that cover this terminal.
   LossClass loss_;
   std::mt19937_64 random_;
+  std::optional<std::minstd_rand> port_luck_;
   bool bad_ = false;
   Duration spell_end_{};
   Duration last_in_order_ = Duration::min();

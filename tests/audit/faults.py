@@ -95,7 +95,7 @@ class ServerFaults:
             time.sleep(6 if kind == "cut from peers" else length)  # Long enough for it to refuse a batch.
             servers.heal()
         elif kind == "mute all":
-            servers.drop([f"udp dport {{ {MONITOR_PORT}, {LINK_PORT} }}"])
+            servers.drop([f"udp dport {{ {MONITOR_PORT}, {MONITOR_PORT + 1000}, {LINK_PORT} }}"])
             time.sleep(12)  # Past the 10 s of P1.
             servers.heal()
         elif kind == "pause":

@@ -1,9 +1,19 @@
 """Lines of the tests' own, between a feed's group and a terminal."""
 
 import contextlib
+import select
 import socket
 import threading
 import tomllib
+
+
+def joined(group, port):
+    air = socket.socket(type=socket.SOCK_DGRAM)
+    air.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    air.bind((group, port))
+    membership = socket.inet_aton(group) + socket.inet_aton("127.0.0.1")
+    air.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
+    return air
 
 
 @contextlib.contextmanager
@@ -12,18 +22,16 @@ def carrying_air(feed, carry):
 
     def listen():
         while not stop.is_set():
-            try:
-                carry(air.recv(65_536), out)
-            except TimeoutError:
-                carry(None, out)
+            ready = select.select([reports, air], [], [], 0.005)[0]
+            for packet in [each.recv(65_536) for each in ready] or [None]:
+                carry(packet, out)
 
     group, port = tomllib.loads(feed.terminal_config.read_text())["lines"][0]["address"].split(":")
-    with socket.socket(type=socket.SOCK_DGRAM) as air, socket.socket(type=socket.SOCK_DGRAM) as out:
-        air.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        air.bind((group, int(port)))
-        membership = socket.inet_aton(group) + socket.inet_aton("127.0.0.1")
-        air.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
-        air.settimeout(0.005)
+    with (
+        joined(group, int(port)) as air,
+        joined(group, int(port) + 1000) as reports,
+        socket.socket(type=socket.SOCK_DGRAM) as out,
+    ):
         stop = threading.Event()
         listener = threading.Thread(target=listen)
         listener.start()

@@ -6,16 +6,15 @@ import io
 import json
 import random
 import re
-import socket
 import threading
 import time
-import tomllib
 from datetime import datetime, timedelta, timezone
 
 import kestrel as library
 import pytest
 
 from harness import DEADLINE_S, kestrel
+from lines import carrying_air
 from terminal_daemon import Daemon
 
 KEYS = [f"K{number:05}" for number in range(30_000)]
@@ -113,23 +112,14 @@ def test_at_prints_the_time_of_its_version(daemon):
 def fading_line(feed, config, faded):
     """Writes a terminal file for a line that is silent whenever `faded` gives true."""
     settings = feed.terminal_config.read_text()
-    group, port = tomllib.loads(settings)["lines"][0]["address"].split(":")
     config.write_text(settings.split("[[lines]]")[0] + '[[lines]]\naddress = "127.0.0.1:7803"\n')
-    with socket.socket(type=socket.SOCK_DGRAM) as air:
-        air.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        air.bind((group, int(port)))
-        membership = socket.inet_aton(group) + socket.inet_aton("127.0.0.1")
-        air.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
-        air.setblocking(False)
 
-        def forward(_):
-            with contextlib.suppress(BlockingIOError), socket.socket(type=socket.SOCK_DGRAM) as out:
-                while packet := air.recv(65_536):
-                    if not faded():
-                        out.sendto(packet, ("127.0.0.1", 7803))
+    def forward(packet, out):
+        if packet and not faded():
+            out.sendto(packet, ("127.0.0.1", 7803))
 
-        with repeating(forward):
-            yield config
+    with carrying_air(feed, forward):
+        yield config
 
 
 def test_a_pin_made_in_advance_survives_a_fade_across_its_time(feed, tmp_path):

@@ -56,8 +56,7 @@ TerminalOptions Desk::options() {
           .cache_bytes = link.terminal_cache_bytes,
           .saves_cache = settings_.saves_cache,
           .wrap_source = [this, link](std::unique_ptr<PacketSource> sockets) {
-            return std::make_unique<WeatherSource>(std::move(sockets),
-                                                   workload::Weather(link, settings_.terminal),
+            return std::make_unique<WeatherSource>(std::move(sockets), link, settings_.terminal,
                                                    settings_.start, log_, counts_);
           }};
 }

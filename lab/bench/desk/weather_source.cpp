@@ -1,5 +1,7 @@
 #include "lab/bench/desk/weather_source.h"
 
+#include "format/wire/packet.h"
+
 namespace kestrel::lab::desk {
 namespace {
 
@@ -7,18 +9,25 @@ constexpr Duration kShortestSilence = std::chrono::milliseconds(100);
 
 }  // namespace
 
-WeatherSource::WeatherSource(std::unique_ptr<PacketSource> sockets, workload::Weather weather,
-                             recording::Time start, recording::EventWriter& log, PacketCounts& counts)
-    : sockets_(std::move(sockets)), weather_(std::move(weather)), start_(start), log_(log), counts_(counts) {}
+WeatherSource::WeatherSource(std::unique_ptr<PacketSource> sockets, const workload::LinkProfile& link,
+                             std::size_t terminal, recording::Time start, recording::EventWriter& log,
+                             PacketCounts& counts)
+    : sockets_(std::move(sockets)),
+      reports_{{link, terminal, 0}},
+      others_{{link, terminal, 1}},
+      start_(start),
+      log_(log),
+      counts_(counts) {}
 
-void WeatherSource::drain(const PacketSink& sink) {
+void WeatherSource::take(decltype(&PacketSource::drain) how, const PacketSink& sink) {
   const BootTime began = BootClock::now();
-  const std::uint64_t before = counts_.packets;
-  sockets_->drain([&](const Packet& packet) { receive(packet, began, sink); });
-  release(began, sink);
+  any_delivered_ = false;
+  (*sockets_.*how)([&](const Packet& packet) { receive(packet, began, sink); });
+  release(reports_, began, sink);
+  release(others_, began, sink);
   const recording::Time time = recording::run_time(began.time_since_epoch());
   // After a pause, one drain may not empty the socket.
-  if (counts_.packets - before == dropped_.packets.size()) notice_silence(time);
+  if (!any_delivered_) notice_silence(time);
   if (!dropped_.packets.empty()) {
     counts_.dropped += dropped_.packets.size();
     log_.write(std::exchange(dropped_, {}));
@@ -33,43 +42,46 @@ std::uint64_t WeatherSource::overflows() const { return sockets_->overflows(); }
 void WeatherSource::receive(const Packet& packet, BootTime drained, const PacketSink& sink) {
   ++counts_.packets;
   const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
-  const workload::Fate fate = weather_.next(arrival - start_);
-  if (std::exchange(deaf_, fate.deaf) != fate.deaf)
+  Port& port = wire::is_on_report_channel(packet.bytes) ? reports_ : others_;
+  const workload::Fate fate = port.weather.next(arrival - start_);
+  if (&port == &reports_ && std::exchange(deaf_, fate.deaf) != fate.deaf)
     log_.write(recording::DeafnessChanged{arrival, fate.deaf});
   if (fate.lost) {
     dropped_.packets.push_back(workload::digest_text(as_text(packet.bytes)));
     return;
   }
   const BootTime due = packet.arrival + fate.held;
-  release(fate.reordered ? packet.arrival : std::min(due, drained), sink);
+  release(port, fate.reordered ? packet.arrival : std::min(due, drained), sink);
   for (int copies = fate.duplicated ? 2 : 1; copies > 0; --copies) {
     if (fate.held == Duration::zero() || (!fate.reordered && due <= drained)) {
       deliver({packet.bytes, due, packet.line}, sink);
     } else {
-      hold(packet, due);
+      hold(port, packet, due);
     }
   }
 }
 
-void WeatherSource::hold(const Packet& packet, BootTime due) {
-  if (spares_.empty()) spares_.push_back(held_.extract(held_.emplace(due, Held::mapped_type())));
+void WeatherSource::hold(Port& port, const Packet& packet, BootTime due) {
+  if (spares_.empty()) spares_.push_back(port.held.extract(port.held.emplace(due, Held::mapped_type())));
   Held::node_type& node = spares_.back();
   node.key() = due;
   node.mapped().first.assign(packet.bytes.begin(), packet.bytes.end());
   node.mapped().second = packet.line;
-  held_.insert(std::move(node));
+  port.held.insert(std::move(node));
   spares_.pop_back();
 }
 
-void WeatherSource::release(BootTime until, const PacketSink& sink) {
-  while (!held_.empty() && held_.begin()->first <= until) {
-    const Held::node_type& node = spares_.emplace_back(held_.extract(held_.begin()));
+void WeatherSource::release(Port& port, BootTime until, const PacketSink& sink) {
+  while (!port.held.empty() && port.held.begin()->first <= until) {
+    const Held::node_type& node = spares_.emplace_back(port.held.extract(port.held.begin()));
     deliver({node.mapped().first, node.key(), node.mapped().second}, sink);
   }
 }
 
 void WeatherSource::deliver(const Packet& packet, const PacketSink& sink) {
+  if (!wire::is_on_report_channel(packet.bytes)) return sink(packet);
   const recording::Time arrival = recording::run_time(packet.arrival.time_since_epoch());
+  any_delivered_ = true;
   notice_silence(arrival);
   if (std::exchange(silent_, false)) log_.write(recording::SilenceEnded{arrival});
   last_delivered_ = std::max(last_delivered_, arrival);

@@ -20,30 +20,40 @@ struct PacketCounts {
 class WeatherSource : public PacketSource {
  public:
   /// `log` and `counts` must outlive it.
-  WeatherSource(std::unique_ptr<PacketSource> sockets, workload::Weather weather, recording::Time start,
-                recording::EventWriter& log, PacketCounts& counts);
+  WeatherSource(std::unique_ptr<PacketSource> sockets, const workload::LinkProfile& link,
+                std::size_t terminal, recording::Time start, recording::EventWriter& log,
+                PacketCounts& counts);
 
-  void drain(const PacketSink& sink) override;
+  void drain(const PacketSink& sink) override { take(&PacketSource::drain, sink); }
+  void drain_reports(const PacketSink& sink) override { take(&PacketSource::drain_reports, sink); }
   [[nodiscard]] std::uint64_t overflows() const override;
   [[nodiscard]] std::size_t capacity() const override { return sockets_->capacity(); }
 
  private:
+  using Held = std::multimap<BootTime, std::pair<Bytes, std::uint8_t>>;
+  /// The two ports are drained at different times, so each goes through the weather by itself.
+  struct Port {
+    workload::Weather weather;
+    Held held;  ///< Bounded by the longest hold.
+  };
+
+  void take(decltype(&PacketSource::drain) how, const PacketSink& sink);
   void receive(const Packet& packet, BootTime drained, const PacketSink& sink);
-  void hold(const Packet& packet, BootTime due);
-  void release(BootTime until, const PacketSink& sink);
+  void hold(Port& port, const Packet& packet, BootTime due);
+  void release(Port& port, BootTime until, const PacketSink& sink);
   void deliver(const Packet& packet, const PacketSink& sink);
   void notice_silence(recording::Time at);
 
   std::unique_ptr<PacketSource> sockets_;
-  workload::Weather weather_;
+  Port reports_;
+  Port others_;
   recording::Time start_;
   recording::EventWriter& log_;
   PacketCounts& counts_;
-  using Held = std::multimap<BootTime, std::pair<Bytes, std::uint8_t>>;
-  Held held_;  ///< Bounded by the longest hold.
   std::vector<Held::node_type> spares_;
   recording::PacketsDropped dropped_;
-  recording::Time last_delivered_ = recording::now();
+  recording::Time last_delivered_ = recording::now();  ///< Silence is that of the reports.
+  bool any_delivered_ = false;
   recording::Time next_count_;
   bool silent_ = false;
   bool deaf_ = false;

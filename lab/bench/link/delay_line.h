@@ -14,8 +14,7 @@ namespace kestrel::lab::link {
 
 class DelayLine {
  public:
-  using Receiver =
-      std::function<void(std::span<const Bytes> packets, std::span<const recording::Time> arrivals)>;
+  using Receiver = std::function<void(std::span<Bytes> packets, std::span<const recording::Time> arrivals)>;
 
   /// Destruction hands over what is left without delay.
   DelayLine(Duration delay, Duration tick, Receiver receiver)

@@ -1,6 +1,6 @@
 #include "lab/bench/link/link.h"
 
-#include <poll.h>
+#include <algorithm>
 
 namespace kestrel::lab::link {
 namespace {
@@ -10,6 +10,12 @@ constexpr unsigned kDownlinkLosesOneIn = 100;
 
 }  // namespace
 
+os::UdpSender air_sender(std::vector<os::UdpAddress> destinations, std::string interface) {
+  return os::UdpSender({.destinations = std::move(destinations),
+                        .interface = std::move(interface),
+                        .is_report = wire::is_on_report_channel});
+}
+
 Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os::UdpSender to_terminals,
            Duration tick, const std::filesystem::path& tap_file)
     : max_packet_bytes_(profile.max_packet_bytes),
@@ -17,7 +23,11 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
       uplinks_(std::move(uplinks)),
       to_terminals_(std::move(to_terminals)),
       tap_(tap_file) {
-  terminal_line_.emplace(profile.delay, tick, [this](auto packets, auto) { to_terminals_.send(packets); });
+  terminal_line_.emplace(profile.delay, tick, [this](auto packets, auto) {
+    // Each port keeps its order, and gets its packets in as few batches as can be.
+    std::ranges::stable_partition(packets, wire::is_on_report_channel);
+    to_terminals_.send(packets);
+  });
   monitor_line_.emplace(kDownlinkDelay, std::chrono::milliseconds(5),
                         [this](auto packets, auto) { send_to_monitors(packets); });
   tap_line_.emplace(Duration::zero(), std::chrono::milliseconds(50), [this](auto packets, auto arrivals) {
@@ -26,10 +36,11 @@ Link::Link(const workload::LinkProfile& profile, std::vector<Uplink> uplinks, os
     }
   });
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    std::vector<pollfd> sockets;
-    for (const Uplink& uplink : uplinks_) sockets.push_back({uplink.from_servers.descriptor(), POLLIN});
+    std::vector<int> sockets;
+    for (const Uplink& uplink : uplinks_)
+      std::ranges::copy(uplink.from_servers.descriptors(), std::back_inserter(sockets));
     while (!stop.stop_requested()) {
-      poll(sockets.data(), sockets.size(), 50);
+      os::wait_for_any(sockets, std::chrono::milliseconds(50));
       carry_waiting_packets();
     }
   });

@@ -3,8 +3,9 @@
 
 #include <random>
 
-#include "base/os/udp_receiver.h"
+#include "base/os/line_receiver.h"
 #include "base/os/udp_sender.h"
+#include "format/wire/packet.h"
 #include "lab/bench/link/delay_line.h"
 #include "lab/bench/link/rate_limit.h"
 #include "lab/bench/link/tap.h"
@@ -12,9 +13,12 @@
 
 namespace kestrel::lab::link {
 
+/// Sends to a group on its two ports, as servers do.
+os::UdpSender air_sender(std::vector<os::UdpAddress> destinations, std::string interface);
+
 /// A place where servers stand. Their monitors hear the air without the link's delay.
 struct Uplink {
-  os::UdpReceiver from_servers;
+  os::LineReceiver from_servers;
   os::UdpSender to_monitors;
 };
 

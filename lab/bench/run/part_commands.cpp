@@ -73,10 +73,11 @@ void play(const PartOptions& options) {
 
 void carry(const PartOptions& options) {
   std::vector<link::Uplink> uplinks;
-  uplinks.push_back({os::UdpReceiver({os::UdpAddress::parse(options.listen), options.interface}),
-                     os::UdpSender({parse_addresses(options.monitors), options.interface})});
+  uplinks.push_back({os::LineReceiver({os::UdpAddress::parse(options.listen), options.interface},
+                                      wire::is_on_report_channel),
+                     link::air_sender(parse_addresses(options.monitors), options.interface)});
   const link::Link link(workload::read_link_profile(options.workload), std::move(uplinks),
-                        os::UdpSender({parse_addresses(options.terminals), options.interface}), 2ms,
+                        link::air_sender(parse_addresses(options.terminals), options.interface), 2ms,
                         options.run.tap_log());
   wait_for(recording::Time::max(), [] { return false; });
 }

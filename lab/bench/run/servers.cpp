@@ -24,7 +24,7 @@ void point_terminals_at_downlink(const std::filesystem::path& file, Duration del
 }
 
 os::UdpSender multicast_to(const char* group) {
-  return os::UdpSender({{os::UdpAddress::parse(group)}, "lo"});
+  return link::air_sender({os::UdpAddress::parse(group)}, "lo");
 }
 
 }  // namespace
@@ -72,8 +72,8 @@ std::vector<link::Uplink> Servers::open_uplinks() const {
   std::vector<link::Uplink> uplinks;
   for (std::size_t host = 0; host < (network_.separate() ? size() : 1); ++host) {
     network_.on_host(host, [&uplinks] {
-      uplinks.push_back(
-          {os::UdpReceiver({os::UdpAddress::parse(kLinkAddress)}), multicast_to(kMonitorGroup)});
+      uplinks.push_back({os::LineReceiver({os::UdpAddress::parse(kLinkAddress)}, wire::is_on_report_channel),
+                         multicast_to(kMonitorGroup)});
     });
   }
   return uplinks;

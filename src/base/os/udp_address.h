@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/os/descriptor.h"
+#include "base/record/bytes.h"
 
 namespace kestrel::os {
 
@@ -18,10 +19,18 @@ struct UdpAddress {
   static UdpAddress parse(std::string_view text);
 
   [[nodiscard]] bool is_multicast() const { return IN_MULTICAST(host); }
+  /// Where a group's reports go: the same group, and a port 1,000 higher, or lower if there is none so high.
+  [[nodiscard]] UdpAddress for_reports() const {
+    constexpr int kStep = 1000;
+    return {host, static_cast<std::uint16_t>(port + kStep <= UINT16_MAX ? port + kStep : port - kStep)};
+  }
   [[nodiscard]] std::string text() const;
   [[nodiscard]] sockaddr_in to_socket_address() const;
   bool operator==(const UdpAddress&) const = default;
 };
+
+/// Whether a datagram goes to a group's port for reports.
+using IsReport = bool (*)(ByteView datagram);
 
 /// Takes an interface's name or IPv4 address. Empty text leaves the choice to the routing table.
 /// Throws an InputError that lists the real interfaces.

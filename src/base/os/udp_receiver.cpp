@@ -190,10 +190,13 @@ void UdpReceiver::deliver(mmsghdr& message, const Handler& handler) {
   }
 }
 
-void UdpReceiver::wait(Duration timeout) const {
-  pollfd readable{.fd = socket_.get(), .events = POLLIN};
+void wait_for_any(const std::vector<int>& descriptors, Duration timeout) {
+  std::vector<pollfd> readable;
+  readable.reserve(descriptors.size());
+  for (const int descriptor : descriptors) readable.push_back({.fd = descriptor, .events = POLLIN});
   const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
-  poll(&readable, 1, static_cast<int>(std::clamp<std::int64_t>(milliseconds, 0, INT_MAX)));
+  poll(readable.data(), readable.size(),
+       static_cast<int>(std::clamp<std::int64_t>(milliseconds, 0, INT_MAX)));
 }
 
 UdpAddress UdpReceiver::address() const {

@@ -23,6 +23,9 @@ struct SocketCounters {
   std::uint64_t untimed = 0;       ///< Dropped because the wall clock stepped while they were queued.
 };
 
+/// Blocks until one is readable, the timeout passes or a signal arrives.
+void wait_for_any(const std::vector<int>& descriptors, Duration timeout);
+
 /// Calls must not overlap, apart from wait().
 class UdpReceiver {
  public:
@@ -37,7 +40,7 @@ class UdpReceiver {
   std::size_t drain(const Handler& handler);
 
   /// Blocks until something is queued, the timeout passes or a signal arrives.
-  void wait(Duration timeout) const;
+  void wait(Duration timeout) const { wait_for_any({descriptor()}, timeout); }
   /// For poll().
   [[nodiscard]] int descriptor() const { return socket_.get(); }
 

@@ -67,7 +67,8 @@ int send_segments(const Descriptor& socket, UdpAddress destination, std::span<co
 
 }  // namespace
 
-UdpSender::UdpSender(const SenderSettings& settings) : interface_(settings.interface) {
+UdpSender::UdpSender(const SenderSettings& settings)
+    : is_report_(settings.is_report), interface_(settings.interface) {
   for (const UdpAddress& destination : settings.destinations) {
     if (destination.port == 0) throw InputError(fmt::format("cannot send to {}: port 0", destination.text()));
     Descriptor socket = open_udp_socket();
@@ -100,17 +101,25 @@ void UdpSender::choose_interface_again() {
 bool UdpSender::send(std::span<const Bytes> datagrams) {
   const std::uint64_t failed_before = counters_.failed;
   while (!datagrams.empty()) {
-    const std::size_t count = batch_length(datagrams);
-    for (const Line& line : lines_) send_batch(line, datagrams.first(count));
-    datagrams = datagrams.subspan(count);
+    std::span<const Bytes> batch = datagrams.first(batch_length(datagrams));
+    if (is_report_ != nullptr) {
+      batch = {batch.begin(), std::ranges::find(batch, !is_report_(batch.front()), is_report_)};
+    }
+    for (const Line& line : lines_) send_batch(line, batch);
+    datagrams = datagrams.subspan(batch.size());
   }
   if (counters_.failed == failed_before) return true;
   choose_interface_again();
   return false;
 }
 
+UdpAddress UdpSender::address_for(const Line& line, ByteView datagram) const {
+  const bool apart = line.destination.is_multicast() && is_report_ != nullptr && is_report_(datagram);
+  return apart ? line.destination.for_reports() : line.destination;
+}
+
 void UdpSender::send_batch(const Line& line, std::span<const Bytes> batch) {
-  const int error = send_segments(line.socket, line.destination, batch);
+  const int error = send_segments(line.socket, address_for(line, batch.front()), batch);
   if (error == 0) {
     counters_.datagrams += batch.size();
   } else if (batch.size() > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {

@@ -13,6 +13,7 @@ struct SenderSettings {
   std::string interface;                 ///< For multicast: a name or an address. Empty follows the routes.
   int hops = 1;                          ///< The multicast time to live.
   int dscp = 0;                          ///< The differentiated services code point, up to kHighestDscp.
+  IsReport is_report = nullptr;          ///< Without it, a group gets everything on one port.
 };
 
 /// Counted once for each destination.
@@ -41,10 +42,12 @@ class UdpSender {
     Descriptor socket;
   };
 
+  [[nodiscard]] UdpAddress address_for(const Line& line, ByteView datagram) const;
   void send_batch(const Line& line, std::span<const Bytes> batch);
   void choose_interface();
   void choose_interface_again();
 
+  IsReport is_report_;
   std::string interface_;
   Instant next_choice_;
   std::vector<Line> lines_;

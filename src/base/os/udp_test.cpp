@@ -2,7 +2,7 @@
 #include <sched.h>
 
 #include "base/os/clock.h"
-#include "base/os/udp_receiver.h"
+#include "base/os/line_receiver.h"
 #include "base/os/udp_sender.h"
 
 namespace kestrel::os {
@@ -74,6 +74,62 @@ TEST_F(Udp, DatagramsKeepTheirBoundsThroughBatching) {
   EXPECT_TRUE(UdpSender({{group, direct.address()}, "lo"}).send(datagrams));
   EXPECT_EQ(collect(member, datagrams.size()), datagrams);
   EXPECT_EQ(collect(direct, datagrams.size()), datagrams);
+}
+
+/// Here a report is a datagram that starts with a 1.
+class TwoPorts : public Udp {
+ public:
+  static bool is_report(ByteView datagram) { return datagram.front() == 1; }
+
+  /// Drains in that way until so many have come, or for 20 s.
+  static std::vector<Bytes> hear(LineReceiver& line, decltype(&LineReceiver::drain) how, std::size_t count) {
+    std::vector<Bytes> heard;
+    for (const Instant deadline = local_now() + 20s; heard.size() < count && local_now() < deadline;) {
+      line.wait(100ms);
+      (line.*how)([&](ByteView datagram, Instant) { heard.emplace_back(datagram.begin(), datagram.end()); });
+    }
+    return heard;
+  }
+};
+
+TEST_F(TwoPorts, ReportsOutlastAnOverflowOfTheRestAndAreReadAlone) {
+  LineReceiver line({.address = group, .interface = "lo", .buffer_bytes = 64'000}, is_report);
+  UdpSender sender({.destinations = {group}, .interface = "lo", .is_report = is_report});
+  std::vector<Bytes> datagrams(50, Bytes(1000, 2));
+  datagrams[25] = Bytes(1000, 1);
+  for (int round = 0; round < 20; ++round) sender.send(datagrams);
+  EXPECT_EQ(hear(line, &LineReceiver::drain_reports, 20), std::vector(20, datagrams[25]));
+  EXPECT_GT(line.counters().kernel_drops, 0);
+  EXPECT_EQ(hear(line, &LineReceiver::drain, 1).front(), datagrams[0]);
+}
+
+TEST_F(TwoPorts, ReportsThatShareTheMainPortAreStillFound) {
+  LineReceiver line({group, "lo"}, is_report);
+  UdpSender sender({{group}, "lo"});
+  sender.send(one);
+  EXPECT_EQ(hear(line, &LineReceiver::drain, 1), one);
+  sender.send(one);
+  EXPECT_EQ(hear(line, &LineReceiver::drain_reports, 1), one);
+}
+
+TEST_F(TwoPorts, UnicastHasOnlyOne) {
+  LineReceiver line({UdpAddress::parse("localhost:0")}, is_report);
+  const std::vector<Bytes> datagrams{{2}, {1}, {2}};
+  UdpSender({.destinations = {line.address()}, .is_report = is_report}).send(datagrams);
+  EXPECT_EQ(hear(line, &LineReceiver::drain_reports, 3), datagrams);
+}
+
+TEST_F(TwoPorts, OneThatIsBlockedIsNamed) {
+  for (const auto& [open, datagram, blocked] :
+       {std::tuple(group, Bytes{2}, "second"), std::tuple(group.for_reports(), Bytes{1}, "first")}) {
+    LineReceiver line({group, "lo"}, is_report);
+    for (int round = 0; round < 20; ++round) {
+      EXPECT_EQ(line.silence_warning(), std::nullopt);
+      UdpSender({{open}, "lo"}).send(std::vector(50, datagram));
+      hear(line, &LineReceiver::drain, 50);
+    }
+    EXPECT_THAT(line.silence_warning().value_or(""), AllOf(HasSubstr(":8700"), HasSubstr(blocked)));
+  }
 }
 
 TEST_F(Udp, TwoGroupsOnOnePortDoNotMix) {

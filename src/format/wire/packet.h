@@ -52,10 +52,17 @@ struct AirPacket {
 
 enum class PacketFault : std::uint8_t { kDamaged, kEarlierFormat, kLaterFormat, kUnknownChannel };
 
+inline constexpr std::size_t kChannelOffset = 16;
+
 /// Whether it is of the reports or their repair. This reads one byte and checks nothing.
 constexpr bool is_report_packet(ByteView datagram) {
-  constexpr std::size_t kChannelOffset = 16;
   return datagram.size() > kChannelOffset && datagram[kChannelOffset] % 2 == 0;
+}
+
+/// Whether it goes to a group's second port. Repair does not, so that the port's buffer covers a longer
+/// pause.
+constexpr bool is_on_report_channel(ByteView datagram) {
+  return datagram.size() > kChannelOffset && Channel{datagram[kChannelOffset]} == Channel::kReport;
 }
 
 Bytes write_packet(const AirPacket& packet);

@@ -15,7 +15,9 @@ constexpr Duration kLongestNap = std::chrono::milliseconds(10);
 }  // namespace
 
 ListeningThread::ListeningThread(const config::Line& line, Monitor& monitor, AwaitedReport& awaited)
-    : monitor_(monitor), awaited_(awaited), socket_(config::listen_settings(line)) {
+    : monitor_(monitor),
+      awaited_(awaited),
+      socket_(config::listen_settings(line), wire::is_on_report_channel) {
   if (const auto& warning = socket_.buffer_warning()) spdlog::warn("{}", *warning);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "base/os/udp_receiver.h"
+#include "base/os/line_receiver.h"
 #include "server/uplink/awaited_report.h"
 #include "server/uplink/monitor.h"
 
@@ -19,7 +19,7 @@ class ListeningThread {
 
   Monitor& monitor_;
   AwaitedReport& awaited_;
-  os::UdpReceiver socket_;
+  os::LineReceiver socket_;
   std::jthread thread_;
 };
 

@@ -12,7 +12,7 @@ namespace {
 constexpr int kSenderNiceness = -10;
 
 os::SenderSettings sender_settings(const settings::AirConfig& air) {
-  os::SenderSettings settings{.hops = air.ttl, .dscp = air.dscp};
+  os::SenderSettings settings{.hops = air.ttl, .dscp = air.dscp, .is_report = wire::is_on_report_channel};
   if (air.multicast) {
     settings.destinations.push_back(os::UdpAddress::parse(air.multicast->address.to_string()));
     settings.interface = air.multicast->interface;

@@ -37,6 +37,7 @@ void Announcer::observe(core::TerminalCore& core, Instant now) {
     events_.push_back({TerminalEvent::Kind::kReadable, to_boot_time(now), status.lineage, status.version});
   }
   next_version_due_ = status.next_version_due;
+  all_groups_live_ = status.all_groups_live;
   position_ = position;
   condition_ = status.condition;
 }

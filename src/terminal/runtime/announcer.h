@@ -18,12 +18,14 @@ class Announcer {
   void post();
 
   [[nodiscard]] Instant next_version_due() const { return next_version_due_; }
+  [[nodiscard]] bool all_groups_live() const { return all_groups_live_; }
 
  private:
   Notifier& notifier_;
   Position position_;
   core::Condition condition_ = core::Condition::kTuningIn;
   Instant next_version_due_;
+  bool all_groups_live_ = false;
   std::uint64_t reads_completed_ = 0;
   std::optional<Notifier::News> news_;
   std::vector<TerminalEvent> events_;

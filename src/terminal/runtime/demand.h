@@ -25,6 +25,10 @@ class Demand {
 
   [[nodiscard]] Awaited at(Instant now) const {
     if (now < version_until_.load()) return Awaited::kVersion;
+    return for_pages(now);
+  }
+  /// The same, leaving out those who wait for a version.
+  [[nodiscard]] Awaited for_pages(Instant now) const {
     return now < pages_until_.load() ? Awaited::kPages : Awaited::kNothing;
   }
 

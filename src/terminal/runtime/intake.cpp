@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 /// Callers who follow each other this closely share a drain.
 constexpr Duration kFresh = 2ms;
+/// Pages are taken early by at most this part of their wait.
+constexpr int kEarlyPagesDivisor = 6;
 /// A caller then goes on without a drain. The core counts that time as silence, so nothing stale gets out.
 constexpr Duration kLongestQueueing = 100ms;
 /// Past this, pages are taken in at once even for a caller. It is more than arrives while the receiver
@@ -41,17 +43,22 @@ void Intake::close() {
   source_.reset();
 }
 
-std::optional<Instant> Intake::take_all() {
+std::optional<Instant> Intake::take_turn() {
   const Instant woke = os::local_now();
   const std::lock_guard lock(mutex_);
   if (next_drain_ != Instant() && woke >= next_drain_) pace_.woke(woke - next_drain_);
-  run(false);
+  // Pages that are nearly due share this wake-up. A gap needs repair, which travels with them.
+  const Duration left = pages_due(woke) - woke;
+  run({.whole = kEarlyPagesDivisor * left < woke - emptied_wholly_ || !announcer_.all_groups_live()});
   if (!source_) return std::nullopt;
   const Instant now = emptied_;
-  const Awaited awaited =
-      std::max(notifier_.demand().at(now), pages_.empty() ? Awaited::kNothing : Awaited::kPages);
-  next_drain_ = std::max(os::local_now(), now + pace_.pause(awaited, announcer_.next_version_due(), now));
+  const Instant next = now + pace_.pause(notifier_.demand().at(now), announcer_.next_version_due(), now);
+  next_drain_ = std::max(os::local_now(), std::min(next, pages_due(now)));
   return next_drain_;
+}
+
+Instant Intake::pages_due(Instant now) const {
+  return emptied_wholly_ + pace_.pause(notifier_.demand().for_pages(now), {}, now);
 }
 
 bool Intake::is_fresh() const { return os::local_now() - emptied_.load() < kFresh; }
@@ -62,18 +69,26 @@ void Intake::take_reports() {
   ++callers_waiting_;
   const std::unique_lock lock(mutex_, kLongestQueueing);
   --callers_waiting_;
-  if (lock && emptied_.load() < asked) run(true);
+  if (lock && emptied_.load() < asked) run({.for_caller = true});
 }
 
-void Intake::run(bool for_caller) {
+void Intake::run(Drain drain) {
   if (!source_) return;
   try {
-    Drain drain{.for_caller = for_caller};
     empty_source(drain);
+    if (drain.whole) {
+      emptied_wholly_ = os::local_now();
+      // Reports that came meanwhile must not pass for silence.
+      drain.whole = false;
+      if (emptied_wholly_ - drain.began > kSlowDrain) empty_source(drain);
+      pace_.drained(std::exchange(packets_since_then_, 0) + std::exchange(drain.packets, 0), emptied_wholly_);
+    }
     emptied_ = os::local_now();
-    pace_.drained(drain.packets, emptied_);
+    packets_since_then_ += drain.packets;
     if (drain.hold && drain.hold->core != nullptr) finish(*drain.hold->core);
+    drain.hold.reset();
   } catch (const std::exception& error) {
+    drain.hold.reset();
     source_.reset();
     core_.close(std::string("the terminal's receiver failed: ") + error.what());
     notifier_.post();
@@ -91,13 +106,14 @@ void Intake::empty_source(Drain& drain) {
       return pass_on(drain, packet.bytes, to_instant(packet.arrival));
     arrived_.push(packet);
   };
+  const auto take = [&] { drain.whole ? source_->drain(sink) : source_->drain_reports(sink); };
   for (bool backlog = true; backlog && drain.packets < kMostPacketsInDrain;) {
     const std::size_t before = drain.packets;
-    source_->drain(sink);
+    take();
     backlog = drain.packets - before >= kPacketsOfBacklog;
     while (!hold_core(drain)) {
       // Past half, packets are safer in the socket's buffer.
-      if (!arrived_.half_full()) source_->drain(sink);
+      if (!arrived_.half_full()) take();
     }
     empty_queue();
   }

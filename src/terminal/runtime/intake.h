@@ -23,8 +23,9 @@ class Intake {
   /// Neither of those is used after this.
   void close();
 
-  /// Takes in all that has arrived. Gives when to call it again, or nothing once it is closed.
-  std::optional<Instant> take_all();
+  /// Takes in the reports that have arrived, and the pages if they are due. Gives when to call it again, or
+  /// nothing once it is closed.
+  std::optional<Instant> take_turn();
   /// Takes in the reports that have arrived, unless that has only just been done.
   void take_reports();
 
@@ -35,19 +36,21 @@ class Intake {
   /// One emptying of the source.
   struct Drain {
     bool for_caller = false;
+    bool whole = false;  ///< Not only of the reports.
     Instant began = os::local_now();
     std::optional<SharedCore::Hold> hold;
     std::size_t packets = 0;
     bool late = false;
   };
 
-  void run(bool for_caller);
+  void run(Drain drain);
   void empty_source(Drain& drain);
   bool hold_core(Drain& drain);
   void pass_on(Drain& drain, ByteView datagram, Instant arrival);
   void give_waiting_pages(Drain& drain);
   void give_page(Drain& drain, ByteView datagram, Instant arrival);
   void finish(core::TerminalCore& core);
+  [[nodiscard]] Instant pages_due(Instant now) const;
   [[nodiscard]] bool is_fresh() const;
 
   SharedCore& core_;
@@ -65,6 +68,8 @@ class Intake {
   PacketQueue pages_;    ///< Those that reports have overtaken.
   std::uint64_t pages_dropped_ = 0;
   Instant next_drain_;
+  Instant emptied_wholly_;
+  std::size_t packets_since_then_ = 0;
   Instant next_count_;
 };
 

@@ -12,7 +12,8 @@ class BufferedAir : public testing::Test {
  public:
   struct Buffer final : PacketSource {
     explicit Buffer(BufferedAir& whole) : test(whole) {}
-    void drain(const PacketSink& sink) override { test.drain(sink); }
+    void drain(const PacketSink& sink) override { test.drain(sink, false); }
+    void drain_reports(const PacketSink& sink) override { test.drain(sink, test.reports_apart); }
     [[nodiscard]] std::size_t capacity() const override { return 100'000; }
     BufferedAir& test;
   };
@@ -27,10 +28,16 @@ class BufferedAir : public testing::Test {
     }
   }
 
-  void drain(const PacketSink& sink) {
+  void drain(const PacketSink& sink, bool reports_alone) {
     std::unique_lock lock(mutex);
     if (only_callers && gettid() != getpid()) return;
-    const auto packets = std::exchange(buffer, {});
+    auto packets = std::exchange(buffer, {});
+    if (reports_alone) {
+      const auto rest = std::ranges::stable_partition(packets, wire::is_on_report_channel, &Arrived::first);
+      buffer.assign(rest.begin(), rest.end());
+      packets.erase(rest.begin(), rest.end());
+    }
+    ++(reports_alone ? drains_of_reports : whole_drains);
     const Duration stall = std::exchange(next_stall, {});
     lock.unlock();
     for (const auto& packet : packets) {
@@ -55,7 +62,11 @@ class BufferedAir : public testing::Test {
 
   TestFeed feed;
   std::mutex mutex;
-  std::vector<std::pair<Bytes, BootTime>> buffer;
+  using Arrived = std::pair<Bytes, BootTime>;
+  std::vector<Arrived> buffer;
+  std::atomic<bool> reports_apart = false;
+  std::atomic<int> drains_of_reports = 0;
+  std::atomic<int> whole_drains = 0;
   std::atomic<bool> only_callers = false;
   Duration next_stall{};
   std::jthread sender{std::bind_front(&BufferedAir::run_feed, this)};
@@ -72,6 +83,35 @@ TEST_F(BufferedAir, AnAnswerTakesInTheReportsThatTheReceiverHasNot) {
     version = answer.stamp.version;
     expect_bids_at(answer, version);
   }
+}
+
+TEST_F(BufferedAir, CallersLeaveThePagesInASourceThatKeepsTheReportsApart) {
+  reports_apart = true;
+  const Watch watch = terminal.watch(moving_bids());
+  const std::uint64_t before = watch.read(kPatience).stamp.version;
+  {
+    const std::lock_guard lock(mutex);
+    only_callers = true;
+    whole_drains = 0;
+  }
+  const auto deadline = Wait::Clock::now() + 20s;
+  while (watch.read(Wait(deadline - Wait::Clock::now())).stamp.version < before + 20) continue;
+  EXPECT_GT(drains_of_reports, 0);
+  EXPECT_EQ(whole_drains, 0);
+}
+
+TEST_F(BufferedAir, RepairReachesATerminalWhoseReportsComeApart) {
+  reports_apart = true;
+  const Watch watch = terminal.watch(moving_bids());
+  const std::uint64_t before = watch.read(kPatience).stamp.version;
+  feed.deaf = true;
+  const auto deadline = Wait::Clock::now() + 20s;
+  while (terminal.status().reading("gaps") == 0) ASSERT_LT(Wait::Clock::now(), deadline);
+  feed.deaf = false;
+  const Answer answer = watch.read(kPatience);
+  EXPECT_GT(answer.stamp.version, before);
+  expect_bids_at(answer, answer.stamp.version);
+  EXPECT_EQ(terminal.status().reading("gaps_abandoned"), 0);
 }
 
 TEST_F(BufferedAir, ALateTerminalDropsPagesAndKeepsEveryReport) {

@@ -15,7 +15,7 @@ Receiver::Receiver(SharedState& state, FloorPersister& floor_persister, std::uni
   thread_ = std::jthread([&state, open = std::move(open)](const std::stop_token& stop) mutable {
     pthread_setname_np(pthread_self(), "kestrel-receive");
     open();
-    for (std::optional<Instant> next; !stop.stop_requested() && (next = state.intake.take_all());)
+    for (std::optional<Instant> next; !stop.stop_requested() && (next = state.intake.take_turn());)
       state.notifier.demand().sleep(*next - os::local_now(), stop);
     state.intake.close();
   });

@@ -1,8 +1,8 @@
-// The default source of packets: one socket for each line.
+// The default source of packets: the sockets of each line.
 #pragma once
 
 #include "base/config/address.h"
-#include "base/os/udp_receiver.h"
+#include "base/os/line_receiver.h"
 #include "kestrel/packet_source.h"
 #include "terminal/runtime/silence_warnings.h"
 
@@ -13,7 +13,8 @@ class SocketSource final : public PacketSource {
   /// It keeps `silence`, which must outlive it, up to date. Throws InputError.
   SocketSource(const std::vector<config::Line>& lines, SilenceWarnings& silence);
 
-  void drain(const PacketSink& sink) override;
+  void drain(const PacketSink& sink) override { drain_each(&os::LineReceiver::drain, sink); }
+  void drain_reports(const PacketSink& sink) override { drain_each(&os::LineReceiver::drain_reports, sink); }
   [[nodiscard]] std::uint64_t overflows() const override;
   [[nodiscard]] std::size_t capacity() const override { return sockets_.front().capacity(); }
   [[nodiscard]] std::optional<std::string> buffer_warning() const {
@@ -21,7 +22,9 @@ class SocketSource final : public PacketSource {
   }
 
  private:
-  std::vector<os::UdpReceiver> sockets_;
+  void drain_each(decltype(&os::LineReceiver::drain) how, const PacketSink& sink);
+
+  std::vector<os::LineReceiver> sockets_;
   SilenceWarnings& silence_;
 };
 

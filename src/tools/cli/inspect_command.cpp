@@ -4,6 +4,7 @@
 #include "base/config/listen_settings.h"
 #include "base/config/terminal_config.h"
 #include "base/os/clock.h"
+#include "base/os/line_receiver.h"
 #include "base/os/stop_signal.h"
 #include "base/os/udp_receiver.h"
 #include "tools/cli/subcommand.h"
@@ -47,7 +48,7 @@ struct InspectOptions {
   [[nodiscard]] inspect::AirSurvey survey_live() const {
     const config::TerminalConfig config = config::load_terminal_config(config_file);
     if (line > config.lines.size()) throw InputError(config_file.string() + " has only one line");
-    os::UdpReceiver receiver(config::listen_settings(config.lines[line - 1]));
+    os::LineReceiver receiver(config::listen_settings(config.lines[line - 1]), wire::is_on_report_channel);
     if (receiver.buffer_warning()) spdlog::warn("{}", *receiver.buffer_warning());
     const inspect::AirSource source{config.feed, config.root_key};
     inspect::AirSurvey survey(std::make_unique<inspect::CurrentReader>(source));
@@ -58,19 +59,26 @@ struct InspectOptions {
     return survey;
   }
 
-  void listen(os::UdpReceiver& receiver, inspect::AirSurvey& survey,
+  void listen(os::LineReceiver& receiver, inspect::AirSurvey& survey,
               std::optional<inspect::RecordingWriter>& recording) const {
     os::catch_stop_signals();
     spdlog::info("listening to {} for {}", receiver.address().text(),
                  length > 0 ? fmt::format("{} s", length) : "two cycles, or until Ctrl-C");
     const Instant start = os::local_now();
+    Instant latest;
     while (!os::stop_requested() &&
            os::local_now() - start < (length > 0 ? from_seconds(length) : time_needed(survey))) {
       os::sleep_until(os::local_now() + 10ms);
+      // A group's two ports are merged, and a recording's times never go back.
+      std::multimap<Instant, Bytes> heard;
       receiver.drain([&](ByteView datagram, Instant arrival) {
+        heard.emplace(std::max(arrival, latest), Bytes(datagram.begin(), datagram.end()));
+      });
+      for (const auto& [arrival, datagram] : heard) {
+        latest = arrival;
         survey.add(datagram, arrival);
         if (recording) recording->add(datagram, arrival);
-      });
+      }
     }
     if (const auto& warning = receiver.silence_warning()) spdlog::warn("{}", *warning);
     if (const auto drops = receiver.counters().kernel_drops; drops > 0) {

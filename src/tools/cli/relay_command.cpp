@@ -2,9 +2,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/os/clock.h"
+#include "base/os/line_receiver.h"
 #include "base/os/stop_signal.h"
-#include "base/os/udp_receiver.h"
 #include "base/os/udp_sender.h"
+#include "format/wire/packet.h"
 #include "tools/cli/subcommand.h"
 #include "tools/relay/relay_queue.h"
 
@@ -17,7 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration kGathering = 2ms;
 constexpr Duration kReportInterval = 10s;
 
-std::string describe_losses(const os::UdpReceiver& receiver, const relay::RelayQueue& queue,
+std::string describe_losses(const os::LineReceiver& receiver, const relay::RelayQueue& queue,
                             const os::UdpSender& sender) {
   const os::SocketCounters socket = receiver.counters();
   std::string text;
@@ -32,7 +33,7 @@ std::string describe_losses(const os::UdpReceiver& receiver, const relay::RelayQ
   return text;
 }
 
-void repeat_until_stopped(os::UdpReceiver& receiver, relay::RelayQueue& queue, os::UdpSender& sender) {
+void repeat_until_stopped(os::LineReceiver& receiver, relay::RelayQueue& queue, os::UdpSender& sender) {
   std::string reported;
   std::optional<std::string> silence;
   Instant next_report = os::local_now();
@@ -61,7 +62,7 @@ struct RelayOptions {
   std::string listen_interface;
   std::vector<std::string> sources;
   std::vector<std::string> destinations;
-  os::SenderSettings sending;
+  os::SenderSettings sending{.is_report = wire::is_on_report_channel};
   std::uint64_t rate = 40'000'000;
 
   void declare(CLI::App& app) {
@@ -90,9 +91,11 @@ struct RelayOptions {
         os::find_interface(listen_interface).imr_ifindex != os::find_interface(sending.interface).imr_ifindex;
     for (const std::string& text : destinations) {
       const os::UdpAddress destination = os::UdpAddress::parse(text);
-      const bool itself =
-          destination == source || (source.host == INADDR_ANY && destination.port == source.port &&
-                                    destination.host >> 24U == IN_LOOPBACKNET);
+      const bool itself = destination == source ||
+                          (source.is_multicast() && destination == source.for_reports()) ||
+                          (source.is_multicast() && destination.for_reports() == source) ||
+                          (source.host == INADDR_ANY && destination.port == source.port &&
+                           destination.host >> 24U == IN_LOOPBACKNET);
       if (itself && !crosses) throw InputError("--to " + text + " would feed the relay its own output");
       settings.destinations.push_back(destination);
     }
@@ -103,7 +106,8 @@ struct RelayOptions {
     os::catch_stop_signals();
     const os::UdpAddress source = os::UdpAddress::parse(listen);
     os::UdpSender sender(sending_from(source));
-    os::UdpReceiver receiver({.address = source, .interface = listen_interface, .sources = sources});
+    os::LineReceiver receiver({.address = source, .interface = listen_interface, .sources = sources},
+                              wire::is_on_report_channel);
     if (receiver.buffer_warning()) spdlog::warn("{}", *receiver.buffer_warning());
     spdlog::info("repeating {} to {}", receiver.address().text(), fmt::join(destinations, ", "));
     relay::RelayQueue queue(rate);

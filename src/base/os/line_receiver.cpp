@@ -1,0 +1,63 @@
+#include "base/os/line_receiver.h"
+
+#include <fmt/format.h>
+
+#include "base/os/clock.h"
+
+namespace kestrel::os {
+namespace {
+
+/// Longer than the slowest link leaves between two reports.
+constexpr Duration kSharedFor = std::chrono::seconds(30);
+/// No feed sends this many datagrams to one port and none to the other.
+constexpr std::uint64_t kOneSidedDatagrams = 1000;
+
+}  // namespace
+
+LineReceiver::LineReceiver(const ListenSettings& settings, IsReport is_report)
+    : is_report_(is_report), main_(settings) {
+  if (!settings.address.is_multicast()) return;
+  ListenSettings second = settings;
+  second.address = main_.address().for_reports();
+  reports_.emplace(second);
+}
+
+void LineReceiver::drain(const UdpReceiver::Handler& handler) {
+  if (reports_) on_report_port_ += reports_->drain(handler);
+  drain_main(handler);
+}
+
+void LineReceiver::drain_reports(const UdpReceiver::Handler& handler) {
+  if (!reports_ || (shared_at_ && local_now() - *shared_at_ < kSharedFor)) return drain(handler);
+  on_report_port_ += reports_->drain(handler);
+}
+
+void LineReceiver::drain_main(const UdpReceiver::Handler& handler) {
+  on_main_port_ += main_.drain([&](ByteView datagram, Instant arrival) {
+    if (is_report_(datagram)) shared_at_ = arrival;
+    handler(datagram, arrival);
+  });
+}
+
+std::vector<int> LineReceiver::descriptors() const {
+  if (!reports_) return {main_.descriptor()};
+  return {main_.descriptor(), reports_->descriptor()};
+}
+
+std::optional<std::string> LineReceiver::silence_warning() const {
+  const bool lacks_main = on_main_port_ == 0 && on_report_port_ >= kOneSidedDatagrams;
+  const bool lacks_reports = on_report_port_ == 0 && on_main_port_ >= kOneSidedDatagrams && !shared_at_;
+  if (!reports_ || (!lacks_main && !lacks_reports)) return main_.silence_warning();
+  return fmt::format(
+      "the air needs both {} and {}, and nothing has arrived on the {}: let both ports through",
+      address().text(), reports_->address().text(), lacks_main ? "first" : "second");
+}
+
+SocketCounters LineReceiver::counters() const {
+  const SocketCounters main = main_.counters();
+  const SocketCounters reports = reports_ ? reports_->counters() : SocketCounters{};
+  return {main.datagrams + reports.datagrams, main.kernel_drops + reports.kernel_drops,
+          main.untimed + reports.untimed};
+}
+
+}  // namespace kestrel::os

@@ -1,0 +1,43 @@
+// Receives one line of the air: a unicast port, or the two ports of a multicast group.
+#pragma once
+
+#include "base/os/udp_receiver.h"
+
+namespace kestrel::os {
+
+/// On a group, the reports have a port and so a socket buffer to themselves. They can be read without the
+/// rest, and outlast a pause in which the rest overflows. Any datagram is accepted on either port.
+/// Calls must not overlap, apart from wait().
+class LineReceiver {
+ public:
+  /// Throws InputError for an unknown interface or an address that cannot be used.
+  LineReceiver(const ListenSettings& settings, IsReport is_report);
+
+  /// Hands over what is queued, the reports' port first. Otherwise it is like UdpReceiver::drain.
+  void drain(const UdpReceiver::Handler& handler);
+  /// Hands over at least the reports. Where they share a port with the rest, that is everything.
+  void drain_reports(const UdpReceiver::Handler& handler);
+  /// Blocks until something is queued, the timeout passes or a signal arrives.
+  void wait(Duration timeout) const { wait_for_any(descriptors(), timeout); }
+  [[nodiscard]] std::vector<int> descriptors() const;
+
+  [[nodiscard]] UdpAddress address() const { return main_.address(); }
+  [[nodiscard]] const std::optional<std::string>& buffer_warning() const { return main_.buffer_warning(); }
+  /// Set while this machine may be keeping the line, or one of its ports, silent.
+  [[nodiscard]] std::optional<std::string> silence_warning() const;
+  [[nodiscard]] SocketCounters counters() const;
+  /// How many datagrams the kernel will queue on each port.
+  [[nodiscard]] std::size_t capacity() const { return main_.capacity(); }
+
+ private:
+  void drain_main(const UdpReceiver::Handler& handler);
+
+  IsReport is_report_;
+  UdpReceiver main_;
+  std::optional<UdpReceiver> reports_;
+  std::uint64_t on_main_port_ = 0;
+  std::uint64_t on_report_port_ = 0;
+  std::optional<Instant> shared_at_;  ///< When a report last came on the main port.
+};
+
+}  // namespace kestrel::os
