@@ -11,7 +11,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | Entry | Decision, and what it gained | Superseded by |
 |---|---|---|
 | [job-and-baseline](job-and-baseline.md) | Compress until the market fits the cache. The wait for whole records fell from 414 s to 0.15 s. | |
-| [flat-disks](flat-disks.md) | Air two flat disks, and let the terminal evict what airs next. The wait grows in proportion to what does not fit, where it had a cliff. | |
+| [flat-disks](flat-disks.md) | Air two flat disks, and let the terminal evict what airs next. The wait grows in proportion to what does not fit, where it had a cliff. | When to recode, by recoding |
+| [recoding](recoding.md) | Recode pages whenever that keeps others in the cache. `wide` at 30,000 updates a second fell from 0.56 s to 0.03, and a burst from 2.1 s to 0.6. | |
 | [announced-cycle](announced-cycle.md) | Announce only the cycle that was measured. It was up to 6.2 times the real one, and is now within 1.25. | |
 | [starved-reads](starved-reads.md) | Spend idle air on repair, and let range reads and added fields finish. A small feed is back 0.6 s after a 10 s fade, where it took 3 s. | |
 | [expected-wait](expected-wait.md) | Forecast a read's wait from one curve for every loss. A forecast of 84 s for a wait of 10 s became 10 s. | |

@@ -8,10 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTidyInterval = 200ms;
+constexpr Duration kCompactionInterval = 2s;
 constexpr Duration kModelSweepInterval = 10s;
 constexpr Duration kLately = 10s;
-/// The ring always reaches back this far, for pages that are on their way.
-constexpr Duration kUsualLag = 1500ms;
 /// A cache that still lacks pages after this many turns is taken to be as full as it will get.
 constexpr int kMostFillingTurns = 4;
 /// Without any ring no page could be brought up to date, and so no read could end.
@@ -21,24 +20,14 @@ constexpr int kPagesBetweenTrims = 8;
 
 // When memory is short, these are the shares of the cache that each may take ahead of pages.
 
-/// Holes between pages.
+/// Holes between pages. Closing them takes a pass over every page, so more may gather between two passes.
 constexpr double kWasteShare = 1.0 / 512;
+constexpr double kPassingWasteShare = 1.0 / 128;
 /// The reports since a snapshot, in each section. Past this, the snapshot relies on old values.
 constexpr double kHoldShare = 1.0 / 16;
 constexpr double kOldValuesShare = 1.0 / 4;
 /// Each section's repair window, which is larger only if the feed expects a larger cache than this one.
 constexpr double kWindowShare = 1.0 / 6;
-
-/// Recoding a page costs many times as much as taking it from the air, and every busy page is recoded once a
-/// turn however little that frees. So it has to make up this share of what the cache would still lack.
-constexpr double kLeastGainFromRecoding = 0.25;
-/// Recoding takes time, so it starts while there is still this share of the cache for a read's sudden needs,
-/// and room for the reports that come before the first pages are done.
-constexpr double kRecodingHeadStart = 1.0 / 128;
-constexpr Duration kRecodingDelay = 500ms;
-/// When reports come faster than the oldest in the ring did, recoding frees less than arrives until it has
-/// been through every page. It starts early enough to have this long for that.
-constexpr Duration kRecodingLead = 4s;
 
 std::size_t share_of(std::size_t bytes, double share) {
   return static_cast<std::size_t>(static_cast<double>(bytes) * share);
@@ -76,7 +65,7 @@ bool CachePolicy::is_filling(GroupSet groups) const {
     const Duration period = disks_.plan(group).period > 0s ? disks_.plan(group).period : disks_.cycle();
     // Pages are lost, and a disk may run late.
     const int turns = lacks_pages(only(group)) ? kMostFillingTurns : 1;
-    if (ring.head() - ring.resumed() < disks_.versions_in(turns * period + kUsualLag)) return true;
+    if (ring.head() - ring.resumed() < disks_.versions_in(turns * period + kUsualPageLag)) return true;
   }
   return false;
 }
@@ -116,7 +105,7 @@ Version CachePolicy::oldest_hold(Section section) const {
 Version CachePolicy::spare_through(Section section, Keep keep) const {
   const ReportRing& ring = rings_[section];
   if (keep == Keep::kNothing) return ring.head();
-  const Version lag = std::max(static_cast<Version>(lag_[section]), disks_.versions_in(kUsualLag));
+  const Version lag = std::max(static_cast<Version>(lag_[section]), disks_.versions_in(kUsualPageLag));
   const Version through = ring.head() - std::min(ring.head(), lag);
   if (keep == Keep::kForPagesInFlight) return through;
   return std::min({through, oldest_hold(section), ring.last_before_window()});
@@ -124,7 +113,7 @@ Version CachePolicy::spare_through(Section section, Keep keep) const {
 
 bool CachePolicy::has_old_values(Section section, Version since) const {
   const ReportRing& ring = rings_[section];
-  const Version aired = ring.head() - std::min(ring.head(), disks_.versions_in(kUsualLag));
+  const Version aired = ring.head() - std::min(ring.head(), disks_.versions_in(kUsualPageLag));
   for (GroupSet groups = groups_of(section) & layout_.all_groups(); groups != 0;) {
     if (since >= aired || old_values_.coverage(take_lowest(groups)).reach(since) < aired) return false;
   }
@@ -184,80 +173,27 @@ void CachePolicy::evict(GroupSet groups, Instant now) {
   if (is_over()) trim(section_of(lowest));
 }
 
-double CachePolicy::shortfall(GroupSet groups) const {
-  double bytes = static_cast<double>(memory_bytes() - pages_.wasted_bytes() +
-                                     share_of(cache_bytes_, kRecodingHeadStart)) -
-                 static_cast<double>(budget_);
+RecodingRoom CachePolicy::recoding_room() const {
+  RecodingRoom room{
+      static_cast<double>(budget_ + pages_.wasted_bytes()) - static_cast<double>(memory_bytes()),
+      groups_with_room()};
   for (GroupSet left = layout_.all_groups(); left != 0;) {
-    const GroupIndex group = take_lowest(left);
-    const bool wanted = (groups & only(group)) != 0;
-    if (wanted && !lacks_pages(groups)) continue;
-    bytes -= static_cast<double>(pages_.table(group).page_bytes());
-    if (wanted) bytes += static_cast<double>(disks_.plan(group).bytes);
+    const GroupSet group = only(take_lowest(left));
+    if (lacks_pages(group)) room.lacking |= group;
   }
-  for (const ReportRing& ring : rings_) {
-    const double rate = report_rate(ring, 1s);
-    bytes += rate * seconds(kRecodingDelay) +
-             std::max(rate - report_rate(ring, disks_.cycle()), 0.0) * seconds(kRecodingLead);
+  for (const Section section : kSections) {
+    room.before[section] = spare_through(section, Keep::kForSnapshotsAndRepair);
+    room.target[section] = std::min(rings_[section].head(), oldest_hold(section));
   }
-  return bytes;
-}
-
-double CachePolicy::report_rate(const ReportRing& ring, Duration span) const {
-  const Version versions = std::min<Version>(disks_.versions_in(span), ring.entries().size());
-  if (versions == 0) return 0;
-  return static_cast<double>(ring.bytes_between(ring.head() - versions, ring.head())) /
-         seconds(disks_.report_interval() * versions);
-}
-
-CachePolicy::Recodable CachePolicy::recodable(Section section) const {
-  const ReportRing& ring = rings_[section];
-  Recodable found{section, groups_with_room() & groups_of(section), ring.tail()};
-  if (found.groups == 0) return found;
-  found.before = spare_through(section, Keep::kForSnapshotsAndRepair);
-  // The other groups are evicted in their turn, and hold the ring back until then.
-  for (GroupSet others = groups_of(section) & layout_.all_groups() & ~found.groups; others != 0;)
-    found.before = std::min(found.before, pages_.table(take_lowest(others)).oldest());
-  found.bytes = static_cast<double>(ring.bytes_between(ring.tail(), found.before));
-
-  const auto lowest = static_cast<GroupIndex>(std::countr_zero(found.groups));
-  const Version turn = disks_.versions_in(disks_.longest_turn(lowest) + kUsualLag);
-  found.missed_before = std::min(found.before, ring.head() - std::min(ring.head(), turn));
-  const double unrecoded = report_rate(ring, disks_.cycle()) * seconds(disks_.plan(lowest).period);
-  found.gain =
-      std::max(found.bytes, unrecoded - static_cast<double>(ring.bytes_between(found.before, ring.head())));
-  return found;
-}
-
-void CachePolicy::recode() {
-  if (!recoder_.has_room()) return;
-  if (shortfall(layout_.all_groups()) > 0) drop_spare_old_values();
-  const bool is_short = shortfall(layout_.all_groups()) > 0;
-  const auto start = [&](const Recodable& pages, Version before) {
-    const ReportRing& ring = rings_[pages.section];
-    const Version target = std::min(ring.head(), oldest_hold(pages.section));
-    while (before > ring.tail() && recoder_.has_room() && recoder_.start(pages.groups, before, target))
-      continue;
-  };
-  std::array sections{recodable(kFirstSection), recodable(kOtherSection)};
-  if (sections[0].bytes < sections[1].bytes) std::swap(sections[0], sections[1]);
-  // Pages that have missed their airing would hold the ring back for another turn, and every read scans it.
-  for (const Recodable& pages : sections) {
-    if (is_short || rings_[pages.section].entries().size() > disks_.versions_in(2 * disks_.cycle()))
-      start(pages, pages.missed_before);
-  }
-  const double lacking = shortfall(groups_with_room());
-  const double lacking_after = lacking - sections[0].bytes - sections[1].bytes;
-  if (lacking <= 0 || sections[0].gain + sections[1].gain < lacking_after * kLeastGainFromRecoding) return;
-  start(sections[0], sections[0].before);
-  if (lacking > sections[0].bytes) start(sections[1], sections[1].before);
+  return room;
 }
 
 void CachePolicy::drop_spare_old_values() {
   old_values_.drop_through(holds_.empty() ? rings_[kFirstSection].head() : std::ranges::min(holds_));
 }
 
-void CachePolicy::tidy(Instant now) {
+void CachePolicy::tidy(std::size_t bytes, Instant now) {
+  budget_ = bytes;
   const bool recoded = recoder_.collect();
   if (!recoded && now - tidied_ < kTidyInterval) return;
   const double fading = std::exp(-seconds(now - std::exchange(tidied_, now)) / seconds(disks_.cycle()));
@@ -268,48 +204,67 @@ void CachePolicy::tidy(Instant now) {
   // A snapshot can still be opened at any version that the ring has.
   old_values_.drop_through(
       std::min(rings_[kFirstSection].tail(), holds_.empty() ? kNever : std::ranges::min(holds_)));
-  recode();
+  if (recoding_.shortfall(recoding_room(), layout_.all_groups()) > 0) drop_spare_old_values();
+  if (recoder_.has_room()) recoding_.start(recoder_, recoding_room());
   if (now - models_swept_ < kModelSweepInterval) return;
   models_swept_ = now;
   pages_.forget_unused_models();
 }
 
-void CachePolicy::give_up_old_values(std::size_t bytes) {
-  old_values_.shrink_to(old_values_.memory_bytes() - std::min(bytes, old_values_.memory_bytes()));
+void CachePolicy::give_up_holds(Section section) {
+  const ReportRing& ring = rings_[section];
+  const auto is_spare = [&](Version hold) {
+    return hold < ring.head() &&
+           (ring.bytes_between(hold, ring.head()) > share_of(cache_bytes_, kHoldShare) ||
+            has_old_values(section, hold));
+  };
+  while (is_spare(oldest_hold(section))) holds_from_[section] = oldest_hold(section) + 1;
+  trim(section);
 }
 
-void CachePolicy::fit(std::size_t bytes, Instant now) {
-  budget_ = std::min(bytes, PageArena::kMostBytes);
-  tidy(now);
-  if (!is_over()) return;
+void CachePolicy::close_holes(Instant now) {
+  const double share = now - compacted_ < kCompactionInterval ? kPassingWasteShare : kWasteShare;
+  if (pages_.wasted_bytes() <= share_of(cache_bytes_, share)) return;
+  compacted_ = now;
+  pages_.compact();
+}
 
-  drop_spare_old_values();
-  old_values_.shrink_to(share_of(cache_bytes_, kOldValuesShare));
-  for (const Section section : kSections) {
-    const ReportRing& ring = rings_[section];
-    const auto costs_too_much = [&](Version hold) {
-      return hold < ring.head() && ring.bytes_between(hold, ring.head()) > share_of(cache_bytes_, kHoldShare);
-    };
-    while (costs_too_much(oldest_hold(section)) ||
-           (is_over() && has_old_values(section, oldest_hold(section))))
-      holds_from_[section] = oldest_hold(section) + 1;
-    if (is_over()) trim(section);
+void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
+  budget_ = memory_bytes() - std::min(bytes, memory_bytes());
+  switch (saving) {
+    case Saving::kSpareOldValues:
+      drop_spare_old_values();
+      return old_values_.shrink_to(share_of(cache_bytes_, kOldValuesShare));
+    case Saving::kSpareReports:
+      for (const Section section : kSections) give_up_holds(section);
+      return;
+    case Saving::kHoles:
+      return close_holes(now);
+    case Saving::kOtherPages:
+      return evict(groups_of(kOtherSection), now);
+    case Saving::kFirstGroupPages:
+      return evict(only(kFirstGroup), now);
+    case Saving::kLongRing:
+      return cut(kFirstSection, Keep::kForPagesInFlight, share_of(cache_bytes_, kWindowShare));
+    case Saving::kKeyPages:
+      return evict(only(kKeyGroup), now);
+    case Saving::kRings:
+      for (const Section section : {kOtherSection, kFirstSection}) {
+        if (is_over()) rings_[section].release_bytes(true);
+        cut(section, Keep::kForPagesInFlight, 0);
+      }
+      return;
+    case Saving::kLatestReports:
+      // Where the models alone pass the bound, a shorter ring would only starve the reads.
+      if (reader_.memory_bytes() > cache_bytes_) return;
+      for (const Section section : {kOtherSection, kFirstSection})
+        cut(section, Keep::kNothing, std::max(cache_bytes_ / 2, kLeastRingBytes) / kSections.size());
+      return;
+    case Saving::kOldValues:
+      return old_values_.shrink_to(old_values_.memory_bytes() - std::min(bytes, old_values_.memory_bytes()));
+    default:
+      return;
   }
-  if (is_over() && pages_.wasted_bytes() > share_of(cache_bytes_, kWasteShare)) pages_.compact();
-
-  evict(groups_of(kOtherSection), now);
-  evict(only(kFirstGroup), now);
-  // Few reports touch the keys, so most of their pages survive this.
-  cut(kFirstSection, Keep::kForPagesInFlight, share_of(cache_bytes_, kWindowShare));
-  evict(only(kKeyGroup), now);
-  for (const Section section : {kOtherSection, kFirstSection}) {
-    if (is_over()) rings_[section].release_bytes(true);
-    cut(section, Keep::kForPagesInFlight, 0);
-  }
-  // Where the models alone pass the bound, a shorter ring would only starve the reads.
-  if (reader_.memory_bytes() > cache_bytes_) return;
-  for (const Section section : {kOtherSection, kFirstSection})
-    cut(section, Keep::kNothing, std::max(cache_bytes_ / 2, kLeastRingBytes) / kSections.size());
 }
 
 }  // namespace kestrel::core

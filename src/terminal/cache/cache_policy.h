@@ -5,14 +5,14 @@
 
 #include "terminal/cache/heard_disks.h"
 #include "terminal/cache/old_values.h"
-#include "terminal/cache/recoder.h"
+#include "terminal/cache/recoding_policy.h"
+#include "terminal/cache/saving.h"
 #include "terminal/types/terminal_types.h"
 
 namespace kestrel::core {
 
 /// A terminal keeps every page that airs. When memory is short it evicts the pages that will air soonest,
-/// since a read waits least for those: first of the other groups, then of the first group, and last of the
-/// keys.
+/// since a read waits least for those. `Saving` gives the whole order.
 ///
 /// A report leaves the ring only once every page that it touches has been replaced, recoded or dropped.
 class CachePolicy {
@@ -27,6 +27,7 @@ class CachePolicy {
         old_values_(old_values),
         disks_(disks),
         recoder_(layout, reader, pages, rings, settings.background),
+        recoding_(layout, pages, rings, disks, settings.cache_bytes),
         cache_bytes_(settings.cache_bytes) {}
 
   /// Snapshots are open at these versions. They need the old values since, and would like the pages that they
@@ -42,10 +43,11 @@ class CachePolicy {
   /// Whether an airing is to replace what is cached of it.
   [[nodiscard]] bool admits(const wire::PageFrame& frame) const;
 
-  /// Frees memory until all takes at most `bytes`, giving up what costs least first. Throws FormatError.
-  void fit(std::size_t bytes, Instant now);
-  /// Frees this many bytes of the share that fit() leaves them, if nothing else can go.
-  void give_up_old_values(std::size_t bytes);
+  /// Lets go of what nothing needs, and recodes pages if all would soon take more than `bytes`. Throws
+  /// FormatError.
+  void tidy(std::size_t bytes, Instant now);
+  /// Frees this many bytes, as far as one kind of saving can. Throws FormatError.
+  void give_up(Saving saving, std::size_t bytes, Instant now);
   [[nodiscard]] std::size_t memory_bytes() const;
   /// Whether the market's pages are smaller than the cache.
   [[nodiscard]] bool has_room_for_all() const { return groups_with_room() == layout_.all_groups(); }
@@ -55,16 +57,6 @@ class CachePolicy {
  private:
   /// What a ring is to keep besides the reports that cached pages need. Each includes those after it.
   enum class Keep : std::uint8_t { kForSnapshotsAndRepair, kForPagesInFlight, kNothing };
-
-  /// The pages of a section whose recoding would shorten its ring.
-  struct Recodable {
-    Section section;
-    GroupSet groups = 0;
-    Version before = 0;
-    Version missed_before = 0;  ///< Those older than this have missed their airing.
-    double bytes = 0;           ///< What the ring has before them.
-    double gain = 0;            ///< What it would have if nothing were recoded.
-  };
 
   [[nodiscard]] bool is_over() const { return memory_bytes() > budget_; }
   /// The keys, those and the first group, or all groups: the most of these whose pages could all be cached.
@@ -81,14 +73,10 @@ class CachePolicy {
   void cut(Section section, Keep keep, std::size_t bytes);
   /// Evicts pages of these groups of one section while memory is over.
   void evict(GroupSet groups, Instant now);
-  /// The bytes that the cache will soon lack, if it is to hold every page of these groups and no others.
-  [[nodiscard]] double shortfall(GroupSet groups) const;
-  /// The bytes a second of the ring's last reports.
-  [[nodiscard]] double report_rate(const ReportRing& ring, Duration span) const;
-  [[nodiscard]] Recodable recodable(Section section) const;
-  void recode();
+  [[nodiscard]] RecodingRoom recoding_room() const;
   void drop_spare_old_values();
-  void tidy(Instant now);
+  void give_up_holds(Section section);
+  void close_holes(Instant now);
 
   const Layout& layout_;
   const PageReader& reader_;
@@ -97,14 +85,16 @@ class CachePolicy {
   OldValues& old_values_;
   const HeardDisks& disks_;
   Recoder recoder_;
+  RecodingPolicy recoding_;
   std::size_t cache_bytes_;
 
-  std::size_t budget_ = SIZE_MAX;
+  std::size_t budget_ = 0;
   std::vector<Version> holds_;
   BySection<Version> holds_from_{};  ///< Earlier ones have been given up for want of memory.
   std::set<PageNumber> protected_;
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.
   Instant tidied_;
+  Instant compacted_;
   Instant models_swept_;
   std::optional<Instant> evicted_;
 };

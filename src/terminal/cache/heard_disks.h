@@ -5,6 +5,9 @@
 
 namespace kestrel::core {
 
+/// A page reaches a terminal within about this long of its version.
+inline constexpr Duration kUsualPageLag = std::chrono::milliseconds(1500);
+
 /// Pages air in the order of their numbers, so the last one heard tells when every other will come.
 class HeardDisks {
  public:

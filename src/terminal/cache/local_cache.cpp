@@ -162,7 +162,7 @@ std::size_t LocalCache::memory_bytes(std::size_t unwatched) const {
          policy_.memory_bytes();
 }
 
-void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
+void LocalCache::tidy(std::size_t bytes, std::size_t unwatched, Instant now) {
   TrackedKeys& keys = tracked_.keys();
   followed_.keep_only([&](PageNumber page, const KeyRange& range) {
     return scanned_pages_.contains(page) || scan_needs(range) || !keys.unknown(range).empty();
@@ -176,9 +176,12 @@ void LocalCache::fit(std::size_t bytes, std::size_t unwatched, Instant now) {
     const std::size_t allowance = tight ? 0 : watch_allowance(cache_bytes_);
     keys.shed((allowance - std::min(allowance, watched)) / key_bytes);
   }
-  policy_.fit(bytes - std::min(bytes, memory_bytes(unwatched) - policy_.memory_bytes()), now);
-  if (memory_bytes(unwatched) <= bytes) return;
-  keys.shed(0);
+  policy_.tidy(bytes - std::min(bytes, memory_bytes(unwatched) - policy_.memory_bytes()), now);
+}
+
+void LocalCache::give_up(Saving saving, std::size_t bytes, Instant now) {
+  if (saving != Saving::kRecentRecords) return policy_.give_up(saving, bytes, now);
+  tracked_.keys().shed(0);
   pages_.forget_unused_models();
 }
 

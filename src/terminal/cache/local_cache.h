@@ -60,9 +60,11 @@ class LocalCache {
     tracked_.items().release(place.id);
   }
 
-  /// Gives things up until the cache takes at most `bytes`. The records of `unwatched` keys are not counted:
-  /// they are their reads' answers in the making.
-  void fit(std::size_t bytes, std::size_t unwatched, Instant now);
+  /// Lets go of what nothing needs, and works towards taking at most `bytes`. The records of `unwatched` keys
+  /// are not counted: they are their reads' answers in the making.
+  void tidy(std::size_t bytes, std::size_t unwatched, Instant now);
+  /// Frees this many bytes, as far as one kind of saving can.
+  void give_up(Saving saving, std::size_t bytes, Instant now);
   [[nodiscard]] std::size_t memory_bytes(std::size_t unwatched) const;
 
   [[nodiscard]] TrackedRecords& tracked() { return tracked_; }

@@ -20,10 +20,10 @@ TEST(LocalCache, ForgetsReplacedModelsAtOnceWhenNothingElseIsLeftToGiveUp) {
     EXPECT_TRUE(cache.take(wire::ModelFrame{kFirstGroup, page_codec::write_page_model(model)}));
   };
   air_another();
-  cache.fit(0, 0, Instant(100s));
+  cache.give_up(Saving::kRecentRecords, 1, Instant(100s));
   const std::size_t one_model = cache.reader().memory_bytes();
   for (int count = 0; count < 5; ++count) air_another();
-  cache.fit(0, 0, Instant(101s));
+  cache.give_up(Saving::kRecentRecords, 1, Instant(101s));
   EXPECT_EQ(cache.reader().memory_bytes(), one_model);
 }
 
@@ -33,9 +33,9 @@ TEST(LocalCache, ForgetsKeysThatNoReadHoldsWhenNothingElseIsLeftToGiveUp) {
   TrackedKeys& keys = cache.tracked().keys();
   keys.hold("held", only(kFirstGroup));
   keys.release(keys.hold("released", only(kFirstGroup)));
-  cache.fit(256'000, 0, Instant(100s));
+  cache.tidy(256'000, 0, Instant(100s));
   EXPECT_EQ(keys.size(), 2);
-  cache.fit(0, 0, Instant(101s));
+  cache.give_up(Saving::kRecentRecords, 1, Instant(101s));
   EXPECT_EQ(keys.size(), 1);
 }
 

@@ -232,11 +232,13 @@ void PageCache::compact() {
   Bytes scratch;
   for (std::size_t group = 0; group < layout_.group_count(); ++group) {
     // Chunks grow emptier as their pages move, so the choice is made first.
-    std::vector<CachedPage*> stranded;
-    tables_[group].each([&](PageNumber, CachedPage& cached) {
-      if (arena_.is_stranded(cached.location, cached.size)) stranded.push_back(&cached);
+    std::vector<RecordId> stranded;
+    std::as_const(tables_[group]).each([&](PageNumber page, const CachedPage& cached) {
+      if (arena_.is_stranded(cached.location, cached.size))
+        stranded.push_back(record_id(page, cached.first_slot));
     });
-    for (CachedPage* cached : stranded) {
+    for (const RecordId id : stranded) {
+      CachedPage* cached = tables_[group].find(id);
       const PageArena::Location moved = arena_.add(lane_of(static_cast<GroupIndex>(group), false),
                                                    {arena_.read(cached->location, cached->size, scratch)});
       arena_.remove(std::exchange(cached->location, moved), cached->size);

@@ -225,19 +225,21 @@ void Tuner::advance(Instant now, const ReadLoad& reads) {
 }
 
 void Tuner::fit(Instant now, const ReadLoad& reads) {
-  const auto room = [&](std::size_t taken) {
-    return settings_.cache_bytes - std::min(settings_.cache_bytes, taken);
-  };
-  // A cache that holds every page would only lose some by making room for solving heavy loss.
-  if (cache_ && memory_bytes(reads) > settings_.cache_bytes &&
-      !cache_->policy().lacks_pages(cache_->layout().all_groups()))
-    receiver_.drop_backlog();
-  if (cache_) cache_->fit(room(reception_bytes() + reads.bytes), reads.unwatched_keys, now);
-  const std::size_t total = memory_bytes(reads);
-  if (total <= settings_.cache_bytes) return;
-  receiver_.shrink(room(total - receiver_.memory_bytes()), now);
-  if (const std::size_t left = memory_bytes(reads); cache_ && left > settings_.cache_bytes)
-    cache_->policy().give_up_old_values(left - settings_.cache_bytes);
+  const std::size_t limit = std::min(settings_.cache_bytes, PageArena::kMostBytes);
+  if (cache_)
+    cache_->tidy(limit - std::min(limit, reception_bytes() + reads.bytes), reads.unwatched_keys, now);
+  for (int step = 0; step < static_cast<int>(Saving::kCount) && memory_bytes(reads) > limit; ++step)
+    give_up(static_cast<Saving>(step), memory_bytes(reads) - limit, now);
+}
+
+void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
+  if (saving == Saving::kArrivingPackets) {
+    receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()), now);
+  } else if (cache_ && saving == Saving::kPageRepair) {
+    if (!cache_->policy().lacks_pages(cache_->layout().all_groups())) receiver_.drop_backlog();
+  } else if (cache_) {
+    cache_->give_up(saving, bytes, now);
+  }
 }
 
 void Tuner::skip_until_it_fits(Instant now, const ReadLoad& reads) {

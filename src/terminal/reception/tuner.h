@@ -100,6 +100,7 @@ class Tuner {
   void take_values(const wire::Frame& frame, Instant arrival);
   void apply_reports(Instant now);
   bool apply_next(Section section, Instant now);
+  void give_up(Saving saving, std::size_t bytes, Instant now);
   /// Gives up on repair while evicting is not enough.
   void skip_until_it_fits(Instant now, const ReadLoad& reads);
   /// The memory of what has been received and is not yet in the cache.

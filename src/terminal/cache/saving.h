@@ -1,0 +1,38 @@
+// The one order in which a terminal gives things up when its memory is full.
+#pragma once
+
+#include <cstdint>
+
+namespace kestrel::core {
+
+/// What costs reads least comes first. A terminal goes down the list until it is within its memory.
+enum class Saving : std::uint8_t {
+  /// Old values that no open snapshot needs, and any past their share of the cache.
+  kSpareOldValues,
+  /// The reports and older pages that are kept for a snapshot, if it has old values instead or they have
+  /// grown
+  /// large. Also a repair window that was sized for a larger cache.
+  kSpareReports,
+  /// The room that replaced pages have left between others.
+  kHoles,
+  /// Equations for lost pages, while an older copy of every page is held.
+  kPageRepair,
+  /// Pages of the groups after the first. Of every kind of page, those that air soonest go first.
+  kOtherPages,
+  kFirstGroupPages,
+  /// The oldest reports of a long first ring. Few of them touch the keys, so most pages of keys survive.
+  kLongRing,
+  kKeyPages,
+  /// Every report but the latest, which pages that are on their way will need.
+  kRings,
+  kLatestReports,
+  /// The records of reads that have ended, and models that no page uses.
+  kRecentRecords,
+  /// Packets of frames and blocks that are not yet whole.
+  kArrivingPackets,
+  /// The old values of open snapshots, which then abort.
+  kOldValues,
+  kCount
+};
+
+}  // namespace kestrel::core
