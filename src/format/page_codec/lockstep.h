@@ -115,6 +115,7 @@ class Lockstep {
       Column& column = (*jobs[lane].page.columns)[place];
       numbers[lane] = column.numbers.data();
       present[lane] = column.present.data();
+      prefetch_rows(column, RowSlots(jobs[lane].slots, jobs[lane].rows));
     }
     for (int row = 0; row < sheet_.rows(); ++row) {
       while (jobs.back().rows == row) jobs = jobs.first(jobs.size() - 1);

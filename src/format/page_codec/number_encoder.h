@@ -68,6 +68,7 @@ class NumberEncoder : NumberCursor<Engine> {
       const Column& column = segments.column(model_.column, lane);
       numbers[lane] = column.numbers.data();
       present[lane] = column.present.data();
+      prefetch_rows(column, segments.slots(lane));
     }
     for (int row = 0; row < sheet_.rows(); ++row) {
       Numbers& cells = sheet_.numbers(row)[this->own_number_];
@@ -184,20 +185,22 @@ class NumberEncoder : NumberCursor<Engine> {
 
   /// Sets `symbols_` and the plain bits. A shortcut gives way only to an exact prediction.
   void spell(const Flags& choices, int row, Set lanes, LaneSteps<kWidth>& steps) {
-    Numbers predicted{};
-    this->predict(choices, lanes, predicted);
+    Numbers residuals{};
+    this->predict(choices, lanes, residuals);
     const Numbers& own = numbers();
+    each_lane<kWidth>([&](std::size_t lane) {
+      residuals[lane] =
+          wrapping_subtract(bits::Grid::steps_to(own[lane], twos_[lane], inverses_[lane]), residuals[lane]);
+    });
+    spell_residuals(residuals, Model::kFirstResidual, symbols_, steps.bit_counts, steps.bits);
     const Flags& present = present_[row];
     each_lane<kWidth>([&](std::size_t lane) {
-      const std::int64_t residual =
-          wrapping_subtract(bits::Grid::steps_to(own[lane], twos_[lane], inverses_[lane]), predicted[lane]);
       const Symbol shortcut = shortcuts_[lane];
-      const bool exact = both(residual == 0, (on_grid_[lane] & present[lane]) != 0);
-      const bool spelled = either(shortcut == kNoShortcut, exact);
-      const Spelling spelling = spell_residual(spelled ? residual : 0, Model::kFirstResidual);
-      symbols_[lane] = spelled ? spelling.symbol : shortcut;
-      steps.bit_counts[lane] = spelling.bit_count;
-      steps.bits[lane] = spelling.bits;
+      const Symbol symbol = symbols_[lane];
+      const bool exact = both(symbol == Model::kFirstResidual, (on_grid_[lane] & present[lane]) != 0);
+      const auto spelled = static_cast<Symbol>(-static_cast<int>(either(shortcut == kNoShortcut, exact)));
+      symbols_[lane] = shortcut ^ ((shortcut ^ symbol) & spelled);
+      steps.bit_counts[lane] &= spelled;
     });
   }
 

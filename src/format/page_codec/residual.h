@@ -18,12 +18,38 @@ inline constexpr std::size_t kLoneMagnitudes = 2 << kSizeClassBits;
 inline constexpr std::size_t kResidualSymbols =
     2 * (kLoneMagnitudes + ((63 - kSizeClassBits) << kSizeClassBits));
 
+/// All in 64 bits, so that a loop of it needs vectors of only one kind.
+struct WideSpelling {
+  constexpr WideSpelling(std::int64_t residual, Symbol first_symbol) {
+    const auto negative = static_cast<std::uint64_t>(residual >> 63U);
+    const std::uint64_t magnitude = (static_cast<std::uint64_t>(residual) ^ negative) - negative;
+    bit_count =
+        63 - kSizeClassBits - static_cast<std::uint64_t>(std::countl_zero(magnitude | (kLoneMagnitudes - 1)));
+    const std::uint64_t leading = magnitude >> bit_count;
+    symbol = first_symbol + 2 * ((bit_count << kSizeClassBits) + leading) - negative;
+    bits = magnitude - (leading << bit_count);
+  }
+
+  std::uint64_t symbol;
+  std::uint64_t bit_count;
+  std::uint64_t bits;
+};
+
 constexpr Spelling spell_residual(std::int64_t residual, Symbol first_symbol = 0) {
-  const std::uint64_t magnitude = bits::magnitude_of(residual);
-  const unsigned bit_count = bits::width_of(magnitude | (kLoneMagnitudes - 1)) - 1 - kSizeClassBits;
-  const std::uint64_t size_class = (bit_count << kSizeClassBits) + (magnitude >> bit_count);
-  return {static_cast<Symbol>(first_symbol + 2 * size_class + (residual < 0 ? 1 : 0)),
-          static_cast<std::uint8_t>(bit_count), bits::low_bits(magnitude, bit_count)};
+  const WideSpelling wide(residual, first_symbol);
+  return {static_cast<Symbol>(wide.symbol), static_cast<std::uint8_t>(wide.bit_count), wide.bits};
+}
+
+template <std::size_t Width>
+void spell_residuals(const Lanes<std::int64_t, Width>& residuals, Symbol first_symbol,
+                     Lanes<Symbol, Width>& symbols, Lanes<std::uint8_t, Width>& bit_counts,
+                     Lanes<std::uint64_t, Width>& plain) {
+  each_lane<Width>([&](std::size_t lane) {
+    const WideSpelling wide(residuals[lane], first_symbol);
+    symbols[lane] = static_cast<Symbol>(wide.symbol);
+    bit_counts[lane] = static_cast<std::uint8_t>(wide.bit_count);
+    plain[lane] = wide.bits;
+  });
 }
 
 /// How many plain bits follow a symbol below kResidualSymbols.

@@ -16,6 +16,16 @@ RowSlots segment_of(RowSlots page, std::size_t rows_in_each, std::size_t index);
 /// All of them.
 std::vector<RowSlots> segments_of(RowSlots page, std::size_t segment_rows);
 
+/// Asks for a column's rows, which are seldom in the processor's cache. GCC would drop a call to this as
+/// having no effect.
+[[gnu::always_inline]] inline void prefetch_rows(const Column& column, RowSlots slots) {
+  constexpr std::size_t kNumbersInLine = 8;
+  for (std::size_t row = 0; row < slots.size() + kNumbersInLine - 1; row += kNumbersInLine)
+    __builtin_prefetch(&column.numbers[slots[std::min(row, slots.size() - 1)]], 0, 2);
+  __builtin_prefetch(&column.present[slots.front()], 0, 2);
+  __builtin_prefetch(&column.present[slots.back()], 0, 2);
+}
+
 /// Some rows of a page, which are to be coded as a segment.
 struct EncodingJob {
   const ColumnRefs* columns = nullptr;
@@ -40,6 +50,7 @@ class LaneSegments {
 
   /// Those that have this row.
   [[nodiscard]] LaneSet<Width> lanes_at(int row) const { return LaneSet<Width>::first(lane_counts_[row]); }
+  [[nodiscard]] RowSlots slots(std::size_t lane) const { return jobs_[lane].slots; }
   [[nodiscard]] std::size_t slot(int row, std::size_t lane) const { return slots_[row][lane]; }
   [[nodiscard]] const Column& column(int place, std::size_t lane) const {
     return *(*jobs_[lane].columns)[place];

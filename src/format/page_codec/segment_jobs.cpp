@@ -5,6 +5,9 @@
 namespace kestrel::page_codec {
 namespace {
 
+// So many segments are done sooner one at a time.
+constexpr std::size_t kFewToDecode = 8;
+constexpr std::size_t kFewToEncode = 3;
 /// A lane's text is coded by itself, so beyond this many characters to a number nothing is gained side by
 /// side.
 constexpr std::size_t kMostCharactersToNumber = 4;
@@ -18,13 +21,13 @@ std::size_t run_on_engine([[maybe_unused]] Vectors vectors, const Run& run) {
   return run(PortableEngine<Width>());
 }
 
-/// `run` takes an engine and jobs, and returns how many it did. The rest are returned.
+/// `run` takes an engine and jobs, and returns how many it did. The rest are returned, as are `few`.
 template <typename Job, typename Run>
-std::span<Job> run_side_by_side(std::span<Job> jobs, Vectors vectors, const Run& run) {
+std::span<Job> run_side_by_side(std::span<Job> jobs, std::size_t few, Vectors vectors, const Run& run) {
   const auto run_jobs = [&](auto engine) { return run(engine, jobs); };
   if (vectors != Vectors::kNone && jobs.size() > kFewerLanes * 3 / 2)
     jobs = jobs.subspan(run_on_engine<kMostLanes>(vectors, run_jobs));
-  if (vectors != Vectors::kNone && jobs.size() > kFewerLanes / 2)
+  if (vectors != Vectors::kNone && jobs.size() > few)
     jobs = jobs.subspan(run_on_engine<kFewerLanes>(vectors, run_jobs));
   return jobs;
 }
@@ -64,9 +67,10 @@ Vectors best_vectors() {
 void run_jobs(const PageModel& model, std::span<SegmentJob> jobs, FlatValues& values, Vectors vectors) {
   // Segments that are decoded together should end together.
   std::ranges::sort(jobs, std::greater(), &SegmentJob::rows);
-  jobs = run_side_by_side(jobs, vectors, [&]<typename Engine>(Engine, std::span<const SegmentJob> left) {
-    return run_jobs_on<Engine>(model, left, values);
-  });
+  jobs = run_side_by_side(jobs, kFewToDecode, vectors,
+                          [&]<typename Engine>(Engine, std::span<const SegmentJob> left) {
+                            return run_jobs_on<Engine>(model, left, values);
+                          });
   if (!jobs.empty()) run_jobs_on<PortableEngine<1>>(model, jobs, values);
 }
 
@@ -75,9 +79,10 @@ void encode_jobs(const PageModel& model, std::span<EncodingJob> jobs, Vectors ve
   encode_each(model, texts);
   jobs = jobs.first(jobs.size() - texts.size());
   std::ranges::sort(jobs, std::greater(), [](const EncodingJob& job) { return job.slots.size(); });
-  jobs = run_side_by_side(jobs, vectors, [&]<typename Engine>(Engine, std::span<const EncodingJob> left) {
-    return encode_jobs_on<Engine>(model, left);
-  });
+  jobs = run_side_by_side(jobs, kFewToEncode, vectors,
+                          [&]<typename Engine>(Engine, std::span<const EncodingJob> left) {
+                            return encode_jobs_on<Engine>(model, left);
+                          });
   encode_each(model, jobs);
 }
 

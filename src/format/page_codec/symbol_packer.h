@@ -15,7 +15,7 @@ template <std::size_t Width>
 struct LaneSteps {
   Lanes<std::uint32_t, Width> shares;  ///< As Share::bounds.
   Lanes<std::uint8_t, Width> bit_counts;
-  Lanes<std::uint64_t, Width> bits;
+  Lanes<std::uint64_t, Width> bits;  ///< Anything, where there are none.
 };
 
 template <typename Engine>
@@ -107,7 +107,9 @@ class SymbolPacker {
       make_way(
           [&](std::uint64_t state, std::size_t lane) { return state >> 1U >> (63 - counts[lane]) != 0; });
       each_lane<kWidth>([&](std::size_t lane) {
-        states_[lane] = states_[lane] << counts[lane] | (steps.bits[lane] >> words * kWordBits & UINT32_MAX);
+        const std::uint64_t plain = steps.bits[lane] >> words * kWordBits;
+        const std::uint64_t count = counts[lane];
+        states_[lane] = ((states_[lane] - (plain >> count)) << count) + plain;
       });
     }
   }

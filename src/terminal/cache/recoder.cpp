@@ -1,5 +1,6 @@
 #include "terminal/cache/recoder.h"
 
+#include "format/bits/search.h"
 #include "terminal/cache/page_editor.h"
 
 namespace kestrel::core {
@@ -20,13 +21,20 @@ struct Recoder::Work {
   PageReader reader;
   RingExcerpt reports;
   std::vector<Page> pages;  ///< In order.
+  std::size_t recent = 0;   ///< The place of the page that was last asked for, which is likely to be again.
 
   /// The page that holds a slot, if it is older than the version.
   Page* older(RecordId id, Version version) {
-    const auto page = std::ranges::partition_point(
-        pages, [&](const Page& each) { return record_id(each.number, each.cached.last_slot) < id; });
-    const bool holds = page != pages.end() && record_id(page->number, page->cached.first_slot) <= id;
-    return holds && page->cached.version < version ? &*page : nullptr;
+    const auto holds = [id](const Page& page) {
+      return record_id(page.number, page.cached.first_slot) <= id &&
+             id <= record_id(page.number, page.cached.last_slot);
+    };
+    if (!holds(pages[recent])) {
+      recent = bits::last_not_above(std::span<const Page>(pages), id, [](const Page& page) {
+        return record_id(page.number, page.cached.first_slot);
+      });
+    }
+    return holds(pages[recent]) && pages[recent].cached.version < version ? &pages[recent] : nullptr;
   }
 
   std::vector<Page> operator()() {
