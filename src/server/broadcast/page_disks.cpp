@@ -108,15 +108,9 @@ void PageDisks::cut_page(Disk disk, std::size_t frame_bytes) {
 }
 
 FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes) {
-  struct Part {
-    GroupIndex group = 0;
-    store::PagePointer page;
-    Slice slice;
-    Bytes known;
-  };
   auto& [cursor, meter, slices] = turning_[disk];
   std::map<GroupIndex, GroupCoder> coders;
-  std::vector<Part> parts;
+  std::vector<SliceToWrite> parts;
   double bytes = 0;
   while (bytes < air_[disk] * seconds(kLeastWork) && is_due(disk, now)) {
     if (slices.empty()) cut_page(disk, frame_bytes);
@@ -138,10 +132,7 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
     cursor.advance(store_.page_count(), now);
   }
   auto code = [coders = std::move(coders), version = store_.version(), parts = std::move(parts)]() mutable {
-    std::vector<Bytes> frames;
-    for (const Part& part : std::exchange(parts, {}))
-      write_slice(coders.at(part.group), version, *part.page, part.slice, part.known, frames);
-    return frames;
+    return write_slices(coders, version, std::move(parts));
   };
   return {std::move(code), bytes};
 }

@@ -31,13 +31,43 @@ Bytes code_gathered(const GroupCoder& coder, std::size_t count, const Place& pla
   return coder.codec.encode(columns);
 }
 
-Bytes code_slice(const GroupCoder& coder, const store::Page& page, Slice slice) {
+bool is_whole(const store::Page& page, Slice slice) {
+  return slice.first_slot == 0 && page.slot_count() != 0 && slice.end_slot >= page.slot_count();
+}
+
+Bytes code_part(const GroupCoder& coder, const store::Page& page, Slice slice) {
   if (slice.first_slot >= page.slot_count()) return {};
   const std::size_t end = std::min<std::size_t>(slice.end_slot, page.slot_count());
-  if (slice.first_slot == 0 && end == page.slot_count())
-    return coder.codec.encode(columns_of(page, coder.fields), page.keys());
   return code_gathered(coder, end - slice.first_slot,
                        [&](std::size_t row) { return std::pair(&page, slice.first_slot + row); });
+}
+
+void code_whole_pages(const GroupCoder& coder, std::span<SliceToWrite> slices) {
+  std::vector<page_codec::PageToCode> pages;
+  std::vector<Bytes*> places;
+  for (SliceToWrite& each : slices) {
+    if (each.group != coder.group || !each.known.empty() || !is_whole(*each.page, each.slice)) continue;
+    pages.push_back({columns_of(*each.page, coder.fields), each.page->keys()});
+    places.push_back(&each.known);
+  }
+  for (std::size_t at = 0; Bytes & coded : coder.codec.encode_all(pages)) *places[at++] = std::move(coded);
+}
+
+void write_slice(const GroupCoder& coder, Version version, const store::Page& page, Slice slice,
+                 ByteView known, std::vector<Bytes>& frames) {
+  const Bytes fresh = known.empty() ? code_part(coder, page, slice) : Bytes();
+  const ByteView coded = known.empty() ? fresh : known;
+  if (coded.size() > kMaxCodedPageBytes) {
+    const std::size_t end = std::min<std::size_t>(slice.end_slot, page.slot_count());
+    const auto middle =
+        static_cast<std::uint16_t>(slice.first_slot + std::bit_ceil(end - slice.first_slot) / 2);
+    write_slice(coder, version, page, {slice.page, slice.first_slot, middle}, {}, frames);
+    write_slice(coder, version, page, {slice.page, middle, slice.end_slot}, {}, frames);
+    return;
+  }
+  wire::write_frame(frames.emplace_back(),
+                    wire::PageFrame{version, slice.page, coder.group, slice.first_slot, slice.end_slot,
+                                    coder.model, coder.group == kKeyGroup ? page.range : KeyRange{}, coded});
 }
 
 void write_some_rows(const RowChoice& rows, std::size_t first, std::size_t count,
@@ -61,21 +91,13 @@ void write_some_rows(const RowChoice& rows, std::size_t first, std::size_t count
 
 }  // namespace
 
-void write_slice(const GroupCoder& coder, Version version, const store::Page& page, Slice slice,
-                 ByteView known, std::vector<Bytes>& frames) {
-  const Bytes fresh = known.empty() ? code_slice(coder, page, slice) : Bytes();
-  if (fresh.size() > kMaxCodedPageBytes) {
-    const std::size_t end = std::min<std::size_t>(slice.end_slot, page.slot_count());
-    const auto middle =
-        static_cast<std::uint16_t>(slice.first_slot + std::bit_ceil(end - slice.first_slot) / 2);
-    write_slice(coder, version, page, {slice.page, slice.first_slot, middle}, {}, frames);
-    write_slice(coder, version, page, {slice.page, middle, slice.end_slot}, {}, frames);
-    return;
-  }
-  wire::write_frame(
-      frames.emplace_back(),
-      wire::PageFrame{version, slice.page, coder.group, slice.first_slot, slice.end_slot, coder.model,
-                      coder.group == kKeyGroup ? page.range : KeyRange{}, known.empty() ? fresh : known});
+std::vector<Bytes> write_slices(const std::map<GroupIndex, GroupCoder>& coders, Version version,
+                                std::vector<SliceToWrite> slices) {
+  for (const auto& [group, coder] : coders) code_whole_pages(coder, slices);
+  std::vector<Bytes> frames;
+  for (const SliceToWrite& each : slices)
+    write_slice(coders.at(each.group), version, *each.page, each.slice, each.known, frames);
+  return frames;
 }
 
 RowChoice::RowChoice(const store::Store& store, std::vector<RecordId> chosen)

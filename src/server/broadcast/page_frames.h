@@ -1,6 +1,8 @@
 // Codes pages and rows as frames, from snapshots, so that it can be done off the sending thread.
 #pragma once
 
+#include <map>
+
 #include "server/broadcast/models.h"
 
 namespace kestrel::broadcast {
@@ -26,9 +28,18 @@ struct Slice {
   std::uint16_t end_slot = kSlotsPerPage;
 };
 
-/// One frame, or several if the slice turns out to be too large for one. `known` may hold its coded bytes.
-void write_slice(const GroupCoder& coder, Version version, const store::Page& page, Slice slice,
-                 ByteView known, std::vector<Bytes>& frames);
+/// A slice as its page stood when the work was given out.
+struct SliceToWrite {
+  GroupIndex group = 0;
+  store::PagePointer page;
+  Slice slice;
+  Bytes known;  ///< Its coded bytes, if they are at hand.
+};
+
+/// A frame for each in turn, or several for one that turns out to be too large. The slices of a group are
+/// coded side by side, so the more there are, the less each costs.
+std::vector<Bytes> write_slices(const std::map<GroupIndex, GroupCoder>& coders, Version version,
+                                std::vector<SliceToWrite> slices);
 
 /// Records of live pages, by ascending id, with those pages.
 struct RowChoice {
