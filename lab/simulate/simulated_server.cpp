@@ -62,7 +62,7 @@ void SimulatedServer::transmit(const uplink::Transmitter::Send& send) {
   if (now_ < applying_until_) return;
   uplink::Transmitter& transmitter = parts_.transmitter;
   if (wakes(transmitter.making_wakeup(), next_making_)) next_making_ = now_ + transmitter.make_packets();
-  if (wakes(transmitter.wakeup(), next_send_)) next_send_ = now_ + transmitter.take_turn(send);
+  if (wakes(transmitter.sending_wakeup(), next_send_)) next_send_ = now_ + transmitter.send_packets(send);
 }
 
 void SimulatedServer::run_jobs() {

@@ -22,7 +22,10 @@ class Pacer {
         rate_(std::max(link_rate(settings) * kTimingMargin - burst_ - packet_bytes_ / 2,
                        link_rate(settings) / 4)) {}
 
-  /// Bytes a second, IP and UDP headers included.
+  /// Both are in bytes a second, IP and UDP headers included.
+  static double link_rate(const AirSettings& settings) {
+    return static_cast<double>(settings.rate_bits_per_second) / 8 / (1 + settings.encapsulation_overhead);
+  }
   [[nodiscard]] double rate() const { return rate_; }
   [[nodiscard]] double burst_bytes() const { return burst_; }
   [[nodiscard]] double packets_per_second() const { return rate_ / packet_bytes_; }
@@ -69,9 +72,6 @@ class Pacer {
   static constexpr double kBurstBytes = 12'000;
   static constexpr double kShortestBurstSeconds = 0.0024;
   static constexpr double kTimingMargin = 0.999;
-  static double link_rate(const AirSettings& settings) {
-    return static_cast<double>(settings.rate_bits_per_second) / 8 / (1 + settings.encapsulation_overhead);
-  }
 
   double packet_bytes_;
   double depth_;

@@ -17,8 +17,7 @@ void SendQueue::configure(const broadcast::AirSettings& settings) {
   const broadcast::Pacer pacer(settings);
   rate_ = pacer.rate();
   // What left under a higher rate must not silence the feed now.
-  const double link_rate =
-      static_cast<double>(settings.rate_bits_per_second) / 8 / (1 + settings.encapsulation_overhead);
+  const double link_rate = broadcast::Pacer::link_rate(settings);
   if (link_rate < std::exchange(link_rate_, link_rate)) last_second_ = {};
   burst_ = from_seconds(pacer.burst_bytes() / rate_);
 }

@@ -1,15 +1,12 @@
 #include "server/uplink/sending_thread.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
+#include <pthread.h>
 
 #include "server/settings/key_files.h"
 #include "server/uplink/popularity.h"
 
 namespace kestrel::uplink {
 namespace {
-
-constexpr int kSenderNiceness = -10;
 
 os::SenderSettings sender_settings(const settings::AirConfig& air) {
   os::SenderSettings settings{.hops = air.ttl, .dscp = air.dscp, .is_report = wire::is_on_report_channel};
@@ -41,15 +38,16 @@ SendingThread::SendingThread(const settings::AirConfig& air, Transmitter& transm
 
 void SendingThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "kestrel-send");
-  // Air is lost whenever this thread waits for a processor. An unprivileged server may be refused, and runs
-  // on.
-  setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), kSenderNiceness);
+  // Air is lost whenever this thread waits for a processor, and the link's rate bounds its work. So it asks
+  // for the lowest real-time priority. An unprivileged server may be refused, and runs on.
+  const sched_param lowest{.sched_priority = 1};
+  pthread_setschedparam(pthread_self(), SCHED_FIFO, &lowest);
   const Transmitter::Send send = [this](const std::vector<Bytes>& datagrams) {
     if (sender_.send(datagrams)) return;
     failed_sends_ = sender_.counters().failed;
     warnings_.warn(sender_.counters().last_error);
   };
-  while (!stop.stop_requested()) transmitter_.wakeup().wait(stop, transmitter_.take_turn(send));
+  while (!stop.stop_requested()) transmitter_.sending_wakeup().wait(stop, transmitter_.send_packets(send));
 }
 
 }  // namespace kestrel::uplink

@@ -129,7 +129,7 @@ Duration Transmitter::make_packets() {
   return wait;
 }
 
-Duration Transmitter::take_turn(const Send& send) {
+Duration Transmitter::send_packets(const Send& send) {
   std::unique_lock lock(queue_mutex_);
   if (std::vector<Bytes> datagrams = queue_.take(clock_()); !datagrams.empty()) {
     lock.unlock();

@@ -26,10 +26,10 @@ class Transmitter {
   Duration make_packets();
   /// Sends what is due from the queue, and gives the same. It is for one thread alone, and never waits for
   /// the Broadcaster.
-  Duration take_turn(const Send& send);
+  Duration send_packets(const Send& send);
   /// Notified when those are due sooner.
   os::Wakeup& making_wakeup() { return making_wakeup_; }
-  os::Wakeup& wakeup() { return sending_wakeup_; }
+  os::Wakeup& sending_wakeup() { return sending_wakeup_; }
 
   /// Starts a new Broadcaster on `store`, which must outlive it.
   void attach(Lineage lineage, const store::Store& store);

@@ -40,7 +40,8 @@ class TransmitterTest : public testing::Test {
   }
 
   Duration send() {
-    return transmitter.take_turn([&](std::vector<Bytes> due) { std::ranges::move(due, back_inserter(air)); });
+    return transmitter.send_packets(
+        [&](std::vector<Bytes> due) { std::ranges::move(due, back_inserter(air)); });
   }
 
   /// Gives the share of the link that was used. No packets are made meanwhile.
