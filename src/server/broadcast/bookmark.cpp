@@ -9,6 +9,11 @@ constexpr Duration kWaitUnit = std::chrono::milliseconds(100);
 /// No bookmark of release 0.2.0 starts with this.
 constexpr std::uint8_t kForm = 0;
 
+Duration read_wait(Reader& in) { return in.bounded<std::uint32_t>() * kWaitUnit; }
+void write_wait(Writer& out, Duration wait) {
+  out.varint(std::min<std::uint64_t>(wait / kWaitUnit, UINT32_MAX));
+}
+
 }  // namespace
 
 Bookmark Bookmark::read(ByteView bytes) {
@@ -18,11 +23,12 @@ Bookmark Bookmark::read(ByteView bytes) {
   for (Turn& turn : bookmark.turns) {
     turn.page = in.bounded<PageNumber>(kMaxPages);
     for (TurnMeter::Wait& wait : turn.waits) {
-      wait.length = in.bounded<std::uint32_t>() * kWaitUnit;
+      wait.length = read_wait(in);
       if (const auto page = in.bounded<PageNumber>(kMaxPages); page != 0) wait.page = page - 1;
     }
   }
   bookmark.old_values = in.varint();
+  bookmark.row_wait = read_wait(in);
   return bookmark;
 }
 
@@ -32,11 +38,12 @@ Bytes Bookmark::write() const {
   for (const Turn& turn : turns) {
     out.varint(turn.page);
     for (const TurnMeter::Wait& wait : turn.waits) {
-      out.varint(std::min<std::uint64_t>(wait.length / kWaitUnit, UINT32_MAX));
+      write_wait(out, wait.length);
       out.varint(wait.page ? *wait.page + 1 : 0);
     }
   }
   out.varint(old_values);
+  write_wait(out, row_wait);
   return bytes;
 }
 

@@ -22,6 +22,7 @@ struct Bookmark {
 
   std::array<Turn, 2> turns;  ///< Of the quick disk and the flat disk.
   Version old_values = 0;     ///< Those of the versions up to this one have aired.
+  Duration row_wait{};        ///< The longest that a record which airs as a row has waited on air.
 };
 
 }  // namespace kestrel::broadcast

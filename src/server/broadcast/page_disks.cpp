@@ -58,6 +58,7 @@ void PageDisks::follow(const AirPlan& plan) {
 }
 
 void PageDisks::start(const Bookmark& bookmark, Instant now) {
+  rows_.start(bookmark.row_wait);
   for (std::size_t disk = 0; disk < turning_.size(); ++disk) {
     turning_[disk].cursor.start(bookmark.turns[disk].page, now);
     turning_[disk].meter.start(bookmark.turns[disk].waits, clock_.at_most());
@@ -78,6 +79,7 @@ void PageDisks::retract_since(Instant time) {
 }
 
 void PageDisks::mark(Bookmark& bookmark, Instant unsure_from) const {
+  bookmark.row_wait = rows_.longest_wait();
   for (const Disk disk : {kQuickDisk, kFlatDisk})
     bookmark.turns[disk] = {turning_[disk].cursor.page_at(unsure_from),
                             turning_[disk].meter.waits(clock_.on_air())};
@@ -194,12 +196,9 @@ std::vector<wire::DiskPlan> PageDisks::describe() const {
 }
 
 Duration PageDisks::cycle() const {
-  Duration cycle{};
+  Duration cycle = rows_.longest_wait();
   for (const Turning& turning : turning_)
     cycle = std::max(cycle, turning.meter.longest_wait(clock_.on_air()));
-  // Rows are timed in whole seconds.
-  if (!rows_.empty())
-    cycle = std::max(cycle, rows_.longest_wait(rows_.most_overdue()) - std::chrono::seconds(1));
   return cycle;
 }
 

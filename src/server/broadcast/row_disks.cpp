@@ -55,6 +55,13 @@ std::optional<double> RowDisks::share_to_air(GroupIndex group, double bytes, dou
   return rewrites / std::expm1(rewrites);
 }
 
+Duration RowDisks::longest_wait() const {
+  if (empty()) return {};
+  // Rows are timed in whole seconds.
+  const Duration by_order = orders_.at(most_overdue()).longest_wait(clock_.on_air()) - 1s;
+  return std::max(std::min(by_order, clock_.on_air() - waiting_since_), Duration::zero());
+}
+
 GroupIndex RowDisks::most_overdue() const {
   return std::ranges::max_element(
              orders_, {}, [&](const auto& entry) { return entry.second.longest_wait(clock_.on_air()); })

@@ -26,9 +26,11 @@ class RowDisks {
   std::optional<double> share_to_air(GroupIndex group, double bytes, double turn_seconds, double cache_bytes);
   [[nodiscard]] bool empty() const { return orders_.empty(); }
   [[nodiscard]] bool carries(GroupIndex group) const { return orders_.contains(group); }
-  [[nodiscard]] Duration longest_wait(GroupIndex group) const {
-    return orders_.at(group).longest_wait(clock_.on_air());
-  }
+  /// Call when it begins to send. The last sender knew that no record had waited longer than this, whereas a
+  /// standby misses airings, and may have taken a group for rows that was airing as pages.
+  void start(Duration longest_wait) { waiting_since_ = clock_.at_most() - longest_wait; }
+  /// Some record has waited on air for at least this long.
+  [[nodiscard]] Duration longest_wait() const;
   /// The group whose oldest record has waited longest. Not while empty().
   [[nodiscard]] GroupIndex most_overdue() const;
 
@@ -49,6 +51,7 @@ class RowDisks {
   std::map<GroupIndex, AiringOrder> orders_;
   std::vector<Meter> rewrites_;  ///< By group.
   std::deque<Sent> sent_;
+  Duration waiting_since_{};
 };
 
 }  // namespace kestrel::broadcast

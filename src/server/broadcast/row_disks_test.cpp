@@ -45,5 +45,21 @@ TEST(RowDisks, AGroupThatSeemsToFitTheCacheGoesBackToPages) {
   EXPECT_FALSE(rows.share_to_air(kNames, 4, 10'000, 1e5));
 }
 
+TEST(RowDisks, ASuccessorCountsNoLongerAWaitThanTheLastSenderKnewOf) {
+  constexpr GroupIndex kNames = 2;
+  store::Store store = loaded_store(1000);
+  OnAirClock clock;
+  RowDisks rows(store, clock);
+  rows.committed(Layout(store.schema()),
+                 commit(store, {{Command::Kind::kSet, numbered_key(1), {{kName, "New"}}}}));
+  rows.settle(1s);
+  ASSERT_TRUE(rows.share_to_air(kNames, 1e6, 10'000, 1e5));
+  // As a standby, it hears the reports and none of the rows.
+  for (auto now = 0s; now <= 60s; ++now) clock.tick(Instant(now), 1s);
+  rows.start(10s);
+  clock.tick(Instant(61s), 1s);
+  EXPECT_EQ(rows.longest_wait(), 11s);
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast
