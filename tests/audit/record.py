@@ -51,6 +51,11 @@ class PlainWrite:
     ended: float
     outcome: str
 
+    @property
+    def arrived_by(self) -> float:
+        """One that got no reply may still arrive, when its server wakes."""
+        return self.ended + (15 if self.outcome in ("closed", "timeout") else 0)
+
 
 @dataclass
 class Pipeline:

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator
 
 from audit.market import Market, is_sampled
-from audit.plan import PATIENCE_S, SLEEPER, Plan
+from audit.plan import PATIENCE_S, SILENCE_DEADLINE_S, SLEEPER, Plan
 from audit.record import (
     Load,
     MarketBatch,
@@ -72,13 +72,14 @@ def read_server(plan: Plan, server: int) -> None:
         time.sleep(0.1)
 
 
-def write_plainly(recorder: Recorder, session: Session, publisher: str, key: str) -> None:
+def write_plainly(recorder: Recorder, session: Session, publisher: str, key: str) -> PlainWrite:
     started = time.time()
     try:
         outcome = outcome_of(session.call([["HSET", key, "volume", 1]])[-1])
     except Lost as lost:
         outcome = str(lost)
-    recorder.add(PlainWrite(publisher, key, session.server, started, time.time(), outcome))
+    recorder.add(write := PlainWrite(publisher, key, session.server, started, time.time(), outcome))
+    return write
 
 
 def list_new_keys(plan: Plan, server: int) -> None:
@@ -96,7 +97,7 @@ def list_new_keys(plan: Plan, server: int) -> None:
 
 
 def pipeline_plainly(plan: Plan) -> None:
-    """Sends writes and reads of a new key together, outside `MULTI`, to each server in turn."""
+    """Sends writes and reads of a new key together, outside `MULTI`, to each server in turn. It ends silent, so that every run has that case."""
     recorder, session = Recorder(plan.record), Session(0, plan, 3)
     while not plan.reached("quiet"):
         started = time.time()
@@ -127,12 +128,14 @@ def pipeline_step(command: Command, reply: object) -> list[object]:
 def doze(plan: Plan) -> None:
     """Writes for a while and is silent for a while, in turn."""
     recorder, session = Recorder(plan.record), Session(0, plan, 1.5, SLEEPER)
+    alive_until = 0.0
     while not plan.reached("quiet"):
         for _ in range(6):
-            write_plainly(recorder, session, SLEEPER, "S~sleeper")
+            alive_until = max(alive_until, write_plainly(recorder, session, SLEEPER, "S~sleeper").arrived_by)
             time.sleep(0.4)
         time.sleep(6)
         session.move_on()
+    time.sleep(max(0, alive_until + 2 * SILENCE_DEADLINE_S - time.time()))
 
 
 def market_updates(plan: Plan, share: int) -> Iterator[tuple[float, list[Command]]]:
@@ -161,10 +164,10 @@ def load_market(plan: Plan, share: int) -> None:
         waiting += commands
     else:
         recorder.add(Trouble("the workload's updates ran out before the faults did"))
-    # A scenario's outages are as long as it likes, and a burst is more than these clients can send.
-    if plan.scenario != "faults" or plan.traffic == "burst":
+    if plan.scenario != "faults":  # A scenario's outages are as long as it likes.
         return
-    if load.due:  # Updates that were due and never reached count too.
+    # Updates that were due and never reached count too, but a burst is more than these clients can send.
+    if load.due and plan.traffic != "burst":
         load.due = round(load.due * (time.time() - began) / max(due, 0.001))
     recorder.add(load)
 

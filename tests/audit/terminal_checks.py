@@ -244,10 +244,9 @@ def within_the_cache(history: History) -> Cases:
 
 def silent_publishers(history: History) -> Cases:
     writes = [write for write in history.record.all(PlainWrite) if write.publisher == SLEEPER]
-    # A write that was not acknowledged may still arrive, when its server wakes or is joined again.
-    lives = [(w.started, w.ended + (0 if w.outcome == "acknowledged" else 15)) for w in writes]
-    # After a lone server's restart, a deadline runs from the last version before.
-    restarts = [(lineage.started, lineage.started) for lineage in history.record.all(Lineage)]
+    lives = [(write.started, write.arrived_by) for write in writes]
+    # Only a lone server's restart begins a lineage within a branch. A deadline then runs from the last version.
+    restarts = sorted(lineage.started for lineage in history.record.all(Lineage))[1:]
     gone = {revocation.publisher for revocation in history.record.all(Revocation)}
     stamps = {
         (a.time_ns / 1e9, tuple(name for name in a.silent if name not in gone)) for a in history.answers
@@ -259,7 +258,8 @@ def silent_publishers(history: History) -> Cases:
         elif (
             lives
             and at > lives[0][1]
-            and not any(a - SLACK_S < at < b + SILENCE_DEADLINE_S + SLACK_S for a, b in lives + restarts)
+            and not any(a - SLACK_S < at < b + SILENCE_DEADLINE_S + SLACK_S for a, b in lives)
+            and not any(restart < at < restart + SILENCE_DEADLINE_S + SLACK_S for restart in restarts)
         ):
             quiet = at - max(last for first, last in lives if first < at)
             yield unless(silent == (SLEEPER,), f"the version of {at:.3f} names {silent} after {quiet:.1f} s")

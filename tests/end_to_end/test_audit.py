@@ -4,6 +4,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+from audit.history import History
+from audit.record import Answer, Lineage, PlainWrite, Record
+from audit.terminal_checks import silent_publishers
+
 ROOT = Path(__file__).resolve().parents[2]
 
 
@@ -40,3 +44,17 @@ def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(tmp_path):
     doctored = audit("--judge", folder)
     assert doctored.returncode == 2
     assert any(line.startswith("P2") and "BROKEN" in line for line in doctored.stdout.splitlines())
+
+
+def test_only_a_lost_write_or_a_lone_servers_restart_excuses_a_silence_that_is_not_named():
+    def complaints(*events):
+        unnamed = Answer(0, "read", 20, 20, 1, 200, 20 * 10**9, 0, [], [], {})
+        record = Record([PlainWrite("sleeper", "S", 0, 1, 1, "acknowledged"), unnamed, *events])
+        return any(silent_publishers(History(record)))
+
+    assert complaints()
+    assert complaints(PlainWrite("sleeper", "S", 0, 10, 10, "refused"))
+    assert not complaints(PlainWrite("sleeper", "S", 0, 10, 11, "timeout"))
+    assert complaints(Lineage(2, 19, 19.5))
+    assert not complaints(Lineage(1, 0, 1), Lineage(2, 19, 19.5))
+    assert complaints(Lineage(1, 0, 1), Lineage(2, 17, 19.5))
