@@ -49,12 +49,13 @@ std::size_t Roster::find_silent(const std::string& name) const {
   return server;
 }
 
-bool Roster::remove_voter(const std::string& name) {
+Removal Roster::remove_voter(const std::string& name) {
   const std::size_t server = find_silent(name);
-  if (!calls_->members || std::cmp_less_equal(count_voters(*calls_->members), kVotersToSpareOne))
-    return false;
+  if (!calls_->members) return Removal::kUnconfirmed;
   const etcd::Member* member = find_member(*calls_->members, settings_, server);
-  return member != nullptr && calls_->links.remove_member(calls_->sponsor, member->id());
+  if (member == nullptr || std::cmp_less_equal(count_voters(*calls_->members), kVotersToSpareOne))
+    return Removal::kNotNeeded;
+  return calls_->links.remove_member(calls_->sponsor, member->id()) ? Removal::kDone : Removal::kUnconfirmed;
 }
 
 void Roster::go_on_without(const std::string& name) {

@@ -8,6 +8,12 @@
 
 namespace kestrel::cluster {
 
+enum class Removal : std::uint8_t {
+  kDone,
+  kNotNeeded,
+  kUnconfirmed,  ///< The log did not answer or was not ready. A new Roster may try again.
+};
+
 class Roster {
  public:
   /// Asks every supervisor. It needs no server to be running, not even the one whose settings these are.
@@ -27,8 +33,8 @@ class Roster {
 
   /// These three throw InputError unless the server is one of the feed's and is silent when asked again.
   [[nodiscard]] std::size_t find_silent(const std::string& name) const;
-  /// Takes it off the voters, if three others remain. Gives whether it did.
-  bool remove_voter(const std::string& name);
+  /// Takes it off the voters, if it is one and three others remain.
+  Removal remove_voter(const std::string& name);
   /// Lets the others seed a generation as if it had come back with an empty disk. It must really be off.
   void go_on_without(const std::string& name);
 

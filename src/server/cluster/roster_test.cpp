@@ -35,6 +35,7 @@ TEST(Roster, DoesNotTakeASlowServerForOneThatIsOff) {
   EXPECT_THROW(roster.go_on_without("c"), InputError);
   EXPECT_THROW(roster.remove_voter("c"), InputError);
   EXPECT_EQ(roster.find_silent("b"), 1U);
+  EXPECT_EQ(roster.remove_voter("b"), Removal::kUnconfirmed) << "no log has answered";
 }
 
 TEST(Excuse, EndsWithTheOutage) {

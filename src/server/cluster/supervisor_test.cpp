@@ -139,11 +139,12 @@ TEST(Supervisor, RemovingTwoLostServersOfFiveGivesBackSlack) {
   cluster.crash(4);
   cluster.append(kA, 1, 1);
   for (const char* name : {"d", "e"}) {
-    EXPECT_TRUE(eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name); }));
+    EXPECT_TRUE(
+        eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name) == Removal::kDone; }));
   }
   cluster.crash(kC);
   cluster.append(kA, 2, 10);
-  EXPECT_FALSE(Roster(cluster.settings(kA)).remove_voter("c"));
+  EXPECT_EQ(Roster(cluster.settings(kA)).remove_voter("c"), Removal::kNotNeeded);
 }
 
 TEST(Supervisor, TwoLostDisksOfFiveWaitForTheOperatorIfTheyWereAQuorum) {
@@ -152,7 +153,8 @@ TEST(Supervisor, TwoLostDisksOfFiveWaitForTheOperatorIfTheyWereAQuorum) {
   cluster.crash(3);
   cluster.crash(4);
   for (const char* name : {"d", "e"}) {
-    ASSERT_TRUE(eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name); }));
+    ASSERT_TRUE(
+        eventually([&] { return Roster(cluster.settings(kA)).remove_voter(name) == Removal::kDone; }));
   }
   cluster.crash(kC);
   cluster.append(kA, 1, 10);

@@ -36,10 +36,7 @@ struct Replace {
       return 1;
     }
     if (halted) regain_quorum(settings);
-    for (const std::string& name : names) {
-      if (cluster::Roster(settings).remove_voter(name))
-        fmt::print("{} no longer counts in the quorum.\n", name);
-    }
+    for (const std::string& name : names) remove_voter(settings, name);
     fmt::print(
         "The log has a quorum. To bring in a replacement, copy the lost server's bundle to a machine with "
         "its\n"
@@ -65,6 +62,17 @@ struct Replace {
         "If those disks are as the servers left them, nothing is lost. If one was put back from a copy,\n"
         "updates that only it and {} held are lost without notice: use `kestrel recover` first.\n",
         fmt::join(names, " or "));
+  }
+
+  static void remove_voter(const cluster::ClusterSettings& settings, const std::string& name) {
+    for (const Instant deadline = os::local_now() + kQuorumPatience; os::local_now() < deadline;) {
+      const cluster::Removal removal = cluster::Roster(settings).remove_voter(name);
+      if (removal == cluster::Removal::kDone) fmt::print("{} no longer counts in the quorum.\n", name);
+      if (removal != cluster::Removal::kUnconfirmed) return;
+      os::sleep_until(os::local_now() + kPollInterval);
+    }
+    throw std::runtime_error(name +
+                             " may still count in the quorum. See `kestrel members`, and run this again");
   }
 
   void regain_quorum(const cluster::ClusterSettings& settings) const {
