@@ -26,8 +26,9 @@ constexpr double kPassingWasteShare = 1.0 / 128;
 /// The reports since a snapshot, in each section. Past this, the snapshot relies on old values.
 constexpr double kHoldShare = 1.0 / 16;
 constexpr double kOldValuesShare = 1.0 / 4;
-/// Each section's repair window, which is larger only if the feed expects a larger cache than this one.
+/// Each section's repair window, in a cache that is less than the second share of what the feed expects.
 constexpr double kWindowShare = 1.0 / 6;
+constexpr double kLeastOfPlannedCache = 3.0 / 4;
 
 std::size_t share_of(std::size_t bytes, double share) {
   return static_cast<std::size_t>(static_cast<double>(bytes) * share);
@@ -122,7 +123,10 @@ bool CachePolicy::has_old_values(Section section, Version since) const {
 
 void CachePolicy::trim(Section section) {
   ReportRing& ring = rings_[section];
-  const bool cramped = is_over() && ring.memory_bytes() > share_of(cache_bytes_, kWindowShare);
+  // A window that is not whole mends little, so only one that was sized for a much larger cache is let go.
+  const bool cramped = is_over() &&
+                       cache_bytes_ < share_of(disks_.planned_cache_bytes(), kLeastOfPlannedCache) &&
+                       ring.memory_bytes() > share_of(cache_bytes_, kWindowShare);
   const Version through =
       spare_through(section, cramped ? Keep::kForPagesInFlight : Keep::kForSnapshotsAndRepair);
   std::array<Version, kMaxGroups> oldest{};

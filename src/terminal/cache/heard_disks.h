@@ -19,6 +19,7 @@ class HeardDisks {
         groups_[take_lowest(groups)].plan = {disk.kind, disk.groups, disk.bytes / std::popcount(disk.groups),
                                              disk.period};
     }
+    planned_cache_bytes_ = beacon.cache_bytes;
     page_count_ = std::max<PageNumber>(beacon.page_count, 1);
     report_interval_ = std::max<Duration>(beacon.report_interval, std::chrono::milliseconds(1));
     cycle_ = std::max(beacon.cycle, kMinCycle);
@@ -40,6 +41,8 @@ class HeardDisks {
   /// Its bytes are the group's equal share, and its period is zero until the group is on air.
   [[nodiscard]] const wire::DiskPlan& plan(GroupIndex group) const { return groups_[group].plan; }
   [[nodiscard]] PageNumber page_count() const { return page_count_; }
+  /// The cache for which the feed sizes its repair windows.
+  [[nodiscard]] std::uint64_t planned_cache_bytes() const { return planned_cache_bytes_; }
   [[nodiscard]] Duration cycle() const { return cycle_; }
   /// No page of the group waits longer than this for its turn, unless it is lost. A plan follows the traffic
   /// of the moment, so this scales it by how much longer the cycle has been.
@@ -83,6 +86,7 @@ class HeardDisks {
 
   std::array<Group, kMaxGroups> groups_;
   PageNumber page_count_ = 1;
+  std::uint64_t planned_cache_bytes_ = 0;
   Duration report_interval_ = std::chrono::milliseconds(25);
   Duration cycle_ = kMinCycle;
   Duration slowest_ = kMinCycle;  ///< Of the planned periods.

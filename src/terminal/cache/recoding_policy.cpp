@@ -8,13 +8,14 @@ using namespace std::chrono_literals;
 /// Recoding a page costs many times as much as taking it from the air, and every busy page is recoded once a
 /// turn however little that frees. So it has to make up this share of what the cache would still lack.
 constexpr double kLeastGain = 0.25;
-/// Recoding takes time, so it starts while there is still this share of the cache for a read's sudden needs,
-/// and room for the reports that come before the first pages are done.
-constexpr double kHeadStart = 1.0 / 128;
+/// Recoding takes time, so it starts while there is still room for a new watch, and for the reports that come
+/// before the first pages are done.
 constexpr Duration kDelay = 500ms;
 /// When reports come faster than the oldest in the ring did, recoding frees less than arrives until it has
 /// been through every page. It starts early enough to have this long for that.
 constexpr Duration kLead = 4s;
+/// An ordinary market's rate wanders by up to this factor, and soon comes back.
+constexpr double kUsualSwing = 1.5;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ double RecodingPolicy::report_rate(const ReportRing& ring, Duration span) const 
 }
 
 double RecodingPolicy::shortfall(const RecodingRoom& room, GroupSet groups) const {
-  double bytes = static_cast<double>(cache_bytes_) * kHeadStart - room.free_bytes;
+  double bytes = static_cast<double>(watch_allowance(cache_bytes_)) / 2 - room.free_bytes;
   for (GroupSet left = layout_.all_groups(); left != 0;) {
     const GroupIndex group = take_lowest(left);
     const bool wanted = (groups & only(group)) != 0;
@@ -36,8 +37,8 @@ double RecodingPolicy::shortfall(const RecodingRoom& room, GroupSet groups) cons
   }
   for (const ReportRing& ring : rings_) {
     const double rate = report_rate(ring, 1s);
-    bytes +=
-        rate * seconds(kDelay) + std::max(rate - report_rate(ring, disks_.cycle()), 0.0) * seconds(kLead);
+    bytes += rate * seconds(kDelay) +
+             std::max(rate - kUsualSwing * report_rate(ring, disks_.cycle()), 0.0) * seconds(kLead);
   }
   return bytes;
 }
