@@ -106,7 +106,14 @@ void Intake::empty_source(Drain& drain) {
       return pass_on(drain, packet.bytes, to_instant(packet.arrival));
     arrived_.push(packet);
   };
-  const auto take = [&] { drain.whole ? source_->drain(sink) : source_->drain_reports(sink); };
+  const PacketSink report_sink = [&](const Packet& packet) {
+    drain.shares_buffer = drain.shares_buffer || !wire::is_report_packet(packet.bytes);
+    sink(packet);
+  };
+  const auto take = [&] {
+    source_->drain_reports(report_sink);
+    if (drain.whole && !drain.shares_buffer) source_->drain(sink);
+  };
   for (bool backlog = true; backlog && drain.packets < kMostPacketsInDrain;) {
     const std::size_t before = drain.packets;
     take();
@@ -143,10 +150,11 @@ void Intake::give_waiting_pages(Drain& drain) {
   pages_.empty_into([&](ByteView datagram, Instant arrival) { give_page(drain, datagram, arrival); });
 }
 
-// A late terminal drops all the remaining pages, since scattered holes would give it the work of repairing
-// them.
+// Where pages could crowd reports out of the buffer, a late terminal drops all the remaining ones, since
+// scattered holes would give it the work of repairing them. Elsewhere it catches up, since a lost page costs
+// more than a late one.
 void Intake::give_page(Drain& drain, ByteView datagram, Instant arrival) {
-  if (!drain.late) {
+  if (drain.shares_buffer && !drain.late) {
     const Instant now = os::local_now();
     drain.late = now - arrival > kLateArrival && now - drain.began > kSlowDrain;
   }

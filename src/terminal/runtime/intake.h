@@ -40,6 +40,7 @@ class Intake {
     Instant began = os::local_now();
     std::optional<SharedCore::Hold> hold;
     std::size_t packets = 0;
+    bool shares_buffer = false;  ///< Pages came with the reports.
     bool late = false;
   };
 

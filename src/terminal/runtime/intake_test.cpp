@@ -114,6 +114,17 @@ TEST_F(BufferedAir, RepairReachesATerminalWhoseReportsComeApart) {
   EXPECT_EQ(terminal.status().reading("gaps_abandoned"), 0);
 }
 
+TEST_F(BufferedAir, ALateTerminalKeepsItsPagesIfTheReportsComeApart) {
+  reports_apart = true;
+  std::ignore = terminal.read(moving_bids(), kPatience);
+  hold_up(2s, 150ms);
+  // The count of drops is renewed twice a second.
+  const Watch watch = terminal.watch(moving_bids());
+  const Timestamp after = watch.read(kPatience).stamp.time + 1s;
+  while (watch.next(kPatience).value().answer.value_or(Answer{}).stamp.time < after) continue;
+  EXPECT_EQ(terminal.status().reading("local_drops"), 0);
+}
+
 TEST_F(BufferedAir, ALateTerminalDropsPagesAndKeepsEveryReport) {
   const std::uint64_t before = terminal.read(moving_bids(), kPatience).stamp.version;
   hold_up(2s, 150ms);
