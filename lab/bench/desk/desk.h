@@ -28,6 +28,8 @@ class Desk {
 
   /// Records the process's totals, and puts all that has been recorded on disk.
   void report();
+  /// Times the recovery from a gap, or from a pause, which need not open one.
+  void start_probes();
 
  private:
   /// A read that is repeated whenever a gap opens, to time the recovery.
@@ -43,7 +45,6 @@ class Desk {
   void read(const std::shared_ptr<const Holding>& holding, const recording::Ask& ask);
   void read_repeats(const std::shared_ptr<const Holding>& holding);
   void listen();
-  void start_probes();
   void run_probe(recording::ProbeKind kind);
 
   DeskSettings settings_;

@@ -23,6 +23,7 @@ void run_desk(const DeskSettings& settings, bool restarted) {
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGCONT);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   const auto first = recording::EventReader(settings.run.terminal(settings.terminal, "plan")).next();
@@ -30,7 +31,7 @@ void run_desk(const DeskSettings& settings, bool restarted) {
   recording::Time power_on = settings.start + std::get<recording::PowerOn>(*first).at;
   if (restarted) power_on = std::max(power_on, recording::now());
   for (recording::Time time = recording::now(); time < power_on; time = recording::now()) {
-    if (await_signal(signals, power_on - time) != 0) return;
+    if (const int signal = await_signal(signals, power_on - time); signal != 0 && signal != SIGCONT) return;
   }
 
   // As the product's own terminal commands do.
@@ -39,6 +40,7 @@ void run_desk(const DeskSettings& settings, bool restarted) {
   Desk desk(settings, power_on);
   for (int signal = 0; signal != SIGINT;) {
     signal = await_signal(signals, std::chrono::seconds(1));
+    if (signal == SIGCONT) desk.start_probes();
     desk.report();
     if (signal == SIGTERM) std::_Exit(0);
   }
