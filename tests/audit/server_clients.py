@@ -97,7 +97,7 @@ def list_new_keys(plan: Plan, server: int) -> None:
 
 
 def pipeline_plainly(plan: Plan) -> None:
-    """Sends writes and reads of a new key together, outside `MULTI`, to each server in turn. It ends silent, so that every run has that case."""
+    """Sends writes and reads of a new key together, outside `MULTI`, to each server in turn."""
     recorder, session = Recorder(plan.record), Session(0, plan, 3)
     while not plan.reached("quiet"):
         started = time.time()
@@ -126,7 +126,7 @@ def pipeline_step(command: Command, reply: object) -> list[object]:
 
 
 def doze(plan: Plan) -> None:
-    """Writes for a while and is silent for a while, in turn."""
+    """Writes for a while and is silent for a while, in turn. It ends silent, so every run has that case."""
     recorder, session = Recorder(plan.record), Session(0, plan, 1.5, SLEEPER)
     alive_until = 0.0
     while not plan.reached("quiet"):

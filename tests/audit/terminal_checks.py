@@ -245,7 +245,7 @@ def within_the_cache(history: History) -> Cases:
 def silent_publishers(history: History) -> Cases:
     writes = [write for write in history.record.all(PlainWrite) if write.publisher == SLEEPER]
     lives = [(write.started, write.arrived_by) for write in writes]
-    # Only a lone server's restart begins a lineage within a branch. A deadline then runs from the last version.
+    # Only a lone server's restart begins a lineage within a branch. It may renew the deadline.
     restarts = sorted(lineage.started for lineage in history.record.all(Lineage))[1:]
     gone = {revocation.publisher for revocation in history.record.all(Revocation)}
     stamps = {

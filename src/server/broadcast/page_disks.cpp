@@ -42,6 +42,7 @@ ByDisk<double> PageDisks::take_stock(Duration elapsed, std::size_t terminal_cach
     disk_bytes_[disk_of(group)] += group_bytes_[group] * share.value_or(1);
   }
   for (const Disk disk : {kQuickDisk, kFlatDisk}) {
+    std::erase_if(turning_[disk].slices, [&](const auto& slice) { return disk_of(slice.first) != disk; });
     // A server that has just started has no sizes until it has models, and the last sender's waits go on.
     if (group_bytes_.empty()) {
       turning_[disk].meter.forget(std::nullopt, clock_.at_most());
@@ -55,6 +56,9 @@ ByDisk<double> PageDisks::take_stock(Duration elapsed, std::size_t terminal_cach
 void PageDisks::follow(const AirPlan& plan) {
   air_ = plan.disk_air;
   periods_ = plan.periods;
+  // What a disk took while the plan gave it next to no air must not keep it waiting for more than a turn.
+  for (std::size_t disk = 0; disk < kDiskCount; ++disk)
+    served_[disk] = std::min(served_[disk], seconds(periods_[disk]));
 }
 
 void PageDisks::start(const Bookmark& bookmark, Instant now) {

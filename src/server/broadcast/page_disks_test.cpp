@@ -1,0 +1,61 @@
+#include "server/broadcast/page_disks.h"
+
+#include <gtest/gtest.h>
+
+#include "server/store/test_support.h"
+
+namespace kestrel::broadcast {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace store_testing;
+
+constexpr GroupIndex kNames = 2;
+
+/// Each piece of work is one small slice of a page.
+class Disks : public testing::Test {
+ public:
+  Disks() {
+    models.maintain(now, true, {}, 10'000, 1'000'000);
+    disks.take_stock(1s, 1'000'000);
+    disks.start({}, now);
+  }
+
+  /// How many of the next pieces of work are slices of a group's pages.
+  int slices_in(GroupIndex group, int works) {
+    int count = 0;
+    for (; works > 0; --works) {
+      const Bytes frame = disks.next(now += 1s, 1).value().code().at(0);
+      const std::optional<wire::PageFrame> page = wire::as_page(frame);
+      count += page && page->group == group ? 1 : 0;
+    }
+    return count;
+  }
+
+  store::Store store = loaded_store(1000);
+  Models models{store, [](const auto& job) { job(); }};
+  OnAirClock clock;
+  PageDisks disks{store, models, clock};
+  Instant now{1h};
+};
+
+TEST_F(Disks, OneThatHadNextToNoAirWaitsNoLongerThanATurnForIt) {
+  disks.follow({.disk_air = {10, 1e-6, 10}, .periods = {1s, 1s, 1s}});
+  ASSERT_EQ(slices_in(kNames, 10), 1);
+  disks.follow({.disk_air = {10, 10, 10}, .periods = {1s, 1s, 1s}});
+  EXPECT_GT(slices_in(kNames, 100), 10);
+}
+
+TEST_F(Disks, AGroupThatGoesOverToRowsLeavesNoSlicesOnItsDisk) {
+  disks.follow({.disk_air = {10, 10, 10}, .periods = {1s, 1s, 10'000s}});
+  for (int works = 0; slices_in(kFirstGroup, 1) == 0; ++works) ASSERT_LT(works, 1000);
+  disks.committed(
+      Layout(store.schema()),
+      commit(store,
+             {{Command::Kind::kSet, numbered_key(1), {{kBid, std::int64_t{7}}, {kAsk, std::int64_t{8}}}}}));
+  disks.take_stock(1s, 1);
+  EXPECT_EQ(slices_in(kFirstGroup, 1000), 0);
+}
+
+}  // namespace
+}  // namespace kestrel::broadcast
