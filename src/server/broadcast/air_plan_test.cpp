@@ -63,11 +63,11 @@ TEST(AirPlan, AirsOldValuesASectionAtATimeAndRepeatsThemOnlyWithRoomToSpare) {
   EXPECT_GT(history({10e3, 100e3}).repeat_air, 110e3);
   EXPECT_EQ(history({100e3, 200e3}).groups, ~GroupSet{0});
   EXPECT_EQ(history({100e3, 200e3}).repeat_air, 0);
+  EXPECT_EQ(history({100e3, 500e3}).groups, ~GroupSet{0});
   EXPECT_EQ(history({100e3, 900e3}).groups, groups_of(kFirstSection));
   EXPECT_EQ(history({900e3, 0}).groups, only(kKeyGroup));
-  EXPECT_EQ(history({100e3, 330e3}).groups, groups_of(kFirstSection));
-  EXPECT_EQ(history({100e3, 330e3}, ~GroupSet{0}).groups, ~GroupSet{0})
-      << "they do not start and stop at one rate";
+  EXPECT_EQ(history({100e3, 750e3}).groups, groups_of(kFirstSection)) << "they start only with room to spare";
+  EXPECT_EQ(history({1000e3, 2000e3}, ~GroupSet{0}).groups, ~GroupSet{0}) << "they go on through a burst";
   EXPECT_EQ(plan_air({.history_share = 0}, market_of(1, 1)).history.groups, 0);
 }
 

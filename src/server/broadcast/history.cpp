@@ -14,8 +14,7 @@ constexpr std::array<Duration, 2> kRests = {100ms, 500ms};
 /// On a slow link the rests grow, so that each frame has this many bytes of air.
 constexpr double kLeastFrameBytes = 96;
 /// The second airing comes this share of a snapshot's life after the first. It then outlasts most fades, and
-/// a snapshot that it rescues still has time to finish. The first airing skips what it has not reached by
-/// then.
+/// a snapshot that it rescues still has time to finish.
 constexpr double kDelayInLife = 0.4;
 /// One version in this many is coded whole on every server, to learn what old values take.
 constexpr Version kSampleInterval = 37;
@@ -67,6 +66,18 @@ bool History::is_coded(Entry& entry) {
   return true;
 }
 
+std::size_t History::Entry::bytes() const {
+  return std::transform_reduce(parts.begin(), parts.end(), std::size_t{0}, std::plus(),
+                               [](const Part& part) { return part.undo.size(); });
+}
+
+double History::backlog() const {
+  double bytes = 0;
+  for (Version version = std::max(cursors_[kFirstAiring].version, oldest()); version < latest_; ++version)
+    bytes += static_cast<double>(entries_[version - oldest()].bytes());
+  return bytes;
+}
+
 Version History::version_at(Instant time) const {
   return oldest() + (std::ranges::upper_bound(entries_, time, {}, &Entry::committed) - entries_.begin());
 }
@@ -77,7 +88,8 @@ void History::follow(const HistoryPlan& plan, Duration life, bool sending, Insta
   delayed_ = version_at(now - from_seconds(seconds(life) * kDelayInLife));
   expired_ = version_at(now - life);
   Cursor& first = cursors_[kFirstAiring];
-  if (!sending || plan.groups == 0 || first.version < delayed_) first = {latest_};
+  gave_up_ = first.version < expired_ || backlog() > plan.most_backlog;
+  if (!sending || plan.groups == 0 || gave_up_) first = {latest_};
   Cursor& repeat = cursors_[kRepeat];
   if (!sending || plan.repeat_air <= 0) repeat = {delayed_};
   if (repeat.version < expired_) repeat = {expired_};
@@ -89,7 +101,7 @@ void History::follow(const HistoryPlan& plan, Duration life, bool sending, Insta
 }
 
 void History::resume_after(Version version) {
-  cursors_[kFirstAiring] = {std::clamp(version, std::max(oldest(), delayed_), latest_)};
+  cursors_[kFirstAiring] = {std::clamp(version, std::max(oldest(), expired_), latest_)};
   for (Entry& entry : entries_)
     entry.aired = entry.version <= cursors_[kFirstAiring].version ? Instant() : Instant::max();
 }
@@ -103,11 +115,7 @@ Version History::aired_by(Instant time) const {
 Bytes History::write(Cursor& cursor, Version through, std::size_t target_bytes) {
   auto entry = entries_.begin() + static_cast<std::ptrdiff_t>(cursor.version - oldest());
   wire::HistoryFrame frame{.after = cursor.version, .through = cursor.version, .groups = entry->groups};
-  const auto bytes_of = [](const Entry& each) {
-    return std::transform_reduce(each.parts.begin(), each.parts.end(), std::size_t{0}, std::plus(),
-                                 [](const Part& part) { return part.undo.size(); });
-  };
-  if (cursor.part > 0 || (entry->parts.size() > 1 && bytes_of(*entry) > target_bytes)) {
+  if (cursor.part > 0 || (entry->parts.size() > 1 && entry->bytes() > target_bytes)) {
     const Part& part = entry->parts[cursor.part];
     frame.through = entry->version;
     frame.part = cursor.part;
@@ -116,7 +124,7 @@ Bytes History::write(Cursor& cursor, Version through, std::size_t target_bytes) 
   }
   for (std::size_t bytes = 0; frame.parts == 1 && frame.through < through; ++entry) {
     if (!is_coded(*entry) || entry->groups != frame.groups) break;
-    bytes += bytes_of(*entry);
+    bytes += entry->bytes();
     if (bytes > target_bytes && frame.through > frame.after) break;
     for (const Part& part : entry->parts) frame.entries.push_back({entry->version, part.group, part.undo});
     frame.through = entry->version;

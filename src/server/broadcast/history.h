@@ -10,6 +10,7 @@
 namespace kestrel::broadcast {
 
 /// Each version's old values air once, straight after it, and terminals keep them while a snapshot is open.
+/// Those of a burst of updates air in order, as fast as their share allows, and so come late.
 /// Where the plan has room they air again some seconds later, for terminals that lost them in a fade.
 class History {
  public:
@@ -22,8 +23,13 @@ class History {
                  const Replaced& replaced, const BySection<std::size_t>& report_bytes, Instant now);
   /// The bytes of old values that have lately gone with each byte of a section's reports.
   [[nodiscard]] double weight(Section section) const { return sampled_old_[section] / sampled_new_[section]; }
+  /// The bytes that have been coded and have yet to air for the first time.
+  [[nodiscard]] double backlog() const;
   /// `life` is a snapshot's.
   void follow(const HistoryPlan& plan, Duration life, bool sending, Instant now);
+
+  /// Whether the last such call skipped old values that were too late for any snapshot, or too many.
+  [[nodiscard]] bool gave_up() const { return gave_up_; }
 
   /// Goes on after this version, or as near to it as it can.
   void resume_after(Version version);
@@ -51,6 +57,8 @@ class History {
     std::optional<Job<std::vector<Part>>> coding;
     std::optional<BySection<std::size_t>> sample_of;  ///< The size of its report.
     std::vector<Part> parts;
+
+    [[nodiscard]] std::size_t bytes() const;
   };
   struct Cursor {
     Version version = 0;     ///< Every version up to this has been given out,
@@ -73,6 +81,7 @@ class History {
   Version expired_ = 0;            ///< The last that is older than any snapshot.
   HistoryPlan plan_;
   bool sending_ = false;
+  bool gave_up_ = false;
   BySection<double> sampled_old_{1, 1};
   BySection<double> sampled_new_{1, 1};
 };

@@ -202,6 +202,27 @@ TEST_F(OldValues, LeaveNoHoleWhenTheirAirFailsForAMoment) {
     ASSERT_GT(heard[kNames].airings[version], 0) << version;
 }
 
+TEST_F(OldValues, OfABurstAllAirInTheirShareIfAnySnapshotCanStillUseThem) {
+  plan.air = 200'000;
+  run(1s);
+  const Version version = store.version();
+  run(2s, 40);
+  const Version later = store.version();
+  EXPECT_GT(history.backlog(), plan.air * seconds(kLife / 2));
+  run(kLife);
+  expect_to_undo(later, version);
+}
+
+TEST_F(OldValues, AreGivenUpOnceTooManyWait) {
+  plan.air = 100'000;
+  plan.most_backlog = 500'000;
+  while (!history.gave_up()) {
+    ASSERT_LT(store.version(), Version{kLife / 2 / kInterval});
+    run(kInterval, 40);
+  }
+  EXPECT_LT(history.backlog(), plan.air);
+}
+
 TEST_F(OldValues, SkipAheadOnceTheyAreTooLateForAnySnapshot) {
   plan.air = 100'000;
   run(1s, 300);

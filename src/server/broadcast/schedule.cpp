@@ -65,7 +65,8 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
   load.pages = store_.page_count() * models_.count();
   for (const Section section : kSections)
     load.old_values[section] = load.reports[section] * history_.weight(section);
-  load.history_groups = plan_.history.groups;
+  load.history_groups = history_.gave_up() ? 0 : plan_.history.groups;
+  load.history_backlog = history_.backlog();
   load.hot = hot_.rate();
   load.models_and_windows = uses_[kModels].meter.per_second() + uses_[kWindows].meter.per_second();
   for (std::size_t group = 0; group < models_.count(); ++group)
