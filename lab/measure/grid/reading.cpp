@@ -99,7 +99,7 @@ bool Reading::work() {
 
 void Reading::open() {
   if (step_ == Step::kFirst)
-    query_.pin = place_.core.pin({.with_first_answer = true, .retries = true}, place_.processor.now());
+    query_.pin = place_.core.pin({.with_first_answer = true}, place_.processor.now());
   read_ = place_.core.open(query_);
 }
 

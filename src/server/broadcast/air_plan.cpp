@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace kestrel::broadcast {
 namespace {
@@ -16,17 +17,16 @@ constexpr double kWindowsShare = 0.015;
 /// When reports leave little, the hot disk and old values may take this many times their shares of that.
 constexpr double kSharesUnderPressure = 1.6;
 
-/// Old values that have stopped start again only once they need this much less than their share. Each stop
-/// leaves a hole that aborts the snapshots across it.
-constexpr double kRestartMargin = 0.9;
+/// The caps on old values, unless one is set. Beyond the cache, every first read waits for the air that they
+/// take.
+constexpr double kHistoryShareIfMarketFits = 0.2;
+constexpr double kUsualHistoryShare = 0.1;
 /// The second airing of old values runs a little faster than they are made, so that it never falls behind.
 constexpr double kRepeatSpeed = 1.1;
 /// Its share of the link is at least the first of these, so that the few old values of a quiet feed come
 /// round quickly. Past the second, it would cost first reads more than it gave to snapshots.
 constexpr double kLeastRepeatShare = 0.01;
 constexpr double kMostRepeatShare = 0.055;
-/// Old values that wait for their air may take this share of a terminal's cache, which is more than it keeps.
-constexpr double kMostBacklogInCache = 0.5;
 /// At this many times their own rate, a loop brings each of them round three times in a snapshot's life.
 constexpr double kLeastLoopSpeed = 4;
 
@@ -44,28 +44,29 @@ constexpr double kBytesToIndexPage = 24;
 /// more.
 constexpr double kPageLagSeconds = 1;
 
+/// In a burst that no share could carry, even a market that fits needs the air for its pages.
+double history_share(const AirSettings& settings, const AirLoad& load) {
+  const bool fits = std::reduce(load.disk_bytes.begin(), load.disk_bytes.end()) <
+                    static_cast<double>(settings.terminal_cache_bytes);
+  const bool suffices = std::reduce(load.old_values_now.begin(), load.old_values_now.end()) <=
+                        kHistoryShareIfMarketFits * load.link;
+  return settings.history_share.value_or(fits && suffices ? kHistoryShareIfMarketFits : kUsualHistoryShare);
+}
+
 /// The old values of keys always air. Those of a section's fields air whole or not at all, because a snapshot
-/// that lacks any of them aborts. Once they air, they go on through a burst until History has to give some
-/// up.
-HistoryPlan plan_history(const AirSettings& settings, double cap, const AirLoad& load, double& need) {
+/// that lacks any of them aborts. Once they air, they go on until History has had to give some up.
+HistoryPlan plan_history(double cap, const AirLoad& load, double& need) {
   if (cap <= 0) return {};
-  HistoryPlan plan{
-      .groups = only(kKeyGroup),
-      .air = cap,
-      .most_backlog = std::max(kMostBacklogInCache * static_cast<double>(settings.terminal_cache_bytes),
-                               cap * seconds(kMinCycle))};
-  double rate = 0;
+  HistoryPlan plan{.groups = only(kKeyGroup), .air = cap};
+  double need_now = 0;
   for (const Section section : kSections) {
-    const bool airing = (groups_of(section) & ~load.history_groups) == 0;
-    if (!airing && rate + load.old_values[section] > cap * kRestartMargin) break;
-    rate += load.old_values[section];
+    need_now += load.old_values_now[section];
+    if ((groups_of(section) & ~load.history_groups) != 0 && need_now > cap) return plan;
+    need = std::min(need + load.old_values[section], cap);
     plan.groups |= groups_of(section);
   }
-  const bool behind = load.history_backlog > cap * seconds(kShortestPeriod);
-  need = behind ? cap : std::min(rate, cap);
   const double repeat = std::max(need * kRepeatSpeed, std::min(load.link * kLeastRepeatShare, cap / 2));
-  if (plan.groups == ~GroupSet{0} && repeat <= std::min(cap - need, load.link * kMostRepeatShare))
-    plan.repeat_air = repeat;
+  if (repeat <= std::min(cap - need, load.link * kMostRepeatShare)) plan.repeat_air = repeat;
   plan.loops = plan.repeat_air > need * kLeastLoopSpeed;
   return plan;
 }
@@ -143,7 +144,7 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
                .hot = std::max(settings.hot_share * for_shares, 1.0),
                .most_model_bytes = static_cast<std::size_t>(
                    std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
-               .history = plan_history(settings, settings.history_share * for_shares, load, old_values)};
+               .history = plan_history(history_share(settings, load) * for_shares, load, old_values)};
   const double others = load.models_and_windows + load.hot + old_values + plan.history.repeat_air;
   turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, plan);
   plan.outlook = outlook_for(settings, load, plan);

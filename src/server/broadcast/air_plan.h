@@ -1,7 +1,6 @@
 // Shares out the air that reports leave, and works out the waits that follow from that.
 #pragma once
 
-#include <limits>
 #include <vector>
 
 #include "base/record/section.h"
@@ -28,13 +27,13 @@ struct AirLoad {
   ByDisk<double> disk_bytes{};
   std::size_t pages = 0;  ///< Counted once for each group.
   BySection<double> reports{};
-  BySection<double> old_values{};  ///< What airing all of a section's would take.
+  BySection<double> old_values{};      ///< What airing all of a section's would take.
+  BySection<double> old_values_now{};  ///< The same in the last moments, which shows that a burst has ended.
   BySection<Duration> repair_window{};
   double hot = 0;                 ///< What the hot disk takes, within its share.
   double models_and_windows = 0;  ///< What those take.
   double terminal_overhead = 0;   ///< The bytes that a terminal needs for models and packets on their way.
   GroupSet history_groups = 0;    ///< Those whose old values have been airing, and have not been given up.
-  double history_backlog = 0;     ///< The bytes of those that have yet to air.
 };
 
 /// Which old values air, and how fast.
@@ -43,7 +42,6 @@ struct HistoryPlan {
   double air = 0;         ///< The most that their first airing may take.
   double repeat_air = 0;  ///< For airing them again. It is zero unless there is room to repeat them all.
   bool loops = false;  ///< They are so few that they go round and round, instead of once more after a delay.
-  double most_backlog = std::numeric_limits<double>::max();  ///< More that have yet to air are given up.
 };
 
 /// What a terminal with the cache of the settings can expect. Nothing on air depends on it but repair's

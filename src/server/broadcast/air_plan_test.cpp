@@ -56,7 +56,7 @@ TEST(AirPlan, ForeseesAWaitThatGrowsWithTheMarketWithoutAStep) {
 TEST(AirPlan, AirsOldValuesASectionAtATimeAndRepeatsThemOnlyWithRoomToSpare) {
   const auto history = [](BySection<double> need, GroupSet airing = 0) {
     AirLoad load = market_of(10e6, 40e6);
-    load.old_values = need;
+    load.old_values = load.old_values_now = need;
     load.history_groups = airing;
     return plan_air({}, load).history;
   };
@@ -66,9 +66,23 @@ TEST(AirPlan, AirsOldValuesASectionAtATimeAndRepeatsThemOnlyWithRoomToSpare) {
   EXPECT_EQ(history({100e3, 500e3}).groups, ~GroupSet{0});
   EXPECT_EQ(history({100e3, 900e3}).groups, groups_of(kFirstSection));
   EXPECT_EQ(history({900e3, 0}).groups, only(kKeyGroup));
-  EXPECT_EQ(history({100e3, 750e3}).groups, groups_of(kFirstSection)) << "they start only with room to spare";
   EXPECT_EQ(history({1000e3, 2000e3}, ~GroupSet{0}).groups, ~GroupSet{0}) << "they go on through a burst";
   EXPECT_EQ(plan_air({.history_share = 0}, market_of(1, 1)).history.groups, 0);
+}
+
+TEST(AirPlan, AirsOldValuesAgainAsSoonAsABurstHasEnded) {
+  AirLoad load = market_of(10e6, 40e6);
+  load.old_values_now = std::exchange(load.old_values, {500e3, 1000e3});
+  EXPECT_EQ(plan_air({}, load).history.groups, ~GroupSet{0});
+}
+
+TEST(AirPlan, GivesOldValuesMoreAirWhereFirstReadsDoNotWaitForPages) {
+  EXPECT_GT(plan_air({}, market_of(10e6, 40e6)).history.air, plan_air({}, market_of(10e6, 90e6)).history.air);
+  AirLoad burst = market_of(10e6, 40e6);
+  burst.old_values_now = {1e6, 2e6};
+  EXPECT_EQ(plan_air({}, burst).history.air, plan_air({}, market_of(10e6, 90e6)).history.air);
+  EXPECT_EQ(plan_air({.history_share = 0.3}, market_of(10e6, 40e6)).history.air,
+            plan_air({.history_share = 0.3}, market_of(10e6, 90e6)).history.air);
 }
 
 }  // namespace

@@ -16,6 +16,11 @@ constexpr double kLeastFrameBytes = 96;
 /// The second airing comes this share of a snapshot's life after the first. It then outlasts most fades, and
 /// a snapshot that it rescues still has time to finish.
 constexpr double kDelayInLife = 0.4;
+/// Old values that would wait longer than this for their air are given up. A longer queue would save the
+/// snapshots across a large burst, but take air from pages just when terminals lack them.
+constexpr Duration kLongestQueue = 10s;
+/// They first wait this long, since their air may have failed only for a moment.
+constexpr Duration kLeastWait = 2s;
 /// One version in this many is coded whole on every server, to learn what old values take.
 constexpr Version kSampleInterval = 37;
 constexpr double kSampleMemory = 0.9;
@@ -88,7 +93,8 @@ void History::follow(const HistoryPlan& plan, Duration life, bool sending, Insta
   delayed_ = version_at(now - from_seconds(seconds(life) * kDelayInLife));
   expired_ = version_at(now - life);
   Cursor& first = cursors_[kFirstAiring];
-  gave_up_ = first.version < expired_ || backlog() > plan.most_backlog;
+  gave_up_ = first.version < expired_ ||
+             (first.version < version_at(now - kLeastWait) && backlog() > plan.air * seconds(kLongestQueue));
   if (!sending || plan.groups == 0 || gave_up_) first = {latest_};
   Cursor& repeat = cursors_[kRepeat];
   if (!sending || plan.repeat_air <= 0) repeat = {delayed_};

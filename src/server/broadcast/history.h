@@ -10,7 +10,7 @@
 namespace kestrel::broadcast {
 
 /// Each version's old values air once, straight after it, and terminals keep them while a snapshot is open.
-/// Those of a burst of updates air in order, as fast as their share allows, and so come late.
+/// Those of a short burst of updates queue for their share of the air, and those of a long one are given up.
 /// Where the plan has room they air again some seconds later, for terminals that lost them in a fade.
 class History {
  public:
@@ -23,8 +23,6 @@ class History {
                  const Replaced& replaced, const BySection<std::size_t>& report_bytes, Instant now);
   /// The bytes of old values that have lately gone with each byte of a section's reports.
   [[nodiscard]] double weight(Section section) const { return sampled_old_[section] / sampled_new_[section]; }
-  /// The bytes that have been coded and have yet to air for the first time.
-  [[nodiscard]] double backlog() const;
   /// `life` is a snapshot's.
   void follow(const HistoryPlan& plan, Duration life, bool sending, Instant now);
 
@@ -68,6 +66,8 @@ class History {
 
   /// Sees to it that the entry is coded, and says whether it has been.
   bool is_coded(Entry& entry);
+  /// The bytes that have been coded and have yet to air for the first time.
+  [[nodiscard]] double backlog() const;
   [[nodiscard]] Version oldest() const { return latest_ - entries_.size(); }
   [[nodiscard]] Version version_at(Instant time) const;
   Bytes write(Cursor& cursor, Version through, std::size_t target_bytes);

@@ -206,21 +206,21 @@ TEST_F(OldValues, OfABurstAllAirInTheirShareIfAnySnapshotCanStillUseThem) {
   plan.air = 200'000;
   run(1s);
   const Version version = store.version();
-  run(2s, 40);
+  run(2s, 45);
   const Version later = store.version();
-  EXPECT_GT(history.backlog(), plan.air * seconds(kLife / 2));
-  run(kLife);
+  run(kLife * 2 / 5);
+  ASSERT_LT(history.airs_after(), later - 10) << "they take more than that";
+  run(kLife * 3 / 5);
   expect_to_undo(later, version);
 }
 
 TEST_F(OldValues, AreGivenUpOnceTooManyWait) {
   plan.air = 100'000;
-  plan.most_backlog = 500'000;
   while (!history.gave_up()) {
     ASSERT_LT(store.version(), Version{kLife / 2 / kInterval});
     run(kInterval, 40);
   }
-  EXPECT_LT(history.backlog(), plan.air);
+  EXPECT_GE(history.airs_after() + 1, store.version());
 }
 
 TEST_F(OldValues, SkipAheadOnceTheyAreTooLateForAnySnapshot) {

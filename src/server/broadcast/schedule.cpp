@@ -20,6 +20,7 @@ constexpr Duration kMostLag = 1s;
 
 void Schedule::committed(const Layout& layout, const Changes& changes, const Replaced& replaced,
                          const BySection<std::size_t>& report_bytes, Instant now, const ForEach& for_each) {
+  for (const Section section : kSections) recent_reports_[section].add(report_bytes[section]);
   const std::array<std::function<void()>, 3> accounts{
       [&] {
         history_.committed(store_.schema(), layout, store_.version(), changes, replaced, report_bytes, now);
@@ -63,10 +64,13 @@ void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bo
 
   load.disk_bytes = disks_.take_stock(elapsed, settings.terminal_cache_bytes);
   load.pages = store_.page_count() * models_.count();
-  for (const Section section : kSections)
+  for (const Section section : kSections) {
+    recent_reports_[section].settle(elapsed);
     load.old_values[section] = load.reports[section] * history_.weight(section);
-  load.history_groups = history_.gave_up() ? 0 : plan_.history.groups;
-  load.history_backlog = history_.backlog();
+    load.old_values_now[section] = recent_reports_[section].per_second() * history_.weight(section);
+  }
+  // A standby has no queue to tell it when they are too many.
+  load.history_groups = sending && !history_.gave_up() ? plan_.history.groups : 0;
   load.hot = hot_.rate();
   load.models_and_windows = uses_[kModels].meter.per_second() + uses_[kWindows].meter.per_second();
   for (std::size_t group = 0; group < models_.count(); ++group)

@@ -81,6 +81,7 @@ class Schedule {
   PageDisks disks_;
   HotDisk hot_{store_, models_};
   History history_;
+  BySection<Meter> recent_reports_{Meter(std::chrono::seconds(2)), Meter(std::chrono::seconds(2))};
   std::array<Account, kUseCount> uses_;
   std::deque<Queued> coding_;
   std::deque<Bytes> frames_;

@@ -101,7 +101,7 @@ broadcast::AirSettings read_air_settings(const config::SettingsTable& table) {
   air.terminal_cache_bytes =
       config::read_cache_bytes(table, "terminal_cache_bytes", air.terminal_cache_bytes);
   air.design_loss = table.real("design_loss", 0, 0.3, air.design_loss);
-  air.history_share = table.real("history_share", 0, 0.5, air.history_share);
+  if (table.has("history_share")) air.history_share = table.real("history_share", 0, 0.5, 0);
   air.hot_records = table.integer("hot_records", 0, 1'000'000, air.hot_records);
   const auto span = [&](std::string_view name, double least, double most, Duration usual) {
     return from_seconds(table.real(name, least, most, seconds(usual)));

@@ -140,37 +140,17 @@ TEST_F(Snapshots, SayEarlyThatWhatTheyNeedHasLeftTheAir) {
   EXPECT_EQ(rig.pending.reason, "the snapshot's old versions have left the air");
 }
 
-/// A step opens as a burst begins, whose old values take several seconds of their share. Its record changes
-/// last.
-class SnapshotsInABurst : public Snapshots {
- public:
-  std::optional<Route> read_through_burst(core::PinStart start) {
-    rig.loss = 0;
-    pin = rig.pin(start);
-    version = rig.status().version;
-    rig.traffic = [this] {
-      std::vector<Command> commands;
-      for (const std::string& key : rig.some_keys(rig.store.version() < version + 20 ? 180 : 0, kFirst))
-        commands.push_back(set_name(key, noise(rig.random, 150)));
-      if (rig.store.version() == version + 20) commands.push_back(set_name(name, "Second"));
-      return commands;
-    };
-    return route_of({.keys = {name}}, 60s);
-  }
-
-  const std::string name = numbered_key(kFirst);
-};
-
-TEST_F(SnapshotsInABurst, WaitForOldValuesThatPassTheirShare) {
-  EXPECT_EQ(read_through_burst({}), Route::kHistory) << rig.pending.reason;
-}
-
-TEST_F(SnapshotsInABurst, AbortOnceAnotherTryWouldFinishAtOnceIfTheCallerWillMakeOne) {
-  ASSERT_FALSE(read_through_burst({.retries = true}));
-  EXPECT_EQ(rig.pending.abort_cause, core::AbortCause::kNoOldVersions);
-  rig.terminal->unpin(pin);
+TEST_F(Snapshots, WaitForTheOldValuesOfAShortBurstThatPassesTheirShare) {
+  rig.loss = 0;
   pin_now();
-  EXPECT_EQ(route_of({.keys = {name}}, 0s), Route::kHeld) << rig.pending.reason;
+  rig.traffic = [this] {
+    std::vector<Command> commands;
+    for (const std::string& key : rig.some_keys(rig.store.version() < version + 20 ? 100 : 0, kFirst))
+      commands.push_back(set_name(key, noise(rig.random, 150)));
+    if (rig.store.version() == version + 20) commands.push_back(set_name(numbered_key(kFirst), "Second"));
+    return commands;
+  };
+  EXPECT_EQ(route_of({.keys = keys(kFirst, 1)}, 60s), Route::kHistory) << rig.pending.reason;
 }
 
 TEST_F(Snapshots, SeeNoLaterListingOrRemovalInAWarmCache) {

@@ -205,9 +205,6 @@ struct TerminalCore::Parts final : TunerListener {
     if (pin->aborted) return pin->aborted;
     if (reads.outlived(id, now))
       return abort_for(AbortCause::kNoOldVersions, "the snapshot's old versions have left the air");
-    if (heard_cache() != nullptr && reads.better_retried(id, *heard_cache()))
-      return abort_for(AbortCause::kNoOldVersions,
-                       "the snapshot's old versions are late, and another try is quicker");
     return std::nullopt;
   }
 

@@ -9,10 +9,6 @@ namespace {
 
 /// A beacon overtakes the old values that were queued before it, and a new broadcaster may have others.
 constexpr Duration kOutlivedGrace = std::chrono::seconds(3);
-/// Old values that take longer than this to follow their version are queued behind a burst's, or were lost.
-constexpr Duration kLateForOldValues = std::chrono::seconds(2);
-/// A caller whose step opens this soon after the snapshot's version loses little work by starting again.
-constexpr Duration kPromptStep = std::chrono::milliseconds(500);
 /// A tracked record takes memory, and a little of every report's time. If its page is cached, that pays only
 /// for a caller who asks again this soon.
 constexpr Duration kSweepInterval = std::chrono::seconds(2);
@@ -159,7 +155,6 @@ bool OpenReads::work(ReadId id, LocalCache* cache) {
   if (cache == nullptr) return false;
   name_snapshots(*cache);
   Open& open = reads_.at(id);
-  open.opened_at = std::min(open.opened_at, cache->head().version);
   const Pin* pin = query.pin ? pins_.find(*query.pin) : nullptr;
   if (pin != nullptr && pin->version && open.pinned == nullptr && open.untracked == nullptr &&
       open.read->refusal().empty()) {
@@ -259,17 +254,6 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
 bool OpenReads::outlived(ReadId id, Instant now) const {
   const Open& open = reads_.at(id);
   return open.awaited_in_vain && now - open.awaited_since > kOutlivedGrace;
-}
-
-bool OpenReads::better_retried(ReadId id, LocalCache& cache) {
-  const Open& open = reads_.at(id);
-  const std::optional<Version> awaited = open.pinned != nullptr ? open.pinned->awaited() : std::nullopt;
-  if (!awaited || !open.step) return false;
-  const Pin& pin = *pins_.find(open.read->query().pin.value());
-  return pin.start.retries &&
-         open.opened_at <= pin.version.value().version + cache.disks().versions_in(kPromptStep) &&
-         *awaited + cache.disks().versions_in(kLateForOldValues) < cache.head().version &&
-         trails_.invites_retry(*open.step, cache);
 }
 
 void OpenReads::forget_cache() {

@@ -35,8 +35,6 @@ class OpenReads {
   [[nodiscard]] const Pins& pins() const { return pins_; }
   /// Whether a pinned read has waited in vain for old values that have left the air.
   [[nodiscard]] bool outlived(ReadId id, Instant now) const;
-  /// Whether it waits for old values that are late, while its caller could finish sooner by trying again.
-  [[nodiscard]] bool better_retried(ReadId id, LocalCache& cache);
   [[nodiscard]] std::uint64_t completions() const { return completions_; }
   /// How many tracked keys belong to reads that are not watches.
   [[nodiscard]] std::size_t unwatched_keys() const { return unwatched_keys_; }
@@ -56,7 +54,6 @@ class OpenReads {
     std::optional<Trails::Step> step;
     TrailWork trail = TrailWork::kNone;
     bool begun = false;
-    Version opened_at = kNever;
     std::optional<Version> awaited_in_vain;
     Instant awaited_since;
     // Its part of the two totals.

@@ -3,9 +3,6 @@
 namespace kestrel::core {
 namespace {
 
-/// After this many tries, keys are moving faster than their records air, and only old values can help.
-constexpr std::size_t kMostHastyTries = 4;
-
 /// A read takes about as much as one more key.
 std::size_t keys_of(const Query& query) { return (query.prefix ? query.limit : query.keys.size()) + 1; }
 
@@ -23,7 +20,7 @@ std::optional<Trails::Step> Trails::begin(const Query& query) {
   if (is_first) {
     next->second.trail = name_of(query);
     if (const auto trail = trails_.find(next->second.trail); trail != trails_.end())
-      trail->second.aborts = trail->second.unfinished ? trail->second.aborts + 1 : 0;
+      trail->second.retried = trail->second.unfinished;
   }
   const Step step{next->second.trail, next->second.number++};
   return query.piece ? std::nullopt : std::optional(step);
@@ -32,7 +29,7 @@ std::optional<Trails::Step> Trails::begin(const Query& query) {
 bool Trails::is_standing(Step step) const {
   const auto trail = trails_.find(step.trail);
   return trail != trails_.end() &&
-         (trail->second.watches > 0 || trail->second.aborts > 0 || trail->second.steps.contains(step.number));
+         (trail->second.watches > 0 || trail->second.retried || trail->second.steps.contains(step.number));
 }
 
 bool Trails::keep(Step step, const Query& query, Room room, LocalCache& cache) {
@@ -58,13 +55,6 @@ bool Trails::keep(Step step, const Query& query, Room room, LocalCache& cache) {
   return more;
 }
 
-bool Trails::invites_retry(Step step, LocalCache& cache) const {
-  const auto trail = trails_.find(step.trail);
-  if (trail == trails_.end() || trail->second.aborts >= kMostHastyTries) return false;
-  const auto kept = trail->second.steps.find(step.number);
-  return kept != trail->second.steps.end() && kept->second->in_hand(cache);
-}
-
 void Trails::end(Step step, bool answered) {
   if (const auto trail = trails_.find(step.trail); trail != trails_.end())
     trail->second.unfinished = !answered;
@@ -88,7 +78,7 @@ void Trails::maintain(LocalCache& cache, const Pins& pins, Instant now, Duration
   for (auto at = trails_.begin(); at != trails_.end();) {
     Trail& trail = at->second;
     const bool in_use = now - trail.last_used <= (trail.unfinished ? patience : Duration());
-    if (!in_use) trail.aborts = 0;
+    trail.retried = trail.retried && in_use;
     const bool stays = in_use || trail.watches > 0;
     if (!stays) let_go(trail, &cache);
     // A scan follows the listings in its range by itself, and is redone only by the next try.

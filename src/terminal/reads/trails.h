@@ -35,8 +35,6 @@ class Trails {
   /// Has a step track a query's records from now on, if there is room. Does a little of that work, and
   /// returns whether more is left.
   bool keep(Step step, const Query& query, Room room, LocalCache& cache);
-  /// Whether the step has all its records in hand for another try, and few tries have failed.
-  [[nodiscard]] bool invites_retry(Step step, LocalCache& cache) const;
   /// Call as the read closes.
   void end(Step step, bool answered);
 
@@ -55,16 +53,14 @@ class Trails {
  private:
   struct Trail {
     /// The lower has the first claim to room.
-    [[nodiscard]] auto rank() const { return std::tuple(aborts == 0, watches == 0, began); }
-    [[nodiscard]] std::size_t most_keys(Room room) const {
-      return aborts > 0 ? room.for_retries : room.usual;
-    }
+    [[nodiscard]] auto rank() const { return std::tuple(!retried, watches == 0, began); }
+    [[nodiscard]] std::size_t most_keys(Room room) const { return retried ? room.for_retries : room.usual; }
 
     std::map<std::size_t, std::unique_ptr<CurrentRead>> steps;
     std::size_t keys = 0;
     std::size_t watches = 0;
     bool unfinished = false;  ///< Its last read went unanswered.
-    std::size_t aborts = 0;   ///< The tries in a row that have come before the present one.
+    bool retried = false;     ///< A snapshot has begun after that, and none has finished since.
     std::uint64_t began = 0;  ///< Its place in the order in which trails first kept a step.
     Instant last_used;
   };

@@ -27,9 +27,8 @@ config::TerminalConfig configure(const std::filesystem::path& file, const Termin
   return config;
 }
 
-Snapshot pin_at_first_answer(const std::shared_ptr<SharedState>& state, bool retries) {
-  return Snapshot(std::make_shared<Snapshot::Inner>(
-      state, core::PinStart{.with_first_answer = true, .retries = retries}));
+Snapshot pin_at_first_answer(const std::shared_ptr<SharedState>& state) {
+  return Snapshot(std::make_shared<Snapshot::Inner>(state, core::PinStart{.with_first_answer = true}));
 }
 
 /// The core collects finished jobs and starts the next only in a drain, so each job ends by asking for one.
@@ -163,7 +162,7 @@ Answer Terminal::read(const Request& request, const Wait& wait) {
 }
 
 Scan Terminal::scan_all(Request request) {
-  return pin_at_first_answer(inner_->state, false).scan_all(std::move(request));
+  return pin_at_first_answer(inner_->state).scan_all(std::move(request));
 }
 
 Stamp Terminal::transact(const std::function<void(Transaction&)>& function, const Wait& wait) {
@@ -182,7 +181,7 @@ Snapshot Terminal::pin(std::optional<Timestamp> time) {
 void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
   for (;;) {
     try {
-      return function(pin_at_first_answer(inner_->state, true));
+      return function(pin_at_first_answer(inner_->state));
     } catch (const Aborted&) {
       // The function may be aborting by itself, through a snapshot of its own, so this must not spin.
       const auto resume = Wait::Clock::now() + kPauseAfterAbort;

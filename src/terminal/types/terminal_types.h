@@ -65,7 +65,6 @@ struct Query {
 struct PinStart {
   std::optional<FeedTime> time;    ///< The first version stamped at or after this.
   bool with_first_answer = false;  ///< The version at which the first of its reads is answered.
-  bool retries = false;  ///< The caller tries again if it aborts, which may be quicker than waiting.
 };
 
 enum class AbortCause : std::uint8_t { kOther, kTooOld, kNoOldVersions, kTimeMissed, kNewLineage };

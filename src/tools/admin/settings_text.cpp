@@ -30,9 +30,10 @@ max_packet_bytes = {packet}
 link_delay_ms = {delay}
 # The schedule counts on every terminal keeping this much.
 terminal_cache_bytes = {cache}
-# The packet loss that parity is sized for, and the share of the air for old versions.
+# The packet loss that parity is sized for.
 design_loss = {loss}
-history_share = {history}
+# The most of the air for old versions. Without this it is 0.2 if the market fits the cache, and otherwise 0.1.
+# history_share = 0.2
 # The most records on the hot disk.
 hot_records = {hot}
 
@@ -117,7 +118,7 @@ std::string air_text(const FeedOptions& options, bool on_loopback) {
   return fmt::format(kAirSection, fmt::arg("route", route), fmt::arg("rate", air.rate_bits_per_second),
                      fmt::arg("packet", air.max_packet_bytes), fmt::arg("delay", options.link_delay_ms),
                      fmt::arg("cache", air.terminal_cache_bytes), fmt::arg("loss", air.design_loss),
-                     fmt::arg("history", air.history_share), fmt::arg("hot", air.hot_records));
+                     fmt::arg("hot", air.hot_records));
 }
 
 std::string publishers_text(std::vector<std::string> names, bool on_loopback) {
