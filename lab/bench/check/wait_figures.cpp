@@ -35,7 +35,7 @@ void WaitFigures::add(const TerminalRecord& terminal) {
   }
   for (const recording::ReadRefused& refusal : terminal.refusals) ++refusals_[refusal.reason];
 
-  std::set<std::pair<recording::Time, std::uint32_t>> asked_in_life;
+  std::map<std::pair<recording::Time, std::uint32_t>, recording::Time> first_answered;
   for (const recording::Ask& ask : terminal.asks) {
     const recording::Time due = evidence_.run.from + ask.due;
     if (due >= evidence_.run.to) continue;
@@ -43,15 +43,18 @@ void WaitFigures::add(const TerminalRecord& terminal) {
         std::ranges::upper_bound(terminal.lives, due, {}, [](const Life& life) { return life.on.from; });
     const recording::Time on =
         next_life == terminal.lives.begin() ? evidence_.run.from : std::prev(next_life)->on.from;
-    const bool repeat = !asked_in_life.emplace(on, ask.portfolio).second;
+    const auto [first, is_first] = first_answered.try_emplace({on, ask.portfolio}, answered[ask.id]);
     if (answered[ask.id] == recording::Time::max() && next_life != terminal.lives.end()) {
       ++interrupted_;  // The bench itself stopped the terminal.
       continue;
     }
     const recording::Portfolio& portfolio = terminal.portfolios.at(ask.portfolio).shape;
     const bool in_time = answered[ask.id] <= std::min(due + kLongestWait, evidence_.run.to);
-    waits_.add(ask, portfolio, due - on >= kTuningIn, repeat,
-               in_time ? std::optional(wait_of(steps[ask.id], due, terminal.deafness)) : std::nullopt);
+    const std::optional<Wait> wait =
+        in_time ? std::optional(wait_of(steps[ask.id], due, terminal.deafness)) : std::nullopt;
+    waits_.add(ask, portfolio, due - on >= kTuningIn, !is_first, wait);
+    if (!is_first && portfolio.standing && first->second <= due)
+      wait ? warm_watches_.add(wait->whole) : warm_watches_.add_endless();
   }
 }
 
@@ -68,6 +71,7 @@ void WaitFigures::add_age(const recording::Answered& answer) {
 
 void WaitFigures::describe(Result& result) const {
   waits_.describe(result);
+  result["other_wait_s"]["watched_warm"] = warm_watches_.summary(std::chrono::seconds(1));
   result["answer_age_s"] = ages_.summary(std::chrono::seconds(1));
   result["answers_from_old_versions"] = from_old_versions_;
   result["terminals"]["reads_cut_short_by_restarts"] = interrupted_;

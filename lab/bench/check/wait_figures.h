@@ -19,6 +19,7 @@ class WaitFigures {
   const Evidence& evidence_;
   Waits waits_;
   std::map<std::string, std::uint64_t> refusals_;
+  Histogram warm_watches_;  ///< Repeats of a watch that had already been answered once.
   Histogram ages_;
   std::uint64_t from_old_versions_ = 0;
   std::uint64_t interrupted_ = 0;
