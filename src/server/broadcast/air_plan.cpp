@@ -33,6 +33,10 @@ constexpr double kLeastLoopSpeed = 4;
 /// A second of waiting for keys and prices from power-on counts as this many seconds of waiting for the rest.
 /// It is below 1 because the flat disk's period also sets the wait of every first read beyond the cache.
 constexpr double kQuickDiskWeight = 0.8;
+/// No first read waits for either disk if the market fits with this share of the cache to spare. Prices are
+/// then worth more, since a valuation is the main job.
+constexpr double kAmpleHeadroom = 0.125;
+constexpr double kQuickDiskWeightWithHeadroom = 3;
 
 /// The page that has waited longest has yet to air. The margin for that is half of the error that terminals
 /// allow for.
@@ -73,10 +77,10 @@ HistoryPlan plan_history(double cap, const AirLoad& load, double& need) {
 
 /// The square-root rule: a weighted sum of periods is least when each disk's period goes with the root of its
 /// size over its weight. Keys and prices never turn slower than the rest.
-void turn_disks(double air, const ByDisk<double>& bytes, AirPlan& plan) {
+void turn_disks(double air, const ByDisk<double>& bytes, double quick_weight, AirPlan& plan) {
   const double quick = std::max(bytes[kQuickDisk], 1.0);
   const double rest = std::max(bytes[kFlatDisk] + bytes[kRowDisk], 1.0);
-  const double ratio = std::min(std::sqrt(quick / (kQuickDiskWeight * rest)), 1.0);
+  const double ratio = std::min(std::sqrt(quick / (quick_weight * rest)), 1.0);
   const double shortest = seconds(kShortestPeriod);
   const double quick_period = std::max((quick + rest * ratio) / air, shortest);
   const double rest_period = std::max(rest / (air - quick / quick_period), quick_period);
@@ -146,8 +150,15 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
                    std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
                .history = plan_history(history_share(settings, load) * for_shares, load, old_values)};
   const double others = load.models_and_windows + load.hot + old_values + plan.history.repeat_air;
-  turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, plan);
-  plan.outlook = outlook_for(settings, load, plan);
+  const auto turn = [&](double quick_weight) {
+    turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, quick_weight, plan);
+    plan.outlook = outlook_for(settings, load, plan);
+  };
+  turn(kQuickDiskWeight);
+  const double spare =
+      plan.outlook.headroom / (kAmpleHeadroom * static_cast<double>(settings.terminal_cache_bytes));
+  if (spare > 0)
+    turn(kQuickDiskWeight * std::pow(kQuickDiskWeightWithHeadroom / kQuickDiskWeight, std::min(spare, 1.0)));
   return plan;
 }
 

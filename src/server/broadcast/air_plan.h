@@ -44,8 +44,8 @@ struct HistoryPlan {
   bool loops = false;  ///< They are so few that they go round and round, instead of once more after a delay.
 };
 
-/// What a terminal with the cache of the settings can expect. Nothing on air depends on it but repair's
-/// share.
+/// What a terminal with the cache of the settings can expect. The disks' periods depend on it only where the
+/// market fits.
 struct Outlook {
   double room_for_pages = 0;
   double headroom = 0;     ///< What the market could grow by and still fit. Negative if it does not fit.

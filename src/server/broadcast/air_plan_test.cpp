@@ -36,7 +36,17 @@ TEST(AirPlan, TurnsNoDiskFasterThanIsOfUse) {
   }
 }
 
-TEST(AirPlan, DoesNotDependOnTheCache) {
+TEST(AirPlan, TurnsPricesFasterOnlyWhereNoFirstReadPaysForIt) {
+  for (double other = 10e6; other < 60e6; other += 0.25e6) {
+    const AirLoad load = market_of(10e6, other);
+    const AirPlan plan = plan_air({}, load);
+    const AirPlan cramped = plan_air({.terminal_cache_bytes = 1'000'000}, load);
+    const bool faster = plan.periods[kQuickDisk] < cramped.periods[kQuickDisk];
+    EXPECT_EQ(faster, plan.outlook.headroom > 0) << other;
+  }
+}
+
+TEST(AirPlan, DoesNotDependOnACacheThatTheMarketOutgrows) {
   const AirLoad load = market_of(10e6, 60e6);
   EXPECT_EQ(plan_air({.terminal_cache_bytes = 1'000'000}, load).periods, plan_air({}, load).periods);
 }
