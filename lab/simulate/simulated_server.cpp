@@ -1,5 +1,6 @@
 #include "lab/simulate/simulated_server.h"
 
+#include "server/checkpoint/checkpoint_codec.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::lab::simulate {
@@ -10,6 +11,15 @@ constexpr std::size_t kMostMessagesHeld = 20;
 constexpr double kLogQuotaBytes = 4e9;
 /// A server that is behind applies no more than this in one turn.
 constexpr int kMostStepsInTurn = 60;
+
+checkpoint::Checkpoint written_and_read(checkpoint::Snapshot snapshot) {
+  std::vector<Bytes> pieces;
+  checkpoint::encode_checkpoint(std::move(snapshot),
+                                [&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+  auto next = pieces.begin();
+  return checkpoint::decode_checkpoint(
+      [&] { return next == pieces.end() ? std::nullopt : std::optional<ByteView>(*next++); });
+}
 
 }  // namespace
 
@@ -52,7 +62,8 @@ void SimulatedServer::work(Time now, const uplink::Transmitter::Send& send) {
   if (!troubles().runs(now)) return;
   for (const auto& message : std::exchange(mailbox_, {})) message(*this);
   if (room_.log.serves(index_)) commit_time_ = room_.log.commit_time(index_);
-  if (writing_ && now_ >= writing_->first) keep(std::exchange(writing_, std::nullopt)->second);
+  if (writing_ && now_ >= writing_->first)
+    keep(written_and_read(std::exchange(writing_, std::nullopt)->second));
   run_jobs();
   forward_batches();
   run_core(send);

@@ -96,7 +96,7 @@ class SimulatedServer {
   Time applying_until_{};
   Duration commit_time_{};
   std::optional<engine::HeldCheckpoint> held_;
-  std::optional<std::pair<Time, checkpoint::Checkpoint>> writing_;
+  std::optional<std::pair<Time, checkpoint::Snapshot>> writing_;
 
   std::deque<std::pair<Time, std::shared_ptr<const Bytes>>> socket_;
   std::vector<std::function<void(SimulatedServer&)>> mailbox_;

@@ -9,7 +9,7 @@ std::vector<Bytes> seeds() {
   std::vector<Bytes> inputs;
   for (const store::Store& store : {store_testing::loaded_store(3), sample_store()}) {
     Bytes& input = inputs.emplace_back();
-    checkpoint::encode_checkpoint({1, 1, {}, store, {1, 2}},
+    checkpoint::encode_checkpoint(checkpoint::Snapshot({1, 1, {}, store, {1, 2}}),
                                   [&input](ByteView piece) { append_piece(input, piece); });
   }
   return inputs;

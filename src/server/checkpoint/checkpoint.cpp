@@ -56,10 +56,10 @@ std::optional<CheckpointFile> describe(const std::filesystem::path& path) {
 
 }  // namespace
 
-void write_checkpoint(const std::filesystem::path& file, Checkpoint checkpoint) {
+void write_snapshot(const std::filesystem::path& file, Snapshot snapshot) {
   os::CheckedFileWriter writer(file, kFormat, os::kPrivateFile);
   Compressor compress;
-  encode_checkpoint(std::move(checkpoint), [&](ByteView piece) { writer.write(compress(piece)); });
+  encode_checkpoint(std::move(snapshot), [&](ByteView piece) { writer.write(compress(piece)); });
   writer.commit();
 }
 

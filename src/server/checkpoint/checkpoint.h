@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "server/loads/load_state.h"
-#include "server/store/store.h"
+#include "server/store/past_version.h"
 
 namespace kestrel::checkpoint {
 
@@ -17,9 +17,30 @@ struct Checkpoint {
   loads::LoadState loads;  ///< Kept beside the store, since it changes with that and may be as long to write.
 };
 
+/// A checkpoint that is still to be written, once, while its store may go on.
+struct Snapshot {
+  /// The checkpoint's store is bound as PastVersion says.
+  explicit Snapshot(const Checkpoint& checkpoint)
+      : feed(checkpoint.feed),
+        lineage(checkpoint.lineage),
+        time(checkpoint.time),
+        pages(std::make_shared<store::PastVersion>(checkpoint.store)),
+        server_state(checkpoint.server_state),
+        loads(checkpoint.loads) {}
+
+  FeedId feed;
+  Lineage lineage;
+  FeedTime time;
+  std::shared_ptr<store::PastVersion> pages;
+  Bytes server_state;
+  loads::LoadState loads;
+};
+
 /// Replaces `file` atomically and durably, or throws std::system_error and leaves it as it was.
-/// It lets go of each page once that is written, so that a store which shares it need not copy it.
-void write_checkpoint(const std::filesystem::path& file, Checkpoint checkpoint);
+void write_snapshot(const std::filesystem::path& file, Snapshot snapshot);
+inline void write_checkpoint(const std::filesystem::path& file, const Checkpoint& checkpoint) {
+  write_snapshot(file, Snapshot(checkpoint));
+}
 /// Throws FormatError if the file is damaged, and std::system_error if it cannot be read.
 Checkpoint read_checkpoint(const std::filesystem::path& file, const ForEach& for_each = nullptr);
 

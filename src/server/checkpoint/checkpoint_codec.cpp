@@ -99,22 +99,22 @@ std::shared_ptr<store::Page> read_page(Reader in, const Schema& schema, Version 
 
 }  // namespace
 
-void encode_checkpoint(Checkpoint checkpoint, const std::function<void(ByteView)>& write) {
-  const store::Store& store = checkpoint.store;
+void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& write) {
+  store::PastVersion& pages = *snapshot.pages;
   Bytes piece;
   Writer out(piece);
-  out.fixed(checkpoint.feed);
-  out.varint(checkpoint.lineage);
-  out.varint(store.version());
-  out.fixed(checkpoint.time.time_since_epoch().count());
-  out.varint(store.page_count());
-  write_schema(out, store.schema());
-  loads::write_load_state(out, std::exchange(checkpoint.loads, {}));
+  out.fixed(snapshot.feed);
+  out.varint(snapshot.lineage);
+  out.varint(pages.version());
+  out.fixed(snapshot.time.time_since_epoch().count());
+  out.varint(pages.page_count());
+  write_schema(out, pages.schema());
+  loads::write_load_state(out, std::exchange(snapshot.loads, {}));
   write(piece);
-  write(checkpoint.server_state);
-  for (store::PagePointer& page : std::move(checkpoint.store).into_pages()) {
+  write(snapshot.server_state);
+  for (PageNumber number = 0; number < pages.page_count(); ++number) {
     piece.clear();
-    if (page) write_page(out, *std::exchange(page, nullptr));
+    if (const store::PagePointer page = pages.take_page()) write_page(out, *page);
     write(piece);
   }
 }

@@ -7,7 +7,7 @@
 
 namespace kestrel::checkpoint {
 
-void encode_checkpoint(Checkpoint checkpoint, const std::function<void(ByteView)>& write);
+void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& write);
 
 /// Turns a piece as it is stored into the piece that was written. Calls may overlap.
 using Expand = std::function<Bytes(ByteView)>;

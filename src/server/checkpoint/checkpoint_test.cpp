@@ -47,13 +47,15 @@ void expect_equal_pages(const store::Page& page, const store::Page& original) {
 }
 
 TEST(Checkpoint, LetsGoOfEachPageOnceItIsWritten) {
-  store::Store store = loaded_store(800);
-  const std::weak_ptr<const store::Page> first = store.page(0);
-  const std::weak_ptr<const store::Page> last = store.page(store.page_count() - 1);
+  checkpoint::Checkpoint state{.store = loaded_store(800)};
+  const std::weak_ptr<const store::Page> first = state.store.page(0);
+  const std::weak_ptr<const store::Page> last = state.store.page(state.store.page_count() - 1);
+  checkpoint::Snapshot snapshot(state);
+  snapshot.pages->part();
+  state.store = loaded_store(1);
   bool one_without_the_other = false;
-  checkpoint::encode_checkpoint({.store = std::move(store)}, [&](ByteView) {
-    one_without_the_other |= first.expired() && !last.expired();
-  });
+  checkpoint::encode_checkpoint(
+      std::move(snapshot), [&](ByteView) { one_without_the_other |= first.expired() && !last.expired(); });
   EXPECT_TRUE(one_without_the_other);
 }
 

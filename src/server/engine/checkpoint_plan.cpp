@@ -18,10 +18,9 @@ std::uintmax_t log_worth_a_checkpoint(const Gauges& gauges) {
 
 }  // namespace
 
-std::optional<checkpoint::Checkpoint> CheckpointPlan::applied(const StateMachine& state_machine,
-                                                              std::size_t entry_bytes, Version heard,
-                                                              std::atomic<bool>& wanted,
-                                                              const Gauges& gauges) {
+std::optional<checkpoint::Snapshot> CheckpointPlan::applied(StateMachine& state_machine,
+                                                            std::size_t entry_bytes, Version heard,
+                                                            std::atomic<bool>& wanted, const Gauges& gauges) {
   bytes_since_ += entry_bytes;
   if (gauges.writing_checkpoint) return std::nullopt;
   if (last_stamp_ == FeedTime()) last_stamp_ = state_machine.time();
@@ -33,9 +32,10 @@ std::optional<checkpoint::Checkpoint> CheckpointPlan::applied(const StateMachine
     last_started_ = gauges.now;
     last_stamp_ = state_machine.time();
     bytes_since_ = 0;
+    unheard_.reset();
     unheard_ = state_machine.snapshot();
   }
-  if (!unheard_ || (!requested && heard < unheard_->store.version())) return std::nullopt;
+  if (!unheard_ || (!requested && heard < unheard_->pages->version())) return std::nullopt;
   return std::exchange(unheard_, std::nullopt);
 }
 

@@ -16,16 +16,15 @@ class CheckpointPlan {
   /// Call after each entry, with what it says was heard. Takes a snapshot when one is due, and gives it once
   /// its version is heard, because a server that starts from a checkpoint cannot replay the reports before
   /// it. While `wanted` is set, the next one is given without that wait.
-  std::optional<checkpoint::Checkpoint> applied(const StateMachine& state_machine, std::size_t entry_bytes,
-                                                Version heard, std::atomic<bool>& wanted,
-                                                const Gauges& gauges);
+  std::optional<checkpoint::Snapshot> applied(StateMachine& state_machine, std::size_t entry_bytes,
+                                              Version heard, std::atomic<bool>& wanted, const Gauges& gauges);
 
  private:
   Duration interval_;
   Instant last_started_;
   FeedTime last_stamp_;  ///< Of the last checkpoint begun or installed, if its lineage had one.
   std::size_t bytes_since_ = 0;
-  std::optional<checkpoint::Checkpoint> unheard_;
+  std::optional<checkpoint::Snapshot> unheard_;
 };
 
 }  // namespace kestrel::engine

@@ -38,7 +38,7 @@ struct Effects {
   bool stop_following = false;    ///< Drop what the log has delivered, and take no more.
   std::optional<Version> follow;  ///< Follow the log after this version.
   std::optional<Version> trim;
-  std::optional<checkpoint::Checkpoint> checkpoint;  ///< Write this, in the background.
+  std::optional<checkpoint::Snapshot> checkpoint;  ///< Write this, in the background.
   std::optional<Errand> errand;
 };
 

@@ -23,7 +23,7 @@ class StateMachine {
   void install(checkpoint::Checkpoint checkpoint);
   /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
   void apply(const sequencer::Entry& entry, Instant alive_at, std::optional<Changes> decoded = std::nullopt);
-  [[nodiscard]] checkpoint::Checkpoint snapshot() const { return state().snapshot(); }
+  [[nodiscard]] checkpoint::Snapshot snapshot() { return state_->snapshot(); }
 
   [[nodiscard]] bool loaded() const { return state_ != nullptr; }
   [[nodiscard]] Lineage lineage() const { return state().lineage(); }

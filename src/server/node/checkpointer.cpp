@@ -64,17 +64,17 @@ bool Checkpointer::install(engine::StateMachine& state_machine, const checkpoint
   return true;
 }
 
-void Checkpointer::start_writing(checkpoint::Checkpoint checkpoint) {
+void Checkpointer::start_writing(checkpoint::Snapshot snapshot) {
   if (writing_.valid()) writing_.get();
   busy_ = true;
-  writing_ = std::async(std::launch::async, &Checkpointer::write, this, std::move(checkpoint));
+  writing_ = std::async(std::launch::async, &Checkpointer::write, this, std::move(snapshot));
 }
 
-void Checkpointer::write(checkpoint::Checkpoint checkpoint) {
+void Checkpointer::write(checkpoint::Snapshot snapshot) {
   const std::filesystem::path folder = config_.checkpoint_folder();
-  const Version version = checkpoint.store.version();
-  const checkpoint::CheckpointFile file{checkpoint.lineage, version,
-                                        checkpoint::checkpoint_path(folder, checkpoint.lineage, version)};
+  const Version version = snapshot.pages->version();
+  const checkpoint::CheckpointFile file{snapshot.lineage, version,
+                                        checkpoint::checkpoint_path(folder, snapshot.lineage, version)};
   try {
     // The one before stays until the new one is whole. A restored one of a later lineage stays too.
     const std::optional<checkpoint::CheckpointFile> before = held();
@@ -83,7 +83,7 @@ void Checkpointer::write(checkpoint::Checkpoint checkpoint) {
         std::filesystem::remove(old.path);
     }
     const Instant began = os::local_now();
-    checkpoint::write_checkpoint(file.path, std::move(checkpoint));
+    checkpoint::write_snapshot(file.path, std::move(snapshot));
     hold(file);
     spdlog::info("checkpoint at version {} took {:.0f} ms", version, 1000 * seconds(os::local_now() - began));
   } catch (const std::system_error& error) {

@@ -22,7 +22,7 @@ class Checkpointer {
   bool fetch(engine::StateMachine& state_machine, std::span<const std::string> servers,
              const std::stop_token& stop);
   /// Returns at once, unless the one before is still being written.
-  void start_writing(checkpoint::Checkpoint checkpoint);
+  void start_writing(checkpoint::Snapshot snapshot);
 
   /// The newest that this process has written or read back whole. What was on disk before it counts for
   /// nothing.
@@ -33,7 +33,7 @@ class Checkpointer {
 
  private:
   bool install(engine::StateMachine& state_machine, const checkpoint::CheckpointFile& file);
-  void write(checkpoint::Checkpoint checkpoint);
+  void write(checkpoint::Snapshot snapshot);
   void hold(const checkpoint::CheckpointFile& file);
 
   const settings::ServerConfig& config_;

@@ -31,8 +31,12 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::o
                                 for_each_);
   }
   const auto write = [&] {
-    if (entry.schema) store.extend_schema(*entry.schema);
-    Replaced replaced = store.apply(changes_, for_each_);
+    if (entry.schema) {
+      part_from_snapshot();
+      store.extend_schema(*entry.schema);
+    }
+    const std::shared_ptr<store::PastVersion> past = snapshot_.lock();
+    Replaced replaced = past ? past->apply(store, changes_, for_each_) : store.apply(changes_, for_each_);
     checkpoint_.loads.apply(entry.loads);
     forget_delisted(replaced, store, checkpoint_.loads.ledger);
     return replaced;
@@ -47,10 +51,22 @@ void CommittedState::apply(const Entry& entry, const AroundWrite& around, std::o
   server_state_.apply(entry);
 }
 
-checkpoint::Checkpoint CommittedState::snapshot() const {
+checkpoint::Checkpoint CommittedState::copy() const {
   checkpoint::Checkpoint copy = checkpoint_;
   copy.server_state = encode_server_state(server_state_);
   return copy;
+}
+
+checkpoint::Snapshot CommittedState::snapshot() {
+  part_from_snapshot();
+  checkpoint::Snapshot snapshot(checkpoint_);
+  snapshot.server_state = encode_server_state(server_state_);
+  snapshot_ = snapshot.pages;
+  return snapshot;
+}
+
+void CommittedState::part_from_snapshot() {
+  if (const std::shared_ptr<store::PastVersion> past = snapshot_.lock()) past->part();
 }
 
 }  // namespace kestrel::sequencer

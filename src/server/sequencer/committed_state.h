@@ -14,6 +14,9 @@ class CommittedState {
 
   /// Throws FormatError if the checkpoint's server state cannot be read.
   explicit CommittedState(checkpoint::Checkpoint checkpoint, ForEach for_each = nullptr);
+  ~CommittedState() { part_from_snapshot(); }
+  CommittedState(const CommittedState&) = delete;
+  CommittedState& operator=(const CommittedState&) = delete;
 
   /// Moves to the next version. Throws FormatError if the entry does not fit, and must then not be used
   /// again.
@@ -21,7 +24,9 @@ class CommittedState {
   void apply(const Entry& entry, const AroundWrite& around = nullptr,
              std::optional<Changes> decoded = std::nullopt);
   /// Cheap, since it shares the store's pages.
-  [[nodiscard]] checkpoint::Checkpoint snapshot() const;
+  [[nodiscard]] checkpoint::Checkpoint copy() const;
+  /// For another thread to write. It stays good whatever becomes of this, and costs later versions little.
+  [[nodiscard]] checkpoint::Snapshot snapshot();
 
   [[nodiscard]] Lineage lineage() const { return checkpoint_.lineage; }
   [[nodiscard]] FeedTime time() const { return checkpoint_.time; }
@@ -30,9 +35,12 @@ class CommittedState {
   [[nodiscard]] const ServerState& server_state() const { return server_state_; }
 
  private:
+  void part_from_snapshot();
+
   checkpoint::Checkpoint checkpoint_;  ///< Kept current, but for its server state.
   ServerState server_state_;
   ForEach for_each_;
+  std::weak_ptr<store::PastVersion> snapshot_;
   Changes changes_;  ///< Kept for its memory.
 };
 

@@ -8,6 +8,7 @@
 #include "base/os/thread_pool.h"
 #include "base/record/limits.h"
 #include "format/report_codec/section_codec.h"
+#include "server/store/past_version.h"
 #include "server/store/test_support.h"
 
 namespace kestrel::store_testing {
@@ -58,6 +59,17 @@ void expect_changes_are_stamped(const store::Store& before, const store::Store& 
       EXPECT_EQ(page->columns[field++]->size(), page->slot_count());
     }
   }
+}
+
+void expect_same_page(const store::Page* page, const store::Page* expected, Version version) {
+  ASSERT_EQ(page == nullptr, expected == nullptr);
+  if (page == nullptr) return;
+  EXPECT_EQ(page->range, expected->range);
+  for (std::size_t field = 0; field < expected->columns.size(); ++field)
+    EXPECT_TRUE(*page->columns.at(field) == *expected->columns[field]);
+  for (std::size_t group = 0; group < expected->changed_at.size(); ++group)
+    EXPECT_TRUE(page->changed_at.at(group) == expected->changed_at[group] ||
+                page->changed_at[group] == version);
 }
 
 class ModelTest : public testing::TestWithParam<unsigned> {
@@ -152,6 +164,55 @@ TEST_P(ModelTest, StoreEqualsAMapOfRowsAtEveryVersion) {
     EXPECT_TRUE(contents(snapshot) == model_before);
     expect_changes_are_stamped(snapshot, store);
   }
+}
+
+TEST_P(ModelTest, APastVersionGivesItsPagesWhateverFollows) {
+  store::Store store = loaded_store(3000);
+  for (int round = 0; round < 12 && !HasFailure(); ++round) {
+    const store::Store expected = store;
+    store::PastVersion past(store);
+    ASSERT_EQ(past.page_count(), expected.page_count());
+    for (PageNumber number = 0; number < past.page_count(); ++number) {
+      for (std::size_t versions = below(3); versions > 0; --versions) {
+        Batch batch = random_batch(round % 4 == 3);
+        // Most versions only edit, so that pages have several to take back before they are reshaped.
+        if (below(8) != 0) {
+          std::erase_if(batch.commands, [&](const Command& command) {
+            return command.kind == Command::Kind::kDelete || !store.find(command.key);
+          });
+        }
+        store::Planner planner(store);
+        planner.add(batch);
+        past.apply(store, planner.plan().changes, pool_.as_for_each());
+      }
+      if (below(100) == 0) past.part();
+      expect_same_page(past.take_page().get(), expected.peek(number), expected.version());
+    }
+  }
+}
+
+TEST(PastVersion, MakesTheStoreCopyNoColumnUntilItHasKeptTooMuch) {
+  constexpr std::size_t kRecords = 1000;
+  store::Store store = loaded_store(kRecords);
+  store::PastVersion past(store);
+  const auto column = [&] { return store.peek(0)->columns[kBid].get(); };
+  const Column* const first = column();
+  std::int64_t versions = 0;
+  while (column() == first && versions < 10'000)
+    past.apply(store,
+               {.edits = {{.id = store.find(numbered_key(0)).value(), .field = kBid, .value = ++versions}}});
+  EXPECT_GT(versions, kRecords / 2);
+  EXPECT_LT(versions, kRecords * 2);
+  EXPECT_EQ(past.take_page()->row(0)[kBid], Value(std::int64_t{0}));
+}
+
+TEST(PastVersion, GivesNoPageOfAStoreThatAVersionHasRuined) {
+  store::Store store = loaded_store(10);
+  store::PastVersion past(store);
+  const Changes misfit{
+      .edits = {{.id = 0, .field = kBid, .value = std::int64_t{7}}, {.id = 200, .field = kBid}}};
+  EXPECT_THROW(past.apply(store, misfit), FormatError);
+  EXPECT_THROW(past.take_page(), FormatError);
 }
 
 TEST(SharedWork, ThreadsMakeTheSameVersionAsOneDoes) {

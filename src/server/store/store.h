@@ -30,10 +30,6 @@ class Store {
   [[nodiscard]] const Page* peek(PageNumber number) const {
     return number < pages_.size() ? pages_[number].get() : nullptr;
   }
-  /// Gives up the pages, by number, so that they can be let go one at a time.
-  [[nodiscard]] std::vector<PagePointer> into_pages() && {
-    return {std::make_move_iterator(pages_.begin()), std::make_move_iterator(pages_.end())};
-  }
   /// The live page whose range holds `key`.
   [[nodiscard]] PageNumber page_for(std::string_view key) const;
   [[nodiscard]] Directory::Found pages_for(std::span<const std::string_view> keys) const {

@@ -39,7 +39,7 @@ void apply_log(const cluster::StoredLog& log, checkpoint::Checkpoint& state,
     }
     committed.apply(sequencer::decode_entry(*bytes));
   }
-  state = committed.snapshot();
+  state = committed.copy();
 }
 
 }  // namespace
