@@ -1,4 +1,5 @@
 // `kestrel serve`: runs one server until it is told to stop.
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -19,6 +20,14 @@ sigset_t block_signals() {
   return signals;
 }
 
+/// A large version needs about 10 MB for some milliseconds. By default the allocator gives that back each
+/// time, and the page faults then slow a server down just when it is behind. Call before any thread starts.
+void keep_freed_memory() {
+  constexpr int kLargestBlockKept = 32 << 20;
+  mallopt(M_MMAP_THRESHOLD, kLargestBlockKept);  // NOLINT(concurrency-mt-unsafe)
+  mallopt(M_TOP_PAD, 2 * kLargestBlockKept);     // NOLINT(concurrency-mt-unsafe)
+}
+
 struct Serve {
   std::filesystem::path file;
 
@@ -31,6 +40,7 @@ struct Serve {
 
   [[nodiscard]] int run() const {
     const sigset_t signals = block_signals();
+    keep_freed_memory();
     const settings::ServerConfig config = settings::load_server_config(file);
     admin::renew_lone_lineage(config);
     node::Server running(config);
