@@ -5,8 +5,9 @@
 namespace kestrel::broadcast {
 namespace {
 
-/// Each piece of work takes at least this long of its disk's air, so that few threads are woken.
-constexpr Duration kLeastWork = std::chrono::milliseconds(10);
+/// Each piece of work takes at least this long of its disk's air, so that few threads are woken, and
+/// enough pages are coded side by side.
+constexpr Duration kLeastWork = std::chrono::milliseconds(25);
 
 /// About the most that a slow link has on their way, where that is more than a sector of the disk.
 constexpr PageNumber kPagesInFlight = 4;
@@ -126,7 +127,7 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
       bytes += sizes_.of(group, slice.page) *
                static_cast<double>(std::min<std::size_t>(slice.end_slot, slots) - slice.first_slot) /
                static_cast<double>(slots);
-      Bytes known =
+      std::vector<CodedSlice> known =
           known_.find(coders.try_emplace(group, store_, models_, group).first->second, *page, slice);
       parts.push_back({group, std::move(page), slice, std::move(known)});
     }
@@ -175,7 +176,7 @@ void PageDisks::coded(ByteView frame) {
   const auto* page = std::get_if<wire::PageFrame>(&parsed.value());
   if (page == nullptr) return;
   sizes_.measure(*page, frame.size());
-  known_.note(*page, store_.peek(page->page));
+  known_.note(*page);
 }
 
 void PageDisks::sent(GroupIndex group, PageNumber page) {

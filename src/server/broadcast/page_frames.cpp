@@ -48,7 +48,7 @@ void code_whole_pages(const GroupCoder& coder, std::span<SliceToWrite> slices) {
   for (SliceToWrite& each : slices) {
     if (each.group != coder.group || !each.known.empty() || !is_whole(*each.page, each.slice)) continue;
     pages.push_back({columns_of(*each.page, coder.fields), each.page->keys()});
-    places.push_back(&each.known);
+    places.push_back(&each.known.emplace_back(CodedSlice{each.slice}).bytes);
   }
   for (std::size_t at = 0; Bytes & coded : coder.codec.encode_all(pages)) *places[at++] = std::move(coded);
 }
@@ -95,8 +95,11 @@ std::vector<Bytes> write_slices(const std::map<GroupIndex, GroupCoder>& coders, 
                                 std::vector<SliceToWrite> slices) {
   for (const auto& [group, coder] : coders) code_whole_pages(coder, slices);
   std::vector<Bytes> frames;
-  for (const SliceToWrite& each : slices)
-    write_slice(coders.at(each.group), version, *each.page, each.slice, each.known, frames);
+  for (auto& [group, page, slice, known] : slices) {
+    if (known.empty()) known.push_back({slice});
+    for (const CodedSlice& part : known)
+      write_slice(coders.at(group), version, *page, part.slice, part.bytes, frames);
+  }
   return frames;
 }
 

@@ -28,12 +28,17 @@ struct Slice {
   std::uint16_t end_slot = kSlotsPerPage;
 };
 
+struct CodedSlice {
+  Slice slice;
+  Bytes bytes;
+};
+
 /// A slice as its page stood when the work was given out.
 struct SliceToWrite {
   GroupIndex group = 0;
   store::PagePointer page;
   Slice slice;
-  Bytes known;  ///< Its coded bytes, if they are at hand.
+  std::vector<CodedSlice> known;  ///< Its coding, in one part or several, if that is at hand.
 };
 
 /// A frame for each in turn, or several for one that turns out to be too large. The slices of a group are
