@@ -231,6 +231,18 @@ TEST_F(Crowded, ASmallWatchOutlivesAnEarlierWatchThatIsTooLarge) {
   EXPECT_EQ(rig.pending.condition, core::Condition::kRefused);
 }
 
+TEST(Fade, ThatIsTooLongToRepairCostsAWatchNoTurnOfPagesThatDidNotChange) {
+  Rig rig(noisy_store(kRecords, 500), 1'000'000);
+  tick_prices(rig);
+  const core::ReadId watch = rig.terminal->open({.keys = rig.some_keys(200, kRecords), .watch = true});
+  ASSERT_TRUE(rig.await(watch, 120s));
+  rig.black_out(2 * kLongestRepairWindow);
+  const Instant returned = rig.now;
+  ASSERT_TRUE(rig.await(watch, 120s));
+  EXPECT_GT(rig.status().gaps_abandoned, 0U);
+  EXPECT_LT(seconds(rig.now - returned), seconds(rig.status().cycle) / 3);
+}
+
 TEST(Fade, InASmallFeedIsRepairedLongBeforeAPinInsideItExpires) {
   Rig rig(loaded_store(kRecords), 4'000'000, 2'000'000);
   tick_prices(rig, 20);
