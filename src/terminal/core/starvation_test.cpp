@@ -72,12 +72,16 @@ class LatePages : public testing::Test {
     rig.traffic = [this] {
       std::vector<Command> commands;
       const auto version = static_cast<std::int64_t>(rig.store.version());
-      for (const std::string& key : rig.some_keys(100, kKeys))
-        commands.push_back(set_bid(key, 1'000'000 + version));
-      for (const std::string& key : rig.some_keys(8, kKeys))
+      // Bids move by differences, and half of the names never change, so only pages can bring either.
+      for (std::size_t number = 0; number < kKeys * 3 / 4; ++number) {
+        const auto step = static_cast<std::int64_t>(rig.random() >> 24U);
+        commands.push_back(set_bid(numbered_key(number), bids_[number] += step));
+      }
+      for (const std::string& key : rig.some_keys(8, kKeys / 2))
         commands.push_back(set_name(key, noise(rig.random, 500)));
       // Every page has keys that come and go, and the last quarter's come back in other slots.
-      commands.push_back(delete_key(numbered_key(kKeys * 3 / 4 + rig.random() % (kKeys / 4))));
+      const std::string moving = numbered_key(kKeys * 3 / 4 + rig.random() % (kKeys / 4));
+      commands.push_back(rig.store.find(moving) ? delete_key(moving) : set_bid(moving, 1));
       const std::string passing = numbered_key(rig.random() % 20 * 50) + "+";
       commands.push_back(version % 2 == 0 ? set_bid(passing, 1) : delete_key(passing));
       return commands;
@@ -97,6 +101,7 @@ class LatePages : public testing::Test {
   Rig rig{noisy_store(kKeys, 100), 200'000};
 
  private:
+  std::array<std::int64_t, kKeys> bids_{};
   std::deque<std::pair<Instant, Bytes>> delayed_;
 };
 
