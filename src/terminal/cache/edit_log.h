@@ -7,49 +7,63 @@ namespace kestrel::core {
 
 class EditLog {
  public:
-  /// It will be given every edit after `since`, and keeps those of the last `reach` versions.
-  EditLog(Version since, Version reach) : since_(since), reach_(reach) {}
+  /// It will be given every edit after `since`.
+  explicit EditLog(Version since) : since_(since) {}
+
+  /// From now on it keeps the edits of at least this many versions.
+  void reach_at_least(Version reach) { reach_ = std::max(reach_, reach); }
 
   /// `place` is the field's in its group.
   void add(Version version, std::size_t place, const Edit& edit) {
     if (version > reach_) since_ = std::max(since_, version - reach_);
-    // A value makes the field's earlier edits needless, so the log holds at most one text for each field.
-    std::erase_if(entries_, [&](const Entry& entry) {
-      return entry.version <= since_ || (entry.place == place && !edit.relative);
-    });
-    entries_.push_back({version, place, edit});
+    // A value makes the field's earlier edits needless, so the log holds at most one for each field.
+    const auto is_needless = [&](const auto& earlier) {
+      return earlier.version <= since_ || (earlier.place == place && !edit.relative);
+    };
+    std::erase_if(values_, is_needless);
+    std::erase_if(differences_, is_needless);
+    if (edit.relative) {
+      differences_.push_back({version, place, std::get<std::int64_t>(edit.value)});
+    } else {
+      values_.push_back({version, place, edit.value});
+    }
   }
 
   /// Brings a copy up to `head`, if it has every edit since the copy's version.
   [[nodiscard]] bool roll_forward(ItemCopy& copy, Version head) const {
     if (copy.version < since_) return false;
-    for (const Entry& entry : entries_) {
-      if (entry.version > copy.version) entry.edit.apply_to(copy.values[entry.place]);
+    for (const Entry<Value>& entry : values_) {
+      if (entry.version > copy.version) copy.values[entry.place] = entry.value;
+    }
+    for (const Entry<std::int64_t>& entry : differences_) {
+      if (entry.version > copy.version)
+        Edit{.relative = true, .value = entry.value}.apply_to(copy.values[entry.place]);
     }
     copy.version = head;
     return true;
   }
 
-  void reach_at_least(Version reach) { reach_ = std::max(reach_, reach); }
-
   [[nodiscard]] std::size_t memory_bytes() const {
-    std::size_t bytes = sizeof(*this) + entries_.size() * sizeof(Entry);
-    for (const Entry& entry : entries_) {
-      if (const auto* text = std::get_if<std::string>(&entry.edit.value)) bytes += text->size();
+    std::size_t bytes = sizeof(*this) + differences_.size() * sizeof(Entry<std::int64_t>);
+    for (const Entry<Value>& entry : values_) {
+      const auto* text = std::get_if<std::string>(&entry.value);
+      bytes += sizeof(entry) + (text != nullptr ? text->size() : 0);
     }
     return bytes;
   }
 
  private:
+  template <typename Content>
   struct Entry {
-    Version version = 0;
-    std::size_t place = 0;
-    Edit edit;
+    Version version : 48 = 0;
+    std::uint64_t place : 16 = 0;
+    Content value{};
   };
 
   Version since_;
-  Version reach_;
-  std::vector<Entry> entries_;
+  Version reach_ = 0;
+  std::vector<Entry<Value>> values_;
+  std::vector<Entry<std::int64_t>> differences_;  ///< All are later than their field's value.
 };
 
 }  // namespace kestrel::core

@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t kEarlierBytes = 112;
 /// An item's log reaches back this many times as far as a copy has been late.
-constexpr Version kLogReachInLags = 4;
+constexpr Version kLogReachInLags = 2;
 
 /// Passes over what write_value() wrote.
 void skip_value(Reader& in) {
@@ -105,7 +105,7 @@ std::vector<ItemPlace> TrackedItems::lacking(GroupIndex group, RecordId first, R
 
 bool TrackedItems::roll_by_log(ItemCopy& copy) {
   const Version head = rings_[section_of(copy.group)].head();
-  EditLog& log = logs_.try_emplace({copy.id, copy.group}, head, 0).first->second;
+  EditLog& log = logs_.try_emplace({copy.id, copy.group}, head).first->second;
   log.reach_at_least(kLogReachInLags * (head - copy.version));
   return log.roll_forward(copy, head);
 }
