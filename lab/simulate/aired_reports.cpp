@@ -14,7 +14,7 @@ void AiredReports::hear(const wire::Block& block, Time now) {
 
 void AiredReports::hear(ByteView datagram, Time now) {
   const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
-  if (wire::channel_of(packet.block) == wire::Channel::kRepair &&
+  if (packet.shape.data == 0 && wire::channel_of(packet.block) != wire::Channel::kBulk &&
       receiver_.take(wire::RowPacket{packet.block, packet.shard}, Instant(now)))
     read_streams(now);
 }

@@ -14,7 +14,7 @@ class AiredReports {
   explicit AiredReports(Lineage lineage) : lineage_(lineage) {}
 
   void hear(const wire::Block& block, Time now);
-  /// Takes it if it is a repair packet.
+  /// Takes it if it is a row or a sum of the reports.
   void hear(ByteView datagram, Time now);
   [[nodiscard]] bool has_repaired(Version version) const;
 

@@ -22,7 +22,7 @@ void AirLine::carry(const std::vector<Bytes>& air, Time now, InFlight& in_flight
     const auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
     const wire::Channel channel = wire::channel_of(packet.block);
     if (now < forging_end_ && packet.shape.data == 0) {
-      for (std::size_t left = dice_.count(1, channel == wire::Channel::kRepair ? 50 : 2); left > 0; --left)
+      for (std::size_t left = dice_.count(1, channel == wire::Channel::kBulk ? 2 : 50); left > 0; --left)
         in_flight.emplace(now + delay_, forged(packet));
     }
     if (loses(now) || (now < block_end_ && channel == blocked_)) continue;

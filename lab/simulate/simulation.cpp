@@ -112,6 +112,7 @@ class Run {
     for (const auto& [name, count] : exchange_.publishing().tally()) result_.tally[name] += count;
     for (auto& site : sites_) site->finish(now_);
     result_.tally["models retrained"] += exchange_.tap().retrainings();
+    result_.tally["rows of large reports"] += exchange_.tap().report_rows();
     if (exchange_.tap().heard_row_disk()) ++result_.tally["runs in which a group airs as rows"];
     if (market_ == Market::kVast) ++result_.tally["runs on a vast market"];
     result_.tally["takeovers"] += exchange_.takeovers() - 1;

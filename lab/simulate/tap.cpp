@@ -9,12 +9,13 @@ bool Tap::hear(ByteView datagram, Time now, const repair::AirReceiver::OnBlock& 
     largest = std::max(largest, packet->shape.data * packet->shard.size());
   }
   bool any = false;
-  receiver_.receive(datagram, Instant(now), [&](const wire::Block& block) {
-    any = true;
-    note(block, now);
-    if (pass_on) pass_on(block);
-  });
-  return any;
+  const std::optional<wire::RowPacket> row =
+      receiver_.receive(datagram, Instant(now), [&](const wire::Block& block) {
+        any = true;
+        note(block, now);
+        if (pass_on) pass_on(block);
+      });
+  return any || (row && note(*row));
 }
 
 void Tap::advance(Time now) { receiver_.expire(Instant(now)); }
@@ -31,6 +32,7 @@ void Tap::note(const wire::Block& block, Time arrival) {
   if (block.label.lineage > lineage_) {
     lineage_ = block.label.lineage;
     parts_.clear();
+    awaited_.clear();
     whole_.clear();
     newest_report_ = 0;
     beacon_time_.reset();
@@ -45,23 +47,45 @@ void Tap::note(const wire::Block& block, Time arrival) {
     std::size_t& largest = largest_frame_[page ? wire::lane_of(page->group) : wire::kLooseLane];
     largest = std::max(largest, block.payload.size());
   }
+  rows_follow_ = false;
   for (Reader payload(block.payload); !payload.done();) {
-    if (const auto frame = wire::read_frame(payload)) note(*frame);
+    if (const auto frame = wire::read_frame(payload)) note(*frame, block.label.epoch);
   }
 }
 
-void Tap::note(const wire::ReportFrame& report) {
-  BySection<Parts>& sections = parts_[report.version];
-  Parts& parts = sections[report.section];
+void Tap::note(const wire::ReportFrame& report, Epoch epoch) {
   largest_report_[report.section] = std::max<std::size_t>(largest_report_[report.section], report.size);
-  if (parts.starts.insert(report.at).second) parts.bytes += report.bytes.size();
-  parts.whole = parts.bytes == report.size;
-  if (!std::ranges::all_of(sections, &Parts::whole)) return;
-  whole_.insert(report.version);
-  if (beacon_time_) newest_report_ = std::max(newest_report_, report.version);
+  if (beacon_time_ && !rows_follow_) newest_report_ = std::max(newest_report_, report.version - 1);
+  rows_follow_ = rows_follow_ || report.rows.bytes > 0;
+  note_bytes(report, {report.at, static_cast<std::uint32_t>(report.bytes.size())});
+  wire::ReportFrame bare = report;
+  bare.rows = {};
+  for (std::uint32_t place = 0; place < report.row_count(); ++place) {
+    awaited_[wire::block_id(epoch, wire::Channel::kReport, report.rows.first_number + place)] = {
+        bare, report.row(place), report.digest(place)};
+  }
 }
 
-void Tap::note(const wire::Frame& frame) {
+bool Tap::note(const wire::RowPacket& packet) {
+  const auto row = awaited_.find(packet.id);
+  if (row == awaited_.end() || row->second.digest != wire::short_digest_of(packet.row)) return false;
+  note_bytes(row->second.report, row->second.place);
+  awaited_.erase(row);
+  ++report_rows_;
+  return true;
+}
+
+void Tap::note_bytes(const wire::ReportFrame& report, wire::ReportFrame::Row place) {
+  BySection<Parts>& sections = parts_[report.version];
+  Parts& parts = sections[report.section];
+  parts.bytes.add(boost::icl::interval<std::uint32_t>::right_open(place.at, place.at + place.size));
+  parts.whole = parts.bytes.size() == report.size;
+  if (!std::ranges::all_of(sections, &Parts::whole)) return;
+  whole_.insert(report.version);
+  while (beacon_time_ && whole_.contains(newest_report_ + 1)) ++newest_report_;
+}
+
+void Tap::note(const wire::Frame& frame, Epoch epoch) {
   evidence_.note(frame);
   if (const auto* model = std::get_if<wire::ModelFrame>(&frame)) {
     std::set<wire::ModelId>& ids = models_[model->group];
@@ -73,7 +97,7 @@ void Tap::note(const wire::Frame& frame) {
     lag(rows->version);
     heard_row_disk_ = heard_row_disk_ || rows->parts.front().group != kKeyGroup;
   }
-  if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) note(*report);
+  if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) note(*report, epoch);
   if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame);
       beacon != nullptr && beacon->latest >= beacon_time_) {
     beacon_time_ = beacon->latest;

@@ -23,7 +23,7 @@ class Tap {
         lineage_(saved.lineage),
         evidence_(saved.evidence) {}
 
-  /// Says whether the datagram ended a block or a frame, each of which it passes on.
+  /// Says whether the datagram ended a block or a frame, each of which it passes on, or was a report's row.
   bool hear(ByteView datagram, Time now, const repair::AirReceiver::OnBlock& pass_on = nullptr);
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
   void advance(Time now);
@@ -31,7 +31,9 @@ class Tap {
   [[nodiscard]] Lineage lineage() const { return lineage_; }
   /// Whether every part of this version's report has come, in the highest lineage heard. Repair is left out.
   [[nodiscard]] bool has_report(Version version) const { return whole_.contains(version); }
-  /// Of those that came after a beacon. Without a schema a terminal makes nothing of a report.
+  /// The newest that has come whole, or whose time is past because a later one has begun. One that waits
+  /// behind the rows of its own block does not count yet, and nor does any before a beacon. Without a schema
+  /// a terminal makes nothing of a report.
   [[nodiscard]] Version newest_report() const { return newest_report_; }
   [[nodiscard]] Time last_block() const { return last_block_; }
   /// As the newest beacon announced it.
@@ -43,6 +45,8 @@ class Tap {
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// How many models have aired beyond each group's first.
   [[nodiscard]] std::size_t retrainings() const { return retrainings_; }
+  /// How many rows of reports have come after their blocks.
+  [[nodiscard]] std::size_t report_rows() const { return report_rows_; }
   /// Whether rows have aired without their keys, as the hot disk's never do.
   [[nodiscard]] bool heard_row_disk() const { return heard_row_disk_; }
   /// What no receiver can do without: the largest block of each channel, the largest report, and a frame in
@@ -58,18 +62,29 @@ class Tap {
 
   /// The parts of one section of a report that have come.
   struct Parts {
-    std::set<std::uint32_t> starts;
-    std::size_t bytes = 0;
+    boost::icl::interval_set<std::uint32_t> bytes;
     bool whole = false;
+  };
+  /// A row of a report that has been announced, and has not come since.
+  struct AwaitedRow {
+    wire::ReportFrame report;  ///< With no digests.
+    wire::ReportFrame::Row place;
+    wire::ShortDigest digest{};
   };
 
   void note(const wire::Block& block, Time arrival);
-  void note(const wire::Frame& frame);
-  void note(const wire::ReportFrame& report);
+  void note(const wire::Frame& frame, Epoch epoch);
+  void note(const wire::ReportFrame& report, Epoch epoch);
+  /// Says whether the packet is an awaited row.
+  bool note(const wire::RowPacket& packet);
+  void note_bytes(const wire::ReportFrame& report, wire::ReportFrame::Row place);
 
   repair::AirReceiver receiver_;
   Lineage lineage_ = 0;
   std::map<Version, BySection<Parts>> parts_;
+  std::map<wire::BlockId, AwaitedRow> awaited_;
+  bool rows_follow_ = false;  ///< The block that is being read has announced some.
+  std::size_t report_rows_ = 0;
   std::set<Version> whole_;
   Time last_block_{};
   Version newest_report_ = 0;

@@ -27,13 +27,14 @@ class Sender {
   void send_repair(std::size_t index, ByteView row, Instant now) {
     if (index >= repair_.packets.size()) return;
     const auto number = static_cast<std::uint32_t>(repair_.first_number + index);
-    wire::RepairFrame frame{repair_.stream, repair_.windows, number, {repair_.packets[index]}};
+    wire::RepairFrame frame{
+        repair_.stream, repair_.windows, number, {repair_.packets[index]}, repair_.recent};
     if (std::exchange(frame.packets[0].digest, wire::short_digest_of(row)) != frame.packets[0].digest) {
       Bytes payload;
       wire::write_frame(payload, frame);
       send_block(wire::Channel::kReport, 0, payload, now);
     }
-    terminal_.receive(encoder_.encode_row(wire::block_id(kEpoch, wire::Channel::kRepair, number), row), now);
+    terminal_.receive(encoder_.encode_row(frame.id_of(kEpoch, 0), row), now);
   }
 
  private:

@@ -17,6 +17,7 @@ std::vector<Bytes> seeds() {
   const Bytes coded = {1, 2, 3};
   const wire::StreamId stream{1, 2, 500};
   return {written(wire::ReportFrame{stream, kOtherSection, 5, 900, 7, 4, coded}),
+          written(wire::ReportFrame{stream, kFirstSection, 5, 900, 700, 4, {}, {600, 9, Bytes(48)}}),
           written(wire::PageFrame{.version = 5, .page = 1, .model = 9, .range = {"A", "B"}, .coded = coded}),
           written(wire::PageFrame{.group = kFirstGroup, .first_slot = 64, .end_slot = 128, .coded = coded}),
           written(wire::RowsFrame{5, {1, 300}, {{kFirstGroup, 9, coded}}}),

@@ -1,4 +1,5 @@
-// A true stream of reports and its repair, lost, repeated, reordered and forged as the input says.
+// A true stream of reports, in blocks and in rows, and its repair, lost, repeated, reordered and forged as
+// the input says.
 #include <numeric>
 
 #include "format/repair/report_receiver.h"
@@ -23,7 +24,10 @@ struct Row {
 
 struct TrueAir {
   std::deque<Bytes> records;  ///< From version 1.
+  std::deque<Bytes> digests;
   std::vector<std::variant<wire::Frame, Row>> messages;
+
+  [[nodiscard]] std::uint32_t next_number() const { return static_cast<std::uint32_t>(messages.size()); }
 
   void add_report(Version version, wire::StreamOffset offset, ByteView record) {
     for (std::size_t at = 0; at < record.size(); at += kPartBytes) {
@@ -33,16 +37,34 @@ struct TrueAir {
     }
   }
 
-  void add_repair(broadcast::RepairSource& source, std::size_t count) {
-    wire::RepairFrame frame{kStream, {source.window()}, static_cast<std::uint32_t>(messages.size())};
+  void add_rows(Version version, wire::StreamOffset offset, ByteView record) {
+    const auto size = static_cast<std::uint32_t>(record.size());
+    wire::ReportFrame frame{kStream, kFirstSection, version, offset, size, 0, {}, {size, next_number()}};
+    const std::size_t place = messages.size();
+    messages.emplace_back();
+    Bytes& row_digests = digests.emplace_back();
+    for (std::uint32_t index = 0; index < frame.row_count(); ++index) {
+      const ByteView row = record.subspan(frame.row(index).at, frame.row(index).size);
+      Writer(row_digests).raw(wire::short_digest_of(row));
+      messages.emplace_back(
+          Row{wire::block_id(kStream.epoch, wire::Channel::kReport, frame.rows.first_number + index),
+              {row.begin(), row.end()}});
+    }
+    frame.rows.digests = row_digests;
+    messages[place] = frame;
+  }
+
+  void add_repair(broadcast::RepairSource& source, std::size_t count, const wire::RepairWindow& window,
+                  bool recent) {
+    wire::RepairFrame frame{kStream, {window}, next_number(), {}, recent};
     const std::size_t place = messages.size();
     messages.emplace_back();
     while (frame.packets.size() < count) {
-      const wire::BlockId id =
-          wire::block_id(kStream.epoch, wire::Channel::kRepair, frame.first_number + frame.packets.size());
-      auto [row_class, row] = source.make(id);
-      frame.packets.push_back({kFirstSection, row_class, wire::short_digest_of(row)});
-      messages.emplace_back(Row{id, std::move(row)});
+      const repair::RowSum sum{window, recent ? std::uint8_t{0} : source.next_class(),
+                               frame.id_of(kStream.epoch, frame.packets.size())};
+      Bytes row = source.sum(sum);
+      frame.packets.push_back({kFirstSection, sum.row_class, wire::short_digest_of(row)});
+      messages.emplace_back(Row{sum.packet, std::move(row)});
     }
     messages[place] = std::move(frame);
   }
@@ -58,9 +80,11 @@ const TrueAir& true_air() {
       Bytes body(version * version * 31 % 500);
       std::iota(body.begin(), body.end(), version);
       const Bytes& record = air.records.emplace_back(repair::make_record(version, body));
-      air.add_report(version, offset, record);
+      version % 3 == 0 ? air.add_report(version, offset, record) : air.add_rows(version, offset, record);
       source.add(std::exchange(offset, offset + record.size()), record, now);
-      air.add_repair(source, source.advance({30 * kInterval, 1'000'000, 15'000}, now));
+      const std::size_t due = source.advance({30 * kInterval, 1'000'000, 15'000, kInterval}, now);
+      air.add_repair(source, 1, source.recent_window(offset - record.size()), true);
+      air.add_repair(source, due, source.window(), false);
     }
     return air;
   }();

@@ -38,7 +38,7 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
       [&](const recording::RepairAired& repair) { repairs_.push_back(repair); },
       [&](const recording::RepairAnnounced& frame) {
         for (std::uint32_t number = frame.first_number; const std::uint32_t section : frame.sections)
-          vouchers_[{carrier.epoch, number++ % kPacketNumbers}] = {carrier.block, section};
+          vouchers_[{carrier.epoch, number++ % kPacketNumbers, frame.among_rows}] = {carrier.block, section};
       },
       [&](const recording::PageAired& page) { meter_.aired(page, carrier.at); },
       [&](const recording::RowsAired& rows) { meter_.aired(rows, carrier.at); },
@@ -67,18 +67,22 @@ void AirRecord::add_report(const recording::ReportAired& report, const recording
                            Findings& findings) {
   meter_.reported(report.version);
   Section& section = sections_.try_emplace({report.version, report.section}, report.size).first->second;
-  // Parts that overlap without being equal could not be compared, and no sender cuts a report in two ways.
-  const std::pair span(report.begin, report.end);
+  // Parts that overlap without being equal could not be compared. A report is cut in one way for blocks and
+  // in another for rows, and those two are compared by its checksum.
+  const std::tuple span(report.is_row, report.begin, report.end);
   const bool cut_alike = std::ranges::all_of(section.parts, [&](const auto& other) {
-    return other.first == span || other.first.second <= report.begin || other.first.first >= report.end;
+    const auto [is_row, begin, end] = other.first;
+    return other.first == span || is_row != report.is_row || end <= report.begin || begin >= report.end;
   });
+  if (section.checksum == 0) section.checksum = report.checksum;
   Part& part = section.parts.try_emplace(span, report.bytes).first->second;
-  if (section.size != report.size || !cut_alike || part.bytes != report.bytes) {
+  if (section.size != report.size || !cut_alike || part.bytes != report.bytes ||
+      (report.checksum != 0 && report.checksum != section.checksum)) {
     findings.broke(Promise::kNoRewind, carrier.at,
                    fmt::format("version {} aired in two forms", report.version));
     return;
   }
-  part.blocks.push_back(carrier.block);
+  part.blocks.emplace_back(carrier.block, report.is_row ? report.voucher : carrier.block);
   if (newest_.empty() || report.version > newest_.back().version) {
     newest_.push_back({report.version, carrier.at, report.stamp});
   }
@@ -132,9 +136,12 @@ AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t s
   if (aired == sections_.end()) return {.lost_bytes = UINT32_MAX};
   std::vector<std::pair<recording::Time, std::pair<std::uint32_t, std::uint32_t>>> heard;
   for (const auto& [span, part] : aired->second.parts) {
-    for (const std::uint32_t number : part.blocks) {
-      const Block& carrier = blocks_[number];
-      if (keeps(carrier, carrier.aired.packets_needed, losses)) heard.emplace_back(carrier.aired.at, span);
+    const auto is_kept = [&](std::uint32_t number) {
+      return keeps(blocks_[number], blocks_[number].aired.packets_needed, losses);
+    };
+    for (const auto& [carrier, voucher] : part.blocks) {
+      if (is_kept(carrier) && is_kept(voucher))
+        heard.emplace_back(blocks_[carrier].aired.at, std::pair(std::get<1>(span), std::get<2>(span)));
     }
   }
   std::ranges::sort(heard);
@@ -150,7 +157,7 @@ recording::Time AirRecord::repairable(std::uint64_t version, std::uint32_t secti
                                       const Losses& losses) const {
   auto repair = std::ranges::lower_bound(repairs_, first_seen(version), {}, &recording::RepairAired::at);
   for (std::uint64_t heard = 0; repair != repairs_.end(); ++repair) {
-    const auto voucher = vouchers_.find({repair->epoch, repair->number});
+    const auto voucher = vouchers_.find({repair->epoch, repair->number, repair->among_rows});
     if (voucher == vouchers_.end() || voucher->second.section != section || losses.contains(repair->block))
       continue;
     const Block& carrier = blocks_[voucher->second.block];

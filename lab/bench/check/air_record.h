@@ -64,7 +64,7 @@ class AirRecord {
   };
   struct Part {
     workload::Digest bytes = 0;
-    std::vector<std::uint32_t> blocks;
+    std::vector<std::pair<std::uint32_t, std::uint32_t>> blocks;  ///< Each with the one that vouches for it.
   };
   /// The block whose frame announced a repair packet.
   struct Voucher {
@@ -73,8 +73,10 @@ class AirRecord {
   };
   struct Section {
     std::uint32_t size = 0;
-    std::map<std::pair<std::uint32_t, std::uint32_t>, Part> parts;  ///< By where they begin and end.
+    std::map<std::tuple<bool, std::uint32_t, std::uint32_t>, Part>
+        parts;  ///< By whether they are rows, and where they begin and end.
     recording::Time repaired = recording::Time::max();
+    std::uint32_t checksum = 0;
   };
 
   Block& block(std::uint32_t number);
@@ -87,7 +89,8 @@ class AirRecord {
   absl::flat_hash_map<workload::Digest, Packet> packets_;
   std::map<std::pair<std::uint64_t, std::uint32_t>, Section> sections_;  ///< By version and number.
   std::vector<recording::RepairAired> repairs_;
-  absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, Voucher> vouchers_;  ///< By epoch and number.
+  /// By epoch, number and channel.
+  absl::flat_hash_map<std::tuple<std::uint32_t, std::uint32_t, bool>, Voucher> vouchers_;
   std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
   std::uint32_t epoch_ = 0;
   std::uint64_t takeovers_ = 0;

@@ -429,6 +429,22 @@ TEST_F(CheckTest, CountsNoRepairThatWasLostOrUnannouncedOrOfTheOtherSection) {
   expect_only("P5");
 }
 
+TEST_F(CheckTest, CountsARowOnlyWithTheBlockThatVouchesForIt) {
+  std::erase_if(tap, [](const recording::Event& event) {
+    const auto* report = std::get_if<recording::ReportAired>(&event);
+    return report != nullptr && report->version == 41 && report->section == 0;
+  });
+  tap.insert(tap.end(),
+             {recording::PacketAired{kApart, kApart}, recording::BlockAired{kApart, at(41), 1, 1, 1},
+              recording::ReportAired{41, 0, 1, 0, 1, 41, {}, 0, true, 41}});
+  pass_over_41({});
+  EXPECT_EQ(check()["violations"], 0);
+  terminal.emplace_back(recording::PacketsDropped{{41}});
+  expect_only("P5");
+  terminal.back() = recording::PacketsDropped{{kApart}};
+  expect_only("P5");
+}
+
 TEST_F(CheckTest, CountsRepairAgainstAllThatWasLost) {
   air_repair(42.01, 0, 42);
   terminal.insert(terminal.end(), {recording::Readable{at(39), 39}, recording::PacketsDropped{{40, 41}},
@@ -534,6 +550,15 @@ TEST_F(CheckTest, CatchesAVersionThatIsCutInTwoWays) {
                          recording::ReportAired{kVersions + 1, 0, 9, 4, 9, 2}});
   EXPECT_EQ(check()["violations"], 0);
   tap.emplace_back(recording::ReportAired{kVersions + 1, 0, 9, 0, 9, 3});
+  expect_only("P6");
+}
+
+TEST_F(CheckTest, ComparesAReportsRowsWithItsReplayByTheChecksum) {
+  tap.insert(tap.end(), {recording::ReportAired{kVersions + 1, 0, 9, 0, 4, 1, {}, 0, true},
+                         recording::ReportAired{kVersions + 1, 0, 9, 4, 9, 2, {}, 77, true},
+                         recording::ReportAired{kVersions + 1, 0, 9, 0, 9, 3, {}, 77}});
+  EXPECT_EQ(check()["violations"], 0);
+  std::get<recording::ReportAired>(tap.back()).checksum = 78;
   expect_only("P6");
 }
 

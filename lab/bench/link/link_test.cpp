@@ -68,6 +68,31 @@ TEST(Tap, ReadsABlockOfTheProductsWithDataPacketsMissing) {
   EXPECT_THAT(heard, testing::ElementsAre("lineage 5", "version 300", "A to C"));
 }
 
+TEST(Tap, PlacesTheRowsOfALargeReportWhetherTheyComeBeforeTheirBlockOrAfter) {
+  const Bytes digests(3 * sizeof(wire::ShortDigest));
+  const wire::ReportFrame frame{{.row_bytes = 500}, kOtherSection, 300, 400, 900, 0, {}, {900, 7, digests}};
+  Bytes payload;
+  wire::write_frame(payload, frame);
+  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
+  const auto row = [&](std::uint32_t place) {
+    return encoder.encode_row(wire::block_id(4, wire::Channel::kReport, 7 + place),
+                              Bytes(frame.row(place).size));
+  };
+
+  const os::ScratchFolder folder;
+  Tap tap(folder.path() / "tap");
+  for (const Bytes& packet :
+       {row(0), encoder.encode({wire::Channel::kReport, 4}, payload, 0).at(0), row(2), row(1)})
+    tap.hear(as_text(packet), recording::Time(1s));
+  tap.finish({});
+
+  std::vector<std::uint32_t> heard;
+  recording::read_events(folder.path() / "tap", [&](const recording::ReportAired& report) {
+    heard.insert(heard.end(), {report.begin, report.end, report.voucher});
+  });
+  EXPECT_THAT(heard, testing::ElementsAre(0, 100, 1, 600, 900, 1, 100, 600, 1));
+}
+
 TEST(Tap, ReadsTheProductsStampsSlicesAndRepair) {
   const Schema schema{.fields = {{.name = "key"}}, .groups = {{0}}};
   const Commit commit{.version = 300, .time = FeedTime(1'800'000'000s)};

@@ -14,10 +14,8 @@ void RepairSolver::take_block(std::string_view payload, std::uint32_t epoch, rec
   }
 }
 
-void RepairSolver::take_repair(std::string_view row, const recording::RepairAired& packet) {
-  if (reports_.take({wire::block_id(packet.epoch, wire::Channel::kRepair, packet.number), as_bytes(row)},
-                    Instant(packet.at.time_since_epoch())))
-    take_reports(packet.at, true);
+void RepairSolver::take_packet(wire::BlockId id, std::string_view row, recording::Time at) {
+  if (reports_.take({id, as_bytes(row)}, Instant(at.time_since_epoch()))) take_reports(at, true);
 }
 
 void RepairSolver::take_reports(recording::Time at, bool repaired) {

@@ -14,7 +14,8 @@ class RepairSolver {
   explicit RepairSolver(recording::EventWriter& log) : log_(log) {}
 
   void take_block(std::string_view payload, std::uint32_t epoch, recording::Time at);
-  void take_repair(std::string_view row, const recording::RepairAired& packet);
+  /// A row of the reports, or a sum.
+  void take_packet(wire::BlockId id, std::string_view row, recording::Time at);
 
  private:
   void take_reports(recording::Time at, bool repaired);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kPacketHeader = 20;
 constexpr std::size_t kNoFrameBegins = 0xFFFF;
+constexpr std::uint64_t kReport = 1;
 constexpr std::uint64_t kManifest = 9;
 constexpr std::uint32_t kLanes = 3;
 constexpr Duration kLongestRun = std::chrono::milliseconds(50);
@@ -72,24 +73,45 @@ std::string rebuild(std::map<std::size_t, std::string>& shards) {
   return block;
 }
 
-recording::ReportAired read_report(Cursor body) {
-  for (int of_stream_id = 0; of_stream_id < 3; ++of_stream_id) body.varint();
-  recording::ReportAired report;
-  report.section = body.count();
-  report.version = body.varint();
-  body.varint();
-  report.size = body.count();
-  report.begin = body.count();
-  const std::string_view bytes = body.sized();
+/// A report's frame, up to its bytes.
+struct ReportHeading {
+  explicit ReportHeading(Cursor& body) {
+    // The epoch and the serial that name the streams.
+    body.varint();
+    body.varint();
+    row_bytes = body.count();
+    part.section = body.count();
+    part.version = body.varint();
+    offset = body.varint();
+    part.size = body.count();
+    part.begin = body.count();
+  }
+
+  std::uint32_t row_bytes;
+  std::uint64_t offset;
+  recording::ReportAired part;
+};
+
+recording::ReportAired with_bytes(recording::ReportAired report, std::string_view bytes) {
   report.end = report.begin + static_cast<std::uint32_t>(bytes.size());
   report.bytes = workload::digest_text(bytes);
-  if (report.section > 0 || report.begin > 0) return report;
+  if (report.end == report.size && bytes.size() >= 4)
+    report.checksum = static_cast<std::uint32_t>(Cursor(bytes.substr(bytes.size() - 4)).little_endian(4));
+  constexpr std::size_t kLongestBeforeStampEnds = 36;
+  if (report.section > 0 || report.begin > 0 || (report.is_row && bytes.size() < kLongestBeforeStampEnds))
+    return report;
   Cursor record(bytes);
   record.take(4);
   // The version, the coding, the heading's length, and the version again.
   for (int number = 0; number < 4; ++number) record.varint();
   report.stamp = recording::Time(Duration(record.little_endian(8)));
   return report;
+}
+
+void read_report(Cursor body, std::vector<recording::Event>& events) {
+  const ReportHeading heading(body);
+  if (const std::string_view bytes = body.sized(); !bytes.empty())
+    events.emplace_back(with_bytes(heading.part, bytes));
 }
 
 std::string read_page(Cursor body, std::vector<recording::Event>& events) {
@@ -128,15 +150,16 @@ recording::RepairAnnounced read_repair(Cursor body) {
     body.varint();
     body.take(16);
   }
+  announced.among_rows = body.varint() == 1;
   return announced;
 }
 
 /// Gives the frame's use of the air.
 std::string read_frame(std::uint64_t kind, Cursor body, std::vector<recording::Event>& events) {
-  enum : std::uint8_t { kReport = 1, kPage, kRows, kModel, kWindow, kHistory, kBeacon, kRepair };
+  enum : std::uint8_t { kPage = 2, kRows, kModel, kWindow, kHistory, kBeacon, kRepair };
   switch (kind) {
     case kReport:
-      events.emplace_back(read_report(body));
+      read_report(body, events);
       return "reports";
     case kPage:
       return read_page(body, events);
@@ -186,6 +209,7 @@ void Tap::sweep(recording::Time at) {
   if (at < next_sweep_) return;
   next_sweep_ = at + std::chrono::seconds(1);
   std::erase_if(blocks_, [at](const auto& entry) { return at - entry.second.last_heard > kBlockLife; });
+  std::erase_if(report_rows_, [at](const auto& entry) { return at - entry.second.packet.at > kBlockLife; });
 }
 
 void Tap::take_packet(std::string_view packet, recording::Time at) {
@@ -195,11 +219,12 @@ void Tap::take_packet(std::string_view packet, recording::Time at) {
   header.take(4);
   const auto epoch = static_cast<std::uint32_t>(header.little_endian(4));
   const auto number = static_cast<std::uint32_t>(header.little_endian(3));
-  const bool is_repair = header.little_endian(1) == 2;
+  const std::uint64_t channel = header.little_endian(1);
   const auto needed = static_cast<std::uint32_t>(header.little_endian(1));
   header.take(1);
   const std::size_t index = header.little_endian(1);
-  if (is_repair) return take_repair(packet, {.at = at, .epoch = epoch, .number = number});
+  if (channel == 0 && needed == 0) return take_report_row(packet, epoch, number, at);
+  if (channel == 2) return take_repair(packet, {.at = at, .epoch = epoch, .number = number});
   if (needed == 0) return take_row(packet, epoch, number, at);
   if (index >= needed) parity_bytes_ += packet.size() + kIpAndUdpBytes;
 
@@ -224,7 +249,63 @@ void Tap::take_repair(std::string_view packet, recording::RepairAired repair) {
   repair.block = block_count_++;
   repair.bytes = static_cast<std::uint32_t>(packet.size() - kPacketHeader);
   log_.write(repair);
-  solver_.take_repair(packet.substr(kPacketHeader), repair);
+  solver_.take_packet(wire::block_id(repair.epoch, wire::Channel::kRepair, repair.number),
+                      packet.substr(kPacketHeader), repair.at);
+}
+
+void Tap::take_report_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number,
+                          recording::Time at) {
+  ReportRow& row = report_rows_[{epoch, number}];
+  row.bytes = packet.substr(kPacketHeader);
+  row.packet.block = block_count_++;
+  row.packet.at = at;
+  log_.write(recording::PacketAired{workload::digest_text(packet), row.packet.block});
+  record_if_known({epoch, number});
+  solver_.take_packet(wire::block_id(epoch, wire::Channel::kReport, number), packet.substr(kPacketHeader),
+                      at);
+}
+
+void Tap::expect_report_rows(std::string_view body, const recording::BlockAired& block) {
+  Cursor in(body);
+  auto [row_bytes, offset, part] = ReportHeading(in);
+  if (!in.sized().empty()) return;
+  if (row_bytes == 0) throw std::out_of_range("rows of no size");
+  part.is_row = true;
+  part.voucher = block.block;
+  const std::uint64_t end = part.begin + in.varint();
+  for (std::uint32_t number = in.count(); part.begin < end; ++number) {
+    in.take(16);
+    const std::pair id(block.epoch, number % (1U << 24U));
+    ReportRow& row = report_rows_[id];
+    row.part = part;
+    row.packet = {row.packet.block, block.at, 1, block.lineage, block.epoch};
+    record_if_known(id);
+    part.begin += row_bytes - static_cast<std::uint32_t>((offset + part.begin) % row_bytes);
+  }
+}
+
+void Tap::expect_recent_sums(const recording::RepairAnnounced& frame, const recording::BlockAired& block) {
+  for (std::uint32_t place = 0; frame.among_rows && place < frame.sections.size(); ++place) {
+    const std::pair id(block.epoch, (frame.first_number + place) % (1U << 24U));
+    report_rows_[id].is_sum = true;
+    report_rows_[id].packet.at = block.at;
+    record_if_known(id);
+  }
+}
+
+void Tap::record_if_known(std::pair<std::uint32_t, std::uint32_t> id) {
+  const ReportRow& row = report_rows_.at(id);
+  if ((!row.part && !row.is_sum) || row.bytes.empty()) return;
+  frame_bytes_[row.is_sum ? "parity" : "reports"] += row.bytes.size();
+  if (row.is_sum) {
+    log_.write(recording::RepairAired{row.packet.block, row.packet.at,
+                                      static_cast<std::uint32_t>(row.bytes.size()), id.first, id.second,
+                                      true});
+  } else {
+    log_.write(row.packet);
+    log_.write(with_bytes(*row.part, row.bytes));
+  }
+  report_rows_.erase(id);
 }
 
 // The tap loses next to nothing, so it neither solves for a row nor waits for a manifest that is late.
@@ -302,16 +383,22 @@ void Tap::read_block(recording::BlockAired block, std::string_view bytes) {
   seal.take(flags % 2 * 96 + flags / 2 * 16);
   const std::string_view frame_bytes = seal.take(length);
   std::vector<recording::Event> frames;
+  std::vector<std::string_view> reports;
   for (Cursor payload(frame_bytes); payload.more();) {
     const std::uint64_t kind = payload.little_endian(1);
     const std::string_view body = payload.sized();
     const std::string use = read_frame(kind, Cursor(body), frames);
     frame_bytes_[use] += body.size();
+    if (kind == kReport) reports.push_back(body);
     if (kind == kManifest) read_manifest(body, block);
     block.revalidates = block.revalidates || revalidates(use);
   }
   log_.write(block);
   for (const recording::Event& frame : frames) log_.write(frame);
+  for (const std::string_view report : reports) expect_report_rows(report, block);
+  for (const recording::Event& frame : frames) {
+    if (const auto* sums = std::get_if<recording::RepairAnnounced>(&frame)) expect_recent_sums(*sums, block);
+  }
   if (!block.revalidates) solver_.take_block(frame_bytes, block.epoch, block.at);
 }
 
@@ -319,7 +406,7 @@ void Tap::finish(recording::AirTotals totals) {
   end_run();
   totals.unreadable = unreadable_;
   auto uses = frame_bytes_;
-  uses["parity"] = parity_bytes_;
+  uses["parity"] += parity_bytes_;
   std::uint64_t rest = all_bytes_;
   for (const auto& use : uses) rest -= std::min(rest, use.second);
   uses["headers_and_padding"] = rest;

@@ -29,6 +29,14 @@ class Tap {
     std::string lane;  ///< Its name, which is empty for a sum.
     std::uint64_t row = 0;
   };
+  /// A row of a large report, or a sum among those. It is recorded once both it and the block that announces
+  /// it have passed.
+  struct ReportRow {
+    recording::BlockAired packet;
+    std::string bytes;
+    std::optional<recording::ReportAired> part;
+    bool is_sum = false;
+  };
   struct Lane {
     std::uint64_t next_row = UINT64_MAX;
     std::string frames;  ///< From the start of one that is not yet whole.
@@ -37,6 +45,12 @@ class Tap {
   void sweep(recording::Time at);
   void take_packet(std::string_view packet, recording::Time at);
   void take_repair(std::string_view packet, recording::RepairAired repair);
+  void take_report_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number,
+                       recording::Time at);
+  /// Announces the rows that follow a report's frame, if it has no bytes of its own.
+  void expect_report_rows(std::string_view body, const recording::BlockAired& block);
+  void expect_recent_sums(const recording::RepairAnnounced& frame, const recording::BlockAired& block);
+  void record_if_known(std::pair<std::uint32_t, std::uint32_t> id);
   void take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number, recording::Time at);
   void read_row(Lane& lane, std::uint64_t number, std::string_view row);
   void end_run();
@@ -46,7 +60,8 @@ class Tap {
   recording::EventWriter log_;
   RepairSolver solver_{log_};
   std::map<std::string, OpenBlock, std::less<>> blocks_;  ///< By the header's bytes that they have in common.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, Announced> announced_;  ///< By epoch and number.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Announced> announced_;    ///< By epoch and number.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, ReportRow> report_rows_;  ///< Likewise.
   std::map<std::string, Lane> lanes_;
   std::uint64_t lineage_ = 0;                 ///< Of the last of those packets.
   std::optional<recording::BlockAired> run_;  ///< The latest rows and sums, which are recorded together.

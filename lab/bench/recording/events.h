@@ -215,6 +215,7 @@ struct RepairAired {
   std::uint32_t bytes = 0;
   std::uint32_t epoch = 0;
   std::uint32_t number = 0;
+  bool among_rows = false;  ///< It is numbered in the reports' channel.
 };
 /// The tap has one section of a report whole, thanks to repair.
 struct ReportRepaired {
@@ -227,6 +228,7 @@ struct ReportRepaired {
 struct RepairAnnounced {
   std::uint32_t first_number = 0;
   std::vector<std::uint32_t> sections;  ///< Of each packet.
+  bool among_rows = false;
 };
 struct ReportAired {
   std::uint64_t version = 0;
@@ -236,6 +238,10 @@ struct ReportAired {
   std::uint32_t end = 0;
   workload::Digest bytes = 0;
   Time stamp;  ///< The feed's own time for the version. Only in the first section's first part.
+  std::uint32_t checksum = 0;  ///< The section's own, if this part has it.
+  /// The part is one packet, which stands as a block by itself. It is of use only with the block `voucher`.
+  bool is_row = false;
+  std::uint32_t voucher = 0;
 };
 struct PageAired {
   std::uint32_t page = 0;

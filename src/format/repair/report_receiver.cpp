@@ -19,35 +19,74 @@ void ReportReceiver::learn_of(Version version, Instant arrival) {
 
 void ReportReceiver::take(const wire::Frame& frame, const wire::Block& block) {
   if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) {
-    streams_[report->section].take(*report, block.label.epoch, block.arrival);
-    if (report->version > latest_sent_) last_news_ = std::max(last_news_, block.arrival);
-    const bool ends_version = report->section == kSections.back() && report->ends_report();
-    learn_of(ends_version ? report->version : report->version - 1, block.arrival);
+    take(*report, block);
   } else if (const auto* repair = std::get_if<wire::RepairFrame>(&frame)) {
-    measure_rate(*repair, block.arrival);
+    if (!repair->recent) measure_rate(*repair, block.arrival);
     take(*repair, block);
   } else if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
     learn_of(beacon->version, block.arrival);
   }
 }
 
+void ReportReceiver::take(const wire::ReportFrame& frame, const wire::Block& block) {
+  streams_[frame.section].take(frame, block.label.epoch, block.arrival);
+  const Part part{
+      frame.stream,  frame.section,           frame.section == kSections.back() && frame.ends_report(),
+      frame.version, frame.offset + frame.at, frame.offset + frame.end()};
+  if (frame.rows.bytes > 0) expect_rows(frame, part, block);
+  if (frame.version > latest_sent_) {
+    last_news_ = std::max(last_news_, block.arrival);
+    const auto order = [](const Part& each) { return std::tie(each.version, each.section, each.from); };
+    const bool next_block =
+        std::exchange(block_ended_, false) && !arriving_.empty() && order(part) > order(arriving_.back());
+    settle(block.arrival, next_block || arriving_.size() >= wire::kMostRowsInPart);
+    arriving_.push_back(part);
+  }
+  settle(block.arrival);
+}
+
+void ReportReceiver::expect_rows(const wire::ReportFrame& frame, Part part, const wire::Block& block) {
+  std::vector<Vouchers<Role>::Voucher> vouchers;
+  vouchers.reserve(frame.row_count());
+  for (std::size_t place = 0; place < frame.row_count(); ++place) {
+    part.from = frame.offset + frame.row(place).at;
+    part.to = part.from + frame.row(place).size;
+    vouchers.push_back({part, frame.digest(place), static_cast<std::uint16_t>(place)});
+  }
+  rows_.expect(wire::block_id(block.label.epoch, wire::Channel::kReport, frame.rows.first_number),
+               frame.row_count(), std::move(vouchers), block.arrival,
+               std::bind_front(&ReportReceiver::use, this));
+}
+
+void ReportReceiver::settle(Instant now, bool overdue) {
+  auto part = arriving_.begin();
+  for (; part != arriving_.end(); ++part) {
+    const bool waits = !overdue && streams_[part->section].lacks(part->stream, part->from, part->to);
+    learn_of(part->ends_version && !waits ? part->version : part->version - 1, now);
+    if (waits) break;
+  }
+  arriving_.erase(arriving_.begin(), part);
+}
+
 void ReportReceiver::take(const wire::RepairFrame& frame, const wire::Block& block) {
-  BySection<bool> wanted{};
+  block_ended_ = !frame.recent;
+  if (!wants_repair()) sums_.clear();
   for (const Section section : kSections)
-    wanted[section] = streams_[section].take(frame.stream, frame.windows[section]);
-  if (wanted == BySection<bool>{}) return vouchers_.clear();
-  const auto id_at = [&](std::uint16_t place) {
-    return wire::block_id(block.label.epoch, wire::Channel::kRepair, frame.first_number + place);
-  };
-  std::vector<Vouchers<Announced>::Voucher> vouchers;
+    streams_[section].take(frame.stream, frame.windows[section], frame.recent);
+  // A packet among the rows would wait for its voucher if it had none.
+  if (!frame.recent && !wants_repair()) return sums_.clear();
+  std::vector<Vouchers<Role>::Voucher> vouchers;
+  vouchers.reserve(frame.packets.size());
   for (std::uint16_t place = 0; const auto& [section, row_class, digest] : frame.packets) {
-    if (wanted[section])
-      vouchers.push_back(
-          {{frame.stream, section, {frame.windows[section], row_class, id_at(place)}}, digest, place});
+    const RowSum rows{frame.windows[section], row_class, frame.id_of(block.label.epoch, place)};
+    if (streams_[section].wants_repair())
+      vouchers.push_back({Sum{frame.stream, section, rows}, digest, place});
     ++place;
   }
-  vouchers_.expect(id_at(0), frame.packets.size(), std::move(vouchers), block.arrival,
-                   std::bind_front(&ReportReceiver::use, this));
+  (frame.recent ? rows_ : sums_)
+      .expect(frame.id_of(block.label.epoch, 0), frame.packets.size(), std::move(vouchers), block.arrival,
+              std::bind_front(&ReportReceiver::use, this));
+  settle(block.arrival);
 }
 
 void ReportReceiver::measure_rate(const wire::RepairFrame& frame, Instant arrival) {
@@ -68,8 +107,15 @@ std::optional<Duration> ReportReceiver::repair_time(Section section) const {
   return from_seconds(static_cast<double>(*lacking) * recent_seconds_ / recent_packets_[section]);
 }
 
-void ReportReceiver::use(const Announced& announced, const wire::RowPacket& packet) {
-  streams_[announced.section].take(announced.stream, announced.sum, packet.row);
+bool ReportReceiver::use(const Role& role, const wire::RowPacket& packet) {
+  if (const auto* sum = std::get_if<Sum>(&role)) {
+    streams_[sum->section].take(sum->stream, sum->rows, packet.row);
+    return true;
+  }
+  const Part& part = std::get<Part>(role);
+  if (packet.row.size() == part.to - part.from)
+    streams_[part.section].take(part.stream, part.from, packet.row);
+  return part.version <= latest_sent_;
 }
 
 bool ReportReceiver::wants_repair() const {
@@ -77,13 +123,15 @@ bool ReportReceiver::wants_repair() const {
 }
 
 bool ReportReceiver::take(const wire::RowPacket& packet, Instant arrival) {
-  if (!wants_repair()) return false;
-  bool used = false;
-  vouchers_.take(packet, arrival, [&](const Announced& announced, const wire::RowPacket& vouched) {
-    use(announced, vouched);
-    used = true;
+  const bool among_rows = wire::channel_of(packet.id) == wire::Channel::kReport;
+  if (!among_rows && !wants_repair()) return false;
+  bool fills_hole = false;
+  (among_rows ? rows_ : sums_).take(packet, arrival, [&](const Role& role, const wire::RowPacket& vouched) {
+    fills_hole = use(role, vouched);
   });
-  return used;
+  const std::size_t waiting = arriving_.size();
+  settle(arrival);
+  return fills_hole || arriving_.size() < waiting;
 }
 
 }  // namespace kestrel::repair

@@ -1,4 +1,4 @@
-// Both sections' streams, and the repair packets that signed frames have vouched for.
+// Both sections' streams, and the rows and sums that signed frames have vouched for.
 #pragma once
 
 #include "base/record/section.h"
@@ -12,7 +12,8 @@ class ReportReceiver {
  public:
   /// Takes report and repair frames, and a beacon's word on what has been sent. It ignores other frames.
   void take(const wire::Frame& frame, const wire::Block& block);
-  /// It is used only if a frame gives its digest, so a false one does nothing. Says whether it was.
+  /// It is used only if a frame gives its digest, so a false one does nothing. Says whether a report may have
+  /// become whole.
   bool take(const wire::RowPacket& packet, Instant arrival);
   [[nodiscard]] bool wants_repair() const;
 
@@ -24,25 +25,54 @@ class ReportReceiver {
   [[nodiscard]] Instant last_news() const { return last_news_; }
   /// About how long repair needs to bring a section up to date. Nothing if it cannot.
   [[nodiscard]] std::optional<Duration> repair_time(Section section) const;
+  /// Drops the packets that wait for their block.
+  void shed() {
+    rows_.shed(0);
+    sums_.shed(0);
+  }
   /// Without the streams'.
-  [[nodiscard]] std::size_t own_bytes() const { return vouchers_.memory_bytes(); }
+  [[nodiscard]] std::size_t own_bytes() const {
+    return sums_.memory_bytes() + rows_.memory_bytes() + arriving_.capacity() * sizeof(Part);
+  }
 
  private:
-  struct Announced {
+  /// Some bytes of a report.
+  struct Part {
     wire::StreamId stream;
     Section section = kFirstSection;
-    RowSum sum;
+    bool ends_version = false;
+    Version version = 0;
+    wire::StreamOffset from = 0;
+    wire::StreamOffset to = 0;
   };
+  struct Sum {
+    wire::StreamId stream;
+    Section section = kFirstSection;
+    RowSum rows;
+  };
+  using Role = std::variant<Part, Sum>;
   /// Nothing vouches yet for the packets whose frame is waiting for parity, so they must not crowd out pages.
   static constexpr std::size_t kMostVoucherBytes = 48'000;
+  /// Rows wait while their block does, and those of one block may have a frame each.
+  static constexpr std::size_t kMostRowVoucherBytes = 64'000;
 
+  void take(const wire::ReportFrame& frame, const wire::Block& block);
+  void expect_rows(const wire::ReportFrame& frame, Part part, const wire::Block& block);
   void take(const wire::RepairFrame& frame, const wire::Block& block);
   void measure_rate(const wire::RepairFrame& frame, Instant arrival);
-  void use(const Announced& announced, const wire::RowPacket& packet);
+  /// Says whether it may have filled a hole in a version that has been sent.
+  bool use(const Role& role, const wire::RowPacket& packet);
+  /// Counts as sent the parts that have come, in order, or all if they are `overdue`.
+  void settle(Instant now, bool overdue = false);
   void learn_of(Version version, Instant arrival);
 
   BySection<ReportStream> streams_;
-  Vouchers<Announced> vouchers_{kMostVoucherBytes};
+  Vouchers<Role> rows_{kMostRowVoucherBytes};  ///< With the sums over the recent ones.
+  Vouchers<Role> sums_{kMostVoucherBytes};
+  /// The newest block's parts, from the first that lacks rows. Those are not missed until a later block
+  /// comes.
+  std::vector<Part> arriving_;
+  bool block_ended_ = false;
   Version latest_sent_ = 0;
   Instant last_news_;
   /// The packets that recent frames have announced, and the seconds that those took. Both fade with time.

@@ -20,10 +20,11 @@ constexpr Version kWindowVersions = 200;
 struct Aired {
   Epoch epoch = 0;
   std::vector<wire::Frame> frames;
+  std::vector<std::pair<wire::BlockId, Bytes>> rows;
   std::vector<std::pair<wire::BlockId, Bytes>> repair;
 };
 
-/// Sends the first section alone.
+/// Sends one section alone.
 class Sender {
  public:
   explicit Sender(wire::StreamId id) : epoch(id.epoch), id_(id), buffer_(id.row_bytes, 0) {}
@@ -32,31 +33,58 @@ class Sender {
   Aired send(Version version, ByteView record) {
     Aired aired{.epoch = epoch};
     for (std::size_t at = 0; at < record.size(); at += kPartBytes) {
-      aired.frames.emplace_back(wire::ReportFrame{
-          id_, kFirstSection, version, end_, static_cast<std::uint32_t>(record.size()),
-          static_cast<std::uint32_t>(at), record.subspan(at, std::min(kPartBytes, record.size() - at))});
+      wire::ReportFrame frame{id_,
+                              section,
+                              version,
+                              end_,
+                              static_cast<std::uint32_t>(record.size()),
+                              static_cast<std::uint32_t>(at),
+                              record.subspan(at, std::min(kPartBytes, record.size() - at))};
+      if (in_rows) move_to_rows(frame, record, aired);
+      aired.frames.emplace_back(frame);
     }
     starts_.push_back(end_);
     buffer_.write(buffer_.position_of(std::exchange(end_, end_ + record.size())), record);
-    add_repair(aired);
+    if (in_rows) add_repair(aired, true);
+    add_repair(aired, false);
     return aired;
   }
 
   Epoch epoch;
+  Section section = kFirstSection;
+  bool in_rows = false;
+  std::size_t recent_packets = 0;  ///< Over the last two versions.
   std::uint8_t classes = 2;
   std::size_t packets = 6;
   std::size_t window_versions = kWindowVersions;
 
  private:
-  void add_repair(Aired& aired) {
-    const wire::StreamOffset start = starts_[starts_.size() - std::min(starts_.size(), window_versions)];
-    const wire::RepairWindow window{start / id_.row_bytes, end_, classes};
-    wire::RepairFrame frame{.stream = id_, .windows = {window}, .first_number = made_};
-    for (std::size_t count = 0; count < packets; ++count, ++made_) {
-      const RowSum sum{window, static_cast<std::uint8_t>(made_ % classes),
-                       wire::block_id(epoch, wire::Channel::kRepair, made_)};
+  void move_to_rows(wire::ReportFrame& frame, ByteView record, Aired& aired) {
+    frame.rows = {static_cast<std::uint32_t>(std::exchange(frame.bytes, {}).size()), rows_made_};
+    Bytes& digests = digests_.emplace_back();
+    for (std::size_t place = 0; place < frame.row_count(); ++place) {
+      const ByteView row = record.subspan(frame.row(place).at, frame.row(place).size);
+      aired.rows.emplace_back(wire::block_id(epoch, wire::Channel::kReport, rows_made_++),
+                              Bytes(row.begin(), row.end()));
+      Writer(digests).raw(wire::short_digest_of(row));
+    }
+    frame.rows.digests = digests;
+  }
+
+  [[nodiscard]] std::uint64_t first_row_of_last(std::size_t versions) const {
+    return starts_[starts_.size() - std::min(starts_.size(), versions)] / id_.row_bytes;
+  }
+
+  void add_repair(Aired& aired, bool recent) {
+    std::uint32_t& number = recent ? rows_made_ : made_;
+    wire::RepairFrame frame{.stream = id_, .first_number = number, .recent = recent};
+    wire::RepairWindow& window = frame.windows[section];
+    window = recent ? wire::RepairWindow{first_row_of_last(2), end_}
+                    : wire::RepairWindow{first_row_of_last(window_versions), end_, classes};
+    for (std::size_t place = 0; place < (recent ? recent_packets : packets); ++place, ++number) {
+      const RowSum sum{window, static_cast<std::uint8_t>(number % window.classes), frame.id_of(epoch, place)};
       const Bytes& row = aired.repair.emplace_back(sum.packet, sum_rows(buffer_, sum)).second;
-      frame.packets.push_back({kFirstSection, sum.row_class, wire::short_digest_of(row)});
+      frame.packets.push_back({section, sum.row_class, wire::short_digest_of(row)});
     }
     aired.frames.emplace_back(std::move(frame));
   }
@@ -65,6 +93,8 @@ class Sender {
   StreamBuffer buffer_;
   std::vector<wire::StreamOffset> starts_;
   wire::StreamOffset end_ = 0;
+  std::deque<Bytes> digests_;
+  std::uint32_t rows_made_ = 0xFF'FF80;
   std::uint32_t made_ = 0xFF'FF00;  // Packet numbers wrap soon.
 };
 
@@ -87,6 +117,11 @@ class Repair : public testing::Test {
     for (const wire::Frame& frame : aired.frames)
       receiver.take(frame, {.label = {.epoch = aired.epoch}, .arrival = now});
   }
+  void hear_rows(const Aired& aired, double loss = 0) {
+    for (const auto& [id, row] : aired.rows) {
+      if (!chance(loss)) receiver.take(wire::RowPacket{id, row}, now);
+    }
+  }
   void hear_repair(const Aired& aired, double loss = 0) {
     for (const auto& [id, row] : aired.repair) {
       if (!chance(loss)) receiver.take(wire::RowPacket{id, row}, now);
@@ -94,6 +129,7 @@ class Repair : public testing::Test {
   }
   void hear(const Aired& aired) {
     hear_frames(aired);
+    hear_rows(aired);
     hear_repair(aired);
     deliver();
   }
@@ -119,7 +155,7 @@ class Repair : public testing::Test {
     ++delivered;
   }
 
-  ReportStream& stream() { return receiver.stream(kFirstSection); }
+  ReportStream& stream() { return receiver.stream(sender.section); }
   [[nodiscard]] std::size_t missing() const { return bodies.size() - delivered; }
 
   std::mt19937 random{7};  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable on purpose
@@ -141,7 +177,7 @@ TEST_F(Repair, AClearSkyNeedsNoneAndKeepsOnlyTheWindow) {
     ASSERT_FALSE(stream().wants_repair());
   }
   EXPECT_LT(stream().memory_bytes(), kWindowVersions * 350 + 40'000);
-  EXPECT_EQ(receiver.own_bytes(), 0);
+  EXPECT_LT(receiver.own_bytes(), kRowBytes);
 }
 
 TEST_F(Repair, MendsRandomLossWhateverTheSizeOfReports) {
@@ -369,6 +405,116 @@ TEST_F(Repair, NeverDeliversAReportThatFailsItsChecksum) {
   run(22);
   EXPECT_EQ(stream().taken(), bodies.size());
   EXPECT_EQ(missing(), 1);
+}
+
+TEST_F(Repair, AHoleThatLeavesTheWindowUnsolvedIsGivenUpThoughLaterOnesKeepRepairBusy) {
+  least_body = most_body = 1000;
+  sender.packets = 1;
+  run(kWindowVersions);
+  fade(kWindowVersions / 2);
+  const Version after_fade = bodies.size() + 1;
+  for (int round = 0; round < 10; ++round, fade(1)) run(kWindowVersions / 10);
+  EXPECT_GE(stream().taken(), after_fade);
+}
+
+class LargeReports : public Repair {
+ public:
+  LargeReports() {
+    least_body = 5000;
+    most_body = 7000;
+    sender.section = kOtherSection;
+    sender.in_rows = true;
+    sender.recent_packets = 2;
+    sender.packets = 4;
+    run(kWindowVersions);
+  }
+};
+
+// Nine reports in ten lack a row, and the sums are a fifth of the rows.
+TEST_F(LargeReports, CostNoMoreRepairThanTheRowsThatWereLost) {
+  int behind = 0;
+  for (int version = 0; version < 1000; ++version) {
+    const Aired aired = next();
+    hear_frames(aired);
+    hear_rows(aired, 0.07);
+    hear_repair(aired, 0.07);
+    deliver();
+    behind += missing() > 0 ? 1 : 0;
+  }
+  EXPECT_LT(behind, 500);
+  run(5);
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(LargeReports, AreNotMissedUntilALaterBlockComes) {
+  Aired lacking = next();
+  lacking.rows.erase(lacking.rows.begin() + 3);
+  hear_frames(lacking);
+  hear_rows(lacking);
+  EXPECT_EQ(receiver.latest_sent(), stream().taken());
+  hear_frames(next());
+  EXPECT_EQ(receiver.latest_sent(), stream().taken() + 1);
+}
+
+TEST_F(LargeReports, CountAsSentOnceTheirLastRowOrASumHasCome) {
+  for (const std::size_t lost : {0, 1}) {
+    Aired aired = next();
+    aired.rows.resize(aired.rows.size() - lost);
+    hear(aired);
+    EXPECT_EQ(receiver.latest_sent(), bodies.size());
+    EXPECT_EQ(missing(), 0);
+  }
+}
+
+TEST_F(LargeReports, AreMendedByTheRecentSumsWhereTheWindowIsNotKept) {
+  for (int version = 0; version < 100; ++version) {
+    const Position before = stream().cursor();
+    Aired aired = next();
+    aired.rows.erase(aired.rows.begin() + version % 20);
+    hear(aired);
+    ASSERT_EQ(missing(), 0);
+    stream().discard_before(before - kRowBytes);
+  }
+}
+
+TEST_F(LargeReports, MayComeBeforeTheirBlock) {
+  const Aired aired = next();
+  hear_rows(aired);
+  deliver();
+  EXPECT_EQ(missing(), 1);
+  hear_frames(aired);
+  deliver();
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(LargeReports, TakeNoForgedRow) {
+  for (int version = 0; version < 50; ++version) {
+    const Aired aired = next();
+    const auto forge = [&] {
+      for (const auto& [id, row] : aired.rows) {
+        receiver.take(wire::RowPacket{id, noise(row.size())}, now);
+        receiver.take(wire::RowPacket{id + (wire::BlockId{1} << 32U), row}, now);
+        receiver.take(wire::RowPacket{id + 1, noise(8900)}, now);
+      }
+    };
+    forge();
+    hear_frames(aired);
+    forge();
+    hear_rows(aired);
+    deliver();
+    ASSERT_EQ(missing(), 0);
+    ASSERT_LT(receiver.own_bytes(), 128'000);
+  }
+}
+
+TEST_F(LargeReports, AreKnownToBeWholeBehindAHole) {
+  sender.packets = sender.recent_packets = 0;
+  fade(1);
+  const Aired aired = next();
+  hear_frames(aired);
+  EXPECT_FALSE(stream().has_waiting(bodies.size()));
+  hear_rows(aired);
+  EXPECT_TRUE(stream().has_waiting(bodies.size()));
 }
 
 TEST(WindowCode, CoefficientsAreAsDocumented) {

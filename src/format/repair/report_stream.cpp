@@ -28,7 +28,8 @@ void ReportStream::change_stream(const wire::ReportFrame& frame) {
   if (decoder_) decoder->copy_before(cursor_, *decoder_);
   decoder_ = std::move(decoder);
   id_ = frame.stream;
-  window_ = {};
+  window_ = recent_ = {};
+  summed_ = 0;
   starts_.clear();
   damaged_ = false;
   // Otherwise the reports that this receiver lacks may still be at the new stream's start.
@@ -43,30 +44,50 @@ void ReportStream::take(const wire::ReportFrame& frame, Epoch epoch, Instant arr
   epoch_ = std::max(epoch_, epoch);
   const Position start = decoder_->buffer().position_of(frame.offset);
   decoder_->write(start + frame.at, frame.bytes);
-  if (start > cursor_) starts_.try_emplace(frame.version, Start{start, arrival});
+  if (start > cursor_) starts_.try_emplace(frame.version, Start{start, frame.size, arrival});
   if (start == cursor_) advanced_ = arrival;
 }
 
-bool ReportStream::take(const wire::StreamId& id, const wire::RepairWindow& window) {
-  if (!decoder_ || id != id_) return false;
-  window_ = window;
-  if (decoder_->needs(window)) {
-    // Equations about rows that have left the window unsolved would pile up.
-    const std::uint64_t window_bytes = window.end - window.first_row * id_.row_bytes;
-    if (decoder_->equation_bytes() > 3 * window_bytes + kMaxFrameBytes) decoder_->forget_equations();
-    return true;
+void ReportStream::take(const wire::StreamId& id, wire::StreamOffset offset, ByteView bytes) {
+  if (decoder_ && id == id_) decoder_->write(buffer().position_of(offset), bytes);
+}
+
+void ReportStream::take(const wire::StreamId& id, const wire::RepairWindow& window, bool recent) {
+  if (!decoder_ || id != id_) return;
+  if (recent) {
+    recent_ = window;
+    return;
   }
-  // A late frame from a slower line has an older window, which says nothing of the newest holes.
-  if (decoder_->first_missing(cursor_) <= decoder_->buffer().position_of(window.end))
+  // The new window may have rows that are still on their way, so this goes by the last. A late frame from a
+  // slower line has an older one, which says nothing of the newest holes.
+  const bool is_settled = window_.end == summed_ && !decoder_->needs(window_) && !lacks(id, 0, summed_);
+  // Equations about rows that have left the window unsolved would pile up.
+  const std::uint64_t window_bytes = window.end - window.first_row * id_.row_bytes;
+  if (is_settled || decoder_->equation_bytes() > 3 * window_bytes + kMaxFrameBytes)
     decoder_->forget_equations();
-  return false;
+  window_ = window;
+  if (recent_.end < window.end) recent_ = {};
+  summed_ = std::max(summed_, window.end);
 }
 
 void ReportStream::take(const wire::StreamId& id, const RowSum& sum, ByteView packet) {
   if (decoder_ && id == id_) decoder_->add(sum, packet);
 }
 
-bool ReportStream::wants_repair() const { return decoder_ && decoder_->needs(window_); }
+bool ReportStream::wants_repair() const {
+  return decoder_ && (decoder_->needs(window_) || decoder_->needs(recent_));
+}
+
+bool ReportStream::lacks(const wire::StreamId& id, wire::StreamOffset from, wire::StreamOffset to) const {
+  if (!decoder_ || id != id_) return false;
+  return decoder_->first_missing(std::max(buffer().position_of(from), cursor_)) < buffer().position_of(to);
+}
+
+bool ReportStream::has_waiting(Version version) const {
+  const auto start = starts_.find(version);
+  return start != starts_.end() &&
+         decoder_->first_missing(start->second.position) >= start->second.position + start->second.size;
+}
 
 std::optional<std::size_t> ReportStream::packets_lacking() const {
   if (!wants_repair()) return 0;
@@ -96,6 +117,7 @@ std::optional<StreamRecord> ReportStream::next() {
 }
 
 void ReportStream::advance(const StreamRecord& record, Instant now) {
+  if (taken_ == 0 || record.version != taken_ + 1) resumed_ = now;
   taken_ = record.version;
   cursor_ = record.position + record.size;
   advanced_ = now;
@@ -103,8 +125,7 @@ void ReportStream::advance(const StreamRecord& record, Instant now) {
 
 bool ReportStream::repairable() const {
   if (damaged_ || !wants_repair()) return false;
-  const Position missing = decoder_->first_missing(cursor_);
-  return missing >= window_start() || decoder_->is_solving(missing);
+  return decoder_->may_solve(decoder_->first_missing(cursor_), decoder_->needs(window_) ? window_ : recent_);
 }
 
 /// Each skip costs a terminal a pass over all that it holds, and the reports between two are of no use to it.
@@ -119,10 +140,12 @@ void ReportStream::pass_hopeless_holes(Instant now) {
 bool ReportStream::give_up(const Patience& patience, Instant now) {
   while (!starts_.empty() && starts_.begin()->second.position <= cursor_) starts_.erase(starts_.begin());
   if (starts_.empty() || next()) return false;
-  const auto [resumes, noticed] = starts_.begin()->second;
+  const auto [resumes, size, noticed] = starts_.begin()->second;
   const Duration waited = now - std::max(noticed, advanced_);
-  const bool hopeful = now - noticed <= kLateness || (repairable() && waited <= patience.for_repair) ||
-                       (patience.replay_pending && waited <= kLongestWaitForReplay);
+  const bool hopeful =
+      now - noticed <= kLateness ||
+      (advanced_ - resumed_ >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
+      (patience.replay_pending && waited <= kLongestWaitForReplay);
   if (hopeful && !patience.out_of_memory) return false;
   if (patience.out_of_memory) decoder_->forget_equations();
   cursor_ = resumes;

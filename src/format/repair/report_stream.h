@@ -22,6 +22,7 @@ struct Patience {
   Duration for_repair{};        ///< While repair may still bring it.
   bool replay_pending = false;  ///< The servers will send it again.
   bool out_of_memory = false;   ///< Nothing more may be held behind it.
+  Duration least_to_lose{};  ///< A stream that has been unbroken for less than this does not wait for repair.
 };
 
 class ReportStream {
@@ -33,10 +34,15 @@ class ReportStream {
 
   /// `epoch` is that of the frame's block.
   void take(const wire::ReportFrame& frame, Epoch epoch, Instant arrival);
-  /// Says whether this stream wants the repair packets over that window.
-  bool take(const wire::StreamId& id, const wire::RepairWindow& window);
+  /// Takes bytes that have followed their frame.
+  void take(const wire::StreamId& id, wire::StreamOffset offset, ByteView bytes);
+  void take(const wire::StreamId& id, const wire::RepairWindow& window, bool recent);
   void take(const wire::StreamId& id, const RowSum& sum, ByteView packet);
   [[nodiscard]] bool wants_repair() const;
+  /// Whether it still waits for any of these bytes.
+  [[nodiscard]] bool lacks(const wire::StreamId& id, wire::StreamOffset from, wire::StreamOffset to) const;
+  /// Whether it has a report that lies behind a hole.
+  [[nodiscard]] bool has_waiting(Version version) const;
   /// About how many more repair packets will bring it up to date. Nothing if they cannot.
   [[nodiscard]] std::optional<std::size_t> packets_lacking() const;
 
@@ -65,6 +71,7 @@ class ReportStream {
  private:
   struct Start {
     Position position = 0;
+    std::uint32_t size = 0;
     Instant heard;
   };
 
@@ -78,10 +85,13 @@ class ReportStream {
   Epoch epoch_ = 0;  ///< The latest in which that stream has been heard.
   std::unique_ptr<StreamDecoder> decoder_;
   wire::RepairWindow window_;
-  Position cursor_ = 0;  ///< The start of the first report that has not been taken.
+  wire::RepairWindow recent_;
+  wire::StreamOffset summed_ = 0;  ///< The furthest that any window has reached.
+  Position cursor_ = 0;            ///< The start of the first report that has not been taken.
   Version taken_ = 0;
   Instant advanced_;
-  bool damaged_ = false;             ///< The bytes at the cursor are no report.
+  Instant resumed_;       ///< When it took its first report, or the first after some were given up.
+  bool damaged_ = false;  ///< The bytes at the cursor are no report.
   std::map<Version, Start> starts_;  ///< Of the reports past the cursor of which a part has been heard.
 };
 

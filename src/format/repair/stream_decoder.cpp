@@ -70,23 +70,38 @@ void StreamDecoder::substitute(LinearSystem& system) {
   }
 }
 
+std::vector<LinearSystem::Term> StreamDecoder::unknown_terms(const RowSum& sum) const {
+  const auto& [first_row, end, classes] = sum.window;
+  const std::size_t row_bytes = buffer_.row_bytes();
+  std::vector<LinearSystem::Term> terms;
+  for (std::uint64_t row = first_row;; ++row) {
+    row = first_of_class(row_at(first_missing(buffer_.row_start(row))), sum.row_class, classes);
+    if (row * row_bytes >= end) return terms;
+    if (const std::size_t missing =
+            missing_prefix(row, std::min<std::uint64_t>(row_bytes, end - row * row_bytes)))
+      terms.push_back({{row, missing}, coefficient(sum.packet, row)});
+  }
+}
+
 void StreamDecoder::add(const RowSum& sum, ByteView packet) {
   if (packet.size() != buffer_.row_bytes() || !needs(sum.window)) return;
   LinearSystem& system = systems_[{sum.window.classes, sum.row_class}];
   substitute(system);
-  std::vector<LinearSystem::Term> terms;
-  Bytes rest = sum_rows(buffer_, sum, [&](std::uint64_t row, std::size_t bytes) {
-    const std::size_t missing = missing_prefix(row, bytes);
-    if (missing > 0) terms.push_back({{row, missing}, coefficient(sum.packet, row)});
-    return missing;
+  const std::vector<LinearSystem::Term> terms = unknown_terms(sum);
+  if (terms.empty()) return;
+  Bytes rest = sum_rows(buffer_, sum, [next = terms.begin(), &terms](std::uint64_t row, std::size_t) mutable {
+    return next != terms.end() && next->first.row == row ? next++->first.bytes : 0;
   });
   wire::add_multiple(1, packet, rest);
-  if (!terms.empty()) solve(system, terms, std::move(rest));
+  solve(system, terms, std::move(rest));
 }
 
-bool StreamDecoder::is_solving(Position position) const {
-  const auto row = static_cast<std::uint64_t>(position - buffer_.position_of(0)) / buffer_.row_bytes();
-  return std::ranges::any_of(systems_, [&](const auto& system) { return system.second.involves(row); });
+bool StreamDecoder::may_solve(Position position, const wire::RepairWindow& window) const {
+  if (position >= buffer_.row_start(window.first_row)) return true;
+  if (position < buffer_.position_of(0)) return false;
+  return std::ranges::any_of(systems_, [&](const auto& system) {
+    return system.second.depends_only_on(row_at(position), window.first_row);
+  });
 }
 
 std::size_t StreamDecoder::packets_lacking(Position from, Position to) const {

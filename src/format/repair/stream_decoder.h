@@ -25,8 +25,9 @@ class StreamDecoder {
   /// Whether repair over this window has anything to give, and can be used.
   [[nodiscard]] bool needs(const wire::RepairWindow& window) const;
   void add(const RowSum& sum, ByteView packet);
-  /// Whether repair that has already come bears on the byte at this position.
-  [[nodiscard]] bool is_solving(Position position) const;
+  /// Whether the repair that has come, with what may yet come over this window, can bring the byte at a
+  /// position.
+  [[nodiscard]] bool may_solve(Position position, const wire::RepairWindow& window) const;
   /// About how many more packets it takes to fill every hole between two positions.
   [[nodiscard]] std::size_t packets_lacking(Position from, Position to) const;
   void forget_equations() { systems_.clear(); }
@@ -37,8 +38,13 @@ class StreamDecoder {
  private:
   using Stretch = boost::icl::right_open_interval<Position>;
 
+  [[nodiscard]] std::uint64_t row_at(Position position) const {
+    return static_cast<std::uint64_t>(position - buffer_.position_of(0)) / buffer_.row_bytes();
+  }
   /// How many of a row's first `bytes` it takes to include every missing one.
   [[nodiscard]] std::size_t missing_prefix(std::uint64_t row, std::size_t bytes) const;
+  /// The rows of a sum that are not known.
+  [[nodiscard]] std::vector<LinearSystem::Term> unknown_terms(const RowSum& sum) const;
   void solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum);
   /// Tells a system of its unknowns that have come some other way.
   void substitute(LinearSystem& system);

@@ -30,9 +30,9 @@ std::size_t BlockEncoder::data_packets(const BlockLabel& label, std::size_t payl
   return divide_rounding_up(seal_bytes(label) + payload_bytes, full_shard_bytes_);
 }
 
-std::vector<Bytes> BlockEncoder::encode(const BlockLabel& label, ByteView payload,
-                                        std::size_t parity_packets) {
-  const std::size_t data_count = data_packets(label, payload.size());
+std::vector<Bytes> BlockEncoder::encode(const BlockLabel& label, ByteView payload, std::size_t parity_packets,
+                                        std::size_t least_data_packets) {
+  const std::size_t data_count = std::max(data_packets(label, payload.size()), least_data_packets);
   if (data_count + parity_packets > kMaxBlockPackets) throw std::length_error("a block has too many packets");
   const BlockShape shape{static_cast<std::uint8_t>(data_count), static_cast<std::uint8_t>(parity_packets)};
   const std::size_t shard_bytes = shape.data >= kLeastFullSizePackets

@@ -24,7 +24,8 @@ class BlockEncoder {
   /// Data packets, then parity, all of one size. Blocks of three or more data packets use full-size packets,
   /// so that the kernel can send them in batches. Blocks are numbered in each channel. Throws
   /// std::length_error past kMaxBlockPackets.
-  std::vector<Bytes> encode(const BlockLabel& label, ByteView payload, std::size_t parity_packets);
+  std::vector<Bytes> encode(const BlockLabel& label, ByteView payload, std::size_t parity_packets,
+                            std::size_t least_data_packets = 1);
   /// The datagram of a row, or of a sum of rows.
   [[nodiscard]] Bytes encode_row(BlockId id, ByteView row) const;
 

@@ -51,15 +51,21 @@ StreamId read_stream(Reader& in) {
 }
 
 Frame read_report(Reader& in) {
-  const ReportFrame frame{.stream = read_stream(in),
-                          .section = read_section(in),
-                          .version = read_position(in),
-                          .offset = read_position(in),
-                          .size = in.bounded<std::uint32_t>(kMaxSectionBytes),
-                          .at = in.bounded<std::uint32_t>(),
-                          .bytes = in.sized()};
-  if (frame.version == 0 || frame.bytes.empty() || frame.at + frame.bytes.size() > frame.size)
+  ReportFrame frame{.stream = read_stream(in),
+                    .section = read_section(in),
+                    .version = read_position(in),
+                    .offset = read_position(in),
+                    .size = in.bounded<std::uint32_t>(kMaxSectionBytes),
+                    .at = in.bounded<std::uint32_t>(),
+                    .bytes = in.sized()};
+  if (frame.bytes.empty()) {
+    frame.rows.bytes = in.bounded<std::uint32_t>();
+    frame.rows.first_number = in.bounded<std::uint32_t>();
+  }
+  if (frame.version == 0 || frame.end() == frame.at || frame.end() > frame.size)
     throw FormatError("a report's part lies outside it");
+  if (frame.row_count() > kMostRowsInPart) throw FormatError("a report's part has too many rows");
+  frame.rows.digests = in.raw(frame.row_count() * sizeof(ShortDigest));
   return frame;
 }
 
@@ -77,6 +83,7 @@ Frame read_repair(Reader& in) {
     packet.row_class = in.bounded<std::uint8_t>(frame.windows[packet.section].classes - 1U);
     std::ranges::copy(in.raw(packet.digest.size()), packet.digest.begin());
   }
+  frame.recent = in.bounded<std::uint8_t>(1) == 1;
   return frame;
 }
 

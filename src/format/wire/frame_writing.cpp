@@ -30,6 +30,10 @@ void put(Writer& out, const ReportFrame& frame) {
   out.varint(frame.size);
   out.varint(frame.at);
   out.sized(frame.bytes);
+  if (!frame.bytes.empty()) return;
+  out.varint(frame.rows.bytes);
+  out.varint(frame.rows.first_number);
+  out.raw(frame.rows.digests);
 }
 
 void put(Writer& out, const RepairFrame& frame) {
@@ -46,6 +50,7 @@ void put(Writer& out, const RepairFrame& frame) {
     out.varint(packet.row_class);
     out.raw(packet.digest);
   }
+  out.varint(frame.recent ? 1 : 0);
 }
 
 void put(Writer& out, const ManifestFrame& frame) {

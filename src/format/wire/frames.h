@@ -8,6 +8,7 @@
 #include "base/record/schema.h"
 #include "base/record/section.h"
 #include "format/wire/manifest.h"
+#include "format/wire/packet.h"
 #include "format/wire/schema_parts.h"
 
 namespace kestrel::wire {
@@ -28,8 +29,22 @@ struct StreamId {
 
 using StreamOffset = std::uint64_t;
 
-/// A part of one section of one version's report.
+/// Bounds the rows that one frame announces.
+inline constexpr std::size_t kMostRowsInPart = 1024;
+
+/// A part of one section of one version's report. Its bytes are in the frame, or else they follow its block
+/// in packets of their own, cut where the stream's rows end.
 struct ReportFrame {
+  struct Rows {
+    std::uint32_t bytes = 0;
+    std::uint32_t first_number = 0;  ///< Of the first packet. The others follow it.
+    ByteView digests;                ///< One for each packet.
+  };
+  /// The bytes of the report that one of those packets holds.
+  struct Row {
+    std::uint32_t at = 0;
+    std::uint32_t size = 0;
+  };
   StreamId stream;
   Section section = kFirstSection;
   Version version = 0;
@@ -37,8 +52,25 @@ struct ReportFrame {
   std::uint32_t size = 0;   ///< Likewise.
   std::uint32_t at = 0;     ///< Where this part lies in the report.
   ByteView bytes;
+  Rows rows;  ///< Only if it has no bytes.
 
-  [[nodiscard]] bool ends_report() const { return at + bytes.size() == size; }
+  [[nodiscard]] std::size_t end() const { return at + bytes.size() + rows.bytes; }
+  [[nodiscard]] bool ends_report() const { return end() == size; }
+  [[nodiscard]] std::size_t row_count() const {
+    return rows.bytes == 0 ? 0
+                           : (offset + end() - 1) / stream.row_bytes - (offset + at) / stream.row_bytes + 1;
+  }
+  [[nodiscard]] Row row(std::size_t place) const {
+    const StreamOffset start = ((offset + at) / stream.row_bytes + place) * stream.row_bytes;
+    const StreamOffset from = std::max(start, offset + at);
+    return {static_cast<std::uint32_t>(from - offset),
+            static_cast<std::uint32_t>(std::min(start + stream.row_bytes, offset + end()) - from)};
+  }
+  [[nodiscard]] ShortDigest digest(std::size_t place) const {
+    ShortDigest digest{};
+    std::ranges::copy(rows.digests.subspan(place * digest.size(), digest.size()), digest.begin());
+    return digest;
+  }
 };
 
 /// What repair covers of one stream.
@@ -50,7 +82,8 @@ struct RepairWindow {
   bool operator==(const RepairWindow&) const = default;
 };
 
-/// Describes the repair packets that follow its block, and vouches for them.
+/// Describes sums that follow its block, and vouches for them. The last frame of a block of reports is one
+/// that is not `recent`.
 struct RepairFrame {
   struct Packet {
     Section section = kFirstSection;
@@ -61,6 +94,13 @@ struct RepairFrame {
   BySection<RepairWindow> windows;
   std::uint32_t first_number = 0;  ///< Of the first packet. The others follow it.
   std::vector<Packet> packets;
+  /// Its windows have the last few blocks' rows alone, and its packets travel among those.
+  bool recent = false;
+
+  [[nodiscard]] BlockId id_of(Epoch epoch, std::size_t place) const {
+    return block_id(epoch, recent ? Channel::kReport : Channel::kRepair,
+                    first_number + static_cast<std::uint32_t>(place));
+  }
 };
 
 /// One group's fields for a page's slots: all of them, or a slice where those would be too large.

@@ -65,8 +65,8 @@ TEST(Frames, FollowTheDocumentedLayout) {
                                        0x20, 0xAC, 2, 9, 4,   5, 'c',  'o',  'd',  'e',  'd'}));
   EXPECT_EQ(written(frames[5]),
             (Bytes{6, 18, 3, 6, 2, 0, 1, 2, 2, 2, 5, 'c', 'o', 'd', 'e', 'd', 4, 0, 1, 'u'}));
-  Bytes repair{8, 29, 3, 1, 100, 2, 50, 4, 0, 7, 1, 6, 1, 0, 3, 0xAA};
-  repair.resize(repair.size() + 15);
+  Bytes repair{8, 30, 3, 1, 100, 2, 50, 4, 0, 7, 1, 6, 1, 0, 3, 0xAA};
+  repair.resize(repair.size() + 16);
   EXPECT_EQ(written(frames[7]), repair);
   Bytes manifest{9, 54, 2, 100, 50, 4, 40, 2, 5, 0, 0, 0, 1, 0, 7, 8, 6, 1, 3, 9, 2, 2, 0xAA};
   manifest.resize(manifest.size() + 15);
@@ -103,11 +103,27 @@ TEST(Frames, ABodyCutShortIsRefused) {
   }
 }
 
+TEST(Frames, ALargeReportsRowsEndWhereThoseOfItsStreamDo) {
+  const Bytes digests(2 * sizeof(ShortDigest), 0xAA);
+  const Bytes bytes = written(ReportFrame{kStream, kFirstSection, 5, 70, 127, 7, {}, {120, 9, digests}});
+  Bytes documented{1, 43, 3, 1, 100, 0, 5, 70, 127, 7, 0, 120, 9};
+  documented.resize(documented.size() + 2 * sizeof(ShortDigest), 0xAA);
+  EXPECT_EQ(bytes, documented);
+  Reader in(bytes);
+  const auto frame = std::get<ReportFrame>(read_frame(in).value());
+  ASSERT_EQ(frame.row_count(), 2);
+  EXPECT_EQ(std::pair(frame.row(0).at, frame.row(0).size), std::pair(7U, 23U));
+  EXPECT_EQ(std::pair(frame.row(1).at, frame.row(1).size), std::pair(30U, 97U));
+  EXPECT_TRUE(frame.ends_report());
+}
+
 TEST(Frames, ImpossibleValuesAreRefused) {
   for (const Frame& frame : std::vector<Frame>{
            ReportFrame{.stream = kStream, .version = 1, .size = 2, .at = 2, .bytes = as_bytes("x")},
            ReportFrame{.version = 1, .size = 1, .bytes = as_bytes("x")},
            RepairFrame{.stream = kStream, .windows = {{{.classes = 0}}}},
+           ReportFrame{.stream = kStream, .version = 1, .size = 2},
+           ReportFrame{.stream = kStream, .version = 1, .size = 2, .rows = {.bytes = 2}},
            RepairFrame{.stream = kStream, .packets = {{.row_class = 1}}},
            HistoryFrame{.through = 1, .part = 1}, HistoryFrame{.through = 1, .entries = {{1, 64}}},
            HistoryFrame{.through = 2, .parts = 2}, HistoryFrame{.through = 1, .entries = {{2}}},

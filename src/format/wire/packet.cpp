@@ -8,7 +8,7 @@ namespace {
 
 bool is_possible(const AirPacket& packet) {
   const BlockShape& shape = packet.shape;
-  if (shape.data == 0) return channel_of(packet.block) != Channel::kReport;
+  if (shape.data == 0) return true;
   return channel_of(packet.block) != Channel::kRepair && shape.packets() <= kMaxBlockPackets &&
          packet.index < shape.packets();
 }

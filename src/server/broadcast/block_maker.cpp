@@ -12,6 +12,8 @@ constexpr double kReportResidual = 9e-5;
 // Below this rate there are only three a second, and a second packet of parity would take most of the pages'
 // air.
 constexpr double kSlowBitsPerSecond = 256'000;
+/// Rows that their own sums do not mend are not lost, since the next sums cover them too.
+constexpr double kRowsResidual = 5e-3;
 constexpr std::size_t kMostParity = 100;
 /// A manifest that is lost takes its whole run with it. It has as much parity as data, and at least this.
 constexpr std::size_t kLeastManifestParity = 2;
@@ -33,6 +35,9 @@ void BlockMaker::configure(const wire::SigningKey& key, const AirSettings& setti
   for (std::size_t data = 1; data <= wire::kMaxBlockPackets; ++data) {
     report_parity_[data] = static_cast<std::uint8_t>(
         std::min(kMostParity, wire::parity_for(data, settings.design_loss, residual)));
+    // Parity is cut short in a block that is nearly full.
+    recent_sums_[data] = static_cast<std::uint8_t>(std::max<std::size_t>(
+        recent_sums_[data - 1], wire::parity_for(data, settings.design_loss, kRowsResidual)));
   }
 }
 
@@ -71,6 +76,16 @@ SealedPackets BlockMaker::seal(wire::Channel channel, ByteView payload, bool wit
   label_.chained = chained;
   const std::size_t data = encoder_.data_packets(label_, payload.size());
   return {encoder_.encode(label_, payload, parity_of(channel, data)), data};
+}
+
+SealedPackets BlockMaker::seal_before_rows(ByteView payload, bool with_certificate) {
+  label_.channel = wire::Channel::kReport;
+  label_.with_certificate = with_certificate;
+  // A terminal may leave a chained block unchecked for a while, and could not take its rows meanwhile.
+  label_.chained = false;
+  // Parity over two halves takes half the air of copies.
+  const std::size_t data = std::max<std::size_t>(encoder_.data_packets(label_, payload.size()), 2);
+  return {encoder_.encode(label_, payload, report_parity_.at(data), data), data};
 }
 
 }  // namespace kestrel::broadcast

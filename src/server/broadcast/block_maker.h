@@ -31,14 +31,26 @@ class BlockMaker {
   [[nodiscard]] std::size_t capacity(double packets) const;
   /// The share of such a block's air that is payload.
   [[nodiscard]] double efficiency(double packets) const;
+  /// How many sums over the recent rows follow so many rows of reports, in place of parity.
+  [[nodiscard]] std::size_t recent_sums(std::size_t rows) const {
+    return recent_sums_[std::min(rows, recent_sums_.size() - 1)];
+  }
   /// About what the bulk channel's block for a manifest takes.
   [[nodiscard]] double manifest_air(std::size_t payload_bytes) const;
 
   SealedPackets seal(wire::Channel channel, ByteView payload, bool with_certificate, bool chained = false);
+  /// A block of reports whose rows follow it.
+  SealedPackets seal_before_rows(ByteView payload, bool with_certificate);
   [[nodiscard]] Bytes wrap_row(wire::BlockId id, ByteView row) const { return encoder_.encode_row(id, row); }
-  [[nodiscard]] std::uint32_t next_repair_number() const { return repair_packets_; }
-  Bytes wrap_repair(ByteView row) {
-    return wrap_row(wire::block_id(label_.epoch, wire::Channel::kRepair, repair_packets_++), row);
+  /// The id of the next packet that is no block, in the reports' channel or in repair's.
+  [[nodiscard]] wire::BlockId next_id(wire::Channel channel) const {
+    return wire::block_id(label_.epoch, channel,
+                          channel == wire::Channel::kRepair ? report_sums_ : report_rows_);
+  }
+  Bytes wrap_next(wire::Channel channel, ByteView row) {
+    Bytes datagram = wrap_row(next_id(channel), row);
+    ++(channel == wire::Channel::kRepair ? report_sums_ : report_rows_);
+    return datagram;
   }
 
  private:
@@ -50,7 +62,9 @@ class BlockMaker {
   wire::BlockEncoder encoder_;
   std::size_t packet_bytes_ = 0;
   std::array<std::uint8_t, wire::kMaxBlockPackets + 1> report_parity_{};  ///< By the count of data packets.
-  std::uint32_t repair_packets_ = 0;
+  std::array<std::uint8_t, wire::kMaxBlockPackets + 1> recent_sums_{};    ///< By the count of rows.
+  std::uint32_t report_rows_ = 0;
+  std::uint32_t report_sums_ = 0;
 };
 
 }  // namespace kestrel::broadcast

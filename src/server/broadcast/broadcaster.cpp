@@ -121,6 +121,8 @@ struct Broadcaster::Parts {
           std::max(recent_changes[section].per_second(), steady_changes[section].per_second());
       load.lasting[section] = lasting_rate(section);
     }
+    load.usual_reports =
+        lasting_changes[kFirstSection].per_second() + lasting_changes[kOtherSection].per_second();
     // The frame that describes repair is not counted, so there is room for it to spare.
     pace = {pacer.rate() * kReportOverheadShare * std::max(1 - change_rate() / payload_rate(), 0.25),
             report_interval(), maker.capacity(std::min(report_packets, 240.0)), plan_repair(settings, load)};

@@ -14,25 +14,31 @@ constexpr double kLeastShare = 0.004;
 constexpr double kShareOfTheRest = 0.25;
 constexpr double kShareOfTheRestForBursts = 0.5;
 /// A first read that waits this long halves repair's share.
-constexpr double kHalvingWaitSeconds = 15;
+constexpr double kHalvingWaitSeconds = 5;
 // A report that is never mended costs every read all that it has collected. So however long first reads wait,
-// repair outruns what bursts of 1% loss take, and mends a few blocks together before they leave the window.
-// A block is lost whole, and one burst can take the end of one and the start of the next.
-constexpr double kLeastSpeed = 0.08;
+// repair outruns what bursts of loss take, and mends a few blocks together before they leave the window.
+constexpr double kLeastSpeed = 0.12;
 constexpr double kLeastBlocksMended = 3;
+/// Prices wait for nothing but repair, so their section keeps this speed, within this share of the link.
+constexpr double kLeastFirstSpeed = 0.8;
+constexpr double kShareForLeastFirstSpeed = 0.025;
 /// Where reports would fill the air, repair keeps this speed, and publishers are refused the sooner.
 constexpr double kReservedSpeed = 0.2;
 /// The reserve begins once the reports leave less than this many times its full size.
 constexpr double kReserveOnset = 2.5;
 /// The most of repair's air and memory that the first section takes while the other wants some.
 constexpr double kFirstSectionShare = 0.6;
-/// Where reports come faster than their window was sized for, it grows until it can mend a fade of this
-/// length, but to no more than so many times its usual size.
-constexpr double kMendedFadeSeconds = 0.8;
+/// Each window first gets the memory that it takes to mend a fade of this length.
+constexpr double kMendedFadeSeconds = 0.7;
+constexpr double kFirstWindowShare = 0.25;
+/// For that the windows may grow so many times while reports come this much faster than their lasting rate.
 constexpr double kMostWindowGrowth = 2;
-/// A terminal with no room for the market is filled with the last seconds of the air, reports included. The
-/// window may reach back as far as this share of its cache does.
-constexpr double kShareForTheLastSeconds = 0.9;
+constexpr double kGust = 1.5;
+/// A terminal with no room for the market is filled with the last seconds of the air. It keeps the reports
+/// and the pages, which are about this share of the link, and the window may reach back as far.
+constexpr double kKeptShareOfLink = 0.87;
+/// Of the ring, the rest is for the equations.
+constexpr double kWindowsShareOfRing = 0.9;
 constexpr double kMostWindowBytes = kReplayableBytes * 0.9;
 /// Air is spare if the pages turn this often without it. A feed that small has the shortest cycle, so its
 /// snapshots have the least time to wait for repair.
@@ -48,25 +54,55 @@ BySection<double> divide(double amount, const BySection<double>& wanted) {
   return {first, std::min(wanted[kOtherSection], amount - first)};
 }
 
-BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& load) {
-  const double window = seconds(settings.repair_window);
-  const auto cache = static_cast<double>(settings.terminal_cache_bytes);
-  const bool overflows = load.first_read_wait > settings.repair_window;
-  const double ring = overflows ? std::min(cache * kShareForTheLastSeconds / load.link, window) : 0;
-  const double most =
-      std::max(static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes)),
-               std::min((load.lasting[kFirstSection] + load.lasting[kOtherSection]) * ring,
-                        0.5 * static_cast<double>(most_ring_bytes(settings.terminal_cache_bytes))));
-  const auto [first, other] =
-      divide(most, {load.lasting[kFirstSection] * window, load.lasting[kOtherSection] * window});
-  const double spare = (most - first - other) / kSections.size();
-  return {first + spare, other + spare};
+double total(const BySection<double>& amounts) { return amounts[kFirstSection] + amounts[kOtherSection]; }
+
+/// How long first reads wait, less what is due to a gust of updates. That is over before more air for the
+/// pages would shorten it.
+Duration lasting_wait(const RepairLoad& load) {
+  const double calm = std::min((load.usual_reports + 1) / (total(load.reports) + 1), 1.0);
+  return from_seconds(seconds(load.first_read_wait) * calm * calm);
+}
+
+/// For both windows together, outside gusts.
+double usual_window_bytes(const AirSettings& settings, const RepairLoad& load) {
+  const std::size_t cache = settings.terminal_cache_bytes;
+  const double kept =
+      std::min(static_cast<double>(cache) / (load.link * kKeptShareOfLink), seconds(settings.repair_window));
+  const double ring = lasting_wait(load) > settings.repair_window ? total(load.lasting) * kept : 0;
+  return std::max(static_cast<double>(most_repair_window_bytes(cache)),
+                  std::min(ring, kWindowsShareOfRing * static_cast<double>(most_ring_bytes(cache))));
+}
+
+BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& load,
+                               const BySection<double>& air) {
+  BySection<double> bytes{};
+  for (const Section section : kSections) {
+    const double reports = load.reports[section];
+    bytes[section] = reports * kMendedFadeSeconds * (1 + reports / air[section]);
+  }
+  const double usual = usual_window_bytes(settings, load);
+  // Prices keep their window through a gust, if it is small.
+  bytes[kFirstSection] = std::max(
+      bytes[kFirstSection],
+      std::min(load.lasting[kFirstSection] * seconds(settings.repair_window), usual * kFirstWindowShare));
+  const bool gusts = total(load.reports) > total(load.lasting) * kGust;
+  const double cut = std::min(usual * (gusts ? kMostWindowGrowth : 1) / (total(bytes) + 1), 1.0);
+  BySection<double> wanted{};
+  for (const Section section : kSections) {
+    bytes[section] *= cut;
+    wanted[section] = std::max(load.lasting[section] * seconds(settings.repair_window) - bytes[section], 0.0);
+  }
+  const double left = std::max(usual - total(bytes), 0.0);
+  const BySection<double> given = divide(left, wanted);
+  for (const Section section : kSections)
+    bytes[section] += given[section] + (left - total(given)) / kSections.size();
+  return bytes;
 }
 
 /// The air that repair keeps for each byte of reports. It is taken from publishers and not from the disks, so
 /// there is none until the reports leave little more than the reserve itself.
 double reserved_speed(const AirSettings& settings, const RepairLoad& load) {
-  const double reports = load.reports[kFirstSection] + load.reports[kOtherSection];
+  const double reports = total(load.reports);
   const double full = std::min(reports * kReservedSpeed, load.link * settings.repair_share);
   return std::clamp(kReserveOnset * full - (load.link - reports), 0.0, full) / (reports + 1);
 }
@@ -74,7 +110,7 @@ double reserved_speed(const AirSettings& settings, const RepairLoad& load) {
 /// Raises the two sections' air towards the quickest repair, as long as together they stay within `most`.
 void add_spare_air(double most, const AirSettings& settings, const RepairLoad& load, BySection<double>& air) {
   const double speed = seconds(settings.repair_window) / kQuickestRepairSeconds;
-  const double spare = std::max(most - air[kFirstSection] - air[kOtherSection], 0.0);
+  const double spare = std::max(most - total(air), 0.0);
   BySection<double> wanted{};
   for (const Section section : kSections)
     wanted[section] = std::max(load.reports[section] * speed - air[section], 0.0);
@@ -86,44 +122,44 @@ void add_spare_air(double most, const AirSettings& settings, const RepairLoad& l
 
 BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad& load) {
   const BySection<double> speeds{settings.first_repair_speed, settings.other_repair_speed};
-  const BySection<double> memory = window_bytes(settings, load);
+  // Bursts recur, so a window that reaches over the ring is no reason to mend them more slowly.
+  const auto usual_window = static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes));
+  const double burst_speed =
+      kLeastBlocksMended * total(load.reports) * seconds(load.interval) / (usual_window + 1);
+  const double for_bursts = total(load.reports) * burst_speed;
   BySection<double> air{};
   BySection<double> least{};
-  double for_bursts = 0;
   for (const Section section : kSections) {
     const double reports = load.reports[section];
-    // Bursts recur, so a window that reaches over the ring is no reason to mend them more slowly.
-    const double usual_window = std::min(
-        memory[section], static_cast<double>(most_repair_window_bytes(settings.terminal_cache_bytes)));
-    const double burst_speed = kLeastBlocksMended * reports * seconds(load.interval) / (usual_window + 1);
-    for_bursts += reports * burst_speed;
     air[section] = std::max(reports * speeds[section], load.link * kQuietShare);
-    least[section] = std::min(air[section], reports * std::max(kLeastSpeed, burst_speed));
+    least[section] = std::min(
+        air[section], std::max(reports * std::max(kLeastSpeed, burst_speed), load.link * kLeastShare));
   }
-  const double left = load.link - load.reports[kFirstSection] - load.reports[kOtherSection];
+  const double for_prices = std::min({air[kFirstSection], load.reports[kFirstSection] * kLeastFirstSpeed,
+                                      load.link * kShareForLeastFirstSpeed});
+  least[kFirstSection] = std::max(least[kFirstSection], for_prices);
+  const double left = load.link - total(load.reports);
   const double most =
       std::min(load.link * settings.repair_share,
                std::max(left * kShareOfTheRest, std::min(for_bursts, left * kShareOfTheRestForBursts)));
   const double usual =
-      load.link * settings.repair_share / (1 + seconds(load.first_read_wait) / kHalvingWaitSeconds);
+      load.link * settings.repair_share / (1 + seconds(lasting_wait(load)) / kHalvingWaitSeconds);
   least = divide(most, least);
   for (const Section section : kSections) air[section] -= least[section];
-  air = divide(std::max(std::min(most, usual) - least[kFirstSection] - least[kOtherSection], 0.0), air);
+  const double part = std::clamp((std::min(most, usual) - total(least)) / (total(air) + 1e-9), 0.0, 1.0);
 
   const double reserved = reserved_speed(settings, load);
   for (const Section section : kSections)
-    air[section] =
-        std::max({least[section] + air[section], load.link * kLeastShare, load.reports[section] * reserved});
+    air[section] = std::max(
+        {least[section] + part * air[section], load.link * kLeastShare, load.reports[section] * reserved});
   add_spare_air(std::min(most, left - load.market_bytes / seconds(kAmpleTurn)), settings, load, air);
 
+  const BySection<double> memory = window_bytes(settings, load, air);
   BySection<RepairPlan> plans;
   for (const Section section : kSections) {
-    const double reports = load.reports[section];
-    const bool gusts = reports > load.lasting[section] * kMostWindowGrowth;
-    const double for_fade = gusts ? reports * kMendedFadeSeconds * reports / air[section] : 0;
-    const double bytes = std::clamp(for_fade, memory[section], memory[section] * kMostWindowGrowth);
-    plans[section] = {settings.repair_window, static_cast<std::size_t>(std::min(bytes, kMostWindowBytes)),
-                      air[section]};
+    plans[section] = {settings.repair_window,
+                      static_cast<std::size_t>(std::min(memory[section], kMostWindowBytes)), air[section],
+                      load.interval};
   }
   return plans;
 }

@@ -16,7 +16,8 @@ struct RepairLoad {
   Duration first_read_wait{};
   Duration interval{};          ///< Between blocks of reports.
   BySection<double> lasting{};  ///< The reports' rate without gusts. What leaves a window never comes back.
-  double market_bytes = INFINITY;  ///< What it takes to air every page once.
+  double market_bytes = INFINITY;   ///< What it takes to air every page once.
+  double usual_reports = INFINITY;  ///< Both sections' rate over the last minutes.
 };
 
 /// Repair shrinks as reports grow, and as first reads come to need the air, but never stops. Once reports

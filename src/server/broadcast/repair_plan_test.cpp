@@ -53,6 +53,21 @@ TEST(RepairPlan, GivesWayToFirstReadsThatWait) {
   EXPECT_LT(air_of(plan_repair({}, {kLink, {5e5, 5e5}, 100s})), air_of(plan_repair({}, {kLink, {5e5, 5e5}})));
 }
 
+TEST(RepairPlan, DoesNotGiveWayToTheWaitsOfAGust) {
+  const RepairLoad load{
+      .link = kLink, .reports = {2e5, 1.8e6}, .first_read_wait = 10s, .lasting = {1e5, 9e5}};
+  RepairLoad gust = load;
+  gust.usual_reports = 4e5;
+  EXPECT_GT(air_of(plan_repair({}, gust)), 1.5 * air_of(plan_repair({}, load)));
+}
+
+TEST(RepairPlan, KeepsPricesQuickHoweverLongWholeRecordsWait) {
+  const BySection<double> reports{7e4, 3.3e5};
+  const auto plans = plan_repair({}, {kLink, reports, 300s, 25ms, reports});
+  EXPECT_GT(plans[kFirstSection].bytes_per_second, reports[kFirstSection] * 0.75);
+  EXPECT_LT(plans[kOtherSection].bytes_per_second, reports[kOtherSection] * 0.25);
+}
+
 TEST(RepairPlan, TakesMoreOnlyFromAirThatThePagesLeaveIdle) {
   const AirSettings settings;
   const auto air_beside = [&](double market_bytes) {
@@ -79,6 +94,23 @@ TEST(RepairPlan, CanMendHalfASecondInsideATenfoldBurst) {
     const double window = static_cast<double>(plans[section].window_bytes) / burst[section];
     EXPECT_GE(plans[section].bytes_per_second * window, burst[section] * 0.7);
   }
+}
+
+TEST(RepairSource, KeepsAGapInItsWindowForAWhileWhenThePlanShrinksThat) {
+  RepairSource source(1000, {});
+  const Bytes report(10'000);
+  Instant now;
+  wire::StreamOffset end = 0;
+  const auto run = [&](int versions, std::size_t window_bytes) {
+    for (; versions > 0; --versions, now += 25ms) {
+      source.add(std::exchange(end, end + report.size()), report, now);
+      source.advance({17s, window_bytes, 1e5, 25ms}, now);
+    }
+    return end - source.window().first_row * 1000;
+  };
+  run(400, 2'000'000);
+  EXPECT_GT(run(80, 500'000), 1'400'000);
+  EXPECT_LE(run(800, 500'000), 501'000);
 }
 
 TEST(RepairPlan, UsesTheRingThatTerminalsKeepAnyway) {

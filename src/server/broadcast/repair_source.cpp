@@ -5,11 +5,23 @@
 namespace kestrel::broadcast {
 namespace {
 
-// The work of solving grows with the square of a class's rows, and a short gap waits for each class's turn.
-constexpr std::uint64_t kMostRowsInClass = 160;
-constexpr std::uint64_t kLeastRowsInClass = 50;
-/// A section is behind while any class has a hole, so under steady loss it would never catch up with more.
-constexpr std::uint8_t kMostClasses = 32;
+/// Making a sum, or using one, takes time in proportion to the rows in its class.
+constexpr double kMostRowsInClass = 1000;
+/// The work of solving grows with the square of a class's missing rows.
+constexpr double kMostUnknownsInClass = 250;
+/// More classes than this leaves would save no work worth having.
+constexpr double kLeastRowsInClass = 100;
+constexpr std::uint8_t kMostClasses = 128;
+/// The classes change only once they are out by this factor, since terminals that are in a gap lose their
+/// progress.
+constexpr double kClassesSlack = 1.8;
+
+/// The share by which a window may shrink in a second. Terminals may be mending a gap that needs all of it.
+constexpr double kFastestShrinking = 0.12;
+
+/// The recent rows are those of this span, but no more than so many.
+constexpr Duration kRecentSpan = std::chrono::milliseconds(200);
+constexpr std::uint64_t kMostRecentRows = 256;
 
 }  // namespace
 
@@ -21,18 +33,27 @@ void RepairSource::add(wire::StreamOffset offset, ByteView bytes, Instant commit
   window_.end = offset + bytes.size();
 }
 
-void RepairSource::choose_classes() {
-  const std::uint64_t rows = window_.end / buffer_.row_bytes() - window_.first_row;
-  while (rows > kMostRowsInClass * window_.classes && window_.classes < kMostClasses) window_.classes *= 2;
-  while (rows < kLeastRowsInClass * window_.classes && window_.classes > 1) window_.classes /= 2;
+// A hole waits for its class's turn, so there are no more classes than one block has packets, unless the work
+// calls for them.
+void RepairSource::choose_classes(const RepairPlan& plan) {
+  const auto rows = static_cast<double>(window_.end / buffer_.row_bytes() - window_.first_row);
+  const double packets = plan.bytes_per_second / static_cast<double>(buffer_.row_bytes());
+  const double mendable = std::min(rows, packets * seconds(starts_.back().first - starts_.front().first));
+  const double best = std::max({rows / kMostRowsInClass, mendable / kMostUnknownsInClass,
+                                std::min(packets * seconds(plan.interval), rows / kLeastRowsInClass)});
+  while (best > kClassesSlack * window_.classes && window_.classes < kMostClasses) window_.classes *= 2;
+  while (best * kClassesSlack < window_.classes && window_.classes > 1) window_.classes /= 2;
 }
 
 std::size_t RepairSource::advance(const RepairPlan& plan, Instant now) {
-  const double due =
-      seconds(std::min(now - std::exchange(credited_, now), kTakeoverTimeout)) * plan.bytes_per_second;
+  const double step = seconds(std::min(now - std::exchange(credited_, now), kTakeoverTimeout));
+  const double due = step * plan.bytes_per_second;
+  most_bytes_ =
+      std::max(static_cast<double>(plan.window_bytes), most_bytes_ * (1 - step * kFastestShrinking));
   if (starts_.empty()) return 0;
   const auto too_old = [&](const std::pair<Instant, wire::StreamOffset>& start) {
-    return starts_.back().first - start.first > plan.window || window_.end - start.second > plan.window_bytes;
+    return starts_.back().first - start.first > plan.window ||
+           static_cast<double>(window_.end - start.second) > most_bytes_;
   };
   const std::size_t row_bytes = buffer_.row_bytes();
   while (starts_.size() > 1 && too_old(starts_.front())) starts_.pop_front();
@@ -40,7 +61,7 @@ std::size_t RepairSource::advance(const RepairPlan& plan, Instant now) {
   buffer_.discard_before(buffer_.row_start(window_.first_row));
   if (window_.first_row * row_bytes >= window_.end) return 0;
 
-  choose_classes();
+  choose_classes(plan);
   credit_ += due / static_cast<double>(row_bytes);
   const auto count = static_cast<std::size_t>(credit_);
   credit_ -= static_cast<double>(count);
@@ -51,9 +72,15 @@ wire::RepairWindow RepairSource::window() const {
   return {window_.first_row, std::max(window_.end, window_.first_row * buffer_.row_bytes()), window_.classes};
 }
 
-std::pair<std::uint8_t, Bytes> RepairSource::make(wire::BlockId packet) {
-  const auto row_class = static_cast<std::uint8_t>(made_++ % window_.classes);
-  return {row_class, repair::sum_rows(buffer_, {window_, row_class, packet})};
+wire::RepairWindow RepairSource::recent_window(wire::StreamOffset from) const {
+  if (starts_.empty()) return {};
+  const std::size_t row_bytes = buffer_.row_bytes();
+  const auto in_span = std::ranges::partition_point(
+      starts_, [&](const auto& start) { return starts_.back().first - start.first > kRecentSpan; });
+  const std::uint64_t last = window_.end / row_bytes;
+  const std::uint64_t first = std::min(
+      from / row_bytes, std::max(in_span->second / row_bytes, last - std::min(last, kMostRecentRows)));
+  return {std::max(first, window_.first_row), window().end};
 }
 
 }  // namespace kestrel::broadcast

@@ -11,6 +11,7 @@ struct RepairPlan {
   Duration window{};
   std::size_t window_bytes = 0;  ///< Terminals have to hold the window, so it is bounded by this too.
   double bytes_per_second = 0;
+  Duration interval{};  ///< Between blocks.
 };
 
 class RepairSource {
@@ -22,15 +23,19 @@ class RepairSource {
   /// Slides the window up to them, and returns how many packets are due.
   std::size_t advance(const RepairPlan& plan, Instant now);
   [[nodiscard]] wire::RepairWindow window() const;
-  /// The next packet's class, and its row.
-  std::pair<std::uint8_t, Bytes> make(wire::BlockId packet);
+  /// The last few blocks' rows, back to this offset at least, in one class.
+  [[nodiscard]] wire::RepairWindow recent_window(wire::StreamOffset from) const;
+  [[nodiscard]] Bytes sum(const repair::RowSum& rows) const { return repair::sum_rows(buffer_, rows); }
+  /// The class of the next packet over the whole window.
+  std::uint8_t next_class() { return static_cast<std::uint8_t>(made_++ % window_.classes); }
 
  private:
-  void choose_classes();
+  void choose_classes(const RepairPlan& plan);
 
   repair::StreamBuffer buffer_;
   std::deque<std::pair<Instant, wire::StreamOffset>> starts_;  ///< Of the reports in the window.
   wire::RepairWindow window_;
+  double most_bytes_ = 0;  ///< Of the window.
   std::size_t made_ = 0;
   double credit_ = 0;  ///< In packets.
   Instant credited_;

@@ -3,8 +3,12 @@
 namespace kestrel::broadcast {
 namespace {
 
-/// A report is always cut the same way, whoever sends it.
+/// Within blocks, a report is always cut the same way, whoever sends it.
 constexpr std::size_t kPartBytes = 16 * 1024;
+/// Reports of more rows than this follow their block, so that a lost packet costs one row and not all.
+constexpr std::size_t kMostRowsInBlock = 6;
+/// A section that is less than this share of a row stays in the block even then, and so needs no sums.
+constexpr double kSmallSection = 0.25;
 /// About what a frame adds to a report. On a slow link that is a good part of a small one.
 constexpr std::size_t kFrameHeadingBytes = 20;
 constexpr std::size_t kMostRepairPacketsInBlock = 128;
@@ -14,9 +18,9 @@ constexpr Duration kLongestChainedInterval = std::chrono::milliseconds(100);
 /// little.
 constexpr std::size_t kPacketsOfAnEfficientBlock = 32;
 
-// Shares of the interval between versions. The data leaves almost at once, for the sake of freshness. Parity
-// is spread, so that one burst takes little of it, but ends before the next report, which would show a gap.
-constexpr double kDataSpan = 0.12;
+// Shares of the interval between versions. The data leaves at once, for the sake of freshness. Parity is
+// spread, so that one burst takes little of it, but ends before the next report, which would show a gap.
+constexpr double kParityDelay = 0.12;
 constexpr double kParitySpan = 0.5;
 constexpr double kRepairSpan = 0.7;
 
@@ -34,7 +38,13 @@ ReportChannel::ReportChannel(ReportJournal& journal, BlockMaker& maker, Version 
       if (entry.version <= heard && offset >= 0 && recent)
         repair_[section].add(offset, entry.records[section], entry.committed);
     }
+    replayed_through_ = entry.version;
   }
+  block_starts_ = stream_ends();
+}
+
+BySection<wire::StreamOffset> ReportChannel::stream_ends() const {
+  return {repair_[kFirstSection].window().end, repair_[kOtherSection].window().end};
 }
 
 std::size_t ReportChannel::unsent_bytes() const {
@@ -49,19 +59,49 @@ std::size_t ReportChannel::backlog_bytes() const {
   return unsent_bytes() + versions * kSections.size() * kFrameHeadingBytes;
 }
 
-void ReportChannel::write_reports(std::size_t capacity, Bytes& payload) {
+void ReportChannel::write_rows(wire::ReportFrame frame, ByteView record, Draft& draft) {
+  frame.rows = {static_cast<std::uint32_t>(std::exchange(frame.bytes, {}).size()),
+                wire::number_of(maker_.next_id(wire::Channel::kReport))};
+  Bytes digests;
+  for (std::size_t place = 0; place < frame.row_count(); ++place) {
+    const ByteView row = record.subspan(frame.row(place).at, frame.row(place).size);
+    Writer(digests).raw(wire::short_digest_of(row));
+    draft.rows.push_back(maker_.wrap_next(wire::Channel::kReport, row));
+  }
+  frame.rows.digests = digests;
+  wire::write_frame(draft.payload, frame);
+  draft.bytes_in_rows += frame.rows.bytes;
+  draft.row_counts[frame.section] += frame.row_count();
+}
+
+void ReportChannel::write_reports(std::size_t capacity, Draft& draft) {
+  const std::size_t row_bytes = journal_.stream().row_bytes;
+  const bool is_large = std::min(unsent_bytes(), capacity) > kMostRowsInBlock * row_bytes;
   for (bool first = true; const ReportJournal::Entry* entry = journal_.from(next_.version); first = false) {
     if (entry->version != next_.version) {
       next_ = {entry->version};
       sealed_of_next_ = 0;
     }
     const Bytes& record = entry->records[next_.section];
-    const ByteView part = ByteView(record).subspan(next_.at, std::min(kPartBytes, record.size() - next_.at));
-    if (!first && payload.size() + part.size() > capacity) return;
+    // A report ends as it began, since only the parts in blocks are always cut alike.
+    if (next_.at == 0)
+      next_.in_rows = is_large && next_.version > replayed_through_ &&
+                      static_cast<double>(record.size()) > kSmallSection * static_cast<double>(row_bytes);
+    const std::size_t taken = draft.payload.size() + draft.bytes_in_rows;
+    const std::size_t most = next_.in_rows ? std::clamp(capacity - std::min(capacity, taken), row_bytes,
+                                                        (wire::kMostRowsInPart - 1) * row_bytes)
+                                           : kPartBytes;
+    const ByteView part = ByteView(record).subspan(next_.at, std::min(most, record.size() - next_.at));
+    if (!first && taken + part.size() > capacity) return;
     const auto offset = static_cast<wire::StreamOffset>(journal_.offset(*entry, next_.section));
-    wire::write_frame(payload, wire::ReportFrame{journal_.stream(), next_.section, next_.version, offset,
-                                                 static_cast<std::uint32_t>(record.size()),
-                                                 static_cast<std::uint32_t>(next_.at), part});
+    const wire::ReportFrame frame{journal_.stream(),
+                                  next_.section,
+                                  next_.version,
+                                  offset,
+                                  static_cast<std::uint32_t>(record.size()),
+                                  static_cast<std::uint32_t>(next_.at),
+                                  part};
+    next_.in_rows ? write_rows(frame, record, draft) : wire::write_frame(draft.payload, frame);
     repair_[next_.section].add(offset + next_.at, part, entry->committed);
     next_.at += part.size();
     sealed_of_next_ += part.size();
@@ -75,22 +115,36 @@ void ReportChannel::write_reports(std::size_t capacity, Bytes& payload) {
   }
 }
 
-std::vector<Bytes> ReportChannel::write_repair(Instant now, const ReportPace& pace, Bytes& payload) {
-  wire::RepairFrame frame{.stream = journal_.stream(), .first_number = maker_.next_repair_number()};
+std::vector<Bytes> ReportChannel::write_sums(bool recent, const BySection<std::size_t>& counts,
+                                             Draft& draft) {
+  const wire::Channel channel = recent ? wire::Channel::kReport : wire::Channel::kRepair;
+  wire::RepairFrame frame{.stream = journal_.stream(),
+                          .first_number = wire::number_of(maker_.next_id(channel)),
+                          .recent = recent};
   std::vector<Bytes> datagrams;
   for (const Section section : kSections) {
     RepairSource& source = repair_[section];
-    const std::size_t due = std::min(source.advance(pace.repair[section], now), kMostRepairPacketsInBlock);
-    frame.windows[section] = source.window();
-    for (std::size_t made = 0; made < due; ++made) {
-      const auto [row_class, row] =
-          source.make(wire::block_id(maker_.epoch(), wire::Channel::kRepair, maker_.next_repair_number()));
+    frame.windows[section] = recent ? source.recent_window(draft.recent_from[section]) : source.window();
+    for (std::size_t made = 0; made < counts[section]; ++made) {
+      const std::uint8_t row_class = recent ? 0 : source.next_class();
+      const Bytes row = source.sum({frame.windows[section], row_class, maker_.next_id(channel)});
       frame.packets.push_back({section, row_class, wire::short_digest_of(row)});
-      datagrams.push_back(maker_.wrap_repair(row));
+      datagrams.push_back(maker_.wrap_next(channel, row));
     }
   }
-  wire::write_frame(payload, frame);
+  wire::write_frame(draft.payload, frame);
   return datagrams;
+}
+
+void ReportChannel::write_repair(Instant now, const ReportPace& pace, Draft& draft) {
+  BySection<std::size_t> recent{};
+  BySection<std::size_t> due{};
+  for (const Section section : kSections) {
+    recent[section] = maker_.recent_sums(draft.row_counts[section]);
+    due[section] = std::min(repair_[section].advance(pace.repair[section], now), kMostRepairPacketsInBlock);
+  }
+  if (!draft.rows.empty()) draft.recent_sums = write_sums(true, recent, draft);
+  draft.repair = write_sums(false, due, draft);
 }
 
 void ReportChannel::queue(std::span<Bytes> datagrams, bool repair, Instant from, Duration span) {
@@ -101,24 +155,39 @@ void ReportChannel::queue(std::span<Bytes> datagrams, bool repair, Instant from,
 }
 
 void ReportChannel::seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon) {
-  Bytes payload;
-  const bool with_certificate = beacon(payload, sent_);
+  Draft draft{.recent_from = std::exchange(block_starts_, stream_ends())};
+  const bool with_certificate = beacon(draft.payload, sent_);
   before_block_ = next_.version - 1;
   const std::size_t waiting = unsent_bytes();
-  write_reports(pace.capacity, payload);
+  write_reports(pace.capacity, draft);
   const std::size_t reports = waiting - unsent_bytes();
-  std::vector<Bytes> repair = write_repair(now, pace, payload);
+  write_repair(now, pace, draft);
   const bool chained = now - std::exchange(sealed_, now) < kLongestChainedInterval;
-  auto [datagrams, data_packets] = maker_.seal(wire::Channel::kReport, payload, with_certificate, chained);
-  const std::size_t overhead = datagrams.size() * wire::air_bytes(datagrams.front()) - reports;
+  auto [block, data_packets] =
+      draft.rows.empty() ? maker_.seal(wire::Channel::kReport, draft.payload, with_certificate, chained)
+                         : maker_.seal_before_rows(draft.payload, with_certificate);
+  std::size_t air = 0;
+  for (const auto* datagrams : {&block, &draft.rows, &draft.recent_sums}) {
+    for (const Bytes& datagram : *datagrams) air += wire::air_bytes(datagram);
+  }
   const Duration hold =
-      std::min(from_seconds(static_cast<double>(overhead) / pace.overhead_rate), kLongestHold);
-  hold_until_ = data_packets < kPacketsOfAnEfficientBlock ? now + hold : now;
+      std::min(from_seconds(static_cast<double>(air - reports) / pace.overhead_rate), kLongestHold);
+  hold_until_ = data_packets + draft.rows.size() < kPacketsOfAnEfficientBlock ? now + hold : now;
 
   const auto share = [&](double part) { return from_seconds(seconds(pace.interval) * part); };
-  queue(std::span(datagrams).first(data_packets), false, now, share(kDataSpan));
-  queue(std::span(datagrams).subspan(data_packets), false, now + share(kDataSpan), share(kParitySpan));
-  queue(repair, true, now + share(kDataSpan), share(kRepairSpan));
+  if (draft.rows.empty()) {
+    queue(std::span(block).first(data_packets), false, now, {});
+    queue(std::span(block).subspan(data_packets), false, now + share(kParityDelay), share(kParitySpan));
+  } else {
+    // Rows are of no use without their block, so most of its parity goes first. The rest outlasts a short
+    // burst.
+    const std::size_t ahead = std::min(data_packets + 1, block.size());
+    queue(std::span(block).first(ahead), false, now, {});
+    queue(draft.rows, false, now, {});
+    queue(std::span(block).subspan(ahead), false, now, {});
+    queue(draft.recent_sums, false, now, {});
+  }
+  queue(draft.repair, true, now + share(kParityDelay), share(kRepairSpan));
 }
 
 std::optional<ReportChannel::Packet> ReportChannel::take_packet(Instant now, const ReportPace& pace,

@@ -1,4 +1,5 @@
-// Airs each version's report at once, in a small signed block, followed by the repair that it vouches for.
+// Airs each version's report at once. A small one lies in its signed block, and a large one follows the block
+// in rows. The block vouches for those, and for the sums that repair them.
 #pragma once
 
 #include <functional>
@@ -47,22 +48,41 @@ class ReportChannel {
     Version version = 0;
     Section section = kFirstSection;
     std::size_t at = 0;
+    bool in_rows = false;
   };
 
+  /// A block that is being made, and the packets that will follow it.
+  struct Draft {
+    Bytes payload;
+    std::size_t bytes_in_rows = 0;
+    std::vector<Bytes> rows;
+    BySection<std::size_t> row_counts{};
+    BySection<wire::StreamOffset> recent_from{};  ///< Where the reports of the block before it began.
+    std::vector<Bytes> recent_sums;
+    std::vector<Bytes> repair;
+  };
+
+  [[nodiscard]] BySection<wire::StreamOffset> stream_ends() const;
   /// The bytes of reports that are in no block yet, and of the packets that are queued.
   [[nodiscard]] std::size_t unsent_bytes() const;
-  void write_reports(std::size_t capacity, Bytes& payload);
-  std::vector<Bytes> write_repair(Instant now, const ReportPace& pace, Bytes& payload);
+  void write_reports(std::size_t capacity, Draft& draft);
+  void write_rows(wire::ReportFrame frame, ByteView record, Draft& draft);
+  std::vector<Bytes> write_sums(bool recent, const BySection<std::size_t>& counts, Draft& draft);
+  void write_repair(Instant now, const ReportPace& pace, Draft& draft);
   void seal_block(Instant now, const ReportPace& pace, const BeaconWriter& beacon);
   void queue(std::span<Bytes> datagrams, bool repair, Instant from, Duration span);
 
   ReportJournal& journal_;
   BlockMaker& maker_;
   Place next_;
-  std::size_t sealed_of_next_ = 0;    ///< The bytes of that version that are already in blocks.
-  Version sent_ = 0;                  ///< The last that this channel has put in blocks whole, if any.
-  Version before_block_ = 0;          ///< The last of which the newest block holds nothing.
-  std::vector<RepairSource> repair_;  ///< By section.
+  std::size_t sealed_of_next_ = 0;  ///< The bytes of that version that are already in blocks.
+  Version sent_ = 0;                ///< The last that this channel has put in blocks whole, if any.
+  Version before_block_ = 0;        ///< The last of which the newest block holds nothing.
+  /// Reports up to this one may have aired before, and lie in their blocks however large. A monitor that has
+  /// gone past them no longer has what it takes to solve for their rows.
+  Version replayed_through_ = 0;
+  std::vector<RepairSource> repair_;              ///< By section.
+  BySection<wire::StreamOffset> block_starts_{};  ///< Where the last block's reports began.
   std::multimap<Instant, Packet> queued_;
   std::size_t queued_bytes_ = 0;
   Instant sealed_;  ///< The last block.

@@ -6,6 +6,18 @@
 #include "format/repair/stream_record.h"
 
 namespace kestrel::broadcast {
+namespace {
+
+bool is_part_of(ByteView record, const wire::ReportFrame& frame) {
+  if (record.size() != frame.size) return false;
+  for (std::size_t place = 0; place < frame.row_count(); ++place) {
+    const auto [at, size] = frame.row(place);
+    if (wire::short_digest_of(record.subspan(at, size)) != frame.digest(place)) return false;
+  }
+  return std::ranges::equal(frame.bytes, record.subspan(frame.at, frame.bytes.size()));
+}
+
+}  // namespace
 
 BySection<std::size_t> ReportJournal::add(Version version, const BySection<Bytes>& bodies, Instant now) {
   Entry& entry = entries_.emplace_back(Entry{.version = version, .committed = now, .starts = ends_});
@@ -43,8 +55,7 @@ void ReportJournal::overheard(const wire::ReportFrame& frame, Epoch epoch) {
   if (std::exchange(stream_, frame.stream) != frame.stream) placed_ = {};
   const Bytes& record = entry->records[frame.section];
   origins_[frame.section] = entry->starts[frame.section] - static_cast<std::int64_t>(frame.offset);
-  placed_[frame.section] = record.size() == frame.size &&
-                           std::equal(frame.bytes.begin(), frame.bytes.end(), record.begin() + frame.at);
+  placed_[frame.section] = is_part_of(record, frame);
 }
 
 void ReportJournal::choose_streams(Epoch epoch, Version first, std::size_t most_row_bytes) {

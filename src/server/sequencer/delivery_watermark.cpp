@@ -4,7 +4,7 @@ namespace kestrel::sequencer {
 
 void ReportTally::receive(const wire::ReportFrame& frame) {
   newest_ = std::max(newest_, frame.version);
-  if (frame.version <= watermark_.heard) return;
+  if (frame.version <= watermark_.heard || frame.bytes.empty()) return;
   auto& sizes = waiting_[frame.version].sizes[frame.section];
   sizes.emplace(frame.at, frame.bytes.size());
   std::size_t bytes = 0;

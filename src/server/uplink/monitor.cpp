@@ -94,6 +94,12 @@ void Monitor::count_repaired(Instant now) {
     } while (stream.give_up(patience, now));
     stream.discard_before(std::min(stream.cursor(), stream.window_start()));
   }
+  // Another monitor may have heard what this one lacks.
+  for (Version heard = 0; std::exchange(heard, tally_.watermark().heard) != heard;) {
+    for (const Section section : kSections) {
+      if (reports_.stream(section).has_waiting(heard + 1)) tally_.receive(section, heard + 1);
+    }
+  }
 }
 
 bool Monitor::count(const wire::RowPacket& packet, Instant arrival) {

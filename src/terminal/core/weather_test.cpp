@@ -92,10 +92,20 @@ INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(12, 16, 20), testin
 
 TEST_P(HeavyLoss, RecordsArriveAboutWhenTheTerminalSays) {
   rig.loss = GetParam() / 100.0;
-  const core::ReadId read = open_records();
-  ASSERT_FALSE(rig.await(read, 20s));
-  EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
-  expect_honest_wait(read, 2);
+  // The forecast is a median, and one unlucky page can double a wait.
+  std::array<double, 3> shares{};
+  for (double& share : shares) {
+    rig.power_on();
+    const core::ReadId read = open_records();
+    ASSERT_FALSE(rig.await(read, 20s));
+    EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
+    const double expected = seconds(rig.pending.expected_wait);
+    const Instant asked = rig.now;
+    ASSERT_TRUE(rig.await(read, 300s));
+    share = seconds(rig.now - asked) / expected;
+  }
+  std::ranges::sort(shares);
+  EXPECT_THAT(shares[1], testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
 }
 
 TEST_F(Weather, PagesLostInAFadeAreSaidToTakeAnotherTurn) {
@@ -170,6 +180,34 @@ TEST_F(SmallCacheWeather, AReadKeepsItsRecordsThroughFadesThatComeOftenerThanATu
     ASSERT_LT(rig.now - asked, 10 * rig.status().cycle);
   }
   EXPECT_GE(rig.status().gaps, 2U);
+}
+
+class LargeReportWeather : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Percent, LargeReportWeather, testing::Values(7, 10),
+                         testing::PrintToStringParamName());
+
+TEST_P(LargeReportWeather, SteadyLossCostsNoVersion) {
+  constexpr std::size_t kLargeMarket = 400'000;
+  Rig rig(noisy_store(kLargeMarket, 200), 25'600'000, 16'000'000);
+  rename_too(rig, 90, 200, kLargeMarket);
+  rig.run(15s);
+  rig.loss = GetParam() / 100.0;
+  int live = 0;
+  for (int moment = 0; moment < 100; ++moment, rig.run(210ms)) live += rig.status().all_groups_live ? 1 : 0;
+  EXPECT_GT(live, 25);
+  EXPECT_EQ(rig.status().gaps_abandoned, 0U);
+}
+
+TEST(LargeReports, OneThatIsLostJustAfterPowerOnIsNotWaitedFor) {
+  constexpr std::size_t kLargeMarket = 400'000;
+  Rig rig(noisy_store(kLargeMarket, 200), 25'600'000, 16'000'000);
+  rename_too(rig, 90, 200, kLargeMarket);
+  rig.run(20s);
+  rig.power_on();
+  while (rig.status().version == 0) rig.run(10ms);
+  rig.black_out(100ms);
+  rig.run(4s);
+  EXPECT_TRUE(rig.status().all_groups_live);
 }
 
 class BusyWeather : public testing::TestWithParam<std::uint64_t> {};

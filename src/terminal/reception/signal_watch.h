@@ -16,6 +16,7 @@ class SignalWatch {
     note(block_lost_, counters.blocks_lost, seen_.blocks_lost);
     note(damaged_, counters.damaged, seen_.damaged);
     note(block_, counters.blocks - old_lineage, seen_.blocks - seen_old_lineage_);
+    if (first_block_ == Instant()) first_block_ = block_;
     note(report_block_, counters.report_blocks, seen_.report_blocks);
     note(old_lineage_, old_lineage, seen_old_lineage_);
     note(other_feed_, counters.other_feed, seen_.other_feed);
@@ -32,8 +33,10 @@ class SignalWatch {
     const auto lately = [&](Instant when) {
       return when != Instant() && now - when < std::chrono::seconds(3);
     };
+    // On a slow link few blocks begin to come through heavy loss, so few are seen to be lost.
+    const bool loses_blocks = block_lost_ != Instant() && now - block_lost_ < std::chrono::seconds(10);
     // A manifest has so much parity that it gets through where no report does.
-    if (lately(block_) && (lately(report_block_) || !lately(block_lost_))) return std::nullopt;
+    if (lately(block_) && (lately(report_block_) || !loses_blocks)) return std::nullopt;
     if (lately(old_lineage_)) {
       return Pending{
           Condition::kOldLineage,
@@ -54,7 +57,8 @@ class SignalWatch {
     }
     if (lately(other_feed_)) return Pending{Condition::kOtherFeed, "only another feed is on this line"};
     // A sender that stops leaves its last blocks unfinished, and that is no sign of a weak signal.
-    if (lately(own_packet_) && lately(block_lost_) && own_packet_ - block_ > std::chrono::seconds(1))
+    if (lately(own_packet_) && loses_blocks &&
+        own_packet_ - std::max(report_block_, first_block_) > std::chrono::seconds(1))
       return Pending{Condition::kNoSignal, "the signal is too weak: packet loss is spoiling every report"};
     if (lately(own_packet_)) return std::nullopt;
     if (lately(damaged_))
@@ -73,6 +77,7 @@ class SignalWatch {
   Instant damaged_;
   Instant old_lineage_;
   Instant block_;
+  Instant first_block_;
   Instant report_block_;
   Instant block_lost_;
   Instant other_feed_;

@@ -9,6 +9,9 @@ constexpr Duration kShortestSilence = 600ms;
 /// Reports wait for one signature check for no longer, so that they cannot pass for silence.
 constexpr Duration kLongestHold = kShortestSilence / 2;
 constexpr Duration kLongestDeferral = 6s;
+/// A terminal that has tuned in for less than this lacks the window that repair needs, and loses little by
+/// starting again.
+constexpr Duration kLeastToLose = 1s;
 /// A newer coding is heard again at least this often.
 constexpr Duration kOutdatedFor = 10s;
 
@@ -203,8 +206,8 @@ repair::Patience patience_for(Section section, const wire::BeaconFrame& beacon,
   }
   std::size_t waiting = 0;
   for (const Section each : kSections) waiting += reports.stream(each).waiting_bytes();
-  return {std::min(turn, kLongestRepairWindow), beacon.replay_pending,
-          waiting > most_ring_bytes(cache_bytes)};
+  return {std::min(turn, kLongestRepairWindow), beacon.replay_pending, waiting > most_ring_bytes(cache_bytes),
+          reads.pinned ? 0s : kLeastToLose};
 }
 
 void Tuner::advance(Instant now, const ReadLoad& reads) {
@@ -234,6 +237,7 @@ void Tuner::fit(Instant now, const ReadLoad& reads) {
 
 void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
   if (saving == Saving::kArrivingPackets) {
+    reports_.shed();
     receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()), now);
   } else if (cache_ && saving == Saving::kPageRepair) {
     if (!cache_->policy().lacks_pages(cache_->layout().all_groups())) receiver_.drop_backlog();

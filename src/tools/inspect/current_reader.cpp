@@ -6,7 +6,10 @@ namespace kestrel::inspect {
 namespace {
 
 AirUse use_of(const wire::ReportFrame& frame) {
-  return {.name = "reports", .fact = ReportAired{frame.version, frame.offset + frame.at, frame.section}};
+  AirUse use{.name = "reports", .fact = ReportAired{frame.version, frame.offset + frame.at, frame.section}};
+  use.bytes_beside =
+      frame.rows.bytes + frame.row_count() * (wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes);
+  return use;
 }
 AirUse use_of(const wire::RepairFrame& frame) {
   const std::size_t packet = wire::kIpAndUdpHeaderBytes + wire::kPacketHeaderBytes + frame.stream.row_bytes;
