@@ -36,10 +36,10 @@ void run_desk(const DeskSettings& settings, bool restarted) {
 
   // As the product's own terminal commands do.
   mallopt(M_ARENA_MAX, 2);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
-  os::release_startup_pages();
   Desk desk(settings, power_on);
+  os::release_startup_pages();
   for (int signal = 0; signal != SIGINT;) {
-    signal = await_signal(signals, std::chrono::seconds(1));
+    signal = await_signal(signals, std::chrono::seconds(settings.crowded ? 4 : 1));
     if (signal == SIGCONT) desk.start_probes();
     desk.report();
     if (signal == SIGTERM) std::_Exit(0);

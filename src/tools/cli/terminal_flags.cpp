@@ -63,12 +63,12 @@ config::TerminalConfig TerminalFlags::settings() const {
 std::unique_ptr<Terminal> TerminalFlags::open() const {
   // Otherwise each thread that has made a large answer keeps a heap of that size.
   mallopt(M_ARENA_MAX, 2);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
-  os::release_startup_pages();
   os::catch_stop_signals();
   TerminalOptions options{.trusts_clock = trust_clock};
   if (!state.empty()) options.state_folder = state;
   auto terminal = std::make_unique<Terminal>(config, options);
   for (const std::string& warning : terminal->status().warnings) spdlog::warn("{}", warning);
+  os::release_startup_pages();
   return terminal;
 }
 
