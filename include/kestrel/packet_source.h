@@ -36,7 +36,7 @@ class PacketSource {
   [[nodiscard]] virtual std::uint64_t overflows() const { return 0; }
 
   /// How many packets it can keep between two drains. With enough, an idle terminal drains only four times a
-  /// second. With zero, it drains at least every 30 ms.
+  /// second. With zero, it drains at least every 30 ms. The figure may change.
   [[nodiscard]] virtual std::size_t capacity() const { return 0; }
 };
 

@@ -21,6 +21,7 @@ constexpr std::size_t kSlots = 8;
 constexpr std::size_t kSlotBytes = std::size_t{64} * 1024;  // A coalesced batch can be this large.
 constexpr std::size_t kMaxDrain = 4096;
 constexpr Duration kSilence = std::chrono::seconds(1);
+constexpr Duration kBetweenCharges = std::chrono::milliseconds(900);
 constexpr int kOn = 1;
 constexpr int kOff = 0;
 /// Not SO_TIMESTAMPNS, which gives a datagram that missed its stamp the time at which it is read.
@@ -47,6 +48,13 @@ int buffer_limit(const Descriptor& socket) {
   socklen_t length = sizeof doubled;
   getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &doubled, &length);
   return doubled;
+}
+
+std::uint32_t memory_figure(const Descriptor& socket, std::size_t which) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t length = sizeof memory;
+  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+  return memory.at(which);
 }
 
 std::optional<std::string> size_buffer(const Descriptor& socket, std::size_t wanted) {
@@ -106,6 +114,11 @@ UdpReceiver::UdpReceiver(const ListenSettings& settings)
 
 std::size_t UdpReceiver::drain(const Handler& handler) {
   const std::uint64_t before = counters_.datagrams;
+  const Instant began = local_now();
+  const bool checks_charge = began >= charge_check_due_;
+  if (checks_charge) charge_check_due_ = began + kBetweenCharges;
+  const std::size_t queued_bytes = checks_charge ? memory_figure(socket_, SK_MEMINFO_RMEM_ALLOC) : 0;
+  std::size_t queued = 0;
   std::array<Control, kSlots> controls{};
   std::array<iovec, kSlots> buffers{};
   std::array<mmsghdr, kSlots> messages{};
@@ -122,11 +135,15 @@ std::size_t UdpReceiver::drain(const Handler& handler) {
     if (result < 0 && errno != EAGAIN) break;
     const auto taken = static_cast<std::size_t>(std::max(result, 0));
     clock_.observe(read_clocks());
-    for (mmsghdr& message : std::span(messages).first(taken)) deliver(message, handler);
+    for (mmsghdr& message : std::span(messages).first(taken)) {
+      const std::uint64_t earlier = counters_.datagrams;
+      if (deliver(message, handler) <= began) queued += counters_.datagrams - earlier;
+    }
     if (taken == kSlots) continue;
     clock_.emptied();
     break;
   }
+  learn_charge(queued_bytes, queued);
   watch_for_silence(counters_.datagrams > before);
   return counters_.datagrams - before;
 }
@@ -173,7 +190,7 @@ ClockReading UdpReceiver::read_clocks() const {
   return reading;
 }
 
-void UdpReceiver::deliver(mmsghdr& message, const Handler& handler) {
+std::optional<Instant> UdpReceiver::deliver(mmsghdr& message, const Handler& handler) {
   const auto stamp = find_control<timespec>(message.msg_hdr, SOL_SOCKET, SCM_TIMESTAMPING);
   // The kernel takes a moment to start stamping for the first socket that asks.
   const auto arrival =
@@ -188,6 +205,7 @@ void UdpReceiver::deliver(mmsghdr& message, const Handler& handler) {
     ++(arrival ? counters_.datagrams : counters_.untimed);
     if (arrival) handler(datagram, *arrival);
   }
+  return arrival;
 }
 
 void wait_for_any(const std::vector<int>& descriptors, Duration timeout) {
@@ -206,18 +224,20 @@ UdpAddress UdpReceiver::address() const {
   return {.host = ntohl(bound.sin_addr.s_addr), .port = ntohs(bound.sin_port)};
 }
 
+// A rise counts at once, and a fall slowly.
+void UdpReceiver::learn_charge(std::size_t queued_bytes, std::size_t datagrams) {
+  constexpr std::size_t kLeastSample = 64;
+  if (queued_bytes == 0 || datagrams < kLeastSample || datagrams >= kMaxDrain) return;
+  charge_ = std::max(queued_bytes / datagrams, charge_ - charge_ / 4);
+}
+
 std::size_t UdpReceiver::capacity() const {
-  // Some drivers give each datagram a whole page, which the kernel counts along with its header.
-  constexpr std::size_t kMostCharged = 4096 + 256;
-  return static_cast<std::size_t>(buffer_limit(socket_)) / kMostCharged;
+  return static_cast<std::size_t>(buffer_limit(socket_)) / charge_;
 }
 
 SocketCounters UdpReceiver::counters() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t length = sizeof memory;
-  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
   SocketCounters counters = counters_;
-  counters.kernel_drops = memory[SK_MEMINFO_DROPS];
+  counters.kernel_drops = memory_figure(socket_, SK_MEMINFO_DROPS);
   return counters;
 }
 

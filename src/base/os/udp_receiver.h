@@ -50,12 +50,14 @@ class UdpReceiver {
   /// Set during a silence that this machine may be causing: the cause, and its cure.
   [[nodiscard]] const std::optional<std::string>& silence_warning() const { return silence_warning_; }
   [[nodiscard]] SocketCounters counters() const;
-  /// How many datagrams the kernel will queue.
+  /// How many datagrams the kernel will queue, going by what it has lately charged for them.
   [[nodiscard]] std::size_t capacity() const;
 
  private:
   [[nodiscard]] ClockReading read_clocks() const;
-  void deliver(mmsghdr& message, const Handler& handler);
+  /// Gives their arrival.
+  std::optional<Instant> deliver(mmsghdr& message, const Handler& handler);
+  void learn_charge(std::size_t queued_bytes, std::size_t datagrams);
   void watch_for_silence(bool heard);
   [[nodiscard]] std::optional<std::string> rejoin_and_diagnose();
 
@@ -65,6 +67,9 @@ class UdpReceiver {
   std::optional<std::string> buffer_warning_;
   std::unique_ptr<std::uint8_t[]> slots_;  // NOLINT(*-avoid-c-arrays): left untouched, so mostly not resident
   SocketCounters counters_;
+  /// Of the buffer, for a datagram. Some drivers give each a whole page, which counts along with its header.
+  std::size_t charge_ = 4096 + 256;
+  Instant charge_check_due_;
 
   std::optional<GroupMembership> membership_;
   bool routed_;

@@ -76,6 +76,22 @@ TEST_F(Udp, DatagramsKeepTheirBoundsThroughBatching) {
   EXPECT_EQ(collect(direct, datagrams.size()), datagrams);
 }
 
+TEST_F(Udp, TheCapacityIsLearntAndIsNoMoreThanFits) {
+  UdpReceiver receiver({.address = group, .interface = "lo", .buffer_bytes = 200'000});
+  UdpSender sender({{group}, "lo"});
+  const auto send = [&](std::size_t count) {
+    while (count-- > 0) sender.send(std::vector<Bytes>(1, Bytes(1472)));
+  };
+  const std::size_t at_first = receiver.capacity();
+  for (const Instant deadline = local_now() + 20s; receiver.capacity() < at_first * 3 / 2;) {
+    ASSERT_LT(local_now(), deadline);
+    send(80);
+    collect(receiver, 80);
+  }
+  send(receiver.capacity() * 3 / 4);
+  EXPECT_EQ(receiver.counters().kernel_drops, 0);
+}
+
 /// Here a report is a datagram that starts with a 1.
 class TwoPorts : public Udp {
  public:

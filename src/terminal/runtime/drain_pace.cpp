@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 /// Under half of the silence that is a gap, and well within the reports that the ring keeps for late pages.
 constexpr Duration kIdlePause = 250ms;
+/// A batch of pages costs a millisecond more than its packets do, so they are taken at every other wake-up.
+constexpr Duration kIdlePauseForPages = 2 * kIdlePause + 50ms;
 /// A wait for pages takes a good part of a disk's turn.
 constexpr Duration kPauseForPages = 100ms;
 /// A little over the usual time between versions.
@@ -37,11 +39,17 @@ void DrainPace::woke(Duration lateness) {
   lateness_ += (std::clamp(lateness, Duration::zero(), kIdlePause) - lateness_) / kWakesInMean;
 }
 
-Duration DrainPace::longest_pause() const {
+Duration DrainPace::safe_pause(Duration most) const {
   // Half of the room is for a wake-up that comes late.
   const double room = static_cast<double>(capacity_ == 0 ? kAssumedCapacity : capacity_) / 2;
   return std::clamp(from_seconds(room / most_packets_a_second_), kLeeway,
-                    capacity_ == 0 ? kPauseForVersions : kIdlePause);
+                    capacity_ == 0 ? kPauseForVersions : most);
+}
+
+Duration DrainPace::longest_pause() const { return safe_pause(kIdlePause); }
+
+Duration DrainPace::pause_for_pages(Awaited awaited) const {
+  return awaited == Awaited::kPages ? pause(awaited, {}, {}) : safe_pause(kIdlePauseForPages);
 }
 
 Duration DrainPace::pause(Awaited awaited, Instant next_version_due, Instant now) const {

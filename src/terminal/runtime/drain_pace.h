@@ -13,15 +13,22 @@ class DrainPace {
   /// Call after each drain, to learn the link's rate.
   void drained(std::size_t packets, Instant now);
 
+  /// The source's capacity may change, as it learns what a packet takes.
+  void set_capacity(std::size_t capacity) { capacity_ = capacity; }
+
   /// Call with how long after its time the receiver got the processor.
   void woke(Duration lateness);
 
-  /// How long packets may be left in the source.
+  /// How long reports may be left in the source.
   [[nodiscard]] Duration longest_pause() const;
+  /// How long pages may be, if it keeps them apart.
+  [[nodiscard]] Duration pause_for_pages(Awaited awaited) const;
   /// The pause after a drain at `now`.
   [[nodiscard]] Duration pause(Awaited awaited, Instant next_version_due, Instant now) const;
 
  private:
+  [[nodiscard]] Duration safe_pause(Duration most) const;
+
   std::size_t capacity_;
   /// It falls slowly, so that the end of a fade is no surprise. It starts at that of a very fast link.
   double most_packets_a_second_ = 12'000;

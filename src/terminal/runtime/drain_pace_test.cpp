@@ -41,6 +41,16 @@ TEST(DrainPace, SleepsLongOnlyWithASourceThatSaysItHasRoom) {
   EXPECT_LT(unknown.pause(Awaited::kNothing, {}, now), 30ms);
 }
 
+TEST(DrainPace, LeavesPagesLongerOnlyWhereTheyFitAndNobodyWaits) {
+  DrainPace pace(2000);
+  Instant now(1h);
+  follow(pace, now, 3500);
+  EXPECT_LT(seconds(pace.pause_for_pages(Awaited::kNothing)) * 3500, 2000 * 0.6);
+  pace.set_capacity(5000);
+  EXPECT_GT(pace.pause_for_pages(Awaited::kNothing), 2 * pace.longest_pause());
+  EXPECT_LT(pace.pause_for_pages(Awaited::kPages), pace.longest_pause());
+}
+
 TEST(DrainPace, FindsAnAwaitedVersionSoonAfterItComes) {
   const DrainPace pace(2000);
   const Instant due(1h);

@@ -9,8 +9,6 @@ using namespace std::chrono_literals;
 
 /// Callers who follow each other this closely share a drain.
 constexpr Duration kFresh = 2ms;
-/// Pages are taken early by at most this part of their wait.
-constexpr int kEarlyPagesDivisor = 6;
 /// A caller then goes on without a drain. The core counts that time as silence, so nothing stale gets out.
 constexpr Duration kLongestQueueing = 100ms;
 /// Past this, pages are taken in at once even for a caller. It is more than arrives while the receiver
@@ -47,18 +45,17 @@ std::optional<Instant> Intake::take_turn() {
   const Instant woke = os::local_now();
   const std::lock_guard lock(mutex_);
   if (next_drain_ != Instant() && woke >= next_drain_) pace_.woke(woke - next_drain_);
-  // Pages that are nearly due share this wake-up. A gap needs repair, which travels with them.
-  const Duration left = pages_due(woke) - woke;
-  run({.whole = kEarlyPagesDivisor * left < woke - emptied_wholly_ || !announcer_.all_groups_live()});
+  // Pages are taken at the last wake-up before they are due. A gap needs repair, which travels with them.
+  const Demand& demand = notifier_.demand();
+  const Instant following = woke + pace_.pause(demand.at(woke), announcer_.next_version_due(), woke);
+  run({.whole = following > emptied_wholly_ + pace_.pause_for_pages(demand.for_pages(woke)) ||
+                !announcer_.all_groups_live()});
   if (!source_) return std::nullopt;
   const Instant now = emptied_;
-  const Instant next = now + pace_.pause(notifier_.demand().at(now), announcer_.next_version_due(), now);
-  next_drain_ = std::max(os::local_now(), std::min(next, pages_due(now)));
+  const Instant next = now + pace_.pause(demand.at(now), announcer_.next_version_due(), now);
+  const Instant latest = emptied_wholly_ + pace_.pause_for_pages(demand.for_pages(now));
+  next_drain_ = std::max(os::local_now(), std::min(next, latest));
   return next_drain_;
-}
-
-Instant Intake::pages_due(Instant now) const {
-  return emptied_wholly_ + pace_.pause(notifier_.demand().for_pages(now), {}, now);
 }
 
 bool Intake::is_fresh() const { return os::local_now() - emptied_.load() < kFresh; }
@@ -174,6 +171,7 @@ void Intake::finish(core::TerminalCore& core) {
   announcer_.observe(core, now);
   if (now < next_count_) return;
   next_count_ = now + 500ms;
+  pace_.set_capacity(source_->capacity());
   losses_ = source_->overflows() + arrived_.overflows() + pages_dropped_;
 }
 

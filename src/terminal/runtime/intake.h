@@ -51,7 +51,6 @@ class Intake {
   void give_waiting_pages(Drain& drain);
   void give_page(Drain& drain, ByteView datagram, Instant arrival);
   void finish(core::TerminalCore& core);
-  [[nodiscard]] Instant pages_due(Instant now) const;
   [[nodiscard]] bool is_fresh() const;
 
   SharedCore& core_;
