@@ -167,6 +167,27 @@ TEST_F(Sections, OldValuesComeInPartsThatFitAFrame) {
   EXPECT_TRUE(names == replaced.edited);
 }
 
+TEST_F(Sections, OldKeysOfASeriesTakeAFewBytesEachInPartsThatDecodeAlone) {
+  Undo series;
+  for (RecordId number = 0; number < 10'000; ++number)
+    series.keys.push_back({"OPT:ACME:2027-03-19:" + std::to_string(100'000 + number), 2'000'000 - number});
+  const std::vector<Bytes> parts = encode_undo(schema, kKeyGroup, series);
+  std::vector<KeyUndo> keys;
+  std::size_t bytes = 0;
+  for (const Bytes& part : parts) {
+    std::ranges::move(decode_undo(schema, kKeyGroup, part).keys, std::back_inserter(keys));
+    bytes += part.size();
+  }
+  EXPECT_GT(parts.size(), 1U);
+  EXPECT_TRUE(keys == series.keys);
+  EXPECT_LT(bytes, 5 * keys.size());
+}
+
+TEST_F(Sections, AnOldKeyThatSharesTooMuchOrHasNoSuchIdIsRefused) {
+  EXPECT_THROW(decode_undo(schema, kKeyGroup, Bytes{0, 1, 'A', 0, 2, 1, 'B', 0}), FormatError);
+  EXPECT_THROW(decode_undo(schema, kKeyGroup, Bytes{0, 1, 'A', 2}), FormatError);
+}
+
 TEST_F(Sections, AnOldValueThatIsADifferenceIsRefused) {
   EXPECT_THROW(decode_undo(schema, kFirstGroup, encode_changes(schema, {.edits = {{3, kBid, true, 5}}})),
                FormatError);

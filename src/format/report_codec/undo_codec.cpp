@@ -20,13 +20,38 @@ std::vector<KeyUndo> displaced_keys(const Changes& changes, const Replaced& repl
   return keys;
 }
 
-void encode_keys(const std::vector<KeyUndo>& keys, std::vector<Bytes>& parts) {
-  for (const auto& [key, id] : keys) {
-    if (parts.empty() || parts.back().size() >= kMostBytesInPart) parts.emplace_back();
-    Writer out(parts.back());
-    out.text(key);
-    out.varint(id ? *id + std::uint64_t{1} : 0);
+/// Keys come and go in series, so each is coded against the one before, and so is its id.
+void encode_keys(std::span<const KeyUndo> keys, std::vector<Bytes>& parts) {
+  while (!keys.empty()) {
+    Writer out(parts.emplace_back());
+    std::string_view last_key;
+    std::int64_t last_id = 0;
+    for (; !keys.empty() && parts.back().size() < kMostBytesInPart; keys = keys.subspan(1)) {
+      const std::string_view key = keys.front().key;
+      const std::size_t shared = std::ranges::mismatch(key, last_key).in1 - key.begin();
+      out.varint(shared);
+      out.text(key.substr(shared));
+      last_key = key;
+      const std::optional<RecordId> id = keys.front().id;
+      out.varint(id ? zigzag(*id - std::exchange(last_id, *id)) + 1 : 0);
+    }
   }
+}
+
+std::vector<KeyUndo> decode_keys(ByteView part) {
+  constexpr std::int64_t kIds = std::int64_t{kMaxPages} * kSlotsPerPage;
+  std::vector<KeyUndo> keys;
+  std::string key;
+  std::int64_t id = 0;
+  for (Reader in(part); !in.done();) {
+    key.resize(in.bounded<std::size_t>(key.size()));
+    key += in.text();
+    const auto step = in.bounded<std::uint64_t>(2 * kIds);
+    if (step != 0) id += unzigzag(step - 1);
+    if (key.size() > kMaxKeyBytes || id < 0 || id >= kIds) throw FormatError("an old key is out of range");
+    keys.push_back({key, step != 0 ? std::optional(static_cast<RecordId>(id)) : std::nullopt});
+  }
+  return keys;
 }
 
 std::size_t text_bytes(std::span<const Edit> edits) {
@@ -84,16 +109,10 @@ std::vector<Bytes> encode_undo(const Schema& schema, GroupIndex group, Undo undo
 }
 
 Undo decode_undo(const Schema& schema, GroupIndex group, ByteView part, const RecordFilter& wanted) {
+  if (group == kKeyGroup) return {.keys = decode_keys(part)};
   Undo undo;
-  if (group != kKeyGroup) {
-    CodedChanges(schema, part).read_edits(undo.edits, wanted);
-    if (std::ranges::any_of(undo.edits, &Edit::relative)) throw FormatError("an old value is a difference");
-    return undo;
-  }
-  for (Reader in(part); !in.done();) {
-    KeyUndo& key = undo.keys.emplace_back(KeyUndo{std::string(in.text())});
-    if (const auto id = in.bounded<RecordId>(kMaxPages * kSlotsPerPage); id != 0) key.id = id - 1;
-  }
+  CodedChanges(schema, part).read_edits(undo.edits, wanted);
+  if (std::ranges::any_of(undo.edits, &Edit::relative)) throw FormatError("an old value is a difference");
   return undo;
 }
 

@@ -16,8 +16,9 @@ constexpr double kLeastFrameBytes = 96;
 /// The second airing comes this share of a snapshot's life after the first. It then outlasts most fades, and
 /// a snapshot that it rescues still has time to finish.
 constexpr double kDelayInLife = 0.4;
-/// Old values that would wait longer than this for their air are given up. A longer queue would save the
-/// snapshots across a large burst, but take air from pages just when terminals lack them.
+/// Old values that would wait longer than this for their air, or than that share of a life, are given up. A
+/// longer queue would save the snapshots across a large burst, but take air from pages just when terminals
+/// lack them.
 constexpr Duration kLongestQueue = 10s;
 /// They first wait this long, since their air may have failed only for a moment.
 constexpr Duration kLeastWait = 2s;
@@ -93,8 +94,9 @@ void History::follow(const HistoryPlan& plan, Duration life, bool sending, Insta
   delayed_ = version_at(now - from_seconds(seconds(life) * kDelayInLife));
   expired_ = version_at(now - life);
   Cursor& first = cursors_[kFirstAiring];
+  const double longest_queue = std::min(seconds(kLongestQueue), seconds(life) * kDelayInLife);
   gave_up_ = first.version < expired_ ||
-             (first.version < version_at(now - kLeastWait) && backlog() > plan.air * seconds(kLongestQueue));
+             (first.version < version_at(now - kLeastWait) && backlog() > plan.air * longest_queue);
   if (!sending || plan.groups == 0 || gave_up_) first = {latest_};
   Cursor& repeat = cursors_[kRepeat];
   if (!sending || plan.repeat_air <= 0) repeat = {delayed_};

@@ -31,7 +31,7 @@ class OldValues : public testing::Test {
   /// Each version moves a price and gives `renamed` records new names. Some list or remove runs of keys.
   void run(Duration span, std::size_t renamed = 1) {
     for (const Instant end = now + span; now < end; now += kInterval) {
-      history.follow(plan, kLife, sending, now);
+      history.follow(plan, life, sending, now);
       commit(commands(renamed));
       if (sending) air(History::kFirstAiring, plan.air);
       if (sending) air(History::kRepeat, plan.repeat_air);
@@ -70,6 +70,7 @@ class OldValues : public testing::Test {
   std::array<Heard, 3> heard;
   Instant now{1h};
   HistoryPlan plan{.groups = ~GroupSet{0}, .air = 2e6};
+  Duration life = kLife;
   bool sending = true;
   std::uint32_t most_parts = 0;
 
@@ -204,6 +205,7 @@ TEST_F(OldValues, LeaveNoHoleWhenTheirAirFailsForAMoment) {
 
 TEST_F(OldValues, OfABurstAllAirInTheirShareIfAnySnapshotCanStillUseThem) {
   plan.air = 200'000;
+  life = 3 * kLife;
   run(1s);
   const Version version = store.version();
   run(2s, 45);
