@@ -21,14 +21,11 @@ constexpr double kSharesUnderPressure = 1.6;
 /// take.
 constexpr double kHistoryShareIfMarketFits = 0.2;
 constexpr double kUsualHistoryShare = 0.1;
-/// The second airing of old values runs a little faster than they are made, so that it never falls behind.
+/// The second airing of old values needs room to run a little faster than they are made, so that it never
+/// falls behind.
 constexpr double kRepeatSpeed = 1.1;
-/// Its share of the link is at least the first of these, so that the few old values of a quiet feed come
-/// round quickly. Past the second, it would cost first reads more than it gave to snapshots.
-constexpr double kLeastRepeatShare = 0.01;
+/// Past this share of the link, it would cost first reads more than it gave to snapshots.
 constexpr double kMostRepeatShare = 0.055;
-/// At this many times their own rate, a loop brings each of them round three times in a snapshot's life.
-constexpr double kLeastLoopSpeed = 4;
 
 /// A second of waiting for keys and prices from power-on counts as this many seconds of waiting for the rest.
 /// It is below 1 because the flat disk's period also sets the wait of every first read beyond the cache.
@@ -69,9 +66,9 @@ HistoryPlan plan_history(double cap, const AirLoad& load, double& need) {
     need = std::min(need + load.old_values[section], cap);
     plan.groups |= groups_of(section);
   }
-  const double repeat = std::max(need * kRepeatSpeed, std::min(load.link * kLeastRepeatShare, cap / 2));
-  if (repeat <= std::min(cap - need, load.link * kMostRepeatShare)) plan.repeat_air = repeat;
-  plan.loops = plan.repeat_air > need * kLeastLoopSpeed;
+  // It takes only what it needs of this.
+  const double room = std::min(cap - need, load.link * kMostRepeatShare);
+  if (need * kRepeatSpeed <= room) plan.repeat_air = room;
   return plan;
 }
 
@@ -149,7 +146,8 @@ AirPlan plan_air(const AirSettings& settings, const AirLoad& load) {
                .most_model_bytes = static_cast<std::size_t>(
                    std::clamp(load.link * kModelSeconds, kLeastModelBytes, kMostModelBytes)),
                .history = plan_history(history_share(settings, load) * for_shares, load, old_values)};
-  const double others = load.models_and_windows + load.hot + old_values + plan.history.repeat_air;
+  const double others =
+      load.models_and_windows + load.hot + old_values * (plan.history.repeat_air > 0 ? 2 : 1);
   const auto turn = [&](double quick_weight) {
     turn_disks(std::max(load.free - others, load.free / 8), load.disk_bytes, quick_weight, plan);
     plan.outlook = outlook_for(settings, load, plan);

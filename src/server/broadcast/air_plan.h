@@ -41,7 +41,6 @@ struct HistoryPlan {
   GroupSet groups = 0;
   double air = 0;         ///< The most that their first airing may take.
   double repeat_air = 0;  ///< For airing them again. It is zero unless there is room to repeat them all.
-  bool loops = false;  ///< They are so few that they go round and round, instead of once more after a delay.
 };
 
 /// What a terminal with the cache of the settings can expect. The disks' periods depend on it only where the

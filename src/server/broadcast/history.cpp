@@ -68,13 +68,18 @@ bool History::is_coded(Entry& entry) {
     for (const Part& part : entry.parts)
       sampled_old_[section_of(part.group)] += static_cast<double>(part.undo.size());
   }
-  std::erase_if(entry.parts, [&](const Part& part) { return (entry.groups & only(part.group)) == 0; });
+  entry.keep_only(entry.groups);
   return true;
 }
 
 std::size_t History::Entry::bytes() const {
   return std::transform_reduce(parts.begin(), parts.end(), std::size_t{0}, std::plus(),
                                [](const Part& part) { return part.undo.size(); });
+}
+
+void History::Entry::keep_only(GroupSet kept) {
+  groups &= kept;
+  std::erase_if(parts, [&](const Part& part) { return (groups & only(part.group)) == 0; });
 }
 
 double History::backlog() const {
@@ -88,16 +93,30 @@ Version History::version_at(Instant time) const {
   return oldest() + (std::ranges::upper_bound(entries_, time, {}, &Entry::committed) - entries_.begin());
 }
 
+void History::shorten_queue(double most_bytes, Instant now) {
+  Cursor& first = cursors_[kFirstAiring];
+  const auto is_too_long = [&] {
+    return first.version < version_at(now - kLeastWait) && backlog() > most_bytes;
+  };
+  gave_up_ = first.version < expired_ || is_too_long();
+  if (first.version < expired_) first = {latest_};
+  for (const GroupSet kept : {groups_of(kFirstSection), only(kKeyGroup)}) {
+    if (!is_too_long()) return;
+    first.part = 0;
+    for (Version version = std::max(first.version, oldest()); version < latest_; ++version)
+      entries_[version - oldest()].keep_only(kept);
+  }
+  if (is_too_long()) first = {latest_};
+}
+
 void History::follow(const HistoryPlan& plan, Duration life, bool sending, Instant now) {
   plan_ = plan;
   sending_ = sending;
   delayed_ = version_at(now - from_seconds(seconds(life) * kDelayInLife));
   expired_ = version_at(now - life);
   Cursor& first = cursors_[kFirstAiring];
-  const double longest_queue = std::min(seconds(kLongestQueue), seconds(life) * kDelayInLife);
-  gave_up_ = first.version < expired_ ||
-             (first.version < version_at(now - kLeastWait) && backlog() > plan.air * longest_queue);
-  if (!sending || plan.groups == 0 || gave_up_) first = {latest_};
+  if (!sending || plan.groups == 0) first = {latest_};
+  shorten_queue(plan.air * std::min(seconds(kLongestQueue), seconds(life) * kDelayInLife), now);
   Cursor& repeat = cursors_[kRepeat];
   if (!sending || plan.repeat_air <= 0) repeat = {delayed_};
   if (repeat.version < expired_) repeat = {expired_};
@@ -149,10 +168,7 @@ std::optional<Bytes> History::next(Pass pass, Instant now, std::size_t target_by
   Cursor& cursor = cursors_[pass];
   if (air <= 0 || now - cursor.rested < std::max(kRests[pass], from_seconds(kLeastFrameBytes / air)))
     return std::nullopt;
-  const Version through = pass == kFirstAiring ? latest_
-                          : plan_.loops        ? cursors_[kFirstAiring].version
-                                               : delayed_;
-
+  const Version through = pass == kFirstAiring ? latest_ : std::min(delayed_, cursors_[kFirstAiring].version);
   if (cursor.version < oldest()) cursor = {oldest()};
   const Version after = cursor.version;
   if (after >= through || !is_coded(entries_[after - oldest()])) return std::nullopt;
@@ -161,14 +177,13 @@ std::optional<Bytes> History::next(Pass pass, Instant now, std::size_t target_by
     entries_[version - oldest()].aired = now;
   // The newest version is usually still being coded.
   if (cursor.part == 0 && cursor.version + (pass == kFirstAiring ? 1 : 0) >= through) cursor.rested = now;
-  if (pass == kRepeat && plan_.loops && cursor.version == through) cursor.version = expired_;
   return frame;
 }
 
 Version History::airs_after() const {
   const Version first = cursors_[kFirstAiring].version;
   if (plan_.repeat_air <= 0) return first;
-  return std::max(oldest(), plan_.loops ? expired_ : std::min({first, cursors_[kRepeat].version, delayed_}));
+  return std::max(oldest(), std::min({first, cursors_[kRepeat].version, delayed_}));
 }
 
 }  // namespace kestrel::broadcast

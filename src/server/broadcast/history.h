@@ -57,6 +57,7 @@ class History {
     std::vector<Part> parts;
 
     [[nodiscard]] std::size_t bytes() const;
+    void keep_only(GroupSet kept);
   };
   struct Cursor {
     Version version = 0;     ///< Every version up to this has been given out,
@@ -68,6 +69,8 @@ class History {
   bool is_coded(Entry& entry);
   /// The bytes that have been coded and have yet to air for the first time.
   [[nodiscard]] double backlog() const;
+  /// Gives up those of the other section, then those of the first group, and only then those of the keys.
+  void shorten_queue(double most_bytes, Instant now);
   [[nodiscard]] Version oldest() const { return latest_ - entries_.size(); }
   [[nodiscard]] Version version_at(Instant time) const;
   Bytes write(Cursor& cursor, Version through, std::size_t target_bytes);

@@ -160,21 +160,6 @@ TEST_F(OldValues, AirAgainAfterAnyShortFadeWhereThereIsRoom) {
   }
 }
 
-TEST_F(OldValues, GoRoundAndRoundForTheirLifeAndNoLongerWhereTheyAreFew) {
-  plan.repeat_air = 2e6;
-  plan.loops = true;
-  run(kLife / 2);
-  const Version version = store.version();
-  run(kLife - 1s);
-  EXPECT_LT(history.airs_after(), version);
-  EXPECT_GT(heard[kNames].airings[version], 3);
-  run(2s);
-  EXPECT_GE(history.airs_after(), version);
-  const int airings = heard[kNames].airings[version];
-  run(3s);
-  EXPECT_EQ(heard[kNames].airings[version], airings);
-}
-
 TEST_F(OldValues, NeverAirOnceTheyAreSaidToBeGone) {
   plan.repeat_air = 400'000;
   for (int round = 0; round < 10; ++round) {
@@ -216,13 +201,16 @@ TEST_F(OldValues, OfABurstAllAirInTheirShareIfAnySnapshotCanStillUseThem) {
   expect_to_undo(later, version);
 }
 
-TEST_F(OldValues, AreGivenUpOnceTooManyWait) {
+TEST_F(OldValues, AreGivenUpOnceTooManyWaitButForThoseOfKeysAndPrices) {
   plan.air = 100'000;
   while (!history.gave_up()) {
     ASSERT_LT(store.version(), Version{kLife / 2 / kInterval});
     run(kInterval, 40);
   }
-  EXPECT_GE(history.airs_after() + 1, store.version());
+  const Version version = store.version();
+  run(1s);
+  EXPECT_EQ(heard[kNames].airings[version - 1], 0);
+  for (Version at = 1; at <= version; ++at) ASSERT_GT(heard[kFirstGroup].airings[at], 0) << at;
 }
 
 TEST_F(OldValues, SkipAheadOnceTheyAreTooLateForAnySnapshot) {
