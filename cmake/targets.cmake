@@ -27,13 +27,10 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
 endif()
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 
-option(KESTREL_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+set(KESTREL_SANITIZE "" CACHE STRING "What to give -fsanitize, such as address,undefined or thread")
 if(KESTREL_SANITIZE)
-  add_compile_options(-O1 -g1 -fsanitize=address,undefined -fno-sanitize-recover=all)
-  add_link_options(-fsanitize=address,undefined)
-  if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
-    add_compile_options(-fsanitize=fuzzer-no-link)
-  endif()
+  add_compile_options(-g1 -fsanitize=${KESTREL_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${KESTREL_SANITIZE})
 endif()
 
 include(${CMAKE_CURRENT_LIST_DIR}/layers.cmake)
@@ -53,9 +50,15 @@ function(kestrel_test name)
   endif()
 endfunction()
 
+# The same for a long command that owns no clock. It starts before the others, and gives way to them.
+function(kestrel_long_test name)
+  kestrel_test(${name} nice -n 10 ${ARGN})
+  set_tests_properties(${name} PROPERTIES COST 100 LABELS long)
+endfunction()
+
 # Builds the current folder as the library kestrel_<name>, and its *_test.cpp files as the test <name>_test.
 # LINKS names CMake targets, PACKAGES names pkg-config modules, and TEST_LINKS what the tests alone need.
-# TEST_SHARDS divides a long test program among that many runs, which then go side by side.
+# TEST_SHARDS divides a long test program in simulated time among that many runs, which then go side by side.
 function(kestrel_part name)
   cmake_parse_arguments(part "" "TEST_SHARDS" "LINKS;PACKAGES;TEST_LINKS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -83,7 +86,7 @@ function(kestrel_part name)
     if(part_TEST_SHARDS)
       foreach(number RANGE 1 ${part_TEST_SHARDS})
         math(EXPR index "${number} - 1")
-        kestrel_test(${name}_${number} ${name}_test)
+        kestrel_long_test(${name}_${number} $<TARGET_FILE:${name}_test>)
         set_tests_properties(${name}_${number} PROPERTIES
           ENVIRONMENT "GTEST_TOTAL_SHARDS=${part_TEST_SHARDS};GTEST_SHARD_INDEX=${index}")
       endforeach()

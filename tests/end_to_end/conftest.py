@@ -25,6 +25,13 @@ QUIET = [
     "--disable-component-update",
     "--disable-sync",
 ]
+# One worker runs a whole file, so the longest start first.
+LONGEST_FILES = ["audit", "importing", "traders_page", "supervisor_model", "plan", "lineages", "library_use"]
+
+
+def pytest_collection_modifyitems(items):
+    places = {f"test_{name}.py": place for place, name in enumerate(LONGEST_FILES)}
+    items.sort(key=lambda item: places.get(item.path.name, len(places)))
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -56,6 +63,7 @@ def sanitizer_reports(tmp_path_factory):
     # Otherwise the allocator reads the clock, and libfaketime's clock allocates.
     os.environ["ASAN_OPTIONS"] = f"log_path={folder}/report:allocator_release_to_os_interval_ms=-1"
     os.environ["UBSAN_OPTIONS"] = f"log_path={folder}/report:print_stacktrace=1"
+    os.environ["TSAN_OPTIONS"] = f"log_path={folder}/report:{os.environ.get('TSAN_OPTIONS', '')}"
     yield folder
     _fail_on_reports(folder)
 

@@ -1,18 +1,17 @@
 """Saves what this release stores, for later releases to prove that they still read it.
 
-    unshare -n /usr/bin/python3 tests/end_to_end/save_release.py 0.1.0
+    make release-samples
 
 The keys in the result guard nothing but this feed of made-up records.
 """
 
 import json
 import shutil
-import subprocess
-import sys
 import tempfile
 from pathlib import Path
 
 from harness import RECORDS, ROOT, SCHEMA, Feed, kestrel
+from rig.network import enter_network_namespace
 from server_rig import send_batch
 
 
@@ -44,6 +43,9 @@ def save(destination, place):
         feed.redis().hset("NEW", mapping={"bid": "1.50", "name": "Listed after the checkpoint"})
         feed.redis().hset("K0003", "bid", "9.75")
         kestrel("inspect", *terminal, "--seconds", 6, "--record", destination / "air")
+        (destination / "air.json").write_text(
+            kestrel("inspect", "--from", destination / "air", "--json").stdout
+        )
     finally:
         feed.kill()
     pack(saved, destination / "stored")
@@ -65,10 +67,21 @@ def save_cluster(destination, place):
     pack(saved, destination / "cluster")
 
 
+def save_settings(destination, earlier):
+    """They start as the last release's, and whoever adds a setting adds it there."""
+    settings = (earlier / "feed.toml").read_text()
+    (destination / "feed.toml").write_text(settings.replace(earlier.name, destination.name))
+
+
 if __name__ == "__main__":
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    folder = ROOT / "tests" / "releases" / sys.argv[1]
-    folder.mkdir(parents=True)
+    enter_network_namespace()
+    releases = ROOT / "tests" / "releases"
+    version = kestrel("--version").stdout.split()[1]
+    last = max(path for path in releases.iterdir() if path.name != version)
     with tempfile.TemporaryDirectory() as scratch:
-        save(folder, Path(scratch))
-        save_cluster(folder, Path(scratch))
+        samples = Path(scratch) / version
+        samples.mkdir()
+        save(samples, Path(scratch))
+        save_cluster(samples, Path(scratch))
+        save_settings(samples, last)
+        shutil.copytree(samples, releases / version, dirs_exist_ok=True)

@@ -130,12 +130,15 @@ class Publisher(threading.Thread):
     def key(self, sequence):
         return f"{self.name}:{sequence}"
 
+    def send(self, client, sequence):
+        return send_batch(client, self.name, sequence, self.key(sequence), sequence)
+
     def run(self):
         while not self._stopping.is_set():
             sequence = len(self.replies) + 1
             try:
                 client = self.clients[len(self.errors) % len(self.clients)]
-                self.replies.append(send_batch(client, self.name, sequence, self.key(sequence), sequence))
+                self.replies.append(self.send(client, sequence))
             except redis.RedisError as error:
                 self.errors.append(error)
                 time.sleep(0.05)

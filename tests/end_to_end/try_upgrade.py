@@ -1,23 +1,40 @@
-"""Upgrades a running feed from an earlier release's real program, by the changelog's steps.
+"""Upgrades a running feed from each earlier release, by the changelog's steps and under load.
 
-    /usr/bin/python3 tests/end_to_end/try_upgrade.py OLD_KESTREL [--tls]
+    make upgrades [ONLY=0.2.0]
 
-test_releases.py checks what it can without that program.
+It builds each release from this repository's history. test_releases.py checks what it can without them.
 """
 
 import contextlib
 import functools
 import json
+import os
+import shutil
 import sys
 import tempfile
 from pathlib import Path
 
-from harness import Feed, kestrel, wait_until
+from harness import BUILD, ROOT, Feed, kestrel, wait_until
+from released_programs import check_programs
 from rig import programs
 from rig.network import enter_network_namespace
+from rig.programs import run
 from save_release import write_inputs
-from server_rig import Publisher
+from server_rig import checkpoint_every_second
 from terminal_daemon import Daemon
+from ticking import Ticker, watching_ticks
+
+COMMITS = {"0.1.0": "a97ffdc", "0.2.0": "b12fc83"}
+
+
+def built_tree(release):
+    tree = BUILD / "releases" / COMMITS[release]
+    if not (tree / "build" / "kestrel").exists():
+        tree.mkdir(parents=True, exist_ok=True)
+        run("git", "archive", "--output", tree / "source.tar", COMMITS[release], cwd=ROOT)
+        shutil.unpack_archive(tree / "source.tar", tree)
+        run("make", "-C", tree, capture_output=False)
+    return tree
 
 
 @contextlib.contextmanager
@@ -30,7 +47,8 @@ def using(program):
 
 
 def create(place, options):
-    feed = Feed.create(place / "feed", *write_inputs(place), "--rate", 2_000_000, *options)
+    feed = Feed.create(place / "feed", *write_inputs(place), "--rate", 8_000_000, *options)
+    checkpoint_every_second(feed)
     if "--tls" in options:
         for server in feed.servers:
             authority = str(feed.folder / "authority.pem")
@@ -70,22 +88,27 @@ def check_old_terminal_gives_no_answer(daemon):
     print(f"The old terminal gave no answer in 15 s: {reply['state']}, {reply['cause']}: {reply['reason']}")
 
 
-def check_old_files_open(feed, place):
+def check_old_files_open(feed, place, backed_up):
     assert json.loads(kestrel("inspect", "--from", place / "air", "--json").stdout)["versions"]["missed"] == 0
     for server in feed.servers:
         assert server.stop() == 0
     kestrel("restore", "--config", feed.servers[0].config, place / "backup")
-    assert feed.start().redis().hget("desk:10", "volume") == "10"
+    client = feed.start().redis()
+    tick = int(client.hget("K0001", "volume"))
+    assert tick >= backed_up and client.exists(*(f"desk:{number}" for number in range(1, tick + 2))) == tick
     print("The old recording opened, and the old backup was restored.")
 
 
 def upgrade(feed, place, old):
+    ticks = []
     with contextlib.ExitStack() as old_terminal:
         with using(old):
-            publisher = Publisher(feed.start().servers)
+            publisher = Ticker(feed.start().servers)
             publisher.advance()
             daemon = old_terminal.enter_context(Daemon(feed, place / "state"))
+            old_terminal.enter_context(watching_ticks(daemon, ticks))
             kestrel("inspect", "--config", feed.terminal_config, "--seconds", 3, "--record", place / "air")
+            backed_up = len(publisher.replies)
             kestrel("backup", "--config", feed.servers[0].config, place / "backup")
         check_mixed_servers_are_refused(feed, publisher, old)
         before = read_published(daemon, publisher)
@@ -94,22 +117,42 @@ def upgrade(feed, place, old):
         feed.start()
         publisher.advance(100)
         check_old_terminal_gives_no_answer(daemon)
-    publisher.check(feed.servers[0])
-    with Daemon(feed, place / "state") as daemon:
+    assert list((place / "state").glob("*.floor"))
+    with Daemon(feed, place / "state") as daemon, watching_ticks(daemon, ticks):
+        publisher.advance(100)
+        publisher.check(feed.servers[0])
         after = read_published(daemon, publisher)
         assert not [warning for warning in daemon.call("/v1/status")[1]["warnings"] if "saved" in warning]
     assert after["lineage"] == before["lineage"] and after["version"] > before["version"]
     print(f"All {len(publisher.replies)} acknowledged batches are there, once each, in the same lineage.")
-    check_old_files_open(feed, place)
+    print(f"None of a watch's {len(ticks)} answers was mixed or went back.")
+    check_old_files_open(feed, place, backed_up)
+
+
+@contextlib.contextmanager
+def scratch_folder():
+    with tempfile.TemporaryDirectory() as scratch:
+        os.environ["XDG_STATE_HOME"] = f"{scratch}/default-state"
+        yield Path(scratch)
+
+
+def try_release(release, tree):
+    old = tree / "build" / "kestrel"
+    for options in ([], ["--tls"]):
+        print("== From", release, *options, flush=True)
+        with scratch_folder() as place:
+            with using(old):
+                feed = create(place, options)
+            try:
+                upgrade(feed, place, old)
+            finally:
+                feed.kill()
+    with scratch_folder() as place:
+        check_programs(tree, place)
 
 
 if __name__ == "__main__":
+    trees = {release: built_tree(release) for release in sys.argv[1:] or COMMITS}
     enter_network_namespace()
-    old_program = Path(sys.argv[1]).resolve()
-    with tempfile.TemporaryDirectory() as scratch:
-        with using(old_program):
-            upgraded = create(Path(scratch), sys.argv[2:])
-        try:
-            upgrade(upgraded, Path(scratch), old_program)
-        finally:
-            upgraded.kill()
+    for each in trees.items():
+        try_release(*each)

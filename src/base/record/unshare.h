@@ -14,6 +14,10 @@ std::remove_const_t<Held>& unshare(std::shared_ptr<Held>& pointer) {
   if (pointer.use_count() > 1) pointer = std::make_shared<Object>(*pointer);
   // Orders our writes after the reads of a thread that has just let go of it.
   std::atomic_thread_fence(std::memory_order_acquire);
+#ifdef _GLIBCXX_TSAN
+  // ThreadSanitizer does not follow fences. Dropping a copy gives the same order, but is slower.
+  std::shared_ptr<Held>(pointer).reset();
+#endif
   return const_cast<Object&>(*pointer);  // NOLINT(cppcoreguidelines-pro-type-const-cast)
 }
 

@@ -34,8 +34,18 @@ json figures_after(const std::function<void(Bytes&)>& alter, std::optional<wire:
   return figures_of(folder.path() / "air");
 }
 
+bool has_our_format(const std::filesystem::path& file) {
+  constexpr std::size_t kFormatOffset = 4;
+  bool ours = true;
+  RecordingReader(file).play(
+      [&](ByteView packet, Instant) { ours &= packet[kFormatOffset] == wire::kAirFormat; });
+  return ours;
+}
+
 TEST(ReleasedAir, GivesATerminalNoAnswerButTheReason) {
+  ASSERT_FALSE(has_our_format(first_release()));
   for (const auto& release : std::filesystem::directory_iterator(KESTREL_RELEASES)) {
+    if (has_our_format(release.path() / "air")) continue;
     RecordingReader recording(release.path() / "air");
     core::TerminalCore terminal({recording.source().feed, recording.source().root_key}, {}, {}, {});
     const core::ReadId read = terminal.open({.keys = {"K0003"}});
