@@ -124,7 +124,7 @@ function change(parts) {
   restart();
 }
 
-/** For other holdings, which are shown with nothing left over from the last. */
+/** Shows another portfolio, and drops the rows and the folding of the last. */
 function switchTo(next) {
   forgetPositions();
   forgetFold();
@@ -132,7 +132,7 @@ function switchTo(next) {
   change({});
 }
 
-/** What a portfolio gains with a file that has yet to be valued. */
+/** The members that mark a portfolio as not yet valued, and keep the last good one to go back to. */
 const onTrial = () => ({ valued: false, previous: portfolio.valued ? portfolio : portfolio.previous });
 
 let reading = Promise.resolve();

@@ -33,7 +33,7 @@ export function save(portfolio) {
   return put(sessionStorage, "own", portfolio);
 }
 
-/** For a tab that is going away with its portfolio open: a new tab gets that, unless another is waiting for it. */
+/** Saves the portfolio of a tab that is closing for the next new tab, unless one is saved for that already. */
 export function handOn() {
   if (!lastSaved()) put(localStorage, "last", JSON.parse(sessionStorage.getItem("own")));
 }

@@ -52,7 +52,7 @@ struct Commit {
   Version version = 0;
   FeedTime time;
   std::uint32_t schema_version = 1;
-  bool mark = false;
+  bool mark = false;  ///< Only entries that 0.1.0 logged have this, and nothing acts on it.
   std::vector<std::string> silent_publishers;  ///< Those past their silence deadline at this version.
   Bytes changes;                               ///< From encode_report. Empty if nothing changed.
   WriteScopes silent_scopes;                   ///< What the silent publishers may write. Each is compact.

@@ -21,14 +21,14 @@ struct LoadStep {
   std::string load;    ///< The name that it began with.
   std::string source;  ///< For kBegin. Two loads of one source are never unfinished together.
   LoadScope scope;     ///< For kBegin.
-  /// For kClear: the batch is refused unless the load has committed just this many.
+  /// For kClear: the batch is refused unless the load has committed exactly this many batches.
   std::optional<std::uint64_t> batches;
   bool of_any_publisher = false;  ///< For kClear: the load need not be the batch's publisher's.
 
   bool operator==(const LoadStep&) const = default;
 };
 
-/// The successive files of one source.
+/// Names a series, which is the successive files from one provider, such as each day's list of instruments.
 using SeriesId = std::uint32_t;
 inline constexpr SeriesId kNoSeries = 0;
 

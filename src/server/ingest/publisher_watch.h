@@ -37,7 +37,8 @@ class PublisherWatch {
 
   /// By publisher, since this server started. A feed without credentials has none.
   [[nodiscard]] std::map<std::string, std::uint64_t> writes() const;
-  /// For the other servers. It leaves out what they have said, since each hop would make that seem newer.
+  /// For the other servers. It leaves out what they have said, since the delay of each hop would make a write
+  /// seem more recent than it is.
   [[nodiscard]] std::map<std::string, Duration> ages(Instant now) const;
   /// For the log: those that any server has heard since the last call. A heartbeat may come too late to
   /// tell a successor of a write that has committed.

@@ -1,11 +1,10 @@
-// How many of a server's batches have lately been refused for now, and why.
+// How many of a server's batches got a temporary refusal in the last 5 to 10 s, and why.
 #pragma once
 
 #include "server/resp/feed_service.h"
 
 namespace kestrel::ingest {
 
-/// It covers the last 5 to 10 s.
 class RecentReceipts {
  public:
   struct Tally {

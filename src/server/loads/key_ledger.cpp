@@ -20,6 +20,11 @@ void write_numbers(Writer& out, const std::vector<Number>& numbers) {
   out.raw({reinterpret_cast<const std::uint8_t*>(numbers.data()), numbers.size() * sizeof(Number)});
 }
 
+void write_hashes(Writer& out, const std::vector<std::uint64_t>& hashes) {
+  out.varint(hashes.size());
+  write_numbers(out, hashes);
+}
+
 }  // namespace
 
 std::vector<std::uint64_t> read_hashes(Reader& in) {
@@ -84,8 +89,7 @@ void KeyLedger::write_piece(std::size_t piece, Writer& out) const {
   constexpr std::size_t kInPiece = kBuckets / kPieces;
   for (const auto& bucket : std::span(buckets_).subspan(piece * kInPiece, kInPiece)) {
     if (bucket->hashes.empty()) continue;
-    out.varint(bucket->hashes.size());
-    write_numbers(out, bucket->hashes);
+    write_hashes(out, bucket->hashes);
     write_numbers(out, bucket->series);
   }
   out.varint(0);
@@ -102,8 +106,7 @@ void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes)
   out.varint(changes.size());
   for (const LedgerChange& change : changes) {
     out.varint(change.series);
-    out.varint(change.key_hashes.size());
-    write_numbers(out, change.key_hashes);
+    write_hashes(out, change.key_hashes);
   }
 }
 

@@ -17,11 +17,14 @@ class KeyLedger {
   /// It is written in this many pieces, so that no reply to a loader is very long.
   static constexpr std::size_t kPieces = 16;
 
-  /// False in a feed from an earlier release, until its first change. Nothing is then known of any key.
+  /// A feed from an earlier release has no ledger until the first change to it, and so knows nothing of any
+  /// key.
   [[nodiscard]] bool started() const { return !buckets_.empty(); }
   [[nodiscard]] SeriesId series_of(std::uint64_t hash) const;
   [[nodiscard]] std::size_t size_of(SeriesId series) const;
 
+  /// From now on a key that is not in the ledger is known not to come from a file.
+  void start();
   void apply(const LedgerChange& change);
   /// For a key that is no longer listed. Whoever lists it next owns it.
   void forget(std::uint64_t hash);
@@ -42,7 +45,6 @@ class KeyLedger {
     [[nodiscard]] bool has_at(std::size_t place, std::uint64_t hash) const;
   };
 
-  void start();
   void assign(std::uint64_t hash, SeriesId series);
 
   std::vector<std::shared_ptr<const Bucket>> buckets_;

@@ -30,7 +30,7 @@ std::string checked_name(std::string_view name) {
 
 std::string schema_text(const FeedService& feed) {
   const std::shared_ptr<const Schema> schema = feed.schema();
-  if (!schema) throw CodedError(passing_refusal(Effect::kNone, kStarting));
+  if (!schema) throw CodedError(temporary_refusal(Effect::kNone, kStarting));
   return schema_to_json(*schema);
 }
 

@@ -24,7 +24,7 @@ std::string checked_name(std::string_view word, std::string_view what) {
   return std::string(word);
 }
 
-/// From the first key, the last key and any fields.
+/// The words are the first key, the last key and any fields.
 LoadScope parse_scope(const Schema& schema, Words words, const PublisherAccount& account) {
   for (const std::string_view key : words.first(2)) {
     check_key(key);

@@ -101,7 +101,7 @@ void Session::run_commands(std::size_t unsent) {
   if (starved_ && parser_.held_bytes() > kAssuredBytes && shared_.short_of_memory()) {
     // The unfinished command may be a write.
     const Effect effect = transaction_ ? std::max(transaction_->effect, Effect::kPlain) : Effect::kPlain;
-    hang_up(passing_refusal(effect, kNoMemory));
+    hang_up(temporary_refusal(effect, kNoMemory));
   }
 }
 
@@ -138,7 +138,7 @@ void Session::run(Words words) {
 }
 
 void Session::run_alone(const CommandSpec& spec, Words words) {
-  const auto refuse = [&](std::string_view cause) { reply_error(passing_refusal(effect_of(spec), cause)); };
+  const auto refuse = [&](std::string_view cause) { reply_error(temporary_refusal(effect_of(spec), cause)); };
   if (!schema_) return refuse(kStarting);
   Work work = new_work(false);
   if (spec.role == Role::kSurvey)
@@ -179,7 +179,7 @@ void Session::control_transaction(Verb verb) {
   if (verb == Verb::kDiscard) return pipeline_.add_reply(kOk);
   if (closed.aborted) return reply_error("EXECABORT Transaction discarded because of previous errors.");
   if (!closed.denied.empty()) return reply_error(closed.denied);
-  if (!closed.postponed.empty()) return reply_error(passing_refusal(closed.effect, closed.postponed));
+  if (!closed.postponed.empty()) return reply_error(temporary_refusal(closed.effect, closed.postponed));
   pipeline_.add(std::move(closed.work));
 }
 

@@ -45,7 +45,7 @@ void add_spelled_reply(Work& work, std::string spelled);
 
 /// The error for a request that may succeed later. Client libraries resend plain writes by themselves and
 /// report only the last reply, and nothing tells a resend from a first try, so those never get TRYAGAIN.
-std::string passing_refusal(Effect effect, std::string_view cause);
+std::string temporary_refusal(Effect effect, std::string_view cause);
 
 /// The reply to an outcome that is known.
 void write_reply(const Work& work, const Receipt& receipt, std::string& text);

@@ -66,7 +66,7 @@ void write_shape(const Work& work, const ReplyShape& shape, const Receipt& recei
 
 }  // namespace
 
-std::string passing_refusal(Effect effect, std::string_view cause) {
+std::string temporary_refusal(Effect effect, std::string_view cause) {
   if (effect != Effect::kPlain) return fmt::format("TRYAGAIN {}", cause);
   return fmt::format("REFUSED {}. This try changed nothing, but an earlier one may have committed", cause);
 }
@@ -74,7 +74,7 @@ std::string passing_refusal(Effect effect, std::string_view cause) {
 void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
   RespWriter out(text, work.protocol);
   if (receipt.status == Receipt::Status::kTryAgain)
-    return out.error(passing_refusal(work.effect, receipt.reason));
+    return out.error(temporary_refusal(work.effect, receipt.reason));
   if (receipt.status == Receipt::Status::kRejected) return out.error("ERR " + receipt.reason);
   if (work.transaction) out.array(work.shapes.size());
   // A repeated sequence brings the first batch's results, which may be fewer.

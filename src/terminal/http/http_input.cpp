@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/config/address.h"
+#include "base/config/settings_table.h"
 #include "base/http/form_data.h"
 #include "base/record/text.h"
 
@@ -151,9 +152,9 @@ void refuse_foreign_origin(const HttpRequest& request) {
 
 void refuse_other_feed(const HttpRequest& request, FeedId feed) {
   const std::string wanted = request.header("kestrel-feed");
-  if (!wanted.empty() && wanted != fmt::format("{:016x}", feed))
-    throw InputError(
-        fmt::format("this terminal listens to the feed {:016x}, not {}", feed, in_quotes(wanted)));
+  if (!wanted.empty() && wanted != config::feed_id_text(feed))
+    throw InputError(fmt::format("this terminal listens to the feed {}, not {}", config::feed_id_text(feed),
+                                 in_quotes(wanted)));
 }
 
 ReadCall read_call(const HttpRequest& request) {

@@ -221,7 +221,7 @@ Columns named_in(const csv::StoredRow& header, const std::string& name, std::str
   return columns;
 }
 
-/// Gives each column its meaning, and takes the names off those that the user has set aside.
+/// Gives each column its meaning, and blanks the headers of those in --ignore-columns.
 void find_meanings(const valuation::HoldingsOptions& options, ColumnMap& layout) {
   const csv::StoredRow header = layout.header;
   std::ranges::transform(header.cells, std::back_inserter(layout.meanings), meaning_of);

@@ -174,7 +174,7 @@ bool discount_converted_values(std::span<Entry> entries) {
 /// Whether the row's value cannot be that of its quantity, whatever the feed says. Cash may differ by its
 /// interest, or by a rate of exchange, but a quantity of 1 only stands in for a balance. A future has no
 /// value of its own.
-bool belies_quantity(const Entry& entry, const Figures& figures, bool has_several_currencies) {
+bool value_contradicts_quantity(const Entry& entry, const Figures& figures, bool has_several_currencies) {
   constexpr double kMostInterest = 0.02;
   if (!entry.value) return false;
   const double value = entry.value->approximate();
@@ -241,7 +241,7 @@ void read_entries(const Table& table, const Figures& figures, std::vector<Entry>
     if (entry.role != Role::kHolding && entry.role != Role::kPerhapsTotal) continue;
     identifier.identify(entry, section);
     if (!entry.quantity) continue;
-    if (belies_quantity(entry, figures, has_several_currencies)) {
+    if (value_contradicts_quantity(entry, figures, has_several_currencies)) {
       entry.doubt(fmt::format("its value does not fit its quantity. Mend one, or give --ignore-columns '{}'",
                               table.layout.to_ignore({*table.layout.value})));
     }

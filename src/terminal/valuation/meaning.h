@@ -6,7 +6,8 @@
 
 namespace kestrel::holdings_file {
 
-/// An unknown header is never taken to be harmless, so a word that is missing here costs a question.
+/// An unknown header is never taken to be harmless. If a word is missing from the lists, the user is asked
+/// about its column.
 enum class Meaning : std::uint8_t {
   kUnknown,
   kHolder,    ///< An account, a broker or a strategy. Its positions add to the others'.

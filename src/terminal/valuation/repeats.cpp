@@ -53,7 +53,7 @@ Groups by_name(const Group& group) {
 }
 
 /// Whether this column singles out rows that are the sum of the others, as a position is of its lots.
-bool parts_whole_from_lots(const Group& group, std::size_t column) {
+bool separates_position_from_lots(const Group& group, std::size_t column) {
   const auto parts = [&](const auto& test) {
     Group with;
     Group without;
@@ -64,7 +64,8 @@ bool parts_whole_from_lots(const Group& group, std::size_t column) {
   return parts(labels_whole) || ((group.size() > 2 || !is_remark) && (parts(has_digit) || parts(is_blank)));
 }
 
-/// A plain date is that of a purchase if each row has a cost of its own, and nothing comes from the market.
+/// A column called just "Date" holds dates of purchase if each row has its own cost, and the table has no
+/// market prices or values.
 bool dates_purchases(const Group& group, std::size_t column) {
   const ColumnMap& layout = *group[0]->layout;
   const auto cost = [](const Entry& entry) { return cells_that_mean(entry, Meaning::kCost); };
@@ -100,7 +101,7 @@ bool is_explained(const Group& group, std::size_t column) {
       }))
     return true;
   if (layout.counts(column) || column == layout.side) return true;
-  if (column == layout.date || parts_whole_from_lots(group, column)) return false;
+  if (column == layout.date || separates_position_from_lots(group, column)) return false;
   if (column == layout.name) return true;
   if (column == layout.exchange)
     return layout.lists_trades || layout.name || !group[0]->holding.stated.currency.empty();
@@ -185,7 +186,8 @@ class Titles {
   std::map<const csv::StoredRow*, Above> above_;  ///< By the first row of each run.
 };
 
-/// An account may be the sum of the others. One row that adds up is chance, unless it names no account.
+/// One account may be the sum of the others. A single row that equals such a sum is taken as coincidence,
+/// unless it names no account.
 void doubt_sums_over_accounts(const Group& counted) {
   const Groups instruments = grouped(counted, instrument_of);
   std::map<const Entry*, std::size_t> summed;

@@ -73,7 +73,7 @@ bool hints_short(const Entry& entry, std::size_t column) {
 }
 
 /// A status must say that the line is held. Other columns must not say that it is gone.
-bool hints_gone(const Entry& entry, std::size_t column) {
+bool hints_no_longer_held(const Entry& entry, std::size_t column) {
   const std::string_view heading = entry.layout->heading(column);
   const std::string word = squeezed(entry.cell(column));
   if (is_one_of(heading, {"status", "orderstatus", "positionstatus"})) {
@@ -115,7 +115,7 @@ void read_other_columns(Entry& entry) {
     };
     if (is_one_of(heading, {"unit", "uom", "quantitytype"}) && mentions(cell, {"lot", "lots", "thousands"})) {
       entry.doubt("the quantity is not in single units");
-    } else if (quantity.sign() != 0 && hints_gone(entry, column)) {
+    } else if (quantity.sign() != 0 && hints_no_longer_held(entry, column)) {
       doubt("it may not be held. Delete the row");
     } else if (quantity.positive() && (column == layout.type || heading == "position") &&
                side_of(cell) == Side::kShort) {

@@ -38,7 +38,8 @@ std::string contradiction(const Position& position, const Amount& value) {
                : fmt::format("the feed gives {}, but the file says {:.2f}", value.grouped(2), *stated.value);
   // A file may quote in pence what the feed quotes in pounds. The values then agree after all.
   const double apart = times_apart(*stated.implied_multiplier, multiplier.approximate());
-  // No drift of a price makes the value that of another whole number of units, to the cent.
+  // If the stated value is, to the cent, that of another whole number of units, then the quantity is wrong: a
+  // price does not drift so exactly.
   const double held = std::abs(position.holding->quantity.approximate());
   const double units = held * *stated.implied_multiplier / multiplier.approximate();
   const double each = *stated.value / units;

@@ -6,6 +6,7 @@
 #include "server/uplink/popularity.h"
 #include "tools/admin/create_feed.h"
 #include "tools/admin/settings_text.h"
+#include "tools/cli/air_flags.h"
 #include "tools/cli/import_flags.h"
 #include "tools/cli/market_file.h"
 #include "tools/cli/subcommand.h"
@@ -106,7 +107,7 @@ struct Create {
     // A bad file is refused here, and not when a server starts.
     if (!popularity_file.empty()) uplink::read_popular_keys(popularity_file, 1);
     loads::KeyLedger ledger;
-    ledger.apply({});  // Even a feed without records has one.
+    ledger.start();  // Even a feed without records has one.
     admin::NewFeed feed{text, settings, initial_store(settings.air.settings.terminal_cache_bytes, ledger),
                         std::nullopt, tls || !settings.on_loopback()};
     feed.ledger = std::move(ledger);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/config/settings_table.h"
 #include "base/http/http_client.h"
 #include "base/os/stop_signal.h"
 #include "terminal/http/http_input.h"
@@ -67,7 +68,7 @@ void DaemonClient::post(DaemonCall call, Duration patience,
       .method = "POST",
       .path = std::move(call.path),
       .query = std::move(call.query),
-      .headers = {{"content-type", call.content_type}, {"kestrel-feed", fmt::format("{:016x}", feed_)}},
+      .headers = {{"content-type", call.content_type}, {"kestrel-feed", config::feed_id_text(feed_)}},
       .body = std::move(call.body)};
   if (!http::fetch_lines(address_, std::move(request), patience, take) && !os::stop_requested())
     throw InputError(fmt::format("the daemon at {} is not answering", address_.to_string()));

@@ -80,7 +80,7 @@ valuation::Position position_in(Json json, const valuation::Holding& holding) {
 Progress progress_from_json(const std::string& text) {
   const Json json = parse(text);
   if (text_in(json["state"]) == "live") return {};
-  // Only a wait counts records. A refusal may have a cause as well, but of another kind.
+  // A refusal may have a `cause` too, so progress is recognised by its count of records.
   if (json["records_wanted"].error() != simdjson::SUCCESS) throw InputError(text_in(json["reason"]));
   return {named<Readiness>(json["state"]),  named<Cause>(json["cause"]),
           text_in(json["reason"]),          count_in(json["records_held"]),

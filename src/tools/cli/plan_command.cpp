@@ -4,6 +4,7 @@
 #include "base/os/file.h"
 #include "server/settings/server_config.h"
 #include "tools/admin/settings_text.h"
+#include "tools/cli/air_flags.h"
 #include "tools/cli/import_flags.h"
 #include "tools/cli/market_file.h"
 #include "tools/cli/subcommand.h"

@@ -151,7 +151,7 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   return imported;
 }
 
-ImportedFile read_tape(const std::filesystem::path& file, const Schema& schema) {
+ImportedFile read_update_rows(const std::filesystem::path& file, const Schema& schema) {
   ImportedFile imported;
   const std::unique_ptr<TableFile> table = open_table(file, schema, {.all_rows = true}, imported.notes);
   RecordReader reader(*table, schema);
@@ -173,7 +173,7 @@ ImportedFile naming_errors(const std::filesystem::path& file, const std::functio
 }  // namespace
 
 ImportedFile read_updates(const std::filesystem::path& file, const Schema& schema) {
-  return naming_errors(file, [&] { return read_tape(file, schema); });
+  return naming_errors(file, [&] { return read_update_rows(file, schema); });
 }
 
 ImportedFile read_records(const std::filesystem::path& file, const Schema& schema,

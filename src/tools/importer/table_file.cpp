@@ -249,7 +249,8 @@ const csv::StoredRow* TableFile::look_ahead(const csv::TableRow*& row) {
   return held_.empty() ? nullptr : &held_.front();
 }
 
-/// A lone cell is no record if the key is in another column. Otherwise its look decides.
+/// A row with one filled cell cannot be a record if the key is in another column. Otherwise the cell's style
+/// decides.
 bool TableFile::is_title(const csv::TableRow& row) {
   const bool lacks_key = key_ && (*key_ >= row.cells.size() || !csv::is_filled(row.cells[*key_]));
   const auto has_letter = [](std::string_view cell) {

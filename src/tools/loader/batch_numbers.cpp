@@ -13,7 +13,7 @@ std::string unique_tag() {
 
 std::string BatchNumbers::next_batch(std::string_view commands) {
   std::string request = request_of({"MULTI"});
-  request += request_of({"KESTREL.BATCH", series_, std::to_string(++sequence_)});
+  request += request_of({"KESTREL.BATCH", publisher_, std::to_string(++sequence_)});
   request += commands;
   request += request_of({"EXEC"});
   return request;

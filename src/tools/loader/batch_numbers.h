@@ -16,7 +16,7 @@ class BatchNumbers {
   std::string next_batch(std::string_view commands);
 
  private:
-  std::string series_ = "load-" + unique_tag();
+  std::string publisher_ = "load-" + unique_tag();
   std::uint64_t sequence_ = 0;
 };
 

@@ -103,7 +103,7 @@ bool send_at_once(FeedLink& link, const Shipment& shipment) {
   const auto read = [&](ReplyReader& replies) {
     try {
       read_batch_replies(replies, batch.commands);
-    } catch (const PassingError& error) {
+    } catch (const TemporaryError& error) {
       given_up = batch.records > 1 && ++tries == kMostTriesAtOnce;
       if (!given_up) throw;
       throw Refusal(error.what());

@@ -10,11 +10,11 @@
 namespace kestrel::loader {
 namespace {
 
-/// Light enough to share a version with live updates.
+/// A batch of this many is small enough to share a version with live updates.
 constexpr std::size_t kKeysInBatch = 2048;
 static_assert(kKeysInBatch <= resp::kMaxLedgerKeys);
 
-/// By chance, so that two loaders need not agree.
+/// The id is random, so that two loaders need not coordinate.
 SeriesId new_series() {
   std::random_device source;
   return std::uniform_int_distribution<SeriesId>(kNoSeries + 1)(source);

@@ -70,7 +70,7 @@ void FeedLink::run(const Exchange& exchange) {
       unanswered.pop_front();
       --sent;
       failing_since_.reset();
-    } catch (const PassingError& error) {
+    } catch (const TemporaryError& error) {
       sent = 0;
       give_up_or_wait(error);
     } catch (const Refusal&) {
@@ -91,7 +91,7 @@ void FeedLink::ask(const std::vector<std::string_view>& words,
   send(request_of(words), read);
 }
 
-void FeedLink::give_up_or_wait(const PassingError& error) {
+void FeedLink::give_up_or_wait(const TemporaryError& error) {
   open_.reset();
   ++turn_;
   const Instant now = os::local_now();

@@ -28,7 +28,7 @@ class FeedLink {
   /// `on_trouble` hears why a server was left. Throws InputError.
   FeedLink(FeedAccess access, std::function<void(std::string_view)> on_trouble);
 
-  /// After a passing failure it sends the unanswered requests again, in order, to the next server.
+  /// After a temporary failure it sends the unanswered requests again, in order, to the next server.
   /// Throws Refusal, or InputError once its patience is spent.
   void run(const Exchange& exchange);
   void send(std::string request, const std::function<void(ReplyReader&)>& read);
@@ -42,7 +42,7 @@ class FeedLink {
   };
 
   Open& connection();
-  void give_up_or_wait(const PassingError& error);
+  void give_up_or_wait(const TemporaryError& error);
 
   FeedAccess access_;
   std::function<void(std::string_view)> on_trouble_;

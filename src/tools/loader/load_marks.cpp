@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kMostFileNameBytes = 48;
 constexpr std::size_t kTagDigits = 6;
 
-/// One that an operator can recognise, and type without quotes.
+/// Gives a load a name that an operator can recognise, and type without quotes.
 std::string name_for(const std::filesystem::path& file) {
   std::string name = file == "-" ? "stdin" : file.filename().string().substr(0, kMostFileNameBytes);
   const auto is_awkward = [](unsigned char letter) {

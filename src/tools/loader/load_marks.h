@@ -19,16 +19,19 @@ struct ListedLoad {
 std::vector<ListedLoad> unfinished_loads(FeedLink& link);
 void send_clear(FeedLink& link, std::string_view name);
 
-/// The same for any file with these keys and columns, since loading it leaves nothing of a load of another.
+/// A source says which abandoned loads a new one finishes. Files with the same keys and columns share a
+/// source, since each overwrites all that the other wrote.
 std::string source_of_file(const importer::ImportedFile& file);
-/// The same for any roll of a series with these columns and prefixes, which also deletes what another listed.
+/// Rolls of one series with the same columns and prefixes share a source even if their keys differ, since a
+/// roll also deletes the keys that the other listed.
 std::string source_of_roll(const importer::ImportedFile& file, SeriesId series,
                            std::vector<std::string> prefixes);
 
 /// The KESTREL.LOAD commands that go with each batch of one load.
 class LoadMarks {
  public:
-  /// The load's first batch clears `finishes`, and is refused if any of them has moved on.
+  /// The load's first batch clears `finishes`, and is refused if any of them has committed another batch
+  /// since it was listed.
   LoadMarks(const std::filesystem::path& file, std::string source, std::vector<ListedLoad> finishes);
 
   /// Takes the keys and fields that the load may change.

@@ -39,7 +39,7 @@ class ReplyReader {
   /// `receive` appends at least one byte to its argument, or throws.
   explicit ReplyReader(std::function<void(std::string&)> receive);
 
-  /// A TRYAGAIN anywhere in the reply is thrown as PassingError, any other error as Refusal, and what is
+  /// A TRYAGAIN anywhere in the reply is thrown as TemporaryError, any other error as Refusal, and what is
   /// not RESP as FormatError.
   Reply next();
 

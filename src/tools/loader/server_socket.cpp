@@ -40,7 +40,7 @@ class ServerSocket::Socket {
     auto& tls = tls_.emplace(socket_, settings);
     try {
       await([&](auto done) { tls.async_handshake(asio::ssl::stream_base::client, done); });
-    } catch (const PassingError&) {
+    } catch (const TemporaryError&) {
       const long verdict = SSL_get_verify_result(tls.native_handle());
       if (verdict == X509_V_OK) throw;
       throw InputError(fmt::format("{} does not vouch for {}: {}", authority.string(), server_.host,
@@ -76,7 +76,7 @@ class ServerSocket::Socket {
   }
 
   [[noreturn]] void fail(std::string_view cause) const {
-    throw PassingError(fmt::format("{}: {}", server_.to_string(), cause));
+    throw TemporaryError(fmt::format("{}: {}", server_.to_string(), cause));
   }
 
   config::HostPort server_;

@@ -9,13 +9,13 @@
 
 namespace kestrel::loader {
 
-/// A failure that another try, perhaps on another server, may not meet.
-class PassingError : public std::runtime_error {
+/// A failure after which another try may succeed, perhaps on another server.
+class TemporaryError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
 
-/// Every call throws PassingError if the server fails, or does nothing for `timeout`.
+/// Every call throws TemporaryError if the server fails, or does nothing for `timeout`.
 class ServerSocket {
  public:
   /// `authority` is empty for plain TCP. A certificate that it does not vouch for is an InputError.

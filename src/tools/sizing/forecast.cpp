@@ -20,11 +20,11 @@ constexpr Duration kBusyRehearsal = 10s;
 constexpr Duration kReplanning = 600ms;
 /// Reports that the link can carry do not queue for this long.
 constexpr Duration kGrowingBacklog = 500ms;
-/// Of the market's size, what a recommended cache has to spare.
+/// A recommended cache has this share of the market's size to spare.
 constexpr double kSpareShare = 0.05;
 constexpr double kCacheStepBytes = 1e6;
 
-/// A broadcaster that nobody hears.
+/// Runs a real broadcaster in simulated time, and throws its packets away.
 class Rehearsal {
  public:
   Rehearsal(store::Store store, const broadcast::AirSettings& settings, const Traffic& traffic)

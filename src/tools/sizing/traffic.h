@@ -16,7 +16,7 @@ struct Traffic {
   importer::RecordSet sample;
 };
 
-/// Plays a sample and then the values that it replaced, in turns, since playing it twice would change
+/// Alternates between playing a sample and undoing it, since playing it twice in a row would change
 /// nothing. Without a sample, each update moves the numbers in the first group of a record that is drawn at
 /// random.
 class UpdateSource {
