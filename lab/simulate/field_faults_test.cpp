@@ -17,9 +17,16 @@ Version report_version(const wire::Frame& frame) {
   return report != nullptr ? report->version : 0;
 }
 
-class ColdTerminal : public testing::Test, public Story {};
+class ColdTerminal : public testing::Test, public Story {
+ public:
+  void run_until(const std::function<bool()>& done) {
+    for (const Time end = now + 10min; !done(); run(kStep)) {
+      if (now >= end) throw std::runtime_error("the condition did not come true in ten minutes");
+    }
+  }
+};
 
-class WarmTerminal : public testing::Test, public Story {
+class WarmTerminal : public ColdTerminal {
  public:
   void SetUp() override { await_answer(15s); }
 
@@ -33,7 +40,7 @@ class WarmTerminal : public testing::Test, public Story {
   }
 
   void run_until_heard(Version version) {
-    while (!exchange.tap().has_report(version)) run(kStep);
+    run_until([&] { return exchange.tap().has_report(version); });
   }
 };
 
@@ -128,7 +135,7 @@ TEST_F(WarmTerminal, KeepsItsCacheThroughReportsInALaterCodingAndNamesThem) {
     ++later.front();
     report->bytes = record = repair::make_record(report->version, later);
   };
-  while (record.empty()) run(kStep);
+  run_until([&] { return !record.empty(); });
   EXPECT_EQ(run(3s), 0);
   EXPECT_EQ(condition(), core::Condition::kUnknownFormat);
   const core::CoreStatus after = desk.status(now);
@@ -315,7 +322,7 @@ TEST_F(ColdTerminal, WithASlowClockIsNeitherStaleNorFooledAfterNinetyDays) {
   while (now < 90 * 24h) {
     ASSERT_LT(await_answer(15s).age, 1s) << "on day " << now / 24h;
     run(2s);
-    while (!exchange.tap().has_report(exchange.chronicle().head())) run(kStep);
+    run_until([&] { return exchange.tap().has_report(exchange.chronicle().head()); });
     now += 72h;
   }
   run(10s);
@@ -358,7 +365,7 @@ TEST_F(WarmTerminal, APinnedSnapshotEndsWithItsLineage) {
   reopen();
   await_answer(15s);
   exchange.restore(now + 1s);
-  while (desk.status(now).lineage == 1) run(kStep);
+  run_until([&] { return desk.status(now).lineage != 1; });
   ASSERT_EQ(run(kStep), 0);
   EXPECT_EQ(std::get<core::Pending>(outcome).condition, core::Condition::kAborted);
 }

@@ -5,6 +5,7 @@ import http.client
 import json
 import socket
 import subprocess
+import time
 
 from harness import DEADLINE_S, wait_until
 from rig import programs
@@ -53,6 +54,16 @@ class Daemon:
             return response.status, json.load(response)
 
 
+def until_deadline(updates):
+    """A watch has something to say for ever, so a search through it needs an end."""
+    give_up = time.monotonic() + DEADLINE_S
+    for update in updates:
+        assert time.monotonic() < give_up, f"the watch went on for {DEADLINE_S} s, and last gave {update}"
+        yield update
+
+
 def next_update(lines, wanted):
     """The first update of a stream of JSON lines that `wanted` accepts."""
-    return next(update for line in lines if line.strip() and wanted(update := json.loads(line)))
+    return next(
+        update for line in until_deadline(lines) if line.strip() and wanted(update := json.loads(line))
+    )

@@ -108,9 +108,8 @@ def test_every_kind_of_client_is_served_through_every_kind_of_operation(make_fee
         def serve_all():
             before = served.copy()
             ticker.advance()
-            wait_until(
-                lambda: any(c.done() for c in clients) or len(served - before) == len(KINDS), "all kinds"
-            )
+            for kind in KINDS:
+                wait_until(lambda: any(c.done() for c in clients) or served[kind] > before[kind], kind)
 
         clients = [pool.submit(repeat, kind) for kind in KINDS]
         try:

@@ -14,6 +14,7 @@ import pandas
 import pytest
 
 from harness import BUILD, DEADLINE_S, wait_until
+from terminal_daemon import until_deadline
 
 SCHEMA = {
     "key": "symbol",
@@ -87,7 +88,7 @@ def test_columns_reach_pandas_exactly_beside_missing_values(terminal, feed):
 def test_a_watch_of_changes_is_whole_again_when_a_prefix_gains_a_key(terminal, feed):
     def next_with(key, size):
         feed.redis().hset(key, "size", size)
-        return next(update for update in watch if update.answer and update.answer.get(key) == {"size": size})
+        return next(u for u in until_deadline(watch) if u.answer and u.answer.get(key) == {"size": size})
 
     feed.redis().hset("W1", "size", 1)
     with terminal.watch(prefix="W", fields=["size"], limit=2, changes=True) as watch:
@@ -140,7 +141,7 @@ def test_a_snapshot_keeps_old_values_while_a_watch_moves_on(terminal, feed):
         mark = snapshot.read(["B"], ["size"]).stamp.version
         feed.redis().hset("A2", "link", "changed")
         with terminal.watch(["A2"], ["link"]) as watch:
-            next(update for update in watch if update.answer and update.answer["A2"]["link"] == "changed")
+            next(u for u in until_deadline(watch) if u.answer and u.answer["A2"]["link"] == "changed")
         return mark, snapshot.read(["A2"], ["link"])
 
     mark, answer = terminal.with_snapshot(read_around_a_change, timeout=DEADLINE_S)
@@ -173,7 +174,7 @@ def test_ctrl_c_ends_a_wait(deaf):
 
 
 @pytest.mark.parametrize(
-    "call", ["read(['A'])", "transact(lambda transaction: transaction.read(['A']))", "watch(['A']).read()"]
+    "call", ["read(['A'], ", "transact(lambda transaction: transaction.read(['A']), ", "watch(['A']).read("]
 )
 def test_a_program_may_end_while_a_daemon_thread_waits(make_feed, call):
     script = f"""
@@ -182,8 +183,9 @@ class SlowExit:
     def __del__(self, sleep=time.sleep): sleep(0.5)
 sys.modules["slow_exit"] = SlowExit()
 terminal = kestrel.Terminal(sys.argv[1])
-threading.Thread(target=lambda: terminal.{call}, daemon=True).start()
-time.sleep(0.2)
+waiting = threading.Event()
+threading.Thread(target=lambda: terminal.{call}on_progress=lambda _: waiting.set()), daemon=True).start()
+waiting.wait()
 """
     command = [sys.executable, "-c", script, make_feed(start=False).terminal_config]
     subprocess.run(

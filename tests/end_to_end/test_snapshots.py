@@ -13,7 +13,7 @@ from datetime import datetime, timedelta, timezone
 import kestrel as library
 import pytest
 
-from harness import DEADLINE_S, kestrel
+from harness import DEADLINE_S, kestrel, wait_until
 from lines import carrying_air
 from terminal_daemon import Daemon
 
@@ -69,8 +69,7 @@ def test_python_scans_in_pieces_at_one_version_however_slowly_they_are_taken(fee
         pieces = []
         for piece in terminal.scan_all(fields=["last"]):
             pieces.append(piece)
-            while terminal.read(MOVERS[:1], ["last"])[MOVERS[0]] == pieces[0][MOVERS[0]]:
-                time.sleep(0.02)
+            wait_until(lambda: terminal.read(MOVERS[:1], ["last"])[MOVERS[0]] != pieces[0][MOVERS[0]])
         some = [key for piece in terminal.pin().scan_all("K1", [], start="K15", end="K2") for key in piece]
         assert list(terminal.pin().scan("K", [], start="K00007", end="K00009")) == ["K00007", "K00008"]
     prices = {key: record["last"] for piece in pieces for key, record in piece.items()}

@@ -198,17 +198,20 @@ def test_a_watch_converts_at_the_rate_of_its_own_version(make_feed, tmp_path):
         "--currency",
         "USD",
     ]
+
+    def price_in(valuation):
+        assert valuation["totals"] == [{"currency": "USD", "value": "30.00", "positions": 1}]
+        return valuation["positions"][0]["price"]
+
     with subprocess.Popen(
         [*command, "--watch", "--json", "--interval", "0"], stdout=subprocess.PIPE
     ) as watch:
         try:
             for price, rate in (("8.00", "1.25"), ("5.00", "2"), ("2.50", "4"), ("20.00", "0.5")):
                 feed.redis().pipeline().hset("A", "last", price).hset("EURUSD", "last", rate).execute()
-                seen = None
-                while seen != price:
-                    valuation = next_update(watch.stdout, lambda update: update["state"] == "live")
-                    assert valuation["totals"] == [{"currency": "USD", "value": "30.00", "positions": 1}]
-                    seen = valuation["positions"][0]["price"]
+                next_update(
+                    watch.stdout, lambda update: update["state"] == "live" and price_in(update) == price
+                )
             feed.kill()
             assert "totals" not in next_update(watch.stdout, lambda update: update["state"] == "stale")
         finally:

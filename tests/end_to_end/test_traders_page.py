@@ -223,13 +223,15 @@ def test_a_busy_terminal_is_tried_again(browser, feed, tmp_path):
     with Daemon(feed, tmp_path / "state") as daemon, contextlib.ExitStack() as watches:
         browser.get(daemon.url)
         page = Page(browser, tmp_path)
-        statuses = set()
-        while 429 not in statuses:
+
+        def open_a_hundred():
             connections = [http.client.HTTPConnection("127.0.0.1", daemon.port) for _ in range(100)]
             for connection in connections:
                 watches.callback(connection.close)
                 connection.request("GET", "/v1/watch?key=K0001&interval_ms=10000")
-            statuses = {watches.enter_context(connection.getresponse()).status for connection in connections}
+            return {watches.enter_context(connection.getresponse()).status for connection in connections}
+
+        assert any(429 in open_a_hundred() for _ in range(20))
         page.choose("#holdings", "K0666,1\n")
         page.wait_for("The terminal is busy")
         watches.close()

@@ -138,7 +138,7 @@ TEST_F(Gaps, DoNotOpenWhileALargeReportIsOnItsWay) {
   rig.commit_now(std::move(commands));
   const Version version = rig.store.version();
   const Instant committed = rig.now;
-  while (rig.status().version < version) rig.run(5ms);
+  rig.run_until([&] { return rig.status().version >= version; });
   ASSERT_GT(rig.now - committed, 1s);
   EXPECT_THAT(events(), testing::IsEmpty());
 }

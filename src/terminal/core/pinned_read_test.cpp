@@ -19,7 +19,8 @@ class Snapshots : public testing::Test {
     // Each key is asked for once, since a record that has been read stays in hand.
     std::size_t number = kRecords;
     for (const bool cached : {true, false}) {
-      while (rig.read({.keys = {numbered_key(--number)}}, 0s).has_value() != cached) rig.run(250ms);
+      rig.run_until([&] { return rig.read({.keys = {numbered_key(--number)}}, 0s).has_value() == cached; },
+                    250ms);
     }
   }
 
@@ -39,7 +40,7 @@ class Snapshots : public testing::Test {
     rig.remembered = {};
     rig.settings.clock_bound = 10ms;
     rig.power_on();
-    while (rig.status().condition != core::Condition::kLive) rig.run(5ms);
+    rig.run_until([&] { return rig.status().condition == core::Condition::kLive; });
     pin_now();
   }
 
@@ -183,7 +184,7 @@ TEST_F(Snapshots, NeverUndoAcrossAGapThatWasNotRepaired) {
   rig.broadcaster.change_settings(
       {.rate_bits_per_second = kRate, .terminal_cache_bytes = kCacheBytes, .repair_window = 1s});
   rig.black_out(3s);
-  while (rig.status().gaps_abandoned == 0) rig.run(5ms);
+  rig.run_until([&] { return rig.status().gaps_abandoned > 0; });
   rig.drops = [](ByteView) { return false; };
   EXPECT_EQ(route_of({.keys = keys(kFirst, 100), .fields = {{"bid"}}}, 15s), Route::kHistory)
       << rig.pending.reason;

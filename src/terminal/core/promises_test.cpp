@@ -199,7 +199,7 @@ class SuspectPages : public testing::Test {
     rename(0, kPages);
     rig.run(30s);
     rig.loss = 0;
-    while (rig.terminal->status(rig.now).gaps_abandoned == 0) rig.run(5ms);
+    rig.run_until([&] { return rig.status().gaps_abandoned > 0; });
   }
 
   /// The rig holds each answer against its model.
@@ -216,7 +216,7 @@ TEST_F(SuspectPages, NoWindowClearsAPageThatChangedInTheFirstVersionMissed) {
   rig.loss = 0;
   std::vector<SavedCache> caches;
   for (std::size_t page = 0; page < kPages; ++page) {
-    while (rig.terminal->status(rig.now).version < rig.store.version()) rig.run(5ms);
+    rig.run_until([&] { return rig.status().version >= rig.store.version(); });
     caches.push_back(rig.save_cache());
     rename(page, page + 1);
   }

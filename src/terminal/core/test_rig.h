@@ -74,6 +74,12 @@ class Rig {
     }
   }
 
+  void run_until(const std::function<bool()>& done, Duration step = 5ms) {
+    for (const Instant end = now + 10min; !done(); run(step)) {
+      if (now >= end) throw std::runtime_error("the condition did not come true in ten minutes");
+    }
+  }
+
   void black_out(Duration span) {
     const double usual = std::exchange(loss, 1);
     run(span);
@@ -107,7 +113,7 @@ class Rig {
   /// Commits one version with these commands, in place of the traffic.
   void commit_now(std::vector<Command> commands) {
     const auto usual = std::exchange(traffic, [&] { return std::exchange(commands, {}); });
-    while (!commands.empty()) run(5ms);
+    run_until([&] { return commands.empty(); });
     traffic = usual;
   }
 

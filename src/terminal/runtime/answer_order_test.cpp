@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
-#include <latch>
+#include <semaphore>
 
 namespace kestrel::runtime {
 namespace {
@@ -11,28 +11,19 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(AnswerOrder, AReadDoesNotQueueBehindEveryWatch) {
+  // While a read holds the lock, one watch at most may wait for it. The others wait for their turn, which
+  // shows because only that wait has a deadline.
   constexpr int kWatches = 100;
   AnswerOrder order;
-  int served = 0;
-  std::latch started(kWatches);
-  std::vector<std::jthread> watches;
-  watches.reserve(kWatches);
-  auto held = order.lock();
-  for (int watch = 0; watch < kWatches; ++watch) {
-    watches.emplace_back([&] {
-      started.count_down();
-      const auto lock = order.lock_for_watch(Wait::Clock::now() + std::chrono::minutes(1));
-      std::this_thread::sleep_for(10ms);
-      ++served;
+  std::counting_semaphore<kWatches> turned_away(0);
+  std::vector<std::jthread> watches(kWatches);
+  const auto held = order.lock();
+  for (std::jthread& watch : watches) {
+    watch = std::jthread([&] {
+      if (!order.lock_for_watch(Wait::Clock::now())) turned_away.release();
     });
   }
-  started.wait();
-  std::this_thread::sleep_for(50ms);
-  held.unlock();
-  std::this_thread::sleep_for(5ms);
-  held.lock();
-  EXPECT_LT(served, kWatches / 2);
-  held.unlock();
+  for (int watch = 1; watch < kWatches; ++watch) ASSERT_TRUE(turned_away.try_acquire_for(1min)) << watch;
 }
 
 TEST(AnswerOrder, AWatchGivesUpItsPlaceInTheQueueAtItsDeadline) {

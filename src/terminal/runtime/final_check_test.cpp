@@ -46,10 +46,6 @@ class LastCheck : public testing::Test {
     return stamp.version == first_version;
   }
 
-  void await(Readiness readiness) const {
-    while (terminal.status().progress.readiness != readiness) std::this_thread::sleep_for(10ms);
-  }
-
   TestFeed feed;
   std::mutex stall;
   Terminal terminal{feed.file(), stalling_options()};
@@ -58,9 +54,9 @@ class LastCheck : public testing::Test {
 TEST_F(LastCheck, RefusesValuesFromBeforeAGapThatHasClosedAgain) {
   EXPECT_FALSE(commits_after([&] {
     feed.deaf = true;
-    await(Readiness::kStale);
+    wait_until(terminal, Readiness::kStale);
     feed.deaf = false;
-    await(Readiness::kLive);
+    wait_until(terminal, Readiness::kLive);
   }));
 }
 
@@ -72,7 +68,7 @@ TEST_F(LastCheck, SeesASilenceThatAStalledReceiverHasNotCounted) {
   };
   const auto fall_silent = [&] {
     stalled.lock();
-    await(Readiness::kStale);
+    wait_until(terminal, Readiness::kStale);
   };
   EXPECT_FALSE(commits_after(fall_silent, wait));
 }
@@ -80,14 +76,14 @@ TEST_F(LastCheck, SeesASilenceThatAStalledReceiverHasNotCounted) {
 TEST_F(LastCheck, RefusesValuesThatASnapshotHasOvertaken) {
   EXPECT_FALSE(commits_after([&] {
     const std::uint64_t present = terminal.pin().read(moving_bids(), kPatience).stamp.version;
-    while (terminal.pin().read(moving_bids(), kPatience).stamp.version <= present) continue;
+    wait_until([&] { return terminal.pin().read(moving_bids(), kPatience).stamp.version > present; });
   }));
 }
 
 TEST_F(LastCheck, LetsAnOpenSnapshotStayBehindAnother) {
   const Snapshot earlier = terminal.pin();
   const std::uint64_t version = earlier.read(moving_bids(), kPatience).stamp.version;
-  while (terminal.pin().read(moving_bids(), kPatience).stamp.version == version) continue;
+  wait_until([&] { return terminal.pin().read(moving_bids(), kPatience).stamp.version != version; });
   expect_bids_at(earlier.read(moving_bids(), kPatience), version);
 }
 
@@ -101,8 +97,7 @@ TEST_F(LastCheck, SnapshotsNeitherOvertakeNorStarveSlowCalls) {
     }
   });
   const auto slow_function = [&](Transaction& transaction) {
-    std::ignore = transaction.read(moving_bids());
-    std::this_thread::sleep_for(100ms);
+    wait_for_version(terminal, transaction.read(moving_bids()).stamp.version + 1);
   };
   std::vector<Stamp> slow;
   for (int round = 0; round < 8; ++round) {

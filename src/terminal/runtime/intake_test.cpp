@@ -50,14 +50,15 @@ class BufferedAir : public testing::Test {
   void hold_up(Duration pause, Duration stall) {
     only_callers = true;
     std::this_thread::sleep_for(pause);
-    std::unique_lock lock(mutex);
-    next_stall = stall;
-    only_callers = false;
-    while (next_stall != Duration::zero()) {
-      lock.unlock();
-      std::this_thread::sleep_for(1ms);
-      lock.lock();
+    {
+      const std::lock_guard lock(mutex);
+      next_stall = stall;
+      only_callers = false;
     }
+    wait_until([&] {
+      const std::lock_guard lock(mutex);
+      return next_stall == Duration::zero();
+    });
   }
 
   TestFeed feed;
@@ -121,7 +122,7 @@ TEST_F(BufferedAir, ALateTerminalKeepsItsPagesIfTheReportsComeApart) {
   // The count of drops is renewed twice a second.
   const Watch watch = terminal.watch(moving_bids());
   const Timestamp after = watch.read(kPatience).stamp.time + 1s;
-  while (watch.next(kPatience).value().answer.value_or(Answer{}).stamp.time < after) continue;
+  wait_until([&] { return watch.next(kPatience).value().answer.value_or(Answer{}).stamp.time >= after; });
   EXPECT_EQ(terminal.status().reading("local_drops"), 0);
 }
 

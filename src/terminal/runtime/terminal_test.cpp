@@ -117,7 +117,7 @@ TEST(Terminal, NeverGoesBackwardsUnderOverlappingCallsOfEverySpeed) {
     const Stamp stamp = terminal.transact(
         [&](Transaction& transaction) {
           answer = transaction.read(moving_bids());
-          std::this_thread::sleep_for(150ms);
+          wait_for_version(terminal, answer.stamp.version + 2);
         },
         kPatience);
     expect_bids_at(answer, stamp.version);
@@ -139,7 +139,7 @@ TEST(Terminal, AFunctionSeesOneVersionEvenIfItSwallowsItsMisses) {
           try {
             followed = std::get<std::int64_t>(
                 transaction.read({{numbered_key(0)}, std::vector<std::string>{"ask"}}).records[0].cells[0]);
-            if (++runs == 1) std::this_thread::sleep_for(100ms);
+            if (++runs == 1) wait_for_version(terminal, terminal.status().stamp.version + 1);
             member = transaction.read(bids({numbered_key(static_cast<std::size_t>(followed))}));
           } catch (...) {
             followed = -1;
@@ -166,7 +166,7 @@ TEST(Terminal, AFunctionThatEndsInAGapDoesNotCommit) {
         if (last_before_gap != 0) return;
         last_before_gap = version;
         feed.deaf = true;
-        while (terminal.status().progress.readiness != Readiness::kStale) std::this_thread::sleep_for(10ms);
+        wait_until(terminal, Readiness::kStale);
       },
       wait);
   EXPECT_GT(stamp.version, last_before_gap);
@@ -188,10 +188,11 @@ TEST(Terminal, NoAnswerLeavesDuringAGapThatOpensWhileItIsMade) {
     }
   };
   for (int gap = 0; gap < 8; ++gap) {
+    const std::uint64_t gaps = terminal.status().reading("gaps");
     feed.deaf = true;
-    std::this_thread::sleep_for(250ms);
+    wait_until([&] { return terminal.status().reading("gaps") > gaps; });
     feed.deaf = false;
-    std::this_thread::sleep_for(80ms);
+    wait_until(terminal, Readiness::kLive);
     std::ignore = watch.read(kPatience);
     note_changes();
   }
@@ -210,7 +211,7 @@ TEST(Terminal, AWatchSkipsAheadAndTellsOfStalenessAndRecovery) {
   EventStream events = terminal.events();
   const Watch watch = terminal.watch(moving_bids());
   const std::uint64_t first = next_with(watch, Readiness::kLive).answer.value().stamp.version;
-  while (terminal.status().stamp.version < first + 5) std::this_thread::sleep_for(10ms);
+  wait_for_version(terminal, first + 5);
   EXPECT_GE(next_with(watch, Readiness::kLive).answer.value().stamp.version, first + 5);
 
   feed.deaf = true;
@@ -234,8 +235,7 @@ TEST(Terminal, ASnapshotStaysAtItsVersionAndIsPinnedAgainAfterAnAbort) {
         if (++runs == 1) throw Aborted("as if its old versions had left the air");
         const std::uint64_t pinned = snapshot.read(bids({numbered_key(0)}), kPatience).stamp.version;
         EXPECT_GE(pinned, before);
-        while (terminal.read(moving_bids(), kPatience).stamp.version < pinned + 3)
-          std::this_thread::sleep_for(10ms);
+        wait_until([&] { return terminal.read(moving_bids(), kPatience).stamp.version >= pinned + 3; });
         expect_bids_at(snapshot.read(moving_bids(), kPatience), pinned);
       },
       kPatience);

@@ -105,6 +105,22 @@ class TestFeed {
                                       [](const auto& job) { job(); }};
 };
 
+/// Throws if the condition does not come true within the tests' patience.
+inline void wait_until(const std::function<bool()>& condition) {
+  for (const Instant deadline = os::local_now() + kPatience; !condition();) {
+    if (os::local_now() > deadline) throw std::runtime_error("the condition did not come true");
+    os::sleep_until(os::local_now() + std::chrono::milliseconds(1));
+  }
+}
+
+inline void wait_until(const Terminal& terminal, Readiness readiness) {
+  wait_until([&] { return terminal.status().progress.readiness == readiness; });
+}
+
+inline void wait_for_version(const Terminal& terminal, std::uint64_t version) {
+  wait_until([&] { return terminal.status().stamp.version >= version; });
+}
+
 inline Request bids(std::vector<std::string> keys) {
   return {std::move(keys), std::vector<std::string>{"bid"}};
 }
