@@ -108,9 +108,14 @@ bool Tuner::take_schema(const wire::SchemaPart& part) {
 void Tuner::take_beacon(const wire::BeaconFrame& beacon, Instant arrival) {
   if (clock_.is_void(beacon.set_back)) return;
   if (!take_schema(beacon.schema)) return;
-  // A new broadcaster's first beacon has no version. One that comes late on the slower line is out of date.
-  if (beacon.version != 0 && beacon.version < beacon_.version && beacon.latest <= beacon_.latest) return;
+  // One that comes late is out of date. Its version alone cannot tell, since a sender's first beacon has
+  // none.
+  const Version newest = beacon_.version;
+  if (beacon.version <= newest &&
+      std::tie(beacon.set_back, beacon.latest) < std::tie(beacon_.set_back, beacon_.latest))
+    return;
   beacon_ = beacon;
+  beacon_.version = std::max(beacon.version, newest);
   clock_.follow(beacon.set_back);
   clock_.observe_air(beacon.latest, arrival, oldest_snapshot(beacon.cycle));
   cache_->hear(beacon);
