@@ -40,6 +40,8 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
         for (std::uint32_t number = frame.first_number; const std::uint32_t section : frame.sections)
           vouchers_[{carrier.epoch, number++ % kPacketNumbers, frame.among_rows}] = {carrier.block, section};
       },
+      [&](const recording::ValuesAired& frame) { revalidation_.add(frame); },
+      [&](const recording::SumAired& sum) { revalidation_.add(sum); },
       [&](const recording::PageAired& page) { meter_.aired(page, carrier.at); },
       [&](const recording::RowsAired& rows) { meter_.aired(rows, carrier.at); },
       [&](const recording::BeaconAired& beacon) {
@@ -65,7 +67,7 @@ AirRecord::Block& AirRecord::block(std::uint32_t number) {
 
 void AirRecord::add_report(const recording::ReportAired& report, const recording::BlockAired& carrier,
                            Findings& findings) {
-  meter_.reported(report.version);
+  if (!report.is_row) meter_.reported(report.version);
   Section& section = sections_.try_emplace({report.version, report.section}, report.size).first->second;
   // Parts that overlap without being equal could not be compared. A report is cut in one way for blocks and
   // in another for rows, and those two are compared by its checksum.
@@ -168,11 +170,16 @@ recording::Time AirRecord::repairable(std::uint64_t version, std::uint32_t secti
 }
 
 bool AirRecord::could_revalidate(recording::Time from, recording::Time to, const Losses& losses) const {
-  return std::ranges::any_of(blocks_, [&](const Block& block) {
+  const auto had = [&](const recording::VouchedPacket& packet) {
+    const Block& voucher = blocks_.at(packet.voucher);
+    return !losses.contains(packet.block) && keeps(voucher, voucher.aired.packets_needed, losses);
+  };
+  const auto is_whole = [&](const Block& block) {
     const recording::BlockAired& aired = block.aired;
-    return aired.revalidates && from <= aired.at && aired.at - aired.lasted <= to &&
+    return aired.revalidates && from <= aired.at && aired.at <= to &&
            keeps(block, aired.packets_needed, losses);
-  });
+  };
+  return revalidation_.is_possible(from, to, had) || std::ranges::any_of(blocks_, is_whole);
 }
 
 void AirRecord::describe(Result& result) const {

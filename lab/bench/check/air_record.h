@@ -7,6 +7,7 @@
 
 #include "lab/bench/check/cycle_meter.h"
 #include "lab/bench/check/findings.h"
+#include "lab/bench/check/revalidation.h"
 #include "lab/bench/recording/event_log.h"
 
 namespace kestrel::lab::check {
@@ -94,6 +95,7 @@ class AirRecord {
   std::vector<Sighting> newest_;  ///< Each version that was the highest so far.
   std::uint32_t epoch_ = 0;
   std::uint64_t takeovers_ = 0;
+  Revalidation revalidation_;
   CycleMeter meter_;
   CycleMeter::Announcement worst_announcement_;
   Duration cycle_{};

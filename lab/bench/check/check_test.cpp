@@ -493,14 +493,68 @@ TEST_F(CheckTest, CatchesPricesBeforeTheyResumeAndAfterTheGapWidensAgain) {
   EXPECT_EQ(check()["violations"], 2);
 }
 
-TEST_F(CheckTest, ARunOfRowsRevalidatesOnlyIfAPacketOfItCameInTime) {
-  answer_after_an_unrepaired_gap();
-  tap.emplace_back(recording::BlockAired{kApart, at(48), 1, 1, 1, true});
-  expect_only("P5");
-  std::get<recording::BlockAired>(tap.back()).lasted = at(48) - at(47);
+class RevalidationTest : public CheckTest {
+ protected:
+  static constexpr std::uint32_t kRows = 700;  // The first of the bulk channel's packets.
+
+  RevalidationTest() { answer_after_an_unrepaired_gap(); }
+
+  /// The block of version 46 vouches for it.
+  recording::VouchedPacket air_packet(std::uint32_t place, double second) {
+    tap.emplace_back(recording::PacketAired{kRows + place, kRows + place});
+    return {kRows + place, 46, at(second)};
+  }
+  void air_page(double second) {
+    tap.emplace_back(recording::ValuesAired{{air_packet(0, 47), air_packet(1, 47), air_packet(2, second)}});
+  }
+  void air_sum(std::uint32_t place, double second) {
+    tap.emplace_back(recording::SumAired{air_packet(place, second)});
+  }
+  void drop(workload::Digest packet) { terminal.emplace_back(recording::PacketsDropped{{packet}}); }
+};
+
+TEST_F(RevalidationTest, NeedsEveryRowOfAFrame) {
+  air_page(47);
   EXPECT_EQ(check()["violations"], 0);
-  terminal.emplace_back(recording::PacketsDropped{{kApart + 1}});
+  drop(kRows + 1);
   expect_only("P5");
+}
+
+TEST_F(RevalidationTest, NeedsTheFrameToHaveEnded) {
+  air_page(48);
+  expect_only("P5");
+}
+
+TEST_F(RevalidationTest, NeedsTheBlockThatVouchesForTheRows) {
+  air_page(47);
+  drop(46);
+  expect_only("P5");
+}
+
+TEST_F(RevalidationTest, NeedsALaterSumForEachRowThatWasLost) {
+  air_sum(3, 46.9);
+  air_page(47);
+  drop(kRows);
+  drop(kRows + 1);
+  air_sum(4, 47.1);
+  expect_only("P5");
+  air_sum(5, 47.2);
+  air_sum(6, 48);
+  EXPECT_EQ(check()["violations"], 0);
+  drop(kRows + 5);
+  expect_only("P5");
+}
+
+TEST_F(RevalidationTest, IsNotDoneBySumsAlone) {
+  air_sum(0, 47);
+  expect_only("P5");
+}
+
+TEST_F(RevalidationTest, IsNotDoneByAPartOfABlock) {
+  tap.emplace_back(recording::BlockAired{kApart, at(47), 2, 1, 1, true});
+  expect_only("P5");
+  std::get<recording::BlockAired>(tap.back()).packets_needed = 1;
+  EXPECT_EQ(check()["violations"], 0);
 }
 
 TEST_F(CheckTest, PassesAGapThatWasAdmittedAndRevalidated) {

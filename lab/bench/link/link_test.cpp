@@ -158,6 +158,11 @@ TEST(Tap, ReadsTheProductsRowsAndGoesOnAfterAHole) {
     if (const auto packet = channel.take_packet(maker, source, now)) packets.push_back(*packet);
   }
   EXPECT_EQ(tapped<recording::PageAired>(packets).size(), kPages);
+  const auto frames = tapped<recording::ValuesAired>(packets);
+  ASSERT_EQ(frames.size(), kPages);
+  EXPECT_EQ(frames.front().rows.size(), 1);
+  EXPECT_THAT(frames.back().rows.size(), testing::AnyOf(3, 4)) << "of 3,700 bytes";
+  EXPECT_THAT(tapped<recording::SumAired>(packets), testing::Not(testing::IsEmpty()));
   packets.erase(packets.begin() + 90, packets.begin() + 92);
   EXPECT_THAT(tapped<recording::PageAired>(packets).size(),
               testing::AllOf(testing::Lt(kPages), testing::Ge(kPages - 4)));

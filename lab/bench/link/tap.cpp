@@ -205,7 +205,7 @@ void Tap::hear(std::string_view packet, recording::Time at) {
 }
 
 void Tap::sweep(recording::Time at) {
-  if (run_ && at - run_->at + run_->lasted > kLongestRun) end_run();
+  if (run_ && at - run_began_ > kLongestRun) end_run();
   if (at < next_sweep_) return;
   next_sweep_ = at + std::chrono::seconds(1);
   std::erase_if(blocks_, [at](const auto& entry) { return at - entry.second.last_heard > kBlockLife; });
@@ -314,18 +314,23 @@ void Tap::take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t n
   const auto announced = announced_.extract({epoch, number});
   if (announced) lineage_ = announced.mapped().lineage;
   if (lineage_ == 0) return;
-  if (!run_) run_ = {block_count_++, at, 1, lineage_, epoch, true};
-  run_->lasted += at - std::exchange(run_->at, at);
-  log_.write(recording::PacketAired{workload::digest_text(packet), run_->block});
-  if (!announced) return;
-  if (announced.mapped().lane.empty()) {
-    parity_bytes_ += packet.size() + kIpAndUdpBytes;
-  } else {
-    read_row(lanes_[announced.mapped().lane], announced.mapped().row, packet.substr(kPacketHeader));
+  if (!run_) {
+    run_ = {block_count_++, at, 1, lineage_, epoch};
+    run_began_ = at;
   }
+  run_->at = at;
+  // One whose manifest is late may be a sum, and the run stands in for that manifest.
+  const recording::VouchedPacket vouched{block_count_++, announced ? announced.mapped().voucher : run_->block,
+                                         at};
+  log_.write(recording::PacketAired{workload::digest_text(packet), vouched.block});
+  if (announced && !announced.mapped().lane.empty())
+    return read_row(lanes_[announced.mapped().lane], announced.mapped().row, packet.substr(kPacketHeader),
+                    vouched);
+  if (announced) parity_bytes_ += packet.size() + kIpAndUdpBytes;
+  log_.write(recording::SumAired{vouched});
 }
 
-void Tap::read_row(Lane& lane, std::uint64_t number, std::string_view row) {
+void Tap::read_row(Lane& lane, std::uint64_t number, std::string_view row, recording::VouchedPacket packet) {
   Cursor in(row);
   const std::size_t first_frame = in.little_endian(2);
   if (number != lane.next_row) {
@@ -334,6 +339,8 @@ void Tap::read_row(Lane& lane, std::uint64_t number, std::string_view row) {
     in.take(first_frame);
   }
   lane.next_row = number + 1;
+  if (lane.frames.empty()) lane.rows.clear();
+  lane.rows.push_back(packet);
   lane.frames += in.take(in.left());
   constexpr std::size_t kShortestFrame = 4;
   while (!lane.frames.empty() && lane.frames.front() != 0) {
@@ -342,7 +349,10 @@ void Tap::read_row(Lane& lane, std::uint64_t number, std::string_view row) {
     const std::uint64_t kind = frame.little_endian(1);
     const std::size_t size = frame.varint();
     if (size > frame.left()) return;
-    frame_bytes_[read_frame(kind, Cursor(frame.take(size)), run_frames_)] += size;
+    const std::string use = read_frame(kind, Cursor(frame.take(size)), run_frames_);
+    frame_bytes_[use] += size;
+    if (revalidates(use)) log_.write(recording::ValuesAired{lane.rows});
+    lane.rows = {packet};
     lane.frames.erase(0, lane.frames.size() - frame.left());
   }
   lane.frames.clear();
@@ -365,8 +375,9 @@ void Tap::read_manifest(std::string_view body, const recording::BlockAired& bloc
   std::uint32_t number = in.count();
   for (std::uint32_t left = in.count(); left > 0; --left) {
     const std::uint64_t role = in.varint();
-    Announced& packet = announced_[{block.epoch, number++ % (1U << 24U)}] = {block.lineage};
-    if (role < kLanes) packet = {block.lineage, sender + std::to_string(role), next_rows[role]++};
+    Announced& packet = announced_[{block.epoch, number++ % (1U << 24U)}] = {block.lineage, block.block};
+    if (role < kLanes)
+      packet = {block.lineage, block.block, sender + std::to_string(role), next_rows[role]++};
     if (role >= kLanes) in.varint();
     in.take(16);
   }

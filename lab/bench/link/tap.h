@@ -26,6 +26,7 @@ class Tap {
   /// What a manifest has said of a packet.
   struct Announced {
     std::uint64_t lineage = 0;
+    std::uint32_t voucher = 0;
     std::string lane;  ///< Its name, which is empty for a sum.
     std::uint64_t row = 0;
   };
@@ -39,7 +40,8 @@ class Tap {
   };
   struct Lane {
     std::uint64_t next_row = UINT64_MAX;
-    std::string frames;  ///< From the start of one that is not yet whole.
+    std::string frames;                          ///< From the start of one that is not yet whole.
+    std::vector<recording::VouchedPacket> rows;  ///< That those bytes came in.
   };
 
   void sweep(recording::Time at);
@@ -52,7 +54,7 @@ class Tap {
   void expect_recent_sums(const recording::RepairAnnounced& frame, const recording::BlockAired& block);
   void record_if_known(std::pair<std::uint32_t, std::uint32_t> id);
   void take_row(std::string_view packet, std::uint32_t epoch, std::uint32_t number, recording::Time at);
-  void read_row(Lane& lane, std::uint64_t number, std::string_view row);
+  void read_row(Lane& lane, std::uint64_t number, std::string_view row, recording::VouchedPacket packet);
   void end_run();
   void read_manifest(std::string_view body, const recording::BlockAired& block);
   void read_block(recording::BlockAired block, std::string_view bytes);
@@ -65,6 +67,7 @@ class Tap {
   std::map<std::string, Lane> lanes_;
   std::uint64_t lineage_ = 0;                 ///< Of the last of those packets.
   std::optional<recording::BlockAired> run_;  ///< The latest rows and sums, which are recorded together.
+  recording::Time run_began_;
   std::vector<recording::Event> run_frames_;
   std::uint32_t block_count_ = 0;
   recording::Time next_sweep_;

@@ -197,16 +197,28 @@ struct PacketAired {
   workload::Digest packet = 0;
   std::uint32_t block = 0;
 };
-/// A block, or some of the bulk channel's rows and sums.
+/// A block, or a short run of the bulk channel's rows and sums that dates their frames.
 struct BlockAired {
   std::uint32_t block = 0;
   Time at;  ///< When enough of its packets had passed to rebuild it.
   std::uint32_t packets_needed = 0;
   std::uint64_t lineage = 0;
   std::uint32_t epoch = 0;
-  bool revalidates = false;  ///< It carries pages, rows, windows or history, or sums over those.
-  Duration lasted{};  ///< For a run of rows and sums, each of which is of use alone: how long before `at` it
-                      ///< began.
+  bool revalidates = false;  ///< It is a signed block that itself carries pages, rows, windows or history.
+};
+/// A row or a sum of the bulk channel. It has a number of its own, and is of use only with the block
+/// `voucher`.
+struct VouchedPacket {
+  std::uint32_t block = 0;
+  std::uint32_t voucher = 0;
+  Time at;
+};
+/// A frame of pages, rows, windows or history.
+struct ValuesAired {
+  std::vector<VouchedPacket> rows;  ///< Those that hold any of it.
+};
+struct SumAired {
+  VouchedPacket packet;
 };
 /// A packet that is no block: one equation over the reports before it.
 struct RepairAired {
@@ -271,11 +283,11 @@ struct AirTotals {
 };
 
 /// A kind's position is its number on disk, so add new kinds at the end.
-using Event =
-    std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started, Answered,
-                 PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
-                 SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
-                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
-                 ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ReportRepaired, DeafnessChanged>;
+using Event = std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started,
+                           Answered, PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost,
+                           PacketsDropped, SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack,
+                           PacketAired, BlockAired, ReportAired, PageAired, BeaconAired, AirTotals,
+                           ServersBack, RowsAired, StillInGap, ProbeBegan, PricesResumed, RepairAired,
+                           RepairAnnounced, ReportRepaired, DeafnessChanged, ValuesAired, SumAired>;
 
 }  // namespace kestrel::lab::recording
