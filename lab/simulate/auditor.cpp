@@ -89,7 +89,7 @@ void Auditor::received(ByteView datagram, Time arrival, bool admitted) {
   const bool is_news = (is_sure || admitted) && had_.emplace(tap_.lineage(), packet->block).second;
   if (is_news && is_tiny) heard_again_ = arrival;
   if (!is_sure || sure_.tap().lineage() != tap_.lineage()) return;
-  if (tap_.has_report(sure_.tap().newest_report())) heard_ = std::max(heard_, newest_report(sure_.tap()));
+  heard_ = std::max(heard_, std::min(newest_report(sure_.tap()), newest_report(tap_)));
   if (sure_.tap().cycle() == tap_.cycle()) cycle_ = tap_.cycle();
 }
 

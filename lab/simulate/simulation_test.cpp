@@ -79,6 +79,12 @@ TEST_F(Audit, CatchesARewindAcrossARestart) {
 
 TEST_F(Audit, CatchesAStaleAnswer) { expect_caught(answer_at(3), 11s, "P4"); }
 
+TEST_F(Audit, FollowsTheCycleAfterTheFeedsClockIsSetBack) {
+  hear(wire::BeaconFrame{.cycle = 60s, .latest = kBeginning + 1h});
+  hear(wire::BeaconFrame{.cycle = 5s, .latest = kBeginning, .set_back = 1h});
+  expect_caught(answer_at(3), 11s, "with a cycle of 5");
+}
+
 TEST_F(Audit, CatchesAnAnswerThatOnlyTheAnnouncedCycleAllows) {
   RealCycles cycles;
   for (Time now{}; now < 60s; now += 250ms) {

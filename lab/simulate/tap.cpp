@@ -99,8 +99,8 @@ void Tap::note(const wire::Frame& frame, Epoch epoch) {
   }
   if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) note(*report, epoch);
   if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame);
-      beacon != nullptr && beacon->latest >= beacon_time_) {
-    beacon_time_ = beacon->latest;
+      beacon != nullptr && std::pair(beacon->set_back, beacon->latest) >= beacon_time_) {
+    beacon_time_ = {beacon->set_back, beacon->latest};
     cycle_ = beacon->cycle;
   }
 }

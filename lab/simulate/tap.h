@@ -88,7 +88,7 @@ class Tap {
   std::set<Version> whole_;
   Time last_block_{};
   Version newest_report_ = 0;
-  std::optional<FeedTime> beacon_time_;
+  std::optional<std::pair<SetBack, FeedTime>> beacon_time_;
   Duration cycle_{};
   std::int64_t page_lag_ = 0;
   ReloadEvidence evidence_;
