@@ -14,12 +14,12 @@ enum class Market : std::uint8_t {
 
 Market draw_market(Dice dice) {
   if (dice.chance(0.1)) return Market::kBulky;
-  return dice.chance(0.08) ? Market::kVast : Market::kUsual;
+  return dice.chance(0.04) ? Market::kVast : Market::kUsual;
 }
 
 std::size_t draw_records(Dice& dice, Market market) {
   if (market == Market::kBulky) return dice.count(500, 1000);
-  if (market == Market::kVast) return dice.count(30'000, 70'000);
+  if (market == Market::kVast) return dice.count(60'000, 120'000);
   return dice.chance(0.05) ? dice.below(3) : dice.count(30, 12'000);
 }
 
@@ -127,6 +127,10 @@ class Run {
   Batch publish(const Chronicle& chronicle) {
     Batch batch;
     if (now_ < quiet_until_) return batch;
+    if (series_chance_ > 0 && dice_.chance(series_chance_)) {
+      traffic_.add_series(chronicle, batch);
+      return batch;
+    }
     const std::size_t parts = dice_.count(1, 4);
     for (std::size_t part = 0; part < parts; ++part) {
       if (!batch.commands.empty()) exchange_.publishing().publish(std::exchange(batch, {}), now_);
@@ -136,7 +140,6 @@ class Run {
     // A feed with no records has nothing to update, and must acknowledge all the same.
     if (batch.commands.empty()) batch.commands.push_back({Command::Kind::kDelete, "absent"});
     if (dice_.chance(run_chance_)) traffic_.add_run(chronicle.schema(), 1200, batch);
-    if (series_chance_ > 0 && dice_.chance(series_chance_)) traffic_.add_series(chronicle.schema(), batch);
     return batch;
   }
 

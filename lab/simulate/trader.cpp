@@ -14,7 +14,7 @@ constexpr std::array<const char*, 3> kAnswerNames{"declared answers", "prefix an
 void Trader::browse(const Schema& schema, Time now, Duration step) {
   if (!errands_.empty() && dice_.happens(step, patience_)) errands_.back().steps = 0;
   if (dice_.happens(step, 1s)) change_view(schema, now);
-  if (!traffic_.expired().empty() && dice_.happens(step, 10ms)) glance(now);
+  for (auto left = step / 1ms; left > 0 && !traffic_.expired().empty(); --left) glance(now);
   if (!dice_.happens(step, between_errands_)) return;
   if (errands_.size() < kMostErrands) {
     errands_.push_back(
@@ -26,9 +26,9 @@ void Trader::browse(const Schema& schema, Time now, Duration step) {
 }
 
 void Trader::glance(Time now) {
-  core::Query query;
-  for (std::size_t left = dice_.count(1, 4); left > 0; --left)
-    query.keys.push_back(traffic_.key(traffic_.expired()[dice_.below(traffic_.expired().size())]));
+  core::Query query{.keys = {traffic_.key(traffic_.expired()[dice_.below(traffic_.expired().size())])}};
+  for (std::size_t left = dice_.below(3); left > 0; --left)
+    query.keys.push_back(traffic_.key(traffic_.any_number(dice_)));
   const core::ReadId read = desk_.open(query);
   if (std::holds_alternative<core::CoreAnswer>(desk_.ask(read, now))) ++tally_["answers about expired keys"];
   desk_.close(read);

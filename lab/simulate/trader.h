@@ -28,8 +28,6 @@ class Trader {
 
   /// Perhaps starts an errand. `schema` is the feed's present one.
   void browse(const Schema& schema, Time now, Duration step);
-  /// Asks once for a few keys that have just been delisted, and does not wait.
-  void glance(Time now);
   /// Asks after the open reads, and opens their next steps.
   void follow_up(Time now);
   /// The desk has restarted.
@@ -53,6 +51,8 @@ class Trader {
     bool waiting = false;  ///< For records, during a gap.
   };
 
+  /// Asks once for a key that has just been delisted and a few others, and does not wait.
+  void glance(Time now);
   /// Drops a read of keys that is still waiting, has the terminal forget them, and plans to ask for them
   /// again.
   void change_view(const Schema& schema, Time now);

@@ -131,7 +131,7 @@ void Traffic::add_run(const Schema& schema, std::size_t longest, Batch& batch) {
   }
 }
 
-void Traffic::add_series(const Schema& schema, Batch& batch) {
+void Traffic::add_series(const Chronicle& chronicle, Batch& batch) {
   constexpr std::size_t kMostExpiring = 8;
   constexpr std::size_t kMostExpired = 3000;
   if (expiring_.size() > dice_.below(kMostExpiring)) {
@@ -143,10 +143,11 @@ void Traffic::add_series(const Schema& schema, Batch& batch) {
     }
     return expiring_.pop_back();
   }
+  add_updates(chronicle, 30, batch);
   std::size_t number = dice_.below(key_space_);
   for (std::size_t parts = dice_.count(2, 5); parts > 0; --parts) {
     const std::size_t end = expiring_.emplace_back(number, number + dice_.count(60, 300)).second;
-    for (; number < end; ++number) batch.commands.push_back(whole_record(schema, key(number)));
+    for (; number < end; ++number) batch.commands.push_back(whole_record(chronicle.schema(), key(number)));
   }
 }
 

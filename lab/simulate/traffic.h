@@ -34,7 +34,8 @@ class Traffic {
   /// Lists a run of neighbours, or delists a part of one that it listed earlier, as short-dated options come
   /// and go. So a key may move and leave, and its page close, before the page that it came from has aired
   /// again.
-  void add_series(const Schema& schema, Batch& batch);
+  /// Listings come among other edits and delistings by themselves, so their reports span different ids.
+  void add_series(const Chronicle& chronicle, Batch& batch);
   /// The numbers of the keys that add_series() delisted last.
   [[nodiscard]] const std::deque<std::size_t>& expired() const { return expired_; }
   /// A legal batch that is meant to be hard on the servers.
