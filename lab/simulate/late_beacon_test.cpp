@@ -15,8 +15,8 @@ TEST_F(LateBeacon, DoesNotBringBackALongerCycleWhateverVersionItNames) {
     std::size_t beacons = 0;
     alter = [&](wire::Frame& frame) {
       auto* beacon = std::get_if<wire::BeaconFrame>(&frame);
-      if (beacon == nullptr) return;
-      const bool is_late = ++beacons % 2 == 0;
+      if (beacon == nullptr || ++beacons > 2) return;
+      const bool is_late = beacons == 2;
       if (is_late == late_one_is_first) beacon->version = 0;
       if (is_late) std::tie(beacon->latest, beacon->cycle) = std::pair(beacon->latest - 2s, 100s);
       if (is_late && !late_one_is_first) beacon->version -= 20;
