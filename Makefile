@@ -80,8 +80,8 @@ races: everything
 	$(CTEST) --test-dir build/races -LE long
 	KESTREL_PROGRAM=$(CURDIR)/build/races/kestrel $(PYTEST) $(THREADED:%=tests/end_to_end/test_%.py)
 
-# `make planted-bugs ONLY=P5` plants those whose promise or name matches.
-planted-bugs: setup
+# `make planted-bugs ONLY=P5` plants those whose promise or name matches. Building first fills ccache for its copies.
+planted-bugs: everything
 	env -C tests $(PYTHON) -m planted_bugs --jobs $(JOBS) '$(ONLY)'
 
 # `make upgrades ONLY=0.2.0` tries one release.

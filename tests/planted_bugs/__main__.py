@@ -5,6 +5,7 @@ import collections
 import re
 import sys
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,17 +13,22 @@ from planted_bugs.catalogue import Bug, complaints, read_bugs
 from planted_bugs.scratch_tree import ScratchTree
 from rig.programs import Failure
 
-JOBS_FOR_A_TREE = 3
+# Most bugs compile one file and run one test, so each core gets a tree. Only a bug in a header needs more.
+JOBS_FOR_A_TREE = 4
 
 
 def catches(tree: ScratchTree, bug: Bug) -> bool:
+    start = time.monotonic()
     try:
         with tree.planted(bug):
             caught = tree.run_test(bug).returncode != 0
     except Failure as failure:
         print(f"BROKEN    {bug}: {failure}", flush=True)
         return False
-    print(f"{'caught  ' if caught else 'SURVIVED'}  {bug}: {bug.test}", flush=True)
+    print(
+        f"{'caught  ' if caught else 'SURVIVED'}  {bug}: {bug.test} ({time.monotonic() - start:.0f} s)",
+        flush=True,
+    )
     return caught
 
 
@@ -39,7 +45,8 @@ def count_caught(tree: ScratchTree, bugs: list[Bug]) -> int:
 def plant_all(bugs: list[Bug], jobs: int) -> int:
     """Gives how many were caught."""
     by_test = collections.defaultdict(list)
-    for bug in sorted(bugs, key=lambda bug: not bug.end_to_end):  # The slowest go first.
+    # The slowest go first.
+    for bug in sorted(bugs, key=lambda bug: (bug.source_file().suffix != ".h", not bug.end_to_end)):
         by_test[bug.test].append(bug)
     waiting = iter(by_test.values())
 
@@ -48,7 +55,7 @@ def plant_all(bugs: list[Bug], jobs: int) -> int:
             tree = ScratchTree(Path(folder).resolve(), min(jobs, JOBS_FOR_A_TREE))
             return sum(count_caught(tree, group) for group in waiting)
 
-    trees = max(1, min(len(by_test), jobs // JOBS_FOR_A_TREE))
+    trees = min(len(by_test), jobs)
     with ThreadPoolExecutor(trees) as pool:
         return sum(pool.map(work, range(trees)))
 
@@ -57,7 +64,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="planted_bugs", description=__doc__)
     parser.add_argument("only", nargs="?", default="", help="a pattern for a bug's promise and name")
     parser.add_argument("--check", action="store_true", help="only check that each text and test exists")
-    parser.add_argument("--jobs", type=int, default=JOBS_FOR_A_TREE, help="how many cores to keep busy")
+    parser.add_argument("--jobs", type=int, default=1, help="how many cores to keep busy")
     options = parser.parse_args()
     bugs = [bug for bug in read_bugs() if re.search(options.only, str(bug))]
     if not bugs:
