@@ -31,6 +31,7 @@ enum class Cause : std::uint8_t {
   kTooOld,
   kClockSkew,
   kOldLineage,  ///< Only a history that a restore has replaced is on air.
+  kWeakSignal,  ///< So much is lost that a read cannot be expected to end until the signal improves.
 };
 
 /// Why a snapshot can no longer be read.

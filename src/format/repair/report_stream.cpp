@@ -142,13 +142,15 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   if (starts_.empty() || next()) return false;
   const auto [resumes, size, noticed] = starts_.begin()->second;
   const Duration waited = now - std::max(noticed, advanced_);
+  const Duration unbroken = taken_ == 0 ? Duration() : advanced_ - resumed_;
   const bool hopeful =
       now - noticed <= kLateness ||
-      (advanced_ - resumed_ >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
+      (unbroken >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
       (patience.replay_pending && waited <= kLongestWaitForReplay);
   if (hopeful && !patience.out_of_memory) return false;
   if (patience.out_of_memory) decoder_->forget_equations();
   cursor_ = resumes;
+  given_up_at_ = now;
   damaged_ = false;
   if (!patience.replay_pending) pass_hopeless_holes(now);
   return true;

@@ -51,6 +51,8 @@ class ReportStream {
   void advance(const StreamRecord& record, Instant now);
   /// Zero until there has been one.
   [[nodiscard]] Version taken() const { return taken_; }
+  /// When it last gave up on a hole.
+  [[nodiscard]] Instant given_up_at() const { return given_up_at_; }
   /// Stops waiting for what next() lacks if it is time to, and says whether it did. Later holes that are past
   /// repair go with it.
   bool give_up(const Patience& patience, Instant now);
@@ -90,6 +92,7 @@ class ReportStream {
   Position cursor_ = 0;            ///< The start of the first report that has not been taken.
   Version taken_ = 0;
   Instant advanced_;
+  Instant given_up_at_;
   Instant resumed_;       ///< When it took its first report, or the first after some were given up.
   bool damaged_ = false;  ///< The bytes at the cursor are no report.
   std::map<Version, Start> starts_;  ///< Of the reports past the cursor of which a part has been heard.

@@ -120,6 +120,7 @@ struct Broadcaster::Parts {
       load.reports[section] =
           std::max(recent_changes[section].per_second(), steady_changes[section].per_second());
       load.lasting[section] = lasting_rate(section);
+      load.latest[section] = latest_changes[section].per_second();
     }
     load.usual_reports =
         lasting_changes[kFirstSection].per_second() + lasting_changes[kOtherSection].per_second();
@@ -146,6 +147,7 @@ struct Broadcaster::Parts {
     // By the feed's clock, since a server that catches up meets a minute's changes in a few seconds.
     const Duration covered = std::exchange(unmetered, {});
     for (const Section section : kSections) {
+      latest_changes[section].settle(covered);
       recent_changes[section].settle(covered);
       steady_changes[section].settle(covered);
       lasting_changes[section].settle(covered);
@@ -257,6 +259,7 @@ struct Broadcaster::Parts {
   Duration bulk_transit{};
   double report_efficiency = 1;      ///< Of the largest block.
   double held_block_efficiency = 1;  ///< Of one that takes kLongestHold.
+  BySection<Meter> latest_changes{Meter(600ms), Meter(600ms)};
   BySection<Meter> recent_changes{Meter(2s), Meter(2s)};
   BySection<Meter> steady_changes{Meter(12s), Meter(12s)};
   BySection<Meter> lasting_changes{Meter(90s), Meter(90s)};
@@ -293,6 +296,7 @@ void Broadcaster::committed(const Commit& commit, const Changes& changes, const 
       commit.version,
       report_codec::encode_sections(schema, parts.layout, commit, changes, replaced, for_each), now);
   for (const Section section : kSections) {
+    parts.latest_changes[section].add(sizes[section]);
     parts.recent_changes[section].add(sizes[section]);
     parts.steady_changes[section].add(sizes[section]);
     parts.lasting_changes[section].add(sizes[section]);

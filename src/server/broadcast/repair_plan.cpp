@@ -48,9 +48,10 @@ constexpr Duration kAmpleTurn = kMinCycle / 2;
 constexpr double kQuickestRepairSeconds = 0.25;
 
 /// Divides `amount` between two that want it.
-BySection<double> divide(double amount, const BySection<double>& wanted) {
+BySection<double> divide(double amount, const BySection<double>& wanted,
+                         double first_share = kFirstSectionShare) {
   const double first =
-      std::min(wanted[kFirstSection], std::max(amount * kFirstSectionShare, amount - wanted[kOtherSection]));
+      std::min(wanted[kFirstSection], std::max(amount * first_share, amount - wanted[kOtherSection]));
   return {first, std::min(wanted[kOtherSection], amount - first)};
 }
 
@@ -77,7 +78,7 @@ BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& lo
                                const BySection<double>& air) {
   BySection<double> bytes{};
   for (const Section section : kSections) {
-    const double reports = load.reports[section];
+    const double reports = std::max(load.reports[section], load.latest[section]);
     bytes[section] = reports * kMendedFadeSeconds * (1 + reports / air[section]);
   }
   const double usual = usual_window_bytes(settings, load);
@@ -85,7 +86,7 @@ BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& lo
   bytes[kFirstSection] = std::max(
       bytes[kFirstSection],
       std::min(load.lasting[kFirstSection] * seconds(settings.repair_window), usual * kFirstWindowShare));
-  const bool gusts = total(load.reports) > total(load.lasting) * kGust;
+  const bool gusts = std::max(total(load.reports), total(load.latest)) > total(load.lasting) * kGust;
   const double cut = std::min(usual * (gusts ? kMostWindowGrowth : 1) / (total(bytes) + 1), 1.0);
   BySection<double> wanted{};
   for (const Section section : kSections) {
@@ -146,12 +147,14 @@ BySection<RepairPlan> plan_repair(const AirSettings& settings, const RepairLoad&
       load.link * settings.repair_share / (1 + seconds(lasting_wait(load)) / kHalvingWaitSeconds);
   least = divide(most, least);
   for (const Section section : kSections) air[section] -= least[section];
-  const double part = std::clamp((std::min(most, usual) - total(least)) / (total(air) + 1e-9), 0.0, 1.0);
+  // What is left speeds both up alike. Prices are the smaller part, and would otherwise take most of it.
+  air = divide(std::max(std::min(most, usual) - total(least), 0.0), air,
+               load.reports[kFirstSection] / (total(load.reports) + 1));
 
   const double reserved = reserved_speed(settings, load);
   for (const Section section : kSections)
-    air[section] = std::max(
-        {least[section] + part * air[section], load.link * kLeastShare, load.reports[section] * reserved});
+    air[section] =
+        std::max({least[section] + air[section], load.link * kLeastShare, load.reports[section] * reserved});
   add_spare_air(std::min(most, left - load.market_bytes / seconds(kAmpleTurn)), settings, load, air);
 
   const BySection<double> memory = window_bytes(settings, load, air);

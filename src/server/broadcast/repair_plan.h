@@ -18,6 +18,8 @@ struct RepairLoad {
   BySection<double> lasting{};  ///< The reports' rate without gusts. What leaves a window never comes back.
   double market_bytes = INFINITY;   ///< What it takes to air every page once.
   double usual_reports = INFINITY;  ///< Both sections' rate over the last minutes.
+  BySection<double>
+      latest{};  ///< Their rate over a fraction of a second. A window must grow as soon as a gust begins.
 };
 
 /// Repair shrinks as reports grow, and as first reads come to need the air, but never stops. Once reports

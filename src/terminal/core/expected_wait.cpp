@@ -11,6 +11,10 @@ namespace {
 constexpr double kNotableSlowing = 1.25;
 constexpr double kNotableLoss = 0.01;
 constexpr double kWorstLoss = 0.99;
+/// A read that would take more turns of a disk than this, and longer than that, is as good as endless.
+constexpr double kMostTurns = 10;
+constexpr Duration kLongestWait = std::chrono::minutes(10);
+constexpr const char* kTooWeak = "the signal is too weak for reads to end";
 
 /// What is still missing may be anywhere on its disk, and a few items stand for all.
 Duration longest_period(const Shortfall& shortfall, GroupSet groups, const wire::BeaconFrame& beacon) {
@@ -60,7 +64,7 @@ std::string blame(PageLoss loss) {
 }  // namespace
 
 Pending describe_wait(const Read& read, const LocalCache& cache, const wire::BeaconFrame& beacon,
-                      PageLoss loss) {
+                      PageLoss loss, std::optional<Duration> between_skips) {
   const Shortfall shortfall = read.shortfall();
   Pending pending{.reason = shortfall.needs_history ? "collecting old versions from the air"
                                                     : "collecting records from the air",
@@ -88,7 +92,23 @@ Pending describe_wait(const Read& read, const LocalCache& cache, const wire::Bea
     expected = *airings.rbegin() + pace.turns_left(loss.scattered) - pace.turns_left(0);
   }
   pending.expected_wait = from_seconds(seconds(period) * expected);
+  if (between_skips && *between_skips < period) {
+    pending.condition = Condition::kWeakSignal;
+    pending.reason = fmt::format(
+        "{}: fades or packet loss outlast repair about every {:.0f} s, and this read needs {:.0f} s without "
+        "that",
+        kTooWeak, seconds(*between_skips), seconds(period));
+    pending.expected_wait = {};
+  } else if (expected > kMostTurns && pending.expected_wait > kLongestWait) {
+    pending.condition = Condition::kWeakSignal;
+    pending.reason = kTooWeak + blame(loss);
+  }
   return pending;
+}
+
+Pending describe_losing() {
+  return {Condition::kWeakSignal,
+          fmt::format("{}: packet loss takes updates faster than repair brings them back", kTooWeak)};
 }
 
 Pending describe_gap(std::optional<Duration> repair_time, const wire::BeaconFrame& beacon, PageLoss loss) {

@@ -6,9 +6,12 @@
 
 namespace kestrel::core {
 
-/// For a read that lacks records.
+/// For a read that lacks records. `between_skips` is how long the terminal has lately gone without giving up
+/// a gap.
 Pending describe_wait(const Read& read, const LocalCache& cache, const wire::BeaconFrame& beacon,
-                      PageLoss loss);
+                      PageLoss loss, std::optional<Duration> between_skips);
+/// For a terminal that loses reports faster than they are repaired.
+Pending describe_losing();
 /// For a terminal in a gap. `repair_time` is nothing if the gap is past repair, so that pages must be
 /// reloaded.
 Pending describe_gap(std::optional<Duration> repair_time, const wire::BeaconFrame& beacon, PageLoss loss);

@@ -5,6 +5,7 @@
 #include "terminal/cache/saved_cache.h"
 #include "terminal/core/expected_wait.h"
 #include "terminal/reads/open_reads.h"
+#include "terminal/reception/repair_watch.h"
 #include "terminal/reception/signal_watch.h"
 #include "terminal/reception/tuner.h"
 
@@ -41,6 +42,7 @@ struct TerminalCore::Parts final : TunerListener {
   void on_reset() override {
     reads.forget_cache();
     last_stamp = {};
+    repairs = {};
   }
   void on_applied(Version version) override { reads.reached(version, *tuner.cache()); }
 
@@ -73,6 +75,8 @@ struct TerminalCore::Parts final : TunerListener {
     const std::optional<Pending> trouble = signal.trouble(now);
     if (trouble && (trouble->condition != Condition::kNoSignal || now - started > kPatienceAtStart))
       return *trouble;
+    if (repairs[kFirstSection].is_losing() || (all_groups && repairs[kOtherSection].is_losing()))
+      return describe_losing();
     if (clock.heard() && tuner.silent(now))
       return {Condition::kNoSignal, "no new version has come for too long"};
     if (tuner.outdated(now)) return {Condition::kUnknownFormat, kNewerCoding};
@@ -210,13 +214,22 @@ struct TerminalCore::Parts final : TunerListener {
 
   [[nodiscard]] Pending progress(const Read& read, const std::optional<Pending>& hindered, bool in_hand,
                                  Instant now) const {
+    const bool all_groups = read.choice() && read.choice()->needs_other_section();
+    std::optional<Duration> between_skips = repairs[kFirstSection].time_between_skips(now);
+    if (!between_skips && all_groups) between_skips = repairs[kOtherSection].time_between_skips(now);
     Pending pending = heard_cache() != nullptr
-                          ? describe_wait(read, *heard_cache(), tuner.beacon(), losses.loss())
+                          ? describe_wait(read, *heard_cache(), tuner.beacon(), losses.loss(), between_skips)
                           : Pending{.records_wanted = read.query().keys.size()};
     if (in_hand) pending.expected_wait = {};
+    // A gap, or a short silence, is then only a symptom.
+    const bool symptom = !hindered || hindered->condition == Condition::kGap ||
+                         (hindered->condition == Condition::kNoSignal && !signal.trouble(now));
+    if (pending.condition == Condition::kWeakSignal && !in_hand && symptom) return pending;
     if (hindered) {
       std::tie(pending.condition, pending.reason) = std::tie(hindered->condition, hindered->reason);
-      pending.expected_wait = std::max(pending.expected_wait, hindered->expected_wait);
+      pending.expected_wait = hindered->condition == Condition::kWeakSignal
+                                  ? Duration()
+                                  : std::max(pending.expected_wait, hindered->expected_wait);
     } else if (in_hand) {
       pending.condition = Condition::kAwaitingTime;
       pending.reason = "waiting for the time that the snapshot names";
@@ -275,6 +288,7 @@ struct TerminalCore::Parts final : TunerListener {
   Tuner tuner;
   SignalWatch signal;
   LossMeter losses;
+  BySection<RepairWatch> repairs;
   OpenReads reads;
   std::pair<Lineage, Version> returned{};
   enum class Restore : std::uint8_t { kNotBegun, kTaking, kIgnoring } restore = Restore::kNotBegun;
@@ -298,6 +312,9 @@ void TerminalCore::advance(Instant now) {
   parts.tuner.advance(now, parts.read_load());
   parts.signal.observe(parts.tuner.receiver().counters(), parts.tuner.old_lineage_blocks(), now);
   parts.losses.observe(parts.tuner.receiver().counters(), parts.tuner.beacon(), now);
+  const repair::ReportReceiver& reports = parts.tuner.reports();
+  for (const Section section : kSections)
+    parts.repairs[section].observe(reports.stream(section), reports.latest_sent(), now);
   parts.tend_pins(now);
   parts.resetting_on_bad_data(now, [&] {
     if (LocalCache* cache = parts.heard_cache()) parts.reads.maintain(*cache, parts.tuner.beacon(), now);

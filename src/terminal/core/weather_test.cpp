@@ -210,6 +210,93 @@ TEST(LargeReports, OneThatIsLostJustAfterPowerOnIsNotWaitedFor) {
   EXPECT_TRUE(rig.status().all_groups_live);
 }
 
+TEST(LargeReports, BothSectionsAreLiveSoonAfterPowerOnWhateverIsLostFirst) {
+  constexpr std::size_t kLargeMarket = 400'000;
+  Rig rig(noisy_store(kLargeMarket, 200), 25'600'000, 16'000'000);
+  tick_prices(rig, 500);
+  rename_too(rig, 90, 200, kLargeMarket);
+  rig.run(20s);
+  for (const double loss : {0.0, 0.0, 0.05, 0.05, 0.05, 0.05}) {
+    rig.loss = loss;
+    rig.remembered = {};
+    rig.power_on();
+    rig.run(4s);
+    rig.loss = 0;
+    rig.run(333ms);
+    EXPECT_TRUE(rig.status().all_groups_live) << loss;
+  }
+}
+
+/// Reports take two fifths of the link, and a turn of the disks takes about 40 s.
+class HopelessWeather : public testing::Test {
+ public:
+  static constexpr std::size_t kMarket = 60'000;
+
+  HopelessWeather() {
+    rename_too(rig, 30, 200, kMarket);
+    rig.run(20s);
+  }
+  core::ReadId open_records() { return rig.terminal->open({.keys = rig.some_keys(100, kMarket)}); }
+  /// The share of a span in which a read says that it cannot end.
+  double share_called_weak(core::ReadId read, Duration span) {
+    double weak = 0;
+    for (Duration spent{}; spent < span; spent += 100ms, rig.run(100ms))
+      weak += !rig.await(read, 0s) && rig.pending.reason.starts_with("the signal is too weak") ? 1 : 0;
+    return weak / static_cast<double>(span / 100ms);
+  }
+
+  Rig rig{noisy_store(kMarket, 200), 6'400'000};
+};
+
+class HopelessLoss : public HopelessWeather, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Percent, HopelessLoss, testing::Values(35, 60), testing::PrintToStringParamName());
+
+TEST_P(HopelessLoss, IsNamedWithinSecondsAndForAsLongAsItLasts) {
+  rig.loss = GetParam() / 100.0;
+  rig.run(8s);
+  const core::ReadId read = open_records();
+  ASSERT_FALSE(rig.await(read, 0s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kWeakSignal);
+  EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
+  EXPECT_TRUE(rig.pending.expected_wait == 0s || rig.pending.expected_wait > 10 * rig.status().cycle);
+  EXPECT_GT(share_called_weak(read, 40s), 0.9);
+  rig.loss = 0.01;
+  EXPECT_TRUE(rig.await(read, 3 * rig.status().cycle));
+  EXPECT_EQ(rig.status().condition, core::Condition::kLive);
+}
+
+TEST_F(HopelessWeather, IsTheTerminalsOwnConditionIfPricesCannotBeKept) {
+  tick_prices(rig, 2500);
+  rig.run(10s);
+  rig.loss = 0.45;
+  rig.run(8s);
+  EXPECT_EQ(rig.status().condition, core::Condition::kWeakSignal);
+}
+
+TEST_F(HopelessWeather, FadesThatKeepOutlastingRepairAreNamed) {
+  fade_every(rig, 30s, 9s);
+  rig.run(100s);
+  while (rig.now.time_since_epoch() % 30s < 15s) rig.run(100ms);
+  ASSERT_FALSE(rig.await(open_records(), 0s));
+  EXPECT_EQ(rig.pending.condition, core::Condition::kWeakSignal);
+  EXPECT_THAT(rig.pending.reason, HasSubstr("fades"));
+}
+
+TEST_F(HopelessWeather, IsNotClaimedOfLossOrFadesThatRepairMends) {
+  const core::ReadId read = open_records();
+  rig.loss = 0.07;
+  EXPECT_EQ(share_called_weak(read, 30s), 0);
+  rig.loss = 0.01;
+  fade_every(rig, 5s, 200ms);
+  EXPECT_EQ(share_called_weak(read, 30s), 0);
+}
+
+TEST_F(HopelessWeather, IsNotClaimedOfOneLongFade) {
+  const core::ReadId read = open_records();
+  rig.black_out(40s);
+  EXPECT_EQ(share_called_weak(read, 30s), 0);
+}
+
 class BusyWeather : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Megabits, BusyWeather, testing::Values(4, 8), testing::PrintToStringParamName());
 

@@ -67,6 +67,7 @@ class Tuner {
   [[nodiscard]] bool at_report(Section section) const { return at_report_[section]; }
   [[nodiscard]] Instant next_version_due() const { return last_report_ + beacon_.report_interval; }
   [[nodiscard]] const repair::AirReceiver& receiver() const { return receiver_; }
+  [[nodiscard]] const repair::ReportReceiver& reports() const { return reports_; }
   [[nodiscard]] std::size_t memory_bytes(const ReadLoad& reads) const;
 
   [[nodiscard]] bool silent(Instant now) const;

@@ -109,7 +109,9 @@ bool FunctionTransaction::fill(Step& step, bool first) {
   });
   if (const auto* pending = std::get_if<core::Pending>(&outcome)) {
     waiting_for_ = to_progress(*pending);  // Throws if the read is refused.
-    if (pending->condition == core::Condition::kCollecting) waiting_step_ = next_step_;
+    if (pending->condition == core::Condition::kCollecting ||
+        pending->condition == core::Condition::kWeakSignal)
+      waiting_step_ = next_step_;
     return false;
   }
   step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), step.request.prefix);

@@ -67,6 +67,8 @@ std::pair<Readiness, Cause> classify(const core::Pending& pending) {
       return {Readiness::kStale, Cause::kClockSkew};
     case core::Condition::kOldLineage:
       return {Readiness::kStale, Cause::kOldLineage};
+    case core::Condition::kWeakSignal:
+      return {Readiness::kStale, Cause::kWeakSignal};
     case core::Condition::kAborted:
       static_assert(static_cast<AbortCause>(core::AbortCause::kNewLineage) == AbortCause::kNewLineage);
       throw Aborted(pending.reason, static_cast<AbortCause>(pending.abort_cause));

@@ -109,6 +109,7 @@ enum class Condition : std::uint8_t {
   kTooOld,      ///< The newest version is older than two cycles, or than one already returned.
   kClockSkew,   ///< The wall clock and the feed disagree by more than two cycles, or the bound exceeds them.
   kOldLineage,  ///< Only a lineage below the terminal's is on air.
+  kWeakSignal,  ///< So much is lost that a read cannot be expected to end until the signal improves.
   // Final for this read.
   kAborted,  ///< The pin's version is too old or was missed, its old values have left the air, or the lineage
              ///< changed.

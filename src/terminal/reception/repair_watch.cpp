@@ -1,0 +1,43 @@
+#include "terminal/reception/repair_watch.h"
+
+namespace kestrel::core {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStep = 1s;
+/// One fade may cost several skips.
+constexpr Duration kOneSetback = 5s;
+/// Fewer may be chance.
+constexpr std::size_t kSkipsInPattern = 3;
+
+}  // namespace
+
+void RepairWatch::note_skip(Instant at) {
+  last_skip_ = at;
+  if (!skips_.empty() && at - skips_.back() <= kOneSetback) return;
+  skips_.push_back(at);
+  if (skips_.size() > kSkipsInPattern) skips_.pop_front();
+}
+
+void RepairWatch::observe(const repair::ReportStream& stream, Version latest_sent, Instant now) {
+  if (stream.given_up_at() > last_skip_) note_skip(stream.given_up_at());
+  const bool is_behind = stream.taken() < latest_sent;
+  // A skip brings a stream up to date too, but not for long.
+  if (!is_behind && now - last_skip_ > kOneSetback) losing_.reset();
+  if (now - judged_ < kStep || latest_sent == judged_version_) return;
+  const std::optional<std::size_t> lacking = is_behind ? stream.packets_lacking() : 0;
+  losing_ <<= 1;
+  losing_[0] = last_skip_ + kStep >= judged_ || !lacking || *lacking > lacked_;
+  lacked_ = lacking.value_or(0);
+  judged_ = now;
+  judged_version_ = latest_sent;
+}
+
+std::optional<Duration> RepairWatch::time_between_skips(Instant now) const {
+  if (skips_.size() < kSkipsInPattern) return std::nullopt;
+  const Duration between = (skips_.back() - skips_.front()) / (kSkipsInPattern - 1);
+  return now - last_skip_ <= 2 * between ? std::optional(between) : std::nullopt;
+}
+
+}  // namespace kestrel::core

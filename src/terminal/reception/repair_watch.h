@@ -1,0 +1,32 @@
+// Judges whether repair keeps up with what a terminal loses of one section's reports.
+#pragma once
+
+#include <bitset>
+#include <deque>
+
+#include "format/repair/report_stream.h"
+
+namespace kestrel::core {
+
+class RepairWatch {
+ public:
+  /// `latest_sent` is the newest version that is known to have aired.
+  void observe(const repair::ReportStream& stream, Version latest_sent, Instant now);
+
+  /// Whether reports have been lost faster than they were repaired for some seconds.
+  [[nodiscard]] bool is_losing() const { return losing_.count() + 1 >= losing_.size(); }
+  /// The time between the gaps that are given up, while those keep coming.
+  [[nodiscard]] std::optional<Duration> time_between_skips(Instant now) const;
+
+ private:
+  void note_skip(Instant at);
+
+  std::bitset<5> losing_;  ///< For each of the last seconds that brought news.
+  Instant judged_;
+  Version judged_version_ = 0;
+  std::size_t lacked_ = 0;  ///< The packets of repair that it lacked then.
+  Instant last_skip_;
+  std::deque<Instant> skips_;  ///< The last few. Those close together count once.
+};
+
+}  // namespace kestrel::core
