@@ -262,7 +262,7 @@ void CachePolicy::give_up(Saving saving, std::size_t bytes, Instant now) {
       // Where the models alone pass the bound, a shorter ring would only starve the reads.
       if (reader_.memory_bytes() > cache_bytes_) return;
       for (const Section section : {kOtherSection, kFirstSection})
-        cut(section, Keep::kNothing, std::max(cache_bytes_ / 2, kLeastRingBytes) / kSections.size());
+        cut(section, Keep::kNothing, kLeastRingBytes / kSections.size());
       return;
     case Saving::kOldValues:
       return old_values_.shrink_to(old_values_.memory_bytes() - std::min(bytes, old_values_.memory_bytes()));

@@ -41,6 +41,16 @@ TEST(CachePolicy, TheLeastCacheAnswersUnderHeavyTraffic) {
   EXPECT_TRUE(rig.read({.keys = rig.some_keys(200, kRecords)}, 4 * rig.status().cycle)) << rig.pending.reason;
 }
 
+TEST(CachePolicy, TheLatestReportsMakeWayForALargeWatch) {
+  Rig rig(noisy_store(kRecords, 150), 800'000);
+  rig.terminal->open({.keys = rig.some_keys(1000, kRecords), .watch = true});
+  rig.run(30s);
+  tick_prices(rig, 1000);
+  rename_too(rig, 80, 150);
+  run_within_cache(rig, 10s);
+  EXPECT_GT(rig.status().cache_bytes, rig.settings.cache_bytes / 10 * 9);
+}
+
 TEST(CachePolicy, ALargeReadEvictsNothing) {
   Rig rig(noisy_store(kRecords, 100), 3'000'000);
   tick_prices(rig);
