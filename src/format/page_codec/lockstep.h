@@ -1,6 +1,7 @@
 // Decodes a segment in each lane of an engine, a cell of each at a time.
 #pragma once
 
+#include "base/record/prefetch.h"
 #include "format/page_codec/number_decoder.h"
 #include "format/page_codec/segment_jobs.h"
 #include "format/page_codec/text_decoder.h"
@@ -198,15 +199,12 @@ class Lockstep {
   std::array<std::span<const Delivery>, kWidth> deliveries_;
 };
 
-/// Asks for the bytes of jobs, which are seldom in the processor's cache. GCC would drop a call
-/// to this as having no effect.
-[[gnu::always_inline]] inline void prefetch(std::span<const SegmentJob> jobs) {
-  constexpr std::size_t kLineBytes = 64;
+/// The bytes of jobs are seldom in the processor's cache. A stream's state is at its end.
+inline void prefetch_jobs(std::span<const SegmentJob> jobs) {
   constexpr std::size_t kMostBytes = 2048;
   for (const SegmentJob& job : jobs) {
     __builtin_prefetch(job.bytes.data() + job.bytes.size(), 0, 2);
-    for (std::size_t at = 0; at < std::min(job.bytes.size(), kMostBytes); at += kLineBytes)
-      __builtin_prefetch(job.bytes.data() + at, 0, 2);
+    prefetch(job.bytes.first(std::min(job.bytes.size(), kMostBytes)));
   }
 }
 
@@ -217,8 +215,8 @@ std::size_t run_jobs_on(const PageModel& model, std::span<const SegmentJob> jobs
   while (done < jobs.size()) {
     const auto some = jobs.subspan(done, std::min(Engine::kWidth, jobs.size() - done));
     const auto later = jobs.subspan(done + some.size());
-    if (done == 0) prefetch(some);
-    prefetch(later.first(std::min(Engine::kWidth, later.size())));
+    if (done == 0) prefetch_jobs(some);
+    prefetch_jobs(later.first(std::min(Engine::kWidth, later.size())));
     if (!lockstep.run(some)) break;
     done += some.size();
   }

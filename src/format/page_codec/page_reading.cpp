@@ -153,7 +153,7 @@ class Searcher {
 class Scanner {
  public:
   /// From this many texts, it is quicker than a search for each.
-  static constexpr std::size_t kManyTexts = 4;
+  static constexpr std::size_t kManyTexts = 10;
 
   Scanner(const PageModel& model, Vectors vectors) : model_(model), vectors_(vectors) {}
 

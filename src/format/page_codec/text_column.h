@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/record/limits.h"
+#include "base/record/prefetch.h"
 #include "base/record/value.h"
 #include "format/page_codec/lanes.h"
 
@@ -106,10 +107,8 @@ class TextColumn {
   Sizes ends{};
 
  private:
-  /// Strides are odd multiples of this, so that lanes do not compete for the same places in a processor's
+  /// Strides are odd numbers of lines, so that lanes do not compete for the same places in a processor's
   /// cache.
-  static constexpr std::size_t kLineBytes = 64;
-
   [[gnu::noinline]] void grow(std::size_t count, std::size_t lane) {
     if (ends[lane] - begins[lane] + count > kMaxRecordBytes) throw FormatError("a text is too long");
     const std::size_t stride = (2 * (ends[lane] + count + 2 * kTextSlack) / kLineBytes | 1U) * kLineBytes;

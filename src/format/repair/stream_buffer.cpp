@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/record/prefetch.h"
+
 namespace kestrel::repair {
 namespace {
 
@@ -62,6 +64,14 @@ ByteView StreamBuffer::read(Position at, std::size_t size, Bytes& scratch) const
     at += std::ssize(rest);
   }
   return scratch;
+}
+
+void StreamBuffer::prefetch(Position at, std::size_t size, std::size_t leading) const {
+  const Position start = chunk_of(at);
+  const auto chunk = chunks_.find(start);
+  if (chunk == chunks_.end()) return;
+  const ByteView rest = ByteView(*chunk->second).subspan(at - start);
+  record::prefetch(rest.first(rest.size() < size ? rest.size() : leading));
 }
 
 void StreamBuffer::discard_before(Position position) {

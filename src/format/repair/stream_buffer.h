@@ -29,6 +29,8 @@ class StreamBuffer {
   /// Bytes that have been written. They are gathered in `scratch` if they do not lie together, which those of
   /// one row always do.
   [[nodiscard]] ByteView read(Position at, std::size_t size, Bytes& scratch) const;
+  /// Asks the processor for what read() and a reader of the `leading` bytes will need.
+  void prefetch(Position at, std::size_t size, std::size_t leading) const;
   /// Frees what it can below `position`.
   void discard_before(Position position);
 

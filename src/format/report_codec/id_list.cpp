@@ -113,15 +113,26 @@ class GapReader {
       code.close_width = static_cast<unsigned>(in.up_to(kIdBits));
       code.close_rank = static_cast<unsigned>(in.bits(2));
     }
-    ranks_ = 1 + in.bounded(kMostRanks - 1, 2);
-    code.fill(std::span(bins_).first(ranks_));
+    std::array<GapBin, kMostRanks> bins;  // NOLINT(*-member-init): only those that are filled are read
+    const std::span used = std::span(bins).first(1 + in.bounded(kMostRanks - 1, 2));
+    code.fill(used);
+    steps_.fill(kIdLimit);
+    for (std::size_t rank = 0; const GapBin& bin : used) {
+      steps_[rank] = 1 + bin.lowest;
+      masks_[rank] = bin.mask;
+      widths_[rank++] = bin.width;
+    }
     const std::size_t rank_bits = gaps + in.bounded(in.bits_left(), bits::width_of(gaps));
     const std::size_t place_bits = in.bounded(in.bits_left(), bits::width_of(gaps * code.width));
     const std::size_t start = in.position();
     in.skip(rank_bits + place_bits);
-    // Loads of a whole word must not pass the end of the bytes.
+    // Loads of a whole word must not pass the end of the bytes, and a damaged list is found out only after a
+    // word of ranks.
     const ByteView bytes = in.bytes().subspan(start / 8);
-    const std::size_t needed = (start % 8 + rank_bits + place_bits) / 8 + sizeof(std::uint64_t);
+    const std::size_t needed = (start % 8 + rank_bits + place_bits +
+                                bits::kBitsAtOnce * std::ranges::max(used, {}, &GapBin::width).width) /
+                                   8 +
+                               sizeof(std::uint64_t);
     bytes_ = bytes.data();
     if (bytes.size() < needed) {
       auto* padded = std::pmr::polymorphic_allocator<std::uint8_t>(&memory).allocate(needed);
@@ -148,32 +159,29 @@ class GapReader {
     std::uint64_t marks =
         bits::low_bits(load(rank_at_), std::min<std::size_t>(ranks_end_ - rank_at_, bits::kBitsAtOnce));
     if (marks == 0) throw FormatError("an id is out of range");
-    const std::size_t ranks = ranks_;
-    const std::size_t end = places_end_;
     std::size_t at = place_at_;
     std::size_t taken = 0;
     std::uint64_t id = next[-1];
     for (; marks != 0; marks &= marks - 1) {
-      const auto mark = static_cast<std::size_t>(std::countr_zero(marks));
-      const std::size_t rank = mark - std::exchange(taken, mark + 1);
-      if (rank >= ranks || at > end) [[unlikely]]
-        throw FormatError("an id is out of range");
-      const GapBin& bin = bins_[rank];
-      id += 1 + bin.lowest + (load(at) & bin.mask);
-      at += bin.width;
+      const auto mark = static_cast<unsigned>(std::countr_zero(marks));
+      const std::size_t rank = mark - std::exchange(taken, mark + std::size_t{1});
+      id += steps_[rank] + (load(at) & masks_[rank]);
+      at += widths_[rank];
       if (passes(id)) [[unlikely]]
         visit(next);
       *next++ = static_cast<RecordId>(id);
     }
-    if (id >= kIdLimit || at > end) throw FormatError("an id is out of range");
+    if (id >= kIdLimit || at > places_end_) throw FormatError("an id is out of range");
     rank_at_ += taken;
     place_at_ = at;
     return next;
   }
 
  private:
-  std::array<GapBin, kMostRanks> bins_;  // NOLINT(*-member-init): only the first `ranks_` are read
-  std::size_t ranks_;
+  // The bins, by rank. One that the list lacks leads past every id.
+  std::array<std::uint64_t, bits::kBitsAtOnce> steps_;
+  std::array<std::uint64_t, bits::kBitsAtOnce> masks_{};
+  std::array<std::uint64_t, bits::kBitsAtOnce> widths_{};
   const std::uint8_t* bytes_;
   std::size_t rank_at_;
   std::size_t ranks_end_;
@@ -183,8 +191,8 @@ class GapReader {
 
 /// Reads the ids after the first, as far as `last`, and returns how many there then are.
 template <typename Passes, typename Visit>
-[[gnu::noinline]] std::size_t read_rest(GapReader gaps, std::span<RecordId> ids, RecordId last, Passes passes,
-                                        Visit visit) {
+[[gnu::noinline]] std::size_t read_rest(GapReader&& gaps, std::span<RecordId> ids, RecordId last,
+                                        Passes passes, Visit visit) {
   RecordId* next = ids.data() + 1;
   while (!gaps.done() && next[-1] < last) {
     next = gaps.read_some(next, passes, visit);

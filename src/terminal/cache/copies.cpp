@@ -8,35 +8,20 @@
 namespace kestrel::core {
 namespace {
 
-/// The copies are in the order of their ids. `apply` takes one with an edit of one field, and that field's
-/// place.
-template <typename Copy, typename Apply>
-void roll_items(const Layout& layout, const ReportRing& ring, std::span<Copy> copies, Version target,
-                const Apply& apply) {
-  IdFilter filter(copies.size());
-  EditQuery query{.after = std::vector(layout.group_count(), kNever), .through = target, .ids = &filter};
-  for (const Copy& copy : copies) {
-    filter.add(copy.id);
-    query.after[copy.group] = std::min(query.after[copy.group], copy.version);
-  }
-  const auto copies_of = [&](RecordId id) { return std::ranges::equal_range(copies, id, {}, &Copy::id); };
-  query.wants = [&](RecordId id, Version version, GroupSet groups) {
-    return std::ranges::any_of(copies_of(id), [&](const Copy& copy) {
-      return copy.version < version && (groups & only(copy.group)) != 0;
-    });
-  };
-  ring.each_edit(query, [&](Version version, const Edit& edit) {
-    for (Copy& copy : copies_of(edit.id)) {
-      if (copy.version >= version) continue;
-      if (edit.field == kEveryField) {
-        for (std::size_t place = 0; place < layout.fields(copy.group).size(); ++place)
-          apply(copy, edit, place);
-      } else if (layout.group_of(edit.field) == copy.group) {
-        apply(copy, edit, layout.place_of(edit.field));
-      }
-    }
-  });
-  for (Copy& copy : copies) copy.version = target;
+void apply_edit(const Layout& /*layout*/, ItemCopy& copy, const Edit& edit, std::size_t place) {
+  edit.apply_to(copy.values[place]);
+}
+
+void apply_edit(const Layout& layout, FlatItem& item, const Edit& edit, std::size_t place) {
+  if (item.edited.empty()) item.edited = item.values->get(item.first, layout.fields(item.group).size());
+  edit.apply_to(item.edited[place]);
+}
+
+template <typename Copy>
+void roll_items(const Layout& layout, const ReportRing& ring, std::span<Copy> copies, Version target) {
+  ItemRoll<Copy> roll(layout, ring, copies, target);
+  ring.for_each()(roll.search().task_count(), [&](std::size_t task) { roll.search().run(task); });
+  roll.finish();
 }
 
 /// The last version that emptied each slot. A key that was found there before then has gone.
@@ -56,17 +41,64 @@ class EmptiedSlots {
 
 }  // namespace
 
+template <typename Copy>
+ItemRoll<Copy>::ItemRoll(const Layout& layout, const ReportRing& ring, std::span<Copy> copies, Version target)
+    : layout_(layout),
+      copies_(copies),
+      filter_(copies.size()),
+      query_(make_query(target)),
+      search_(ring, query_) {}
+
+template <typename Copy>
+EditQuery ItemRoll<Copy>::make_query(Version target) {
+  EditQuery query{.after = std::vector(layout_.group_count(), kNever), .through = target, .ids = &filter_};
+  ids_.reserve(copies_.size());
+  for (const Copy& copy : copies_) {
+    ids_.push_back(copy.id);
+    filter_.add(copy.id);
+    query.after[copy.group] = std::min(query.after[copy.group], copy.version);
+  }
+  query.wants = [this](RecordId id, Version version, GroupSet groups) {
+    return std::ranges::any_of(copies_of(id), [&](const Copy& copy) {
+      return copy.version < version && (groups & only(copy.group)) != 0;
+    });
+  };
+  return query;
+}
+
+template <typename Copy>
+std::span<Copy> ItemRoll<Copy>::copies_of(RecordId id) const {
+  const auto found = std::ranges::equal_range(ids_, id);
+  return copies_.subspan(found.begin() - ids_.begin(), found.size());
+}
+
+template <typename Copy>
+void ItemRoll<Copy>::finish() {
+  std::span<Copy> copies;
+  search_.finish([&](Version version, const Edit& edit) {
+    if (copies.empty() || copies.front().id != edit.id) copies = copies_of(edit.id);
+    for (Copy& copy : copies) {
+      if (copy.version >= version) continue;
+      if (edit.field == kEveryField) {
+        for (std::size_t place = 0; place < layout_.fields(copy.group).size(); ++place)
+          apply_edit(layout_, copy, edit, place);
+      } else if (layout_.group_of(edit.field) == copy.group) {
+        apply_edit(layout_, copy, edit, layout_.place_of(edit.field));
+      }
+    }
+  });
+  for (Copy& copy : copies_) copy.version = query_.through;
+}
+
+template class ItemRoll<FlatItem>;
+
 void roll_forward(const Layout& layout, const ReportRing& ring, std::span<ItemCopy> copies, Version target) {
   if (!std::ranges::is_sorted(copies, {}, &ItemCopy::id)) std::ranges::sort(copies, {}, &ItemCopy::id);
-  roll_items(layout, ring, copies, target,
-             [](ItemCopy& copy, const Edit& edit, std::size_t place) { edit.apply_to(copy.values[place]); });
+  roll_items(layout, ring, copies, target);
 }
 
 void roll_forward(const Layout& layout, const ReportRing& ring, std::span<FlatItem> items, Version target) {
-  roll_items(layout, ring, items, target, [&](FlatItem& item, const Edit& edit, std::size_t place) {
-    if (item.edited.empty()) item.edited = item.values->get(item.first, layout.fields(item.group).size());
-    edit.apply_to(item.edited[place]);
-  });
+  roll_items(layout, ring, items, target);
 }
 
 // A key stays in its slot until that is emptied. So listings, which cost far more to decode than removals,

@@ -42,6 +42,32 @@ void roll_forward(const ReportRing& ring, std::span<KeyCopy> copies, Version tar
 
 /// The items are in the order of their ids.
 void roll_forward(const Layout& layout, const ReportRing& ring, std::span<FlatItem> items, Version target);
+
+/// The same in two stages. The search's tasks need only the copies' ids, groups and versions, so their values
+/// can be decoded meanwhile.
+template <typename Copy>
+class ItemRoll {
+ public:
+  ItemRoll(const Layout& layout, const ReportRing& ring, std::span<Copy> copies, Version target);
+  ItemRoll(const ItemRoll&) = delete;
+  ItemRoll& operator=(const ItemRoll&) = delete;
+
+  [[nodiscard]] EditSearch& search() { return search_; }
+  /// Call once the search's tasks have been run.
+  void finish();
+
+ private:
+  [[nodiscard]] EditQuery make_query(Version target);
+  [[nodiscard]] std::span<Copy> copies_of(RecordId id) const;
+
+  const Layout& layout_;
+  std::span<Copy> copies_;
+  std::vector<RecordId> ids_;  ///< The copies', which are quicker to search.
+  IdFilter filter_;
+  EditQuery query_;
+  EditSearch search_;
+};
+
 /// The keys are in order, each with its place. If `page_at_target` can say in which page's range a key then
 /// lies, listings in other pages are not decoded.
 void roll_forward(const ReportRing& ring, std::span<const std::string_view> keys, std::span<FoundKey> places,

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,26 @@ class KeyIndex {
   [[nodiscard]] std::optional<PageNumber> last_up_to(std::string_view key, const LowerOf& lower_of) const {
     const auto end = after(key, lower_of);
     return end == entries_.begin() ? std::nullopt : std::optional(std::prev(end)->page);
+  }
+
+  /// The same for each key, but it may be wrong for one that begins as a bound does. The searches go side by
+  /// side, so that their misses of the processor's cache overlap.
+  [[nodiscard]] std::vector<PageNumber> guess_pages(std::span<const std::string_view> keys) const {
+    if (entries_.empty()) return {};
+    std::vector<Entry> searches;  // Each has its place so far in place of a page.
+    searches.reserve(keys.size());
+    for (const std::string_view key : keys) searches.push_back(entry_of(key));
+    for (std::size_t count = entries_.size(); count > 1; count -= count / 2) {
+      for (Entry& search : searches) {
+        const Entry& entry = entries_[search.page + count / 2];
+        const std::uint64_t borrow = search.low < entry.low ? 1 : 0;
+        search.page += count / 2 & -static_cast<std::size_t>(entry.high + borrow <= search.high);
+      }
+    }
+    std::vector<PageNumber> pages;
+    pages.reserve(keys.size());
+    for (const Entry& search : searches) pages.push_back(entries_[search.page].page);
+    return pages;
   }
 
  private:

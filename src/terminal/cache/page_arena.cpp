@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/record/prefetch.h"
+
 namespace kestrel::core {
 
 PageArena::PageArena(std::size_t cache_bytes)
@@ -79,6 +81,13 @@ ByteView PageArena::read(Location location, std::size_t size, Bytes& scratch) co
     Writer(scratch).raw({&chunks_[index].bytes[offset], count});
   });
   return scratch;
+}
+
+void PageArena::prefetch(Location location, std::size_t size) const {
+  const bool lie_together = location % chunk_bytes_ + size <= chunk_bytes_;
+  each_part(location, size, [&](std::uint32_t index, std::size_t offset, std::size_t count) {
+    kestrel::prefetch({&chunks_[index].bytes[offset], lie_together ? std::min(count, kLineBytes) : count});
+  });
 }
 
 bool PageArena::is_stranded(Location location, std::size_t size) const {

@@ -23,6 +23,8 @@ class PageArena {
   void remove(Location location, std::size_t size);
   /// The bytes are gathered in `scratch` if they do not lie together.
   [[nodiscard]] ByteView read(Location location, std::size_t size, Bytes& scratch) const;
+  /// Asks the processor for what read() and a reader of the first bytes will need.
+  void prefetch(Location location, std::size_t size) const;
 
   /// Whether moving these bytes would help to empty a chunk.
   [[nodiscard]] bool is_stranded(Location location, std::size_t size) const;

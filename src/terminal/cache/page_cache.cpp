@@ -81,6 +81,21 @@ std::optional<PageNumber> PageCache::page_for(std::string_view key) const {
              : std::nullopt;
 }
 
+void PageCache::prefetch(GroupIndex group, std::span<const RecordId> ids) const {
+  for (const RecordId id : ids) tables_[group].prefetch(page_of(id));
+  for (const CachedPage* last = nullptr; const RecordId id : ids) {
+    const CachedPage* cached = tables_[group].find(id);
+    if (cached != nullptr && std::exchange(last, cached) != cached)
+      arena_.prefetch(cached->location, cached->size);
+  }
+}
+
+void PageCache::prefetch(std::span<const std::string_view> keys) const {
+  std::vector<RecordId> ids = key_index_.guess_pages(keys);
+  for (RecordId& id : ids) id = record_id(id, 0);
+  prefetch(kKeyGroup, ids);
+}
+
 void PageCache::set_indexed(PageNumber page, bool indexed) {
   CachedPage* cached = tables_[kKeyGroup].find(record_id(page, 0));
   if (cached == nullptr || cached->indexed == indexed) return;

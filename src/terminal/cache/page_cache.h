@@ -34,6 +34,10 @@ class PageCache {
   [[nodiscard]] KeyRange range_of(PageNumber page) const;
   /// The usable page of keys whose range holds `key`.
   [[nodiscard]] std::optional<PageNumber> page_for(std::string_view key) const;
+  /// A read finds little of the cache in the processor's own. These two fetch what it will need to reach some
+  /// pages, many at a time.
+  void prefetch(GroupIndex group, std::span<const RecordId> ids) const;
+  void prefetch(std::span<const std::string_view> keys) const;
 
   /// Keeps an airing, unless the reports that followed it have left the ring.
   void put(const wire::PageFrame& frame);

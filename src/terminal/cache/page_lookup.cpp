@@ -12,6 +12,8 @@ constexpr std::size_t kWholePagesAtOnce = 32;
 /// Holds the images of the pages that are decoded together, and bounds the memory that this takes.
 class Round {
  public:
+  static constexpr std::size_t kMostUses = 4096;
+
   explicit Round(const PageCache& pages) : pages_(pages) {}
 
   [[nodiscard]] bool has_room() const { return uses_ < kMostUses && gathered_bytes_ < kMostGatheredBytes; }
@@ -26,7 +28,6 @@ class Round {
   }
 
  private:
-  static constexpr std::size_t kMostUses = 4096;
   static constexpr std::size_t kMostGatheredBytes = 512'000;
 
   const PageCache& pages_;
@@ -76,10 +77,13 @@ std::optional<PageNumber> PageLookup::page_at(std::string_view key, Version vers
 }
 
 std::vector<FoundKey> PageLookup::find_keys(std::span<const std::string_view> keys, Version latest) const {
+  pages_.prefetch(keys);
   std::vector<FoundKey> found(keys.size());
   for (std::size_t at = 0; at < keys.size();) {
     std::vector<WantedKey> wanted;
     std::vector<std::pair<FoundKey*, PageNumber>> places;
+    wanted.reserve(std::min(keys.size() - at, Round::kMostUses));
+    places.reserve(wanted.capacity());
     Round round(pages_);
     for (; at < keys.size() && round.has_room(); ++at) {
       const std::optional<PageNumber> page = page_at(keys[at], latest);
@@ -102,6 +106,7 @@ FoundItems PageLookup::read_items(std::span<const ItemPlace> places, Version lat
   found.values.reserve(cells);
   for (std::size_t at = 0; at < places.size();) {
     std::vector<WantedItem> wanted;
+    wanted.reserve(std::min(places.size() - at, Round::kMostUses));
     Round round(pages_);
     for (; at < places.size() && round.has_room(); ++at) {
       const auto [group, id] = places[at];

@@ -17,12 +17,21 @@ std::span<const CachedPage> PageTable::overlapping(PageNumber page, std::size_t 
   if (shelf_of(page) >= shelves_.size()) return {};
   const std::vector<CachedPage>& pages = shelves_[shelf_of(page)];
   const std::size_t place = page % kPagesOnShelf;
+  // Most shelves have every page, and have it whole.
+  if (place < pages.size() && pages[place].place == place && pages[place].is_whole() && first_slot < end_slot)
+    return {&pages[place], 1};
   const auto first = std::ranges::partition_point(pages, [&](const CachedPage& cached) {
     return cached.place < place || (cached.place == place && cached.last_slot < first_slot);
   });
   return {first, std::find_if(first, pages.end(), [&](const CachedPage& cached) {
             return cached.place != place || cached.first_slot >= end_slot;
           })};
+}
+
+void PageTable::prefetch(PageNumber page) const {
+  if (shelf_of(page) >= shelves_.size()) return;
+  const Shelf& shelf = shelves_[shelf_of(page)];
+  if (page % kPagesOnShelf < shelf.size()) __builtin_prefetch(&shelf[page % kPagesOnShelf]);
 }
 
 const CachedPage* PageTable::find(RecordId id) const {

@@ -17,6 +17,7 @@ struct CachedPage {
   static constexpr Version kMostVersion = (Version{1} << 40U) - 1;
 
   [[nodiscard]] std::size_t end_slot() const { return last_slot + std::size_t{1}; }
+  [[nodiscard]] bool is_whole() const { return first_slot == 0 && end_slot() == kSlotsPerPage; }
 
   Version version : 40 = 0;
   std::uint64_t place : 4 = 0;  ///< Its page's number, within its shelf.
@@ -38,6 +39,7 @@ class PageTable {
   [[nodiscard]] CachedPage* find(RecordId id) {
     return const_cast<CachedPage*>(std::as_const(*this).find(id));
   }
+  void prefetch(PageNumber page) const;
   /// Those that hold any of these slots of a page.
   [[nodiscard]] std::span<const CachedPage> overlapping(PageNumber page, std::size_t first_slot = 0,
                                                         std::size_t end_slot = kSlotsPerPage) const;

@@ -14,6 +14,9 @@ using report_codec::Piece;
 constexpr std::size_t kReportBytesAtOnce = 8 * 1024 * 1024;
 /// What one thread takes at a time. Fewer are read before a sleeping thread has woken.
 constexpr std::size_t kReportsInTask = 64;
+/// A report is seldom in the processor's cache. Its ids come first, and take about this part of it.
+constexpr std::size_t kIdsDivisor = 4;
+constexpr std::size_t kReportsFetchedAhead = 3;
 
 /// Visits the pieces that `groups` cares for.
 template <typename Visit>
@@ -122,37 +125,63 @@ void ReportRing::each_piece(const Entry& entry, GroupSet groups,
 
 void ReportRing::each_edit(const EditQuery& query,
                            const std::function<void(Version, const Edit&)>& visit) const {
-  const auto wanted_groups = [&](Version version) {
-    GroupSet groups = 0;
-    for (std::size_t group = 0; group < query.after.size(); ++group)
-      groups |= query.after[group] < version ? only(group) : 0;
-    return groups & groups_of(section_);
-  };
-  const Version through = std::min(query.through, head());
-  std::vector<const Entry*> batch;
-  std::vector<std::vector<Edit>> found;
-  for (Version done = std::max(tail_, std::ranges::min(query.after)); done < through;) {
-    batch.clear();
-    for (std::size_t bytes = 0; done < through && bytes < kReportBytesAtOnce; ++done) {
-      const Entry& entry = entries_[done - tail_];
-      if ((entry.groups & wanted_groups(done + 1)) == 0) continue;
-      batch.push_back(&entry);
-      bytes += entry.record.size;
+  EditSearch search(*this, query);
+  for_each_(search.task_count(), [&](std::size_t task) { search.run(task); });
+  search.finish(visit);
+}
+
+EditSearch::EditSearch(const ReportRing& ring, const EditQuery& query)
+    : ring_(ring), query_(query), done_(std::max(ring.tail(), std::ranges::min(query.after))) {
+  take_batch();
+}
+
+GroupSet EditSearch::wanted_groups(Version version) const {
+  GroupSet groups = 0;
+  for (std::size_t group = 0; group < query_.after.size(); ++group)
+    groups |= query_.after[group] < version ? only(group) : 0;
+  return groups & groups_of(ring_.section_);
+}
+
+void EditSearch::take_batch() {
+  const Version through = std::min(query_.through, ring_.head());
+  batch_.clear();
+  for (std::size_t bytes = 0; done_ < through && bytes < kReportBytesAtOnce; ++done_) {
+    const ReportRing::Entry& entry = ring_.entries()[done_ - ring_.tail()];
+    if ((entry.groups & wanted_groups(done_ + 1)) == 0) continue;
+    batch_.push_back(&entry);
+    bytes += entry.record.size;
+  }
+  found_.assign((batch_.size() + kReportsInTask - 1) / kReportsInTask, {});
+}
+
+void EditSearch::run(std::size_t task) {
+  Found& found = found_[task];
+  Bytes scratch;
+  const std::size_t first = task * kReportsInTask;
+  const std::size_t end = std::min(batch_.size(), first + kReportsInTask);
+  for (std::size_t at = first, fetched = first; at < end; ++at) {
+    for (; fetched < std::min(end, at + kReportsFetchedAhead); ++fetched) {
+      const repair::StreamRecord& later = batch_[fetched]->record;
+      ring_.stream().buffer().prefetch(later.position, later.size, later.size / kIdsDivisor);
     }
-    found.assign(batch.size(), {});
-    for_each_((batch.size() + kReportsInTask - 1) / kReportsInTask, [&](std::size_t task) {
-      Bytes scratch;
-      for (std::size_t at = task * kReportsInTask; at < std::min(batch.size(), (task + 1) * kReportsInTask);
-           ++at) {
-        const Version version = batch[at]->record.version;
-        const auto wants = [&](RecordId id, GroupSet groups) { return query.wants(id, version, groups); };
-        seek_edits(*schema_, {section_, stream_.body(batch[at]->record, scratch)}, wanted_groups(version),
-                   *query.ids, wants, found[at]);
+    const Version version = batch_[at]->record.version;
+    const auto wants = [&](RecordId id, GroupSet groups) { return query_.wants(id, version, groups); };
+    const std::size_t before = found.edits.size();
+    seek_edits(*ring_.schema_, {ring_.section_, ring_.stream().body(batch_[at]->record, scratch)},
+               wanted_groups(version), *query_.ids, wants, found.edits);
+    if (found.edits.size() != before) found.ends.emplace_back(version, found.edits.size());
+  }
+}
+
+void EditSearch::finish(const std::function<void(Version, const Edit&)>& visit) {
+  while (!found_.empty()) {
+    for (const Found& found : found_) {
+      for (std::size_t at = 0; const auto& [version, end] : found.ends) {
+        for (; at < end; ++at) visit(version, found.edits[at]);
       }
-    });
-    for (std::size_t at = 0; at < batch.size(); ++at) {
-      for (const Edit& edit : found[at]) visit(batch[at]->record.version, edit);
     }
+    take_batch();
+    ring_.for_each()(task_count(), [&](std::size_t task) { run(task); });
   }
 }
 

@@ -81,6 +81,8 @@ class ReportRing {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
+  friend class EditSearch;
+
   Section section_;
   repair::ReportStream& stream_;
   const std::shared_ptr<const Schema>& schema_;
@@ -89,6 +91,34 @@ class ReportRing {
   Version resumed_ = 0;
   std::deque<Entry> entries_;
   std::deque<std::pair<Version, RangeChange>> range_changes_;
+};
+
+/// ReportRing::each_edit in two stages, so that other work can share the threads of the first. Its calls
+/// throw FormatError.
+class EditSearch {
+ public:
+  /// Both must outlive it, unchanged.
+  EditSearch(const ReportRing& ring, const EditQuery& query);
+
+  /// Each must be run once, on any thread, before finish().
+  [[nodiscard]] std::size_t task_count() const { return found_.size(); }
+  void run(std::size_t task);
+  void finish(const std::function<void(Version, const Edit&)>& visit);
+
+ private:
+  struct Found {
+    std::vector<Edit> edits;
+    std::vector<std::pair<Version, std::size_t>> ends;  ///< Of each report that has any.
+  };
+
+  [[nodiscard]] GroupSet wanted_groups(Version version) const;
+  void take_batch();
+
+  const ReportRing& ring_;
+  const EditQuery& query_;
+  Version done_;  ///< Later reports are in no batch yet.
+  std::vector<const ReportRing::Entry*> batch_;
+  std::vector<Found> found_;  ///< By task.
 };
 
 /// Some of a ring's reports, which another thread may read while the ring moves on.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "format/repair/stream_record.h"
 #include "server/store/test_support.h"
 #include "terminal/cache/copies.h"
@@ -100,6 +102,21 @@ TEST_F(Rings, BringKeysAndItemsFromAnyVersionToAnyLaterOne) {
   for (Version from = rings[kFirstSection].tail(); from <= store.version(); from += 3) {
     for (Version to = from; to <= store.version(); to += 4) expect_to_roll(from, to);
   }
+}
+
+TEST_F(Rings, BringItemsThroughMoreReportsThanAreSearchedAtOnce) {
+  std::minstd_rand random(1);
+  run(200);
+  while (rings[kOtherSection].memory_bytes() < 10'000'000) {
+    std::string name(4000, ' ');
+    std::vector<Command> commands;
+    for (std::size_t number = 0; number <= store.version() % 100; ++number) {
+      std::ranges::generate(name, [&] { return static_cast<char>('0' + random() % 64); });
+      commands.push_back({Command::Kind::kSet, numbered_key(random() % kKeys), {{kName, name}}});
+    }
+    commit(std::move(commands));
+  }
+  expect_to_roll(rings[kOtherSection].tail(), store.version());
 }
 
 TEST_F(Rings, FreeWhatHasLeftThemAndKeepTheRestReadable) {

@@ -1,6 +1,7 @@
 #include "terminal/reads/copied_records.h"
 
 #include <atomic>
+#include <list>
 
 namespace kestrel::core {
 namespace {
@@ -10,17 +11,11 @@ constexpr std::size_t kRecordsInShare = 128;
 
 std::size_t shares_of(std::size_t count) { return (count + kRecordsInShare - 1) / kRecordsInShare; }
 
-/// Visits each share of `count` records in each of `kinds` kinds, as its number, its kind, its first record
-/// and its size.
-template <typename Visit>
-void each_share(const LocalCache& cache, std::size_t count, std::size_t kinds, const Visit& visit) {
-  const std::size_t shares = shares_of(count);
-  const auto task = [&](std::size_t number) {
-    const std::size_t first = number % shares * count / shares;
-    visit(number, number / shares, first, (number % shares + 1) * count / shares - first);
-  };
-  if (count < kRecordsInShare / 2) return one_by_one(kinds * shares, task);
-  cache.ring(kFirstSection).for_each()(kinds * shares, task);
+/// The `index`th of the shares of some records.
+template <typename Item>
+std::span<Item> share_of(std::span<Item> all, std::size_t index) {
+  const std::size_t first = index * all.size() / shares_of(all.size());
+  return all.subspan(first, (index + 1) * all.size() / shares_of(all.size()) - first);
 }
 
 std::size_t bytes_of(const page_codec::FlatValues& values) {
@@ -45,8 +40,9 @@ std::optional<CopiedRecords> CopiedRecords::take(const LocalCache& cache,
 
 bool CopiedRecords::find_keys(const LocalCache& cache, Version version) {
   places_.resize(keys_.size());
-  each_share(cache, keys_.size(), 1, [&](std::size_t, std::size_t, std::size_t first, std::size_t count) {
-    std::ranges::copy(cache.lookup().find_keys(keys_.subspan(first, count), version), &places_[first]);
+  cache.ring(kFirstSection).for_each()(shares_of(keys_.size()), [&](std::size_t share) {
+    std::ranges::copy(cache.lookup().find_keys(share_of(keys_, share), version),
+                      share_of(std::span(places_), share).begin());
   });
   if (std::ranges::find(places_, kNever, &FoundKey::version) != places_.end()) return false;
   roll_forward(cache.ring(kFirstSection), keys_, places_, version,
@@ -54,7 +50,7 @@ bool CopiedRecords::find_keys(const LocalCache& cache, Version version) {
   return true;
 }
 
-bool CopiedRecords::read_items(const LocalCache& cache, BySection<Version> versions) {
+std::vector<RecordId> CopiedRecords::ids() const {
   std::vector<RecordId> ids;
   ids.reserve(places_.size());
   for (const FoundKey& place : places_) {
@@ -62,41 +58,77 @@ bool CopiedRecords::read_items(const LocalCache& cache, BySection<Version> versi
   }
   if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  return ids;
+}
 
+bool CopiedRecords::list_items(const PageCache& pages, Section section, std::span<const RecordId> ids,
+                               Version latest) {
+  const GroupSet groups = groups_ & groups_of(section) & ~only(kKeyGroup);
+  for (GroupSet rest = groups; rest != 0;) {
+    const PageTable& table = pages.table(take_lowest(rest));
+    for (const RecordId id : ids) table.prefetch(page_of(id));
+  }
+  items_[section].reserve(ids.size() * std::popcount(groups));
+  for (const RecordId id : ids) {
+    for (GroupSet rest = groups; rest != 0;) {
+      const GroupIndex group = take_lowest(rest);
+      const CachedPage* cached = pages.usable(group, id);
+      if (cached == nullptr || pages.version_of(group, *cached) > latest) return false;
+      items_[section].push_back({id, group, pages.version_of(group, *cached)});
+    }
+  }
+  return true;
+}
+
+std::unique_ptr<FoundItems> CopiedRecords::decode(const LocalCache& cache, GroupIndex group,
+                                                  std::span<const RecordId> ids) {
+  cache.pages().prefetch(group, ids);
+  std::vector<ItemPlace> places;
+  places.reserve(ids.size());
+  for (const RecordId id : ids) places.push_back({group, id});
+  auto found = std::make_unique<FoundItems>(cache.lookup().read_items(places));
+  auto item = std::ranges::lower_bound(items_[section_of(group)], ids.front(), {}, &FlatItem::id);
+  for (const FoundItems::Item& decoded : found->items) {
+    while (item->group != group) ++item;
+    item->values = &found->values;
+    (item++)->first = decoded.first;
+  }
+  return found;
+}
+
+// Waking the threads and waiting for the last of them takes a good part of a read. So they decode the pages
+// and search the rings in one go.
+bool CopiedRecords::read_items(const LocalCache& cache, BySection<Version> versions) {
+  const std::vector<RecordId> wanted = ids();
+  std::list<ItemRoll<FlatItem>> rolls;
+  for (const Section section : kSections) {
+    if (!list_items(cache.pages(), section, wanted, versions[section])) return false;
+    if (!items_[section].empty())
+      rolls.emplace_back(cache.layout(), cache.ring(section), std::span(items_[section]), versions[section]);
+  }
   // The later groups come first, since they have the texts, which take longest.
   std::vector<GroupIndex> groups;
   for (GroupSet rest = groups_ & ~only(kKeyGroup); rest != 0;)
     groups.insert(groups.begin(), take_lowest(rest));
-  std::atomic<bool> lacking = false;
-  decoded_.resize(groups.size() * shares_of(ids.size()));
-  std::vector<FlatItem> items(groups.size() * ids.size());
-  each_share(cache, ids.size(), groups.size(),
-             [&](std::size_t share, std::size_t kind, std::size_t first, std::size_t count) {
-               const GroupIndex group = groups[kind];
-               const Version latest = versions[section_of(group)];
-               std::vector<ItemPlace> places;
-               // Decoding is wasted once a page is known to be missing.
-               for (const RecordId id : std::span(ids).subspan(first, count)) {
-                 if (cache.pages().usable(group, id) == nullptr) lacking = true;
-                 places.push_back({group, id});
-               }
-               if (lacking) return;
-               decoded_[share] = std::make_unique<FoundItems>(cache.lookup().read_items(places, latest));
-               for (std::size_t record = first; const auto [version, cell] : decoded_[share]->items) {
-                 if (version == kNever) lacking = true;
-                 items[record * groups.size() + kind] = {ids[record], group, version,
-                                                         &decoded_[share]->values, cell};
-                 ++record;
-               }
-             });
-  if (lacking) return false;
-  for (const auto& decoded : decoded_)
-    bytes_ += bytes_of(decoded->values) + decoded->items.size() * sizeof(FlatItem);
-  for (FlatItem& item : items) items_[section_of(item.group)].push_back(std::move(item));
-  for (const Section section : kSections) {
-    if (!items_[section].empty())
-      roll_forward(cache.layout(), cache.ring(section), items_[section], versions[section]);
+  const std::size_t shares = shares_of(wanted.size());
+  decoded_.resize(groups.size() * shares);
+  std::vector<std::pair<EditSearch*, std::size_t>> searches;
+  for (ItemRoll<FlatItem>& roll : rolls) {
+    for (std::size_t task = 0; task < roll.search().task_count(); ++task)
+      searches.emplace_back(&roll.search(), task);
   }
+  std::atomic<std::size_t> bytes = 0;
+  const auto run = [&](std::size_t task) {
+    if (task >= decoded_.size())
+      return searches[task - decoded_.size()].first->run(searches[task - decoded_.size()].second);
+    decoded_[task] = decode(cache, groups[task / shares], share_of(std::span(wanted), task % shares));
+    bytes += bytes_of(decoded_[task]->values) + decoded_[task]->items.size() * sizeof(FlatItem);
+  };
+  const bool is_little = wanted.size() < kRecordsInShare / 2 && searches.size() <= rolls.size();
+  is_little ? one_by_one(decoded_.size() + searches.size(), run)
+            : cache.ring(kFirstSection).for_each()(decoded_.size() + searches.size(), run);
+  bytes_ = bytes;
+  for (ItemRoll<FlatItem>& roll : rolls) roll.finish();
   return true;
 }
 

@@ -32,6 +32,13 @@ class CopiedRecords {
   CopiedRecords(std::span<const std::string_view> keys, GroupSet groups) : keys_(keys), groups_(groups) {}
 
   bool find_keys(const LocalCache& cache, Version version);
+  /// Those of the listed keys, in order and once each.
+  [[nodiscard]] std::vector<RecordId> ids() const;
+  /// Gives a section its items, still without values, unless a page is lacking.
+  bool list_items(const PageCache& pages, Section section, std::span<const RecordId> ids, Version latest);
+  /// Gives some listed items their values. Any number of threads may call it for different ones.
+  std::unique_ptr<FoundItems> decode(const LocalCache& cache, GroupIndex group,
+                                     std::span<const RecordId> ids);
   bool read_items(const LocalCache& cache, BySection<Version> versions);
 
   std::span<const std::string_view> keys_;

@@ -1,12 +1,12 @@
 #include "terminal/reads/untracked_read.h"
 
+#include "terminal/reads/key_order.h"
+
 namespace kestrel::core {
 
-UntrackedRead::UntrackedRead(Query asked) : Read(std::move(asked)), order_(query().keys.size()) {
+// In key order, neighbours share pages.
+UntrackedRead::UntrackedRead(Query asked) : Read(std::move(asked)), order_(key_order(query().keys)) {
   const std::vector<std::string>& keys = query().keys;
-  std::iota(order_.begin(), order_.end(), 0);
-  // In key order, neighbours share pages.
-  std::ranges::sort(order_, {}, [&](std::uint32_t place) { return std::string_view(keys[place]); });
   keys_.reserve(keys.size());
   for (const std::uint32_t place : order_) keys_.emplace_back(keys[place]);
 }
