@@ -1,6 +1,10 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(kestrel ${sources})
 pkg_check_modules(cli_packages REQUIRED IMPORTED_TARGET CLI11 simdjson spdlog)
-target_link_libraries(kestrel kestrel_parts PkgConfig::cli_packages)
+# As shared libraries, gRPC's fifty take half the time of a `kestrel read`, which uses none of them.
+pkg_check_modules(rpc REQUIRED grpc++ protobuf)
+list(FILTER rpc_STATIC_LIBRARIES INCLUDE REGEX "^(grpc|gpr|protobuf|upb|absl_|re2|address_sorting)")
+list(TRANSFORM rpc_STATIC_LIBRARIES REPLACE ".+" "-l:lib\\0.a")
+target_link_libraries(kestrel ${rpc_STATIC_LIBRARIES} cares z ssl crypto kestrel_parts PkgConfig::cli_packages)
 target_include_directories(kestrel PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(kestrel PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
