@@ -1,10 +1,9 @@
 // Times warm reads. Each line of the input is one read's keys, split by tabs. Each line of the output is its
-// milliseconds and how many of its keys were present.
+// milliseconds, its version and the values of all its records, split by tabs.
 //
 //     time_reads terminal.toml [FIELD...] < reads.tsv
 #include <kestrel/terminal.h>
 
-#include <algorithm>
 #include <iostream>
 #include <sstream>
 
@@ -21,8 +20,11 @@ int main(int count, char** arguments) try {
     const Clock::time_point start = Clock::now();
     const kestrel::Answer answer = terminal.read(request, std::chrono::minutes(5));
     const std::chrono::duration<double, std::milli> taken = Clock::now() - start;
-    std::cout << taken.count() << ' ' << std::ranges::count(answer.records, true, &kestrel::Record::present)
-              << std::endl;
+    std::cout << taken.count() << '\t' << answer.stamp.version;
+    for (const kestrel::Record& record : answer.records) {
+      for (const kestrel::Cell& cell : record.cells) std::cout << '\t' << kestrel::to_text(cell);
+    }
+    std::cout << std::endl;
   }
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
