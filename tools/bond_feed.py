@@ -69,7 +69,7 @@ class BondFeed:
         return [key, decimal(bid), decimal(bid + 125), str(5000 * (1 + (place + quotes) % 50)), *fixed]
 
     def check(self, keys: list[str], fields: list[str], version: int, rows: list[list[str]]) -> None:
-        wait_until(lambda: self.versions[self.batches.value - 1] > version, "a later acknowledgement")
+        wait_until(lambda: int(self.versions[self.batches.value - 1]) > version, "a later acknowledgement")
         updates = BATCH_RECORDS * bisect.bisect_right(self.versions, version, hi=self.batches.value)
         columns = [FIELDS.index(field) for field in fields]
         for key, row in zip(keys, rows, strict=True):
