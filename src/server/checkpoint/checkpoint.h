@@ -25,14 +25,14 @@ struct Snapshot {
         lineage(checkpoint.lineage),
         time(checkpoint.time),
         pages(std::make_shared<store::PastVersion>(checkpoint.store)),
-        server_state(checkpoint.server_state),
+        encode_server_state([bytes = checkpoint.server_state] { return bytes; }),
         loads(checkpoint.loads) {}
 
   FeedId feed;
   Lineage lineage;
   FeedTime time;
   std::shared_ptr<store::PastVersion> pages;
-  Bytes server_state;
+  std::function<Bytes()> encode_server_state;  ///< Left to the writer, since it may be tens of megabytes.
   loads::LoadState loads;
 };
 

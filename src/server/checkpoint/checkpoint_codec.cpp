@@ -111,7 +111,7 @@ void encode_checkpoint(Snapshot snapshot, const std::function<void(ByteView)>& w
   write_schema(out, pages.schema());
   loads::write_load_state(out, std::exchange(snapshot.loads, {}));
   write(piece);
-  write(snapshot.server_state);
+  write(std::exchange(snapshot.encode_server_state, nullptr)());
   for (PageNumber number = 0; number < pages.page_count(); ++number) {
     piece.clear();
     if (const store::PagePointer page = pages.take_page()) write_page(out, *page);

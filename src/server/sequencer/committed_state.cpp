@@ -60,7 +60,7 @@ checkpoint::Checkpoint CommittedState::copy() const {
 checkpoint::Snapshot CommittedState::snapshot() {
   part_from_snapshot();
   checkpoint::Snapshot snapshot(checkpoint_);
-  snapshot.server_state = encode_server_state(server_state_);
+  snapshot.encode_server_state = [state = server_state_] { return encode_server_state(state); };
   snapshot_ = snapshot.pages;
   return snapshot;
 }

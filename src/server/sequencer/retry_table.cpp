@@ -53,7 +53,7 @@ std::optional<std::uint64_t> RetryTable::last(const std::string& series) const {
 const Bytes* RetryTable::receipt(const RetryKey& key) const {
   const auto found = series_.find(key.series);
   if (found == series_.end() || key.sequence > found->second.last) return nullptr;
-  const std::deque<Bytes>& receipts = found->second.receipts;
+  const ReceiptQueue& receipts = found->second.receipts;
   const std::uint64_t back = found->second.last - key.sequence;
   return back < receipts.size() ? &receipts[receipts.size() - 1 - back] : nullptr;
 }
@@ -71,15 +71,15 @@ void RetryTable::remember(const RetryKey& key, const Bytes& receipt) {
 }
 
 void RetryTable::add(Series& series, ByteView receipt) {
-  series.receipts.emplace_back(receipt.begin(), receipt.end());
+  series.receipts.push_back(receipt);
   series.bytes += cost_of(receipt);
   bytes_ += cost_of(receipt);
 }
 
 void RetryTable::drop_oldest(Series& series) {
   KESTREL_ASSERT(!series.receipts.empty());
-  series.bytes -= cost_of(series.receipts.front());
-  bytes_ -= cost_of(series.receipts.front());
+  series.bytes -= cost_of(series.receipts[0]);
+  bytes_ -= cost_of(series.receipts[0]);
   series.receipts.pop_front();
 }
 
@@ -105,7 +105,7 @@ void RetryTable::write(Writer& out) const {
     out.varint(series.last);
     out.varint(series.used_at);
     out.varint(series.receipts.size());
-    for (const Bytes& receipt : series.receipts) out.sized(receipt);
+    for (std::size_t at = 0; at < series.receipts.size(); ++at) out.sized(series.receipts[at]);
   }
 }
 

@@ -1,10 +1,10 @@
 // The recent receipts of batches sent with KESTREL.BATCH. Every server builds the same table from the log.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "server/sequencer/entry.h"
+#include "server/sequencer/receipt_queue.h"
 
 namespace kestrel::sequencer {
 
@@ -12,7 +12,7 @@ namespace kestrel::sequencer {
 std::string series_of(const Batch& batch);
 
 /// At a limit, the publisher that holds the most gives way, so that none can push another's receipts out.
-/// Changing a limit, or what is dropped at one, changes the log's format.
+/// Changing a limit, or what is dropped at one, changes the log's format. A copy shares the receipts.
 class RetryTable {
  public:
   static constexpr std::size_t kMostSeries = 16'384;
@@ -36,7 +36,7 @@ class RetryTable {
     std::uint64_t last = 0;
     std::uint64_t used_at = 0;  ///< The value of `uses_` when it last grew.
     std::size_t bytes = 0;
-    std::deque<Bytes> receipts;  ///< Consecutive, and ending with that of `last`.
+    ReceiptQueue receipts;  ///< Consecutive, and ending with that of `last`.
   };
 
   void add(Series& series, ByteView receipt);

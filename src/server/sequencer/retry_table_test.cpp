@@ -26,6 +26,24 @@ TEST(RetryTable, OnePublishersManyBytesDoNotPushAnothersOut) {
   EXPECT_NE(table.receipt(key("modest", 0)), nullptr);
 }
 
+TEST(RetryTable, ACopySharesItsReceiptsAndKeepsThemWhateverFollows) {
+  const auto receipt_for = [](std::uint64_t sequence) { return Bytes(1 + sequence % 7, sequence % 251); };
+  constexpr std::uint64_t kLast = RetryTable::kMostReceiptsInSeries + 100;
+  RetryTable table;
+  for (std::uint64_t sequence = 1; sequence <= kLast; ++sequence)
+    table.remember(key("a", 0, sequence), receipt_for(sequence));
+  const RetryTable copy = table;
+  for (std::uint64_t sequence = kLast + 1; sequence <= kLast + 1000; ++sequence)
+    table.remember(key("a", 0, sequence), {});
+
+  EXPECT_EQ(copy.receipt(key("a", 0, kLast / 2)), table.receipt(key("a", 0, kLast / 2)));
+  EXPECT_EQ(table.receipt(key("a", 0, 1100)), nullptr);
+  EXPECT_EQ(*table.receipt(key("a", 0, 1101)), receipt_for(1101));
+  EXPECT_EQ(copy.receipt(key("a", 0, 100)), nullptr);
+  for (std::uint64_t sequence = 101; sequence <= kLast; ++sequence)
+    ASSERT_EQ(*copy.receipt(key("a", 0, sequence)), receipt_for(sequence));
+}
+
 TEST(RetryTable, ASeriesThatStartsAfreshKeepsNoEarlierReceipt) {
   RetryTable table;
   table.remember(key("a", 0, 1), {});
