@@ -1,4 +1,4 @@
-// The last coding of every page, so that one which has not changed is not coded again.
+// The codings of quiet pages, so that one which has not changed is not coded again.
 #pragma once
 
 #include <map>
@@ -13,8 +13,8 @@ class KnownCodings {
   /// Empty unless the slice would code to the same bytes again.
   [[nodiscard]] std::vector<CodedSlice> find(const GroupCoder& coder, const store::Page& page,
                                              Slice slice) const;
-  /// Call with each frame that has been coded.
-  void note(const wire::PageFrame& frame);
+  /// Call with each frame that has been coded, and its page as that is now.
+  void note(const wire::PageFrame& frame, const store::Page* page);
 
  private:
   struct Known {

@@ -33,7 +33,7 @@ class KnownCodingsTest : public testing::Test {
   std::vector<Bytes> air(GroupIndex group, Slice slice = {}) {
     std::vector<Bytes> frames =
         write_slices({{group, {store, models, group}}}, store.version(), {{group, store.page(0), slice}});
-    for (const Bytes& frame : frames) known.note(wire::as_page(frame).value());
+    for (const Bytes& frame : frames) known.note(wire::as_page(frame).value(), store.peek(0));
     return frames;
   }
   std::vector<Bytes> recall(GroupIndex group, Slice slice = {}) {
@@ -48,9 +48,11 @@ class KnownCodingsTest : public testing::Test {
   KnownCodings known;
 };
 
-TEST_F(KnownCodingsTest, KeepsAPageOfSeveralFramesFromItsFirstAiring) {
+TEST_F(KnownCodingsTest, KeepsAPageOfSeveralFramesOnceItIsQuiet) {
   commit(store, {{Command::Kind::kSet, numbered_key(0), {{kName, std::string("Renamed")}}}});
+  air(kNames);
   EXPECT_TRUE(recall(kNames).empty());
+  while (store.version() < 1000) store.apply({});
   const std::vector<Bytes> frames = air(kNames);
   EXPECT_GT(frames.size(), 1);
   EXPECT_EQ(recall(kNames), frames);

@@ -176,7 +176,7 @@ void PageDisks::coded(ByteView frame) {
   const auto* page = std::get_if<wire::PageFrame>(&parsed.value());
   if (page == nullptr) return;
   sizes_.measure(*page, frame.size());
-  known_.note(*page);
+  known_.note(*page, store_.peek(page->page));
 }
 
 void PageDisks::sent(GroupIndex group, PageNumber page) {
