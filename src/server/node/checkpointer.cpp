@@ -6,6 +6,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/file.h"
+#include "server/node/background_priority.h"
 
 namespace kestrel::node {
 namespace {
@@ -71,6 +72,8 @@ void Checkpointer::start_writing(checkpoint::Snapshot snapshot) {
 }
 
 void Checkpointer::write(checkpoint::Snapshot snapshot) {
+  pthread_setname_np(pthread_self(), "kestrel-save");
+  give_way_to_updates();
   const std::filesystem::path folder = config_.checkpoint_folder();
   const Version version = snapshot.pages->version();
   const checkpoint::CheckpointFile file{snapshot.lineage, version,

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/os/clock.h"
+#include "server/node/background_priority.h"
 
 namespace kestrel::node {
 namespace {
@@ -27,6 +28,12 @@ engine::Host Lender::host(const settings::ServerConfig& settings) {
       plan_made.notify();
     });
   };
+  const auto work_slowly = [this](std::function<void()> job) {
+    boost::asio::post(slow_jobs, [job = std::move(job)] {
+      give_way_to_updates();
+      job();
+    });
+  };
   return {.air = uplink::read_air_setup(settings),
           .origin = random_origin(),
           .highest_air = uplink::read_highest_air(settings),
@@ -34,7 +41,7 @@ engine::Host Lender::host(const settings::ServerConfig& settings) {
               [&](peers::AirRank rank) { return uplink::write_highest_air(settings, rank, warnings); },
           .clock = os::local_now,
           .for_each = pool.as_for_each(),
-          .slow_jobs = [this](std::function<void()> job) { boost::asio::post(slow_jobs, std::move(job)); },
+          .slow_jobs = work_slowly,
           .heavy_plans = plan};
 }
 
