@@ -45,7 +45,16 @@ Monitor::View Monitor::view() const {
           has_listened_, counters_};
 }
 
+bool Monitor::is_own_bulk(ByteView datagram) const {
+  if (wire::is_report_packet(datagram)) return false;
+  const auto parsed = wire::read_packet(datagram);
+  const auto* packet = std::get_if<wire::AirPacket>(&parsed);
+  const std::scoped_lock lock(mutex_);
+  return packet != nullptr && wire::epoch_of(packet->block) == own_epoch_;
+}
+
 void Monitor::receive(ByteView datagram, Instant arrival) {
+  if (is_own_bulk(datagram)) return;
   const std::optional<wire::RowPacket> packet =
       blocks_.receive(datagram, arrival, [this](const wire::Block& block) { take(block); });
   if (packet && count(*packet, arrival)) listeners_.on_heard();

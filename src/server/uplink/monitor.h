@@ -55,6 +55,8 @@ class Monitor {
   [[nodiscard]] View view() const;
 
  private:
+  /// A sender has nothing to learn from its own pages.
+  [[nodiscard]] bool is_own_bulk(ByteView datagram) const;
   void take(const wire::Block& block);
   void pass_on(const wire::Block& block);
   [[nodiscard]] bool counts(const wire::BlockLabel& label) const;

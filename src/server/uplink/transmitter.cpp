@@ -41,6 +41,8 @@ void Transmitter::commit(const std::function<void(broadcast::Broadcaster&)>& act
     action(broadcaster);
     poll(broadcaster, {});
   });
+  // Its polls then keep step with the versions, so that each report's parity follows as soon.
+  making_wakeup_.notify();
 }
 
 void Transmitter::take_over(Epoch epoch, Version heard) {
