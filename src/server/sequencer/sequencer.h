@@ -15,8 +15,9 @@ struct Admission {
 
 class Sequencer {
  public:
-  /// Keeps one version short to plan and apply. A single batch may be heavier.
-  static constexpr std::size_t kMostWeightInVersion = std::size_t{1} << 20U;
+  /// Keeps one version short to plan, commit and apply, since long gaps between entries lengthen the lease
+  /// and so a failover. A single batch may be heavier.
+  static constexpr std::size_t kMostWeightInVersion = std::size_t{512} << 10U;
   static constexpr std::size_t kMostBytesRead = std::size_t{4} << 20U;
 
   explicit Sequencer(ForEach for_each = nullptr) : for_each_(std::move(for_each)) {}
