@@ -33,7 +33,7 @@ void run(const Options& options) {
   });
   for (const auto& [name, count] : total) fmt::print("{:>12} {}\n", count, name);
   fmt::print("{} of {} seeds failed\n", failures, options.count);
-  // A few loads outgrow the history's share. Many would be a wave of aborts.
+  // These loads left room for their old values, so many such runs would be a wave of aborts.
   const bool aborts = total[kPinsNeedLighterLoad] > 1 + options.count / 100;
   if (aborts) fmt::print("pins kept aborting under load in more than 1% of the seeds\n");
   if (failures > 0 || aborts) throw CLI::RuntimeError(1);

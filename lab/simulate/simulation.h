@@ -6,6 +6,8 @@
 namespace kestrel::lab::simulate {
 
 inline constexpr const char* kPinsNeedLighterLoad = "runs whose pins finish only under a lighter load";
+inline constexpr const char* kPinsOutgrowTheirShare =
+    "runs whose pins need a lighter load because changes outgrow the share of old values";
 
 struct RunResult {
   std::optional<std::string> failure;

@@ -79,6 +79,7 @@ void Tap::note_bytes(const wire::ReportFrame& report, wire::ReportFrame::Row pla
   BySection<Parts>& sections = parts_[report.version];
   Parts& parts = sections[report.section];
   parts.bytes.add(boost::icl::interval<std::uint32_t>::right_open(place.at, place.at + place.size));
+  if (!parts.whole && parts.bytes.size() == report.size) report_bytes_ += report.size;
   parts.whole = parts.bytes.size() == report.size;
   if (!std::ranges::all_of(sections, &Parts::whole)) return;
   whole_.insert(report.version);

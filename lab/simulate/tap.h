@@ -45,6 +45,8 @@ class Tap {
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// How many models have aired beyond each group's first.
   [[nodiscard]] std::size_t retrainings() const { return retrainings_; }
+  /// Of all the sections of reports that it has had whole.
+  [[nodiscard]] std::size_t report_bytes() const { return report_bytes_; }
   /// How many rows of reports have come after their blocks.
   [[nodiscard]] std::size_t report_rows() const { return report_rows_; }
   /// Whether rows have aired without their keys, as the hot disk's never do.
@@ -95,6 +97,7 @@ class Tap {
   Epoch epoch_ = 0;
   std::map<GroupIndex, std::set<wire::ModelId>> models_;
   std::size_t retrainings_ = 0;
+  std::size_t report_bytes_ = 0;
   bool heard_row_disk_ = false;
   std::map<wire::Channel, std::size_t> largest_block_;
   BySection<std::size_t> largest_report_{};

@@ -122,10 +122,12 @@ bool Trader::pursue(Errand& errand, Time now) {
                    pending->records_held < pending->records_wanted;
   if (pending != nullptr) return !accept_failure(errand, *pending, now);
   ++tally_[kAnswerNames.at(static_cast<std::size_t>(errand.kind))];
-  if (errand.kind == Kind::kPinned && dice_.chance(0.8)) {
+  if (errand.kind == Kind::kPinned && (retried_pins_ || dice_.chance(0.8))) {
     desk_.close(*std::exchange(errand.read, std::nullopt));
     const auto pin = errand.query.pin;
-    errand.query = draw_query(errand.kind, traffic_.first_schema());
+    if (errand.trail.empty()) errand.trail = {errand.query};
+    if (++errand.place == errand.trail.size()) errand.trail.push_back(draw_query(errand.kind, traffic_.first_schema()));
+    errand.query = errand.trail[errand.place];
     errand.query.pin = pin;
     if (!insisting_) errand.next_ask += dice_.span(10ms, 15s);
   }
@@ -142,7 +144,11 @@ bool Trader::accept_failure(const Errand& errand, const core::Pending& pending, 
   if (pending.condition != core::Condition::kAborted) return false;
   require(errand.kind == Kind::kPinned, "a read without a pin aborted: {}", pending.reason);
   ++tally_["pins aborted"];
-  if (insisting_) {
+  if (retried_pins_) {
+    Errand& again = errands_.emplace_back(Errand{.kind = Kind::kPinned, .query = errand.trail.empty() ? errand.query : errand.trail.front(), .steps = 2, .next_ask = now + 50ms, .trail = errand.trail});
+    again.query.pin = desk_.pin({.with_first_answer = true}, now);
+    ++tally_["pins tried again with the same steps"];
+  } else if (insisting_) {
     late_aborts_.push_back(pending.reason);
     errands_.push_back(plan(Kind::kPinned, traffic_.first_schema(), now));
     errands_.back().steps = 2;
@@ -156,6 +162,13 @@ void Trader::insist(Time now) {
     errands_.push_back(plan(kind, traffic_.first_schema(), now));
   }
   for (Errand& errand : errands_) errand.steps = std::min<std::size_t>(errand.steps, 2);
+}
+
+void Trader::retry_same_steps() { retried_pins_ = errands_.size(); }
+
+void Trader::start_pins_afresh(Time now) {
+  for (std::size_t left = std::exchange(retried_pins_, std::nullopt).value(); left > 0; --left)
+    errands_.emplace_back(plan(Kind::kPinned, traffic_.first_schema(), now)).steps = 2;
 }
 
 std::optional<Unfinished> Trader::unfinished(Time now) {

@@ -35,6 +35,10 @@ class Trader {
 
   /// From now on every open read must be answered, and a new one of each kind.
   void insist(Time now);
+  /// From now on a pin that aborts is tried again with the same steps, as Terminal::with_snapshot does.
+  void retry_same_steps();
+  /// Ends that, and starts as many new pins as were open when it began.
+  void start_pins_afresh(Time now);
   /// A read that is still unanswered, if there is one. Pinned ones come last.
   std::optional<Unfinished> unfinished(Time now);
   /// Why each pin aborted since insist(), or since the last call. Each was replaced with another.
@@ -49,6 +53,8 @@ class Trader {
     std::size_t steps = 1;  ///< Still to go: answers to the same read, or for a pin, to new ones.
     Time next_ask{};
     bool waiting = false;  ///< For records, during a gap.
+    std::vector<core::Query> trail;  ///< A pin's steps, as far as any try has got.
+    std::size_t place = 0;  ///< In those.
   };
 
   /// Asks once for a key that has just been delisted and a few others, and does not wait.
@@ -72,6 +78,7 @@ class Trader {
   std::vector<std::string> last_keys_;
   std::list<Errand> errands_;
   bool insisting_ = false;
+  std::optional<std::size_t> retried_pins_;
   std::vector<std::string> late_aborts_;
 };
 
