@@ -93,6 +93,14 @@ void Auditor::received(ByteView datagram, Time arrival, bool admitted) {
   if (sure_.tap().cycle() == tap_.cycle()) cycle_ = tap_.cycle();
 }
 
+void Auditor::showed(const wire::Block& block) {
+  const Lineage lineage = block.label.lineage;
+  if (!block.from_rows || lineage != tap_.lineage() || !truth_.at(lineage).has_aired(block.payload)) return;
+  Reader in(block.payload);
+  const std::optional<wire::Frame> frame = wire::read_frame(in);
+  if (frame) tap_.vouch_for(*frame);
+}
+
 void Auditor::count_repair(Version through) {
   for (const Section section : kSections) {
     if (tap_.evidence().missed_any(section, gap_after_, through)) {

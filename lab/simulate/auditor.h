@@ -18,6 +18,9 @@ class Auditor {
   /// Call with all that the terminal is given, and all that it tells.
   /// `admitted` says that the terminal itself counts a block as ended by this datagram.
   void received(ByteView datagram, Time arrival, bool admitted = false);
+  /// Call with each block or frame that the terminal's own receiver gives. Only what really aired is
+  /// believed.
+  void showed(const wire::Block& block);
   void advance(Time now) { tap_.advance(now); }
   void told(const core::CoreEvent& event);
   void pinned(core::PinId pin, const core::PinStart& start);

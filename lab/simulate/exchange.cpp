@@ -176,6 +176,7 @@ void Exchange::listen(const std::vector<Bytes>& air) {
     tap_.hear(datagram, now_, [this](const wire::Block& block) {
       reports_.hear(block, now_);
       cycles_.hear(block, now_);
+      if (block.from_rows) truth_.at(block.label.lineage).note_aired(block.payload);
     });
     reports_.hear(datagram, now_);
   }

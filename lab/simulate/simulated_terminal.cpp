@@ -12,6 +12,7 @@ core::CoreSettings desk_settings(std::size_t cache_bytes, Duration link_delay) {
 SimulatedTerminal::SimulatedTerminal(Dice dice, const Truth& truth, const core::CoreSettings& settings,
                                      const TerminalClocks& desk_clocks, Time now)
     : clocks(desk_clocks), dice_(dice), settings_(settings), auditor_(truth, settings) {
+  settings_.observer = [this](const wire::Block& block) { auditor_.showed(block); };
   restart(Disk::kEmpty, now);
 }
 

@@ -248,17 +248,18 @@ class Run {
     }
   }
 
-  /// Reads must finish under any load, and so must a snapshot that is tried again with the same steps. Pins that
-  /// ask for other keys each time may abort while old values outgrow their share of the air.
+  /// Reads must finish under any load, and so must a snapshot that is tried again with the same steps. Pins
+  /// that ask for other keys each time may abort while old values outgrow their share of the air.
   void demand_answers() {
     const Time start = now_;
     const std::size_t reported = exchange_.tap().report_bytes();
     std::optional<Unfinished> left = await_answers();
     if (left && left->pinned) {
       // The values that reports replace take about as many bytes as those reports.
-      const double share = static_cast<double>(exchange_.tap().report_bytes() - reported) * 8 / seconds(now_ - start) / static_cast<double>(air_.rate_bits_per_second);
-      fmt::print("DBG share {:.2f} of {} ratio {:.2f}: {}\n", share, air_.history_share.value(), share/air_.history_share.value(), left->description);
-      tell(share > air_.history_share.value() ? kPinsOutgrowTheirShare : kPinsNeedLighterLoad, left->description);
+      const double share = static_cast<double>(exchange_.tap().report_bytes() - reported) * 8 /
+                           seconds(now_ - start) / static_cast<double>(air_.rate_bits_per_second);
+      tell(share > air_.history_share.value() ? kPinsOutgrowTheirShare : kPinsNeedLighterLoad,
+           left->description);
       for (auto& site : sites_) site->trader().retry_same_steps();
       left = await_answers();
       acting_ = "with snapshots that are tried again";

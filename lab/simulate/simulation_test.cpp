@@ -177,6 +177,25 @@ TEST(ReloadEvidence, CountsAVersionFromBeforeAStartAsLostUnlessTheSavedCacheHadI
   EXPECT_EQ(heard(92, 99, heard(5, 91, nullptr))->last_lost(kFirstSection, 99), 4);
 }
 
+TEST_F(Audit, BelievesOnlyAPageThatReallyAiredToHaveBeenSolved) {
+  Chronicle& chronicle = truth.at(1);
+  for (const auto& [key, id] : {std::pair("A", 0), std::pair("B", 1)}) chronicle.place(key, id);
+  chronicle.commit({}, kBeginning + 400ms);
+  for (const Section section : kSections)
+    hear(wire::ReportFrame{{.row_bytes = 1000}, section, 4, 0, 1, 0, as_bytes("x")});
+  core::CoreAnswer answer = answer_at(4);
+  answer.records = answer_at(3).records;
+  std::array<Bytes, 2> pages;
+  for (const GroupIndex group : {kKeyGroup, kFirstGroup})
+    wire::write_frame(pages[group], wire::PageFrame{.version = 3, .group = group});
+
+  for (const Bytes& page : pages) auditor.showed({{.lineage = 1}, page, {}, true});
+  for (const Bytes& page : pages) chronicle.note_aired(page);
+  expect_caught(answer, 400ms, "nor reloaded");
+  for (const Bytes& page : pages) auditor.showed({{.lineage = 1}, page, {}, true});
+  EXPECT_NO_THROW(auditor.check(query, answer, 400ms));
+}
+
 TEST_F(Audit, CatchesAnAnswerInAGap) {
   expect_caught(answer_at(1), 2s, "P5");
   for (const Section section : kSections)

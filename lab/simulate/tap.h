@@ -25,6 +25,8 @@ class Tap {
 
   /// Says whether the datagram ended a block or a frame, each of which it passes on, or was a report's row.
   bool hear(ByteView datagram, Time now, const repair::AirReceiver::OnBlock& pass_on = nullptr);
+  /// For a frame that the terminal beside it has had, which may have been solved where this one was not.
+  void vouch_for(const wire::Frame& frame) { evidence_.note(frame); }
   /// For a tap beside a terminal, so that both give up old packets at the same moments.
   void advance(Time now);
 
@@ -59,7 +61,7 @@ class Tap {
   [[nodiscard]] std::int64_t page_lag() const { return page_lag_; }
 
  private:
-  /// It keeps a copy of every window, so it recovers whatever a terminal can from its cache.
+  /// It keeps a copy of every window, so it recovers nearly all that a terminal can.
   static constexpr std::size_t kBoundlessBytes = std::size_t{1} << 40U;
 
   /// The parts of one section of a report that have come.

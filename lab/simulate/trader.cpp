@@ -126,7 +126,8 @@ bool Trader::pursue(Errand& errand, Time now) {
     desk_.close(*std::exchange(errand.read, std::nullopt));
     const auto pin = errand.query.pin;
     if (errand.trail.empty()) errand.trail = {errand.query};
-    if (++errand.place == errand.trail.size()) errand.trail.push_back(draw_query(errand.kind, traffic_.first_schema()));
+    if (++errand.place == errand.trail.size())
+      errand.trail.push_back(draw_query(errand.kind, traffic_.first_schema()));
     errand.query = errand.trail[errand.place];
     errand.query.pin = pin;
     if (!insisting_) errand.next_ask += dice_.span(10ms, 15s);
@@ -145,7 +146,12 @@ bool Trader::accept_failure(const Errand& errand, const core::Pending& pending, 
   require(errand.kind == Kind::kPinned, "a read without a pin aborted: {}", pending.reason);
   ++tally_["pins aborted"];
   if (retried_pins_) {
-    Errand& again = errands_.emplace_back(Errand{.kind = Kind::kPinned, .query = errand.trail.empty() ? errand.query : errand.trail.front(), .steps = 2, .next_ask = now + 50ms, .trail = errand.trail});
+    Errand& again =
+        errands_.emplace_back(Errand{.kind = Kind::kPinned,
+                                     .query = errand.trail.empty() ? errand.query : errand.trail.front(),
+                                     .steps = 2,
+                                     .next_ask = now + 50ms,
+                                     .trail = errand.trail});
     again.query.pin = desk_.pin({.with_first_answer = true}, now);
     ++tally_["pins tried again with the same steps"];
   } else if (insisting_) {

@@ -52,9 +52,9 @@ class Trader {
     std::optional<core::ReadId> read;
     std::size_t steps = 1;  ///< Still to go: answers to the same read, or for a pin, to new ones.
     Time next_ask{};
-    bool waiting = false;  ///< For records, during a gap.
+    bool waiting = false;            ///< For records, during a gap.
     std::vector<core::Query> trail;  ///< A pin's steps, as far as any try has got.
-    std::size_t place = 0;  ///< In those.
+    std::size_t place = 0;           ///< In those.
   };
 
   /// Asks once for a key that has just been delisted and a few others, and does not wait.

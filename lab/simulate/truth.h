@@ -3,8 +3,10 @@
 
 #include <functional>
 #include <map>
+#include <unordered_set>
 
 #include "base/record/batch.h"
+#include "base/record/bytes.h"
 #include "base/record/schema.h"
 #include "lab/simulate/world.h"
 
@@ -21,6 +23,8 @@ class Chronicle {
   void note_reading(FeedTime reading) { readings_[head()] = reading; }
   /// Notes the id that a key has from the head on. Only the check of reloading looks at it.
   void place(const std::string& key, RecordId id) { ids_[key][head()] = id; }
+  /// Notes a frame of the bulk channel as it really aired. Only the check of reloading looks at it.
+  void note_aired(ByteView frame) { aired_.insert(hash_of(frame)); }
   /// Call before the commit that brings it.
   void extend_schema(Schema schema);
   /// Forgets all that came after `version`.
@@ -30,6 +34,7 @@ class Chronicle {
   [[nodiscard]] Version head() const { return times_.size() - 1; }
   [[nodiscard]] FeedTime time(Version version) const { return times_.at(version); }
   [[nodiscard]] Time made(Version version) const { return made_.at(version); }
+  [[nodiscard]] bool has_aired(ByteView frame) const { return aired_.contains(hash_of(frame)); }
   /// The first version that had a group.
   [[nodiscard]] Version added_at(GroupIndex group) const { return added_at_.at(group); }
   /// Whether the feed clock had reached a time at that version, or the time is exactly its stamp.
@@ -44,6 +49,8 @@ class Chronicle {
                                                    std::size_t limit, Version version) const;
 
  private:
+  static std::size_t hash_of(ByteView bytes) { return std::hash<std::string_view>()(as_text(bytes)); }
+
   Schema schema_;
   std::vector<Version> added_at_;  ///< By group.
   std::vector<FeedTime> times_;
@@ -51,6 +58,7 @@ class Chronicle {
   std::vector<Time> made_{Time()};
   std::map<std::string, std::map<Version, Row>> rows_;
   std::map<std::string, std::map<Version, RecordId>> ids_;
+  std::unordered_set<std::size_t> aired_;
 };
 
 using Truth = std::map<Lineage, Chronicle>;

@@ -78,6 +78,7 @@ void Tuner::receive(ByteView datagram, Instant arrival) {
 }
 
 void Tuner::take_block(const wire::Block& block) {
+  if (settings_.observer) settings_.observer(block);
   if (block.label.lineage < lineage_) {
     if (!block.from_rows) ++old_lineage_blocks_;
     return;

@@ -24,6 +24,7 @@ struct CoreSettings {
   Duration clock_bound = std::chrono::seconds(2);  ///< How slow the corrected wall clock may be.
   ForEach for_each = one_by_one;                   ///< Decodes a read's pages and reports.
   Executor background = at_once;  ///< Recodes pages. It should run only when there is time to spare.
+  std::function<void(const wire::Block&)> observer;  ///< If set, it is shown all that has been received.
 };
 
 /// What must survive a restart.
