@@ -165,6 +165,7 @@ struct Broadcaster::Parts {
     const double bulk_rate = std::max(reached - reports_take, pacer.rate() * bulk_floor());
     size_blocks(bulk_rate);
     bulk_transit = from_seconds(static_cast<double>(2 * bulk.bytes_in_flight()) / bulk_rate) + kMendingTime;
+    on_air.set_queued_for(std::max(bulk_transit, backlog()));
     schedule.replan(now, settings, load(bulk_rate), reports.has_value());
   }
 

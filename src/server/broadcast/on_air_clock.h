@@ -29,8 +29,12 @@ class OnAirClock {
   [[nodiscard]] Duration on_air() const { return on_air_; }
   /// A wait begins at this, which includes the time that the next sign may confirm.
   [[nodiscard]] Duration at_most() const { return on_air_ + unconfirmed_.value_or(Duration::zero()); }
+  /// The same for what is given out now, and leaves only after the longest that anything is queued.
+  [[nodiscard]] Duration on_leaving() const { return at_most() + queued_for_; }
+  void set_queued_for(Duration span) { queued_for_ = span; }
 
  private:
+  Duration queued_for_{};
   Instant last_sign_;
   Duration on_air_{};
   std::optional<Duration> unconfirmed_;  ///< Nothing during an outage.

@@ -8,7 +8,7 @@ void RowDisks::committed(const Layout& layout, const Changes& changes) {
   rewrites_.resize(layout.group_count(), Meter(2s));
   for (auto& [group, order] : orders_) {
     for (const RecordId id : changes.removals) order.remove(id);
-    for (const Listing& listing : changes.listings) order.aired(listing.id, clock_.at_most());
+    for (const Listing& listing : changes.listings) order.aired(listing.id, clock_.on_leaving());
   }
   for (std::span<const Edit> edits = changes.edits; !edits.empty();) {
     const std::span<const Edit> record = take_record(edits);
@@ -16,7 +16,7 @@ void RowDisks::committed(const Layout& layout, const Changes& changes) {
       const GroupIndex group = take_lowest(whole);
       rewrites_[group].add(1);
       if (const auto found = orders_.find(group); found != orders_.end())
-        found->second.aired(record.front().id, clock_.at_most());
+        found->second.aired(record.front().id, clock_.on_leaving());
     }
   }
 }
@@ -78,7 +78,7 @@ std::vector<RecordId> RowDisks::take(GroupIndex group, std::size_t count, Instan
       continue;
     }
     ids.push_back(id);
-    order.aired(id, clock_.at_most());
+    order.aired(id, clock_.on_leaving());
   }
   sent_.push_back({now, group, ids});
   while (now - sent_.front().at > 1min) sent_.pop_front();

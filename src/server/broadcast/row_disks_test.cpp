@@ -61,5 +61,20 @@ TEST(RowDisks, ASuccessorCountsNoLongerAWaitThanTheLastSenderKnewOf) {
   EXPECT_EQ(rows.longest_wait(), 11s);
 }
 
+TEST(RowDisks, ARecordBeginsToWaitOnlyWhenItsRowHasLeft) {
+  constexpr GroupIndex kNames = 2;
+  store::Store store = loaded_store(1000);
+  OnAirClock clock;
+  RowDisks rows(store, clock);
+  rows.committed(Layout(store.schema()),
+                 commit(store, {{Command::Kind::kSet, numbered_key(1), {{kName, "New"}}}}));
+  rows.settle(1s);
+  ASSERT_TRUE(rows.share_to_air(kNames, 1e6, 10'000, 1e5));
+  clock.set_queued_for(4s);
+  rows.take(kNames, 1000, Instant());
+  for (auto now = 0s; now <= 10s; ++now) clock.tick(Instant(1h + now), 1s);
+  EXPECT_LE(rows.longest_wait(), 6s);
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast
