@@ -32,7 +32,7 @@ constexpr double kFirstSectionShare = 0.6;
 constexpr double kMendedFadeSeconds = 0.7;
 constexpr double kFirstWindowShare = 0.25;
 /// For that the windows may grow so many times while reports come this much faster than their lasting rate.
-constexpr double kMostWindowGrowth = 2;
+constexpr double kMostWindowGrowth = 1.25;
 constexpr double kGust = 1.5;
 /// A terminal with no room for the market is filled with the last seconds of the air. It keeps the reports
 /// and the pages, which are about this share of the link, and the window may reach back as far.
@@ -79,7 +79,8 @@ BySection<double> window_bytes(const AirSettings& settings, const RepairLoad& lo
   BySection<double> bytes{};
   for (const Section section : kSections) {
     const double reports = std::max(load.reports[section], load.latest[section]);
-    bytes[section] = reports * kMendedFadeSeconds * (1 + reports / air[section]);
+    // Enough sums must come before the fade's end leaves the window, and some before its start does.
+    bytes[section] = reports * kMendedFadeSeconds * std::max(reports / air[section], 2.0);
   }
   const double usual = usual_window_bytes(settings, load);
   // Prices keep their window through a gust, if it is small.
