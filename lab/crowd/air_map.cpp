@@ -62,7 +62,7 @@ class Mapper {
     if (packet->shape.data == 0 && wire::channel_of(id) == wire::Channel::kBulk) {
       if (!file_row(id)) return;
     } else {
-      const auto [place, is_new] = map_.places.try_emplace(id, map_.blocks.size());
+      const auto [place, is_new] = map_.places.try_emplace({id, packet->shape.data == 0}, map_.blocks.size());
       if (is_new) map_.blocks.push_back({*packet});
       if (is_new && packet->shape.data == 0) map_.blocks.back().contents.assign(shard.begin(), shard.end());
       map_.blocks[place->second].packets.push_back(map_.packets.size());

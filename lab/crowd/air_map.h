@@ -70,7 +70,8 @@ struct AirMap {
       digests;  ///< Of each packet, as the bench's terminals name those that they drop.
   std::deque<Block> blocks;
   std::vector<Lane> lanes;
-  std::map<wire::BlockId, std::uint32_t> places;           ///< In `blocks`.
+  /// In `blocks`, by id and by whether it is a lone packet.
+  std::map<std::pair<wire::BlockId, bool>, std::uint32_t> places;
   std::vector<std::vector<std::vector<Chance>>> chances;   ///< By group and page, in order of time.
   std::vector<std::pair<Duration, Version>> newest_aired;  ///< Each time that it rose.
   std::map<Duration, std::vector<wire::DiskPlan>> disks;   ///< From each beacon.

@@ -33,12 +33,10 @@ class CountingListener {
       const std::vector<wire::Frame>& frames = air_.map.blocks[block.number].frames;
       if (at == kNever || frames.empty()) continue;
       note_silence(at);
-      for (const wire::Frame& frame : frames) take(frame, at);
+      take_reports(frames, block, at);
       apply_reports(at);
-      for (const wire::Frame& frame : frames) {
-        if (const auto* repair = std::get_if<wire::RepairFrame>(&frame))
-          take_repair(*repair, block.repair, at);
-      }
+      if (const auto* repair = std::get_if<wire::RepairFrame>(&frames.back()))
+        take_repair(*repair, block.announced.back(), at);
     }
     note_silence(air_.map.arrivals.back());
     return std::move(hearing_);
@@ -50,6 +48,7 @@ class CountingListener {
     Version taken = 0;
     Version passed = 0;  ///< The cursor is at the end of this one.
     Duration advanced{};
+    Duration resumed{};
     std::deque<std::pair<Version, Duration>> heard;  ///< Those past a hole.
   };
 
@@ -77,28 +76,62 @@ class CountingListener {
     if (now > deadline) hearing_.observe(core::Gap::kBoth, deadline);
   }
 
-  void take(const wire::Frame& frame, Duration at) {
+  [[nodiscard]] bool is_lost(std::uint32_t place) const { return place == kNeverAired || lost_[place] != 0; }
+
+  /// Whether the block's own recent sums make up for its lost rows. Those of later blocks are left out.
+  [[nodiscard]] BySection<bool> mended(std::span<const wire::Frame> frames,
+                                       const CountedAir::Block& block) const {
+    BySection<int> spare{};
+    for (std::size_t index = 0; index < frames.size(); ++index) {
+      const auto* report = std::get_if<wire::ReportFrame>(&frames[index]);
+      const auto* repair = std::get_if<wire::RepairFrame>(&frames[index]);
+      for (std::size_t number = 0; const std::uint32_t place : block.announced[index]) {
+        if (report != nullptr && is_lost(place)) --spare[report->section];
+        if (repair != nullptr && repair->recent && !is_lost(place)) ++spare[repair->packets[number].section];
+        ++number;
+      }
+    }
+    return {spare[kFirstSection] >= 0, spare[kOtherSection] >= 0};
+  }
+
+  void take_reports(std::span<const wire::Frame> frames, const CountedAir::Block& block, Duration at) {
     const Version before = latest_sent_;
-    if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
-      beacon_ = beacon;
-      latest_sent_ = std::max(latest_sent_, beacon->version);
-    } else if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) {
-      Reports& reports = sections_[report->section];
-      reports.stream.take_bytes(report->offset + report->at,
-                                report->offset + report->at + report->bytes.size());
-      if (report->version > reports.passed + 1) reports.heard.emplace_back(report->version, at);
-      if (report->version > latest_sent_) last_news_ = at;
-      const bool ends_version = report->section == kSections.back() && report->ends_report();
+    const BySection<bool> whole = mended(frames, block);
+    bool waits = false;
+    for (std::size_t index = 0; index < frames.size(); ++index) {
+      if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frames[index])) {
+        beacon_ = beacon;
+        latest_sent_ = std::max(latest_sent_, beacon->version);
+      }
+      const auto* report = std::get_if<wire::ReportFrame>(&frames[index]);
+      if (report == nullptr) continue;
+      take(*report, whole[report->section] ? std::span<const std::uint32_t>() : block.announced[index], at);
+      if (std::exchange(waits, waits || !whole[report->section])) continue;
+      const bool ends_version = !waits && report->section == kSections.back() && report->ends_report();
       latest_sent_ = std::max(latest_sent_, report->version - (ends_version ? 0 : 1));
     }
     if (latest_sent_ > before) last_news_ = at;
+    lacks_rows_ = waits;
+  }
+
+  /// Takes all of it, or else those of its rows that came.
+  void take(const wire::ReportFrame& report, std::span<const std::uint32_t> rows, Duration at) {
+    Reports& reports = sections_[report.section];
+    if (rows.empty()) reports.stream.take_bytes(report.offset + report.at, report.offset + report.end());
+    for (std::size_t number = 0; number < rows.size(); ++number) {
+      const auto [from, size] = report.row(number);
+      if (!is_lost(rows[number]))
+        reports.stream.take_bytes(report.offset + from, report.offset + from + size);
+    }
+    if (report.version > reports.passed + 1) reports.heard.emplace_back(report.version, at);
+    if (report.version > latest_sent_) last_news_ = at;
   }
 
   void take_repair(const wire::RepairFrame& frame, std::span<const std::uint32_t> places, Duration at) {
     for (const Section section : kSections) sections_[section].stream.take_window(frame.windows[section]);
-    if (sections_[kOtherSection].taken == latest_sent_) return;
+    if (sections_[kOtherSection].taken == latest_sent_ && !lacks_rows_) return;
     for (std::size_t number = 0; number < places.size(); ++number) {
-      if (places[number] == kNeverAired || lost_[places[number]] != 0) continue;
+      if (is_lost(places[number])) continue;
       sections_[frame.packets[number].section].stream.take_equation(frame.packets[number].row_class);
       apply_reports(std::max(at, air_.map.arrivals[places[number]]));
     }
@@ -116,8 +149,9 @@ class CountingListener {
       return false;
     const auto [resumes, noticed] = reports.heard.front();
     if (now - noticed <= kLateness) return false;
-    const Duration patience = core::patience_for(section, *beacon_, {}, beacon_->cache_bytes, {}).for_repair;
-    if (reports.stream.repairable(cursor) && now - std::max(noticed, reports.advanced) <= patience)
+    const repair::Patience patience = core::patience_for(section, *beacon_, {}, beacon_->cache_bytes, {});
+    if (reports.advanced - reports.resumed >= patience.least_to_lose && reports.stream.repairable(cursor) &&
+        now - std::max(noticed, reports.advanced) <= patience.for_repair)
       return false;
     reports.passed = resumes - 1;
     return true;
@@ -130,7 +164,8 @@ class CountingListener {
       const Version limit = section == kFirstSection ? latest_sent_ : taken[kFirstSection];
       const wire::StreamOffset present = reports.stream.first_missing(end_of(section, reports.passed));
       while (reports.passed < limit && end_of(section, reports.passed + 1) <= present) {
-        if (reports.passed != reports.taken) hearing_.skipped(section, {now, reports.taken, reports.passed});
+        if (reports.passed != reports.taken)
+          hearing_.skipped(section, {reports.resumed = now, reports.taken, reports.passed});
         reports.taken = ++reports.passed;
         reports.advanced = now;
       }
@@ -145,20 +180,26 @@ class CountingListener {
   BySection<Reports> sections_;
   Version latest_sent_;
   Duration last_news_;
+  bool lacks_rows_ = false;  ///< Of the last block.
   Hearing hearing_;
 };
 
-std::vector<std::uint32_t> repair_places(const AirMap& air, const AirMap::Block& block) {
-  std::vector<std::uint32_t> places;
+std::vector<std::vector<std::uint32_t>> announced_places(const AirMap& air, const AirMap::Block& block) {
+  const Epoch epoch = wire::epoch_of(block.header.block);
+  std::vector<std::vector<std::uint32_t>> by_frame;
   for (const wire::Frame& frame : block.frames) {
+    const auto add = [&, places = &by_frame.emplace_back()](wire::BlockId id) {
+      const auto found = air.places.find({id, true});
+      places->push_back(found == air.places.end() ? kNeverAired : air.blocks[found->second].packets.front());
+    };
+    const auto* report = std::get_if<wire::ReportFrame>(&frame);
+    for (std::uint32_t count = 0; report != nullptr && count < report->row_count(); ++count)
+      add(wire::block_id(epoch, wire::Channel::kReport, report->rows.first_number + count));
     const auto* repair = std::get_if<wire::RepairFrame>(&frame);
-    for (std::uint32_t count = 0; repair != nullptr && count < repair->packets.size(); ++count) {
-      const auto found = air.places.find(wire::block_id(
-          wire::epoch_of(block.header.block), wire::Channel::kRepair, repair->first_number + count));
-      places.push_back(found == air.places.end() ? kNeverAired : air.blocks[found->second].packets.front());
-    }
+    for (std::size_t count = 0; repair != nullptr && count < repair->packets.size(); ++count)
+      add(repair->id_of(epoch, count));
   }
-  return places;
+  return by_frame;
 }
 
 }  // namespace
@@ -171,7 +212,7 @@ std::optional<CountedAir> CountedAir::of(const AirMap& air, Duration from) {
     const bool watched = air.arrivals[block.packets.back()] >= from;
     if (watched && block.whole_at != Duration{})
       counted.blocks.push_back(
-          {static_cast<std::uint32_t>(counted.whole_at.size()), repair_places(air, block)});
+          {static_cast<std::uint32_t>(counted.whole_at.size()), announced_places(air, block)});
     counted.whole_at.push_back(block.whole_at);
     for (const wire::Frame& frame : block.frames) {
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame); beacon != nullptr && !watched)

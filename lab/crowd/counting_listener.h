@@ -7,10 +7,10 @@ namespace kestrel::lab::crowd {
 
 /// What every such terminal needs to know of the air.
 struct CountedAir {
-  /// A block, with the place of each repair packet that it announces.
+  /// A block, with the places of the packets that it announces.
   struct Block {
-    std::uint32_t number = 0;  ///< In the map.
-    std::vector<std::uint32_t> repair;
+    std::uint32_t number = 0;                           ///< In the map.
+    std::vector<std::vector<std::uint32_t>> announced;  ///< By frame.
   };
 
   /// Nothing unless the reports from `from` on form one stream. `air` must outlive the result.

@@ -41,6 +41,35 @@ TEST_P(Crowd, AgreesWithFullTerminalsThroughShortAndLongFades) {
   for (const auto& sample : figures["full_terminals"]) EXPECT_EQ(sample["same_gaps"], 8) << sample;
 }
 
+TEST_P(Crowd, AgreesWithFullTerminalsOnTheRowsOfLargeReports) {
+  simulate::Story story;
+  story.run(16s);
+  story.updates_per_version = 300;
+  story.run(25s);
+  ASSERT_GT(story.exchange.tap().report_rows(), 500);
+  const RecordedAir air{{simulate::kFeed, wire::public_key_of(simulate::kRootSeed)}, story.aired};
+  const workload::LinkProfile link{.terminals = 40,
+                                   .terminal_cache_bytes = simulate::Story::kCacheBytes,
+                                   .loss = {{.loss_good = 0.05}},
+                                   .fades = {{25s, 300ms, 0, 0.5}}};
+  const auto figures = run_crowd(air, {.link = link,
+                                       .portfolios = {story.query.keys},
+                                       .warm_up = 15s,
+                                       .asking = 3s,
+                                       .sample = 16,
+                                       .decoding = GetParam(),
+                                       .threads = 2})
+                           .figures;
+
+  EXPECT_EQ(figures["unnoticed"], 0);
+  EXPECT_EQ(figures["gaps_abandoned"], 0);
+  const auto& sample = figures["full_terminals"]["evenly_spread"];
+  const double gaps = sample["gaps"]["count"];
+  EXPECT_GE(gaps, 4);
+  // Counting leaves out the help of later blocks' recent sums.
+  EXPECT_NEAR(sample["modelled_gaps"]["count"], gaps, GetParam() == 0 ? gaps / 2 : gaps / 4) << sample;
+}
+
 INSTANTIATE_TEST_SUITE_P(CountingOrDecoding, Crowd, testing::Values(0, 40));
 
 }  // namespace

@@ -26,7 +26,7 @@ class Listener {
     if (packet.in_run) return;
     const AirMap::Block& block = air_.blocks[packet.block];
     wire::AirPacket header = block.header;
-    if (wire::channel_of(header.block) == wire::Channel::kRepair) {
+    if (header.shape.data == 0) {
       if (reports_.take(wire::RowPacket{header.block, block.contents}, Instant(at))) apply_reports(at);
       return;
     }
@@ -38,6 +38,7 @@ class Listener {
     if (block.frames.empty()) return;
     note_gap(at);
     const wire::Block labelled{.label = {.epoch = wire::epoch_of(header.block)}, .arrival = Instant(at)};
+    rows_follow_ = false;
     for (const wire::Frame& frame : block.frames) take(frame, labelled);
     apply_reports(at);
   }
@@ -65,8 +66,9 @@ class Listener {
     if (beacon_ == nullptr) return;
     reports_.take(frame, block);
     const auto* report = std::get_if<wire::ReportFrame>(&frame);
-    if (report != nullptr && report->section == kSections.back() && report->ends_report())
-      must_reach_ = std::max(must_reach_, report->version);
+    if (report == nullptr || std::exchange(rows_follow_, rows_follow_ || report->rows.bytes > 0)) return;
+    const bool ends_version = !rows_follow_ && report->section == kSections.back() && report->ends_report();
+    must_reach_ = std::max(must_reach_, report->version - (ends_version ? 0 : 1));
   }
 
   bool apply_next(Section section, Duration now) {
@@ -109,6 +111,7 @@ class Listener {
   const wire::BeaconFrame* beacon_ = nullptr;
   /// It has heard this version's report, or had a second to notice that it has not.
   Version must_reach_ = 0;
+  bool rows_follow_ = false;  ///< The block that is being read has announced some.
   std::vector<std::pair<Duration, Version>>::const_iterator due_;
   Hearing hearing_;
 };
