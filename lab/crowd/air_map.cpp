@@ -87,7 +87,7 @@ class Mapper {
     std::uint32_t lane = 0;
     std::uint64_t row = 0;
     wire::ManifestFrame::Packet packet;
-    wire::ManifestFrame::Window window;
+    wire::LaneWindow window;
   };
 
   /// Leaves out a packet that comes before its manifest, as only those at the recording's start do.
@@ -97,10 +97,8 @@ class Mapper {
     const auto& [block, lane, row, packet, window] = node.mapped();
     const auto place = static_cast<std::uint32_t>(map_.packets.size());
     map_.packets.push_back({.block = block, .in_run = true});
-    if (packet.reach > 0) {
-      map_.lanes[lane].sums.push_back(
-          {place, repair::lane_sum(window.next_sum, window.classes, row - packet.reach, row, 1),
-           window.sums});
+    if (packet.sum > 0) {
+      map_.lanes[lane].sums.push_back({place, repair::LaneSum(window, row, packet.sum), window.sums});
     } else {
       map_.lanes[lane].rows.emplace_back(row, place);
       last_row_ = {.lane = lane, .last_row = row};
@@ -113,11 +111,12 @@ class Mapper {
     if (is_new) map_.lanes.resize(map_.lanes.size() + wire::kLaneCount);
     frames_end_.resize(map_.lanes.size());
     row_bytes_ = manifest.row_bytes;
+    wire::ByLane<std::uint64_t> rows{};
     for (const wire::ManifestFrame::Packet& packet : manifest.packets) {
-      wire::ManifestFrame::Window& window = manifest.windows[packet.lane];
+      const wire::LaneWindow& window = manifest.windows[packet.lane];
       announced_[wire::block_id(epoch, wire::Channel::kBulk, manifest.first_number++)] = {
-          block, first_lane->second + packet.lane, window.next_row, packet, window};
-      ++(packet.reach == 0 ? window.next_row : window.next_sum);
+          block, first_lane->second + packet.lane, window.next_row + rows[packet.lane], packet, window};
+      if (packet.sum == 0) ++rows[packet.lane];
     }
   }
 

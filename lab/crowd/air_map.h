@@ -34,7 +34,7 @@ struct AirMap {
   struct Lane {
     struct Sum {
       std::uint32_t place = 0;
-      repair::RowSum rows;  ///< Its window's end counts rows, not bytes.
+      repair::LaneSum rows;
       std::uint32_t most_unknowns = 0;
     };
     std::vector<std::pair<std::uint64_t, std::uint32_t>> rows;  ///< Each one's number and place, in order.

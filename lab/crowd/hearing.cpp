@@ -19,17 +19,18 @@ class LaneModel {
   }
 
   void take(const AirMap::Lane::Sum& sum, Duration at) {
-    const auto& [first, end, classes] = sum.rows.window;
+    const std::uint64_t end = sum.rows.end();
+    const auto oldest = std::ranges::lower_bound(missing_, sum.rows.first());
+    const auto newer = std::ranges::lower_bound(missing_, end);
+    if ((newer - oldest) >> sum.rows.class_bits() > sum.most_unknowns * 3 / 2) return;
     terms_.clear();
-    for (auto row = std::ranges::lower_bound(missing_, first); row != missing_.end() && *row < end; ++row) {
-      if (*row % classes == sum.rows.row_class)
-        terms_.push_back({{*row}, repair::coefficient(sum.rows.packet, *row)});
-      if (terms_.size() > sum.most_unknowns) return;
+    for (const std::uint64_t row : std::ranges::subrange(oldest, newer)) {
+      if (const std::uint8_t factor = sum.rows.factor_of(row); factor != 0) terms_.push_back({{row}, factor});
     }
     if (terms_.empty()) return;
-    repair::LinearSystem& system = systems_[{classes, sum.rows.row_class}];
-    longest_ = std::max(longest_, end - first);
-    system.forget_before(end - std::min(end, 2 * longest_));
+    repair::LinearSystem& system = systems_[{sum.rows.class_bits(), sum.rows.row_class()}];
+    longest_ = std::max(longest_, end - sum.rows.first());
+    system.forget_before(end - std::min(end, longest_ * 3 / 2));
     for (const auto& [unknown, bytes] : system.add(terms_, {})) {
       if (lost_.at(unknown.row) != kNever) continue;
       lost_.at(unknown.row) = at;

@@ -139,6 +139,8 @@ void Site::count_since_start(Time now) {
   tally_["gaps"] += status.gaps;
   tally_["gaps abandoned"] += status.gaps_abandoned;
   tally_["pages revalidated"] += status.pages_revalidated;
+  require(status.receiver.rows_refused == 0, "{} rows of pages were solved wrongly",
+          status.receiver.rows_refused);
   tally_["rows of pages recovered"] += status.receiver.rows_recovered;
 }
 

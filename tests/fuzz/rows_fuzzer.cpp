@@ -54,6 +54,7 @@ struct Cache {
                "rows give bytes that were not signed");
     });
     receiver.expire(now);
+    insist(!expects_truth || receiver.counters().rows_refused == 0, "a row was solved wrongly");
   }
 
   bool expects_truth = true;
@@ -113,14 +114,14 @@ Bytes signed_seed() {
   Bytes input{1};
   for (std::uint32_t run = 0; run < 3; ++run) {
     wire::ManifestFrame manifest{.row_bytes = kShortRowBytes, .first_number = run * 100};
-    manifest.windows.fill(lane.begin_run({std::chrono::seconds(8), kCacheBytes, true, 0.2}, {}));
+    manifest.windows.fill(lane.begin_run({std::chrono::seconds(8), kCacheBytes, 1, 0.2}, {}));
     lane.add(true_air().frames[run + 1]);
     lane.add(true_air().frames[run + 2]);
     lane.pad();
     Bytes rows;
     for (std::uint32_t place = 0; lane.has_packet(); ++place) {
       const auto packet = lane.next();
-      manifest.packets.push_back({wire::kQuickLane, packet.reach, packet.successor, {place == 2}});
+      manifest.packets.push_back({wire::kQuickLane, packet.sum, packet.checks, {place == 2}});
       Writer(rows).raw(packet.bytes);
       rows.resize((place + 1) * kShortRowBytes);
     }

@@ -370,7 +370,7 @@ void Tap::read_manifest(std::string_view body, const recording::BlockAired& bloc
   std::array<std::uint64_t, kLanes> next_rows{};
   for (std::uint64_t& row : next_rows) {
     row = in.varint();
-    for (int of_window = 0; of_window < 4; ++of_window) in.varint();
+    for (int of_window = 0; of_window < 5; ++of_window) in.varint();
   }
   std::uint32_t number = in.count();
   for (std::uint32_t left = in.count(); left > 0; --left) {
@@ -378,7 +378,7 @@ void Tap::read_manifest(std::string_view body, const recording::BlockAired& bloc
     Announced& packet = announced_[{block.epoch, number++ % (1U << 24U)}] = {block.lineage, block.block};
     if (role < kLanes)
       packet = {block.lineage, block.block, sender + std::to_string(role), next_rows[role]++};
-    if (role >= kLanes) in.varint();
+    if (role >= kLanes) in.take(4);
     in.take(16);
   }
 }

@@ -47,10 +47,8 @@ constexpr std::size_t most_repair_window_bytes(std::size_t cache_bytes) {
 constexpr std::size_t copied_window_bytes(std::size_t cache_bytes) {
   return std::max(cache_bytes / 128, std::min<std::size_t>(cache_bytes / 16, 96'000));
 }
-/// The same while a group airs as rows, which a terminal does not cache.
-constexpr std::size_t most_loose_window_bytes(std::size_t cache_bytes) {
-  return std::min<std::size_t>(cache_bytes / 4, 1 << 26);
-}
+/// For the running sums of a lane whose rows it does not cache, which is fast while a group airs as rows.
+constexpr std::size_t most_running_bytes(std::size_t cache_bytes) { return cache_bytes / 8; }
 /// For the reports that come while a page is on its way, or that wait behind a missing one.
 constexpr std::size_t most_ring_bytes(std::size_t cache_bytes) { return cache_bytes / 2; }
 /// For the records of watches. A portfolio of 500 whole records takes about 200 KB, whatever the cache.

@@ -18,6 +18,9 @@ constexpr std::size_t kMostVoucherBytes = 800'000;
 constexpr std::size_t kSolvingDivisor = 6;
 constexpr std::size_t kLeastSolvingDivisor = 64;
 constexpr std::size_t kLeastSolvingBytes = 200'000;
+/// For a lane's short sums, and for the long ones of pages that the cache does not keep.
+constexpr std::size_t kShortSumsDivisor = 4;
+constexpr std::size_t kLongSumsDivisor = 16;
 
 }  // namespace
 
@@ -61,8 +64,8 @@ bool AirReceiver::follow_lanes(const wire::ManifestFrame& manifest, const wire::
   if (std::is_gt(order)) {
     vouchers_.forget_runs();
     for (const LaneDecoder& lane : std::exchange(lanes_, {})) lane.add_to(earlier_lanes_);
-    for (const wire::ManifestFrame::Window& window : manifest.windows)
-      lanes_.emplace_back(manifest.row_bytes, window.next_row);
+    for (const wire::LaneWindow& window : manifest.windows)
+      lanes_.emplace_back(manifest.row_bytes, window.next_row, lanes_.size() != wire::kLooseLane);
     label_ = label;
     serial_ = manifest.serial;
     row_bytes_ = manifest.row_bytes;
@@ -73,25 +76,23 @@ bool AirReceiver::follow_lanes(const wire::ManifestFrame& manifest, const wire::
 
 void AirReceiver::take_manifest(const wire::ManifestFrame& manifest, const wire::Block& block,
                                 const OnBlock& on_block) {
-  wire::ByLane<wire::ManifestFrame::Window> windows = manifest.windows;
+  wire::ByLane<std::uint64_t> ends{};
+  std::ranges::transform(manifest.windows, ends.begin(), &wire::LaneWindow::next_row);
   std::vector<Vouchers<Role>::Voucher> vouchers;
   vouchers.reserve(manifest.packets.size());
-  for (const auto& [lane, reach, successor, digest] : manifest.packets) {
-    vouchers.push_back({{windows[lane].next_row, windows[lane].next_sum, reach, lane, windows[lane].classes},
-                        digest,
-                        static_cast<std::uint16_t>(vouchers.size())});
-    ++(reach == 0 ? windows[lane].next_row : windows[lane].next_sum);
+  for (const auto& [lane, sum, checks, digest] : manifest.packets) {
+    Role role{ends[lane], checks, lane};
+    if (sum > 0) role.row_or_sum = LaneSum(manifest.windows[lane], ends[lane], sum);
+    if (sum == 0) ++ends[lane];
+    vouchers.push_back({role, digest, static_cast<std::uint16_t>(vouchers.size())});
   }
   for (const wire::Lane lane : {wire::kQuickLane, wire::kFlatLane, wire::kLooseLane}) {
     LaneDecoder& decoder = lanes_[lane];
-    decoder.follow(manifest.windows[lane], windows[lane].next_row, block.arrival);
-    decoder.set_lending(decoder.window_bytes() > most_copied(lane));
-    decoder.shed(allowance(lane));
-  }
-  for (const auto& voucher : vouchers) {
-    if (voucher.role.reach > 0)
-      lanes_[voucher.role.lane].expect(voucher.role.sum(row_bytes_),
-                                       manifest.packets[voucher.place].successor, memory_.recall);
+    decoder.follow(manifest.windows[lane], ends[lane], room_of(lane), memory_.recall);
+    const std::size_t usual = decoder.window_copy_bytes() + usual_solving_bytes();
+    if (decoder.solving_bytes() <= usual) continue;
+    decoder.drop_given_up();
+    decoder.give_up_beyond(usual + (decoder.is_overwhelmed() ? 0 : memory_.cache_bytes / kSolvingDivisor));
   }
   vouchers_.expect(
       wire::block_id(block.label.epoch, wire::Channel::kBulk, manifest.first_number), manifest.packets.size(),
@@ -99,48 +100,53 @@ void AirReceiver::take_manifest(const wire::ManifestFrame& manifest, const wire:
       [&](const Role& role, const wire::RowPacket& packet) { use(role, packet, block.arrival, on_block); });
 }
 
-std::size_t AirReceiver::most_copied(wire::Lane lane) const {
-  // A tiny cache has better uses for its memory, since running sums take so little.
-  const std::size_t loose = most_loose_window_bytes(memory_.cache_bytes);
-  return lane == wire::kLooseLane && loose > kLeastSolvingBytes ? loose
-                                                                : copied_window_bytes(memory_.cache_bytes);
+LaneDecoder::Room AirReceiver::room_of(wire::Lane lane) const {
+  const std::size_t cache = memory_.cache_bytes;
+  std::size_t for_long = most_running_bytes(cache);
+  if (lane != wire::kLooseLane)
+    for_long = memory_.has_room_for_all && memory_.has_room_for_all() ? 0 : cache / kLongSumsDivisor;
+  return {copied_window_bytes(cache), cache / kShortSumsDivisor + for_long, for_long};
+}
+
+std::size_t AirReceiver::usual_solving_bytes() const {
+  const std::size_t cache = memory_.cache_bytes;
+  return std::max(cache / kLeastSolvingDivisor, std::min(cache / 4, kLeastSolvingBytes));
 }
 
 void AirReceiver::drop_backlog() {
-  for (const wire::Lane lane : {wire::kQuickLane, wire::kFlatLane}) {
-    if (!lanes_.empty()) lanes_[lane].shed(allowance(lane, true));
-  }
-}
-
-std::size_t AirReceiver::allowance(wire::Lane lane, bool cramped) const {
-  const std::size_t cache = memory_.cache_bytes;
-  const std::size_t window = lanes_[lane].window_bytes();
-  const std::size_t copies =
-      window > most_copied(lane) ? std::min(lanes_[lane].running_bytes(), cache / 2) : window * 3 / 2;
-  const std::size_t least =
-      copies + std::max(cache / kLeastSolvingDivisor, std::min(cache / 4, kLeastSolvingBytes));
-  const bool is_held = cramped || lanes_[lane].sheddable_bytes() <= least || lanes_[lane].is_overwhelmed();
-  return is_held ? least : std::max(least, copies + cache / kSolvingDivisor);
+  if (lanes_.empty()) return;
+  for (LaneDecoder& lane : lanes_) lane.drop_given_up();
+  // The two lanes of pages share what either may usually take, the smaller backlog first.
+  const auto backlog = [this](wire::Lane lane) { return lanes_[lane].solving_bytes(); };
+  const auto [smaller, larger] = std::ranges::minmax({wire::kQuickLane, wire::kFlatLane}, {}, backlog);
+  lanes_[smaller].give_up_beyond(lanes_[smaller].window_copy_bytes() + usual_solving_bytes() / 2);
+  const std::size_t taken = std::min(backlog(smaller), usual_solving_bytes() / 2);
+  lanes_[larger].give_up_beyond(lanes_[larger].window_copy_bytes() + usual_solving_bytes() - taken);
 }
 
 void AirReceiver::use(const Role& role, const wire::RowPacket& packet, Instant arrival,
                       const OnBlock& on_block) {
   const auto give = [&](ByteView frame) { on_block({label_, frame, arrival, true}); };
   const FrameSink sink{std::ref(give), memory_.recall};
-  if (role.reach > 0) return lanes_[role.lane].take_sum(role.sum(row_bytes_), packet.row, sink);
+  LaneDecoder& lane = lanes_[role.lane];
+  if (const auto* sum = std::get_if<LaneSum>(&role.row_or_sum))
+    return lane.take_sum(*sum, packet.row, role.checks, sink);
   last_lane_ = role.lane;
-  lanes_[role.lane].take_row(role.row, packet.row, sink);
+  lane.take_row(std::get<std::uint64_t>(role.row_or_sum), packet.row, sink);
 }
 
 void AirReceiver::shrink(std::size_t bytes, Instant now) {
   const auto room_for = [&](std::size_t part) { return bytes - std::min(bytes, memory_bytes() - part); };
   blocks_.shrink(room_for(blocks_.memory_bytes()), now);
   if (memory_bytes() > bytes) vouchers_.shed(0);
-  for (LaneDecoder& lane : lanes_)
-    lane.shed(std::max(room_for(lane.sheddable_bytes()), lane.running_bytes()));
-  for (LaneDecoder& lane : lanes_) lane.shed(room_for(lane.sheddable_bytes()));
+  // Running sums mend the most for their memory.
+  for (LaneDecoder& lane : lanes_) lane.give_up_beyond(room_for(lane.solving_bytes()));
+  for (LaneDecoder& lane : lanes_) lane.stop_running_beyond(room_for(lane.running_bytes()));
+  for (LaneDecoder& lane : lanes_) {
+    if (memory_bytes() > bytes) lane.forget_the_past();
+  }
   for (std::size_t lane = 0; lane < lanes_.size() && memory_bytes() > bytes; ++lane) {
-    if (lane != last_lane_ && lanes_[lane].sheddable_bytes() > wire::kLargeFrameBytes)
+    if (lane != last_lane_ && lanes_[lane].solving_bytes() > wire::kLargeFrameBytes)
       lanes_[lane].drop_arriving_frame();
   }
 }
@@ -156,6 +162,7 @@ wire::ReceiverCounters AirReceiver::counters() const {
   counters.bulk_bytes = earlier_lanes_.bulk_bytes;
   counters.bulk_bytes_lost = earlier_lanes_.bulk_bytes_lost;
   counters.rows_recovered = earlier_lanes_.rows_recovered;
+  counters.rows_refused = earlier_lanes_.rows_refused;
   for (const LaneDecoder& lane : lanes_) lane.add_to(counters);
   return counters;
 }

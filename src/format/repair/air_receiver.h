@@ -10,7 +10,10 @@ namespace kestrel::repair {
 /// What a receiver may keep.
 struct ReceiverMemory {
   std::size_t cache_bytes = 64'000'000;  ///< Its copies of rows take a part of this.
-  RecallPage recall;                     ///< Without it, only the short sums of a long window are of use.
+  RecallPage recall;                     ///< Without it, only running sums are of use in a long window.
+  /// Whether the cache has room for every page. A page that it lets go is then no sign that it will lack
+  /// others.
+  std::function<bool()> has_room_for_all;
 };
 
 class AirReceiver {
@@ -42,15 +45,9 @@ class AirReceiver {
  private:
   /// What a manifest says of a packet.
   struct Role {
-    std::uint64_t row = 0;     ///< Itself, or the one after those that it sums.
-    std::uint64_t number = 0;  ///< Of a sum.
-    std::uint32_t reach = 0;
+    std::variant<std::uint64_t, LaneSum> row_or_sum;
+    wire::Checksum checks = 0;
     wire::Lane lane = wire::kQuickLane;
-    std::uint8_t classes = 1;
-
-    [[nodiscard]] RowSum sum(std::size_t row_bytes) const {
-      return lane_sum(number, classes, row - reach, row, row_bytes);
-    }
   };
 
   void take_block(const wire::Block& block, const OnBlock& on_block);
@@ -58,16 +55,15 @@ class AirReceiver {
   bool follow_lanes(const wire::ManifestFrame& manifest, const wire::BlockLabel& label);
   void take_manifest(const wire::ManifestFrame& manifest, const wire::Block& block, const OnBlock& on_block);
   void use(const Role& role, const wire::RowPacket& packet, Instant arrival, const OnBlock& on_block);
-  /// The longest window of which it keeps a copy.
-  [[nodiscard]] std::size_t most_copied(wire::Lane lane) const;
-  /// The most that a lane's copies of rows and its equations may take.
-  [[nodiscard]] std::size_t allowance(wire::Lane lane, bool cramped = false) const;
+  [[nodiscard]] LaneDecoder::Room room_of(wire::Lane lane) const;
+  /// What a lane's equations and the rows around its holes take under the usual loss, at most.
+  [[nodiscard]] std::size_t usual_solving_bytes() const;
 
   ReceiverMemory memory_;
   wire::BlockReceiver blocks_;
   Vouchers<Role> vouchers_;
-  std::size_t last_lane_ = 0;       ///< Of the last row that came.
-  std::vector<LaneDecoder> lanes_;  ///< Empty until a manifest has come.
+  std::size_t last_lane_ = 0;      ///< Of the last row that came.
+  std::deque<LaneDecoder> lanes_;  ///< Empty until a manifest has come.
   std::uint32_t serial_ = 0;
   std::uint16_t row_bytes_ = 0;
   wire::BlockLabel label_;  ///< Of their manifests, with the latest schema version.

@@ -1,5 +1,7 @@
 #include "format/repair/lane_decoder.h"
 
+#include <cmath>
+
 #include "format/wire/galois.h"
 
 namespace kestrel::repair {
@@ -10,126 +12,196 @@ using State = LaneRows::State;
 /// A row that has left the window is still solved if the later ones in its equations are. That has this many
 /// more rows to happen in, and half of the window.
 constexpr std::uint64_t kLeastGraceRows = 256;
-/// Writing rows again from the cache costs many times what a running sum does. So this few losses in a class
-/// are left to the running sums, while they are new.
-constexpr std::size_t kFewLosses = 2;
-/// A few pages that the cache has let go are solved for again. More are the start of a run, which would grow
-/// faster than sums come, and spoil the equations that they entered.
-constexpr std::size_t most_gone(std::size_t sums) { return std::max<std::size_t>(sums / 8, 6); }
 /// A row counts as lost once about this many of its class have followed it, until it is solved for after all.
 constexpr std::uint32_t kRowsForRepair = 200;
+/// Having a long sum's rows again costs many times what a running sum does. So this few losses in each class
+/// are left to the short sums, until so many rows of each have followed.
+constexpr std::size_t kFewLosses = 3;
+constexpr std::uint64_t kRowsForShortSums = 120;
+/// A few rows that the cache has let go are solved for again. A sum with more would cost more than it gave.
+constexpr std::size_t kMostGoneRows = 4;
+
+/// One row is probed for each so many that air, and so many probes are remembered.
+constexpr std::uint64_t kRowsForEachProbe = 64;
+constexpr double kProbesRemembered = 200;
+/// A long sum has some hundreds of rows, so with this share of them gone most sums are spoilt.
+constexpr double kMostGoneShare = 0.01;
 
 std::uint64_t before(std::uint64_t row, std::uint64_t count) { return row - std::min(row, count); }
 
 }  // namespace
 
-void LaneDecoder::follow(const wire::ManifestFrame::Window& window, std::uint64_t end, Instant now) {
-  if (end < rows_.end()) return;
-  const bool is_first = std::exchange(window_, window).rows == 0;
-  probed_ = false;
+void LaneDecoder::count_losses(const wire::LaneWindow& window, std::uint64_t end) {
   // What a fade took is counted at its end, so that it is not taken for loss that came later. The rows just
   // after a long one, or after power-on, are not counted, since no sum that starts before them is of use.
+  const bool is_first = window_.reach == 0;
   const std::uint64_t skipped = before(window.next_row, rows_.end());
   const std::uint32_t mending =
-      std::min(window.rows, std::max(window.rows / 6, kRowsForRepair * window.classes));
+      std::min(window.reach, std::max(window.rows / 6, kRowsForRepair * window.classes()));
   if (!is_first) rows_.count_to(skipped > 0 ? end : before(window.next_row, mending));
-  if (is_first || skipped * 2 > std::size_t{window.sums} * window.classes) rows_.count_from(end + mending);
+  if (is_first || skipped * 2 > std::size_t{window.sums} * window.classes()) rows_.count_from(end + mending);
+  // A fade that is past mending says nothing of the weather after it.
+  if (skipped > std::size_t{window.sums} * window.classes()) passed_ += skipped;
+}
+
+void LaneDecoder::follow(const wire::LaneWindow& window, std::uint64_t end, const Room& room,
+                         const RecallPage& recall) {
+  if (end < rows_.end()) return;
+  count_losses(window, end);
+  const bool reshaped = window.reach != window_.reach || window.spacing != window_.spacing;
+  window_ = window;
   // The last run may still be on its way.
-  const std::uint64_t start =
-      before(std::max(before(window.next_row, end - window.next_row), std::min(window.next_row, arrived_)),
-             window.rows);
+  const std::uint64_t passed =
+      std::max(before(window.next_row, end - window.next_row), std::min(window.next_row, arrived_));
+  const std::uint64_t start = before(passed, window.rows);
   const std::uint64_t first = before(start, window.rows / 2 + kLeastGraceRows);
-  forget_before(first);
-  running_.forget_before(start);
-  rows_.advance(first, start, end, now);
+  const std::uint64_t from = std::max(rows_.end(), start);
+  copies_window_ = window_bytes() <= room.copies;
+  const std::uint64_t for_extra_sums =
+      std::min<std::uint64_t>(LaneSum::kExtraReach, room.copies / rows_.row_bytes());
+  rows_.keep_copies_of(copies_window_ ? UINT64_MAX : of_pages_ ? 0 : for_extra_sums);
+  // With room to spare, copies serve late sums for as long as a cache could.
+  rows_.advance(first, before(end, first) * rows_.row_bytes() < room.copies ? first : start, end);
   first_missing_ = std::max(first_missing_, start);
-  while (first_missing_ < end && rows_.state(first_missing_) != State::kMissing) ++first_missing_;
+  give_up_before(first);
+  judge_losses(passed);
+
+  // Only a late packet could still bring one that ends before the last run.
+  const std::uint64_t late = before(passed, std::max(end - window.next_row, kLeastGraceRows));
+  running_.drop_if([&](const LaneSum& sum) {
+    const bool is_void = reshaped && sum.end() > window.next_row &&
+                         (sum.end() % window.spacing != 0 || sum != LaneSum(window, sum.end(), 1));
+    return sum.end() < late || sum.first() < given_up_ || is_void;
+  });
+  for (std::uint64_t row = window.next_row; of_pages_ && row < end; row += kRowsForEachProbe)
+    probe(before(passed, scramble(row, 0) % (window.rows + 1)), recall);
+  if (window.reach * rows_.row_bytes() > room.copies) start_running(from, room);
 }
 
-void LaneDecoder::expect(const RowSum& sum, std::uint16_t successor, const RecallPage& recall) {
-  running_.close(sum);
-  if (successor == 0) return;
-  const std::uint64_t end = sum.window.end / rows_.row_bytes();
-  // One row of each run shows whether those of a short sum can be had again.
-  const std::uint64_t first = std::max(sum.window.first_row, before(end, window_.rows / 4));
-  if (rows_.state(first) == State::kThere && !std::exchange(probed_, true) &&
-      rows_.read(first, recall).empty())
-    running_until_ = end + window_.rows;
-  // Half of them are enough for the usual loss.
-  const bool its_turn = !passed_over_.flip(sum.row_class)[sum.row_class];
-  if (end < running_until_ || (rows_.lending() && sum.window.classes > 1 && its_turn))
-    running_.open(lane_sum(sum.packet + successor, sum.window.classes, end, end, rows_.row_bytes()));
+bool LaneDecoder::is_overwhelmed() const {
+  return (lately_aired_ - lately_came_) * window_.reach > lately_aired_ * window_.sums * window_.classes();
 }
 
-void LaneDecoder::forget_before(std::uint64_t row) {
+void LaneDecoder::judge_losses(std::uint64_t passed) {
+  // It remembers a window and a half. One that it has room to copy is little work, however much is missing.
+  const std::size_t mendable = std::size_t{window_.sums} * window_.classes() * 3 / 2;
+  if (!copies_window_ && rows_.missing() > mendable && rows_.missing(given_up_, passed) > mendable)
+    give_up_before(passed);
+  const auto aired = static_cast<double>(before(passed, std::exchange(passed_, std::max(passed_, passed))));
+  const double kept = std::exp(-aired / (window_.reach * 1.5 + kLeastGraceRows));
+  lately_aired_ = (lately_aired_ + aired) * kept;
+  lately_came_ *= kept;
+}
+
+void LaneDecoder::give_up_before(std::uint64_t row) {
+  given_up_ = std::max(given_up_, row);
+  first_missing_ = std::max(first_missing_, row);
   for (auto& [name, system] : systems_) system.forget_before(row);
   std::erase_if(systems_, [](const auto& system) { return system.second.equations() == 0; });
 }
 
-void LaneDecoder::keep(std::uint64_t row, Bytes bytes, const FrameSink& sink) {
-  if (rows_.state(row) == State::kMissing) running_.add(row, bytes);
+void LaneDecoder::probe(std::uint64_t row, const RecallPage& recall) {
+  if (row < given_up_ || rows_.state(row) == State::kMissing) return;
+  const bool is_gone = rows_.state(row) != State::kThere || rows_.read(row, recall).empty();
+  gone_share_ += ((is_gone ? 1 : 0) - gone_share_) / kProbesRemembered;
+}
+
+void LaneDecoder::start_running(std::uint64_t from, const Room& room) {
+  const bool runs_long = room.running_long > 0 && (!of_pages_ || gone_share_ > kMostGoneShare);
+  // If they do not all fit, those that do are spread evenly.
+  const std::size_t all_long = window_.reach / window_.spacing * running_.bytes_for_each() *
+                               (LaneSum::kSumsForEachShort - 1) / LaneSum::kSumsForEachShort;
+  const auto has_room = [&](const LaneSum& sum) {
+    return running_.memory_bytes() < room.running &&
+           (sum.is_short() || (runs_long && scramble(sum.end(), 0) % (all_long + 1) < room.running_long));
+  };
+  const std::uint32_t reach =
+      runs_long ? window_.reach : std::min(window_.reach, LaneSum::kShortReach << window_.class_bits);
+  for (std::uint64_t end = (from / window_.spacing + 1) * window_.spacing; end < rows_.end() + reach;
+       end += window_.spacing) {
+    const LaneSum sum(window_, end, 1);
+    if (sum.first() >= from && sum.first() < rows_.end() && has_room(sum)) running_.open(sum);
+  }
+}
+
+void LaneDecoder::keep(std::uint64_t row, ByteView bytes, const FrameSink& sink) {
+  const bool is_new = rows_.state(row) == State::kMissing;
+  const ByteView whole = rows_.add(row, bytes);
+  if (is_new) running_.add(row, whole);
   // It may have been late, or be in systems from before and after a change of classes.
   const auto involves = [&](const auto& system) { return system.second.involves(row); };
-  const Bytes copy = std::ranges::any_of(systems_, involves) ? bytes : Bytes();
-  rows_.add(row, std::move(bytes), sink);
+  const Bytes copy = std::ranges::any_of(systems_, involves) ? Bytes(whole.begin(), whole.end()) : Bytes();
+  rows_.give_frames(row, sink);
   for (auto& system : systems_) {
     if (!copy.empty() && involves(system))
-      solve(system.second, std::array{LinearSystem::Term{{row, copy.size()}, 1}}, copy, sink);
+      solve(system.second, std::array{LinearSystem::Term{{row}, 1}}, copy, sink);
   }
 }
 
 void LaneDecoder::take_row(std::uint64_t row, ByteView bytes, const FrameSink& sink) {
+  if (bytes.size() > rows_.row_bytes() || row >= rows_.end() || rows_.state(row) != State::kMissing) return;
   arrived_ = std::max(arrived_, row);
-  if (bytes.size() > rows_.row_bytes() || rows_.state(row) != State::kMissing) return;
-  Bytes whole(bytes.begin(), bytes.end());
-  whole.resize(rows_.row_bytes(), wire::kPadding);
-  keep(row, std::move(whole), sink);
+  ++lately_came_;
+  keep(row, bytes, sink);
 }
 
 void LaneDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum,
                         const FrameSink& sink) {
   for (auto& [unknown, bytes] : system.add(terms, std::move(sum))) {
     if (rows_.state(unknown.row) == State::kThere) continue;
+    if (const wire::Checksum solved = read_check(bytes); write_check(unknown.row, bytes) != solved) {
+      // One end has a fault. The row stays missing, and later sums may still give it.
+      ++rows_refused_;
+      continue;
+    }
     if (rows_.state(unknown.row) == State::kMissing) ++rows_recovered_;
-    keep(unknown.row, std::move(bytes), sink);
+    keep(unknown.row, ByteView(bytes).first(rows_.row_bytes()), sink);
   }
 }
 
-bool LaneDecoder::is_worth_using(const RowSum& sum, bool running) const {
-  const std::uint64_t end = sum.window.end / rows_.row_bytes();
-  const std::uint64_t from = std::max(sum.window.first_row, first_missing_);
-  std::size_t missing = 0;
-  std::uint64_t oldest = end;
-  for (std::uint64_t row = first_of_class(from, sum.row_class, sum.window.classes);
-       row < end && missing <= window_.sums; row += sum.window.classes) {
-    if (rows_.state(row) == State::kMissing && missing++ == 0) oldest = row;
-  }
-  // With one class the lane is slow, so that the work is little and the wait would be long.
-  const bool can_wait = !running && rows_.lending() && sum.window.classes > 1 && missing <= kFewLosses &&
-                        end - oldest < std::uint64_t{kRowsForRepair} / 2 * sum.window.classes;
-  return missing > 0 && missing <= window_.sums && !can_wait;
+bool LaneDecoder::can_wait() const {
+  // In a slow lane the work is little and the wait would be long.
+  return !copies_window_ && window_.class_bits > 0 && running_.memory_bytes() > 0 &&
+         before(arrived_, first_missing_) < kRowsForShortSums << window_.class_bits &&
+         rows_.missing(first_missing_, arrived_ + 1) <= kFewLosses << window_.class_bits;
 }
 
-void LaneDecoder::take_sum(const RowSum& sum, ByteView bytes, const FrameSink& sink) {
+bool LaneDecoder::wants(const LaneSum& sum) {
+  while (first_missing_ < rows_.end() && rows_.state(first_missing_) != State::kMissing) ++first_missing_;
+  if (sum.first() < given_up_ || sum.end() > rows_.end() || first_missing_ >= sum.end()) return false;
+  bool lacks_any = false;
+  sum.each_term(first_missing_,
+                [&](std::uint64_t row, std::uint8_t) { lacks_any |= rows_.state(row) == State::kMissing; });
+  return lacks_any;
+}
+
+void LaneDecoder::take_sum(const LaneSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink) {
   std::optional<Bytes> running = running_.take(sum);
-  // Of the rows before the first, it is not known which have been added.
-  if (sum.window.first_row < rows_.first()) running.reset();
-  if (bytes.size() != rows_.row_bytes() || !is_worth_using(sum, running.has_value())) return;
-  Bytes rest(bytes.begin(), bytes.end());
+  if (bytes.size() != rows_.row_bytes() || (!running && can_wait()) || !wants(sum)) return;
+  Bytes rest;
+  rest.reserve(bytes.size() + kCheckBytes);
+  Writer(rest).raw(bytes);
+  Writer(rest).fixed(checks);
   if (running) wire::add_multiple(1, *running, rest);
   std::vector<LinearSystem::Term> terms;
   std::size_t gone = 0;
-  for (std::uint64_t row = first_of_class(sum.window.first_row, sum.row_class, sum.window.classes);
-       row * bytes.size() < sum.window.end; row += sum.window.classes) {
-    if (running && rows_.state(row) != State::kMissing) continue;
+  sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
+    if (rows_.state(row) == State::kMissing) return terms.push_back({{row}, factor});
+    if (running || gone > kMostGoneRows) return;
     const ByteView known = rows_.state(row) == State::kThere ? rows_.read(row, sink.recall) : ByteView();
-    wire::add_multiple(coefficient(sum.packet, row), known, rest);
-    if (known.empty()) terms.push_back({{row, bytes.size()}, coefficient(sum.packet, row)});
-    if (rows_.state(row) != State::kUnwanted) continue;
-    running_until_ = rows_.end() + window_.rows;
-    if (++gone > most_gone(window_.sums)) return;
-  }
-  solve(systems_[{sum.window.classes, sum.row_class}], terms, std::move(rest), sink);
+    if (!known.empty()) return wire::add_multiple(factor, known, rest);
+    terms.push_back({{row}, factor});
+    ++gone;
+  });
+  if (gone <= kMostGoneRows)
+    solve(systems_[{sum.class_bits(), sum.row_class()}], terms, std::move(rest), sink);
+}
+
+void LaneDecoder::add_to(wire::ReceiverCounters& counters) const {
+  counters.bulk_bytes += rows_.bytes_counted();
+  counters.bulk_bytes_lost += rows_.bytes_lost();
+  counters.rows_recovered += rows_recovered_;
+  counters.rows_refused += rows_refused_;
 }
 
 std::size_t LaneDecoder::equation_bytes() const {
@@ -138,24 +210,31 @@ std::size_t LaneDecoder::equation_bytes() const {
   return bytes;
 }
 
-void LaneDecoder::add_to(wire::ReceiverCounters& counters) const {
-  counters.bulk_bytes += rows_.bytes_counted();
-  counters.bulk_bytes_lost += rows_.bytes_lost();
-  counters.rows_recovered += rows_recovered_;
+std::size_t LaneDecoder::solving_bytes() const { return rows_.copy_bytes() + equation_bytes(); }
+
+std::size_t LaneDecoder::memory_bytes() const {
+  return rows_.memory_bytes() + equation_bytes() + running_.memory_bytes();
 }
 
-bool LaneDecoder::is_overwhelmed() const {
-  return rows_.missing(before(arrived_, window_.rows), arrived_) >
-         std::size_t{window_.sums} * window_.classes;
+void LaneDecoder::give_up_beyond(std::size_t bytes) {
+  if (solving_bytes() > bytes) drop_given_up();
+  for (std::uint64_t kept = before(arrived_, given_up_); kept > 0 && solving_bytes() > bytes;) {
+    kept = kept * 3 / 4;
+    give_up_before(arrived_ - kept);
+    drop_given_up();
+  }
 }
 
-void LaneDecoder::shed(std::size_t bytes) {
-  // Running sums mend the most for their memory.
-  if (running_.memory_bytes() > bytes) running_.forget_before(UINT64_MAX);
-  bytes -= running_.memory_bytes();
-  for (std::uint64_t kept = window_.rows; equation_bytes() > bytes / 4 * 3; kept = kept * 3 / 4)
-    forget_before(before(rows_.end(), kept));
-  rows_.shed(bytes - equation_bytes());
+void LaneDecoder::stop_running_beyond(std::size_t bytes) {
+  if (running_bytes() > bytes) running_.drop_if([](const LaneSum& sum) { return !sum.is_short(); });
+  if (running_bytes() > bytes) running_.drop_if([](const LaneSum&) { return true; });
+}
+
+void LaneDecoder::forget_the_past() {
+  stop_running_beyond(0);
+  give_up_before(arrived_);
+  rows_.advance(given_up_, given_up_, rows_.end());
+  rows_.forget_the_past();
 }
 
 }  // namespace kestrel::repair

@@ -1,8 +1,6 @@
 // Solves for the rows that one lane has lost.
 #pragma once
 
-#include <bitset>
-
 #include "format/repair/lane_rows.h"
 #include "format/repair/linear_system.h"
 #include "format/repair/running_sums.h"
@@ -10,56 +8,89 @@
 
 namespace kestrel::repair {
 
-/// It is given only rows and sums that are vouched for.
+/// It is given only rows and sums that are vouched for, and checks each row that it solves for.
+///
+/// To use a sum, it takes out the rows that it has. It keeps copies of them if the window is small. Otherwise
+/// it adds up the short sums as their rows pass, which mends the usual loss. For a long sum it has the rows
+/// again from the cache, and where the cache does not keep them it adds up long sums too.
 class LaneDecoder {
  public:
-  LaneDecoder(std::size_t row_bytes, std::uint64_t next_row)
-      : rows_(row_bytes, next_row), running_(row_bytes) {}
+  /// What it may take for the coming run, besides that for solving.
+  struct Room {
+    std::size_t copies = 0;
+    std::size_t running = 0;
+    std::size_t running_long = 0;  ///< Of that, for long sums.
+  };
+
+  /// `of_pages` says that the cache usually keeps the lane's frames.
+  LaneDecoder(std::size_t row_bytes, std::uint64_t next_row, bool of_pages)
+      : rows_(row_bytes, next_row),
+        running_(row_bytes + kCheckBytes),
+        of_pages_(of_pages),
+        given_up_(next_row),
+        passed_(next_row) {}
 
   /// Takes a manifest's word on the lane, whose rows in that run go up to `end`.
-  void follow(const wire::ManifestFrame::Window& window, std::uint64_t end, Instant now);
-  /// Takes its word on a sum, and on the later one that is to start where this ends.
-  void expect(const RowSum& sum, std::uint16_t successor, const RecallPage& recall);
+  void follow(const wire::LaneWindow& window, std::uint64_t end, const Room& room, const RecallPage& recall);
   void take_row(std::uint64_t row, ByteView bytes, const FrameSink& sink);
-  void take_sum(const RowSum& sum, ByteView bytes, const FrameSink& sink);
+  /// Whether the sum could be of use, so that it is worth checking.
+  [[nodiscard]] bool wants(const LaneSum& sum);
+  void take_sum(const LaneSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink);
 
   void add_to(wire::ReceiverCounters& counters) const;
-  [[nodiscard]] std::size_t window_bytes() const { return window_.rows * rows_.row_bytes(); }
-  void set_lending(bool lending) { rows_.set_lending(lending); }
-  /// Whether more of the window is missing than its sums can mend.
+  /// Whether rows have lately been lost faster than sums come.
   [[nodiscard]] bool is_overwhelmed() const;
-  /// Gives up on the oldest rows, until copies of rows, equations and running sums take at most `bytes`.
-  void shed(std::size_t bytes);
+  /// Lets go of what it keeps of rows that it has given up on. Only a slower line could still complete their
+  /// frames.
+  void drop_given_up() { rows_.drop_copies_before(given_up_); }
+  /// Gives up on the oldest rows, until copies of rows and equations take at most `bytes`.
+  void give_up_beyond(std::size_t bytes);
+  /// Drops long running sums and then short ones, until they take at most `bytes`.
+  void stop_running_beyond(std::size_t bytes);
+  /// Keeps nothing for repair, and only the frame that is arriving.
+  void forget_the_past();
   void drop_arriving_frame() { rows_.drop_arriving_frame(); }
+
+  /// The copies that it keeps whether or not anything is lost.
+  [[nodiscard]] std::size_t window_copy_bytes() const { return copies_window_ ? window_bytes() * 3 / 2 : 0; }
   [[nodiscard]] std::size_t running_bytes() const { return running_.memory_bytes(); }
-  [[nodiscard]] std::size_t sheddable_bytes() const {
-    return rows_.copy_bytes() + equation_bytes() + running_.memory_bytes();
-  }
-  [[nodiscard]] std::size_t memory_bytes() const {
-    return rows_.memory_bytes() + equation_bytes() + running_.memory_bytes();
-  }
+  [[nodiscard]] std::size_t solving_bytes() const;
+  [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  /// Whether a sum has a missing row, and few enough unknowns ever to be solved.
-  [[nodiscard]] bool is_worth_using(const RowSum& sum, bool running) const;
-  void keep(std::uint64_t row, Bytes bytes, const FrameSink& sink);
+  [[nodiscard]] std::size_t window_bytes() const { return window_.rows * rows_.row_bytes(); }
+  [[nodiscard]] std::size_t equation_bytes() const;
+  /// Sums that start before the row are of no use from now on.
+  void give_up_before(std::uint64_t row);
+  /// Counts the rows up to `passed` as aired, and gives up on them if too many are missing.
+  void judge_losses(std::uint64_t passed);
+  void count_losses(const wire::LaneWindow& window, std::uint64_t end);
+  /// Tries whether the cache gives back a row.
+  void probe(std::uint64_t row, const RecallPage& recall);
+  /// Opens the sums that start among the rows from `from` on.
+  void start_running(std::uint64_t from, const Room& room);
+  /// Whether short sums will soon mend all that a long one could.
+  [[nodiscard]] bool can_wait() const;
+  void keep(std::uint64_t row, ByteView bytes, const FrameSink& sink);
   void solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum,
              const FrameSink& sink);
-  void forget_before(std::uint64_t row);
-  [[nodiscard]] std::size_t equation_bytes() const;
 
   LaneRows rows_;
   RunningSums running_;
-  std::uint64_t running_until_ =
-      0;  ///< All foretold sums are kept running up to this row, since rows have lately been gone.
-  bool probed_ = false;  ///< In this run.
-  wire::ManifestFrame::Window window_;
+  bool of_pages_;
+  wire::LaneWindow window_;
+  bool copies_window_ = false;
   std::map<std::pair<std::uint8_t, std::uint8_t>, LinearSystem>
-      systems_;                         ///< By count of classes, and class.
-  std::uint64_t arrived_ = 0;           ///< The highest row that has come.
-  std::uint64_t first_missing_ = 0;     ///< No earlier row of the window is.
-  std::bitset<UINT8_MAX> passed_over_;  ///< By class: the last sum that was foretold is not kept running.
+      systems_;                      ///< By bits of the class, and class.
+  std::uint64_t arrived_ = 0;        ///< The highest row that has come.
+  std::uint64_t given_up_;           ///< No earlier row is solved for.
+  std::uint64_t first_missing_ = 0;  ///< No earlier row is, from that one on and within the window.
+  double lately_aired_ = 0;          ///< Rows, fading with each one that airs.
+  double lately_came_ = 0;
+  std::uint64_t passed_;   ///< The rows before it are counted there.
+  double gone_share_ = 0;  ///< Of the rows that were lately probed.
   std::uint64_t rows_recovered_ = 0;
+  std::uint64_t rows_refused_ = 0;
 };
 
 }  // namespace kestrel::repair

@@ -5,17 +5,14 @@
 namespace kestrel::repair {
 namespace {
 
-/// A row that has left the window waits this long for its neighbours, which a slower line may bring.
-constexpr Duration kLongestWait = std::chrono::seconds(2);
 /// A frame's kind and length.
 constexpr std::size_t kMostPrefixBytes = 4;
 constexpr std::size_t kUsualFrameRows = 8;
+constexpr std::size_t kMostSpares = 4;
 
 constexpr auto kMissing = static_cast<wire::Checksum>(LaneRows::State::kMissing);
 constexpr auto kUnwanted = static_cast<wire::Checksum>(LaneRows::State::kUnwanted);
-constexpr auto kLeastCheck = static_cast<wire::Checksum>(LaneRows::State::kThere);
-
-wire::Checksum check_of(ByteView row) { return std::max(wire::checksum_of(row), kLeastCheck); }
+static_assert(kLeastCheck == static_cast<wire::Checksum>(LaneRows::State::kThere));
 
 }  // namespace
 
@@ -28,31 +25,38 @@ std::size_t LaneRows::missing(std::uint64_t from, std::uint64_t to) const {
   const auto at = [this](std::uint64_t row) {
     return checks_.begin() + static_cast<std::ptrdiff_t>(std::clamp(row, first_, end()) - first_);
   };
-  return std::count(at(from), at(to), kMissing);
+  return std::count(at(from), at(std::max(from, to)), kMissing);
 }
 
-void LaneRows::advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end, Instant now) {
-  now_ = now;
+void LaneRows::advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end) {
   if (scratch_.capacity() > kUsualFrameRows * row_bytes_) scratch_ = Bytes();
   if (first > first_) {
+    missing_ -= missing(first_, first);
     checks_.erase(checks_.begin(),
                   checks_.begin() + static_cast<std::ptrdiff_t>(std::min(first - first_, checks_.size())));
     first_ = first;
   }
-  if (end > this->end()) checks_.resize(end - first_, kMissing);
+  if (end > this->end()) {
+    missing_ += end - this->end();
+    checks_.resize(end - first_, kMissing);
+  }
   const std::uint64_t start = window_start * frame_bytes_in_row();
   loans_.forget_before(start - std::min<std::uint64_t>(start, kMaxFrameBytes));
-  const std::uint64_t arriving = arriving_from();
-  for (auto copy = copies_.begin();
-       copy != copies_.end() && copy->first < std::min(window_start, arriving);) {
-    const bool waits = copy->second.unspent > 0 && now - copy->second.since < kLongestWait;
-    copy = waits ? std::next(copy) : drop(copy);
-  }
+  drop_copies_before(first);
+  // The rows around a hole stay while it may yet be solved.
+  for (auto copy = copies_.begin(); copy != copies_.end();)
+    copy = copy->first < window_start && copy->second.unspent == 0 ? drop(copy) : review(copy);
+}
+
+LaneRows::Copies::iterator LaneRows::review(Copies::iterator copy) {
+  return copy->second.unspent == 0 && newest_ - copy->first >= kept_rows_ ? drop(copy) : std::next(copy);
 }
 
 LaneRows::Copies::iterator LaneRows::drop(Copies::iterator copy) {
   if (copy->first >= counted_) bytes_lost_ += static_cast<std::int64_t>(copy->second.unspent);
-  return copies_.erase(copy);
+  if (spares_.size() >= kMostSpares) return copies_.erase(copy);
+  spares_.push_back(copies_.extract(copy++));
+  return copy;
 }
 
 void LaneRows::count_to(std::uint64_t due) {
@@ -66,11 +70,6 @@ void LaneRows::count_to(std::uint64_t due) {
   bytes_lost_ += static_cast<std::int64_t>(lost);
 }
 
-void LaneRows::set_lending(bool lending) {
-  if (!std::exchange(lending_, lending) && lending)
-    std::erase_if(copies_, [](const auto& copy) { return copy.second.unspent == 0; });
-}
-
 std::uint64_t LaneRows::arriving_from() const {
   std::uint64_t from = end();
   for (auto copy = copies_.rbegin();
@@ -81,16 +80,22 @@ std::uint64_t LaneRows::arriving_from() const {
   return from;
 }
 
-void LaneRows::shed(std::size_t bytes) {
-  const std::uint64_t arriving = arriving_from();
-  while (copy_bytes() > bytes && copies_.begin()->first < arriving) drop(copies_.begin());
-  if (bytes > 0) return;
+void LaneRows::drop_copies_before(std::uint64_t row) {
+  if (copies_.empty() || copies_.begin()->first >= row) return;
+  row = std::min(row, arriving_from());
+  while (copies_.begin()->first < row) drop(copies_.begin());
+}
+
+void LaneRows::forget_the_past() {
+  drop_copies_before(end());
   loans_.forget_before(end() * frame_bytes_in_row());
+  spares_.clear();
   scratch_ = Bytes();
 }
 
 void LaneRows::drop_arriving_frame() {
   for (auto copy = copies_.lower_bound(arriving_from()); copy != copies_.end();) copy = drop(copy);
+  spares_.clear();
 }
 
 ByteView LaneRows::gather(std::uint64_t offset, std::size_t size) {
@@ -127,11 +132,11 @@ void LaneRows::spend(std::uint64_t offset, std::size_t size) {
     copy->second.unspent -= spent;
     if (copy->first >= counted_from_ && copy->first < counted_)
       bytes_lost_ -= static_cast<std::int64_t>(spent);
-    copy = lending_ && copy->second.unspent == 0 ? copies_.erase(copy) : std::next(copy);
+    copy = review(copy);
   }
 }
 
-void LaneRows::give_frames(std::uint64_t offset, std::uint64_t row, const FrameSink& sink) {
+void LaneRows::give_frames_from(std::uint64_t offset, std::uint64_t row, const FrameSink& sink) {
   const std::size_t width = frame_bytes_in_row();
   while (offset < (row + 1) * width) {
     const std::optional<std::size_t> size = size_at(offset);
@@ -147,11 +152,26 @@ void LaneRows::give_frames(std::uint64_t offset, std::uint64_t row, const FrameS
   }
 }
 
-void LaneRows::add(std::uint64_t row, Bytes bytes, const FrameSink& sink) {
-  if (row < first_ || row >= end() || bytes.size() != row_bytes_) return;
-  checks_[row - first_] = check_of(bytes);
-  auto [copy, is_new] = copies_.try_emplace(row, Copy{std::move(bytes), frame_bytes_in_row(), now_});
-  if (!is_new) return;
+ByteView LaneRows::add(std::uint64_t row, ByteView bytes) {
+  newest_ = std::max(newest_, row);
+  auto copy = kept_rows_ > 0 && row >= kept_rows_ ? copies_.find(row - kept_rows_) : copies_.end();
+  if (copy != copies_.end()) review(copy);
+  if (spares_.empty()) {
+    copy = copies_.emplace_hint(copies_.end(), row, Copy{Bytes(row_bytes_ + kCheckBytes)});
+  } else {
+    spares_.back().key() = row;
+    copy = copies_.insert(copies_.end(), std::move(spares_.back()));
+    spares_.pop_back();
+  }
+  Bytes& whole = copy->second.bytes;
+  std::fill(std::copy(bytes.begin(), bytes.end(), whole.begin()), whole.end(), wire::kPadding);
+  copy->second.unspent = frame_bytes_in_row();
+  if (std::exchange(checks_[row - first_], write_check(row, whole)) == kMissing) --missing_;
+  return whole;
+}
+
+void LaneRows::give_frames(std::uint64_t row, const FrameSink& sink) {
+  auto copy = copies_.find(row);
   const std::size_t first = copy->second.first_frame();
   // The frame that runs into this row begins in the nearest earlier row in which any does.
   std::optional<std::uint64_t> from;
@@ -161,14 +181,14 @@ void LaneRows::add(std::uint64_t row, Bytes bytes, const FrameSink& sink) {
       from = copy->first * frame_bytes_in_row() + copy->second.first_frame();
   }
   if (from || first < frame_bytes_in_row())
-    give_frames(from.value_or(row * frame_bytes_in_row() + first), row, sink);
+    give_frames_from(from.value_or(row * frame_bytes_in_row() + first), row, sink);
 }
 
 ByteView LaneRows::read(std::uint64_t row, const RecallPage& recall) {
   if (const auto copy = copies_.find(row); copy != copies_.end()) return copy->second.bytes;
-  scratch_.resize(row_bytes_);
-  if (recall) loans_.write_row(row * frame_bytes_in_row(), recall, scratch_);
-  if (recall && check_of(scratch_) == checks_[row - first_]) return scratch_;
+  scratch_.resize(row_bytes_ + kCheckBytes);
+  if (recall) loans_.write_row(row * frame_bytes_in_row(), recall, std::span(scratch_).first(row_bytes_));
+  if (recall && write_check(row, scratch_) == checks_[row - first_]) return scratch_;
   checks_[row - first_] = kUnwanted;
   return {};
 }

@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "format/repair/lane_code.h"
 #include "format/repair/page_loans.h"
-#include "format/wire/checksum.h"
 
 namespace kestrel::repair {
 
@@ -15,7 +15,7 @@ struct FrameSink {
 };
 
 /// It keeps a copy of a row until all of its frames have been given out. After that it can lend them to the
-/// cache, and keep only a checksum, by which it knows whether the cache has given back the same bytes.
+/// cache, and keep only its check, by which it knows whether the cache has given back the same bytes.
 class LaneRows {
  public:
   enum class State : std::uint8_t {
@@ -33,16 +33,20 @@ class LaneRows {
   [[nodiscard]] State state(std::uint64_t row) const;
   /// How many are, from one row up to another.
   [[nodiscard]] std::size_t missing(std::uint64_t from, std::uint64_t to) const;
+  [[nodiscard]] std::size_t missing() const { return missing_; }
 
   /// Rows up to `end` have aired, and sums reach back to `window_start`. Nothing before `first` is of use
   /// now.
-  void advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end, Instant now);
-  /// From now on, the rows in the window are lent or else kept.
-  void set_lending(bool lending);
-  [[nodiscard]] bool lending() const { return lending_; }
-  /// Takes a row that is vouched for, and gives out the frames that it completes.
-  void add(std::uint64_t row, Bytes bytes, const FrameSink& sink);
-  /// A row that is there. It is empty if the row turns out not to be. Good until the next call.
+  void advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end);
+  /// From now on it keeps copies of only so many of the newest rows, besides those with frames to give out.
+  void keep_copies_of(std::uint64_t rows) { kept_rows_ = rows; }
+  /// Takes a row that is vouched for and not there, which may lack its padding. Gives it back whole with its
+  /// check, until the next call, which must be give_frames().
+  ByteView add(std::uint64_t row, ByteView bytes);
+  /// Gives out the frames that a new row completes.
+  void give_frames(std::uint64_t row, const FrameSink& sink);
+  /// A row that is there, with its check. It is empty if the row turns out not to be. Good until the next
+  /// call.
   ByteView read(std::uint64_t row, const RecallPage& recall);
 
   void count_from(std::uint64_t row) { counted_from_ = counted_ = std::max(counted_, row); }
@@ -51,29 +55,32 @@ class LaneRows {
   [[nodiscard]] std::int64_t bytes_counted() const { return bytes_counted_; }
   [[nodiscard]] std::int64_t bytes_lost() const { return bytes_lost_; }
 
-  /// Lets the oldest copies go until they take at most `bytes`, but not those of the frame that is arriving.
-  /// With no bytes to spare it forgets its loans too.
-  void shed(std::size_t bytes);
+  /// Lets the copies before a row go, but not those of the frame that is arriving.
+  void drop_copies_before(std::uint64_t row);
+  /// Keeps nothing but that frame, and knows of no row before it.
+  void forget_the_past();
   void drop_arriving_frame();
-  [[nodiscard]] std::size_t copy_bytes() const { return copies_.size() * (row_bytes_ + kBytesPerCopy); }
+  [[nodiscard]] std::size_t copy_bytes() const { return copies_.size() * bytes_for_copy(); }
   [[nodiscard]] std::size_t memory_bytes() const {
-    return copy_bytes() + checks_.size() * sizeof(wire::Checksum) + loans_.memory_bytes() +
-           scratch_.capacity();
+    return copy_bytes() + spares_.size() * bytes_for_copy() + checks_.size() * sizeof(wire::Checksum) +
+           loans_.memory_bytes() + scratch_.capacity();
   }
 
  private:
   static constexpr std::size_t kBytesPerCopy = 112;
   struct Copy {
-    Bytes bytes;
+    Bytes bytes;              ///< With its check.
     std::size_t unspent = 0;  ///< Of its frames' bytes, those that have not been given out.
-    Instant since;
 
     [[nodiscard]] wire::FirstFrame first_frame() const { return Reader(bytes).fixed<wire::FirstFrame>(); }
-    [[nodiscard]] ByteView frames() const { return ByteView(bytes).subspan(sizeof(wire::FirstFrame)); }
+    [[nodiscard]] ByteView frames() const {
+      return ByteView(bytes).first(bytes.size() - kCheckBytes).subspan(sizeof(wire::FirstFrame));
+    }
   };
   using Copies = std::map<std::uint64_t, Copy>;
 
   [[nodiscard]] std::size_t frame_bytes_in_row() const { return row_bytes_ - sizeof(wire::FirstFrame); }
+  [[nodiscard]] std::size_t bytes_for_copy() const { return row_bytes_ + kBytesPerCopy; }
   /// The first row of the frame that is still arriving.
   [[nodiscard]] std::uint64_t arriving_from() const;
   /// Up to `size` bytes from an offset, as far as the copies go on.
@@ -81,7 +88,9 @@ class LaneRows {
   /// The size of the frame or the padding at an offset, if enough is there to tell.
   std::optional<std::size_t> size_at(std::uint64_t offset);
   /// Gives out the frames from `offset` on that have bytes in `row` and are whole.
-  void give_frames(std::uint64_t offset, std::uint64_t row, const FrameSink& sink);
+  void give_frames_from(std::uint64_t offset, std::uint64_t row, const FrameSink& sink);
+  /// Drops it if it is of no more use, and gives the next.
+  Copies::iterator review(Copies::iterator copy);
   Copies::iterator drop(Copies::iterator copy);
   void spend(std::uint64_t offset, std::size_t size);
 
@@ -89,14 +98,17 @@ class LaneRows {
   std::uint64_t first_;
   std::deque<wire::Checksum>
       checks_;  ///< From that row on. The two lowest values stand for the other states.
+  std::size_t missing_ = 0;
   Copies copies_;
+  std::vector<Copies::node_type>
+      spares_;  ///< A few copies that are done with, so that a row allocates nothing.
   PageLoans loans_;
-  bool lending_ = false;
+  std::uint64_t kept_rows_ = 0;
+  std::uint64_t newest_ = 0;  ///< Of the rows that have been added.
   std::uint64_t counted_from_ = 0;
   std::uint64_t counted_ = 0;
   std::int64_t bytes_counted_ = 0;
   std::int64_t bytes_lost_ = 0;
-  Instant now_;
   Bytes scratch_;
 };
 

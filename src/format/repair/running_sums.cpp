@@ -4,39 +4,30 @@
 
 namespace kestrel::repair {
 
-void RunningSums::open(const RowSum& sum) {
-  if (sum.window.first_row < end_) return;
-  if (std::exchange(classes_, sum.window.classes) != sum.window.classes) sums_.clear();
-  Running& running = sums_[{sum.row_class, sum.packet}] = {sum, Bytes(row_bytes_)};
-  running.sum.window.end = UINT64_MAX;
-}
-
-void RunningSums::close(const RowSum& sum) {
-  const auto found = sums_.find({sum.row_class, sum.packet});
-  if (found == sums_.end()) return;
-  found->second.sum.window.end = sum.window.end;
-  if (end_ * row_bytes_ > sum.window.end || found->second.sum != sum) sums_.erase(found);
+void RunningSums::open(const LaneSum& sum) {
+  if (const std::size_t classes = std::size_t{1} << sum.class_bits(); by_class_.size() != classes) {
+    by_class_.assign(classes, {});
+    count_ = 0;
+  }
+  by_class_[sum.row_class()].push_back({sum, Bytes(row_bytes_)});
+  ++count_;
 }
 
 void RunningSums::add(std::uint64_t row, ByteView bytes) {
-  end_ = std::max(end_, row + 1);
-  const auto row_class = static_cast<std::uint8_t>(row % classes_);
-  for (auto each = sums_.lower_bound({row_class, 0}); each != sums_.end() && each->first.first == row_class;
-       ++each) {
-    auto& [sum, total] = each->second;
-    if (row >= sum.window.first_row && row * row_bytes_ < sum.window.end)
-      wire::add_multiple(coefficient(sum.packet, row), bytes, total);
+  for (auto& [sum, total] : by_class_[row & (by_class_.size() - 1)]) {
+    if (const std::uint8_t factor = sum.factor_of(row); factor != 0) wire::add_multiple(factor, bytes, total);
   }
 }
 
-std::optional<Bytes> RunningSums::take(const RowSum& sum) {
-  auto found = sums_.extract({sum.row_class, sum.packet});
-  if (found.empty() || found.mapped().sum != sum) return std::nullopt;
-  return std::move(found.mapped().total);
-}
-
-void RunningSums::forget_before(std::uint64_t row) {
-  std::erase_if(sums_, [row](const auto& running) { return running.second.sum.window.first_row < row; });
+std::optional<Bytes> RunningSums::take(const LaneSum& sum) {
+  std::vector<Running>& sums = by_class_[sum.row_class() & (by_class_.size() - 1)];
+  const auto found = std::ranges::find(sums, sum, &Running::sum);
+  if (found == sums.end()) return std::nullopt;
+  std::swap(*found, sums.back());
+  Bytes total = std::move(sums.back().total);
+  sums.pop_back();
+  --count_;
+  return total;
 }
 
 }  // namespace kestrel::repair

@@ -1,43 +1,46 @@
 // Adds up a lane's rows as they pass, so that they need not be had again when their sum comes.
 #pragma once
 
-#include <map>
 #include <optional>
 
-#include "format/repair/window_code.h"
+#include "format/repair/lane_code.h"
 
 namespace kestrel::repair {
 
-/// A manifest foretells where some later sums will start. Each of those takes one row of memory, which is a
-/// small part of what its rows would.
+/// Sums come at regular places, so a terminal knows their rows beforehand. Each takes one row of memory,
+/// which is a small part of what its rows would.
 class RunningSums {
  public:
+  /// The size counts a row's check.
   explicit RunningSums(std::size_t row_bytes) : row_bytes_(row_bytes) {}
 
-  /// Call with a sum that has been foretold, whose end does not matter.
-  void open(const RowSum& sum);
-  /// Call when a manifest gives the sum itself. Later rows are no part of it.
-  void close(const RowSum& sum);
+  /// Call before any of its rows has been added.
+  void open(const LaneSum& sum);
   /// Call once with each row, in any order.
   void add(std::uint64_t row, ByteView bytes);
   /// The sum's terms from all the rows that have been added, if it has been running from its start.
-  std::optional<Bytes> take(const RowSum& sum);
-  /// Drops those that start before a row.
-  void forget_before(std::uint64_t row);
+  std::optional<Bytes> take(const LaneSum& sum);
+  template <typename Unwanted>
+  void drop_if(const Unwanted& unwanted) {
+    for (std::vector<Running>& sums : by_class_) {
+      count_ -= std::erase_if(sums, [&](const Running& running) { return unwanted(running.sum); });
+      if (sums.size() * 2 < sums.capacity()) sums.shrink_to_fit();
+    }
+  }
 
-  [[nodiscard]] std::size_t memory_bytes() const { return sums_.size() * (row_bytes_ + kBytesPerSum); }
+  [[nodiscard]] std::size_t bytes_for_each() const { return row_bytes_ + kBytesPerSum; }
+  [[nodiscard]] std::size_t memory_bytes() const { return count_ * bytes_for_each(); }
 
  private:
-  static constexpr std::size_t kBytesPerSum = 128;
+  static constexpr std::size_t kBytesPerSum = 96;
   struct Running {
-    RowSum sum;
+    LaneSum sum;
     Bytes total;
   };
 
   std::size_t row_bytes_;
-  std::uint64_t end_ = 0;                                           ///< Past every row that has been added.
-  std::uint8_t classes_ = 1;                                        ///< Of them all.
-  std::map<std::pair<std::uint8_t, std::uint64_t>, Running> sums_;  ///< By class and seed.
+  std::vector<std::vector<Running>> by_class_{1};
+  std::size_t count_ = 0;
 };
 
 }  // namespace kestrel::repair

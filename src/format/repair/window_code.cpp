@@ -4,12 +4,6 @@
 
 namespace kestrel::repair {
 
-std::uint8_t coefficient(wire::BlockId packet, std::uint64_t row) {
-  std::uint64_t mixed = (packet ^ (packet >> 32U)) * 0x9E37'79B9'7F4A'7C15U + row;
-  for (int round = 0; round < 2; ++round) mixed = (mixed ^ (mixed >> 32U)) * 0xD6E8'FEB8'6659'FD93U;
-  return static_cast<std::uint8_t>((mixed >> 32U) % 255 + 1);
-}
-
 Bytes sum_rows(const StreamBuffer& buffer, const RowSum& sum, const LeftOut& left_out) {
   const auto& [first_row, end, classes] = sum.window;
   const std::size_t row_bytes = buffer.row_bytes();

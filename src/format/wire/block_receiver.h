@@ -42,6 +42,8 @@ struct ReceiverCounters {
   std::int64_t bulk_bytes = 0;
   std::int64_t bulk_bytes_lost = 0;
   std::uint64_t rows_recovered = 0;  ///< From the bulk channel's sums.
+  std::uint64_t rows_refused =
+      0;  ///< Solved for, and failing their checks. Only a fault in a program makes any.
 };
 
 class BlockReceiver {

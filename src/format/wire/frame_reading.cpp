@@ -87,33 +87,7 @@ Frame read_repair(Reader& in) {
   return frame;
 }
 
-Frame read_manifest(Reader& in) {
-  ManifestFrame frame{.serial = in.bounded<std::uint32_t>(),
-                      .row_bytes = in.bounded<std::uint16_t>(kMaxPacketBytes)};
-  if (frame.row_bytes < kLeastRowBytes) throw FormatError("a lane's rows are too short");
-  ByLane<std::uint64_t> ends{};
-  for (std::size_t lane = 0; ManifestFrame::Window & window : frame.windows) {
-    window = {
-        ends[lane++] = in.bounded(std::uint64_t{1} << 44U), read_position(in),
-        in.bounded<std::uint32_t>(std::min(kMostLaneWindowRows, kMostLaneWindowBytes / frame.row_bytes)),
-        in.bounded<std::uint8_t>(), in.bounded<std::uint32_t>(kMostSumsInClass)};
-    if (window.classes == 0) throw FormatError("a lane's window has no classes");
-  }
-  frame.first_number = in.bounded<std::uint32_t>();
-  frame.packets.resize(read_count(in, kMostRunPackets));
-  for (ManifestFrame::Packet& packet : frame.packets) {
-    const std::uint64_t role = in.varint();
-    packet.lane = static_cast<Lane>(role % kLaneCount);
-    const ManifestFrame::Window& window = frame.windows[packet.lane];
-    if (role / kLaneCount > std::min<std::uint64_t>(window.rows, ends[packet.lane]))
-      throw FormatError("a sum reaches past its window");
-    packet.reach = static_cast<std::uint32_t>(role / kLaneCount);
-    if (packet.reach == 0) ++ends[packet.lane];
-    if (packet.reach > 0) packet.successor = in.bounded<std::uint16_t>();
-    std::ranges::copy(in.raw(packet.digest.size()), packet.digest.begin());
-  }
-  return frame;
-}
+Frame read_manifest_frame(Reader& in) { return read_manifest(in); }
 
 Frame read_page(Reader& in) {
   PageFrame frame{.version = read_position(in),
@@ -209,8 +183,8 @@ Frame read_beacon(Reader& in) {
 }
 
 /// A frame's kind on air is one more than its place here, and in Frame.
-constexpr std::array kReaders{read_report,  read_page,   read_rows,   read_model,   read_window,
-                              read_history, read_beacon, read_repair, read_manifest};
+constexpr std::array kReaders{read_report,  read_page,   read_rows,   read_model,         read_window,
+                              read_history, read_beacon, read_repair, read_manifest_frame};
 static_assert(kReaders.size() == std::variant_size_v<Frame>);
 
 template <typename Kind>

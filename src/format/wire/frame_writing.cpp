@@ -53,24 +53,7 @@ void put(Writer& out, const RepairFrame& frame) {
   out.varint(frame.recent ? 1 : 0);
 }
 
-void put(Writer& out, const ManifestFrame& frame) {
-  out.varint(frame.serial);
-  out.varint(frame.row_bytes);
-  for (const ManifestFrame::Window& window : frame.windows) {
-    out.varint(window.next_row);
-    out.varint(window.next_sum);
-    out.varint(window.rows);
-    out.varint(window.classes);
-    out.varint(window.sums);
-  }
-  out.varint(frame.first_number);
-  out.varint(frame.packets.size());
-  for (const ManifestFrame::Packet& packet : frame.packets) {
-    out.varint(std::uint64_t{packet.reach} * kLaneCount + packet.lane);
-    if (packet.reach > 0) out.varint(packet.successor);
-    out.raw(packet.digest);
-  }
-}
+void put(Writer& out, const ManifestFrame& frame) { write_manifest(out, frame); }
 
 void put_heading(Writer& out, const PageFrame& frame) {
   out.varint(frame.version);

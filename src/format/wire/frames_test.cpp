@@ -41,9 +41,9 @@ std::vector<Frame> one_of_each() {
       RepairFrame{kStream, {{{2, 250, 4}, {0, 7, 1}}}, 6, {{kFirstSection, 3, {0xAA}}}},
       ManifestFrame{2,
                     100,
-                    {{{50, 4, 40, 2, 5}, {}, {7, 8, 6, 1, 3}}},
+                    {{{50, 30, 40, 2, 10, 5}, {0, 0, 1}, {7, 6, 8, 1, 4, 3}}},
                     9,
-                    {{kLooseLane, 0, 0, {0xAA}}, {kQuickLane, 30, 1, {0xBB}}}},
+                    {{kLooseLane, 0, 0, {0xAA}}, {kQuickLane, 2, 0x0403'0201, {0xBB}}}},
   };
 }
 
@@ -68,9 +68,9 @@ TEST(Frames, FollowTheDocumentedLayout) {
   Bytes repair{8, 30, 3, 1, 100, 2, 50, 4, 0, 7, 1, 6, 1, 0, 3, 0xAA};
   repair.resize(repair.size() + 16);
   EXPECT_EQ(written(frames[7]), repair);
-  Bytes manifest{9, 54, 2, 100, 50, 4, 40, 2, 5, 0, 0, 0, 1, 0, 7, 8, 6, 1, 3, 9, 2, 2, 0xAA};
+  Bytes manifest{9, 60, 2, 100, 50, 30, 40, 2, 10, 5, 0, 0, 1, 0, 1, 0, 7, 6, 8, 1, 4, 3, 9, 2, 2, 0xAA};
   manifest.resize(manifest.size() + 15);
-  manifest.insert(manifest.end(), {90, 1, 0xBB});
+  manifest.insert(manifest.end(), {6, 1, 2, 3, 4, 0xBB});
   manifest.resize(manifest.size() + 15);
   EXPECT_EQ(written(frames[8]), manifest);
   const Bytes packet = write_packet({.feed_tag = feed_tag(0x1'0000'0003),

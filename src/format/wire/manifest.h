@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/record/section.h"
+#include "format/wire/checksum.h"
 #include "format/wire/keys.h"
 
 namespace kestrel::wire {
@@ -26,6 +27,7 @@ using FirstFrame = std::uint16_t;
 inline constexpr FirstFrame kNoFrameBegins = UINT16_MAX;
 /// In place of a frame's kind: the rest of the row is zeros, which its packet leaves out.
 inline constexpr std::uint8_t kPadding = 0;
+inline constexpr std::size_t kLeastLaneRowBytes = 64;
 inline constexpr std::size_t kMostLaneWindowRows = 1 << 17;
 inline constexpr std::size_t kMostLaneWindowBytes = 1 << 28;
 /// The end of a larger frame goes out at once, since a small cache has no room for one in each lane.
@@ -34,27 +36,37 @@ inline constexpr std::size_t kLargeFrameBytes = 32'000;
 inline constexpr std::size_t kMostSumsInClass = 2048;
 inline constexpr std::size_t kMostRunPackets = 4096;
 
+inline constexpr std::uint8_t kMostClassBits = 6;
+
+/// How a lane's code stands during one run.
+struct LaneWindow {
+  std::uint64_t next_row = 0;   ///< The lane's first in this run.
+  std::uint32_t rows = 0;       ///< No sum takes a row that is further before that one.
+  std::uint32_t reach = 0;      ///< Of the long sums, in rows. A new or growing window has fewer rows.
+  std::uint8_t class_bits = 0;  ///< A sum takes only rows whose numbers agree in so many of the lowest bits.
+  std::uint8_t spacing = 1;     ///< A sum goes before each row whose number is a multiple of this.
+  std::uint32_t sums = 0;       ///< About how many each class gets while `reach` rows air.
+
+  [[nodiscard]] constexpr std::uint32_t classes() const { return 1U << class_bits; }
+};
+
 struct ManifestFrame {
-  struct Window {
-    std::uint64_t next_row = 0;  ///< The lane's first in this run.
-    std::uint64_t next_sum = 0;  ///< Likewise. A sum's number gives its class and its coefficients.
-    std::uint32_t rows = 0;      ///< No sum reaches further back.
-    std::uint8_t classes = 1;    ///< A sum takes the rows whose numbers leave one remainder by this.
-    std::uint32_t sums = 0;      ///< How many each class gets while so many rows air.
-  };
   /// A lane's next row, or a sum over those before that.
   struct Packet {
     Lane lane = kQuickLane;
-    std::uint32_t reach = 0;  ///< How many rows back the sum starts. Zero for a row.
-    std::uint16_t successor =
-        0;  ///< Unless zero, the sum that is this many later will start where this one ends.
+    std::uint8_t sum = 0;  ///< Zero for a row. The sums that follow one row count from 1.
+    Checksum checks = 0;   ///< The same sum over the checks of its rows.
     ShortDigest digest{};
   };
   std::uint32_t serial = 0;  ///< With the block's lineage and epoch, it names the lanes.
   std::uint16_t row_bytes = 0;
-  ByLane<Window> windows;
+  ByLane<LaneWindow> windows;
   std::uint32_t first_number = 0;  ///< Of the first packet. The others follow it.
   std::vector<Packet> packets;
 };
+
+/// A manifest's body. Reading throws FormatError.
+void write_manifest(Writer& out, const ManifestFrame& frame);
+ManifestFrame read_manifest(Reader& in);
 
 }  // namespace kestrel::wire

@@ -15,8 +15,6 @@ constexpr double kSlowBitsPerSecond = 256'000;
 /// Rows that their own sums do not mend are not lost, since the next sums cover them too.
 constexpr double kRowsResidual = 5e-3;
 constexpr std::size_t kMostParity = 100;
-/// A manifest that is lost takes its whole run with it. It has as much parity as data, and at least this.
-constexpr std::size_t kLeastManifestParity = 2;
 
 }  // namespace
 
@@ -43,8 +41,10 @@ void BlockMaker::configure(const wire::SigningKey& key, const AirSettings& setti
 
 std::size_t BlockMaker::parity_of(wire::Channel channel, std::size_t data_packets) const {
   const std::size_t for_loss = report_parity_.at(data_packets);
+  // A manifest that is lost takes its whole run with it. So it can be had from the parity after the run
+  // alone.
   const std::size_t parity =
-      channel == wire::Channel::kBulk ? std::max({for_loss, data_packets, kLeastManifestParity}) : for_loss;
+      channel == wire::Channel::kBulk ? std::max(for_loss, data_packets + 1) : for_loss;
   return std::min(parity, wire::kMaxBlockPackets - data_packets);
 }
 

@@ -11,10 +11,11 @@ using namespace std::chrono_literals;
 /// too much.
 constexpr Duration kLongestRun = 200ms;
 constexpr std::size_t kLeastRunPackets = 24;
-/// A manifest has as many packets of parity as of data. With fewer, a burst takes it too often.
-constexpr std::size_t kManifestPackets = 3;
+/// Each manifest costs a terminal a signature check, and one that is held up makes its whole run wait in
+/// memory.
+constexpr std::size_t kManifestPackets = 4;
 /// A manifest's bytes: about the most besides its packets' entries, and for each of those.
-constexpr std::size_t kManifestHeadingBytes = 72;
+constexpr std::size_t kManifestHeadingBytes = 80;
 constexpr double kManifestEntryBytes = sizeof(wire::ShortDigest) + 1.5;
 /// How long frames wait for a run to fill.
 constexpr Duration kLongestFill = 100ms;
@@ -52,12 +53,10 @@ double BulkChannel::efficiency() const {
 }
 
 std::size_t BulkChannel::terminal_bytes() const {
-  constexpr std::size_t kBytesForLentRow = 12;
   std::size_t bytes = bytes_in_flight() / 4;
-  for (std::size_t lane = 0; lane < wire::kLaneCount; ++lane) {
-    const std::size_t rows = manifest_.windows[lane].rows;
-    bytes += rows * (plans_[lane].copied ? row_bytes_ : kBytesForLentRow);
-  }
+  for (std::size_t lane = 0; lane < wire::kLaneCount; ++lane)
+    bytes += static_cast<std::size_t>(static_cast<double>(manifest_.windows[lane].rows * row_bytes_) *
+                                      plans_[lane].terminal_share);
   return bytes;
 }
 
@@ -66,14 +65,17 @@ bool BulkChannel::take_from_lanes(const BlockMaker& maker, Instant now) {
   if (source == lanes_.end()) return false;
   if (run_.empty()) {
     manifest_.first_number = static_cast<std::uint32_t>(made_);
-    for (std::size_t lane = 0; lane < wire::kLaneCount; ++lane)
-      manifest_.windows[lane] = lanes_[lane].begin_run(plans_[lane], now);
+    for (std::size_t each = 0; each < wire::kLaneCount; ++each)
+      manifest_.windows[each] = lanes_[each].begin_run(plans_[each], now);
   }
+  const auto lane = static_cast<wire::Lane>(source - lanes_.begin());
+  const LaneSource::Packet packet = source->next();
+  for (auto& pages = pages_in_lanes_[lane]; !pages.empty() && pages.front().first < source->next_row();
+       pages.pop_front())
+    unsent_pages_.emplace_back(made_, pages.front().second);
   const wire::BlockId id =
       wire::block_id(maker.epoch(), wire::Channel::kBulk, static_cast<std::uint32_t>(made_++));
-  const LaneSource::Packet packet = source->next();
-  manifest_.packets.push_back({static_cast<wire::Lane>(source - lanes_.begin()), packet.reach,
-                               packet.successor, wire::short_digest_of(packet.bytes)});
+  manifest_.packets.push_back({lane, packet.sum, packet.checks, wire::short_digest_of(packet.bytes)});
   run_.push_back(maker.wrap_row(id, packet.bytes));
   waiting_since_ = waiting_since_.value_or(now);
   return true;
@@ -91,10 +93,9 @@ bool BulkChannel::make_packet(const BlockMaker& maker, const FrameSource& source
     }
     const std::optional<wire::PageFrame> page = wire::as_page(frame);
     const wire::Lane lane = page ? wire::lane_of(page->group) : wire::kLooseLane;
-    if (page && page->end_slot == kSlotsPerPage)
-      unsent_pages_.emplace_back(made_ + static_cast<std::int64_t>(frame.size() / manifest_.row_bytes),
-                                 page->group, page->page);
     if (lanes_[lane].add(frame)) row_begun_[lane] = made_;
+    if (page && page->end_slot == kSlotsPerPage)
+      pages_in_lanes_[lane].emplace_back(lanes_[lane].last_row(), Page(page->group, page->page));
     if (frame.size() > wire::kLargeFrameBytes) lanes_[lane].pad();
     const auto bytes = static_cast<double>(frame.size());
     for (double& recent : recent_bytes_) recent *= 1 - bytes / kLaneMemoryBytes;
@@ -108,17 +109,16 @@ void BulkChannel::seal_run(BlockMaker& maker) {
   Bytes payload;
   wire::write_frame(payload, manifest_);
   auto [datagrams, data_packets] = maker.seal(wire::Channel::kBulk, payload, true);
-  // The data and one packet of parity are spread over the half run before, so that a terminal can nearly
-  // always check each row as it comes. The other parity is spread over the run itself.
-  const std::int64_t length = std::ssize(run_);
-  const auto data = static_cast<std::int64_t>(data_packets);
-  const std::int64_t later = std::ssize(datagrams) - data - 1;
-  std::int64_t number = made_ - length;
-  for (std::int64_t index = -data; Bytes & datagram : datagrams) {
-    sealed_.emplace(number + index * length / (index <= 0 ? 2 * data : later), std::move(datagram));
-    ++index;
-  }
-  for (Bytes& datagram : std::exchange(run_, {})) sealed_.emplace(number++, std::move(datagram));
+  // The data and one packet of parity go just before the run, so that a terminal can nearly always check each
+  // row as it comes. The other parity goes after the run, so a burst that takes the manifest twice takes the
+  // run too.
+  std::int64_t number = made_ - std::ssize(run_);
+  const auto after_run = datagrams.begin() + static_cast<std::ptrdiff_t>(data_packets + 1);
+  for (Bytes& datagram : std::ranges::subrange(datagrams.begin(), after_run))
+    sealed_.emplace_back(number, std::move(datagram));
+  for (Bytes& datagram : std::exchange(run_, {})) sealed_.emplace_back(number++, std::move(datagram));
+  for (Bytes& datagram : std::ranges::subrange(after_run, datagrams.end()))
+    sealed_.emplace_back(number, std::move(datagram));
   manifest_.packets.clear();
 }
 
@@ -145,18 +145,21 @@ std::optional<Bytes> BulkChannel::take_packet(BlockMaker& maker, const FrameSour
   }
   if (sealed_.empty() && waiting_since_ && now - *waiting_since_ >= kLongestFill) flush(maker, now);
   if (sealed_.empty()) return std::nullopt;
-  return std::move(sealed_.extract(sealed_.begin()).mapped());
+  Bytes datagram = std::move(sealed_.front().second);
+  sealed_.pop_front();
+  return datagram;
 }
 
 std::optional<std::pair<GroupIndex, PageNumber>> BulkChannel::take_sent_page() {
   if (unsent_pages_.empty()) return std::nullopt;
-  const auto [packet, group, page] = unsent_pages_.front();
-  if (sealed_.empty() ? waiting_since_.has_value() : packet >= sealed_.begin()->first) return std::nullopt;
+  const auto [packet, page] = unsent_pages_.front();
+  if (packet >= (sealed_.empty() ? made_ - std::ssize(run_) : sealed_.front().first)) return std::nullopt;
   unsent_pages_.pop_front();
-  return std::pair(group, page);
+  return page;
 }
 
 void BulkChannel::clear() {
+  pages_in_lanes_ = {};
   unsent_pages_.clear();
   lanes_.clear();
   run_.clear();

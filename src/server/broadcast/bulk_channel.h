@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 
 #include "server/broadcast/block_maker.h"
 #include "server/broadcast/lane_source.h"
@@ -34,7 +33,7 @@ class BulkChannel {
 
  private:
   /// How far the packets that are made lead those that are sent.
-  [[nodiscard]] std::size_t packets_ahead() const { return run_packets_ * 3 / 2 + 1; }
+  [[nodiscard]] std::size_t packets_ahead() const { return run_packets_ * 5 / 4 + 1; }
   /// Adds a packet to the run, if the lanes have one.
   bool take_from_lanes(const BlockMaker& maker, Instant now);
   /// The same, with as many frames from the source as that takes.
@@ -54,11 +53,14 @@ class BulkChannel {
   wire::ByLane<double> recent_bytes_{};
   std::optional<Instant> waiting_since_;  ///< The oldest frame that is in no sealed run.
   std::int64_t made_ = 0;
-  /// By about the number of the packet in which each ends.
-  std::deque<std::tuple<std::int64_t, GroupIndex, PageNumber>> unsent_pages_;
+  using Page = std::pair<GroupIndex, PageNumber>;
+  /// By the number of the row in which each ends, and once that is in a run by its packet's.
+  wire::ByLane<std::deque<std::pair<std::uint64_t, Page>>> pages_in_lanes_;
+  std::deque<std::pair<std::int64_t, Page>> unsent_pages_;
   wire::ManifestFrame manifest_;
   std::vector<Bytes> run_;
-  std::multimap<std::int64_t, Bytes> sealed_;  ///< By the number that they go before.
+  std::deque<std::pair<std::int64_t, Bytes>>
+      sealed_;  ///< With the first number that is unsent until each goes.
 };
 
 }  // namespace kestrel::broadcast

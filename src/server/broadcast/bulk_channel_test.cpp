@@ -20,6 +20,8 @@ class Bulk : public testing::Test {
  public:
   using Link = std::function<void(const Bytes&)>;
 
+  void TearDown() override { EXPECT_EQ(receiver.counters().rows_refused, 0); }
+
   void send(Duration span, const Link& link) {
     channel.plan(rate, plan_lanes(settings, disks, 0.7 * static_cast<double>(settings.terminal_cache_bytes)),
                  maker);
@@ -181,6 +183,53 @@ TEST_F(Bulk, MendsBurstsFromThePagesInTheCache) {
   EXPECT_LT(most_memory, 2'000'000);
 }
 
+TEST_F(Bulk, ABurstCostsNoRowsBesidesThoseThatItTakes) {
+  send(13s);
+  std::size_t taken = 0;
+  for (int burst = 0; burst < 12; ++burst) {
+    send(100ms, [&](const Bytes& packet) {
+      taken += std::get<wire::AirPacket>(wire::read_packet(packet)).shape.data == 0 ? 1 : 0;
+    });
+    send(2500ms + burst * 17ms);
+  }
+  EXPECT_EQ(missing(), 0);
+  EXPECT_LE(receiver.counters().rows_recovered, taken);
+}
+
+TEST_F(Bulk, MendsALongBurstAndOthersThatComeMeanwhile) {
+  send(17s);
+  for (const Duration burst : {400ms, 100ms, 100ms}) {
+    send(burst, 1);
+    send(3s, 0.01);
+  }
+  send(15s, 0.01);
+  EXPECT_EQ(missing(), 0);
+  EXPECT_LT(most_memory, 3'500'000);
+}
+
+TEST_F(Bulk, MendsBurstsInFramesThatNoCacheKeeps) {
+  models_in_100 = 20;
+  send(17s);
+  for (int burst = 0; burst < 3; ++burst) {
+    send(200ms, 1);
+    send(8s, 0.01);
+  }
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Bulk, MendsBurstsForACacheThatKeepsLessThanTheWindow) {
+  const auto send_and_evict = [&](Duration span, double loss) {
+    send(span, [&](const Bytes& packet) {
+      if (!chance(loss)) hear(packet);
+      if (cache.size() > 2000) cache.erase(cache.begin());
+    });
+  };
+  send_and_evict(28s, 0);
+  send_and_evict(300ms, 1);
+  send_and_evict(12s, 0.01);
+  EXPECT_EQ(missing(), 0);
+}
+
 TEST_F(Bulk, MendsLossesSoonAfterPowerOnAndAfterALongFade) {
   for (const Duration fade : {10s, 3s}) {
     send(fade, 1);
@@ -247,8 +296,8 @@ TEST_F(Bulk, AnEarlierManifestThatEndsAfterTheFirstGivesNoWrongFrame) {
     });
   }
   for (const Bytes& datagram : of_first) hear(datagram);
-  send(4s, 0.02);
-  EXPECT_GT(receiver.counters().rows_recovered, 50);
+  send(20s, 0.02);
+  EXPECT_GT(receiver.counters().rows_recovered, 450);
 }
 
 TEST_F(Bulk, GivesWholeFramesInAnyWeatherWithinItsMemory) {

@@ -5,17 +5,25 @@
 namespace kestrel::broadcast {
 namespace {
 
-/// A burst is mended if it is shorter than about a thirtieth of this.
-constexpr Duration kLongestWindow = std::chrono::seconds(12);
-/// A page that is lost costs a read one more turn of its disk, so the code bears this much more loss than is
-/// usual.
-constexpr double kLossMargin = 0.08;
+// A burst is mended if it is shorter than about a fifteenth of the window. But after power-on or a long fade,
+// steady loss takes time and memory to catch up with, in proportion to the window. A lost page costs a whole
+// turn, and air costs only the part of the turn that a read waits for. So the more of the market a cache
+// holds, the more sums there are. They can then be shorter, which suits a cache that has little memory to
+// spare.
+
+/// For a market that is far beyond the cache, and for one that fits.
+constexpr std::pair kWindowSeconds{16.0, 8.0};
+/// Likewise: the code bears this much more loss than is usual.
+constexpr std::pair kLossMargin{0.068, 0.093};
 /// The sums exceed the losses in a window by this many standard deviations.
 constexpr double kDeviations = 1.2;
 /// A sum is of use while its pages have neither aired again nor been evicted. A terminal that is solving for
 /// rows, or has reads open, keeps fewer than the plan says.
-constexpr double kShareOfKeptPages = 0.6;
+constexpr double kShareOfKeptPages = 0.65;
 constexpr double kMostSumsShare = 0.5;
+/// Of a window that its cache keeps, a terminal needs this share more for the rows' checks and the pages'
+/// places.
+constexpr double kShareForLentRows = 0.008;
 
 }  // namespace
 
@@ -23,30 +31,40 @@ wire::ByLane<LanePlan> plan_lanes(const AirSettings& settings, std::span<const w
                                   double room_for_pages) {
   // A terminal has the runs that are on their way besides the window.
   const std::size_t copied = copied_window_bytes(settings.terminal_cache_bytes) * 2 / 3;
+  double market = 1;
+  for (const wire::DiskPlan& disk : disks) market += static_cast<double>(disk.bytes);
+  const double fit = std::pow(std::min(room_for_pages / market, 1.0), 2);
+  const double loss = settings.design_loss + std::lerp(kLossMargin.first, kLossMargin.second, fit);
   wire::ByLane<LanePlan> plans;
-  plans.fill({kLongestWindow, copied, true, settings.design_loss + kLossMargin});
+  plans.fill({from_seconds(std::lerp(kWindowSeconds.first, kWindowSeconds.second, fit)), copied, 1, loss});
+  std::size_t loose = copied;
   wire::ByLane<double> bytes{};
   for (const wire::DiskPlan& disk : disks) {
     if (disk.kind == wire::DiskPlan::Kind::kPages)
       bytes[wire::lane_of(static_cast<GroupIndex>(std::countr_zero(disk.groups)))] +=
           static_cast<double>(disk.bytes);
-    // A terminal caches no rows, so it has room for a long window of them.
+    // A terminal caches no rows, so it has room for many sums of them.
     if (disk.kind == wire::DiskPlan::Kind::kRows)
-      plans[wire::kLooseLane].window_bytes = most_loose_window_bytes(settings.terminal_cache_bytes) * 2 / 3;
+      loose = most_running_bytes(settings.terminal_cache_bytes) * 2 / 3;
   }
+  // Terminals keep the loose lane's sums running, in place of its rows.
+  const std::uint8_t spacing = sum_spacing(loss, loose / settings.max_packet_bytes * 8 + 1);
+  plans[wire::kLooseLane].window_bytes = std::min(loose * spacing, wire::kMostLaneWindowBytes);
+  plans[wire::kLooseLane].terminal_share = 1.0 / spacing;
   for (const wire::Lane lane : {wire::kQuickLane, wire::kFlatLane}) {
     const double kept = std::min(bytes[lane], room_for_pages);
     room_for_pages -= kept;
     plans[lane].window_bytes =
         std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostLaneWindowBytes);
-    plans[lane].copied = plans[lane].window_bytes == copied;
+    if (plans[lane].window_bytes > copied) plans[lane].terminal_share = kShareForLentRows;
   }
   return plans;
 }
 
-double sums_per_row(double loss, double rows_in_class) {
-  const double share = std::min(loss + kDeviations * std::sqrt(loss / rows_in_class), kMostSumsShare);
-  return share / (1 - share);
+std::uint8_t sum_spacing(double loss, std::size_t rows_in_class) {
+  const double share =
+      std::min(loss + kDeviations * std::sqrt(loss / static_cast<double>(rows_in_class)), kMostSumsShare);
+  return static_cast<std::uint8_t>((1 - share) / share);
 }
 
 }  // namespace kestrel::broadcast

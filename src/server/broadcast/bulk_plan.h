@@ -12,15 +12,15 @@ inline constexpr std::size_t kLeastWindowRows = 32;
 struct LanePlan {
   Duration window{};
   std::size_t window_bytes = 0;
-  bool copied = true;  ///< Terminals keep the window apart from their pages.
-  double loss = 0;     ///< The steady loss that its sums are to bear.
+  double terminal_share = 1;  ///< Of the window's bytes, what a terminal needs besides its pages.
+  double loss = 0;            ///< The steady loss that its sums are to bear.
 };
 
 /// `room_for_pages` is what a terminal with the cache of the settings has.
 wire::ByLane<LanePlan> plan_lanes(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
                                   double room_for_pages);
 
-/// How many sums go with each row. A short window needs more, since its losses vary more.
-double sums_per_row(double loss, double rows_in_class);
+/// How many rows go with each sum. A short window needs more sums, since its losses vary more.
+std::uint8_t sum_spacing(double loss, std::size_t rows_in_class);
 
 }  // namespace kestrel::broadcast

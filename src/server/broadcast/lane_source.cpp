@@ -1,37 +1,40 @@
 #include "server/broadcast/lane_source.h"
 
+#include "format/wire/galois.h"
+
 namespace kestrel::broadcast {
 namespace {
 
-// A sum costs both ends a pass over its rows, and the fewer those are, the more the code wastes.
-constexpr std::uint32_t kMostRowsInClass = 2600;
-constexpr std::uint32_t kLeastRowsInClass = 1200;
-constexpr std::uint8_t kMostClasses = 128;
-/// Most sums reach back only this part of the window. Those are cheap to use, and bear steady loss soon after
-/// power-on or a long fade. Their starts are foretold, for terminals that do not keep the rows.
-constexpr std::uint32_t kShortSumDivisor = 6;
-constexpr std::uint32_t kLeastRowsInShortSum = 200;
-constexpr double kLeastSumsInShortSum = 8;
-/// One sum in this many takes the whole window, for bursts.
-constexpr std::uint64_t kSumsForEachLong = 4;
-constexpr double kMostShortReach = 0.9;
-constexpr double kSumsAfterLastRows = 3;
+/// Solving for a burst costs the square of its rows in each class. But each class mends alone, so more
+/// classes are slower and bear less.
+constexpr std::uint32_t kMostSumsInClass = 640;
+/// A change of shape spoils the sums that terminals have running. So the reach is set this much short of what
+/// they keep, and follows that only in such steps. It follows the lane's rate in far longer ones.
+constexpr double kReachToSpare = 0.92;
+constexpr double kStepOfMemory = 1.2;
+constexpr double kStepOfRate = 1.8;
+constexpr double kLeastChangeOfLoss = 0.004;
+/// A new lane's rate is not known until it has aired for this part of the window.
+constexpr int kWarmUpDivisor = 6;
+constexpr std::uint32_t kSumsAfterLastRows = 3;
+static_assert((kSumsAfterLastRows << wire::kMostClassBits) + 2 <= UINT8_MAX,
+              "a byte counts the sums after one row");
 
 }  // namespace
 
 bool LaneSource::add(ByteView frame) {
-  const bool begins_row = row_.empty() || row_.size() + frame.size() > buffer_.row_bytes();
+  const bool begins_row = row_.empty() || row_.size() + frame.size() > row_bytes_;
   for (bool begins = true; !frame.empty(); begins = false) {
     const std::size_t count =
-        std::min(frame.size(), buffer_.row_bytes() - std::max(row_.size(), sizeof(wire::FirstFrame)));
+        std::min(frame.size(), row_bytes_ - std::max(row_.size(), sizeof(wire::FirstFrame)));
     if (row_.empty()) {
-      row_.reserve(buffer_.row_bytes());
-      const bool fills_row = count + sizeof(wire::FirstFrame) == buffer_.row_bytes();
+      row_.reserve(row_bytes_);
+      const bool fills_row = count + sizeof(wire::FirstFrame) == row_bytes_;
       Writer(row_).fixed<wire::FirstFrame>(begins ? 0 : fills_row ? wire::kNoFrameBegins : count);
     }
     Writer(row_).raw(frame.first(count));
     frame = frame.subspan(count);
-    if (row_.size() == buffer_.row_bytes()) pad();
+    if (row_.size() == row_bytes_) pad();
   }
   return begins_row;
 }
@@ -41,69 +44,72 @@ void LaneSource::pad() {
 }
 
 void LaneSource::protect_last_rows() {
-  if (std::exchange(protected_row_, next_row_) < next_row_) sums_due_ += kSumsAfterLastRows * window_.classes;
+  if (std::exchange(protected_row_, next_row_) < next_row_)
+    sums_due_ += kSumsAfterLastRows * window_.classes();
 }
 
-wire::ManifestFrame::Window LaneSource::begin_run(const LanePlan& plan, Instant now) {
+void LaneSource::reshape(const LanePlan& plan, Instant now) {
+  const auto kept = static_cast<double>(std::min(plan.window_bytes / row_bytes_, wire::kMostLaneWindowRows));
+  double in_window = kept;
+  if (const Duration age = now - began_.value(); age >= plan.window / kWarmUpDivisor)
+    in_window = static_cast<double>(next_row_ - runs_.front().rows) *
+                std::max(seconds(plan.window) / seconds(age), 1.0);
+  const auto reach = static_cast<std::uint32_t>(
+      std::max<double>(std::min(kept * kReachToSpare, in_window), kLeastWindowRows));
+  const bool is_long = window_.reach > std::min(kept, in_window * kStepOfRate) && window_.reach > reach;
+  const bool is_short =
+      window_.reach * (in_window < kept * kReachToSpare ? kStepOfRate : kStepOfMemory) < reach;
+  if (!is_long && !is_short && std::abs(plan.loss - loss_) < kLeastChangeOfLoss) return;
+  loss_ = plan.loss;
+  window_.reach = reach;
+  for (window_.class_bits = 0;; ++window_.class_bits) {
+    window_.spacing = sum_spacing(plan.loss, reach >> window_.class_bits);
+    if (reach / window_.spacing >> window_.class_bits <= kMostSumsInClass ||
+        window_.class_bits == wire::kMostClassBits)
+      return;
+  }
+}
+
+wire::LaneWindow LaneSource::begin_run(const LanePlan& plan, Instant now) {
   // A lane with few rows would otherwise wait long for the sum that mends one.
-  if (!runs_.empty() && runs_.back().rows < next_row_ && runs_.back().sums + 1 >= sums_made_)
-    sums_due_ = std::max(sums_due_, 1.0);
+  if (!runs_.empty() && runs_.back().rows < next_row_ && runs_.back().sums == sums_made_)
+    sums_due_ = std::max(sums_due_, 1U);
+  began_ = began_.value_or(now);
   runs_.push_back({now, next_row_, sums_made_});
   while (now - runs_.front().at > plan.window) runs_.pop_front();
-  const std::size_t recent = std::max<std::size_t>(next_row_ - runs_.front().rows, kLeastWindowRows);
-  const std::size_t most =
-      std::clamp(plan.window_bytes / buffer_.row_bytes(), kLeastWindowRows, wire::kMostLaneWindowRows);
+  reshape(plan, now);
+  while (aired_.size() > window_.reach) aired_.pop_front();
   window_.next_row = next_row_;
-  window_.next_sum = sums_made_;
-  // A new lane's window has room for its first run.
-  window_.rows = static_cast<std::uint32_t>(
-      std::min(next_row_ < kLeastRowsInShortSum ? kLeastRowsInShortSum : recent, most));
-  while (window_.rows > kMostRowsInClass * window_.classes && window_.classes < kMostClasses)
-    window_.classes *= 2;
-  while (window_.rows < kLeastRowsInClass * window_.classes && window_.classes > 1) window_.classes /= 2;
-  const double rows_in_class = static_cast<double>(window_.rows) / window_.classes;
-  sums_per_row_ = broadcast::sums_per_row(plan.loss, rows_in_class);
-  made_per_row_ = std::clamp(
-      static_cast<double>(sums_made_ - runs_.front().sums) / static_cast<double>(recent), sums_per_row_, 1.0);
-  window_.sums = static_cast<std::uint32_t>(made_per_row_ * rows_in_class + kSumsAfterLastRows);
-  first_row_ = std::max(first_row_, next_row_ - std::min<std::uint64_t>(next_row_, window_.rows));
-  buffer_.discard_before(buffer_.row_start(first_row_));
+  window_.rows = static_cast<std::uint32_t>(aired_.size());
+  const double made = static_cast<double>(sums_made_ - runs_.front().sums) /
+                      static_cast<double>(std::max(next_row_ - runs_.front().rows, kLeastWindowRows));
+  window_.sums = static_cast<std::uint32_t>(std::min<double>(
+      std::max(made, sums_per_row()) * (window_.reach >> window_.class_bits) + kSumsAfterLastRows,
+      wire::kMostSumsInClass));
   return window_;
 }
 
 LaneSource::Packet LaneSource::make_sum() {
-  sums_due_ -= 1;
-  const std::uint64_t number = sums_made_++;
-  const std::uint8_t classes = window_.classes;
-  Packet packet{
-      .reach = static_cast<std::uint32_t>(std::min<std::uint64_t>(window_.rows, next_row_ - first_row_))};
-  if (const auto start = foretold_.extract(number); start && start.mapped() < next_row_)
-    packet.reach =
-        static_cast<std::uint32_t>(std::min<std::uint64_t>(packet.reach, next_row_ - start.mapped()));
-  // A short sum keeps clear of the window's start, which would cut it short of what was foretold.
-  const double most = window_.rows * kMostShortReach;
-  const double reach =
-      std::min<double>(std::max(window_.rows / kShortSumDivisor, kLeastRowsInShortSum * classes), most);
-  const double wanted = std::max(reach * sums_per_row_ / classes, kLeastSumsInShortSum);
-  const double fitting = most * made_per_row_ / classes;
-  const std::uint64_t later = number + static_cast<std::uint64_t>(std::min(wanted, fitting)) * classes;
-  const bool is_long = wanted < fitting && (later / classes + later % classes) % kSumsForEachLong == 0;
-  if (!is_long && later > number && foretold_.try_emplace(later, next_row_).second)
-    packet.successor = static_cast<std::uint16_t>(later - number);
-  packet.bytes = repair::sum_rows(
-      buffer_, repair::lane_sum(number, classes, next_row_ - packet.reach, next_row_, buffer_.row_bytes()));
+  --sums_due_;
+  ++sums_made_;
+  Packet packet{Bytes(row_bytes_ + repair::kCheckBytes), ++sums_since_row_};
+  repair::LaneSum(window_, next_row_, packet.sum).each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
+    wire::add_multiple(factor, aired_[aired_.size() - (next_row_ - row)], packet.bytes);
+  });
+  packet.checks = repair::read_check(packet.bytes);
+  packet.bytes.resize(row_bytes_);
   return packet;
 }
 
 LaneSource::Packet LaneSource::next() {
-  if (sums_due_ >= 1) return make_sum();
+  if (sums_due_ > 0) return make_sum();
   Packet packet{std::move(whole_rows_.front())};
   whole_rows_.pop_front();
-  const std::size_t used = packet.bytes.size();
-  packet.bytes.resize(buffer_.row_bytes(), wire::kPadding);
-  buffer_.write(buffer_.row_start(next_row_++), packet.bytes);
-  packet.bytes.resize(used);
-  sums_due_ += sums_per_row_;
+  Bytes& whole = aired_.emplace_back(row_bytes_ + repair::kCheckBytes, wire::kPadding);
+  std::copy(packet.bytes.begin(), packet.bytes.end(), whole.begin());
+  repair::write_check(next_row_++, whole);
+  sums_since_row_ = 0;
+  if (next_row_ % window_.spacing == 0) sums_due_ = 1;
   return packet;
 }
 

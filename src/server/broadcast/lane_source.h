@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "format/repair/window_code.h"
+#include "format/repair/lane_code.h"
 #include "server/broadcast/bulk_plan.h"
 
 namespace kestrel::broadcast {
@@ -12,11 +12,11 @@ class LaneSource {
  public:
   struct Packet {
     Bytes bytes;
-    std::uint32_t reach = 0;  ///< As in a manifest.
-    std::uint16_t successor = 0;
+    std::uint8_t sum = 0;  ///< This and the next are as in a manifest.
+    wire::Checksum checks = 0;
   };
 
-  explicit LaneSource(std::size_t row_bytes) : buffer_(row_bytes, 0) {}
+  explicit LaneSource(std::size_t row_bytes) : row_bytes_(row_bytes) {}
 
   /// Says whether it has begun a row.
   bool add(ByteView frame);
@@ -26,9 +26,15 @@ class LaneSource {
   void protect_last_rows();
 
   /// Slides the window, and says how it stands for the run that begins.
-  wire::ManifestFrame::Window begin_run(const LanePlan& plan, Instant now);
-  [[nodiscard]] bool has_packet() const { return sums_due_ >= 1 || !whole_rows_.empty(); }
-  [[nodiscard]] double sums_per_row() const { return sums_per_row_; }
+  wire::LaneWindow begin_run(const LanePlan& plan, Instant now);
+  [[nodiscard]] bool has_packet() const { return sums_due_ > 0 || !whole_rows_.empty(); }
+  /// The number of the row in which the last frame ends.
+  [[nodiscard]] std::uint64_t last_row() const {
+    return next_row_ + whole_rows_.size() - (row_.empty() ? 1 : 0);
+  }
+  /// The number of the next row to be given out.
+  [[nodiscard]] std::uint64_t next_row() const { return next_row_; }
+  [[nodiscard]] double sums_per_row() const { return 1.0 / window_.spacing; }
   Packet next();
 
  private:
@@ -38,20 +44,22 @@ class LaneSource {
     std::uint64_t sums = 0;
   };
 
+  /// Changes the code's shape if it no longer suits the lane.
+  void reshape(const LanePlan& plan, Instant now);
   Packet make_sum();
 
+  std::size_t row_bytes_;
   Bytes row_;  ///< The one that is being filled.
   std::deque<Bytes> whole_rows_;
-  repair::StreamBuffer buffer_;  ///< The rows that have been given out.
+  std::deque<Bytes> aired_;  ///< The rows of the window, with their checks.
   std::uint64_t next_row_ = 0;
   std::uint64_t protected_row_ = 0;
-  std::deque<RunStart> runs_;    ///< Those of the window's time.
-  std::uint64_t first_row_ = 0;  ///< Of those that the buffer has.
-  wire::ManifestFrame::Window window_;
-  double sums_per_row_ = 0;
-  double made_per_row_ = 0;  ///< The sums that there have really been, if that is more.
-  std::map<std::uint64_t, std::uint64_t> foretold_;  ///< Where later sums are to start, by their numbers.
-  double sums_due_ = 0;
+  std::deque<RunStart> runs_;  ///< Those of the window's time.
+  std::optional<Instant> began_;
+  wire::LaneWindow window_;
+  double loss_ = 0;  ///< That the shape is for.
+  std::uint32_t sums_due_ = 0;
+  std::uint8_t sums_since_row_ = 0;
   std::uint64_t sums_made_ = 0;
 };
 

@@ -40,7 +40,7 @@ TEST(Monitor, PassesOnNoRowsThatTheirSenderLeftWithoutSums) {
   EXPECT_EQ(monitor.view().counters.blocks, 1);
   EXPECT_EQ(passed_on, 0);
 
-  send(200);
+  send(300);
   EXPECT_GT(passed_on, 200 * model.size());
 }
 

@@ -26,7 +26,8 @@ Tuner::Tuner(const CoreSettings& settings, const Remembered& remembered, Termina
                 {settings.cache_bytes,
                  [this](GroupIndex group, RecordId first) {
                    return cache_ ? cache_->pages().as_frame(group, first, recalled_) : std::nullopt;
-                 }}),
+                 },
+                 [this] { return cache_ && cache_->policy().has_room_for_all(); }}),
       on_block_([this](const wire::Block& block) { take_block(block); }),
       lineage_(remembered.lineage) {}
 

@@ -61,7 +61,7 @@ void add_framing(const wire::Block& block, const wire::AirPacket& packet, std::v
   const std::optional<wire::ManifestFrame> run = wire::as_manifest(block.payload);
   if (!run) return;
   const auto rows =
-      static_cast<std::size_t>(std::ranges::count(run->packets, 0, &wire::ManifestFrame::Packet::reach));
+      static_cast<std::size_t>(std::ranges::count(run->packets, 0, &wire::ManifestFrame::Packet::sum));
   uses.push_back({"headers", run->packets.size() * kHeaderBytes + rows * sizeof(wire::FirstFrame)});
   uses.push_back({"bulk_parity", (run->packets.size() - rows) * run->row_bytes});
 }

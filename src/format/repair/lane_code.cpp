@@ -1,0 +1,28 @@
+#include "format/repair/lane_code.h"
+
+namespace kestrel::repair {
+
+LaneSum::LaneSum(const wire::LaneWindow& window, std::uint64_t end, std::uint8_t number)
+    : seed_(end << kNumberBits | number), class_bits_(window.class_bits) {
+  const std::uint64_t place = end / window.spacing + number - 1;
+  row_class_ = static_cast<std::uint8_t>(place % window.classes());
+  const bool is_extra = number > 1 || end % window.spacing != 0;
+  std::uint64_t reach = window.reach;
+  if (is_extra || ((place >> class_bits_) + row_class_) % kSumsForEachShort == 0)
+    reach = std::min(window.reach, (is_extra ? kExtraReach : kShortReach) << class_bits_);
+  is_short_ = reach <= kShortReach << class_bits_;
+  reach_ = static_cast<std::uint32_t>(std::min(reach, end - (window.next_row - window.rows)));
+}
+
+wire::Checksum write_check(std::uint64_t row, std::span<std::uint8_t> with_check) {
+  const wire::Checksum checksum = wire::checksum_of(with_check.first(with_check.size() - kCheckBytes));
+  const wire::Checksum check = std::max(scramble(row, checksum), kLeastCheck);
+  std::memcpy(with_check.last(kCheckBytes).data(), &check, kCheckBytes);
+  return check;
+}
+
+wire::Checksum read_check(ByteView with_check) {
+  return Reader(with_check.last(kCheckBytes)).fixed<wire::Checksum>();
+}
+
+}  // namespace kestrel::repair

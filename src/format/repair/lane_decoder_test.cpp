@@ -1,0 +1,124 @@
+#include "format/repair/lane_decoder.h"
+
+#include <gtest/gtest.h>
+
+#include "format/wire/galois.h"
+
+namespace kestrel::repair {
+namespace {
+
+TEST(LaneSum, ListsTheSameRowsThatItGivesFactors) {
+  for (const std::uint8_t class_bits : {0, 1, 3}) {
+    for (const std::uint64_t end : {0, 1, 7, 600, 50'000, 50'010, 50'020, 50'033}) {
+      const auto rows = static_cast<std::uint32_t>(std::min<std::uint64_t>(end, 20'000));
+      const LaneSum sum({end, rows, 20'000, class_bits, 10}, end, 1);
+      std::map<std::uint64_t, std::uint8_t> listed;
+      sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) { listed[row] = factor; });
+      std::map<std::uint64_t, std::uint8_t> with_factors;
+      for (std::uint64_t row = 0; row < end + 100; ++row) {
+        if (sum.factor_of(row) != 0) with_factors[row] = sum.factor_of(row);
+      }
+      EXPECT_EQ(listed, with_factors);
+      EXPECT_LT(listed.size(), 350);
+    }
+  }
+}
+
+/// Others write receivers from the format's description, so these must not change.
+TEST(LaneSum, IsAsTheFormatSays) {
+  const LaneSum sum({50'000, 20'000, 20'000, 2, 10}, 50'010, 1);
+  std::vector<std::pair<std::uint64_t, int>> terms;
+  sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) { terms.emplace_back(row, factor); });
+  EXPECT_EQ(terms.size(), 263);
+  EXPECT_EQ(terms.front(), std::pair(50009UL, 22));
+  EXPECT_EQ(terms.back(), std::pair(30301UL, 187));
+  Bytes row{1, 2, 3, 0, 0, 0, 0};
+  EXPECT_EQ(write_check(9, row), 3114587386);
+}
+
+TEST(LaneRows, CountsNoneMissingInARangeThatEndsBeforeItStarts) {
+  LaneRows rows(64, 0);
+  rows.advance(0, 0, 1000);
+  EXPECT_EQ(rows.missing(900, 100), 0);
+  rows.advance(400, 400, 1200);
+  rows.add(500, Bytes(2));
+  EXPECT_EQ(rows.missing(0, 2000), 799);
+  EXPECT_EQ(rows.missing(), 799);
+}
+
+/// Each row is one frame. Row 2 is lost, and then comes a sum that is signed, but may not be of the rows that
+/// the decoder takes it for. A fault in either end's bookkeeping looks just so.
+class SolvedRow : public testing::Test {
+ public:
+  static constexpr std::uint64_t kRows = 4;
+  static constexpr std::uint64_t kLost = 2;
+  static constexpr wire::LaneWindow kWindow{.reach = 32, .spacing = kRows, .sums = 8};
+
+  SolvedRow() {
+    decoder.follow(kWindow, kRows, {.copies = SIZE_MAX}, no_cache);
+    for (std::uint64_t row = 0; row < kRows; ++row) {
+      if (row != kLost) decoder.take_row(row, ByteView(row_with_check(row)).first(kRowBytes), sink);
+    }
+    frames.clear();
+  }
+
+  static Bytes frame_of(std::uint64_t row) {
+    Bytes frame;
+    wire::write_frame(frame, wire::ModelFrame{.model = Bytes(20, static_cast<std::uint8_t>(row + 1))});
+    return frame;
+  }
+  /// `used(row)` says which row the sender really adds in the place of each, if any.
+  void hear_sum(std::uint8_t number, const std::function<std::optional<std::uint64_t>(std::uint64_t)>& used) {
+    const LaneSum sum(kWindow, kRows, number);
+    Bytes total(kRowBytes + kCheckBytes);
+    sum.each_term(0, [&](std::uint64_t row, std::uint8_t factor) {
+      if (const std::optional<std::uint64_t> other = used(row))
+        wire::add_multiple(factor, row_with_check(*other), total);
+    });
+    decoder.take_sum(sum, ByteView(total).first(kRowBytes), read_check(total), sink);
+  }
+  [[nodiscard]] std::uint64_t refused() const {
+    wire::ReceiverCounters counters;
+    decoder.add_to(counters);
+    return counters.rows_refused;
+  }
+
+  std::vector<Bytes> frames;
+
+ private:
+  static constexpr std::size_t kRowBytes = 64;
+
+  static Bytes row_with_check(std::uint64_t row) {
+    Bytes bytes(sizeof(wire::FirstFrame));
+    Writer(bytes).raw(frame_of(row));
+    bytes.resize(kRowBytes + kCheckBytes);
+    write_check(row, bytes);
+    return bytes;
+  }
+
+  RecallPage no_cache;
+  FrameSink sink{[this](ByteView frame) { frames.emplace_back(frame.begin(), frame.end()); }, no_cache};
+  LaneDecoder decoder{kRowBytes, 0, false};
+};
+
+TEST_F(SolvedRow, IsRefusedIfItsSumLacksAnotherRow) {
+  hear_sum(1, [](std::uint64_t row) { return row == 0 ? std::nullopt : std::optional(row); });
+  EXPECT_EQ(refused(), 1);
+  EXPECT_TRUE(frames.empty());
+}
+
+TEST_F(SolvedRow, IsRefusedIfItIsATrueRowFromAnotherPlace) {
+  hear_sum(1, [](std::uint64_t row) { return row == kLost ? 1 : row; });
+  EXPECT_EQ(refused(), 1);
+  EXPECT_TRUE(frames.empty());
+}
+
+TEST_F(SolvedRow, StillComesFromATrueSumAfterAFalseOne) {
+  hear_sum(1, [](std::uint64_t row) { return row == kLost ? std::nullopt : std::optional(row); });
+  hear_sum(2, [](std::uint64_t row) { return row; });
+  EXPECT_EQ(refused(), 1);
+  EXPECT_EQ(frames, std::vector<Bytes>{frame_of(kLost)});
+}
+
+}  // namespace
+}  // namespace kestrel::repair
