@@ -78,25 +78,23 @@ class CountingListener {
 
   [[nodiscard]] bool is_lost(std::uint32_t place) const { return place == kNeverAired || lost_[place] != 0; }
 
-  /// Whether the block's own recent sums make up for its lost rows. Those of later blocks are left out.
-  [[nodiscard]] BySection<bool> mended(std::span<const wire::Frame> frames,
-                                       const CountedAir::Block& block) const {
-    BySection<int> spare{};
+  /// How many of a block's recent sums came. Each stands for one of its lost rows, and for none of earlier
+  /// blocks.
+  [[nodiscard]] BySection<int> recent_sums(std::span<const wire::Frame> frames,
+                                           const CountedAir::Block& block) const {
+    BySection<int> sums{};
     for (std::size_t index = 0; index < frames.size(); ++index) {
-      const auto* report = std::get_if<wire::ReportFrame>(&frames[index]);
       const auto* repair = std::get_if<wire::RepairFrame>(&frames[index]);
-      for (std::size_t number = 0; const std::uint32_t place : block.announced[index]) {
-        if (report != nullptr && is_lost(place)) --spare[report->section];
-        if (repair != nullptr && repair->recent && !is_lost(place)) ++spare[repair->packets[number].section];
-        ++number;
-      }
+      for (std::size_t number = 0; repair != nullptr && repair->recent && number < repair->packets.size();
+           ++number)
+        sums[repair->packets[number].section] += is_lost(block.announced[index][number]) ? 0 : 1;
     }
-    return {spare[kFirstSection] >= 0, spare[kOtherSection] >= 0};
+    return sums;
   }
 
   void take_reports(std::span<const wire::Frame> frames, const CountedAir::Block& block, Duration at) {
     const Version before = latest_sent_;
-    const BySection<bool> whole = mended(frames, block);
+    BySection<int> sums = recent_sums(frames, block);
     bool waits = false;
     for (std::size_t index = 0; index < frames.size(); ++index) {
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frames[index])) {
@@ -105,8 +103,8 @@ class CountingListener {
       }
       const auto* report = std::get_if<wire::ReportFrame>(&frames[index]);
       if (report == nullptr) continue;
-      take(*report, whole[report->section] ? std::span<const std::uint32_t>() : block.announced[index], at);
-      if (std::exchange(waits, waits || !whole[report->section])) continue;
+      const bool whole = take(*report, block.announced[index], sums[report->section], at);
+      if (std::exchange(waits, waits || !whole)) continue;
       const bool ends_version = !waits && report->section == kSections.back() && report->ends_report();
       latest_sent_ = std::max(latest_sent_, report->version - (ends_version ? 0 : 1));
     }
@@ -114,17 +112,20 @@ class CountingListener {
     lacks_rows_ = waits;
   }
 
-  /// Takes all of it, or else those of its rows that came.
-  void take(const wire::ReportFrame& report, std::span<const std::uint32_t> rows, Duration at) {
+  /// Says whether it has all of the part. Lost rows use up `sums`.
+  bool take(const wire::ReportFrame& report, std::span<const std::uint32_t> rows, int& sums, Duration at) {
     Reports& reports = sections_[report.section];
     if (rows.empty()) reports.stream.take_bytes(report.offset + report.at, report.offset + report.end());
+    bool whole = true;
     for (std::size_t number = 0; number < rows.size(); ++number) {
       const auto [from, size] = report.row(number);
-      if (!is_lost(rows[number]))
-        reports.stream.take_bytes(report.offset + from, report.offset + from + size);
+      const bool came = !is_lost(rows[number]) || sums-- > 0;
+      if (came) reports.stream.take_bytes(report.offset + from, report.offset + from + size);
+      whole = whole && came;
     }
     if (report.version > reports.passed + 1) reports.heard.emplace_back(report.version, at);
     if (report.version > latest_sent_) last_news_ = at;
+    return whole;
   }
 
   void take_repair(const wire::RepairFrame& frame, std::span<const std::uint32_t> places, Duration at) {

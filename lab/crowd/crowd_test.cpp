@@ -66,8 +66,7 @@ TEST_P(Crowd, AgreesWithFullTerminalsOnTheRowsOfLargeReports) {
   const auto& sample = figures["full_terminals"]["evenly_spread"];
   const double gaps = sample["gaps"]["count"];
   EXPECT_GE(gaps, 4);
-  // Counting leaves out the help of later blocks' recent sums.
-  EXPECT_NEAR(sample["modelled_gaps"]["count"], gaps, GetParam() == 0 ? gaps / 2 : gaps / 4) << sample;
+  EXPECT_NEAR(sample["modelled_gaps"]["count"], gaps, gaps / 4) << sample;
 }
 
 INSTANTIATE_TEST_SUITE_P(CountingOrDecoding, Crowd, testing::Values(0, 40));
