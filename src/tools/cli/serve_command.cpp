@@ -21,11 +21,13 @@ sigset_t block_signals() {
 }
 
 /// A large version needs about 10 MB for some milliseconds. By default the allocator gives that back each
-/// time, and the page faults then slow a server down just when it is behind. Call before any thread starts.
+/// time, and the page faults then slow a server down just when it is behind. What is larger still goes back,
+/// since each of dozens of threads would otherwise keep the most that it ever used. Call before any thread
+/// starts.
 void keep_freed_memory() {
-  constexpr int kLargestBlockKept = 32 << 20;
-  mallopt(M_MMAP_THRESHOLD, kLargestBlockKept);  // NOLINT(concurrency-mt-unsafe)
-  mallopt(M_TOP_PAD, 2 * kLargestBlockKept);     // NOLINT(concurrency-mt-unsafe)
+  constexpr int kLargestBlockKept = 8 << 20;
+  mallopt(M_MMAP_THRESHOLD, kLargestBlockKept);      // NOLINT(concurrency-mt-unsafe)
+  mallopt(M_TRIM_THRESHOLD, 3 * kLargestBlockKept);  // NOLINT(concurrency-mt-unsafe)
 }
 
 struct Serve {
