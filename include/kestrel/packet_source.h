@@ -32,6 +32,10 @@ class PacketSource {
   /// each answer and for each awaited version, so a source that keeps the reports apart makes those cheaper.
   virtual void drain_reports(const PacketSink& sink) { drain(sink); }
 
+  /// Like drain(), but it may leave later packets other than reports for another call once `stop` gives true.
+  /// The terminal asks for that when a caller is waiting to be answered.
+  virtual void drain_until(const PacketSink& sink, const std::function<bool()>& /*stop*/) { drain(sink); }
+
   /// Packets lost so far on this machine, because they were not drained in time.
   [[nodiscard]] virtual std::uint64_t overflows() const { return 0; }
 

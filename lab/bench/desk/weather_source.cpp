@@ -19,10 +19,11 @@ WeatherSource::WeatherSource(std::unique_ptr<PacketSource> sockets, const worklo
       log_(log),
       counts_(counts) {}
 
-void WeatherSource::take(decltype(&PacketSource::drain) how, const PacketSink& sink) {
+void WeatherSource::take(const std::function<void(PacketSource&, const PacketSink&)>& how,
+                         const PacketSink& sink) {
   const BootTime began = BootClock::now();
   any_delivered_ = false;
-  (*sockets_.*how)([&](const Packet& packet) { receive(packet, began, sink); });
+  how(*sockets_, [&](const Packet& packet) { receive(packet, began, sink); });
   release(reports_, began, sink);
   release(others_, began, sink);
   const recording::Time time = recording::run_time(began.time_since_epoch());

@@ -26,6 +26,9 @@ class WeatherSource : public PacketSource {
 
   void drain(const PacketSink& sink) override { take(&PacketSource::drain, sink); }
   void drain_reports(const PacketSink& sink) override { take(&PacketSource::drain_reports, sink); }
+  void drain_until(const PacketSink& sink, const std::function<bool()>& stop) override {
+    take([&](PacketSource& sockets, const PacketSink& each) { sockets.drain_until(each, stop); }, sink);
+  }
   [[nodiscard]] std::uint64_t overflows() const override;
   [[nodiscard]] std::size_t capacity() const override { return sockets_->capacity(); }
 
@@ -37,7 +40,7 @@ class WeatherSource : public PacketSource {
     Held held;  ///< Bounded by the longest hold.
   };
 
-  void take(decltype(&PacketSource::drain) how, const PacketSink& sink);
+  void take(const std::function<void(PacketSource&, const PacketSink&)>& how, const PacketSink& sink);
   void receive(const Packet& packet, BootTime drained, const PacketSink& sink);
   void hold(Port& port, const Packet& packet, BootTime due);
   void release(Port& port, BootTime until, const PacketSink& sink);

@@ -22,21 +22,22 @@ LineReceiver::LineReceiver(const ListenSettings& settings, IsReport is_report)
   reports_.emplace(second);
 }
 
-void LineReceiver::drain(const UdpReceiver::Handler& handler) {
+bool LineReceiver::reports_are_apart() const {
+  return reports_ && (!shared_at_ || local_now() - *shared_at_ >= kSharedFor);
+}
+
+void LineReceiver::drain_until(const UdpReceiver::Handler& handler, const std::function<bool()>& stop) {
   if (reports_) on_report_port_ += reports_->drain(handler);
-  drain_main(handler);
+  const auto take = [&](ByteView datagram, Instant arrival) {
+    if (is_report_(datagram)) shared_at_ = arrival;
+    handler(datagram, arrival);
+  };
+  on_main_port_ += main_.drain(take, [&] { return stop && reports_are_apart() && stop(); });
 }
 
 void LineReceiver::drain_reports(const UdpReceiver::Handler& handler) {
-  if (!reports_ || (shared_at_ && local_now() - *shared_at_ < kSharedFor)) return drain(handler);
+  if (!reports_are_apart()) return drain(handler);
   on_report_port_ += reports_->drain(handler);
-}
-
-void LineReceiver::drain_main(const UdpReceiver::Handler& handler) {
-  on_main_port_ += main_.drain([&](ByteView datagram, Instant arrival) {
-    if (is_report_(datagram)) shared_at_ = arrival;
-    handler(datagram, arrival);
-  });
 }
 
 std::vector<int> LineReceiver::descriptors() const {

@@ -14,7 +14,9 @@ class LineReceiver {
   LineReceiver(const ListenSettings& settings, IsReport is_report);
 
   /// Hands over what is queued, the reports' port first. Otherwise it is like UdpReceiver::drain.
-  void drain(const UdpReceiver::Handler& handler);
+  void drain(const UdpReceiver::Handler& handler) { drain_until(handler, nullptr); }
+  /// The same, but `stop` may cut the main port's part short.
+  void drain_until(const UdpReceiver::Handler& handler, const std::function<bool()>& stop);
   /// Hands over at least the reports. Where they share a port with the rest, that is everything.
   void drain_reports(const UdpReceiver::Handler& handler);
   /// Blocks until something is queued, the timeout passes or a signal arrives.
@@ -30,7 +32,7 @@ class LineReceiver {
   [[nodiscard]] std::size_t capacity() const { return main_.capacity(); }
 
  private:
-  void drain_main(const UdpReceiver::Handler& handler);
+  [[nodiscard]] bool reports_are_apart() const;
 
   IsReport is_report_;
   UdpReceiver main_;

@@ -112,13 +112,14 @@ UdpReceiver::UdpReceiver(const ListenSettings& settings)
     throw InputError(fmt::format("only a group can have sources, and {} is not one", address().text()));
 }
 
-std::size_t UdpReceiver::drain(const Handler& handler) {
+std::size_t UdpReceiver::drain(const Handler& handler, const std::function<bool()>& stop) {
   const std::uint64_t before = counters_.datagrams;
   const Instant began = local_now();
   const bool checks_charge = began >= charge_check_due_;
   if (checks_charge) charge_check_due_ = began + kBetweenCharges;
   const std::size_t queued_bytes = checks_charge ? memory_figure(socket_, SK_MEMINFO_RMEM_ALLOC) : 0;
   std::size_t queued = 0;
+  bool stopped = false;
   std::array<Control, kSlots> controls{};
   std::array<iovec, kSlots> buffers{};
   std::array<mmsghdr, kSlots> messages{};
@@ -139,11 +140,11 @@ std::size_t UdpReceiver::drain(const Handler& handler) {
       const std::uint64_t earlier = counters_.datagrams;
       if (deliver(message, handler) <= began) queued += counters_.datagrams - earlier;
     }
-    if (taken == kSlots) continue;
-    clock_.emptied();
-    break;
+    stopped = taken == kSlots && stop && stop();
+    if (taken < kSlots) clock_.emptied();
+    if (taken < kSlots || stopped) break;
   }
-  learn_charge(queued_bytes, queued);
+  if (!stopped) learn_charge(queued_bytes, queued);
   watch_for_silence(counters_.datagrams > before);
   return counters_.datagrams - before;
 }

@@ -37,7 +37,8 @@ class UdpReceiver {
   /// Hands over what is queued, oldest first, and gives the count. It never blocks, and under a flood it
   /// returns after a few thousand. Calling it on a timer costs far less than waking for each datagram.
   /// In a silence it joins the group afresh once a second, so that it outlasts its interface.
-  std::size_t drain(const Handler& handler);
+  /// It ends early if there is a `stop`, and that gives true.
+  std::size_t drain(const Handler& handler, const std::function<bool()>& stop = nullptr);
 
   /// Blocks until something is queued, the timeout passes or a signal arrives.
   void wait(Duration timeout) const { wait_for_any({descriptor()}, timeout); }

@@ -119,6 +119,27 @@ TEST_F(TwoPorts, ReportsOutlastAnOverflowOfTheRestAndAreReadAlone) {
   EXPECT_EQ(hear(line, &LineReceiver::drain, 1).front(), datagrams[0]);
 }
 
+TEST_F(TwoPorts, ADrainThatIsCutShortLeavesNoReportAndLosesNothing) {
+  LineReceiver witness({group, "lo"}, is_report);
+  LineReceiver line({group, "lo"}, is_report);
+  UdpSender sender({.destinations = {group}, .interface = "lo", .is_report = is_report});
+  std::vector<Bytes> sent;
+  for (std::size_t size = 1; size <= 60; ++size) {
+    sent.emplace_back(size, size % 2 + 1);
+    sender.send(std::span(sent).last(1));
+  }
+  ASSERT_EQ(hear(witness, &LineReceiver::drain, sent.size()).size(), sent.size());
+  std::vector<Bytes> heard;
+  line.drain_until([&](ByteView datagram, Instant) { heard.emplace_back(datagram.begin(), datagram.end()); },
+                   [] { return true; });
+  EXPECT_LT(heard.size(), sent.size());
+  EXPECT_EQ(std::ranges::count_if(heard, is_report), sent.size() / 2);
+  for (const Bytes& datagram : hear(line, &LineReceiver::drain, sent.size() - heard.size()))
+    heard.push_back(datagram);
+  std::ranges::stable_partition(sent, is_report);
+  EXPECT_EQ(heard, sent);
+}
+
 TEST_F(TwoPorts, ReportsThatShareTheMainPortAreStillFound) {
   LineReceiver line({group, "lo"}, is_report);
   UdpSender sender({{group}, "lo"});

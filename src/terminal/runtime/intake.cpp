@@ -11,6 +11,10 @@ using namespace std::chrono_literals;
 constexpr Duration kFresh = 2ms;
 /// A caller then goes on without a drain. The core counts that time as silence, so nothing stale gets out.
 constexpr Duration kLongestQueueing = 100ms;
+/// A drain of pages takes longer than a read, so it gives way to a caller and goes on after this long. It
+/// does that for at most a part of its usual pause, which the source's buffer has room for.
+constexpr Duration kPauseAfterGivingWay = 15ms;
+constexpr int kGivingWayDivisor = 4;
 /// Past this, pages are taken in at once even for a caller. It is more than arrives while the receiver
 /// sleeps.
 constexpr std::size_t kMostWaitingPageBytes = 1'500'000;
@@ -48,12 +52,17 @@ std::optional<Instant> Intake::take_turn() {
   // Pages are taken at the last wake-up before they are due. A gap needs repair, which travels with them.
   const Demand& demand = notifier_.demand();
   const Instant following = woke + pace_.pause(demand.at(woke), announcer_.next_version_due(), woke);
-  run({.whole = following > emptied_wholly_ + pace_.pause_for_pages(demand.for_pages(woke)) ||
-                !announcer_.all_groups_live()});
+  const Duration pause_for_pages = pace_.pause_for_pages(demand.for_pages(woke));
+  const bool urgent = !announcer_.all_groups_live();
+  const Duration patience =
+      urgent ? Duration::zero() : pause_for_pages / kGivingWayDivisor - kPauseAfterGivingWay;
+  run({.whole = following > emptied_wholly_ + pause_for_pages || urgent || pages_left_since_,
+       .gives_way_until = pages_left_since_.value_or(woke) + patience});
   if (!source_) return std::nullopt;
   const Instant now = emptied_;
   const Instant next = now + pace_.pause(demand.at(now), announcer_.next_version_due(), now);
-  const Instant latest = emptied_wholly_ + pace_.pause_for_pages(demand.for_pages(now));
+  const Instant latest = pages_left_since_ ? now + kPauseAfterGivingWay
+                                           : emptied_wholly_ + pace_.pause_for_pages(demand.for_pages(now));
   next_drain_ = std::max(os::local_now(), std::min(next, latest));
   return next_drain_;
 }
@@ -73,7 +82,10 @@ void Intake::run(Drain drain) {
   if (!source_) return;
   try {
     empty_source(drain);
-    if (drain.whole) {
+    if (drain.gave_way) {
+      pages_left_since_ = pages_left_since_.value_or(drain.began);
+    } else if (drain.whole) {
+      pages_left_since_.reset();
       emptied_wholly_ = os::local_now();
       // Reports that came meanwhile must not pass for silence.
       drain.whole = false;
@@ -107,9 +119,14 @@ void Intake::empty_source(Drain& drain) {
     drain.shares_buffer = drain.shares_buffer || !wire::is_report_packet(packet.bytes);
     sink(packet);
   };
+  const auto give_way = [&] {
+    const bool awaited = callers_waiting_ > 0 || core_.keeps_a_caller_waiting();
+    drain.gave_way |= awaited && os::local_now() < drain.gives_way_until;
+    return drain.gave_way;
+  };
   const auto take = [&] {
     source_->drain_reports(report_sink);
-    if (drain.whole && !drain.shares_buffer) source_->drain(sink);
+    if (drain.whole && !drain.shares_buffer && !drain.gave_way) source_->drain_until(sink, give_way);
   };
   for (bool backlog = true; backlog && drain.packets < kMostPacketsInDrain;) {
     const std::size_t before = drain.packets;

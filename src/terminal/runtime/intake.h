@@ -36,12 +36,14 @@ class Intake {
   /// One emptying of the source.
   struct Drain {
     bool for_caller = false;
-    bool whole = false;  ///< Not only of the reports.
+    bool whole = false;       ///< Not only of the reports.
+    Instant gives_way_until;  ///< Up to then it may leave pages in the source for the sake of a caller.
     Instant began = os::local_now();
     std::optional<SharedCore::Hold> hold;
     std::size_t packets = 0;
     bool shares_buffer = false;  ///< Pages came with the reports.
     bool late = false;
+    bool gave_way = false;
   };
 
   void run(Drain drain);
@@ -69,6 +71,7 @@ class Intake {
   std::uint64_t pages_dropped_ = 0;
   Instant next_drain_;
   Instant emptied_wholly_;
+  std::optional<Instant> pages_left_since_;  ///< When a whole drain first gave way, if none has ended since.
   std::size_t packets_since_then_ = 0;
   Instant next_count_;
 };

@@ -14,6 +14,16 @@ class BufferedAir : public testing::Test {
     explicit Buffer(BufferedAir& whole) : test(whole) {}
     void drain(const PacketSink& sink) override { test.drain(sink, false); }
     void drain_reports(const PacketSink& sink) override { test.drain(sink, test.reports_apart); }
+    void drain_until(const PacketSink& sink, const std::function<bool()>& stop) override {
+      // Its pages take long enough for a caller to come.
+      for (const auto end = Wait::Clock::now() + 20ms; test.slow_pages && Wait::Clock::now() < end;) {
+        std::this_thread::yield();
+        if (!stop()) continue;
+        ++test.drains_cut_short;
+        return;
+      }
+      drain(sink);
+    }
     [[nodiscard]] std::size_t capacity() const override { return 100'000; }
     BufferedAir& test;
   };
@@ -68,6 +78,8 @@ class BufferedAir : public testing::Test {
   std::atomic<bool> reports_apart = false;
   std::atomic<int> drains_of_reports = 0;
   std::atomic<int> whole_drains = 0;
+  std::atomic<bool> slow_pages = false;
+  std::atomic<int> drains_cut_short = 0;
   std::atomic<bool> only_callers = false;
   Duration next_stall{};
   std::jthread sender{std::bind_front(&BufferedAir::run_feed, this)};
@@ -99,6 +111,23 @@ TEST_F(BufferedAir, CallersLeaveThePagesInASourceThatKeepsTheReportsApart) {
   while (watch.read(Wait(deadline - Wait::Clock::now())).stamp.version < before + 20) continue;
   EXPECT_GT(drains_of_reports, 0);
   EXPECT_EQ(whole_drains, 0);
+}
+
+TEST_F(BufferedAir, ADrainOfPagesGivesWayToCallersButNotForEver) {
+  reports_apart = true;
+  const Watch watch = terminal.watch(moving_bids());
+  std::ignore = watch.read(kPatience);
+  slow_pages = true;
+  const auto read_until = [&](const std::function<bool()>& done) {
+    for (const auto deadline = Wait::Clock::now() + 20s; !done() && Wait::Clock::now() < deadline;) {
+      const Answer answer = watch.read(kPatience);
+      expect_bids_at(answer, answer.stamp.version);
+    }
+    return done();
+  };
+  ASSERT_TRUE(read_until([&] { return drains_cut_short > 0; }));
+  const int before = whole_drains;
+  EXPECT_TRUE(read_until([&] { return whole_drains > before + 2; }));
 }
 
 TEST_F(BufferedAir, RepairReachesATerminalWhoseReportsComeApart) {

@@ -1,6 +1,7 @@
 // The core behind a lock, shared by the receiver thread and any number of callers.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "base/os/clock.h"
@@ -35,8 +36,10 @@ class SharedCore {
   template <class Work>
   auto use(Work&& work) {
     catch_up_();
+    ++callers_waiting_;
     std::unique_lock turnstile(turnstile_);
     const std::lock_guard lock(mutex_);
+    --callers_waiting_;
     turnstile.unlock();
     if (!core_) throw Cancelled(closed_because_);
     return work(*core_, os::local_now());
@@ -52,6 +55,8 @@ class SharedCore {
     return Hold{std::move(lock), core_.get()};
   }
 
+  [[nodiscard]] bool keeps_a_caller_waiting() const { return callers_waiting_ > 0; }
+
   /// For destructors: does nothing once the terminal is closed.
   template <class Work>
   void use_if_open(Work&& work) {
@@ -66,6 +71,7 @@ class SharedCore {
 
  private:
   std::function<void()> catch_up_;
+  std::atomic<unsigned> callers_waiting_ = 0;
   /// Held while waiting for `mutex_`, so that a caller in a tight loop cannot keep the receiver out.
   std::timed_mutex turnstile_;
   std::timed_mutex mutex_;

@@ -12,11 +12,19 @@ SocketSource::SocketSource(const std::vector<config::Line>& lines, SilenceWarnin
     sockets_.emplace_back(config::listen_settings(line), wire::is_on_report_channel);
 }
 
-void SocketSource::drain_each(decltype(&os::LineReceiver::drain) how, const PacketSink& sink) {
+void SocketSource::drain_until(const PacketSink& sink, const std::function<bool()>& stop) {
+  // One line must not run ahead of another that would fill its holes.
+  if (sockets_.size() > 1) return drain(sink);
+  drain_each([&](os::LineReceiver& line, const auto& handler) { line.drain_until(handler, stop); }, sink);
+}
+
+void SocketSource::drain_each(
+    const std::function<void(os::LineReceiver&, const os::UdpReceiver::Handler&)>& how,
+    const PacketSink& sink) {
   std::uint8_t line = 0;
   std::vector<std::string> warnings;
   for (os::LineReceiver& socket : sockets_) {
-    (socket.*how)([&](ByteView datagram, Instant arrival) { sink({datagram, to_boot_time(arrival), line}); });
+    how(socket, [&](ByteView datagram, Instant arrival) { sink({datagram, to_boot_time(arrival), line}); });
     if (const auto warning = socket.silence_warning()) warnings.push_back(*warning);
     ++line;
   }

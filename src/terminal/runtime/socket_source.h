@@ -14,6 +14,7 @@ class SocketSource final : public PacketSource {
   SocketSource(const std::vector<config::Line>& lines, SilenceWarnings& silence);
 
   void drain(const PacketSink& sink) override { drain_each(&os::LineReceiver::drain, sink); }
+  void drain_until(const PacketSink& sink, const std::function<bool()>& stop) override;
   void drain_reports(const PacketSink& sink) override { drain_each(&os::LineReceiver::drain_reports, sink); }
   [[nodiscard]] std::uint64_t overflows() const override;
   [[nodiscard]] std::size_t capacity() const override { return sockets_.front().capacity(); }
@@ -22,7 +23,8 @@ class SocketSource final : public PacketSource {
   }
 
  private:
-  void drain_each(decltype(&os::LineReceiver::drain) how, const PacketSink& sink);
+  void drain_each(const std::function<void(os::LineReceiver&, const os::UdpReceiver::Handler&)>& how,
+                  const PacketSink& sink);
 
   std::vector<os::LineReceiver> sockets_;
   SilenceWarnings& silence_;
