@@ -174,6 +174,32 @@ TEST_F(Snapshots, SeeNoLaterListingOrRemovalFromLaterPages) {
   EXPECT_EQ(route_of(old_and_new_keys(), 15s), Route::kHistory) << rig.pending.reason;
 }
 
+TEST_F(Snapshots, NeedOldKeysOnlyWhereKeysHaveComeOrGone) {
+  stop_history();
+  pin_cold();
+  reshape();
+  rig.run(3s);
+  EXPECT_EQ(route_of({.keys = {numbered_key(5000) + "?"}}, 6s), Route::kRing) << rig.pending.reason;
+  EXPECT_EQ(route_of({.prefix = "", .limit = 300, .after = numbered_key(5000), .fields = {{"bid"}}}, 3s),
+            Route::kRing)
+      << rig.pending.reason;
+}
+
+TEST_F(Snapshots, DoNotMissARemovedKeyWhosePlaceInTheOrderHasPassedToAnotherPage) {
+  pin_cold();
+  // The page is emptied and closed, and a neighbour that has lost no key takes its range.
+  const PageNumber page = page_of(rig.store.find(numbered_key(kFirst)).value());
+  std::vector<Command> removals;
+  for (const std::string& key : keys(kFirst - kSlotsPerPage, 2 * kSlotsPerPage)) {
+    if (page_of(rig.store.find(key).value()) == page) removals.push_back(delete_key(key));
+  }
+  rig.commit_now(removals);
+  rig.run(3s);
+  ASSERT_EQ(rig.store.peek(page), nullptr);
+  EXPECT_EQ(route_of({.keys = keys(kFirst, 1), .fields = {{"bid"}}}, 6s), Route::kHistory)
+      << rig.pending.reason;
+}
+
 TEST_F(Snapshots, NeverUndoAcrossAGapThatWasNotRepaired) {
   nudge_bids();
   pin_now();

@@ -1,6 +1,17 @@
 #include "terminal/reads/pinned_keys.h"
 
 namespace kestrel::core {
+namespace {
+
+/// The cached page whose range holds a key at the ring's head.
+std::optional<PageNumber> page_now(const LocalCache& cache, std::string_view key) {
+  const std::optional<PageNumber> page = cache.pages().page_for(key);
+  const bool ahead = page && cache.pages().usable(kKeyGroup, record_id(*page, 0))->version >
+                                 cache.ring(kFirstSection).head();
+  return ahead ? std::nullopt : page;
+}
+
+}  // namespace
 
 PinnedKeys::PinnedKeys(const Query& query, GroupSet groups, Version version)
     : query_(query), groups_(groups), version_(version) {
@@ -60,13 +71,17 @@ void PinnedKeys::rewind_late(LocalCache& cache, std::vector<std::size_t>& found)
   for (Late& late : late_) {
     if (late.found_at || !late.entry->second.resolved()) continue;
     const TrackedKey& key = late.entry->second;
-    if (key.state == TrackedKey::State::kListed) places_[late.place].id = key.id;
+    if (key.state == TrackedKey::State::kListed) {
+      places_[late.place].id = key.id;
+    } else {
+      late.absent_from = page_now(cache, late.entry->first);
+    }
     late.found_at = ring.head();
   }
   std::erase_if(late_, [&](const Late& late) {
     if (!late.found_at) return false;
     auto& [key, id] = places_[late.place];
-    const bool unmoved = rewind_->unmoved(key, id, *late.found_at);
+    const bool unmoved = rewind_->unmoved(key, id, late.absent_from, *late.found_at);
     if (!unmoved && rewind_->awaited() <= *late.found_at) {
       waiting_ = true;
       return false;
@@ -97,7 +112,7 @@ void PinnedKeys::accept(KeyScan scan, std::vector<std::size_t>& found) {
 bool PinnedKeys::rewind_scan(const LocalCache& cache) {
   auto& [scan, scanned_at] = *late_scan_;
   follow(cache);
-  const bool unmoved = rewind_->all_unmoved(scanned_at);
+  const bool unmoved = rewind_->unmoved(scan, unscanned_->lower, scanned_at);
   waiting_ = !unmoved && rewind_->awaited() <= scanned_at;
   if (waiting_) return false;
   route_ = std::max(route_, unmoved ? Route::kRing : Route::kHistory);

@@ -46,6 +46,7 @@ class PinnedKeys {
     /// Its record is collected meanwhile, since the key has probably not moved.
     TrackedKeys::Entry* entry = nullptr;
     std::optional<Version> found_at;
+    std::optional<PageNumber> absent_from;  ///< The page whose range then held the key, if it was cached.
   };
 
   void try_pages(LocalCache& cache, std::size_t count, std::vector<std::size_t>& found);

@@ -80,16 +80,24 @@ std::vector<Value> ItemRewind::values() && {
   return values;
 }
 
+void KeyRewind::note(Version version, const Changes& changes) {
+  if (!changes.removals.empty()) first_removal_ = std::min(first_removal_, version);
+  for (const RecordId id : changes.removals) first_losses_.try_emplace(page_of(id), version);
+  for (const RangeChange& change : changes.range_changes) first_losses_.try_emplace(change.page, version);
+  for (const Listing& listing : changes.listings) {
+    const auto& key = std::get<std::string>(listing.row[kKeyField]);
+    if (wanted_(key)) first_listings_.try_emplace(key, version);
+  }
+}
+
 void KeyRewind::follow(const ReportRing& ring) {
   if (ring.tail() > followed_) return;
-  ring.each_key_change(followed_, ring.head(), [&](Version version, const Changes& changes) {
-    if (!changes.removals.empty()) first_removal_ = std::min(first_removal_, version);
-    for (const Listing& listing : changes.listings) {
-      const auto& key = std::get<std::string>(listing.row[kKeyField]);
-      if (wanted_(key)) first_listings_.try_emplace(key, version);
-    }
-  });
-  followed_ = std::max(followed_, ring.head());
+  const IdFilter no_edits(0);
+  for (; followed_ < ring.head(); ++followed_) {
+    ring.each_piece(
+        ring.entries()[followed_ - ring.tail()], only(kKeyGroup), [](RecordId, GroupSet) { return false; },
+        [this](const Changes& changes) { note(followed_ + 1, changes); }, &no_edits);
+  }
 }
 
 void KeyRewind::hear(const Schema& schema, const OldValues& old_values) {
@@ -104,16 +112,28 @@ void KeyRewind::hear(const Schema& schema, const OldValues& old_values) {
   });
 }
 
-bool KeyRewind::unmoved(std::string_view key, std::optional<RecordId> id, Version version) const {
-  const auto listing = first_listings_.find(key);
-  // A removal names only its slot, so it may have been any key that is absent now.
-  return followed_ >= version && (listing == first_listings_.end() || listing->second > version) &&
-         (id || first_removal_ > version);
+// A removal names only its slot. The key was in that page's range, and is still unless a range has changed.
+bool KeyRewind::lost_no_key(std::optional<PageNumber> page, Version version) const {
+  if (first_removal_ > version) return true;
+  if (!page) return false;
+  const auto loss = first_losses_.find(*page);
+  return loss == first_losses_.end() || loss->second > version;
 }
 
-bool KeyRewind::all_unmoved(Version version) const {
-  return followed_ >= version && first_removal_ > version &&
-         std::ranges::all_of(first_listings_, [&](const auto& listing) { return listing.second > version; });
+bool KeyRewind::unmoved(std::string_view key, std::optional<RecordId> id, std::optional<PageNumber> page,
+                        Version version) const {
+  const auto listing = first_listings_.find(key);
+  return followed_ >= version && (listing == first_listings_.end() || listing->second > version) &&
+         (id || lost_no_key(page, version));
+}
+
+bool KeyRewind::unmoved(const KeyScan& scan, const std::string& lower, Version version) const {
+  const KeyRange stretch{lower, scan.resume};
+  const auto came = [&](const auto& listing) {
+    return listing.second <= version && stretch.contains(listing.first);
+  };
+  return followed_ >= version && std::ranges::none_of(first_listings_, came) &&
+         std::ranges::all_of(scan.pages, [&](PageNumber page) { return lost_no_key(page, version); });
 }
 
 void KeyRewind::each_moved(

@@ -6,7 +6,7 @@
 
 #include "format/report_codec/undo_codec.h"
 #include "terminal/cache/old_values.h"
-#include "terminal/cache/report_ring.h"
+#include "terminal/cache/page_lookup.h"
 
 namespace kestrel::core {
 
@@ -91,9 +91,11 @@ class KeyRewind {
   void hear(const Schema& schema, const OldValues& old_values);
 
   /// Whether the ring shows that a key which was at `id` at a later version was there at the snapshot too.
-  [[nodiscard]] bool unmoved(std::string_view key, std::optional<RecordId> id, Version version) const;
-  /// Whether it shows that no wanted key came or went up to that version.
-  [[nodiscard]] bool all_unmoved(Version version) const;
+  /// `page` is the one whose range then held the key, if that is known.
+  [[nodiscard]] bool unmoved(std::string_view key, std::optional<RecordId> id, std::optional<PageNumber> page,
+                             Version version) const;
+  /// Whether it shows that no key came or went in the stretch that a scan read at that version.
+  [[nodiscard]] bool unmoved(const KeyScan& scan, const std::string& lower, Version version) const;
   /// The first version whose old keys have not been heard.
   [[nodiscard]] Version awaited() const { return heard_ + 1; }
   /// Visits each key that came, went or moved up to a version before awaited(), with its id at the snapshot.
@@ -104,10 +106,15 @@ class KeyRewind {
                                                    Version version) const;
 
  private:
+  void note(Version version, const Changes& changes);
+  /// Whether no key in a page's range, as that was at `version`, can have been removed since the snapshot.
+  [[nodiscard]] bool lost_no_key(std::optional<PageNumber> page, Version version) const;
+
   Version followed_;
   Version heard_;
   Wanted wanted_;
   Version first_removal_ = UINT64_MAX;
+  std::map<PageNumber, Version> first_losses_;  ///< When each page first lost a key or changed its range.
   std::map<std::string, Version, std::less<>> first_listings_;
   std::map<std::string, std::pair<Version, std::optional<RecordId>>, std::less<>> first_moves_;
 };
