@@ -115,6 +115,20 @@ TEST_F(LatePages, ServeAScanOfSeveralPagesWhoseKeysKeepChanging) {
   for (int round = 0; round < 3; ++round) ASSERT_TRUE(rig.read(query, 60s)) << rig.pending.reason;
 }
 
+TEST_F(LatePages, LetTheTriesOfASnapshotWithAScanAddUpWhereNoOldValuesAir) {
+  rig.broadcaster.change_settings(
+      {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = 200'000, .history_share = 0});
+  const auto try_both = [this] {
+    const core::PinId pin = rig.pin({.with_first_answer = true});
+    const bool finished = rig.read({.keys = keys_from(600, 10), .pin = pin}, 60s) &&
+                          rig.read({.prefix = "", .limit = 10, .after = numbered_key(800), .pin = pin}, 60s);
+    rig.terminal->unpin(pin);
+    rig.run(100ms);
+    return finished;
+  };
+  for (int tries = 0; !try_both(); ++tries) ASSERT_LT(tries, 10) << rig.pending.reason;
+}
+
 Command set_field(std::string key, FieldIndex field, std::int64_t value) {
   return {Command::Kind::kSet, std::move(key), {{field, value}}};
 }

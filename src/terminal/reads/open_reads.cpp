@@ -176,11 +176,12 @@ void OpenReads::reached(Version version, LocalCache& cache) {
 void OpenReads::protect_scans(LocalCache& cache) {
   std::set<PageNumber> pages;
   std::vector<std::string> needed;
-  for (const auto& [id, open] : reads_) {
-    const ScanNeeds& needs = open.read->scan_needs();
+  const auto add = [&](const ScanNeeds& needs) {
     pages.insert(needs.pages.begin(), needs.pages.end());
     if (needs.key) needed.push_back(*needs.key);
-  }
+  };
+  for (const auto& [id, open] : reads_) add(open.read->scan_needs());
+  std::ranges::for_each(trail_scans_, add);
   cache.protect(std::move(pages), std::move(needed));
 }
 
@@ -236,6 +237,7 @@ void OpenReads::maintain(LocalCache& cache, const wire::BeaconFrame& beacon, Ins
   cache.tracked().items().forget_unpinned();
   cache.tracked().catch_up();
   trails_.maintain(cache, pins_, now, beacon.cycle);
+  if (std::exchange(trail_scans_, trails_.scan_needs()) != trail_scans_) protect_scans(cache);
   for (auto& [id, open] : reads_) {
     // A scan of the newest version is redone only when it is asked for its answer.
     if (!open.read->query().prefix || open.pinned != nullptr) work(open, cache);
@@ -259,6 +261,7 @@ bool OpenReads::outlived(ReadId id, Instant now) const {
 void OpenReads::forget_cache() {
   for (auto& [id, open] : reads_) let_go(open, nullptr);
   trails_.clear(nullptr);
+  trail_scans_.clear();
   pins_.forget_time();
   pins_.abort_if([](const Commit&) { return true; }, AbortCause::kNewLineage,
                  "the feed has started a new lineage");

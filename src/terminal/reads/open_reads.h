@@ -89,6 +89,7 @@ class OpenReads {
   Pins pins_;
   RecentReads recent_;
   Trails trails_;
+  std::vector<ScanNeeds> trail_scans_;  ///< As the cache was last told.
   std::uint64_t completions_ = 0;
 };
 

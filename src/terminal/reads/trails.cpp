@@ -81,9 +81,9 @@ void Trails::maintain(LocalCache& cache, const Pins& pins, Instant now, Duration
     trail.retried = trail.retried && in_use;
     const bool stays = in_use || trail.watches > 0;
     if (!stays) let_go(trail, &cache);
-    // A scan follows the listings in its range by itself, and is redone only by the next try.
+    // Redoing a scan is dear, so that waits until a try has failed.
     for (auto& [number, step] : trail.steps) {
-      if (!step->query().prefix) step->work(cache);
+      if (!step->query().prefix || trail.retried) step->work(cache);
     }
     at = stays ? std::next(at) : trails_.erase(at);
   }
@@ -104,6 +104,17 @@ void Trails::fit(Room room, LocalCache& cache) {
 
 void Trails::clear(LocalCache* cache) {
   for (auto& [name, trail] : trails_) let_go(trail, cache);
+}
+
+std::vector<ScanNeeds> Trails::scan_needs() const {
+  std::vector<ScanNeeds> needs;
+  for (const auto& [name, trail] : trails_) {
+    if (!trail.retried) continue;
+    for (const auto& [number, step] : trail.steps) {
+      if (step->query().prefix) needs.push_back(step->scan_needs());
+    }
+  }
+  return needs;
 }
 
 std::size_t Trails::memory_bytes() const { return keys_ * (sizeof(void*) + sizeof(std::string)); }

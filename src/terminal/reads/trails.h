@@ -46,6 +46,8 @@ class Trails {
   void fit(Room room, LocalCache& cache);
   /// Lets all their records go. The cache is null if it is being replaced.
   void clear(LocalCache* cache);
+  /// The pages of keys that the scans of retries have read or are waiting for.
+  [[nodiscard]] std::vector<ScanNeeds> scan_needs() const;
   [[nodiscard]] std::size_t keys() const { return keys_; }
   /// What they hold besides their tracked records.
   [[nodiscard]] std::size_t memory_bytes() const;
