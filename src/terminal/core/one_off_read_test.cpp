@@ -107,6 +107,24 @@ TEST_F(FollowedKeys, TheTriesOfASnapshotAddUpWhereNoOldValuesAir) {
   EXPECT_GT(aborts, 0U);
 }
 
+TEST_F(FollowedKeys, SnapshotsThatBeginAlikeAndGoOnDifferentlyAllFinish) {
+  std::vector<std::vector<std::string>> branches{rig.some_keys(200, kRecords), rig.some_keys(200, kRecords)};
+  const auto try_branch = [&](const std::vector<std::string>& keys) {
+    const core::PinId pin = rig.pin({.with_first_answer = true});
+    // No try lasts long enough to collect its records by itself.
+    const bool finished =
+        rig.read({.keys = {first[0]}, .pin = pin}, 60s) && rig.read({.keys = keys, .pin = pin}, 200ms);
+    rig.terminal->unpin(pin);
+    rig.read({.keys = rig.some_keys(1500, kRecords)}, 0s);  // It crowds out records that are merely recent.
+    return finished;
+  };
+  const Instant end = rig.now + 3 * rig.status().cycle;
+  while (!branches.empty()) {
+    ASSERT_LT(rig.now, end);
+    std::erase_if(branches, try_branch);
+  }
+}
+
 TEST_F(FollowedKeys, TheTriesAddUpInAnyStepAndInAScan) {
   rig.traffic = [this] {
     return std::vector{set_name(numbered_key(rig.random() % 40 * 500), noise(rig.random, 150))};

@@ -1,14 +1,28 @@
 #include "terminal/reads/trails.h"
 
+#include <unordered_set>
+
 namespace kestrel::core {
 namespace {
+
+/// How many ways of going on from one beginning are kept apart.
+constexpr std::size_t kMostBranches = 8;
+
+/// Whether a query by key is another with a few keys changed, as when links have moved.
+bool is_much_like(const Query& query, const Query& earlier) {
+  if (query.prefix || query.fields != earlier.fields) return false;
+  const std::unordered_set<std::string_view> keys(earlier.keys.begin(), earlier.keys.end());
+  const std::size_t shared =
+      std::ranges::count_if(query.keys, [&](const std::string& key) { return keys.contains(key); });
+  return 2 * shared > std::max(query.keys.size(), earlier.keys.size());
+}
 
 /// A read takes about as much as one more key.
 std::size_t keys_of(const Query& query) { return (query.prefix ? query.limit : query.keys.size()) + 1; }
 
 }  // namespace
 
-/// The order of the keys does not matter. Two trails that share a name only serve each other badly.
+/// The order of the keys does not matter.
 std::size_t Trails::name_of(const Query& query) {
   std::size_t name = std::hash<std::optional<std::string>>()(query.prefix);
   for (const std::string& key : query.keys) name += std::hash<std::string>()(key);
@@ -19,8 +33,11 @@ std::optional<Trails::Step> Trails::begin(const Query& query) {
   const auto [next, is_first] = next_steps_.try_emplace(query.pin.value());
   if (is_first) {
     next->second.trail = name_of(query);
-    if (const auto trail = trails_.find(next->second.trail); trail != trails_.end())
-      trail->second.retried = trail->second.unfinished;
+    const auto trail = trails_.find(next->second.trail);
+    if (trail != trails_.end() && trail->second.unfinished > 0) {
+      --trail->second.unfinished;
+      trail->second.retried = true;
+    }
   }
   const Step step{next->second.trail, next->second.number++};
   return query.piece ? std::nullopt : std::optional(step);
@@ -32,32 +49,50 @@ bool Trails::is_standing(Step step) const {
          (trail->second.watches > 0 || trail->second.retried || trail->second.steps.contains(step.number));
 }
 
+Trails::Steps::iterator Trails::replaced_by(const Query& query, std::size_t number, Steps& steps) {
+  const auto [first, end] = steps.equal_range(number);
+  auto kept = std::find_if(first, end, [&](const auto& step) { return step.second.read->query() == query; });
+  if (kept == end)
+    kept = std::find_if(first, end,
+                        [&](const auto& step) { return is_much_like(query, step.second.read->query()); });
+  if (kept != end) return kept;
+  if (steps.count(number) < kMostBranches) return steps.end();
+  return std::ranges::min_element(first, end, {}, [](const auto& step) { return step.second.asked; });
+}
+
 bool Trails::keep(Step step, const Query& query, Room room, LocalCache& cache) {
   Trail& trail = trails_[step.trail];
-  if (trail.began == 0) trail.began = ++begun_;
+  if (trail.began == 0) trail.began = ++asked_;
   Query unpinned = query;
   unpinned.pin.reset();
-  const auto kept = trail.steps.find(step.number);
-  if (kept != trail.steps.end() && kept->second->query() == unpinned) return kept->second->work(cache);
+  auto kept = replaced_by(unpinned, step.number, trail.steps);
+  if (kept != trail.steps.end() && kept->second.read->query() == unpinned) {
+    kept->second.asked = ++asked_;
+    return kept->second.read->work(cache);
+  }
 
   std::size_t keys = keys_of(query);
   for (const auto& [name, other] : trails_) keys += other.rank() <= trail.rank() ? other.keys : 0;
-  if (kept != trail.steps.end()) keys -= keys_of(kept->second->query());
+  // With no room for another branch, it takes the place of the oldest.
+  if (kept == trail.steps.end() && keys > trail.most_keys(room) && trail.steps.contains(step.number))
+    kept = trail.steps.lower_bound(step.number);
+  if (kept != trail.steps.end()) keys -= keys_of(kept->second.read->query());
   if (keys > trail.most_keys(room)) return false;
   // The records that the two share stay in hand.
-  std::unique_ptr<CurrentRead>& read = trail.steps[step.number];
-  auto before = std::exchange(read, std::make_unique<CurrentRead>(std::move(unpinned)));
+  std::unique_ptr<CurrentRead> before =
+      kept != trail.steps.end() ? std::move(trail.steps.extract(kept).mapped().read) : nullptr;
+  kept = trail.steps.emplace(step.number, Kept{std::make_unique<CurrentRead>(std::move(unpinned)), ++asked_});
   trail.keys += keys_of(query);
   keys_ += keys_of(query);
-  const bool more = read->work(cache);
+  const bool more = kept->second.read->work(cache);
   if (before) let_go(trail, std::move(before), &cache);
   fit(room, cache);
   return more;
 }
 
 void Trails::end(Step step, bool answered) {
-  if (const auto trail = trails_.find(step.trail); trail != trails_.end())
-    trail->second.unfinished = !answered;
+  if (const auto trail = trails_.find(step.trail); trail != trails_.end() && !answered)
+    ++trail->second.unfinished;
 }
 
 void Trails::let_go(Trail& trail, std::unique_ptr<CurrentRead> step, LocalCache* cache) {
@@ -67,7 +102,7 @@ void Trails::let_go(Trail& trail, std::unique_ptr<CurrentRead> step, LocalCache*
 }
 
 void Trails::let_go(Trail& trail, LocalCache* cache) {
-  for (auto& [number, step] : std::exchange(trail.steps, {})) let_go(trail, std::move(step), cache);
+  for (auto& [number, step] : std::exchange(trail.steps, {})) let_go(trail, std::move(step.read), cache);
 }
 
 void Trails::maintain(LocalCache& cache, const Pins& pins, Instant now, Duration patience) {
@@ -77,13 +112,13 @@ void Trails::maintain(LocalCache& cache, const Pins& pins, Instant now, Duration
   }
   for (auto at = trails_.begin(); at != trails_.end();) {
     Trail& trail = at->second;
-    const bool in_use = now - trail.last_used <= (trail.unfinished ? patience : Duration());
-    trail.retried = trail.retried && in_use;
+    const bool in_use = now - trail.last_used <= (trail.unfinished > 0 ? patience : Duration());
+    if (!in_use) std::tie(trail.retried, trail.unfinished) = std::pair(false, 0);
     const bool stays = in_use || trail.watches > 0;
     if (!stays) let_go(trail, &cache);
     // Redoing a scan is dear, so that waits until a try has failed.
     for (auto& [number, step] : trail.steps) {
-      if (!step->query().prefix || trail.retried) step->work(cache);
+      if (!step.read->query().prefix || trail.retried) step.read->work(cache);
     }
     at = stays ? std::next(at) : trails_.erase(at);
   }
@@ -111,7 +146,7 @@ std::vector<ScanNeeds> Trails::scan_needs() const {
   for (const auto& [name, trail] : trails_) {
     if (!trail.retried) continue;
     for (const auto& [number, step] : trail.steps) {
-      if (step->query().prefix) needs.push_back(step->scan_needs());
+      if (step.read->query().prefix) needs.push_back(step.read->scan_needs());
     }
   }
   return needs;

@@ -38,7 +38,7 @@ class Trails {
   /// Call as the read closes.
   void end(Step step, bool answered);
 
-  /// Does a little work for each step, and lets go the trails that no watch or pin uses. One whose last read
+  /// Does a little work for each step, and lets go the trails that no watch or pin uses. One with a read that
   /// went unanswered stays for `patience`.
   void maintain(LocalCache& cache, const Pins& pins, Instant now, Duration patience);
   /// Lets go the records of the trails for which there is no room. Those of retries go last, and the oldest
@@ -53,26 +53,34 @@ class Trails {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
+  struct Kept {
+    std::unique_ptr<CurrentRead> read;
+    std::uint64_t asked = 0;  ///< Its place in the order in which steps were last asked for.
+  };
+  /// By number. Snapshots that begin alike may go on differently, so a number may have several.
+  using Steps = std::multimap<std::size_t, Kept>;
   struct Trail {
     /// The lower has the first claim to room.
     [[nodiscard]] auto rank() const { return std::tuple(!retried, watches == 0, began); }
     [[nodiscard]] std::size_t most_keys(Room room) const { return retried ? room.for_retries : room.usual; }
 
-    std::map<std::size_t, std::unique_ptr<CurrentRead>> steps;
+    Steps steps;
     std::size_t keys = 0;
     std::size_t watches = 0;
-    bool unfinished = false;  ///< Its last read went unanswered.
-    bool retried = false;     ///< A snapshot has begun after that, and none has finished since.
-    std::uint64_t began = 0;  ///< Its place in the order in which trails first kept a step.
+    std::size_t unfinished = 0;  ///< The reads that went unanswered, and have not been tried again.
+    bool retried = false;        ///< A snapshot has begun after one of those, and the trail is still in use.
+    std::uint64_t began = 0;     ///< Its place in the order in which trails first kept a step.
     Instant last_used;
   };
 
   static std::size_t name_of(const Query& query);
+  /// The step that a query takes the place of, or the end if it is to have a place of its own.
+  static Steps::iterator replaced_by(const Query& query, std::size_t number, Steps& steps);
   void let_go(Trail& trail, std::unique_ptr<CurrentRead> step, LocalCache* cache);
   void let_go(Trail& trail, LocalCache* cache);
 
   std::size_t keys_ = 0;
-  std::uint64_t begun_ = 0;
+  std::uint64_t asked_ = 0;
   std::map<std::size_t, Trail> trails_;
   std::map<PinId, Step> next_steps_;
 };
