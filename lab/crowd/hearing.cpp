@@ -64,6 +64,7 @@ void Hearing::skipped(Section section, const Skip& skip) {
 }
 
 void Hearing::mend_rows(const AirMap& air, const LostPackets& lost) {
+  if (std::ranges::all_of(skips, &std::vector<Skip>::empty)) return;
   std::vector<bool> unusable(air.packets.size());
   for (const std::uint32_t place : lost) unusable[place] = true;
   const auto lacks = [&](std::uint32_t place) {

@@ -27,7 +27,8 @@ struct Hearing {
 
   void observe(core::Gap gap, Duration now);
   void skipped(Section section, const Skip& skip);
-  /// Works out when the bulk channel's lost rows are solved for, once all blocks have been heard.
+  /// Works out when the bulk channel's lost rows are solved for, once all blocks have been heard. Only a
+  /// terminal that has skipped versions waits for pages, so it does nothing for the rest.
   void mend_rows(const AirMap& air, const LostPackets& lost);
   /// When that frame came, or kNever.
   [[nodiscard]] Duration arrival(const AirMap::Chance& chance) const;
