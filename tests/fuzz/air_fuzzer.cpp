@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(5);
 constexpr Epoch kEpoch = 1;
+/// From this variant on, a block's reports follow it in rows. Each later one loses one of those.
+constexpr unsigned kInRows = 3;
 
 /// Signs what it is given, and supplies the checksums and digests that a mutation would spoil.
 class Sender {
@@ -19,8 +21,13 @@ class Sender {
 
   void send_block(wire::Channel channel, unsigned variant, Bytes payload, Instant now) {
     mend_and_note(payload);
+    std::vector<Bytes> rows;
+    if (variant >= kInRows) move_to_rows(payload, rows);
     const wire::BlockLabel label{channel, kEpoch, variant == 1 ? 2U : 1U, variant == 2 ? 2U : 1U, true};
     for (const Bytes& datagram : encoder_.encode(label, payload, 0)) terminal_.receive(datagram, now);
+    for (std::size_t place = 0; place < rows.size(); ++place) {
+      if (place + 1 != variant - kInRows) terminal_.receive(rows[place], now);
+    }
   }
 
   /// As one of the packets of the last repair frame.
@@ -38,6 +45,30 @@ class Sender {
   }
 
  private:
+  void move_to_rows(Bytes& payload, std::vector<Bytes>& rows) try {
+    Bytes moved;
+    for (Reader in(payload); !in.done();) {
+      wire::Frame frame = wire::read_frame(in).value_or(wire::ModelFrame());
+      Bytes digests;
+      if (auto* report = std::get_if<wire::ReportFrame>(&frame);
+          report != nullptr && !report->bytes.empty()) {
+        const ByteView bytes = std::exchange(report->bytes, {});
+        report->rows = {static_cast<std::uint32_t>(bytes.size()), rows_sent_};
+        for (std::size_t place = 0; place < report->row_count(); ++place) {
+          const ByteView row = bytes.subspan(report->row(place).at - report->at, report->row(place).size);
+          Writer(digests).raw(wire::short_digest_of(row));
+          rows.push_back(
+              encoder_.encode_row(wire::block_id(kEpoch, wire::Channel::kReport, rows_sent_++), row));
+        }
+        report->rows.digests = digests;
+      }
+      wire::write_frame(moved, frame);
+    }
+    payload = std::move(moved);
+  } catch (const FormatError&) {
+    return;  // The terminal is to meet the same fault.
+  }
+
   void mend_and_note(Bytes& payload) try {
     for (Reader in(payload); !in.done();) {
       const wire::Frame frame = wire::read_frame(in).value_or(wire::ModelFrame());
@@ -55,6 +86,7 @@ class Sender {
   core::TerminalCore& terminal_;
   wire::BlockEncoder encoder_{Rig::kFeed, sample_air().key, kMaxPacketBytes};
   wire::RepairFrame repair_;
+  std::uint32_t rows_sent_ = 0;
 };
 
 /// A piece is the ticks since the last one, a byte for the channel and a number, and the payload or the row.
@@ -75,7 +107,7 @@ void play(ByteView input, Listener& listener) {
 }
 
 /// The sample air, less the blocks of one channel from the `first` up to the `end`.
-Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end) {
+Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end, unsigned variant = 0) {
   const SampleAir& air = sample_air();
   repair::AirReceiver receiver(Rig::kFeed, air.settings.root_key);
   Bytes input;
@@ -93,7 +125,7 @@ Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end) {
       const wire::Channel channel = block.label.channel;
       if (channel == wire::Channel::kReport) rows = 0;
       if (channel == lossy) ++blocks;
-      if (channel != lossy || blocks < first || blocks >= end) add(channel, 0, block.payload);
+      if (channel != lossy || blocks < first || blocks >= end) add(channel, variant, block.payload);
     });
     if (packet) add(wire::Channel::kRepair, rows++, packet->row);
   }
@@ -104,7 +136,8 @@ Bytes seed(wire::Channel lossy, std::size_t first, std::size_t end) {
 
 std::vector<Bytes> seeds() {
   using enum wire::Channel;
-  return {seed(kReport, 0, 0), seed(kReport, 3, 4), seed(kReport, 3, 6), seed(kBulk, 2, 6)};
+  return {seed(kReport, 0, 0), seed(kReport, 3, 4),          seed(kReport, 3, 6),
+          seed(kBulk, 2, 6),   seed(kReport, 3, 4, kInRows), seed(kReport, 0, 0, kInRows + 2)};
 }
 
 void try_input(ByteView input) {

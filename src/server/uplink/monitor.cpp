@@ -104,9 +104,10 @@ void Monitor::count_repaired(Instant now) {
     stream.discard_before(std::min(stream.cursor(), stream.window_start()));
   }
   // Another monitor may have heard what this one lacks.
-  for (Version heard = 0; std::exchange(heard, tally_.watermark().heard) != heard;) {
+  for (Version tried = 0; tried <= tally_.watermark().heard;) {
+    tried = tally_.watermark().heard + 1;
     for (const Section section : kSections) {
-      if (reports_.stream(section).has_waiting(heard + 1)) tally_.receive(section, heard + 1);
+      if (reports_.stream(section).has_waiting(tried)) tally_.receive(section, tried);
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "server/broadcast/bulk_channel.h"
+#include "server/broadcast/report_channel.h"
 
 namespace kestrel::uplink {
 namespace {
@@ -42,6 +43,63 @@ TEST(Monitor, PassesOnNoRowsThatTheirSenderLeftWithoutSums) {
 
   send(300);
   EXPECT_GT(passed_on, 200 * model.size());
+}
+
+/// Reports of twenty rows each, with no repair beyond their recent sums.
+class LargeReports : public testing::Test {
+ public:
+  LargeReports() {
+    config.servers.resize(3);
+    monitor.emplace(config, highest, Monitor::Listeners{[] {}, [](const wire::Block&) {}});
+    monitor->listen_for(1);
+    monitor->vouch(true);
+    maker.set_epoch(1);
+    channel.emplace(journal, maker, 0, now);
+  }
+
+  /// Airs the next version, less so many of the packets that follow its block.
+  void air(std::size_t lost = 0) {
+    journal.add(++version, {Bytes(10), Bytes(29'000, version)}, now);
+    const broadcast::RepairPlan repair{10s, 1'000'000};
+    for (const Instant end = now + 25ms; now < end; now += 1ms) {
+      while (const auto packet = channel->take_packet(now, {1e9, 25ms, 300'000, {repair, repair}},
+                                                      [](Bytes&, Version) { return true; })) {
+        if (lost > 0 && std::get<wire::AirPacket>(wire::read_packet(packet->datagram)).shape.data == 0) {
+          --lost;
+        } else {
+          monitor->receive(packet->datagram, now);
+        }
+      }
+    }
+  }
+  [[nodiscard]] Version heard() const { return monitor->view().watermark.heard; }
+
+  const wire::KeySeed root{1};
+  settings::ServerConfig config{.feed = 1, .root_key = wire::public_key_of(root)};
+  HighestAir highest{{}, [](peers::AirRank) { return true; }};
+  std::optional<Monitor> monitor;
+  broadcast::BlockMaker maker{1, 1, wire::certify(root, 1, wire::KeySeed{2}, 1), {}};
+  broadcast::ReportJournal journal;
+  std::optional<broadcast::ReportChannel> channel;
+  Instant now{1h};
+  Version version = 0;
+};
+
+TEST_F(LargeReports, AreHeardOnlyOnceEveryRowHasComeOrBeenSolvedFor) {
+  air();
+  air(1);
+  EXPECT_EQ(heard(), 2);
+  air(15);
+  EXPECT_EQ(heard(), 2);
+}
+
+TEST_F(LargeReports, CountBehindAHoleThatAnotherMonitorHasHeard) {
+  air();
+  air(20);
+  air();
+  monitor->merge(1, {.heard = 2});
+  air();
+  EXPECT_EQ(heard(), 4);
 }
 
 }  // namespace
