@@ -182,16 +182,12 @@ TEST_F(SmallCacheWeather, AReadKeepsItsRecordsThroughFadesThatComeOftenerThanATu
   EXPECT_GE(rig.status().gaps, 2U);
 }
 
-class LargeReportWeather : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Percent, LargeReportWeather, testing::Values(7, 10),
-                         testing::PrintToStringParamName());
-
-TEST_P(LargeReportWeather, SteadyLossCostsNoVersion) {
+TEST(LargeReports, AreFollowedThroughLossThatWouldRuinTooManyWholeBlocks) {
   constexpr std::size_t kLargeMarket = 400'000;
   Rig rig(noisy_store(kLargeMarket, 200), 25'600'000, 16'000'000);
   rename_too(rig, 90, 200, kLargeMarket);
   rig.run(15s);
-  rig.loss = GetParam() / 100.0;
+  rig.loss = 0.12;
   int live = 0;
   for (int moment = 0; moment < 100; ++moment, rig.run(210ms)) live += rig.status().all_groups_live ? 1 : 0;
   EXPECT_GT(live, 25);
