@@ -446,6 +446,22 @@ TEST_F(LargeReports, CostNoMoreRepairThanTheRowsThatWereLost) {
   EXPECT_EQ(missing(), 0);
 }
 
+TEST_F(LargeReports, AreMendedByBothKindsOfSumWhereNeitherWouldBeEnough) {
+  sender.recent_packets = 4;
+  sender.classes = 16;
+  run(2);
+  int behind = 0;
+  for (int version = 0; version < 500; ++version) {
+    const Aired aired = next();
+    hear_frames(aired);
+    hear_rows(aired, 0.12);
+    hear_repair(aired, 0.12);
+    deliver();
+    behind += missing() > 0 ? 1 : 0;
+  }
+  EXPECT_LT(behind, 350);
+}
+
 TEST_F(LargeReports, AreNotMissedUntilALaterBlockComes) {
   Aired lacking = next();
   lacking.rows.erase(lacking.rows.begin() + 3);

@@ -83,9 +83,19 @@ std::vector<LinearSystem::Term> StreamDecoder::unknown_terms(const RowSum& sum) 
   }
 }
 
+// The recent sums and those of the classes would each have to outrun the loss alone, if they were never
+// solved together.
+LinearSystem& StreamDecoder::system_for(const RowSum& sum) {
+  const Stretch window(buffer_.row_start(sum.window.first_row), buffer_.position_of(sum.window.end));
+  const auto missing =
+      static_cast<std::size_t>(boost::icl::length(window) - boost::icl::length(present_ & window));
+  LinearSystem& own = systems_[{sum.window.classes, sum.row_class}];
+  return own.equations() == 0 && missing <= kMostJointRows * buffer_.row_bytes() ? systems_[{1, 0}] : own;
+}
+
 void StreamDecoder::add(const RowSum& sum, ByteView packet) {
   if (packet.size() != buffer_.row_bytes() || !needs(sum.window)) return;
-  LinearSystem& system = systems_[{sum.window.classes, sum.row_class}];
+  LinearSystem& system = system_for(sum);
   substitute(system);
   const std::vector<LinearSystem::Term> terms = unknown_terms(sum);
   if (terms.empty()) return;

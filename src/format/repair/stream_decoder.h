@@ -37,6 +37,8 @@ class StreamDecoder {
 
  private:
   using Stretch = boost::icl::right_open_interval<Position>;
+  /// While no more rows than this are missing, all classes are solved together.
+  static constexpr std::size_t kMostJointRows = 64;
 
   [[nodiscard]] std::uint64_t row_at(Position position) const {
     return static_cast<std::uint64_t>(position - buffer_.position_of(0)) / buffer_.row_bytes();
@@ -45,6 +47,7 @@ class StreamDecoder {
   [[nodiscard]] std::size_t missing_prefix(std::uint64_t row, std::size_t bytes) const;
   /// The rows of a sum that are not known.
   [[nodiscard]] std::vector<LinearSystem::Term> unknown_terms(const RowSum& sum) const;
+  LinearSystem& system_for(const RowSum& sum);
   void solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum);
   /// Tells a system of its unknowns that have come some other way.
   void substitute(LinearSystem& system);
