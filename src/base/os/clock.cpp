@@ -26,6 +26,8 @@ Instant local_now() { return Instant(read_clock(CLOCK_BOOTTIME)); }
 
 FeedTime wall_now() { return FeedTime(read_clock(CLOCK_REALTIME)); }
 
+Duration thread_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+
 WallClockReading read_wall_clock() {
   // Asked first: a daemon sets the time before it calls the clock synchronised.
   const std::optional<Duration> error = synchronised_error();

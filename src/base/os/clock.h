@@ -13,6 +13,9 @@ Instant local_now();
 /// May step either way.
 FeedTime wall_now();
 
+/// The processor time that this thread has used.
+Duration thread_time();
+
 struct WallClockReading {
   Instant local;
   FeedTime wall;                  ///< At `local`, to within a millisecond.

@@ -129,6 +129,7 @@ void AirReceiver::use(const Role& role, const wire::RowPacket& packet, Instant a
   const auto give = [&](ByteView frame) { on_block({label_, frame, arrival, true}); };
   const FrameSink sink{std::ref(give), memory_.recall};
   LaneDecoder& lane = lanes_[role.lane];
+  lane.set_short_of_time(short_of_time_);
   if (const auto* sum = std::get_if<LaneSum>(&role.row_or_sum))
     return lane.take_sum(*sum, packet.row, role.checks, sink);
   last_lane_ = role.lane;

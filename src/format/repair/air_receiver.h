@@ -37,6 +37,8 @@ class AirReceiver {
   void shrink(std::size_t bytes, Instant now);
   /// Holds the lanes of pages to the memory that the usual loss needs.
   void drop_backlog();
+  /// While it is set, only the usual loss is mended, since more costs a hundred times as much for each row.
+  void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
 
   [[nodiscard]] std::uint32_t key_serial() const { return blocks_.key_serial(); }
   [[nodiscard]] std::size_t memory_bytes() const;
@@ -66,6 +68,7 @@ class AirReceiver {
   std::deque<LaneDecoder> lanes_;  ///< Empty until a manifest has come.
   std::uint32_t serial_ = 0;
   std::uint16_t row_bytes_ = 0;
+  bool short_of_time_ = false;
   wire::BlockLabel label_;  ///< Of their manifests, with the latest schema version.
   wire::ReceiverCounters earlier_lanes_;
 };

@@ -160,6 +160,7 @@ void LaneDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term
 }
 
 bool LaneDecoder::can_wait() const {
+  if (short_of_time_ && of_pages_ && !copies_window_) return true;
   // In a slow lane the work is little and the wait would be long.
   return !copies_window_ && window_.class_bits > 0 && running_.memory_bytes() > 0 &&
          before(arrived_, first_missing_) < kRowsForShortSums << window_.class_bits &&

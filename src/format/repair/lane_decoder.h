@@ -36,6 +36,8 @@ class LaneDecoder {
   /// Whether the sum could be of use, so that it is worth checking.
   [[nodiscard]] bool wants(const LaneSum& sum);
   void take_sum(const LaneSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink);
+  /// While it is set, no sum is used whose rows would have to be had again from the cache.
+  void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
 
   void add_to(wire::ReceiverCounters& counters) const;
   /// Whether rows have lately been lost faster than sums come.
@@ -69,7 +71,7 @@ class LaneDecoder {
   void probe(std::uint64_t row, const RecallPage& recall);
   /// Opens the sums that start among the rows from `from` on.
   void start_running(std::uint64_t from, const Room& room);
-  /// Whether short sums will soon mend all that a long one could.
+  /// Whether short sums will soon mend all that a long one could, or there is no time for one.
   [[nodiscard]] bool can_wait() const;
   void keep(std::uint64_t row, ByteView bytes, const FrameSink& sink);
   void solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum,
@@ -80,6 +82,7 @@ class LaneDecoder {
   bool of_pages_;
   wire::LaneWindow window_;
   bool copies_window_ = false;
+  bool short_of_time_ = false;
   std::map<std::pair<std::uint8_t, std::uint8_t>, LinearSystem>
       systems_;                      ///< By bits of the class, and class.
   std::uint64_t arrived_ = 0;        ///< The highest row that has come.

@@ -61,8 +61,10 @@ class Bulk : public testing::Test {
   BlockMaker maker{kFeed, 1, wire::certify(kRoot, kFeed, wire::KeySeed{2}, 1), settings};
   BulkChannel channel;
   std::map<PageNumber, wire::PageFrame> cache;
+  double recalls = 0;
   repair::AirReceiver receiver{
       kFeed, wire::public_key_of(kRoot), 0, {settings.terminal_cache_bytes, [this](GroupIndex, RecordId id) {
+                                               ++recalls;
                                                const auto found = cache.find(page_of(id));
                                                return found == cache.end() ? std::nullopt
                                                                            : std::optional(found->second);
@@ -181,6 +183,20 @@ TEST_F(Bulk, MendsBurstsFromThePagesInTheCache) {
   }
   EXPECT_EQ(missing(), 0);
   EXPECT_LT(most_memory, 2'000'000);
+}
+
+TEST_F(Bulk, AReceiverThatIsShortOfTimeLeavesABurstUntilItHasTime) {
+  send(12s);
+  receiver.set_short_of_time(true);
+  recalls = 0;
+  send(300ms, 1);
+  send(3s);
+  EXPECT_LT(recalls, rate);
+  receiver.set_short_of_time(false);
+  send(3s);
+  EXPECT_GT(recalls, 10 * rate);
+  send(9s);
+  EXPECT_EQ(missing(), 0);
 }
 
 TEST_F(Bulk, ABurstCostsNoRowsBesidesThoseThatItTakes) {

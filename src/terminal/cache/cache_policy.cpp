@@ -209,7 +209,7 @@ void CachePolicy::tidy(std::size_t bytes, Instant now) {
   old_values_.drop_through(
       std::min(rings_[kFirstSection].tail(), holds_.empty() ? kNever : std::ranges::min(holds_)));
   if (recoding_.shortfall(recoding_room(), layout_.all_groups()) > 0) drop_spare_old_values();
-  if (recoder_.has_room()) recoding_.start(recoder_, recoding_room());
+  if (recoder_.has_room() && !short_of_time_) recoding_.start(recoder_, recoding_room());
   if (now - models_swept_ < kModelSweepInterval) return;
   models_swept_ = now;
   pages_.forget_unused_models();

@@ -33,6 +33,8 @@ class CachePolicy {
   /// Snapshots are open at these versions. They need the old values since, and would like the pages that they
   /// can read to stay as they are.
   void hold_for(std::vector<Version> versions) { holds_ = std::move(versions); }
+  /// No recoding starts while this is set.
+  void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
   /// Pages of keys that are not to be evicted.
   void protect(std::set<PageNumber> key_pages) { protected_ = std::move(key_pages); }
   /// Call with the version of each page or row that comes, so that the ring reaches back far enough for the
@@ -93,6 +95,7 @@ class CachePolicy {
   BySection<Version> holds_from_{};  ///< Earlier ones have been given up for want of memory.
   std::set<PageNumber> protected_;
   BySection<double> lag_{};  ///< In versions: how late pages have lately come.
+  bool short_of_time_ = false;
   Instant tidied_;
   Instant compacted_;
   Instant models_swept_;

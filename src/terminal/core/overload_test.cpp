@@ -45,5 +45,23 @@ TEST(Overload, OnTheSlowestLinkQueuesNoMoreThanATakeoverCouldSendAgainInTime) {
   EXPECT_LT(longest_wait, kOnAirDeadline / 2 - 1s);
 }
 
+TEST(Overload, ATerminalThatIsShortOfTimeRecodesNothing) {
+  Rig rig(noisy_store(kRecords, 450), 10'400'000);
+  std::size_t jobs = 0;
+  rig.settings.background = [&](const auto& job) {
+    ++jobs;
+    job();
+  };
+  rig.power_on();
+  rig.run(5s);
+  rig.terminal->set_short_of_time(true);
+  rename_too(rig, 8, 450);
+  rig.run(3 * rig.status().cycle);
+  EXPECT_EQ(jobs, 0U);
+  rig.terminal->set_short_of_time(false);
+  rig.run(rig.status().cycle);
+  EXPECT_GT(jobs, 0U);
+}
+
 }  // namespace
 }  // namespace kestrel::terminal_testing

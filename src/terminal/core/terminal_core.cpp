@@ -306,6 +306,8 @@ void TerminalCore::observe_wall_clock(Instant now, FeedTime wall, std::optional<
 
 void TerminalCore::receive(ByteView datagram, Instant arrival) { parts_->tuner.receive(datagram, arrival); }
 
+void TerminalCore::set_short_of_time(bool is_short) { parts_->tuner.set_short_of_time(is_short); }
+
 void TerminalCore::advance(Instant now) {
   Parts& parts = *parts_;
   parts.advanced = now;

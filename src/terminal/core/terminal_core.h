@@ -22,6 +22,9 @@ class TerminalCore {
   /// Takes one datagram from either line. `arrival` is when the kernel received it. A report may not take
   /// effect until the next advance(), answer() or pin(), so that one signature check does for a whole batch.
   void receive(ByteView datagram, Instant arrival);
+  /// Call often with whether the terminal has to queue for the processor. It then neither recodes pages nor
+  /// mends long runs of lost ones, which would make it later still, and waits for their next airing instead.
+  void set_short_of_time(bool is_short);
   /// Runs timers. Call after each batch of datagrams, and at least every 50 ms.
   void advance(Instant now);
   /// Gaps and lineage changes since the last call, oldest first. Only the latest thousand are kept.

@@ -78,6 +78,11 @@ void Tuner::receive(ByteView datagram, Instant arrival) {
   guarded(arrival, [&] { apply_reports(arrival); });
 }
 
+void Tuner::set_short_of_time(bool is_short) {
+  receiver_.set_short_of_time(is_short);
+  if (cache_) cache_->policy().set_short_of_time(is_short);
+}
+
 void Tuner::take_block(const wire::Block& block) {
   if (settings_.observer) settings_.observer(block);
   if (block.label.lineage < lineage_) {

@@ -47,6 +47,7 @@ class Tuner {
   /// A report may wait for flush(), so that one signature check does for a whole drain.
   void receive(ByteView datagram, Instant arrival);
   void flush() { receiver_.flush(on_block_); }
+  void set_short_of_time(bool is_short);
   /// Flushes, and gives up on reports that will not come.
   void advance(Instant now, const ReadLoad& reads);
   /// Gives things up until all fits the cache, but keeps the report and the frames that are arriving.

@@ -18,7 +18,9 @@ constexpr Duration kPauseForVersions = 28ms;
 /// A version is looked for this long after it is due, and then each time that its delay has tripled.
 constexpr Duration kLeeway = 3ms;
 constexpr int kPausePerLateness = 8;
-constexpr int kWakesInMean = 16;
+constexpr int kWakesInMean = 8;
+/// A thread waits this long only where several others are queueing for each core.
+constexpr Duration kLatenessOfShortage = 15ms;
 
 /// What the kernel's default socket buffer holds, which is assumed of a source that does not say.
 constexpr std::size_t kAssumedCapacity = 180;
@@ -39,6 +41,8 @@ void DrainPace::woke(Duration lateness) {
   lateness_ += (std::clamp(lateness, Duration::zero(), kIdlePause) - lateness_) / kWakesInMean;
 }
 
+bool DrainPace::is_short_of_time() const { return lateness_ > kLatenessOfShortage; }
+
 Duration DrainPace::safe_pause(Duration most) const {
   // Half of the room is for a wake-up that comes late.
   const double room = static_cast<double>(capacity_ == 0 ? kAssumedCapacity : capacity_) / 2;
@@ -49,7 +53,8 @@ Duration DrainPace::safe_pause(Duration most) const {
 Duration DrainPace::longest_pause() const { return safe_pause(kIdlePause); }
 
 Duration DrainPace::pause_for_pages(Awaited awaited) const {
-  return awaited == Awaited::kPages ? pause(awaited, {}, {}) : safe_pause(kIdlePauseForPages);
+  return awaited == Awaited::kPages && !is_short_of_time() ? pause(awaited, {}, {})
+                                                           : safe_pause(kIdlePauseForPages);
 }
 
 Duration DrainPace::pause(Awaited awaited, Instant next_version_due, Instant now) const {

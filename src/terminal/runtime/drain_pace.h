@@ -16,8 +16,10 @@ class DrainPace {
   /// The source's capacity may change, as it learns what a packet takes.
   void set_capacity(std::size_t capacity) { capacity_ = capacity; }
 
-  /// Call with how long after its time the receiver got the processor.
+  /// Call with how long the receiver waited for the processor, at a wake-up and in the drain that followed.
   void woke(Duration lateness);
+  /// Whether it has lately had to queue for the processor.
+  [[nodiscard]] bool is_short_of_time() const;
 
   /// How long reports may be left in the source.
   [[nodiscard]] Duration longest_pause() const;

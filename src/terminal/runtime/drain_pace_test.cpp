@@ -69,7 +69,10 @@ TEST(DrainPace, WakesLessOftenOnlyWhileTheProcessorIsShort) {
     return pace.pause(Awaited::kVersion, now + 20ms, now);
   };
   EXPECT_EQ(pause_after(50ms), pace.longest_pause());
+  EXPECT_TRUE(pace.is_short_of_time());
+  EXPECT_GT(pace.pause_for_pages(Awaited::kPages), pace.longest_pause());
   EXPECT_EQ(pause_after(1ms), 23ms);
+  EXPECT_FALSE(pace.is_short_of_time());
 }
 
 }  // namespace

@@ -48,7 +48,8 @@ void Intake::close() {
 std::optional<Instant> Intake::take_turn() {
   const Instant woke = os::local_now();
   const std::lock_guard lock(mutex_);
-  if (next_drain_ != Instant() && woke >= next_drain_) pace_.woke(woke - next_drain_);
+  if (next_drain_ != Instant() && woke >= next_drain_)
+    pace_.woke(woke - next_drain_ + std::exchange(preempted_, {}));
   // Pages are taken at the last wake-up before they are due. A gap needs repair, which travels with them.
   const Demand& demand = notifier_.demand();
   const Instant following = woke + pace_.pause(demand.at(woke), announcer_.next_version_due(), woke);
@@ -94,7 +95,11 @@ void Intake::run(Drain drain) {
     }
     emptied_ = os::local_now();
     packets_since_then_ += drain.packets;
-    if (drain.hold && drain.hold->core != nullptr) finish(*drain.hold->core);
+    if (drain.hold && drain.hold->core != nullptr) {
+      if (!drain.for_caller)
+        preempted_ += emptied_.load() - drain.began - (os::thread_time() - drain.thread_time);
+      finish(*drain.hold->core);
+    }
     drain.hold.reset();
   } catch (const std::exception& error) {
     drain.hold.reset();
@@ -147,7 +152,9 @@ bool Intake::hold_core(Drain& drain) {
   if (!drain.hold || drain.hold->core == nullptr) return drain.hold.has_value();
   const os::WallClockReading clock = os::read_wall_clock();
   drain.hold->core->observe_wall_clock(clock.local, clock.wall, clock.error);
+  drain.hold->core->set_short_of_time(pace_.is_short_of_time());
   drain.began = clock.local;
+  drain.thread_time = os::thread_time();
   return true;
 }
 

@@ -39,6 +39,7 @@ class Intake {
     bool whole = false;       ///< Not only of the reports.
     Instant gives_way_until;  ///< Up to then it may leave pages in the source for the sake of a caller.
     Instant began = os::local_now();
+    Duration thread_time{};  ///< Then.
     std::optional<SharedCore::Hold> hold;
     std::size_t packets = 0;
     bool shares_buffer = false;  ///< Pages came with the reports.
@@ -70,6 +71,7 @@ class Intake {
   PacketQueue pages_;    ///< Those that reports have overtaken.
   std::uint64_t pages_dropped_ = 0;
   Instant next_drain_;
+  Duration preempted_{};  ///< In the receiver's drains, since its last timed wake-up.
   Instant emptied_wholly_;
   std::optional<Instant> pages_left_since_;  ///< When a whole drain first gave way, if none has ended since.
   std::size_t packets_since_then_ = 0;
