@@ -49,7 +49,18 @@ Each cause was an estimate that stood in for a measurement.
 | Pages that were taken back as unheard counted as never aired. | A page counts once it is given out. |
 | When a disk grew or shrank, a sector was passed late or not at all. | A sector stays timed by the same page until that has aired. |
 
-What is left, in 51 of 10,004 seeds, served no answer that was too old. Seven of those pass the quarter by more than a page's share, with ratios of up to
-about 3, and their cause is not known. The ones that were traced need a feed of one to three pages that each take seconds to air: the time from coding a page to hearing it then changes by
-a good part of a turn. Taking a page's share off the announced cycle would cure it, but a snapshot
-would then not live for one turn.
+That left 51 of 10,004 seeds, and the simulation forgave them one page's share of the cycle. Taking that share off the announced
+cycle would have cured them, but a snapshot would then not live for one turn. So the allowance went, groups that air by record came
+to be judged too ([checkers-restored](checkers-restored.md)), and each seed that then failed was traced.
+
+| Cause | Seed, and announced against real | Now |
+|---|---|---|
+| The clock moves only when a report is heard. Pages that left in between were charged all of that step, and a replay's backlog let an 11 s silence pass for one step. | 55918: 15.3 s, 6.0 s | A wait begins at the latest that the clock may turn out to read. A step that has once been too long stays an outage. |
+| A standby timed rows that it had not overheard, or of a group that was airing as pages. | 51201: 19.1 s, 5.4 s | The bookmark carries the longest wait of a row, and bounds the successor's. |
+| A row was timed from when it was given out, 4 s before it left. | 53190: 9.0 s, 6.3 s | It is timed from the end of the longest queue. |
+| A page was taken as sent while its last row waited to be filled. | 50575: 6.6 s, 5.1 s | It is sent when that row has left. |
+| A terminal took any beacon that named no version, however late. | Found by reading | Beacons are ordered by their time too. |
+
+The cycle also fell to its floor for a whole turn after every server had restarted. The bookmark was read, but a sender has no sizes
+until it has trained its models, and a disk of no size was taken for an idle one. A group that airs by record still starts afresh after
+such a restart, since its order is in no bookmark.

@@ -3,13 +3,15 @@
 #include <utility>
 
 #include "base/record/limits.h"
+#include "format/page_codec/page_codec.h"
 
 namespace kestrel::lab::simulate {
 namespace {
 
 constexpr Duration kLongestUnnoticedSilence = 1s;
-/// What a terminal with no pages takes besides what is arriving: models, tables and the ends of its buffers.
-constexpr std::size_t kFixedBytes = 200'000;
+/// What a terminal with no pages takes besides its models and what is arriving: tables and the ends of
+/// buffers.
+constexpr std::size_t kFixedBytes = 160'000;
 
 void check_shape(const core::Query& query, const core::CoreAnswer& answer, const Chronicle& chronicle) {
   const std::vector<Field>& fields = answer.schema->fields;
@@ -70,14 +72,27 @@ void Auditor::started(const core::Remembered& remembered, const Hearing& saved) 
   gap_open_ = {};
 }
 
-std::size_t Auditor::least_memory() const { return tap_.working_bytes() + kFixedBytes; }
+std::size_t Auditor::least_memory() const {
+  std::size_t bytes = tap_.working_bytes() + kFixedBytes;
+  for (const auto& [group, model] : models_) bytes += model.memory_bytes;
+  return bytes;
+}
+
+void Auditor::weigh(const wire::ModelFrame& frame, const Schema& schema) {
+  Model& model = models_[frame.group];
+  const wire::ModelId id = wire::model_id(frame.group, frame.model);
+  if (std::exchange(model.id, id) == id) return;
+  model.memory_bytes =
+      std::max(model.memory_bytes,
+               page_codec::PageCodec::parse(schema.fields_of(frame.group), frame.model).memory_bytes());
+}
 
 // A terminal has had every block whose packets came, whatever it says, unless by the sizes on air its cache
-// cannot hold the blocks that are arriving.
+// cannot hold what is arriving and a second block of reports.
 void Auditor::received(ByteView datagram, Time arrival, bool admitted) {
   const Position before = newest_report(tap_);
   const bool ended = tap_.hear(datagram, arrival);
-  const bool is_tiny = settings_.cache_bytes < least_memory();
+  const bool is_tiny = settings_.cache_bytes < least_memory() + tap_.largest_report_block();
   if (ended && (!is_tiny || (admitted && newest_report(tap_) != before))) heard_ = newest_report(tap_);
   cycle_ = is_tiny ? std::max(cycle_, tap_.cycle()) : tap_.cycle();
 
@@ -98,7 +113,9 @@ void Auditor::showed(const wire::Block& block) {
   if (!block.from_rows || lineage != tap_.lineage() || !truth_.at(lineage).has_aired(block.payload)) return;
   Reader in(block.payload);
   const std::optional<wire::Frame> frame = wire::read_frame(in);
-  if (frame) tap_.vouch_for(*frame);
+  if (!frame) return;
+  tap_.vouch_for(*frame);
+  if (const auto* model = std::get_if<wire::ModelFrame>(&*frame)) weigh(*model, truth_.at(lineage).schema());
 }
 
 void Auditor::count_repair(Version through) {
@@ -161,8 +178,8 @@ void Auditor::count(const core::Query& query, const core::CoreAnswer& answer) {
 }
 
 void Auditor::check_memory(std::size_t bytes) const {
-  require(bytes <= std::max(settings_.cache_bytes, least_memory()), "a cache of {} bytes holds {}",
-          settings_.cache_bytes, bytes);
+  require(bytes <= std::max(settings_.cache_bytes, least_memory()),
+          "a cache of {} bytes holds {}, and needs {}", settings_.cache_bytes, bytes, least_memory());
 }
 
 void Auditor::check_reloading(const core::CoreAnswer& answer, const Chronicle& chronicle) {

@@ -42,6 +42,12 @@ class Auditor {
     bool met_gap = false;
   };
 
+  struct Model {
+    std::optional<wire::ModelId> id;
+    std::size_t memory_bytes = 0;  ///< Of the largest that its group has had.
+  };
+
+  void weigh(const wire::ModelFrame& frame, const Schema& schema);
   void check_pin(Pin& pin, const core::CoreAnswer& answer, const Chronicle& chronicle, Time now) const;
   void check_age(const core::CoreAnswer& answer, Time now) const;
   void check_gap(const core::CoreAnswer& answer, Time now) const;
@@ -59,6 +65,7 @@ class Auditor {
   Duration cycle_{};  ///< The longest of those that may be the last that the terminal heard announced.
   Position heard_;    ///< The latest lineage, and its newest report, that the terminal is known to have had.
   Time heard_again_{};
+  std::map<GroupIndex, Model> models_;
   Position floor_;
   std::map<core::PinId, Pin> pins_;
   Lineage settled_lineage_ = 1;  ///< The least that the cache can belong to.

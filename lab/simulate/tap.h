@@ -56,6 +56,10 @@ class Tap {
   /// What no receiver can do without: the largest block of each channel, the largest report, and a frame in
   /// each lane.
   [[nodiscard]] std::size_t working_bytes() const;
+  [[nodiscard]] std::size_t largest_report_block() const {
+    const auto found = largest_block_.find(wire::Channel::kReport);
+    return found == largest_block_.end() ? 0 : found->second;
+  }
 
   /// How many versions had passed the last page or rows by the time they arrived.
   [[nodiscard]] std::int64_t page_lag() const { return page_lag_; }
