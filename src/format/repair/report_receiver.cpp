@@ -39,10 +39,10 @@ void ReportReceiver::take(const wire::ReportFrame& frame, const wire::Block& blo
     const auto order = [](const Part& each) { return std::tie(each.version, each.section, each.from); };
     const bool next_block =
         std::exchange(block_ended_, false) && !arriving_.empty() && order(part) > order(arriving_.back());
-    settle(block.arrival, next_block || arriving_.size() >= wire::kMostRowsInPart);
+    settle(next_block || arriving_.size() >= wire::kMostRowsInPart);
     arriving_.push_back(part);
   }
-  settle(block.arrival);
+  settle();
 }
 
 void ReportReceiver::expect_rows(const wire::ReportFrame& frame, Part part, const wire::Block& block) {
@@ -58,11 +58,11 @@ void ReportReceiver::expect_rows(const wire::ReportFrame& frame, Part part, cons
                std::bind_front(&ReportReceiver::use, this));
 }
 
-void ReportReceiver::settle(Instant now, bool overdue) {
+void ReportReceiver::settle(bool overdue) {
   auto part = arriving_.begin();
   for (; part != arriving_.end(); ++part) {
     const bool waits = !overdue && streams_[part->section].lacks(part->stream, part->from, part->to);
-    learn_of(part->ends_version && !waits ? part->version : part->version - 1, now);
+    latest_sent_ = std::max(latest_sent_, part->ends_version && !waits ? part->version : part->version - 1);
     if (waits) break;
   }
   arriving_.erase(arriving_.begin(), part);
@@ -86,7 +86,7 @@ void ReportReceiver::take(const wire::RepairFrame& frame, const wire::Block& blo
   (frame.recent ? rows_ : sums_)
       .expect(frame.id_of(block.label.epoch, 0), frame.packets.size(), std::move(vouchers), block.arrival,
               std::bind_front(&ReportReceiver::use, this));
-  settle(block.arrival);
+  settle();
 }
 
 void ReportReceiver::measure_rate(const wire::RepairFrame& frame, Instant arrival) {
@@ -130,7 +130,7 @@ bool ReportReceiver::take(const wire::RowPacket& packet, Instant arrival) {
     fills_hole = use(role, vouched);
   });
   const std::size_t waiting = arriving_.size();
-  settle(arrival);
+  settle();
   return fills_hole || arriving_.size() < waiting;
 }
 

@@ -62,8 +62,9 @@ class ReportReceiver {
   void measure_rate(const wire::RepairFrame& frame, Instant arrival);
   /// Says whether it may have filled a hole in a version that has been sent.
   bool use(const Role& role, const wire::RowPacket& packet);
-  /// Counts as sent the parts that have come, in order, or all if they are `overdue`.
-  void settle(Instant now, bool overdue = false);
+  /// Counts as sent the parts that have come, in order, or all if they are `overdue`. That is no news, since
+  /// their blocks told of them.
+  void settle(bool overdue = false);
   void learn_of(Version version, Instant arrival);
 
   BySection<ReportStream> streams_;

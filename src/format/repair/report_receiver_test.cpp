@@ -482,6 +482,15 @@ TEST_F(LargeReports, CountAsSentOnceTheirLastRowOrASumHasCome) {
   }
 }
 
+TEST_F(LargeReports, EndNoSilenceByRowsThatComeLongAfterTheirBlock) {
+  const Aired aired = next();
+  hear_frames(aired);
+  const Instant announced = std::exchange(now, now + 2s);
+  hear_rows(aired);
+  EXPECT_EQ(receiver.latest_sent(), bodies.size());
+  EXPECT_EQ(receiver.last_news(), announced);
+}
+
 TEST_F(LargeReports, AreMendedByTheRecentSumsWhereTheWindowIsNotKept) {
   for (int version = 0; version < 100; ++version) {
     const Position before = stream().cursor();
