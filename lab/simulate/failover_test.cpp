@@ -268,6 +268,16 @@ TEST(FailoverSimulation, TheLogIsTrimmedWhenCheckpointsAreDueOnlyEveryTenMinutes
   EXPECT_LT(cluster.log.bytes(), 300'000'000);
 }
 
+TEST(FailoverSimulation, AfterABlackoutTooLongForRepairEveryReportIsReplayed) {
+  Cluster cluster({}, 1);
+  cluster.run(5s);
+  cluster.servers.storm(1, cluster.now + 40s);
+  cluster.run(40s);
+  EXPECT_LT(cluster.run_until_heard(), 30s);
+  for (const auto& server : cluster.servers.servers)
+    EXPECT_EQ(server->parts().monitor.view().watermark.given_up, 0);
+}
+
 TEST(FailoverSimulation, AfterALongBlackoutRepeatsWaitForOneCycleOfAir) {
   Cluster cluster({}, 1);
   cluster.run(5s);

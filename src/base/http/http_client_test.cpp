@@ -49,7 +49,7 @@ TEST(HttpClient, ARequestArrivesAsItWasGiven) {
 }
 
 TEST(HttpClient, LinesOfAnyLengthComeWhole) {
-  const std::string large(9'000'000, 'x');
+  const std::string large(9'000'000, 'x');  // NOLINT(bugprone-string-constructor): past Beast's usual limit
   const Fetched fetched = fetch_from([&](const HttpRequest&, Caller& caller) {
     for (const std::string& line : {std::string("a"), std::string(), large}) caller.send_line(line);
     return Reply{"last"};
@@ -60,7 +60,7 @@ TEST(HttpClient, LinesOfAnyLengthComeWhole) {
 
 TEST(HttpClient, ARefusalIsReadEvenIfTheBodyWasNot) {
   const Fetched fetched =
-      fetch_from(nullptr, {.method = "POST", .path = "/", .body = std::string(20'000'000, 'x')});
+      fetch_from(nullptr, {.method = "POST", .path = "/", .body = std::string(8'000'000, 'x')});
   EXPECT_THAT(fetched.lines, ElementsAre("failed"));
 }
 

@@ -228,6 +228,19 @@ TEST_P(Freshness, ASlowerLineDoesNotBringBackTheTimeThatWasAhead) {
   EXPECT_EQ(run(100ms), core::Condition::kLive);
 }
 
+TEST_P(Freshness, ARestartedTerminalIgnoresBeaconsFromBeforeTheFeedClockWentBack) {
+  run(5s);
+  set_feed_error(1h);
+  const auto slower = hear_on_time(2s);
+  set_feed_error({});
+  run(10s);
+  restart();
+  for (const auto& packet : slower) terminal->receive(packet.second, now);
+  terminal->advance(now);
+  EXPECT_EQ(terminal->status(now).cycle, Duration::zero()) << "it has taken a beacon";
+  EXPECT_EQ(run(12s), core::Condition::kLive);
+}
+
 TEST_P(Freshness, NoHistoryOfTheFeedClockGivesARewindWithACurrentFolder) {
   constexpr std::array<Duration, 6> kErrors{0s, 3s, 8s, -12s, 1h, -1h};
   checks_ages = false;

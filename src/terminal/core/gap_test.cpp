@@ -85,7 +85,7 @@ TEST_F(Gaps, InTheFirstSectionHoldBackEverything) {
 }
 
 TEST_F(Gaps, ThatAreGivenUpInTheOtherSectionLeavePricesLiveThroughout) {
-  const core::ReadId watch = rig.terminal->open(record);
+  const core::ReadId watch = rig.terminal->open({.keys = {key}, .watch = true});
   ASSERT_TRUE(rig.await(watch, 0s));
   lose(kOtherSection, {set_name(key, "Renamed")});
   for (const Instant end = rig.now + 2 * kLongestRepairWindow; !rig.await(watch, 0s); rig.run(20ms)) {
@@ -96,7 +96,7 @@ TEST_F(Gaps, ThatAreGivenUpInTheOtherSectionLeavePricesLiveThroughout) {
 }
 
 TEST_F(Gaps, ThatAreGivenUpInTheFirstSectionCannotHideADeletion) {
-  const core::ReadId watch = rig.terminal->open(record);
+  const core::ReadId watch = rig.terminal->open({.keys = {key}, .watch = true});
   ASSERT_TRUE(rig.await(watch, 0s));
   lose(kFirstSection, {delete_key(key)});
   rig.traffic = [] { return std::vector<Command>(); };
@@ -115,10 +115,10 @@ TEST_F(Gaps, PagesFromBeyondAGapAreNotTakenBackToItsStart) {
     }
     return commands;
   };
-  ASSERT_TRUE(rig.await(rig.terminal->open({.keys = keys, .fields = {{"name"}}}), 0s));
+  ASSERT_TRUE(rig.await(rig.terminal->open({.keys = keys, .fields = {{"name"}}, .watch = true}), 0s));
   lose(kFirstSection, rig.traffic());
   rig.run(3s);
-  const core::ReadId read = rig.terminal->open({.keys = keys, .fields = {{"bid"}}});
+  const core::ReadId read = rig.terminal->open({.keys = keys, .fields = {{"bid"}}, .watch = true});
   with_repair = true;
   EXPECT_TRUE(rig.await(read, 2s));
   EXPECT_EQ(rig.status().gaps_abandoned, 0U);

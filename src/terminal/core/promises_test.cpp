@@ -37,6 +37,18 @@ std::optional<core::CoreAnswer> first_answer_in_replay(Rig& rig, const Recording
   return std::nullopt;
 }
 
+TEST(Lease, ABroadcasterThatCommitsNothingFallsSilent) {
+  Rig rig(store_testing::loaded_store(2000));
+  rig.run(5s);
+  std::vector<Bytes> within;
+  std::vector<Bytes> after;
+  rig.commit_now({set_name(numbered_key(0), "Last")});
+  for (Duration since = 5ms; since < 3s; since += 5ms)
+    rig.broadcaster.poll(rig.now + since, since <= kTakeoverTimeout ? within : after);
+  EXPECT_FALSE(within.empty());
+  EXPECT_EQ(after.size(), 0U);
+}
+
 class Restart : public testing::Test {
  public:
   /// Records an answer and the `before` that led up to it, with air to spare after it.
@@ -86,8 +98,11 @@ TEST_F(Restart, NoAnswerIsLaterThanTheFloorOnDisk) {
 TEST_F(Restart, NeitherTheAirNorASavedCacheLeadsBackToALowerLineage) {
   ASSERT_TRUE(rig.read(kFirstKey, 20s));
   const SavedCache cache = rig.save_cache();
+  rig.restart_with(cache);
+  ASSERT_GT(rig.status().page_bytes, 0U);
   ++rig.remembered.lineage;
   rig.restart_with(cache);
+  EXPECT_EQ(rig.status().page_bytes, 0U);
   EXPECT_FALSE(rig.read(kFirstKey, 20s));
 }
 
@@ -254,7 +269,9 @@ TEST_F(SuspectPages, AreNotReadForASnapshot) {
 }
 
 TEST_F(SuspectPages, AnOpenReadForgetsItsValuesWithThem) {
-  const core::ReadId watch = rig.terminal->open(name_on(0));
+  core::Query query = name_on(0);
+  query.watch = true;
+  const core::ReadId watch = rig.terminal->open(query);
   ASSERT_TRUE(rig.await(watch, 0s));
   lose_a_renaming_of_every_page();
   EXPECT_EQ(rig.await(watch, 60s).value().records[0], std::vector<Value>{kNewName});

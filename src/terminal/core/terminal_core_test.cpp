@@ -74,7 +74,7 @@ TEST(Terminal, LosesNoTurnWhenTheSameServerTakesOverAgain) {
 TEST(Terminal, FollowsKeysThroughSplitsAndMerges) {
   Rig rig(loaded_store(kRecords / 2, 2));
   churn(rig);
-  const core::ReadId watch = rig.terminal->open({.keys = rig.some_keys(500, kRecords)});
+  const core::ReadId watch = rig.terminal->open({.keys = rig.some_keys(500, kRecords), .watch = true});
   for (int round = 0; round < 60; ++round) {
     ASSERT_TRUE(rig.await(watch, 20s)) << rig.pending.reason;
     ASSERT_TRUE(rig.read({.keys = rig.some_keys(200, kRecords)}, 20s));
@@ -114,7 +114,7 @@ TEST(Terminal, RepairsAOneSecondGapWithoutReloading) {
   Rig rig(loaded_store(kRecords));
   tick_prices(rig);
   rig.run(15s);
-  const core::ReadId watch = rig.terminal->open({.keys = rig.some_keys(500, kRecords)});
+  const core::ReadId watch = rig.terminal->open({.keys = rig.some_keys(500, kRecords), .watch = true});
   const std::uint64_t loaded = rig.terminal->status(rig.now).pages_loaded;
   rig.terminal->take_events();
   rig.black_out(1s);
