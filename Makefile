@@ -9,7 +9,8 @@ PYTEST := $(PYTHON) -m pytest -q -rs -n $(TEST_JOBS) --dist loadfile --durations
 # These test the lab, the packages and other programs than `kestrel`, so the sanitizers would add only time.
 UNSANITIZED := audit bench demo layering library_use machines_trial packages python_package supervisor_model traders_page
 
-THREADED := everything_at_once
+# These keep the most threads busy, so `make races` runs them.
+THREADED := everything_at_once publisher_access server_restarts takeover terminal_http two_lines
 ADDRESS := address,undefined
 FUZZER := $(ADDRESS),fuzzer-no-link
 # Tests that keep real time come first when stages overlap. Compilers give way to them, and clang-tidy to all.

@@ -153,9 +153,12 @@ def test_a_library_that_resends_never_reports_tryagain_for_a_write_that_committe
     server = feed.servers[0]
     with contextlib.closing(Uplink(feed)) as uplink:
         feed.start()
-        uplink.cut.add(server.name)
-        command = ["node", IOREDIS / "resend.js", module, str(server.port)]
-        reported = subprocess.check_output(command, text=True, timeout=DEADLINE_S)
+        command = ["timeout", str(DEADLINE_S), "node", IOREDIS / "resend.js", module, str(server.port)]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
+            # The server refuses writes soon after the cut, and node may take longer than that to start.
+            assert client.stdout.readline() == "connected\n"
+            uplink.cut.add(server.name)
+            reported = client.communicate()[0]
         uplink.cut.clear()
         assert feed.start().redis().hget("resent", "volume") == "1"
     assert "REFUSED" in reported and "an earlier one may have committed" in reported

@@ -1,4 +1,5 @@
-// Usage: node resend.js MODULE PORT. Writes once with ioredis, and prints what it reports.
+// Usage: node resend.js MODULE PORT. Says when it is connected, writes once with ioredis when its input ends, and
+// prints what that reports.
 const [name, port] = process.argv.slice(2);
 const Redis = require(name);
 
@@ -6,7 +7,10 @@ const Redis = require(name);
 const redis = new Redis({ host: "127.0.0.1", port: Number(port), disableClientInfo: true });
 redis.on("error", () => {});
 redis
-  .hset("resent", "volume", 1)
+  .ping()
+  .then(() => console.log("connected"))
+  .then(() => new Promise((resolve) => process.stdin.on("end", resolve).resume()))
+  .then(() => redis.hset("resent", "volume", 1))
   .then(() => "acknowledged", String)
   .then(console.log)
   .finally(() => redis.disconnect());
