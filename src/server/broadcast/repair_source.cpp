@@ -45,7 +45,7 @@ void RepairSource::choose_classes(const RepairPlan& plan) {
   while (best * kClassesSlack < window_.classes && window_.classes > 1) window_.classes /= 2;
 }
 
-std::size_t RepairSource::advance(const RepairPlan& plan, Instant now) {
+std::size_t RepairSource::advance(const RepairPlan& plan, Instant now, wire::StreamOffset kept_from) {
   const double step = seconds(std::min(now - std::exchange(credited_, now), kTakeoverTimeout));
   const double due = step * plan.bytes_per_second;
   most_bytes_ =
@@ -56,7 +56,8 @@ std::size_t RepairSource::advance(const RepairPlan& plan, Instant now) {
            static_cast<double>(window_.end - start.second) > most_bytes_;
   };
   const std::size_t row_bytes = buffer_.row_bytes();
-  while (starts_.size() > 1 && too_old(starts_.front())) starts_.pop_front();
+  while (starts_.size() > 1 && starts_[1].second <= kept_from && too_old(starts_.front()))
+    starts_.pop_front();
   window_.first_row = std::max(window_.first_row, starts_.front().second / row_bytes);
   buffer_.discard_before(buffer_.row_start(window_.first_row));
   if (window_.first_row * row_bytes >= window_.end) return 0;

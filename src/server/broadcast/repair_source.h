@@ -20,8 +20,8 @@ class RepairSource {
 
   /// Takes the next bytes that have been sent. The first may be at any offset.
   void add(wire::StreamOffset offset, ByteView bytes, Instant committed);
-  /// Slides the window up to them, and returns how many packets are due.
-  std::size_t advance(const RepairPlan& plan, Instant now);
+  /// Slides the window up to them, but never past `kept_from`, and returns how many packets are due.
+  std::size_t advance(const RepairPlan& plan, Instant now, wire::StreamOffset kept_from = UINT64_MAX);
   [[nodiscard]] wire::RepairWindow window() const;
   /// The last few blocks' rows, back to this offset at least, in one class.
   [[nodiscard]] wire::RepairWindow recent_window(wire::StreamOffset from) const;

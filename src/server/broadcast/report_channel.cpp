@@ -7,6 +7,10 @@ namespace {
 constexpr std::size_t kPartBytes = 16 * 1024;
 /// Reports of more rows than this follow their block, so that a lost packet costs one row and not all.
 constexpr std::size_t kMostRowsInBlock = 6;
+/// Rows rely on the sums of later blocks, and on a terminal's keeping those of earlier ones. So where the
+/// window is sized for a cache with no room for this many, reports stay in their blocks, whose parity needs
+/// nothing else.
+constexpr std::size_t kLeastBlocksInWindow = 8;
 /// A section that is less than this share of a row stays in the block even then, and so needs no sums.
 constexpr double kSmallSection = 0.25;
 /// About what a frame adds to a report. On a slow link that is a good part of a small one.
@@ -74,9 +78,11 @@ void ReportChannel::write_rows(wire::ReportFrame frame, ByteView record, Draft& 
   draft.row_counts[frame.section] += frame.row_count();
 }
 
-void ReportChannel::write_reports(std::size_t capacity, Draft& draft) {
+void ReportChannel::write_reports(const ReportPace& pace, Draft& draft) {
+  const std::size_t capacity = pace.capacity;
   const std::size_t row_bytes = journal_.stream().row_bytes;
-  const bool is_large = std::min(unsent_bytes(), capacity) > kMostRowsInBlock * row_bytes;
+  const std::size_t block_bytes = std::min(unsent_bytes(), capacity);
+  const bool is_large = block_bytes > kMostRowsInBlock * row_bytes;
   for (bool first = true; const ReportJournal::Entry* entry = journal_.from(next_.version); first = false) {
     if (entry->version != next_.version) {
       next_ = {entry->version};
@@ -86,6 +92,7 @@ void ReportChannel::write_reports(std::size_t capacity, Draft& draft) {
     // A report ends as it began, since only the parts in blocks are always cut alike.
     if (next_.at == 0)
       next_.in_rows = is_large && next_.version > replayed_through_ &&
+                      pace.repair[next_.section].window_bytes >= kLeastBlocksInWindow * block_bytes &&
                       static_cast<double>(record.size()) > kSmallSection * static_cast<double>(row_bytes);
     const std::size_t taken = draft.payload.size() + draft.bytes_in_rows;
     const std::size_t most = next_.in_rows ? std::clamp(capacity - std::min(capacity, taken), row_bytes,
@@ -141,7 +148,9 @@ void ReportChannel::write_repair(Instant now, const ReportPace& pace, Draft& dra
   BySection<std::size_t> due{};
   for (const Section section : kSections) {
     recent[section] = maker_.recent_sums(draft.row_counts[section]);
-    due[section] = std::min(repair_[section].advance(pace.repair[section], now), kMostRepairPacketsInBlock);
+    const wire::StreamOffset kept_from = draft.row_counts[section] > 0 ? block_starts_[section] : UINT64_MAX;
+    due[section] =
+        std::min(repair_[section].advance(pace.repair[section], now, kept_from), kMostRepairPacketsInBlock);
   }
   if (!draft.rows.empty()) draft.recent_sums = write_sums(true, recent, draft);
   draft.repair = write_sums(false, due, draft);
@@ -159,7 +168,7 @@ void ReportChannel::seal_block(Instant now, const ReportPace& pace, const Beacon
   const bool with_certificate = beacon(draft.payload, sent_);
   before_block_ = next_.version - 1;
   const std::size_t waiting = unsent_bytes();
-  write_reports(pace.capacity, draft);
+  write_reports(pace, draft);
   const std::size_t reports = waiting - unsent_bytes();
   write_repair(now, pace, draft);
   const bool chained = now - std::exchange(sealed_, now) < kLongestChainedInterval;

@@ -65,7 +65,7 @@ class ReportChannel {
   [[nodiscard]] BySection<wire::StreamOffset> stream_ends() const;
   /// The bytes of reports that are in no block yet, and of the packets that are queued.
   [[nodiscard]] std::size_t unsent_bytes() const;
-  void write_reports(std::size_t capacity, Draft& draft);
+  void write_reports(const ReportPace& pace, Draft& draft);
   void write_rows(wire::ReportFrame frame, ByteView record, Draft& draft);
   std::vector<Bytes> write_sums(bool recent, const BySection<std::size_t>& counts, Draft& draft);
   void write_repair(Instant now, const ReportPace& pace, Draft& draft);

@@ -194,6 +194,13 @@ TEST(LargeReports, AreFollowedThroughLossThatWouldRuinTooManyWholeBlocks) {
   EXPECT_EQ(rig.status().gaps_abandoned, 0U);
 }
 
+TEST(LargeReports, AreNotLostToUsualLossWhereTheWindowIsShorterThanOneOfThem) {
+  Rig rig(noisy_store(2000, 150), 256'000);
+  rename_too(rig, 180, 150, 2000);
+  rig.run(40s);
+  EXPECT_EQ(rig.status().gaps_abandoned, 0U);
+}
+
 TEST(LargeReports, OneThatIsLostJustAfterPowerOnIsNotWaitedFor) {
   constexpr std::size_t kLargeMarket = 400'000;
   Rig rig(noisy_store(kLargeMarket, 200), 25'600'000, 16'000'000);
