@@ -65,6 +65,32 @@ class Snapshots : public testing::Test {
     rig.commit_now(listings);
   }
 
+  /// Empties the page of `kFirst`. It closes, and a neighbour that has lost no key takes its range.
+  void close_page() {
+    const PageNumber page = page_of(rig.store.find(numbered_key(kFirst)).value());
+    std::vector<Command> removals;
+    for (const std::string& key : keys(kFirst - kSlotsPerPage, 2 * kSlotsPerPage)) {
+      if (page_of(rig.store.find(key).value()) == page) removals.push_back(delete_key(key));
+    }
+    rig.commit_now(removals);
+    ASSERT_EQ(rig.store.peek(page), nullptr);
+  }
+
+  /// A fade that is given up.
+  void skip_versions(std::optional<double> history_share) {
+    rig.drops = [](ByteView datagram) {
+      return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
+             wire::Channel::kRepair;
+    };
+    rig.broadcaster.change_settings({.rate_bits_per_second = kRate,
+                                     .terminal_cache_bytes = kCacheBytes,
+                                     .history_share = history_share,
+                                     .repair_window = 1s});
+    rig.black_out(3s);
+    rig.run_until([&] { return rig.status().gaps_abandoned > 0; });
+    rig.drops = [](ByteView) { return false; };
+  }
+
   static std::vector<std::string> keys(std::size_t first, std::size_t count) {
     std::vector<std::string> keys;
     while (keys.size() < count) keys.push_back(numbered_key(first + keys.size()));
@@ -187,31 +213,37 @@ TEST_F(Snapshots, NeedOldKeysOnlyWhereKeysHaveComeOrGone) {
 
 TEST_F(Snapshots, DoNotMissARemovedKeyWhosePlaceInTheOrderHasPassedToAnotherPage) {
   pin_cold();
-  // The page is emptied and closed, and a neighbour that has lost no key takes its range.
-  const PageNumber page = page_of(rig.store.find(numbered_key(kFirst)).value());
-  std::vector<Command> removals;
-  for (const std::string& key : keys(kFirst - kSlotsPerPage, 2 * kSlotsPerPage)) {
-    if (page_of(rig.store.find(key).value()) == page) removals.push_back(delete_key(key));
-  }
-  rig.commit_now(removals);
+  close_page();
   rig.run(3s);
-  ASSERT_EQ(rig.store.peek(page), nullptr);
   EXPECT_EQ(route_of({.keys = keys(kFirst, 1), .fields = {{"bid"}}}, 6s), Route::kHistory)
       << rig.pending.reason;
+}
+
+TEST_F(Snapshots, TakeNoKeyFromAnOldPageThatHasGainedItsRangeSince) {
+  pin_now();
+  close_page();
+  rig.run(300ms);
+  EXPECT_TRUE(route_of({.keys = keys(kFirst, 1), .fields = {{"bid"}}}, 6s)) << rig.pending.reason;
+}
+
+TEST_F(Snapshots, NeverTakeAnItemThatWaitedThroughAGapForUnchanged) {
+  stop_history();
+  pin_now();
+  const core::ReadId read = rig.terminal->open({.keys = keys(kFirst, 1), .pin = pin});
+  ASSERT_FALSE(rig.await(read, 0s));
+  rig.traffic = [this] {
+    return rig.store.version() == version + 5 ? std::vector{set_name(numbered_key(kFirst), "Unseen")}
+                                              : std::vector<Command>();
+  };
+  skip_versions(0);
+  EXPECT_FALSE(rig.await(read, 60s));
+  EXPECT_EQ(rig.pending.abort_cause, core::AbortCause::kNoOldVersions) << rig.pending.reason;
 }
 
 TEST_F(Snapshots, NeverUndoAcrossAGapThatWasNotRepaired) {
   nudge_bids();
   pin_now();
-  rig.drops = [](ByteView datagram) {
-    return wire::channel_of(std::get<wire::AirPacket>(wire::read_packet(datagram)).block) ==
-           wire::Channel::kRepair;
-  };
-  rig.broadcaster.change_settings(
-      {.rate_bits_per_second = kRate, .terminal_cache_bytes = kCacheBytes, .repair_window = 1s});
-  rig.black_out(3s);
-  rig.run_until([&] { return rig.status().gaps_abandoned > 0; });
-  rig.drops = [](ByteView) { return false; };
+  skip_versions({});
   EXPECT_EQ(route_of({.keys = keys(kFirst, 100), .fields = {{"bid"}}}, 15s), Route::kHistory)
       << rig.pending.reason;
 }
