@@ -8,8 +8,10 @@ namespace kestrel::core {
 class EditLog {
  public:
   /// It will be given every edit after `since`.
-  explicit EditLog(Version since) : since_(since) {}
+  explicit EditLog(Version since, Version reach = 0) : since_(since), reach_(reach) {}
 
+  /// Call once the item is known. The log can go on again after a gap, from the version at which that ends.
+  void clear() { *this = EditLog(since_, reach_); }
   /// From now on it keeps the edits of at least this many versions.
   void reach_at_least(Version reach) { reach_ = std::max(reach_, reach); }
 
@@ -61,7 +63,7 @@ class EditLog {
   };
 
   Version since_;
-  Version reach_ = 0;
+  Version reach_;
   std::vector<Entry<Value>> values_;
   std::vector<Entry<std::int64_t>> differences_;  ///< All are later than their field's value.
 };

@@ -22,8 +22,10 @@ class FollowedPages {
   void apply(const Changes& changes);
   /// Stops following the pages that `wanted` does not pick.
   void keep_only(const std::function<bool(PageNumber, const KeyRange&)>& wanted);
-  /// Call when the ring skips.
-  void clear() { pages_.clear(); }
+  /// Call when the ring skips to a version. Each page is whole again at its first airing from then on.
+  void skip_to(Version version) {
+    for (auto& [number, page] : pages_) page = {.since = version, .range = std::move(page.range)};
+  }
 
   /// Copies, at the ring's head, those of these keys whose pages it has.
   [[nodiscard]] std::vector<KeyCopy> copy_keys(std::span<const std::string_view> keys) const;

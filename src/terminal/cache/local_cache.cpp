@@ -80,7 +80,7 @@ void LocalCache::skip_to(Section section, Version version) {
   tracked_.items().suspect(section);
   if (section == kFirstSection) {
     tracked_.keys().forget_places();
-    followed_.clear();
+    followed_.skip_to(version);
   }
 
   pages_.suspect_before(section, version);

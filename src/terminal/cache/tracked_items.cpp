@@ -61,8 +61,10 @@ void TrackedItems::rebuild_filter() {
 
 void TrackedItems::changed(Items::iterator item) {
   ++generation_;
-  for (GroupSet valid = logs_.empty() ? 0 : item->second.valid; valid != 0;)
-    logs_.erase({item->first, take_lowest(valid)});
+  for (auto log = logs_.lower_bound({item->first, 0}); log != logs_.end() && log->first.first == item->first;
+       ++log) {
+    if ((item->second.valid & only(log->first.second)) != 0) log->second.clear();
+  }
   if (item->second.lacking() != 0) {
     lacking_.insert(item->first);
   } else {
@@ -104,14 +106,18 @@ std::vector<ItemPlace> TrackedItems::lacking(GroupIndex group, RecordId first, R
 }
 
 bool TrackedItems::roll_by_log(ItemCopy& copy) {
-  const Version head = rings_[section_of(copy.group)].head();
+  const ReportRing& ring = rings_[section_of(copy.group)];
+  if (copy.version < ring.resumed()) return false;
+  const Version head = ring.head();
   EditLog& log = logs_.try_emplace({copy.id, copy.group}, head).first->second;
   log.reach_at_least(kLogReachInLags * (head - copy.version));
   return log.roll_forward(copy, head);
 }
 
 void TrackedItems::log(Version version, const Edit& edit) {
-  if (const auto log = logs_.find({edit.id, layout_.group_of(edit.field)}); log != logs_.end())
+  const GroupIndex group = layout_.group_of(edit.field);
+  const auto log = logs_.find({edit.id, group});
+  if (log != logs_.end() && (items_.at(edit.id).valid & only(group)) == 0)
     log->second.add(version, layout_.place_of(edit.field), edit);
 }
 
@@ -233,7 +239,7 @@ void TrackedItems::apply(Section section, const Changes& changes) {
   report_codec::each_slot_edit(changes, [&](const Edit& edit) {
     if (wants(edit.id, groups_of(section))) edits.push_back(edit);
   });
-  // A slot that is emptied needs no copy, and loses its logs below.
+  // A slot that is emptied needs no copy.
   for (const Edit& edit : logs_.empty() ? std::span<Edit>() : edits) {
     if (edit.field != kEveryField && section_of(layout_.group_of(edit.field)) == section)
       log(rings_[section].head() + 1, edit);
@@ -265,7 +271,6 @@ void TrackedItems::add_blank_groups(GroupSet old_groups, GroupSet added) {
 
 void TrackedItems::suspect(Section section) {
   forget_earlier();
-  std::erase_if(logs_, [&](const auto& log) { return section_of(log.first.second) == section; });
   suspect_at_[section] = rings_[section].head();
   const GroupSet groups = groups_of(section);
   for (auto item = items_.begin(); item != items_.end(); ++item) {

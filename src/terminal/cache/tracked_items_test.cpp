@@ -36,5 +36,30 @@ TEST(TrackedItems, ACopyThatOutlivesItsReadDoesNotMakeAnUnwantedGroupValid) {
   EXPECT_EQ(item.lacking(), only(kPrices) | only(kOther));
 }
 
+TEST(TrackedItems, ALogBringsNoCopyAcrossAGap) {
+  const auto schema = std::make_shared<const Schema>(store_testing::quote_schema());
+  const Layout layout(*schema);
+  repair::ReportReceiver reports;
+  BySection<ReportRing> rings{ReportRing(kFirstSection, reports.stream(kFirstSection), schema, one_by_one),
+                              ReportRing(kOtherSection, reports.stream(kOtherSection), schema, one_by_one)};
+  TrackedItems items(layout, rings);
+  const auto takes_copy_at = [&](Version version) {
+    items.stage({{7, kFirstGroup, version, std::vector<Value>(layout.fields(kFirstGroup).size())}});
+    return items.staged() > 0;
+  };
+  const auto pass_version = [&] {
+    rings[kFirstSection].push({});
+    rings[kFirstSection].pop();
+  };
+  items.hold(7, only(kFirstGroup));
+  pass_version();
+  ASSERT_FALSE(takes_copy_at(0)) << "it starts the log";
+  items.suspect(kFirstSection);
+  rings[kFirstSection].skip_to(30);
+  pass_version();
+  EXPECT_FALSE(takes_copy_at(29));
+  EXPECT_TRUE(takes_copy_at(30));
+}
+
 }  // namespace
 }  // namespace kestrel::core

@@ -235,6 +235,7 @@ TEST_F(Snapshots, NeverTakeAnItemThatWaitedThroughAGapForUnchanged) {
     return rig.store.version() == version + 5 ? std::vector{set_name(numbered_key(kFirst), "Unseen")}
                                               : std::vector<Command>();
   };
+  rename_too(rig, 20, 150, kFirst);  // Too much for any sum to mend.
   skip_versions(0);
   EXPECT_FALSE(rig.await(read, 60s));
   EXPECT_EQ(rig.pending.abort_cause, core::AbortCause::kNoOldVersions) << rig.pending.reason;

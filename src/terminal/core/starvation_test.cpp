@@ -115,6 +115,16 @@ TEST_F(LatePages, ServeAScanOfSeveralPagesWhoseKeysKeepChanging) {
   for (int round = 0; round < 3; ++round) ASSERT_TRUE(rig.read(query, 60s)) << rig.pending.reason;
 }
 
+TEST_F(LatePages, ServeAScanAtTheirFirstAiringAfterAGap) {
+  const core::ReadId scan =
+      rig.terminal->open({.prefix = "", .limit = 50, .after = numbered_key(500), .watch = true});
+  ASSERT_TRUE(rig.await(scan, 60s));
+  rig.black_out(kLongestRepairWindow);
+  rig.run_until([&] { return rig.status().all_groups_live; });
+  ASSERT_GT(rig.status().gaps_abandoned, 0U);
+  EXPECT_TRUE(rig.await(scan, 4s + rig.status().cycle)) << rig.pending.reason;
+}
+
 TEST_F(LatePages, LetTheTriesOfASnapshotWithAScanAddUpWhereNoOldValuesAir) {
   rig.broadcaster.change_settings(
       {.rate_bits_per_second = 4'000'000, .terminal_cache_bytes = 200'000, .history_share = 0});
