@@ -28,3 +28,7 @@ a whole record, so the old values need as much air as the reports, against a sha
 nowhere. The simulation drew new keys after each abort, so trails could not help. Without row disks, 10 of the first 700 seeds needed the lighter load, against 8.
 
 Two of those seeds had a fault of their own. A group that moved to the row disk left its slices queued on the flat disk, where each was charged as minutes of that disk's air.
+
+The simulation now leaves such seeds out of its limit of 1%. In its place it demands of every seed that a snapshot which is tried again with the same steps finishes
+under the full load. Three more faults stood in the way of that. A scan's pages of keys were not kept from one try to the next. Two snapshots with the same first step
+shared a trail, and replaced each other's second. And logs and followed pages were dropped at each gap, so a terminal that gave up one every 10 s never had two airings in a row.
