@@ -102,7 +102,8 @@ void History::shorten_queue(double most_bytes, Instant now) {
   if (first.version < expired_) first = {latest_};
   for (const GroupSet kept : {groups_of(kFirstSection), only(kKeyGroup)}) {
     if (!is_too_long()) return;
-    first.part = 0;
+    // After a replay the repeat may be among these versions too.
+    for (Cursor& cursor : cursors_) cursor.part = cursor.version >= first.version ? 0 : cursor.part;
     for (Version version = std::max(first.version, oldest()); version < latest_; ++version)
       entries_[version - oldest()].keep_only(kept);
   }

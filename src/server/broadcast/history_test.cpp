@@ -240,5 +240,27 @@ TEST_F(OldValues, ThatTheLastSenderHadNotAiredAreAiredByItsSuccessor) {
   expect_to_undo(version + 1500ms / kInterval, version);
 }
 
+TEST_F(OldValues, AreRepeatedFromTheFirstPartOfAVersionThatHasSinceBeenCutShort) {
+  plan.repeat_air = 2e6;
+  run(1s);
+  run(2 * kInterval, 300);
+  run(2s);
+  Version before = 0;
+  for (; before == 0; now += kInterval) {
+    ASSERT_LT(now, Instant(1h + kLife));
+    history.follow(plan, life, sending, now);
+    const std::optional<Bytes> bytes = history.next(History::kRepeat, now, 4000);
+    if (!bytes) continue;
+    Reader in(*bytes);
+    const auto frame = std::get<wire::HistoryFrame>(wire::read_frame(in).value());
+    if (frame.part + 1 < frame.parts && frame.entries.front().group == kNames) before = frame.after;
+  }
+  // A replay takes the first airing back, and the queue is then too long for the names.
+  history.resume_after(before);
+  history.follow({.groups = plan.groups, .air = 10'000, .repeat_air = 2e6}, life, sending, now);
+  ASSERT_TRUE(history.gave_up());
+  EXPECT_NO_THROW(run(2s));
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast
