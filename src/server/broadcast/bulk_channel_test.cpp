@@ -325,6 +325,19 @@ TEST_F(Bulk, GivesWholeFramesInAnyWeatherWithinItsMemory) {
   EXPECT_LT(receiver.memory_bytes(), 400'000);
 }
 
+TEST_F(Bulk, GivesUpWhatItHasYetToSolveBeforeABlockOfReports) {
+  send(5s);
+  send(500ms, 0.2);
+  const Bytes payload(4000);
+  const std::vector<Bytes> parted = maker.seal(wire::Channel::kReport, payload, true).datagrams;
+  hear(parted.front());
+  hear(maker.seal(wire::Channel::kReport, payload, true).datagrams.front());
+  receiver.shrink(receiver.memory_bytes() - 50'000, now);
+  const std::uint64_t before = receiver.counters().report_blocks;
+  for (const Bytes& packet : std::span(parted).subspan(1, 2)) hear(packet);
+  EXPECT_EQ(receiver.counters().report_blocks, before + 1);
+}
+
 TEST_F(Bulk, ForgedRowsAndSumsChangeNothing) {
   send(10s, [&](const Bytes& datagram) {
     auto packet = std::get<wire::AirPacket>(wire::read_packet(datagram));
