@@ -100,6 +100,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 |---|---|---|
 | [checker](checker.md) | Judge a recording with a model that shares no code. An answer costs 0.5 KB to record. | |
 | [simulation](simulation.md) | Run the shipped cores under seeded faults. It found a wrong value, a step back and starved reads. | Its stand-in servers, by server-core |
+| [checkers-restored](checkers-restored.md) | Judge by what a terminal could have had, without knowing the erasure codes. The cycle of `sealed` is judged again, and the seeds meet a wrong answer that they had been too small for. | |
 | [fault-runs](fault-runs.md) | Make faults on real processes. They found breaches of P1 and P5. | |
 | [planted-bugs](planted-bugs.md) | Plant one bug for each defence. Before that, 7 of 16 bugs passed the unit tests and the simulation. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
