@@ -62,11 +62,15 @@ class Pacer {
     tokens_ = tokens;
   }
 
-  /// When to look again for something to send.
-  [[nodiscard]] Instant next_batch() const { return filled_ + from_seconds(depth_ * 0.4 / rate_); }
+  /// When to look again for something to send. A report's parity may wait this long. On a slow link it is a
+  /// little under one packet's time, since looking more often would find no room.
+  [[nodiscard]] Instant next_batch() const {
+    return filled_ + from_seconds(std::max(kBatchSeconds, 0.8 * packet_bytes_ / rate_));
+  }
 
  private:
   static constexpr double kDepthSeconds = 0.012;
+  static constexpr double kBatchSeconds = 0.003;
   /// The longest burst is also how late the sender may wake and lose no air. It fits a 16 KB queue with room
   /// to spare, except on links so fast that this would be too short a time.
   static constexpr double kBurstBytes = 12'000;

@@ -185,7 +185,7 @@ Effects FailoverCore::applied(const AppliedEntry& entry, Instant now) {
     if (named_) next_step_ = now;
   }
   if (!leadership_ || !leadership_->renew(lease_start_ + kTakeoverTimeout, now)) return {};
-  return {.send_after = std::max(heard_ - std::min(heard_, sequencer::kReplayMargin), base_.version)};
+  return {.send_after = std::max(link_.replay_after(heard_), base_.version)};
 }
 
 Effects FailoverCore::resign() {

@@ -119,6 +119,17 @@ Duration LinkHealth::backed_off(Duration patience) const {
   return std::min(patience, sequencer::kMostPatience);
 }
 
+Version LinkHealth::replay_after(Version heard) const {
+  Duration air{};
+  for (Version back = 0; back < std::min(heard, sequencer::kReplayMargin); ++back) {
+    const auto report = std::ranges::lower_bound(reports_, heard - back, {}, &Report::version);
+    if (report != reports_.end() && report->version == heard - back) air += report->air_time;
+    // The last one is always sent again, since its sender may not have finished its parity.
+    if (back > 0 && air > sequencer::kMostReplayMarginAir) return heard - back;
+  }
+  return heard - std::min(heard, sequencer::kReplayMargin);
+}
+
 Version LinkHealth::too_old(FeedTime time) const {
   std::size_t bytes = 0;
   for (auto report = reports_.rbegin(); report != reports_.rend(); ++report) {

@@ -42,6 +42,8 @@ class LinkHealth {
   Verdict judge(Duration report_interval, Instant now, Duration unwatched = {});
   /// For how long the oldest unheard report has been overdue.
   [[nodiscard]] Duration unheard_for(Instant now) const;
+  /// The version after which a new broadcaster begins to send, given the last that was heard.
+  [[nodiscard]] Version replay_after(Version heard) const;
   /// The newest report that may soon be impossible to replay at `time`, or zero.
   [[nodiscard]] Version too_old(FeedTime time) const;
 

@@ -31,6 +31,16 @@ TEST(ReportTally, CountsOnlyWholeReportsWithNoHoleBefore) {
   EXPECT_EQ(tally.watermark(), (sequencer::DeliveryWatermark{4, 0}));
 }
 
+TEST(LinkHealth, ReplaysFewerOfTheReportsThatWereHeardTheLargerTheyAre) {
+  for (const auto& [air_time, after] : {std::pair{1ms, 6}, {6ms, 8}, {100ms, 9}}) {
+    LinkHealth link({});
+    for (Version version = 1; version <= 12; ++version)
+      link.committed({.version = version, .air_time = air_time}, true, kStart);
+    link.heard({10, 0}, 10, kStart);
+    EXPECT_EQ(link.replay_after(10), after);
+  }
+}
+
 TEST(ReportTally, AReplayClosesAHoleHoweverManyReportsWaitBehindIt) {
   sequencer::ReportTally tally;
   const auto air_from = [&](Version first) {

@@ -33,6 +33,8 @@ inline constexpr Duration kUnheardLimit = std::chrono::milliseconds(1200);
 inline constexpr Duration kGiveUpAge = std::chrono::seconds(9);
 /// A new broadcaster replays this many reports that were heard already, for terminals that fared worse.
 inline constexpr Version kReplayMargin = 4;
+/// It replays fewer where they would take more air than this, since every new version waits behind them.
+inline constexpr Duration kMostReplayMarginAir = std::chrono::milliseconds(15);
 
 /// A starting server listens this long for another site before it sends, and for up to the second span while
 /// it hears its feed's packets but has no certificate for them yet.
