@@ -137,7 +137,13 @@ AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t s
   const auto aired = sections_.find({version, section});
   if (aired == sections_.end()) return {.lost_bytes = UINT32_MAX};
   std::vector<std::pair<recording::Time, std::pair<std::uint32_t, std::uint32_t>>> heard;
+  Reception result;
   for (const auto& [span, part] : aired->second.parts) {
+    // A replay lies in its blocks, and sorts before the rows that it repeats.
+    if (std::get<0>(span) == std::get<0>(aired->second.parts.rbegin()->first) && !part.blocks.empty()) {
+      const std::uint32_t voucher = part.blocks.front().second;
+      result.vouchers = {result.vouchers ? result.vouchers->first : voucher, voucher};
+    }
     const auto is_kept = [&](std::uint32_t number) {
       return keeps(blocks_[number], blocks_[number].aired.packets_needed, losses);
     };
@@ -150,9 +156,10 @@ AirRecord::Reception AirRecord::reception(std::uint64_t version, std::uint32_t s
   boost::icl::interval_set<std::uint32_t> held;
   for (const auto& [at, span] : heard) {
     held.add(boost::icl::interval<std::uint32_t>::right_open(span.first, span.second));
-    if (held.size() == aired->second.size) return {.whole = at};
+    if (held.size() == aired->second.size) return {at, 0, result.vouchers};
   }
-  return {.lost_bytes = aired->second.size - held.size()};
+  result.lost_bytes = aired->second.size - held.size();
+  return result;
 }
 
 recording::Time AirRecord::repairable(std::uint64_t version, std::uint32_t section, std::uint64_t bytes,

@@ -35,6 +35,8 @@ class AirRecord {
   struct Reception {
     recording::Time whole = recording::Time::max();  ///< When it had all of it without repair, if ever.
     std::uint64_t lost_bytes = 0;
+    /// The blocks that held or vouched for its first part and its last, when it first aired.
+    std::optional<std::pair<std::uint32_t, std::uint32_t>> vouchers;
   };
   [[nodiscard]] Reception reception(std::uint64_t version, std::uint32_t section, const Losses& losses) const;
   /// The earliest that it could have had so many bytes of a section's repair after a version aired, with the

@@ -445,6 +445,22 @@ TEST_F(CheckTest, CountsARowOnlyWithTheBlockThatVouchesForIt) {
   expect_only("P5");
 }
 
+TEST_F(CheckTest, AllowsARowToWaitForItsSumOnlyWithinItsOwnBlock) {
+  const auto violations_with = [&](std::uint32_t voucher_of_42) {
+    for (recording::Event& event : tap) {
+      auto* report = std::get_if<recording::ReportAired>(&event);
+      if (report == nullptr || (report->version != 41 && report->version != 42)) continue;
+      report->is_row = true;
+      report->voucher = report->version == 41 ? 40 : voucher_of_42;
+    }
+    return check()["violations"];
+  };
+  air_repair(42.5, 0, 40);
+  pass_over_41({41}, 42.6);
+  EXPECT_EQ(violations_with(40), 0);
+  EXPECT_EQ(violations_with(42), 1);
+}
+
 TEST_F(CheckTest, CountsRepairAgainstAllThatWasLost) {
   air_repair(42.01, 0, 42);
   terminal.insert(terminal.end(), {recording::Readable{at(39), 39}, recording::PacketsDropped{{40, 41}},

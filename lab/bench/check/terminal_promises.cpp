@@ -105,17 +105,26 @@ class Judge {
                                                        const recording::Readable& step) const {
     const Duration slack = evidence_.link.jitter + evidence_.link.reorder_delay + kOneDrain;
     recording::Time later_heard = recording::Time::max();
+    // The reports of one block arrive as one, with the rows that follow it, so none of them shows that
+    // another was missed.
+    recording::Time heard_in_block = recording::Time::max();
+    std::optional<std::uint32_t> block;
     std::uint64_t lost_bytes = 0;
     for (auto version = step.version; version > before; --version) {
       const AirRecord::Reception direct = evidence_.air.reception(version, section, losses_);
       lost_bytes += direct.lost_bytes;
+      if (!direct.vouchers || direct.vouchers->second != block)
+        later_heard = std::min(later_heard, heard_in_block);
       const auto in_time = [&](recording::Time heard) {
         return heard <= step.at - evidence_.link.delay && heard - slack <= later_heard;
       };
       if (!in_time(direct.whole) && !in_time(evidence_.air.repairable(
                                         version, section, std::max<std::uint64_t>(lost_bytes, 1), losses_)))
         return version;
-      later_heard = std::min(later_heard, direct.whole);
+      // One that began in an earlier block ended in a later one than the reports before it.
+      const bool in_one_block = direct.vouchers && direct.vouchers->first == direct.vouchers->second;
+      heard_in_block = std::min(heard_in_block, direct.whole);
+      block = in_one_block ? std::optional(direct.vouchers->first) : std::nullopt;
     }
     return std::nullopt;
   }
