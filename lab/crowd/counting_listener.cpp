@@ -48,7 +48,6 @@ class CountingListener {
     Version taken = 0;
     Version passed = 0;  ///< The cursor is at the end of this one.
     Duration advanced{};
-    Duration resumed{};
     std::deque<std::pair<Version, Duration>> heard;  ///< Those past a hole.
   };
 
@@ -151,8 +150,7 @@ class CountingListener {
     const auto [resumes, noticed] = reports.heard.front();
     if (now - noticed <= kLateness) return false;
     const repair::Patience patience = core::patience_for(section, *beacon_, {}, beacon_->cache_bytes, {});
-    if (reports.advanced - reports.resumed >= patience.least_to_lose && reports.stream.repairable(cursor) &&
-        now - std::max(noticed, reports.advanced) <= patience.for_repair)
+    if (reports.stream.repairable(cursor) && now - std::max(noticed, reports.advanced) <= patience.for_repair)
       return false;
     reports.passed = resumes - 1;
     return true;
@@ -165,8 +163,7 @@ class CountingListener {
       const Version limit = section == kFirstSection ? latest_sent_ : taken[kFirstSection];
       const wire::StreamOffset present = reports.stream.first_missing(end_of(section, reports.passed));
       while (reports.passed < limit && end_of(section, reports.passed + 1) <= present) {
-        if (reports.passed != reports.taken)
-          hearing_.skipped(section, {reports.resumed = now, reports.taken, reports.passed});
+        if (reports.passed != reports.taken) hearing_.skipped(section, {now, reports.taken, reports.passed});
         reports.taken = ++reports.passed;
         reports.advanced = now;
       }

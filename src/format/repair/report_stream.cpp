@@ -117,7 +117,7 @@ std::optional<StreamRecord> ReportStream::next() {
 }
 
 void ReportStream::advance(const StreamRecord& record, Instant now) {
-  if (taken_ == 0 || record.version != taken_ + 1) resumed_ = now;
+  if (taken_ == 0) began_ = now;
   taken_ = record.version;
   cursor_ = record.position + record.size;
   advanced_ = now;
@@ -142,10 +142,10 @@ bool ReportStream::give_up(const Patience& patience, Instant now) {
   if (starts_.empty() || next()) return false;
   const auto [resumes, size, noticed] = starts_.begin()->second;
   const Duration waited = now - std::max(noticed, advanced_);
-  const Duration unbroken = taken_ == 0 ? Duration() : advanced_ - resumed_;
+  const Duration followed = taken_ == 0 ? Duration() : advanced_ - began_;
   const bool hopeful =
       now - noticed <= kLateness ||
-      (unbroken >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
+      (followed >= patience.least_to_lose && repairable() && waited <= patience.for_repair) ||
       (patience.replay_pending && waited <= kLongestWaitForReplay);
   if (hopeful && !patience.out_of_memory) return false;
   if (patience.out_of_memory) decoder_->forget_equations();

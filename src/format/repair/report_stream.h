@@ -22,7 +22,7 @@ struct Patience {
   Duration for_repair{};        ///< While repair may still bring it.
   bool replay_pending = false;  ///< The servers will send it again.
   bool out_of_memory = false;   ///< Nothing more may be held behind it.
-  Duration least_to_lose{};  ///< A stream that has been unbroken for less than this does not wait for repair.
+  Duration least_to_lose{};  ///< A stream that has been followed for less than this does not wait for repair.
 };
 
 class ReportStream {
@@ -93,8 +93,8 @@ class ReportStream {
   Version taken_ = 0;
   Instant advanced_;
   Instant given_up_at_;
-  Instant resumed_;       ///< When it took its first report, or the first after some were given up.
-  bool damaged_ = false;  ///< The bytes at the cursor are no report.
+  Instant began_;                    ///< When it took its first report.
+  bool damaged_ = false;             ///< The bytes at the cursor are no report.
   std::map<Version, Start> starts_;  ///< Of the reports past the cursor of which a part has been heard.
 };
 

@@ -36,7 +36,8 @@ void RepairSource::add(wire::StreamOffset offset, ByteView bytes, Instant commit
 // A hole waits for its class's turn, so there are no more classes than one block has packets, unless the work
 // calls for them.
 void RepairSource::choose_classes(const RepairPlan& plan) {
-  const auto rows = static_cast<double>(window_.end / buffer_.row_bytes() - window_.first_row);
+  const std::uint64_t whole_rows = window_.end / buffer_.row_bytes() - window_.first_row;
+  const auto rows = static_cast<double>(whole_rows);
   const double packets = plan.bytes_per_second / static_cast<double>(buffer_.row_bytes());
   const double mendable = std::min(rows, packets * seconds(starts_.back().first - starts_.front().first));
   const double best = std::max({rows / kMostRowsInClass, mendable / kMostUnknownsInClass,
