@@ -78,6 +78,8 @@ valuation::Position position_in(Json json, const valuation::Holding& holding) {
 }  // namespace
 
 Progress progress_from_json(const std::string& text) {
+  // An answer may be many megabytes, which its own reader will parse.
+  if (text.starts_with(R"({"state":"live",)")) return {};
   const Json json = parse(text);
   if (text_in(json["state"]) == "live") return {};
   // A refusal may have a `cause` too, so progress is recognised by its count of records.
