@@ -34,6 +34,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 |---|---|---|
 | [page-coding](page-coding.md) | Code pages with trained context trees and rANS: 25 bytes a record, where zstd takes 57. | Its decoder, by lockstep |
 | [lockstep](lockstep.md) | Decode 64 segments side by side. 500 whole records of `wide` take 8 to 9.5 ms, where they took 23 to 26. | |
+| [lockstep-encoding](lockstep-encoding.md) | Encode the numbers of 64 segments side by side. A ticking page of `wide` is recoded in about 60 µs, where it took 260. | |
 | [report-coding](report-coding.md) | Fit a code to each report, with differences. An update takes 10.7 bytes. | Its layout, by seekable-reports |
 | [seekable-reports](seekable-reports.md) | Code reports so that a reader can seek its records. A seek is four to five times quicker, in no more bytes. | |
 | [field-groups](field-groups.md) | Split unplaced fields into ticking and descriptive. For 1% more bytes, the descriptive ones survive an outage. | |
@@ -57,6 +58,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [terminal-threads](terminal-threads.md) | Drain the socket on a timer, with no callbacks. That halved the processor time. | Its timer, by listening |
 | [listening](listening.md) | Drain on demand, and drop pages when late. It gained little, and 1,000 terminals still do not fit 32 cores. | |
 | [untracked-reads](untracked-reads.md) | Answer a one-off read without tracking it. With that day's other changes, 500 whole records went from 20 ms to 7 at the median. | |
+| [read-tails](read-tails.md) | Let a drain of pages give way to a caller. The p99 of one key fell from 8.7 ms to 1.1, and that of 500 records from 12 to 5.5. | |
 | [answer-order](answer-order.md) | Pass every answer through one last check. Overlapping answers keep their order, and none leaves during a gap. | |
 | [terminal-time](terminal-time.md) | Count lateness as age, and forgive only drift. A link that is 14 s late no longer passes as fresh. | |
 | [arrival-time](arrival-time.md) | Drop packets that were queued across a step of the clock, so that old ones never look new. | |
