@@ -129,9 +129,9 @@ class SymbolPacker {
   /// It is below 2 ^ 49, so doubles miss it by under an eighth, and rounding gives it or the one above.
   static std::uint64_t quotient(std::uint64_t state, std::uint64_t size) {
     if constexpr (!Engine::kMultiplies) return state / size;
+    const double ratio = static_cast<double>(state) / static_cast<double>(size);
     // NOLINTNEXTLINE(bugprone-incorrect-roundings): it is positive, and lround would not become a vector
-    const auto near =
-        static_cast<std::uint64_t>(static_cast<double>(state) / static_cast<double>(size) + 0.5);
+    const auto near = static_cast<std::uint64_t>(ratio + 0.5);
     return near - ((state - near * size) >> 63U);
   }
 
