@@ -20,6 +20,11 @@ constexpr std::size_t kFewLosses = 3;
 constexpr std::uint64_t kRowsForShortSums = 120;
 /// A few rows that the cache has let go are solved for again. A sum with more would cost more than it gave.
 constexpr std::size_t kMostGoneRows = 4;
+/// Copies for a slow lane's extra sums only make mending quicker, so they get this part of the room for
+/// copies.
+constexpr std::size_t kExtraCopiesDivisor = 4;
+/// Fewer long sums than this would seldom mend anything.
+constexpr std::size_t kLeastLongSums = 16;
 
 /// One row is probed for each so many that air, and so many probes are remembered.
 constexpr std::uint64_t kRowsForEachProbe = 64;
@@ -58,7 +63,7 @@ void LaneDecoder::follow(const wire::LaneWindow& window, std::uint64_t end, cons
   const std::uint64_t from = std::max(rows_.end(), start);
   copies_window_ = window_bytes() <= room.copies;
   const std::uint64_t for_extra_sums =
-      std::min<std::uint64_t>(LaneSum::kExtraReach, room.copies / rows_.row_bytes());
+      std::min<std::uint64_t>(LaneSum::kExtraReach, room.copies / kExtraCopiesDivisor / rows_.row_bytes());
   rows_.keep_copies_of(copies_window_ ? UINT64_MAX : of_pages_ ? 0 : for_extra_sums);
   // With room to spare, copies serve late sums for as long as a cache could.
   rows_.advance(first, before(end, first) * rows_.row_bytes() < room.copies ? first : start, end);
@@ -71,7 +76,7 @@ void LaneDecoder::follow(const wire::LaneWindow& window, std::uint64_t end, cons
   running_.drop_if([&](const LaneSum& sum) {
     const bool is_void = reshaped && sum.end() > window.next_row &&
                          (sum.end() % window.spacing != 0 || sum != LaneSum(window, sum.end(), 1));
-    return sum.end() < late || sum.first() < given_up_ || is_void;
+    return sum.end() < late || !is_usable(sum) || is_void;
   });
   for (std::uint64_t row = window.next_row; of_pages_ && row < end; row += kRowsForEachProbe)
     probe(before(passed, scramble(row, 0) % (window.rows + 1)), recall);
@@ -107,7 +112,8 @@ void LaneDecoder::probe(std::uint64_t row, const RecallPage& recall) {
 }
 
 void LaneDecoder::start_running(std::uint64_t from, const Room& room) {
-  const bool runs_long = room.running_long > 0 && (!of_pages_ || gone_share_ > kMostGoneShare);
+  const bool runs_long = room.running_long >= kLeastLongSums * running_.bytes_for_each() &&
+                         (!of_pages_ || gone_share_ > kMostGoneShare);
   // If they do not all fit, those that do are spread evenly.
   const std::size_t all_long = window_.reach / window_.spacing * running_.bytes_for_each() *
                                (LaneSum::kSumsForEachShort - 1) / LaneSum::kSumsForEachShort;
@@ -167,9 +173,14 @@ bool LaneDecoder::can_wait() const {
          rows_.missing(first_missing_, arrived_ + 1) <= kFewLosses << window_.class_bits;
 }
 
+bool LaneDecoder::is_usable(const LaneSum& sum) const {
+  // A short one takes few of the rows that were given up, if any.
+  return sum.first() >= (sum.is_short() ? rows_.first() : given_up_);
+}
+
 bool LaneDecoder::wants(const LaneSum& sum) {
   while (first_missing_ < rows_.end() && rows_.state(first_missing_) != State::kMissing) ++first_missing_;
-  if (sum.first() < given_up_ || sum.end() > rows_.end() || first_missing_ >= sum.end()) return false;
+  if (!is_usable(sum) || sum.end() > rows_.end() || first_missing_ >= sum.end()) return false;
   bool lacks_any = false;
   sum.each_term(first_missing_,
                 [&](std::uint64_t row, std::uint8_t) { lacks_any |= rows_.state(row) == State::kMissing; });

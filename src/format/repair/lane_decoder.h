@@ -33,8 +33,6 @@ class LaneDecoder {
   /// Takes a manifest's word on the lane, whose rows in that run go up to `end`.
   void follow(const wire::LaneWindow& window, std::uint64_t end, const Room& room, const RecallPage& recall);
   void take_row(std::uint64_t row, ByteView bytes, const FrameSink& sink);
-  /// Whether the sum could be of use, so that it is worth checking.
-  [[nodiscard]] bool wants(const LaneSum& sum);
   void take_sum(const LaneSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink);
   /// While it is set, no sum is used whose rows would have to be had again from the cache.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
@@ -62,7 +60,7 @@ class LaneDecoder {
  private:
   [[nodiscard]] std::size_t window_bytes() const { return window_.rows * rows_.row_bytes(); }
   [[nodiscard]] std::size_t equation_bytes() const;
-  /// Sums that start before the row are of no use from now on.
+  /// Long sums that start before the row are of no use from now on.
   void give_up_before(std::uint64_t row);
   /// Counts the rows up to `passed` as aired, and gives up on them if too many are missing.
   void judge_losses(std::uint64_t passed);
@@ -71,6 +69,9 @@ class LaneDecoder {
   void probe(std::uint64_t row, const RecallPage& recall);
   /// Opens the sums that start among the rows from `from` on.
   void start_running(std::uint64_t from, const Room& room);
+  [[nodiscard]] bool is_usable(const LaneSum& sum) const;
+  /// Whether the sum has a missing row, and could be solved.
+  [[nodiscard]] bool wants(const LaneSum& sum);
   /// Whether short sums will soon mend all that a long one could, or there is no time for one.
   [[nodiscard]] bool can_wait() const;
   void keep(std::uint64_t row, ByteView bytes, const FrameSink& sink);

@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMostPrefixBytes = 4;
 constexpr std::size_t kUsualFrameRows = 8;
 constexpr std::size_t kMostSpares = 4;
+/// A lane that remembers fewer rows is slow or has a small cache, so it keeps no memory just to save time.
+constexpr std::size_t kLeastBusyRows = 2000;
 
 constexpr auto kMissing = static_cast<wire::Checksum>(LaneRows::State::kMissing);
 constexpr auto kUnwanted = static_cast<wire::Checksum>(LaneRows::State::kUnwanted);
@@ -29,7 +31,8 @@ std::size_t LaneRows::missing(std::uint64_t from, std::uint64_t to) const {
 }
 
 void LaneRows::advance(std::uint64_t first, std::uint64_t window_start, std::uint64_t end) {
-  if (scratch_.capacity() > kUsualFrameRows * row_bytes_) scratch_ = Bytes();
+  if (scratch_.capacity() > kUsualFrameRows * row_bytes_ || checks_.size() < kLeastBusyRows)
+    scratch_ = Bytes();
   if (first > first_) {
     missing_ -= missing(first_, first);
     checks_.erase(checks_.begin(),
@@ -54,7 +57,7 @@ LaneRows::Copies::iterator LaneRows::review(Copies::iterator copy) {
 
 LaneRows::Copies::iterator LaneRows::drop(Copies::iterator copy) {
   if (copy->first >= counted_) bytes_lost_ += static_cast<std::int64_t>(copy->second.unspent);
-  if (spares_.size() >= kMostSpares) return copies_.erase(copy);
+  if (spares_.size() >= kMostSpares || checks_.size() < kLeastBusyRows) return copies_.erase(copy);
   spares_.push_back(copies_.extract(copy++));
   return copy;
 }

@@ -71,6 +71,13 @@ struct Broadcaster::Parts {
   [[nodiscard]] double lasting_rate(Section section) const {
     return std::max(lasting_changes[section].per_second(), steady_changes[section].per_second() / kGust);
   }
+  /// Whether updates come at over twice their usual rate, or did until lately.
+  [[nodiscard]] bool updates_surge() const {
+    const auto rate = [](const BySection<Meter>& meters) {
+      return meters[kFirstSection].per_second() + meters[kOtherSection].per_second();
+    };
+    return std::max(rate(recent_changes), rate(steady_changes)) > 2 * rate(lasting_changes);
+  }
   [[nodiscard]] std::size_t backlog_bytes() const { return reports ? reports->backlog_bytes() : 0; }
   /// The least rate at which queued reports leave. They share their air with beacons and repair, and on a
   /// slow link their blocks are so small that parity and signatures take half of it.
@@ -111,7 +118,7 @@ struct Broadcaster::Parts {
     wire::BeaconFrame disks;
     schedule.describe(disks);
     bulk.plan(bulk_rate / static_cast<double>(settings.max_packet_bytes),
-              plan_lanes(settings, disks.disks, schedule.outlook().room_for_pages), maker);
+              plan_lanes(settings, disks.disks, schedule.outlook().room_for_pages, updates_surge()), maker);
     RepairLoad load{.link = payload_rate(),
                     .first_read_wait = schedule.outlook().record_wait,
                     .interval = block_interval(),

@@ -23,7 +23,8 @@ class Bulk : public testing::Test {
   void TearDown() override { EXPECT_EQ(receiver.counters().rows_refused, 0); }
 
   void send(Duration span, const Link& link) {
-    channel.plan(rate, plan_lanes(settings, disks, 0.7 * static_cast<double>(settings.terminal_cache_bytes)),
+    channel.plan(rate,
+                 plan_lanes(settings, disks, 0.7 * static_cast<double>(settings.terminal_cache_bytes), gusts),
                  maker);
     for (const Instant end = now + span; now < end; now += from_seconds(1 / rate)) {
       const std::optional<Bytes> packet = channel.take_packet(
@@ -55,6 +56,7 @@ class Bulk : public testing::Test {
 
   std::mt19937 random{7};  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable on purpose
   double rate = 1500;
+  bool gusts = false;
   AirSettings settings;
   std::vector<wire::DiskPlan> disks{{.groups = only(kKeyGroup), .bytes = 10'000'000},
                                     {.groups = only(2), .bytes = 90'000'000}};
@@ -62,13 +64,12 @@ class Bulk : public testing::Test {
   BulkChannel channel;
   std::map<PageNumber, wire::PageFrame> cache;
   double recalls = 0;
-  repair::AirReceiver receiver{
-      kFeed, wire::public_key_of(kRoot), 0, {settings.terminal_cache_bytes, [this](GroupIndex, RecordId id) {
-                                               ++recalls;
-                                               const auto found = cache.find(page_of(id));
-                                               return found == cache.end() ? std::nullopt
-                                                                           : std::optional(found->second);
-                                             }}};
+  repair::RecallPage recall = [this](GroupIndex, RecordId id) {
+    ++recalls;
+    const auto found = cache.find(page_of(id));
+    return found == cache.end() ? std::nullopt : std::optional(found->second);
+  };
+  repair::AirReceiver receiver{kFeed, wire::public_key_of(kRoot), 0, {settings.terminal_cache_bytes, recall}};
   Instant now{1h};
   std::size_t most_frames = SIZE_MAX;
   std::size_t frame_bytes = 4000;  ///< The most.
@@ -229,6 +230,21 @@ TEST_F(Bulk, MendsBurstsInFramesThatNoCacheKeeps) {
   for (int burst = 0; burst < 3; ++burst) {
     send(200ms, 1);
     send(8s, 0.01);
+  }
+  EXPECT_EQ(missing(), 0);
+}
+
+TEST_F(Bulk, MendsLossesInAGustWhileTheCacheRecodesItsPages) {
+  disks.back().bytes = 30'000'000;
+  receiver = {
+      kFeed, wire::public_key_of(kRoot), 0, {settings.terminal_cache_bytes, recall, [] { return true; }}};
+  send(10s);
+  gusts = true;
+  send(1s);
+  for (int second = 0; second < 10; ++second) {
+    for (auto& [page, frame] : cache) frame.version += page + 1000 < arrivals.size() ? 1 : 0;
+    send(20ms, 1);
+    send(1s, 0.02);
   }
   EXPECT_EQ(missing(), 0);
 }

@@ -15,6 +15,9 @@ namespace {
 constexpr std::pair kWindowSeconds{16.0, 8.0};
 /// Likewise: the code bears this much more loss than is usual.
 constexpr std::pair kLossMargin{0.068, 0.093};
+/// In a gust of updates, a terminal with room for the market recodes each busy page a few seconds after it
+/// aired.
+constexpr Duration kWindowInGust = std::chrono::seconds(1);
 /// The sums exceed the losses in a window by this many standard deviations.
 constexpr double kDeviations = 1.2;
 /// A sum is of use while its pages have neither aired again nor been evicted. A terminal that is solving for
@@ -28,7 +31,7 @@ constexpr double kShareForLentRows = 0.008;
 }  // namespace
 
 wire::ByLane<LanePlan> plan_lanes(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
-                                  double room_for_pages) {
+                                  double room_for_pages, bool gusts) {
   // A terminal has the runs that are on their way besides the window.
   const std::size_t copied = copied_window_bytes(settings.terminal_cache_bytes) * 2 / 3;
   double market = 1;
@@ -54,6 +57,8 @@ wire::ByLane<LanePlan> plan_lanes(const AirSettings& settings, std::span<const w
   for (const wire::Lane lane : {wire::kQuickLane, wire::kFlatLane}) {
     const double kept = std::min(bytes[lane], room_for_pages);
     room_for_pages -= kept;
+    if (gusts && market < static_cast<double>(settings.terminal_cache_bytes))
+      plans[lane].window = kWindowInGust;
     plans[lane].window_bytes =
         std::clamp(static_cast<std::size_t>(kept * kShareOfKeptPages), copied, wire::kMostLaneWindowBytes);
     if (plans[lane].window_bytes > copied) plans[lane].terminal_share = kShareForLentRows;

@@ -16,9 +16,10 @@ struct LanePlan {
   double loss = 0;            ///< The steady loss that its sums are to bear.
 };
 
-/// `room_for_pages` is what a terminal with the cache of the settings has.
+/// `room_for_pages` is what a terminal with the cache of the settings has. `gusts` says that updates come far
+/// faster than usual.
 wire::ByLane<LanePlan> plan_lanes(const AirSettings& settings, std::span<const wire::DiskPlan> disks,
-                                  double room_for_pages);
+                                  double room_for_pages, bool gusts = false);
 
 /// How many rows go with each sum. A short window needs more sums, since its losses vary more.
 std::uint8_t sum_spacing(double loss, std::size_t rows_in_class);

@@ -51,9 +51,11 @@ void LaneSource::protect_last_rows() {
 void LaneSource::reshape(const LanePlan& plan, Instant now) {
   const auto kept = static_cast<double>(std::min(plan.window_bytes / row_bytes_, wire::kMostLaneWindowRows));
   double in_window = kept;
-  if (const Duration age = now - began_.value(); age >= plan.window / kWarmUpDivisor)
-    in_window = static_cast<double>(next_row_ - runs_.front().rows) *
-                std::max(seconds(plan.window) / seconds(age), 1.0);
+  if (now - began_.value() >= plan.window / kWarmUpDivisor) {
+    const Duration measured = std::max(now - runs_.front().at, plan.window / kWarmUpDivisor);
+    in_window =
+        static_cast<double>(next_row_ - runs_.front().rows) * seconds(plan.window) / seconds(measured);
+  }
   const auto reach = static_cast<std::uint32_t>(
       std::max<double>(std::min(kept * kReachToSpare, in_window), kLeastWindowRows));
   const bool is_long = window_.reach > std::min(kept, in_window * kStepOfRate) && window_.reach > reach;
