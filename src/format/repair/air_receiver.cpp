@@ -21,6 +21,9 @@ constexpr std::size_t kLeastSolvingBytes = 200'000;
 /// For a lane's short sums, and for the long ones of pages that the cache does not keep.
 constexpr std::size_t kShortSumsDivisor = 4;
 constexpr std::size_t kLongSumsDivisor = 16;
+/// The lane of the keys has a longer window only where the first group fills the cache. Its pages are then
+/// evicted soon, and any snapshot has the cache refuse the keys among them.
+constexpr std::size_t kRecalledKeysDivisor = 4;
 
 }  // namespace
 
@@ -105,7 +108,8 @@ LaneDecoder::Room AirReceiver::room_of(wire::Lane lane) const {
   std::size_t for_long = most_running_bytes(cache);
   if (lane != wire::kLooseLane)
     for_long = memory_.has_room_for_all && memory_.has_room_for_all() ? 0 : cache / kLongSumsDivisor;
-  return {copied_window_bytes(cache), cache / kShortSumsDivisor + for_long, for_long};
+  return {copied_window_bytes(cache), cache / kShortSumsDivisor + for_long, for_long,
+          lane == wire::kQuickLane ? cache / kRecalledKeysDivisor : SIZE_MAX};
 }
 
 std::size_t AirReceiver::usual_solving_bytes() const {

@@ -112,8 +112,9 @@ void LaneDecoder::probe(std::uint64_t row, const RecallPage& recall) {
 }
 
 void LaneDecoder::start_running(std::uint64_t from, const Room& room) {
-  const bool runs_long = room.running_long >= kLeastLongSums * running_.bytes_for_each() &&
-                         (!of_pages_ || gone_share_ > kMostGoneShare);
+  const bool runs_long =
+      room.running_long >= kLeastLongSums * running_.bytes_for_each() &&
+      (!of_pages_ || gone_share_ > kMostGoneShare || window_.reach * rows_.row_bytes() > room.recalled);
   // If they do not all fit, those that do are spread evenly.
   const std::size_t all_long = window_.reach / window_.spacing * running_.bytes_for_each() *
                                (LaneSum::kSumsForEachShort - 1) / LaneSum::kSumsForEachShort;

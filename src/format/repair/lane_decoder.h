@@ -19,7 +19,8 @@ class LaneDecoder {
   struct Room {
     std::size_t copies = 0;
     std::size_t running = 0;
-    std::size_t running_long = 0;  ///< Of that, for long sums.
+    std::size_t running_long = 0;     ///< Of that, for long sums.
+    std::size_t recalled = SIZE_MAX;  ///< It does not count on the cache for a longer window.
   };
 
   /// `of_pages` says that the cache usually keeps the lane's frames.
