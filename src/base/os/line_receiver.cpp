@@ -19,6 +19,7 @@ LineReceiver::LineReceiver(const ListenSettings& settings, IsReport is_report)
   if (!settings.address.is_multicast()) return;
   ListenSettings second = settings;
   second.address = main_.address().for_reports();
+  second.buffer_bytes *= 2;  // The system may allow it, and then a longer pause loses no report.
   reports_.emplace(second);
 }
 

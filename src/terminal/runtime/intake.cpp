@@ -88,11 +88,11 @@ void Intake::run(Drain drain) {
     } else if (drain.whole) {
       pages_left_since_.reset();
       emptied_wholly_ = os::local_now();
-      // Reports that came meanwhile must not pass for silence.
-      drain.whole = false;
-      if (emptied_wholly_ - drain.began > kSlowDrain) empty_source(drain);
       pace_.drained(std::exchange(packets_since_then_, 0) + std::exchange(drain.packets, 0), emptied_wholly_);
     }
+    // Reports that came during a slow drain must not pass for silence.
+    drain.whole = false;
+    if (os::local_now() - drain.began > kSlowDrain) empty_source(drain);
     emptied_ = os::local_now();
     packets_since_then_ += drain.packets;
     if (drain.hold && drain.hold->core != nullptr) {
