@@ -2,26 +2,16 @@
 
 namespace kestrel::repair {
 
-namespace {
-
-/// The window has room for the rows among which the parity goes.
-std::uint64_t span_of(const wire::LaneWindow& window) { return window.reach - window.reach / 64; }
-
-}  // namespace
-
-LaneSum::LaneSum(const wire::LaneWindow& window, std::uint64_t next, std::uint8_t number)
-    : seed_(next << 8U | number), class_bits_(window.class_bits) {
-  const std::uint64_t span = span_of(window);
-  // Past the parity, a sum is an extra one of a slow lane, over the span so far.
-  end_ = number <= count_before(window, next) ? next - next % span : next;
-  first_ = std::max((end_ - std::min<std::uint64_t>(end_, 1)) / span * span, window.next_row - window.rows);
-  row_class_ = static_cast<std::uint8_t>(number % window.classes());
-}
-
-std::uint32_t LaneSum::count_before(const wire::LaneWindow& window, std::uint64_t next) {
-  const std::uint64_t span = span_of(window);
-  const std::uint64_t parity = next < span ? 0 : (span + window.spacing - 1) / window.spacing;
-  return std::min<std::uint64_t>(parity - std::min(parity, next % span * kSumsAfterRow), kSumsAfterRow);
+LaneSum::LaneSum(const wire::LaneWindow& window, std::uint64_t end, std::uint8_t number)
+    : seed_(end << kNumberBits | number), class_bits_(window.class_bits) {
+  const std::uint64_t place = end / window.spacing + number - 1;
+  row_class_ = static_cast<std::uint8_t>(place % window.classes());
+  const bool is_extra = number > 1 || end % window.spacing != 0;
+  std::uint64_t reach = window.reach;
+  if (is_extra || ((place >> class_bits_) + row_class_) % kSumsForEachShort == 0)
+    reach = std::min(window.reach, (is_extra ? kExtraReach : kShortReach) << class_bits_);
+  is_short_ = reach <= kShortReach << class_bits_;
+  reach_ = static_cast<std::uint32_t>(std::min(reach, end - (window.next_row - window.rows)));
 }
 
 wire::Checksum write_check(std::uint64_t row, std::span<std::uint8_t> with_check) {

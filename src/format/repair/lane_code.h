@@ -1,52 +1,75 @@
 // The erasure code of the bulk channel's lanes: which rows each sum takes, and how a row is checked.
 #pragma once
 
+#include <bit>
+
 #include "format/repair/window_code.h"
 
 namespace kestrel::repair {
 
-/// A lane's rows are cut into spans of equal length. Each span's rows are dealt into interleaved blocks,
-/// called classes, and their parity follows the span. This is one packet of that parity: a sum of all of a
-/// block's rows.
+/// A sum of rows of one class. A short one takes them all. A long one takes older rows ever more thinly. A
+/// loss that is still unsolved after a long time is a large one, so the sum still meets it, at a tenth of the
+/// work.
 class LaneSum {
  public:
-  /// So many sums follow each of the next span's first rows, until the parity is out.
-  static constexpr std::uint32_t kSumsAfterRow = 128;
+  /// A short sum reaches back over this many rows of its class.
+  static constexpr std::uint32_t kShortReach = 200;
+  /// A slow lane has extra sums between the regular ones, which reach back over this many.
+  static constexpr std::uint32_t kExtraReach = 16;
+  /// One regular sum in this many is short.
+  static constexpr std::uint32_t kSumsForEachShort = 4;
 
-  /// The sum that goes before row `next` with this number among those there, from 1.
-  LaneSum(const wire::LaneWindow& window, std::uint64_t next, std::uint8_t number);
+  /// The sum of the rows before `end` that has this number among those there, from 1.
+  LaneSum(const wire::LaneWindow& window, std::uint64_t end, std::uint8_t number);
 
   bool operator==(const LaneSum&) const = default;
 
-  /// How many go before a row.
-  static std::uint32_t count_before(const wire::LaneWindow& window, std::uint64_t next);
-
   /// No earlier row is a part of it.
-  [[nodiscard]] std::uint64_t first() const { return first_; }
-  [[nodiscard]] std::uint64_t end() const { return end_; }
+  [[nodiscard]] std::uint64_t first() const { return end() - reach_; }
+  [[nodiscard]] std::uint64_t end() const { return seed_ >> kNumberBits; }
   [[nodiscard]] std::uint8_t class_bits() const { return class_bits_; }
   [[nodiscard]] std::uint8_t row_class() const { return row_class_; }
+  [[nodiscard]] bool is_short() const { return is_short_; }
 
   /// Zero for a row that it leaves out.
   [[nodiscard]] std::uint8_t factor_of(std::uint64_t row) const {
-    const bool takes = row >= first_ && row < end_ && (row ^ row_class_) % (1U << class_bits_) == 0;
-    return takes ? coefficient(seed_, row) : 0;
+    if (row < first() || row >= end() || (row ^ row_class_) % (1U << class_bits_) != 0) return 0;
+    const std::uint64_t age = (end() - 1 - row) >> class_bits_;
+    return taken_near(age) == age ? coefficient(seed_, row) : 0;
   }
-  /// Calls `visit(row, factor)` for each of its rows from `from` on.
+  /// Calls `visit(row, factor)` for each of its rows from `from` on, newest first.
   template <typename Visit>
   void each_term(std::uint64_t from, const Visit& visit) const {
-    const auto classes = static_cast<std::uint8_t>(1U << class_bits_);
-    for (std::uint64_t row = first_of_class(std::max(from, first_), row_class_, classes); row < end_;
-         row += classes)
-      visit(row, coefficient(seed_, row));
+    const std::uint64_t span = end() - std::clamp(from, first(), end());
+    const std::uint64_t newest = (end() - 1 - row_class_) % (1U << class_bits_) + 1;
+    for (std::uint64_t age = 0;; age += stretch_at(age)) {
+      const std::uint64_t back = newest + (taken_near(age) << class_bits_);
+      if (back > span) return;
+      visit(end() - back, coefficient(seed_, end() - back));
+    }
   }
 
  private:
+  static constexpr unsigned kNumberBits = 8;
+  /// A long sum takes this many rows of its class whole, and half as many from each doubling of the age after
+  /// that.
+  static constexpr std::uint64_t kNewestRows = 64;
+
+  /// Rows lie in stretches of this many, from each of which it takes one. Ages count rows of the class.
+  [[nodiscard]] std::uint64_t stretch_at(std::uint64_t age) const {
+    return is_short_ ? 1 : std::uint64_t{1} << std::bit_width(age / kNewestRows);
+  }
+  /// The age of the row that it takes from the stretch which has this one.
+  [[nodiscard]] std::uint64_t taken_near(std::uint64_t age) const {
+    const std::uint64_t mask = stretch_at(age) - 1;
+    return mask == 0 ? age : (age & ~mask) | (scramble(seed_, ~(age & ~mask)) & mask);
+  }
+
   std::uint64_t seed_;
-  std::uint64_t first_;
-  std::uint64_t end_;
+  std::uint32_t reach_;
   std::uint8_t class_bits_;
   std::uint8_t row_class_;
+  bool is_short_;
 };
 
 /// Both ends add a row up with its check behind it, and a manifest gives each sum of the checks. So solving

@@ -12,8 +12,20 @@ using State = LaneRows::State;
 /// A row that has left the window is still solved if the later ones in its equations are. That has this many
 /// more rows to happen in, and half of the window.
 constexpr std::uint64_t kLeastGraceRows = 256;
+/// A row counts as lost once about this many of its class have followed it, until it is solved for after all.
+constexpr std::uint32_t kRowsForRepair = 200;
+/// Having a long sum's rows again costs many times what a running sum does. So this few losses in each class
+/// are left to the short sums, until so many rows of each have followed.
+constexpr std::size_t kFewLosses = 3;
+constexpr std::uint64_t kRowsForShortSums = 120;
 /// A few rows that the cache has let go are solved for again. A sum with more would cost more than it gave.
 constexpr std::size_t kMostGoneRows = 4;
+/// Copies for a slow lane's extra sums only make mending quicker, so they get this part of the room for
+/// copies.
+constexpr std::size_t kExtraCopiesDivisor = 4;
+/// Fewer long sums than this would seldom mend anything.
+constexpr std::size_t kLeastLongSums = 16;
+
 /// One row is probed for each so many that air, and so many probes are remembered.
 constexpr std::uint64_t kRowsForEachProbe = 64;
 constexpr double kProbesRemembered = 200;
@@ -29,7 +41,8 @@ void LaneDecoder::count_losses(const wire::LaneWindow& window, std::uint64_t end
   // after a long one, or after power-on, are not counted, since no sum that starts before them is of use.
   const bool is_first = window_.reach == 0;
   const std::uint64_t skipped = before(window.next_row, rows_.end());
-  const std::uint32_t mending = std::min(window.reach, window.rows);
+  const std::uint32_t mending =
+      std::min(window.reach, std::max(window.rows / 6, kRowsForRepair * window.classes()));
   if (!is_first) rows_.count_to(skipped > 0 ? end : before(window.next_row, mending));
   if (is_first || skipped * 2 > std::size_t{window.sums} * window.classes()) rows_.count_from(end + mending);
   // A fade that is past mending says nothing of the weather after it.
@@ -49,7 +62,9 @@ void LaneDecoder::follow(const wire::LaneWindow& window, std::uint64_t end, cons
   const std::uint64_t first = before(start, window.rows / 2 + kLeastGraceRows);
   const std::uint64_t from = std::max(rows_.end(), start);
   copies_window_ = window_bytes() <= room.copies;
-  rows_.keep_copies_of(copies_window_ ? UINT64_MAX : 0);
+  const std::uint64_t for_extra_sums =
+      std::min<std::uint64_t>(LaneSum::kExtraReach, room.copies / kExtraCopiesDivisor / rows_.row_bytes());
+  rows_.keep_copies_of(copies_window_ ? UINT64_MAX : of_pages_ ? 0 : for_extra_sums);
   // With room to spare, copies serve late sums for as long as a cache could.
   rows_.advance(first, before(end, first) * rows_.row_bytes() < room.copies ? first : start, end);
   first_missing_ = std::max(first_missing_, start);
@@ -59,7 +74,8 @@ void LaneDecoder::follow(const wire::LaneWindow& window, std::uint64_t end, cons
   // Only a late packet could still bring one that ends before the last run.
   const std::uint64_t late = before(passed, std::max(end - window.next_row, kLeastGraceRows));
   running_.drop_if([&](const LaneSum& sum) {
-    const bool is_void = reshaped && sum.end() > window.next_row;
+    const bool is_void = reshaped && sum.end() > window.next_row &&
+                         (sum.end() % window.spacing != 0 || sum != LaneSum(window, sum.end(), 1));
     return sum.end() < late || !is_usable(sum) || is_void;
   });
   for (std::uint64_t row = window.next_row; of_pages_ && row < end; row += kRowsForEachProbe)
@@ -96,13 +112,22 @@ void LaneDecoder::probe(std::uint64_t row, const RecallPage& recall) {
 }
 
 void LaneDecoder::start_running(std::uint64_t from, const Room& room) {
-  if (room.running_long == 0 || (of_pages_ && gone_share_ <= kMostGoneShare)) return;
-  for (std::uint64_t next = from; next < rows_.end() + window_.reach; ++next) {
-    for (std::uint32_t number = LaneSum::count_before(window_, next); number > 0; --number) {
-      const LaneSum sum(window_, next, static_cast<std::uint8_t>(number));
-      if (sum.first() < from || sum.first() >= rows_.end()) break;
-      if (running_.memory_bytes() < room.running_long) running_.open(sum);
-    }
+  const bool runs_long =
+      room.running_long >= kLeastLongSums * running_.bytes_for_each() &&
+      (!of_pages_ || gone_share_ > kMostGoneShare || window_.reach * rows_.row_bytes() > room.recalled);
+  // If they do not all fit, those that do are spread evenly.
+  const std::size_t all_long = window_.reach / window_.spacing * running_.bytes_for_each() *
+                               (LaneSum::kSumsForEachShort - 1) / LaneSum::kSumsForEachShort;
+  const auto has_room = [&](const LaneSum& sum) {
+    return running_.memory_bytes() < room.running &&
+           (sum.is_short() || (runs_long && scramble(sum.end(), 0) % (all_long + 1) < room.running_long));
+  };
+  const std::uint32_t reach =
+      runs_long ? window_.reach : std::min(window_.reach, LaneSum::kShortReach << window_.class_bits);
+  for (std::uint64_t end = (from / window_.spacing + 1) * window_.spacing; end < rows_.end() + reach;
+       end += window_.spacing) {
+    const LaneSum sum(window_, end, 1);
+    if (sum.first() >= from && sum.first() < rows_.end() && has_room(sum)) running_.open(sum);
   }
 }
 
@@ -141,7 +166,18 @@ void LaneDecoder::solve(LinearSystem& system, std::span<const LinearSystem::Term
   }
 }
 
-bool LaneDecoder::is_usable(const LaneSum& sum) const { return sum.first() >= given_up_; }
+bool LaneDecoder::can_wait() const {
+  if (short_of_time_ && of_pages_ && !copies_window_) return true;
+  // In a slow lane the work is little and the wait would be long.
+  return !copies_window_ && window_.class_bits > 0 && running_.memory_bytes() > 0 &&
+         before(arrived_, first_missing_) < kRowsForShortSums << window_.class_bits &&
+         rows_.missing(first_missing_, arrived_ + 1) <= kFewLosses << window_.class_bits;
+}
+
+bool LaneDecoder::is_usable(const LaneSum& sum) const {
+  // A short one takes few of the rows that were given up, if any.
+  return sum.first() >= (sum.is_short() ? rows_.first() : given_up_);
+}
 
 bool LaneDecoder::wants(const LaneSum& sum) {
   while (first_missing_ < rows_.end() && rows_.state(first_missing_) != State::kMissing) ++first_missing_;
@@ -154,7 +190,7 @@ bool LaneDecoder::wants(const LaneSum& sum) {
 
 void LaneDecoder::take_sum(const LaneSum& sum, ByteView bytes, wire::Checksum checks, const FrameSink& sink) {
   std::optional<Bytes> running = running_.take(sum);
-  if (bytes.size() != rows_.row_bytes() || (!running && short_of_time_) || !wants(sum)) return;
+  if (bytes.size() != rows_.row_bytes() || (!running && can_wait()) || !wants(sum)) return;
   Bytes rest;
   rest.reserve(bytes.size() + kCheckBytes);
   Writer(rest).raw(bytes);
@@ -203,6 +239,7 @@ void LaneDecoder::give_up_beyond(std::size_t bytes) {
 }
 
 void LaneDecoder::stop_running_beyond(std::size_t bytes) {
+  if (running_bytes() > bytes) running_.drop_if([](const LaneSum& sum) { return !sum.is_short(); });
   if (running_bytes() > bytes) running_.drop_if([](const LaneSum&) { return true; });
 }
 

@@ -73,6 +73,8 @@ class LaneDecoder {
   [[nodiscard]] bool is_usable(const LaneSum& sum) const;
   /// Whether the sum has a missing row, and could be solved.
   [[nodiscard]] bool wants(const LaneSum& sum);
+  /// Whether short sums will soon mend all that a long one could, or there is no time for one.
+  [[nodiscard]] bool can_wait() const;
   void keep(std::uint64_t row, ByteView bytes, const FrameSink& sink);
   void solve(LinearSystem& system, std::span<const LinearSystem::Term> terms, Bytes sum,
              const FrameSink& sink);

@@ -12,7 +12,7 @@ namespace {
 // spare.
 
 /// For a market that is far beyond the cache, and for one that fits.
-constexpr std::pair kWindowSeconds{4.0, 4.0};
+constexpr std::pair kWindowSeconds{16.0, 8.0};
 /// Likewise: the code bears this much more loss than is usual.
 constexpr std::pair kLossMargin{0.068, 0.093};
 /// In a gust of updates, a terminal with room for the market recodes each busy page a few seconds after it

@@ -7,7 +7,7 @@ namespace {
 
 /// Solving for a burst costs the square of its rows in each class. But each class mends alone, so more
 /// classes are slower and bear less.
-constexpr std::uint32_t kMostSumsInClass = 48;
+constexpr std::uint32_t kMostSumsInClass = 640;
 /// A change of shape spoils the sums that terminals have running. So the reach is set this much short of what
 /// they keep, and follows that only in such steps. It follows the lane's rate in far longer ones.
 constexpr double kReachToSpare = 0.92;
@@ -17,7 +17,7 @@ constexpr double kLeastChangeOfLoss = 0.004;
 /// A new lane's rate is not known until it has aired for this part of the window.
 constexpr int kWarmUpDivisor = 6;
 constexpr std::uint32_t kSumsAfterLastRows = 3;
-static_assert(repair::LaneSum::kSumsAfterRow + kSumsAfterLastRows + 1 <= UINT8_MAX,
+static_assert((kSumsAfterLastRows << wire::kMostClassBits) + 2 <= UINT8_MAX,
               "a byte counts the sums after one row");
 
 }  // namespace
@@ -44,7 +44,8 @@ void LaneSource::pad() {
 }
 
 void LaneSource::protect_last_rows() {
-  if (std::exchange(protected_row_, next_row_) < next_row_) sums_due_ += kSumsAfterLastRows;
+  if (std::exchange(protected_row_, next_row_) < next_row_)
+    sums_due_ += kSumsAfterLastRows * window_.classes();
 }
 
 void LaneSource::reshape(const LanePlan& plan, Instant now) {
@@ -64,7 +65,7 @@ void LaneSource::reshape(const LanePlan& plan, Instant now) {
   loss_ = plan.loss;
   window_.reach = reach;
   for (window_.class_bits = 0;; ++window_.class_bits) {
-    window_.spacing = sum_spacing(plan.loss, reach / 4 + 1);
+    window_.spacing = sum_spacing(plan.loss, reach >> window_.class_bits);
     if (reach / window_.spacing >> window_.class_bits <= kMostSumsInClass ||
         window_.class_bits == wire::kMostClassBits)
       return;
@@ -73,8 +74,7 @@ void LaneSource::reshape(const LanePlan& plan, Instant now) {
 
 wire::LaneWindow LaneSource::begin_run(const LanePlan& plan, Instant now) {
   // A lane with few rows would otherwise wait long for the sum that mends one.
-  if (!runs_.empty() && runs_.back().rows < next_row_ && next_row_ - runs_.back().rows < window_.spacing &&
-      window_.class_bits == 0)
+  if (!runs_.empty() && runs_.back().rows < next_row_ && runs_.back().sums == sums_made_)
     sums_due_ = std::max(sums_due_, 1U);
   began_ = began_.value_or(now);
   runs_.push_back({now, next_row_, sums_made_});
@@ -111,7 +111,7 @@ LaneSource::Packet LaneSource::next() {
   std::copy(packet.bytes.begin(), packet.bytes.end(), whole.begin());
   repair::write_check(next_row_++, whole);
   sums_since_row_ = 0;
-  sums_due_ = repair::LaneSum::count_before(window_, next_row_);
+  if (next_row_ % window_.spacing == 0) sums_due_ = 1;
   return packet;
 }
 
