@@ -10,12 +10,12 @@ case for a mechanism, we give the unit test that has. The simulation's figures a
 |---|---|---|---|
 | The loop of a quiet feed's old values | 912 snapshots abort in the simulation | 897, and no test of the terminal fails | **Deleted** in 54a9bdc. It also took 1% of the air. |
 | The second airing of old values | 912 abort. On light `registry`, 20% in bursts of loss and 27% in a storm. | 920. 18% and 13%. | Kept, narrowly. It gains nothing that we could measure in the mass, and lengthens a light feed's turn by 4%. But it is the only way for a snapshot to take a record back across a fade, and two fault tests abort without it. |
-| Row disks | `hostile`: a first read in 356 s | A turn of 1,840 s, and no read ended within 900 s | Kept. `sealed` never uses them. |
+| Row disks | `hostile`: a first read in 356 s | A planned turn of 1,840 s. The run was not played to its end. | Kept. `sealed` never uses them. |
 | Windows | Storm, whole records at p99: 22 s on `market`, 95 s on light `registry` | 53 s, 136 s | Kept. A saved cache is also of no use without them. |
 | Suspicion of tracked records | A watch beyond the cache is back 3.1 s after a fade of two minutes, if only its prices changed | 28 s | Kept. The grid shows no gain, since all its groups change. No test had covered it. |
-| Trails | `registry` at 30,000 a second: reads that follow keys end in 44 s | Four tests of such reads never end | Kept. They gain nothing while old values air. |
+| Trails | `registry` at 30,000 a second: reads that follow keys end in 44 s | Four tests of such reads fail | Kept. They gain nothing while old values air. |
 | Copies of tracked records at a snapshot's version | A standing portfolio that follows keys is answered at once with no old values | It aborts | Kept |
-| Recent reads' records | A repeated read beyond the cache is answered at once | It waits as a first read does | Kept |
+| Recent reads' records | A repeated read beyond the cache is answered at once | Its test fails. We did not time it, but it would wait as a first read does. | Kept |
 | Old pages held for a snapshot | 912 abort, and 218 answers need old values | 906, and 560 | Kept. With no old values on air, three tests of snapshots fail without them. |
 | Frames that wait for their model | A hot watchlist from power-on: 4.2 s at the median, on `market` at half size in bursts of loss | 5.3 s | Kept |
 
