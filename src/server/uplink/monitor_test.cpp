@@ -59,7 +59,8 @@ class LargeReports : public testing::Test {
 
   /// Airs the next version, less so many of the packets that follow its block.
   void air(std::size_t lost = 0) {
-    journal.add(++version, {Bytes(10), Bytes(29'000, version)}, now);
+    ++version;
+    journal.add(version, {Bytes(10), Bytes(29'000, version)}, now);
     const broadcast::RepairPlan repair{10s, 1'000'000};
     for (const Instant end = now + 25ms; now < end; now += 1ms) {
       while (const auto packet = channel->take_packet(now, {1e9, 25ms, 300'000, {repair, repair}},
