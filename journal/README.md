@@ -105,6 +105,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [checkers-restored](checkers-restored.md) | Judge by what a terminal could have had, without knowing the erasure codes. The cycle of `sealed` is judged again, and the seeds meet a wrong answer that they had been too small for. | |
 | [fault-runs](fault-runs.md) | Make faults on real processes. They found breaches of P1 and P5. | |
 | [planted-bugs](planted-bugs.md) | Plant one bug for each defence. Before that, 7 of 16 bugs passed the unit tests and the simulation. | |
+| [test-suite](test-suite.md) | Overlap the test stages and give the fuzzers their own build. A sanitized test takes half the time. Run whole, 12 planted bugs had come to survive. | |
 | [dependencies](dependencies.md) | Check each assumption against the library's source. | On etcd 3.5, by disk-rule |
 | [workloads](workloads.md) | Freeze workloads that do not happen to fit, so that no design learns one market's shape. | |
 | [grid](grid.md) | Measure 66 cells in simulated time. It showed that 0.2.0 waited over 20 s in a burst. | |

@@ -1,4 +1,5 @@
 // Time passes between taking an answer's values and handing them over. A slow function stretches that time.
+#include <future>
 #include <thread>
 
 #include "terminal/runtime/test_feed.h"
@@ -8,20 +9,38 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Holds up the receiver's thread for as long as the test has the mutex. The test's own thread drains
-/// nothing.
+struct Stall {
+  std::atomic<bool> wanted = false;
+  std::atomic<bool> begun = false;
+
+  void begin() {
+    wanted = true;
+    wait_until([&] { return begun.load(); });
+  }
+  void end() {
+    wanted = false;
+    wanted.notify_all();
+    wait_until([&] { return !begun; });
+  }
+};
+
+/// Holds up the receiver's thread during a stall. The test's own thread drains nothing.
 struct StallingSource final : PacketSource {
-  StallingSource(std::unique_ptr<PacketSource> source, std::mutex& mutex)
-      : inner(std::move(source)), stall(mutex) {}
+  StallingSource(std::unique_ptr<PacketSource> source, Stall& control)
+      : inner(std::move(source)), stall(control) {}
 
   void drain(const PacketSink& sink) override {
     if (gettid() == getpid()) return;
-    const std::lock_guard lock(stall);
+    if (stall.wanted) {
+      stall.begun = true;
+      stall.wanted.wait(true);
+      stall.begun = false;
+    }
     inner->drain(sink);
   }
 
   std::unique_ptr<PacketSource> inner;
-  std::mutex& stall;
+  Stall& stall;
 };
 
 class LastCheck : public testing::Test {
@@ -46,8 +65,17 @@ class LastCheck : public testing::Test {
     return stamp.version == first_version;
   }
 
+  /// A receiver may hold the core while it drains. A stall then would block every call, so it is called off.
+  bool stall_outside_the_core() {
+    stall.begin();
+    const auto call = std::async(std::launch::async, [&] { return terminal.status(); });
+    const bool answered = call.wait_for(1s) == std::future_status::ready;
+    if (!answered) stall.end();
+    return answered;
+  }
+
   TestFeed feed;
-  std::mutex stall;
+  Stall stall;
   Terminal terminal{feed.file(), stalling_options()};
 };
 
@@ -61,16 +89,14 @@ TEST_F(LastCheck, RefusesValuesFromBeforeAGapThatHasClosedAgain) {
 }
 
 TEST_F(LastCheck, SeesASilenceThatAStalledReceiverHasNotCounted) {
-  std::unique_lock stalled(stall, std::defer_lock);
   Wait wait(kPatience);
-  wait.on_progress = [&](const Progress&) {
-    if (stalled) stalled.unlock();
-  };
+  wait.on_progress = [&](const Progress&) { stall.end(); };
   const auto fall_silent = [&] {
-    stalled.lock();
+    wait_until([&] { return stall_outside_the_core(); });
     wait_until(terminal, Readiness::kStale);
   };
   EXPECT_FALSE(commits_after(fall_silent, wait));
+  stall.end();
 }
 
 TEST_F(LastCheck, RefusesValuesThatASnapshotHasOvertaken) {
