@@ -82,7 +82,12 @@ void ReportChannel::write_reports(const ReportPace& pace, Draft& draft) {
   const std::size_t capacity = pace.capacity;
   const std::size_t row_bytes = journal_.stream().row_bytes;
   const std::size_t block_bytes = std::min(unsent_bytes(), capacity);
-  const bool is_large = block_bytes > kMostRowsInBlock * row_bytes;
+  // Rows open a short gap more often than a block does, which is no gain while the next sums could replace it
+  // all.
+  const double repair =
+      pace.repair[kFirstSection].bytes_per_second + pace.repair[kOtherSection].bytes_per_second;
+  const bool is_large = block_bytes > kMostRowsInBlock * row_bytes &&
+                        static_cast<double>(block_bytes) > repair * seconds(pace.interval);
   for (bool first = true; const ReportJournal::Entry* entry = journal_.from(next_.version); first = false) {
     if (entry->version != next_.version) {
       next_ = {entry->version};
