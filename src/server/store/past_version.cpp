@@ -68,7 +68,7 @@ void PastVersion::keep_replaced(std::span<const Edit> edits, std::span<const Val
     undo.push_back({.id = edits[at].id, .field = edits[at].field, .value = replaced[at]});
     if (const auto* text = std::get_if<std::string>(&replaced[at])) room_for_undo_ -= std::ssize(*text);
   }
-  room_for_undo_ -= static_cast<std::int64_t>(sizeof undo + undo.size() * sizeof(Edit));
+  room_for_undo_ -= static_cast<std::int64_t>((undo.size() + 1) * sizeof(Edit));
 }
 
 PagePointer PastVersion::take_page() {
