@@ -57,13 +57,12 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   refusing_ = timing.doubt.empty() ? order.refusal : timing.doubt;
   sequencer::Admission admission{.closed = refusing_, .loads = state_machine.loads().unfinished};
   const sequencer::DeliveryWatermark watermark = node_.monitor.view().watermark;
-  node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
-    // Giving reports up is no sign that the feed is on air.
-    broadcaster.heard(watermark.heard > watermark.given_up ? watermark.heard : 0);
-    entry.bookmark = broadcaster.bookmark();
-    admission.largest = broadcaster.largest_report();
-    admission.room = std::min(broadcaster.report_room(), admission.largest);
-  });
+  // Giving reports up is no sign that the feed is on air.
+  uplink::Transmitter::Room air =
+      node_.transmitter.room_for_entry(watermark.heard > watermark.given_up ? watermark.heard : 0);
+  entry.bookmark = std::move(air.bookmark);
+  admission.largest = air.largest_report;
+  admission.room = std::min(air.report_room, admission.largest);
   if (work_.schema && !heavy_proposal_) {
     if (work_.schema->version == state_machine.store().schema().version + 1) entry.schema = work_.schema;
     work_.schema.reset();

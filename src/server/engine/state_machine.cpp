@@ -29,7 +29,7 @@ void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::o
       [&](const Changes& changes, const auto& write) {
         Replaced replaced;  // Freed outside the locks.
         const std::scoped_lock lock(store_mutex_);
-        transmitter_.commit([&](broadcast::Broadcaster& broadcaster) {
+        transmitter_.commit(entry.commit.changes.size(), [&](broadcast::Broadcaster& broadcaster) {
           replaced = write();
           broadcaster.committed(entry.commit, changes, replaced, alive_at, for_each_);
           broadcaster.keep_bookmark(entry.bookmark);

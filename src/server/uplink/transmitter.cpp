@@ -6,11 +6,16 @@ namespace kestrel::uplink {
 namespace {
 
 constexpr std::size_t kMostOverheardBlocks = 128;
+constexpr std::size_t kLargestSmallReport = std::size_t{32} << 10U;
 constexpr Duration kLongestSleep = std::chrono::milliseconds(50);
 /// The air that is kept queued. None is lost unless the making of packets is held up for longer.
 constexpr Duration kQueuedAhead = std::chrono::milliseconds(30);
 /// Reports may lengthen the queue to this, so that they need not wait for room in it.
 constexpr Duration kMostQueued = std::chrono::milliseconds(45);
+
+Transmitter::Room room_of(const broadcast::Broadcaster& broadcaster) {
+  return {broadcaster.bookmark(), broadcaster.largest_report(), broadcaster.report_room()};
+}
 
 }  // namespace
 
@@ -27,6 +32,8 @@ void Transmitter::attach(Lineage lineage, const store::Store& store) {
 void Transmitter::detach() {
   const std::scoped_lock lock(mutex_);
   broadcaster_.reset();
+  room_after_large_report_.reset();
+  heard_meanwhile_.reset();
 }
 
 void Transmitter::with_broadcaster(const std::function<void(broadcast::Broadcaster&)>& action) {
@@ -36,13 +43,36 @@ void Transmitter::with_broadcaster(const std::function<void(broadcast::Broadcast
   if (broadcaster_) action(*broadcaster_);
 }
 
-void Transmitter::commit(const std::function<void(broadcast::Broadcaster&)>& action) {
+void Transmitter::commit(std::size_t report_bytes,
+                         const std::function<void(broadcast::Broadcaster&)>& action) {
+  room_after_large_report_.reset();
   with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+    if (heard_meanwhile_) broadcaster.heard(*std::exchange(heard_meanwhile_, std::nullopt));
     action(broadcaster);
-    poll(broadcaster, {});
+    if (report_bytes > kLargestSmallReport) {
+      room_after_large_report_ = room_of(broadcaster);
+    } else {
+      poll(broadcaster, {});
+    }
   });
   // Its polls then keep step with the versions, so that each report's parity follows as soon.
   making_wakeup_.notify();
+}
+
+Transmitter::Room Transmitter::room_for_entry(Version heard) {
+  std::optional<Room> room = std::exchange(room_after_large_report_, std::nullopt);
+  const auto ask = [&](broadcast::Broadcaster& broadcaster) {
+    broadcaster.heard(heard);
+    room = room_of(broadcaster);
+  };
+  if (!room) {
+    with_broadcaster(ask);
+  } else if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && broadcaster_) {
+    ask(*broadcaster_);
+  } else {
+    heard_meanwhile_ = heard;
+  }
+  return std::move(room).value_or(Room());
 }
 
 void Transmitter::take_over(Epoch epoch, Version heard) {

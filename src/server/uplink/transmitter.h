@@ -37,8 +37,18 @@ class Transmitter {
 
   /// Runs `action` while nothing else uses the Broadcaster. Does nothing while none is attached.
   void with_broadcaster(const std::function<void(broadcast::Broadcaster&)>& action);
-  /// The same for applying a version. Its report is queued at once, without waiting for make_packets().
-  void commit(const std::function<void(broadcast::Broadcaster&)>& action);
+  /// The same for applying a version. A small report is queued at once. A large one is left to
+  /// make_packets(), since its sums take milliseconds in which the caller can plan the next version.
+  void commit(std::size_t report_bytes, const std::function<void(broadcast::Broadcaster&)>& action);
+  /// What the next entry needs to know of the air.
+  struct Room {
+    Bytes bookmark;
+    std::size_t largest_report = 0;
+    std::size_t report_room = 0;
+  };
+  /// For the thread that commits. It passes on what has been `heard`, and does not wait for the sums of a
+  /// large report: it then gives the room as that report left it.
+  Room room_for_entry(Version heard);
   /// As the Broadcaster's. A sender stops at once and its successor starts without a burst, so that the two
   /// together keep to the rate.
   void take_over(Epoch epoch, Version heard);
@@ -77,6 +87,10 @@ class Transmitter {
   std::mutex mutex_;
   broadcast::AirSettings settings_;
   std::unique_ptr<broadcast::Broadcaster> broadcaster_;
+
+  /// These two belong to the thread that commits.
+  std::optional<Room> room_after_large_report_;
+  std::optional<Version> heard_meanwhile_;
 
   std::mutex queue_mutex_;
   SendQueue queue_;

@@ -53,8 +53,8 @@ class TransmitterTest : public testing::Test {
     return bits / seconds(span) / static_cast<double>(transmitter.rate_bits_per_second());
   }
 
-  void commit_nothing() {
-    transmitter.commit([&](broadcast::Broadcaster& broadcaster) {
+  void commit_nothing(std::size_t stated_bytes = 0) {
+    transmitter.commit(stated_bytes, [&](broadcast::Broadcaster& broadcaster) {
       const Replaced replaced = store.apply({});
       broadcaster.committed({.version = store.version()}, {}, replaced, time);
     });
@@ -126,7 +126,8 @@ TEST_F(TransmitterTest, StartsWithoutABurstAndStopsAtOnce) {
 TEST_F(TransmitterTest, GoesOnSendingDuringASlowCommit) {
   air_pages_until(50ms);
   double share = 0;
-  transmitter.commit([&](broadcast::Broadcaster&) { std::jthread([&] { share = send_for(25ms); }).join(); });
+  transmitter.commit(0,
+                     [&](broadcast::Broadcaster&) { std::jthread([&] { share = send_for(25ms); }).join(); });
   EXPECT_GT(share, 0.98);
 }
 
@@ -144,6 +145,27 @@ TEST_F(TransmitterTest, SendsAReportAheadOfThePagesThatAreQueued) {
   commit_nothing();
   send_for(SendQueue::kTick);
   EXPECT_TRUE(wire::is_report_packet(air.at(0)));
+}
+
+TEST_F(TransmitterTest, LeavesALargeReportToTheMakerOfPackets) {
+  air_pages_until(50ms);
+  commit_nothing(1'000'000);
+  send_for(2ms);
+  EXPECT_FALSE(std::ranges::any_of(air, wire::is_on_report_channel));
+  transmitter.make_packets();
+  send_for(SendQueue::kTick);
+  EXPECT_TRUE(wire::is_on_report_channel(air.at(0)));
+}
+
+TEST_F(TransmitterTest, GivesTheRoomAfterALargeReportWhileTheBroadcasterIsInUse) {
+  air_pages_until(50ms);
+  commit_nothing(1'000'000);
+  transmitter.with_broadcaster([&](const broadcast::Broadcaster& broadcaster) {
+    Transmitter::Room room;
+    std::jthread([&] { room = transmitter.room_for_entry(0); }).join();
+    EXPECT_EQ(room.report_room, broadcaster.report_room());
+    EXPECT_EQ(room.bookmark, broadcaster.bookmark());
+  });
 }
 
 TEST_F(TransmitterTest, HoldsItsQueueOnceItsLeaseHasEnded) {
