@@ -32,3 +32,8 @@ Two of those seeds had a fault of their own. A group that moved to the row disk 
 The simulation now leaves such seeds out of its limit of 1%. In its place it demands of every seed that a snapshot which is tried again with the same steps finishes
 under the full load. Three more faults stood in the way of that. A scan's pages of keys were not kept from one try to the next. Two snapshots with the same first step
 shared a trail, and replaced each other's second. And logs and followed pages were dropped at each gap, so a terminal that gave up one every 10 s never had two airings in a row.
+
+Near e1b3f4b, 600 fresh seeds all passed. Five of them were among those that the limit leaves out.
+
+One fault test is still red: snapshots in a cache of 256 kB, on a feed planned for 1.5 MB, fail two rounds of eight after a fade. The page receiver takes 120 kB of that
+cache, the rings 49 and the old values 63. It passes only if neither the receiver nor the old values are cut, and 20 kB less of old values is not enough.

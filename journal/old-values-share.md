@@ -57,6 +57,20 @@ The grid asks for all its snapshots within 30 s around the burst, so those that 
 On `sealed` a turn takes 150 s and no answer may be older than 160 s. A second step that opens after a pause cannot finish in time whatever airs, and only
 the next try of `with_snapshot` can.
 
+## At the usual rate
+
+The bench ran real processes at e1b3f4b: 12 terminals for 150 s on 8 quiet cores, one run each, with no violation. So a p99 is about the worst read. Every second first read
+was also a snapshot of two steps, which on the first two rows paused for up to half a cycle. The grid had 200 paused snapshots.
+
+| | Declared read, p99 | Following keys, p99 | Two steps: median, p99 | Aborts: bench, grid |
+|---|---|---|---|---|
+| `registry` | 11.6 s | 22.3 s | 17, 24 s | 0 of 80, 0 of 200 |
+| `wide` in 60 MB | 2.4 s | 4.0 s | 16 ms, 3.4 s | 0 of 82, 0 of 200 |
+| `wide` | 32 ms | 19 ms | 11, 36 ms | 0 of 82 |
+
+Two steps on `wide` miss their target of 30 ms, and took 39 ms in an earlier run. None of these workloads has a standing portfolio that follows keys, so only a unit test
+shows that one is answered at once.
+
 ## Old keys
 
 In the simulation's markets with series that are listed and expire, snapshots in small caches aborted for want of old keys. A removal names only its slot, so any
