@@ -59,6 +59,7 @@ to be judged too ([checkers-restored](checkers-restored.md)), and each seed that
 | A standby timed rows that it had not overheard, or of a group that was airing as pages. | 51201: 19.1 s, 5.4 s | The bookmark carries the longest wait of a row, and bounds the successor's. |
 | A row was timed from when it was given out, 4 s before it left. | 53190: 9.0 s, 6.3 s | It is timed from the end of the longest queue. |
 | A page was taken as sent while its last row waited to be filled. | 50575: 6.6 s, 5.1 s | It is sent when that row has left. |
+| A closed page was timed when the disk passed it, seconds ahead of the pages that were leaving. | 50045: 21.2 s, 16.7 s | It is timed by the page before it. |
 | A terminal took any beacon that named no version, however late. | Found by reading | Beacons are ordered by their time too. |
 
 The cycle also fell to its floor for a whole turn after every server had restarted. The bookmark was read, but a sender has no sizes

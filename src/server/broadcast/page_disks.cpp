@@ -133,9 +133,6 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
     }
     if (!slices.empty()) slices.pop_front();
     if (!slices.empty()) continue;
-    // A closed page has no frame to be sent.
-    if (store_.peek(cursor.page()) == nullptr)
-      meter.aired(cursor.page(), store_.page_count(), clock_.at_most());
     cursor.advance(store_.page_count(), now);
   }
   auto code = [coders = std::move(coders), version = store_.version(), parts = std::move(parts)]() mutable {
@@ -181,7 +178,16 @@ void PageDisks::coded(ByteView frame) {
 
 void PageDisks::sent(GroupIndex group, PageNumber page) {
   const Disk disk = disk_of(group);
-  if (disk != kRowDisk) turning_[disk].meter.aired(page, store_.page_count(), clock_.at_most());
+  if (disk == kRowDisk) return;
+  TurnMeter& meter = turning_[disk].meter;
+  const PageNumber pages = store_.page_count();
+  meter.aired(page, pages, clock_.at_most());
+  // A closed page has no frame to be sent, so it is timed by the disk's first group of the page before.
+  for (GroupIndex earlier = 0; earlier < group; ++earlier) {
+    if (disk_of(earlier) == disk) return;
+  }
+  for (PageNumber ahead = 1; ahead < pages && store_.peek((page + ahead) % pages) == nullptr; ++ahead)
+    meter.aired((page + ahead) % pages, pages, clock_.at_most());
 }
 
 std::vector<wire::DiskPlan> PageDisks::describe() const {

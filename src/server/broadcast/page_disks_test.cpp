@@ -57,5 +57,20 @@ TEST_F(Disks, AGroupThatGoesOverToRowsLeavesNoSlicesOnItsDisk) {
   EXPECT_EQ(slices_in(kFirstGroup, 1000), 0);
 }
 
+TEST_F(Disks, AClosedPageWaitsNoLongerThanThePageBeforeIt) {
+  std::vector<Command> delistings;
+  for (std::size_t number = 0; number < 700; ++number) delistings.push_back(delete_key(numbered_key(number)));
+  disks.committed(Layout(store.schema()), commit(store, delistings));
+  ASSERT_EQ(store.peek(1), nullptr);
+  for (int turn = 0; turn < 2; ++turn) {
+    clock.tick(now += 10s, 10s);
+    for (PageNumber page = 0; page < store.page_count(); ++page) {
+      for (GroupIndex group = 0; store.peek(page) != nullptr && group <= kNames; ++group)
+        disks.sent(group, page);
+    }
+  }
+  EXPECT_EQ(disks.cycle(), 0s);
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast
