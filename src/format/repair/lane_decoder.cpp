@@ -239,8 +239,14 @@ void LaneDecoder::give_up_beyond(std::size_t bytes) {
 }
 
 void LaneDecoder::stop_running_beyond(std::size_t bytes) {
-  if (running_bytes() > bytes) running_.drop_if([](const LaneSum& sum) { return !sum.is_short(); });
-  if (running_bytes() > bytes) running_.drop_if([](const LaneSum&) { return true; });
+  std::size_t left = running_bytes();
+  for (const bool short_too : {false, true}) {
+    running_.drop_if([&](const LaneSum& sum) {
+      if (left <= bytes || (sum.is_short() && !short_too)) return false;
+      left -= running_.bytes_for_each();
+      return true;
+    });
+  }
 }
 
 void LaneDecoder::forget_the_past() {
