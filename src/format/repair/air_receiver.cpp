@@ -24,6 +24,8 @@ constexpr std::size_t kLongSumsDivisor = 16;
 /// The lane of the keys has a longer window only where the first group fills the cache. Its pages are then
 /// evicted soon, and any snapshot has the cache refuse the keys among them.
 constexpr std::size_t kRecalledKeysDivisor = 4;
+/// A lane keeps this part of its usual memory for solving in any case, which does for light loss.
+constexpr std::size_t kLeastBacklogDivisor = 8;
 
 }  // namespace
 
@@ -117,15 +119,17 @@ std::size_t AirReceiver::usual_solving_bytes() const {
   return std::max(cache / kLeastSolvingDivisor, std::min(cache / 4, kLeastSolvingBytes));
 }
 
-void AirReceiver::drop_backlog() {
+void AirReceiver::drop_backlog(std::size_t bytes) {
   if (lanes_.empty()) return;
+  const std::size_t room = memory_bytes() - std::min(bytes, memory_bytes());
   for (LaneDecoder& lane : lanes_) lane.drop_given_up();
-  // The two lanes of pages share what either may usually take, the smaller backlog first.
   const auto backlog = [this](wire::Lane lane) { return lanes_[lane].solving_bytes(); };
   const auto [smaller, larger] = std::ranges::minmax({wire::kQuickLane, wire::kFlatLane}, {}, backlog);
-  lanes_[smaller].give_up_beyond(lanes_[smaller].window_copy_bytes() + usual_solving_bytes() / 2);
-  const std::size_t taken = std::min(backlog(smaller), usual_solving_bytes() / 2);
-  lanes_[larger].give_up_beyond(lanes_[larger].window_copy_bytes() + usual_solving_bytes() - taken);
+  for (const wire::Lane lane : {larger, smaller}) {
+    const std::size_t excess = memory_bytes() - std::min(room, memory_bytes());
+    const std::size_t least = lanes_[lane].window_copy_bytes() + usual_solving_bytes() / kLeastBacklogDivisor;
+    lanes_[lane].give_up_beyond(std::max(least, backlog(lane) - std::min(excess, backlog(lane))));
+  }
 }
 
 void AirReceiver::use(const Role& role, const wire::RowPacket& packet, Instant arrival,

@@ -35,8 +35,8 @@ class AirReceiver {
   void expire(Instant now) { blocks_.expire(now); }
   /// Gives up on repair until the receiver takes at most `bytes`, or has only what is arriving.
   void shrink(std::size_t bytes, Instant now);
-  /// Holds the lanes of pages to the memory that the usual loss needs.
-  void drop_backlog();
+  /// Frees up to `bytes` by giving up on the oldest rows that the lanes of pages have lost.
+  void drop_backlog(std::size_t bytes);
   /// While it is set, only the usual loss is mended, since more costs a hundred times as much for each row.
   void set_short_of_time(bool is_short) { short_of_time_ = is_short; }
 

@@ -20,7 +20,8 @@ constexpr int kPagesBetweenTrims = 8;
 
 // When memory is short, these are the shares of the cache that each may take ahead of pages.
 
-/// Holes between pages. Closing them takes a pass over every page, so more may gather between two passes.
+/// Holes between pages. Closing them takes a pass over every page, so more may gather between two passes
+/// in a cache that lacks pages anyway.
 constexpr double kWasteShare = 1.0 / 512;
 constexpr double kPassingWasteShare = 1.0 / 128;
 /// The reports since a snapshot, in each section. Past this, the snapshot relies on old values.
@@ -227,7 +228,8 @@ void CachePolicy::give_up_holds(Section section) {
 }
 
 void CachePolicy::close_holes(Instant now) {
-  const double share = now - compacted_ < kCompactionInterval ? kPassingWasteShare : kWasteShare;
+  const bool may_wait = now - compacted_ < kCompactionInterval && lacks_pages(layout_.all_groups());
+  const double share = may_wait ? kPassingWasteShare : kWasteShare;
   if (pages_.wasted_bytes() <= share_of(cache_bytes_, share)) return;
   compacted_ = now;
   pages_.compact();

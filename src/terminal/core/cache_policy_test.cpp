@@ -159,6 +159,22 @@ TEST(CachePolicy, AMarketThatFitsOnlyWithAShortRingIsKeptWhole) {
   }
 }
 
+TEST(CachePolicy, AWholeCacheGivesUpLostRowsBeforeAnyPage) {
+  Rig rig(noisy_store(kRecords, 450));
+  rig.loss = 0;
+  rig.settings.cache_bytes = 20'000'000;
+  rig.power_on();
+  rig.run(60s);
+  rig.settings.cache_bytes = rig.status().cache_bytes + 200'000;
+  rig.power_on();
+  rig.run(60s);
+  rig.loss = 0.1;
+  for (int round = 0; round < 300; ++round) {
+    run_within_cache(rig, 100ms);
+    ASSERT_EQ(rig.status().pages_held, rig.status().pages_on_air) << round;
+  }
+}
+
 TEST(CachePolicy, GustsOfUpdatesAloneCauseNoRecoding) {
   Rig rig(noisy_store(kRecords, 450), 10'400'000);
   std::size_t jobs = 0;

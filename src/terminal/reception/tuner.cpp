@@ -251,7 +251,7 @@ void Tuner::give_up(Saving saving, std::size_t bytes, Instant now) {
     reports_.shed();
     receiver_.shrink(receiver_.memory_bytes() - std::min(bytes, receiver_.memory_bytes()), now);
   } else if (cache_ && saving == Saving::kPageRepair) {
-    if (!cache_->policy().lacks_pages(cache_->layout().all_groups())) receiver_.drop_backlog();
+    if (!cache_->policy().lacks_pages(cache_->layout().all_groups())) receiver_.drop_backlog(bytes);
   } else if (cache_) {
     cache_->give_up(saving, bytes, now);
   }
