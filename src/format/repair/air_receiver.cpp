@@ -146,20 +146,19 @@ void AirReceiver::use(const Role& role, const wire::RowPacket& packet, Instant a
 
 void AirReceiver::shrink(std::size_t bytes, Instant now) {
   const auto room_for = [&](std::size_t part) { return bytes - std::min(bytes, memory_bytes() - part); };
-  for (LaneDecoder& lane : lanes_) lane.give_up_beyond(room_for(lane.solving_bytes()));
-  // A lost block of reports costs a gap, which is worse than what a lane had yet to solve.
-  blocks_.shrink(room_for(blocks_.memory_bytes()), now);
-  if (memory_bytes() > bytes) vouchers_.shed(0);
   for (LaneDecoder& lane : lanes_) {
     if (memory_bytes() > bytes) lane.drop_given_up();
   }
   // A page that stays lost costs a turn, where the loose lane's frames come again sooner.
   if (!lanes_.empty()) {
     LaneDecoder& loose = lanes_[wire::kLooseLane];
-    loose.give_up_beyond(room_for(loose.solving_bytes()));
     loose.stop_running_beyond(room_for(loose.running_bytes()));
+    loose.give_up_beyond(room_for(loose.solving_bytes()));
   }
-  // Running sums mend the most for their memory.
+  for (LaneDecoder& lane : lanes_) lane.give_up_beyond(room_for(lane.solving_bytes()));
+  // A lost block of reports costs a gap, which is worse than what a lane had yet to solve.
+  blocks_.shrink(room_for(blocks_.memory_bytes()), now);
+  if (memory_bytes() > bytes) vouchers_.shed(0);
   for (LaneDecoder& lane : lanes_) lane.stop_running_beyond(room_for(lane.running_bytes()));
   for (LaneDecoder& lane : lanes_) {
     if (memory_bytes() > bytes) lane.forget_the_past();
