@@ -165,6 +165,23 @@ TEST_F(TinyCacheAudit, HoldsAnAnswerToTheLastCycleThatWasSureToBeHeard) {
               ThrowsMessage<Violation>(HasSubstr("with a cycle")));
 }
 
+TEST(Tap, CountsAsNewestNoReportThatCameBeforeTheFirstBeacon) {
+  Tap tap;
+  wire::BlockEncoder encoder{kFeed, signing_key(1), 1500};
+  const auto hear = [&](Version version, bool with_beacon) {
+    Bytes payload;
+    if (with_beacon) wire::write_frame(payload, wire::BeaconFrame{.cycle = 5s});
+    for (const Section section : kSections)
+      wire::write_frame(payload,
+                        wire::ReportFrame{{.row_bytes = 1000}, section, version, 0, 1, 0, as_bytes("x")});
+    tap.hear(encoder.encode({.lineage = 1, .with_certificate = true}, payload, 0).front(), 1s);
+    return tap.newest_report();
+  };
+  EXPECT_EQ(hear(8, false), 0);
+  EXPECT_EQ(hear(7, true), 7);
+  EXPECT_EQ(hear(8, false), 8);
+}
+
 TEST(ReloadEvidence, CountsAVersionFromBeforeAStartAsLostUnlessTheSavedCacheHadIt) {
   const auto heard = [](Version first, Version last, std::shared_ptr<const ReloadEvidence> saved) {
     auto evidence = std::make_shared<ReloadEvidence>(std::move(saved));

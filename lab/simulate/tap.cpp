@@ -34,6 +34,7 @@ void Tap::note(const wire::Block& block, Time arrival) {
     parts_.clear();
     awaited_.clear();
     whole_.clear();
+    whole_since_beacon_.clear();
     newest_report_ = 0;
     beacon_time_.reset();
     evidence_ = ReloadEvidence();
@@ -83,7 +84,8 @@ void Tap::note_bytes(const wire::ReportFrame& report, wire::ReportFrame::Row pla
   parts.whole = parts.bytes.size() == report.size;
   if (!std::ranges::all_of(sections, &Parts::whole)) return;
   whole_.insert(report.version);
-  while (beacon_time_ && whole_.contains(newest_report_ + 1)) ++newest_report_;
+  if (beacon_time_) whole_since_beacon_.insert(report.version);
+  while (whole_since_beacon_.contains(newest_report_ + 1)) ++newest_report_;
 }
 
 void Tap::note(const wire::Frame& frame, Epoch epoch) {

@@ -94,6 +94,7 @@ class Tap {
   bool rows_follow_ = false;  ///< The block that is being read has announced some.
   std::size_t report_rows_ = 0;
   std::set<Version> whole_;
+  std::set<Version> whole_since_beacon_;
   Time last_block_{};
   Version newest_report_ = 0;
   std::optional<std::pair<SetBack, FeedTime>> beacon_time_;
