@@ -39,10 +39,32 @@ reads in one run. Nothing else changed between the two columns.
 | `wide` in bursts of loss of 200 ms | 0.018, 0.72 | 0.018, 0.44 |
 | `wide` at 7% loss | 0.027, 2.3 | 0.56, 11 |
 
-The last row is worse. In both runs the solver for lost pages took 3 to 6 MB, which is what evicted pages. We did not trace the difference, since that solver was being replaced.
+The last row is worse. In both runs the solver for lost pages took 3 to 6 MB, which is what evicted pages. [The cure](#the-order-in-which-memory-is-given-up) is below.
 
 On real processes, `burst` with 12 terminals and the servers on 8 cores still waited 6.7 s. The ring is freed in order of time, so a pass over the
 pages frees the burst's reports only when it ends. With a third of a core, that took about 15 s, and the cache was full after 4.
+The lockstep encoder (3efef20) then took that run to 0.83 s, and a sender that fills the link to 0.54 s, one run each.
+
+**It costs processor time.** On real processes, `wide` at 30,000 updates a second waited 0.034 s where it had waited about 1, and a terminal took
+10.8% of a core where it had taken 5.5 to 7.2. The recoder runs only when a core is idle, and the wait ranks above the cost, so we kept that.
+The first head start, 0.5 MB with a lead for any rise in the rate, made steady `wide` recode all day, for 2% of a core. It is now half that, and ignores a rise of under a half.
+
+## The order in which memory is given up
+
+It was spread over three functions, and is now one list, in `saving.h`. Two of its places were wrong.
+
+| Fault | How we knew | Change | Gain by itself |
+|---|---|---|---|
+| A whole cache held the solver only to its usual 1 MB before it evicted. A few pages went, a fifth of those were lost, and solving for them took 6 MB and evicted hundreds more. | The same printout, on `wide` at 7% loss | It first gives up all but an eighth of that. | 10.9 s to 0.030, in runs of 3 and 4 terminals with other small changes to the page code between them |
+| Each ring kept a quarter of the cache, so a large watch took a small cache over its limit. | Seed 919 | Each keeps 64 kB. With 32 kB or none, snapshots in a cache of 256 kB did not finish. | The limit holds. |
+
+## Wrong guesses
+
+- **That paused snapshots caused the grid's bad cells.** The printout showed 7 MB of old values, but it was of a terminal that makes only snapshots.
+- **That in a burst, pages which are mended late find the ring too short.** We counted, and no page was refused. The pages that cost a turn had been evicted,
+  then lost, and never solved for, since the rows around them had been recoded. Shorter sums in a burst mended that.
+- **That a cache which has once been whole should never keep a backlog.** By itself it took the listening wait of `wide` in a storm from 11 s to 2.5 at p90. On top of
+  the change above it gave 1.5 against 1.4, so it is not in.
 
 ## Considered and not built
 
@@ -50,3 +72,5 @@ pages frees the burst's reports only when it ends. With a third of a core, that 
 |---|---|
 | Dropping from old reports the edits of pages that have been evicted or replaced | It would make a partial pass pay. But reports inside the repair window must stay as they aired, and at a burst's end, when the wait is longest, the window had most of the ring. |
 | Recoding beyond the cache | On `registry` it would free 1.8 MB of the 20 that are missing, for a recoding of every page in every turn. |
+| Thinning only the reports older than the window, in place of steady recoding | About a tenth of their edits are still needed, so it would cost a twentieth of the time. But a ring would then have two tails, one for cached pages and one for snapshots and late pages. It would gain processor time, and little in waiting. |
+| Halving the hot disk and slowing the prices' disk to 20 s on `brief` | By arithmetic, first reads would wait 48 s and not 51.5. Prices from power-on would take 20 s and not 14, and a hot watchlist 12 s and not 6. |
