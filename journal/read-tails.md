@@ -71,6 +71,11 @@ Prefetching the page tables gained about a tenth on the keys. Most of a read is 
 
 A page of keys is now decoded whole from ten keys on, where it was four. At four, searching is 2.3 to 3.3 times quicker, and they are level near eleven.
 
+## On the bench
+
+One run of `wide` with six terminals, three servers and the link on the same 4 cores broke no promise. New prices took 3.5 ms at the median
+and 11 at p99, and declared reads of whole records 9.5 and 37, so both targets were missed there. It cannot be compared with the runs on 8 cores.
+
 ## What is left
 
 - A terminal on two lines, or on a unicast port, still makes a caller wait while it empties its sockets.
