@@ -13,7 +13,7 @@ constexpr double kNotableLoss = 0.01;
 constexpr double kWorstLoss = 0.99;
 /// A read that would take more turns of a disk than this, and longer than that, is as good as endless.
 constexpr double kMostTurns = 10;
-constexpr Duration kLongestWait = std::chrono::minutes(10);
+constexpr Duration kLongestWait = std::chrono::minutes(5);
 constexpr const char* kTooWeak = "the signal is too weak for reads to end";
 
 /// What is still missing may be anywhere on its disk, and a few items stand for all.
