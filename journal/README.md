@@ -45,7 +45,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | Entry | Decision, and what it gained | Superseded by |
 |---|---|---|
 | [repair](repair.md) | Repair gaps with an erasure code and not looping disks. A watch is live for 89% of a storm, against 55%. | |
-| [page-code](page-code.md) | Protect pages with a sliding code whose memory is the cache. `brief` in its own weather went from 169 s to 52. A market that only just fits does worse under heavy loss. Interleaved blocks lost (fb51efe). | |
+| [page-code](page-code.md) | Protect pages with a sliding code whose memory is the cache. `brief` in its own weather went from 169 s to 52. Interleaved blocks lost (fb51efe). | |
 | [report-blocks](report-blocks.md) | Make one log entry one report, finished before the next begins. That ended 0.85 gaps a second. | Its second chance, by repair |
 | [bulk-blocks](bulk-blocks.md) | Salvage frames from damaged blocks, so that reads still end at 10% loss. | page-code |
 | [blocks-and-signatures](blocks-and-signatures.md) | Sign blocks and not packets. Receiving takes 0.8% of a core, where signatures alone would take 20%. | |
