@@ -46,7 +46,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 |---|---|---|
 | [repair](repair.md) | Repair gaps with an erasure code and not looping disks. A watch is live for 89% of a storm, against 55%. | |
 | [page-code](page-code.md) | Protect pages with a sliding code whose memory is the cache. `brief` in its own weather went from 169 s to 52. Interleaved blocks lost (fb51efe). | |
-| [report-blocks](report-blocks.md) | Make one log entry one report, finished before the next begins. That ended 0.85 gaps a second. | Its second chance, by repair |
+| [report-rows](report-rows.md) | Send a large report as rows of its repair code, and size windows for a fade. With the pages' new code, `sealed` ends in 163 s at 7% loss, where it never did, and a fade inside a burst costs `market` 1.9 s, not 24. | |
+| [report-blocks](report-blocks.md) | Make one log entry one report, finished before the next begins. That ended 0.85 gaps a second. | Its second chance, by repair, and large blocks, by report-rows |
 | [bulk-blocks](bulk-blocks.md) | Salvage frames from damaged blocks, so that reads still end at 10% loss. | page-code |
 | [blocks-and-signatures](blocks-and-signatures.md) | Sign blocks and not packets. Receiving takes 0.8% of a core, where signatures alone would take 20%. | |
 | [pacing](pacing.md) | Queue 1 ms of packets. A modulator's queue of 16 KB loses almost none, where it lost 39%. | |
