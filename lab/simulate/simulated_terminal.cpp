@@ -85,7 +85,7 @@ void SimulatedTerminal::restart(Disk disk, Time now) {
   choose_disk(disk);
   writing_.reset();
   reads_.clear();
-  booted_ = Instant(dice_.span(5s, 1000h)) - now;
+  booted_ = Instant(dice_.span(5s, 1000h)) - drifted(now);
   core_ = std::make_unique<core::TerminalCore>(settings_, written_.back(), local(now), wall(now));
   auditor_.started(written_.back(), saved_hearing_);
   for (const Bytes& piece : saved_cache_) core_->restore_cache(piece);
