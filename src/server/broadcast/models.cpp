@@ -84,11 +84,15 @@ struct Training {
     double bytes = 0;
     for (std::size_t group = 0; group < schema.groups.size(); ++group) {
       models.push_back(is_due(group) ? trained(static_cast<GroupIndex>(group)) : current[group]);
-      bytes += models.back().bytes_per_page * static_cast<double>(page_count);
+      if (is_due(group)) models.back().least_bytes_per_page = models.back().bytes_per_page;
+      bytes += models.back().least_bytes_per_page * static_cast<double>(page_count);
     }
     const bool roomy = page_training::leaves_room(bytes, terminal_cache_bytes);
     for (std::size_t group = 0; group < models.size(); ++group) {
-      if (is_due(group)) models[group] = best_for(static_cast<GroupIndex>(group), models[group], roomy);
+      if (!is_due(group)) continue;
+      const double least = models[group].least_bytes_per_page;
+      models[group] = best_for(static_cast<GroupIndex>(group), models[group], roomy);
+      models[group].least_bytes_per_page = least;
     }
     *this = {};
     return models;
@@ -160,6 +164,7 @@ void Models::adopt(const wire::ModelFrame& frame) {
   GroupModel adopted(frame.group,
                      page_codec::PageCodec::parse(store_.schema().fields_of(frame.group), frame.model));
   adopted.bytes_per_page = models_[frame.group].bytes_per_page;
+  adopted.least_bytes_per_page = models_[frame.group].least_bytes_per_page;
   models_[frame.group] = std::move(adopted);
 }
 

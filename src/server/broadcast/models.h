@@ -18,7 +18,10 @@ struct GroupModel {
   Bytes bytes;
   wire::ModelId id;
   double bytes_per_page = 0;  ///< Over the sample that it was last tried on.
-  double saving = 0;          ///< The share of those bytes that it saved beside the model that it replaced.
+  /// The same for a fresh model with full segments. Room to spare is judged by this, since short ones take
+  /// some.
+  double least_bytes_per_page = 0;
+  double saving = 0;  ///< The share of those bytes that it saved beside the model that it replaced.
 };
 
 /// One group's columns of a page, good while the page is.

@@ -58,5 +58,30 @@ TEST(Models, HaveShorterSegmentsOnlyWhileTheCacheHasRoomToSpare) {
   EXPECT_EQ(rows_for(barely_enough), crowded);
 }
 
+TEST(Models, KeepShortSegmentsThatThemselvesTakeTheRoomToSpare) {
+  const store::Store store = listed_names();
+  Models models(store, [](const auto& job) { job(); });
+  Instant now(std::chrono::hours(1));
+  for (int round = 0; round < 2; ++round)
+    models.maintain(now += std::chrono::hours(1), true, {}, kModelBytes, 1);
+  const std::size_t crowded = models.of(kNames).codec.segment_rows();
+  double bytes = 0;
+  for (std::size_t group = 0; group < models.count(); ++group)
+    bytes +=
+        models.of(static_cast<GroupIndex>(group)).bytes_per_page * static_cast<double>(store.page_count());
+  // The least cache that has room to spare, to within a hundredth.
+  auto cache_bytes = static_cast<std::size_t>(1.2 * bytes);
+  while (models.of(kNames).codec.segment_rows() == crowded) {
+    ASSERT_LT(cache_bytes += cache_bytes / 100, 2 * bytes);
+    models.maintain(now += std::chrono::hours(1), true, {}, kModelBytes, cache_bytes);
+  }
+  // Only the names drift, and are trained again.
+  for (const double names : {1.0, 2.0, 3.0}) {
+    const std::array group_bytes{1.0, 1.0, names};
+    EXPECT_FALSE(
+        models.maintain(now += std::chrono::seconds(10), true, group_bytes, kModelBytes, cache_bytes));
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::broadcast
