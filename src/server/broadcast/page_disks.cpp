@@ -18,7 +18,13 @@ void PageDisks::committed(const Layout& layout, const Changes& changes) {
   rows_.committed(layout, changes);
   for (const RangeChange& change : changes.range_changes) {
     if (change.kind == RangeChange::Kind::kResized) continue;
-    for (Turning& turning : turning_) turning.meter.forget(change.page, clock_.at_most());
+    // The closed pages after it are now timed by another page, which the disk may just have passed.
+    const PageNumber pages = std::max(store_.page_count(), change.page + 1);
+    for (PageNumber ahead = 0; ahead < pages; ++ahead) {
+      const PageNumber page = (change.page + ahead) % pages;
+      if (ahead > 0 && store_.peek(page) != nullptr) break;
+      for (Turning& turning : turning_) turning.meter.forget(page, clock_.at_most());
+    }
   }
 }
 

@@ -70,6 +70,22 @@ TEST_F(Disks, AClosedPageWaitsNoLongerThanThePageBeforeIt) {
     }
   }
   EXPECT_EQ(disks.cycle(), 0s);
+
+  // One opens just behind the disk, so no frame of this turn is sent for it or for the closed pages after it.
+  clock.tick(now += 10s, 10s);
+  std::vector<Command> listings;
+  while (listings.size() < 200) listings.push_back(set_bid(numbered_key(2000 + listings.size()), 1));
+  const Changes changes = commit(store, listings);
+  disks.committed(Layout(store.schema()), changes);
+  const auto opened =
+      std::ranges::find(changes.range_changes, RangeChange::Kind::kOpened, &RangeChange::kind);
+  ASSERT_NE(opened, changes.range_changes.end());
+  for (PageNumber page = 0; page < store.page_count(); ++page) {
+    for (GroupIndex group = 0; page != opened->page && store.peek(page) != nullptr && group <= kNames;
+         ++group)
+      disks.sent(group, page);
+  }
+  EXPECT_EQ(disks.cycle(), 0s);
 }
 
 }  // namespace
