@@ -50,7 +50,8 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [report-blocks](report-blocks.md) | Make one log entry one report, finished before the next begins. That ended 0.85 gaps a second. | Its second chance, by repair, and large blocks, by report-rows |
 | [bulk-blocks](bulk-blocks.md) | Salvage frames from damaged blocks, so that reads still end at 10% loss. | page-code |
 | [blocks-and-signatures](blocks-and-signatures.md) | Sign blocks and not packets. Receiving takes 0.8% of a core, where signatures alone would take 20%. | |
-| [pacing](pacing.md) | Queue 1 ms of packets. A modulator's queue of 16 KB loses almost none, where it lost 39%. | |
+| [pacing](pacing.md) | Queue 1 ms of packets. A modulator's queue of 16 KB loses almost none, where it lost 39%. | Its short queue, by sending-ahead |
+| [sending-ahead](sending-ahead.md) | Make packets 30 ms ahead, and let reports overtake them. A busy machine sends 39.7 Mbit/s, where it sent 35.9. | |
 
 ## The terminal
 
@@ -84,6 +85,7 @@ Start with [the job and the baseline](job-and-baseline.md), and then [the flat d
 | [store-speed](store-speed.md) | Prefetch in a flat directory. An update takes 2.9 µs, where it took 6.9. | |
 | [growth](growth.md) | Share each step of a large version among threads. The feed carries 200,000 updates a second, where it carried 142,000. | |
 | [server-speed](server-speed.md) | Overlap only what needs no planned state, and hold no large report back. The engine now keeps up until the link is about full. | |
+| [server-peak](server-peak.md) | Checkpoint without copying the store, and keep versions 25 ms apart. At ten times the rate an update is readable in about 0.1 s at p99, through a checkpoint too. | |
 | [server-core](server-core.md) | Move the server's decisions into a core without I/O, so that one simulation runs from a batch to an answer. | |
 
 ## Operating
