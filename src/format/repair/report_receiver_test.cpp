@@ -482,6 +482,20 @@ TEST_F(LargeReports, CountAsSentOnceTheirLastRowOrASumHasCome) {
   }
 }
 
+// A new broadcaster starts with the last reports of the old one.
+TEST_F(LargeReports, AreMissedOnceALaterBlockGoesBeyondThoseThatItRepeats) {
+  const Aired lacking = next();
+  hear_frames(lacking);
+  const Instant announced = std::exchange(now, now + 2s);
+  hear_frames(lacking);
+  EXPECT_EQ(receiver.last_news(), announced);
+  Aired later = next();
+  later.frames.insert(later.frames.begin(), lacking.frames.front());
+  later.frames.resize(2);
+  hear_frames(later);
+  EXPECT_EQ(receiver.latest_sent(), stream().taken() + 1);
+}
+
 TEST_F(LargeReports, EndNoSilenceByRowsThatComeLongAfterTheirBlock) {
   const Aired aired = next();
   hear_frames(aired);
