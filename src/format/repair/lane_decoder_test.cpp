@@ -55,9 +55,9 @@ class SolvedRow : public testing::Test {
   static constexpr wire::LaneWindow kWindow{.reach = 32, .spacing = kRows, .sums = 8};
 
   SolvedRow() {
-    decoder.follow(kWindow, kRows, {.copies = SIZE_MAX}, no_cache);
+    decoder_.follow(kWindow, kRows, {.copies = SIZE_MAX}, no_cache_);
     for (std::uint64_t row = 0; row < kRows; ++row) {
-      if (row != kLost) decoder.take_row(row, ByteView(row_with_check(row)).first(kRowBytes), sink);
+      if (row != kLost) decoder_.take_row(row, ByteView(row_with_check(row)).first(kRowBytes), sink_);
     }
     frames.clear();
   }
@@ -75,11 +75,11 @@ class SolvedRow : public testing::Test {
       if (const std::optional<std::uint64_t> other = used(row))
         wire::add_multiple(factor, row_with_check(*other), total);
     });
-    decoder.take_sum(sum, ByteView(total).first(kRowBytes), read_check(total), sink);
+    decoder_.take_sum(sum, ByteView(total).first(kRowBytes), read_check(total), sink_);
   }
   [[nodiscard]] std::uint64_t refused() const {
     wire::ReceiverCounters counters;
-    decoder.add_to(counters);
+    decoder_.add_to(counters);
     return counters.rows_refused;
   }
 
@@ -96,9 +96,9 @@ class SolvedRow : public testing::Test {
     return bytes;
   }
 
-  RecallPage no_cache;
-  FrameSink sink{[this](ByteView frame) { frames.emplace_back(frame.begin(), frame.end()); }, no_cache};
-  LaneDecoder decoder{kRowBytes, 0, false};
+  RecallPage no_cache_;
+  FrameSink sink_{[this](ByteView frame) { frames.emplace_back(frame.begin(), frame.end()); }, no_cache_};
+  LaneDecoder decoder_{kRowBytes, 0, false};
 };
 
 TEST_F(SolvedRow, IsRefusedIfItsSumLacksAnotherRow) {
