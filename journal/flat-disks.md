@@ -28,19 +28,22 @@ slow disk, and every first read then waited for most of a slow turn. `wide` answ
 ## What it gained, and what stands in the way
 
 [The grid](grid.md#release-030) has all the cells, and [the manual](../docs/performance.md#real-processes) the runs of real processes beside 0.2.0.
-Those include the new codecs and the sliding code, so they are not this design's gain by itself. The cliff is gone: `wide` at 30,000 updates a second waits
-about 1 s where it waited 20. Its median rose from 0.04 s to between 0.3 and 0.7, since a cache that is a little short now costs every read a little.
+Those include the new codecs, the sliding code and [the later rule for recoding](recoding.md), so they are not this design's gain by itself. With the
+first rule, `wide` at 30,000 updates a second waited about 1 s on real processes where it had waited 20, and its median rose from 0.04 s to between 0.3 and 0.7.
+
+These are the targets that are still missed at b53d90e. The flat disk's air sets each wait, and of the link's 4,982 kB/s it had about 2,270 on `registry`, 2,590 on `brief` and 2,140 on `sealed`
+when we took the budget apart. The floor counts all but the reports.
 
 | Target | Grid, bench | What stands in the way |
 |---|---|---|
-| `wide` at 30,000: 0.5 s | 0.53, 0.9 to 1.2 s | The bench's cycle is 27 to 29 s and the grid's 23.5, probably because its sender shares 8 cores with 12 terminals. A longer turn needs a longer ring. |
-| `wide` in 60 MB: 1.5 s | 1.7, 2.1 s | It waited 1.5 s before the sliding code, whose sums and manifests lengthen a turn by about 8%. |
-| `registry`: 8 s | 10.5, 13 to 14 s | The floor counts the whole link. The flat disk shares it with the keys, old values, hot records and sums. |
-| `brief`: 48 s | 53, 69 to 143 s | The same. A page that the code does not mend costs a further turn, and `brief`'s loss comes in bursts. |
-| `sealed`: 140 s | 150 s on the grid | The same shares. |
-| `burst`: 1 s | 2.8, about 7 s | A burst's reports outrun the recoder. Decoding became twice as quick, but coding a page still takes 0.14 to 0.27 ms, and we found nothing cheap in it. |
-| Aborts under 1% | None in steady clear sky on `registry` and in 60 MB, of 30 snapshots each | A third or more abort in bursts, when old values pass their share. |
-| Prices from power-on: 15 s, and 8 on `market` | 16 s on `wide`, 11 on `market` | A quicker disk of prices would take air from the main number. |
+| `registry`: 8 s | 10.2, 9.7 to 10.3 s | Keys took 680 kB/s, the code over the pages and headers 615, repair 440 and old values 340. The target needs about 600 more, and slowing the keys and repair would give 300. |
+| `brief`: 48 s | 57, 52 to 56 s | The same. [Two lower rows](recoding.md#considered-and-not-built) would have to be given up for it. |
+| `sealed`: 140 s | 151, 149 s | Reports take 46% of the link, and their ring 28 MB of the cache. |
+| `burst`: 1 s, or 5 s with no core to spare | 0.024. On the bench 0.023 and 3.2 s with 5 terminals on 8 cores, and 0.83 to 5.3 s with 12. | A pass over the pages frees the burst's reports only when it ends. On the bench's machines one thread took about 4.5 s for a pass, and the cache has room for about 4 s of the burst. The grid's terminals never ran out. Recoding on two threads was not tried. |
+| A fade of 0.5 s inside it: 4 s | 1.5. On the bench 12 to 20 s with 5 terminals, and 25 s with 12. | While a gap is open the ring stands still, and the pass falls behind. Terminals then evicted 230 to 1,400 pages, and one that is lost while evicted can cost a turn. |
+| Aborts under 1% | None on `registry` and in 60 MB in steady traffic, of 200 snapshots each | 10 to 27% abort in bursts, and all on `registry` at 30,000 a second, when old values pass [their share](old-values-share.md). |
+| Two steps of a snapshot: 30 ms | 27 ms on `market` and 39 on `wide`, on the grid | It is two reads, on the grid's one core. |
+| From power-on: prices in 15 s, and `wide` whole in 22 s | 14.8 and 22.9 s on the grid. Prices take 19 s at 30,000 a second. | The sums over the pages take an eighth of their air. |
 
 ## What we kept against the plan
 

@@ -127,24 +127,42 @@ The cells of `registry/steady` in `mostly-bursts`, `bursts-20ms`, `bursts-200ms`
 
 ## Release 0.3.0
 
-These are p99 seconds for whole records at e2cd015, with 0.2.0 in brackets. The options were `--seconds 30 --reads 300 --terminals 3 --snapshots 30`,
-so a cell has about a sixth of the reads of the table above, and can miss a rare stall. [grid-0.3.0.json](grid-0.3.0.json) has all 66 cells.
-Of the 60 that both have, 23 are at least twice as quick, and the six in bold are worse by over a tenth.
+These are p99 seconds for whole records at b53d90e, with the default options, and 0.2.0 in brackets. [grid-0.3.0.json](grid-0.3.0.json) has every figure.
+None of the 186,239 answers was wrong. Of the 60 cells that both releases have, 33 are at least twice as quick, and the two in bold are worse by over a tenth.
 
 ![The wait for whole records against the market's size](grid-0.3.0.png)
 
 | | `market` | `wide` | `wide-60mb` | `registry` | `brief` | `sealed` |
 |---|---|---|---|---|---|---|
-| `steady/clear` | 0.038 (0.1) | 0.032 (0.065) | 1.7 (4.1) | 10 (15) | 53 (57) | 150 (194) |
-| `heavy/clear` | 0.035 (0.11) | **0.53** (0.081) | 2.8 (5.8) | 9.9 (42) | 53 (62) | 254 (349) |
-| `burst/clear` | 2.8 (23) | 3.5 (22) | 6.7 (24) | 17 (88) | 59 (101) | 167 (218) |
-| `burst/fade-500ms` | 24 (26) | 23 (27) | 26 (39) | 40 (71) | 80 (197) | 188 (323) |
-| `steady/mostly-bursts` | 0.056 (0.12) | 0.042 (0.073) | 2.2 (7.5) | 11 | 102 (169) | 225 (Never) |
-| `steady/bursts-20ms` | 0.074 (0.13) | 0.091 (0.098) | 2.1 (7.6) | 11 | 55 (239) | 151 (Never) |
-| `steady/bursts-200ms` | **0.44** (0.21) | **20** (0.28) | **42** (20) | 65 | 200 (235) | Never (Never) |
-| `steady/loss-5` | 0.08 (0.11) | 0.037 (0.067) | 2.1 (4.1) | 11 | 54 (57) | 205 (Never) |
-| `steady/loss-7` | **26** (0.12) | **7.3** (0.11) | 4.9 (7.1) | 14 | 59 (138) | Never (Never) |
-| `steady/storm` | 2.5 (45) | 16 (40) | 41 (57) | 94 | Never (Never) | Never (Never) |
+| `steady/clear` | 0.021 (0.1) | 0.029 (0.065) | 1.4 (4.1) | 10 (15) | 57 (57) | 151 (194) |
+| `heavy/clear` | 0.024 (0.11) | 0.031 (0.081) | 1.7 (5.8) | 9.8 (42) | 52 (62) | 262 (349) |
+| `burst/clear` | 0.024 (23) | 0.91 (22) | 5.3 (24) | 18 (88) | 67 (101) | 167 (218) |
+| `burst/fade-250ms` | 0.48 (26) | 21 (26) | 25 (39) | 18 (72) | 127 (195) | 290 (323) |
+| `burst/fade-500ms` | 1.5 (26) | 21 (27) | 25 (39) | 42 (71) | 130 (197) | 167 (323) |
+| `steady/mostly-bursts` | 0.024 (0.12) | 0.032 (0.073) | 1.7 (7.5) | 10 | 57 (169) | 151 (Never) |
+| `steady/bursts-20ms` | 0.024 (0.13) | 0.041 (0.098) | 1.6 (7.6) | 10 | 57 (239) | 151 (Never) |
+| `steady/bursts-200ms` | 0.035 (0.21) | **6.3** (0.28) | **24** (20) | 53 | 190 (235) | Never (Never) |
+| `steady/loss-5` | 0.023 (0.11) | 0.032 (0.067) | 3.4 (4.1) | 10 | 57 (57) | 156 (Never) |
+| `steady/loss-7` | 0.024 (0.12) | 0.035 (0.11) | 4.2 (7.1) | 11 | 58 (138) | 174 (Never) |
+| `steady/storm` | 30 (45) | 20 (40) | 43 (57) | 74 | Never (Never) | Never (Never) |
 
-Since then, e88e156 has taken `market/steady/loss-7` to 0.054 s. Reads that follow keys got worse in `registry/heavy`, where some never end, against 72 s. Every paused snapshot aborts there, probably because
-the old values pass `history_share` and stop airing.
+- **A sixth of the reads is not enough.** With `--seconds 30 --reads 300 --terminals 3` and the like, `wide` in bursts of 200 ms gave 0.04 to 0.18 s, `wide-60mb`
+  in them 6.5 to 21 s, and `brief` in clear sky 51.5 s. The default finds the one terminal in several that has a hole for a turn.
+- **The two worse cells were not traced at this commit.** In the cells that were, the slow reads needed a page that had been evicted or never
+  heard, was then lost, and was not solved for. Real processes showed the reverse in one pair of runs on `wide`: 0.019 s, and 10.8 s for 0.2.0.
+- A tenth of `brief`'s reads wait about 57 s and the rest 51.5. We do not know why. Real processes showed 56 s in one run of three.
+
+An earlier grid, at e2cd015 and with a sixth of the reads, had six worse cells. Among its figures were 0.53 s for `wide/heavy`, 2.8 s for `market/burst` and 24 s with a
+fade in it, 7.3 s for `wide` at 7% loss, and 102 s for `brief` in its own weather. `sealed` never ended at 7% loss.
+
+### Real processes in bad weather
+
+Each row is one run of each release, one after the other on an idle machine of 8 cores, with 12 terminals and about 60 reads of whole records. No promise was broken.
+
+| p99, seconds | b53d90e | 0.2.0 |
+|---|---|---|
+| `wide` at 7% loss | 0.024 | 0.23 |
+| `wide` in bursts of 200 ms | 0.019 | 10.8 |
+| `market` in bursts of 200 ms | 0.077 | 0.25 |
+| `wide` in a storm: the listening wait at p90, p95, p99 | 0.43, 15, 41 | 20, 28, 46 |
+| `burst` with a fade of 0.5 s | 25 | 31 |
