@@ -36,7 +36,10 @@ void run(const Options& options) {
   // These loads left room for their old values, so many such runs would be a wave of aborts.
   const bool aborts = total[kPinsNeedLighterLoad] > 1 + options.count / 100;
   if (aborts) fmt::print("pins kept aborting under load in more than 1% of the seeds\n");
-  if (failures > 0 || aborts) throw CLI::RuntimeError(1);
+  // Few loads outgrow that share, so many would mean that reports have grown or old values get less air.
+  const bool outgrown = total[kPinsOutgrowTheirShare] > 2 + options.count / 25;
+  if (outgrown) fmt::print("pins kept aborting for want of old values in more than 4% of the seeds\n");
+  if (failures > 0 || aborts || outgrown) throw CLI::RuntimeError(1);
 }
 
 void add_commands(CLI::App& app) {
