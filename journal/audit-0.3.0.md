@@ -3,7 +3,7 @@
 [The rig](../tests/audit/README.md) records what clients send and get back while servers and terminals fail under load, and holds
 the record against each promise. It found one answer that broke P2, among 808,000 on de3286f and 0da966b, and no other broken P1 to P6.
 61c635c has the fix for that answer. On it, 23 more runs of the rig broke no promise in 454,000 answers.
-The simulation still starves a few reads.
+[A later commit](#after-the-new-codes) was audited too.
 
 ## Runs
 
@@ -132,3 +132,26 @@ These are judged by reading, but where a mutation is named.
 | The resend tests | Every plain write is now held to the rule, and the ioredis test also shows that the write committed. |
 | test_key_ledger.py, accounting_test.cpp | The moved ledger tests assert the same. Two holdings cases moved to ambiguity_test.cpp. |
 | gap_test.cpp and the forged floods in 7e93008 | The same faults. A test fails when unvouched packets are left unbounded. |
+
+## After the new codes
+
+The rig ran again on b53d90e, after the second port, the rows of large reports and the new code over the pages. It had c34af2f, which puts terminals on a multicast
+group. That commit is reverted until its own end-to-end test has been seen to pass. The machine had 32 cores, at a load of up to 130. No run broke P1 to P6.
+
+| Run | Answers | Outcome |
+|---|---|---|
+| Full size, with random faults | 35,230 | All kept |
+| Full size, in bursts that reached 94,000 updates a second | 26,170 | All kept |
+| Full size, in a storm, two runs | 60,190 | All kept |
+| 18 small scenarios | 345,617 | **`access` broke "Silent publishers" in 4 of 474 cases.** |
+| Scale 0.05 with five servers, after the fix of P5 below, without the multicast terminals | 32,114 | All kept |
+| Full size, after that fix | | Stopped after 330 s, before its verdict |
+
+In `access`, four versions named no silent publisher 2.8 to 3.2 s after its last write. They followed restarts of all the servers, and the publisher was named about 2 s
+after the last earlier version, as the manual allows. So the check lacks that excuse, and has not been mended.
+
+A second reader found these changes to checks weaker than what they replaced, and they are still to be made as strict: db86dad (a cache's least memory is up to 76 KB
+looser), 70814ef (`HeavyLoss` takes a median of three), 8f11054 (a test's burst went from 180 to 100), ec969bc (P4 in tiny caches) and 878a4a1 (a takeover test became a unit test).
+
+**The simulation found a breach of P5 that the rig did not,** in seeds 52067 and 53945. A broadcaster died between a report's block and its rows, and its successor's
+first block began with a part that was still awaited. The terminal then served its old version until the next block, though it knew of later ones. 5b36d3e has the fix.
