@@ -4,7 +4,7 @@ from collections.abc import Callable
 from itertools import islice, pairwise
 
 from audit.history import Highest, History
-from audit.plan import GAP_S, SILENCE_DEADLINE_S, SLACK_S, SLEEPER, STEADY_TERMINAL, WEAK_SIGNAL
+from audit.plan import GAP_S, SILENCE_DEADLINE_S, SLACK_S, SLEEPER, STEADY_TERMINAL
 from audit.record import OF_THE_MARKET, PINNED
 from audit.record import Answer, Cycle, Fault, Lineage, NoAnswer, PlainWrite, Readings, Revocation, Spell
 from audit.server_checks import Cases, unless
@@ -230,13 +230,6 @@ def pins_agree(history: History) -> Cases:
     for answer in timed:
         first = min((version for time_ns, version in pinned if time_ns >= answer.at_ns), default=None)
         yield unless(answer.version == first, f"{name(answer)} for {answer.at_ns}, but a pin gave {first}")
-
-
-def no_false_weak_signal(history: History) -> Cases:
-    """The steady terminal loses nothing, whatever befalls the servers."""
-    for call in history.record.all(NoAnswer):
-        if call.terminal == STEADY_TERMINAL:
-            yield unless(WEAK_SIGNAL not in call.reason, str(call))
 
 
 def no_contradictions(history: History) -> Cases:

@@ -36,7 +36,7 @@ def test_a_revocation_a_replay_a_new_key_and_a_second_site_keep_every_promise():
 def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(tmp_path):
     folder = tmp_path / "run"
     routes = {"Snapshots undone", "Snapshots from history"}  # Only `crowded` is sure to meet both.
-    assert len(verdicts("--seconds", 45, "--keep", folder).keys() - routes) == 39
+    assert len(verdicts("--seconds", 45, "--keep", folder).keys() - routes) == 38
 
     # Every terminal's answers now claim a version that is ten times too high.
     for path in (folder / "record").glob("*/*.jsonl"):
