@@ -24,7 +24,7 @@ from server_rig import checkpoint_every_second
 from terminal_daemon import Daemon
 from ticking import Ticker, watching_ticks
 
-COMMITS = {"0.1.0": "a97ffdc", "0.2.0": "b12fc83"}
+COMMITS = {"0.1.0": "a97ffdc", "0.2.0": "b12fc83", "0.3.0": "e6cc970"}
 
 
 def built_tree(release):
