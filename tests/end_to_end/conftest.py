@@ -35,13 +35,25 @@ def pytest_collection_modifyitems(items):
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport():
-    _refuse_skip_in_ci((yield).get_result())
+def pytest_runtest_makereport(item, call):
+    report = (yield).get_result()
+    if not _failed_as_expected(item, call, report):
+        _refuse_skip_in_ci(report)
 
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_make_collect_report():
     _refuse_skip_in_ci((yield).get_result())
+
+
+def _failed_as_expected(item, call, report):
+    """Whether a test with a strict `xfail` mark ran and failed, which pytest reports as a skip."""
+    return (
+        hasattr(report, "wasxfail")
+        and call.when == "call"
+        and any(mark.kwargs.get("strict") for mark in item.iter_markers("xfail"))
+        and not (call.excinfo and call.excinfo.errisinstance(pytest.xfail.Exception))
+    )
 
 
 def _refuse_skip_in_ci(report):

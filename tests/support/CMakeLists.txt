@@ -1,0 +1,2 @@
+# Every program of unit tests sees this folder's headers.
+kestrel_part(test_support)
