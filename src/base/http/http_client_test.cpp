@@ -17,8 +17,9 @@ struct Fetched {
   std::vector<std::string> lines;
 };
 
-Fetched fetch_from(decltype(Service::handle) handle, HttpRequest request = {"GET", "/"},
-                   Duration patience = kLong, std::size_t most_lines = SIZE_MAX) {
+Fetched fetch_from(
+    decltype(Service::handle) handle, HttpRequest request = {"GET", "/"}, Duration patience = kLong,
+    std::size_t most_lines = SIZE_MAX, const std::function<void()>& after_line = [] {}) {
   const HttpServer server({"127.0.0.1", 0}, {.handle = std::move(handle),
                                              .check_head = [](const HttpRequest&) {},
                                              .reply_to_failure =
@@ -31,6 +32,7 @@ Fetched fetch_from(decltype(Service::handle) handle, HttpRequest request = {"GET
   Fetched fetched;
   fetched.whole = fetch_lines(server.address(), std::move(request), patience, [&](const std::string& line) {
     fetched.lines.push_back(line);
+    after_line();
     return fetched.lines.size() < most_lines;
   });
   return fetched;
@@ -56,6 +58,20 @@ TEST(HttpClient, LinesOfAnyLengthComeWhole) {
   });
   EXPECT_TRUE(fetched.whole);
   EXPECT_TRUE(fetched.lines == std::vector<std::string>({"a", "", large, "last"}));
+}
+
+TEST(HttpClient, AReaderThatIsSlowButSteadyIsNotCutOff) {
+  constexpr std::size_t kLines = 1500;
+  const auto send = [&](const HttpRequest&, Caller& caller) {
+    for (std::size_t line = 1; line < kLines; ++line) caller.send_line(std::string(10'000, 'x'));
+    return Reply{"last"};
+  };
+  // 100 kB a second, for longer than a write may wait.
+  const Fetched fetched = fetch_from(send, {"GET", "/"}, kLong, SIZE_MAX, [slow_lines = 70]() mutable {
+    if (slow_lines-- > 0) os::pause({}, std::chrono::milliseconds(100));
+  });
+  EXPECT_TRUE(fetched.whole);
+  EXPECT_EQ(fetched.lines.size(), kLines);
 }
 
 TEST(HttpClient, ARefusalIsReadEvenIfTheBodyWasNot) {

@@ -15,6 +15,12 @@ using boost::system::error_code;
 constexpr std::size_t kLargestBodiesAtOnce = 16;
 constexpr auto kHangUpInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMostIdleWorkers = 8;
+/// A refused connection lingers so that its client can read why, but a crowd must not take every descriptor.
+constexpr std::size_t kMostRefused = 32;
+/// By default a socket is writable again only when a third of its megabytes have gone, and a slow reader
+/// would seem to take nothing.
+constexpr int kMostUnsentBytes = 32 << 10;
+using UnsentLimit = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_NOTSENT_LOWAT>;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 
 auto with_error() { return asio::as_tuple(asio::use_awaitable); }
@@ -42,15 +48,20 @@ void HttpConnection::start(Tcp::socket socket, ListenerState& server) {
 
 HttpConnection::HttpConnection(Tcp::socket socket, ListenerState& server)
     : server_(server),
-      admitted_(server.connections.size() < server.service.max_connections),
+      admitted_(server.connections.size() - server.refused.size() < server.service.max_connections),
       stream_(std::move(socket)),
       hang_up_timer_(stream_.get_executor()) {
   server_.connections.insert(this);
+  if (admitted_) return;
+  server_.refused.push_back(this);
+  if (server_.refused.size() > kMostRefused)
+    server_.refused[server_.refused.size() - 1 - kMostRefused]->stop();
 }
 
 HttpConnection::~HttpConnection() {
   server_.body_bytes -= body_bytes_;
   server_.connections.erase(this);
+  std::erase(server_.refused, this);
 }
 
 void HttpConnection::stop() {
@@ -60,6 +71,7 @@ void HttpConnection::stop() {
 
 asio::awaitable<void> HttpConnection::serve() {
   stream_.socket().set_option(Tcp::no_delay(true));
+  stream_.socket().set_option(UnsentLimit(kMostUnsentBytes));
   do {
     serializer_.reset();
     response_ = {};

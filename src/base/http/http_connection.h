@@ -1,6 +1,7 @@
 // One client's connection: it reads each request, has it handled on a worker thread, and writes the reply.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "base/http/http_server.h"
@@ -14,6 +15,7 @@ class HttpConnection;
 struct ListenerState {
   Service service;
   std::set<HttpConnection*> connections;
+  std::deque<HttpConnection*> refused;  ///< Those over the limit, oldest first, which wait to be told so.
   std::vector<std::unique_ptr<asio::thread_pool>> idle_workers;  ///< One thread each.
   std::optional<asio::thread_pool> fixed_pool;  ///< Replaces those, if the service limits its threads.
   std::size_t body_bytes = 0;                   ///< Set aside for the requests under way.

@@ -5,7 +5,6 @@
 #include "server/cluster/etcd_process.h"
 #include "server/cluster/supervisor_link.h"
 #include "server/etcd_log/log_layout.h"
-#include "server/etcd_log/rpc.h"
 
 namespace kestrel::cluster {
 
@@ -121,21 +120,12 @@ class Service final : public supervision::Supervision::Service {
 
 SupervisorEndpoint::SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status)
     : service_(std::make_unique<Service>(settings, status)) {
-  const std::string address = listen_address(settings, settings.members[settings.self].supervisor_port);
   grpc::ServerBuilder builder;
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
-  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMostThreads));
   builder.SetMaxReceiveMessageSize(kMostRequestBytes);
-  builder.AddListeningPort(address, server_credentials(settings));
   builder.RegisterService(service_.get());
-  server_ = builder.BuildAndStart();
-  if (!server_) {
-    throw InputError("the supervisor cannot listen on " + address +
-                     ": the port is taken, the address is not this machine's, or a certificate is bad");
-  }
+  const std::string address = listen_address(settings, settings.members[settings.self].supervisor_port);
+  server_.emplace(builder, config::HostPort::parse(address), server_credentials(settings));
 }
-
-SupervisorEndpoint::~SupervisorEndpoint() { server_->Shutdown(etcd_log::rpc_deadline({})); }
 
 }  // namespace kestrel::cluster

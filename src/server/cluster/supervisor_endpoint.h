@@ -3,6 +3,7 @@
 
 #include "server/cluster/cluster_settings.h"
 #include "server/cluster/own_status.h"
+#include "server/cluster/rpc_server.h"
 
 namespace kestrel::cluster {
 
@@ -10,13 +11,10 @@ class SupervisorEndpoint {
  public:
   /// Throws InputError if it cannot listen.
   SupervisorEndpoint(const ClusterSettings& settings, OwnStatus& status);
-  SupervisorEndpoint(const SupervisorEndpoint&) = delete;
-  SupervisorEndpoint& operator=(const SupervisorEndpoint&) = delete;
-  ~SupervisorEndpoint();
 
  private:
   std::unique_ptr<grpc::Service> service_;
-  std::unique_ptr<grpc::Server> server_;
+  std::optional<RpcServer> server_;
 };
 
 }  // namespace kestrel::cluster

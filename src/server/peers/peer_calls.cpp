@@ -2,6 +2,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/file.h"
+#include "server/cluster/rpc_server.h"
 #include "server/cluster/supervisor_link.h"
 #include "server/etcd_log/rpc.h"
 #include "server/peers/part_settings.h"
@@ -198,7 +199,7 @@ class PeerServer::Service final : public Peer::Service {
     });
   }
 
-  std::unique_ptr<grpc::Server> server;
+  std::optional<cluster::RpcServer> server;
 
  private:
   grpc::Status attempt(const Envelope& request, const std::function<void()>& action) const {
@@ -217,22 +218,16 @@ class PeerServer::Service final : public Peer::Service {
 
 PeerServer::PeerServer(const settings::ServerConfig& config, Handlers handlers)
     : service_(std::make_unique<Service>(config.feed, std::move(handlers))) {
-  const std::string address = config::HostPort{config.listen_host, config.self().peer_port}.to_string();
   grpc::ServerBuilder builder;
-  builder.AddListeningPort(address, cluster::server_credentials(cluster_settings_of(config)));
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
-  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   // A stream holds a thread, so one from a machine that has lost power must end.
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 5 * kKeepaliveMilliseconds);
   builder.SetMaxReceiveMessageSize(kMostEnvelopeBytes);
   builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 8);
   builder.RegisterService(service_.get());
-  service_->server = builder.BuildAndStart();
-  if (!service_->server) throw InputError("cannot listen for other servers on " + address);
+  service_->server.emplace(builder, config::HostPort{config.listen_host, config.self().peer_port},
+                           cluster::server_credentials(cluster_settings_of(config)));
 }
 
-PeerServer::~PeerServer() {
-  service_->server->Shutdown(etcd_log::rpc_deadline(std::chrono::milliseconds(100)));
-}
+PeerServer::~PeerServer() { service_->server.reset(); }
 
 }  // namespace kestrel::peers

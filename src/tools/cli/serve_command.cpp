@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/os/descriptor_limit.h"
 #include "server/node/server.h"
 #include "tools/admin/lone_start.h"
 #include "tools/cli/subcommand.h"
@@ -43,6 +44,7 @@ struct Serve {
   [[nodiscard]] int run() const {
     const sigset_t signals = block_signals();
     keep_freed_memory();
+    os::raise_descriptor_limit();
     const settings::ServerConfig config = settings::load_server_config(file);
     admin::renew_lone_lineage(config);
     node::Server running(config);

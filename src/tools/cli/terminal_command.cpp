@@ -1,10 +1,10 @@
 // `kestrel terminal`: one cache for all the programs and browsers on a machine.
 #include <malloc.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include "base/http/page_server.h"
 #include "base/os/clock.h"
+#include "base/os/descriptor_limit.h"
 #include "base/os/stop_signal.h"
 #include "terminal/http/gateway.h"
 #include "tools/cli/answer_text.h"
@@ -43,14 +43,6 @@ void attend_until_stopped(const Terminal& terminal) {
   }
 }
 
-/// The usual soft limit of 1,024 is less than the connections that the gateway holds.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 struct RunTerminal {
   TerminalFlags terminal_flags;
   std::string listen = "127.0.0.1:7800";
@@ -67,7 +59,7 @@ struct RunTerminal {
     const config::HostPort address = config::HostPort::parse(listen);
     const std::optional<config::HostPort> metrics_address =
         metrics_listen.empty() ? std::nullopt : std::optional(config::HostPort::parse(metrics_listen));
-    raise_descriptor_limit();
+    os::raise_descriptor_limit();
     const std::unique_ptr<Terminal> terminal = terminal_flags.open();
     const config::TerminalConfig settings = terminal_flags.settings();
     os::Descriptor announcement;

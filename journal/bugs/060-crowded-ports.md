@@ -1,0 +1,26 @@
+# A crowd of idle connections shut the peer and supervisor ports
+
+**Found by** two model testers, on real processes.
+
+**How it showed.** A second of idle connections, with no login, on the status or the peer port took every descriptor.
+gRPC logged `Failed accept4`, and never accepted again. Writes to the standbys then hung until a restart.
+
+**Cause.** The HTTP server kept any number of refused connections for 5 s each. gRPC 1.51 takes any number before their
+handshakes, and does not arm its listener again after `EMFILE`. `serve` kept the soft limit of 1,024.
+
+**Fix.** Every port has a bound, and all of them together fit in 1,024 descriptors.
+
+- `cluster::RpcServer` accepts for both gRPC ports, and tries again after any failure. Of the connections that have made
+  no call it keeps the newest 32. Closing the oldest, and not refusing the newest, lets a real server in during a crowd.
+- The HTTP server keeps the newest 32 of its refused connections.
+- `serve` raises its soft limit. The service no longer lowers the hard one to 16,384, which etcd inherits.
+
+**On the way.** Waiting for a connection's first byte before giving it to gRPC would have stopped only a silent crowd.
+Noticing a dead listener and building the server again would have left checkpoints failing meanwhile.
+
+**Left.** etcd listens on its own peer port, in its own process, and has no such bound. A crowd there would need as many
+connections as the hard limit allows.
+
+**Cost.** One more thread for each gRPC port, and a lock for each call.
+
+**Tests.** `tests/end_to_end/test_crowded_ports.py`, and `RpcServer.ClosesTheOldestStrangersAndKeepsACaller`.
