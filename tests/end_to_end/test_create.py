@@ -35,6 +35,19 @@ def test_local_runs_every_server_and_stops_them_on_ctrl_c(make_feed):
     assert not any(server.status() for server in feed.servers)
 
 
+def test_local_outlives_a_hang_up_under_nohup(make_feed):
+    feed = make_feed(start=False)
+    with subprocess.Popen(["nohup", KESTREL, "local", feed.folder], stdout=subprocess.DEVNULL) as local:
+        try:
+            wait_until(feed.healthy)
+            local.send_signal(signal.SIGHUP)
+            assert "7.00" in kestrel("read", "K0007", "--config", feed.terminal_config).stdout
+            assert local.poll() is None
+        finally:
+            local.send_signal(signal.SIGINT)
+        assert local.wait(DEADLINE_S) == 0
+
+
 def test_local_stops_when_a_server_cannot_start(make_feed):
     feed = make_feed(servers=3, start=False)
     (feed.servers[1].bundle / "signing.key").unlink()

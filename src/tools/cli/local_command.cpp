@@ -42,7 +42,11 @@ struct Local {
     sigset_t awaited;
     sigset_t usual;
     sigemptyset(&awaited);
-    for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) sigaddset(&awaited, number);
+    for (const int number : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&awaited, number);
+    // sigwait takes even a signal that is ignored, as this one is under nohup.
+    struct sigaction hang_up {};
+    sigaction(SIGHUP, nullptr, &hang_up);
+    if (hang_up.sa_handler != SIG_IGN) sigaddset(&awaited, SIGHUP);
     pthread_sigmask(SIG_BLOCK, &awaited, &usual);
     for (const auto& file : admin::server_files_in(folder)) {
       const settings::ServerConfig config = settings::load_server_config(file);
