@@ -36,6 +36,12 @@ struct Batch {
   std::vector<Command> commands;
   std::vector<LoadStep> load_steps;
   std::vector<LedgerChange> ledger_changes;
+  bool follows_zero = false;  ///< Its connection has sent number 0 of its name, so it cannot be the first.
+
+  // What the server that took the batch relied on. Its view may be old, so the broadcaster checks each.
+  std::uint64_t credential = 0;  ///< The fingerprint of the publisher's. Zero on a feed without credentials.
+  std::uint64_t rights = 0;      ///< A digest of the rights that it was checked against.
+  std::string utc_offset;        ///< The feed's remembered one, if a time in ISO 8601 was read with it.
 };
 
 }  // namespace record

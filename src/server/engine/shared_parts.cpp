@@ -44,7 +44,8 @@ void SharedParts::submit(std::uint64_t stream, Batch batch, ingest::InflightBatc
   forwarder.submit(stream, std::move(batch), std::move(done), now);
 }
 
-bool SharedParts::take_request(const sequencer::ForwardRequest& request, Instant now) {
+bool SharedParts::take_request(sequencer::ForwardRequest request, Instant now) {
+  sequencer::mark_if_late(request, node_status.get().version, transmitter.report_interval());
   if (!leader_inbox.offer(request)) return false;
   // The heartbeat that tells of a batch can come later than the batch's acknowledgement.
   for (const sequencer::Submission& submission : request.submissions)

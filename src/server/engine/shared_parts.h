@@ -33,7 +33,7 @@ struct SharedParts {
   /// Takes a publisher's batch. `stream` stands for its connection.
   void submit(std::uint64_t stream, Batch batch, ingest::InflightBatches::Done done, Instant now);
   /// Takes batches that another server forwards. Says whether this one is the broadcaster of their epoch.
-  bool take_request(const sequencer::ForwardRequest& request, Instant now);
+  bool take_request(sequencer::ForwardRequest request, Instant now);
   /// Throws InputError if it is from no other server of this feed.
   void take_heartbeat(peers::Heartbeat heartbeat, Instant now);
   /// Takes in what another server has heard, and acknowledges the batches that waited for it.

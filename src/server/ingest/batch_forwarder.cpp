@@ -15,6 +15,7 @@ void BatchForwarder::update(const Change& change) {
   {
     const std::scoped_lock lock(mutex_);
     change(replies);
+    lapses_ = inflight_.lapses();
     for (const auto& reply : replies) {
       ++counters_.receipts.at(static_cast<std::size_t>(reply.second.status));
       counters_.recent.add(reply.second);
@@ -51,6 +52,11 @@ void BatchForwarder::submit(std::uint64_t stream, Batch batch, InflightBatches::
     }
   });
   request_wakeup_.notify();
+}
+
+void BatchForwarder::hurry(std::uint64_t stream) {
+  const std::scoped_lock lock(mutex_);
+  inflight_.hurry(stream);
 }
 
 void BatchForwarder::applied(sequencer::Entry entry, Instant now) {

@@ -27,6 +27,9 @@ class BatchForwarder {
   void abandon(const std::string& reason);
 
   void submit(std::uint64_t stream, Batch batch, InflightBatches::Done done, Instant now);
+  /// As InflightBatches::hurry and lapses.
+  void hurry(std::uint64_t stream);
+  [[nodiscard]] std::uint64_t lapses() const { return lapses_; }
   /// These two leave the work to settle(). The first blocks if that is far behind.
   void applied(sequencer::Entry entry, Instant now);
   void heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
@@ -67,6 +70,7 @@ class BatchForwarder {
   Instant expired_;
   std::optional<sequencer::ForwardRequest> undelivered_;
   std::atomic<Version> reaired_ = 0;
+  std::atomic<std::uint64_t> lapses_ = 0;
 
   struct News {
     std::vector<std::pair<sequencer::Entry, Instant>> entries;

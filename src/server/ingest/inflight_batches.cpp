@@ -11,6 +11,7 @@ namespace {
 using Status = resp::Receipt::Status;
 
 constexpr const char* kNotHeard = "the batch was committed, but no monitor heard it on the air in time";
+constexpr const char* kBroken = "the outcome of an earlier write on this connection is unknown";
 
 }  // namespace
 
@@ -22,14 +23,20 @@ void InflightBatches::submit(std::uint64_t stream, Batch batch, Done done, Insta
     return;
   }
   weight_ += weight;
+  ++streams_[stream].open;
   sequencer::Submission submission{origin_, ++last_ticket_, stream, std::make_shared<Batch>(std::move(batch)),
                                    weight};
   open_.emplace_hint(open_.end(), last_ticket_, Open{std::move(submission), std::move(done), now});
 }
 
+void InflightBatches::hurry(std::uint64_t stream) {
+  if (const auto found = streams_.find(stream); found != streams_.end())
+    found->second.hold_limit = sequencer::kEndedHoldLimit;
+}
+
 std::optional<sequencer::ForwardRequest> InflightBatches::take_request(Instant now) {
   if (!last_entry_ || now - *last_entry_ > kTakeoverTimeout) return std::nullopt;
-  sequencer::ForwardRequest request{.epoch = epoch_};
+  sequencer::ForwardRequest request{.epoch = epoch_, .seen = version_};
   std::size_t weight = 0;
   for (auto next = open_.upper_bound(offered_); next != open_.end() && weight < kRequestWeight; ++next) {
     request.submissions.push_back(next->second.submission);
@@ -46,7 +53,8 @@ bool InflightBatches::awaits(const sequencer::ForwardRequest& request) const {
 }
 
 void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replies& replies) {
-  if (entry.epoch > epoch_) {
+  const bool takes_over = entry.epoch > epoch_;
+  if (takes_over) {
     lineage_ = entry.lineage;
     epoch_ = entry.epoch;
     broadcaster_ = entry.broadcaster;
@@ -60,6 +68,13 @@ void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replie
     last_entry_.reset();
     offered_ = 0;
   }
+  version_ = entry.commit.version;
+  const bool lapsed = replay_.replays(entry.commit.time, now);
+  if (lapsed) {
+    outdated_ = last_ticket_;
+    ++lapses_;
+  }
+  if (lapsed || takes_over) refuse_held(now, replies);
 }
 
 void InflightBatches::settle(const sequencer::Outcome& outcome, Version version, Replies& replies) {
@@ -71,7 +86,8 @@ void InflightBatches::settle(const sequencer::Outcome& outcome, Version version,
     return;
   }
   const Instant accepted = open->second.accepted;
-  unheard_.emplace_hint(unheard_.end(), version, Unheard{std::move(receipt), close(open), accepted});
+  const std::uint64_t stream = open->second.submission.stream;
+  unheard_.emplace_hint(unheard_.end(), version, Unheard{std::move(receipt), close(open), accepted, stream});
 }
 
 void InflightBatches::heard(Lineage lineage, const sequencer::DeliveryWatermark& watermark,
@@ -81,27 +97,51 @@ void InflightBatches::heard(Lineage lineage, const sequencer::DeliveryWatermark&
     auto& [version, batch] = *unheard_.begin();
     // A repeat waits under its own version, but vouches for the one in its first receipt.
     const bool unaired = batch.receipt.version <= watermark.given_up && batch.receipt.version > reaired_;
-    if (version <= watermark.given_up || unaired)
-      batch.receipt = sequencer::refusal(Status::kUnknown, kNotHeard);
-    replies.emplace_back(std::move(batch.done), std::move(batch.receipt));
+    if (version <= watermark.given_up || unaired) {
+      give_up(batch.stream, std::move(batch.done), kNotHeard, replies);
+    } else {
+      replies.emplace_back(std::move(batch.done), std::move(batch.receipt));
+    }
     unheard_.erase(unheard_.begin());
   }
 }
 
 void InflightBatches::expire(Instant now, Replies& replies) {
-  for (auto held = open_.upper_bound(offered_);
-       held != open_.end() && now - held->second.accepted > sequencer::kHoldLimit;) {
-    replies.emplace_back(close(held++), sequencer::refusal(Status::kTryAgain, "no server is broadcasting"));
-  }
+  refuse_held(now, replies);
   while (!open_.empty() && now - open_.begin()->second.accepted > sequencer::kReceiptDeadline) {
-    replies.emplace_back(close(open_.begin()),
-                         sequencer::refusal(Status::kUnknown, "the log did not answer in time"));
+    const std::uint64_t stream = open_.begin()->second.submission.stream;
+    give_up(stream, close(open_.begin()), "the log did not answer in time", replies);
   }
   std::erase_if(unheard_, [&](auto& at) {
     const bool late = now - at.second.accepted > sequencer::kReceiptDeadline;
-    if (late) replies.emplace_back(at.second.done, sequencer::refusal(Status::kUnknown, kNotHeard));
+    if (late) give_up(at.second.stream, at.second.done, kNotHeard, replies);
     return late;
   });
+}
+
+void InflightBatches::give_up(std::uint64_t stream, Done done, const char* reason, Replies& replies) {
+  replies.emplace_back(std::move(done), sequencer::refusal(Status::kUnknown, reason));
+  const auto found = streams_.find(stream);
+  if (found == streams_.end() || std::exchange(found->second.broken, true)) return;
+  for (auto next = open_.upper_bound(offered_); next != open_.end();) {
+    const auto held = next++;
+    if (held->second.submission.stream == stream)
+      replies.emplace_back(close(held), sequencer::refusal(Status::kTryAgain, kBroken));
+  }
+}
+
+void InflightBatches::refuse_held(Instant now, Replies& replies) {
+  const auto objection = [&](const Open& batch) -> std::string_view {
+    const Stream& stream = streams_.at(batch.submission.stream);
+    if (stream.broken) return kBroken;
+    if (batch.submission.ticket <= outdated_) return resp::kOutOfTouch;
+    return now - batch.accepted > stream.hold_limit ? "no server is broadcasting" : "";
+  };
+  for (auto next = open_.upper_bound(offered_); next != open_.end();) {
+    const auto held = next++;
+    if (const std::string_view reason = objection(held->second); !reason.empty())
+      replies.emplace_back(close(held), sequencer::refusal(Status::kTryAgain, std::string(reason)));
+  }
 }
 
 void InflightBatches::abandon(const std::string& reason, Replies& replies) {
@@ -115,11 +155,14 @@ void InflightBatches::abandon(const std::string& reason, Replies& replies) {
   }
   last_entry_.reset();
   epoch_ = 0;
+  ++lapses_;
 }
 
 InflightBatches::Done InflightBatches::close(OpenBatches::iterator open) {
   Done done = std::move(open->second.done);
   weight_ -= open->second.submission.weight;
+  const auto stream = streams_.find(open->second.submission.stream);
+  if (--stream->second.open == 0) streams_.erase(stream);
   open_.erase(open);
   KESTREL_ASSERT(open_.empty() == (weight_ == 0));
   return done;

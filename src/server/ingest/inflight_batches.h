@@ -3,12 +3,17 @@
 
 #include <map>
 
+#include "server/ingest/replay_meter.h"
 #include "server/sequencer/entry.h"
 
 namespace kestrel::ingest {
 
 /// A batch is offered to one epoch at a time, and the log says what became of it. So once an entry of a later
 /// epoch has been applied, a batch with no outcome certainly did not commit, and can be offered again.
+///
+/// A publisher that loses its connection sends its writes again elsewhere, and then newer ones. So no batch
+/// is offered after an earlier one of its stream had an unknown outcome, or after this server was out of
+/// touch.
 class InflightBatches {
  public:
   using Done = std::function<void(resp::Receipt)>;
@@ -22,6 +27,8 @@ class InflightBatches {
   explicit InflightBatches(sequencer::OriginId origin) : origin_(origin) {}
 
   void submit(std::uint64_t stream, Batch batch, Done done, Instant now, Replies& replies);
+  /// The stream's connection has ended, so its batches are held only briefly.
+  void hurry(std::uint64_t stream);
   /// The next batches for broadcaster(). Gives nothing while the log stands still, so that they stay
   /// refusable.
   std::optional<sequencer::ForwardRequest> take_request(Instant now);
@@ -39,6 +46,8 @@ class InflightBatches {
 
   [[nodiscard]] const std::string& broadcaster() const { return broadcaster_; }
   [[nodiscard]] std::size_t size() const { return open_.size() + unheard_.size(); }
+  /// How often this server has been out of touch, or has skipped entries.
+  [[nodiscard]] std::uint64_t lapses() const { return lapses_; }
 
  private:
   struct Open {
@@ -50,21 +59,37 @@ class InflightBatches {
     resp::Receipt receipt;
     Done done;
     Instant accepted;
+    std::uint64_t stream = 0;
+  };
+  /// A stream is kept while it has open batches.
+  struct Stream {
+    std::size_t open = 0;
+    Duration hold_limit = sequencer::kHoldLimit;
+    bool broken = false;
   };
   using OpenBatches = std::map<sequencer::Ticket, Open>;
 
   Done close(OpenBatches::iterator open);
+  /// Answers a batch whose outcome is unknown, which makes the server close its connection.
+  void give_up(std::uint64_t stream, Done done, const char* reason, Replies& replies);
+  /// Refuses those of the batches that no epoch holds which may wait no longer.
+  void refuse_held(Instant now, Replies& replies);
   void settle(const sequencer::Outcome& outcome, Version version, Replies& replies);
 
   sequencer::OriginId origin_;
   sequencer::Ticket last_ticket_ = 0;
-  sequencer::Ticket offered_ = 0;  ///< Batches up to this ticket may be in the hands of the present epoch.
+  sequencer::Ticket offered_ = 0;   ///< Batches up to this ticket may be in the hands of the present epoch.
+  sequencer::Ticket outdated_ = 0;  ///< Batches up to this ticket waited while the server was out of touch.
+  Version version_ = 0;
   Lineage lineage_ = 0;
   Epoch epoch_ = 0;
   std::string broadcaster_;
   std::optional<Instant> last_entry_;  ///< None if its epoch is known to have ended.
   Version reaired_ = 0;
   std::size_t weight_ = 0;
+  std::uint64_t lapses_ = 0;
+  ReplayMeter replay_;
+  std::map<std::uint64_t, Stream> streams_;
   OpenBatches open_;
   std::multimap<Version, Unheard> unheard_;
 };

@@ -16,7 +16,17 @@ constexpr sequencer::OriginId kOrigin = 77;
 
 class InflightBatchesTest : public testing::Test {
  protected:
-  void submit() { inflight.submit(1, {}, nullptr, now, replies); }
+  void submit(std::uint64_t stream = 1) { inflight.submit(stream, {}, nullptr, now, replies); }
+
+  /// Applies empty versions that were made `apart`, taking `each` over each.
+  void follow(int versions, Duration apart, Duration each, Epoch epoch = 1) {
+    for (; versions > 0; --versions) {
+      now += each;
+      stamp += apart;
+      inflight.applied({.lineage = 1, .epoch = epoch, .commit = {.version = ++version, .time = stamp}}, now,
+                       replies);
+    }
+  }
 
   /// The next version, in which `tickets` commit.
   void apply(Epoch epoch, const std::vector<sequencer::Ticket>& tickets = {},
@@ -49,6 +59,7 @@ class InflightBatchesTest : public testing::Test {
   InflightBatches inflight{kOrigin};
   InflightBatches::Replies replies;
   Instant now{1h};
+  FeedTime stamp{1h};
   Version version = 0;
 };
 
@@ -151,6 +162,69 @@ TEST_F(InflightBatchesTest, CannotTellWhatSkippedEntriesHeld) {
 TEST_F(InflightBatchesTest, RefusesAtOnceWhenFull) {
   for (std::size_t count = 0; count <= InflightBatches::kMostBatches; ++count) submit();
   EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
+}
+
+TEST_F(InflightBatchesTest, NothingMoreOfAStreamIsOfferedAfterAnUnknownOutcome) {
+  apply(1);
+  submit();
+  offered();
+  now += sequencer::kReceiptDeadline;
+  submit();
+  submit(2);
+  now += 1ms;
+  EXPECT_THAT(answers(), ElementsAre(Status::kUnknown, Status::kTryAgain));
+  apply(1);
+  EXPECT_THAT(offered(), ElementsAre(3));
+}
+
+TEST_F(InflightBatchesTest, ABrokenStreamIsNotOfferedToTheNextEpoch) {
+  apply(1);
+  submit();
+  offered();
+  now += sequencer::kReceiptDeadline;
+  apply(1);
+  submit();
+  offered();
+  now += 1ms;
+  apply(1);
+  EXPECT_THAT(answers(), ElementsAre(Status::kUnknown));
+  apply(2);
+  EXPECT_THAT(offered(), IsEmpty());
+}
+
+TEST_F(InflightBatchesTest, TheWritesOfAnEndedConnectionDoNotWaitOutATakeover) {
+  apply(1);
+  submit(1);
+  submit(2);
+  inflight.hurry(1);
+  EXPECT_THAT(offered(), ElementsAre(1, 2));
+  now += 1s;
+  apply(2);
+  EXPECT_THAT(offered(), ElementsAre(2));
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
+}
+
+TEST_F(InflightBatchesTest, WhatWaitedWhileVersionsWereMissedIsNeverOfferedAgain) {
+  follow(10, 25ms, 25ms);
+  submit();
+  offered();
+  now += 2s;
+  submit();
+  follow(70, 25ms, 1ms);
+  follow(10, 25ms, 1ms, 2);
+  EXPECT_EQ(inflight.lapses(), 1);
+  submit();
+  EXPECT_THAT(offered(), ElementsAre(3));
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain, Status::kTryAgain));
+}
+
+TEST_F(InflightBatchesTest, APauseOfTheWholeFeedOrAStepOfItsClockIsNoLapse) {
+  follow(1000, 25ms, 25ms);
+  submit();
+  follow(1, 3s, 3s, 2);
+  follow(1, 1h, 25ms, 2);
+  EXPECT_THAT(offered(), ElementsAre(1));
+  EXPECT_EQ(inflight.lapses(), 0);
 }
 
 }  // namespace

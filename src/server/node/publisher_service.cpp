@@ -13,6 +13,7 @@ class Stream final : public resp::PublishStream {
   void submit(Batch batch, std::function<void(resp::Receipt)> done) override {
     node_.submit(number_, std::move(batch), std::move(done), os::local_now());
   }
+  void hurry() override { node_.forwarder.hurry(number_); }
 
  private:
   NodeContext& node_;

@@ -86,5 +86,12 @@ TEST_F(Access, AFailedLoginIsLoggedWithoutAnySecret) {
                                     "a client at 192.0.2.1 failed to log in as an unknown publisher"));
 }
 
+TEST_F(Access, WritesAfterAnotherLoginWaitForThoseBefore) {
+  session.receive("AUTH one\nHSET a bid 1\nHSET a bid 2\nHELLO 2 AUTH admin two\nHSET a bid 3\n");
+  session.advance();
+  EXPECT_EQ(feed.waiting.size(), 2);
+  EXPECT_THAT(say("HGET a bid\n"), testing::EndsWith(" :0 $4 3.00 "));
+}
+
 }  // namespace
 }  // namespace kestrel::resp

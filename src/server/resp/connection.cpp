@@ -93,8 +93,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
     last_progress_ = Clock::now();
     input_ended_ = static_cast<bool>(error);
     if (input_ended_) session_->end_input();
-    if (session_->wants_input() && !session_->finished()) session_->receive({received_.data(), size});
+    if (session_->wants_input() && !session_->finished())
+      session_->receive({received_.data(), size}, more_waits());
     pump();
+  }
+
+  bool more_waits() {
+    SSL* tls = tls_ ? tls_->native_handle() : nullptr;
+    if (tls != nullptr && (SSL_pending(tls) > 0 || BIO_ctrl_pending(SSL_get_rbio(tls)) > 0)) return true;
+    Error ignored;
+    return socket_.available(ignored) > 0;
   }
 
   void write() {

@@ -25,12 +25,17 @@ struct Receipt {
   std::vector<CommandResult> results;  ///< One for each command.
 };
 
-/// One connection's writes. They commit in the order submitted, though a refused one is skipped.
+inline constexpr std::string_view kOutOfTouch = "the server was out of touch while the write waited";
+
+/// One connection's writes. Those of one publisher commit in the order submitted, though a refused one is
+/// skipped.
 class PublishStream {
  public:
   virtual ~PublishStream() = default;
   /// `done` is called once, from any thread, within a deadline, even if the stream is gone by then.
   virtual void submit(Batch batch, std::function<void(Receipt)> done) = 0;
+  /// The publisher may be gone. The batches submitted so far go on soon, or are refused.
+  virtual void hurry() = 0;
 };
 
 /// Safe to call from any thread.
@@ -40,6 +45,8 @@ class FeedService {
   /// Null while the server is starting.
   [[nodiscard]] virtual std::shared_ptr<const Schema> schema() const = 0;
   [[nodiscard]] virtual std::uint64_t air_bits_per_second() const = 0;
+  /// Rises whenever this server finds that it has been out of touch with the feed.
+  [[nodiscard]] virtual std::uint64_t lapses() const = 0;
   virtual std::unique_ptr<PublishStream> open_stream() = 0;
   /// Calls `reader` once, from any thread, with a store that holds every batch acknowledged before this
   /// call, or with null if this server cannot vouch for that. The store is good for that call alone.

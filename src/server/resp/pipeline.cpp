@@ -94,6 +94,10 @@ void Pipeline::review_unsent(const std::function<void(Work&)>& check) {
   }
 }
 
+void Pipeline::hurry() {
+  if (stream_ && started_ > 0) stream_->hurry();
+}
+
 void Pipeline::advance(std::size_t most_output) {
   wakeup_->notified = false;
   collect(most_output);
@@ -122,7 +126,10 @@ void Pipeline::start_next() {
     const std::shared_ptr<Entry>& next = entries_[started_];
     if (started_ == 0) reading_store_ = !next->work.writes();
     if (started_ == 0 && reading_store_) return read_store();
-    if (reading_store_ || next->survey || !next->denial.empty() || !admit_to_stream(next->work)) return;
+    if (started_ == 0) publisher_ = next->work.batch.publisher;
+    // The broadcaster takes publishers in turn, so after a new login the earlier writes must finish first.
+    if (reading_store_ || next->work.batch.publisher != publisher_) return;
+    if (next->survey || !next->denial.empty() || !admit_to_stream(next->work)) return;
     ++started_;
     submit(next);
   }

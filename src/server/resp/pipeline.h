@@ -21,12 +21,18 @@ class Pipeline {
 
   /// `wake` is called from any thread when `advance` has something to do, even after the pipeline is gone.
   Pipeline(FeedService& feed, std::function<void()> wake);
+  ~Pipeline() { hurry(); }
+  Pipeline(const Pipeline&) = delete;
+  Pipeline& operator=(const Pipeline&) = delete;
 
   void add(Work work, Survey survey = nullptr);
   void add_reply(std::string_view spelled);
 
   /// Shows `check` each write that the feed does not have yet. If it throws CodedError, that is the reply.
   void review_unsent(const std::function<void(Work&)>& check);
+
+  /// The publisher may be gone, so the writes that the feed has must not linger.
+  void hurry();
 
   /// Collects the replies that are ready, and sends on what may start. Collecting stops at `most_output`
   /// bytes.
@@ -56,6 +62,7 @@ class Pipeline {
   std::deque<std::shared_ptr<Entry>> entries_;
   std::size_t started_ = 0;     ///< How many of the entries are with the feed.
   bool reading_store_ = false;  ///< Those are reads of the store, rather than batches in the stream.
+  std::string publisher_;       ///< Of the batches in the stream.
   bool broken_ = false;
   std::size_t waiting_bytes_ = 0;
   std::size_t read_allowance_ = 0;

@@ -38,17 +38,23 @@ Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
 }  // namespace
 
 Session::Session(ListenerState& shared, std::function<void()> wake, std::string host)
-    : shared_(shared), client_(shared, std::move(host)), pipeline_(shared.feed, std::move(wake)) {}
+    : shared_(shared),
+      client_(shared, std::move(host)),
+      pipeline_(shared.feed, std::move(wake)),
+      lapses_(shared.feed.lapses()) {}
 
 Session::~Session() { charge(0, 0); }
 
-void Session::receive(std::string_view bytes) {
+void Session::receive(std::string_view bytes, bool more_waits) {
+  review_lapses();
+  more_waits_ = more_waits;
   parser_.append(bytes);
   starved_ = false;
 }
 
 void Session::advance(std::size_t unsent) {
   const auto output_room = [&] { return room() - std::min(room(), unsent); };
+  review_lapses();
   if (client_.refresh_account()) review_rights();
   pipeline_.advance(output_room());
   if (!starved_ && !pipeline_.broken()) {
@@ -60,6 +66,8 @@ void Session::advance(std::size_t unsent) {
     }
     pipeline_.advance(0);
   }
+  if (starved_ && !more_waits_) outdated_ = false;
+  if (ended_ || pipeline_.broken()) pipeline_.hurry();
   const std::size_t waiting = pipeline_.waiting_bytes();
   const std::size_t queued = transaction_ ? transaction_->work.bytes : 0;
   charge(parser_.held_bytes() + queued + waiting + pipeline_.output_bytes() + unsent, waiting);
@@ -67,6 +75,14 @@ void Session::advance(std::size_t unsent) {
 
 std::size_t Session::room() const {
   return shared_.short_of_memory() || !logged_in() ? kAssuredBytes : kPipelineBytes;
+}
+
+void Session::review_lapses() {
+  const std::uint64_t lapses = shared_.feed.lapses();
+  if (std::exchange(lapses_, lapses) == lapses) return;
+  pipeline_.review_unsent([](Work& work) { throw CodedError(temporary_refusal(work.effect, kOutOfTouch)); });
+  if (transaction_) transaction_->postponed = kOutOfTouch;
+  outdated_ = !starved_ || more_waits_;
 }
 
 void Session::review_rights() {
@@ -145,6 +161,11 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
     return pipeline_.add(std::move(work), survey_for(spec.verb, words, shared_, *client_.account()));
   add_command(work, spec, words, *client_.account());
   if (work.bytes > kAssuredBytes && shared_.short_of_memory()) return refuse(kNoMemory);
+  add(std::move(work));
+}
+
+void Session::add(Work work) {
+  if (outdated_ && work.writes()) return reply_error(temporary_refusal(work.effect, kOutOfTouch));
   pipeline_.add(std::move(work));
 }
 
@@ -180,7 +201,7 @@ void Session::control_transaction(Verb verb) {
   if (closed.aborted) return reply_error("EXECABORT Transaction discarded because of previous errors.");
   if (!closed.denied.empty()) return reply_error(closed.denied);
   if (!closed.postponed.empty()) return reply_error(temporary_refusal(closed.effect, closed.postponed));
-  pipeline_.add(std::move(closed.work));
+  add(std::move(closed.work));
 }
 
 Work Session::new_work(bool transaction) const {

@@ -14,8 +14,8 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
-  /// Only while it `wants_input`.
-  void receive(std::string_view bytes);
+  /// Only while it `wants_input`. `more_waits` says that the connection already holds more.
+  void receive(std::string_view bytes, bool more_waits = false);
   /// The publisher will send no more, but may still listen.
   void end_input() { ended_ = true; }
   /// Runs the commands that there is room for. `unsent` is how much of the output taken is still held.
@@ -40,7 +40,10 @@ class Session {
   };
 
   [[nodiscard]] std::size_t room() const;
+  /// If the server has been out of touch, every write that waited meanwhile is refused, wherever it waited.
+  void review_lapses();
   void review_rights();
+  void add(Work work);
   void run_commands(std::size_t unsent);
   void hang_up(std::string_view error);
   void run_or_refuse(Words words);
@@ -60,6 +63,9 @@ class Session {
   std::optional<Transaction> transaction_;
   bool starved_ = true;  ///< No whole command is left to run.
   bool ended_ = false;
+  bool more_waits_ = false;
+  bool outdated_ = false;  ///< The input being read has waited while the server was out of touch.
+  std::uint64_t lapses_;
   std::size_t charged_ = 0;
   std::size_t charged_waiting_ = 0;
 };

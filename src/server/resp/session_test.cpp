@@ -186,5 +186,31 @@ TEST(Publishers, WriteOnlyWhatTheyOwn) {
   EXPECT_TRUE(session.finished());
 }
 
+TEST_F(Publishing, WritesThatWaitedWhileTheServerWasOutOfTouchAreRefused) {
+  session.receive("DBSIZE\nHSET behind_a_read bid 1\nMULTI\nHSET in_a_batch bid 1\n", true);
+  session.advance();
+  ++feed.lapse_count;
+  EXPECT_THAT(say("EXEC\nHSET in_the_socket bid 1\nDBSIZE\n"),
+              testing::MatchesRegex(R"(:0 -REFUSED .* \+OK \+QUEUED -REFUSED .* -REFUSED .* :0 )"));
+  EXPECT_EQ(say("HSET later bid 1\n"), ":1 ");
+  ++feed.lapse_count;
+  EXPECT_EQ(say("HSET after_idling bid 1\n"), ":1 ");
+}
+
+TEST_F(Publishing, AConnectionThatEndsHurriesItsWrites) {
+  session.receive("HSET a bid 1\n");
+  session.advance();
+  EXPECT_FALSE(feed.hurried);
+  session.end_input();
+  session.advance();
+  EXPECT_TRUE(std::exchange(feed.hurried, false));
+  {
+    Session reset(shared, [] {});
+    reset.receive("HSET a bid 1\n");
+    reset.advance();
+  }
+  EXPECT_TRUE(feed.hurried);
+}
+
 }  // namespace
 }  // namespace kestrel::resp

@@ -13,6 +13,7 @@ class ManualFeed : public FeedService {
  public:
   [[nodiscard]] std::shared_ptr<const Schema> schema() const override { return starting ? nullptr : schema_; }
   [[nodiscard]] std::uint64_t air_bits_per_second() const override { return 1'000'000; }
+  [[nodiscard]] std::uint64_t lapses() const override { return lapse_count; }
   std::unique_ptr<PublishStream> open_stream() override { return std::make_unique<Stream>(*this); }
   void read(std::function<void(const store::Store*)> reader) override {
     readers.push_back(std::move(reader));
@@ -47,6 +48,8 @@ class ManualFeed : public FeedService {
   std::deque<Receipt::Status> outcomes;
   std::vector<std::string> heard;
   std::size_t reads_in_batches = 0;
+  std::uint64_t lapse_count = 0;
+  bool hurried = false;
   bool starting = false;
   bool vouches = true;
   loads::LoadState load_state;
@@ -59,6 +62,7 @@ class ManualFeed : public FeedService {
       feed_.reads_in_batches += std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
       feed_.waiting.emplace_back(std::move(batch), std::move(done));
     }
+    void hurry() override { feed_.hurried = true; }
 
    private:
     ManualFeed& feed_;

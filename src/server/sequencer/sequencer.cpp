@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/record/assert.h"
+#include "server/sequencer/batch_gate.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::sequencer {
@@ -33,13 +34,31 @@ std::vector<Waiting> split_off(std::vector<Waiting>& batches, double fraction) {
   return rest;
 }
 
+/// Takes out the batches that the gate refuses.
+std::vector<Decision> pass_through(BatchGate gate, std::vector<Waiting>& batches) {
+  std::vector<Decision> refused;
+  for (Waiting& batch : batches) {
+    if (std::optional<resp::Receipt> receipt = gate.check(batch.submission)) {
+      refused.push_back(decide(batch, std::move(*receipt)));
+      batch.submission.batch.reset();
+    }
+  }
+  std::erase_if(batches, [](const Waiting& batch) { return !batch.submission.batch; });
+  return refused;
+}
+
 }  // namespace
 
 Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retries, const Admission& admission,
                              Instant now) {
   short_of_room_ = false;
   Proposal proposal;
-  if (admission.closed.empty()) proposal = fit(choose(admission.room), store, retries, admission);
+  if (admission.closed.empty()) {
+    std::vector<Waiting> batches = choose(admission.room);
+    std::vector<Decision> refused = pass_through(BatchGate(), batches);
+    proposal = fit(std::move(batches), store, retries, admission);
+    std::ranges::move(refused, std::back_inserter(proposal.decisions));
+  }
   refuse_overdue(proposal, retries, admission, now);
   return proposal;
 }

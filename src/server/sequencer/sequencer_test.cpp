@@ -98,6 +98,21 @@ TEST_F(SequencerTest, ARequestSentTwiceCountsOnce) {
   EXPECT_EQ(sequencer.waiting_weight(), 0);
 }
 
+TEST_F(SequencerTest, ARequestThatWasHeldUpOnItsWayIsRefused) {
+  const auto arrive = [&](std::int64_t bid, Version missed) {
+    const auto batch = std::make_shared<Batch>(Batch{.commands = {set_bid("A", bid)}});
+    ForwardRequest request =
+        decode_forward_request(encode_forward_request({1, {{1, ++last_ticket, 1, batch}}, 1000}));
+    mark_if_late(request, 1000 + missed, 25ms);
+    sequencer.add(request, now);
+    commit();
+    return receipts.at(last_ticket).status;
+  };
+  EXPECT_EQ(arrive(2, 40), Status::kAcknowledged);
+  EXPECT_EQ(arrive(1, 41), Status::kTryAgain);
+  EXPECT_EQ(bid(), Value(2));
+}
+
 TEST_F(SequencerTest, ABadBatchDoesNotHarmItsNeighbours) {
   const Ticket bad = submit({.commands = {set_bid("A", 1), set_bid(std::string(500, 'x'), 1)}});
   const Ticket good = submit({.commands = {set_bid("B", 1)}});

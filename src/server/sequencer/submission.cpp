@@ -2,6 +2,7 @@
 
 #include "base/record/limits.h"
 #include "server/loads/load_state.h"
+#include "server/sequencer/timing.h"
 
 namespace kestrel::sequencer {
 namespace {
@@ -28,6 +29,10 @@ void write_batch(Writer& out, const Batch& batch) {
   }
   loads::write_load_steps(out, batch.load_steps);
   loads::write_ledger_changes(out, batch.ledger_changes);
+  out.varint(batch.follows_zero ? 1 : 0);
+  out.varint(batch.credential);
+  out.varint(batch.rights);
+  out.text(batch.utc_offset);
 }
 
 Command read_command(Reader& in) {
@@ -55,6 +60,10 @@ Batch read_batch(Reader& in) {
   for (auto left = in.bounded(in.remaining()); left > 0; --left) batch.commands.push_back(read_command(in));
   batch.load_steps = loads::read_load_steps(in);
   batch.ledger_changes = loads::read_ledger_changes(in);
+  batch.follows_zero = in.bounded(1) == 1;
+  batch.credential = in.varint();
+  batch.rights = in.varint();
+  batch.utc_offset = in.text();
   return batch;
 }
 
@@ -77,10 +86,19 @@ std::size_t weight_of(const Batch& batch) {
   return weight;
 }
 
+void mark_if_late(ForwardRequest& request, Version head, Duration interval) {
+  Duration allowed = kMostLag;
+  for (const Submission& submission : request.submissions)
+    allowed += kForwardingForByte * static_cast<std::int64_t>(submission.weight);
+  const auto missed = static_cast<std::int64_t>(head - std::min(head, request.seen));
+  for (Submission& submission : request.submissions) submission.late = interval * missed > allowed;
+}
+
 Bytes encode_forward_request(const ForwardRequest& request) {
   Bytes bytes;
   Writer out(bytes);
   out.varint(request.epoch);
+  out.varint(request.seen);
   for (const Submission& submission : request.submissions) {
     out.fixed(submission.origin);
     out.varint(submission.ticket);
@@ -94,6 +112,7 @@ ForwardRequest decode_forward_request(ByteView bytes) {
   Reader in(bytes);
   ForwardRequest request;
   request.epoch = in.bounded<Epoch>();
+  request.seen = in.varint();
   while (!in.done()) {
     Submission& submission = request.submissions.emplace_back();
     submission.origin = in.fixed<OriginId>();

@@ -18,13 +18,19 @@ struct Submission {
   std::uint64_t stream = 0;  ///< The connection, among those of its origin.
   std::shared_ptr<const Batch> batch;
   std::size_t weight = 0;  ///< From weight_of.
+  bool late = false;       ///< Not sent. The broadcaster sets it, and then refuses the batch.
 };
 
 /// Submissions of one origin, in ticket order. They may commit in `epoch` and in no other.
 struct ForwardRequest {
   Epoch epoch = 0;
   std::vector<Submission> submissions;
+  Version seen = 0;  ///< The last that its origin had applied when it made the request.
 };
+
+/// Marks its submissions if it was held up on its way, or made by a server that was far behind. `head` is the
+/// broadcaster's version as it arrives, and `interval` the time between versions.
+void mark_if_late(ForwardRequest& request, Version head, Duration interval);
 
 /// Roughly a batch's size in bytes before any coding. Never zero.
 std::size_t weight_of(const Batch& batch);

@@ -7,6 +7,13 @@ namespace kestrel::sequencer {
 
 /// How long a batch is held for want of a broadcaster, before it is refused.
 inline constexpr Duration kHoldLimit = std::chrono::seconds(4);
+/// The same once its connection has ended, since its publisher may be sending it again elsewhere.
+inline constexpr Duration kEndedHoldLimit = kTakeoverTimeout;
+/// A server that has missed the versions of this long was out of touch. Its publishers may have given up and
+/// written through another, so the writes that waited meanwhile are refused.
+inline constexpr Duration kMostLag = std::chrono::seconds(1);
+/// The time allowed for each byte on its way to the broadcaster, which is 5 MB a second.
+inline constexpr Duration kForwardingForByte = std::chrono::nanoseconds(200);
 /// How long a batch waits for room on the air.
 inline constexpr Duration kRoomWaitLimit = std::chrono::seconds(1);
 /// How long it waits at the broadcaster for any other reason.

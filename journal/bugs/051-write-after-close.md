@@ -1,0 +1,33 @@
+# A closed connection's writes committed over later ones
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** A standby was cut off for 10 s, and closed a publisher's connection after 9. The publisher sent its
+unanswered writes to another server, and then a newer price. When the cut healed, the standby forwarded the last 4 s of
+the closed connection's writes, and the price went back for good.
+
+**Cause.** Nothing withdrew a batch once its publisher could have given up on it. That was so wherever it waited: in the
+socket, behind a read, in the forwarder, or on its way to the broadcaster.
+
+**Fix.** One rule, that a write goes on promptly or is refused, is kept in each of those places.
+
+| Where the write waits | What ends it |
+|---|---|
+| In the forwarder, behind a write whose outcome is unknown | It is refused at once, and is not offered to a later epoch. |
+| In the forwarder, after its connection has ended | It is held for 300 ms, not 4 s. A client that only closes its sending half still gets its replies. |
+| Anywhere in a server that then replays over 1 s of versions | It is refused, as is the input that had piled up in the socket. |
+| On its way to the broadcaster | A request names the last version that its origin had applied. The broadcaster refuses one that is over 1 s of versions old, plus 1 s for each 5 MB. |
+
+**Options that were dropped.** A deadline by the clock would refuse writes at every slow takeover, and would rest on
+clocks. Versions are the better measure, since another write can be acknowledged only in a version. Stamping each batch
+when it is parsed fails too: a long pipeline waits for thousands of versions with no fault.
+
+**What is left.** A server cannot tell that a client has given up if the close does not reach it, or if the bytes were
+delayed between the two. And a request that has left a server which is then killed can arrive up to 1 s late. Only
+numbered batches are safe there, as the manual says.
+
+**Cost.** A server that lags by over 1 s refuses writes that it used to delay. The peers' protocol is version 4.
+
+**Tests.** In `inflight_batches_test.cpp`: `NothingMoreOfAStreamIsOfferedAfterAnUnknownOutcome` and the four after it. In
+`session_test.cpp`: `WritesThatWaitedWhileTheServerWasOutOfTouchAreRefused` and `AConnectionThatEndsHurriesItsWrites`.
+`SequencerTest.ARequestThatWasHeldUpOnItsWayIsRefused`.

@@ -1,0 +1,35 @@
+// Tells that a server has been out of touch, from the speed at which it then applies what it missed.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "server/sequencer/timing.h"
+
+namespace kestrel::ingest {
+
+/// A pause of the whole feed does not count, since no write can be acknowledged in it. Nor does a step of the
+/// feed's clock, or one version that is slow to commit or apply.
+class ReplayMeter {
+ public:
+  /// Call for every entry. It is true once for each kMostLag of versions that are replayed.
+  bool replays(FeedTime stamp, Instant now) {
+    const Duration step = std::clamp(stamp - std::exchange(stamp_, stamp), Duration::zero(), kLongestStep);
+    const Duration took = std::min(now - std::exchange(applied_, now), sequencer::kMostLag);
+    gained_ = std::max(gained_ + step - kLeastSpeed * took, Duration::zero());
+    if (gained_ < sequencer::kMostLag) return false;
+    gained_ = {};
+    return true;
+  }
+
+ private:
+  static constexpr Duration kLongestStep =
+      std::chrono::milliseconds(100);    ///< Between versions on a slow link.
+  static constexpr int kLeastSpeed = 2;  ///< Of a replay, as a multiple of real time.
+
+  FeedTime stamp_;
+  Instant applied_;
+  Duration gained_{};
+};
+
+}  // namespace kestrel::ingest
