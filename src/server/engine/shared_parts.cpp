@@ -80,7 +80,7 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .newest_heard = air.newest,
           .recent_holes = air.recent_holes,
           .monitor_lag = gauges.now - awaited_report.listened_until(),
-          .checkpoint = held && held->lineage == air.lineage ? std::optional(held->version) : std::nullopt,
+          .checkpoint = held && held->lineage <= air.lineage ? std::optional(held->version) : std::nullopt,
           .key_serial = transmitter.offered_key_serial(),
           .highest_air = highest_air.get(),
           .wall = gauges.wall,
