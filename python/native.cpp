@@ -1,18 +1,18 @@
 // The module kestrel._native. kestrel/terminal.py gives it its defaults and its documentation.
-#include "gil.h"
+#include <mutex>
+
 #include "to_python.h"
 
 namespace kestrel::python {
 namespace {
 
-/// Made and destroyed with the GIL held, and never copied, since it holds a Python function.
 Wait make_wait(double timeout, const std::stop_source* cancel, py::object on_progress) {
   Wait wait(std::chrono::duration<double>(timeout),
             cancel == nullptr ? std::stop_token() : cancel->get_token());
-  wait.on_progress = [tell = std::move(on_progress)](const Progress& progress) {
+  wait.on_progress = [tell = hold(std::move(on_progress))](const Progress& progress) {
     with_gil([&] {
-      if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-      if (!tell.is_none()) tell(to_python(progress));
+      run_signal_handlers();
+      if (tell.get() != Py_None) hold(call(tell.get(), to_python(progress)));
     });
   };
   return wait;
@@ -31,40 +31,70 @@ struct TransactionHandle {
       throw;
     } catch (...) {  // A miss.
       PyErr_SetNone(class_named("Miss").ptr());
-      throw py::error_already_set();
+      throw PythonError();
     }
     return to_python(*answer);
   }
 };
 
-py::tuple transact(Terminal& terminal, const py::function& function, const Wait& wait) {
-  py::object result;
+/// Ctrl-C may come once a piece has been taken and before the caller has it. So the caller asks for each by
+/// its number, and the last can be asked for again.
+class NumberedScan {
+ public:
+  explicit NumberedScan(Scan scan) : scan_(std::move(scan)) {}
+
+  py::object piece(std::size_t number, const Wait& wait) {
+    return to_python(*without_gil([&] {
+      const std::lock_guard lock(mutex_);
+      for (; taken_ <= number; ++taken_) last_ = std::make_shared<std::optional<Answer>>(scan_.next(wait));
+      return last_;
+    }));
+  }
+
+ private:
+  std::mutex mutex_;
+  Scan scan_;
+  std::size_t taken_ = 0;
+  std::shared_ptr<const std::optional<Answer>> last_;
+};
+
+template <class Reader>
+std::unique_ptr<NumberedScan> scan_all(Reader& reader, const Request& request) {
+  return std::make_unique<NumberedScan>(reader.scan_all(request));
+}
+
+py::object transact(Terminal& terminal, const py::function& function, const Wait& wait) {
+  Held result;
   const auto run = [&](Transaction& transaction) {
     with_gil([&] {
       const py::object handle = py::cast(TransactionHandle{&transaction});
       const std::shared_ptr<void> expiry(&handle.cast<TransactionHandle&>(),
                                          [](TransactionHandle* used) { used->transaction = nullptr; });
-      result = function(handle);
+      result = hold(call(function, handle));
     });
   };
   const Stamp stamp = without_gil([&] { return terminal.transact(run, wait); });
-  return py::make_tuple(result, to_python(stamp));
+  return made_by(PyTuple_Pack, Py_ssize_t{2}, result.get(), to_python(stamp).ptr());
 }
 
-py::object with_snapshot(Terminal& terminal, const py::function& function, const Wait& wait) {
-  py::object result;
+py::object with_snapshot(Terminal& terminal, const py::function& function, const Wait& wait,
+                         double retry_for) {
+  const Wait retries{std::chrono::duration<double>(retry_for)};
+  Held result;
   const auto run = [&](const Snapshot& snapshot) {
     with_gil([&] {
       try {
-        result = function(Snapshot(snapshot));
-      } catch (py::error_already_set& error) {
-        if (error.matches(class_named("Aborted"))) throw to_aborted(error.value());
+        result = hold(call(function, Snapshot(snapshot)));
+      } catch (const PythonError& error) {
+        const bool aborted =
+            PyErr_GivenExceptionMatches(error.value().ptr(), class_named("Aborted").ptr()) != 0;
+        if (aborted && Wait::Clock::now() < retries.deadline) throw to_aborted(error.value());
         throw;
       }
     });
   };
   without_gil([&] { terminal.with_snapshot(run, wait); });
-  return result;
+  return py::reinterpret_borrow<py::object>(result.get());
 }
 
 std::unique_ptr<Terminal> open_terminal(const std::string& file,
@@ -101,17 +131,18 @@ void define(py::module_& module) {
       .def(py::init<Names, std::optional<Names>, std::optional<std::string>, std::size_t, std::string,
                     std::string, std::string>());
   py::class_<TransactionHandle>(module, "Transaction").def("read", &TransactionHandle::read);
-  py::class_<Scan>(module, "Scan").def("next", blocking<Scan, Wait>(&Scan::next));
+  py::class_<NumberedScan>(module, "Scan").def("piece", &NumberedScan::piece);
   py::class_<Snapshot>(module, "Snapshot")
       .def("read", blocking<Snapshot, Request, Wait>(&Snapshot::read))
-      .def("scan_all", &Snapshot::scan_all);
+      .def("scan_all", &scan_all<Snapshot>);
   py::class_<Watch>(module, "Watch")
       .def("read", blocking<Watch, Wait>(&Watch::read))
-      .def("next", blocking<Watch, Wait>(&Watch::next));
+      .def("next", blocking<Watch, Wait>(&Watch::next))
+      .def("start_over", &Watch::start_over);
   py::class_<Terminal>(module, "Terminal")
       .def(py::init(&open_terminal))
       .def("read", blocking<Terminal, Request, Wait>(&Terminal::read))
-      .def("scan_all", &Terminal::scan_all)
+      .def("scan_all", &scan_all<Terminal>)
       .def("transact", &transact)
       .def("watch",
            [](Terminal& terminal, const Request& request, bool changes) {

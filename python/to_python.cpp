@@ -13,6 +13,18 @@ py::object lenient_text(std::string_view text) {
       PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "backslashreplace"));
 }
 
+py::object imported(const char* module, const char* name) {
+  return made_by(PyImport_ImportModule, module).attr(name);
+}
+
+py::list new_list() { return made_by(PyList_New, 0); }
+
+py::list to_python(const std::vector<std::string>& texts) {
+  py::list list = new_list();
+  for (const std::string& text : texts) list.append(lenient_text(text));
+  return list;
+}
+
 /// Shares recent numbers. Prices repeat, and a Decimal takes longer to make than all else in a record.
 class Decimals {
  public:
@@ -22,14 +34,14 @@ class Decimals {
     const std::uint64_t hash = static_cast<std::uint64_t>(number.digits) * 0x9E37'79B9'7F4A'7C15U >> 40U;
     auto& [known, made] = recent_[hash & (recent_.size() - 1)];
     if (!made || known != number) {
-      made = class_(to_text(number));
+      made = call(class_, to_text(number));
       known = number;
     }
     return made;
   }
 
  private:
-  py::object class_ = py::module_::import("decimal").attr("Decimal");
+  py::object class_ = imported("decimal", "Decimal");
   std::vector<std::pair<Decimal, py::object>> recent_;
 };
 
@@ -45,24 +57,28 @@ py::object to_python(const Cell& cell, Decimals& decimals) {
 
 py::list to_python(const std::vector<FieldInfo>& fields) {
   const py::object field_class = class_named("Field");
-  py::list list;
+  py::list list = new_list();
   for (const FieldInfo& field : fields)
-    list.append(field_class(field.name, name_of(field.type), field.scale, field.group));
+    list.append(call(field_class, field.name, name_of(field.type), field.scale, field.group));
   return list;
 }
 
 void raise(const char* name, const auto&... arguments) {
-  const py::object type = class_named(name);
-  PyErr_SetObject(type.ptr(), type(arguments...).ptr());
+  try {
+    const py::object type = class_named(name);
+    PyErr_SetObject(type.ptr(), call(type, arguments...).ptr());
+  } catch (const PythonError& interruption) {
+    interruption.raise_again();
+  }
 }
 
 }  // namespace
 
-py::object class_named(const char* name) { return py::module_::import("kestrel.values").attr(name); }
+py::object class_named(const char* name) { return imported("kestrel.values", name); }
 
 py::object to_python(const Stamp& stamp) {
-  return class_named("Stamp")(stamp.lineage, stamp.version, stamp.time.time_since_epoch().count(),
-                              seconds(stamp.age), stamp.silent_publishers, stamp.unfinished_load);
+  return call(class_named("Stamp"), stamp.lineage, stamp.version, stamp.time.time_since_epoch().count(),
+              seconds(stamp.age), to_python(stamp.silent_publishers), stamp.unfinished_load);
 }
 
 py::object to_python(const Answer& answer) {
@@ -70,16 +86,16 @@ py::object to_python(const Answer& answer) {
   std::vector<py::object> names;
   names.reserve(answer.fields.size());
   for (const FieldInfo& field : answer.fields) names.push_back(lenient_text(field.name));
-  const py::dict records;
+  const py::object records = made_by(PyDict_New);
   for (const Record& record : answer.records) {
-    const py::object values = record.present ? py::object(py::dict()) : py::object(py::none());
+    const py::object values = record.present ? made_by(PyDict_New) : py::object(py::none());
     for (std::size_t column = 0; column < record.cells.size(); ++column) {
       values[names[column]] = to_python(record.cells[column], decimals);
     }
     records[lenient_text(record.key)] = values;
   }
-  return class_named("Answer")(to_python(answer.stamp), records, to_python(answer.fields), answer.more,
-                               name_of(answer.route));
+  return call(class_named("Answer"), to_python(answer.stamp), records, to_python(answer.fields), answer.more,
+              name_of(answer.route));
 }
 
 py::object to_python(const std::optional<Answer>& piece) { return piece ? to_python(*piece) : py::none(); }
@@ -87,39 +103,37 @@ py::object to_python(const std::optional<Answer>& piece) { return piece ? to_pyt
 py::object to_python(const Progress& progress) {
   const auto expected =
       progress.expected_wait.count() > 0 ? std::optional(seconds(progress.expected_wait)) : std::nullopt;
-  return class_named("Progress")(name_of(progress.readiness), name_of(progress.cause),
-                                 lenient_text(progress.reason), progress.records_held,
-                                 progress.records_wanted, expected);
+  return call(class_named("Progress"), name_of(progress.readiness), name_of(progress.cause),
+              lenient_text(progress.reason), progress.records_held, progress.records_wanted, expected);
 }
 
 py::object to_python(const std::optional<WatchUpdate>& update) {
   if (!update) return py::none();
-  return class_named("Update")(to_python(update->progress),
-                               update->answer ? to_python(*update->answer) : py::none(),
-                               update->changes_only);
+  return call(class_named("Update"), to_python(update->progress),
+              update->answer ? to_python(*update->answer) : py::none(), update->changes_only);
 }
 
 py::list to_python(const FeedInfo& feed) { return to_python(feed.fields); }
 
 py::object to_python(const TerminalStatus& status) {
-  const py::dict readings;
+  const py::object readings = made_by(PyDict_New);
   for (const Reading& reading : status.readings) readings[lenient_text(reading.name)] = reading.value;
-  py::list warnings;
-  for (const std::string& warning : status.warnings) warnings.append(lenient_text(warning));
-  return class_named("Status")(to_python(status.progress), to_python(status.stamp), seconds(status.cycle),
-                               seconds(status.clock_skew), readings, warnings);
+  return call(class_named("Status"), to_python(status.progress), to_python(status.stamp),
+              seconds(status.cycle), seconds(status.clock_skew), readings, to_python(status.warnings));
 }
 
-Aborted to_aborted(const py::object& error) {
+Aborted to_aborted(py::handle error) {
   auto cause = AbortCause::kNewLineage;
   while (cause != AbortCause::kOther && !py::str(name_of(cause)).equal(error.attr("cause")))
     cause = static_cast<AbortCause>(static_cast<int>(cause) - 1);
-  return Aborted(py::str(error), cause);
+  return Aborted(made_by(PyObject_Str, error.ptr()).cast<std::string>(), cause);
 }
 
 void translate_error(std::exception_ptr error) {
   try {
     std::rethrow_exception(std::move(error));
+  } catch (const PythonError& failure) {
+    failure.raise_again();
   } catch (const Unavailable& failure) {
     raise(failure.progress().readiness == Readiness::kStale ? "Stale" : "Waiting",
           to_python(failure.progress()));

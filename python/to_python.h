@@ -4,11 +4,10 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include "gil.h"
 #include "kestrel/terminal.h"
 
 namespace kestrel::python {
-
-namespace py = pybind11;
 
 py::object to_python(const Stamp& stamp);
 py::object to_python(const Answer& answer);
@@ -22,6 +21,6 @@ py::object class_named(const char* name);
 void translate_error(std::exception_ptr error);
 
 /// From a kestrel.Aborted.
-Aborted to_aborted(const py::object& error);
+Aborted to_aborted(py::handle error);
 
 }  // namespace kestrel::python

@@ -98,6 +98,8 @@ class Watch {
   /// Waits for news since the last next(): a later version, progress, going stale or recovering.
   /// Gives nothing at the deadline.
   [[nodiscard]] std::optional<WatchUpdate> next(const Wait& wait) const;
+  /// For a caller who has lost an update. The next one is then whole, as the first was.
+  void start_over() const;
 
  private:
   std::shared_ptr<Inner> inner_;
@@ -159,7 +161,7 @@ class Terminal {
   /// it pins the newest version or, if the terminal is not live, that of the snapshot's first answer.
   [[nodiscard]] Snapshot pin(std::optional<Timestamp> time = {});
   /// The call for reads that depend on each other. Runs a function on a snapshot at the version of its first
-  /// answer, and runs it again if that aborts.
+  /// answer, and runs it again if that aborts. Until it returns, `wait` also ends the snapshot's reads.
   void with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait);
 
   [[nodiscard]] FeedInfo feed(const Wait& wait);

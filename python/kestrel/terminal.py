@@ -10,7 +10,7 @@ from datetime import datetime, timedelta, timezone
 from typing import Optional, TypeVar, Union
 
 from kestrel import _native
-from kestrel._native import Canceller
+from kestrel._native import Canceller, Wait
 from kestrel.values import Answer, Cancelled, Field, Progress, Stamp, Status, Update
 
 Result = TypeVar("Result")
@@ -65,22 +65,46 @@ class Transaction:
         return self._native.read(_request([], fields, prefix, limit, after, start, end))
 
 
+class _Pieces(Iterator[Answer]):
+    """A piece is counted as it is returned, so one that an interruption kept from the caller comes again."""
+
+    def __init__(self, scan: _native.Scan, wait: Callable[[], Wait]) -> None:
+        self._scan = scan
+        self._wait = wait
+        self._given = 0
+
+    def __next__(self) -> Answer:
+        while True:
+            number = self._given
+            piece = self._scan.piece(number, self._wait())
+            if number != self._given:  # Another thread has had it.
+                continue
+            if piece is None:
+                raise StopIteration
+            self._given += 1
+            return piece
+
+
 class _Reader:
     """The reads of a terminal, at its newest version, and of a snapshot, at its own."""
 
     _native: Union[_native.Terminal, _native.Snapshot]
+    _default_timeout = DEFAULT_TIMEOUT
+
+    def _wait(self, timeout: Optional[float], cancel: Optional[Canceller], on_progress: OnProgress) -> Wait:
+        return Wait(self._default_timeout if timeout is None else timeout, cancel, on_progress)
 
     def read(
         self,
         keys: Names,
         fields: Optional[Names] = None,
         *,
-        timeout: float = DEFAULT_TIMEOUT,
+        timeout: Optional[float] = None,
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> Answer:
         """Without `fields` it reads whole records."""
-        return self._native.read(_request(keys, fields), _native.Wait(timeout, cancel, on_progress))
+        return self._native.read(_request(keys, fields), self._wait(timeout, cancel, on_progress))
 
     def scan(
         self,
@@ -91,7 +115,7 @@ class _Reader:
         after: str = "",
         start: str = "",
         end: str = "",
-        timeout: float = DEFAULT_TIMEOUT,
+        timeout: Optional[float] = None,
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> Answer:
@@ -100,7 +124,7 @@ class _Reader:
         If the answer's `more` is true, ask again with `after` set to its last key.
         """
         request = _request([], fields, prefix, limit, after, start, end)
-        return self._native.read(request, _native.Wait(timeout, cancel, on_progress))
+        return self._native.read(request, self._wait(timeout, cancel, on_progress))
 
     def scan_all(
         self,
@@ -109,7 +133,7 @@ class _Reader:
         *,
         start: str = "",
         end: str = "",
-        timeout: float = DEFAULT_TIMEOUT,
+        timeout: Optional[float] = None,
         cancel: Optional[Canceller] = None,
         on_progress: OnProgress = None,
     ) -> Iterator[Answer]:
@@ -118,7 +142,7 @@ class _Reader:
         A terminal pins a snapshot for this, so it too may raise Aborted.
         """
         scan = self._native.scan_all(_request([], fields, prefix, start=start, end=end))
-        return iter(lambda: scan.next(_native.Wait(timeout, cancel, on_progress)), None)
+        return _Pieces(scan, lambda: self._wait(timeout, cancel, on_progress))
 
 
 class Snapshot(_Reader):
@@ -127,8 +151,9 @@ class Snapshot(_Reader):
     A read raises Aborted once the version is too old, or if old versions that it needs will not air.
     """
 
-    def __init__(self, native: _native.Snapshot) -> None:
+    def __init__(self, native: _native.Snapshot, default_timeout: float = DEFAULT_TIMEOUT) -> None:
         self._native = native
+        self._default_timeout = default_timeout
 
 
 class Watch:
@@ -145,18 +170,32 @@ class Watch:
         on_progress: OnProgress = None,
     ) -> Answer:
         """The answer at the newest version, whether or not it has been given before."""
-        return self._open().read(_native.Wait(timeout, cancel, on_progress))
+
+        def tell(progress: Progress) -> None:
+            self._open()  # So that close() ends the wait.
+            if on_progress is not None:
+                on_progress(progress)
+
+        return self._open().read(Wait(timeout, cancel, tell))
 
     def next(
         self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None
     ) -> Optional[Update]:
-        """Waits for a later version, progress, going stale or recovering. Gives None at the timeout."""
+        """Waits for a later version, progress, going stale or recovering. Gives None at the timeout.
+
+        After a call that raised, as on Ctrl-C, the next update is whole.
+        """
         deadline = time.monotonic() + timeout
         while True:  # In short steps, so that Ctrl-C and close() are noticed.
             left = deadline - time.monotonic()
-            update = self._open().next(_native.Wait(min(left, _GLANCE), cancel, None))
-            if update is not None or not left > _GLANCE:
-                return update
+            native = self._open()
+            try:
+                update = native.next(Wait(min(left, _GLANCE), cancel, None))
+                if update is not None or not left > _GLANCE:
+                    return update
+            except BaseException:  # A signal's handler runs once an update has been taken.
+                native.start_over()
+                raise
 
     def close(self) -> None:
         self._native = None
@@ -217,7 +256,7 @@ class Terminal(_Reader):
         No answer before it has a later version. If the function cannot keep up with that, it raises Waiting
         early, with the cause "contended". with_snapshot has no such limit.
         """
-        wait = _native.Wait(timeout, cancel, on_progress)
+        wait = Wait(timeout, cancel, on_progress)
         return self._native.transact(lambda native: function(Transaction(native)), wait)
 
     def watch(
@@ -250,19 +289,22 @@ class Terminal(_Reader):
         self,
         function: Callable[[Snapshot], Result],
         *,
-        timeout: float = DEFAULT_TIMEOUT,
+        timeout: Optional[float] = None,
         cancel: Optional[Canceller] = None,
     ) -> Result:
         """The call for reads that depend on each other.
 
         Runs a function on a snapshot at the version of its first answer, and runs it again if that aborts.
+        `timeout` and `cancel` end the function's reads too. Without a timeout each read has its own, and
+        no try starts after 60 s.
         """
-        wait = _native.Wait(timeout, cancel, None)
-        return self._native.with_snapshot(lambda native: function(Snapshot(native)), wait)
+        each = DEFAULT_TIMEOUT if timeout is None else timeout
+        wait = Wait(math.inf if timeout is None else timeout, cancel, None)
+        return self._native.with_snapshot(lambda native: function(Snapshot(native, each)), wait, each)
 
     def fields(self, *, timeout: float = DEFAULT_TIMEOUT, cancel: Optional[Canceller] = None) -> list[Field]:
         """The feed's fields, the key first."""
-        return self._native.fields(_native.Wait(timeout, cancel, None))
+        return self._native.fields(Wait(timeout, cancel, None))
 
     def status(self) -> Status:
         return self._native.status()

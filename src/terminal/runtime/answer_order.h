@@ -44,6 +44,8 @@ class AnswerOrder {
     return true;
   }
 
+  /// Whether the answers that the last reservation held back have had time to leave.
+  [[nodiscard]] bool may_reserve() const { return Wait::Clock::now() >= reserved_until_ + kTurnOfOthers; }
   /// Asks other threads to hold their answers back, so that a function that was overtaken can finish.
   void reserve(Wait::Clock::duration span) {
     holder_ = std::this_thread::get_id();
@@ -53,7 +55,7 @@ class AnswerOrder {
   bool release() {
     if (holder_ != std::this_thread::get_id()) return false;
     holder_ = {};
-    reserved_until_ = {};
+    reserved_until_ = Wait::Clock::now();
     return true;
   }
   [[nodiscard]] bool reserved_by_another() const {
@@ -61,6 +63,8 @@ class AnswerOrder {
   }
 
  private:
+  static constexpr auto kTurnOfOthers = std::chrono::milliseconds(20);
+
   std::timed_mutex watches_;
   std::mutex mutex_;
   Position latest_;

@@ -41,5 +41,17 @@ TEST(AnswerOrder, AWatchGivesUpItsPlaceInTheQueueAtItsDeadline) {
   EXPECT_TRUE(gets_a_turn());
 }
 
+TEST(AnswerOrder, OthersHaveATurnBetweenTwoReservations) {
+  using namespace std::chrono_literals;
+  AnswerOrder order;
+  ASSERT_TRUE(order.may_reserve());
+  order.reserve(1h);
+  EXPECT_FALSE(order.may_reserve());
+  const auto released = Wait::Clock::now();
+  order.release();
+  while (!order.may_reserve()) ASSERT_LT(Wait::Clock::now(), released + 1min);
+  EXPECT_GE(Wait::Clock::now(), released + 20ms);
+}
+
 }  // namespace
 }  // namespace kestrel::runtime

@@ -16,12 +16,20 @@ constexpr Duration kLongestReservation = std::chrono::seconds(1);
 constexpr Duration kShortestLook = std::chrono::milliseconds(250);
 /// A step that changes this often without once being in hand changes several times in each wait for the air.
 constexpr std::size_t kMostChanges = 8;
+/// Runs that outlast the longest reservation finish only if nobody else happens to read meanwhile.
+constexpr std::size_t kMostSlowRuns = 8;
 
 /// Unwinds the function. Not a std::exception, so that its own handlers let it by.
 struct Miss {};
 
 Progress moved_on() {
   return {Readiness::kWaiting, Cause::kCollecting, "the function's reads are not all in hand at one version"};
+}
+
+Unavailable cannot_keep_up(const std::string& why) {
+  return Unavailable({Readiness::kWaiting, Cause::kContended,
+                      why + ", and later answers have left this terminal, so it may not finish at an older "
+                            "version: use with_snapshot, which will"});
 }
 
 }  // namespace
@@ -33,20 +41,18 @@ FunctionTransaction::~FunctionTransaction() {
 
 Stamp FunctionTransaction::run(const std::function<void(Transaction&)>& function, const Wait& wait) {
   Waiter waiter(state_.notifier, wait);
-  Duration reservation{};
   for (;;) {
     const Instant started = os::local_now();
     Attempt<Stamp> outcome = run_once(function) ? commit() : moved_on();
     if (auto* stamp = std::get_if<Stamp>(&outcome)) return std::move(*stamp);
     const Duration taken = os::local_now() - started;
-    if (std::optional<Stamp> stamp = waiting_step_ > 0 ? stop_chasing(function, wait) : std::nullopt)
-      return *stamp;
     const Progress& setback = std::get<Progress>(outcome);
-    if (setback.cause == Cause::kContended)
-      reservation = std::clamp(2 * taken, kShortestReservation, kLongestReservation);
+    release();
+    if (setback.cause == Cause::kContended) overtaken_after(taken);
+    if (std::optional<Stamp> stamp = stop_chasing(function, wait, waiter)) return *stamp;
     const Instant look = os::local_now() + std::max(kShortestLook, 4 * taken);
     waiter.until([&] {
-      Attempt<std::monostate> all = refill(steps_.size(), reservation);
+      Attempt<std::monostate> all = refill(steps_.size(), reservation_);
       return all.index() == 0 || waiting_step_ == 0 || os::local_now() < look ? all
                                                                               : refill(waiting_step_, {});
     });
@@ -54,27 +60,49 @@ Stamp FunctionTransaction::run(const std::function<void(Transaction&)>& function
   }
 }
 
+Attempt<std::monostate> FunctionTransaction::reserve() {
+  const auto lock = state_.order.lock();
+  if (!state_.order.may_reserve()) return contended();
+  state_.order.reserve(reservation_);
+  return std::monostate{};
+}
+
+void FunctionTransaction::release() {
+  const auto lock = state_.order.lock();
+  if (state_.order.release()) state_.notifier.post();
+}
+
+void FunctionTransaction::overtaken_after(Duration taken) {
+  if (taken >= kLongestReservation && ++slow_runs_ >= kMostSlowRuns)
+    throw cannot_keep_up("the function runs for longer than other answers may be held back");
+  reservation_ = std::clamp(2 * taken, kShortestReservation, kLongestReservation);
+}
+
 std::optional<Stamp> FunctionTransaction::stop_chasing(const std::function<void(Transaction&)>& function,
-                                                       const Wait& wait) {
-  Step& step = steps_[waiting_step_];
+                                                       const Wait& wait, Waiter& waiter) {
+  const bool in_hand = later_step_ > 0;
+  if (!in_hand && waiting_step_ == 0) return std::nullopt;
+  Step& step = steps_[in_hand ? later_step_ : waiting_step_];
   const bool hopeless = step.changes >= kMostChanges;
-  if (std::exchange(step.tried_pinned, true) && !hopeless) return std::nullopt;
+  // A quick function meets a new version only now and then, and need only run again.
+  const bool due =
+      in_hand ? std::exchange(met_later_version_, true) : !std::exchange(step.tried_pinned, true);
+  if (!due && !hopeless) return std::nullopt;
+  if (in_hand && reservation_ > Duration{}) waiter.until([this] { return reserve(); });
+  const Instant started = os::local_now();
   PinnedTransaction pinned(shared_, wait, leaving_);
-  std::optional<Stamp> stamp = pinned.run(function);
-  if (hopeless && pinned.overtaken()) {
-    throw Unavailable(
-        {Readiness::kWaiting, Cause::kContended,
-         "what the function reads keeps moving before it has aired, and later answers have left this "
-         "terminal, so it may not finish at an older version: use with_snapshot, which will"});
-  }
+  if (std::optional<Stamp> stamp = pinned.run(function)) return stamp;
+  release();
+  if (hopeless && pinned.overtaken()) throw cannot_keep_up("what the function reads keeps moving");
+  if (in_hand && pinned.overtaken() && !pinned.waited()) overtaken_after(os::local_now() - started);
   if (hopeless) step.changes = 0;
-  return stamp;
+  return std::nullopt;
 }
 
 bool FunctionTransaction::run_once(const std::function<void(Transaction&)>& function) {
   next_step_ = 0;
   missed_ = false;
-  waiting_step_ = 0;
+  waiting_step_ = later_step_ = 0;
   try {
     function(*this);
     if (next_step_ == 0) read({});  // Even a function that reads nothing gets a version.
@@ -116,13 +144,14 @@ bool FunctionTransaction::fill(Step& step, bool first) {
   }
   step.answer = to_answer(std::get<core::CoreAnswer>(std::move(outcome)), step.request.prefix);
   if (first) stamp_ = step.answer->stamp;
+  if (position_of(step.answer->stamp) != position_of(stamp_)) later_step_ = next_step_;
   return position_of(step.answer->stamp) == position_of(stamp_);
 }
 
 Attempt<std::monostate> FunctionTransaction::refill(std::size_t count, Duration reservation) {
   const auto lock = state_.order.lock();
-  state_.order.release();
-  if (state_.order.reserved_by_another()) return contended();
+  if (state_.order.reserved_by_another() || (reservation > Duration{} && !state_.order.may_reserve()))
+    return contended();
   std::vector<core::Outcome> outcomes;
   state_.core.use([&](core::TerminalCore& core, Instant now) {
     taken_ = Taken(core, now);

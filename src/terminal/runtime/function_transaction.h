@@ -35,10 +35,16 @@ class FunctionTransaction final : public Transaction {
   /// Answers the first `count` steps at one version, and leaves the others without an answer.
   Attempt<std::monostate> refill(std::size_t count, Duration reservation);
   Attempt<Stamp> commit();
-  /// For when a later step has to wait for the air, during which the earlier ones may change. Gives the stamp
-  /// if the function could finish at the present version instead. Throws Unavailable if it seems never to
-  /// finish.
-  std::optional<Stamp> stop_chasing(const std::function<void(Transaction&)>& function, const Wait& wait);
+  /// Holds other threads' answers back for one run, once those that were held last have had their turn.
+  Attempt<std::monostate> reserve();
+  void release();
+  /// For when another answer has left first, in a run of this length. Throws Unavailable if that is hopeless.
+  void overtaken_after(Duration taken);
+  /// For when a later step has to wait for the air, or finds a later version, so that the earlier ones may
+  /// have changed. Gives the stamp if the function could finish at the present version instead. Throws
+  /// Unavailable if it seems never to finish.
+  std::optional<Stamp> stop_chasing(const std::function<void(Transaction&)>& function, const Wait& wait,
+                                    Waiter& waiter);
 
   std::shared_ptr<SharedState> shared_;
   SharedState& state_;
@@ -48,6 +54,10 @@ class FunctionTransaction final : public Transaction {
   bool missed_ = false;
   std::size_t waiting_step_ = 0;  ///< The one at which this run had to wait for the air, if not the first.
   Progress waiting_for_;
+  std::size_t later_step_ = 0;  ///< The one that this run found in hand at a later version, if any.
+  bool met_later_version_ = false;
+  Duration reservation_{};  ///< Zero until it has been overtaken.
+  std::size_t slow_runs_ = 0;
   Stamp stamp_;  ///< Of this run's answers.
   Taken taken_;
 };

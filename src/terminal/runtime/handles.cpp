@@ -44,6 +44,10 @@ std::optional<WatchUpdate> news_of(Watch::Inner& watch, const Wait& wait) {
   const auto lock = watch.state->order.lock_for_watch(
       std::clamp(wait.deadline, now + kShortestQueueing, now + kLongestQueueing));
   if (!lock) return {};
+  if (watch.starts_over.exchange(false)) {
+    watch.told.reset();
+    watch.told_answer.reset();
+  }
   const bool was_live = watch.told && watch.told->readiness == Readiness::kLive;
   if (was_live && still_live_at(*watch.state, watch.told_position)) return {};
   runtime::Attempt<Answer> outcome = watch.read.try_to_give();
@@ -72,6 +76,8 @@ std::optional<WatchUpdate> Watch::next(const Wait& wait) const {
   return runtime::Waiter(inner_->state->notifier, wait).until_some([&] { return news_of(*inner_, wait); });
 }
 
+void Watch::start_over() const { inner_->starts_over = true; }
+
 Snapshot::Inner::Inner(std::shared_ptr<runtime::SharedState> shared, core::PinStart start)
     : state(std::move(shared)),
       pin(state->core.use([&](core::TerminalCore& core, Instant now) { return core.pin(start, now); })) {}
@@ -81,7 +87,8 @@ Snapshot::Inner::~Inner() {
 }
 
 Answer Snapshot::read(const Request& request, const Wait& wait) const {
-  return runtime::OpenRead(*inner_->state, runtime::to_query(request, inner_->pin)).give(wait);
+  return inner_->enclosing.give(runtime::OpenRead(*inner_->state, runtime::to_query(request, inner_->pin)),
+                                wait);
 }
 
 std::vector<TerminalEvent> EventStream::next(const Wait& wait) {

@@ -1,8 +1,10 @@
 // What stands behind the handles that a terminal gives out.
 #pragma once
 
+#include <atomic>
 #include <future>
 
+#include "terminal/runtime/enclosing_wait.h"
 #include "terminal/runtime/open_read.h"
 #include "terminal/runtime/translate.h"
 
@@ -15,6 +17,7 @@ struct Watch::Inner {
   std::shared_ptr<runtime::SharedState> state;
   runtime::OpenRead read;
   Delivery delivery;
+  std::atomic<bool> starts_over = false;
   // What next() last delivered. The order's lock guards them.
   std::optional<Progress> told;
   runtime::Position told_position;
@@ -29,6 +32,7 @@ struct Snapshot::Inner {
 
   std::shared_ptr<runtime::SharedState> state;
   core::PinId pin;
+  runtime::EnclosingWait enclosing;
 };
 
 struct Scan::Inner {

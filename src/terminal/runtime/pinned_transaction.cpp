@@ -24,7 +24,11 @@ const Answer& PinnedTransaction::read(const Request& request) {
       const auto lock = state.order.lock();
       overtaken_ = !answers_.empty() && !state.order.allows(answers_.front().stamp);
       if (overtaken_) give_up();
-      return open.try_to_give();
+      Attempt<Answer> attempt = open.try_to_give();
+      waited_ = waited_ || attempt.index() != 0;
+      // Nobody is held back for a wait on the air.
+      if (waited_ && state.order.release()) state.notifier.post();
+      return attempt;
     }));
   } catch (const Aborted&) {
     give_up();

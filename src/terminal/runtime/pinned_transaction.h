@@ -20,6 +20,8 @@ class PinnedTransaction final : public Transaction {
   const Answer& read(const Request& request) override;
   /// Whether a later version left the terminal first.
   [[nodiscard]] bool overtaken() const { return overtaken_; }
+  /// Whether a read was not in hand.
+  [[nodiscard]] bool waited() const { return waited_; }
 
  private:
   Attempt<Stamp> commit();
@@ -32,6 +34,7 @@ class PinnedTransaction final : public Transaction {
   Instant answered_;
   bool given_up_ = false;
   bool overtaken_ = false;
+  bool waited_ = false;
 };
 
 }  // namespace kestrel::runtime

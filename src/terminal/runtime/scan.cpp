@@ -44,7 +44,7 @@ std::optional<Answer> Scan::next(const Wait& wait) {
   if (!query) return std::nullopt;
   if (opening.valid()) read = opening.get();
   if (!read) read = std::make_unique<runtime::OpenRead>(*snapshot->state, *query);
-  Answer piece = read->give(wait);
+  Answer piece = snapshot->enclosing.give(*read, wait);
   if (!piece.more) {
     // The pin holds old pages, and the scan may be kept.
     read.reset();

@@ -27,8 +27,8 @@ config::TerminalConfig configure(const std::filesystem::path& file, const Termin
   return config;
 }
 
-Snapshot pin_at_first_answer(const std::shared_ptr<SharedState>& state) {
-  return Snapshot(std::make_shared<Snapshot::Inner>(state, core::PinStart{.with_first_answer = true}));
+std::shared_ptr<Snapshot::Inner> pin_at_first_answer(const std::shared_ptr<SharedState>& state) {
+  return std::make_shared<Snapshot::Inner>(state, core::PinStart{.with_first_answer = true});
 }
 
 /// The core collects finished jobs and starts the next only in a drain, so each job ends by asking for one.
@@ -162,7 +162,7 @@ Answer Terminal::read(const Request& request, const Wait& wait) {
 }
 
 Scan Terminal::scan_all(Request request) {
-  return pin_at_first_answer(inner_->state).scan_all(std::move(request));
+  return Snapshot(pin_at_first_answer(inner_->state)).scan_all(std::move(request));
 }
 
 Stamp Terminal::transact(const std::function<void(Transaction&)>& function, const Wait& wait) {
@@ -181,7 +181,9 @@ Snapshot Terminal::pin(std::optional<Timestamp> time) {
 void Terminal::with_snapshot(const std::function<void(const Snapshot&)>& function, const Wait& wait) {
   for (;;) {
     try {
-      return function(pin_at_first_answer(inner_->state));
+      const std::shared_ptr<Snapshot::Inner> pin = pin_at_first_answer(inner_->state);
+      const runtime::EnclosingWait::Scope bounded(pin->enclosing, wait);
+      return function(Snapshot(pin));
     } catch (const Aborted&) {
       // The function may be aborting by itself, through a snapshot of its own, so this must not spin.
       const auto resume = Wait::Clock::now() + kPauseAfterAbort;

@@ -1,0 +1,36 @@
+// The wait of a call to with_snapshot, which bounds the reads that its function makes.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "terminal/runtime/open_read.h"
+
+namespace kestrel::runtime {
+
+class EnclosingWait {
+ public:
+  /// The wait applies for as long as this lives, since a snapshot may be kept beyond the call.
+  class Scope {
+   public:
+    Scope(EnclosingWait& enclosing, const Wait& wait) : enclosing_(enclosing) { enclosing_.set(&wait); }
+    Scope(const Scope&) = delete;
+    Scope& operator=(const Scope&) = delete;
+    ~Scope() { enclosing_.set(nullptr); }
+
+   private:
+    EnclosingWait& enclosing_;
+  };
+
+  /// Waits for the read until either wait ends. Any thread may call it.
+  [[nodiscard]] Answer give(const OpenRead& read, const Wait& own);
+
+ private:
+  void set(const Wait* wait);
+
+  std::mutex mutex_;
+  const Wait* wait_ = nullptr;
+  std::thread::id caller_;
+};
+
+}  // namespace kestrel::runtime

@@ -1,0 +1,135 @@
+"""Python calls that are cut short: by a signal, a timeout, a close, or the program's end."""
+
+import os
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import kestrel
+import pytest
+
+from harness import BUILD, DEADLINE_S
+
+SCHEMA = {"key": "symbol", "fields": [{"name": "symbol", "type": "text"}, {"name": "size", "type": "int"}]}
+KEYS = [f"K{number:04}" for number in range(3000)]
+
+
+@pytest.fixture(scope="module")
+def feed(make_module_feed):
+    return make_module_feed(schema=SCHEMA, records="symbol,size\n" + "".join(f"{key},0\n" for key in KEYS))
+
+
+@pytest.fixture(scope="module")
+def terminal(feed, tmp_path_factory):
+    with kestrel.Terminal(feed.terminal_config, state_folder=tmp_path_factory.mktemp("state")) as opened:
+        yield opened
+
+
+@pytest.fixture
+def deaf(make_feed):
+    with kestrel.Terminal(make_feed(start=False).terminal_config) as opened:
+        yield opened
+
+
+def interrupt_the_next_answer(monkeypatch):
+    """A signal's handler runs with the first Python code after the library has given its answer."""
+
+    def interrupted(*_):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(kestrel.values, "Answer", interrupted)
+
+
+def test_an_update_that_was_interrupted_is_not_lost(terminal, feed, monkeypatch):
+    sizes = {}
+
+    def follow_until(key, size):
+        while sizes.get(key) != {"size": size}:
+            update = watch.next(timeout=DEADLINE_S)
+            if not update.changes_only:
+                sizes.clear()
+            sizes.update(update.answer or {})
+
+    with terminal.watch(KEYS[:2], ["size"], changes=True) as watch:
+        follow_until(KEYS[0], 0)
+        interrupt_the_next_answer(monkeypatch)
+        feed.redis().hset(KEYS[0], "size", 1)
+        with pytest.raises(KeyboardInterrupt):
+            follow_until(KEYS[0], 1)
+        feed.redis().hset(KEYS[1], "size", 1)
+        follow_until(KEYS[1], 1)
+    assert sizes[KEYS[0]] == {"size": 1}
+
+
+def test_a_piece_that_was_interrupted_comes_again(terminal, monkeypatch):
+    pieces = terminal.scan_all(timeout=DEADLINE_S)
+    interrupt_the_next_answer(monkeypatch)
+    with pytest.raises(KeyboardInterrupt):
+        next(pieces)
+    assert [key for piece in pieces for key in piece] == KEYS
+
+
+def test_the_timeout_and_the_canceller_of_with_snapshot_end_its_reads(deaf):
+    canceller, told = kestrel.Canceller(), []
+
+    def tell(progress):
+        told.append(progress)
+        assert len(told) < 50, "it waits on"
+
+    with pytest.raises(kestrel.Unavailable):
+        deaf.with_snapshot(lambda snapshot: snapshot.read(["A"], on_progress=tell), timeout=0.1)
+    with pytest.raises(kestrel.Cancelled):
+        deaf.with_snapshot(
+            lambda snapshot: snapshot.read(["A"], on_progress=lambda now: (tell(now), canceller.cancel())),
+            cancel=canceller,
+        )
+
+
+def test_closing_a_watch_ends_its_read(deaf):
+    watch, waiting = deaf.watch(["A"]), threading.Event()
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(watch.read, timeout=DEADLINE_S, on_progress=lambda _: waiting.set())
+        assert waiting.wait(DEADLINE_S)
+        watch.close()
+        assert isinstance(call.exception(), kestrel.Cancelled)
+
+
+# Python's debugging allocator aborts if an object is freed without the GIL.
+ENDING = """
+import kestrel, sys, threading, time
+class SlowExit:
+    def __del__(self, sleep=time.sleep): sleep(0.3)
+sys.modules["slow_exit"] = SlowExit()
+terminal = kestrel.Terminal(sys.argv[1], state_folder=sys.argv[2])
+inside = threading.Event()
+def stay(*_, sleep=time.sleep):
+    inside.set()
+    while True: sleep(0.01)
+class Staying:
+    __del__ = stay
+def fail(_):
+    if not hasattr(fail, "again"):
+        fail.again = local = Staying()
+        fail.again = True
+        raise kestrel.Aborted("as if it had", "other")
+def work():
+    {work}
+threading.Thread(target=work, daemon=True).start()
+inside.wait()
+"""
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        "kestrel.values.Field = stay; terminal.read(['K0001'])",
+        "terminal.transact(stay)",
+        "terminal.with_snapshot(fail)",
+    ],
+)
+def test_a_program_may_end_while_a_daemon_thread_runs_python_inside_a_call(feed, tmp_path, work):
+    command = [sys.executable, "-c", ENDING.format(work=work), feed.terminal_config, tmp_path]
+    settings = {"PYTHONPATH": str(BUILD / "python"), "PYTHONMALLOC": "malloc_debug"}
+    subprocess.run(command, env=os.environ | settings, timeout=DEADLINE_S, check=True)
