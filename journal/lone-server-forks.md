@@ -43,5 +43,5 @@ It listens twice for 0.6 s, and writes the checkpoint and reads it once more. Th
 ## What is left
 
 The order of the branches rests on the clock. If it is behind a lineage that the disk has forgotten, terminals are stale
-and say why, but the server cannot know. Three or five servers keep their lineage through a restart, so a majority of old
-disks still forks unseen.
+and say why, but the server cannot know. Three or five servers have since followed: see
+[a lineage for each generation](generation-lineages.md).

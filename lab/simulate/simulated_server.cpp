@@ -156,7 +156,7 @@ void SimulatedServer::carry_out(engine::Effects effects) {
 bool SimulatedServer::load(const engine::LoadCheckpoint& errand) {
   if (disk().checkpoints.empty()) return false;
   const checkpoint::Checkpoint& newest = disk().checkpoints.back();
-  if (newest.lineage != errand.lineage.value_or(newest.lineage)) return false;
+  if (!errand.takes(newest.lineage, newest.store.version())) return false;
   parts_.state_machine.install(newest);
   held_ = {newest.lineage, newest.store.version()};
   return true;

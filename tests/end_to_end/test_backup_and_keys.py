@@ -14,6 +14,7 @@ from server_rig import standbys
 def test_a_restore_takes_terminals_back_to_the_backup_under_a_higher_lineage(make_feed, tmp_path):
     feed = make_feed(servers=3)
     backup, first = tmp_path / "backup", feed.servers[0]
+    lineage = first.status()["lineage"]
     feed.redis().hset("K0001", "bid", "2.00")
     kestrel("backup", "--config", first.config, backup)
     feed.redis().hset("K0001", "bid", "3.00")
@@ -27,7 +28,7 @@ def test_a_restore_takes_terminals_back_to_the_backup_under_a_higher_lineage(mak
         feed.start()
         wait_until(lambda: answers()[-1]["lineage"] != answers()[0]["lineage"], "the new lineage")
         seen = [(int(answer["lineage"]), bid_of(answer)) for answer in answers()]
-    assert seen == sorted(seen) and set(seen) == {(1, "3.00"), (seen[-1][0], "2.00")}
+    assert seen == sorted(seen) and set(seen) == {(lineage, "3.00"), (seen[-1][0], "2.00")}
     assert bid_of(read_bid(feed, tmp_path / "sleeping")) == "2.00"
     assert [server.redis().hget("K0001", "bid") for server in feed.servers] == ["2.00"] * 3
 

@@ -62,7 +62,7 @@ def test_etcd_is_upgraded_under_a_running_feed(make_feed):
     feed.wait_until_healthy()
     publisher.advance()
     publisher.check(last)
-    assert last.status()["lineage"] == lineage
+    assert last.status()["lineage"] > lineage
 
 
 @pytest.mark.parametrize("version", ["3.3.27", "3.6.0", "3.40.1", "4.4.0"])

@@ -88,7 +88,7 @@ def restart(servers):
 def check_goes_on(servers, lineage, volume):
     for server in servers:
         wait_until(lambda: server.status().get("ready") and members(server)["quorum"], server.name)
-        assert server.status()["lineage"] == lineage
+        assert server.status()["lineage"] == servers[0].status()["lineage"] >= lineage
     assert servers[0].redis().hget("K0001", "volume") == str(volume)
     publish(servers[0], volume + 1)
 

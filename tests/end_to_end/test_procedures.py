@@ -65,7 +65,7 @@ def test_growing_from_three_servers_to_five(feed, tmp_path):
         wait_until(lambda: feed.servers[4].status()["broadcaster"] in ("s3", "s4", "s5"))
         assert publish(feed, feed.servers[4], 1) == receipt
         publish(feed, feed.servers[3], 2)
-        assert wait_for_volume(daemon, 2)["lineage"] == lineage
+        assert wait_for_volume(daemon, 2)["lineage"] == feed.servers[3].status()["lineage"] > lineage
 
 
 def test_moving_to_a_second_site(feed, tmp_path):

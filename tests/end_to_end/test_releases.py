@@ -83,6 +83,7 @@ def test_three_servers_and_a_terminal_upgrade_by_a_full_stop(release, tmp_path):
     feed = Feed(place / "feed")
     try:
         feed.start()
+        lineage = feed.servers[0].status()["lineage"]
         receipt = json.loads((place / "receipt.json").read_text())
         assert send_batch(feed.servers[1].redis(), "desk", 1, "K0001", -1) == receipt
         for server in feed.servers:
@@ -92,7 +93,7 @@ def test_three_servers_and_a_terminal_upgrade_by_a_full_stop(release, tmp_path):
         with Daemon(feed, place / "state") as daemon:
             answer = daemon.call("/v1/read?key=K0001&key=K0002&field=volume")[1]
         assert [record["values"]["volume"] for record in answer["records"]] == ["1", "2"]
-        assert answer["lineage"] == 1
+        assert answer["lineage"] == lineage > 1
     finally:
         feed.kill()
         shutil.rmtree(place)
@@ -129,9 +130,9 @@ def test_the_calls_of_earlier_releases_servers_are_refused(feed):
         (PEER_CALLS, "kestrel.peer.v{}.Peer/Ask"),
         (SUPERVISOR, "kestrel.supervision.v{}.Supervision/Ask"),
     ):
-        for earlier in (1, 2):
+        for earlier in (1, 2, 3):
             assert grpc_status(feed.servers[0], offset, method.format(earlier)) == unimplemented
-        assert grpc_status(feed.servers[0], offset, method.format(3)) != unimplemented
+        assert grpc_status(feed.servers[0], offset, method.format(4)) != unimplemented
 
 
 def test_status_names_a_server_that_does_not_know_this_releases_calls(feed):

@@ -123,8 +123,8 @@ def upgrade(feed, place, old):
         publisher.check(feed.servers[0])
         after = read_published(daemon, publisher)
         assert not [warning for warning in daemon.call("/v1/status")[1]["warnings"] if "saved" in warning]
-    assert after["lineage"] == before["lineage"] and after["version"] > before["version"]
-    print(f"All {len(publisher.replies)} acknowledged batches are there, once each, in the same lineage.")
+    assert after["lineage"] > before["lineage"] and after["version"] > before["version"]
+    print(f"All {len(publisher.replies)} acknowledged batches are there, once each.")
     print(f"None of a watch's {len(ticks)} answers was mixed or went back.")
     check_old_files_open(feed, place, backed_up)
 

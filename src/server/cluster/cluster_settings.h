@@ -2,11 +2,13 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "base/record/basics.h"
 #include "server/cluster/certificates.h"
+#include "server/cluster/member_status.h"
 
 namespace kestrel::cluster {
 
@@ -24,6 +26,10 @@ struct ClusterSettings {
   std::string listen_host;             ///< Empty listens on this server's own host.
   std::filesystem::path folder;        ///< For the log alone.
   PeerCertificates certificates;
+  /// The highest lineage that the server has heard on the air. A log without this has no terminals, and keeps
+  /// its lineage through every generation.
+  std::function<Lineage()> highest_heard;
+  std::function<Checkpointed()> newest_checkpoint = [] { return Checkpointed(); };
 };
 
 }  // namespace kestrel::cluster

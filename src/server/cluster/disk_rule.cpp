@@ -67,6 +67,13 @@ bool may_have_held_more(ServerSet lost, const Voters& voters, std::size_t server
                               is_quorum_of(voters.latest) || is_quorum_of(voters.earlier));
 }
 
+/// Only committed versions are checkpointed, so the best log is an old one.
+ServerSet checkpointed_beyond(const MemberStatuses& statuses, const LogPosition& best) {
+  return those(statuses, [&](const Heard& each) {
+    return each && each->checkpointed.lineage >= best.branch && each->checkpointed.version > best.head;
+  });
+}
+
 bool all_answer(const Voters& voters, const MemberStatuses& statuses) {
   return !voters.pending && voters.latest.count() >= kVotersToStandAlone &&
          (voters.latest & those(statuses, is_silent)).none();
@@ -169,6 +176,12 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
     return {Action::kWait, fmt::format("{} have lost their logs, so acknowledged updates may be gone: run "
                                        "`kestrel recover` on {}",
                                        names_of(lost, " and "), names_[*best])};
+  }
+  if (const ServerSet later = checkpointed_beyond(statuses, position); later.any()) {
+    return {Action::kWait,
+            fmt::format("the best log ends at version {}, and a checkpoint holds later updates: "
+                        "run `kestrel recover` on {}",
+                        position.head, names_of(later, " or "))};
   }
   if (*best != self_) return wait_for(ServerSet().set(*best), "start from the best log");
 

@@ -121,7 +121,7 @@ TEST_F(OneMember, RepeatedAndSkippedNewsChangeNothing) {
   // The watch hears 5, 1, 4 and 3.
   etcd_log::EtcdTransaction shuffled;
   for (const Version version : {5, 1, 4, 3}) shuffled.put(etcd_log::entry_key(version), value(version));
-  shuffled.put(etcd_log::kHeadKey, etcd_log::spell_number(5));
+  etcd_log::put_checked(shuffled, etcd_log::kHeadKey, etcd_log::spell_number(5));
   ASSERT_TRUE(etcd_log::EtcdClient(cluster().member_folder(0)).transact(shuffled.request(), kTestPatience));
   ASSERT_TRUE(recorder.reaches(5));
   EXPECT_THAT(recorder.heard().versions, testing::ElementsAre(1, 2, 3, 4, 5));

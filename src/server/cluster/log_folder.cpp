@@ -93,19 +93,23 @@ void permit_new_log(const fs::path& log_folder, Lineage lineage, Version version
   write_pair(log_folder / kPermitName, kPermitFormat, {lineage, version});
 }
 
+Lineage permitted_lineage(const fs::path& log_folder) {
+  return read_pair(log_folder / kPermitName, kPermitFormat).value_or(NumberPair()).first;
+}
+
 LogFolder::LogFolder(const fs::path& path) : path_(absolute(path)), lock_(claim(path_)) {}
 
 std::optional<StoredLog> LogFolder::read_permit() const {
   const auto permit = read_pair(path_ / kPermitName, kPermitFormat);
   if (!permit) return std::nullopt;
   const auto [lineage, version] = *permit;
-  return StoredLog{{.lineage = lineage, .head = version}, etcd_log::new_log(lineage, version)};
+  StoredLog log{{.lineage = lineage, .head = version, .branch = lineage},
+                {.head = {.version = version, .lineage = lineage}, .origin = lineage, .trimmed = version}};
+  etcd_log::write_state(log.state, log.pairs);
+  return log;
 }
 
-Lineage LogFolder::permitted_lineage() const {
-  const auto permit = read_permit();
-  return permit ? permit->position.lineage : 0;
-}
+Lineage LogFolder::permitted_lineage() const { return cluster::permitted_lineage(path_); }
 
 Promise LogFolder::read_promise() const {
   const auto [generation, founding] = read_pair(path_ / kPromiseName, kPromiseFormat).value_or(NumberPair());

@@ -1,8 +1,10 @@
 #include "server/cluster/member_start.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/os/clock.h"
+#include "server/cluster/new_lineage.h"
 
 namespace kestrel::cluster {
 
@@ -79,22 +81,29 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
   std::optional<StoredLog> log = folder_.best_log();
   require(log && log->position.rank() == statuses[settings_.self]->position->rank(),
           "the log on this disk has changed since it was read");
+  // No disk can tell that it is an old copy, so every generation may fork the history. A lone server has only
+  // just drawn the lineage of its permit.
+  if (settings_.highest_heard && (statuses.size() > 1 || log->position.generation > 0)) {
+    branch(log->state, lineage_of_next_generation(log->state, settings_.highest_heard(), os::wall_now()));
+    spdlog::info("log: going on from version {} as lineage {}", log->position.head, log->state.head.lineage);
+  }
   const std::string url = peer_url(settings_, settings_.self);
   const std::string alone = settings_.members[settings_.self].name + "=" + url;
   auto member = std::make_unique<RunningMember>(
       settings_, folder_, EtcdLaunch{program, folder_.make_member_folder(), alone, url, true});
   await(*member, "elect itself", {}, [](const etcd::StatusResponse& status) { return status.leader() != 0; });
-  copy_log(*member, std::move(log->pairs), promise.generation);
+  copy_log(*member, std::move(*log), promise.generation);
   status_.prepare_to_vote();
   return member;
 }
 
-void MemberStarter::copy_log(RunningMember& member, etcd_log::KeyValues pairs, Generation generation) {
+void MemberStarter::copy_log(RunningMember& member, StoredLog log, Generation generation) {
   const auto send = [&](const etcd_log::EtcdTransaction& batch) {
     require(!stop_.stop_requested() && member.client->transact(batch.request(), kCopyTimeout),
             "the new member did not take the log");
   };
-  pairs.erase(std::string(etcd_log::kGenerationKey));
+  etcd_log::KeyValues& pairs = log.pairs;
+  etcd_log::write_state(log.state, pairs);
   while (!pairs.empty()) {
     etcd_log::EtcdTransaction batch;
     for (std::size_t bytes = 0;
@@ -106,7 +115,9 @@ void MemberStarter::copy_log(RunningMember& member, etcd_log::KeyValues pairs, G
     send(batch);
   }
   // A folder without this key is never taken for a log, so a seed or a copy that stops half way is harmless.
-  send(etcd_log::EtcdTransaction().put(etcd_log::kGenerationKey, etcd_log::spell_number(generation)));
+  etcd_log::EtcdTransaction last;
+  etcd_log::put_checked(last, etcd_log::kGenerationKey, etcd_log::spell_number(generation));
+  send(last);
 }
 
 std::unique_ptr<RunningMember> MemberStarter::join(const MemberStatuses& statuses, std::size_t sponsor) {

@@ -33,7 +33,7 @@ class MemberStarter {
   std::unique_ptr<RunningMember> join(const MemberStatuses& statuses, std::size_t sponsor);
 
  private:
-  void copy_log(RunningMember& member, etcd_log::KeyValues pairs, Generation generation);
+  void copy_log(RunningMember& member, StoredLog log, Generation generation);
   void remove_dead_members(std::size_t sponsor);
   bool is_abandoned(const etcd::Member& learner, const etcd::MemberListResponse& members);
   [[nodiscard]] std::string list_for_launch(const etcd::MemberAddResponse& added) const;

@@ -16,13 +16,21 @@ using Generation = std::uint64_t;
 
 /// How far a log on a disk has come. A permit for a new log is generation 0.
 struct LogPosition {
-  Lineage lineage = 0;
+  Lineage lineage = 0;  ///< Of the permit with which the log began.
   Generation generation = 0;
   std::uint64_t term = 0;   ///< Of the last raft entry, committed or not.
   std::uint64_t index = 0;  ///< Likewise.
-  Version head = 0;         ///< Only for people to read.
+  Version head = 0;
+  Lineage branch = 0;  ///< The lineage that this generation has on air.
 
-  [[nodiscard]] auto rank() const { return std::tuple(lineage, generation, term, index); }
+  /// Within a term the head rises with the index, so a log whose head is too low for its index loses.
+  [[nodiscard]] auto rank() const { return std::tuple(lineage, generation, term, head, index); }
+};
+
+/// A state that a server's checkpoint holds, and which was therefore committed.
+struct Checkpointed {
+  Lineage lineage = 0;
+  Version version = 0;
 };
 
 /// By each server's place in the settings.
@@ -51,7 +59,7 @@ struct Promise {
 struct MemberStatus {
   Phase phase = Phase::kStopped;
   bool writes = false;     ///< It votes, and its last write committed.
-  Lineage lineage = 0;     ///< Of the log that it votes in, or else of its permit.
+  Lineage lineage = 0;     ///< With which the log that it votes in began, or else of its permit.
   std::uint64_t stop = 0;  ///< Drawn afresh whenever the supervisor starts, or its member stops.
   Promise promise;
   std::optional<LogPosition> position;  ///< Once surveyed: the best on its disk.
@@ -64,6 +72,8 @@ struct MemberStatus {
   std::uint32_t etcd_minor = 0;  ///< Its member runs this etcd 3.x.
   bool excused =
       false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
+  bool cramped = false;       ///< Its disk lacks the room for a new member.
+  Checkpointed checkpointed;  ///< Once surveyed: the newest on its disk.
 };
 
 /// By each server's place in the settings. Empty where a supervisor did not answer.

@@ -37,10 +37,12 @@ void OwnStatus::stopped() {
   status_.lineage = folder_.permitted_lineage();
 }
 
-void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voters& voters) {
+void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voters& voters,
+                         Checkpointed checkpointed) {
   const std::scoped_lock lock(mutex_);
   status_.phase = Phase::kSurveyed;
   status_.position = position;
+  status_.checkpointed = checkpointed;
   status_.voters = voters;
 }
 

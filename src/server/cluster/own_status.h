@@ -20,7 +20,8 @@ class OwnStatus {
   /// Logs each change.
   void describe(const std::string& description);
   void stopped();
-  void surveyed(const std::optional<LogPosition>& position, const Voters& voters = {});
+  void surveyed(const std::optional<LogPosition>& position, const Voters& voters = {},
+                Checkpointed checkpointed = {});
   /// Agrees, on disk, if it has been stopped ever since it reported `stop` and the number is new.
   bool promise(std::uint64_t stop, const Promise& promise);
   /// Refuses if another seeder has obtained a later promise.

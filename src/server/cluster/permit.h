@@ -11,5 +11,7 @@ namespace kestrel::cluster {
 /// server's folder is enough. The permit is spent when that server first joins the lineage. Logs of lower
 /// lineages, on any server, are then discarded.
 void permit_new_log(const std::filesystem::path& log_folder, Lineage lineage, Version version);
+/// Zero without a permit.
+Lineage permitted_lineage(const std::filesystem::path& log_folder);
 
 }  // namespace kestrel::cluster

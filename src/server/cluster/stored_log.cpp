@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "server/cluster/bolt_reader.h"
 #include "server/cluster/etcd_disk.pb.h"
 #include "server/cluster/wal_reader.h"
@@ -10,25 +12,58 @@ namespace kestrel::cluster {
 
 namespace {
 
+/// What does not parse is a request of etcd's older API, with which members announce themselves.
+etcdserverpb::TxnRequest transaction_of(const WalContents::Entry& entry) {
+  disk::RaftRequest request;
+  return request.ParseFromString(entry.request) ? std::move(*request.mutable_transaction())
+                                                : etcdserverpb::TxnRequest();
+}
+
 void replay_entries(WalContents& wal, AppliedPairs& applied) {
   for (const WalContents::Entry& entry : wal.entries) {
     if (entry.index <= applied.index) continue;
     if (entry.index != applied.index + 1) break;
-    // What does not parse is a request of etcd's older API, with which members announce themselves.
-    disk::RaftRequest request;
-    if (request.ParseFromString(entry.request)) etcd_log::replay(request.transaction(), applied.pairs);
+    etcd_log::replay(transaction_of(entry), applied.pairs);
     applied.index = entry.index;
   }
   if (applied.index < wal.last_index) wal.damage = fmt::format("raft entry {} is missing", applied.index + 1);
 }
 
-/// The database has no checksums of its own.
-void check_entries(StoredLog& log, const etcd_log::LogState& state) {
-  log.position.head = state.trimmed;
-  try {
-    for (; log.position.head < state.head.version; ++log.position.head) {
-      if (!log.entry(log.position.head + 1)) throw FormatError("an entry is missing from the log");
+/// Moves the head on through the sound entries, and throws unless they are those that the state names.
+void check_entries(StoredLog& log) {
+  Version& head = log.position.head;
+  for (Epoch epoch = 0; log.entry(head + 1); ++head) {
+    const Epoch next = etcd_log::EntryLabel::read(log.pairs.at(etcd_log::entry_key(head + 1))).epoch;
+    if (next < std::exchange(epoch, next) || next > log.state.head.epoch)
+      log.damage = fmt::format("entry {} is of an impossible epoch", head + 1);
+  }
+  if (head != log.state.head.version)
+    throw FormatError(fmt::format("the entries end at {}, and the head is {}", head, log.state.head.version));
+}
+
+/// A database can lose its newest writes whole, or claim a raft entry that it has not applied. The
+/// write-ahead log, which has checksums, then holds a step onwards that is later than the one which led to
+/// this state.
+void check_last_step(const WalContents& wal, const etcd_log::KeyValues& pairs) {
+  for (const WalContents::Entry& entry : std::views::reverse(wal.entries)) {
+    const etcdserverpb::TxnRequest transaction = transaction_of(entry);
+    for (const auto& operation : transaction.success()) {
+      const std::string& key = operation.put().key();
+      if (key != etcd_log::kHeadKey && key != etcd_log::kEpochKey) continue;
+      if (transaction.compare().empty()) return;  // A seed wrote it.
+      if (etcd_log::would_succeed(transaction, pairs))
+        throw FormatError(fmt::format("the database lacks raft entry {}", entry.index));
+      if (key == etcd_log::kHeadKey && pairs.at(key) == operation.put().value()) return;
     }
+  }
+}
+
+/// The database has no checksums of its own.
+void check_database(StoredLog& log, const WalContents& wal) {
+  try {
+    check_entries(log);
+    etcd_log::check_not_stuck(etcd_log::read_state(log.pairs), log.pairs);
+    check_last_step(wal, log.pairs);
   } catch (const FormatError& error) {
     log.damage = error.what();
   }
@@ -44,19 +79,25 @@ std::optional<Bytes> StoredLog::entry(Version version) const {
 StoredLog read_stored_log(const std::filesystem::path& member_folder) {
   const std::filesystem::path snapshots = member_folder / "member" / "snap";
   AppliedPairs applied = read_database(snapshots / "db");
-  WalContents wal = read_wal(member_folder / "member" / "wal", applied.index);
+  WalContents wal = read_wal(member_folder / "member" / "wal");
   // A leader's snapshot is saved under its index, then noted in the write-ahead log, then renamed.
   const std::filesystem::path received = snapshots / fmt::format("{:016x}.snap.db", wal.snapshot_index);
   if (wal.snapshot_index > applied.index && exists(received)) applied = read_database(received);
   replay_entries(wal, applied);
 
   const auto voters = read_snapshot_voters(snapshots, wal);
-  const etcd_log::LogState state = etcd_log::read_state(applied.pairs);
-  StoredLog log{{state.head.lineage, state.generation, wal.last_term, applied.index},
+  const etcd_log::LogState state = etcd_log::read_unchecked_state(applied.pairs);
+  StoredLog log{{.lineage = state.origin,
+                 .generation = state.generation,
+                 .term = wal.last_term,
+                 .index = std::min(applied.index, wal.last_index),
+                 .head = state.trimmed,
+                 .branch = state.head.lineage},
+                state,
                 std::move(applied.pairs),
                 wal.damage,
                 voters ? read_members(applied.members, *voters, wal) : StoredMembers()};
-  check_entries(log, state);
+  check_database(log, wal);
   return log;
 }
 

@@ -12,6 +12,7 @@ namespace kestrel::cluster {
 
 struct StoredLog {
   LogPosition position;
+  etcd_log::LogState state;
   etcd_log::KeyValues pairs;
   std::string damage;     ///< If set, the log is sound as far as `position.head`, but may have gone further.
   StoredMembers members;  ///< Empty if the disk cannot say who votes.

@@ -51,6 +51,8 @@ StoredMembers read_members(std::span<const std::string> applied,
       if (snapshot_voters.contains(member.id())) member.set_is_learner(false);
       members[member.id()] = member;
     }
+    // Raft's own files have checksums, and they name every voter, if only by its id.
+    for (const std::uint64_t voter : snapshot_voters) members[voter].set_id(voter);
     for (const auto& [index, change] : wal.membership_changes)
       apply_change(change, index <= wal.committed_index, members, stored);
   } catch (const nlohmann::json::exception& error) {

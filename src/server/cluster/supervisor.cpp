@@ -94,27 +94,44 @@ class Supervisor::Parts {
 
   void survey() {
     const std::optional<StoredLog> best = folder_.best_log();
-    if (!best) return status_.surveyed({});
-    status_.surveyed(best->position, voters_of(best->members, settings_));
+    if (!best) return status_.surveyed({}, {}, settings_.newest_checkpoint());
+    status_.surveyed(best->position, voters_of(best->members, settings_), settings_.newest_checkpoint());
   }
 
   void adopt(std::unique_ptr<RunningMember> member) {
     member_ = std::move(member);
-    auto state = member_->client->transact(etcd_log::EtcdTransaction().read(etcd_log::state_keys()).request(),
-                                           kProbeTimeout);
+    const std::optional<etcd_log::LogState> state = read_sound_state();
     if (!state) throw std::runtime_error("the new member does not answer");
-    status_.voting(member_->client, etcd_log::read_state(etcd_log::take_pairs(*state)).head.lineage,
-                   member_->etcd_minor);
+    status_.voting(member_->client, state->origin, member_->etcd_minor);
     check_member();
+  }
+
+  /// Gives nothing if the member does not answer, and throws FormatError if it is damaged.
+  std::optional<etcd_log::LogState> read_sound_state() {
+    const auto read = [&](const etcd_log::EtcdTransaction& keys) {
+      auto response = member_->client->transact(keys.request(), kProbeTimeout);
+      return response ? std::optional(etcd_log::take_pairs(*response)) : std::nullopt;
+    };
+    const auto first = read(etcd_log::EtcdTransaction().read(etcd_log::state_keys()));
+    if (!first) return std::nullopt;
+    const Version head = etcd_log::read_state(*first).head.version;
+    const auto pairs = read(etcd_log::EtcdTransaction()
+                                .read(etcd_log::state_keys())
+                                .read({etcd_log::refusals_key(head), etcd_log::refusals_key(head + 1)}));
+    if (!pairs) return std::nullopt;
+    etcd_log::LogState state = etcd_log::read_state(*pairs);
+    etcd_log::check_not_stuck(state, *pairs);
+    return state;
   }
 
   void check_member() {
     if (!member_->process.is_running()) throw std::runtime_error("the member has ended");
-    if (slot_.holds_damage()) throw std::runtime_error("the member holds a damaged entry");
+    if (slot_.holds_damage()) throw std::runtime_error("the member's database is damaged");
     if (!probe()) {
       const auto members = member_->client->members(kCallTimeout).value_or(etcd::MemberListResponse());
       return status_.failed_to_write(voters_of({members}, settings_));
     }
+    read_sound_state();
     const auto status = member_->client->status(kProbeTimeout);
     status_.wrote(!status || status->leader() != status->header().member_id());
     if (status) log_.note_bytes_in_use(status->bytes_in_use());

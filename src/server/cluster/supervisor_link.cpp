@@ -25,9 +25,11 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
                       .follows = message.follows(),
                       .holds_on = message.holds_on(),
                       .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
-                      .etcd_minor = message.etcd_minor()};
+                      .etcd_minor = message.etcd_minor(),
+                      .cramped = message.cramped(),
+                      .checkpointed = {message.checkpoint_lineage(), message.checkpoint_version()}};
   if (const auto& at = message.position(); message.has_position()) {
-    status.position = {at.lineage(), at.generation(), at.term(), at.index(), at.head()};
+    status.position = {at.lineage(), at.generation(), at.term(), at.index(), at.head(), at.branch()};
   }
   return status;
 }
@@ -49,6 +51,9 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_earlier_voters(status.voters.earlier.to_ulong());
   message.set_change_pending(status.voters.pending);
   message.set_etcd_minor(status.etcd_minor);
+  message.set_cramped(status.cramped);
+  message.set_checkpoint_lineage(status.checkpointed.lineage);
+  message.set_checkpoint_version(status.checkpointed.version);
   message.set_description(status.description);
   if (status.position) {
     auto& at = *message.mutable_position();
@@ -57,6 +62,7 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
     at.set_term(status.position->term);
     at.set_index(status.position->index);
     at.set_head(status.position->head);
+    at.set_branch(status.position->branch);
   }
   return message;
 }

@@ -10,7 +10,7 @@
 
 namespace kestrel::cluster {
 
-namespace supervision = kestrel::supervision::v3;
+namespace supervision = kestrel::supervision::v4;
 namespace etcd = etcdserverpb;
 
 inline constexpr Duration kAskTimeout = std::chrono::seconds(1);

@@ -43,28 +43,48 @@ bool is_torn(ByteView record, std::size_t offset) {
 
 class WalReader {
  public:
-  WalReader(WalContents& contents, std::uint64_t after) : contents_(contents), after_(after) {}
+  explicit WalReader(WalContents& contents) : contents_(contents) {}
 
   /// Each record follows a word that holds its length in 56 bits, and its padding in the next three.
   void read_file(ByteView file, bool is_last) {
     for (Reader in(file); in.remaining() >= kLengthBytes;) {
       const auto word = in.fixed<std::uint64_t>();
-      if (word == 0) return;
+      const ByteView rest = file.last(in.remaining());
+      if (word == 0) return check_end(rest);
       const std::size_t length = word & ((std::uint64_t{1} << 56U) - 1);
       const std::size_t padded = length + ((word >> 56U) & 7U);
-      if (padded > in.remaining() && is_last) return;
+      if (padded > in.remaining() && is_last) return check_end(rest);
       const std::size_t offset = file.size() - in.remaining();
       const ByteView record = in.raw(padded);
+      const std::optional<std::uint32_t> before = checksum_;
       try {
         accept(parse<disk::WalRecord>(as_text(record.first(length))));
       } catch (const FormatError&) {
-        if (is_last && is_torn(record, offset)) return;
+        checksum_ = before;
+        if (is_last && is_torn(record, offset)) return check_end(rest);
         throw;
       }
     }
   }
 
  private:
+  /// The word before a record has no checksum, and a wrong one can look like the log's end. The record states
+  /// its length too: it is a type, a checksum and sized data, each after a tag.
+  void check_end(ByteView rest) const {
+    std::uint64_t stated = 0;
+    std::string data;
+    try {
+      Reader in(rest);
+      for (int field = 0; field < 4; ++field) stated = in.varint();
+      in.varint();
+      data = as_text(in.raw(in.varint()));
+    } catch (const FormatError&) {
+      return;
+    }
+    if (checksum_ && !data.empty() && extend_checksum(*checksum_, data) == stated)
+      throw FormatError("a record's length is damaged");
+  }
+
   /// One CRC-32C runs over the data of all records. Each file begins by stating it.
   void accept(disk::WalRecord record) {
     if (record.type() == disk::WalRecord::CHECKSUM && !checksum_) checksum_ = record.checksum();
@@ -84,7 +104,7 @@ class WalReader {
     auto& changes = contents_.membership_changes;
     changes.erase(changes.lower_bound(entry.index()), changes.end());
     if (entry.changes_membership()) changes[entry.index()] = std::exchange(*entry.mutable_data(), {});
-    if (entry.index() > after_) entries.push_back({entry.index(), std::move(*entry.mutable_data())});
+    entries.push_back({entry.index(), std::move(*entry.mutable_data())});
     contents_.last_term = entry.term();
     contents_.last_index = entry.index();
   }
@@ -103,19 +123,18 @@ class WalReader {
   }
 
   WalContents& contents_;
-  std::uint64_t after_;
   std::optional<std::uint32_t> checksum_;
 };
 
 }  // namespace
 
-WalContents read_wal(const std::filesystem::path& folder, std::uint64_t after) {
+WalContents read_wal(const std::filesystem::path& folder) {
   std::set<std::filesystem::path> files;
   for (const auto& file : std::filesystem::directory_iterator(folder)) {
     if (file.path().extension() == ".wal") files.insert(file.path());
   }
   WalContents contents;
-  WalReader reader(contents, after);
+  WalReader reader(contents);
   for (const std::filesystem::path& file : files) {
     try {
       reader.read_file(MappedFile(file).bytes(), file == *files.rbegin());

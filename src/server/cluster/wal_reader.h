@@ -26,8 +26,8 @@ struct WalContents {
   std::string damage;  ///< Why reading ended early. A torn last write is not damage.
 };
 
-/// Checks every record, and keeps the entries after index `after`.
-WalContents read_wal(const std::filesystem::path& folder, std::uint64_t after);
+/// Checks every record.
+WalContents read_wal(const std::filesystem::path& folder);
 
 /// The ids of the members that voted at the log's newest snapshot. Nothing if its file is missing or damaged.
 std::optional<std::set<std::uint64_t>> read_snapshot_voters(const std::filesystem::path& folder,

@@ -4,13 +4,18 @@
 #include <variant>
 
 #include "server/checkpoint/checkpoint.h"
+#include "server/etcd_log/replicated_log.h"
 #include "server/failover/failover_types.h"
 
 namespace kestrel::engine {
 
 /// Install the newest whole checkpoint on disk in the state machine. Answer with checkpoint_loaded().
 struct LoadCheckpoint {
-  std::optional<Lineage> lineage;  ///< Any will do, without this.
+  std::optional<etcd_log::LogHead> log;  ///< One that this continues. Any will do, without this.
+
+  [[nodiscard]] bool takes(Lineage lineage, Version version) const {
+    return !log || log->continues(lineage, version);
+  }
 };
 
 /// Install a copy of the checkpoint of the first of these servers that gives one. Answer with

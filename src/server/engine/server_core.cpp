@@ -83,10 +83,10 @@ Effects ServerCore::marker_written(const std::optional<etcd_log::LogHead>& head,
   marker_ = head;
   if (!head) {
     join_at_ = now + kRetryPause;
-  } else if (state_machine.loaded() && state_machine.lineage() == head->lineage) {
+  } else if (state_machine.loaded() && head->continues(state_machine.lineage(), state_machine.version())) {
     join(now);
   } else {
-    effects_.errand = LoadCheckpoint{head->lineage};
+    effects_.errand = LoadCheckpoint{head};
   }
   return conclude(now);
 }
@@ -104,7 +104,7 @@ Effects ServerCore::checkpoint_fetched(bool fetched, Instant now) {
 }
 
 void ServerCore::join(Instant now) {
-  const StateMachine& state_machine = node_.state_machine;
+  StateMachine& state_machine = node_.state_machine;
   if (left_behind_) {
     effects_.errand = sources(now);
     return;
@@ -114,7 +114,10 @@ void ServerCore::join(Instant now) {
         fmt::format("the checkpoint is at version {}, but the log of its lineage ends at {}",
                     state_machine.version(), marker_->version));
   }
+  if (state_machine.lineage() != marker_->lineage) state_machine.continue_as(marker_->lineage);
   enter_lineage(now);
+  // No terminal waits for a report from before its lineage.
+  node_.learn(marker_->lineage, {.heard = marker_->inherited()});
   failover_.emplace(failover_settings(node_.config),
                     failover::Base{state_machine.base(), state_machine.starts_lineage()},
                     state_machine.version(), *marker_, now);
@@ -125,7 +128,8 @@ void ServerCore::join(Instant now) {
 FetchCheckpoint ServerCore::sources(Instant now) const {
   const StateMachine& state_machine = node_.state_machine;
   const Lineage lineage = marker_.value().lineage;
-  const bool continues = state_machine.loaded() && state_machine.lineage() == lineage;
+  const bool continues =
+      state_machine.loaded() && marker_->continues(state_machine.lineage(), state_machine.version());
   const Version least = continues ? state_machine.version() + 1 : 0;
   std::vector<peers::Heartbeat> peers = node_.peers.live(now);
   std::ranges::sort(peers, std::greater(), &peers::Heartbeat::checkpoint);
@@ -204,7 +208,8 @@ void ServerCore::carry_out(const failover::Effects& effects) {
     session_.emplace(node_, *effects.lead, clock_);
   }
   if (effects.give_up) node_.learn(node_.state_machine.lineage(), *effects.give_up);
-  if (effects.send_after) session_.value().send_after(*effects.send_after);
+  if (effects.send_after)
+    session_.value().send_after(std::max(*effects.send_after, marker_.value().inherited()));
   if (effects.trim) effects_.trim = effects.trim;
 }
 
@@ -256,7 +261,9 @@ void ServerCore::handle(const sequencer::LogInbox::Delivered& delivered, Instant
   if (delivered.version <= node_.state_machine.version()) return;
   resign();  // Another server wrote this, and applying it must not let this one send.
   sequencer::Entry entry = sequencer::decode_entry(delivered.entry);
-  if (entry.lineage != node_.state_machine.lineage()) return part_from_log("the feed has a new lineage", now);
+  if (!marker_.value().continues(entry.lineage, delivered.version))
+    return part_from_log("the feed has a new lineage", now);
+  if (std::exchange(entry.lineage, marker_->lineage) != marker_->lineage) entry.watermark = {};
   if (delivered.version > marker_.value().version) clock_.observe(entry.commit, delivered.arrival);
   // The feed clock dates an entry that comes late or is replayed.
   if (const std::optional<FeedTime> time = clock_.read(delivered.arrival);
@@ -385,6 +392,9 @@ void ServerCore::publish_status(Instant now) {
   status_.unheard_for = failover_ ? failover_->unheard_for(now) : Duration::zero();
   status_.takeover_timeout = failover_ ? failover_->takeover_timeout() : kTakeoverTimeout;
   status_.refusing = session_ ? session_->refusing() : status_.barred;
+  // Only the log can say whether a higher lineage has inherited this server's.
+  if (!failover_ && state_machine.loaded() && node_.highest_air.get().lineage > state_machine.lineage())
+    status_.refusing.clear();
   node_.node_status.set(status_);
 }
 

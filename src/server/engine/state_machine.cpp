@@ -22,6 +22,13 @@ void StateMachine::install(checkpoint::Checkpoint checkpoint) {
   transmitter_.attach(lineage(), store());
 }
 
+void StateMachine::continue_as(Lineage lineage) {
+  transmitter_.detach();
+  state_->continue_as(lineage);
+  base_ = version();
+  transmitter_.attach(lineage, store());
+}
+
 void StateMachine::apply(const sequencer::Entry& entry, Instant alive_at, std::optional<Changes> decoded) {
   KESTREL_ASSERT(entry.lineage == lineage());
   state_->apply(

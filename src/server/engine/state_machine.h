@@ -21,6 +21,8 @@ class StateMachine {
   void clear();
   /// Throws FormatError if the checkpoint's server state cannot be read.
   void install(checkpoint::Checkpoint checkpoint);
+  /// Keeps the state, as that of a lineage which has inherited it.
+  void continue_as(Lineage lineage);
   /// The Broadcaster falls silent kTakeoverTimeout after `alive_at`, unless another entry follows.
   void apply(const sequencer::Entry& entry, Instant alive_at, std::optional<Changes> decoded = std::nullopt);
   [[nodiscard]] checkpoint::Snapshot snapshot() { return state_->snapshot(); }

@@ -15,6 +15,8 @@ namespace {
 /// The prompt copies span an election. Later ones back off, so that a slow disk is not buried.
 constexpr Duration kResendInterval = std::chrono::milliseconds(70);
 constexpr std::size_t kPromptCopies = 10;
+/// Every copy of a larger request costs the disks as much as the first, so none is prompt.
+constexpr std::size_t kMostPromptBytes = std::size_t{128} * 1024;
 
 /// Goes through the folder's descriptor, because a socket's path is limited to 107 bytes.
 std::shared_ptr<grpc::Channel> connect(const os::Descriptor& folder) {
@@ -92,10 +94,11 @@ std::optional<etcd::TxnResponse> EtcdClient::commit(const etcd::TxnRequest& requ
   const Instant deadline = os::local_now() + timeout;
   Race race;
   Duration interval = kResendInterval;
+  const bool large = request.ByteSizeLong() > kMostPromptBytes;
   for (Duration left = timeout; left > Duration::zero(); left = deadline - os::local_now()) {
     race.send(pairs_, request, left);
     ++copies;
-    if (race.sent() > kPromptCopies) interval *= 2;
+    if (large || race.sent() > kPromptCopies) interval *= 2;
     if (auto response = race.await(std::min(interval, left))) return response;
     if (race.all_failed()) break;
   }

@@ -10,13 +10,6 @@ namespace {
 
 constexpr Duration kRetryPause = std::chrono::milliseconds(10);
 
-EtcdTransaction while_at(Epoch epoch, Version head) {
-  EtcdTransaction transaction;
-  transaction.require(kEpochKey, spell_number(epoch)).require(kHeadKey, spell_number(head));
-  transaction.read_if_refused(state_keys());
-  return transaction;
-}
-
 /// The epoch and the head only rise, so a condition that the log has passed can never hold again.
 bool has_passed(const LogHead& head, Epoch epoch, Version version) {
   return head.epoch > epoch || head.version > version;
@@ -31,6 +24,20 @@ std::uint64_t unique_number() {
 
 EtcdLog::EtcdLog(MemberSlot& slot) : slot_(slot), claim_(unique_number()), follower_(slot) {}
 
+/// Each member judges the conditions by its own database. One that misreads it refuses a write that the
+/// others take, and is left at a place that they have passed, where it alone would take the next claim. So a
+/// refusal closes its place for good. On a sound member that changes nothing: the place had been passed.
+EtcdTransaction EtcdLog::while_at(Epoch epoch, Version head) const {
+  const Lineage lineage = lineage_;
+  EtcdTransaction transaction;
+  if (lineage != 0) require_checked(transaction, kLineageKey, spell_number(lineage));
+  require_checked(transaction, kEpochKey, spell_number(epoch));
+  require_checked(transaction, kHeadKey, spell_number(head));
+  const std::string refusal = refusal_key(lineage, epoch, head);
+  transaction.require_absent(refusal).mark_if_refused(refusal).read_if_refused(state_keys());
+  return transaction;
+}
+
 std::optional<EtcdLog::Outcome> EtcdLog::commit(const EtcdTransaction& transaction, Instant deadline) {
   int copies = 0;
   while (os::local_now() < deadline) {
@@ -39,7 +46,15 @@ std::optional<EtcdLog::Outcome> EtcdLog::commit(const EtcdTransaction& transacti
     auto response = member->commit(transaction.request(), deadline - os::local_now(), copies);
     reachable_ = response.has_value();
     if (response) {
-      return Outcome{response->succeeded(), copies > 1, response->header().revision(), take_pairs(*response)};
+      Outcome outcome{response->succeeded(), copies > 1, response->header().revision(),
+                      take_pairs(*response)};
+      try {
+        if (!outcome.succeeded || !outcome.pairs.empty()) outcome.state = read_state(outcome.pairs);
+        return outcome;
+      } catch (const FormatError&) {
+        slot_.report_damage(member);
+        break;
+      }
     }
     os::sleep_until(std::min(deadline, os::local_now() + kRetryPause));
   }
@@ -47,7 +62,6 @@ std::optional<EtcdLog::Outcome> EtcdLog::commit(const EtcdTransaction& transacti
 }
 
 LogResult EtcdLog::append(Epoch epoch, Version version, ByteView entry, Duration timeout) {
-  const Instant deadline = os::local_now() + timeout;
   const EntryLabel label = EntryLabel::describe(epoch, entry);
   for (std::size_t piece = 0; piece <= label.pieces; ++piece) {
     EtcdTransaction transaction = while_at(epoch, version - 1);
@@ -56,9 +70,10 @@ LogResult EtcdLog::append(Epoch epoch, Version version, ByteView entry, Duration
       const ByteView bytes = entry.subspan(piece * kPieceBytes, kPieceBytes);
       transaction.put(label.piece_key(version, piece), std::string(as_text(bytes))).put(kPulseKey, "");
     } else {
-      transaction.put(entry_key(version), label.value(entry)).put(kHeadKey, spell_number(version));
+      transaction.put(entry_key(version), label.value(entry));
+      put_checked(transaction, kHeadKey, spell_number(version));
     }
-    const std::optional<Outcome> outcome = commit(transaction, deadline);
+    const std::optional<Outcome> outcome = commit(transaction, os::local_now() + timeout);
     if (!outcome) return LogResult::kUnknown;
     if (!outcome->succeeded) return judge_append(*outcome, version, label);
   }
@@ -67,9 +82,9 @@ LogResult EtcdLog::append(Epoch epoch, Version version, ByteView entry, Duration
 
 LogResult EtcdLog::judge_append(const Outcome& refusal, Version version, const EntryLabel& label) {
   if (const auto stored = refusal.pairs.find(entry_key(version)); stored != refusal.pairs.end()) {
-    return EntryLabel::read(stored->second) == label ? LogResult::kCommitted : LogResult::kRefused;
+    return stored->second.starts_with(label.prefix()) ? LogResult::kCommitted : LogResult::kRefused;
   }
-  const LogState state = read_state(refusal.pairs);
+  const LogState& state = refusal.state.value();
   if (version <= state.trimmed) return LogResult::kUnknown;  // It may have been ours.
   const bool settled = !refusal.repeated || has_passed(state.head, label.epoch, version - 1);
   return settled ? LogResult::kRefused : LogResult::kUnknown;
@@ -77,12 +92,14 @@ LogResult EtcdLog::judge_append(const Outcome& refusal, Version version, const E
 
 LogResult EtcdLog::take_over(Epoch epoch, Version applied, const std::string& holder, Duration timeout) {
   EtcdTransaction transaction = while_at(epoch, applied);
-  transaction.put(kEpochKey, spell_number(epoch + 1)).put(kHolderKey, holder);
-  transaction.put(kClaimKey, spell_number(claim_)).put(kPulseKey, "");
+  put_checked(transaction, kEpochKey, spell_number(epoch + 1));
+  put_checked(transaction, kHolderKey, holder);
+  put_checked(transaction, kClaimKey, spell_number(claim_));
+  transaction.put(kPulseKey, "");
   const std::optional<Outcome> outcome = commit(transaction, os::local_now() + timeout);
   if (!outcome) return LogResult::kUnknown;
   if (outcome->succeeded) return LogResult::kCommitted;
-  const LogState state = read_state(outcome->pairs);
+  const LogState& state = outcome->state.value();
   if (state.head.epoch == epoch + 1) {
     const bool ours = state.claim == claim_ && state.head.holder == holder;
     return ours ? LogResult::kCommitted : LogResult::kRefused;
@@ -95,7 +112,7 @@ LogResult EtcdLog::take_over(Epoch epoch, Version applied, const std::string& ho
 std::optional<LogHead> EtcdLog::write_marker(Duration timeout) {
   const auto outcome =
       commit(EtcdTransaction().put(kMarkerKey, "").read(state_keys()), os::local_now() + timeout);
-  return outcome ? std::optional(read_state(outcome->pairs).head) : std::nullopt;
+  return outcome && outcome->state ? std::optional(outcome->state->head) : std::nullopt;
 }
 
 LogResult EtcdLog::trim(Version version, Duration timeout) {
@@ -105,11 +122,12 @@ LogResult EtcdLog::trim(Version version, Duration timeout) {
       .require(kHeadKey, spell_number(version - 1), etcd::Compare::GREATER)
       .erase({entry_key(0), entry_key(version + 1)})
       .erase({pieces_key(0), pieces_key(version + 1)})
-      .put(kTrimmedKey, spell_number(version))
+      .erase({refusals_key(0), refusals_key(version)})
       .read_if_refused(state_keys());
+  put_checked(transaction, kTrimmedKey, spell_number(version));
   const std::optional<Outcome> outcome = commit(transaction, deadline);
   if (!outcome) return LogResult::kUnknown;
-  if (!outcome->succeeded && read_state(outcome->pairs).trimmed < version) {
+  if (!outcome->succeeded && outcome->state.value().trimmed < version) {
     return outcome->repeated ? LogResult::kUnknown : LogResult::kRefused;
   }
   // Nothing reads old revisions. If this fails, the next trim reclaims the space.

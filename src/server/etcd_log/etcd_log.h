@@ -10,6 +10,7 @@ class EtcdLog final : public ReplicatedLog {
   explicit EtcdLog(MemberSlot& slot);
 
   void follow(Version applied, LogListener* listener) override { follower_.follow(applied, listener); }
+  void write_only_to(Lineage lineage) override { lineage_ = lineage; }
   LogResult append(Epoch epoch, Version version, ByteView entry, Duration timeout) override;
   LogResult take_over(Epoch epoch, Version applied, const std::string& holder, Duration timeout) override;
   std::optional<LogHead> write_marker(Duration timeout) override;
@@ -27,13 +28,17 @@ class EtcdLog final : public ReplicatedLog {
     bool repeated = false;  ///< Other copies were sent, which may have committed before this one or after it.
     std::int64_t revision = 0;
     KeyValues pairs;
+    std::optional<LogState> state;  ///< If the transaction read it.
   };
 
+  [[nodiscard]] EtcdTransaction while_at(Epoch epoch, Version head) const;
+  /// Gives nothing, too, if the member answers with a damaged state.
   std::optional<Outcome> commit(const EtcdTransaction& transaction, Instant deadline);
   static LogResult judge_append(const Outcome& refusal, Version version, const EntryLabel& label);
 
   MemberSlot& slot_;
   std::uint64_t claim_;
+  std::atomic<Lineage> lineage_ = 0;  ///< Zero stands for any.
   std::atomic<double> quota_used_ = 0;
   std::atomic<Duration> commit_time_{};
   std::atomic<bool> reachable_ = false;

@@ -24,7 +24,11 @@ std::optional<Bytes> fetch_entry(EtcdClient& member, Version version, std::strin
   const EntryLabel label = EntryLabel::read(value);
   if (label.pieces == 0) return join_entry(version, value, {});
   const KeySpan pieces{label.piece_key(version, 0), label.piece_key(version, label.pieces)};
-  return join_entry(version, value, read(member, EtcdTransaction().read(pieces)));
+  const KeyValues pairs = read(member, EtcdTransaction().read(pieces).read(state_keys()));
+  std::optional<Bytes> entry = join_entry(version, value, pairs);
+  if (!entry && !pairs.empty() && version > read_state(pairs).trimmed)
+    throw FormatError("a piece is missing from the log");
+  return entry;
 }
 
 }  // namespace

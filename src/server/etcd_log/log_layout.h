@@ -8,10 +8,14 @@
 
 namespace kestrel::etcd_log {
 
-inline constexpr std::uint64_t kLogFormat = 1;
+inline constexpr std::uint64_t kLogFormat = 2;
+/// Its state has no checksums. It is read from stopped members only, and a seed copies it as today's.
+inline constexpr std::uint64_t kUncheckedLogFormat = 1;
 
 inline constexpr std::string_view kFormatKey = "state/format";
 inline constexpr std::string_view kLineageKey = "state/lineage";
+inline constexpr std::string_view kOriginKey = "state/origin";
+inline constexpr std::string_view kAncestorsKey = "state/ancestors";
 inline constexpr std::string_view kGenerationKey =
     "state/generation";  ///< The last key that a seeder writes.
 inline constexpr std::string_view kEpochKey = "state/epoch";
@@ -31,18 +35,31 @@ std::string spell_number(std::uint64_t number);
 std::string entry_key(Version version);
 /// Below the keys of this version's pieces, and above those of every earlier version.
 std::string pieces_key(Version version);
+/// Below the keys of the refusals at this head, and above those at every earlier one.
+std::string refusals_key(Version head);
+/// A member writes this when it refuses to go on from that place in the log.
+std::string refusal_key(Lineage lineage, Epoch epoch, Version head);
+
+/// etcd's database has no checksums, so each key of the state is written and compared along with one.
+void put_checked(EtcdTransaction& transaction, std::string_view key, const std::string& value);
+void require_checked(EtcdTransaction& transaction, std::string_view key, const std::string& value);
 
 struct LogState {
   LogHead head;
+  Lineage origin = 0;  ///< The lineage of the permit with which the log began.
   std::uint64_t generation = 0;
   Version trimmed = 0;  ///< The entries after this one are kept.
   std::uint64_t claim = 0;
 };
 
-/// Throws FormatError if a key is missing, or is of another format.
+/// Throws FormatError if a key is missing, fails its checksum, or is of another format.
 LogState read_state(const KeyValues& pairs);
-/// The pairs of a log without entries, apart from its generation.
-KeyValues new_log(Lineage lineage, Version version);
+/// The same without the checksums, for saving what can be saved of a damaged log.
+LogState read_unchecked_state(const KeyValues& pairs);
+/// Replaces the state among `pairs`, and leaves out its generation.
+void write_state(const LogState& state, KeyValues& pairs);
+/// Throws FormatError if the member has refused to go on from the place at which it still is.
+void check_not_stuck(const LogState& state, const KeyValues& pairs);
 
 /// What an entry's key holds before the entry's last bytes. The rest of a large entry is in earlier pieces.
 struct EntryLabel {
@@ -52,6 +69,7 @@ struct EntryLabel {
 
   static EntryLabel describe(Epoch epoch, ByteView entry);
   static EntryLabel read(std::string_view value);
+  [[nodiscard]] std::string prefix() const;
   [[nodiscard]] std::string value(ByteView entry) const;
   [[nodiscard]] std::string piece_key(Version version, std::size_t piece) const;
 

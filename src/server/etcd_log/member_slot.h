@@ -18,14 +18,14 @@ class MemberSlot {
     filled_.notify_all();
   }
 
-  /// Null if the slot stays empty for that long.
+  /// Null if the slot stays empty for that long. A damaged member is as good as none.
   std::shared_ptr<EtcdClient> await(Duration timeout) {
     std::unique_lock lock(mutex_);
-    filled_.wait_for(lock, timeout, [&] { return member_ != nullptr; });
-    return member_;
+    const auto is_fit = [&] { return member_ != nullptr && damaged_.lock() != member_; };
+    return filled_.wait_for(lock, timeout, is_fit) ? member_ : nullptr;
   }
 
-  /// A follower has read something damaged from the member, so that it must be replaced.
+  /// Something damaged has been read from the member, so that it must be replaced.
   void report_damage(const std::shared_ptr<EtcdClient>& member) {
     const std::scoped_lock lock(mutex_);
     damaged_ = member;

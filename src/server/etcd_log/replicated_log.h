@@ -1,9 +1,11 @@
 // The replicated log, as a server sees it. Entries are opaque here.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/record/bytes.h"
 
@@ -12,12 +14,28 @@ namespace kestrel::etcd_log {
 /// An entry takes one commit for each piece of this size.
 inline constexpr std::size_t kPieceBytes = std::size_t{256} * 1024;
 
+/// An earlier lineage, whose versions up to `last` are those of the present one too.
+struct Ancestor {
+  Lineage lineage = 0;
+  Version last = 0;
+};
+
 /// Who may append, and the last entry appended.
 struct LogHead {
   Epoch epoch = 0;
   std::string holder;
   Version version = 0;
-  Lineage lineage = 0;  ///< State of another lineage must not be continued from this log.
+  Lineage lineage = 0;
+  std::vector<Ancestor> ancestors;  ///< Oldest first, as far back as the entries are kept.
+
+  /// Whether a state at that version of that lineage may be continued from this log.
+  [[nodiscard]] bool continues(Lineage from, Version at) const {
+    return from == lineage || std::ranges::any_of(ancestors, [&](const Ancestor& each) {
+             return each.lineage == from && at <= each.last;
+           });
+  }
+  /// The last version from before the present lineage. Zero if it has no ancestor.
+  [[nodiscard]] Version inherited() const { return ancestors.empty() ? 0 : ancestors.back().last; }
 };
 
 enum class LogResult : std::uint8_t {
@@ -39,7 +57,7 @@ class LogListener {
   virtual void on_trimmed(Version first_kept) = 0;
 };
 
-/// Calls block until `timeout` at most, and may come from several threads.
+/// Calls block until `timeout` at most for each commit, and may come from several threads.
 class ReplicatedLog {
  public:
   virtual ~ReplicatedLog() = default;
@@ -47,6 +65,8 @@ class ReplicatedLog {
   /// Delivers every entry after `applied`, and outlasts restarts of the members. Null stops following.
   /// Once it returns, the earlier listener hears no more. A listener may call it.
   virtual void follow(Version applied, LogListener* listener) = 0;
+  /// From now on, appends and takeovers commit only while the log is of this lineage.
+  virtual void write_only_to(Lineage lineage) = 0;
   /// Commits if the epoch is `epoch` and the head is `version - 1`. After kUnknown, call again
   /// with the same bytes: that gives kCommitted if either call committed.
   virtual LogResult append(Epoch epoch, Version version, ByteView entry, Duration timeout) = 0;

@@ -18,6 +18,7 @@ void add_read(etcdserverpb::RequestOp& operation, const KeySpan& keys) {
 }
 
 bool holds(const Compare& condition, const KeyValues& pairs) {
+  if (condition.target() == Compare::VERSION) return !pairs.contains(condition.key());
   if (condition.target() != Compare::VALUE) throw FormatError("the log holds a foreign transaction");
   const auto found = pairs.find(condition.key());
   if (found == pairs.end()) return false;
@@ -34,6 +35,18 @@ EtcdTransaction& EtcdTransaction::require(std::string_view key, std::string valu
   condition.set_result(relation);
   condition.set_key(std::string(key));
   condition.set_value(std::move(value));
+  return *this;
+}
+
+EtcdTransaction& EtcdTransaction::require_absent(std::string_view key) {
+  Compare& condition = *request_.add_compare();
+  condition.set_target(Compare::VERSION);  // The count of its writes, which is to equal zero.
+  condition.set_key(std::string(key));
+  return *this;
+}
+
+EtcdTransaction& EtcdTransaction::mark_if_refused(std::string_view key) {
+  request_.add_failure()->mutable_put()->set_key(std::string(key));
   return *this;
 }
 
@@ -71,10 +84,12 @@ KeyValues take_pairs(etcdserverpb::TxnResponse& response) {
   return pairs;
 }
 
+bool would_succeed(const etcdserverpb::TxnRequest& request, const KeyValues& pairs) {
+  return std::ranges::all_of(request.compare(), [&](const Compare& each) { return holds(each, pairs); });
+}
+
 void replay(const etcdserverpb::TxnRequest& request, KeyValues& pairs) {
-  const bool succeeds =
-      std::ranges::all_of(request.compare(), [&](const Compare& each) { return holds(each, pairs); });
-  for (const auto& operation : succeeds ? request.success() : request.failure()) {
+  for (const auto& operation : would_succeed(request, pairs) ? request.success() : request.failure()) {
     if (operation.has_put()) pairs[operation.put().key()] = operation.put().value();
     if (!operation.has_delete_range()) continue;
     const auto& range = operation.delete_range();

@@ -1,4 +1,4 @@
-// Builds etcd transactions. They compare only values, never revisions, so they can be replayed anywhere.
+// Builds etcd transactions. They never compare revisions, so they can be replayed anywhere.
 #pragma once
 
 #include <map>
@@ -23,10 +23,12 @@ class EtcdTransaction {
 
   EtcdTransaction& require(std::string_view key, std::string value,
                            Relation relation = etcdserverpb::Compare::EQUAL);
+  EtcdTransaction& require_absent(std::string_view key);
   EtcdTransaction& put(std::string_view key, std::string value);
   EtcdTransaction& erase(const KeySpan& keys);
   /// A transaction that only reads is answered by the local member, from what it has applied.
   EtcdTransaction& read(const KeySpan& keys);
+  EtcdTransaction& mark_if_refused(std::string_view key);
   EtcdTransaction& read_if_refused(const KeySpan& keys);
 
   [[nodiscard]] const etcdserverpb::TxnRequest& request() const { return request_; }
@@ -38,6 +40,8 @@ class EtcdTransaction {
 /// Moves out all that the transaction read.
 KeyValues take_pairs(etcdserverpb::TxnResponse& response);
 
+/// Whether etcd would find its conditions met. Throws as replay() does.
+bool would_succeed(const etcdserverpb::TxnRequest& request, const KeyValues& pairs);
 /// Does to `pairs` what etcd would do. Throws FormatError for a transaction that we cannot have built.
 void replay(const etcdserverpb::TxnRequest& request, KeyValues& pairs);
 

@@ -23,10 +23,10 @@ Checkpointer::Checkpointer(const settings::ServerConfig& config, peers::FoldedLo
   }
 }
 
-bool Checkpointer::load(engine::StateMachine& state_machine, std::optional<Lineage> lineage) {
+bool Checkpointer::load(engine::StateMachine& state_machine, const engine::LoadCheckpoint& errand) {
   return std::ranges::any_of(
       checkpoint::list_checkpoints(config_.checkpoint_folder()), [&](const checkpoint::CheckpointFile& file) {
-        return file.lineage == lineage.value_or(file.lineage) && install(state_machine, file);
+        return errand.takes(file.lineage, file.version) && install(state_machine, file);
       });
 }
 

@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "server/engine/effects.h"
 #include "server/engine/gauges.h"
 #include "server/engine/state_machine.h"
 #include "server/peers/folded_log.h"
@@ -16,8 +17,8 @@ class Checkpointer {
  public:
   Checkpointer(const settings::ServerConfig& config, peers::FoldedLog& warnings, ForEach for_each);
 
-  /// Installs the newest whole checkpoint on disk, of `lineage` if one is given. Says whether there was one.
-  bool load(engine::StateMachine& state_machine, std::optional<Lineage> lineage);
+  /// Installs the newest whole checkpoint on disk that the errand takes. Says whether there was one.
+  bool load(engine::StateMachine& state_machine, const engine::LoadCheckpoint& errand);
   /// Installs a copy of the newest that the first of `servers` to give one holds.
   bool fetch(engine::StateMachine& state_machine, std::span<const std::string> servers,
              const std::stop_token& stop);

@@ -40,7 +40,10 @@ void Engine::carry_out(engine::Effects effects) {
   while (true) {
     for (const std::string& warning : effects.warnings) node_.warnings.warn(warning);
     if (effects.stop_following) inbox_.reset();
-    if (effects.follow) inbox_.emplace(node_.log, *effects.follow);
+    if (effects.follow) {
+      node_.log.write_only_to(node_.state_machine.lineage());
+      inbox_.emplace(node_.log, *effects.follow);
+    }
     if (effects.trim) node_.trimmer.trim(*effects.trim);
     if (effects.checkpoint) node_.checkpoints.start_writing(std::move(*effects.checkpoint));
     if (!effects.errand) return;
@@ -49,7 +52,7 @@ void Engine::carry_out(engine::Effects effects) {
 }
 
 engine::Effects Engine::perform(const engine::LoadCheckpoint& errand) {
-  const bool loaded = node_.checkpoints.load(node_.state_machine, errand.lineage);
+  const bool loaded = node_.checkpoints.load(node_.state_machine, errand);
   return core_.checkpoint_loaded(loaded, os::local_now());
 }
 

@@ -26,6 +26,18 @@ os::Descriptor claim_folder(const std::filesystem::path& folder) {
   return os::lock_folder(folder);
 }
 
+cluster::ClusterSettings supervisor_settings(const settings::ServerConfig& config) {
+  cluster::ClusterSettings settings = peers::cluster_settings_of(config);
+  settings.highest_heard = [&config] { return uplink::read_highest_air(config).lineage; };
+  settings.newest_checkpoint = [&config] {
+    const std::vector<checkpoint::CheckpointFile> files =
+        checkpoint::list_checkpoints(config.checkpoint_folder());
+    return files.empty() ? cluster::Checkpointed()
+                         : cluster::Checkpointed{files[0].lineage, files[0].version};
+  };
+  return settings;
+}
+
 }  // namespace
 
 struct Server::Parts {
@@ -57,7 +69,7 @@ struct Server::Parts {
   settings::FixedSettings fixed_settings;
   peers::FoldedLog resp_log;  ///< Apart from the warnings in the status, which anybody may read.
   os::Descriptor folder_lock = claim_folder(config.data_folder);
-  cluster::Supervisor supervisor{peers::cluster_settings_of(config)};
+  cluster::Supervisor supervisor{supervisor_settings(config)};
   NodeContext node{config, supervisor.log()};
   PublisherService service{node};
   resp::RespServer resp_server{resp_settings(), service};

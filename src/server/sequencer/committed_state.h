@@ -23,6 +23,8 @@ class CommittedState {
   /// `decoded` saves decoding the entry's changes, if that has been done already.
   void apply(const Entry& entry, const AroundWrite& around = nullptr,
              std::optional<Changes> decoded = std::nullopt);
+  /// Goes on as a lineage that has inherited this state.
+  void continue_as(Lineage lineage) { checkpoint_.lineage = lineage; }
   /// Cheap, since it shares the store's pages.
   [[nodiscard]] checkpoint::Checkpoint copy() const;
   /// For another thread to write. It stays good whatever becomes of this, and costs later versions little.

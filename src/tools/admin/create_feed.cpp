@@ -8,11 +8,12 @@
 #include "base/os/clock.h"
 #include "base/os/file.h"
 #include "base/record/text.h"
-#include "server/cluster/permit.h"
+#include "server/cluster/new_lineage.h"
+#include "server/sequencer/server_state.h"
 #include "server/settings/key_files.h"
 #include "server/settings/peer_key.h"
-#include "tools/admin/lineage.h"
 #include "tools/admin/settings_text.h"
+#include "tools/admin/unfinished_start.h"
 
 namespace kestrel::admin {
 namespace {
@@ -68,7 +69,7 @@ class FeedWriter {
   void succeed(const Predecessor& predecessor) {
     const fs::path beside = predecessor.root_file.parent_path();
     if (feed_.tls && fs::exists(beside / "authority.key")) authority_ = read_authority(beside);
-    lineage_ = lineage_after(predecessor.above_lineage, os::wall_now());
+    lineage_ = cluster::lineage_after(predecessor.above_lineage, os::wall_now());
     signing_key_ = next_signing_key(predecessor.root_file, predecessor.above_serial);
     root_ = settings::read_root_key(predecessor.root_file);
     server_state_ = sequencer::encode_server_state({.controls = {.key_serial = signing_key_.serial}});
@@ -165,14 +166,6 @@ std::vector<fs::path> server_files_in(const fs::path& folder) {
   }
   std::ranges::sort(files);
   return files;
-}
-
-void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint) {
-  const Version version = checkpoint.store.version();
-  os::make_folder(server.checkpoint_folder());
-  checkpoint::write_checkpoint(
-      checkpoint::checkpoint_path(server.checkpoint_folder(), checkpoint.lineage, version), checkpoint);
-  cluster::permit_new_log(server.log_folder(), checkpoint.lineage, version);
 }
 
 }  // namespace kestrel::admin

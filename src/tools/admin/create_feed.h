@@ -45,7 +45,4 @@ wire::SigningKey next_signing_key(const std::filesystem::path& root_file, std::u
 /// The server.toml of each bundle in a feed's folder. Throws InputError if there is none.
 std::vector<std::filesystem::path> server_files_in(const std::filesystem::path& folder);
 
-/// Gives a server the first checkpoint of a lineage, and lets that lineage's log begin there.
-void start_lineage(const settings::ServerConfig& server, const checkpoint::Checkpoint& checkpoint);
-
 }  // namespace kestrel::admin

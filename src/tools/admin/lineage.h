@@ -8,9 +8,6 @@
 
 namespace kestrel::admin {
 
-/// A lineage above `known`. The disk may have forgotten later ones, so the clock orders it above those.
-Lineage lineage_after(Lineage known, FeedTime now);
-
 /// Has the server go on from `records` and `state`, under a lineage above `above` and any that its disk
 /// knows. Gives that lineage.
 Lineage begin_lineage(const settings::ServerConfig& server, const cluster::LogFolder& locked,

@@ -7,6 +7,7 @@
 #include "server/uplink/listening_thread.h"
 #include "tools/admin/lineage.h"
 #include "tools/admin/salvage.h"
+#include "tools/admin/unfinished_start.h"
 
 namespace kestrel::admin {
 namespace {
@@ -36,12 +37,13 @@ void drop_spare_checkpoints(const settings::ServerConfig& server, const std::fil
 }  // namespace
 
 void renew_lone_lineage(const settings::ServerConfig& server) {
-  if (server.servers.size() > 1) return;
   const Instant started = os::local_now();
   const cluster::LogFolder locked(server.log_folder());
+  undo_unfinished_start(server);
+  if (server.servers.size() > 1) return;
   const std::optional<cluster::StoredLog> log = locked.best_log();
   if (!log) return;  // The server will not start a log, and says why.
-  Salvage found = replay(server, log, log->position.lineage);
+  Salvage found = replay(server, log, true);
   for (const std::string& problem : found.problems) spdlog::warn("{}", problem);
   if (found.state.store.version() != log->position.head) {
     throw InputError(

@@ -5,9 +5,9 @@
 
 namespace kestrel::admin {
 
-/// Call before a server starts. If it is its feed's only one, this moves all that its disk holds, receipts
-/// included, to a new lineage, unless another site has superseded it. Throws InputError if the server is
-/// running, or if its checkpoints and its log do not meet.
+/// Call before a server starts. It undoes a restore that was cut short. If the server is its feed's only one,
+/// this moves all that its disk holds, receipts included, to a new lineage, unless another site has
+/// superseded it. Throws InputError if the server is running, or if its checkpoints and its log do not meet.
 void renew_lone_lineage(const settings::ServerConfig& server);
 
 }  // namespace kestrel::admin

@@ -20,7 +20,7 @@ bool learn_from_disk(const settings::ServerConfig& config, const checkpoint::Che
   const cluster::LogFolder folder(config.log_folder());
   std::optional<checkpoint::Checkpoint> disk;
   try {
-    disk = replay(config, folder.best_log(cluster::LogFolder::Accept::kDamagedToo), std::nullopt).state;
+    disk = replay(config, folder.best_log(cluster::LogFolder::Accept::kDamagedToo)).state;
   } catch (const std::runtime_error&) {
     return false;  // A lost or damaged disk is the usual reason for a restore.
   }

@@ -5,17 +5,26 @@
 #include "server/cluster/log_folder.h"
 #include "server/sequencer/committed_state.h"
 #include "tools/admin/backup.h"
+#include "tools/admin/unfinished_start.h"
 
 namespace kestrel::admin {
 
 namespace {
 
-Salvage newest_checkpoint(const settings::ServerConfig& server, std::optional<Lineage> lineage) {
+Salvage newest_checkpoint(const settings::ServerConfig& server, const std::optional<cluster::StoredLog>& log,
+                          bool continued_only) {
   std::vector<std::string> problems;
+  const std::optional<Lineage> unfinished = unfinished_lineage(server);
   for (const checkpoint::CheckpointFile& file : checkpoint::list_checkpoints(server.checkpoint_folder())) {
-    if (file.lineage != lineage.value_or(file.lineage)) continue;
+    const bool continued = log && log->state.head.continues(file.lineage, file.version);
+    if (file.lineage == unfinished || (continued_only && !continued)) continue;
     try {
-      return {.state = read_backup(file.path, server.feed), .source = file.path, .problems = problems};
+      checkpoint::Checkpoint state = read_backup(file.path, server.feed);
+      // Releases up to 0.3.0 left no note of a restore that they did not finish.
+      if (log && log->damage.empty() && file.lineage > log->position.branch &&
+          sequencer::decode_server_state(state.server_state).starts_lineage)
+        continue;
+      return {.state = std::move(state), .source = file.path, .problems = problems};
     } catch (const std::runtime_error& error) {
       problems.push_back(fmt::format("{} cannot be used: {}", file.path.string(), error.what()));
     }
@@ -23,21 +32,34 @@ Salvage newest_checkpoint(const settings::ServerConfig& server, std::optional<Li
   throw InputError(server.name + " has no sound checkpoint. Try another server, or `kestrel restore`");
 }
 
+std::optional<Bytes> sound_entry(const cluster::StoredLog& log, Version version) {
+  try {
+    return log.entry(version);
+  } catch (const FormatError&) {
+    return std::nullopt;
+  }
+}
+
+/// Each entry has a checksum and names its lineage, so they can be followed whatever else is damaged.
 void apply_log(const cluster::StoredLog& log, checkpoint::Checkpoint& state,
                std::vector<std::string>& problems) {
   if (!log.damage.empty()) problems.push_back("the log is damaged: " + log.damage);
-  if (log.position.lineage != state.lineage) {
-    problems.emplace_back("the log is of another lineage");
-    return;
-  }
+  const etcd_log::LogHead& head = log.state.head;
+  bool continued = head.continues(state.lineage, state.store.version());
   sequencer::CommittedState committed(std::move(state));
-  for (Version next = committed.store().version() + 1; next <= log.position.head; ++next) {
-    const std::optional<Bytes> bytes = log.entry(next);
-    if (!bytes) {
-      problems.push_back(fmt::format("the log no longer holds version {}", next));
-      break;
-    }
-    committed.apply(sequencer::decode_entry(*bytes));
+  while (const std::optional<Bytes> bytes = sound_entry(log, committed.store().version() + 1)) {
+    const sequencer::Entry entry = sequencer::decode_entry(*bytes);
+    continued = continued || entry.lineage == committed.lineage();
+    if (!continued) break;
+    committed.apply(entry);
+    committed.continue_as(std::max(committed.lineage(), entry.lineage));
+  }
+  if (!continued) {
+    problems.emplace_back("the log is of another lineage");
+  } else if (committed.store().version() < head.version) {
+    problems.push_back(fmt::format("the log no longer holds version {}", committed.store().version() + 1));
+  } else if (log.damage.empty()) {
+    committed.continue_as(head.lineage);
   }
   state = committed.copy();
 }
@@ -46,14 +68,15 @@ void apply_log(const cluster::StoredLog& log, checkpoint::Checkpoint& state,
 
 Salvage salvage(const settings::ServerConfig& server) {
   const cluster::LogFolder folder(server.log_folder());
-  return replay(server, folder.best_log(cluster::LogFolder::Accept::kDamagedToo), std::nullopt);
+  return replay(server, folder.best_log(cluster::LogFolder::Accept::kDamagedToo));
 }
 
 Salvage replay(const settings::ServerConfig& server, const std::optional<cluster::StoredLog>& log,
-               std::optional<Lineage> lineage) {
-  Salvage found = newest_checkpoint(server, lineage);
+               bool continued_only) {
+  Salvage found = newest_checkpoint(server, log, continued_only);
   if (log) {
     found.log = log->position;
+    found.log_is_sound = log->damage.empty();
     apply_log(*log, found.state, found.problems);
   } else {
     found.problems.emplace_back("there is no log");

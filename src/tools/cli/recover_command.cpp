@@ -12,6 +12,14 @@
 namespace kestrel::cli {
 namespace {
 
+/// A damaged log may claim any rank, and a checkpoint may be later than its own disk's log.
+bool holds_more(const cluster::LogPosition& other, const admin::Salvage& found) {
+  const Version version = found.state.store.version();
+  const bool ends_as_its_log = found.log_is_sound && found.log->head == version;
+  if (ends_as_its_log) return other.rank() > found.log->rank();
+  return std::pair(other.branch, other.head) > std::pair(found.state.lineage, version);
+}
+
 /// Recovery discards every other log, so it must not pass over a better one.
 void check_others(const settings::ServerConfig& config, const cluster::Roster& roster,
                   const admin::Salvage& found) {
@@ -20,7 +28,7 @@ void check_others(const settings::ServerConfig& config, const cluster::Roster& r
     if (!status || !status->position) {
       const bool surveyed = status && status->phase == cluster::Phase::kSurveyed;
       fmt::print("{} {}.\n", name, surveyed ? "has no log" : "has not said what it holds, which may be more");
-    } else if (!found.log || status->position->rank() > found.log->rank()) {
+    } else if (holds_more(*status->position, found)) {
       throw InputError(fmt::format("{} holds a better log, up to version {}. Recover there", name,
                                    status->position->head));
     }

@@ -1,0 +1,21 @@
+# One flipped bit in a running member's database gave two broadcasters
+
+**Found by** a model tester, on three real servers.
+
+**How it showed.** A bit of `state/epoch` flipped on a standby. Its member refused every append, its server claimed the
+next epoch there alone, and both sides acknowledged writes and called themselves healthy.
+
+**The cause.** Each member judges a transaction's conditions by its own database, and its answer was taken for the
+cluster's.
+
+**The fix.** Conditions compare each value and its checksum, so a damaged member can only refuse. That is not enough: a
+page that is misread once leaves the member at an earlier state with good checksums, where it alone would take a claim.
+So a refusal writes a key that closes that place in the log. Sound members refuse only at places that they have passed. A
+member whose present place is closed, or whose state fails a checksum, is replaced.
+
+Asking a second member to confirm each write was the other way. It adds a round trip to every version, and the local
+follower could deliver the entry before the answer came.
+
+**The cost.** Three more comparisons and one more key in an append, and two local reads in each of the supervisor's probes.
+
+**The tests.** `RunningDamage.*` and `Damage.AMemberThatRefusedAWriteOnceTakesNoOtherInItsPlace`.

@@ -1,0 +1,65 @@
+#include "server/cluster/new_lineage.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace kestrel::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Lineage, FollowsTheClockWhateverTheDiskHasForgotten) {
+  const Lineage first = lineage_after(1, FeedTime(1000s));
+  const Lineage second = lineage_after(first, FeedTime(1001s));
+  EXPECT_GT(second, first);
+  EXPECT_GT(lineage_after(1, FeedTime(1002s)), second);
+}
+
+TEST(Lineage, DiffersBetweenCopiesOfADiskWhenTheClockIsBehind) {
+  const Lineage known = lineage_after(1, FeedTime(1000s));
+  std::set<Lineage> chosen;
+  for (int start = 0; start < 10; ++start) chosen.insert(lineage_after(known, FeedTime(5s)));
+  EXPECT_GT(*chosen.begin(), known);
+  EXPECT_GT(chosen.size(), 5);
+}
+
+TEST(Lineage, NeverWrapsRound) { EXPECT_THROW(lineage_after(UINT64_MAX, FeedTime(5s)), InputError); }
+
+etcd_log::LogState log_of(Lineage origin) { return {.head = {.lineage = origin}, .origin = origin}; }
+
+TEST(Lineage, OfAGenerationIsAboveThoseThatItsDiskHasForgotten) {
+  const etcd_log::LogState copy = log_of(1);
+  etcd_log::LogState log = copy;
+  for (const auto now : {1000s, 1001s, 1002s}) branch(log, lineage_of_next_generation(log, 0, FeedTime(now)));
+  EXPECT_EQ(log.head.ancestors.size(), 3);
+  EXPECT_GT(lineage_of_next_generation(copy, 0, FeedTime(1003s)), log.head.lineage);
+}
+
+TEST(Lineage, OfAnAbandonedSiteStaysBelowItsSuccessor) {
+  const FeedTime began(500'000h);
+  const Lineage successor = lineage_after(1, began + 24h);
+  EXPECT_LT(lineage_of_next_generation(log_of(1), 0, began + 100'000h), successor);
+  const etcd_log::LogState restored = log_of(lineage_after(1, began));
+  EXPECT_LT(lineage_of_next_generation(restored, 0, began + 2000h), successor);
+  const Lineage much_later = lineage_of_next_generation(restored, successor, began + 100'000h);
+  EXPECT_LT(much_later, successor);
+  EXPECT_GT(much_later, restored.origin);
+}
+
+TEST(Lineage, ContinuesAnAncestorOnlyUpToTheBranch) {
+  etcd_log::LogState log = log_of(1);
+  log.head.version = 10;
+  branch(log, 2);
+  EXPECT_TRUE(log.head.continues(1, 10));
+  EXPECT_FALSE(log.head.continues(1, 11));
+  EXPECT_FALSE(log.head.continues(3, 10));
+  log.head.version = 20;
+  log.trimmed = 11;
+  branch(log, 3);
+  EXPECT_EQ(log.head.ancestors.size(), 1);
+  EXPECT_EQ(log.head.inherited(), 20);
+}
+
+}  // namespace
+}  // namespace kestrel::cluster

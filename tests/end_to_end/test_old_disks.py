@@ -1,0 +1,114 @@
+"""Disks of several servers that are put back from copies, and restores that are cut short."""
+
+import re
+import shutil
+
+import pytest
+
+from harness import kestrel, wait_until
+from server_rig import Publisher, checkpoint_every_second
+from terminal_daemon import Daemon
+
+
+def copy(source, target):
+    shutil.rmtree(target, ignore_errors=True)
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns("*:0"))  # etcd's sockets
+
+
+def bids(daemon):
+    request = {"keys": ["K0001", "K0900"], "fields": ["bid"], "timeout_ms": 100_000}
+    status, answer = daemon.call("/v1/read", request)
+    assert status == 200, answer
+    return [record["values"]["bid"] for record in answer["records"]], int(answer["lineage"])
+
+
+def recover(server):
+    offer = kestrel("recover", server.config, check=False).stdout
+    kestrel("recover", server.config, "--accept-loss-after", re.search(r"loss-after (\d+)", offer)[1])
+
+
+def checkpoint_now(server, tmp_path):
+    kestrel("backup", "--config", server.config, tmp_path / "backup")
+
+
+@pytest.mark.parametrize("copied", ["before the first start", "later"])
+def test_terminals_never_mix_two_histories_when_every_disk_is_put_back(make_feed, tmp_path, copied):
+    feed = make_feed(servers=3, start=copied == "later")
+    feed.kill()
+    for server in feed.servers:
+        copy(server.data, tmp_path / server.name)
+    feed.start().redis().hset("K0001", "bid", "2.00")
+    with Daemon(feed, tmp_path / "sleeping") as sleeping:
+        assert bids(sleeping)[0] == ["2.00", "900.00"]
+    with Daemon(feed, tmp_path / "listening") as listening:
+        _, lineage = bids(listening)
+        last = feed.broadcaster().status()["version"]
+        feed.kill()
+        for server in feed.servers:
+            copy(tmp_path / server.name, server.data)
+        feed.start()
+        assert feed.broadcaster().status()["lineage"] > lineage
+        wait_until(lambda: feed.broadcaster().status()["version"] > last, "the new branch to pass the old")
+        feed.redis().hset("K0900", "bid", "3.00")
+        after, _ = wait_until(lambda: (seen := bids(listening))[0][1] == "3.00" and seen)
+        assert after == ["1.00", "3.00"]
+    with Daemon(feed, tmp_path / "sleeping") as sleeping:
+        assert bids(sleeping)[0] == ["1.00", "3.00"]
+
+
+def test_one_current_disk_beside_two_old_ones_keeps_every_write_and_receipt(make_feed, tmp_path):
+    feed = make_feed(servers=3, start=False)
+    checkpoint_every_second(feed)
+    *old, current = feed.start().servers
+    feed.kill()
+    for server in old:
+        copy(server.data, tmp_path / server.name)
+    writer = Publisher(feed.start().servers)
+    writer.advance()
+    writer.stop()
+    assert current.redis().exists(writer.key(len(writer.replies)))
+    feed.kill()
+    for server in old:
+        copy(tmp_path / server.name, server.data)
+    feed.start()
+    for server in feed.servers:
+        writer.check(server)
+
+
+def test_old_logs_do_not_go_on_while_a_checkpoint_holds_later_writes(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    first, *old = feed.servers
+    feed.kill()
+    for server in old:
+        copy(server.data, tmp_path / server.name)
+    feed.start().redis().hset("K0001", "bid", "2.00")
+    checkpoint_now(first, tmp_path)
+    feed.kill()
+    shutil.rmtree(first.data / "log")
+    for server in old:
+        copy(tmp_path / server.name, server.data)
+    for server in feed.servers:
+        server.start()
+    advice = f"run `kestrel recover` on {first.name}"
+    wait_until(lambda: advice in first.status().get("log", {}).get("member", ""), "the advice")
+    first.kill()
+    recover(first)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
+@pytest.mark.parametrize("log_is_lost", [False, True])
+def test_a_restore_that_is_cut_short_leaves_nothing_that_recover_believes(make_feed, tmp_path, log_is_lost):
+    feed = make_feed()
+    server = feed.servers[0]
+    kestrel("backup", "--config", server.config, tmp_path / "old")
+    feed.redis().hset("K0001", "bid", "2.00")
+    checkpoint_now(server, tmp_path)
+    feed.kill()
+    obstacle = server.data / "log" / "permit.partial"
+    obstacle.mkdir()
+    assert kestrel("restore", "--config", server.config, tmp_path / "old", check=False).returncode != 0
+    obstacle.rmdir()
+    if log_is_lost:
+        shutil.rmtree(server.data / "log")
+    recover(server)
+    assert feed.start().redis().hget("K0001", "bid") == "2.00"
