@@ -8,7 +8,8 @@
 namespace kestrel::lab::simulate {
 namespace {
 
-constexpr Duration kLongestUnnoticedSilence = 1s;
+/// The promised 600 ms, by a clock that may drift.
+constexpr Duration kLongestUnnoticedSilence = 601ms;
 /// What a terminal with no pages takes besides its models and what is arriving: tables and the ends of
 /// buffers.
 constexpr std::size_t kFixedBytes = 160'000;
@@ -102,7 +103,7 @@ void Auditor::received(ByteView datagram, Time arrival, bool admitted) {
   const bool is_sure = sure_.hear(*packet, datagram, arrival);
   // A block that a tiny cache gave up is news when a slower line brings it again, but only once.
   const bool is_news = (is_sure || admitted) && had_.emplace(tap_.lineage(), packet->block).second;
-  if (is_news && is_tiny) heard_again_ = arrival;
+  if (is_news && is_tiny && wire::channel_of(packet->block) == wire::Channel::kReport) heard_again_ = arrival;
   if (!is_sure || sure_.tap().lineage() != tap_.lineage()) return;
   heard_ = std::max(heard_, std::min(newest_report(sure_.tap()), newest_report(tap_)));
   if (sure_.tap().cycle() == tap_.cycle()) cycle_ = tap_.cycle();
@@ -239,8 +240,9 @@ void Auditor::check_gap(const core::CoreAnswer& answer, Time now) const {
   require(!gap_open_[kFirstSection], "P5: an answer during a gap that the terminal announced");
   require(Position(answer.lineage, answer.version) >= heard_,
           "P5: an answer at version {} after report {} was heard", answer.version, heard_.second);
-  const Duration silence = now - std::max(tap_.last_block(), heard_again_);
-  require(silence <= kLongestUnnoticedSilence, "P5: an answer after {:.3f} s of silence", seconds(silence));
+  const Duration silence = now - std::max(tap_.last_news(), heard_again_);
+  require(silence <= kLongestUnnoticedSilence, "P5: an answer after {:.3f} s of silence from the reports",
+          seconds(silence));
 }
 
 }  // namespace kestrel::lab::simulate

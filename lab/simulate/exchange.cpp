@@ -28,7 +28,7 @@ Exchange::Exchange(Dice dice, broadcast::AirSettings settings, const Schema& sch
       backup_(first_checkpoint(schema, rows)),
       cluster_(dice_.fork(), cluster, settings_, backup_, [this](ByteView entry) { committed(entry); }),
       publishing_(dice_.fork(), cluster_, connections,
-                  [this](Version version) { return version <= aired_; }) {
+                  [this](Version version) { return delivery_.lacking(version, tap_, chronicle()); }) {
   static std::once_flag silenced;
   std::call_once(silenced, [] { spdlog::set_level(spdlog::level::off); });
   state_.emplace(backup_);
@@ -61,10 +61,7 @@ void Exchange::restore(Time back_at) {
   publishing_.begin_lineage();
   next_schema_.reset();
   epochs_.clear();
-  aired_ = backup_.store.version();
-  given_up_ = 0;
-  reports_ = AiredReports(lineage());
-  unaired_changes_.clear();
+  delivery_ = Delivery(lineage(), backup_.store.version());
 }
 
 void Exchange::rotate_key() {
@@ -102,7 +99,7 @@ std::vector<Bytes> Exchange::frames_of_a_later_release() {
   const auto group = static_cast<GroupIndex>(dice_.below(chronicle().schema().groups.size()));
   wire::write_frame(payload, wire::ModelFrame{group, model});
   if (group != kKeyGroup) {
-    wire::write_frame(payload, wire::PageFrame{.version = aired_,
+    wire::write_frame(payload, wire::PageFrame{.version = aired(),
                                                .page = static_cast<PageNumber>(dice_.below(4)),
                                                .group = group,
                                                .model = wire::model_id(group, model),
@@ -151,11 +148,13 @@ void Exchange::committed(ByteView bytes) {
   if (entry.epoch > epoch_of(history.head())) {
     epochs_[entry.commit.version] = entry.epoch;
     ++takeovers_;
+    // The first successor of a change's own sender must still air it in time.
+    const std::optional<Version> awaited = delivery_.first_awaited_change();
+    if (awaited && std::distance(epochs_.upper_bound(*awaited), epochs_.end()) > 1) calm_for_ = {};
   }
-  given_up_ = std::max(given_up_, entry.watermark.given_up);
   if (entry.schema) history.extend_schema(*entry.schema);
   const Batch batches = publishing_.committed(entry);
-  if (!batches.commands.empty()) unaired_changes_.push_back(entry.commit.version);
+  delivery_.committed(entry.commit.version, bytes.size(), batches);
   history.commit(batches, entry.commit.time, now_);
   history.note_reading(entry.commit.reading());
   state_.value().apply(entry, [&](const Changes& changes, const auto& write) {
@@ -174,27 +173,23 @@ void Exchange::listen(const std::vector<Bytes>& air) {
   if (now_ < former_until_) cycles_.interrupted(lineage());
   for (const Bytes& datagram : air) {
     tap_.hear(datagram, now_, [this](const wire::Block& block) {
-      reports_.hear(block, now_);
+      delivery_.hear(block, now_);
       cycles_.hear(block, now_);
       if (block.from_rows) truth_.at(block.label.lineage).note_aired(block.payload);
     });
-    reports_.hear(datagram, now_);
+    delivery_.hear(datagram, now_);
   }
   tap_.advance(now_);
-  const auto has = [&](Version version) {
-    return (tap_.lineage() == lineage() && tap_.has_report(version)) || reports_.has_repaired(version);
-  };
-  while (aired_ < given_up_ || has(aired_ + 1)) ++aired_;
-  while (!unaired_changes_.empty() && unaired_changes_.front() <= aired_) unaired_changes_.pop_front();
+  delivery_.advance(tap_);
 }
 
 void Exchange::check_deadline(Duration length) {
-  if (cluster_.troubled(now_)) calm_for_ = {};
+  if (cluster_.in_storm(now_) || cluster_.troubled_servers(now_) > 1) calm_for_ = {};
   calm_for_ += length;
-  if (unaired_changes_.empty()) return;
-  const Version version = unaired_changes_.front();
-  require(std::min(calm_for_, now_ - chronicle().made(version)) <= kOnAirDeadline,
-          "P1: version {} is not on air after 10 s without a fault", version);
+  const std::optional<Version> version = delivery_.first_awaited_change();
+  if (!version) return;
+  require(std::min(calm_for_, now_ - chronicle().made(*version)) <= kOnAirDeadline,
+          "P1: version {} is not on air after 10 s with at most one server in trouble", *version);
 }
 
 void Exchange::check_rate(const std::vector<Bytes>& air) {

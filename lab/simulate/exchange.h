@@ -2,7 +2,7 @@
 #pragma once
 
 #include "format/wire/last_second.h"
-#include "lab/simulate/aired_reports.h"
+#include "lab/simulate/delivery.h"
 #include "lab/simulate/publishing.h"
 #include "lab/simulate/real_cycles.h"
 #include "lab/simulate/tap.h"
@@ -50,8 +50,8 @@ class Exchange {
   [[nodiscard]] const RealCycles& cycles() const { return cycles_; }
   /// The first epoch of each lineage counts too.
   [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
-  /// Every report up to this one has been on the air, or been given up.
-  [[nodiscard]] Version aired() const { return aired_; }
+  /// Every report up to this one has been on the air, or is too old for a replay.
+  [[nodiscard]] Version aired() const { return delivery_.through(); }
   /// The epoch of the entry with that report.
   [[nodiscard]] Epoch epoch_of(Version version) const;
 
@@ -88,11 +88,8 @@ class Exchange {
 
   Tap tap_;
   RealCycles cycles_;
-  AiredReports reports_{1};
-  std::deque<Version> unaired_changes_;  ///< The versions after `aired_` that commit a batch.
-  Version aired_ = 0;
-  Version given_up_ = 0;
-  Duration calm_for_{};
+  Delivery delivery_{1, 0};
+  Duration calm_for_{};  ///< Since the last fault that excuses a late report.
   wire::LastSecond last_second_;
   Allowance former_settings_;
   Time former_until_{};

@@ -58,14 +58,18 @@ class Cluster {
   Time now{};
   Duration step = 2ms;
   std::size_t reads_in_batch = 0;  ///< Each adds about 1,000 bytes to the log, and nothing to the air.
+  std::size_t note_bytes = 0;      ///< Of noise, in each batch.
   Exchange exchange;
   ServerCluster& servers = exchange.cluster();
   Machines& machines = servers.machines;
   SimulatedLog& log = servers.log;
 
  private:
-  [[nodiscard]] Batch next_batch() const {
+  Batch next_batch() {
     Batch batch{.commands = {{.key = "A", .fields = {{1, now / 1ms}}}}};
+    std::string note(note_bytes, ' ');
+    for (char& letter : note) letter = static_cast<char>('!' + dice.below(90));
+    if (note_bytes > 0) batch.commands.front().fields.emplace_back(2, std::move(note));
     batch.commands.resize(1 + reads_in_batch, {Command::Kind::kRead, "A"});
     return batch;
   }
@@ -188,6 +192,17 @@ TEST(FailoverSimulation, LossThatOutlastsAHandoverCausesNoMoreThanOneAMinute) {
     cluster.run(50s);
     EXPECT_EQ(cluster.epoch(), 2);
   });
+}
+
+TEST(FailoverSimulation, HandoversOnASlowLinkKeepToTheRate) {
+  Cluster cluster({}, 1, {.rate_bits_per_second = 400'000});
+  cluster.note_bytes = 6000;  // More than the link carries.
+  cluster.run(5s);
+  for (int handover = 0; handover < 100; ++handover) {
+    cluster.servers.servers[cluster.broadcaster()]->parts().leader_inbox.ask_to_hand_over("");
+    ASSERT_NO_THROW(cluster.run(cluster.between(1s, 2s)));
+  }
+  EXPECT_GT(cluster.epoch(), 100);
 }
 
 TEST(FailoverSimulation, StallsOfTheLogOrOfOneVersionCauseNoTakeover) {

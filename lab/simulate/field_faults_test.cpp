@@ -121,6 +121,13 @@ TEST_F(WarmTerminal, KeepsItsCacheThroughFramesAndModelsOfALaterRelease) {
   EXPECT_EQ(desk.status(now).pages_held, held);
 }
 
+TEST_F(WarmTerminal, KeepsItsCacheThroughFramesAndModelsOfALaterReleaseUnderLoad) {
+  const std::size_t held = desk.status(now).pages_held;
+  for (Bytes& packet : exchange.frames_of_a_later_release()) in_flight.emplace(now, std::move(packet));
+  EXPECT_EQ(run(1s), 1s / kStep);
+  EXPECT_EQ(desk.status(now).pages_held, held);
+}
+
 TEST_F(WarmTerminal, KeepsItsCacheThroughReportsInALaterCodingAndNamesThem) {
   updates_per_version = 0;
   run(6s);

@@ -10,8 +10,8 @@ constexpr char kMarkPrefix = '~';
 
 }  // namespace
 
-Publishing::Publishing(Dice dice, ServerCluster& cluster, std::size_t connections, Aired aired)
-    : dice_(dice), cluster_(cluster), aired_(std::move(aired)) {
+Publishing::Publishing(Dice dice, ServerCluster& cluster, std::size_t connections, Lacking lacking)
+    : dice_(dice), cluster_(cluster), lacking_(std::move(lacking)) {
   for (std::size_t index = 0; index < connections; ++index)
     connections_.push_back({index % 2 == 1, index % cluster.servers.size(), ++streams_});
 }
@@ -105,8 +105,9 @@ void Publishing::check_acknowledgement(Mark mark, const resp::Receipt& receipt) 
   const bool repeats =
       attempt.sequence && first.sequence == attempt.sequence && first.connection == attempt.connection;
   require(saved->second == mark || repeats, "P1: batch {} has the receipt of batch {}", mark, saved->second);
-  require(aired_(receipt.version),
-          "P1: batch {} is acknowledged at version {}, which has not been on the air", mark, receipt.version);
+  const std::optional<std::string> lacking = lacking_(receipt.version);
+  require(!lacking, "P1: batch {} is acknowledged at version {} before the air has had {}", mark,
+          receipt.version, lacking.value_or(""));
   acknowledged_ = std::max(acknowledged_, receipt.version);
   Connection& connection = connections_[attempt.connection];
   connection.acknowledged = std::max(connection.acknowledged, attempt.sequence.value_or(0));

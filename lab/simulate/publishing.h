@@ -11,11 +11,11 @@ namespace kestrel::lab::simulate {
 /// receipts are traced to it without trusting any server. The checks throw Violation.
 class Publishing {
  public:
-  /// Says whether that version's report has been on the air, with all before it.
-  using Aired = std::function<bool(Version)>;
+  /// Names what is still to air before a batch of that version may be acknowledged, if anything is.
+  using Lacking = std::function<std::optional<std::string>(Version)>;
 
   /// Every other connection numbers its batches, starting with the second.
-  Publishing(Dice dice, ServerCluster& cluster, std::size_t connections, Aired aired);
+  Publishing(Dice dice, ServerCluster& cluster, std::size_t connections, Lacking lacking);
 
   /// Sends it on any connection.
   void publish(Batch batch, Time now);
@@ -65,7 +65,7 @@ class Publishing {
 
   Dice dice_;
   ServerCluster& cluster_;
-  Aired aired_;
+  Lacking lacking_;
   std::vector<Connection> connections_;
   std::uint64_t streams_ = 0;
   Mark marks_ = 0;

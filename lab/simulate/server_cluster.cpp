@@ -96,15 +96,16 @@ void ServerCluster::listen(const std::vector<Bytes>& air, Time now) {
   }
 }
 
-bool ServerCluster::troubled(Time now) const {
+std::size_t ServerCluster::troubled_servers(Time now) const {
+  std::size_t count = 0;
   for (std::size_t index = 0; index < machines.size(); ++index) {
     const Troubles& troubles = machines[index];
     if (!log.serves(index) ||
         now < std::max(troubles.cut_from_air_until, std::ranges::max(troubles.unheard_by_until)) ||
         troubles.uplink_loss > 0 || troubles.disk > Troubles().disk || troubles.work > 1ms)
-      return true;
+      ++count;
   }
-  return now < storm_until_;
+  return count;
 }
 
 void ServerCluster::storm(double loss, Time until) {

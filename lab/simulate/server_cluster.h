@@ -34,7 +34,9 @@ class ServerCluster : public ServerRoom {
     return log.head().holder.empty() ? 0 : server_index(log.head().holder);
   }
   /// Whether anything is wrong but a clock.
-  [[nodiscard]] bool troubled(Time now) const;
+  [[nodiscard]] bool troubled(Time now) const { return in_storm(now) || troubled_servers(now) > 0; }
+  [[nodiscard]] std::size_t troubled_servers(Time now) const;
+  [[nodiscard]] bool in_storm(Time now) const { return now < storm_until_; }
   /// Stops the sender between taking its next datagrams and sending them.
   void pause_sender_midway(Duration length) { midway_pause_ = length; }
   /// The monitors lose this share of the air.

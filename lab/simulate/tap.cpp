@@ -35,14 +35,14 @@ void Tap::note(const wire::Block& block, Time arrival) {
     awaited_.clear();
     whole_.clear();
     whole_since_beacon_.clear();
-    newest_report_ = 0;
+    newest_report_ = newest_named_ = 0;
+    parts_begun_.clear();
     beacon_time_.reset();
     evidence_ = ReloadEvidence();
     models_.clear();
     epoch_ = 0;
   }
   if (block.label.channel == wire::Channel::kReport) epoch_ = std::max(epoch_, block.label.epoch);
-  last_block_ = std::max(last_block_, arrival);
   if (block.from_rows) {
     const std::optional<wire::PageFrame> page = wire::as_page(block.payload);
     std::size_t& largest = largest_frame_[page ? wire::lane_of(page->group) : wire::kLooseLane];
@@ -50,8 +50,23 @@ void Tap::note(const wire::Block& block, Time arrival) {
   }
   rows_follow_ = false;
   for (Reader payload(block.payload); !payload.done();) {
-    if (const auto frame = wire::read_frame(payload)) note(*frame, block.label.epoch);
+    const auto frame = wire::read_frame(payload);
+    if (!frame) continue;
+    if (is_news(*frame)) last_news_ = std::max(last_news_, arrival);
+    note(*frame, block.label.epoch);
   }
+}
+
+bool Tap::is_news(const wire::Frame& frame) {
+  const Version known = std::max(newest_report_, newest_named_);
+  if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
+    newest_named_ = std::max(newest_named_, beacon->version);
+    return beacon->version > known;
+  }
+  const auto* report = std::get_if<wire::ReportFrame>(&frame);
+  if (report == nullptr || report->version <= known || !beacon_time_) return false;
+  parts_begun_.erase(parts_begun_.begin(), parts_begun_.lower_bound({known, kFirstSection, 0}));
+  return parts_begun_.emplace(report->version, report->section, report->at).second;
 }
 
 void Tap::note(const wire::ReportFrame& report, Epoch epoch) {

@@ -37,7 +37,8 @@ class Tap {
   /// behind the rows of its own block does not count yet, and nor does any before a beacon. Without a schema
   /// a terminal makes nothing of a report.
   [[nodiscard]] Version newest_report() const { return newest_report_; }
-  [[nodiscard]] Time last_block() const { return last_block_; }
+  /// When a beacon last named a new version, or a new part came of a report that is not whole yet.
+  [[nodiscard]] Time last_news() const { return last_news_; }
   /// As the newest beacon announced it.
   [[nodiscard]] Duration cycle() const { return cycle_; }
 
@@ -81,6 +82,7 @@ class Tap {
   };
 
   void note(const wire::Block& block, Time arrival);
+  [[nodiscard]] bool is_news(const wire::Frame& frame);
   void note(const wire::Frame& frame, Epoch epoch);
   void note(const wire::ReportFrame& report, Epoch epoch);
   /// Says whether the packet is an awaited row.
@@ -95,7 +97,9 @@ class Tap {
   std::size_t report_rows_ = 0;
   std::set<Version> whole_;
   std::set<Version> whole_since_beacon_;
-  Time last_block_{};
+  Time last_news_{};
+  Version newest_named_ = 0;                                           ///< By a beacon.
+  std::set<std::tuple<Version, Section, std::uint32_t>> parts_begun_;  ///< Of reports after the newest.
   Version newest_report_ = 0;
   std::optional<std::pair<SetBack, FeedTime>> beacon_time_;
   Duration cycle_{};

@@ -1,0 +1,88 @@
+// Blackouts of many minutes on a slow link, whose cycle is far longer than the least.
+#include <gtest/gtest.h>
+
+#include "expected_failure.h"
+#include "lab/simulate/exchange.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+constexpr std::size_t kRecords = 8000;
+
+std::string key_of(std::size_t number) { return fmt::format("K{:04}", number); }
+
+/// Each of the three servers has a publisher that numbers its batches, and one that does not.
+class Blackout {
+ public:
+  void run(Duration span) {
+    for (const Time end = now + span; now < end;) exchange.step(now += 10ms);
+  }
+  void cut_every_server_from_the_air(Duration span) {
+    for (Troubles& machine : exchange.cluster().machines) machine.cut_from_air_until = now + span;
+  }
+  /// Batches with different `first` share no record.
+  void set_a_note_in_every_page(std::size_t first) {
+    Batch batch;
+    for (std::size_t number = first; number < kRecords; number += 200)
+      batch.commands.push_back({.key = key_of(number), .fields = {{2, noise(8)}}});
+    exchange.publishing().publish(std::move(batch), now);
+  }
+
+  Dice dice{1, 0};
+  Time now{};
+  Exchange exchange{dice.fork(),
+                    {.rate_bits_per_second = 400'000},
+                    {.version = 1,
+                     .fields = {{.name = "key"},
+                                {.name = "bid", .type = FieldType::kInt},
+                                {.name = "note", .type = FieldType::kBytes}},
+                     .groups = {{kKeyField}, {1}, {2}}},
+                    rows(),
+                    [](const Chronicle&) {
+                      return Batch{.commands = {{Command::Kind::kDelete, "absent"}}};
+                    },
+                    {},
+                    6};
+
+ private:
+  std::string noise(std::size_t size) {
+    std::string bytes(size, ' ');
+    for (char& byte : bytes) byte = static_cast<char>(dice.below(256));
+    return bytes;
+  }
+  std::vector<Row> rows() {
+    std::vector<Row> all;
+    for (std::size_t number = 0; number < kRecords; ++number)
+      all.push_back({key_of(number), std::int64_t{0}, noise(200)});
+    return all;
+  }
+};
+
+TEST(LongBlackout, NoServerAcknowledgesARetryBeforeThePagesOfItsLostReportHaveAired) {
+  expect_failure("whose report was lost", [] {
+    Blackout feed;
+    feed.run(90s);
+    feed.cut_every_server_from_the_air(26min);
+    for (std::size_t batch = 0; batch < 30; ++batch) feed.set_a_note_in_every_page(batch);
+    feed.run(26min - 1s);
+    feed.exchange.publishing().insist();
+    feed.run(4min);
+    EXPECT_EQ(feed.exchange.publishing().unacknowledged(), std::nullopt);
+    EXPECT_GE(feed.exchange.publishing().tally().at("repeats given their first receipt"), 3);
+  });
+}
+
+TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {
+  expect_failure("waits behind the replay", [] {
+    Blackout feed;
+    feed.run(10s);
+    feed.exchange.cluster().storm(1, feed.now + 9min);
+    feed.run(9min);
+    const Version newest = feed.exchange.chronicle().head() + 1;
+    feed.run(10s + 200ms);
+    EXPECT_GE(feed.exchange.aired(), newest) << "a new report waits behind the replay";
+  });
+}
+
+}  // namespace
+}  // namespace kestrel::lab::simulate
