@@ -476,21 +476,19 @@ TEST(PageCodec, DamagedPagesAreRefusedOrWellFormed) {
 }
 
 TEST(PageCodec, ADamagedPageGivesTheSameOnEveryPathAndSpoilsNoOtherLane) {
-  const Page page = SampleTable(22).next_page(9);
+  const Page page = SampleTable(22).next_page(24);
   const Bytes sound = trained().encode(refs_of(page));
   const Bytes copy = sound;
   std::size_t refused = 0;
-  const std::vector<Bytes> copies = bits::damaged_copies(sound, 200);
-  for (std::size_t which = 0; which < copies.size(); which += 4) {
-    const Bytes& damaged = copies[which];
+  for (const Bytes& damaged : bits::damaged_copies(sound, 150)) {
     std::vector<page_codec::WantedRow> wanted;
-    for (std::size_t at = 0; at < 27; ++at)
-      wanted.push_back({at % 3 == 0 ? damaged : at % 3 == 1 ? sound : copy, at / 3});
+    for (std::size_t at = 0; at < 48; ++at)
+      wanted.push_back({at % 3 == 0 ? damaged : at % 3 == 1 ? sound : copy, at / 2});
     std::vector<std::optional<Rows>> results;
     for (const page_codec::Vectors vectors : kEveryVectors) {
       try {
         results.emplace_back(read_rows(trained().with(vectors), wanted, page.size()));
-        ASSERT_EQ(results.back()->back(), row_of(page, 8));
+        ASSERT_EQ(results.back()->back(), row_of(page, 23));
       } catch (const FormatError&) {
         results.emplace_back();
         ++refused;

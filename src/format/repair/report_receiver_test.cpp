@@ -175,9 +175,9 @@ TEST_F(Repair, AClearSkyNeedsNoneAndKeepsOnlyTheWindow) {
     run(1);
     ASSERT_EQ(missing(), 0);
     ASSERT_FALSE(stream().wants_repair());
+    ASSERT_LE(receiver.own_bytes(), 40) << "more than the note of one arriving part";
   }
   EXPECT_LT(stream().memory_bytes(), kWindowVersions * 350 + 40'000);
-  EXPECT_LT(receiver.own_bytes(), kRowBytes);
 }
 
 TEST_F(Repair, MendsRandomLossWhateverTheSizeOfReports) {

@@ -275,7 +275,7 @@ TEST_F(Bulk, MendsLossesSoonAfterPowerOnAndAfterALongFade) {
 }
 
 TEST_F(Bulk, SolvesForPagesThatTheCacheHasChangedOrDropped) {
-  send(13s);  // Until the window is full, the classes change, which no running sum outlives.
+  send(8s);
   const Bytes other(kMaxCodedPageBytes, 'x');
   for (int round = 0; round < 40; ++round) {
     send(200ms, 0.01);

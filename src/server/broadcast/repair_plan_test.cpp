@@ -25,8 +25,11 @@ TEST(RepairPlan, NeverStopsAndKeepsToItsSharesOfAirAndCache) {
           plan_repair(settings, {.link = kLink, .reports = {first, other}, .lasting = {first, other}});
       for (const RepairPlan& plan : plans) EXPECT_TRUE(plan.bytes_per_second > 0 && plan.window_bytes > 0);
       EXPECT_LE(air_of(plans), kLink * settings.repair_share + 1);
+      // On a full link repair keeps its share, and publishers are slowed instead.
       if (first + other < kLink * (1 - settings.repair_share)) {
         EXPECT_LT(air_of(plans), kLink - first - other);
+      } else {
+        EXPECT_NEAR(air_of(plans), kLink * settings.repair_share, 1);
       }
       EXPECT_LE(plans[kFirstSection].window_bytes + plans[kOtherSection].window_bytes,
                 most_repair_window_bytes(settings.terminal_cache_bytes));

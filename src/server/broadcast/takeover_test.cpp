@@ -90,6 +90,8 @@ class Takeovers : public testing::Test {
 
   /// No training or coding finishes within this span.
   void hold_jobs(Duration span) { jobs_held_until_ = now_ + span; }
+  /// The air goes out and terminals have it, but the sender's monitors are deaf.
+  void deafen_monitors(Duration span) { monitors_deaf_until_ = now_ + span; }
   void stall(Duration span) { now_ += span; }
   /// The sender runs, but has no quorum to commit with. Then it begins another epoch.
   void lose_quorum(Duration span) {
@@ -168,7 +170,8 @@ class Takeovers : public testing::Test {
   void note(const wire::Block& block) {
     for (Reader payload(block.payload); !payload.done();) {
       const wire::Frame frame = wire::read_frame(payload).value();
-      if (const auto* report = std::get_if<wire::ReportFrame>(&frame)) heard_ = report->version;
+      const auto* report = std::get_if<wire::ReportFrame>(&frame);
+      if (report != nullptr && now_ >= monitors_deaf_until_) heard_ = report->version;
       if (const auto* beacon = std::get_if<wire::BeaconFrame>(&frame)) {
         longest_announced = std::max(longest_announced, beacon->cycle);
         announcements_.emplace_back(on_air_, beacon->cycle);
@@ -187,6 +190,7 @@ class Takeovers : public testing::Test {
   std::deque<std::pair<Commit, Bytes>> log_;
   std::vector<std::function<void()>> jobs_;
   Instant jobs_held_until_;
+  Instant monitors_deaf_until_;
   std::unique_ptr<Server> sender_;
   repair::AirReceiver receiver_{kFeed, wire::public_key_of(kRoot)};
   std::map<std::pair<GroupIndex, PageNumber>, Instant> aired_;
@@ -274,6 +278,17 @@ TEST_F(AnnouncedCycle, IsNotLengthenedByAnOutageThatTheNextSenderNeverSaw) {
   run(1s);
   run(2s, false);
   replace_sender(30s);
+  expect_true_from_now();
+}
+
+TEST_F(AnnouncedCycle, IsNotLengthenedByAReplayAfterTheMonitorsWereDeaf) {
+  // The backlog of the replay is longer than the silence, so that the silence could pass for its air time.
+  deafen_monitors(3 * quiet_cycle);
+  run(3 * quiet_cycle);
+  set_rate(300'000);
+  take_over_again();
+  run(3s);
+  set_rate(4'000'000);
   expect_true_from_now();
 }
 

@@ -41,8 +41,8 @@ TEST(Monitor, PassesOnNoRowsThatTheirSenderLeftWithoutSums) {
   EXPECT_EQ(monitor.view().counters.blocks, 1);
   EXPECT_EQ(passed_on, 0);
 
-  send(300);
-  EXPECT_GT(passed_on, 200 * model.size());
+  send(230);  // Until the checks of these rows have come.
+  EXPECT_GT(passed_on, 230 * model.size());
 }
 
 /// Reports of twenty rows each, with no repair beyond their recent sums.

@@ -94,6 +94,19 @@ TEST(SendQueue, NeverPassesTheRateOrA16KbQueueHoweverItIsHeldUp) {
 TEST(SendQueue, NeverPassesTheRateWhileTheSizeOfPacketsChanges) {
   constexpr std::uint64_t kRate = 2'000'000;
   ShapedLink link({.rate_bits_per_second = kRate});
+  std::mt19937 dice(1);  // NOLINT(cert-msc*)
+  while (link.now < ShapedLink::kStart + 10min) {
+    if (dice() % 100 == 0) link.now += 1ms * static_cast<int>(dice() % 100);
+    link.poll(1ms);
+    if (dice() % 200 == 0) link.change_packet_bytes(std::array{576U, 1200U, 1500U, 9000U}.at(dice() % 4));
+    link.send();
+  }
+  EXPECT_LE(link.busiest_second_bits, kRate);
+}
+
+TEST(SendQueue, NeverPassesTheRateWhenTheSizeOfPacketsChangesJustAfterABurst) {
+  constexpr std::uint64_t kRate = 2'000'000;
+  ShapedLink link({.rate_bits_per_second = kRate});
   for (const std::size_t bytes : {9000, 576, 1500, 1200, 9000, 1500, 576, 9000}) {
     link.now += 100ms;  // The last of the former packets leave in a burst.
     link.poll(1ms);

@@ -108,6 +108,20 @@ TEST(CachePolicy, AFirstReadWaitsInProportionToWhatDoesNotFit) {
   }
 }
 
+TEST(CachePolicy, AGroupWhoseFrameIsLateCostsTheOthersNoPage) {
+  Rig rig(noisy_store(kRecords, 150), 3'000'000);
+  const FieldIndex lot = rig.add_field("lot");
+  std::vector<Command> lots;
+  for (std::size_t number = 0; number < kRecords; ++number)
+    lots.push_back({Command::Kind::kSet, numbered_key(number), {{lot, static_cast<std::int64_t>(number)}}});
+  rig.commit_now(std::move(lots));
+  tick_prices(rig);
+  rig.run(30s);
+  const Duration turn = rig.broadcaster.status().disks.at(2).period;
+  for (int round = 0; round < 10; ++round, rig.run(1700ms))
+    EXPECT_TRUE(rig.read({.keys = rig.some_keys(500, kRecords)}, turn / 2)) << round;
+}
+
 TEST(CachePolicy, EvictionStartsBeyondAPageThatOnlySomeGroupsHaveHeard) {
   core::HeardDisks disks;
   const GroupSet groups = only(2) | only(3);

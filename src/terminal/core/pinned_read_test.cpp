@@ -1,4 +1,5 @@
 // Snapshots by each route. The rig holds every answer against its model, at the answer's own version.
+#include "expected_failure.h"
 #include "terminal/core/test_traffic.h"
 
 namespace kestrel::terminal_testing {
@@ -178,6 +179,21 @@ TEST_F(Snapshots, WaitForTheOldValuesOfAShortBurstThatPassesTheirShare) {
     return commands;
   };
   EXPECT_EQ(route_of({.keys = keys(kFirst, 1)}, 60s), Route::kHistory) << rig.pending.reason;
+}
+
+TEST_F(Snapshots, WaitForTheOldValuesOfALongerBurstThatPassesTheirShare) {
+  rig.loss = 0;
+  pin_now();
+  rig.traffic = [this] {
+    std::vector<Command> commands;
+    for (const std::string& key : rig.some_keys(rig.store.version() < version + 20 ? 180 : 0, kFirst))
+      commands.push_back(set_name(key, noise(rig.random, 150)));
+    if (rig.store.version() == version + 20) commands.push_back(set_name(numbered_key(kFirst), "Second"));
+    return commands;
+  };
+  expect_failure("old versions have left the air", [this] {
+    EXPECT_EQ(route_of({.keys = keys(kFirst, 1)}, 60s), Route::kHistory) << rig.pending.reason;
+  });
 }
 
 TEST_F(Snapshots, SeeNoLaterListingOrRemovalInAWarmCache) {

@@ -1,4 +1,5 @@
 // Each test leaves one defence as the only thing between the terminal and a broken promise.
+#include "expected_failure.h"
 #include "format/wire/block_encoder.h"
 #include "terminal/core/test_rig.h"
 
@@ -167,6 +168,15 @@ TEST(HotRecords, AirFromTheStartOfANewFeedWhoseCycleHasYetToBeMeasured) {
   const core::Query hot{.keys = rig.some_keys(50, 20'000)};
   rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
   EXPECT_TRUE(rig.read(hot, 6s)) << rig.pending.reason;
+}
+
+TEST(HotRecords, AHundredAirWithinSixSecondsOfANewFeedsStart) {
+  expect_failure("collecting records from the air", [] {
+    Rig rig(noisy_store(20'000, 500));
+    const core::Query hot{.keys = rig.some_keys(100, 20'000)};
+    rig.broadcaster.change_settings({.rate_bits_per_second = 4'000'000, .popular_keys = hot.keys});
+    EXPECT_TRUE(rig.read(hot, 6s)) << rig.pending.reason;
+  });
 }
 
 TEST(HotRecords, AreBroughtUpToTheVersionOfTheAnswer) {

@@ -223,8 +223,9 @@ TEST(Terminal, AnswersAReadThatWouldBeTooLargeToWatch) {
   rig.terminal->close(read);
 
   const core::ReadId watch = rig.terminal->open({.keys = all, .watch = true});
-  // It evicts pages that it needs, so its size may show only as they air again.
-  EXPECT_FALSE(rig.await(watch, rig.status().cycle));
+  rig.await(watch, 0s);
+  rig.run(1s);
+  EXPECT_FALSE(rig.await(watch, 0s));
   EXPECT_EQ(rig.pending.condition, core::Condition::kRefused);
 }
 

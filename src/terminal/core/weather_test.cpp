@@ -92,6 +92,14 @@ INSTANTIATE_TEST_SUITE_P(Percent, HeavyLoss, testing::Values(12, 16, 20), testin
 
 TEST_P(HeavyLoss, RecordsArriveAboutWhenTheTerminalSays) {
   rig.loss = GetParam() / 100.0;
+  const core::ReadId read = open_records();
+  ASSERT_FALSE(rig.await(read, 20s));
+  EXPECT_THAT(rig.pending.reason, HasSubstr("packet loss"));
+  expect_honest_wait(read, 2);
+}
+
+TEST_P(HeavyLoss, TheMedianWaitAfterPowerOnIsAboutTheForecast) {
+  rig.loss = GetParam() / 100.0;
   // The forecast is a median, and one unlucky page can double a wait.
   std::array<double, 3> shares{};
   for (double& share : shares) {
