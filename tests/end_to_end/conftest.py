@@ -13,7 +13,8 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 from harness import BUILD, RECORDS, SCHEMA, SHARED_DATA, Feed
-from rig.network import enter_network_namespace
+from rig.network import enter_mount_namespace, enter_network_namespace
+from rig.programs import run
 
 sys.path.append(str(BUILD / "python"))
 _feed_numbers = itertools.count()
@@ -98,6 +99,17 @@ def private_state_folder(tmp_path, monkeypatch):
 
 
 @pytest.fixture
+def quiet_disk(tmp_path_factory, monkeypatch):
+    """A folder in memory, also for temporary files, where no other work on the machine holds up a sync."""
+    folder = tmp_path_factory.mktemp("quiet")
+    enter_mount_namespace()
+    run("mount", "-t", "tmpfs", "none", folder)
+    monkeypatch.setenv("TMPDIR", str(folder))
+    yield folder
+    run("umount", "--lazy", folder)
+
+
+@pytest.fixture
 def shared_data():
     if not SHARED_DATA.is_dir():
         pytest.skip("the sample market files are not beside the checkout")
@@ -128,9 +140,9 @@ def _as_file(source, path):
 def _feed_maker(tmp_path_factory):
     feeds = []
 
-    def make(*options, servers=1, schema=SCHEMA, records=RECORDS, rate=2_000_000, start=True):
+    def make(*options, servers=1, schema=SCHEMA, records=RECORDS, rate=2_000_000, start=True, place=None):
         """`options` go to `kestrel create`. `schema` and `records` are paths or contents."""
-        place = tmp_path_factory.mktemp("feed")
+        place = place or tmp_path_factory.mktemp("feed")
         number = next(_feed_numbers)
         arguments = ["--schema", _as_file(schema, place / "schema.json")]
         if records is not None:

@@ -6,13 +6,13 @@ import re
 import subprocess
 import time
 
-from harness import BUILD, DEADLINE_S, KESTREL_LAB, ROOT, Feed
+from harness import BUILD, DEADLINE_S, KESTREL_LAB, ROOT, Feed, wait_until
 
 SECONDS = 25
 
 
-def test_a_trial_survives_the_loss_of_its_broadcaster(tmp_path):
-    workload, trial = tmp_path / "workload", tmp_path / "trial"
+def test_a_trial_survives_the_loss_of_its_broadcaster(quiet_disk):
+    workload, trial = quiet_disk / "workload", quiet_disk / "trial"
     size = ["--scale=0.02", "--seconds=20", "--tail-seconds=20", "--terminals=2"]
     subprocess.run([KESTREL_LAB, "generate", "market", "--out", workload, *size], check=True)
     # A faster link, so that the run lasts several cycles.
@@ -32,26 +32,35 @@ def test_a_trial_survives_the_loss_of_its_broadcaster(tmp_path):
     hosts = "--servers 127.0.0.2 127.0.0.3 127.0.0.4 --uplink 127.0.0.5 --sites 127.0.0.6".split()
     finish(begin("prepare", trial, *hosts, "--relays=127.0.0.7", "--seconds=20", "--terminals=2"))
     feed = Feed(trial / "feed")
-    times = [f"--start-ms={int(time.time() + 5) * 1000}", f"--seconds={SECONDS}"]
-    air = tmp_path / "air"
-    parts = [
-        begin("uplink", trial, "--run", tmp_path / "uplink", *times),
-        begin("site", trial, "--run", tmp_path / "relay", "--host=127.0.0.7", *times),
-        begin("site", trial, "--run", tmp_path / "site", "--host=127.0.0.6", "--record-air", air, *times),
-    ]
+    air = quiet_disk / "air"
     try:
-        feed.start()
-        time.sleep(SECONDS / 2)
+        # Time zero is chosen once the servers have formed their log, which may take any time.
+        for server in feed.servers:
+            server.start()
+        wait_until(lambda: all(server.status().get("ready") for server in feed.servers), "the servers")
+        zero = int(time.time() + 5)
+        times = [f"--start-ms={zero * 1000}", f"--seconds={SECONDS}"]
+        parts = [
+            begin("uplink", trial, "--run", quiet_disk / "uplink", *times),
+            begin("site", trial, "--run", quiet_disk / "relay", "--host=127.0.0.7", *times),
+            begin(
+                "site", trial, "--run", quiet_disk / "site", "--host=127.0.0.6", "--record-air", air, *times
+            ),
+        ]
+        feed.wait_until_healthy()
+        wait_until(lambda: time.time() > zero + SECONDS / 3, "a third of the trial")
         feed.broadcaster().kill()
         feed.start()
         for part in parts:
             finish(part)
     finally:
         feed.kill()
-    result = tmp_path / "result.json"
-    table = finish(begin("check", tmp_path / "uplink", tmp_path / "site", "--result", result)).splitlines()
+    result = quiet_disk / "result.json"
+    table = finish(
+        begin("check", quiet_disk / "uplink", quiet_disk / "site", "--result", result)
+    ).splitlines()
     assert json.loads(result.read_text())["answers_checked"] > 0
     assert len(table) > 2, "a takeover is listed between the heading and the verdict"
-    runs = [tmp_path / "uplink", tmp_path / "site"]
+    runs = [quiet_disk / "uplink", quiet_disk / "site"]
     comparison = finish(begin("compare", *runs, "--air", air, "--warm-up=20"))
     assert re.search(r"terminals_with_the_same_gaps +\d of 2\n", comparison), comparison

@@ -59,7 +59,7 @@ def plan(market, *options, check=True):
     return kestrel("plan", market / "records.csv", "--schema", market / "schema.json", *options, check=check)
 
 
-def test_the_plan_is_within_a_quarter_of_the_bench(market):
+def test_the_plan_is_within_a_quarter_of_the_bench(market, quiet_disk):
     updates = ["--updates", market / "sample.csv", "--updates-per-second", UPDATES_PER_S]
     planned = json.loads(plan(market, *LINK, *updates, "--json").stdout)
     code, real = lab("bench", market, "--terminals", 3, "--seconds", 80, "--late-share", 0.34, "--json")

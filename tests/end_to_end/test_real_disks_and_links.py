@@ -1,9 +1,11 @@
 """A sick broadcaster is replaced, and a sound one stays through slow disks and bad weather."""
 
 import contextlib
+import functools
 import os
 import queue
 import random
+import re
 import subprocess
 import threading
 import time
@@ -12,6 +14,12 @@ import pytest
 
 from harness import kestrel, wait_until
 from server_rig import Publisher, Uplink, etcd_of, members, standbys, wait_for_successor
+
+
+@pytest.fixture
+def make_feed(quiet_disk, make_feed):
+    """The only slow syncs are those that a test makes."""
+    return functools.partial(make_feed, place=quiet_disk)
 
 
 @contextlib.contextmanager
@@ -93,7 +101,8 @@ def test_a_broadcaster_with_a_slow_disk_is_replaced(make_feed, delay_ms, leads_e
     with slow_disk(sick, delay_ms):
         slowed_at = sick.status()["version"]
         successor = wait_for_successor(feed, sick)
-        assert successor.status()["version"] < slowed_at + 100, "it limped on until chance replaced it"
+        taken_at = re.findall(r"broadcasting from version (\d+)", successor.log.read_text())[-1]
+        assert int(taken_at) < slowed_at + 100, "it limped on until chance replaced it"
         publisher.advance(30)
         assert etcd_leader(feed) is not sick and feed.broadcaster() is not sick
     publisher.check(successor)

@@ -3,7 +3,6 @@
 import re
 import shutil
 import signal
-import time
 
 import pytest
 import redis
@@ -126,7 +125,8 @@ def test_a_server_that_replays_more_than_an_interval_writes_a_checkpoint_on_the_
     first_checkpoint()
     victim.kill()
     victim.log.write_text("")
-    time.sleep(7)
-    restarted_at = other.status()["version"]
+    # Versions come every 100 ms on this link, so the log then holds over 7 s that the victim lacks.
+    restarted_at = other.status()["version"] + 70
+    wait_until(lambda: other.status().get("version", 0) >= restarted_at, "seven seconds of versions")
     feed.start()
     assert first_checkpoint() < restarted_at

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from rig.programs import run
 
+CLONE_NEWNS = 0x00020000
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
 
@@ -31,3 +32,9 @@ def enter_network_namespace() -> None:
     become_root()
     _unshare(CLONE_NEWNET)
     run("ip", "link", "set", "lo", "up")
+
+
+def enter_mount_namespace() -> None:
+    """From now on, what this thread mounts is seen only by itself and by what it starts."""
+    _unshare(CLONE_NEWNS)
+    run("mount", "--make-rprivate", "/")
