@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from audit.desk import run_desk
-from audit.plan import LINK_PORT, MONITOR_PORT, Plan
+from audit.plan import LINK_PORT, MONITOR_PORT, REPORT_PORT_OFFSET, Plan
 from audit.record import Fault, Recorder, Trouble
 from audit.servers import Servers
 
@@ -95,7 +95,9 @@ class ServerFaults:
             time.sleep(6 if kind == "cut from peers" else length)  # Long enough for it to refuse a batch.
             servers.heal()
         elif kind == "mute all":
-            servers.drop([f"udp dport {{ {MONITOR_PORT}, {MONITOR_PORT + 1000}, {LINK_PORT} }}"])
+            servers.drop(
+                [f"udp dport {{ {MONITOR_PORT}, {MONITOR_PORT + REPORT_PORT_OFFSET}, {LINK_PORT} }}"]
+            )
             time.sleep(12)  # Past the 10 s of P1.
             servers.heal()
         elif kind == "pause":

@@ -148,6 +148,10 @@ class Feed:
         for terminal in SCRIPTED_TERMINALS:
             self.plan.post(f"lag-{terminal}", str(seconds))
 
+    def set_loss(self, share: float) -> None:
+        for terminal in SCRIPTED_TERMINALS:
+            self.plan.post(f"loss-{terminal}", str(share))
+
     def begin_fade(self, seconds: float) -> None:
         for terminal in SCRIPTED_TERMINALS:
             self.plan.post(f"fade-{terminal}", str(seconds))

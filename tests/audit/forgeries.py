@@ -4,12 +4,13 @@ from dataclasses import replace
 from typing import Any
 
 from audit.history import History
-from audit.plan import STEADY_TERMINAL
+from audit.plan import STEADY_TERMINAL, WEAK_SIGNAL
 from audit.record import (
     AirSecond,
     Answer,
     Cycle,
     Event,
+    NoAnswer,
     Observation,
     Pipeline,
     PlainWrite,
@@ -188,6 +189,10 @@ def no_load_unfinished(history: History) -> Record:
 def contradiction(history: History) -> Record:
     last = history.record.all(Readings)[-1]
     return adding(history, replace(last, values=last.values | {"contradictions": 1}))
+
+
+def weak_without_loss(history: History) -> Record:
+    return adding(history, NoAnswer(STEADY_TERMINAL, "read", 0, 0, "stale", reason=WEAK_SIGNAL))
 
 
 def crash(history: History) -> Record:

@@ -5,11 +5,12 @@ import struct
 import time
 from collections import deque
 
-from audit.plan import GAP_S, HOST, LINK_PORT, SLACK_S, STEADY_TERMINAL, Plan, air_port
+from audit.plan import GAP_S, HOST, LINK_PORT, SLACK_S, STEADY_TERMINAL, Plan, air_address
 from audit.record import AirSecond, Recorder, Spell
 
 SO_TIMESTAMPNS = 35
 HEADER_BYTES = 28
+CHANNEL_OFFSET = 16
 LONGEST_LAG_S = 30
 Packets = deque[tuple[float, bytes]]
 # Seconds, and the lag of the packets that come meanwhile. With no lag, none come.
@@ -47,6 +48,8 @@ class Dish:
         self._spell_dice = random.Random(f"{plan.seed} spells {terminal}")
         self._spells = self._spell_dice.sample([s for s in SPELLS if s[0] < plan.seconds / 4] * 9, 36)
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self._socket.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(HOST))
+        self._heavy_loss = 0.0
         self._held: Packets = deque()
         self._lag = 0.0
         self._spell: Spell | None = None
@@ -55,10 +58,12 @@ class Dish:
         self._burst = 0.0, 0.0
 
     def follow_script(self, recent: Packets, now: float) -> None:
-        """Takes up a scenario's fade or lag. A longer lag replays what the terminal has heard."""
+        """Takes up a scenario's fade, loss or lag. A longer lag replays what the terminal has heard."""
         if (fade := self._plan.scratch / f"fade-{self._terminal}").exists():
             self._spell = Spell(self._terminal, now, now + float(fade.read_text()), 0)
             fade.unlink()
+        if (loss := self._plan.scratch / f"loss-{self._terminal}").exists():
+            self._heavy_loss = float(loss.read_text())
         if self._late_until and now > self._late_until:
             self._late_until = 0
             self._plan.retract(f"late-{self._terminal}")
@@ -103,7 +108,7 @@ class Dish:
 
     def _give_roughly(self, packet: bytes) -> None:
         luck = self._dice.random()
-        if luck < 0.009:
+        if luck < 0.009 or luck > 1 - self._heavy_loss:
             return
         if luck < 0.01:
             damaged = bytearray(packet)
@@ -114,7 +119,8 @@ class Dish:
         self._give(packet)
 
     def _give(self, packet: bytes) -> None:
-        self._socket.sendto(packet, (HOST, air_port(self._terminal)))
+        is_report = packet.startswith(b"\0", CHANNEL_OFFSET)
+        self._socket.sendto(packet, air_address(self._terminal, is_report))
 
 
 def carry_air(plan: Plan) -> None:

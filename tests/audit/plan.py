@@ -6,6 +6,7 @@ from pathlib import Path
 HOST = "127.0.0.1"
 MONITOR_PORT = 7700
 LINK_PORT = 7701
+REPORT_PORT_OFFSET = 1000
 CREDENTIAL = "credential-for-one-private-network-namespace"
 SLEEPER = "sleeper"
 LIMITED = "limited"  # It may change only the bids of keys that start with "L~".
@@ -18,6 +19,7 @@ STEADY_TERMINAL = 0  # It loses no packet and meets no fault.
 SCRIPTED_TERMINALS = (1, 2)  # In a scenario they meet its faults, and no random ones.
 SOLITARY_TERMINAL = 5  # It makes one call at a time, so that only a snapshot can have raised its floor.
 NO_TRADE = "777777777"  # The feed is created with this volume as a mark for no value.
+WEAK_SIGNAL = "the signal is too weak"
 PATIENCE_S = 13.0  # Longer than the 10 s in which a server must answer or close.
 
 
@@ -29,8 +31,11 @@ class Stuck(Exception):
     """The run cannot go on."""
 
 
-def air_port(terminal: int) -> int:
-    return 7710 + terminal
+def air_address(terminal: int, is_report: bool = False) -> tuple[str, int]:
+    """Two terminals in three have a multicast group each, with its two ports. The others have one port."""
+    if terminal % 3 == 1:
+        return HOST, 7710 + terminal
+    return f"239.255.78.{terminal + 1}", 7710 + terminal + REPORT_PORT_OFFSET * is_report
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from audit.plan import CREDENTIAL, HOST, LEAVER, LIMITED, LINK_PORT, MONITOR_PORT, NO_TRADE
-from audit.plan import SILENCE_DEADLINE_S, SLEEPER, Plan, Stuck, air_port
+from audit.plan import SILENCE_DEADLINE_S, SLEEPER, Plan, Stuck, air_address
 from audit.record import Recorder, Trouble
 
 FIRST_GROUP_ID = 61000
@@ -70,7 +70,8 @@ def create_feed(plan: Plan) -> None:
     shutil.copytree(plan.feed, plan.scratch / "offline", ignore=shutil.ignore_patterns("data", "root.key"))
     shared = (plan.feed / "terminal.toml").read_text()
     for terminal in range(plan.terminals):
-        own = re.sub(r"(?m)^address = .*$", f'address = "{HOST}:{air_port(terminal)}"', shared)
+        host, port = air_address(terminal)
+        own = re.sub(r"(?m)^address = .*$", f'address = "{host}:{port}"', shared)
         plan.terminal_file(terminal).write_text(f'state_folder = "{plan.state(terminal)}"\n{own}')
 
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from itertools import islice, pairwise
 
 from audit.history import Highest, History
-from audit.plan import GAP_S, SILENCE_DEADLINE_S, SLACK_S, SLEEPER, STEADY_TERMINAL
+from audit.plan import GAP_S, SILENCE_DEADLINE_S, SLACK_S, SLEEPER, STEADY_TERMINAL, WEAK_SIGNAL
 from audit.record import OF_THE_MARKET, PINNED
 from audit.record import Answer, Cycle, Fault, Lineage, NoAnswer, PlainWrite, Readings, Revocation, Spell
 from audit.server_checks import Cases, unless
@@ -232,6 +232,13 @@ def pins_agree(history: History) -> Cases:
         yield unless(answer.version == first, f"{name(answer)} for {answer.at_ns}, but a pin gave {first}")
 
 
+def no_false_weak_signal(history: History) -> Cases:
+    """The steady terminal loses nothing, whatever befalls the servers."""
+    for call in history.record.all(NoAnswer):
+        if call.terminal == STEADY_TERMINAL:
+            yield unless(WEAK_SIGNAL not in call.reason, str(call))
+
+
 def no_contradictions(history: History) -> Cases:
     return (unless(not r.values["contradictions"], str(r)) for r in history.record.all(Readings))
 
@@ -247,6 +254,8 @@ def silent_publishers(history: History) -> Cases:
     lives = [(write.started, write.arrived_by) for write in writes]
     # Only a lone server's restart begins a lineage within a branch. It may renew the deadline.
     restarts = sorted(lineage.started for lineage in history.record.all(Lineage))[1:]
+    # After a stop of all, the time runs from the last version before it.
+    restarts += [stop.started for stop in history.record.all(Fault) if stop.kind == "kill all"]
     gone = {revocation.publisher for revocation in history.record.all(Revocation)}
     stamps = {
         (a.time_ns / 1e9, tuple(name for name in a.silent if name not in gone)) for a in history.answers

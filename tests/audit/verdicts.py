@@ -51,6 +51,7 @@ IN_THE_WHOLE_RUN: list[Promise] = [
     ("P3 never backwards", terminals.never_backwards, forge.step_back),
     ("P5 nothing in a gap", terminals.nothing_in_a_gap, forge.answer_in_a_gap),
     ("The announced cycle", terminals.announced_cycles, forge.cycles_overstated),
+    ("No false weak signal", terminals.no_false_weak_signal, forge.weak_without_loss),
     ("No contradictions", terminals.no_contradictions, forge.contradiction),
     ("The cache's limit", terminals.within_the_cache, forge.one_byte_too_many),
     ("The rate", servers.within_the_rate, forge.one_bit_too_many),

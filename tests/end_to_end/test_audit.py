@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 from audit.history import History
-from audit.record import Answer, Lineage, PlainWrite, Record
+from audit.record import Answer, Fault, Lineage, PlainWrite, Record
 from audit.terminal_checks import silent_publishers
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -27,16 +27,16 @@ def verdicts(*options):
     return {promise: verdict for promise, verdict, _ in rows}
 
 
-def test_a_revocation_a_replay_a_new_key_and_a_second_site_keep_every_promise():
+def test_a_revocation_a_replay_a_new_key_and_a_second_site_keep_every_promise(quiet_disk):
     found = verdicts("--scenario", "tour", "--rate-factor", 10, "--cache-factor", 10)
     for promise in ("Copies are whole", "Revoked for good", "Terminals answer again", "As documented"):
         assert found[promise] == "kept"
 
 
-def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(tmp_path):
-    folder = tmp_path / "run"
+def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(quiet_disk):
+    folder = quiet_disk / "run"
     routes = {"Snapshots undone", "Snapshots from history"}  # Only `crowded` is sure to meet both.
-    assert len(verdicts("--seconds", 45, "--keep", folder).keys() - routes) == 38
+    assert len(verdicts("--seconds", 45, "--keep", folder).keys() - routes) == 39
 
     # Every terminal's answers now claim a version that is ten times too high.
     for path in (folder / "record").glob("*/*.jsonl"):
@@ -46,7 +46,7 @@ def test_a_run_keeps_every_promise_and_its_doctored_record_does_not(tmp_path):
     assert any(line.startswith("P2") and "BROKEN" in line for line in doctored.stdout.splitlines())
 
 
-def test_only_a_lost_write_or_a_lone_servers_restart_excuses_a_silence_that_is_not_named():
+def test_only_a_lost_write_or_a_restart_of_every_server_excuses_a_silence_that_is_not_named():
     def complaints(*events):
         unnamed = Answer(0, "read", 20, 20, 1, 200, 20 * 10**9, 0, [], [], {})
         record = Record([PlainWrite("sleeper", "S", 0, 1, 1, "acknowledged"), unnamed, *events])
@@ -58,3 +58,6 @@ def test_only_a_lost_write_or_a_lone_servers_restart_excuses_a_silence_that_is_n
     assert complaints(Lineage(2, 19, 19.5))
     assert not complaints(Lineage(1, 0, 1), Lineage(2, 19, 19.5))
     assert complaints(Lineage(1, 0, 1), Lineage(2, 17, 19.5))
+    assert not complaints(Fault("kill all", [0, 1, 2], None, 19, 19.5))
+    assert complaints(Fault("kill all", [0, 1, 2], None, 17, 19.5))
+    assert complaints(Fault("kill", [0], None, 19, 19.5))

@@ -37,6 +37,17 @@ def prices_come_first(feed: Feed) -> bool:
     return apart
 
 
+def lose_most_packets(feed: Feed) -> None:
+    """Repair may keep up with that on a light feed."""
+    feed.set_loss(0.65)
+    time.sleep(5)
+    is_clear = holds_within(20, lambda: feed.terminal_status().get("cause") in ("none", "weak_signal"))
+    feed.expect("a terminal that loses 65% is live or names a weak signal", is_clear)
+    time.sleep(5)
+    feed.set_loss(0)
+    feed.await_answers("a weak signal")
+
+
 def weather_a_storm(feed: Feed) -> None:
     for seconds in (1.5, 5):
         feed.expect(f"a fade of {seconds} s is repaired", fade(feed, seconds))
@@ -48,6 +59,7 @@ def weather_a_storm(feed: Feed) -> None:
         feed.begin_fade(3)
         time.sleep(3.6)
     fade(feed, 3)
+    lose_most_packets(feed)
     feed.restart_terminals("stop")
     feed.await_answers("a restart with a saved cache")
 
