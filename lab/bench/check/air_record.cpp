@@ -43,6 +43,7 @@ AirRecord::AirRecord(const std::filesystem::path& tap_log, recording::Time start
       [&](const recording::ValuesAired& frame) { revalidation_.add(frame); },
       [&](const recording::SumAired& sum) { revalidation_.add(sum); },
       [&](const recording::PageAired& page) { meter_.aired(page, carrier.at); },
+      [&](const recording::PageOpenedOrClosed& change) { meter_.told(change); },
       [&](const recording::RowsAired& rows) { meter_.aired(rows, carrier.at); },
       [&](const recording::BeaconAired& beacon) {
         announced_cycle_ = std::max(announced_cycle_, beacon.cycle);

@@ -32,6 +32,9 @@ class CycleMeter {
   void has_groups(std::size_t count, recording::Time at);
   void opened(std::uint32_t page, recording::Time at);
   void closed(std::uint32_t page, recording::Time at);
+  void told(const recording::PageOpenedOrClosed& change) {
+    change.opened ? opened(change.page, change.at) : closed(change.page, change.at);
+  }
   void announced(Duration cycle, recording::Time at);
 
   [[nodiscard]] Duration longest() const;

@@ -140,6 +140,31 @@ std::vector<Event> tapped(const std::vector<Bytes>& packets) {
   return events;
 }
 
+TEST(Tap, TellsWhichPagesOpenAndCloseInEachLineage) {
+  const Schema schema{.fields = {{.name = "key"}}, .groups = {{0}}};
+  const Changes changes{.range_changes = {{3, RangeChange::Kind::kResized, {"A", "M"}},
+                                          {4, RangeChange::Kind::kOpened, {"M", "T"}},
+                                          {7, RangeChange::Kind::kClosed}}};
+  wire::BlockEncoder encoder(1, wire::certify({}, 1, {}, 1), 1500);
+  std::vector<Bytes> packets;
+  // A restore goes back in versions.
+  for (const auto& [lineage, version] : {std::pair(1U, 300U), std::pair(2U, 200U)}) {
+    const Bytes record = repair::make_record(
+        version, report_codec::encode_sections(schema, Layout(schema), {.version = version}, changes,
+                                               {})[kFirstSection]);
+    Bytes payload;
+    wire::write_frame(payload, wire::ReportFrame{.stream = {.epoch = lineage, .row_bytes = 500},
+                                                 .version = version,
+                                                 .size = static_cast<std::uint32_t>(record.size()),
+                                                 .bytes = record});
+    packets.push_back(encoder.encode({.epoch = lineage, .lineage = lineage}, payload, 0).at(0));
+  }
+  std::vector<std::string> told;
+  for (const auto& change : tapped<recording::PageOpenedOrClosed>(packets))
+    told.push_back(std::to_string(change.page) + (change.opened ? " opens" : " closes"));
+  EXPECT_THAT(told, testing::ElementsAre("4 opens", "7 closes", "4 opens", "7 closes"));
+}
+
 TEST(Tap, ReadsTheProductsRowsAndGoesOnAfterAHole) {
   constexpr std::uint32_t kPages = 100;
   broadcast::BlockMaker maker(1, 5, wire::certify({}, 1, {}, 1), {});
@@ -180,8 +205,10 @@ TEST(Tap, CountsALostReportOnlyIfItsRepairReallySolves) {
   repair::StreamBuffer sent(kRowBytes, 0);
   wire::StreamOffset end = 0;
   std::vector<Bytes> reports;
+  Bytes section{2, 98};  // Its coding, and the size of a heading that nothing follows.
+  section.resize(100, 7);
   for (const Version version : {1, 2}) {
-    const Bytes record = repair::make_record(version, Bytes(100, 7));
+    const Bytes record = repair::make_record(version, section);
     const auto size = static_cast<std::uint32_t>(record.size());
     sent.write(sent.position_of(end), record);
     reports.push_back(block_of(wire::ReportFrame{.stream = stream,

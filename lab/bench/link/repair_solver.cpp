@@ -1,21 +1,36 @@
 #include "lab/bench/link/repair_solver.h"
 
 #include "base/record/limits.h"
+#include "format/report_codec/section_codec.h"
 
 namespace kestrel::lab::link {
 
-void RepairSolver::take_block(std::string_view payload, std::uint32_t epoch, recording::Time at) {
-  const wire::Block block{.label = {.epoch = epoch}, .arrival = Instant(at.time_since_epoch())};
+void RepairSolver::take_block(std::string_view payload, const recording::BlockAired& aired) {
+  if (aired.lineage < lineage_) return;
+  if (std::exchange(lineage_, aired.lineage) != aired.lineage) reports_ = {};
+  const wire::Block block{.label = {.epoch = aired.epoch}, .arrival = Instant(aired.at.time_since_epoch())};
   for (Reader in(as_bytes(payload)); !in.done();) {
     const std::optional<wire::Frame> frame = wire::read_frame(in);
     if (!frame) continue;
     reports_.take(*frame, block);
-    take_reports(at, std::holds_alternative<wire::RepairFrame>(*frame));
+    take_reports(aired.at, std::holds_alternative<wire::RepairFrame>(*frame));
   }
 }
 
 void RepairSolver::take_packet(wire::BlockId id, std::string_view row, recording::Time at) {
   if (reports_.take({id, as_bytes(row)}, Instant(at.time_since_epoch()))) take_reports(at, true);
+}
+
+void RepairSolver::note_pages(ByteView first_section, recording::Time at) {
+  const Schema unused;  // Ranges are coded alike in every schema.
+  std::vector<RangeChange> changes;
+  report_codec::SectionReader reader(kFirstSection, first_section);
+  for (report_codec::Piece piece; reader.next(piece);)
+    report_codec::CodedChanges(unused, piece.coded).read_range_changes(changes);
+  for (const RangeChange& change : changes) {
+    if (change.kind != RangeChange::Kind::kResized)
+      log_.write(recording::PageOpenedOrClosed{change.page, change.kind == RangeChange::Kind::kOpened, at});
+  }
 }
 
 void RepairSolver::take_reports(recording::Time at, bool repaired) {
@@ -25,6 +40,7 @@ void RepairSolver::take_reports(recording::Time at, bool repaired) {
     stream.give_up({.for_repair = kLongestRepairWindow}, now);
     while (const std::optional<repair::StreamRecord> record = stream.next()) {
       if (repaired) log_.write(recording::ReportRepaired{record->version, section, record->size, at});
+      if (Bytes scratch; section == kFirstSection) note_pages(stream.body(*record, scratch), at);
       stream.advance(*record, now);
     }
     stream.discard_before(std::min(stream.cursor(), stream.window_start()));

@@ -1,4 +1,5 @@
 // Rebuilds from the air the reports that the link itself lost, as a terminal with no loss of its own would.
+// It also reads from every report which pages open and close.
 #pragma once
 
 #include "format/repair/report_receiver.h"
@@ -13,14 +14,16 @@ class RepairSolver {
   /// `log` must outlive it.
   explicit RepairSolver(recording::EventWriter& log) : log_(log) {}
 
-  void take_block(std::string_view payload, std::uint32_t epoch, recording::Time at);
+  void take_block(std::string_view payload, const recording::BlockAired& aired);
   /// A row of the reports, or a sum.
   void take_packet(wire::BlockId id, std::string_view row, recording::Time at);
 
  private:
   void take_reports(recording::Time at, bool repaired);
+  void note_pages(ByteView first_section, recording::Time at);
 
   recording::EventWriter& log_;
+  std::uint64_t lineage_ = 0;
   repair::ReportReceiver reports_;
 };
 

@@ -410,7 +410,7 @@ void Tap::read_block(recording::BlockAired block, std::string_view bytes) {
   for (const recording::Event& frame : frames) {
     if (const auto* sums = std::get_if<recording::RepairAnnounced>(&frame)) expect_recent_sums(*sums, block);
   }
-  if (!block.revalidates) solver_.take_block(frame_bytes, block.epoch, block.at);
+  if (!block.revalidates) solver_.take_block(frame_bytes, block);
 }
 
 void Tap::finish(recording::AirTotals totals) {

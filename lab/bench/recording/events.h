@@ -236,6 +236,12 @@ struct ReportRepaired {
   std::uint32_t size = 0;
   Time at;
 };
+/// A report that the tap has whole opens a page, or closes it.
+struct PageOpenedOrClosed {
+  std::uint32_t page = 0;
+  bool opened = false;
+  Time at;
+};
 // These five are the frames of the last block.
 struct RepairAnnounced {
   std::uint32_t first_number = 0;
@@ -283,11 +289,12 @@ struct AirTotals {
 };
 
 /// A kind's position is its number on disk, so add new kinds at the end.
-using Event = std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started,
-                           Answered, PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost,
-                           PacketsDropped, SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack,
-                           PacketAired, BlockAired, ReportAired, PageAired, BeaconAired, AirTotals,
-                           ServersBack, RowsAired, StillInGap, ProbeBegan, PricesResumed, RepairAired,
-                           RepairAnnounced, ReportRepaired, DeafnessChanged, ValuesAired, SumAired>;
+using Event =
+    std::variant<RunStarted, RunEnded, FaultMade, Trouble, PowerOn, Portfolio, Ask, Started, Answered,
+                 PinAborted, ReadRefused, Readable, GapOpened, GapClosed, EventsLost, PacketsDropped,
+                 SilenceBegan, SilenceEnded, Usage, BatchEnded, ReadBack, PacketAired, BlockAired,
+                 ReportAired, PageAired, BeaconAired, AirTotals, ServersBack, RowsAired, StillInGap,
+                 ProbeBegan, PricesResumed, RepairAired, RepairAnnounced, ReportRepaired, DeafnessChanged,
+                 ValuesAired, SumAired, PageOpenedOrClosed>;
 
 }  // namespace kestrel::lab::recording

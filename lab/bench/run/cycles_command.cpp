@@ -50,6 +50,7 @@ void print_cycles(const std::filesystem::path& capture) {
         current->meter.on_air(block.at);
       },
       [&](const recording::PageAired& page) { current->meter.aired(page, current->ended); },
+      [&](const recording::PageOpenedOrClosed& change) { current->meter.told(change); },
       [&](const recording::RowsAired& rows) { current->meter.aired(rows, current->ended); });
   for (const auto& [number, lineage] : lineages) {
     for (recording::Time at = lineage.began; at <= lineage.ended; at += 1s) {
