@@ -16,7 +16,8 @@ constexpr os::FileFormat kFormat{"checkpoint", 2};
 constexpr std::size_t kDigits = 20;
 
 constexpr int kCompressionLevel = 1;
-constexpr std::size_t kMaxPieceBytes = std::size_t{1} << 30U;
+/// No block of zstd's takes fewer than four bytes. So this refuses nothing that the writer can write.
+constexpr std::size_t kMostExpansion = ZSTD_BLOCKSIZE_MAX / 4;
 
 class Compressor {
  public:
@@ -36,7 +37,7 @@ class Compressor {
 Bytes expand(ByteView piece) {
   thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   const auto size = ZSTD_getFrameContentSize(piece.data(), piece.size());
-  if (size > kMaxPieceBytes) throw FormatError("a piece of the checkpoint has no valid size");
+  if (size > piece.size() * kMostExpansion) throw FormatError("a piece of the checkpoint has no valid size");
   Bytes expanded(size);
   if (ZSTD_decompressDCtx(context.get(), expanded.data(), size, piece.data(), piece.size()) != size) {
     throw FormatError("a piece of the checkpoint cannot be expanded");

@@ -59,6 +59,15 @@ TEST(Checkpoint, LetsGoOfEachPageOnceItIsWritten) {
   EXPECT_TRUE(one_without_the_other);
 }
 
+TEST_F(CheckpointTest, ReadsAPieceOfOverAGibibyteThatItWrote) {
+  constexpr std::size_t kBytes = (std::size_t{1} << 30U) + 1;
+  const checkpoint::Checkpoint state{.store = loaded_store(1)};
+  checkpoint::Snapshot snapshot(state);
+  snapshot.encode_server_state = [] { return Bytes(kBytes); };
+  checkpoint::write_snapshot(file_, std::move(snapshot));
+  EXPECT_EQ(checkpoint::read_checkpoint(file_).server_state.size(), kBytes);
+}
+
 TEST_F(CheckpointTest, GivesBackTheSameStore) {
   for (const store::Store& store :
        {worn_store(), store::Store(quote_schema()), loaded_store(20 * kLeastSharedRecords)}) {

@@ -91,6 +91,8 @@ void Checkpointer::write(checkpoint::Snapshot snapshot) {
     spdlog::info("checkpoint at version {} took {:.0f} ms", version, 1000 * seconds(os::local_now() - began));
   } catch (const std::system_error& error) {
     warnings_.warn("cannot write a checkpoint in " + folder.string() + ": " + error.code().message());
+  } catch (const std::exception& error) {
+    warnings_.warn(std::string("cannot write a checkpoint: ") + error.what());
   }
   busy_ = false;
 }

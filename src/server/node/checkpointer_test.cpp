@@ -1,0 +1,30 @@
+#include "server/node/checkpointer.h"
+
+#include <gmock/gmock.h>
+
+#include "base/os/scratch_folder.h"
+#include "server/store/test_support.h"
+
+namespace kestrel::node {
+namespace {
+
+TEST(Checkpointer, ReportsAnyFailureAndWritesTheNext) {
+  const os::ScratchFolder folder;
+  settings::ServerConfig config;
+  config.data_folder = folder.path();
+  peers::FoldedLog warnings;
+  const checkpoint::Checkpoint state{.store = store_testing::loaded_store(10)};
+  checkpoint::Snapshot failing(state);
+  failing.encode_server_state = []() -> Bytes { throw std::bad_alloc(); };
+  {
+    Checkpointer checkpointer(config, warnings, nullptr);
+    checkpointer.start_writing(std::move(failing));
+    checkpointer.start_writing(checkpoint::Snapshot(state));
+  }
+  EXPECT_THAT(warnings.counts(),
+              testing::ElementsAre(testing::Key(testing::HasSubstr("cannot write a checkpoint"))));
+  EXPECT_EQ(checkpoint::list_checkpoints(config.checkpoint_folder()).size(), 1);
+}
+
+}  // namespace
+}  // namespace kestrel::node
