@@ -11,6 +11,7 @@
 #include "server/node/publisher_service.h"
 #include "server/node/status_report.h"
 #include "server/peers/part_settings.h"
+#include "server/sequencer/timing.h"
 #include "server/settings/fixed_settings.h"
 #include "server/settings/peer_key.h"
 #include "server/status/server_reports.h"
@@ -19,7 +20,14 @@
 namespace kestrel::node {
 namespace {
 
-constexpr Duration kLongestFarewell = std::chrono::seconds(3);
+constexpr Duration kLongestHandover = std::chrono::seconds(3);
+/// For replies to leave. A publisher that keeps sending is refused meanwhile, so its buffers never empty.
+constexpr Duration kLongestFlush = std::chrono::seconds(1);
+
+void wait_for(Duration most, const std::function<bool()>& done) {
+  for (const Instant deadline = os::local_now() + most; !done() && os::local_now() < deadline;)
+    os::sleep_until(os::local_now() + std::chrono::milliseconds(5));
+}
 
 os::Descriptor claim_folder(const std::filesystem::path& folder) {
   os::make_folder(folder);
@@ -102,18 +110,17 @@ void Server::leave() {
   NodeContext& node = parts_->node;
   node.forwarder.close("the server is stopping");
   node.leaving = true;
-  const auto done = [&] {
+  wait_for(kLongestHandover, [&] {
     const failover::NodeStatus status = node.node_status.get();
     const bool relieved =
         status.role != failover::Role::kBroadcaster && status.broadcaster != node.config.name;
     const bool relief_exists =
         std::ranges::count(node.peers.live(os::local_now()), true, &peers::Heartbeat::ready) > 0;
-    return node.forwarder.counters().unanswered == 0 &&
-           (relieved || !relief_exists || status.role < failover::Role::kStandby);
-  };
-  for (const Instant deadline = os::local_now() + kLongestFarewell; !done() && os::local_now() < deadline;) {
-    os::sleep_until(os::local_now() + std::chrono::milliseconds(5));
-  }
+    return relieved || !relief_exists || status.role < failover::Role::kStandby;
+  });
+  wait_for(sequencer::kReceiptDeadline + kLongestFlush,
+           [&] { return node.forwarder.counters().unanswered == 0; });
+  wait_for(kLongestFlush, [&] { return parts_->resp_server.counters().buffered_bytes == 0; });
 }
 
 }  // namespace kestrel::node
