@@ -59,17 +59,15 @@ class Blackout {
 };
 
 TEST(LongBlackout, NoServerAcknowledgesARetryBeforeThePagesOfItsLostReportHaveAired) {
-  expect_failure("whose report was lost", [] {
-    Blackout feed;
-    feed.run(90s);
-    feed.cut_every_server_from_the_air(26min);
-    for (std::size_t batch = 0; batch < 30; ++batch) feed.set_a_note_in_every_page(batch);
-    feed.run(26min - 1s);
-    feed.exchange.publishing().insist();
-    feed.run(4min);
-    EXPECT_EQ(feed.exchange.publishing().unacknowledged(), std::nullopt);
-    EXPECT_GE(feed.exchange.publishing().tally().at("repeats given their first receipt"), 3);
-  });
+  Blackout feed;
+  feed.run(90s);
+  feed.cut_every_server_from_the_air(26min);
+  for (std::size_t batch = 0; batch < 30; ++batch) feed.set_a_note_in_every_page(batch);
+  feed.run(26min - 1s);
+  feed.exchange.publishing().insist();
+  feed.run(4min);
+  EXPECT_EQ(feed.exchange.publishing().unacknowledged(), std::nullopt);
+  EXPECT_GE(feed.exchange.publishing().tally().at("repeats given their first receipt"), 3);
 }
 
 TEST(LongBlackout, NewReportsAirWithinTenSecondsOfAStormAtTheMonitors) {

@@ -20,7 +20,8 @@ store::Store load_shuffled(const Schema& schema, const importer::RecordSet& reco
   double listings = 0;
   double bytes = 0;
   for (std::size_t at = 0; at < order.size();) {
-    store::Placement placement(store, kMaxReportBytes, [&](RecordId id) { return store.row(id); });
+    store::Placement placement(store, kMaxReportBytes, store::Effort(SIZE_MAX),
+                               [&](RecordId id) { return store.row(id); });
     for (const std::size_t end = std::min(order.size(), at + batch); at < end; ++at)
       placement.list(records.row(order[at]));
     const Changes changes = placement.finish();

@@ -98,10 +98,18 @@ inline void write_commit(Writer& out, const Commit& commit) {
   out.sized(commit.changes);
 }
 
-/// From 1970 to 2188, so that sums and differences of times cannot overflow.
+/// Times run from 1970 to this, in 2189, so that their sums and differences cannot overflow.
+inline constexpr FeedTime kLatestTime{Duration(INT64_MAX / 4 * 3)};
+
+/// What a server takes its wall clock to say. Stamps that run on from there can still be read.
+constexpr FeedTime within_reach(FeedTime wall) {
+  return std::min(wall, kLatestTime - Duration(std::chrono::years(1)));
+}
+
 inline FeedTime read_feed_time(Reader& in) {
   const auto count = in.fixed<std::int64_t>();
-  if (count < 0 || count > INT64_MAX / 4 * 3) throw FormatError("a time is out of range");
+  if (count < 0 || count > kLatestTime.time_since_epoch().count())
+    throw FormatError("a time is out of range");
   return FeedTime(Duration(count));
 }
 

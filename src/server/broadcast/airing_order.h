@@ -15,11 +15,13 @@ class AiringOrder {
   void aired(RecordId id, Duration now) {
     remove(id);
     insert(id, kEnds, whole_seconds(now));
+    latest_ = std::max(latest_, now);
   }
   /// For a record whose airing was cut short. It goes next.
   void unaired(RecordId id) {
     remove(id);
     insert(id, nodes_[kEnds].next, nodes_[nodes_[kEnds].next].aired_at);
+    nodes_[id + 1].cut_short = true;
   }
 
   void remove(RecordId id) {
@@ -34,6 +36,12 @@ class AiringOrder {
   [[nodiscard]] std::size_t size() const { return size_; }
   /// Not for an empty order.
   [[nodiscard]] RecordId oldest() const { return nodes_[kEnds].next - 1; }
+  /// The latest time that any airing was given, which may be yet to come.
+  [[nodiscard]] Duration latest_airing() const { return latest_; }
+  [[nodiscard]] bool aired_since(Duration time) const {
+    const Node& oldest = nodes_[nodes_[kEnds].next];
+    return size_ == 0 || (!oldest.cut_short && oldest.aired_at > whole_seconds(time));
+  }
   [[nodiscard]] Duration longest_wait(Duration now) const {
     const std::uint32_t aired_at = size_ == 0 ? UINT32_MAX : nodes_[nodes_[kEnds].next].aired_at;
     return std::chrono::seconds(whole_seconds(now) - std::min(aired_at, whole_seconds(now)));
@@ -47,6 +55,7 @@ class AiringOrder {
     Link next = kEnds;
     std::uint32_t aired_at = 0;
     bool listed = false;
+    bool cut_short = false;
   };
   static std::uint32_t whole_seconds(Duration time) {
     return static_cast<std::uint32_t>(time / std::chrono::seconds(1));
@@ -63,6 +72,7 @@ class AiringOrder {
 
   std::vector<Node> nodes_{1};
   std::size_t size_ = 0;
+  Duration latest_{};
 };
 
 }  // namespace kestrel::broadcast

@@ -260,6 +260,7 @@ struct Broadcaster::Parts {
   Bytes bookmark;
   SetBack set_back{};
   std::optional<Version> heard;
+  Version given_up = 0;    ///< As of the schedule's sweep.
   bool heard_more = true;  ///< Since the last poll. With no monitor, all counts as heard.
   Instant planned;
   Instant certify_until;
@@ -389,6 +390,12 @@ Instant Broadcaster::lease_end() const { return parts_->last_commit + kTakeoverT
 
 void Broadcaster::heard(Version version) {
   parts_->heard_more = std::exchange(parts_->heard, version) < version || parts_->heard_more;
+}
+
+bool Broadcaster::has_reaired(Version given_up, Instant now) {
+  Parts& parts = *parts_;
+  if (std::exchange(parts.given_up, given_up) != given_up) parts.schedule.begin_sweep();
+  return parts.reports && parts.schedule.swept(parts.unsure_from(), now);
 }
 
 void Broadcaster::left_at(Instant time) { parts_->pacer.left_at(time); }

@@ -64,6 +64,9 @@ class Broadcaster {
   /// Says up to where monitors have heard every report. If that falls far behind, a replay is to come, and
   /// the beacon tells terminals to wait for it rather than give up their caches.
   void heard(Version version);
+  /// What the reports up to `given_up` changed reaches terminals only with its pages. Says whether this
+  /// server has sent every item since it was first asked about that version, while the air was heard.
+  bool has_reaired(Version given_up, Instant now);
 
   /// Appends the datagrams that are due. Call at next_poll() and after a commit, on standbys too. It never
   /// makes up for lost time. A caller that queues the datagrams may let reports run `lead` ahead of the rate.

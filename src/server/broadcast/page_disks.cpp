@@ -48,6 +48,7 @@ ByDisk<double> PageDisks::take_stock(Duration elapsed, std::size_t terminal_cach
         group, group_bytes_[group], seconds(periods_[kRowDisk]), static_cast<double>(terminal_cache_bytes));
     disk_bytes_[disk_of(group)] += group_bytes_[group] * share.value_or(1);
   }
+  if (!swept_disks_.empty() && swept_disks_ != disks_by_group()) begin_sweep();
   for (const Disk disk : {kQuickDisk, kFlatDisk}) {
     std::erase_if(turning_[disk].slices, [&](const auto& slice) { return disk_of(slice.first) != disk; });
     // A server that has just started has no sizes until it has models, and the last sender's waits go on.
@@ -84,9 +85,11 @@ void PageDisks::start(const Bookmark& bookmark, Instant now) {
 void PageDisks::retract_since(Instant time) {
   for (Turning& turning : turning_) {
     turning.cursor.retract(time);
+    turning.sweep.retract_since(time);
     turning.slices.clear();
   }
   rows_.retract_since(time);
+  if (rows_swept_by_ >= time) rows_swept_by_ = Instant::max();
 }
 
 void PageDisks::mark(Bookmark& bookmark, Instant unsure_from) const {
@@ -104,6 +107,7 @@ bool PageDisks::is_due(Disk disk, Instant now) const {
 
 void PageDisks::cut_page(Disk disk, std::size_t frame_bytes) {
   const PageNumber number = turning_[disk].cursor.page();
+  turning_[disk].sweep.cut(number);
   const store::Page* page = store_.peek(number);
   for (std::size_t index = 0; page != nullptr && index < group_bytes_.size(); ++index) {
     const auto group = static_cast<GroupIndex>(index);
@@ -121,7 +125,7 @@ void PageDisks::cut_page(Disk disk, std::size_t frame_bytes) {
 }
 
 FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes) {
-  auto& [cursor, meter, slices] = turning_[disk];
+  auto& [cursor, meter, sweep, slices] = turning_[disk];
   std::map<GroupIndex, GroupCoder> coders;
   std::vector<SliceToWrite> parts;
   double bytes = 0;
@@ -139,6 +143,7 @@ FrameWork PageDisks::next_slices(Disk disk, Instant now, std::size_t frame_bytes
     }
     if (!slices.empty()) slices.pop_front();
     if (!slices.empty()) continue;
+    sweep.given(cursor.page(), now);
     cursor.advance(store_.page_count(), now);
   }
   auto code = [coders = std::move(coders), version = store_.version(), parts = std::move(parts)]() mutable {
@@ -194,6 +199,31 @@ void PageDisks::sent(GroupIndex group, PageNumber page) {
   }
   for (PageNumber ahead = 1; ahead < pages && store_.peek((page + ahead) % pages) == nullptr; ++ahead)
     meter.aired((page + ahead) % pages, pages, clock_.at_most());
+}
+
+std::vector<Disk> PageDisks::disks_by_group() const {
+  std::vector<Disk> disks;
+  for (std::size_t group = 0; group < store_.schema().groups.size(); ++group)
+    disks.push_back(disk_of(static_cast<GroupIndex>(group)));
+  return disks;
+}
+
+void PageDisks::begin_sweep() {
+  swept_disks_ = disks_by_group();
+  for (Turning& turning : turning_) turning.sweep.begin(store_.page_count());
+  sweep_began_ = clock_.at_most();
+  rows_swept_since_ = rows_.latest_airing();
+  rows_swept_by_ = Instant::max();
+}
+
+bool PageDisks::swept(Instant unsure_from, Instant now) {
+  if (rows_.aired_since(rows_swept_since_)) rows_swept_by_ = std::min(rows_swept_by_, now);
+  // However small the feed, terminals get the shortest cycle in which to find the signal again.
+  if (clock_.on_air() - sweep_began_ <= kMinCycle) return false;
+  return std::ranges::all_of(swept_disks_, [&](Disk disk) {
+    return disk == kRowDisk ? rows_swept_by_ < unsure_from
+                            : turning_[disk].sweep.ended_before(unsure_from, store_.page_count());
+  });
 }
 
 std::vector<wire::DiskPlan> PageDisks::describe() const {

@@ -9,6 +9,7 @@
 #include "server/broadcast/on_air_clock.h"
 #include "server/broadcast/page_sizes.h"
 #include "server/broadcast/row_disks.h"
+#include "server/broadcast/sweep.h"
 
 namespace kestrel::broadcast {
 
@@ -42,6 +43,11 @@ class PageDisks {
   /// Call when a page's last frame in a group has left. The cycle is measured by this.
   void sent(GroupIndex group, PageNumber page);
 
+  /// Starts to note what airs.
+  void begin_sweep();
+  /// Whether every item has been given out since then, and before `unsure_from`. Call it until it has.
+  bool swept(Instant unsure_from, Instant now);
+
   [[nodiscard]] std::vector<wire::DiskPlan> describe() const;
   /// The longest that any item has waited on air for its turn.
   [[nodiscard]] Duration cycle() const;
@@ -50,10 +56,12 @@ class PageDisks {
   struct Turning {
     DiskCursor cursor;
     TurnMeter meter;
+    Sweep sweep;
     std::deque<std::pair<GroupIndex, Slice>> slices;  ///< What is left of the cursor's page.
   };
 
   [[nodiscard]] Disk disk_of(GroupIndex group) const;
+  [[nodiscard]] std::vector<Disk> disks_by_group() const;
   [[nodiscard]] bool is_due(Disk disk, Instant now) const;
   void cut_page(Disk disk, std::size_t frame_bytes);
   [[nodiscard]] FrameWork next_slices(Disk disk, Instant now, std::size_t frame_bytes);
@@ -66,6 +74,11 @@ class PageDisks {
   KnownCodings known_;
   RowDisks rows_;
   std::array<Turning, kRowDisk> turning_;
+
+  std::vector<Disk> swept_disks_;  ///< By group. The sweep starts again if one moves.
+  Duration sweep_began_{};         ///< In time on air, as is the next.
+  Duration rows_swept_since_{};
+  Instant rows_swept_by_ = Instant::max();
 
   std::vector<double> group_bytes_;
   ByDisk<double> disk_bytes_{};

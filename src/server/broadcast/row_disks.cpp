@@ -62,6 +62,16 @@ Duration RowDisks::longest_wait() const {
   return std::max(std::min(by_order, clock_.on_air() - waiting_since_), Duration::zero());
 }
 
+Duration RowDisks::latest_airing() const {
+  Duration latest{};
+  for (const auto& [group, order] : orders_) latest = std::max(latest, order.latest_airing());
+  return latest;
+}
+
+bool RowDisks::aired_since(Duration time) const {
+  return std::ranges::all_of(orders_, [&](const auto& entry) { return entry.second.aired_since(time); });
+}
+
 GroupIndex RowDisks::most_overdue() const {
   return std::ranges::max_element(
              orders_, {}, [&](const auto& entry) { return entry.second.longest_wait(clock_.on_air()); })

@@ -31,6 +31,10 @@ class RowDisks {
   void start(Duration longest_wait) { waiting_since_ = clock_.at_most() - longest_wait; }
   /// Some record has waited on air for at least this long.
   [[nodiscard]] Duration longest_wait() const;
+  /// As AiringOrder::latest_airing.
+  [[nodiscard]] Duration latest_airing() const;
+  /// Whether every record has aired since this time on air.
+  [[nodiscard]] bool aired_since(Duration time) const;
   /// The group whose oldest record has waited longest. Not while empty().
   [[nodiscard]] GroupIndex most_overdue() const;
 

@@ -54,6 +54,10 @@ Bookmark Schedule::bookmark(Instant unsure_from) const {
   return bookmark;
 }
 
+bool Schedule::swept(Instant unsure_from, Instant now) {
+  return disks_.swept(unsure_from - 2 * kCodingLead, now);
+}
+
 void Schedule::replan(Instant now, const AirSettings& settings, AirLoad load, bool sending) {
   const Duration elapsed = now - std::exchange(planned_, now);
   for (Account& use : uses_) use.meter.settle(elapsed);

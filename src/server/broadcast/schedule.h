@@ -42,6 +42,10 @@ class Schedule {
   /// Call when the last of those frames for a page has really left.
   void sent(GroupIndex group, PageNumber page) { disks_.sent(group, page); }
 
+  void begin_sweep() { disks_.begin_sweep(); }
+  /// Whether every item has been in a frame given since then, and before `unsure_from`.
+  bool swept(Instant unsure_from, Instant now);
+
   /// Fills in the cycle, the disks and how far back old values will air.
   void describe(wire::BeaconFrame& beacon) const;
   [[nodiscard]] bool airs_all_old_values() const { return plan_.history.groups == ~GroupSet{0}; }

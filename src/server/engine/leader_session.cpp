@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/record/assert.h"
-#include "format/report_codec/section_codec.h"
+#include "server/etcd_log/replicated_log.h"
 
 namespace kestrel::engine {
 namespace {
@@ -11,7 +11,20 @@ namespace {
 /// Heavier work is planned on another thread, while empty entries show that the broadcaster is alive.
 constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
 constexpr Duration kHeavyProposalWait = std::chrono::milliseconds(40);
-constexpr std::size_t kLeastBytesDecodedApart = std::size_t{16} << 10U;
+constexpr std::size_t kLeastBytesFreedApart = std::size_t{16} << 10U;
+/// No other version commits while the log takes in the pieces of one entry.
+constexpr Duration kLongestAppend = std::chrono::seconds(4);
+
+/// By the quickest server, since one slow moment here says little, and a lasting one leads to a handover.
+std::size_t most_logged(std::span<const peers::Heartbeat> heartbeats) {
+  Duration quickest = heartbeats.back().commit_time;
+  for (const peers::Heartbeat& heartbeat : heartbeats) {
+    if (heartbeat.ready) quickest = std::min(quickest, heartbeat.commit_time);
+  }
+  const auto pieces =
+      kLongestAppend / std::clamp<Duration>(quickest, std::chrono::milliseconds(1), kLongestAppend);
+  return static_cast<std::size_t>(pieces) * etcd_log::kPieceBytes;
+}
 
 std::vector<sequencer::ServerClock> clocks_in_touch(std::span<const peers::Heartbeat> heartbeats,
                                                     Instant now) {
@@ -61,6 +74,7 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   uplink::Transmitter::Room air =
       node_.transmitter.room_for_entry(watermark.heard > watermark.given_up ? watermark.heard : 0);
   entry.bookmark = std::move(air.bookmark);
+  admission.most_logged = most_logged(heartbeats);
   admission.largest = air.largest_report;
   admission.room = std::min(air.report_room, admission.largest);
   if (work_.schema && !heavy_proposal_) {
@@ -86,7 +100,9 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   sequencer::Entry& entry = draft.entry;
   if (draft.proposal) {
     entry.commit.changes = std::move(draft.proposal->changes);
-    spent_ = std::move(draft.proposal->spent);
+    if (!entry.commit.changes.empty()) changes_ = std::move(draft.proposal->decoded);
+    if (entry.commit.changes.size() >= kLeastBytesFreedApart)
+      node_.heavy_plans([batches = std::move(draft.proposal->spent)]() mutable { batches.clear(); });
     entry.loads = std::move(draft.proposal->loads);
     entry.outcomes = std::move(*draft.proposal).outcomes_at(entry.commit.version);
   }
@@ -102,19 +118,6 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
   entry.signs_of_life = node_.publishers.news(now);
   entry.watermark = node_.monitor.view().watermark;
   return std::move(entry);
-}
-
-std::optional<Job<Changes>> LeaderSession::decode_meanwhile(const sequencer::Entry& entry) {
-  std::vector<sequencer::Waiting> spent = std::exchange(spent_, {});
-  if (entry.commit.changes.size() < kLeastBytesDecodedApart) return std::nullopt;
-  Job<Changes> job(node_.heavy_plans, [schema = node_.state_machine.schema(), report = entry.commit.changes,
-                                       for_each = node_.for_each] {
-    Changes changes;
-    report_codec::decode_report(*schema, report, changes, for_each);
-    return changes;
-  });
-  node_.heavy_plans([batches = std::move(spent)]() mutable { batches.clear(); });
-  return job;
 }
 
 void LeaderSession::name_silent_publishers(sequencer::Entry& entry, Instant now) {
@@ -141,12 +144,13 @@ sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartb
   return controls;
 }
 
-void LeaderSession::propose(Draft& draft, const sequencer::Admission& admission, Instant now) {
+void LeaderSession::propose(Draft& draft, sequencer::Admission admission, Instant now) {
   const StateMachine& state_machine = node_.state_machine;
   if (!heavy_proposal_) {
     for (sequencer::ForwardRequest& request : std::exchange(work_.requests, {}))
       sequencer_.add(std::move(request), now);
-    if (sequencer_.waiting_weight() < kHeavyWeight) {
+    admission.hurried = sequencer_.waiting_weight() < kHeavyWeight && !sequencer_.needs_time();
+    if (admission.hurried) {
       draft.proposal = sequencer_.proposal(state_machine.store(), state_machine.retries(), admission, now);
       return;
     }

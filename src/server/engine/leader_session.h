@@ -26,9 +26,8 @@ class LeaderSession {
   /// Stamps that entry. It gives nothing before finish_by(), while a heavy proposal is being made. The
   /// session must end unless the entry commits, and also if it names a successor.
   std::optional<sequencer::Entry> finish(Instant now);
-  /// Has that entry's changes decoded, and its batches freed, on another thread while the log commits it.
-  /// Gives nothing if they are too few for that to pay.
-  std::optional<Job<Changes>> decode_meanwhile(const sequencer::Entry& entry);
+  /// That entry's changes, if it has any, as they were read back.
+  std::optional<Changes> take_changes() { return std::exchange(changes_, std::nullopt); }
   [[nodiscard]] Instant finish_by() const { return draft_.value().finish_by; }
   /// Starts to send, or goes back, from the report after `version`.
   void send_after(Version version);
@@ -52,7 +51,7 @@ class LeaderSession {
 
   /// The committed controls, with whatever this server would change in them.
   [[nodiscard]] sequencer::Controls wanted_controls(std::span<const peers::Heartbeat> heartbeats) const;
-  void propose(Draft& draft, const sequencer::Admission& admission, Instant now);
+  void propose(Draft& draft, sequencer::Admission admission, Instant now);
   void name_silent_publishers(sequencer::Entry& entry, Instant now);
 
   SharedParts& node_;
@@ -63,7 +62,7 @@ class LeaderSession {
   sequencer::Sequencer sequencer_;
   wire::SilentListWriter silent_list_;
   std::optional<Draft> draft_;
-  std::vector<sequencer::Waiting> spent_;  ///< The batches of the last entry.
+  std::optional<Changes> changes_;
   /// While there is one, `sequencer_` belongs to it.
   std::optional<Job<sequencer::Proposal>> heavy_proposal_;
   std::shared_ptr<Loan> loan_ = std::make_shared<Loan>();

@@ -156,6 +156,7 @@ void ServerCore::enter_lineage(Instant now) {
   clock_ = sequencer::FeedClock(node_.config.servers.size());
   status_.feed_offset.reset();
   status_.stamp_lead = {};
+  status_.reaired = 0;
   publish_status(now);
   node_.monitor.listen_for(node_.state_machine.lineage());
 }
@@ -170,6 +171,7 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
     status_.role = failover::Role::kStandby;
     open_or_bar_forwarder();
   }
+  review_reairing(heartbeats, now);
   failover::Observation seen = observe(heartbeats);
   seen.log_has_news = log_has_news;
   seen.quota_used = gauges.quota_used;
@@ -180,7 +182,18 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
     composing_since_ = now;
     session_.value().begin(*effects.append, heartbeats, now);
   }
-  node_.forwarder.reaired(failover_->reaired());
+}
+
+void ServerCore::review_reairing(std::span<const peers::Heartbeat> heartbeats, Instant now) {
+  for (const peers::Heartbeat& heartbeat : heartbeats)
+    status_.reaired = std::max(status_.reaired, heartbeat.reaired);
+  const Version given_up = heartbeats.back().watermark.given_up;
+  if (session_ && given_up > status_.reaired && given_up <= node_.state_machine.version()) {
+    node_.transmitter.with_broadcaster([&](broadcast::Broadcaster& broadcaster) {
+      if (broadcaster.has_reaired(given_up, now)) status_.reaired = given_up;
+    });
+  }
+  node_.forwarder.reaired(status_.reaired);
 }
 
 failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> heartbeats) {
@@ -191,10 +204,6 @@ failover::Observation ServerCore::observe(std::span<const peers::Heartbeat> hear
                              .report_interval = node_.transmitter.report_interval()};
   seen.self.ready = status_.may_send();
   std::ranges::transform(heartbeats.first(heartbeats.size() - 1), std::back_inserter(seen.peers), view_of);
-  if (seen.watermark.given_up > failover_.value().reaired()) {
-    node_.transmitter.with_broadcaster(
-        [&](const broadcast::Broadcaster& broadcaster) { seen.cycle = broadcaster.status().cycle; });
-  }
   return seen;
 }
 
@@ -295,14 +304,12 @@ void ServerCore::apply(Passing passing, Instant alive_at) {
   // Only a lone server counts its own air.
   if (!passing.took || node_.config.servers.size() == 1)
     node_.awaited_report.expect(passing.entry.commit.version);
-  const bool decoded = passing.decoding && passing.decoding->done();
-  node_.state_machine.apply(passing.entry, alive_at,
-                            decoded ? std::optional(passing.decoding->take()) : std::nullopt);
+  node_.state_machine.apply(passing.entry, alive_at, std::exchange(passing.decoded, std::nullopt));
   applied_ = std::move(passing);
 }
 
 void ServerCore::finish_applying(const Gauges& gauges) {
-  auto [entry, entry_bytes, took, began, decoding] = std::exchange(applied_, std::nullopt).value();
+  auto [entry, entry_bytes, took, began, decoded] = std::exchange(applied_, std::nullopt).value();
   node_.learn(entry.lineage, entry.watermark);
   effects_.checkpoint = checkpoints_.applied(node_.state_machine, entry_bytes, entry.watermark.heard,
                                              node_.checkpoint_wanted, gauges);
@@ -345,12 +352,20 @@ void ServerCore::append_if_composed(const Gauges& gauges) {
   std::optional<sequencer::Entry> entry = session_.value().finish(gauges.now);
   if (!entry) return;
   Bytes bytes = sequencer::encode_entry(*entry);
+  std::optional<Changes> changes = session_->take_changes();
+  try {
+    // An entry that was committed and cannot be read would stop every server at every start.
+    entry = sequencer::decode_entry(bytes);
+  } catch (const InputError& error) {
+    effects_.warnings.push_back(std::string("standing down: the next entry cannot be read back: ") +
+                                error.what());
+    return resign();
+  }
   if (!entry->successor.empty()) {
     spdlog::info("handing over to {}", entry->successor);
     session_.reset();  // The successor starts as soon as it sees the entry.
   }
-  appending_ = {.entry = std::move(*entry), .bytes = bytes.size()};
-  if (session_) appending_->decoding = session_->decode_meanwhile(appending_->entry);
+  appending_ = {.entry = std::move(*entry), .bytes = bytes.size(), .decoded = std::move(changes)};
   effects_.errand = AppendEntry{appending_->entry.epoch, appending_->entry.commit.version, std::move(bytes)};
 }
 

@@ -45,7 +45,7 @@ class ServerCore {
     std::size_t bytes = 0;
     std::optional<failover::StageTimes> took;  ///< If it is this server's own.
     Instant stage_began;
-    std::optional<Job<Changes>> decoding;
+    std::optional<Changes> decoded;
   };
 
   [[nodiscard]] bool composing() const { return session_ && session_->composing(); }
@@ -59,6 +59,8 @@ class ServerCore {
   void enter_lineage(Instant now);
 
   void decide(const Gauges& gauges, bool log_has_news);
+  /// Only a sender knows when its pages have aired. The others take its word.
+  void review_reairing(std::span<const peers::Heartbeat> heartbeats, Instant now);
   failover::Observation observe(std::span<const peers::Heartbeat> heartbeats);
   /// All but a claim or an append.
   void carry_out(const failover::Effects& effects);

@@ -83,14 +83,15 @@ peers::Heartbeat SharedParts::own_heartbeat(const Gauges& gauges) const {
           .checkpoint = held && held->lineage <= air.lineage ? std::optional(held->version) : std::nullopt,
           .key_serial = transmitter.offered_key_serial(),
           .highest_air = highest_air.get(),
-          .wall = gauges.wall,
+          .wall = within_reach(gauges.wall),
           .feed_time = status.feed_time(gauges.now),
           .publishers = publishers.ages(gauges.now),
           .credentials = access.listed(),
           .broadcasting = status.role == failover::Role::kBroadcaster && gauges.log_reachable,
           .commit_time = gauges.commit_time,
           .synchronised = gauges.synchronised,
-          .set_back = status.set_back};
+          .set_back = status.set_back,
+          .reaired = status.reaired};
 }
 
 std::vector<peers::Heartbeat> SharedParts::heartbeats(const Gauges& gauges) const {

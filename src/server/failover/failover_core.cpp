@@ -70,10 +70,6 @@ void FailoverCore::watch_air(const Observation& seen, Instant now) {
   link_.heard(seen.watermark, newest, now);
   link_.holes_counted(leadership_ ? fewest_holes(seen.peers) : seen.self.recent_holes, now);
   heard_ = seen.watermark.heard;
-  const bool on_air = heard_ > seen.watermark.given_up && now - last_sign_of_life_ < kTakeoverTimeout &&
-                      link_.unheard_for(now) < kTakeoverTimeout;
-  const Duration span = std::min(now - last_step_, kOverslept);
-  reairing_.pass(seen.watermark.given_up, on_air ? span : Duration::zero(), std::max(seen.cycle, kMinCycle));
 }
 
 std::optional<Version> FailoverCore::plan_trim(const Observation& seen, Instant now) {

@@ -4,7 +4,6 @@
 #include "server/etcd_log/replicated_log.h"
 #include "server/failover/leadership.h"
 #include "server/failover/lease_length.h"
-#include "server/failover/reairing.h"
 #include "server/failover/trim_planner.h"
 
 namespace kestrel::failover {
@@ -35,8 +34,6 @@ class FailoverCore {
 
   [[nodiscard]] Duration unheard_for(Instant now) const { return link_.unheard_for(now); }
   [[nodiscard]] Duration takeover_timeout() const { return lease_of_last_; }
-  /// The changes in the reports that were given up have aired with their pages, up to this version.
-  [[nodiscard]] Version reaired() const { return reairing_.reaired(); }
 
  private:
   void watch_air(const Observation& seen, Instant now);
@@ -69,7 +66,6 @@ class FailoverCore {
   Duration lease_of_last_;  ///< The most that the last entry gave its broadcaster.
   LinkHealth link_;
   Slowdown slowdown_;
-  Reairing reairing_;
   TrimPlanner trims_;
   std::optional<Leadership> leadership_;
 };

@@ -45,7 +45,6 @@ struct Observation {
   std::optional<std::string> asked_successor;  ///< By the operator. Empty text leaves the choice open.
   double quota_used = 0;
   Duration report_interval{};
-  Duration cycle{};  ///< Needed only while more has been given up than has aired again.
 };
 
 /// An entry that has been applied.

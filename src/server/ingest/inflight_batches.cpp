@@ -10,6 +10,7 @@ namespace {
 
 using Status = resp::Receipt::Status;
 
+constexpr unsigned kMostBroadcastersLost = 2;
 constexpr const char* kNotHeard = "the batch was committed, but no monitor heard it on the air in time";
 constexpr const char* kBroken = "the outcome of an earlier write on this connection is unknown";
 
@@ -55,6 +56,7 @@ bool InflightBatches::awaits(const sequencer::ForwardRequest& request) const {
 void InflightBatches::applied(const sequencer::Entry& entry, Instant now, Replies& replies) {
   const bool takes_over = entry.epoch > epoch_;
   if (takes_over) {
+    for (auto& [ticket, batch] : open_) batch.lost_with += ticket <= offered_ ? 1 : 0;
     lineage_ = entry.lineage;
     epoch_ = entry.epoch;
     broadcaster_ = entry.broadcaster;
@@ -134,6 +136,9 @@ void InflightBatches::refuse_held(Instant now, Replies& replies) {
   const auto objection = [&](const Open& batch) -> std::string_view {
     const Stream& stream = streams_.at(batch.submission.stream);
     if (stream.broken) return kBroken;
+    // It may be what brought them down, and must not take the rest.
+    if (batch.lost_with >= kMostBroadcastersLost)
+      return "two broadcasters have failed while they had the batch";
     if (batch.submission.ticket <= outdated_) return resp::kOutOfTouch;
     return now - batch.accepted > stream.hold_limit ? "no server is broadcasting" : "";
   };

@@ -54,6 +54,7 @@ class InflightBatches {
     sequencer::Submission submission;
     Done done;
     Instant accepted;
+    unsigned lost_with = 0;  ///< How many broadcasters have failed while they may have had it.
   };
   struct Unheard {
     resp::Receipt receipt;

@@ -63,6 +63,21 @@ class InflightBatchesTest : public testing::Test {
   Version version = 0;
 };
 
+TEST_F(InflightBatchesTest, ABatchThatTwoBroadcastersFailedWithIsNotOfferedToAThird) {
+  apply(1);
+  submit();
+  EXPECT_THAT(offered(), ElementsAre(1));
+  apply(1, {}, kOrigin, "s2");  // A handover is no failure.
+  apply(2);
+  EXPECT_THAT(offered(), ElementsAre(1));
+  apply(3);
+  submit();
+  EXPECT_THAT(offered(), ElementsAre(1, 2));
+  apply(4);
+  EXPECT_THAT(offered(), ElementsAre(2));
+  EXPECT_THAT(answers(), ElementsAre(Status::kTryAgain));
+}
+
 TEST_F(InflightBatchesTest, AcknowledgesOnlyWhatIsCommittedAndHeard) {
   apply(1);
   submit();

@@ -42,6 +42,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
   out.signed_varint(heartbeat.commit_time.count());
   out.varint(heartbeat.synchronised ? 1 : 0);
   out.varint(heartbeat.set_back.count());
+  out.varint(heartbeat.reaired);
   return bytes;
 }
 
@@ -73,6 +74,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
   heartbeat.commit_time = Duration(in.signed_varint());
   heartbeat.synchronised = in.bounded(1) == 1;
   heartbeat.set_back = read_set_back(in);
+  heartbeat.reaired = in.varint();
   return heartbeat;
 }
 

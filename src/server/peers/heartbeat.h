@@ -29,6 +29,7 @@ struct Heartbeat {
   Duration commit_time{};     ///< Of a small write through that member, lately.
   bool synchronised = false;  ///< The kernel's word on `wall`.
   SetBack set_back{};         ///< Of `feed_time`.
+  Version reaired = 0;        ///< As in its status.
   Duration age{};             ///< Not sent. Peers::live fills it in.
 
   bool operator==(const Heartbeat&) const = default;

@@ -127,6 +127,7 @@ TEST(Heartbeat, TellsACheckpointAtVersionZeroFromNone) {
   heartbeat.commit_time = 120ms;
   heartbeat.synchronised = true;
   heartbeat.set_back = 3s;
+  heartbeat.reaired = 77;
   heartbeat.feed_time = FeedTime(4s);
   EXPECT_EQ(peers::decode_heartbeat(peers::encode_heartbeat(heartbeat)), heartbeat);
 }

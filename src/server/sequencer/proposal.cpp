@@ -151,12 +151,23 @@ Bytes ProposalBuilder::coded(const store::Plan& plan) const {
   return report_codec::encode_report(store_.schema(), plan.changes, plan.previous, for_each_);
 }
 
-Proposal ProposalBuilder::finish(std::size_t largest_report) && {
-  const store::Plan planned = planner_.plan(largest_report);
-  Bytes changes = coded(planned);
-  // Records that move are among the removals. A batch must not be refused for moves that could wait.
-  if (changes.size() > largest_report && !planned.changes.removals.empty()) changes = coded(planner_.plan(0));
-  return {std::move(changes), std::move(decisions_), std::move(load_changes_)};
+Bytes ProposalBuilder::coded_changes(std::size_t largest_report, bool alone) const {
+  try {
+    const store::Plan planned = planner_.plan(largest_report);
+    Bytes changes = coded(planned);
+    // Records that move are among the removals.
+    if (changes.size() <= largest_report || planned.changes.removals.empty()) return changes;
+  } catch (const store::TooMuchEffort&) {
+    if (!alone) throw;
+  }
+  // A batch must not be refused for moves that could wait.
+  return coded(planner_.plan(0));
+}
+
+Proposal ProposalBuilder::finish(std::size_t largest_report, bool alone) && {
+  return {.changes = coded_changes(largest_report, alone),
+          .decisions = std::move(decisions_),
+          .loads = std::move(load_changes_)};
 }
 
 }  // namespace kestrel::sequencer

@@ -18,7 +18,8 @@ struct Decision {
 };
 
 struct Proposal {
-  Bytes changes;  ///< As they will air.
+  Bytes changes;    ///< As they will air.
+  Changes decoded;  ///< As every server will read them.
   std::vector<Decision> decisions;
   loads::LoadChanges loads;
   std::vector<Waiting> spent;  ///< Its batches, which take long enough to free for that to be done later.
@@ -26,17 +27,17 @@ struct Proposal {
   [[nodiscard]] std::vector<Outcome> outcomes_at(Version version) &&;
 };
 
-/// The store and the table must outlive it, and not change meanwhile.
+/// The store and the table must outlive it, and not change meanwhile. Any call may throw TooMuchEffort.
 class ProposalBuilder {
  public:
   static constexpr std::size_t kMostReadsInBatch = 10'000;
 
   ProposalBuilder(const store::Store& store, const RetryTable& retries, loads::UnfinishedLoads unfinished,
-                  const ForEach& for_each)
+                  const ForEach& for_each, std::size_t most_effort)
       : store_(store),
         retries_(retries),
         for_each_(for_each),
-        planner_(store, for_each),
+        planner_(store, for_each, most_effort),
         unfinished_(std::move(unfinished)) {}
 
   /// Decides the first of `batches`, and as many after it as can be planned together. Returns how many.
@@ -44,7 +45,8 @@ class ProposalBuilder {
   /// Roughly what the rows read so far add to the entry.
   [[nodiscard]] std::size_t bytes_read() const { return bytes_read_; }
   /// Its changes take at most `largest_report`, unless the batches need more even when no page is tidied.
-  [[nodiscard]] Proposal finish(std::size_t largest_report) &&;
+  /// A batch that is `alone` has no other chance, so no page is tidied either if that takes too much effort.
+  [[nodiscard]] Proposal finish(std::size_t largest_report, bool alone) &&;
 
  private:
   /// The first batches, for as long as each only writes, and is in turn if those before it commit.
@@ -59,6 +61,7 @@ class ProposalBuilder {
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
   [[nodiscard]] Bytes coded(const store::Plan& plan) const;
+  [[nodiscard]] Bytes coded_changes(std::size_t largest_report, bool alone) const;
   resp::Receipt acknowledge(std::vector<CommandResult> results);
 
   const store::Store& store_;

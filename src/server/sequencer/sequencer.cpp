@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/record/assert.h"
+#include "format/report_codec/section_codec.h"
 #include "server/sequencer/batch_gate.h"
 #include "server/sequencer/timing.h"
 
@@ -51,7 +52,7 @@ std::vector<Decision> pass_through(BatchGate gate, std::vector<Waiting>& batches
 
 Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retries, const Admission& admission,
                              Instant now) {
-  short_of_room_ = false;
+  short_of_room_ = needs_time_ = false;
   Proposal proposal;
   if (admission.closed.empty()) {
     std::vector<Waiting> batches = choose(admission.room);
@@ -81,43 +82,72 @@ std::vector<Waiting> Sequencer::choose(std::size_t room) {
 
 Proposal Sequencer::fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
                         const Admission& admission) {
+  constexpr double kSafety = 0.85;
   while (!batches.empty()) {
-    ProposalBuilder builder(store, retries, admission.loads, for_each_);
-    for (std::span<const Waiting> rest = batches; !rest.empty() && builder.bytes_read() <= kMostBytesRead;)
-      rest = rest.subspan(builder.add(rest));
-    const std::size_t bytes_read = builder.bytes_read();
-    Proposal proposal = std::move(builder).finish(admission.largest);
-    // Even a batch that changes nothing is acknowledged only once its version has aired, so it needs room.
-    const std::size_t air = std::max<std::size_t>(proposal.changes.size(), 1);
-    if (!proposal.changes.empty())
-      air_for_weight_ = (air_for_weight_ + share(air, total_weight(batches))) / 2;
-    if (air <= admission.room && bytes_read <= kMostBytesRead) {
-      proposal.spent = std::move(batches);
-      return proposal;
+    double kept = 0.5;
+    try {
+      Trial trial = try_out(batches, store, retries, admission);
+      if (trial.fits) {
+        trial.proposal.spent = std::move(batches);
+        return std::move(trial.proposal);
+      }
+      short_of_room_ = trial.air > admission.room;
+      if (batches.size() == 1) return turn_away(std::move(batches.front()), trial, admission);
+      if (short_of_room_) kept = kSafety * share(admission.room, trial.air);
+    } catch (const std::exception& failure) {
+      // Whatever it was, the next broadcaster would meet it too.
+      if (batches.size() == 1) return turn_away(std::move(batches.front()), failure, admission);
     }
-
-    short_of_room_ = air > admission.room;
-    if (batches.size() == 1) return turn_away(std::move(batches.front()), air, bytes_read, admission);
-    constexpr double kSafety = 0.85;
-    waiting_.put_back(split_off(batches, short_of_room_ ? kSafety * share(admission.room, air) : 0.5));
+    waiting_.put_back(split_off(batches, kept));
   }
   return {};
 }
 
-Proposal Sequencer::turn_away(Waiting batch, std::size_t air_bytes, std::size_t bytes_read,
-                              const Admission& admission) {
+Sequencer::Trial Sequencer::try_out(const std::vector<Waiting>& batches, const store::Store& store,
+                                    const RetryTable& retries, const Admission& admission) {
+  const bool alone = batches.size() == 1 && !admission.hurried;
+  ProposalBuilder builder(store, retries, admission.loads, for_each_,
+                          alone ? kMostEffortInBatch : kMostEffortInVersion);
+  for (std::span<const Waiting> rest = batches; !rest.empty() && builder.bytes_read() <= kMostBytesRead;)
+    rest = rest.subspan(builder.add(rest));
+  Trial trial{.bytes_read = builder.bytes_read()};
+  trial.proposal = std::move(builder).finish(admission.largest, alone);
+  const Bytes& changes = trial.proposal.changes;
+  // Even a batch that changes nothing is acknowledged only once its version has aired, so it needs room.
+  trial.air = std::max<std::size_t>(changes.size(), 1);
+  if (!changes.empty()) air_for_weight_ = (air_for_weight_ + share(trial.air, total_weight(batches))) / 2;
+  trial.fits = trial.air <= admission.room && trial.bytes_read <= kMostBytesRead &&
+               trial.air + trial.bytes_read <= admission.most_logged;
+  // Changes that were committed and cannot be read would stop every server at every start.
+  if (trial.fits) report_codec::decode_report(store.schema(), changes, trial.proposal.decoded, for_each_);
+  return trial;
+}
+
+Proposal Sequencer::turn_away(Waiting batch, const Trial& trial, const Admission& admission) {
+  Status status = Status::kRejected;
   std::string reason;
-  if (bytes_read > kMostBytesRead) {
-    reason = "the batch reads more than " + std::to_string(kMostBytesRead) + " bytes: split it";
-  } else if (air_bytes > admission.largest) {
-    reason = "the batch takes " + std::to_string(air_bytes) + " bytes of air, and this link allows " +
-             std::to_string(admission.largest) + ": split it";
+  if (trial.bytes_read > kMostBytesRead) {
+    reason = "the batch reads more than " + std::to_string(kMostBytesRead) + " bytes";
+  } else if (trial.air > admission.largest) {
+    reason = "the batch takes " + std::to_string(trial.air) + " bytes of air, and this link allows " +
+             std::to_string(admission.largest);
+  } else if (trial.air + trial.bytes_read > admission.most_logged) {
+    status = Status::kTryAgain;
+    reason = "the log is so slow that a batch may put only " + std::to_string(admission.most_logged) +
+             " bytes in it";
   } else {
-    batch.air_bytes = air_bytes;
+    batch.air_bytes = trial.air;
     waiting_.put_back({std::move(batch)});
     return {};
   }
-  return {.decisions = {decide(batch, refusal(Status::kRejected, reason))}};
+  return {.decisions = {decide(batch, refusal(status, reason + ": split it"))}};
+}
+
+Proposal Sequencer::turn_away(Waiting batch, const std::exception& failure, const Admission& admission) {
+  if (!admission.hurried) return {.decisions = {decide(batch, refusal(Status::kRejected, failure.what()))}};
+  needs_time_ = true;
+  waiting_.put_back({std::move(batch)});
+  return {};
 }
 
 void Sequencer::refuse_overdue(Proposal& proposal, const RetryTable& retries, const Admission& admission,

@@ -7,10 +7,12 @@
 namespace kestrel::sequencer {
 
 struct Admission {
-  std::size_t room = 0;          ///< The most bytes of changes that the next version may have.
-  std::size_t largest = 0;       ///< The most that any version may have.
-  std::string closed;            ///< If not empty, why nothing may be committed for now.
-  loads::UnfinishedLoads loads;  ///< A batch of a load must agree with these.
+  std::size_t room = 0;                ///< The most bytes of changes that the next version may have.
+  std::size_t largest = 0;             ///< The most that any version may have.
+  std::string closed;                  ///< If not empty, why nothing may be committed for now.
+  loads::UnfinishedLoads loads;        ///< A batch of a load must agree with these.
+  std::size_t most_logged = SIZE_MAX;  ///< The most bytes of changes and reads that the log commits in time.
+  bool hurried = false;  ///< No entry is written meanwhile, so there is no time for a batch of great effort.
 };
 
 class Sequencer {
@@ -18,30 +20,47 @@ class Sequencer {
   /// Keeps one version short to plan, commit and apply, since long gaps between entries lengthen the lease
   /// and so a failover. A single batch may be heavier.
   static constexpr std::size_t kMostWeightInVersion = std::size_t{512} << 10U;
+  static constexpr std::size_t kMostEffortInVersion = 250'000;
+  /// This bounds a server's memory for one version, and the time that all spend applying it.
+  static constexpr std::size_t kMostEffortInBatch = 2'500'000;
   static constexpr std::size_t kMostBytesRead = std::size_t{4} << 20U;
 
   explicit Sequencer(ForEach for_each = nullptr) : for_each_(std::move(for_each)) {}
 
   void add(ForwardRequest request, Instant now) { waiting_.add(std::move(request), now); }
   [[nodiscard]] std::size_t waiting_weight() const { return waiting_.weight(); }
+  /// Whether the last proposal left a batch for one that is not hurried.
+  [[nodiscard]] bool needs_time() const { return needs_time_; }
 
   /// Every batch that the proposal decides has left the queue, so the proposal must commit or the epoch end.
   Proposal proposal(const store::Store& store, const RetryTable& retries, const Admission& admission,
                     Instant now);
 
  private:
+  struct Trial {
+    Proposal proposal;
+    std::size_t air = 0;
+    std::size_t bytes_read = 0;
+    bool fits = false;
+  };
+
   std::vector<Waiting> choose(std::size_t room);
   Proposal fit(std::vector<Waiting> batches, const store::Store& store, const RetryTable& retries,
                const Admission& admission);
+  /// Throws whatever keeps the batches from being planned, coded or read back.
+  Trial try_out(const std::vector<Waiting>& batches, const store::Store& store, const RetryTable& retries,
+                const Admission& admission);
   /// For a batch that does not fit even alone.
-  Proposal turn_away(Waiting batch, std::size_t air_bytes, std::size_t bytes_read,
-                     const Admission& admission);
+  Proposal turn_away(Waiting batch, const Trial& trial, const Admission& admission);
+  /// For one whose trial failed even alone.
+  Proposal turn_away(Waiting batch, const std::exception& failure, const Admission& admission);
   void refuse_overdue(Proposal& proposal, const RetryTable& retries, const Admission& admission, Instant now);
 
   ForEach for_each_;
   AdmissionQueue waiting_;
   double air_for_weight_ = 0.5;  ///< Learned from recent versions.
   bool short_of_room_ = false;
+  bool needs_time_ = false;
 };
 
 }  // namespace kestrel::sequencer

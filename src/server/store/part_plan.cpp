@@ -28,7 +28,7 @@ std::optional<PartPlan::Failure> PartPlan::run(std::span<const LocatedCommand* c
     if (std::exchange(entry.saved_in_run, run_count_) != run_count_)
       before_run_.emplace_back(&entry, entry.pending);
     try {
-      *next.result = entry.pending.run(store_->schema(), *next.command);
+      *next.result = entry.pending.run(store_->schema(), *next.command, *effort_);
     } catch (const InputError& error) {
       return Failure{&next, error.what()};
     }

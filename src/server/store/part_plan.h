@@ -15,7 +15,7 @@ namespace kestrel::store {
 /// Parts have no page in common, so each can be planned on a thread of its own.
 class PartPlan {
  public:
-  explicit PartPlan(const Store& store) : store_(&store) {}
+  PartPlan(const Store& store, Effort& effort) : store_(&store), effort_(&effort) {}
 
   /// Runs commands in order, and sets their results. Gives the one that broke a rule, if one did, and why.
   using Failure = std::pair<const LocatedCommand*, std::string>;
@@ -43,6 +43,7 @@ class PartPlan {
   Entry& entry_for(const LocatedCommand& command);
 
   const Store* store_;
+  Effort* effort_;
   std::pmr::monotonic_buffer_resource memory_;  ///< Small blocks from a large heap would each miss the cache.
   std::pmr::deque<Entry> stored_entries_{&memory_};
   absl::flat_hash_map<RecordId, Entry*> stored_;

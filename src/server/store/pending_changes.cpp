@@ -7,21 +7,24 @@
 
 namespace kestrel::store {
 
-CommandResult PendingChanges::run(const Schema& schema, const Command& command) {
+CommandResult PendingChanges::run(const Schema& schema, const Command& command, Effort& effort) {
   switch (command.kind) {
     case Command::Kind::kSet:
-      return {set(schema, command)};
+      return {set(schema, command, effort)};
     case Command::Kind::kClear:
-      return {clear(schema, command)};
+      return {clear(schema, command, effort)};
     case Command::Kind::kDelete:
-      return {delist()};
+      return {delist(effort)};
     case Command::Kind::kRead:
       break;
   }
-  return listed_ ? CommandResult{1, row(schema, command.key)} : CommandResult{};
+  if (!listed_) return {};
+  CommandResult result{1, row(schema, command.key)};
+  effort.spend_on(result.row);
+  return result;
 }
 
-std::uint32_t PendingChanges::set(const Schema& schema, const Command& command) {
+std::uint32_t PendingChanges::set(const Schema& schema, const Command& command, Effort& effort) {
   if (!listed_ && command.keeps_listing) return 0;
   if (!listed_) check_key(command.key);
   bool grew = false;
@@ -34,7 +37,7 @@ std::uint32_t PendingChanges::set(const Schema& schema, const Command& command) 
       if (value != Value(command.key)) throw InputError("the key field cannot differ from the key");
       continue;
     }
-    Value& target = written(field);
+    Value& target = written(field, effort);
     gained += has_value(value) && !has_value(target) ? 1 : 0;
     grew = grew || plain_bytes(value) > plain_bytes(target);
     target = value;
@@ -43,29 +46,32 @@ std::uint32_t PendingChanges::set(const Schema& schema, const Command& command) 
   return gained;
 }
 
-std::uint32_t PendingChanges::clear(const Schema& schema, const Command& command) {
+std::uint32_t PendingChanges::clear(const Schema& schema, const Command& command, Effort& effort) {
   std::uint32_t cleared = 0;
   for (const auto& [field, unused] : command.fields) {
     check_value_type(schema, field, {});
     if (field == kKeyField) throw InputError("the key field cannot be cleared. Delete the key instead");
-    cleared += has_value(std::exchange(written(field), {})) ? 1 : 0;
+    cleared += has_value(std::exchange(written(field, effort), {})) ? 1 : 0;
   }
   const bool may_delist = cleared > 0 && !command.keeps_listing;
-  if (may_delist && std::ranges::count_if(row(schema, command.key), has_value) == 1) delist();
+  if (may_delist && std::ranges::count_if(row(schema, command.key), has_value) == 1) delist(effort);
   return cleared;
 }
 
-std::uint32_t PendingChanges::delist() {
+std::uint32_t PendingChanges::delist(Effort& effort) {
   const std::size_t stored_fields = page_ == nullptr ? 0 : page_->columns.size();
-  for (std::size_t field = kKeyField + 1; field < stored_fields; ++field) written(field);
+  effort.spend(stored_fields);
+  written_.reserve(stored_fields);
+  for (std::size_t field = kKeyField + 1; field < stored_fields; ++field) written(field, effort);
   for (Written& entry : written_) entry.latest = {};
   return std::exchange(listed_, false) ? 1 : 0;
 }
 
-Value& PendingChanges::written(FieldIndex field) {
+Value& PendingChanges::written(FieldIndex field, Effort& effort) {
   auto place = std::ranges::lower_bound(written_, field, {}, &Written::field);
   if (place == written_.end() || place->field != field) {
     const Value stored = page_ == nullptr ? Value() : page_->columns[field]->get(slot_);
+    effort.spend_on_text(stored);
     place = written_.insert(place, {field, stored, stored});
   }
   return place->latest;

@@ -4,6 +4,7 @@
 #include <memory_resource>
 
 #include "base/record/batch.h"
+#include "server/store/effort.h"
 #include "server/store/page.h"
 
 namespace kestrel::store {
@@ -17,8 +18,8 @@ class PendingChanges {
   PendingChanges(const Page& page, std::size_t slot, std::pmr::memory_resource& memory)
       : page_(&page), slot_(slot), listed_(true), written_(&memory) {}
 
-  /// Throws InputError, and is then fit only to be thrown away.
-  CommandResult run(const Schema& schema, const Command& command);
+  /// Throws InputError or TooMuchEffort, and is then fit only to be thrown away.
+  CommandResult run(const Schema& schema, const Command& command, Effort& effort);
 
   [[nodiscard]] bool listed() const { return listed_; }
   [[nodiscard]] Row row(const Schema& schema, std::string_view key) const;
@@ -34,11 +35,11 @@ class PendingChanges {
     Value latest;
   };
 
-  std::uint32_t set(const Schema& schema, const Command& command);
-  std::uint32_t clear(const Schema& schema, const Command& command);
-  std::uint32_t delist();
+  std::uint32_t set(const Schema& schema, const Command& command, Effort& effort);
+  std::uint32_t clear(const Schema& schema, const Command& command, Effort& effort);
+  std::uint32_t delist(Effort& effort);
   /// The field's present value, to be overwritten.
-  Value& written(FieldIndex field);
+  Value& written(FieldIndex field, Effort& effort);
 
   const Page* page_ = nullptr;
   std::size_t slot_ = 0;

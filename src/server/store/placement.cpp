@@ -26,6 +26,8 @@ constexpr std::size_t kRecordsPerBreak = 16;
 /// rate.
 constexpr Version kVersionsPerSortingRound = 65'536;
 constexpr Version kLeastVersionsPerSorting = 5;
+/// For sorting the page's keys, which takes about as long as handling this many values.
+constexpr std::size_t kEffortOfSplit = 64;
 static_assert(kMovedBytes >= kMaxRecordBytes && kMostRecordsAfterMerge < kSlotsPerPage);
 
 std::string_view key_of(const Row& row) { return std::get<std::string>(row[kKeyField]); }
@@ -51,8 +53,10 @@ bool is_out_of_order(const Page& page) {
 
 // Sorting, merging and one split together leave an eighth of the largest report to the batch that caused
 // them.
-Placement::Placement(const Store& store, std::size_t largest_report, std::function<Row(RecordId)> latest_row)
+Placement::Placement(const Store& store, std::size_t largest_report, const Effort& effort,
+                     std::function<Row(RecordId)> latest_row)
     : store_(store),
+      effort_(effort),
       latest_row_(std::move(latest_row)),
       most_split_bytes_(std::min(kMovedBytes, largest_report / 4)),
       most_merged_bytes_(std::min(kMovedBytes, largest_report / 8)),
@@ -74,17 +78,24 @@ void Placement::evict(PagePlan& page, std::size_t slot) {
   changes_.removals.push_back(record_id(page.number, slot));
 }
 
+Row Placement::lift(PagePlan& page, std::size_t slot) {
+  Row row = latest_row_(record_id(page.number, slot));
+  effort_.spend_on(row);  // Once as a removal, and once as a listing.
+  effort_.spend_on(row);
+  evict(page, slot);
+  return row;
+}
+
 void Placement::move_all(PagePlan& from, PagePlan& to) {
   for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
-    if (!from.staying[slot]) continue;
-    to.arrivals.push_back(latest_row_(record_id(from.number, slot)));
-    evict(from, slot);
+    if (from.staying[slot]) to.arrivals.push_back(lift(from, slot));
   }
 }
 
 void Placement::delist(RecordId id) { evict(plan_for(page_of(id)), slot_of(id)); }
 
 void Placement::list(Row row) {
+  effort_.spend_on(row);
   PagePlan& page = plan_for(store_.page_for(key_of(row)));
   page.arrivals.push_back(std::move(row));
 }
@@ -178,6 +189,7 @@ bool Placement::is_filling_upwards(const PagePlan& page) {
 }
 
 void Placement::split(PagePlan& page, bool ascending) {
+  effort_.spend(kEffortOfSplit);
   // Every key in order. A resident is a row with its key alone, until it turns out to move.
   std::vector<Row> rows = std::exchange(page.arrivals, {});
   for (std::size_t slot = 0; slot < kSlotsPerPage; ++slot) {
@@ -189,8 +201,7 @@ void Placement::split(PagePlan& page, bool ascending) {
     const std::optional<std::size_t> slot = page.stored->find(key_of(row));
     resident.push_back(slot && page.staying[*slot]);
   }
-  const Split cut = choose_split(
-      resident, ascending, std::max<std::size_t>(1, most_split_bytes_ / mean_record_bytes(*page.stored)));
+  const Split cut = choose_split(resident, ascending, most_split_bytes_ / mean_record_bytes(*page.stored));
 
   const KeyRange whole = page.range;
   const auto range_of = [&](Piece piece) {
@@ -207,11 +218,7 @@ void Placement::split(PagePlan& page, bool ascending) {
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const bool kept = index >= cut.kept.begin && index < cut.kept.end;
     if (kept && !resident[index]) page.arrivals.push_back(std::move(rows[index]));
-    if (!kept && resident[index]) {
-      const std::size_t slot = *page.stored->find(key_of(rows[index]));
-      rows[index] = latest_row_(record_id(page.number, slot));
-      evict(page, slot);
-    }
+    if (!kept && resident[index]) rows[index] = lift(page, *page.stored->find(key_of(rows[index])));
   }
   for (std::size_t index = 0; const Piece piece : cut.opened) {
     open_page(std::move(ranges[index++]), std::span(rows).subspan(piece.begin, piece.end - piece.begin));

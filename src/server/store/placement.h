@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "server/store/effort.h"
 #include "server/store/store.h"
 
 namespace kestrel::store {
@@ -13,7 +14,8 @@ namespace kestrel::store {
 class Placement {
  public:
   /// `latest_row` gives a stored record as this version leaves it, should it have to move.
-  Placement(const Store& store, std::size_t largest_report, std::function<Row(RecordId)> latest_row);
+  Placement(const Store& store, std::size_t largest_report, const Effort& effort,
+            std::function<Row(RecordId)> latest_row);
 
   void delist(RecordId id);
   void list(Row row);
@@ -33,6 +35,8 @@ class Placement {
   };
 
   PagePlan& plan_for(PageNumber number);
+  /// Takes the record out of its slot, to be listed again.
+  Row lift(PagePlan& page, std::size_t slot);
   void evict(PagePlan& page, std::size_t slot);
   void move_all(PagePlan& from, PagePlan& to);
 
@@ -50,6 +54,7 @@ class Placement {
   void settle(PagePlan& page);
 
   const Store& store_;
+  Effort effort_;
   std::function<Row(RecordId)> latest_row_;
   std::size_t most_split_bytes_;   ///< Of the records that one split moves.
   std::size_t most_merged_bytes_;  ///< Of those that all of the version's merges move.

@@ -13,7 +13,8 @@ constexpr std::size_t kParts = 16;
 }  // namespace
 
 struct Planner::Parts {
-  Parts(const Store& records, ForEach sharing) : store(records), for_each(std::move(sharing)) {}
+  Parts(const Store& records, ForEach sharing, std::size_t most_effort)
+      : store(records), for_each(std::move(sharing)), effort(most_effort) {}
 
   [[nodiscard]] std::size_t part_of(PageNumber page) const { return page * kParts / store.page_count(); }
 
@@ -31,7 +32,7 @@ struct Planner::Parts {
     commands_run += commands.size();
     share_out(for_each, commands.size(), kParts, [&](std::size_t part) {
       if (shares[part].empty()) return;
-      if (!plans[part]) plans[part].emplace(store);
+      if (!plans[part]) plans[part].emplace(store, effort);
       failures[part] = plans[part]->run(shares[part]);
     });
     std::optional<PartPlan::Failure> first;
@@ -52,7 +53,7 @@ struct Planner::Parts {
   }
 
   Changes place(std::size_t largest_report) {
-    Placement placement(store, largest_report, [this](RecordId id) {
+    Placement placement(store, largest_report, effort, [this](RecordId id) {
       const std::optional<PartPlan>& plan = plans[part_of(page_of(id))];
       return plan ? plan->latest_row(id) : store.row(id);
     });
@@ -64,12 +65,13 @@ struct Planner::Parts {
 
   const Store& store;
   ForEach for_each;
+  Effort effort;  ///< Of the commands. Each placement goes on from a copy.
   std::array<std::optional<PartPlan>, kParts> plans;
   std::size_t commands_run = 0;
 };
 
-Planner::Planner(const Store& store, ForEach for_each)
-    : parts_(std::make_unique<Parts>(store, std::move(for_each))) {}
+Planner::Planner(const Store& store, ForEach for_each, std::size_t most_effort)
+    : parts_(std::make_unique<Parts>(store, std::move(for_each), most_effort)) {}
 
 Planner::~Planner() {
   parts_->for_each_plan([this](std::size_t part) { parts_->plans[part].reset(); });

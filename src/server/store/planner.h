@@ -4,6 +4,7 @@
 #include "base/record/batch.h"
 #include "base/record/for_each.h"
 #include "base/record/limits.h"
+#include "server/store/effort.h"
 #include "server/store/store.h"
 
 namespace kestrel::store {
@@ -17,7 +18,8 @@ struct Plan {
 /// As in Redis, a kClear that takes away the last value delists the key, and a kSet never does.
 class Planner {
  public:
-  explicit Planner(const Store& store, ForEach for_each = nullptr);
+  /// Past `most_effort`, any call throws TooMuchEffort. After one that adds, the planner is of no more use.
+  explicit Planner(const Store& store, ForEach for_each = nullptr, std::size_t most_effort = SIZE_MAX);
   ~Planner();
 
   /// Takes a batch after those taken so far, and gives one result for each command. If a key, a field or

@@ -20,7 +20,8 @@ struct Split {
 };
 
 /// `resident` says of each key, in order, whether it is already in the page: only those cost air to move.
-/// `ascending` expects more keys above these. `movable`, 1 at least, is about how many keys a split may move.
+/// `ascending` expects more keys above these. `movable` is about how many keys a split may move beyond those
+/// that must.
 Split choose_split(const std::vector<bool>& resident, bool ascending, std::size_t movable);
 
 }  // namespace kestrel::store

@@ -1,0 +1,37 @@
+"""What a server owes as it stops, and what must not keep it from starting again."""
+
+import contextlib
+import socket
+import time
+
+from harness import DEADLINE_S, wait_until
+from server_rig import Uplink, standbys
+from test_server_machine_faults import with_wall_clock
+
+
+def test_sigterm_waits_for_a_committed_write_that_is_slow_to_air(make_feed):
+    feed = make_feed(servers=3, start=False)
+    with contextlib.closing(Uplink(feed)) as uplink:
+        origin = standbys(feed.start())[0]
+        with socket.create_connection((origin.host, origin.port), DEADLINE_S) as link:
+            uplink.cut = {server.name for server in feed.servers}
+            link.sendall(b"HSET NEW volume 1\r\n")
+            wait_until(lambda: origin.status()["records"] == 1001, "the write to commit")
+            origin.process.terminate()
+            time.sleep(3.5)
+            uplink.cut = set()
+            assert link.makefile().readline() == ":1\n"
+        assert origin.process.wait(DEADLINE_S) == 0
+
+
+def test_a_start_with_a_clock_centuries_ahead_leaves_a_log_that_opens(make_feed, tmp_path):
+    feed, offset = make_feed(), tmp_path / "offset"
+    (server,) = feed.servers
+    server.redis().hset("K0001", "volume", 7)
+    assert server.stop() == 0
+    offset.write_text("+170y\n")
+    server.start(*with_wall_clock(offset))
+    first = wait_until(lambda: server.status().get("role") == "broadcaster" and server.status()["version"])
+    wait_until(lambda: server.status()["version"] > first, "a version from the far future")
+    server.kill()
+    assert feed.start().redis().hget("K0001", "volume") == "7"
