@@ -3,9 +3,10 @@
 import contextlib
 import socket
 import time
+import tomllib
 
-from harness import DEADLINE_S, wait_until
-from server_rig import Uplink, standbys
+from harness import DEADLINE_S, kestrel, wait_until
+from server_rig import Uplink, edit_settings, standbys
 from test_server_machine_faults import with_wall_clock
 
 
@@ -35,3 +36,31 @@ def test_a_start_with_a_clock_centuries_ahead_leaves_a_log_that_opens(make_feed,
     wait_until(lambda: server.status()["version"] > first, "a version from the far future")
     server.kill()
     assert feed.start().redis().hget("K0001", "volume") == "7"
+
+
+def test_a_restarted_server_gives_a_quiet_publisher_no_new_deadline(make_feed):
+    feed, deadline_s = make_feed("--publisher", "desk", servers=3, start=False), 12
+    for server in feed.servers:
+        edit_settings(server, '^name = "desk"', f'name = "desk"\nsilence_deadline_ms = {deadline_s * 1000}')
+    server = feed.start().broadcaster()
+    credential = tomllib.loads(server.config.read_text())["publishers"][0]["credential"]
+    server.redis(username="desk", password=credential).hset("K0001", "volume", 1)
+    written = time.monotonic()
+    time.sleep(deadline_s / 2)
+    assert server.stop() == 0
+    feed.start()
+    wait_until(lambda: kestrel("handover", server.config, "--to", server.name, check=False).returncode == 0)
+
+    time.sleep(max(0, written + deadline_s - time.monotonic()))
+    overdue = max(each.status()["version"] for each in feed.servers)
+    later = wait_until(lambda: (status := server.status())["version"] > overdue + 2 and status)
+    assert later["silent_publishers"] == ["desk"]
+
+
+def test_a_backup_turns_at_once_from_a_server_that_cannot_write_a_checkpoint(make_feed, tmp_path):
+    feed = make_feed(servers=3)
+    folder = feed.servers[0].data / "checkpoints"
+    folder.rename(tmp_path / "checkpoints")
+    folder.touch()
+    kestrel("backup", "--config", feed.servers[0].config, tmp_path / "backup")
+    assert "cannot write a checkpoint" in feed.servers[0].log.read_text()

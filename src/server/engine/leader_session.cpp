@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kHeavyWeight = std::size_t{512} << 10U;
 constexpr Duration kHeavyProposalWait = std::chrono::milliseconds(40);
 constexpr std::size_t kLeastBytesFreedApart = std::size_t{16} << 10U;
+/// How often the log restates when each publisher was last heard.
+constexpr Version kVersionsForReminder = 8;
 /// No other version commits while the log takes in the pieces of one entry.
 constexpr Duration kLongestAppend = std::chrono::seconds(4);
 
@@ -116,6 +118,8 @@ std::optional<sequencer::Entry> LeaderSession::finish(Instant now) {
                                      std::max(entry.commit.time - state_machine.time(), Duration::zero()));
   name_silent_publishers(entry, now);
   entry.signs_of_life = node_.publishers.news(now);
+  if (entry.commit.version % kVersionsForReminder == 0 || !entry.successor.empty())
+    entry.signs_of_life.merge(node_.publishers.reminder(state_machine.silent_publishers(), now));
   entry.watermark = node_.monitor.view().watermark;
   return std::move(entry);
 }

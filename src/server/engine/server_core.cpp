@@ -172,6 +172,9 @@ void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
     open_or_bar_forwarder();
   }
   review_reairing(heartbeats, now);
+  if (const std::uint64_t rate = node_.transmitter.rate_bits_per_second(); rate != rate_)
+    failover_.value().link_slowed(static_cast<double>(std::exchange(rate_, rate)) /
+                                  static_cast<double>(rate));
   failover::Observation seen = observe(heartbeats);
   seen.log_has_news = log_has_news;
   seen.quota_used = gauges.quota_used;
@@ -318,9 +321,8 @@ void ServerCore::finish_applying(const Gauges& gauges) {
   status_.stamp_lead = entry.commit.lead;
   const Duration gap = entry.commit.reading() - std::exchange(last_reading_, entry.commit.reading());
   elapsed_ += std::clamp(gap, Duration::zero(), kOnAirDeadline);
-  const failover::AppliedEntry applied{
-      entry.epoch, entry.broadcaster, entry.successor, entry_bytes,
-      report_of(entry.commit, elapsed_, node_.transmitter.rate_bits_per_second())};
+  const failover::AppliedEntry applied{entry.epoch, entry.broadcaster, entry.successor, entry_bytes,
+                                       report_of(entry.commit, elapsed_, rate_)};
   carry_out(failover_.value().applied(applied, gauges.now));
   status_.epoch = entry.epoch;
   status_.broadcaster = entry.broadcaster;

@@ -87,6 +87,8 @@ class ServerCore {
   sequencer::FeedClock clock_;
   CheckpointPlan checkpoints_;
 
+  std::uint64_t rate_ =
+      node_.transmitter.rate_bits_per_second();  ///< By which `failover_` times the reports.
   FeedTime last_reading_;
   /// The sum of the times between entries. The readings may go back, and the stamps stall.
   FeedTime elapsed_;

@@ -29,6 +29,8 @@ class FailoverCore {
   [[nodiscard]] Instant lease_start() const { return lease_start_; }
   /// Call for every entry, in order.
   Effects applied(const AppliedEntry& entry, Instant now);
+  /// As LinkHealth::slowed.
+  void link_slowed(double factor) { link_.slowed(factor); }
   /// Call when this server must not send, and before applying another server's entry.
   Effects resign();
 

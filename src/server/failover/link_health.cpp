@@ -71,6 +71,10 @@ void LinkHealth::epoch_began() {
   if (last_lossy_) loss_borne_until_ = *last_lossy_ + kLossPatience;
 }
 
+void LinkHealth::slowed(double factor) {
+  for (Kept& report : reports_) report.air_time = from_seconds(seconds(report.air_time) * factor);
+}
+
 void LinkHealth::sending_from(Instant now) {
   sending_from_ = now;
   mending_since_.reset();

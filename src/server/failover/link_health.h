@@ -34,6 +34,8 @@ class LinkHealth {
   /// standbys'.
   void holes_counted(std::uint32_t holes, Instant now);
   void epoch_began();
+  /// The link's rate has changed, and every report now takes `factor` times as long.
+  void slowed(double factor);
   /// This server has begun to send, or has resumed after falling silent.
   void sending_from(Instant now);
 

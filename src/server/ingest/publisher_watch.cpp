@@ -83,13 +83,22 @@ std::map<std::string, Duration> PublisherWatch::news(Instant now) {
   return ages;
 }
 
+std::map<std::string, Duration> PublisherWatch::reminder(const std::vector<std::string>& silent,
+                                                         Instant now) const {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, Duration> ages;
+  for (const auto& [name, watched] : watched_) {
+    if (!std::ranges::binary_search(silent, name)) ages[name] = now - quiet_since(watched);
+  }
+  return ages;
+}
+
 std::vector<std::string> PublisherWatch::silent(const std::vector<std::string>& before, Instant now,
                                                 std::set<std::string> removed) const {
   const std::scoped_lock lock(mutex_);
   std::set<std::string> names = std::move(removed);
   for (const auto& [name, watched] : watched_) {
-    const bool overdue =
-        now - watched.heard.value_or(watched.added.value_or(unheard_since_)) > watched.deadline;
+    const bool overdue = now - quiet_since(watched) > watched.deadline;
     const bool was_silent = std::ranges::binary_search(before, name);
     if (overdue || (was_silent && !watched.heard)) names.insert(name);
   }

@@ -43,6 +43,10 @@ class PublisherWatch {
   /// For the log: those that any server has heard since the last call. A heartbeat may come too late to
   /// tell a successor of a write that has committed.
   std::map<std::string, Duration> news(Instant now);
+  /// For the log too, since a server that has restarted knows nothing older: when the deadline began to run
+  /// for each publisher that is not `silent`, which is sorted.
+  [[nodiscard]] std::map<std::string, Duration> reminder(const std::vector<std::string>& silent,
+                                                         Instant now) const;
   /// One that was silent at the last version stays so until it is heard from. The `removed` are silent too.
   /// `before` is sorted, like the result.
   [[nodiscard]] std::vector<std::string> silent(const std::vector<std::string>& before, Instant now,
@@ -60,6 +64,10 @@ class PublisherWatch {
     std::vector<std::string> key_prefixes;
     std::vector<std::string> fields;
   };
+
+  [[nodiscard]] Instant quiet_since(const Watched& watched) const {
+    return watched.heard.value_or(watched.added.value_or(unheard_since_));
+  }
 
   mutable std::mutex mutex_;
   std::map<std::string, Watched> watched_;

@@ -90,8 +90,10 @@ void Checkpointer::write(checkpoint::Snapshot snapshot) {
     hold(file);
     spdlog::info("checkpoint at version {} took {:.0f} ms", version, 1000 * seconds(os::local_now() - began));
   } catch (const std::system_error& error) {
+    ++failures_;
     warnings_.warn("cannot write a checkpoint in " + folder.string() + ": " + error.code().message());
   } catch (const std::exception& error) {
+    ++failures_;
     warnings_.warn(std::string("cannot write a checkpoint: ") + error.what());
   }
   busy_ = false;

@@ -28,6 +28,8 @@ class Checkpointer {
   /// The newest that this process has written or read back whole. What was on disk before it counts for
   /// nothing.
   [[nodiscard]] std::optional<checkpoint::CheckpointFile> held() const;
+  /// How many could not be written.
+  [[nodiscard]] std::uint64_t failures() const { return failures_; }
   /// Fills in what concerns the disk. It counts as full without the space for the next checkpoint and the
   /// log.
   void describe(engine::Gauges& gauges) const;
@@ -41,6 +43,7 @@ class Checkpointer {
   peers::FoldedLog& warnings_;
   ForEach for_each_;
   std::atomic<bool> busy_ = false;  ///< With writing one.
+  std::atomic<std::uint64_t> failures_ = 0;
 
   mutable std::mutex mutex_;
   std::optional<checkpoint::CheckpointFile> held_;

@@ -50,9 +50,11 @@ void extend_schema(NodeContext& node, Reader arguments) {
 void checkpoint_now(NodeContext& node) {
   if (!node.catch_up()) throw InputError("it is not caught up");
   const Version wanted = node.node_status.get().version;
+  const std::uint64_t failures = node.checkpoints.failures();
   node.checkpoint_wanted = true;
   const Instant deadline = os::local_now() + std::chrono::minutes(5);
   while (node.own_heartbeat(node.gauges()).checkpoint < wanted) {
+    if (node.checkpoints.failures() > failures) throw InputError("it cannot write a checkpoint");
     if (os::local_now() > deadline || !node.node_status.get().ready())
       throw InputError("it wrote no checkpoint");
     os::sleep_until(os::local_now() + std::chrono::milliseconds(20));
