@@ -23,6 +23,7 @@ bool can_write(const Heard& status) { return status && status->writes; }
 bool leads(const Heard& status) { return can_write(status) && !status->follows; }
 bool is_clogged(const Heard& status) { return status && status->clogged; }
 bool holds_on(const Heard& status) { return status && status->holds_on; }
+bool is_cramped(const Heard& status) { return status && status->room < kRoomToStart; }
 bool is_busy(const Heard& status) { return status && status->phase != Phase::kSurveyed; }
 
 template <typename Test>
@@ -35,7 +36,7 @@ ServerSet those(const MemberStatuses& statuses, Test test) {
 std::optional<std::size_t> goes_before(const MemberStatuses& statuses, std::size_t self) {
   for (std::size_t server = 0; server < statuses.size(); ++server) {
     const Heard& other = statuses[server];
-    if (!other || other->excused || other->phase == Phase::kVoting) continue;
+    if (!other || other->excused || is_cramped(other) || other->phase == Phase::kVoting) continue;
     if (server < self || other->phase == Phase::kStarting) return server;
   }
   return std::nullopt;
@@ -50,6 +51,14 @@ std::optional<std::size_t> best_log(const MemberStatuses& statuses) {
     if (position && (!best || position->rank() > statuses[*best]->position->rank())) best = server;
   }
   return best;
+}
+
+/// The one that holds the best log, unless only another has room for two write-ahead files and a copy of it.
+std::size_t seeder_of(const MemberStatuses& statuses, std::size_t best) {
+  const std::uint64_t needed = 2 * (kRoomToStart + statuses[best]->position->bytes);
+  const auto has_room = [&](const Heard& each) { return each && !each->excused && each->room >= needed; };
+  const auto first = std::ranges::find_if(statuses, has_room);
+  return has_room(statuses[best]) || first == statuses.end() ? best : first - statuses.begin();
 }
 
 ServerSet lost_logs(const MemberStatuses& statuses, const LogPosition& best) {
@@ -142,6 +151,8 @@ Decision DiskRule::decide_outage(const MemberStatuses& statuses, Instant now) {
 }
 
 Decision DiskRule::decide_joining(const MemberStatuses& statuses, Instant now) {
+  if (is_cramped(statuses[self_]))
+    return {Action::kWait, "its disk has no room for the log: free some space"};
   const auto leader = std::ranges::find_if(statuses, leads);
   if (leader == statuses.end()) return {Action::kWait, kLeaderOutOfReach};
   const std::size_t sponsor = leader - statuses.begin();
@@ -183,12 +194,13 @@ Decision DiskRule::decide_seeding(const MemberStatuses& statuses) const {
                         "run `kestrel recover` on {}",
                         position.head, names_of(later, " or "))};
   }
-  if (*best != self_) return wait_for(ServerSet().set(*best), "start from the best log");
+  if (const std::size_t seeder = seeder_of(statuses, *best); seeder != self_)
+    return wait_for(ServerSet().set(seeder), "start from the best log");
 
   const Promise promise{std::max(position.generation, last_promised(statuses)) + 1,
                         position.generation == 0 ? position.lineage : 0};
   return {Action::kSeed,
-          fmt::format("starting generation {} at version {}", promise.generation, position.head), self_,
+          fmt::format("starting generation {} at version {}", promise.generation, position.head), *best,
           promise};
 }
 

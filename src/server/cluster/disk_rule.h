@@ -12,7 +12,7 @@ struct Decision {
     kStop,    ///< Kill the member.
     kJoin,    ///< Through `sponsor`: remove the old member, add a learner, catch up, and be promoted.
     kSurvey,  ///< Read the disk.
-    kSeed,    ///< Get `promise` from every supervisor, then start a new generation from this disk.
+    kSeed,    ///< Get `promise` from every supervisor, then start a new generation from `sponsor`'s log.
   };
 
   Action action = Action::kWait;

@@ -69,6 +69,22 @@ TEST(DiskRule, EvenTheBestDiskJoinsARunningCluster) {
   EXPECT_EQ(decision.sponsor, 2);
 }
 
+TEST(DiskRule, AnotherSeedsFromTheBestLogIfItsDiskIsFull) {
+  MemberStatus full = holding(1, 2, 9);
+  full.room = 40'000'000;
+  const MemberStatuses statuses{full, holding(1, 2, 3), holding(1, 2, 3)};
+  EXPECT_THAT(at_once(statuses, 0).reason, HasSubstr("waiting for b"));
+  EXPECT_EQ(at_once(statuses, 1).action, kSeed);
+  EXPECT_EQ(at_once(statuses, 1).sponsor, 0);
+  EXPECT_EQ(at_once(statuses, 2).action, kWait);
+}
+
+TEST(DiskRule, AFullDiskNeitherJoinsNorHoldsUpAJoiner) {
+  const MemberStatuses statuses{MemberStatus{.room = 0}, stopped(), writing()};
+  EXPECT_THAT(in_the_end(statuses, 0).reason, HasSubstr("free some space"));
+  EXPECT_EQ(at_once(statuses, 1).action, kJoin);
+}
+
 TEST(DiskRule, JoinersTakeTurnsButNobodyWaitsForEver) {
   EXPECT_EQ(at_once({stopped(), stopped(), writing()}, 1).action, kWait);
   EXPECT_EQ(in_the_end({stopped(), stopped(), writing()}, 1).action, kJoin);

@@ -106,6 +106,9 @@ std::optional<StoredLog> LogFolder::read_permit() const {
   StoredLog log{{.lineage = lineage, .head = version, .branch = lineage},
                 {.head = {.version = version, .lineage = lineage}, .origin = lineage, .trimmed = version}};
   etcd_log::write_state(log.state, log.pairs);
+  etcd_log::EtcdTransaction generation;
+  etcd_log::put_checked(generation, etcd_log::kGenerationKey, etcd_log::spell_number(0));
+  etcd_log::replay(generation.request(), log.pairs);
   return log;
 }
 
@@ -126,19 +129,28 @@ std::optional<StoredLog> LogFolder::best_log(Accept accept) const {
   return best;
 }
 
+void LogFolder::drop_failed_attempts() {
+  const std::vector<fs::path> used = member_folders();
+  if (used.size() <= 1) return;
+  fs::path kept = used.front();
+  std::optional<StoredLog> best;
+  for (const fs::path& folder : used) {
+    if (keep_better(best, read_member(folder, Accept::kSoundOnly))) kept = folder;
+  }
+  if (best) sync_tree(kept);  // A killed member's last writes may still be in memory only.
+  for (const fs::path& folder : used) {
+    if (folder != kept) remove_all(folder);
+  }
+}
+
+std::uint64_t LogFolder::make_room() {
+  if (space(path_).available < 2 * kRoomToStart) drop_failed_attempts();
+  return space(path_).available;
+}
+
 fs::path LogFolder::make_member_folder() {
   const std::vector<fs::path> used = member_folders();
-  if (used.size() > 1) {
-    fs::path kept = used.front();
-    std::optional<StoredLog> best;
-    for (const fs::path& folder : used) {
-      if (keep_better(best, read_member(folder, Accept::kSoundOnly))) kept = folder;
-    }
-    if (best) sync_tree(kept);  // A killed member's last writes may still be in memory only.
-    for (const fs::path& folder : used) {
-      if (folder != kept) remove_all(folder);
-    }
-  }
+  drop_failed_attempts();
   const std::uint64_t last =
       used.empty() ? 0 : std::strtoull(used.back().filename().c_str() + kMemberPrefix.size(), nullptr, 10);
   fs::path folder = path_ / fmt::format("{}{:08}", kMemberPrefix, last + 1);

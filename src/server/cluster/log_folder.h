@@ -25,12 +25,15 @@ class LogFolder {
   /// A permit counts as a log without entries.
   [[nodiscard]] std::optional<StoredLog> best_log(Accept accept = Accept::kSoundOnly) const;
 
+  /// Gives the free bytes on the disk. If they are few, it first drops what failed attempts have left.
+  std::uint64_t make_room();
   /// First drops what failed attempts have left, apart from the best log.
   std::filesystem::path make_member_folder();
   /// Call once that member holds the whole log. Spends the permit.
   void keep_only(const std::filesystem::path& member_folder);
 
  private:
+  void drop_failed_attempts();
   [[nodiscard]] std::optional<StoredLog> read_permit() const;
   /// Oldest first.
   [[nodiscard]] std::vector<std::filesystem::path> member_folders() const;

@@ -20,9 +20,6 @@ constexpr Duration kCopyTimeout = seconds(20);
 constexpr Duration kProgressPatience = seconds(90);
 constexpr Duration kSponsorPatience = seconds(1);
 constexpr Duration kLearnerPatience = seconds(5);
-/// Within etcd's limits of 128 operations and 1.5 MB.
-constexpr int kPairsPerCopy = 120;
-constexpr std::size_t kBytesPerCopy = 1'000'000;
 
 void require(bool done, std::string_view failure) {
   if (!done) throw std::runtime_error(std::string(failure));
@@ -69,7 +66,8 @@ Voters voters_of(const StoredMembers& members, const ClusterSettings& settings) 
   return (voters.latest | voters.earlier).count() == count_voters(members.list) ? voters : Voters();
 }
 
-std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuses, const Promise& promise) {
+std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuses, std::size_t holder,
+                                                   const Promise& promise) {
   const EtcdProgram program = find_etcd();
   // If all are still in the stops that they reported, there was an instant at which no member ran.
   for (std::size_t server = 0; server < statuses.size(); ++server) {
@@ -78,9 +76,10 @@ std::unique_ptr<RunningMember> MemberStarter::seed(const MemberStatuses& statuse
             settings_.members[server].name + " did not agree to a new generation");
   }
   require(status_.begin_seeding(promise.generation), "another server is starting a later generation");
-  std::optional<StoredLog> log = folder_.best_log();
-  require(log && log->position.rank() == statuses[settings_.self]->position->rank(),
-          "the log on this disk has changed since it was read");
+  std::optional<StoredLog> log =
+      holder == settings_.self ? folder_.best_log() : links_.read_log(holder, stop_);
+  require(log && log->position.rank() == statuses[holder]->position->rank(),
+          settings_.members[holder].name + " no longer has the log that it reported");
   // No disk can tell that it is an old copy, so every generation may fork the history. A lone server has only
   // just drawn the lineage of its permit.
   if (settings_.highest_heard && (statuses.size() > 1 || log->position.generation > 0)) {
@@ -106,12 +105,7 @@ void MemberStarter::copy_log(RunningMember& member, StoredLog log, Generation ge
   etcd_log::write_state(log.state, pairs);
   while (!pairs.empty()) {
     etcd_log::EtcdTransaction batch;
-    for (std::size_t bytes = 0;
-         !pairs.empty() && bytes < kBytesPerCopy && batch.request().success_size() < kPairsPerCopy;) {
-      auto pair = pairs.extract(pairs.begin());
-      bytes += pair.mapped().size();
-      batch.put(pair.key(), std::move(pair.mapped()));
-    }
+    for (auto& [key, value] : take_batch(pairs)) batch.put(key, std::move(value));
     send(batch);
   }
   // A folder without this key is never taken for a log, so a seed or a copy that stops half way is harmless.

@@ -29,7 +29,9 @@ class MemberStarter {
                 std::stop_token stop)
       : settings_(settings), folder_(folder), links_(links), status_(status), stop_(std::move(stop)) {}
 
-  std::unique_ptr<RunningMember> seed(const MemberStatuses& statuses, const Promise& promise);
+  /// From the log on the disk of `holder`.
+  std::unique_ptr<RunningMember> seed(const MemberStatuses& statuses, std::size_t holder,
+                                      const Promise& promise);
   std::unique_ptr<RunningMember> join(const MemberStatuses& statuses, std::size_t sponsor);
 
  private:

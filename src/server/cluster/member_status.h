@@ -21,7 +21,8 @@ struct LogPosition {
   std::uint64_t term = 0;   ///< Of the last raft entry, committed or not.
   std::uint64_t index = 0;  ///< Likewise.
   Version head = 0;
-  Lineage branch = 0;  ///< The lineage that this generation has on air.
+  Lineage branch = 0;       ///< The lineage that this generation has on air.
+  std::uint64_t bytes = 0;  ///< Of its keys and values.
 
   /// Within a term the head rises with the index, so a log whose head is too low for its index loses.
   [[nodiscard]] auto rank() const { return std::tuple(lineage, generation, term, head, index); }
@@ -72,12 +73,15 @@ struct MemberStatus {
   std::uint32_t etcd_minor = 0;  ///< Its member runs this etcd 3.x.
   bool excused =
       false;  ///< It is silent, and the operator vouches that it is off. It counts as an empty disk.
-  bool cramped = false;       ///< Its disk lacks the room for a new member.
-  Checkpointed checkpointed;  ///< Once surveyed: the newest on its disk.
+  std::uint64_t room = UINT64_MAX;  ///< While no member runs: the free bytes on its disk.
+  Checkpointed checkpointed;        ///< Once surveyed: the newest on its disk.
 };
 
 /// By each server's place in the settings. Empty where a supervisor did not answer.
 using MemberStatuses = std::vector<std::optional<MemberStatus>>;
+
+/// etcd allocates a whole write-ahead file of 64 MB before it does anything.
+inline constexpr std::uint64_t kRoomToStart = 80'000'000;
 
 constexpr std::size_t majority_of(std::size_t servers) { return servers / 2 + 1; }
 

@@ -46,11 +46,27 @@ void OwnStatus::surveyed(const std::optional<LogPosition>& position, const Voter
   status_.voters = voters;
 }
 
+std::optional<StoredLog> OwnStatus::surveyed_log() const {
+  return get().phase == Phase::kSurveyed ? folder_.best_log() : std::nullopt;
+}
+
+void OwnStatus::note_room(std::uint64_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  status_.room = bytes;
+}
+
 bool OwnStatus::promise(std::uint64_t stop, const Promise& promise) {
   const std::scoped_lock lock(mutex_);
   if (status_.phase != Phase::kSurveyed || status_.stop != stop) return false;
   if (promise.generation <= status_.promise.generation) return false;
-  store({promise.generation, std::max(promise.founding, status_.promise.founding)});
+  const Promise made{promise.generation, std::max(promise.founding, status_.promise.founding)};
+  try {
+    store(made);
+  } catch (const std::system_error& error) {
+    // A crash now loses the promise, as an emptied disk would. Every server that votes has it in its log.
+    spdlog::warn("log: keeping a promise in memory only: {}", error.what());
+    status_.promise = made;
+  }
   return true;
 }
 

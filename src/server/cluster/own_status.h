@@ -22,7 +22,11 @@ class OwnStatus {
   void stopped();
   void surveyed(const std::optional<LogPosition>& position, const Voters& voters = {},
                 Checkpointed checkpointed = {});
-  /// Agrees, on disk, if it has been stopped ever since it reported `stop` and the number is new.
+  /// Reads the disk again. Gives nothing unless it is surveyed.
+  [[nodiscard]] std::optional<StoredLog> surveyed_log() const;
+  void note_room(std::uint64_t bytes);
+  /// Agrees, on disk unless that is full, if it has been stopped ever since it reported `stop` and the number
+  /// is new.
   bool promise(std::uint64_t stop, const Promise& promise);
   /// Refuses if another seeder has obtained a later promise.
   bool begin_seeding(Generation generation);

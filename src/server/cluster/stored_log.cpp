@@ -76,6 +76,18 @@ std::optional<Bytes> StoredLog::entry(Version version) const {
   return found == pairs.end() ? std::nullopt : etcd_log::join_entry(version, found->second, pairs);
 }
 
+etcd_log::KeyValues take_batch(etcd_log::KeyValues& pairs) {
+  // Within etcd's limits of 128 operations and 1.5 MB.
+  constexpr std::size_t kMostPairs = 120;
+  constexpr std::size_t kEnoughBytes = 1'000'000;
+  etcd_log::KeyValues batch;
+  for (std::size_t bytes = 0; !pairs.empty() && bytes < kEnoughBytes && batch.size() < kMostPairs;) {
+    bytes += pairs.begin()->second.size();
+    batch.insert(pairs.extract(pairs.begin()));
+  }
+  return batch;
+}
+
 StoredLog read_stored_log(const std::filesystem::path& member_folder) {
   const std::filesystem::path snapshots = member_folder / "member" / "snap";
   AppliedPairs applied = read_database(snapshots / "db");
@@ -97,6 +109,7 @@ StoredLog read_stored_log(const std::filesystem::path& member_folder) {
                 std::move(applied.pairs),
                 wal.damage,
                 voters ? read_members(applied.members, *voters, wal) : StoredMembers()};
+  for (const auto& [key, value] : log.pairs) log.position.bytes += key.size() + value.size();
   check_database(log, wal);
   return log;
 }

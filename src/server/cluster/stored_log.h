@@ -21,6 +21,9 @@ struct StoredLog {
   [[nodiscard]] std::optional<Bytes> entry(Version version) const;
 };
 
+/// Moves out the first pairs, as many as etcd takes in one transaction.
+etcd_log::KeyValues take_batch(etcd_log::KeyValues& pairs);
+
 /// Throws FormatError or std::system_error if nothing can be read, or if the member never got a whole copy.
 StoredLog read_stored_log(const std::filesystem::path& member_folder);
 

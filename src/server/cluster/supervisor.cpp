@@ -55,7 +55,11 @@ class Supervisor::Parts {
     while (!stop.stop_requested()) {
       Duration rest = kPauseAfterFailure;
       try {
-        if (member_) check_member();
+        if (member_) {
+          check_member();
+        } else {
+          status_.note_room(folder_.make_room());
+        }
         act(starter);
         const bool calm = open_ && status_.get().writes && log_.commit_time() <= etcd_log::kSlowCommit;
         rest = calm ? kCalmInterval : kBusyInterval;
@@ -88,7 +92,7 @@ class Supervisor::Parts {
       case Decision::Action::kJoin:
         return adopt(starter.join(statuses, decision.sponsor));
       case Decision::Action::kSeed:
-        return adopt(starter.seed(statuses, decision.promise));
+        return adopt(starter.seed(statuses, decision.sponsor, decision.promise));
     }
   }
 

@@ -42,6 +42,24 @@ class Service final : public supervision::Supervision::Service {
     });
   }
 
+  Status ReadLog(ServerContext* /*context*/, const Request* request,
+                 grpc::ServerWriter<supervision::LogPart>* parts) override {
+    return answer(*request, [&] {
+      std::optional<StoredLog> log = status_.surveyed_log();
+      while (log && !log->pairs.empty()) {
+        supervision::LogPart part;
+        write_position(log->position, *part.mutable_position());
+        for (auto& [key, value] : take_batch(log->pairs)) {
+          etcd::KeyValue& pair = *part.add_pairs();
+          pair.set_key(key);
+          pair.set_value(std::move(value));
+        }
+        if (!parts->Write(part)) return false;
+      }
+      return log.has_value();
+    });
+  }
+
   Status Excuse(ServerContext* /*context*/, const Request* request, etcd::Empty* /*reply*/) override {
     return answer(*request, [&] {
       if (request->absent() >= servers_) return false;

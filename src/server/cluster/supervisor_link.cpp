@@ -13,6 +13,13 @@ namespace {
 constexpr Duration kChangeTimeout = kMembershipTimeout + kAskTimeout;
 constexpr int kKeepAliveMilliseconds = 2000;
 
+/// Long enough for a full log on a slow link.
+constexpr Duration kReadLogTimeout = std::chrono::minutes(10);
+
+LogPosition read_position(const supervision::MemberStatus::Position& at) {
+  return {at.lineage(), at.generation(), at.term(), at.index(), at.head(), at.branch(), at.bytes()};
+}
+
 std::optional<MemberStatus> read_status(const supervision::MemberStatus& message) {
   if (message.phase() > static_cast<std::uint32_t>(Phase::kVoting)) return std::nullopt;
   MemberStatus status{.phase = static_cast<Phase>(message.phase()),
@@ -26,15 +33,23 @@ std::optional<MemberStatus> read_status(const supervision::MemberStatus& message
                       .holds_on = message.holds_on(),
                       .voters = {message.latest_voters(), message.earlier_voters(), message.change_pending()},
                       .etcd_minor = message.etcd_minor(),
-                      .cramped = message.cramped(),
+                      .room = message.room(),
                       .checkpointed = {message.checkpoint_lineage(), message.checkpoint_version()}};
-  if (const auto& at = message.position(); message.has_position()) {
-    status.position = {at.lineage(), at.generation(), at.term(), at.index(), at.head(), at.branch()};
-  }
+  if (message.has_position()) status.position = read_position(message.position());
   return status;
 }
 
 }  // namespace
+
+void write_position(const LogPosition& position, supervision::MemberStatus::Position& at) {
+  at.set_lineage(position.lineage);
+  at.set_generation(position.generation);
+  at.set_term(position.term);
+  at.set_index(position.index);
+  at.set_head(position.head);
+  at.set_branch(position.branch);
+  at.set_bytes(position.bytes);
+}
 
 supervision::MemberStatus write_status(const MemberStatus& status) {
   supervision::MemberStatus message;
@@ -51,19 +66,11 @@ supervision::MemberStatus write_status(const MemberStatus& status) {
   message.set_earlier_voters(status.voters.earlier.to_ulong());
   message.set_change_pending(status.voters.pending);
   message.set_etcd_minor(status.etcd_minor);
-  message.set_cramped(status.cramped);
+  message.set_room(status.room);
   message.set_checkpoint_lineage(status.checkpointed.lineage);
   message.set_checkpoint_version(status.checkpointed.version);
   message.set_description(status.description);
-  if (status.position) {
-    auto& at = *message.mutable_position();
-    at.set_lineage(status.position->lineage);
-    at.set_generation(status.position->generation);
-    at.set_term(status.position->term);
-    at.set_index(status.position->index);
-    at.set_head(status.position->head);
-    at.set_branch(status.position->branch);
-  }
+  if (status.position) write_position(*status.position, *message.mutable_position());
   return message;
 }
 
@@ -118,6 +125,22 @@ bool SupervisorLinks::obtain_promise(std::size_t server, std::uint64_t stop, con
   request.set_generation(promise.generation);
   request.set_founding(promise.founding);
   return etcd_log::call(*links_[server].stub, &Stub::Promise, request, kChangeTimeout).has_value();
+}
+
+std::optional<StoredLog> SupervisorLinks::read_log(std::size_t server, const std::stop_token& stop) {
+  grpc::ClientContext context;
+  context.set_deadline(etcd_log::rpc_deadline(kReadLogTimeout));
+  const auto parts = links_[server].stub->ReadLog(&context, links_[server].envelope);
+  const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
+  StoredLog log;
+  for (supervision::LogPart part; parts->Read(&part);) {
+    log.position = read_position(part.position());
+    for (etcd::KeyValue& pair : *part.mutable_pairs())
+      log.pairs[pair.key()] = std::move(*pair.mutable_value());
+  }
+  if (!parts->Finish().ok()) return std::nullopt;
+  log.state = etcd_log::read_state(log.pairs);
+  return log;
 }
 
 bool SupervisorLinks::excuse(std::size_t server, std::size_t absent) {

@@ -3,8 +3,11 @@
 
 #include <grpcpp/security/credentials.h>
 
+#include <stop_token>
+
 #include "server/cluster/cluster_settings.h"
 #include "server/cluster/member_status.h"
+#include "server/cluster/stored_log.h"
 #include "server/cluster/supervisor.grpc.pb.h"
 #include "server/etcd_log/etcd_client.h"
 
@@ -24,6 +27,8 @@ class SupervisorLinks {
   MemberStatuses ask_all();
   std::optional<MemberStatus> ask(std::size_t server, Duration timeout = kAskTimeout);
   bool obtain_promise(std::size_t server, std::uint64_t stop, const Promise& promise);
+  /// The best log on that server's disk, without its members.
+  std::optional<StoredLog> read_log(std::size_t server, const std::stop_token& stop);
   bool excuse(std::size_t server, std::size_t absent);
 
   std::optional<etcd::MemberListResponse> list_members(std::size_t server);
@@ -45,6 +50,7 @@ class SupervisorLinks {
 /// How long a supervisor gives its member for a change of membership.
 inline constexpr Duration kMembershipTimeout = std::chrono::seconds(2);
 
+void write_position(const LogPosition& position, supervision::MemberStatus::Position& at);
 supervision::MemberStatus write_status(const MemberStatus& status);
 std::shared_ptr<grpc::ChannelCredentials> client_credentials(const ClusterSettings& settings);
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const ClusterSettings& settings);
