@@ -16,6 +16,12 @@ member whose present place is closed, or whose state fails a checksum, is replac
 Asking a second member to confirm each write was the other way. It adds a round trip to every version, and the local
 follower could deliver the entry before the answer came.
 
+A second defence does not rest on etcd. A server neither claims nor appends while it knows that a later version than its
+own has been heard. A monitor counts nothing more of an epoch that has aired a version with another stamp than its own
+log's. Two broadcasters are never healthy. A monitor does not wait for its log before it vouches, since a standby that is
+busy applying would then look like a dead link. So it cannot judge a report that it hears before it has the entry.
+
 **The cost.** Three more comparisons and one more key in an append, and two local reads in each of the supervisor's probes.
 
-**The tests.** `RunningDamage.*` and `Damage.AMemberThatRefusedAWriteOnceTakesNoOtherInItsPlace`.
+**The tests.** `RunningDamage.*`, one each of `FailoverCoreTest`, `LargeReports` and `FeedHealth`, and
+ `Damage.AMemberThatRefusedAWriteOnceTakesNoOtherInItsPlace`.

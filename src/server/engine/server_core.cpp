@@ -48,7 +48,7 @@ Effects ServerCore::step(const Gauges& gauges, bool log_has_news) {
     // A broadcaster whose next entry is always due must still get through the copies of its own.
     if (!session_ || !log_has_news) decide(gauges, log_has_news);
   } else if (gauges.now >= join_at_) {
-    review_rank(node_.heartbeats(gauges));
+    review_rank(node_.heartbeats(gauges), gauges.now);
     marker_.reset();
     effects_.errand = node_.state_machine.loaded() ? Errand(WriteMarker()) : LoadCheckpoint();
   }
@@ -164,7 +164,7 @@ void ServerCore::enter_lineage(Instant now) {
 void ServerCore::decide(const Gauges& gauges, bool log_has_news) {
   const Instant now = gauges.now;
   const std::vector<peers::Heartbeat> heartbeats = node_.heartbeats(gauges);
-  review_rank(heartbeats);
+  review_rank(heartbeats, now);
   if (status_.role == failover::Role::kCatchingUp &&
       node_.state_machine.version() >= marker_.value().version && node_.monitor.view().has_listened) {
     spdlog::info("caught up at version {}", node_.state_machine.version());
@@ -229,7 +229,7 @@ void ServerCore::resign() {
   if (failover_) carry_out(failover_->resign());
 }
 
-void ServerCore::review_rank(std::span<const peers::Heartbeat> heartbeats) {
+void ServerCore::review_rank(std::span<const peers::Heartbeat> heartbeats, Instant now) {
   if (!node_.state_machine.loaded()) return;
   const peers::AirRank heard = node_.highest_air.get();
   const peers::AirRank committed{node_.state_machine.controls().key_serial, node_.state_machine.lineage()};
@@ -238,7 +238,11 @@ void ServerCore::review_rank(std::span<const peers::Heartbeat> heartbeats) {
   const std::uint32_t key = node_.transmitter.key_serial();
   // Sending under a later key retires the current one, and those left must still make a majority.
   status_.holding_back = key > current && holders_of_key(heartbeats, key) <= node_.config.servers.size() / 2;
-  const std::string barred = peers::why_ignored(key, committed, heard);
+  std::string barred = peers::why_ignored(key, committed, heard);
+  if (peers::supersedes(heard, committed) &&
+      std::ranges::count(node_.peers.live(now), heard.lineage, &peers::Heartbeat::lineage) > 0)
+    barred = fmt::format("the other servers have gone on as lineage {}, and it has yet to join them",
+                         heard.lineage);
   node_.monitor.vouch(barred.empty());
   if (!barred.empty()) resign();
   if (std::exchange(status_.barred, barred) != barred && status_.role >= failover::Role::kStandby)
@@ -307,6 +311,7 @@ void ServerCore::apply(Passing passing, Instant alive_at) {
   // Only a lone server counts its own air.
   if (!passing.took || node_.config.servers.size() == 1)
     node_.awaited_report.expect(passing.entry.commit.version);
+  node_.monitor.logged(passing.entry.commit.version, passing.entry.commit.time);
   node_.state_machine.apply(passing.entry, alive_at, std::exchange(passing.decoded, std::nullopt));
   applied_ = std::move(passing);
 }

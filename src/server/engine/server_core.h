@@ -66,7 +66,7 @@ class ServerCore {
   void carry_out(const failover::Effects& effects);
   void resign();
   /// Takes up the current signing key, and judges whether terminals would follow this server.
-  void review_rank(std::span<const peers::Heartbeat> heartbeats);
+  void review_rank(std::span<const peers::Heartbeat> heartbeats, Instant now);
   void follow_key(std::uint32_t current);
   void open_or_bar_forwarder();
 

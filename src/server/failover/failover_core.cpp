@@ -80,6 +80,11 @@ std::optional<Version> FailoverCore::plan_trim(const Observation& seen, Instant 
 }
 
 Effects FailoverCore::step_as_broadcaster(const Observation& seen, Instant now) {
+  if (behind_the_air()) {
+    Effects effects = resign();
+    effects.warning = "standing down: a later version than this server's has been on the air";
+    return effects;
+  }
   Effects effects;
   if (now >= leadership_->entry_due()) {
     effects = leadership_->next_entry(seen, now);
@@ -101,6 +106,10 @@ Effects FailoverCore::step_as_standby(const Observation& seen, Instant now) {
   if (now - last_step_ > kOverslept && !named_) claim_not_before_ = now + kWaitAfterOversleeping;
   next_step_ = ready_ ? claim_due(seen) : now + kLongestStep;
   if (now < next_step_ || seen.log_has_news) return {};
+  if (behind_the_air()) {
+    next_step_ = now + kClaimStagger;
+    return {};
+  }
   claimed_ = epoch_ + 1;
   return {.claim = Claim{epoch_, version_}};
 }

@@ -38,6 +38,8 @@ class FailoverCore {
   [[nodiscard]] Duration takeover_timeout() const { return lease_of_last_; }
 
  private:
+  /// Only committed versions are aired. So whatever its member of the log says, this server must not append.
+  [[nodiscard]] bool behind_the_air() const { return heard_ > version_; }
   void watch_air(const Observation& seen, Instant now);
   std::optional<Version> plan_trim(const Observation& seen, Instant now);
   Effects step_as_broadcaster(const Observation& seen, Instant now);

@@ -57,6 +57,16 @@ TEST_F(FailoverCoreTest, TheNextInLineClaimsFirstAndANamedSuccessorAtOnce) {
   EXPECT_EQ(time_to_claim(), 0ms);
 }
 
+TEST_F(FailoverCoreTest, NeitherClaimsNorAppendsWhileALaterVersionHasBeenHeard) {
+  apply(1, "a");
+  seen.watermark.heard = version + 1;
+  EXPECT_GE(time_to_claim(), 10s);
+  take_over();
+  seen.watermark.heard = version + 1;
+  const Effects effects = core.step(seen, now);
+  EXPECT_TRUE(effects.stand_down && !effects.append);
+}
+
 TEST_F(FailoverCoreTest, WaitsOutALeaseThatSlowCommitsHaveLengthened) {
   LeaseLength lease(true);
   for (std::size_t entry = 0; entry <= LeaseLength::kEntries; ++entry) {

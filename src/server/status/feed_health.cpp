@@ -74,6 +74,8 @@ std::string trouble_of(const Report& report, const Report* broadcaster) {
   if (report.at("ready") == false) return text_at(report, "refusing").empty() ? "is stopping" : "";
   if (broadcaster == nullptr) return "";
   if (report.at("lineage") != broadcaster->at("lineage")) return "runs another lineage";
+  if (report.at("role") == "broadcaster" && report.at("name") != broadcaster->at("name"))
+    return fmt::format("is broadcasting as well as {}", text_at(*broadcaster, "name"));
   return report.at("broadcaster").is_null() ? "is applying no versions" : "";
 }
 

@@ -103,6 +103,11 @@ TEST_F(FeedHealth, NamesEachServerThatCouldNotTakeOver) {
   EXPECT_THAT(problems(), ElementsAre("s2 runs another lineage.", "s3 is applying no versions."));
 }
 
+TEST_F(FeedHealth, NamesASecondBroadcaster) {
+  reports_[2].update({{"role", "broadcaster"}, {"broadcaster", "s3"}, {"epoch", 12}});
+  EXPECT_THAT(problems(), ElementsAre("s1 is broadcasting as well as s3."));
+}
+
 TEST_F(FeedHealth, NamesWhoRefusesWrites) {
   reports_[0]["refusing"] = "the disks are full";
   reports_[2].update({{"ready", false}, {"refusing", "its key is retired"}});

@@ -2,10 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format/repair/stream_record.h"
+#include "format/report_codec/section_codec.h"
 #include "server/sequencer/timing.h"
 
 namespace kestrel::uplink {
 namespace {
+
+constexpr std::size_t kMostStamps = 4096;
 
 bool listened_enough(Duration span, const wire::ReceiverCounters& heard) {
   const bool awaits_certificate = heard.blocks == 0 && heard.before_key > 0;
@@ -25,6 +29,8 @@ void Monitor::listen_for(Lineage lineage) {
   if (lineage == lineage_) return;
   lineage_ = lineage;
   own_epoch_ = 0;
+  stamps_.clear();
+  forked_.clear();
   reports_ = {};
   tally_ = {};
 }
@@ -32,6 +38,12 @@ void Monitor::listen_for(Lineage lineage) {
 void Monitor::sending_in(Epoch epoch) {
   const std::scoped_lock lock(mutex_);
   if (!alone_) own_epoch_ = epoch;
+}
+
+void Monitor::logged(Version version, FeedTime stamp) {
+  const std::scoped_lock lock(mutex_);
+  stamps_[version] = stamp;
+  if (stamps_.size() > kMostStamps) stamps_.erase(stamps_.begin());
 }
 
 void Monitor::merge(Lineage lineage, const sequencer::DeliveryWatermark& watermark) {
@@ -87,7 +99,7 @@ void Monitor::pass_on(const wire::Block& block) {
 
 bool Monitor::counts(const wire::BlockLabel& label) const {
   const std::scoped_lock lock(mutex_);
-  return vouching_ && label.lineage == lineage_ && label.epoch > own_epoch_;
+  return vouching_ && label.lineage == lineage_ && label.epoch > own_epoch_ && !forked_.contains(label.epoch);
 }
 
 void Monitor::count_repaired(Instant now) {
@@ -115,9 +127,18 @@ void Monitor::count_repaired(Instant now) {
 bool Monitor::count(const wire::RowPacket& packet, Instant arrival) {
   const std::scoped_lock lock(mutex_);
   const Version before = tally_.watermark().heard;
-  if (vouching_ && wire::epoch_of(packet.id) > own_epoch_ && reports_.take(packet, arrival))
+  const Epoch epoch = wire::epoch_of(packet.id);
+  if (vouching_ && epoch > own_epoch_ && !forked_.contains(epoch) && reports_.take(packet, arrival))
     count_repaired(arrival);
   return tally_.watermark().heard > before;
+}
+
+bool Monitor::contradicts_log(const wire::ReportFrame& report) const {
+  const auto logged = stamps_.find(report.version);
+  const bool whole = report.bytes.size() == report.size && report.size >= repair::kLeastRecordBytes;
+  if (logged == stamps_.end() || report.section != kFirstSection || !whole) return false;
+  const report_codec::SectionReader body(kFirstSection, repair::open_record(report.bytes).second);
+  return body.heading().time != logged->second;
 }
 
 bool Monitor::count(const wire::Block& block) {
@@ -128,8 +149,13 @@ bool Monitor::count(const wire::Block& block) {
     for (Reader payload(block.payload); !payload.done();) {
       const std::optional<wire::Frame> frame = wire::read_frame(payload);
       if (!frame) continue;
-      reports_.take(*frame, block);
       const auto* report = std::get_if<wire::ReportFrame>(&*frame);
+      if (report != nullptr && contradicts_log(*report)) {
+        spdlog::error("epoch {} airs a version {} that is not the log's", block.label.epoch, report->version);
+        forked_.insert(block.label.epoch);
+        break;
+      }
+      reports_.take(*frame, block);
       if (report == nullptr) continue;
       if (report->version > tally_.newest() + 1) holes_.push_back(block.arrival);
       tally_.receive(*report);

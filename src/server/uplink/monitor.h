@@ -5,6 +5,7 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <set>
 
 #include "format/repair/air_receiver.h"
 #include "format/repair/report_receiver.h"
@@ -40,6 +41,9 @@ class Monitor {
   void listen_for(Lineage lineage);
   /// Call before sending in `epoch`. Hearing itself proves nothing, except to a server that has no other.
   void sending_in(Epoch epoch);
+  /// This server's log holds that version with that stamp. Whoever airs it with another is of another
+  /// history, and nothing more of that epoch counts.
+  void logged(Version version, FeedTime stamp);
   void merge(Lineage lineage, const sequencer::DeliveryWatermark& watermark);
 
   struct View {
@@ -60,6 +64,7 @@ class Monitor {
   void take(const wire::Block& block);
   void pass_on(const wire::Block& block);
   [[nodiscard]] bool counts(const wire::BlockLabel& label) const;
+  [[nodiscard]] bool contradicts_log(const wire::ReportFrame& report) const;
   /// Says whether more is now heard.
   bool count(const wire::Block& block);
   bool count(const wire::RowPacket& packet, Instant arrival);
@@ -78,6 +83,8 @@ class Monitor {
   mutable std::mutex mutex_;
   Lineage lineage_ = 0;
   Epoch own_epoch_ = 0;
+  std::map<Version, FeedTime> stamps_;
+  std::set<Epoch> forked_;
   repair::ReportReceiver reports_;
   sequencer::ReportTally tally_;
   std::deque<Instant> holes_;

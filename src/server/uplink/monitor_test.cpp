@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "format/report_codec/section_codec.h"
 #include "server/broadcast/bulk_channel.h"
 #include "server/broadcast/report_channel.h"
 
@@ -58,9 +59,9 @@ class LargeReports : public testing::Test {
   }
 
   /// Airs the next version, less so many of the packets that follow its block.
-  void air(std::size_t lost = 0) {
-    ++version;
-    journal.add(version, {Bytes(10), Bytes(29'000, version)}, now);
+  void air(std::size_t lost = 0) { air({Bytes(10), Bytes(29'000, version + 1)}, lost); }
+  void air(const BySection<Bytes>& bodies, std::size_t lost) {
+    journal.add(++version, bodies, now);
     const broadcast::RepairPlan repair{10s, 1'000'000};
     for (const Instant end = now + 25ms; now < end; now += 1ms) {
       while (const auto packet = channel->take_packet(now, {1e9, 25ms, 300'000, {repair, repair}},
@@ -101,6 +102,21 @@ TEST_F(LargeReports, CountBehindAHoleThatAnotherMonitorHasHeard) {
   monitor->merge(1, {.heard = 2});
   air();
   EXPECT_EQ(heard(), 4);
+}
+
+TEST_F(LargeReports, CountNoMoreOnceTheirSenderHasAiredAVersionThatIsNotTheLogs) {
+  const auto air_stamped = [&](FeedTime stamp) {
+    const Commit commit{.version = version + 1, .time = stamp};
+    monitor->logged(commit.version, FeedTime(1s * commit.version));
+    const Schema schema = schema_from_json(
+        R"({"key": "k", "fields": [{"name": "k", "type": "text"}, {"name": "n", "type": "int"}]})");
+    air(report_codec::encode_sections(schema, {}, commit, {}, {}), 0);
+  };
+  air_stamped(FeedTime(1s));
+  EXPECT_EQ(heard(), 1);
+  air_stamped(FeedTime(2s + 1ns));
+  air_stamped(FeedTime(3s));
+  EXPECT_EQ(heard(), 1);
 }
 
 }  // namespace
