@@ -17,4 +17,5 @@ that its values are gone. That reuses the list of silent publishers, which termi
 No state can tell a restore of a revocation that is later than both the backup and the bundle. Asking for the good
 publishers at every restore would be airtight, but would stop the usual restore, on a server whose own settings are
 current. So it asks when the disk is older than the backup, and always prints who stays good. A copy of a whole
-server, later than the backup and earlier than the revocation, is the case that only that printed line guards.
+server, later than the backup and earlier than the revocation, was the case that only that printed line guarded, so
+[now it always asks](bugs/033-restore-revives-credential.md).

@@ -64,6 +64,8 @@ class Feed:
         self.site, self.branch = site, replace(self.plan, branch=self.branch.branch + 1)
         self.faults = ServerFaults(self.branch, site, self.recorder)
         site.move_ports("port", self.branch.server_port)
+        record = Recorder(self.branch.record)
+        site.on_reseed = lambda number, started: record.add(Lineage(number, started, time.time()))
         lineage = self.begin_lineage(*working)
         if source:
             self._note_opening(source, Session(working[0] if working else 0, self.branch, PATIENCE_S))
@@ -73,6 +75,7 @@ class Feed:
     def begin_lineage(self, *working: int, heard: bool = True) -> Lineage:
         started, working = time.time(), working or tuple(self.site.all)
         self.site.start(*self.site.all)
+        self.site.started_without_quorum = None  # This lineage is recorded below.
         self.site.await_sending()
         if heard:
             self.site.await_air(*working)
@@ -136,7 +139,8 @@ class Feed:
         advice = site.command("recover", "--root", self.root_key, on=on)
         if not (version := re.search(r"--accept-loss-after (\d+)", advice.stdout + advice.stderr)):
             raise Stuck(f"recover names no version: {advice}")
-        site.must("recover", "--root", self.root_key, "--accept-loss-after", version[1], on=on)
+        options = "--accept-loss-after", version[1], "--publishers", ",".join(PUBLISHER_SETTINGS)
+        site.must("recover", "--root", self.root_key, *options, on=on)
 
     def set_clocks(self, offset: float, *machines: str) -> None:
         """A machine is "s0" and so on for a server, and "t0" and so on for a terminal."""

@@ -9,7 +9,7 @@ from audit.terminal_checks import name
 
 
 def lineages_rise(history: History) -> Cases:
-    """Only an operator or a lone server's start begins one."""
+    """Only an operator, or a start without a running quorum, begins one."""
     begun = sorted(history.record.all(Lineage), key=lambda lineage: lineage.started)
     for old, new in pairwise(begun):
         yield unless(old.number < new.number, f"{new} follows {old}")

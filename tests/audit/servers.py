@@ -83,6 +83,8 @@ class Servers:
         self._folder = plan.scratch / f"site-{site}" if site else plan.feed
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         self.all = list(range(plan.servers))
+        self.started_without_quorum: float | None = None
+        self.on_reseed: Callable[[int, float], None] = lambda lineage, started: None
         self.has_group_ids = "4294967295" in Path("/proc/self/gid_map").read_text()
         if site:
             self.unpack_offline_bundles()
@@ -124,6 +126,8 @@ class Servers:
             raise Stuck(f"{result.args} failed:\n{result.stdout}{result.stderr}")
 
     def start(self, *servers: int) -> None:
+        if 2 * sum(process.poll() is None for process in self._processes.values()) < len(self.all):
+            self.started_without_quorum = self.started_without_quorum or time.time()
         for server in servers:
             with (self._plan.logs / f"site-{self._site}-s{server + 1}.log").open("a") as log:
                 self._processes[server] = subprocess.Popen(
@@ -179,10 +183,12 @@ class Servers:
     def await_health(self, after: str) -> None:
         if not holds_within(90, self.is_healthy):
             raise Stuck(f"the feed was not healthy 90 s after {after}:\n{self.command('status').stdout}")
+        self._note_reseed()
 
     def await_sending(self) -> None:
         if not holds_within(90, lambda: any(self.status(s).get("air", {}).get("sending") for s in self.all)):
             raise Stuck(f"no server was sending in 90 s:\n{self.command('members').stdout}")
+        self._note_reseed()
 
     def await_air(self, *servers: int) -> None:
         """For a feed that should work though some of its servers do not."""
@@ -195,6 +201,13 @@ class Servers:
             raise Stuck(
                 f"{servers} were not on air in 90 s:\n{self.command('members', on=servers[0]).stdout}"
             )
+        self._note_reseed()
+
+    def _note_reseed(self) -> None:
+        """Only a start without a running quorum may begin a lineage."""
+        if started := self.started_without_quorum:
+            self.started_without_quorum = None
+            self.on_reseed(max(self.status(server).get("lineage") or 0 for server in self.all), started)
 
     def cut(self, server: int, inward: bool, outward: bool, air: bool) -> None:
         """Publishers still reach it. Without group ids, only calls to it can be cut."""

@@ -252,7 +252,7 @@ def within_the_cache(history: History) -> Cases:
 def silent_publishers(history: History) -> Cases:
     writes = [write for write in history.record.all(PlainWrite) if write.publisher == SLEEPER]
     lives = [(write.started, write.arrived_by) for write in writes]
-    # Only a lone server's restart begins a lineage within a branch. It may renew the deadline.
+    # Only a start without a running quorum begins a lineage within a branch. It may renew the deadline.
     restarts = sorted(lineage.started for lineage in history.record.all(Lineage))[1:]
     # After a stop of all, the time runs from the last version before it.
     restarts += [stop.started for stop in history.record.all(Fault) if stop.kind == "kill all"]

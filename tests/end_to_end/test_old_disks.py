@@ -8,6 +8,7 @@ import pytest
 from harness import kestrel, wait_until
 from server_rig import Publisher, checkpoint_every_second
 from terminal_daemon import Daemon
+from test_publisher_access import TWO_PUBLISHERS, admits, remove
 
 
 def copy(source, target):
@@ -112,3 +113,27 @@ def test_a_restore_that_is_cut_short_leaves_nothing_that_recover_believes(make_f
         shutil.rmtree(server.data / "log")
     recover(server)
     assert feed.start().redis().hget("K0001", "bid") == "2.00"
+
+
+@pytest.mark.parametrize("verb", ["restore", "recover"])
+def test_a_copy_of_a_whole_server_revives_no_credential(make_feed, tmp_path, verb):
+    feed = make_feed(*TWO_PUBLISHERS)
+    server = feed.servers[0]
+    checkpoint_now(server, tmp_path)
+    feed.kill()
+    copy(server.bundle, tmp_path / "whole")
+    remove(feed.start().servers, "gone")
+    wait_until(lambda: server.status()["silent_publishers"] == ["gone"], "the revocation")
+    feed.kill()
+    copy(tmp_path / "whole", server.bundle)
+
+    command = [verb, "--config", server.config]
+    if verb == "restore":
+        command.append(tmp_path / "backup")
+    else:
+        command += ["--accept-loss-after", kestrel(*command, check=False).stdout.split()[-1]]
+    refusal = kestrel(*command, check=False)
+    assert refusal.returncode != 0 and "--publishers" in refusal.stderr
+    kestrel(*command, "--publishers", "kept")
+    feed.start()
+    assert (admits(feed, server, "kept"), admits(feed, server, "gone")) == (True, False)

@@ -129,7 +129,7 @@ def test_a_restore_with_old_settings_revives_no_credential(
         shutil.copytree(offline, server.bundle)
         refusal = kestrel(*restore, check=False)
         assert refusal.returncode != 0 and "--publishers" in refusal.stderr
-        restore += ["--publishers", "kept" if backup_is_older else "kept,gone"]
+    restore += ["--publishers", "kept" if backup_is_older and disk_is_older else "kept,gone"]
     assert "stay good: kept\n" in kestrel(*restore).stdout
     feed.start()
     assert (admits(feed, server, "kept"), admits(feed, server, "gone")) == (True, False)

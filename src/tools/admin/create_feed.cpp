@@ -67,8 +67,8 @@ class FeedWriter {
   /// A later signing key retires the old servers for good. A later lineage alone would not: a lone server
   /// begins one at every start.
   void succeed(const Predecessor& predecessor) {
-    const fs::path beside = predecessor.root_file.parent_path();
-    if (feed_.tls && fs::exists(beside / "authority.key")) authority_ = read_authority(beside);
+    if (has_authority_beside(predecessor.root_file))
+      authority_ = read_authority(predecessor.root_file.parent_path());
     lineage_ = cluster::lineage_after(predecessor.above_lineage, os::wall_now());
     signing_key_ = next_signing_key(predecessor.root_file, predecessor.above_serial);
     root_ = settings::read_root_key(predecessor.root_file);
@@ -115,6 +115,10 @@ class FeedWriter {
 cluster::CertifiedKey read_authority(const fs::path& folder) {
   const auto text = [&](const char* name) { return std::string(as_text(os::read_file(folder / name))); };
   return {text("authority.pem"), text("authority.key")};
+}
+
+bool has_authority_beside(const fs::path& root_file) {
+  return fs::exists(root_file.parent_path() / "authority.key");
 }
 
 settings::TlsFiles write_certificates(const fs::path& folder, const cluster::CertifiedKey& authority,

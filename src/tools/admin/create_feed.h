@@ -34,6 +34,8 @@ FeedId create_feed(const std::filesystem::path& folder, NewFeed feed);
 /// From authority.pem and authority.key.
 cluster::CertifiedKey read_authority(const std::filesystem::path& folder);
 
+/// Whether the feed of that root key was made with TLS, as far as the files beside it show.
+bool has_authority_beside(const std::filesystem::path& root_file);
 /// Fills a bundle's tls folder for a server at `host`.
 settings::TlsFiles write_certificates(const std::filesystem::path& folder,
                                       const cluster::CertifiedKey& authority, const std::string& host);

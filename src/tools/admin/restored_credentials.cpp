@@ -12,25 +12,6 @@
 namespace kestrel::admin {
 namespace {
 
-using sequencer::PublisherRoster;
-
-/// Adds the revocations that the disk holds. Says whether it is at least as late as the backup.
-bool learn_from_disk(const settings::ServerConfig& config, const checkpoint::Checkpoint& backup,
-                     sequencer::PublisherRoster& roster) {
-  const cluster::LogFolder folder(config.log_folder());
-  std::optional<checkpoint::Checkpoint> disk;
-  try {
-    disk = replay(config, folder.best_log(cluster::LogFolder::Accept::kDamagedToo)).state;
-  } catch (const std::runtime_error&) {
-    return false;  // A lost or damaged disk is the usual reason for a restore.
-  }
-  const sequencer::ServerState state = sequencer::decode_server_state(disk->server_state);
-  for (const auto& [credential, known] : state.controls.publishers) {
-    if (known.revoked) roster.try_emplace(credential, known).first->second.revoked = true;
-  }
-  return std::pair(disk->lineage, disk->store.version()) >= std::pair(backup.lineage, backup.store.version());
-}
-
 void check_names(const settings::ServerConfig& config, const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     if (!name.empty() && std::ranges::count(config.publishers, name, &settings::PublisherConfig::name) == 0)
@@ -40,13 +21,28 @@ void check_names(const settings::ServerConfig& config, const std::vector<std::st
 
 }  // namespace
 
+void keep_revocations_on_disk(const settings::ServerConfig& server, checkpoint::Checkpoint& backup) {
+  const cluster::LogFolder folder(server.log_folder());
+  std::optional<checkpoint::Checkpoint> disk;
+  try {
+    disk = replay(server, folder.best_log(cluster::LogFolder::Accept::kDamagedToo)).state;
+  } catch (const std::runtime_error&) {
+    return;  // A lost or damaged disk is the usual reason for a restore.
+  }
+  const sequencer::ServerState on_disk = sequencer::decode_server_state(disk->server_state);
+  sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
+  for (const auto& [credential, known] : on_disk.controls.publishers) {
+    if (known.revoked) state.controls.publishers.try_emplace(credential, known).first->second.revoked = true;
+  }
+  backup.server_state = sequencer::encode_server_state(state);
+}
+
 std::vector<std::string> settle_credentials(const settings::ServerConfig& server,
                                             checkpoint::Checkpoint& backup,
                                             const std::optional<std::vector<std::string>>& confirmed) {
   if (confirmed) check_names(server, *confirmed);
   sequencer::ServerState state = sequencer::decode_server_state(backup.server_state);
   sequencer::PublisherRoster& roster = state.controls.publishers;
-  const bool current = server.publishers.empty() || learn_from_disk(server, backup, roster);
 
   sequencer::PublisherRoster accepted;
   std::vector<std::string> names;
@@ -58,12 +54,12 @@ std::vector<std::string> settle_credentials(const settings::ServerConfig& server
     accepted[credential] = {publisher.name};
     names.push_back(publisher.name);
   }
-  if (!current && !confirmed && !names.empty()) {
-    throw InputError(
-        fmt::format("this server's disk is older than the backup, so its settings may hold a credential or "
-                    "rights that were withdrawn since. Check them, and name the publishers that are still "
-                    "good, as in --publishers {}. The others' credentials will be revoked",
-                    fmt::join(names, ",")));
+  if (!confirmed && !names.empty()) {
+    throw InputError(fmt::format(
+        "this server may have missed a revocation, so its settings may hold a credential or rights that "
+        "were withdrawn. Check them, and name the publishers that are still good, as in --publishers {}. "
+        "The others' credentials will be revoked",
+        fmt::join(names, ",")));
   }
   for (auto& [credential, known] : roster) known.revoked = !accepted.contains(credential);
   backup.server_state = sequencer::encode_server_state(state);

@@ -1,5 +1,5 @@
-// Which credentials a restored feed accepts. A backup cannot know of a later revocation, nor can an old
-// bundle.
+// Which credentials a restored or recovered feed accepts. A backup cannot know of a later revocation, nor can
+// an old bundle.
 #pragma once
 
 #include "server/checkpoint/checkpoint.h"
@@ -7,9 +7,12 @@
 
 namespace kestrel::admin {
 
-/// Revokes, in `backup`, every credential that the stopped server's disk knows to be revoked, that its
-/// settings lack, or whose publisher is not among `confirmed`. Gives the publishers that are left. Throws
-/// InputError if some need confirming, because the disk is older than the backup.
+/// Revokes, in `backup`, every credential that the stopped server's disk knows to be revoked.
+void keep_revocations_on_disk(const settings::ServerConfig& server, checkpoint::Checkpoint& backup);
+
+/// Revokes, in `backup`, every credential that the server's settings lack, or whose publisher is not among
+/// `confirmed`. Gives the publishers that are left. Without `confirmed` it throws InputError if any would be:
+/// no disk can tell that it was not copied before a revocation.
 std::vector<std::string> settle_credentials(const settings::ServerConfig& server,
                                             checkpoint::Checkpoint& backup,
                                             const std::optional<std::vector<std::string>>& confirmed);

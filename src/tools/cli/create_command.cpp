@@ -112,7 +112,10 @@ struct Create {
                         std::nullopt, tls || !settings.on_loopback()};
     feed.ledger = std::move(ledger);
     if (!popularity_file.empty()) feed.popularity_file = popularity_file;
-    if (!predecessor.root_file.empty()) feed.predecessor = predecessor;
+    if (!predecessor.root_file.empty()) {
+      feed.predecessor = predecessor;
+      feed.tls = feed.tls || admin::has_authority_beside(predecessor.root_file);
+    }
     const std::size_t records = feed.store.record_count();
     const sizing::Traffic updates = traffic.read(feed.store.schema());
     const std::string outlook =

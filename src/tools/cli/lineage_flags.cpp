@@ -1,6 +1,9 @@
 #include "tools/cli/lineage_flags.h"
 
+#include <fmt/format.h>
+
 #include "server/settings/key_files.h"
+#include "tools/admin/restored_credentials.h"
 
 namespace kestrel::cli {
 
@@ -15,6 +18,18 @@ void LineageFlags::declare(CLI::App& app) {
   app.add_option("--above-lineage", heard_.lineage,
                  "A lineage that terminals have heard, if this machine's clock is behind it")
       ->check(CLI::Range(Lineage{0}, Lineage{1} << 62U));
+  app.add_option_function<std::vector<std::string>>(
+         "--publishers", [this](const std::vector<std::string>& names) { publishers_ = names; },
+         "Those whose credentials in these settings are still good. The others' are revoked")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+std::string LineageFlags::settle_credentials(const settings::ServerConfig& config,
+                                             checkpoint::Checkpoint& state) const {
+  const std::vector<std::string> names = admin::settle_credentials(config, state, publishers_);
+  if (names.empty()) return "";
+  return fmt::format("These publishers' credentials in the settings stay good: {}\n", fmt::join(names, ", "));
 }
 
 peers::AirRank LineageFlags::heard(const settings::ServerConfig& config,

@@ -1,9 +1,9 @@
-// The options that `kestrel restore` and `kestrel recover` share: what terminals have heard, and a disk may
-// not.
+// The options that `kestrel restore` and `kestrel recover` share: what the world may know, and a disk not.
 #pragma once
 
 #include <CLI/CLI.hpp>
 
+#include "server/checkpoint/checkpoint.h"
 #include "server/peers/air_rank.h"
 #include "server/settings/server_config.h"
 
@@ -18,7 +18,12 @@ class LineageFlags {
   [[nodiscard]] peers::AirRank heard(const settings::ServerConfig& config,
                                      const std::filesystem::path& config_file) const;
 
+  /// Revokes, in `state`, every credential but those of the publishers that the operator has named. Gives a
+  /// line that says who is left. Throws InputError if they had to be named.
+  std::string settle_credentials(const settings::ServerConfig& config, checkpoint::Checkpoint& state) const;
+
  private:
+  std::optional<std::vector<std::string>> publishers_;
   std::filesystem::path root_file_;
   peers::AirRank heard_;
 };

@@ -71,10 +71,15 @@ struct Recover {
     describe(config, found);
     const Version version = found.state.store.version();
     if (accepted != version) {
+      if (!config.publishers.empty())
+        fmt::print(
+            "Name the publishers whose credentials in these settings are still good, as --publishers.\n");
       fmt::print("Nothing has been changed. To go ahead, add --accept-loss-after {}\n", version);
       return 1;
     }
+    const std::string publishers = flags.settle_credentials(config, found.state);
     const Lineage lineage = admin::restore(config, std::move(found.state), flags.heard(config, file));
+    fmt::print("{}", publishers);
     fmt::print(
         "{} will start lineage {}. Start every server, with an empty `data` folder where it is lost.\n",
         config.name, lineage);

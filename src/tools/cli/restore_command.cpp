@@ -14,17 +14,11 @@ struct Restore {
   std::string backup_file;
   LineageFlags flags;
   bool rehearsal = false;
-  std::optional<std::vector<std::string>> publishers;
 
   void declare(CLI::App& app) {
     app.add_option("--config", config_file, "The server.toml of a stopped server")->required();
     app.add_option("backup", backup_file, "A file that `kestrel backup` wrote")->required();
     flags.declare(app);
-    app.add_option_function<std::vector<std::string>>(
-           "--publishers", [this](const std::vector<std::string>& names) { publishers = names; },
-           "Those whose credentials in these settings are still good. The others' are revoked")
-        ->delimiter(',')
-        ->allow_extra_args(false);
     app.add_flag("--rehearsal", rehearsal, "Restore another feed's backup, under this feed's id and keys");
   }
 
@@ -39,13 +33,12 @@ struct Restore {
           "--root, or "
           "its `last_serial` as --key-serial");
     }
-    const std::vector<std::string> accepted =
-        rehearsal ? std::vector<std::string>() : admin::settle_credentials(config, backup, publishers);
+    if (!rehearsal) admin::keep_revocations_on_disk(config, backup);
+    const std::string accepted = rehearsal ? "" : flags.settle_credentials(config, backup);
     const Lineage lineage = admin::restore(config, backup, heard);
     fmt::print("Restored {} records at version {} to {}, as lineage {}\n", backup.store.record_count(),
                backup.store.version(), config.name, lineage);
-    if (!accepted.empty())
-      fmt::print("These publishers' credentials in the settings stay good: {}\n", fmt::join(accepted, ", "));
+    fmt::print("{}", accepted);
     fmt::print(
         "Stop any server that still runs, then start them all. Updates after that version will be gone\n");
     return 0;
