@@ -1,1 +1,1 @@
-kestrel_part(csv LINKS kestrel_record csv PACKAGES libarchive zlib)
+kestrel_part(csv LINKS kestrel_record csv PACKAGES libarchive zlib TEST_LINKS kestrel_os)

@@ -28,11 +28,12 @@ std::string_view without_ornaments(std::string_view name) {
 }
 
 bool changes_unit(std::string_view remark) {
-  constexpr auto kWithin =
-      std::to_array<std::string_view>({"%", "00", "pct", "cent", "thousand", "million", "billion", "lakh",
-                                       "lacs", "crore", "tsd", "mio", "lots"});
+  constexpr auto kWithin = std::to_array<std::string_view>({"%", "00", "pct", "cent", "thousand", "million",
+                                                            "billion", "lakh", "lacs", "crore", "tsd", "mio",
+                                                            "lots", "pence", "penny", "agor", "paise"});
   constexpr auto kWhole =
-      std::to_array<std::string_view>({"k", "m", "mm", "mn", "mil", "bn", "cr", "p", "gbx"});
+      std::to_array<std::string_view>({"k", "m", "mm", "mn", "mil", "bn", "cr", "p", "gbx", "zac", "zax",
+                                       "ila", "usx", "c", "ct", "¢", "bp", "bps"});
   return std::ranges::any_of(kWithin, [&](auto word) { return remark.find(word) != std::string::npos; }) ||
          std::ranges::count(kWhole, without_ornaments(remark)) > 0;
 }
@@ -46,7 +47,44 @@ std::string_view without_remark(std::string_view name) {
   return changes_unit(remark) ? name : name.substr(0, start);
 }
 
+bool is_capital(char letter) { return letter >= 'A' && letter <= 'Z'; }
+bool is_small(char letter) { return letter >= 'a' && letter <= 'z'; }
+
+/// Vendors write a currency's minor unit as its code with a small last letter: GBp, ZAc, USd or ILs.
+std::string minor_units_in(std::string_view name) {
+  std::string units;
+  for (std::size_t at = 0; at + 3 <= name.size(); ++at) {
+    const std::string_view code = name.substr(at, 3);
+    const bool ends_word = at + 3 == name.size() || !is_small(name[at + 3]);
+    const bool is_plural = code[2] == 's' && code != "ILs";
+    if (is_capital(code[0]) && is_capital(code[1]) && is_small(code[2]) && ends_word && !is_plural)
+      units += code;
+  }
+  return units;
+}
+
+/// What the brackets at its end hold.
+std::string_view symbol_in(std::string_view name) {
+  name = without_ornaments(name);
+  const std::size_t start = name.find_last_of("([");
+  if (start == std::string::npos || (!name.ends_with(')') && !name.ends_with(']'))) return {};
+  return trimmed(name.substr(start + 1, name.size() - start - 2));
+}
+
+/// Such as "m", "MW" or "mBTC".
+bool has_telling_case(std::string_view symbol) {
+  return symbol.size() <= 2 || (is_small(symbol[0]) && is_capital(symbol[1]));
+}
+
 }  // namespace
+
+bool differ_in_unit(std::string_view one, std::string_view other) {
+  const std::string_view first = symbol_in(one);
+  const std::string_view second = symbol_in(other);
+  return minor_units_in(one) != minor_units_in(other) ||
+         (!first.empty() && !second.empty() && first != second &&
+          (has_telling_case(first) || has_telling_case(second)));
+}
 
 std::string folded_name(std::string_view name) {
   std::string folded;
@@ -58,9 +96,9 @@ std::string folded_name(std::string_view name) {
       if (!folded.ends_with(' ')) folded += ' ';
       continue;
     }
-    const bool is_capital =
+    const bool is_upper =
         (byte >= 'A' && byte <= 'Z') || (folded.ends_with('\xC3') && byte >= 0x80 && byte <= 0x9E);
-    folded += static_cast<char>(is_capital ? byte + ('a' - 'A') : byte);
+    folded += static_cast<char>(is_upper ? byte + ('a' - 'A') : byte);
   }
   return folded;
 }

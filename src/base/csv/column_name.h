@@ -15,6 +15,10 @@ std::string folded_name(std::string_view name);
 /// remark that changes the unit, as in "Shares (%)" or "Shares (000s)", stays.
 std::string bare_name(std::string_view name);
 
+/// For names that are otherwise the same: whether case tells their units apart, as it does pence in "GBp"
+/// from pounds in "GBP", or "(m)" from "(M)".
+bool differ_in_unit(std::string_view one, std::string_view other);
+
 /// The columns that have one of `names`, decorated or not, from left to right.
 std::vector<std::size_t> columns_called(std::span<const std::string> header,
                                         std::span<const std::string_view> names);

@@ -15,18 +15,6 @@ constexpr auto kKeyNames = std::to_array<std::string_view>(
 bool is_digit(char character) { return character >= '0' && character <= '9'; }
 bool is_letter(char character) { return (character | ' ') >= 'a' && (character | ' ') <= 'z'; }
 
-/// A number, an amount, a date or a time: it has digits, and no more letters than a month or a currency has.
-bool is_value(std::string_view cell) {
-  cell = trimmed(cell);
-  const auto digits = std::ranges::count_if(cell, is_digit);
-  const auto letters = std::ranges::count_if(cell, is_letter);
-  return digits > 0 && (letters == 0 || (letters <= 3 && digits > letters));
-}
-
-bool is_name(std::string_view cell) {
-  return !trimmed(cell).empty() && !is_value(cell) && !is_placeholder(cell);
-}
-
 template <typename Cells>
 std::size_t count_filled(const Cells& cells) {
   return static_cast<std::size_t>(std::ranges::count_if(cells, is_filled));
@@ -112,6 +100,17 @@ TableRow StoredRow::view() const { return {line, {cells.begin(), cells.end()}, m
 
 std::string_view StoredRow::cell(std::optional<std::size_t> column) const {
   return column && *column < cells.size() ? trimmed(cells[*column]) : std::string_view();
+}
+
+bool is_value(std::string_view cell) {
+  cell = trimmed(cell);
+  const auto digits = std::ranges::count_if(cell, is_digit);
+  const auto letters = std::ranges::count_if(cell, is_letter);
+  return digits > 0 && (letters == 0 || (letters <= 3 && digits > letters));
+}
+
+bool is_name(std::string_view cell) {
+  return !trimmed(cell).empty() && !is_value(cell) && !is_placeholder(cell);
 }
 
 bool is_placeholder(std::string_view cell) {

@@ -41,6 +41,11 @@ TableStart find_table(std::span<const StoredRow> rows, const HeaderScore& score 
 /// Returns the number of such columns.
 std::size_t names_above_values(std::span<const StoredRow> rows, std::size_t index);
 
+/// A number, an amount, a date or a time: it has digits, and no more letters than a month or a currency has.
+bool is_value(std::string_view cell);
+/// Any other filled cell that is no placeholder.
+bool is_name(std::string_view cell);
+
 /// A cell such as "--", "N/A" or "#N/A", which files write where they have no value.
 bool is_placeholder(std::string_view cell);
 
@@ -63,6 +68,10 @@ class TableBody {
   /// names in the columns of numbers. One of those two is enough if it is set apart by a blank row or a
   /// title, or shares a name with this table's header.
   RowKind classify(const TableRow& row);
+  /// The first rows have mostly numbers or dates in this column.
+  [[nodiscard]] bool holds_values(std::size_t column) const {
+    return column < value_leads_.size() && value_leads_[column] > 0;
+  }
 
  private:
   [[nodiscard]] bool repeats_header(const TableRow& row) const;

@@ -89,6 +89,10 @@ std::pair<std::size_t, std::size_t> evenness(std::string_view sample, char separ
 
 char likeliest_separator(std::string_view sample) {
   constexpr std::string_view kCandidates = ",;\t|";
+  // The row that the sample's end cuts has the wrong number of cells.
+  if (const std::size_t end = sample.find_last_of("\r\n");
+      sample.size() == kSampleBytes && end != std::string::npos)
+    sample = sample.substr(0, end);
   return std::ranges::max(kCandidates, {}, [&](char separator) { return evenness(sample, separator); });
 }
 

@@ -45,6 +45,18 @@ TEST(RowReader, FindsTheSeparator) {
   EXPECT_THAT(rows_of("sep=:\na:b,c\n"), ElementsAre("2 a~b,c"));
 }
 
+TEST(RowReader, FindsTheSeparatorWhereverItsSampleEnds) {
+  std::string rows;
+  while (rows.size() < 70'000) rows += "1,0900|1800,a,b,c,d\n";
+  for (std::size_t shift = 0; shift < 20; ++shift)
+    EXPECT_EQ(RowReader(whole_text(std::string(shift, '1') + rows)).separator(), ',') << shift;
+}
+
+TEST(RowReader, KeepsALastLetterThatItsEncodingHoldsBack) {
+  EXPECT_THAT(rows_of(decoded(whole_text("1,AAPL"), "cp1258")), ElementsAre("1 1~AAPL"));
+  EXPECT_THAT(rows_of(decoded(whole_text("1,\xE0\xE1"), "cp1255")), ElementsAre("1 1~אב"));
+}
+
 TEST(RowReader, MarksBrokenQuotesAndCarriesOn) {
   EXPECT_THAT(rows_of("a,b\n\"x\"y,1\nc,d\n\"open,2\n"),
               ElementsAre("1 a~b", "2 misquoted", "3 c~d", "4 misquoted"));

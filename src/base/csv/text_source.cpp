@@ -4,13 +4,13 @@
 #include <archive_entry.h>
 #include <fmt/format.h>
 #include <iconv.h>
-#include <unistd.h>
-#include <zlib.h>
 
 #include <cstring>
 #include <memory>
+#include <optional>
 #include <utility>
 
+#include "base/csv/gunzip.h"
 #include "base/record/basics.h"
 #include "base/record/text.h"
 
@@ -19,50 +19,38 @@ namespace {
 
 constexpr std::size_t kPieceBytes = 256 * std::size_t{1024};
 
-/// Reads gzip with zlib, because libarchive does not verify gzip's checksum. Other files pass unchanged.
-class Gunzipper {
- public:
-  explicit Gunzipper(const std::filesystem::path& file)
-      : file_(file == "-" ? gzdopen(dup(STDIN_FILENO), "rb") : gzopen(file.c_str(), "rbe"), gzclose) {
-    if (!file_) throw InputError("the file cannot be read: " + std::generic_category().message(errno));
-  }
+/// Hands a file to libarchive, which no exception may pass through.
+struct Input {
+  TextSource source;
+  std::optional<std::string> failure;
 
-  [[nodiscard]] bool failed() const {
-    int status = Z_OK;
-    gzerror(file_.get(), &status);
-    return status != Z_OK;
+  static la_ssize_t read(archive* /*reader*/, void* self, const void** start) {
+    Input& input = *static_cast<Input*>(self);
+    try {
+      const std::string_view piece = input.source();
+      *start = piece.data();
+      return std::ssize(piece);
+    } catch (const InputError& error) {
+      input.failure = error.what();
+      return ARCHIVE_FATAL;
+    }
   }
-
-  static la_ssize_t read(archive* reader, void* self, const void** piece) {
-    auto& [file, buffer] = *static_cast<Gunzipper*>(self);
-    const int size = gzread(file.get(), buffer.data(), kPieceBytes);
-    *piece = buffer.data();
-    int status = Z_OK;
-    const char* cause = gzerror(file.get(), &status);
-    if (status == Z_OK) return size;
-    archive_set_error(reader, EIO, "%s", cause);
-    return ARCHIVE_FATAL;
-  }
-
- private:
-  std::unique_ptr<gzFile_s, decltype(&gzclose)> file_;
-  std::string piece_ = std::string(kPieceBytes, '\0');
 };
 
 class Unpacker {
  public:
-  explicit Unpacker(const std::filesystem::path& file) : input_(file) {
+  explicit Unpacker(const std::filesystem::path& file) : input_{gunzipped_file(file), std::nullopt} {
     archive_read_support_format_zip(archive_.get());
     archive_read_support_format_raw(archive_.get());
     archive_read_support_format_empty(archive_.get());
-    if (archive_read_open(archive_.get(), &input_, nullptr, Gunzipper::read, nullptr) != ARCHIVE_OK) fail();
+    if (archive_read_open(archive_.get(), &input_, nullptr, Input::read, nullptr) != ARCHIVE_OK) fail();
     ended_ = !next_member();
   }
 
   std::string_view next() {
     if (ended_) return {};
     const la_ssize_t size = archive_read_data(archive_.get(), piece_.data(), piece_.size());
-    if (size < 0 || input_.failed()) fail();
+    if (size < 0 || input_.failure) fail();
     total_ += static_cast<std::uint64_t>(size);
     if (total_ > kMaxTableBytes)
       throw InputError(fmt::format("the file passes {} GiB", kMaxTableBytes >> 30U));
@@ -76,7 +64,7 @@ class Unpacker {
   bool next_member() {
     for (archive_entry* entry = nullptr;;) {
       const int status = archive_read_next_header(archive_.get(), &entry);
-      if (input_.failed()) fail();
+      if (input_.failure) fail();
       if (status == ARCHIVE_EOF) return false;
       if (status < ARCHIVE_WARN) fail();
       const char* path = archive_entry_pathname(entry);
@@ -91,10 +79,10 @@ class Unpacker {
   [[noreturn]] void fail() const {
     const char* cause = archive_error_string(archive_.get());
     throw InputError(fmt::format("the file is unreadable, damaged or cut short ({})",
-                                 cause == nullptr ? "no detail" : cause));
+                                 input_.failure.value_or(cause == nullptr ? "no detail" : cause)));
   }
 
-  Gunzipper input_;
+  Input input_;
   std::unique_ptr<archive, decltype(&archive_read_free)> archive_{archive_read_new(), archive_read_free};
   std::string piece_ = std::string(kPieceBytes, '\0');
   std::uint64_t total_ = 0;
@@ -118,12 +106,23 @@ class Decoder {
       if (const std::string_view text = convert(); !text.empty()) return text;
     }
     if (!input_.empty()) throw InputError("the file ends inside a character");
-    return {};
+    return flush();
   }
 
  private:
+  /// Some encodings hold a letter back, in case a combining mark follows.
+  std::string_view flush() {
+    constexpr std::size_t kMostHeldBytes = 64;
+    output_.resize(kMostHeldBytes);
+    char* to = output_.data();
+    std::size_t room = output_.size();
+    iconv(converter_.get(), nullptr, nullptr, &to, &room);
+    return {output_.data(), output_.size() - room};
+  }
+
   std::string_view convert() {
-    output_.resize(4 * input_.size());
+    // One byte may give four letters of three bytes, and release one that was held back.
+    output_.resize(12 * (input_.size() + 1));
     char* from = input_.data();
     char* to = output_.data();
     std::size_t unread = input_.size();

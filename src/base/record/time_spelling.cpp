@@ -55,12 +55,38 @@ std::string iso_format_for(std::string_view text) {
   if (text.size() == kDateSize) return "%Y-%m-%d";
   const std::string_view time = text.substr(kDateSize + 1);
   const std::size_t zone = time.find_first_of("Z+-");
-  return fmt::format("%Y-%m-%d{}%H:%M{}{}{}", text[kDateSize] == 'T' ? 'T' : ' ',
-                     std::ranges::count(time.substr(0, zone), ':') > 1 ? ":%S" : "",
-                     time.find('.') != std::string::npos ? ".%f" : "", zone != std::string::npos ? "%z" : "");
+  const bool has_seconds = std::ranges::count(time.substr(0, zone), ':') > 1;
+  // A fraction of a minute fits no format, and so is refused.
+  return fmt::format("%Y-%m-%d{}%H:%M{}{}{}", text[kDateSize] == 'T' ? 'T' : ' ', has_seconds ? ":%S" : "",
+                     has_seconds && time.find('.') != std::string::npos ? ".%f" : "",
+                     zone != std::string::npos ? "%z" : "");
 }
 
-/// None for a day that no calendar has, or one that 64 bits of nanoseconds cannot reach.
+/// strptime takes up to 99 hours.
+bool is_offset(std::chrono::seconds offset) { return std::chrono::abs(offset) < std::chrono::days(1); }
+
+bool has_any(std::string_view format, std::initializer_list<std::string_view> parts) {
+  return std::ranges::any_of(parts,
+                             [&](std::string_view part) { return format.find(part) != std::string::npos; });
+}
+
+/// strptime heeds %p only with %I. An hour that a clock of 12 does not have must agree with its AM or PM.
+bool parse_time(const std::string& format, const std::string& text, std::tm& parts) {
+  const auto fits = [&](const std::string& as) {
+    return strptime(text.c_str(), as.c_str(), &parts) == text.c_str() + text.size();
+  };
+  if (!has_any(format, {"%p"}) || !has_any(format, {"%H", "%k", "%T", "%R"})) return fits(format);
+  std::string of_twelve = format;
+  for (const auto& [part, other] :
+       {std::pair<const char*, const char*>{"%T", "%I:%M:%S"}, {"%R", "%I:%M"}, {"%H", "%I"}, {"%k", "%I"}}) {
+    if (const std::size_t at = of_twelve.find(part); at != std::string::npos) of_twelve.replace(at, 2, other);
+  }
+  if (fits(of_twelve)) return true;
+  constexpr int kNoon = 12;
+  return fits(format) && (strcasestr(text.c_str(), "pm") != nullptr) == (parts.tm_hour >= kNoon);
+}
+
+/// None for a day or a second that no calendar has, or one that 64 bits of nanoseconds cannot reach.
 std::optional<std::int64_t> nanoseconds_at(const std::tm& parts, std::int64_t fraction) {
   namespace chrono = std::chrono;
   const chrono::year_month_day date = chrono::year(parts.tm_year + 1900) / (parts.tm_mon + 1) / parts.tm_mday;
@@ -68,11 +94,22 @@ std::optional<std::int64_t> nanoseconds_at(const std::tm& parts, std::int64_t fr
   const chrono::sys_seconds time = chrono::sys_days(date) + chrono::hours(parts.tm_hour) +
                                    chrono::minutes(parts.tm_min) +
                                    chrono::seconds(parts.tm_sec - parts.tm_gmtoff);
+  // Only a day of UTC can end with a leap second.
+  constexpr int kLeapSecond = 60;
+  const bool has_second = parts.tm_sec < kLeapSecond ||
+                          (parts.tm_sec == kLeapSecond && time == chrono::floor<chrono::days>(time));
+  if (!has_second || !is_offset(chrono::seconds(parts.tm_gmtoff))) return std::nullopt;
   return time.time_since_epoch().count() * kNanosecondsPerSecond + fraction;
 }
 
 void check_format(const std::string& format) {
   const auto has = [&](const char* part) { return format.find(part) != std::string::npos; };
+  if (has_any(format, {"%I", "%l"}) && !has("%p"))
+    throw InputError(
+        fmt::format("the date format {} has hours up to 12, and so needs %p", in_quotes(format)));
+  if (has("%f") && !has_any(format, {"%S", "%T", "%X", "%r"}))
+    throw InputError(
+        fmt::format("the date format {} has a fraction of a second, and so needs %S", in_quotes(format)));
   const bool names_year = has("%Y") || has("%y") || has("%F") || has("%D");
   if (std::ranges::find(kUnits, format) != kUnits.end() || (names_year && !has("%Z") && !has("%s"))) return;
   throw InputError(
@@ -94,7 +131,7 @@ TimeSpelling::TimeSpelling(std::vector<std::string> formats, const std::string& 
   std::ranges::for_each(formats_, check_format);
   std::tm parts{};
   const char* end = strptime(utc_offset.c_str(), "%z", &parts);
-  if (end == nullptr || *end != '\0') {
+  if (end == nullptr || *end != '\0' || !is_offset(std::chrono::seconds(parts.tm_gmtoff))) {
     throw InputError(fmt::format("the offset from UTC must be like +05:30, not {}", in_quotes(utc_offset)));
   }
   offset_seconds_ = parts.tm_gmtoff;
@@ -120,8 +157,7 @@ std::optional<std::int64_t> TimeSpelling::read(std::string_view cell) const {
 std::optional<std::int64_t> TimeSpelling::read_as(std::string format, std::string text) const {
   std::tm parts{.tm_mday = 1, .tm_gmtoff = offset_seconds_};
   const std::optional<std::int64_t> fraction = take_fraction(format, text);
-  if (!fraction || strptime(text.c_str(), format.c_str(), &parts) != text.c_str() + text.size())
-    return std::nullopt;
+  if (!fraction || !parse_time(format, text, parts)) return std::nullopt;
   return nanoseconds_at(parts, *fraction);
 }
 

@@ -50,6 +50,10 @@ void prepare_process_for_rpc() {
 void end_process(int status) {
   std::cout.flush();
   static_cast<void>(std::fflush(nullptr));
+  if (status == EXIT_SUCCESS && std::ferror(stdout) != 0) {
+    std::cerr << "kestrel: the output could not be written\n";
+    status = EXIT_FAILURE;
+  }
   if (__lsan_do_leak_check != nullptr) check_for_leaks();
   std::_Exit(status);
 }

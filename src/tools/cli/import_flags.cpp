@@ -54,6 +54,9 @@ void add_import_options(CLI::App& app, importer::ImportOptions& options) {
   app.add_flag("--trim", options.trim, "Remove the spaces at the ends of text")->group(kGroup);
   app.add_flag("--all-rows", options.all_rows, "Take no row for a remark, a total or another table")
       ->group(kGroup);
+  app.add_flag("--trust-file", options.trusted,
+               "The file is whole, and no line that is passed over is a record")
+      ->group(kGroup);
   app.add_flag("--apostrophe-thousands", options.apostrophe_thousands,
                "110'165 is a whole number, and not ticks")
       ->group(kGroup);

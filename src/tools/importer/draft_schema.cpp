@@ -163,7 +163,7 @@ DraftedSchema draft_table(const std::filesystem::path& file, ImportOptions optio
   check_fields(draft.schema.fields);
   draft.schema.valuation = draft_valuation(well_named, draft.notes);
   if (!table.has_header()) options.column_names = table.columns();
-  draft.schema.import = options_to_json(options, table.columns());
+  draft.schema.import = options_to_json(options, table.own_names());
   return draft;
 }
 

@@ -6,6 +6,7 @@
 #include "base/os/scratch_folder.h"
 #include "tools/importer/draft_schema.h"
 #include "tools/importer/read_records.h"
+#include "tools/importer/saved_options.h"
 
 namespace kestrel::importer {
 namespace {
@@ -195,6 +196,79 @@ TEST_F(Draft, AppliesARememberedLayoutOnlyToFilesOfItsKind) {
             "AAA 1.50 1 / BBB  5 / CCC  1");
   declare(R"("type": "int")", R"(, "import": {"novalue": ["0"]})");
   EXPECT_THAT(read("symbol,x\nA,0\n"), HasSubstr("'novalue' is not an option"));
+}
+
+TEST_F(Draft, TakesNoRecordForAnotherTablesHeader) {
+  const std::string start = "symbol,bid,ask\nAAA,1,2\nBBB,3,4\n\n";
+  EXPECT_EQ(drafted(start + "TGX,halted,halted\nCCC,5,6\n", {.no_value = {"halted"}}),
+            "AAA 1 2 / BBB 3 4 / CCC 5 6 / TGX  ");
+  EXPECT_EQ(drafted("id,name\n0700,Tencent\n7203,Toyota\n\nAAPL,Apple\n", {.key_columns = {"id"}}),
+            "0700 'Tencent' / 7203 'Toyota' / AAPL 'Apple'");
+  drafted(start);
+  for (const char* rest : {"TGX,halted,halted\nCCC,5,6\n", "TGX,halted,halted\n", "Symbol,Bid\nCCC,5\n",
+                           "Sector,Weight\nTech,30\n\nCCC,5,6\n"}) {
+    EXPECT_THAT(drafted(start + rest), HasSubstr("reads like a record")) << rest;
+    EXPECT_EQ(read(start + rest, {.trusted = true}), "AAA 1 2 / BBB 3 4") << rest;
+  }
+  EXPECT_EQ(drafted(start + "Sector,Weight\nTech,30\n"), "AAA 1 2 / BBB 3 4");
+  EXPECT_THAT(read("ZZZ,7,8\n" + start), HasSubstr("line 1, which starts 'ZZZ'"));
+}
+
+TEST_F(Draft, RefusesAFileThatShowsThatItIsShort) {
+  const std::string start = "symbol,bid\nAAA,1\nBBB,2\n";
+  for (const char* end :
+       {"Record count: 3", "Records:,1", "Total rows: 1,000", "(3 rows affected by this query)",
+        "Page 1 of 2", "<html><body>The server gave up waiting</body></html>", "Error: out of memory"})
+    EXPECT_THAT(drafted(start + end), AllOf(HasSubstr("line 4"), HasSubstr("--trust-file"))) << end;
+  EXPECT_THAT(drafted("Records: 3\n" + start), HasSubstr("line 1 counts 3"));
+  EXPECT_THAT(drafted(start + "TRL,20250224,0000003", {.footer_rows = 1}), HasSubstr("line 4 counts 3"));
+  for (const char* end : {"Record count: 2", "Page 2 of 2", "Lines: 4", "Record date: 5 March 2024"})
+    EXPECT_EQ(drafted(start + end), "AAA 1 / BBB 2") << end;
+  EXPECT_EQ(read(start + "Record count: 3", {.trusted = true}), "AAA 1 / BBB 2");
+}
+
+TEST_F(Draft, SeesRowsBetweenStrayQuotes) {
+  EXPECT_THAT(drafted("symbol,name,bid\nAAA,\",1\nBBB,Beta,2\nCCC,\",3\n"),
+              HasSubstr("line 2: a quoted cell"));
+  EXPECT_EQ(drafted("symbol,name,bid\nAAA,\"Alpha,\nInc\",1\n"), "AAA 'Alpha,\nInc' 1");
+}
+
+TEST_F(Draft, PutsAFilesOwnHeaderAboveRememberedNames) {
+  drafted("AAA,1,2\nBBB,3,4\n", {.column_names = {"symbol", "bid", "ask"}});
+  EXPECT_EQ(read("CCC,5,6\n"), "CCC 5 6");
+  EXPECT_EQ(read("symbol,ask,bid\nCCC,6,5\n"), "CCC 5 6");
+  for (const char* header : {"symbol,high,low", "Ticker,High,Low", "symbol,2024,2025"})
+    EXPECT_THAT(read(std::string(header) + "\nCCC,9,1\n"), HasSubstr("has no")) << header;
+  drafted("Name,Buy,Sell\nAAA,1,2\n", {.column_names = {"symbol", "bid", "ask"}});
+  EXPECT_EQ(read("NAME,BUY,SELL\nCCC,5,6\n"), "CCC 5 6");
+  EXPECT_THAT(read("Name,Sell,Buy\nCCC,6,5\n"), HasSubstr("has no"));
+}
+
+TEST_F(Draft, TellsUnitsApartByTheirCase) {
+  for (const auto& [field, column] : {std::pair<const char*, const char*>{"Price (GBP)", "Price (GBp)"},
+                                      {"Price (GBp)", "PRICE (GBP)"},
+                                      {"price_GBP", "price_GBp"},
+                                      {"Price", "Price (ZAc)"},
+                                      {"Size (M)", "Size (m)"}}) {
+    drafted(fmt::format("symbol,{}\nAAA,1\n", field));
+    EXPECT_THAT(read(fmt::format("symbol,{}\nAAA,100\n", column)), HasSubstr("no field")) << column;
+  }
+  drafted("symbol,Price (GBP)\nAAA,1\n");
+  EXPECT_EQ(read("symbol,price (gbp)\nAAA,2\n"), "AAA 2");
+}
+
+TEST_F(Draft, RemembersTheOptionsForColumnsThatTheFirstFileLacks) {
+  drafted("symbol;lot;last\nAAA;1;2,5\n", {.no_value = {"last=0"}});
+  schema.import = read_records(saved("symbol,lot\nAAA,1\n"), schema).options;
+  EXPECT_EQ(read("symbol;lot;last\nAAA;1;0\nBBB;1;1,5\n"), "AAA 1  / BBB 1 1.5");
+}
+
+TEST_F(Draft, ChecksEveryRememberedOption) {
+  for (const char* option :
+       {R"("utc_offset": "India")", R"("date_format": ["x=dd/mm"])", R"("encoding": "none")"}) {
+    declare(R"("type": "int")", fmt::format(R"(, "import": {{{}}})", option));
+    EXPECT_THROW(check_saved_options(schema), InputError) << option;
+  }
 }
 
 TEST_F(Draft, StoresOptionsInTheSchemaAndLeavesOtherSchemasAsTheyWere) {

@@ -34,6 +34,7 @@ struct ImportOptions {
   bool apostrophe_thousands = false;      ///< 110'165 is a whole number, and not a price in ticks.
 
   std::size_t max_bad_rows = 0;  ///< This many may be left out before the file is refused.
+  bool trusted = false;          ///< The file is whole, and no line that is passed over is a record.
   bool alone = false;            ///< The options that the schema remembers do not apply.
 };
 

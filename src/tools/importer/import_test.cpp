@@ -116,6 +116,21 @@ TEST_F(Import, DraftsTypesThatLoseNothing) {
   EXPECT_EQ(read_records(file, schema_from_json(schema_to_json(draft.schema))).records.size(), 2);
 }
 
+TEST(Spelling, NoPartOfATimeIsMisread) {
+  const TimeSpelling spelling({"%d/%m/%Y %H:%M %p"}, "Z");
+  constexpr std::int64_t kHour = 3600 * kSecond;
+  EXPECT_EQ(spelling.read("01/02/2024 03:00 PM"), kFirstOfFebruary2024 + 15 * kHour);
+  EXPECT_EQ(spelling.read("01/02/2024 15:00 PM"), kFirstOfFebruary2024 + 15 * kHour);
+  EXPECT_EQ(spelling.read("01/02/2024 12:00 AM"), kFirstOfFebruary2024);
+  EXPECT_EQ(spelling.read("2024-01-31T23:59:60Z"), kFirstOfFebruary2024);
+  for (const char* bad : {"01/02/2024 15:00 AM", "2024-02-01T15:30.5Z", "2024-02-01T15:30:61Z",
+                          "2024-02-01T15:30:60Z", "2024-02-01T15:30:00+99:00"})
+    EXPECT_EQ(spelling.read(bad), std::nullopt) << bad;
+  for (const char* bad : {"%F %I:%M", "%F %H:%M.%f"})
+    EXPECT_THROW(TimeSpelling({bad}, "Z"), InputError) << bad;
+  EXPECT_THROW(TimeSpelling({}, "+99:00"), InputError);
+}
+
 TEST(Spelling, TimesAreExact) {
   const TimeSpelling india({"%d-%b-%Y %I:%M:%S.%f %p", "seconds"}, "+05:30");
   EXPECT_EQ(india.read("01-FEB-2024 05:30:00.25 PM"), kFirstOfFebruary2024 + 43'200 * kSecond + kSecond / 4);

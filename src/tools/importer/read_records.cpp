@@ -132,13 +132,15 @@ ImportedFile read_table(const std::filesystem::path& file, const Schema& schema,
   const ImportOptions& options = table->options();
   RecordReader reader(*table, schema);
   imported.fields = reader.fields();
-  imported.options = options_to_json(options, table->columns());
+  imported.options = options_to_json(schema, given, *table);
   Plausibility plausibility(schema, reader.counted_times());
   imported.bad_rows = walk_rows(*table, options.max_bad_rows, imported.notes, [&](const csv::TableRow& row) {
     const Row& values = reader.read(row);
     imported.records.add(values, row.line);
     plausibility.add(values);
   });
+  imported.passed_over = table->passed_over();
+  imported.is_trusted = options.trusted;
   reader.numbers().check(*table, imported.notes);
   if (const std::optional<CellAt>& cell = reader.padded())
     imported.notes.push_back("Kept the spaces around text, which --trim would remove: " + cell->describe());

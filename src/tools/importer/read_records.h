@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/record/schema.h"
+#include "tools/importer/passed_over.h"
 #include "tools/importer/record_set.h"
 
 namespace kestrel::importer {
@@ -12,6 +13,8 @@ struct ImportedFile {
   RecordSet records;               ///< In key order, each key once.
   std::vector<FieldIndex> fields;  ///< Those that the file has a column for, beside the key.
   std::size_t bad_rows = 0;        ///< Left out, as the options allowed.
+  PassedOver passed_over;
+  bool is_trusted = false;         ///< The options say that nothing is missing from it.
   std::string options;             ///< Those that it was read with, for Schema::import.
   std::vector<std::string> notes;  ///< What was passed over, for the person who runs the import.
 };

@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
+#include "base/csv/column_name.h"
 #include "base/record/text.h"
+#include "base/record/time_spelling.h"
 
 namespace kestrel::importer {
 namespace {
@@ -144,6 +147,27 @@ std::string peek(csv::TextSource& source) {
   return sample;
 }
 
+/// Whether the file names its columns itself. `known_names` begin with the key's.
+bool names_its_columns(const TableFile& table, const Names& known_names) {
+  constexpr auto kKeyNames =
+      std::to_array<std::string_view>({"symbol", "ticker", "isin", "code", "instrument"});
+  const auto is_there = [&](const std::string& name) { return table.find_column(name).has_value(); };
+  return table.has_header() &&
+         (is_there(known_names.front()) || std::ranges::count_if(known_names, is_there) > 1 ||
+          !csv::columns_called(table.columns(), kKeyNames).empty());
+}
+
+/// Remembered names replace only the very header that they were given for. Any other outranks them.
+bool takes_saved_names(const SavedOptions& saved, const std::string& sample, ImportOptions layout,
+                       const Names& known_names) {
+  const TableFile named(csv::whole_text(sample), layout, known_names);
+  if (named.has_header())
+    return std::ranges::equal(named.own_names(), saved.header, {}, csv::folded_name, csv::folded_name) &&
+           std::ranges::equal(named.own_names(), saved.header, std::not_fn(csv::differ_in_unit));
+  layout.column_names.clear();
+  return !names_its_columns(TableFile(csv::whole_text(sample), layout, known_names), known_names);
+}
+
 /// The saved options that suit the file which starts with `sample`.
 ImportOptions suited(const SavedOptions& saved, const std::string& sample, const ImportOptions& given,
                      const Names& known_names) {
@@ -151,9 +175,17 @@ ImportOptions suited(const SavedOptions& saved, const std::string& sample, const
   try {
     ImportOptions layout = merged(given, options);
     layout.ignored_columns.clear();
+    layout.trusted = true;
+    const bool has_saved_names = given.column_names.empty() && !options.column_names.empty();
+    if (has_saved_names && !takes_saved_names(saved, sample, layout, known_names)) {
+      options.column_names.clear();
+      layout.column_names.clear();
+    }
     const TableFile table(csv::whole_text(sample), layout, known_names);
     const auto is_there = [&](const std::string& name) { return table.find_column(name).has_value(); };
-    if (table.fits_columns() && std::ranges::all_of(saved.header, is_there)) {
+    const bool has_header = (has_saved_names && !options.column_names.empty()) ||
+                            table.own_names() == saved.header || std::ranges::all_of(saved.header, is_there);
+    if (table.fits_columns() && has_header) {
       drop_absent_columns(options, table);
       return options;
     }
@@ -196,7 +228,20 @@ std::string options_to_json(const Schema& schema, const ImportOptions& given) {
   return options_to_json(merged(given, saved.options), saved.header);
 }
 
-void check_saved_options(const Schema& schema) { saved_in(schema); }
+std::string options_to_json(const Schema& schema, const ImportOptions& given, const TableFile& table) {
+  const SavedOptions saved = given.alone ? SavedOptions() : saved_in(schema);
+  const auto has_layout = [](const ImportOptions& it) { return to_json(it) != to_json(meanings_only(it)); };
+  if (has_layout(saved.options) && !has_layout(table.options())) return options_to_json(schema, given);
+  return options_to_json(merged(table.options(), meanings_only(saved.options)), table.own_names());
+}
+
+void check_saved_options(const Schema& schema) {
+  const ImportOptions options = saved_in(schema).options;
+  Names formats;
+  for (const std::string& entry : options.date_formats) formats.push_back(entry.substr(entry.find('=') + 1));
+  std::ignore = TimeSpelling(formats, options.utc_offset.empty() ? "Z" : options.utc_offset);
+  if (!options.encoding.empty()) csv::decoded(csv::whole_text(""), options.encoding);
+}
 
 std::unique_ptr<TableFile> open_table(const std::filesystem::path& file, const Schema& schema,
                                       const ImportOptions& given, Names& notes) {

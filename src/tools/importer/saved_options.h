@@ -13,6 +13,9 @@ std::string options_to_json(const ImportOptions& options, const std::vector<std:
 /// The schema's options with `given` on top, for a feed that is created without a file. Throws InputError.
 std::string options_to_json(const Schema& schema, const ImportOptions& given);
 
+/// The same, for a feed that is created from this file. It keeps the options for columns that the file lacks.
+std::string options_to_json(const Schema& schema, const ImportOptions& given, const TableFile& table);
+
 /// Throws InputError if the options that the schema remembers cannot be read.
 void check_saved_options(const Schema& schema);
 

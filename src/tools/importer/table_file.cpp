@@ -32,6 +32,12 @@ std::size_t count_known(const csv::StoredRow& row, const std::vector<std::string
       names, [&](const std::string& name) { return present.contains(loosened(name)); }));
 }
 
+/// The number of cells up to the last filled one.
+std::size_t extent_of(const csv::TableRow& row) {
+  return static_cast<std::size_t>(row.cells.rend() -
+                                  std::find_if(row.cells.rbegin(), row.cells.rend(), csv::is_filled));
+}
+
 std::string shown(const csv::TableRow& row) {
   const auto first = std::ranges::find_if(row.cells, csv::is_filled);
   return in_quotes(first == row.cells.end() ? "" : *first);
@@ -50,7 +56,8 @@ TableFile::TableFile(csv::TextSource source, ImportOptions options,
       reader_(
           options_.encoding.empty() ? std::move(source) : csv::decoded(std::move(source), options_.encoding),
           options_.separator),
-      padded_(options_.trim) {
+      padded_(options_.trim),
+      passed_over_(options_.key_columns.size() > 1 ? options_.key_joiner.value_or(":") : "") {
   hold(csv::kRowsSearchedForHeader);
   if (held_.empty() && options_.column_names.empty()) throw InputError("the file is empty");
   const csv::TableStart start = find_start(known_names);
@@ -58,6 +65,8 @@ TableFile::TableFile(csv::TextSource source, ImportOptions options,
   if (start.first_row > (start.header ? 1 : 0))
     note(fmt::format("Passed over the rows above line {}",
                      held_[start.header.value_or(start.first_row)].line));
+  const std::vector<csv::StoredRow> headings(
+      held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(start.header.value_or(start.first_row)));
   held_.erase(held_.begin(), held_.begin() + static_cast<std::ptrdiff_t>(start.first_row));
   name_columns();
   const std::vector<std::string>& keys = options_.key_columns.empty() ? known_names : options_.key_columns;
@@ -70,12 +79,37 @@ TableFile::TableFile(csv::TextSource source, ImportOptions options,
   for (const std::string& name : options_.ignored_columns) ignored_[column(name)] = true;
   body_ = csv::TableBody(has_header() ? header_ : options_.column_names);
   pass_units();
-  csv::TableBody ahead = body_;
+  body_ahead_ = body_;
   for (const csv::StoredRow& row : held_) {
-    const csv::RowKind kind = ahead.classify(row.view());
+    const csv::RowKind kind = classify(body_ahead_, row.view());
     if (kind == csv::RowKind::kOtherHeader) break;
     if (kind == csv::RowKind::kBody) remarks_.preview(row.view());
   }
+  pass_headings(headings);
+}
+
+/// A few pairs such as "Account,12345" are titles even above a table of two columns.
+void TableFile::pass_headings(const std::vector<csv::StoredRow>& headings) {
+  constexpr std::size_t kMostPairs = 8;
+  std::size_t alike = 0;
+  for (const csv::StoredRow& heading : headings) {
+    const csv::TableRow row = heading.view();
+    passed_over_.add_heading(row);
+    bool has_value = false;
+    for (std::size_t column = 0; column < row.cells.size(); ++column)
+      has_value = has_value || (body_ahead_.holds_values(column) && csv::is_value(row.cells[column]));
+    const bool is_full = std::ranges::count_if(row.cells, csv::is_filled) == std::ssize(columns_);
+    if (has_value && is_full && has_records_shape(row) && (columns_.size() > 2 || ++alike > kMostPairs))
+      doubt_passing(row, "above the header");
+  }
+}
+
+void TableFile::doubt_passing(const csv::TableRow& row, std::string_view place) const {
+  if (options_.trusted) return;
+  throw InputError(
+      fmt::format("line {}, which starts {}, reads like a record and is {}. Mend the file, or give "
+                  "--trust-file to leave it out",
+                  row.line, shown(row), place));
 }
 
 void TableFile::hold(std::size_t rows) {
@@ -130,6 +164,7 @@ void TableFile::pass_units() {
   if (std::ranges::any_of(rows[0].cells, csv::is_filled) && csv::names_above_values(rows, 0) == 0) return;
   note(fmt::format("Passed over line {}, which goes on with the header: {}", rows[0].line,
                    shown(held_[0].view())));
+  passed_over_.add_heading(held_[0].view());
   held_.pop_front();
 }
 
@@ -185,7 +220,7 @@ std::optional<std::size_t> TableFile::find_column(std::string_view name) const {
   if (found == columns_.end()) found = std::ranges::find(columns_, loose, loosened);
   if (found == columns_.end() && std::ranges::count(columns_, loose, undecorated) == 1)
     found = std::ranges::find(columns_, loose, undecorated);
-  if (found == columns_.end()) return std::nullopt;
+  if (found == columns_.end() || csv::differ_in_unit(name, *found)) return std::nullopt;
   return static_cast<std::size_t>(found - columns_.begin());
 }
 
@@ -212,21 +247,38 @@ std::vector<std::string> TableFile::entries_for(std::size_t column,
 }
 
 const csv::TableRow* TableFile::next() {
+  const csv::TableRow* row = next_record();
+  if (row == nullptr) return nullptr;
+  passed_over_.add_record();
+  widest_ = std::max(widest_, extent_of(*row));
+  return row;
+}
+
+const csv::TableRow* TableFile::next_record() {
   while (const csv::TableRow* row = next_before_footer()) {
     doubt_ = {};
-    const csv::RowKind kind = body_.classify(*row);
+    const csv::RowKind kind = classify(body_, *row);
     if (kind == csv::RowKind::kRepeatedHeader) {
       note(fmt::format("Passed over line {}, which repeats the header", row->line));
       continue;
     }
     if (options_.all_rows) return row;
-    if (kind == csv::RowKind::kOtherHeader) return ends_table(*row, false) ? nullptr : row;
+    if (kind == csv::RowKind::kOtherHeader) {
+      if (!ends_table(*row, false)) return row;
+      pass_other_table(csv::StoredRow::copy_of(*row));
+      return nullptr;
+    }
     RowSense sense = remarks_.judge(*row);
     if (is_lone(*row)) {
       const csv::StoredRow* following = look_ahead(row);
       const bool may_be_title = sense != RowSense::kRecord || row->after_blank || row->cells.size() == 1;
-      if (following != nullptr && may_be_title && starts_other_table(*following)) return nullptr;
+      if (following != nullptr && may_be_title && starts_other_table(*following)) {
+        passed_over_.add_other_table(*row);
+        pass_other_table(csv::StoredRow(*following));
+        return nullptr;
+      }
       if (following != nullptr && sense != RowSense::kRemark && is_title(*row)) {
+        passed_over_.add_remark(*row);
         note(fmt::format("Passed over line {}, which is a title: {}", row->line, shown(*row)));
         continue;
       }
@@ -235,6 +287,7 @@ const csv::TableRow* TableFile::next() {
     }
     if (sense == RowSense::kDoubtful) doubt_ = "a heading or a trailer";
     if (sense != RowSense::kRemark) return row;
+    passed_over_.add_remark(*row);
     note(fmt::format("Passed over line {}, which is a remark or a total: {}", row->line, shown(*row)));
   }
   return nullptr;
@@ -265,7 +318,70 @@ bool TableFile::is_title(const csv::TableRow& row) {
 
 bool TableFile::starts_other_table(const csv::StoredRow& below_title) {
   const csv::TableRow row = below_title.view();
-  return csv::TableBody(body_).classify(row) == csv::RowKind::kOtherHeader && ends_table(row, true);
+  csv::TableBody body = body_;
+  return classify(body, row) == csv::RowKind::kOtherHeader && ends_table(row, true);
+}
+
+/// It has the table's width, and no word in a column of numbers or dates but the key or a mark for no value.
+bool TableFile::has_records_shape(const csv::TableRow& row) const {
+  for (std::size_t column = 0; column < std::min(row.cells.size(), columns_.size()); ++column) {
+    if (column == key_.value_or(0) || !body_ahead_.holds_values(column) || !csv::is_name(row.cells[column]))
+      continue;
+    const auto is_mark = [&](std::string_view entry) {
+      return entry.substr(entry.find('=') + 1) == csv::trimmed(row.cells[column]);
+    };
+    if (std::ranges::none_of(options_.no_value, is_mark)) return false;
+  }
+  return has_width(row);
+}
+
+csv::RowKind TableFile::classify(csv::TableBody& body, const csv::TableRow& row) const {
+  const csv::RowKind kind = body.classify(row);
+  const bool is_record = kind == csv::RowKind::kOtherHeader && has_records_shape(row) &&
+                         count_known(csv::StoredRow::copy_of(row), columns_) == 0;
+  return is_record ? csv::RowKind::kBody : kind;
+}
+
+/// Reads the rest of the file, in which no row may belong to the first table.
+void TableFile::pass_other_table(const csv::StoredRow& header) {
+  const std::size_t shared = count_known(header, columns_);
+  const std::size_t extent = extent_of(header.view());
+  // With fewer or more of the same columns, it is another section. With none of them, it may be a record.
+  const bool is_section = shared == columns_.size() ||
+                          std::cmp_equal(shared, std::ranges::count_if(header.cells, csv::is_filled));
+  const bool may_be_record = shared == 0 && extent == widest_ && has_width(header.view());
+  const std::string place =
+      fmt::format("below what looks like another table's header, on line {}", header.line);
+  bool heads_rows = false;
+  passed_over_.add_other_table(header.view());
+  while (const csv::TableRow* row = next_before_footer()) {
+    passed_over_.add_other_table(*row);
+    if (row->line == header.line || is_lone(*row) || is_label(csv::trimmed(row->cells[0]))) continue;
+    const bool fits_other = !may_be_record && extent_of(*row) <= extent;
+    if (is_section || (has_records_shape(*row) && !fits_other)) doubt_passing(*row, place);
+    heads_rows = true;
+  }
+  if (may_be_record && !heads_rows)
+    doubt_passing(header.view(), "the last of the table, with words for numbers");
+}
+
+/// Two stray quotes make one cell of the lines between them, with all of their separators.
+bool TableFile::hides_rows(const csv::TableRow& row) const {
+  const auto between_cells = std::ssize(columns_) - 1;
+  return !options_.trusted && std::ranges::any_of(row.cells, [&](std::string_view cell) {
+    if (cell.find(separator()) == std::string::npos && between_cells > 0) return false;
+    std::ptrdiff_t breaks = 0;
+    bool has_whole_row = false;
+    for (std::size_t start = cell.find_first_of("\r\n"); start != std::string::npos;) {
+      const std::size_t end = cell.find_first_of("\r\n", start + 1);
+      const std::string_view line = cell.substr(start + 1, end - start - 1);
+      breaks += line.empty() ? 0 : 1;
+      has_whole_row =
+          has_whole_row || (between_cells > 1 && std::ranges::count(line, separator()) == between_cells);
+      start = end;
+    }
+    return breaks > 0 && (has_whole_row || std::ranges::count(cell, separator()) == breaks * between_cells);
+  });
 }
 
 bool TableFile::ends_table(const csv::TableRow& header, bool titled) {
@@ -286,6 +402,7 @@ const csv::TableRow* TableFile::next_before_footer() {
   hold(footer_rows + 1);
   if (held_.size() <= footer_rows) {
     check_footer();
+    for (const csv::StoredRow& row : std::exchange(held_, {})) passed_over_.add_footer(row.view());
     return nullptr;
   }
   given_ = std::move(held_.front());
@@ -321,6 +438,8 @@ bool TableFile::has_width(const csv::TableRow& row) const {
 
 void TableFile::check_row(const csv::TableRow& row) const {
   if (row.misquoted) throw InputError("a quote is out of place or never closed");
+  if (hides_rows(row))
+    throw InputError("a quoted cell holds what look like further rows. If it is one cell, give --trust-file");
   if (!has_width(row)) {
     throw InputError(fmt::format("the row that starts {} has {} cells, and the header has {}",
                                  in_quotes(row.cells[0]), row.cells.size(), columns_.size()));

@@ -5,6 +5,7 @@
 
 #include "base/csv/header.h"
 #include "tools/importer/import_options.h"
+#include "tools/importer/passed_over.h"
 #include "tools/importer/remarks.h"
 
 namespace kestrel::importer {
@@ -22,9 +23,14 @@ class TableFile {
   [[nodiscard]] char separator() const { return reader_.separator(); }
   [[nodiscard]] bool has_header() const { return !header_.empty(); }
   [[nodiscard]] const std::vector<std::string>& columns() const { return columns_; }
+  /// The same, but the header as it is written if the options give other names in its place.
+  [[nodiscard]] const std::vector<std::string>& own_names() const {
+    return has_header() && !options_.column_names.empty() ? header_ : columns_;
+  }
   /// False if the options name columns that the file's first rows do not have.
   [[nodiscard]] bool fits_columns() const;
-  /// By exact name, or else without regard to case, spaces, dashes, underscores and decoration.
+  /// By exact name, or else without regard to case, spaces, dashes, underscores and decoration. The case of a
+  /// unit counts.
   [[nodiscard]] std::optional<std::size_t> find_column(std::string_view name) const;
   /// Throws InputError, which lists the columns.
   [[nodiscard]] std::size_t column(std::string_view name) const;
@@ -40,6 +46,7 @@ class TableFile {
   [[nodiscard]] bool padded() const { return padded_; }
   /// What has been passed over so far.
   [[nodiscard]] const std::vector<std::string>& notes() const { return notes_; }
+  [[nodiscard]] const PassedOver& passed_over() const { return passed_over_; }
 
   /// Null at the end. The row is good until the next call. Throws InputError.
   const csv::TableRow* next();
@@ -53,11 +60,18 @@ class TableFile {
   void pass_units();
   void name_columns();
   void note(std::string text);
+  void pass_headings(const std::vector<csv::StoredRow>& headings);
+  const csv::TableRow* next_record();
   const csv::TableRow* next_before_footer();
   void check_footer();
   [[nodiscard]] bool has_width(const csv::TableRow& row) const;
   const csv::StoredRow* look_ahead(const csv::TableRow*& row);
   bool is_title(const csv::TableRow& row);
+  [[nodiscard]] bool has_records_shape(const csv::TableRow& row) const;
+  csv::RowKind classify(csv::TableBody& body, const csv::TableRow& row) const;
+  [[nodiscard]] bool hides_rows(const csv::TableRow& row) const;
+  void pass_other_table(const csv::StoredRow& header);
+  void doubt_passing(const csv::TableRow& row, std::string_view place) const;
   bool starts_other_table(const csv::StoredRow& below_title);
   bool ends_table(const csv::TableRow& header, bool titled);
 
@@ -71,7 +85,10 @@ class TableFile {
   bool has_bare_titles_ = false;    ///< A title has been seen that had no separators after it.
   std::vector<std::string> notes_;
   csv::TableBody body_{{}};
+  csv::TableBody body_ahead_{{}};  ///< As it will be after the first rows.
   RemarkFinder remarks_;
+  PassedOver passed_over_;
+  std::size_t widest_ = 0;  ///< The most cells that a record has had, up to its last filled one.
   std::deque<csv::StoredRow> held_;
   csv::StoredRow given_;
   csv::TableRow view_;
