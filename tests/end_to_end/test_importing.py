@@ -94,7 +94,7 @@ def test_replace_changes_only_the_files_columns(make_feed, tmp_path):
     rows = "".join(f"K{n:04},{'' if n == 7 else n * 100}\n" for n in range(3, 1002))
     file = saved(tmp_path, "symbol,volume\n" + rows)
     before = contents(feed.redis(), ["bid", "volume"])
-    plan = load(feed, file, "--replace", "--dry-run").stdout
+    plan = load(feed, file, "--replace", "--take-over", "--dry-run").stdout
     for line in [
         "1 to list: 'K1001'",
         "1 to change: 'K0007'",
@@ -103,7 +103,7 @@ def test_replace_changes_only_the_files_columns(make_feed, tmp_path):
     ]:
         assert line in plan
     assert contents(feed.redis(), ["bid", "volume"]) == before
-    load(feed, file, "--replace", "--prefix", "K0002", "--max-delete-percent", 100)
+    load(feed, file, "--replace", "--take-over", "--prefix", "K0002", "--max-delete-percent", 100)
     del before["K0002"]
     assert contents(feed.redis(), ["bid", "volume"]) == before | {
         "K0007": ["7.00", None],

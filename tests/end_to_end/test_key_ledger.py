@@ -12,7 +12,9 @@ EXPIRING = [f"EXPIRING{n}" for n in range(89)]
 
 
 def file_of(tmp_path, keys):
-    return saved(tmp_path, "symbol,bid\n" + "".join(f"{key},1.00\n" for key in keys))
+    """It has the columns of the file that the feed was created from."""
+    rows = "".join(f"{key},1.00,1.50,1.25,USD,100,Company 1\n" for key in keys)
+    return saved(tmp_path, "symbol,bid,ask,last,currency,volume,name\n" + rows)
 
 
 def roll(server, file, *options):
@@ -111,7 +113,8 @@ def test_a_bundles_ledger_adds_to_the_feeds_and_takes_nothing_from_it(upgraded, 
     client = upgraded.redis()
     client.execute_command("KESTREL.LOAD", "OWN", 7, *KEYS[100:], "NEW")
     client.execute_command("KESTREL.LOAD", "OWN", 8, "K0003")
-    roll(server, file_of(tmp_path, KEYS[10:]))
+    kestrel("load", "--import-ledger", "--config", server.config)
+    roll(server, file_of(tmp_path, KEYS[10:]), "--take-over")
     assert listed(upgraded) == {*KEYS[10:], "K0003"}
 
 
@@ -121,8 +124,25 @@ def test_without_a_ledger_a_roll_keeps_the_records_unlike_its_rows(upgraded, tmp
     client.hset("EURUSD", "bid", "1.10")
     client.hset("B1", mapping={"currency": "EUR", "bid": "1.10"})
     rows = "".join(f"{key},USD,1.00\n" for key in KEYS[1:])
-    load(upgraded, saved(tmp_path, "symbol,currency,bid\n" + rows), "--replace")
+    file = saved(tmp_path, "symbol,currency,bid\n" + rows)
+    assert "no ledger" in load(upgraded, file, "--replace", check=False).stderr and client.exists("K0001")
+    load(upgraded, file, "--replace", "--take-over")
     assert [client.exists(key) for key in ["K0001", "EURUSD", "B1"]] == [0, 1, 1]
+
+
+def test_a_second_bundles_ledger_claims_no_key_that_was_listed_again(upgraded, tmp_path):
+    stale = ledger_of(upgraded).read_bytes()
+    load(upgraded, file_of(tmp_path, KEYS[10:]), "--replace")
+    upgraded.redis().hset("K0001", mapping=upgraded.redis().hgetall("K0500"))
+    ledger_of(upgraded).write_bytes(stale)
+    load(upgraded, file_of(tmp_path, KEYS[10:]), "--replace")
+    assert upgraded.redis().exists("K0001")
+
+
+def test_a_series_of_an_earlier_release_goes_on_only_with_files_like_its_records(upgraded, tmp_path):
+    prices = saved(tmp_path, "symbol,bid\n" + "".join(f"{key},1.00\n" for key in KEYS[10:]))
+    assert "unlike its rows" in load(upgraded, prices, "--replace", check=False).stderr
+    assert upgraded.redis().exists("K0001")
 
 
 def test_a_damaged_ledger_deletes_nothing(upgraded, tmp_path):

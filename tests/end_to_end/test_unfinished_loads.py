@@ -202,7 +202,7 @@ def test_an_abandoned_load_outlasts_a_failover_a_restart_and_a_restore(make_feed
 
 def test_only_a_load_that_leaves_nothing_of_an_abandoned_one_finishes_it(make_feed, tmp_path):
     feed = make_feed()
-    abandon(feed, day(tmp_path, "2.00", KEYS[:-10]), "--replace")
+    abandon(feed, day(tmp_path, "2.00", KEYS[:-10]), "--replace", "--take-over")
     (name,) = unfinished(feed)
     assert name in load(feed, day(tmp_path, "3.00", KEYS[:5])).stderr
     assert name in load(feed, day(tmp_path, "2.00", KEYS[:-10])).stderr, "its deletes are still to do"
@@ -228,6 +228,8 @@ def test_a_load_that_is_cleared_while_it_runs_sends_no_more(make_feed, tmp_path)
         ["PART", "never begun"],
         ["OWN", "0", "K0001"],
         ["OWN", "7", *range(70_000)],
+        ["TURN", "256", "0"],
+        ["TURN", "0", "99"],
         ["OTHER", "name"],
     ],
     ids=lambda words: " ".join(map(str, words))[:40],

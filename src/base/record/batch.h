@@ -35,7 +35,7 @@ struct Batch {
   std::optional<std::pair<std::string, std::uint64_t>> sequence;
   std::vector<Command> commands;
   std::vector<LoadStep> load_steps;
-  std::vector<LedgerChange> ledger_changes;
+  std::vector<KeyClaim> claims;
   bool follows_zero = false;  ///< Its connection has sent number 0 of its name, so it cannot be the first.
 
   // What the server that took the batch relied on. Its view may be old, so the broadcaster checks each.

@@ -50,10 +50,12 @@ SeriesId KeyLedger::series_of(std::uint64_t hash) const {
   return bucket.has_at(place, hash) ? bucket.series[place] : kNoSeries;
 }
 
-std::size_t KeyLedger::size_of(SeriesId series) const {
-  std::size_t size = 0;
-  for (const auto& bucket : buckets_) size += std::ranges::count(bucket->series, series);
-  return size;
+std::map<SeriesId, std::size_t> KeyLedger::sizes() const {
+  std::map<SeriesId, std::size_t> sizes;
+  for (const auto& bucket : buckets_) {
+    for (const SeriesId series : bucket->series) ++sizes[series];
+  }
+  return sizes;
 }
 
 void KeyLedger::start() {
@@ -95,11 +97,30 @@ void KeyLedger::write_piece(std::size_t piece, Writer& out) const {
   out.varint(0);
 }
 
-void KeyLedger::read_piece(Reader& in) {
+void KeyLedger::read_piece(Reader& in, bool has_short_ids) {
   start();
   for (std::vector<std::uint64_t> run = read_hashes(in); !run.empty(); run = read_hashes(in)) {
-    for (const std::uint64_t hash : run) assign(hash, in.fixed<SeriesId>());
+    for (const std::uint64_t hash : run)
+      assign(hash, has_short_ids ? in.fixed<std::uint32_t>() : in.fixed<SeriesId>());
   }
+}
+
+void write_claims(Writer& out, const std::vector<KeyClaim>& claims) {
+  out.varint(claims.size());
+  for (const KeyClaim& claim : claims) {
+    out.varint(claim.series);
+    out.varint(claim.keys.size());
+    for (const std::string& key : claim.keys) out.text(key);
+  }
+}
+
+std::vector<KeyClaim> read_claims(Reader& in) {
+  std::vector<KeyClaim> claims;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    KeyClaim& claim = claims.emplace_back(KeyClaim{in.varint()});
+    for (auto keys = in.bounded(in.remaining()); keys > 0; --keys) claim.keys.emplace_back(in.text());
+  }
+  return claims;
 }
 
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes) {
@@ -113,7 +134,7 @@ void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes)
 std::vector<LedgerChange> read_ledger_changes(Reader& in) {
   std::vector<LedgerChange> changes;
   for (auto left = in.bounded(in.remaining()); left > 0; --left)
-    changes.push_back({in.bounded<SeriesId>(), read_hashes(in)});
+    changes.push_back({in.varint(), read_hashes(in)});
   return changes;
 }
 

@@ -1,6 +1,7 @@
 // Which keys were listed by files, so that a roll deletes only those of its own earlier files.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/record/load_step.h"
@@ -21,7 +22,8 @@ class KeyLedger {
   /// key.
   [[nodiscard]] bool started() const { return !buckets_.empty(); }
   [[nodiscard]] SeriesId series_of(std::uint64_t hash) const;
-  [[nodiscard]] std::size_t size_of(SeriesId series) const;
+  /// The number of keys in each series that has any.
+  [[nodiscard]] std::map<SeriesId, std::size_t> sizes() const;
 
   /// From now on a key that is not in the ledger is known not to come from a file.
   void start();
@@ -32,7 +34,8 @@ class KeyLedger {
   /// Only once it has started.
   void write_piece(std::size_t piece, Writer& out) const;
   /// Adds a piece's keys, and starts the ledger. Throws FormatError.
-  void read_piece(Reader& in);
+  /// Release 0.3.0 stored series ids of 32 bits.
+  void read_piece(Reader& in, bool has_short_ids = false);
 
  private:
   /// The hashes that share their highest bits, in order. A bucket is short, so a change moves little.
@@ -51,7 +54,9 @@ class KeyLedger {
 };
 
 void write_ledger_changes(Writer& out, const std::vector<LedgerChange>& changes);
+void write_claims(Writer& out, const std::vector<KeyClaim>& claims);
 /// These throw FormatError.
+std::vector<KeyClaim> read_claims(Reader& in);
 std::vector<std::uint64_t> read_hashes(Reader& in);  ///< A count, and that many.
 std::vector<LedgerChange> read_ledger_changes(Reader& in);
 

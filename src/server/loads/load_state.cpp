@@ -1,10 +1,21 @@
 #include "server/loads/load_state.h"
 
 namespace kestrel::loads {
+namespace {
+
+// The flags of the changes.
+constexpr std::uint64_t kHasLoads = 1;
+constexpr std::uint64_t kHasTurns = 2;
+// The flags of the state. Release 0.3.0 had only the first, and then series ids of 32 bits.
+constexpr std::uint64_t kHasLedger = 1;
+constexpr std::uint64_t kHasTurnsAndLongIds = 2;
+
+}  // namespace
 
 void LoadState::apply(const LoadChanges& changes) {
   if (changes.unfinished) unfinished = *changes.unfinished;
   for (const LedgerChange& change : changes.ledger) ledger.apply(change);
+  update(turns, changes.turns);
 }
 
 void LoadState::stamp(LoadChanges& changes, Commit& commit) const {
@@ -16,29 +27,36 @@ void LoadState::stamp(LoadChanges& changes, Commit& commit) const {
 }
 
 void write_load_changes(Writer& out, const LoadChanges& changes) {
-  out.varint(changes.unfinished ? 1 : 0);
+  out.varint((changes.unfinished ? kHasLoads : 0) | (changes.turns.empty() ? 0 : kHasTurns));
   if (changes.unfinished) write_loads(out, *changes.unfinished);
+  if (!changes.turns.empty()) write_turns(out, changes.turns);
   write_ledger_changes(out, changes.ledger);
 }
 
 LoadChanges read_load_changes(Reader& in) {
   LoadChanges changes;
-  if (in.bounded(1) == 1) changes.unfinished = read_loads(in);
+  const std::uint64_t flags = in.bounded(kHasLoads | kHasTurns);
+  if ((flags & kHasLoads) != 0) changes.unfinished = read_loads(in);
+  if ((flags & kHasTurns) != 0) changes.turns = read_turns(in);
   changes.ledger = read_ledger_changes(in);
   return changes;
 }
 
 void write_load_state(Writer& out, const LoadState& state) {
   write_loads(out, state.unfinished);
-  out.varint(state.ledger.started() ? 1 : 0);
+  out.varint((state.ledger.started() ? kHasLedger : 0) | kHasTurnsAndLongIds);
+  write_turns(out, state.turns);
   if (!state.ledger.started()) return;
   for (std::size_t piece = 0; piece < KeyLedger::kPieces; ++piece) state.ledger.write_piece(piece, out);
 }
 
 LoadState read_load_state(Reader& in) {
   LoadState state{.unfinished = read_loads(in)};
-  if (in.bounded(1) == 0) return state;
-  for (std::size_t piece = 0; piece < KeyLedger::kPieces; ++piece) state.ledger.read_piece(in);
+  const std::uint64_t flags = in.bounded(kHasLedger | kHasTurnsAndLongIds);
+  const bool is_older = (flags & kHasTurnsAndLongIds) == 0;
+  if (!is_older) state.turns = read_turns(in);
+  if ((flags & kHasLedger) == 0) return state;
+  for (std::size_t piece = 0; piece < KeyLedger::kPieces; ++piece) state.ledger.read_piece(in, is_older);
   return state;
 }
 

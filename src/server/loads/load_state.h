@@ -3,6 +3,7 @@
 
 #include "base/record/commit.h"
 #include "server/loads/key_ledger.h"
+#include "server/loads/turns.h"
 #include "server/loads/unfinished_loads.h"
 
 namespace kestrel::loads {
@@ -11,6 +12,7 @@ namespace kestrel::loads {
 struct LoadChanges {
   std::optional<UnfinishedLoads> unfinished;  ///< All of them, if any has changed.
   std::vector<LedgerChange> ledger;
+  Turns turns;  ///< Those that were taken.
 
   bool operator==(const LoadChanges&) const = default;
 };
@@ -18,6 +20,7 @@ struct LoadChanges {
 struct LoadState {
   UnfinishedLoads unfinished;
   KeyLedger ledger;
+  Turns turns;
 
   void apply(const LoadChanges& changes);
   /// Completes the next version once it has its time: the commit says what is unfinished after `changes`,

@@ -99,7 +99,7 @@ TEST(KeyLedger, AgreesWithAMapAndSurvivesBeingWritten) {
     }
   }
   const KeyLedger ledger = copied(state).ledger;
-  EXPECT_EQ(ledger.size_of(1) + ledger.size_of(2) + ledger.size_of(3), model.size());
+  EXPECT_EQ(ledger.sizes()[1] + ledger.sizes()[2] + ledger.sizes()[3], model.size());
   for (int key = 0; key < 30'000; ++key) {
     const std::uint64_t hash = key_hash(std::to_string(key));
     ASSERT_EQ(ledger.series_of(hash), model[hash]);
@@ -112,9 +112,24 @@ TEST(KeyLedger, ACopyKeepsItsOwnVersion) {
   const KeyLedger snapshot = ledger;
   ledger.forget(10);
   ledger.apply({2, {11, 12}});
-  EXPECT_EQ(snapshot.size_of(1), 2);
-  EXPECT_EQ(snapshot.size_of(2), 0);
-  EXPECT_EQ(ledger.size_of(2), 2);
+  EXPECT_EQ(snapshot.sizes()[1], 2);
+  EXPECT_EQ(snapshot.sizes()[2], 0);
+  EXPECT_EQ(ledger.sizes()[2], 2);
+}
+
+TEST(KeyLedger, KeepsLongIdsAndReadsShortOnes) {
+  LoadState state;
+  state.ledger.apply({UINT64_MAX, {10}});
+  EXPECT_EQ(copied(state).ledger.series_of(10), UINT64_MAX);
+  Bytes bytes;
+  Writer out(bytes);
+  for (const int number : {0, 1, 1}) out.varint(number);  // No loads, the older form, and a run of one key.
+  out.fixed(std::uint64_t{10});
+  out.fixed(std::uint32_t{7});
+  for (std::size_t piece = 0; piece < KeyLedger::kPieces; ++piece) out.varint(0);
+  Reader in(bytes);
+  EXPECT_EQ(read_load_state(in).ledger.series_of(10), 7);
+  EXPECT_TRUE(in.done());
 }
 
 TEST(KeyLedger, AnEmptyOneDiffersFromNone) {

@@ -110,18 +110,20 @@ void write_load_steps(Writer& out, const std::vector<LoadStep>& steps) {
     out.varint(step.of_any_publisher ? 1 : 0);
     out.varint(step.batches ? 1 : 0);
     if (step.batches) out.varint(*step.batches);
+    if (step.kind == Kind::kTurn) out.fixed(step.turn);
   }
 }
 
 std::vector<LoadStep> read_load_steps(Reader& in) {
   std::vector<LoadStep> steps;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    LoadStep step{.kind = static_cast<Kind>(in.bounded(static_cast<std::uint64_t>(Kind::kClear))),
+    LoadStep step{.kind = static_cast<Kind>(in.bounded(static_cast<std::uint64_t>(Kind::kTurn))),
                   .load = std::string(in.text()),
                   .source = std::string(in.text()),
                   .scope = LoadScope::read(in),
                   .of_any_publisher = in.bounded(1) == 1};
     if (in.bounded(1) == 1) step.batches = in.varint();
+    if (step.kind == Kind::kTurn) step.turn = in.fixed<std::uint8_t>();
     steps.push_back(std::move(step));
   }
   return steps;

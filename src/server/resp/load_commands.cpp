@@ -25,24 +25,21 @@ std::string checked_name(std::string_view word, std::string_view what) {
 }
 
 /// The words are the first key, the last key and any fields.
-LoadScope parse_scope(const Schema& schema, Words words, const PublisherAccount& account) {
-  for (const std::string_view key : words.first(2)) {
-    check_key(key);
-    Command write{.key = std::string(key)};
-    apply_rights(account, schema, write);
-  }
+LoadScope parse_scope(const Schema& schema, Words words) {
+  std::ranges::for_each(words.first(2), check_key);
   if (words[0] > words[1]) throw InputError("a load's first key must not come after its last");
   std::vector<FieldIndex> fields;
   for (const std::string_view name : words.subspan(2)) fields.push_back(field_named(schema, name));
   return {words[0], words[1], fields};
 }
 
-LoadStep parse_step(const Schema& schema, Words words, const PublisherAccount& account) {
+LoadStep parse_step(const Schema& schema, Words words) {
   LoadStep step{.load = checked_name(words[2], "name")};
   if (is_named(words[1], "begin")) {
     expect_words(words, 6, 6 + kMaxFields);
     step.source = checked_name(words[3], "source");
-    step.scope = parse_scope(schema, words.subspan(4), account);
+    step.scope = parse_scope(schema, words.subspan(4));
+    step.ends.assign(words.begin() + 4, words.begin() + 6);
   } else if (is_named(words[1], "part") || is_named(words[1], "end")) {
     expect_words(words, 3, 3);
     step.kind = is_named(words[1], "end") ? Kind::kEnd : Kind::kPart;
@@ -50,32 +47,49 @@ LoadStep parse_step(const Schema& schema, Words words, const PublisherAccount& a
     expect_words(words, 3, 4);
     step.kind = Kind::kClear;
     if (words.size() == 4) step.batches = parse_count(words[3], "the count of batches");
-    step.of_any_publisher = is_unlimited(account);
+  } else if (is_named(words[1], "turn")) {
+    expect_words(words, 4, 4);
+    const std::uint64_t turn = parse_count(words[2], "the turn");
+    if (turn > UINT8_MAX) throw InputError(fmt::format("the turns are 0 to {}", UINT8_MAX));
+    step = {.kind = Kind::kTurn,
+            .batches = parse_count(words[3], "the count"),
+            .turn = static_cast<std::uint8_t>(turn)};
   } else {
     throw InputError(
-        fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR or OWN", in_quotes(words[1])));
+        fmt::format("unknown subcommand {}: use BEGIN, PART, END, CLEAR, TURN or OWN", in_quotes(words[1])));
   }
   return step;
 }
 
-/// A file may repeat, unchanged, keys that its publisher may not write. Those stay with their owners.
-LedgerChange parse_ownership(Words words, const PublisherAccount& account) {
-  const std::uint64_t series = parse_count(words[2], "the series");
-  if (series == kNoSeries || series > std::numeric_limits<SeriesId>::max())
-    throw InputError(fmt::format("the series must be from 1 to {}", std::numeric_limits<SeriesId>::max()));
-  LedgerChange change{static_cast<SeriesId>(series)};
-  const WriteScope own{.key_prefixes = account.key_prefixes};
-  for (const std::string_view key : words.subspan(3)) {
-    if (own.has_key(key)) change.key_hashes.push_back(loads::key_hash(key));
+void confine(LoadStep& step, const Schema& schema, const PublisherAccount& account) {
+  step.of_any_publisher = step.kind == Kind::kClear && is_unlimited(account);
+  for (const std::string& key : step.ends) {
+    Command write{.key = key};
+    apply_rights(account, schema, write);
   }
-  return change;
+}
+
+/// A file may repeat, unchanged, keys that its publisher may not delete. Those stay with their owners, since
+/// a key's series decides who deletes it.
+void confine(KeyClaim& claim, const PublisherAccount& account) {
+  const WriteScope own{.key_prefixes = account.key_prefixes};
+  std::erase_if(claim.keys,
+                [&](const std::string& key) { return !account.fields.empty() || !own.has_key(key); });
+}
+
+KeyClaim parse_claim(Words words) {
+  KeyClaim claim{parse_count(words[2], "the series")};
+  if (claim.series == kNoSeries) throw InputError("the series must be 1 or more");
+  std::ranges::for_each(words.subspan(3), check_key);
+  claim.keys.assign(words.begin() + 3, words.end());
+  return claim;
 }
 
 void check_size(const Batch& batch) {
-  if (batch.load_steps.size() + batch.ledger_changes.size() > kMaxLoadCommands)
+  if (batch.load_steps.size() + batch.claims.size() > kMaxLoadCommands)
     throw InputError(fmt::format("a batch may have at most {} KESTREL.LOAD commands", kMaxLoadCommands));
   std::size_t keys = 0;
-  for (const LedgerChange& change : batch.ledger_changes) keys += change.key_hashes.size();
+  for (const KeyClaim& claim : batch.claims) keys += claim.keys.size();
   if (keys > kMaxLedgerKeys)
     throw InputError(
         fmt::format("a batch may enter at most {} keys in the ledger: split it", kMaxLedgerKeys));
@@ -96,6 +110,35 @@ std::string list_loads(const loads::UnfinishedLoads& loads, const std::optional<
   return text;
 }
 
+/// The prefixes of the keys that the publisher may delete, and then those of the other publishers.
+std::string list_prefixes(const PublisherAccount& account, const Accounts::List& accounts) {
+  std::vector<std::string> own = account.key_prefixes;
+  if (own.empty()) own.emplace_back();
+  if (!account.fields.empty()) own.clear();
+  std::vector<std::string> others;
+  for (const PublisherAccount& other :
+       accounts ? std::span(*accounts) : std::span<const PublisherAccount>()) {
+    if (other.name != account.name) std::ranges::copy(other.key_prefixes, std::back_inserter(others));
+  }
+  std::string text;
+  RespWriter out(text);
+  out.array(2);
+  for (const std::vector<std::string>* prefixes : {&own, &others}) {
+    out.array(prefixes->size());
+    for (const std::string& prefix : *prefixes) out.bulk(prefix);
+  }
+  return text;
+}
+
+std::string list_turns(const loads::LoadState& state) {
+  std::string text;
+  RespWriter out(text);
+  out.array(UINT8_MAX + 1);
+  for (unsigned turn = 0; turn <= UINT8_MAX; ++turn)
+    out.bulk(std::to_string(loads::times_taken(state.turns, static_cast<std::uint8_t>(turn))));
+  return text;
+}
+
 std::string ledger_piece(const loads::KeyLedger& ledger, std::size_t piece) {
   Bytes bytes;
   Writer piece_out(bytes);
@@ -109,20 +152,31 @@ std::string ledger_piece(const loads::KeyLedger& ledger, std::size_t piece) {
 
 void add_load_command(Work& work, Words words, const PublisherAccount& account) {
   if (is_named(words[1], "own")) {
-    const LedgerChange& change = work.batch.ledger_changes.emplace_back(parse_ownership(words, account));
-    work.bytes += sizeof change + change.key_hashes.size() * sizeof(std::uint64_t);
+    KeyClaim& claim = work.batch.claims.emplace_back(parse_claim(words));
+    confine(claim, account);
+    work.bytes += sizeof claim;
+    for (const std::string& key : claim.keys) work.bytes += sizeof(std::string) + key.size();
   } else {
-    work.batch.load_steps.push_back(parse_step(*work.schema, words, account));
-    work.bytes += sizeof(LoadStep) + 2 * kMaxLoadNameBytes;
+    confine(work.batch.load_steps.emplace_back(parse_step(*work.schema, words)), *work.schema, account);
+    work.bytes += sizeof(LoadStep) + 2 * (kMaxLoadNameBytes + kMaxKeyBytes);
   }
   check_size(work.batch);
 }
 
-LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account) {
+void apply_rights_to_loads(Work& work, const PublisherAccount& account) {
+  for (KeyClaim& claim : work.batch.claims) confine(claim, account);
+  for (LoadStep& step : work.batch.load_steps) confine(step, *work.schema, account);
+}
+
+LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account,
+                       const Accounts::List& accounts) {
   if (verb == Verb::kLoads) {
     const auto publisher = is_unlimited(account) ? std::nullopt : std::optional(account.name);
     return [publisher](const loads::LoadState& state) { return list_loads(state.unfinished, publisher); };
   }
+  if (is_named(words[1], "turns")) return list_turns;
+  if (is_named(words[1], "prefixes"))
+    return [text = list_prefixes(account, accounts)](const loads::LoadState&) { return text; };
   const std::uint64_t piece = parse_count(words[1], "the piece");
   if (piece >= loads::KeyLedger::kPieces)
     throw InputError(fmt::format("the ledger's pieces are 0 to {}", loads::KeyLedger::kPieces - 1));

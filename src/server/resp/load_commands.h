@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/loads/load_state.h"
+#include "server/resp/accounts.h"
 #include "server/resp/work.h"
 
 namespace kestrel::resp {
@@ -12,10 +13,13 @@ inline constexpr std::size_t kMaxLedgerKeys = 65'536;  ///< In one batch.
 
 /// Adds what a KESTREL.LOAD says to the work's batch. Throws InputError.
 void add_load_command(Work& work, Words words, const PublisherAccount& account);
+/// Does for those commands what apply_rights does for the others, once the rights have changed.
+void apply_rights_to_loads(Work& work, const PublisherAccount& account);
 
 /// Gives the reply to KESTREL.LOADS or KESTREL.LEDGER from the committed state.
 using LoadSurvey = std::function<std::string(const loads::LoadState&)>;
 /// Throws InputError.
-LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account);
+LoadSurvey load_survey(Verb verb, Words words, const PublisherAccount& account,
+                       const Accounts::List& accounts);
 
 }  // namespace kestrel::resp

@@ -17,9 +17,8 @@ constexpr std::string_view kNoMemory = "publishers' requests fill the memory set
 Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
                             const PublisherAccount& account) {
   if (verb == Verb::kLoads || verb == Verb::kLedger) {
-    return [&feed = shared.feed, survey = load_survey(verb, words, account)](const store::Store&) {
-      return survey(feed.loads());
-    };
+    return [&feed = shared.feed, survey = load_survey(verb, words, account, shared.accounts.current())](
+               const store::Store&) { return survey(feed.loads()); };
   }
   if (verb == Verb::kDbsize)
     return [](const store::Store& store) { return fmt::format(":{}\r\n", store.record_count()); };
@@ -91,6 +90,7 @@ void Session::review_rights() {
     // A connection may log in again under another name while its earlier writes wait.
     if (work.batch.publisher != account->name) throw CodedError("NOPERM the publishers' rights have changed");
     for (Command& command : work.batch.commands) apply_rights(*account, *work.schema, command);
+    apply_rights_to_loads(work, *account);
   };
   pipeline_.review_unsent(check);
   if (client_.must_leave()) return hang_up({});

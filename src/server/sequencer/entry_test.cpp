@@ -33,7 +33,8 @@ Entry sample_entry() {
       .bookmark = {4, 5},
       .signs_of_life = {{"pricer", 3ms}},
       .loads = {loads::UnfinishedLoads{{"day", "files", "roll", LoadScope("A", "B", {}), 2, FeedTime(8s)}},
-                {{7, {1, UINT64_MAX}}}}};
+                {{7, {1, UINT64_MAX}}},
+                {{255, 3}}}};
 }
 
 TEST(Entry, ComesBackAsItWasWritten) {
@@ -103,7 +104,7 @@ TEST(ForwardRequest, ComesBackAsItWasWritten) {
                     {{"run", 9}},
                     {set_bid("A", -1), delete_key("B")},
                     {{LoadStep::Kind::kClear, "day", "roll", LoadScope("A", "B", {}), 3, true}},
-                    {{7, {1, 2}}}};
+                    {{7, {"A", "B"}}}};
   const ForwardRequest request =
       decode_forward_request(encode_forward_request({4, {{1, 2, 3, std::make_shared<Batch>(batch), 0}}}));
   ASSERT_EQ(request.submissions.size(), 1);
@@ -113,7 +114,7 @@ TEST(ForwardRequest, ComesBackAsItWasWritten) {
   EXPECT_EQ(submission.weight, weight_of(batch));
   EXPECT_EQ(submission.batch->sequence, batch.sequence);
   EXPECT_EQ(submission.batch->load_steps, batch.load_steps);
-  EXPECT_EQ(submission.batch->ledger_changes, batch.ledger_changes);
+  EXPECT_EQ(submission.batch->claims, batch.claims);
   EXPECT_EQ(submission.batch->commands[0].fields, batch.commands[0].fields);
   EXPECT_EQ(submission.batch->commands[1].kind, Command::Kind::kDelete);
 }

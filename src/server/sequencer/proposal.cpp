@@ -23,6 +23,15 @@ std::size_t reads_in(const Batch& batch) {
   return std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
 }
 
+/// The ledger takes only listed keys, and forgets those that are delisted, so it cannot outgrow the store.
+LedgerChange granted(const KeyClaim& claim, store::Planner& planner) {
+  LedgerChange change{claim.series};
+  for (const std::string& key : claim.keys) {
+    if (planner.is_listed(key)) change.key_hashes.push_back(loads::key_hash(key));
+  }
+  return change;
+}
+
 bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
   return last ? sequence > *last && sequence - *last == 1 : sequence <= 1;
 }
@@ -60,7 +69,7 @@ std::vector<const Batch*> ProposalBuilder::plain_writes(std::span<const Waiting>
   std::map<std::string, std::uint64_t> latest;
   for (const Waiting& waiting : batches) {
     const Batch& batch = *waiting.submission.batch;
-    if (reads_in(batch) > 0 || !batch.load_steps.empty() || !batch.ledger_changes.empty()) break;
+    if (reads_in(batch) > 0 || !batch.load_steps.empty() || !batch.claims.empty()) break;
     if (const std::optional<RetryKey> key = retry_key_of(batch)) {
       const auto [series, first] = latest.try_emplace(key->series);
       if (!follows(key->sequence, first ? last_in(key->series) : series->second)) break;
@@ -137,9 +146,12 @@ resp::Receipt ProposalBuilder::plan(const Batch& batch) {
 std::vector<CommandResult> ProposalBuilder::take(const Batch& batch) {
   std::optional<loads::UnfinishedLoads> after;
   if (!batch.load_steps.empty()) after = loads::after_batch(unfinished_, batch);
+  const loads::Turns taken = loads::turns_taken(turns_, batch);
   std::vector<CommandResult> results = planner_.add(batch);
+  loads::update(turns_, taken);
+  loads::update(load_changes_.turns, taken);
   if (after) load_changes_.unfinished = unfinished_ = std::move(*after);
-  std::ranges::copy(batch.ledger_changes, std::back_inserter(load_changes_.ledger));
+  std::ranges::copy(batch.claims, std::back_inserter(claims_));
   return results;
 }
 
@@ -165,6 +177,7 @@ Bytes ProposalBuilder::coded_changes(std::size_t largest_report, bool alone) con
 }
 
 Proposal ProposalBuilder::finish(std::size_t largest_report, bool alone) && {
+  for (const KeyClaim& claim : claims_) load_changes_.ledger.push_back(granted(claim, planner_));
   return {.changes = coded_changes(largest_report, alone),
           .decisions = std::move(decisions_),
           .loads = std::move(load_changes_)};

@@ -33,12 +33,13 @@ class ProposalBuilder {
   static constexpr std::size_t kMostReadsInBatch = 10'000;
 
   ProposalBuilder(const store::Store& store, const RetryTable& retries, loads::UnfinishedLoads unfinished,
-                  const ForEach& for_each, std::size_t most_effort)
+                  loads::Turns turns, const ForEach& for_each, std::size_t most_effort)
       : store_(store),
         retries_(retries),
         for_each_(for_each),
         planner_(store, for_each, most_effort),
-        unfinished_(std::move(unfinished)) {}
+        unfinished_(std::move(unfinished)),
+        turns_(std::move(turns)) {}
 
   /// Decides the first of `batches`, and as many after it as can be planned together. Returns how many.
   std::size_t add(std::span<const Waiting> batches);
@@ -69,7 +70,9 @@ class ProposalBuilder {
   ForEach for_each_;
   store::Planner planner_;
   loads::UnfinishedLoads unfinished_;  ///< After the batches so far.
+  loads::Turns turns_;                 ///< The same.
   loads::LoadChanges load_changes_;
+  std::vector<KeyClaim> claims_;
   std::vector<Decision> decisions_;
   std::map<std::string, std::map<std::uint64_t, std::size_t>> sequenced_;  ///< Places in `decisions_`.
   std::uint32_t position_ = 0;

@@ -28,7 +28,7 @@ void write_batch(Writer& out, const Batch& batch) {
     }
   }
   loads::write_load_steps(out, batch.load_steps);
-  loads::write_ledger_changes(out, batch.ledger_changes);
+  loads::write_claims(out, batch.claims);
   out.varint(batch.follows_zero ? 1 : 0);
   out.varint(batch.credential);
   out.varint(batch.rights);
@@ -59,7 +59,7 @@ Batch read_batch(Reader& in) {
   }
   for (auto left = in.bounded(in.remaining()); left > 0; --left) batch.commands.push_back(read_command(in));
   batch.load_steps = loads::read_load_steps(in);
-  batch.ledger_changes = loads::read_ledger_changes(in);
+  batch.claims = loads::read_claims(in);
   batch.follows_zero = in.bounded(1) == 1;
   batch.credential = in.varint();
   batch.rights = in.varint();
@@ -81,8 +81,10 @@ std::size_t weight_of(const Batch& batch) {
     }
   }
   weight += batch.load_steps.size() * sizeof(LoadStep);
-  for (const LedgerChange& change : batch.ledger_changes)
-    weight += kBytesForEachPart + change.key_hashes.size() * sizeof(std::uint64_t);
+  for (const KeyClaim& claim : batch.claims) {
+    weight += sizeof claim.series;
+    for (const std::string& key : claim.keys) weight += sizeof(std::uint64_t) + key.size();
+  }
   return weight;
 }
 

@@ -94,6 +94,10 @@ std::vector<std::vector<CommandResult>> Planner::add_together(std::span<const Ba
   return results;
 }
 
+bool Planner::is_listed(const std::string& key) {
+  return add({.commands = {{.kind = Command::Kind::kRead, .key = key}}}).front().count > 0;
+}
+
 Plan Planner::plan(std::size_t largest_report) const {
   Parts& parts = *parts_;
   parts.for_each_plan([&](std::size_t part) { parts.plans[part]->sort(); });

@@ -53,6 +53,12 @@ struct Load {
     app.add_flag("--delete-others", options.delete_others,
                  "Delete every key that the file lacks, whoever listed it")
         ->needs(replace);
+    app.add_option("--source", options.source,
+                   "A name for the file's source, where columns and keys cannot tell");
+    app.add_flag(
+           "--take-over", options.take_over,
+           "The file follows those that listed most of its keys, so their keys and its own are this source's")
+        ->needs(replace);
     app.add_option("--prefix", options.prefixes, "Delete only keys that start with this. May be repeated")
         ->allow_extra_args(false)
         ->needs(replace);
@@ -119,11 +125,6 @@ struct Load {
     loader::LoadOptions chosen = options;
     if (config_file.empty()) return chosen;
     chosen.bundle_ledger = loader::bundle_ledger_path(std::filesystem::absolute(config_file).parent_path());
-    for (const settings::PublisherConfig& publisher : settings::load_server_config(config_file).publishers) {
-      auto& prefixes =
-          publisher.name == access.publisher ? chosen.rights.own_prefixes : chosen.rights.others_prefixes;
-      prefixes.insert(prefixes.end(), publisher.key_prefixes.begin(), publisher.key_prefixes.end());
-    }
     return chosen;
   }
 

@@ -4,6 +4,7 @@
 #include "tools/cli/import_flags.h"
 #include "tools/importer/choose_groups.h"
 #include "tools/importer/saved_options.h"
+#include "tools/loader/series_id.h"
 
 namespace kestrel::cli {
 
@@ -17,16 +18,19 @@ Market read_market(const std::string& schema_json, const std::string& records_fi
                    const importer::ImportOptions& options, std::size_t cache_bytes) {
   Schema schema = schema_from_json(schema_json);
   importer::ImportedFile imported;
+  SeriesId series = kNoSeries;
   if (records_file.empty()) {
     imported.options = importer::options_to_json(schema, options);
   } else {
     imported = importer::read_records(records_file, schema, options);
     print_notes(imported.notes);
+    series = loader::SeriesParts::of(schema, imported, "").id();
     schema = importer::schema_for_records(schema_json, imported.records, cache_bytes);
   }
   schema.import = imported.options;
   check_schema(schema);
-  return {std::move(schema), std::move(imported.records)};
+  importer::check_saved_options(schema);
+  return {std::move(schema), std::move(imported.records), series};
 }
 
 }  // namespace kestrel::cli

@@ -1,6 +1,7 @@
 // Reads a market's schema and records, for `create` and `plan`.
 #pragma once
 
+#include "base/record/load_step.h"
 #include "server/store/store.h"
 #include "tools/importer/read_records.h"
 
@@ -9,6 +10,7 @@ namespace kestrel::cli {
 struct Market {
   Schema schema;  ///< With its groups chosen, and the options for its files.
   importer::RecordSet records;
+  SeriesId series = kNoSeries;  ///< The one that the file starts.
 
   [[nodiscard]] store::Store build_store() const;
 };

@@ -19,6 +19,11 @@ std::string BatchNumbers::next_batch(std::string_view commands) {
   return request;
 }
 
+void BatchNumbers::spend_first(FeedLink& link) {
+  sequence_ = 0;
+  link.send(next_batch(""), [](ReplyReader& replies) { read_batch_replies(replies, 0); });
+}
+
 void read_batch_replies(ReplyReader& replies, std::size_t commands) {
   constexpr std::size_t kFramingCommands = 3;
   for (std::size_t left = commands + kFramingCommands; left > 0; --left) replies.next();

@@ -5,9 +5,11 @@
 
 #include "base/os/clock.h"
 #include "base/record/batch.h"
+#include "server/resp/load_commands.h"
 #include "server/resp/resp_limits.h"
 #include "server/resp/resp_writer.h"
 #include "tools/loader/batch_numbers.h"
+#include "tools/loader/feed_ledger.h"
 
 namespace kestrel::loader {
 namespace {
@@ -40,14 +42,27 @@ class BatchMaker {
     const bool first = next_ == 0;
     for (; !done() && batch.air_bytes <= air_bytes && commands.size() < request_bytes; ++batch.records)
       batch.air_bytes += append_command(next_++, commands);
-    const std::vector<std::string> marks = shipment_.marks.commands(first, done());
+    std::vector<std::string> marks = shipment_.marks.commands(first, done());
+    std::ranges::move(claims_of(shipment_.series, new_keys_among(next_ - batch.records, next_)),
+                      std::back_inserter(marks));
     for (const std::string& mark : marks) commands += mark;
     batch.commands = batch.records + marks.size();
     batch.request = numbers_.next_batch(commands);
     return batch;
   }
 
+  void withdraw(FeedLink& link) { numbers_.spend_first(link); }
+
  private:
+  [[nodiscard]] std::vector<std::string_view> new_keys_among(std::size_t begin, std::size_t end) const {
+    const std::vector<RecordToWrite>& writes = shipment_.differences.writes;
+    std::vector<std::string_view> keys;
+    for (std::size_t at = begin; at < std::min(end, writes.size()) && shipment_.series != kNoSeries; ++at) {
+      if (writes[at].is_new) keys.push_back(shipment_.file.records.key(writes[at].index));
+    }
+    return keys;
+  }
+
   std::uint32_t append_command(std::size_t number, std::string& request) const {
     const Differences& differences = shipment_.differences;
     if (number >= differences.writes.size()) {
@@ -80,8 +95,10 @@ class BatchMaker {
 /// Spares the servers a batch that they would certainly refuse. Only they know what it takes on air.
 bool may_fit_a_batch(const Shipment& shipment) {
   const std::size_t values = shipment.differences.writes.size() * shipment.file.fields.size();
-  return shipment.differences.size() * sizeof(Command) + values * sizeof(std::pair<FieldIndex, Value>) <=
-         resp::kMaxTransactionBytes;
+  const auto listed = std::ranges::count_if(shipment.differences.writes, &RecordToWrite::is_new);
+  return std::cmp_less_equal(listed, resp::kMaxLedgerKeys) &&
+         shipment.differences.size() * sizeof(Command) + values * sizeof(std::pair<FieldIndex, Value>) <=
+             resp::kMaxTransactionBytes;
 }
 
 }  // namespace
@@ -112,6 +129,7 @@ bool send_at_once(FeedLink& link, const Shipment& shipment) {
   try {
     link.send(std::move(batch.request), read);
   } catch (const Refusal& refusal) {
+    maker.withdraw(link);
     if (given_up || std::string_view(refusal.what()).ends_with("split it")) return false;
     throw;
   }
@@ -140,7 +158,13 @@ void send_in_parts(FeedLink& link, const Shipment& shipment, double air_bytes_pe
     unanswered.pop_front();
     on_progress(acknowledged);
   };
-  link.run({kBatchesInFlight, next, read});
+  try {
+    link.run({kBatchesInFlight, next, read});
+  } catch (const Refusal&) {
+    // The later batches need no withdrawing, since they are parts of a load that never began.
+    if (acknowledged == 0) maker.withdraw(link);
+    throw;
+  }
 }
 
 }  // namespace kestrel::loader

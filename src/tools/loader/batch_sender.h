@@ -11,9 +11,10 @@ struct Shipment {
   const importer::ImportedFile& file;
   const Differences& differences;
   const LoadMarks& marks;
+  SeriesId series;  ///< It gets each new key, in the batch that lists the key.
 };
 
-/// Returns false if the feed cannot take it all in one batch.
+/// Returns false if the feed cannot take it all in one batch. No try of that batch can commit afterwards.
 bool send_at_once(FeedLink& link, const Shipment& shipment);
 
 /// A record is never split between two batches, and deletes come last. `on_progress` hears how many writes

@@ -131,7 +131,6 @@ std::vector<std::string> live_keys(FeedLink& link, std::vector<std::string> pref
 void find_deletes(FeedLink& link, const importer::RecordSet& records,
                   const std::vector<std::string>& prefixes, Differences& found) {
   std::vector<std::string> live = live_keys(link, prefixes);
-  found.live_keys = live.size();
   std::size_t index = 0;
   for (std::string& key : live) {
     while (index < records.size() && records.key(index) < key) ++index;

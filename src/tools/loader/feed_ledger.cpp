@@ -1,8 +1,6 @@
 #include "tools/loader/feed_ledger.h"
 
 #include <algorithm>
-#include <map>
-#include <random>
 
 #include "server/resp/load_commands.h"
 #include "tools/loader/batch_numbers.h"
@@ -14,28 +12,33 @@ namespace {
 constexpr std::size_t kKeysInBatch = 2048;
 static_assert(kKeysInBatch <= resp::kMaxLedgerKeys);
 
-/// The id is random, so that two loaders need not coordinate.
-SeriesId new_series() {
-  std::random_device source;
-  return std::uniform_int_distribution<SeriesId>(kNoSeries + 1)(source);
+/// Takes as many keys as one command should have.
+std::string take_claim(SeriesId series, std::span<const std::string_view>& keys) {
+  const std::string series_text = std::to_string(series);
+  std::vector<std::string_view> words{"KESTREL.LOAD", "OWN", series_text};
+  const std::span some = keys.first(std::min(keys.size(), kKeysInBatch));
+  keys = keys.subspan(some.size());
+  words.insert(words.end(), some.begin(), some.end());
+  return request_of(words);
 }
 
 void send_keys(FeedLink& link, SeriesId series, std::span<const std::string_view> keys) {
   BatchNumbers numbers;
   bool first = true;
-  const std::string series_text = std::to_string(series);
   const auto next = [&]() -> std::optional<std::string> {
     if (!std::exchange(first, false) && keys.empty()) return std::nullopt;
-    std::vector<std::string_view> words{"KESTREL.LOAD", "OWN", series_text};
-    const std::span some = keys.first(std::min(keys.size(), kKeysInBatch));
-    keys = keys.subspan(some.size());
-    words.insert(words.end(), some.begin(), some.end());
-    return numbers.next_batch(request_of(words));
+    return numbers.next_batch(take_claim(series, keys));
   };
   link.run({kBatchesInFlight, next, [](ReplyReader& replies) { read_batch_replies(replies, 1); }});
 }
 
 }  // namespace
+
+std::vector<std::string> claims_of(SeriesId series, std::span<const std::string_view> keys) {
+  std::vector<std::string> commands;
+  while (!keys.empty()) commands.push_back(take_claim(series, keys));
+  return commands;
+}
 
 FeedLedger::FeedLedger(FeedLink& link, bool dry_run) : link_(link), dry_run_(dry_run) {
   for (std::size_t piece = 0; piece < loads::KeyLedger::kPieces; ++piece) {
@@ -49,25 +52,8 @@ FeedLedger::FeedLedger(FeedLink& link, bool dry_run) : link_(link), dry_run_(dry
 
 SeriesId FeedLedger::series_of(std::string_view key) const { return copy_.series_of(loads::key_hash(key)); }
 
-std::pair<SeriesId, std::size_t> FeedLedger::closest_series(std::span<const std::string_view> keys) const {
-  std::map<SeriesId, std::size_t> shared;
-  for (const std::string_view key : keys) ++shared[series_of(key)];
-  shared.erase(kNoSeries);
-  if (shared.empty()) return {new_series(), 0};
-  return *std::ranges::max_element(shared, {}, [](const auto& series) { return series.second; });
-}
-
-SeriesId FeedLedger::series_for_roll(std::span<const std::string_view> keys) const {
-  return closest_series(keys).first;
-}
-
-SeriesId FeedLedger::series_for_load(std::span<const std::string_view> keys) const {
-  const auto [series, shared] = closest_series(keys);
-  return 2 * shared >= copy_.size_of(series) ? series : new_series();
-}
-
 void FeedLedger::start() {
-  if (!started()) commit(new_series(), {});
+  if (!started()) commit(kNoSeries + 1, {});
 }
 
 void FeedLedger::enter(SeriesId series, std::vector<std::string_view> keys) {

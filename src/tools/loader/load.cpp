@@ -8,6 +8,9 @@
 #include "server/resp/request_parser.h"
 #include "tools/loader/batch_sender.h"
 #include "tools/loader/bundle_ledger.h"
+#include "tools/loader/ownership.h"
+#include "tools/loader/roll_plan.h"
+#include "tools/loader/series_choice.h"
 
 namespace kestrel::loader {
 namespace {
@@ -15,8 +18,8 @@ namespace {
 constexpr std::size_t kKeysShown = 5;
 /// A load with a pace of its own is tried as one batch only if it takes no longer at that pace.
 constexpr Duration kLongestPacedBatch = std::chrono::seconds(1);
-/// The last batches of a loader that was just stopped may commit while the next one compares.
-constexpr unsigned kMostComparisons = 3;
+/// Another load, or the last batches of a loader that was just stopped, may commit while this one compares.
+constexpr unsigned kMostComparisons = 16;
 
 std::string ask_text(FeedLink& link, std::string_view command) {
   std::string text;
@@ -47,9 +50,8 @@ LoadSummary summarize(const Differences& differences, const importer::RecordSet&
   return summary;
 }
 
-void guard_deletes(const Differences& differences, double max_percent) {
+void guard_deletes(const Differences& differences, std::size_t own_keys, double max_percent) {
   if (differences.deletes.empty()) return;
-  const std::size_t own_keys = differences.live_keys - differences.kept.size();
   const double percent =
       100 * static_cast<double>(differences.deletes.size()) / static_cast<double>(own_keys);
   if (percent <= max_percent) return;
@@ -70,7 +72,7 @@ void take_bundle_ledger(FeedLink& link, FeedLedger& ledger, const LoadOptions& o
   if (options.dry_run) return;
   on_note(fmt::format("The feed's ledger took {} keys from {}", keys, file.string()));
   // A publisher enters only the keys that it may write, so the file stays for the others.
-  if (!options.rights.own_prefixes.empty()) return;
+  if (!may_delete_every_key(link)) return;
   std::error_code error;
   std::filesystem::rename(file, file.string() + ".imported", error);
   if (error) on_note(fmt::format("It is no longer needed, but could not be renamed: {}", error.message()));
@@ -86,15 +88,21 @@ class Attempt {
       keys_.push_back(file.records.key(index));
   }
 
-  /// `unfinished` must have been listed before this, so that no batch of theirs slips in after the
+  /// `others` must have been listed before this, so that no batch of theirs slips in after the
   /// comparison.
-  void run(const std::filesystem::path& path, const std::vector<ListedLoad>& unfinished) {
+  void run(const std::filesystem::path& path, const OtherLoads& others) {
     compare();
     listener_.on_plan(summarize(differences_, file_.records, pace_));
-    guard_deletes(differences_, options_.max_delete_percent);
+    if (plan_.foreign_keys > 0) {
+      listener_.on_note(
+          fmt::format("Others listed {} of the file's keys, so no roll of this source deletes them. "
+                      "--take-over changes that",
+                      plan_.foreign_keys));
+    }
+    guard_deletes(differences_, plan_.own_keys, options_.max_delete_percent);
     if (options_.dry_run) return;
     enter_keys();
-    send(marks_for(path, unfinished));
+    send(marks_for(path, others));
   }
 
  private:
@@ -104,50 +112,47 @@ class Attempt {
     if (!imports && !options_.replace && std::ranges::none_of(differences_.writes, &RecordToWrite::is_new))
       return;
     FeedLedger& ledger = ledger_.emplace(link_, options_.dry_run);
-    if (imports) take_bundle_ledger(link_, ledger, options_, listener_.on_note);
-    series_ = options_.replace ? ledger.series_for_roll(keys_) : ledger.series_for_load(keys_);
-    if (options_.replace) plan_deletes(ledger);
-  }
-
-  void plan_deletes(const FeedLedger& ledger) {
-    find_deletes(link_, file_.records, options_.prefixes, differences_);
-    if (options_.delete_others) return;
-    keep_others_keys(options_.rights, file_.records, differences_);
-    if (ledger.started()) {
-      keep_unlisted_keys(ledger, series_, differences_);
-    } else {
-      keep_unlike_records(link_, schema_, file_, differences_);
+    if (imports && ledger.started()) {
+      // It may name keys that have since been deleted, and listed again by somebody else.
+      listener_.on_note(
+          fmt::format("The feed has a ledger, so {} is not used. Remove it, or give --import-ledger if it "
+                      "knows another source's keys",
+                      options_.bundle_ledger.string()));
+    } else if (imports) {
+      take_bundle_ledger(link_, ledger, options_, listener_.on_note);
     }
-  }
-
-  /// This comes before the records, so that the next roll knows the keys that a load cut short has listed, or
-  /// has yet to delete. Only a roll starts a ledger, since nothing else knows all of a file's keys.
-  void enter_keys() {
-    if (!ledger_ || (!options_.replace && !ledger_->started())) return;
-    std::vector<std::string_view> own(differences_.deletes.begin(), differences_.deletes.end());
     if (options_.replace) {
-      own.insert(own.begin(), keys_.begin(), keys_.end());
-    } else {
-      for (const RecordToWrite& write : differences_.writes) {
-        if (write.is_new) own.push_back(keys_[write.index]);
-      }
+      plan_ = plan_roll({link_, schema_, file_, keys_, options_, ledger}, differences_);
+    } else if (ledger.started()) {
+      const SeriesChoice choice(ledger, SeriesParts::of(schema_, file_, options_.source), keys_, {});
+      plan_.series = options_.source.empty() ? choice.for_load() : choice.of_named_source();
     }
-    ledger_->enter(series_, std::move(own));
   }
 
-  [[nodiscard]] LoadMarks marks_for(const std::filesystem::path& path,
-                                    std::vector<ListedLoad> unfinished) const {
+  /// This comes before the records, so that the next roll knows the keys that one cut short has yet to
+  /// delete. Only a roll starts a ledger, since nothing else knows all of a file's keys.
+  void enter_keys() {
+    if (!options_.replace || !ledger_) return;
+    ledger_->enter(plan_.series, plan_.taken_over);
+    ledger_->start();
+  }
+
+  [[nodiscard]] LoadMarks marks_for(const std::filesystem::path& path, const OtherLoads& others) const {
+    std::vector<ListedLoad> unfinished = others.unfinished;
     const std::string as_file = source_of_file(file_);
-    const std::string source = options_.replace ? source_of_roll(file_, series_, options_.prefixes) : as_file;
+    const std::string source = options_.replace ? source_of_roll(file_, plan_.reach) : as_file;
     std::erase_if(unfinished,
                   [&](const ListedLoad& load) { return load.source != source && load.source != as_file; });
     LoadMarks marks(path, source, std::move(unfinished));
+    marks.take_turn(as_file, others);
+    // Two rolls with the same columns may be of one series, whatever each has found.
+    if (options_.replace) marks.take_turn(source_of_roll(file_, 0), others);
     marks.cover(schema_, file_, differences_);
     return marks;
   }
 
   void send(const LoadMarks& marks) {
-    const Shipment shipment{schema_, file_, differences_, marks};
+    const Shipment shipment{schema_, file_, differences_, marks, plan_.series};
     const bool paced = options_.air_percent &&
                        static_cast<double>(air_bytes_of(differences_)) > pace_ * seconds(kLongestPacedBatch);
     if (!paced && send_at_once(link_, shipment)) return;
@@ -174,7 +179,7 @@ class Attempt {
   std::vector<std::string_view> keys_;
   Differences differences_;
   std::optional<FeedLedger> ledger_;  ///< Fetched only if keys may come or go.
-  SeriesId series_ = kNoSeries;
+  RollPlan plan_;                     ///< Any other load has only a series.
 };
 
 }  // namespace
@@ -190,12 +195,12 @@ void load_file(const std::filesystem::path& file, const importer::ImportOptions&
         "nothing was changed: --replace would delete the records of the bad rows, so mend them first");
   }
   for (unsigned comparisons = 1;; ++comparisons) {
-    const std::vector<ListedLoad> unfinished = unfinished_loads(link);
+    const OtherLoads others = OtherLoads::ask(link);
     try {
-      Attempt(link, schema, imported, options, listener).run(file, unfinished);
+      Attempt(link, schema, imported, options, listener).run(file, others);
       break;
     } catch (const Refusal&) {
-      if (comparisons == kMostComparisons || unfinished_loads(link) == unfinished) throw;
+      if (comparisons == kMostComparisons || OtherLoads::ask(link) == others) throw;
       listener.on_note("Another load has changed the feed meanwhile, so the file is compared again");
     }
   }

@@ -6,6 +6,7 @@
 
 #include "server/loads/key_ledger.h"
 #include "tools/loader/batch_numbers.h"
+#include "tools/loader/series_id.h"
 
 namespace kestrel::loader {
 namespace {
@@ -44,33 +45,42 @@ std::vector<ListedLoad> unfinished_loads(FeedLink& link) {
   return loads;
 }
 
+OtherLoads OtherLoads::ask(FeedLink& link) {
+  OtherLoads others;
+  // The turns come first, so a load that begins between the two questions is noticed by its turn.
+  link.ask({"KESTREL.LEDGER", "TURNS"}, [&](ReplyReader& replies) {
+    const Reply counts = replies.next();
+    for (std::size_t turn = 0; turn <= UINT8_MAX; ++turn)
+      others.turns.emplace_back(counts[turn].text().value_or(""));
+  });
+  others.unfinished = unfinished_loads(link);
+  return others;
+}
+
 void send_clear(FeedLink& link, std::string_view name) {
   link.send(BatchNumbers().next_batch(request_of({"KESTREL.LOAD", "CLEAR", name})),
             [](ReplyReader& replies) { read_batch_replies(replies, 1); });
 }
 
 std::string source_of_file(const importer::ImportedFile& file) {
-  std::uint64_t keys = 0;
-  for (std::size_t index = 0; index < file.records.size(); ++index)
-    keys += loads::key_hash(file.records.key(index));
   Bytes identity;
-  Writer(identity).fixed(keys);
+  Writer(identity).fixed(hash_of_keys(file.records));
   return source_of("file", file, std::move(identity));
 }
 
-std::string source_of_roll(const importer::ImportedFile& file, SeriesId series,
-                           std::vector<std::string> prefixes) {
-  std::ranges::sort(prefixes);
+std::string source_of_roll(const importer::ImportedFile& file, std::uint64_t reach) {
   Bytes identity;
-  Writer out(identity);
-  out.fixed(series);
-  out.varint(prefixes.size());
-  for (const std::string& prefix : prefixes) out.text(prefix);
+  Writer(identity).fixed(reach);
   return source_of("roll", file, std::move(identity));
 }
 
 LoadMarks::LoadMarks(const std::filesystem::path& file, std::string source, std::vector<ListedLoad> finishes)
     : name_(name_for(file)), source_(std::move(source)), finishes_(std::move(finishes)) {}
+
+void LoadMarks::take_turn(std::string_view rivals, const OtherLoads& others) {
+  const std::size_t turn = loads::key_hash(rivals) % others.turns.size();
+  turns_[turn] = others.turns[turn];
+}
 
 void LoadMarks::cover(const Schema& schema, const importer::ImportedFile& file,
                       const Differences& differences) {
@@ -87,7 +97,9 @@ void LoadMarks::cover(const Schema& schema, const importer::ImportedFile& file,
 std::vector<std::string> LoadMarks::commands(bool first, bool last) const {
   if (!first) return {request_of({"KESTREL.LOAD", last ? "END" : "PART", name_})};
   std::vector<std::string> commands;
-  commands.reserve(finishes_.size() + 1);
+  commands.reserve(turns_.size() + finishes_.size() + 1);
+  for (const auto& [turn, times] : turns_)
+    commands.push_back(request_of({"KESTREL.LOAD", "TURN", std::to_string(turn), times}));
   for (const ListedLoad& load : finishes_)
     commands.push_back(request_of({"KESTREL.LOAD", "CLEAR", load.name, load.batches}));
   if (last) return commands;

@@ -1,6 +1,8 @@
 // How a load makes itself known to the feed, and recognises the abandoned loads that it finishes.
 #pragma once
 
+#include <map>
+
 #include "base/record/load_step.h"
 #include "tools/loader/differences.h"
 
@@ -15,6 +17,15 @@ struct ListedLoad {
   bool operator==(const ListedLoad&) const = default;
 };
 
+/// What other loads have done. A load's first batch is refused if the part that concerns it has changed.
+struct OtherLoads {
+  std::vector<std::string> turns;  ///< How often each has been taken.
+  std::vector<ListedLoad> unfinished;
+
+  static OtherLoads ask(FeedLink& link);
+  bool operator==(const OtherLoads&) const = default;
+};
+
 /// Those that this publisher may clear.
 std::vector<ListedLoad> unfinished_loads(FeedLink& link);
 void send_clear(FeedLink& link, std::string_view name);
@@ -22,10 +33,9 @@ void send_clear(FeedLink& link, std::string_view name);
 /// A source says which abandoned loads a new one finishes. Files with the same keys and columns share a
 /// source, since each overwrites all that the other wrote.
 std::string source_of_file(const importer::ImportedFile& file);
-/// Rolls of one series with the same columns and prefixes share a source even if their keys differ, since a
+/// Rolls with the same columns and the same RollPlan::reach share a source even if their keys differ, since a
 /// roll also deletes the keys that the other listed.
-std::string source_of_roll(const importer::ImportedFile& file, SeriesId series,
-                           std::vector<std::string> prefixes);
+std::string source_of_roll(const importer::ImportedFile& file, std::uint64_t reach);
 
 /// The KESTREL.LOAD commands that go with each batch of one load.
 class LoadMarks {
@@ -34,6 +44,8 @@ class LoadMarks {
   /// since it was listed.
   LoadMarks(const std::filesystem::path& file, std::string source, std::vector<ListedLoad> finishes);
 
+  /// Its first batch is refused if a load that names the same rivals has begun since `others` were listed.
+  void take_turn(std::string_view rivals, const OtherLoads& others);
   /// Takes the keys and fields that the load may change.
   void cover(const Schema& schema, const importer::ImportedFile& file, const Differences& differences);
   /// A load's only batch needs no mark of its own.
@@ -44,6 +56,7 @@ class LoadMarks {
   std::string name_;
   std::string source_;
   std::vector<ListedLoad> finishes_;
+  std::map<std::size_t, std::string> turns_;
   std::vector<std::string> scope_;  ///< The first key, the last, and any fields.
 };
 

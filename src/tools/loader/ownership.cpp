@@ -2,21 +2,29 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
-#include "server/resp/resp_writer.h"
+#include "server/loads/key_ledger.h"
 
 namespace kestrel::loader {
 namespace {
 
 constexpr std::size_t kRequestsInFlight = 64;
 
-void keep_if(Differences& differences, const std::function<bool(const std::string&)>& is_foreign) {
-  std::erase_if(differences.deletes, [&](const std::string& key) {
-    const bool foreign = is_foreign(key);
-    if (foreign) differences.kept.push_back(key);
-    return foreign;
+struct KeyRights {
+  std::vector<std::string> own;  ///< An empty prefix allows every key.
+  std::vector<std::string> others;
+};
+
+KeyRights ask_rights(FeedLink& link) {
+  KeyRights rights;
+  link.ask({"KESTREL.LEDGER", "PREFIXES"}, [&](ReplyReader& replies) {
+    const Reply lists = replies.next();
+    for (std::size_t at = 0; at < lists[0].size(); ++at)
+      rights.own.emplace_back(lists[0][at].text().value_or(""));
+    for (std::size_t at = 0; at < lists[1].size(); ++at)
+      rights.others.emplace_back(lists[1][at].text().value_or(""));
   });
+  return rights;
 }
 
 bool has_any_prefix(std::string_view key, const std::vector<std::string>& prefixes) {
@@ -47,49 +55,67 @@ std::map<FieldIndex, std::string> traits_of(const importer::ImportedFile& file) 
 
 }  // namespace
 
-void keep_others_keys(const KeyRights& rights, const importer::RecordSet& records, Differences& differences) {
-  std::vector<std::string> others = rights.others_prefixes;
-  for (std::size_t index = 0; index < records.size() && !others.empty(); ++index)
-    std::erase_if(others, [&](const std::string& prefix) { return records.key(index).starts_with(prefix); });
-  keep_if(differences, [&](const std::string& key) {
-    return has_any_prefix(key, others) ||
-           (!rights.own_prefixes.empty() && !has_any_prefix(key, rights.own_prefixes));
+RollScope::RollScope(FeedLink& link, const importer::RecordSet& records, std::vector<std::string> prefixes)
+    : prefixes_(std::move(prefixes)) {
+  KeyRights rights = ask_rights(link);
+  own_ = std::move(rights.own);
+  others_ = std::move(rights.others);
+  for (std::size_t index = 0; index < records.size() && !others_.empty(); ++index)
+    std::erase_if(others_, [&](const std::string& prefix) { return records.key(index).starts_with(prefix); });
+}
+
+bool RollScope::has(std::string_view key) const {
+  return (prefixes_.empty() || has_any_prefix(key, prefixes_)) && has_any_prefix(key, own_) &&
+         !has_any_prefix(key, others_);
+}
+
+std::uint64_t RollScope::hash() const {
+  Bytes identity;
+  Writer out(identity);
+  for (const std::vector<std::string>* list : {&prefixes_, &own_, &others_}) {
+    const std::set<std::string> prefixes(list->begin(), list->end());
+    out.varint(prefixes.size());
+    for (const std::string& prefix : prefixes) out.text(prefix);
+  }
+  return loads::key_hash(as_text(identity));
+}
+
+bool may_delete_every_key(FeedLink& link) { return has_any_prefix("", ask_rights(link).own); }
+
+void keep_if(Differences& differences, const std::function<bool(const std::string&)>& is_foreign) {
+  std::erase_if(differences.deletes, [&](const std::string& key) {
+    const bool foreign = is_foreign(key);
+    if (foreign) differences.kept.push_back(key);
+    return foreign;
   });
 }
 
-void keep_unlisted_keys(const FeedLedger& ledger, SeriesId series, Differences& differences) {
-  keep_if(differences, [&](const std::string& key) { return ledger.series_of(key) != series; });
-}
-
-void keep_unlike_records(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
-                         Differences& differences) {
+std::set<std::string> unlike_records(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
+                                     const std::vector<std::string>& keys, bool no_other_fields) {
   const std::map<FieldIndex, std::string> traits = traits_of(file);
-  if (traits.empty()) return;
+  const auto is_unlike = [&](FieldIndex field, std::optional<std::string_view> live) {
+    const auto trait = traits.find(field);
+    if (trait == traits.end()) return no_other_fields && live && std::ranges::count(file.fields, field) == 0;
+    return !live || (!trait->second.empty() && *live != format_value(schema.fields[field], trait->second));
+  };
   std::size_t asked = 0;
   std::size_t answered = 0;
   std::set<std::string> unlike;
   const auto next = [&]() -> std::optional<std::string> {
-    if (asked == differences.deletes.size()) return std::nullopt;
-    std::string request;
-    resp::RespWriter out(request);
-    out.array(2 + traits.size());
-    out.bulk("HMGET");
-    out.bulk(differences.deletes[asked++]);
-    for (const auto& [field, word] : traits) out.bulk(schema.fields[field].name);
-    return request;
+    if (asked == keys.size()) return std::nullopt;
+    std::vector<std::string_view> words{"HMGET", keys[asked++]};
+    for (const Field& field : schema.fields) words.emplace_back(field.name);
+    return request_of(words);
   };
   const auto read = [&](ReplyReader& replies) {
     const Reply values = replies.next();
-    std::size_t index = 0;
-    for (const auto& [field, word] : traits) {
-      const std::optional<std::string_view> live = values[index++].text();
-      if (!live || (!word.empty() && *live != format_value(schema.fields[field], word)))
-        unlike.insert(differences.deletes[answered]);
+    for (std::size_t field = kKeyField + 1; field < schema.fields.size(); ++field) {
+      if (is_unlike(static_cast<FieldIndex>(field), values[field].text())) unlike.insert(keys[answered]);
     }
     ++answered;
   };
   link.run({kRequestsInFlight, next, read});
-  keep_if(differences, [&](const std::string& key) { return unlike.contains(key); });
+  return unlike;
 }
 
 }  // namespace kestrel::loader

@@ -1,27 +1,40 @@
 // Tells the keys that a file has dropped from those that were never its own.
 #pragma once
 
+#include <set>
+
 #include "tools/loader/differences.h"
-#include "tools/loader/feed_ledger.h"
 
 namespace kestrel::loader {
 
-/// What the feed's settings say about keys, if they are at hand.
-struct KeyRights {
-  std::vector<std::string> own_prefixes;  ///< Empty allows every key.
-  std::vector<std::string> others_prefixes;
+/// The keys that a roll may delete, whoever listed them.
+class RollScope {
+ public:
+  /// It has the keys that start with one of `prefixes`, if there are any, and that the publisher may delete.
+  /// It lacks those under another publisher's prefix that the file does not use. The feed is asked for these
+  /// rights, so they are the same from every machine.
+  RollScope(FeedLink& link, const importer::RecordSet& records, std::vector<std::string> prefixes);
+
+  [[nodiscard]] bool has(std::string_view key) const;
+  /// It differs for scopes that have other keys.
+  [[nodiscard]] std::uint64_t hash() const;
+
+ private:
+  std::vector<std::string> prefixes_;
+  std::vector<std::string> own_;
+  std::vector<std::string> others_;
 };
 
-/// Keeps the keys that the settings give to others: those outside the publisher's own prefixes, and those
-/// under another's prefix that the file does not use.
-void keep_others_keys(const KeyRights& rights, const importer::RecordSet& records, Differences& differences);
+/// True if no prefix or field limits what the link's publisher may delete.
+bool may_delete_every_key(FeedLink& link);
 
-/// Keeps the keys that no earlier file of the series listed.
-void keep_unlisted_keys(const FeedLedger& ledger, SeriesId series, Differences& differences);
+/// Moves some of the deletes to the keys that are kept.
+void keep_if(Differences& differences, const std::function<bool(const std::string&)>& is_foreign);
 
-/// For a feed without a ledger. Keeps the records that could not be rows of the file: they lack a value that
-/// every row has, or differ in a word that every row shares, such as the exchange.
-void keep_unlike_records(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
-                         Differences& differences);
+/// Those of these records that could not be rows of the file: they lack a value that every row has, or differ
+/// in a word that every row shares, such as the exchange. With `no_other_fields`, also those that have a
+/// value for which the file has no column.
+std::set<std::string> unlike_records(FeedLink& link, const Schema& schema, const importer::ImportedFile& file,
+                                     const std::vector<std::string>& keys, bool no_other_fields);
 
 }  // namespace kestrel::loader

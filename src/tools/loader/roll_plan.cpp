@@ -1,0 +1,132 @@
+#include "tools/loader/roll_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/record/text.h"
+#include "tools/loader/ownership.h"
+#include "tools/loader/series_choice.h"
+
+namespace kestrel::loader {
+namespace {
+
+class RollPlanner {
+ public:
+  RollPlanner(const Roll& roll, Differences& differences) : roll_(roll), differences_(differences) {
+    for (const RecordToWrite& write : differences.writes) is_new_[write.index] = write.is_new;
+  }
+
+  RollPlan plan() && {
+    find_deletes(roll_.link, roll_.file.records, options_.prefixes, differences_);
+    if (!options_.delete_others)
+      keep_if(differences_, [&](const std::string& key) { return !scope_.has(key); });
+    const SeriesChoice choice(roll_.ledger, fresh_, roll_.keys, differences_.deletes);
+    const SeriesId earlier = takes_over() ? take_over(choice) : go_on(choice);
+    if (!differences_.deletes.empty()) check_file_is_whole(earlier);
+    measure_reach();
+    return std::move(plan_);
+  }
+
+ private:
+  [[nodiscard]] bool takes_over() const { return options_.take_over || options_.delete_others; }
+
+  /// These two return the series that the source had before.
+  SeriesId go_on(const SeriesChoice& choice) {
+    if (!named_ && !roll_.ledger.started() &&
+        (!differences_.deletes.empty() || std::ranges::count(is_new_, false) > 0))
+      refuse_unknown_source("the feed has no ledger yet of who listed its keys");
+    plan_.series = named_ ? choice.of_named_source() : choice.for_roll();
+    keep_if(differences_,
+            [&](const std::string& key) { return roll_.ledger.series_of(key) != plan_.series; });
+    if (SeriesParts::of(plan_.series).kind != SeriesParts::kNoKind) return plan_.series;
+    // An earlier release did not record the columns, so the records must show them.
+    const std::set<std::string> unlike = unlike_deletes(true);
+    if (!unlike.empty())
+      refuse_unknown_source(
+          fmt::format("the file lacks {}, whose record is unlike its rows", in_quotes(*unlike.begin())));
+    return plan_.series;
+  }
+
+  SeriesId take_over(const SeriesChoice& choice) {
+    const SeriesId earlier = choice.to_take_over();
+    const SeriesId own = named_ ? choice.of_named_source() : earlier;
+    plan_.series = choice.after_taking_over(named_);
+    if (!options_.delete_others) {
+      const std::set<std::string> unlike =
+          roll_.ledger.started() ? std::set<std::string>() : unlike_deletes(false);
+      keep_if(differences_, [&](const std::string& key) {
+        if (!roll_.ledger.started()) return unlike.contains(key);
+        const SeriesId series = roll_.ledger.series_of(key);
+        return series == kNoSeries || (series != earlier && series != own);
+      });
+    }
+    // The deletes come first, so that a roll which is cut short and run again still finds them.
+    plan_.taken_over.assign(differences_.deletes.begin(), differences_.deletes.end());
+    for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
+      if (!is_new_[index] && scope_.has(roll_.keys[index])) plan_.taken_over.push_back(roll_.keys[index]);
+    }
+    return earlier;
+  }
+
+  std::set<std::string> unlike_deletes(bool no_other_fields) {
+    return unlike_records(roll_.link, roll_.schema, roll_.file, differences_.deletes, no_other_fields);
+  }
+
+  void check_file_is_whole(SeriesId earlier) const {
+    const importer::PassedOver& passed = roll_.file.passed_over;
+    if (roll_.file.is_trusted) return;
+    for (const std::string& key : differences_.deletes) {
+      if (const std::optional<std::uint64_t> line = passed.line_with(key))
+        refuse(fmt::format("line {} was passed over, and may be the record of {}", *line, in_quotes(key)));
+    }
+    const SeriesParts before = SeriesParts::of(earlier);
+    const bool is_known = before.kind != SeriesParts::kNoKind;
+    if (is_known && before.trailer == fresh_.trailer) return;
+    if (is_known && before.trailer != SeriesParts::kNoTrailer) {
+      refuse("the file does not end with the trailer that its source's files have, so it may be cut short",
+             ", and --take-over with it to expect this ending from now on");
+    }
+    if (const std::optional<std::uint64_t> line = passed.strange_ending()) {
+      refuse(fmt::format("line {} is no record and no known trailer, so the file may be cut short", *line),
+             ", and --take-over with it to expect this ending from now on");
+    }
+  }
+
+  [[noreturn]] static void refuse(std::string_view doubt, std::string_view more = "") {
+    throw InputError(
+        fmt::format("nothing was changed: {}. If every record was read, give --trust-file{}", doubt, more));
+  }
+
+  /// A later roll deletes what this one wrote only within the series and the scope. Of the other keys it must
+  /// write the same ones.
+  void measure_reach() {
+    plan_.own_keys = differences_.deletes.size();
+    plan_.reach = scope_.hash() + plan_.series + (options_.delete_others ? 1 : 0);
+    for (std::size_t index = 0; index < roll_.keys.size(); ++index) {
+      const std::string_view key = roll_.keys[index];
+      const bool is_own = is_new_[index] || takes_over() || roll_.ledger.series_of(key) == plan_.series;
+      plan_.own_keys += is_own && !is_new_[index] && scope_.has(key) ? 1 : 0;
+      if (is_own && scope_.has(key)) continue;
+      plan_.reach += loads::key_hash(key);
+      plan_.foreign_keys += scope_.has(key) ? 1 : 0;
+    }
+  }
+
+  const Roll& roll_;
+  Differences& differences_;
+  const LoadOptions& options_ = roll_.options;
+  bool named_ = !options_.source.empty();
+  RollScope scope_{roll_.link, roll_.file.records, options_.prefixes};
+  SeriesParts fresh_ = SeriesParts::of(roll_.schema, roll_.file, options_.source);
+  std::vector<bool> is_new_ = std::vector<bool>(roll_.keys.size());
+  RollPlan plan_;
+};
+
+}  // namespace
+
+RollPlan plan_roll(const Roll& roll, Differences& differences) {
+  return RollPlanner(roll, differences).plan();
+}
+
+}  // namespace kestrel::loader

@@ -1,0 +1,34 @@
+// Which keys a roll deletes. It deletes only those that are certainly its source's, and that the whole of its
+// file certainly lacks.
+#pragma once
+
+#include "tools/loader/differences.h"
+#include "tools/loader/feed_ledger.h"
+#include "tools/loader/load.h"
+
+namespace kestrel::loader {
+
+struct Roll {
+  FeedLink& link;
+  const Schema& schema;
+  const importer::ImportedFile& file;
+  std::span<const std::string_view> keys;  ///< The file's.
+  const LoadOptions& options;
+  const FeedLedger& ledger;
+};
+
+struct RollPlan {
+  SeriesId series = kNoSeries;
+  /// The listed keys that move to the series, before any record changes.
+  std::vector<std::string_view> taken_over;
+  /// Two rolls have the same reach only if each overwrites or deletes all that the other may write or delete.
+  std::uint64_t reach = 0;
+  std::size_t own_keys = 0;      ///< The series' live keys in the roll's scope, with the deletes.
+  std::size_t foreign_keys = 0;  ///< The file's keys in that scope that stay outside the series.
+};
+
+/// Adds the deletes and the kept keys to `differences`, which must have the writes and outlive the plan.
+/// Throws InputError if the source or the file is in doubt.
+RollPlan plan_roll(const Roll& roll, Differences& differences);
+
+}  // namespace kestrel::loader

@@ -1,0 +1,53 @@
+// Finds the series that a file continues, or says that it is in doubt.
+#pragma once
+
+#include "tools/loader/feed_ledger.h"
+#include "tools/loader/series_id.h"
+
+namespace kestrel::loader {
+
+/// How a file stands to the series in the ledger.
+class SeriesChoice {
+ public:
+  /// `fresh` describes the series that the file would start. `lacking` are the live keys that the file lacks
+  /// and that a roll might delete.
+  SeriesChoice(const FeedLedger& ledger, const SeriesParts& fresh, std::span<const std::string_view> keys,
+               std::span<const std::string> lacking);
+
+  /// The series of the named source.
+  [[nodiscard]] SeriesId of_named_source() const;
+  /// For a load that deletes nothing: a series of the file's kind, if the file has most of its keys.
+  [[nodiscard]] SeriesId for_load() const;
+  /// The series of the file's kind that has most of the file's keys. If there is none, and choosing another
+  /// would delete keys, it throws InputError.
+  [[nodiscard]] SeriesId for_roll() const;
+
+  /// The series of any kind that has most of the file's keys, or whose keys the file mostly has. It may be
+  /// none.
+  [[nodiscard]] SeriesId to_take_over() const;
+  /// The series that gets the keys which are taken over.
+  [[nodiscard]] SeriesId after_taking_over(bool named) const;
+
+ private:
+  struct Overlap {
+    SeriesId series = kNoSeries;
+    std::size_t size = 0;
+    std::size_t shared = 0;   ///< Its keys that the file has.
+    std::size_t lacking = 0;  ///< Its keys that a roll of it would delete.
+  };
+
+  /// The first that shares keys with the file and fits.
+  [[nodiscard]] const Overlap* closest(const std::function<bool(const Overlap&)>& fits) const;
+  [[nodiscard]] bool may_be_of_kind(const Overlap& overlap) const;
+  [[nodiscard]] bool has_most_keys(const Overlap& overlap) const { return 2 * overlap.shared >= keys_; }
+  [[nodiscard]] SeriesId new_series() const;
+
+  SeriesParts fresh_;
+  std::size_t keys_;
+  std::vector<Overlap> overlaps_;  ///< Every series, those that share most keys first.
+};
+
+/// Refuses a roll, and says how to name its source.
+[[noreturn]] void refuse_unknown_source(std::string_view doubt);
+
+}  // namespace kestrel::loader

@@ -1,0 +1,29 @@
+// What the id of a series says about its files.
+#pragma once
+
+#include "base/record/load_step.h"
+#include "tools/importer/read_records.h"
+
+namespace kestrel::loader {
+
+/// The parts of a SeriesId, from its highest bits down. A series of an earlier release has no kind, and then
+/// its other parts mean nothing.
+struct SeriesParts {
+  static constexpr std::uint32_t kNoKind = 0;
+  static constexpr std::uint8_t kNoTrailer = 0;
+
+  std::uint32_t kind = kNoKind;       ///< A hash of the source's name, or else of its files' columns.
+  std::uint8_t trailer = kNoTrailer;  ///< A hash of the words that follow the last record.
+  std::uint32_t number = 0;           ///< 24 bits, which tell the series of one kind apart.
+
+  static SeriesParts of(SeriesId series);
+  /// For a series that starts with this file. `source` is empty unless the source has a name.
+  static SeriesParts of(const Schema& schema, const importer::ImportedFile& file, std::string_view source);
+
+  [[nodiscard]] SeriesId id() const;
+};
+
+/// The same for any order of the records.
+std::uint64_t hash_of_keys(const importer::RecordSet& records);
+
+}  // namespace kestrel::loader

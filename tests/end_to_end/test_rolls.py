@@ -1,0 +1,262 @@
+"""A load acts on no guess: of whose keys are whose, of where its file ends, or of what became of a batch."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import socketserver
+import subprocess
+import threading
+
+import pytest
+import redis
+
+from harness import DEADLINE_S, KESTREL, kestrel, wait_until
+from test_importing import contents, load, saved
+from test_unfinished_loads import abandon, unfinished
+
+SCHEMA = {
+    "key": "symbol",
+    "fields": [{"name": "symbol", "type": "text"}] + [{"name": n, "type": "int"} for n in ("lot", "close")],
+}
+KEYS = [f"EQ:{n:03}" for n in range(100)]
+PAIRS = [f"FX:{n:03}" for n in range(10)]
+RIGHTS = {
+    "files": "",
+    "eq": 'key_prefixes = ["EQ:"]',
+    "fx": 'key_prefixes = ["FX:"]',
+    "quotes": 'fields = ["close"]',
+}
+
+
+def table(keys, columns="lot", value=1, end=""):
+    cells = f",{value}" * len(columns.split(","))
+    return f"symbol,{columns}\n" + "".join(f"{key}{cells}\n" for key in keys) + end
+
+
+def roll(feed, tmp_path, text, *options):
+    return load(feed, saved(tmp_path, text), "--replace", *options, check=False)
+
+
+def listed(client):
+    return set(client.scan_iter(count=10_000))
+
+
+@pytest.fixture
+def master(make_feed, tmp_path):
+    return make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS)))
+
+
+@pytest.fixture
+def shared(make_feed, tmp_path):
+    """Its first file had the records of two publishers."""
+    feed = make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS + PAIRS)), start=False)
+    with open(feed.servers[0].config, "a") as settings:
+        for name, rights in RIGHTS.items():
+            settings.write(f'\n[[publishers]]\nname = "{name}"\ncredential = "{name * 16}"\n{rights}\n')
+    return feed.start()
+
+
+def login(feed, name):
+    return feed.redis(username=name, password=name * 16)
+
+
+def test_a_roll_from_afar_keeps_other_publishers_keys(shared, tmp_path):
+    server = shared.servers[0]
+    for gone, name in enumerate(["files", "eq"], 1):
+        (tmp_path / "credential").write_text(name * 16)
+        access = ["--server", f"{server.host}:{server.port}", "--credential-file", tmp_path / "credential"]
+        kestrel("load", saved(tmp_path, table(KEYS[gone:])), "--replace", *access)
+        assert listed(login(shared, "files")) == {*KEYS[gone:], *PAIRS}
+
+
+def test_files_with_other_columns_are_another_source_until_told_otherwise(master, tmp_path):
+    client = master.redis()
+    refused = roll(master, tmp_path, table(KEYS[10:], "close"))
+    assert refused.returncode == 1 and "--source NAME" in refused.stderr
+    roll(master, tmp_path, table([*KEYS[10:], *PAIRS], "close"), "--source", "closes")
+    load(master, saved(tmp_path, table([*KEYS, "INDEX"], "close")))
+    roll(master, tmp_path, table(KEYS[1:]))
+    assert listed(client) == {*KEYS[1:], *PAIRS, "INDEX"}
+    roll(master, tmp_path, table([*KEYS[20:], *PAIRS[1:]], "close"), "--source", "closes")
+    assert listed(client) == {*KEYS[1:], *PAIRS[1:], "INDEX"}
+    roll(master, tmp_path, table(KEYS[2:], "lot,close"), "--take-over")
+    roll(master, tmp_path, table(KEYS[3:], "close,lot"))
+    assert listed(client) == {*KEYS[3:], *PAIRS[1:], "INDEX"}
+
+
+@pytest.mark.parametrize("columns", ["lot", "close"])
+def test_a_few_shared_keys_do_not_make_a_series_the_files_own(master, tmp_path, columns):
+    others = [f"F{n}" for n in range(1000)]
+    roll(master, tmp_path, table(others + KEYS[10:], columns))
+    assert listed(master.redis()) >= set(KEYS)
+
+
+def test_a_key_that_a_program_listed_stays_its_own(master, tmp_path):
+    master.redis().hset("LIVE", "close", 7)
+    roll(master, tmp_path, table([*KEYS, "LIVE"]))
+    assert roll(master, tmp_path, table(KEYS)).returncode == 0 and master.redis().exists("LIVE")
+
+
+def test_a_refused_load_claims_no_key(shared, tmp_path):
+    client = login(shared, "files")
+    assert "NOPERM" in roll(shared, tmp_path, table([*KEYS, "LATER"]), "--publisher", "eq").stderr
+    assert "NOPERM" in roll(shared, tmp_path, table([*KEYS, "EQ:X"]), "--publisher", "quotes").stderr
+    client.hset("EQ:X", "lot", 1)
+    assert roll(shared, tmp_path, table(KEYS), "--publisher", "files").returncode == 0
+    assert client.exists("EQ:X")
+
+
+def ledger(client):
+    ask = client.connection_pool.get_connection("KESTREL.LEDGER")
+    return [
+        ask.send_command("KESTREL.LEDGER", n) or ask.read_response(disable_decoding=True) for n in range(16)
+    ]
+
+
+def test_the_ledger_takes_only_listed_keys_that_the_publisher_may_delete(shared):
+    client = login(shared, "files")
+    before = ledger(client)
+    client.execute_command("KESTREL.LOAD", "OWN", 7, *(f"NEVER{n}" for n in range(1000)))
+    login(shared, "quotes").execute_command("KESTREL.LOAD", "OWN", 7, *KEYS)
+    client.pipeline().hset("BRIEF", "lot", 1).execute_command("KESTREL.LOAD", "OWN", 7, "BRIEF").delete(
+        "BRIEF"
+    ).execute()
+    assert ledger(client) == before
+    client.execute_command("KESTREL.LOAD", "OWN", 7, KEYS[0])
+    assert ledger(client) != before
+
+
+def test_a_mark_in_an_open_batch_is_judged_by_the_new_rights(shared):
+    server = shared.servers[0]
+    open_batch = login(shared, "fx").connection_pool.get_connection("MULTI")
+    for words in (["MULTI"], ["KESTREL.LOAD", "BEGIN", "name", "source", PAIRS[0], PAIRS[-1]]):
+        open_batch.send_command(*words)
+        open_batch.read_response()
+    server.config.write_text(server.config.read_text().replace('"FX:"', '"GONE:"'))
+    os.kill(server.process.pid, signal.SIGHUP)
+
+    def is_refused():
+        with contextlib.suppress(redis.ResponseError):
+            return login(shared, "fx").hset(PAIRS[0], "lot", 1) is None
+        return True
+
+    wait_until(is_refused, "the new rights")
+    open_batch.send_command("EXEC")
+    with pytest.raises(redis.ResponseError):
+        open_batch.read_response()
+    assert unfinished(shared) == []
+
+
+def test_a_roll_of_other_keys_leaves_an_abandoned_roll_unfinished(shared, tmp_path):
+    more = [f"EQ:N{n:04}" for n in range(90)]
+    abandon(shared, saved(tmp_path, table(KEYS + more, value=2)), "--replace", "--publisher", "files")
+    names = unfinished(shared)
+    assert roll(shared, tmp_path, table(PAIRS, value=2), "--publisher", "files").returncode == 0
+    assert unfinished(shared) == names
+    assert (
+        roll(
+            shared, tmp_path, table(KEYS[1:], value=3), "--publisher", "files", "--max-delete-percent", 100
+        ).returncode
+        == 0
+    )
+    assert unfinished(shared) == []
+
+
+def test_a_roll_deletes_nothing_unless_it_has_read_the_whole_file(make_feed, tmp_path):
+    trailer = "File Creation Time: 12:00\n"
+    feed = make_feed(schema=SCHEMA, records=saved(tmp_path, table(KEYS, end=trailer)))
+    for end, message in [
+        ("", "does not end with the trailer"),
+        ("Please try again in a few minutes\n", "does not end with the trailer"),
+        ("Record count: 100\n" + trailer, "line 101 counts 100"),
+        (f"\nSymbol,Reason,Since\n{KEYS[-1]},halted,today\n" + trailer, "line 103 was passed over"),
+    ]:
+        done = roll(feed, tmp_path, table(KEYS[:-1], end=end))
+        assert done.returncode == 1 and message in done.stderr and "--trust-file" in done.stderr, done.stderr
+    assert feed.redis().dbsize() == 100
+    roll(feed, tmp_path, table(KEYS[:-1], end="File Creation Time: 13:30\n"))
+    roll(feed, tmp_path, table(KEYS[:-2]), "--trust-file", "--take-over")
+    roll(feed, tmp_path, table(KEYS[:-3]))
+    assert (
+        "no known trailer"
+        in roll(feed, tmp_path, table(KEYS[:-4], end="Please try again in a few minutes\n")).stderr
+    )
+    assert listed(feed.redis()) == set(KEYS[:-3])
+
+
+@contextlib.contextmanager
+def intercepted(feed, on_batch):
+    """Gives the address of a proxy. It passes a batch of records on unless `on_batch` gives a reply to it."""
+    server = feed.servers[0]
+
+    class Proxy(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection((server.host, server.port)) as upstream:
+                threading.Thread(target=self.pass_replies, args=[upstream], daemon=True).start()
+                while request := self.request.recv(65536):
+                    while b"MULTI" in request and not request.endswith(b"EXEC\r\n"):
+                        request += self.request.recv(65536)
+                    reply = on_batch(request) if b"HSET" in request else None
+                    if reply is not None:
+                        self.request.sendall(reply)
+                        break
+                    upstream.sendall(request)
+                upstream.shutdown(socket.SHUT_RDWR)
+
+        def pass_replies(self, upstream):
+            with contextlib.suppress(OSError):
+                while reply := upstream.recv(65536):
+                    self.request.sendall(reply)
+
+    with socketserver.ThreadingTCPServer((server.host, 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        try:
+            yield f"{server.host}:{proxy.server_address[1]}"
+        finally:
+            proxy.shutdown()
+
+
+def test_a_batch_that_a_load_gave_up_cannot_commit_later(master, tmp_path):
+    replies, held = [b"", b"-TRYAGAIN busy\r\n", b"-TRYAGAIN busy\r\n"], []
+
+    def refuse_three_tries(request):
+        held.append(request)
+        return replies.pop(0) if replies else None
+
+    with intercepted(master, refuse_three_tries) as address:
+        done = kestrel("load", saved(tmp_path, table(KEYS, value=2)), "--server", address)
+    assert "several batches" in done.stderr
+    master.redis().hset(KEYS[7], "lot", 3)
+    with socket.create_connection((master.servers[0].host, master.servers[0].port), DEADLINE_S) as late:
+        late.sendall(held[0] + b"QUIT\r\n")
+        while late.recv(65536):
+            pass
+    assert master.redis().hget(KEYS[7], "lot") == "3"
+
+
+def test_two_rolls_at_once_leave_the_records_of_one(master, tmp_path):
+    rivals = [tmp_path / "rival.csv"]
+    rivals[0].write_text(table(KEYS[:50]) + "".join(f"{key},3\n" for key in [*KEYS[50:], "RIVAL"]))
+    file = saved(tmp_path, table(KEYS[50:]) + "".join(f"{key},2\n" for key in KEYS[:50]))
+
+    def let_the_rival_in(_):
+        if rivals:
+            load(master, rivals.pop(), "--replace")
+
+    with intercepted(master, let_the_rival_in) as address:
+        kestrel("load", file, "--replace", "--server", address)
+    assert contents(master.redis(), ["lot"]) == {key: ["2" if key in KEYS[:50] else "1"] for key in KEYS}
+
+
+def test_draft_fails_if_its_output_is_lost(tmp_path):
+    with open("/dev/full", "w") as full:
+        assert subprocess.run([KESTREL, "draft", saved(tmp_path, table(KEYS))], stdout=full).returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark is a range of keys, cut to 8 bytes")
+def test_an_unfinished_load_marks_no_key_that_it_leaves_alone(master, tmp_path):
+    master.redis().execute_command("KESTREL.LOAD", "BEGIN", "name", "source", "EQ:00000A", "EQ:00000B")
+    options = ["--config", master.terminal_config, "--state", tmp_path / "state", "--json"]
+    assert not json.loads(kestrel("read", "EQ:00000Z", *options).stdout)["unfinished_load"]
