@@ -1,0 +1,74 @@
+// Faults that seeds have found, each as a short story. Seeds shift whenever the air changes, and these do
+// not.
+#include <gtest/gtest.h>
+
+#include "expected_failure.h"
+#include "lab/simulate/noisy_feed.h"
+
+namespace kestrel::lab::simulate {
+namespace {
+
+TEST(KnownFault, TheLeastCacheKeepsItsLimitUnderLargeReports) {
+  expect_failure("a cache of 256000 bytes holds", [] {
+    NoisyFeed feed(
+        {.records = 700, .record_bytes = 400, .updates_per_batch = 400, .bits_per_second = 16'000'000});
+    const core::ReadId watch = feed.desk.open({.keys = {NoisyFeed::key_of(1)}, .watch = true});
+    for (; feed.now < 20s; feed.step()) {
+      feed.desk.ask(watch, feed.now);
+      const std::size_t held = feed.desk.status(feed.now).cache_bytes;
+      require(held <= kLeastCacheBytes, "a cache of {} bytes holds {}", kLeastCacheBytes, held);
+    }
+  });
+}
+
+TEST(KnownFault, TheAnnouncedCycleOfAFewSlowPagesIsAtMostAQuarterTooLongAfterAnOverload) {
+  expect_failure("was announced, and the real one was", [] {
+    NoisyFeed feed({.records = 10,
+                    .record_bytes = 4000,
+                    .updates_per_batch = 1,
+                    .bits_per_second = 100'000,
+                    .cache_bytes = 8'000'000});
+    feed.run(40s);
+    feed.sizes.updates_per_batch = 0;
+    feed.run(100s);
+    feed.exchange.cycles().check_announcements();
+  });
+}
+
+TEST(KnownFault, ASnapshotThatIsTriedAgainWithTheSameStepsFinishesInTheLeastCache) {
+  expect_failure("every try aborted", [] {
+    NoisyFeed feed({.records = 555, .record_bytes = 824, .updates_per_batch = 4, .bits_per_second = 750'000});
+    feed.run(40s);
+    std::array<core::Query, 2> steps;
+    for (core::Query& step : steps) {
+      while (step.keys.size() < 60)
+        step.keys.push_back(NoisyFeed::key_of(feed.dice.below(feed.sizes.records)));
+    }
+    for (int tries = 0; tries < 8; ++tries) {
+      const core::PinId pin = feed.desk.pin({.with_first_answer = true}, feed.now);
+      for (core::Query& step : steps) step.pin = pin;
+      if (feed.await(steps[0]) && feed.await(steps[1])) return;
+      feed.desk.core().unpin(pin);
+    }
+    FAIL() << "every try aborted";
+  });
+}
+
+// A second line repeats a packet just after a stray one of another block, and then memory runs short.
+TEST(KnownFault, AFullCacheTakesABlockWhosePacketsCameTogether) {
+  wire::BlockEncoder encoder(kFeed, signing_key(1), 1500);
+  const wire::BlockLabel label{.channel = wire::Channel::kReport, .lineage = 1, .with_certificate = true};
+  const std::vector<Bytes> stray = encoder.encode(label, Bytes(8000), 0);
+  const std::vector<Bytes> packets = encoder.encode(label, Bytes(8000), 0);
+  wire::BlockReceiver receiver(kFeed, wire::public_key_of(kRootSeed), 0);
+  const Instant now(1h);
+  for (const Bytes& packet : {packets.front(), stray.front(), packets.front()})
+    receiver.receive(packet, now, false);
+  receiver.shrink(0, now);
+  for (const Bytes& packet : std::span(packets).subspan(1)) receiver.receive(packet, now, false);
+  expect_failure("the block is lost",
+                 [&] { EXPECT_EQ(receiver.counters().blocks, 1) << "the block is lost"; });
+}
+
+}  // namespace
+}  // namespace kestrel::lab::simulate
