@@ -15,7 +15,7 @@ struct Receipt {
   enum class Status : std::uint8_t {
     kAcknowledged,  ///< Committed, sent and heard. A repeated sequence gets its first receipt again.
     kTryAgain,      ///< Certainly not committed. The same batch may succeed later.
-    kRejected,      ///< Certainly not committed: too large, or a hole in its sequence.
+    kRejected,      ///< This try did not commit, and another like it would not.
     kUnknown,       ///< It may have committed. The publisher's connection must be closed.
   };
   Status status = Status::kUnknown;
@@ -23,6 +23,7 @@ struct Receipt {
   Version version = 0;
   std::uint32_t position = 0;          ///< Among the batches of that version, from 0.
   std::vector<CommandResult> results;  ///< One for each command.
+  std::string code;                    ///< For kRejected, the error's first word if it is not ERR.
 };
 
 inline constexpr std::string_view kOutOfTouch = "the server was out of touch while the write waited";

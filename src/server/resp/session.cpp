@@ -145,6 +145,7 @@ void Session::run_or_refuse(Words words) {
 void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
   if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
+  if (spec.verb == Verb::kBatch) zero_starts_.note(words);
   if (spec.role == Role::kTransaction) return control_transaction(spec.verb);
   if (transaction_ && spec.verb != Verb::kQuit) return queue(spec, words);
   if (spec.role == Role::kLogin || spec.role == Role::kLocal) {
@@ -166,6 +167,8 @@ void Session::run_alone(const CommandSpec& spec, Words words) {
 
 void Session::add(Work work) {
   if (outdated_ && work.writes()) return reply_error(temporary_refusal(work.effect, kOutOfTouch));
+  const auto& sequence = work.batch.sequence;
+  work.batch.follows_zero = sequence && sequence->second == 1 && zero_starts_.has(sequence->first);
   pipeline_.add(std::move(work));
 }
 

@@ -3,6 +3,7 @@
 
 #include "server/resp/client_state.h"
 #include "server/resp/pipeline.h"
+#include "server/resp/zero_starts.h"
 
 namespace kestrel::resp {
 
@@ -61,6 +62,7 @@ class Session {
   Pipeline pipeline_;
   std::shared_ptr<const Schema> schema_;
   std::optional<Transaction> transaction_;
+  ZeroStarts zero_starts_;
   bool starved_ = true;  ///< No whole command is left to run.
   bool ended_ = false;
   bool more_waits_ = false;

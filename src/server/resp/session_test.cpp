@@ -212,5 +212,15 @@ TEST_F(Publishing, AConnectionThatEndsHurriesItsWrites) {
   EXPECT_TRUE(feed.hurried);
 }
 
+TEST_F(Publishing, NumberOneSaysWhetherItsConnectionHasSentAZero) {
+  session.receive(
+      "MULTI\nHSET a bid bad\nKESTREL.BATCH p 0\nEXEC\nMULTI\nKESTREL.BATCH p 1\nEXEC\n"
+      "MULTI\nKESTREL.BATCH q 1\nEXEC\n");
+  session.advance();
+  ASSERT_EQ(feed.waiting.size(), 2);
+  EXPECT_TRUE(feed.waiting[0].first.follows_zero);
+  EXPECT_FALSE(feed.waiting[1].first.follows_zero);
+}
+
 }  // namespace
 }  // namespace kestrel::resp

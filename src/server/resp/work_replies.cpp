@@ -75,7 +75,8 @@ void write_reply(const Work& work, const Receipt& receipt, std::string& text) {
   RespWriter out(text, work.protocol);
   if (receipt.status == Receipt::Status::kTryAgain)
     return out.error(temporary_refusal(work.effect, receipt.reason));
-  if (receipt.status == Receipt::Status::kRejected) return out.error("ERR " + receipt.reason);
+  if (receipt.status == Receipt::Status::kRejected)
+    return out.error(fmt::format("{} {}", receipt.code.empty() ? "ERR" : receipt.code, receipt.reason));
   if (work.transaction) out.array(work.shapes.size());
   // A repeated sequence brings the first batch's results, which may be fewer.
   Results left = receipt.results;

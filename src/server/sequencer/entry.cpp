@@ -5,7 +5,7 @@
 namespace kestrel::sequencer {
 namespace {
 
-constexpr std::uint8_t kEntryFormat = 3;
+constexpr std::uint8_t kEntryFormat = 4;
 constexpr std::uint64_t kNewOrigin = 1;
 constexpr std::uint64_t kRemembered = 2;
 
@@ -128,6 +128,7 @@ Bytes encode_receipt(const resp::Receipt& receipt) {
   out.varint(static_cast<std::uint64_t>(receipt.status));
   if (receipt.status != resp::Receipt::Status::kAcknowledged) {
     out.text(receipt.reason);
+    if (!receipt.code.empty()) out.text(receipt.code);
     return bytes;
   }
   out.varint(receipt.version);
@@ -136,18 +137,19 @@ Bytes encode_receipt(const resp::Receipt& receipt) {
   return bytes;
 }
 
-resp::Receipt decode_receipt(ByteView bytes) {
+resp::Receipt decode_receipt(ByteView bytes, std::size_t most_results) {
   Reader in(bytes);
   resp::Receipt receipt;
   receipt.status = static_cast<resp::Receipt::Status>(
       in.bounded(static_cast<std::uint64_t>(resp::Receipt::Status::kUnknown)));
   if (receipt.status != resp::Receipt::Status::kAcknowledged) {
     receipt.reason = in.text();
+    if (!in.done()) receipt.code = in.text();
     return receipt;
   }
   receipt.version = in.varint();
   receipt.position = in.bounded<std::uint32_t>();
-  while (!in.done()) receipt.results.push_back(read_result(in));
+  while (!in.done() && receipt.results.size() < most_results) receipt.results.push_back(read_result(in));
   return receipt;
 }
 

@@ -53,10 +53,10 @@ Bytes encode_entry(const Entry& entry);
 Bytes encode_receipt(const resp::Receipt& receipt);
 /// These throw FormatError.
 Entry decode_entry(ByteView bytes);
-resp::Receipt decode_receipt(ByteView bytes);
+resp::Receipt decode_receipt(ByteView bytes, std::size_t most_results = SIZE_MAX);
 
-inline resp::Receipt refusal(resp::Receipt::Status status, std::string reason) {
-  return {.status = status, .reason = std::move(reason)};
+inline resp::Receipt refusal(resp::Receipt::Status status, std::string reason, std::string code = {}) {
+  return {.status = status, .reason = std::move(reason), .code = std::move(code)};
 }
 
 }  // namespace kestrel::sequencer

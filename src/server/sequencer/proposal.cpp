@@ -10,15 +10,6 @@ namespace {
 
 using Status = resp::Receipt::Status;
 
-std::size_t bytes_in(const Row& row) {
-  std::size_t bytes = 0;
-  for (const Value& value : row) {
-    const auto* text = std::get_if<std::string>(&value);
-    bytes += sizeof(std::int64_t) + (text == nullptr ? 0 : text->size());
-  }
-  return bytes;
-}
-
 std::size_t reads_in(const Batch& batch) {
   return std::ranges::count(batch.commands, Command::Kind::kRead, &Command::kind);
 }
@@ -32,8 +23,9 @@ LedgerChange granted(const KeyClaim& claim, store::Planner& planner) {
   return change;
 }
 
-bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last) {
-  return last ? sequence > *last && sequence - *last == 1 : sequence <= 1;
+bool follows(std::uint64_t sequence, std::optional<std::uint64_t> last, bool follows_zero) {
+  if (last) return sequence > *last && sequence - *last == 1;
+  return sequence == 0 || (sequence == 1 && !follows_zero);
 }
 
 }  // namespace
@@ -50,20 +42,6 @@ std::vector<Outcome> Proposal::outcomes_at(Version version) && {
   return outcomes;
 }
 
-std::optional<RetryKey> retry_key_of(const Batch& batch) {
-  if (!batch.sequence) return std::nullopt;
-  return RetryKey{series_of(batch), batch.sequence->second};
-}
-
-std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const RetryKey& key) {
-  const std::optional<std::uint64_t> last = retries.last(key.series);
-  if (!last || key.sequence > *last) return std::nullopt;
-  if (const Bytes* first = retries.receipt(key)) return decode_receipt(*first);
-  return refusal(Status::kRejected, "sequence " + std::to_string(key.sequence) +
-                                        " is too old to repeat: the last one committed is " +
-                                        std::to_string(*last));
-}
-
 std::vector<const Batch*> ProposalBuilder::plain_writes(std::span<const Waiting> batches) const {
   std::vector<const Batch*> writes;
   std::map<std::string, std::uint64_t> latest;
@@ -72,7 +50,7 @@ std::vector<const Batch*> ProposalBuilder::plain_writes(std::span<const Waiting>
     if (reads_in(batch) > 0 || !batch.load_steps.empty() || !batch.claims.empty()) break;
     if (const std::optional<RetryKey> key = retry_key_of(batch)) {
       const auto [series, first] = latest.try_emplace(key->series);
-      if (!follows(key->sequence, first ? last_in(key->series) : series->second)) break;
+      if (!follows(key->sequence, first ? last_in(key->series) : series->second, batch.follows_zero)) break;
       series->second = key->sequence;
     }
     writes.push_back(&batch);
@@ -100,7 +78,7 @@ std::size_t ProposalBuilder::add(std::span<const Waiting> batches) {
 void ProposalBuilder::decide(const Submission& submission, std::vector<CommandResult>* planned) {
   Decision decision{.origin = submission.origin, .ticket = submission.ticket};
   const std::optional<RetryKey> key = retry_key_of(*submission.batch);
-  if (std::optional<resp::Receipt> answer = key ? out_of_turn(*key) : std::nullopt) {
+  if (std::optional<resp::Receipt> answer = key ? out_of_turn(*key, *submission.batch) : std::nullopt) {
     decision.receipt = std::move(*answer);
   } else {
     decision.receipt = planned != nullptr ? acknowledge(std::move(*planned)) : plan(*submission.batch);
@@ -109,7 +87,8 @@ void ProposalBuilder::decide(const Submission& submission, std::vector<CommandRe
       decision.remember = key;
     }
   }
-  for (const CommandResult& result : decision.receipt.results) bytes_read_ += bytes_in(result.row);
+  bytes_read_ += bytes_read_by(decision.receipt);
+  if (key && !decision.remember) drop_unasked_rows(decision.receipt, *submission.batch);
   decisions_.push_back(std::move(decision));
 }
 
@@ -118,15 +97,21 @@ std::optional<std::uint64_t> ProposalBuilder::last_in(const std::string& series)
   return decided != sequenced_.end() ? decided->second.rbegin()->first : retries_.last(series);
 }
 
-std::optional<resp::Receipt> ProposalBuilder::out_of_turn(const RetryKey& key) const {
-  if (std::optional<resp::Receipt> first = answer_to_repeat(retries_, key)) return first;
+std::optional<resp::Receipt> ProposalBuilder::out_of_turn(const RetryKey& key, const Batch& batch) const {
+  if (std::optional<resp::Receipt> first = answer_to_repeat(retries_, batch)) return first;
   if (const auto series = sequenced_.find(key.series); series != sequenced_.end()) {
     const auto repeated = series->second.find(key.sequence);
-    if (repeated != series->second.end()) return decisions_[repeated->second].receipt;
+    if (repeated != series->second.end())
+      return answer_to_repeat(decisions_[repeated->second].receipt, batch);
   }
   const std::optional<std::uint64_t> last = last_in(key.series);
-  if (follows(key.sequence, last)) return std::nullopt;
-  const std::string expected = last ? std::to_string(*last + 1) : "0 or 1";
+  if (follows(key.sequence, last, batch.follows_zero)) return std::nullopt;
+  if (last && key.sequence <= *last) {
+    return refusal(Status::kRejected, "sequence " + std::to_string(key.sequence) +
+                                          " was not applied, as this name began after it: the next one is " +
+                                          std::to_string(*last + 1));
+  }
+  const std::string expected = last ? std::to_string(*last + 1) : batch.follows_zero ? "0" : "0 or 1";
   return refusal(Status::kRejected, "sequence " + std::to_string(key.sequence) +
                                         " comes after a hole: the next one is " + expected);
 }

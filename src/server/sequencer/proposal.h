@@ -4,7 +4,7 @@
 #include <map>
 
 #include "server/sequencer/admission_queue.h"
-#include "server/sequencer/retry_table.h"
+#include "server/sequencer/repeats.h"
 #include "server/store/planner.h"
 
 namespace kestrel::sequencer {
@@ -57,7 +57,7 @@ class ProposalBuilder {
   /// The last that has committed, or is decided here.
   [[nodiscard]] std::optional<std::uint64_t> last_in(const std::string& series) const;
   /// The answer to a batch that is not the next of its series.
-  [[nodiscard]] std::optional<resp::Receipt> out_of_turn(const RetryKey& key) const;
+  [[nodiscard]] std::optional<resp::Receipt> out_of_turn(const RetryKey& key, const Batch& batch) const;
   resp::Receipt plan(const Batch& batch);
   /// Throws InputError, and then the batch has no effect.
   std::vector<CommandResult> take(const Batch& batch);
@@ -78,9 +78,5 @@ class ProposalBuilder {
   std::uint32_t position_ = 0;
   std::size_t bytes_read_ = 0;
 };
-
-std::optional<RetryKey> retry_key_of(const Batch& batch);
-/// The answer to a batch whose sequence has been committed already, if it has.
-std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const RetryKey& key);
 
 }  // namespace kestrel::sequencer

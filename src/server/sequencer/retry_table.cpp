@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <queue>
 
 #include "base/record/assert.h"
 
@@ -50,36 +51,43 @@ std::optional<std::uint64_t> RetryTable::last(const std::string& series) const {
   return found->second.last;
 }
 
+bool RetryTable::committed(const RetryKey& key) const {
+  const auto found = series_.find(key.series);
+  return found != series_.end() && key.sequence >= found->second.first && key.sequence <= found->second.last;
+}
+
 const Bytes* RetryTable::receipt(const RetryKey& key) const {
   const auto found = series_.find(key.series);
   if (found == series_.end() || key.sequence > found->second.last) return nullptr;
   const ReceiptQueue& receipts = found->second.receipts;
   const std::uint64_t back = found->second.last - key.sequence;
-  return back < receipts.size() ? &receipts[receipts.size() - 1 - back] : nullptr;
+  return back < receipts.size() ? &receipts[receipts.size() - 1 - back].bytes : nullptr;
 }
 
 void RetryTable::remember(const RetryKey& key, const Bytes& receipt) {
-  Series& series = series_[key.series];
+  const auto [at, added] = series_.try_emplace(key.series);
+  Series& series = at->second;
+  if (added || key.sequence != series.last + 1) series.first = key.sequence;
   // An entry of format 1 may start afresh a series that its writer had forgotten, and this table has not.
   while (!series.receipts.empty() && key.sequence != series.last + 1) drop_oldest(series);
   series.last = key.sequence;
   series.used_at = ++uses_;
-  add(series, receipt);
+  add(series, receipt, uses_);
   if (series.receipts.size() > kMostReceiptsInSeries) drop_oldest(series);
   if (series_.size() > kMostSeries) forget_idlest_series();
-  while (bytes_ > kMostBytes) halve_largest_series();
+  while (bytes_ > kMostBytes) drop_oldest_of_greediest();
 }
 
-void RetryTable::add(Series& series, ByteView receipt) {
-  series.receipts.push_back(receipt);
+void RetryTable::add(Series& series, ByteView receipt, std::uint64_t place) {
+  series.receipts.push_back({{receipt.begin(), receipt.end()}, place});
   series.bytes += cost_of(receipt);
   bytes_ += cost_of(receipt);
 }
 
 void RetryTable::drop_oldest(Series& series) {
   KESTREL_ASSERT(!series.receipts.empty());
-  series.bytes -= cost_of(series.receipts[0]);
-  bytes_ -= cost_of(series.receipts[0]);
+  series.bytes -= cost_of(series.receipts[0].bytes);
+  bytes_ -= cost_of(series.receipts[0].bytes);
   series.receipts.pop_front();
 }
 
@@ -90,11 +98,24 @@ void RetryTable::forget_idlest_series() {
   series_.erase(idlest);
 }
 
-void RetryTable::halve_largest_series() {
-  const auto owned = greediest(series_, std::mem_fn(&Series::bytes));
-  Series& largest =
-      std::ranges::max_element(owned, {}, [](const auto& at) { return at.second.bytes; })->second;
-  for (const std::size_t half = largest.bytes / 2; largest.bytes > half;) drop_oldest(largest);
+void RetryTable::drop_oldest_of_greediest() {
+  // Finding the oldest takes a pass over every series, so each pass frees this part of the publisher's bytes.
+  constexpr std::size_t kParts = 32;
+  const auto younger = [](const Series* left, const Series* right) {
+    return left->receipts[0].place > right->receipts[0].place;
+  };
+  std::priority_queue<Series*, std::vector<Series*>, decltype(younger)> by_age(younger);
+  std::size_t held = 0;
+  for (auto& [name, series] : greediest(series_, std::mem_fn(&Series::bytes))) {
+    held += series.bytes;
+    if (!series.receipts.empty()) by_age.push(&series);
+  }
+  for (const std::size_t most = bytes_ - held / kParts; bytes_ >= most;) {
+    Series* oldest = by_age.top();
+    by_age.pop();
+    drop_oldest(*oldest);
+    if (!oldest->receipts.empty()) by_age.push(oldest);
+  }
 }
 
 void RetryTable::write(Writer& out) const {
@@ -105,18 +126,27 @@ void RetryTable::write(Writer& out) const {
     out.varint(series.last);
     out.varint(series.used_at);
     out.varint(series.receipts.size());
-    for (std::size_t at = 0; at < series.receipts.size(); ++at) out.sized(series.receipts[at]);
+    for (std::size_t at = 0; at < series.receipts.size(); ++at) {
+      out.varint(series.used_at - series.receipts[at].place);
+      out.sized(series.receipts[at].bytes);
+    }
+    out.varint(series.first);
   }
 }
 
-RetryTable RetryTable::read(Reader& in) {
+RetryTable RetryTable::read(Reader& in, bool with_places) {
   RetryTable table;
   table.uses_ = in.varint();
   for (auto names = in.bounded(kMostSeries); names > 0; --names) {
     Series& series = table.series_[std::string(in.text())];
     series.last = in.varint();
     series.used_at = in.varint();
-    for (auto left = in.bounded(kMostReceiptsInSeries); left > 0; --left) table.add(series, in.sized());
+    for (auto left = in.bounded(kMostReceiptsInSeries); left > 0; --left) {
+      const std::uint64_t back = with_places ? in.varint() : left - 1;
+      table.add(series, in.sized(), series.used_at - back);
+    }
+    // Without its receipt, nothing in an older table shows that number 0 committed.
+    series.first = with_places ? in.varint() : series.receipts.size() > series.last ? 0 : 1;
   }
   return table;
 }

@@ -21,6 +21,8 @@ class RetryTable {
 
   /// The last sequence committed, if the series is known.
   [[nodiscard]] std::optional<std::uint64_t> last(const std::string& series) const;
+  /// Whether that sequence is known to have committed, even if its receipt is gone.
+  [[nodiscard]] bool committed(const RetryKey& key) const;
   /// Null if it was never committed, or is no longer kept.
   [[nodiscard]] const Bytes* receipt(const RetryKey& key) const;
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
@@ -29,20 +31,22 @@ class RetryTable {
   void remember(const RetryKey& key, const Bytes& receipt);
 
   void write(Writer& out) const;
-  static RetryTable read(Reader& in);
+  /// `with_places` is false for what releases up to 0.3.0 wrote.
+  static RetryTable read(Reader& in, bool with_places = true);
 
  private:
   struct Series {
+    std::uint64_t first = 0;
     std::uint64_t last = 0;
     std::uint64_t used_at = 0;  ///< The value of `uses_` when it last grew.
     std::size_t bytes = 0;
     ReceiptQueue receipts;  ///< Consecutive, and ending with that of `last`.
   };
 
-  void add(Series& series, ByteView receipt);
+  void add(Series& series, ByteView receipt, std::uint64_t place);
   void drop_oldest(Series& series);
   void forget_idlest_series();
-  void halve_largest_series();
+  void drop_oldest_of_greediest();
 
   std::map<std::string, Series> series_;
   std::uint64_t uses_ = 0;

@@ -52,5 +52,26 @@ TEST(RetryTable, ASeriesThatStartsAfreshKeepsNoEarlierReceipt) {
   EXPECT_EQ(table.receipt(key("a", 0, 0)), nullptr);
 }
 
+TEST(RetryTable, APublishersOldestReceiptsGoFirstWhicheverSeriesHasThem) {
+  const Bytes receipt(10'000);
+  RetryTable table;
+  for (std::size_t idle = 2; idle < 1000; ++idle) {
+    for (std::uint64_t sequence = 1; sequence <= 3; ++sequence)
+      table.remember(key("a", idle, sequence), receipt);
+  }
+  Bytes saved;
+  Writer out(saved);
+  table.write(out);
+  Reader in(saved);
+  table = RetryTable::read(in);
+  for (std::uint64_t sequence = 1; sequence <= 2500; ++sequence) {
+    for (const std::size_t live : {0, 1}) table.remember(key("a", live, sequence), receipt);
+    for (const std::size_t live : {0, 1})
+      ASSERT_NE(table.receipt(key("a", live, sequence > 1500 ? sequence - 1500 : 1)), nullptr) << sequence;
+  }
+  EXPECT_EQ(table.receipt(key("a", 999, 3)), nullptr);
+  EXPECT_LE(table.bytes(), RetryTable::kMostBytes);
+}
+
 }  // namespace
 }  // namespace kestrel::sequencer

@@ -156,11 +156,17 @@ void Sequencer::refuse_overdue(Proposal& proposal, const RetryTable& retries, co
   if (reason.empty() && short_of_room_) reason = "the air is full: publish more slowly";
   const Duration limit = reason.empty() ? kQueueWaitLimit : kRoomWaitLimit;
   if (reason.empty()) reason = "the broadcaster is overloaded: publish more slowly";
+  std::size_t bytes_read = 0;
   for (const Waiting& batch : waiting_.take_older_than(now - limit)) {
-    // A batch that committed on an earlier try must not be told that it did not.
-    const std::optional<RetryKey> key = retry_key_of(*batch.submission.batch);
-    const std::optional<resp::Receipt> first = key ? answer_to_repeat(retries, *key) : std::nullopt;
-    proposal.decisions.push_back(decide(batch, first.value_or(refusal(Status::kTryAgain, reason))));
+    // A repeat needs no air, so it gets its first reply for as long as the entry has room for the rows.
+    std::optional<resp::Receipt> first;
+    if (bytes_read <= kMostBytesRead) first = answer_to_repeat(retries, *batch.submission.batch);
+    if (first) {
+      bytes_read += bytes_read_by(*first);
+      drop_unasked_rows(*first, *batch.submission.batch);
+    }
+    proposal.decisions.push_back(
+        decide(batch, first ? std::move(*first) : refusal(Status::kTryAgain, reason)));
   }
 }
 

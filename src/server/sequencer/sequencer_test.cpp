@@ -89,6 +89,55 @@ TEST_F(SequencerTest, RefusesABatchAfterAHole) {
   EXPECT_THAT(receipts.at(other_publisher).reason, HasSubstr("the next one is 0 or 1"));
 }
 
+TEST_F(SequencerTest, NumberOneWaitsForAZeroThatItsConnectionHasSent) {
+  const Batch second{.sequence = {{"run", 1}}, .commands = {set_bid("A", 11)}, .follows_zero = true};
+  const Ticket early = submit(second);
+  submit({.commands = {set_bid("B", 1)}});
+  commit();
+  EXPECT_THAT(receipts.at(early).reason, testing::EndsWith("the next one is 0"));
+  submit_numbered(0, 10);
+  submit(second);
+  commit();
+  EXPECT_EQ(bid(), Value(11));
+}
+
+TEST_F(SequencerTest, WithoutItsReceiptANumberIsCalledCommittedOnlyIfItWas) {
+  const std::string series = series_of({"", {{"run", 0}}});
+  for (std::uint64_t sequence = 1; sequence <= RetryTable::kMostReceiptsInSeries + 1; ++sequence)
+    retries.remember({series, sequence}, {});
+  const Ticket never = submit_numbered(0, 10);
+  const Ticket long_ago = submit_numbered(1, 10);
+  commit();
+  EXPECT_EQ(receipts.at(never).code, "");
+  EXPECT_THAT(receipts.at(never).reason, HasSubstr("was not applied"));
+  EXPECT_EQ(receipts.at(long_ago).code, "COMMITTED");
+  EXPECT_THAT(receipts.at(long_ago).reason, HasSubstr("too old to repeat: the last one committed is 65537"));
+  EXPECT_FALSE(store.find("A"));
+}
+
+TEST_F(SequencerTest, ARepeatTakesNoMoreMemoryThanItsOwnCommandsWould) {
+  submit({.commands = {{.key = "A", .fields = {{kName, std::string(10'000, 'x')}}}}});
+  const Batch large{.sequence = {{"run", 1}},
+                    .commands = std::vector<Command>(300, {Command::Kind::kRead, "A"})};
+  submit(large);
+  std::vector<Ticket> small{submit_numbered(1, 10)};
+  commit();
+  small.push_back(submit_numbered(1, 10));
+  commit();
+  admission.closed = "no monitor hears the air";
+  small.push_back(submit_numbered(1, 10));
+  for (int count = 0; count < 20; ++count) submit(large);
+  now += kRoomWaitLimit + 1ms;
+  commit();
+  for (const Ticket ticket : small) {
+    EXPECT_EQ(receipts.at(ticket).version, 1);
+    EXPECT_EQ(receipts.at(ticket).results.size(), 1);
+    EXPECT_EQ(bytes_read_by(receipts.at(ticket)), 0);
+  }
+  EXPECT_EQ(receipts.at(small.back() + 1).results.size(), 300);
+  EXPECT_EQ(receipts.at(last_ticket).status, Status::kTryAgain);
+}
+
 TEST_F(SequencerTest, ARequestSentTwiceCountsOnce) {
   const ForwardRequest request{1,
                                {{5, 1, 1, std::make_shared<Batch>(Batch{.commands = {set_bid("A", 1)}}), 9}}};
@@ -279,7 +328,9 @@ TEST(RetryTable, StaysWithinItsBoundsAndSurvivesACheckpoint) {
   EXPECT_EQ(copy.bytes(), table.bytes());
   EXPECT_NE(copy.receipt({"small", 1}), nullptr);
   EXPECT_NE(copy.receipt({"large", 500}), nullptr);
-  EXPECT_THAT(answer_to_repeat(copy, {"large", 1}).value_or(resp::Receipt()).reason, HasSubstr("too old"));
+  EXPECT_EQ(copy.receipt({"large", 1}), nullptr);
+  EXPECT_TRUE(copy.committed({"large", 1}));
+  EXPECT_FALSE(copy.committed({"large", 0}));
 
   for (std::size_t name = 1; name < RetryTable::kMostSeries; ++name)
     copy.remember({std::to_string(name), 1}, {});

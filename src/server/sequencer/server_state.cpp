@@ -3,7 +3,7 @@
 namespace kestrel::sequencer {
 namespace {
 
-constexpr std::uint8_t kServerStateFormat = 2;
+constexpr std::uint8_t kServerStateFormat = 3;
 
 }  // namespace
 
@@ -33,7 +33,7 @@ ServerState decode_server_state(ByteView bytes) {
   Reader in(bytes);
   const auto format = in.fixed<std::uint8_t>();
   if (format == 0 || format > kServerStateFormat) throw FormatError("a later release wrote it");
-  ServerState state{.retries = RetryTable::read(in), .starts_lineage = false};
+  ServerState state{.retries = RetryTable::read(in, format >= 3), .starts_lineage = false};
   state.silent_publishers = read_names(in);
   if (format == 1) return state;
   state.starts_lineage = in.bounded(1) == 1;

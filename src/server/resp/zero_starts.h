@@ -1,0 +1,33 @@
+// The names that one connection has numbered from 0.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "server/resp/request_parser.h"
+
+namespace kestrel::resp {
+
+/// A sequence may start at 0 or 1, so the broadcaster cannot tell a first batch from one whose 0 was refused
+/// before it got there. The connection that sent both can.
+class ZeroStarts {
+ public:
+  /// Takes the words of a KESTREL.BATCH, whatever becomes of its batch.
+  void note(Words words) {
+    const bool zero = !words[2].empty() && words[2].find_first_not_of('0') == std::string_view::npos;
+    if (!zero || has(words[1])) return;
+    if (names_.size() == kMostNames) names_.pop_front();
+    names_.push_back(std::hash<std::string_view>()(words[1]));
+  }
+
+  [[nodiscard]] bool has(std::string_view name) const {
+    return std::ranges::find(names_, std::hash<std::string_view>()(name)) != names_.end();
+  }
+
+ private:
+  static constexpr std::size_t kMostNames = 16'384;  ///< As many as the feed remembers.
+
+  std::deque<std::size_t> names_;  ///< Their hashes, oldest first.
+};
+
+}  // namespace kestrel::resp

@@ -1,0 +1,46 @@
+#include "server/sequencer/repeats.h"
+
+namespace kestrel::sequencer {
+
+std::optional<RetryKey> retry_key_of(const Batch& batch) {
+  if (!batch.sequence) return std::nullopt;
+  return RetryKey{series_of(batch), batch.sequence->second};
+}
+
+std::optional<resp::Receipt> answer_to_repeat(const RetryTable& retries, const Batch& batch) {
+  const std::optional<RetryKey> key = retry_key_of(batch);
+  if (!key || !retries.committed(*key)) return std::nullopt;
+  if (const Bytes* first = retries.receipt(*key)) return decode_receipt(*first, batch.commands.size());
+  return refusal(resp::Receipt::Status::kRejected,
+                 "sequence " + std::to_string(key->sequence) +
+                     " is too old to repeat: the last one committed is " +
+                     std::to_string(retries.last(key->series).value()),
+                 "COMMITTED");
+}
+
+resp::Receipt answer_to_repeat(const resp::Receipt& first, const Batch& batch) {
+  const auto results = std::span(first.results).first(std::min(first.results.size(), batch.commands.size()));
+  return {.status = first.status,
+          .version = first.version,
+          .position = first.position,
+          .results = {results.begin(), results.end()}};
+}
+
+std::size_t bytes_read_by(const resp::Receipt& receipt) {
+  std::size_t bytes = 0;
+  for (const CommandResult& result : receipt.results) {
+    for (const Value& value : result.row) {
+      const auto* text = std::get_if<std::string>(&value);
+      bytes += sizeof(std::int64_t) + (text == nullptr ? 0 : text->size());
+    }
+  }
+  return bytes;
+}
+
+void drop_unasked_rows(resp::Receipt& receipt, const Batch& batch) {
+  for (std::size_t index = 0; index < receipt.results.size(); ++index) {
+    if (batch.commands.at(index).kind != Command::Kind::kRead) receipt.results[index].row = Row();
+  }
+}
+
+}  // namespace kestrel::sequencer
