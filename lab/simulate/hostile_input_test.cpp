@@ -18,7 +18,17 @@ constexpr Duration kRecovery = 60s;
 class HostileFeed : public testing::TestWithParam<int> {
  protected:
   HostileFeed() {
-    for (ServerDisk& disk : exchange.cluster().disks) disk.config.publishers = publishers;
+    for (ServerDisk& disk : exchange.cluster().disks) {
+      disk.config.publishers = publishers;
+      disk.config.publishers.push_back({.name = "writer", .credential = "the writer's"});
+    }
+  }
+
+  /// A feed that has publishers takes no anonymous batch.
+  Batch from_writer(Batch batch) {
+    batch.credential =
+        sequencer::fingerprint_of(exchange.cluster().disks.front().config.feed, "the writer's");
+    return batch;
   }
 
   /// Gives whether `done` came true within the span.
@@ -56,7 +66,7 @@ class HostileFeed : public testing::TestWithParam<int> {
                     input.air(),
                     input.first_schema(),
                     input.records(),
-                    [this](const Chronicle& /*chronicle*/) { return next_batch(); },
+                    [this](const Chronicle& /*chronicle*/) { return from_writer(next_batch()); },
                     {.servers = dice.pick<std::size_t>({1, 3, 3})},
                     /*connections=*/4};
   SimulatedTerminal desk{dice.fork(), exchange.truth(), desk_settings(64'000'000, {}), {}, {}};

@@ -45,10 +45,6 @@ std::optional<std::int64_t> take_fraction(std::string& format, std::string& text
   return std::stoll(digits);
 }
 
-bool starts_with_iso_date(std::string_view text) {
-  return text.size() >= kDateSize && text[4] == '-' && text[7] == '-';
-}
-
 /// The format that the text would have if it were ISO 8601.
 std::string iso_format_for(std::string_view text) {
   if (!starts_with_iso_date(text)) return {};
@@ -118,13 +114,17 @@ void check_format(const std::string& format) {
                   in_quotes(format), fmt::join(kUnits, ", ")));
 }
 
+}  // namespace
+
+bool starts_with_iso_date(std::string_view text) {
+  return text.size() >= kDateSize && text[4] == '-' && text[7] == '-';
+}
+
 std::string utc_offset_of(const Schema& schema) {
   if (schema.import.empty()) return "Z";
   const nlohmann::ordered_json offset = parse_schema_object(schema.import)["utc_offset"];
   return offset.is_string() && !offset.get<std::string>().empty() ? offset.get<std::string>() : "Z";
 }
-
-}  // namespace
 
 TimeSpelling::TimeSpelling(std::vector<std::string> formats, const std::string& utc_offset)
     : formats_(std::move(formats)) {

@@ -28,6 +28,10 @@ class TimeSpelling {
   std::int64_t offset_seconds_ = 0;
 };
 
+[[nodiscard]] bool starts_with_iso_date(std::string_view text);
+/// The offset that the schema remembers for its files. Never empty.
+[[nodiscard]] std::string utc_offset_of(const Schema& schema);
+
 /// As parse_value, but a timestamp may also be in ISO 8601. One that states no offset from UTC has that of
 /// the schema's files, so that a publisher and a load agree on what it means.
 Value parse_published_value(const Schema& schema, FieldIndex index, std::string_view text);

@@ -80,6 +80,8 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
   admission.most_logged = most_logged(heartbeats);
   admission.largest = air.largest_report;
   admission.room = std::min(air.report_room, admission.largest);
+  sequencer::Controls wanted = wanted_controls(heartbeats);
+  admission.publishers = wanted.publishers;
   if (work_.schema && !heavy_proposal_) {
     if (work_.schema->version == state_machine.store().schema().version + 1) entry.schema = work_.schema;
     work_.schema.reset();
@@ -87,7 +89,6 @@ void LeaderSession::begin(const failover::Append& order, std::span<const peers::
     propose(draft, admission, now);
   }
 
-  sequencer::Controls wanted = wanted_controls(heartbeats);
   wanted.clocks = timing.record;
   if (wanted != state_machine.controls()) entry.controls = std::move(wanted);
 }
@@ -145,7 +146,8 @@ sequencer::Controls LeaderSession::wanted_controls(std::span<const peers::Heartb
     controls.key_serial = offered;
   std::vector<sequencer::ListedCredentials> listed;
   for (const peers::Heartbeat& heartbeat : heartbeats) listed.push_back(heartbeat.credentials);
-  node_.access.update(controls.publishers, listed);
+  // The batches of a heavy proposal were judged by the roster as it is, so that stays until they commit.
+  if (!heavy_proposal_) node_.access.update(controls.publishers, listed);
   return controls;
 }
 

@@ -7,6 +7,16 @@
 #include "server/peers/part_settings.h"
 
 namespace kestrel::engine {
+namespace {
+
+sequencer::Rights rights_of(const resp::PublisherAccount& account) {
+  sequencer::Rights rights{account.key_prefixes, account.fields};
+  std::ranges::sort(rights.key_prefixes);
+  std::ranges::sort(rights.fields);
+  return rights;
+}
+
+}  // namespace
 
 PublisherAccess::PublisherAccess(const settings::ServerConfig& config)
     : feed_(config.feed), servers_(config.servers.size()) {
@@ -23,8 +33,6 @@ void PublisherAccess::reload(const settings::ServerConfig& config) {
   const std::scoped_lock lock(mutex_);
   take(config);
   announce();
-  if (!open_ && accounts_.empty())
-    spdlog::warn("no publisher is left, so nobody may publish. A restart would open the feed to anybody");
 }
 
 void PublisherAccess::take(const settings::ServerConfig& config) {
@@ -33,6 +41,8 @@ void PublisherAccess::take(const settings::ServerConfig& config) {
     const sequencer::Fingerprint credential = sequencer::fingerprint_of(feed_, account.credential);
     if (!before.contains(credential) && sequencer::is_revoked(roster_, credential))
       put_back_.insert(credential);
+    account.fingerprint = credential;
+    account.rights_digest = sequencer::digest_of(rights_of(account));
     accounts_[credential] = std::move(account);
   }
   open_ = open_ && accounts_.empty();
@@ -43,6 +53,7 @@ void PublisherAccess::committed(const sequencer::PublisherRoster& roster) {
   const std::scoped_lock lock(mutex_);
   if (roster == roster_) return;
   roster_ = roster;
+  open_ = open_ && roster_.empty();
   std::erase_if(put_back_, [&](sequencer::Fingerprint credential) {
     return !sequencer::is_revoked(roster_, credential);
   });
@@ -51,6 +62,7 @@ void PublisherAccess::committed(const sequencer::PublisherRoster& roster) {
 
 void PublisherAccess::announce() const {
   if (open_ || !listener_) return;
+  if (accounts_.empty()) spdlog::warn("no publisher is left, so nobody may publish through this server");
   std::vector<resp::PublisherAccount> admitted;
   for (const auto& [credential, account] : accounts_) {
     if (!sequencer::is_revoked(roster_, credential)) {
@@ -65,16 +77,15 @@ void PublisherAccess::announce() const {
 sequencer::ListedCredentials PublisherAccess::listed() const {
   const std::scoped_lock lock(mutex_);
   sequencer::ListedCredentials listed;
-  for (const auto& [credential, account] : accounts_) listed[credential] = put_back_.contains(credential);
+  for (const auto& [credential, account] : accounts_)
+    listed[credential] = {account.name, rights_of(account), put_back_.contains(credential)};
   return listed;
 }
 
 void PublisherAccess::update(sequencer::PublisherRoster& roster,
                              std::span<const sequencer::ListedCredentials> heard) const {
   const std::scoped_lock lock(mutex_);
-  std::map<sequencer::Fingerprint, std::string> own;
-  for (const auto& [credential, account] : accounts_) own[credential] = account.name;
-  sequencer::update_roster(roster, own, heard, servers_);
+  sequencer::update_roster(roster, heard, servers_);
   for (auto& [credential, known] : roster) {
     if (known.revoked && std::ranges::count(forgotten_, known.publisher) > 0) known.publisher.clear();
   }

@@ -19,6 +19,7 @@ class PublisherAccess {
   explicit PublisherAccess(const settings::ServerConfig& config);
 
   /// `listener` is given the accounts whenever they may have changed, unless the feed is open to anybody.
+  /// It is open only until this server's settings or the committed roster name a publisher.
   void tell(Listener listener);
   /// Takes the publishers afresh. Adding a revoked credential to a running server's settings puts it back.
   void reload(const settings::ServerConfig& config);
@@ -39,7 +40,7 @@ class PublisherAccess {
   std::size_t servers_;
   mutable std::mutex mutex_;
   std::map<sequencer::Fingerprint, resp::PublisherAccount> accounts_;
-  bool open_ = true;  ///< Its settings have named no publisher since it started.
+  bool open_ = true;
   std::set<sequencer::Fingerprint> put_back_;
   std::vector<std::string> forgotten_;
   sequencer::PublisherRoster roster_;

@@ -107,5 +107,40 @@ TEST_F(ThreeServers, ANewCredentialDoesNotRemoveItsPublisher) {
   EXPECT_THAT(servers[0].removed(), IsEmpty());
 }
 
+TEST_F(ThreeServers, ACredentialThatTheBroadcasterNeverListedIsRevokedToo) {
+  servers[1].reload(settings({"a", "b", "c"}));
+  servers[2].reload(settings({"a", "b", "c"}));
+  commit({0, 1, 2});
+  servers[1].reload(settings({"a", "b"}));
+  commit({0, 1});
+  EXPECT_THAT(admitted_by(2), ElementsAre("a", "b"));
+  EXPECT_THAT(servers[0].removed(), ElementsAre("c"));
+}
+
+TEST_F(ThreeServers, RightsAreThoseOnWhichAMajorityLastAgreed) {
+  const auto prefixes = [&] {
+    return roster.at(sequencer::fingerprint_of(7, "a")).rights.value().key_prefixes;
+  };
+  settings::ServerConfig narrowed = settings({"a", "b"});
+  narrowed.publishers[0].key_prefixes = {"US:", "DE:"};
+  servers[0].reload(narrowed);
+  commit({0, 1, 2});
+  EXPECT_THAT(prefixes(), IsEmpty());
+  std::ranges::reverse(narrowed.publishers[0].key_prefixes);
+  servers[1].reload(narrowed);
+  commit({2, 0, 1});
+  commit({2, 1});
+  EXPECT_THAT(prefixes(), ElementsAre("DE:", "US:"));
+}
+
+TEST_F(ThreeServers, ARestartWithNoPublisherDoesNotOpenTheFeed) {
+  PublisherAccess restarted(settings({}));
+  std::optional<std::size_t> admitted;
+  restarted.tell([&](const std::vector<resp::PublisherAccount>& accounts) { admitted = accounts.size(); });
+  EXPECT_EQ(admitted, std::nullopt);
+  restarted.committed(roster);
+  EXPECT_EQ(admitted, 0);
+}
+
 }  // namespace
 }  // namespace kestrel::engine

@@ -33,11 +33,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat) {
     out.text(name);
     out.signed_varint(ago.count());
   }
-  out.varint(heartbeat.credentials.size());
-  for (const auto& [credential, put_back] : heartbeat.credentials) {
-    out.fixed(credential);
-    out.varint(put_back ? 1 : 0);
-  }
+  sequencer::write_listed(out, heartbeat.credentials);
   out.varint(heartbeat.broadcasting ? 1 : 0);
   out.signed_varint(heartbeat.commit_time.count());
   out.varint(heartbeat.synchronised ? 1 : 0);
@@ -66,10 +62,7 @@ Heartbeat decode_heartbeat(ByteView bytes) {
     const std::string name(in.text());
     heartbeat.publishers[name] = Duration(in.signed_varint());
   }
-  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
-    const auto credential = in.fixed<sequencer::Fingerprint>();
-    heartbeat.credentials[credential] = in.bounded(1) == 1;
-  }
+  heartbeat.credentials = sequencer::read_listed(in);
   heartbeat.broadcasting = in.bounded(1) == 1;
   heartbeat.commit_time = Duration(in.signed_varint());
   heartbeat.synchronised = in.bounded(1) == 1;

@@ -27,6 +27,8 @@ struct Receipt {
 };
 
 inline constexpr std::string_view kOutOfTouch = "the server was out of touch while the write waited";
+inline constexpr std::string_view kOffsetChanged = "the feed's utc_offset changed while the write waited";
+inline constexpr std::string_view kCannotVouch = "this server cannot vouch for the latest state just now";
 
 /// One connection's writes. Those of one publisher commit in the order submitted, though a refused one is
 /// skipped.

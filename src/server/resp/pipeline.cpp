@@ -28,6 +28,12 @@ std::optional<std::size_t> largest_result_in(const Receipt& receipt) {
   return largest;
 }
 
+bool has_every_field(const Schema& schema, const Receipt& receipt) {
+  return std::ranges::all_of(receipt.results, [&](const CommandResult& result) {
+    return result.row.size() <= schema.fields.size();
+  });
+}
+
 }  // namespace
 
 /// Rings once for any number of receipts between two calls of `advance`.
@@ -107,10 +113,10 @@ void Pipeline::advance(std::size_t most_output) {
 void Pipeline::collect(std::size_t most_output) {
   for (; started_ > 0 && entries_.front()->done && output_.size() < most_output; --started_) {
     Entry& entry = *entries_.front();
-    if (entry.receipt.status == Receipt::Status::kUnknown) {
+    if (entry.receipt.status == Receipt::Status::kUnknown || !fit_schema(entry)) {
       broken_ = entry.work.writes();
       if (broken_) return;
-      entry.receipt = {Receipt::Status::kTryAgain, "this server cannot vouch for the latest state just now"};
+      entry.receipt = {Receipt::Status::kTryAgain, std::string(kCannotVouch)};
     }
     if (!entry.work.writes()) largest_result_ = std::max(largest_result_, largest_result_in(entry.receipt));
     entry.denial.empty() ? write_reply(entry.work, entry.receipt, output_)
@@ -119,6 +125,16 @@ void Pipeline::collect(std::size_t most_output) {
     waiting_bytes_ -= entry.work.bytes + entry.following.size();
     entries_.pop_front();
   }
+}
+
+bool Pipeline::fit_schema(Entry& entry) const {
+  std::shared_ptr<const Schema>& schema = entry.work.schema;
+  if (entry.receipt.results.empty() || has_every_field(*schema, entry.receipt)) return true;
+  // Fields are only ever appended, and this server has applied the version that was read.
+  std::shared_ptr<const Schema> latest = feed_.schema();
+  if (!latest || !has_every_field(*latest, entry.receipt)) return false;
+  schema = std::move(latest);
+  return true;
 }
 
 void Pipeline::start_next() {

@@ -50,6 +50,8 @@ class Pipeline {
   struct Entry;
 
   void collect(std::size_t most_output);
+  /// Gives the work a schema that names every field of the rows that it has read. False if there is none.
+  bool fit_schema(Entry& entry) const;
   void start_next();
   /// Whether the work may go into the stream. A write adds to the allowance for reads, and a read spends it.
   bool admit_to_stream(const Work& work);

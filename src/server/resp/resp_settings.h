@@ -14,6 +14,9 @@ struct PublisherAccount {
   std::string credential;
   std::vector<std::string> key_prefixes;  ///< Of the keys that it may change. Empty allows every key.
   std::vector<std::string> fields;        ///< Empty allows every field. Only then may it delist keys.
+  /// What each of its batches carries, as Batch::credential and Batch::rights.
+  std::uint64_t fingerprint = 0;
+  std::uint64_t rights_digest = 0;
 
   bool operator==(const PublisherAccount&) const = default;
 };

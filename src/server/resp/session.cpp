@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/record/time_spelling.h"
 #include "server/resp/access.h"
 #include "server/resp/load_commands.h"
 
@@ -39,6 +40,7 @@ Pipeline::Survey survey_for(Verb verb, Words words, const ListenerState& shared,
 Session::Session(ListenerState& shared, std::function<void()> wake, std::string host)
     : shared_(shared),
       client_(shared, std::move(host)),
+      catch_up_(shared.feed, wake),
       pipeline_(shared.feed, std::move(wake)),
       lapses_(shared.feed.lapses()) {}
 
@@ -47,6 +49,7 @@ Session::~Session() { charge(0, 0); }
 void Session::receive(std::string_view bytes, bool more_waits) {
   review_lapses();
   more_waits_ = more_waits;
+  catch_up_.forget();
   parser_.append(bytes);
   starved_ = false;
 }
@@ -57,6 +60,7 @@ void Session::advance(std::size_t unsent) {
   if (client_.refresh_account()) review_rights();
   pipeline_.advance(output_room());
   if (!starved_ && !pipeline_.broken()) {
+    schema_state_ = catch_up_.state();
     schema_ = shared_.feed.schema();
     try {
       run_commands(unsent);
@@ -89,6 +93,8 @@ void Session::review_rights() {
     if (account == nullptr) throw CodedError("NOPERM this credential has been revoked");
     // A connection may log in again under another name while its earlier writes wait.
     if (work.batch.publisher != account->name) throw CodedError("NOPERM the publishers' rights have changed");
+    if (work.batch.rights != account->rights_digest && has_load_commands(work.batch))
+      throw CodedError(temporary_refusal(work.effect, kLoadRightsDiffer));
     for (Command& command : work.batch.commands) apply_rights(*account, *work.schema, command);
     apply_rights_to_loads(work, *account);
   };
@@ -105,12 +111,14 @@ void Session::run_commands(std::size_t unsent) {
   const std::size_t most = room();
   const std::size_t window = std::min(most, shared_.window());
   std::uint64_t count = 0;
-  while (!starved_ && pipeline_.waiting_bytes() < window && pipeline_.output_bytes() + unsent < most) {
-    const Words words = parser_.next(logged_in() ? kMaxRequestBytes : kMaxLoginRequestBytes);
+  while (!starved_ && schema_state_ != CatchUp::State::kWaiting && pipeline_.waiting_bytes() < window &&
+         pipeline_.output_bytes() + unsent < most) {
+    Words words = std::exchange(awaiting_schema_, {});
+    if (words.empty()) words = parser_.next(logged_in() ? kMaxRequestBytes : kMaxLoginRequestBytes);
     starved_ = words.empty();
     if (starved_) break;
-    ++count;
     run_or_refuse(words);
+    if (awaiting_schema_.empty()) ++count;
     if (client_.must_leave()) hang_up({});
   }
   shared_.commands += count;
@@ -123,6 +131,7 @@ void Session::run_commands(std::size_t unsent) {
 
 void Session::hang_up(std::string_view error) {
   if (!error.empty()) reply_error(error);
+  awaiting_schema_ = {};
   parser_ = {};
   transaction_.reset();
   starved_ = true;
@@ -132,6 +141,9 @@ void Session::hang_up(std::string_view error) {
 void Session::run_or_refuse(Words words) {
   try {
     return run(words);
+  } catch (const UnknownField& error) {
+    if (schema_state_ != CatchUp::State::kCurrent) return await_schema(words);
+    reply_error(fmt::format("ERR {}", error.what()));
   } catch (const CodedError& error) {
     reply_error(error.what());
   } catch (const InputError& error) {
@@ -142,10 +154,25 @@ void Session::run_or_refuse(Words words) {
   transaction_->aborted = true;
 }
 
+void Session::await_schema(Words words) {
+  if (schema_state_ == CatchUp::State::kUnasked) {
+    awaiting_schema_ = words;
+    schema_state_ = CatchUp::State::kWaiting;
+    catch_up_.ask();
+  } else if (transaction_) {
+    transaction_->postponed = kCannotVouch;
+    pipeline_.add_reply(kQueued);
+  } else {
+    reply_error(temporary_refusal(effect_of(find_command(words)), kCannotVouch));
+  }
+}
+
 void Session::run(Words words) {
   const CommandSpec& spec = find_command(words);
   if (!logged_in() && spec.role != Role::kLogin) throw CodedError(std::string(kNoAuth));
   if (spec.verb == Verb::kBatch) zero_starts_.note(words);
+  if (spec.verb == Verb::kSchema && schema_ && schema_state_ != CatchUp::State::kCurrent)
+    return await_schema(words);
   if (spec.role == Role::kTransaction) return control_transaction(spec.verb);
   if (transaction_ && spec.verb != Verb::kQuit) return queue(spec, words);
   if (spec.role == Role::kLogin || spec.role == Role::kLocal) {
@@ -178,7 +205,7 @@ void Session::queue(const CommandSpec& spec, Words words) {
   }
   Transaction& open = transaction_.value();
   open.effect = std::max(open.effect, effect_of(spec));
-  if (!open.work.schema) open.postponed = kStarting;
+  follow_schema(open);
   if (open.work.bytes > kAssuredBytes && shared_.short_of_memory()) {
     open.work = new_work(true);
     open.postponed = kNoMemory;
@@ -188,6 +215,14 @@ void Session::queue(const CommandSpec& spec, Words words) {
                               : add_command(open.work, spec, words, *client_.account());
   }
   pipeline_.add_reply(kQueued);
+}
+
+void Session::follow_schema(Transaction& open) const {
+  if (!schema_) open.postponed = kStarting;
+  if (!open.postponed.empty() || open.work.schema == schema_) return;
+  open.work.schema = schema_;
+  const std::string& relied_on = open.work.batch.utc_offset;
+  if (!relied_on.empty() && relied_on != utc_offset_of(*schema_)) open.postponed = kOffsetChanged;
 }
 
 void Session::control_transaction(Verb verb) {
@@ -208,10 +243,12 @@ void Session::control_transaction(Verb verb) {
 }
 
 Work Session::new_work(bool transaction) const {
+  const PublisherAccount& account = *client_.account();
   return {.schema = schema_,
           .protocol = client_.protocol(),
           .transaction = transaction,
-          .batch = {.publisher = client_.account()->name}};
+          .batch = {
+              .publisher = account.name, .credential = account.fingerprint, .rights = account.rights_digest}};
 }
 
 void Session::reply_error(std::string_view error) {

@@ -1,6 +1,7 @@
 // One publisher's conversation. It owns no socket, thread or clock: bytes go in, and bytes come out.
 #pragma once
 
+#include "server/resp/catch_up.h"
 #include "server/resp/client_state.h"
 #include "server/resp/pipeline.h"
 #include "server/resp/zero_starts.h"
@@ -48,9 +49,12 @@ class Session {
   void run_commands(std::size_t unsent);
   void hang_up(std::string_view error);
   void run_or_refuse(Words words);
+  /// For a command that needs the feed's latest schema, which this server is not known to have.
+  void await_schema(Words words);
   void run(Words words);
   void run_alone(const CommandSpec& spec, Words words);
   void queue(const CommandSpec& spec, Words words);
+  void follow_schema(Transaction& open) const;
   void control_transaction(Verb verb);
   [[nodiscard]] Work new_work(bool transaction) const;
   void reply_error(std::string_view error);
@@ -59,8 +63,11 @@ class Session {
   ListenerState& shared_;
   RequestParser parser_;
   ClientState client_;
+  CatchUp catch_up_;
   Pipeline pipeline_;
   std::shared_ptr<const Schema> schema_;
+  CatchUp::State schema_state_ = CatchUp::State::kUnasked;  ///< As it was before `schema_` was taken.
+  Words awaiting_schema_;  ///< The parser's last command, if it is to be run again.
   std::optional<Transaction> transaction_;
   ZeroStarts zero_starts_;
   bool starved_ = true;  ///< No whole command is left to run.

@@ -36,6 +36,17 @@ class ManualFeed : public FeedService {
     store.apply(planner.plan().changes);
   }
 
+  /// As when this server applies a later schema.
+  void add_field(const std::string& name, FieldType type, const std::string& import = {}) {
+    Schema later = store.schema();
+    ++later.version;
+    later.groups.push_back({static_cast<FieldIndex>(later.fields.size())});
+    later.fields.push_back({.name = name, .type = type});
+    later.import = import;
+    store.extend_schema(later);
+    schema_ = std::make_shared<Schema>(store.schema());
+  }
+
   void serve_reads() {
     for (const auto& reader : std::exchange(readers, {})) reader(vouches ? &store : nullptr);
   }

@@ -36,10 +36,16 @@ struct Work {
   [[nodiscard]] bool writes() const { return effect != Effect::kNone; }
 };
 
+/// A later schema may have the field. The work that was being added to is as it was before.
+class UnknownField : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 /// Adds a read or a write. Throws InputError, after which the work is not to be submitted.
 void add_command(Work& work, const CommandSpec& spec, Words words, const PublisherAccount& account);
 /// Fields tend to be named in the schema's order, so the search starts after the last one found. Throws
-/// InputError.
+/// UnknownField.
 FieldIndex field_named(const Schema& schema, std::string_view name, std::size_t previous = kKeyField);
 void add_spelled_reply(Work& work, std::string spelled);
 

@@ -50,6 +50,14 @@ Command command_for(const Schema& schema, Verb verb, std::string_view key, Words
   return command;
 }
 
+/// `pairs` are the words from which the command's fields were read.
+bool has_iso_time(const Schema& schema, const Command& command, Words pairs) {
+  const auto is_time = [&](const auto& field) {
+    return schema.fields[field.first].type == FieldType::kTimestamp;
+  };
+  return std::ranges::any_of(command.fields, is_time) && std::ranges::any_of(pairs, starts_with_iso_date);
+}
+
 std::size_t bytes_held_by(const Command& command) {
   std::size_t bytes = sizeof(Command) + sizeof(CommandResult) + command.key.size();
   for (const auto& field : command.fields) {
@@ -96,7 +104,7 @@ FieldIndex field_named(const Schema& schema, std::string_view name, std::size_t 
     if (schema.fields[index].name == name) return static_cast<FieldIndex>(index);
   }
   const std::optional<FieldIndex> index = schema.find(name);
-  if (!index) throw InputError(fmt::format("unknown field {}: KESTREL.SCHEMA lists them", in_quotes(name)));
+  if (!index) throw UnknownField(fmt::format("unknown field {}: KESTREL.SCHEMA lists them", in_quotes(name)));
   return *index;
 }
 
@@ -112,6 +120,8 @@ void add_command(Work& work, const CommandSpec& spec, Words words, const Publish
     Command& command = work.batch.commands.emplace_back(command_for(*work.schema, spec.verb, key, arguments));
     apply_rights(account, *work.schema, command);
     work.bytes += bytes_held_by(command);
+    if (work.batch.utc_offset.empty() && has_iso_time(*work.schema, command, arguments))
+      work.batch.utc_offset = utc_offset_of(*work.schema);
   }
   work.effect = std::max(work.effect, effect_of(spec));
   work.bytes += sizeof shape;

@@ -1,14 +1,59 @@
 #include "server/sequencer/batch_gate.h"
 
+#include "base/record/time_spelling.h"
+#include "server/resp/access.h"
+#include "server/resp/resp_writer.h"
+
 namespace kestrel::sequencer {
 namespace {
 
 using Status = resp::Receipt::Status;
 
+resp::Receipt denial(std::string reason) { return refusal(Status::kRejected, std::move(reason), "NOPERM"); }
+resp::Receipt postponement(std::string_view reason) {
+  return refusal(Status::kTryAgain, std::string(reason));
+}
+
 }  // namespace
 
 std::optional<resp::Receipt> BatchGate::check(Submission& submission) {
-  if (submission.late) return refusal(Status::kTryAgain, std::string(resp::kOutOfTouch));
+  if (std::optional<resp::Receipt> refused = check_publisher(submission)) return refused;
+  if (submission.late) return postponement(resp::kOutOfTouch);
+  const std::string& relied_on = submission.batch->utc_offset;
+  if (relied_on.empty()) return std::nullopt;
+  if (utc_offset_.empty()) utc_offset_ = utc_offset_of(schema_);
+  if (relied_on != utc_offset_) return postponement(resp::kOffsetChanged);
+  return std::nullopt;
+}
+
+std::optional<resp::Receipt> BatchGate::check_publisher(Submission& submission) {
+  const Fingerprint credential = submission.batch->credential;
+  if (credential == 0)
+    return roster_.empty() ? std::nullopt : std::optional(denial("this feed needs a credential"));
+  const auto known = roster_.find(credential);
+  // A credential that the roster lacks could never be revoked.
+  if (known == roster_.end()) return postponement("a majority of the servers do not list this credential");
+  if (known->second.revoked) return denial("this credential has been revoked");
+  const std::optional<Rights>& rights = known->second.rights;
+  return rights ? check_rights(submission, *rights) : std::nullopt;
+}
+
+std::optional<resp::Receipt> BatchGate::check_rights(Submission& submission, const Rights& rights) {
+  const auto [digest, added] = digests_.try_emplace(submission.batch->credential);
+  if (added) digest->second = digest_of(rights);
+  if (submission.batch->rights == digest->second || rights == Rights()) return std::nullopt;
+
+  Batch batch = *submission.batch;
+  const resp::PublisherAccount account{
+      .name = batch.publisher, .key_prefixes = rights.key_prefixes, .fields = rights.fields};
+  try {
+    for (Command& command : batch.commands) resp::apply_rights(account, schema_, command);
+  } catch (const resp::CodedError& error) {
+    const std::string_view text = error.what();
+    return denial(std::string(text.substr(text.find(' ') + 1)));
+  }
+  if (resp::has_load_commands(batch)) return postponement(resp::kLoadRightsDiffer);
+  submission.batch = std::make_shared<const Batch>(std::move(batch));
   return std::nullopt;
 }
 

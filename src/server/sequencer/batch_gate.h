@@ -5,10 +5,22 @@
 
 namespace kestrel::sequencer {
 
+/// For one version. The roster and the schema are those in force at it, and must outlive this.
 class BatchGate {
  public:
-  /// The refusal, if the batch may not be part of the next version.
+  BatchGate(const PublisherRoster& roster, const Schema& schema) : roster_(roster), schema_(schema) {}
+
+  /// The refusal, if the batch may not be part of the version. Otherwise it is confined to its rights.
   std::optional<resp::Receipt> check(Submission& submission);
+
+ private:
+  std::optional<resp::Receipt> check_publisher(Submission& submission);
+  std::optional<resp::Receipt> check_rights(Submission& submission, const Rights& rights);
+
+  const PublisherRoster& roster_;
+  const Schema& schema_;
+  std::map<Fingerprint, std::uint64_t> digests_;  ///< Of the rights met so far.
+  std::string utc_offset_;                        ///< Empty until a batch relies on one.
 };
 
 }  // namespace kestrel::sequencer

@@ -3,7 +3,7 @@
 namespace kestrel::sequencer {
 namespace {
 
-enum Tag : std::uint8_t { kEnd, kKeySerial, kPublishers, kClocks };
+enum Tag : std::uint8_t { kEnd, kKeySerial, kPublishersWithoutRights, kClocks, kPublishers };
 
 }  // namespace
 
@@ -31,6 +31,9 @@ Controls read_controls(Reader& in) {
         return controls;
       case kKeySerial:
         controls.key_serial = in.bounded<std::uint32_t>();
+        break;
+      case kPublishersWithoutRights:
+        controls.publishers = read_roster(in, false);
         break;
       case kPublishers:
         controls.publishers = read_roster(in);

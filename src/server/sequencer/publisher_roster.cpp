@@ -4,17 +4,55 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
+
+#include "base/record/commit.h"
 
 namespace kestrel::sequencer {
+namespace {
+
+std::uint64_t short_digest(ByteView bytes) {
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(bytes.data(), bytes.size(), digest.data());
+  return Reader(digest).fixed<std::uint64_t>();
+}
+
+void write_rights(Writer& out, const Rights& rights) {
+  write_names(out, rights.key_prefixes);
+  write_names(out, rights.fields);
+}
+
+Rights read_rights(Reader& in) { return {read_names(in), read_names(in)}; }
+
+/// Takes up the name and the rights that a majority give it. Its first name is that of any listing.
+void follow_majority(KnownCredential& known, const std::vector<const Listing*>& listings,
+                     std::size_t majority) {
+  if (known.publisher.empty()) known.publisher = listings.back()->publisher;
+  for (const Listing* listing : listings) {
+    const auto agreed = [&](auto member) {
+      return std::cmp_greater_equal(std::ranges::count(listings, listing->*member, member), majority);
+    };
+    if (known.publisher != listing->publisher && agreed(&Listing::publisher))
+      known.publisher = listing->publisher;
+    if (known.rights != listing->rights && agreed(&Listing::rights)) known.rights = listing->rights;
+  }
+}
+
+}  // namespace
 
 Fingerprint fingerprint_of(FeedId feed, std::string_view credential) {
   Bytes salted;
   Writer out(salted);
   out.fixed(feed);
   out.text(credential);
-  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(salted.data(), salted.size(), digest.data());
-  return Reader(digest).fixed<Fingerprint>();
+  return short_digest(salted);
+}
+
+std::uint64_t digest_of(const Rights& rights) {
+  Bytes bytes;
+  Writer out(bytes);
+  write_rights(out, rights);
+  return short_digest(bytes);
 }
 
 bool is_revoked(const PublisherRoster& roster, Fingerprint credential) {
@@ -22,22 +60,20 @@ bool is_revoked(const PublisherRoster& roster, Fingerprint credential) {
   return known != roster.end() && known->second.revoked;
 }
 
-void update_roster(PublisherRoster& roster, const std::map<Fingerprint, std::string>& own,
-                   std::span<const ListedCredentials> heard, std::size_t servers) {
+void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> heard, std::size_t servers) {
   const std::size_t majority = servers / 2 + 1;
   if (heard.size() < majority) return;
-  const auto listings = [&](Fingerprint credential) -> std::size_t {
-    return std::ranges::count_if(heard, [&](const auto& listed) { return listed.contains(credential); });
-  };
+  std::map<Fingerprint, std::vector<const Listing*>> listings;
   for (const ListedCredentials& listed : heard) {
-    for (const auto& [credential, put_back] : listed) {
-      if (put_back && is_revoked(roster, credential)) roster[credential].revoked = false;
+    for (const auto& [credential, listing] : listed) {
+      listings[credential].push_back(&listing);
+      if (listing.put_back && is_revoked(roster, credential)) roster[credential].revoked = false;
     }
   }
-  for (auto& [credential, known] : roster) known.revoked = known.revoked || listings(credential) == 0;
-  for (const auto& [credential, name] : own) {
-    if (listings(credential) >= majority && !is_revoked(roster, credential))
-      roster[credential].publisher = name;
+  for (auto& [credential, known] : roster) known.revoked = known.revoked || !listings.contains(credential);
+  for (const auto& [credential, all] : listings) {
+    if (all.size() >= majority && !is_revoked(roster, credential))
+      follow_majority(roster[credential], all, majority);
   }
 }
 
@@ -47,17 +83,39 @@ void write_roster(Writer& out, const PublisherRoster& roster) {
     out.fixed(credential);
     out.text(known.publisher);
     out.varint(known.revoked ? 1 : 0);
+    out.varint(known.rights ? 1 : 0);
+    if (known.rights) write_rights(out, *known.rights);
   }
 }
 
-PublisherRoster read_roster(Reader& in) {
+PublisherRoster read_roster(Reader& in, bool with_rights) {
   PublisherRoster roster;
   for (auto left = in.bounded(in.remaining()); left > 0; --left) {
     KnownCredential& known = roster[in.fixed<Fingerprint>()];
     known.publisher = in.text();
     known.revoked = in.bounded(1) == 1;
+    if (with_rights && in.bounded(1) == 1) known.rights = read_rights(in);
   }
   return roster;
+}
+
+void write_listed(Writer& out, const ListedCredentials& listed) {
+  out.varint(listed.size());
+  for (const auto& [credential, listing] : listed) {
+    out.fixed(credential);
+    out.text(listing.publisher);
+    write_rights(out, listing.rights);
+    out.varint(listing.put_back ? 1 : 0);
+  }
+}
+
+ListedCredentials read_listed(Reader& in) {
+  ListedCredentials listed;
+  for (auto left = in.bounded(in.remaining()); left > 0; --left) {
+    Listing& listing = listed[in.fixed<Fingerprint>()];
+    listing = {std::string(in.text()), read_rights(in), in.bounded(1) == 1};
+  }
+  return listed;
 }
 
 }  // namespace kestrel::sequencer

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/record/bytes.h"
 
@@ -13,29 +15,47 @@ namespace kestrel::sequencer {
 using Fingerprint = std::uint64_t;
 Fingerprint fingerprint_of(FeedId feed, std::string_view credential);
 
+/// What a publisher may change. Both lists are sorted, and an empty one allows everything.
+struct Rights {
+  std::vector<std::string> key_prefixes;
+  std::vector<std::string> fields;
+
+  bool operator==(const Rights&) const = default;
+};
+std::uint64_t digest_of(const Rights& rights);
+
 struct KnownCredential {
   std::string publisher;  ///< Empty once the operator has said that none of its values remain.
   bool revoked = false;
+  std::optional<Rights> rights;  ///< The last on which a majority of the servers agreed, if they ever have.
 
   bool operator==(const KnownCredential&) const = default;
 };
 
 using PublisherRoster = std::map<Fingerprint, KnownCredential>;
 
-/// The credentials in one server's settings. True marks a revoked one that the operator has just put back.
-using ListedCredentials = std::map<Fingerprint, bool>;
+/// A credential as one server's settings have it.
+struct Listing {
+  std::string publisher;
+  Rights rights;
+  bool put_back = false;  ///< It is revoked, and the operator has just added it again.
+
+  bool operator==(const Listing&) const = default;
+};
+using ListedCredentials = std::map<Fingerprint, Listing>;
 
 [[nodiscard]] bool is_revoked(const PublisherRoster& roster, Fingerprint credential);
 
-/// `own` names the broadcaster's credentials, and `heard` has a list for each server that is in touch.
+/// `heard` has a list for each server that is in touch.
 /// A credential joins the roster when a majority of `servers` list it, and is revoked when a majority are
 /// heard and none lists it. The two overlap, so a server that has yet to be told of a new credential cannot
-/// revoke it.
-void update_roster(PublisherRoster& roster, const std::map<Fingerprint, std::string>& own,
-                   std::span<const ListedCredentials> heard, std::size_t servers);
+/// revoke it. Its rights change when a majority list the same.
+void update_roster(PublisherRoster& roster, std::span<const ListedCredentials> heard, std::size_t servers);
 
 void write_roster(Writer& out, const PublisherRoster& roster);
-/// Throws FormatError.
-PublisherRoster read_roster(Reader& in);
+void write_listed(Writer& out, const ListedCredentials& listed);
+/// These throw FormatError. `with_rights` is false for what releases up to 0.3.0 wrote.
+PublisherRoster read_roster(Reader& in, bool with_rights = true);
+ListedCredentials read_listed(Reader& in);
 
 }  // namespace kestrel::sequencer

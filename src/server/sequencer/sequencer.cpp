@@ -56,7 +56,7 @@ Proposal Sequencer::proposal(const store::Store& store, const RetryTable& retrie
   Proposal proposal;
   if (admission.closed.empty()) {
     std::vector<Waiting> batches = choose(admission.room);
-    std::vector<Decision> refused = pass_through(BatchGate(), batches);
+    std::vector<Decision> refused = pass_through(BatchGate(admission.publishers, store.schema()), batches);
     proposal = fit(std::move(batches), store, retries, admission);
     std::ranges::move(refused, std::back_inserter(proposal.decisions));
   }

@@ -14,6 +14,7 @@ struct Admission {
   loads::Turns turns;                  ///< And with these.
   std::size_t most_logged = SIZE_MAX;  ///< The most bytes of changes and reads that the log commits in time.
   bool hurried = false;  ///< No entry is written meanwhile, so there is no time for a batch of great effort.
+  PublisherRoster publishers;  ///< As the next version leaves them.
 };
 
 class Sequencer {

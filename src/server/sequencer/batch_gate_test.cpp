@@ -1,0 +1,83 @@
+#include "server/sequencer/batch_gate.h"
+
+#include <gmock/gmock.h>
+
+#include "server/store/test_support.h"
+
+namespace kestrel::sequencer {
+namespace {
+
+using namespace store_testing;
+using testing::StartsWith;
+
+constexpr Fingerprint kCredential = 5;
+
+struct BatchGateTest : testing::Test {
+  /// The first word of the reply, and the reason. The batch comes as another server forwards it.
+  std::string verdict(const Batch& batch) {
+    const ForwardRequest request{1, {{1, 1, 1, std::make_shared<Batch>(batch)}}};
+    passed = decode_forward_request(encode_forward_request(request)).submissions.at(0);
+    const std::optional<resp::Receipt> refused = BatchGate(roster, schema).check(passed);
+    if (!refused) return "OK";
+    return (refused->status == resp::Receipt::Status::kTryAgain ? "TRYAGAIN" : refused->code) + " " +
+           refused->reason;
+  }
+  /// From a server whose settings allow the publisher everything.
+  static Batch from_vendor(std::vector<Command> commands) {
+    return {.publisher = "vendor",
+            .commands = std::move(commands),
+            .credential = kCredential,
+            .rights = digest_of({})};
+  }
+
+  Schema schema = loaded_store(1).schema();
+  PublisherRoster roster{{kCredential, {"vendor", false, Rights()}}};
+  Submission passed;
+};
+
+TEST_F(BatchGateTest, OnlyACredentialThatTheRosterHoldsGoodMayWrite) {
+  const Batch batch = from_vendor({set_bid("A", 1)});
+  EXPECT_EQ(verdict(batch), "OK");
+  roster[kCredential].revoked = true;
+  EXPECT_EQ(verdict(batch), "NOPERM this credential has been revoked");
+  roster.clear();
+  EXPECT_THAT(verdict(batch), StartsWith("TRYAGAIN a majority"));
+}
+
+TEST_F(BatchGateTest, AFeedThatHasHadAPublisherTakesNoAnonymousWrite) {
+  roster[kCredential].revoked = true;
+  EXPECT_THAT(verdict({.commands = {set_bid("A", 1)}}), StartsWith("NOPERM"));
+  roster.clear();
+  EXPECT_EQ(verdict({.commands = {set_bid("A", 1)}}), "OK");
+}
+
+TEST_F(BatchGateTest, TheCommittedRightsBindAServerWithWiderOnes) {
+  roster[kCredential].rights = {{"US:"}, {schema.fields[kBid].name}};
+  EXPECT_EQ(verdict(from_vendor({set_bid("DE:A", 1)})),
+            "NOPERM publisher 'vendor' may not change the key 'DE:A'");
+  EXPECT_THAT(verdict(from_vendor({{Command::Kind::kDelete, "US:A"}})), StartsWith("NOPERM"));
+  EXPECT_EQ(verdict(from_vendor({{Command::Kind::kClear, "US:A", {{kBid, Value()}}}})), "OK");
+  EXPECT_TRUE(passed.batch->commands.at(0).keeps_listing);
+}
+
+TEST_F(BatchGateTest, LoadCommandsMustHaveBeenReadUnderTheCommittedRights) {
+  const Rights narrow{{"US:"}};
+  roster[kCredential].rights = narrow;
+  Batch batch = from_vendor({});
+  batch.ledger_changes = {{1, {42}}};
+  EXPECT_THAT(verdict(batch), StartsWith("TRYAGAIN"));
+  batch.rights = digest_of(narrow);
+  EXPECT_EQ(verdict(batch), "OK");
+}
+
+TEST_F(BatchGateTest, ATimeMustHaveBeenReadWithTheFeedsPresentOffset) {
+  Batch batch = from_vendor({set_bid("A", 1)});
+  batch.utc_offset = "+01:00";
+  schema.import = R"({"utc_offset":"+01:00"})";
+  EXPECT_EQ(verdict(batch), "OK");
+  schema.import = R"({"utc_offset":"+02:00"})";
+  EXPECT_THAT(verdict(batch), StartsWith("TRYAGAIN the feed's utc_offset changed"));
+}
+
+}  // namespace
+}  // namespace kestrel::sequencer
