@@ -1,6 +1,7 @@
 """Servers that are known by name. Each test has a mount namespace, with an /etc/hosts of its own."""
 
 import ctypes
+import socket
 
 import pytest
 
@@ -40,3 +41,9 @@ def test_a_restart_does_not_wait_for_the_name_of_a_dead_server(resolve_only, mak
         wait_until(lambda: server.status().get("ready"), f"{server.name} to be ready")
         # etcd logs this once a second, for as long as it waits for a name.
         assert "failed to resolve URL" not in (server.data / "log/etcd.log").read_text()
+
+
+def test_a_name_with_both_kinds_of_address_takes_publishers_by_ipv4(resolve_only, make_feed, tmp_path):
+    (tmp_path / "hosts").write_text("::1 localhost\n127.0.0.1 localhost\n")
+    server = make_feed("--hosts", "localhost").servers[0]
+    socket.create_connection(("127.0.0.1", server.port)).close()

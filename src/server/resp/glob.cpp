@@ -1,7 +1,6 @@
 #include "server/resp/glob.h"
 
 #include <algorithm>
-#include <optional>
 
 namespace kestrel::resp {
 namespace {
@@ -33,7 +32,6 @@ bool take_set(std::string_view& pattern, unsigned char byte) {
 
 /// Takes the part of the pattern that stands for one byte.
 bool take_one(std::string_view& pattern, unsigned char byte) {
-  if (pattern.empty()) return false;
   const char first = pattern.front();
   if (first != '?' && first != '[') return take_literal(pattern) == byte;
   pattern.remove_prefix(1);
@@ -42,27 +40,33 @@ bool take_one(std::string_view& pattern, unsigned char byte) {
 
 }  // namespace
 
-bool glob_matches(std::string_view pattern, std::string_view text) {
-  // Only the latest star ever needs to take more, which keeps the work to the product of the two lengths.
-  std::optional<std::string_view> after_star;
-  std::string_view untaken;
-  while (!text.empty()) {
+Glob::Glob(std::string_view pattern) {
+  std::size_t place = 0;
+  while (!pattern.empty()) {
     if (pattern.starts_with('*')) {
+      stars_.set(place);
       pattern.remove_prefix(1);
-      if (pattern.empty()) return true;
-      after_star = pattern;
-      untaken = text;
-    } else if (take_one(pattern, static_cast<unsigned char>(text.front()))) {
-      text.remove_prefix(1);
-    } else if (after_star) {
-      untaken.remove_prefix(1);
-      pattern = *after_star;
-      text = untaken;
-    } else {
-      return false;
+      continue;
     }
+    if (place == kMaxKeyBytes) return;
+    const std::string_view part = pattern;
+    for (std::size_t byte = 0; byte < passed_by_.size(); ++byte) {
+      pattern = part;
+      passed_by_.at(byte).set(place, take_one(pattern, static_cast<unsigned char>(byte)));
+    }
+    ++place;
   }
-  return pattern.find_first_not_of('*') == std::string_view::npos;
+  end_.set(place);
+}
+
+bool Glob::matches(std::string_view key) const {
+  const Places last_star = stars_ & end_;
+  Places reached = 1;
+  for (const char byte : key) {
+    if (reached.none() || (reached & last_star).any()) break;
+    reached = (reached & passed_by_.at(static_cast<unsigned char>(byte))) << 1U | (reached & stars_);
+  }
+  return (reached & end_).any();
 }
 
 }  // namespace kestrel::resp

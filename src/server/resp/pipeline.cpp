@@ -5,6 +5,8 @@ namespace {
 
 /// Bounds how long one connection holds the store.
 constexpr std::size_t kKeysReadTogether = 1024;
+/// Even if each is of the largest size, so many are well within the 4 MiB that a batch may read.
+constexpr std::size_t kKeysReadInStream = 128;
 constexpr std::size_t kSurveyBytes = kMaxScanCount * kMaxKeyBytes;
 
 Receipt read_keys(const store::Store& store, const Batch& batch) {
@@ -156,7 +158,7 @@ bool Pipeline::admit_to_stream(const Work& work) {
     read_allowance_ = std::min(read_allowance_ + kReadBytesPerWrite, kAssuredBytes);
     return true;
   }
-  if (!largest_result_) return false;
+  if (!largest_result_ || work.batch.commands.size() > kKeysReadInStream) return false;
   const std::size_t cost = work.batch.commands.size() * *largest_result_;
   if (cost > read_allowance_) return false;
   read_allowance_ -= cost;

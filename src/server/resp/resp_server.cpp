@@ -7,6 +7,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <thread>
 
+#include "base/http/asio.h"
 #include "server/resp/access.h"
 #include "server/resp/connection.h"
 
@@ -22,10 +23,7 @@ constexpr Duration kAcceptPause = std::chrono::milliseconds(100);
 constexpr std::string_view kTooMany = "-ERR max number of clients reached\r\n";
 
 tcp::endpoint safe_endpoint(const RespSettings& settings, asio::io_context& context) {
-  tcp::endpoint endpoint =
-      tcp::resolver(context)
-          .resolve(settings.address, std::to_string(settings.port), tcp::resolver::passive)
-          ->endpoint();
+  tcp::endpoint endpoint = http::resolve(context, {settings.address, settings.port});
   if (!endpoint.address().is_loopback() &&
       (settings.tls_certificate.empty() || settings.publishers.empty())) {
     throw InputError(

@@ -19,8 +19,8 @@ std::uint64_t cursor_of(RecordId id, std::string_view key) {
   return (std::uint64_t{id} + 1) << kHashBits | std::hash<std::string_view>()(key) % (1ULL << kHashBits);
 }
 
-/// The first `most` keys of the page that are not below `from`, in order, with their slots.
-auto keys_from(const store::Page& page, std::string_view from, std::size_t most) {
+/// The keys of the page that are not below `from`, in order, with their slots.
+auto keys_from(const store::Page& page, std::string_view from) {
   const Column& column = *page.columns[kKeyField];
   std::vector<std::pair<std::string_view, std::size_t>> keys;
   keys.reserve(column.size());
@@ -28,7 +28,6 @@ auto keys_from(const store::Page& page, std::string_view from, std::size_t most)
     if (column.present[slot] != 0 && column.text(slot) >= from) keys.emplace_back(column.text(slot), slot);
   }
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
-  keys.resize(std::min(most, keys.size()));
   return keys;
 }
 
@@ -58,17 +57,20 @@ ScanRequest parse_scan(Words words) {
 ScanResult Scanner::scan(const store::Store& store, const ScanRequest& request) {
   const std::string_view prefix = glob_prefix(request.pattern);
   std::optional<std::string> from = std::max(resume_key(store, request.cursor), std::string(prefix));
+  const Glob glob(request.pattern);
   ScanResult result;
   for (std::size_t left = request.count; from && request.wants_hashes;) {
     const PageNumber number = store.page_for(*from);
     const store::PagePointer page = store.page(number);
-    for (const auto& [key, slot] : keys_from(*page, *from, left + 1)) {
+    for (const auto& [key, slot] : keys_from(*page, *from)) {
       if (!key.starts_with(prefix)) return result;
-      if (left-- == 0) {
-        result.cursor = cursor_at(record_id(number, slot), key);
+      if (left > 0) {
+        --left;
+      } else if (const std::optional<std::uint64_t> cursor = cursor_at(record_id(number, slot), key)) {
+        result.cursor = *cursor;
         return result;
       }
-      if (glob_matches(request.pattern, key)) result.keys.emplace_back(key);
+      if (glob.matches(key)) result.keys.emplace_back(key);
     }
     from = page->range.upper;
   }
@@ -77,23 +79,28 @@ ScanResult Scanner::scan(const store::Store& store, const ScanRequest& request) 
 
 std::string Scanner::resume_key(const store::Store& store, std::uint64_t cursor) {
   if (cursor == 0) return {};
+  std::optional<std::string> found;
   const std::uint64_t place = (cursor >> kHashBits) - 1;
   if (place < store.page_count() * kSlotsPerPage) {
     const auto id = static_cast<RecordId>(place);
     const store::PagePointer page = store.page(page_of(id));
     const Value held = page ? page->columns[kKeyField]->get(slot_of(id)) : Value();
     const auto* key = std::get_if<std::string>(&held);
-    if (key != nullptr && cursor_of(id, *key) == cursor) return *key;
+    if (key != nullptr && cursor_of(id, *key) == cursor) found = *key;
   }
   const std::scoped_lock lock(mutex_);
   const auto known = keys_by_cursor_.find(cursor);
-  return known == keys_by_cursor_.end() ? std::string() : known->second;
+  if (known == keys_by_cursor_.end()) return found.value_or("");
+  // They differ if the slot has been given to a key with the same hash. Going on from the lower misses none.
+  return std::min(known->second, found.value_or(known->second));
 }
 
-std::uint64_t Scanner::cursor_at(RecordId id, std::string_view key) {
+std::optional<std::uint64_t> Scanner::cursor_at(RecordId id, std::string_view key) {
   const std::uint64_t cursor = cursor_of(id, key);
   const std::scoped_lock lock(mutex_);
-  if (keys_by_cursor_.emplace(cursor, key).second) oldest_first_.push_back(cursor);
+  const auto [known, added] = keys_by_cursor_.emplace(cursor, key);
+  if (known->second != key) return std::nullopt;
+  if (added) oldest_first_.push_back(cursor);
   if (oldest_first_.size() > kRememberedCursors) {
     keys_by_cursor_.erase(oldest_first_.front());
     oldest_first_.pop_front();

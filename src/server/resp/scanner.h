@@ -35,7 +35,8 @@ class Scanner {
 
  private:
   std::string resume_key(const store::Store& store, std::uint64_t cursor);
-  std::uint64_t cursor_at(RecordId id, std::string_view key);
+  /// None if that cursor has been given out for another key.
+  std::optional<std::uint64_t> cursor_at(RecordId id, std::string_view key);
 
   std::mutex mutex_;
   std::unordered_map<std::uint64_t, std::string> keys_by_cursor_;

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <random>
 #include <set>
 
+#include "expected_failure.h"
 #include "server/resp/glob.h"
 #include "server/resp/test_support.h"
 
@@ -58,6 +60,62 @@ TEST(Scanner, LooksOnlyAtKeysWithThePatternsPrefix) {
   EXPECT_EQ(result.keys, (std::vector{key_of(4203), key_of(4207)}));
   EXPECT_EQ(result.cursor, 0);
   EXPECT_EQ(Scanner().scan(store, {.cursor = 7, .count = 1}).keys, std::vector{key_of(0)});
+}
+
+/// The record at the cursor goes, and a later key with the same cursor takes its slot.
+void walk_past_a_twin(bool changes_server) {
+  const auto short_hash = [](const std::string& key) {
+    return std::hash<std::string_view>()(key) % (1U << 28U);
+  };
+  std::unordered_map<std::size_t, std::string> lower;
+  for (int number = 0; number < 100'000; ++number)
+    lower[short_hash(fmt::format("b{}", number))] = fmt::format("b{}", number);
+  std::string twin = "d";
+  for (int number = 0; !lower.contains(short_hash(twin)); ++number) twin = fmt::format("d{}", number);
+
+  store::Store store = ManualFeed().store;
+  const auto commit = [&](Command::Kind kind, const std::string& key) {
+    store::Planner planner(store);
+    planner.add({.commands = {{kind, key}}});
+    store.apply(planner.plan().changes);
+  };
+  const std::string gone = lower.at(short_hash(twin));
+  for (const std::string& key : std::vector<std::string>{"a", gone, "c"}) commit(Command::Kind::kSet, key);
+  const std::optional<RecordId> slot = store.find(gone);
+  Scanner first;
+  Scanner second;
+  const std::uint64_t cursor = first.scan(store, {.count = 1}).cursor;
+  commit(Command::Kind::kDelete, gone);
+  commit(Command::Kind::kSet, twin);
+  ASSERT_EQ(store.find(twin), slot);
+  const ScanResult rest = (changes_server ? second : first).scan(store, {.cursor = cursor});
+  EXPECT_EQ(std::ranges::count(rest.keys, "c"), 1) << "a lasting key was missed";
+}
+
+TEST(Scanner, MissesNoneWhenAKeyWithTheSameHashTakesTheCursorsSlot) { walk_past_a_twin(false); }
+TEST(Scanner, MissesNoneWhenThatHappensAndTheWalkChangesServer) {
+  expect_failure("a lasting key was missed", [] { walk_past_a_twin(true); });
+}
+
+bool glob_matches(std::string_view pattern, std::string_view key) { return Glob(pattern).matches(key); }
+
+TEST(Glob, TheLongestPatternCostsAKeyAboutWhatAShortOneDoes) {
+  const std::string key(kMaxKeyBytes, 'a');
+  const auto processor_time = [&](const std::string& pattern) {
+    const Glob glob(pattern);
+    const std::clock_t began = std::clock();
+    for (int count = 0; count < 10'000; ++count) EXPECT_FALSE(glob.matches(key));
+    return std::clock() - began;
+  };
+  EXPECT_LT(processor_time("*[" + std::string(kMaxPatternBytes - 3, 'z') + "]"), 10 * processor_time("*z"));
+}
+
+TEST(Glob, MatchesUpToTheLongestKey) {
+  const std::string key(kMaxKeyBytes, 'a');
+  EXPECT_TRUE(glob_matches(std::string(kMaxKeyBytes, '?'), key));
+  EXPECT_TRUE(glob_matches("*" + key + "*", key));
+  EXPECT_FALSE(glob_matches(key + "?", key));
+  EXPECT_FALSE(glob_matches(key.substr(1), key));
 }
 
 TEST(Glob, FollowsRedis) {

@@ -222,5 +222,12 @@ TEST_F(Publishing, NumberOneSaysWhetherItsConnectionHasSentAZero) {
   EXPECT_FALSE(feed.waiting[1].first.follows_zero);
 }
 
+TEST_F(Publishing, AReadThatMightBeTooLargeForABatchStaysOutOfTheStream) {
+  say("HSET large name " + std::string(8000, 'x') + "\nEXISTS absent\n");
+  EXPECT_THAT(say(repeated("DEL a\n", 150) + "EXISTS" + repeated(" large", 1500) + "\n"),
+              EndsWith(" :1500 "));
+  EXPECT_EQ(feed.reads_in_batches, 0);
+}
+
 }  // namespace
 }  // namespace kestrel::resp
