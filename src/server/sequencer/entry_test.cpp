@@ -52,7 +52,7 @@ TEST(Entry, IsRefusedWhenCutShortOrOfAnotherFormat) {
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_THROW(decode_entry(ByteView(bytes).first(size)), FormatError) << size;
   }
-  bytes[0] = 4;
+  bytes[0] = 5;
   EXPECT_THROW(decode_entry(bytes), FormatError);
 }
 

@@ -315,6 +315,8 @@ TEST_F(SequencerTest, OnASlowLinkANewKeyIsListedHoweverFullItsPage) {
 
 TEST(RetryTable, StaysWithinItsBoundsAndSurvivesACheckpoint) {
   RetryTable table;
+  const RetryKey anothers{series_of({"another"}), 1};
+  table.remember(anothers, Bytes(10, 1));
   table.remember({"small", 1}, Bytes(10, 1));
   for (std::uint64_t sequence = 1; sequence <= 500; ++sequence)
     table.remember({"large", sequence}, Bytes(100'000));
@@ -326,13 +328,14 @@ TEST(RetryTable, StaysWithinItsBoundsAndSurvivesACheckpoint) {
   Reader in(saved);
   RetryTable copy = RetryTable::read(in);
   EXPECT_EQ(copy.bytes(), table.bytes());
-  EXPECT_NE(copy.receipt({"small", 1}), nullptr);
+  EXPECT_NE(copy.receipt(anothers), nullptr);
+  EXPECT_EQ(copy.receipt({"small", 1}), nullptr) << "it is its publisher's oldest";
   EXPECT_NE(copy.receipt({"large", 500}), nullptr);
   EXPECT_EQ(copy.receipt({"large", 1}), nullptr);
   EXPECT_TRUE(copy.committed({"large", 1}));
   EXPECT_FALSE(copy.committed({"large", 0}));
 
-  for (std::size_t name = 1; name < RetryTable::kMostSeries; ++name)
+  for (std::size_t name = 2; name < RetryTable::kMostSeries; ++name)
     copy.remember({std::to_string(name), 1}, {});
   EXPECT_FALSE(copy.last("small"));
   EXPECT_EQ(copy.last("large"), 500);
