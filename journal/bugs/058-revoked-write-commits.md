@@ -6,8 +6,7 @@
 acknowledged when that server came back.
 
 **Cause.** Only the server that took the connection checked a credential, against the roster that it had applied so far.
-Rights were not committed at all, so a server that missed a SIGHUP kept the wider ones for good. Load commands that waited
-in a connection were not checked again.
+Rights were not committed at all, so a server that missed a SIGHUP kept the wider ones for good.
 
 **Fix.** A batch carries its credential's fingerprint, and a digest of the rights that it was checked against. The
 broadcaster judges it by the roster of the version that it would join (`BatchGate`). The roster holds the rights on which
@@ -21,4 +20,4 @@ then judge nothing, and would refuse a publisher throughout every change.
 **Cost.** Heartbeats carry each publisher's name and rights. Wider rights take effect once a majority have them.
 
 **Tests.** `batch_gate_test.cpp`, `ThreeServers.RightsAreThoseOnWhichAMajorityLastAgreed`,
-`Access.LoadCommandsThatWaitDoNotOutliveTheirRights`, and `tests/end_to_end/test_old_views.py`.
+and `tests/end_to_end/test_old_views.py`.

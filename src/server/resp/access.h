@@ -20,11 +20,4 @@ const PublisherAccount* authenticate(const std::vector<PublisherAccount>& accoun
 /// everything.
 void apply_rights(const PublisherAccount& account, const Schema& schema, Command& command);
 
-/// These keep only hashes and beginnings of their keys, so they cannot be checked against other rights.
-[[nodiscard]] inline bool has_load_commands(const Batch& batch) {
-  return !batch.load_steps.empty() || !batch.ledger_changes.empty();
-}
-inline constexpr std::string_view kLoadRightsDiffer =
-    "the publisher's rights have changed, or differ between the servers' settings";
-
 }  // namespace kestrel::resp

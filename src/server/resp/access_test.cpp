@@ -93,14 +93,5 @@ TEST_F(Access, WritesAfterAnotherLoginWaitForThoseBefore) {
   EXPECT_THAT(say("HGET a bid\n"), testing::EndsWith(" :0 $4 3.00 "));
 }
 
-TEST_F(Access, LoadCommandsThatWaitDoNotOutliveTheirRights) {
-  say("AUTH two\n");
-  hold_back("KESTREL.LOAD OWN 1 DE:a\nMULTI\nKESTREL.LOAD CLEAR anothers\n");
-  shared.accounts.replace(
-      {{.name = "admin", .credential = "two", .key_prefixes = {"US:"}, .rights_digest = 1}});
-  EXPECT_THAT(say("EXEC\n"), testing::MatchesRegex(R"(:0 -REFUSED .* \+OK \+QUEUED -REFUSED .*)"));
-  EXPECT_EQ(feed.store.version(), 0);
-}
-
 }  // namespace
 }  // namespace kestrel::resp

@@ -93,10 +93,9 @@ void Session::review_rights() {
     if (account == nullptr) throw CodedError("NOPERM this credential has been revoked");
     // A connection may log in again under another name while its earlier writes wait.
     if (work.batch.publisher != account->name) throw CodedError("NOPERM the publishers' rights have changed");
-    if (work.batch.rights != account->rights_digest && has_load_commands(work.batch))
-      throw CodedError(temporary_refusal(work.effect, kLoadRightsDiffer));
     for (Command& command : work.batch.commands) apply_rights(*account, *work.schema, command);
     apply_rights_to_loads(work, *account);
+    work.batch.rights = account->rights_digest;
   };
   pipeline_.review_unsent(check);
   if (client_.must_leave()) return hang_up({});

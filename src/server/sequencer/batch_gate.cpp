@@ -52,7 +52,9 @@ std::optional<resp::Receipt> BatchGate::check_rights(Submission& submission, con
     const std::string_view text = error.what();
     return denial(std::string(text.substr(text.find(' ') + 1)));
   }
-  if (resp::has_load_commands(batch)) return postponement(resp::kLoadRightsDiffer);
+  // A load's first and last keys come here cut short, so they cannot be checked again.
+  if (!batch.load_steps.empty() || !batch.claims.empty())
+    return postponement("the publisher's rights have changed, or differ between the servers' settings");
   submission.batch = std::make_shared<const Batch>(std::move(batch));
   return std::nullopt;
 }

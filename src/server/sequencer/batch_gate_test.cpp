@@ -64,7 +64,7 @@ TEST_F(BatchGateTest, LoadCommandsMustHaveBeenReadUnderTheCommittedRights) {
   const Rights narrow{{"US:"}};
   roster[kCredential].rights = narrow;
   Batch batch = from_vendor({});
-  batch.ledger_changes = {{1, {42}}};
+  batch.claims = {{1, {"DE:A"}}};
   EXPECT_THAT(verdict(batch), StartsWith("TRYAGAIN"));
   batch.rights = digest_of(narrow);
   EXPECT_EQ(verdict(batch), "OK");
