@@ -186,6 +186,18 @@ def test_a_roll_deletes_nothing_unless_it_has_read_the_whole_file(make_feed, tmp
     assert listed(feed.redis()) == set(KEYS[:-3])
 
 
+def test_a_listed_key_without_values_is_no_title(master, tmp_path):
+    master.redis().hset("Bank Nifty", "lot", 15)
+    load(master, saved(tmp_path, table(KEYS).replace(KEYS[5], "Bank Nifty,\n" + KEYS[5])))
+    assert master.redis().hmget("Bank Nifty", "symbol", "lot") == ["Bank Nifty", None]
+
+
+def test_an_empty_cell_clears_a_text(make_feed, tmp_path):
+    feed = make_feed()
+    load(feed, saved(tmp_path, "symbol,name,bid\nK0001,,1.00\n"))
+    assert feed.redis().hmget("K0001", "name", "bid") == [None, "1.00"]
+
+
 @contextlib.contextmanager
 def intercepted(feed, on_batch):
     """Gives the address of a proxy. It passes a batch of records on unless `on_batch` gives a reply to it."""

@@ -95,7 +95,9 @@ std::vector<std::vector<CommandResult>> Planner::add_together(std::span<const Ba
 }
 
 bool Planner::is_listed(const std::string& key) {
-  return add({.commands = {{.kind = Command::Kind::kRead, .key = key}}}).front().count > 0;
+  return add({.commands = {{.kind = Command::Kind::kRead, .key = key, .keeps_listing = true}}})
+             .front()
+             .count > 0;
 }
 
 Plan Planner::plan(std::size_t largest_report) const {

@@ -227,6 +227,16 @@ TEST_F(Draft, RefusesAFileThatShowsThatItIsShort) {
   EXPECT_EQ(read(start + "Record count: 3", {.trusted = true}), "AAA 1 / BBB 2");
 }
 
+TEST_F(Draft, TakesNoKeyWithoutValuesForATitle) {
+  for (const std::string key : {"ABRpA", "NIFTY BANK"})
+    EXPECT_THAT(drafted("symbol,bid\nAAA,1\n" + key + ",\nBBB,2\n"),
+                AllOf(HasSubstr("line 3"), HasSubstr("--all-rows")));
+  const std::string file = "symbol,bid\nAAA,1\nEnergy,\nBBB,2\n";
+  EXPECT_EQ(drafted(file), "AAA 1 / BBB 2");
+  EXPECT_EQ(read(file, {.is_listed = [](std::string_view key) { return key == "Energy"; }}),
+            "AAA 1 / BBB 2 / Energy ");
+}
+
 TEST_F(Draft, SeesRowsBetweenStrayQuotes) {
   EXPECT_THAT(drafted("symbol,name,bid\nAAA,\",1\nBBB,Beta,2\nCCC,\",3\n"),
               HasSubstr("line 2: a quoted cell"));

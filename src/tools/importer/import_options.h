@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,7 +36,9 @@ struct ImportOptions {
 
   std::size_t max_bad_rows = 0;  ///< This many may be left out before the file is refused.
   bool trusted = false;          ///< The file is whole, and no line that is passed over is a record.
-  bool alone = false;            ///< The options that the schema remembers do not apply.
+  /// Set by a load. A row whose only filled cell is a listed key is that key's record, however it looks.
+  std::function<bool(std::string_view)> is_listed;
+  bool alone = false;  ///< The options that the schema remembers do not apply.
 };
 
 }  // namespace kestrel::importer

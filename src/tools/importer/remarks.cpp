@@ -39,6 +39,16 @@ bool has_label_mark(std::string_view cell) {
          cell.starts_with("==") || cell.starts_with("//") || cell.starts_with("©");
 }
 
+/// Such as ABRpA, a preferred share, or NIFTY BANK. ETFs and FIXED INCOME are titles.
+bool may_be_symbol(std::string_view cell) {
+  const auto is_small = [](char letter) { return letter >= 'a' && letter <= 'z'; };
+  std::istringstream words(csv::folded_name(cell));
+  if (std::any_of(std::istream_iterator<std::string>(words), {}, csv::is_section_word)) return false;
+  if (std::ranges::none_of(cell, is_small)) return true;
+  return cell.find(' ') == std::string::npos &&
+         std::ranges::any_of(cell.substr(1), [](char letter) { return letter >= 'A' && letter <= 'Z'; });
+}
+
 bool is_suspect(const csv::TableRow& row, std::size_t first) {
   const std::string_view cell = csv::trimmed(row.cells[first]);
   return is_lone(row) || cell.ends_with(':') || is_label(cell) ||
@@ -120,6 +130,7 @@ bool RemarkFinder::is_title(const csv::TableRow& row) const {
   // A record with no values keeps its separators. A row without them is a title where titles are expected.
   const bool bare = row.cells.size() == 1;
   if (bare && (records_ <= 1 || row.after_blank || (style.only_words && !usual.only_words))) return true;
+  if (!bare && !row.after_blank && may_be_symbol(cell)) return false;
   if (style.lower_case && style.capital && !(usual.lower_case && usual.capital))
     return bare || style.only_words || style.words > usual.words;
   // BRK B and NIFTY 50 are keys.

@@ -270,6 +270,7 @@ const csv::TableRow* TableFile::next_record() {
     }
     RowSense sense = remarks_.judge(*row);
     if (is_lone(*row)) {
+      if ((sense != RowSense::kRecord || remarks_.is_title(*row)) && is_listed_key(*row)) return row;
       const csv::StoredRow* following = look_ahead(row);
       const bool may_be_title = sense != RowSense::kRecord || row->after_blank || row->cells.size() == 1;
       if (following != nullptr && may_be_title && starts_other_table(*following)) {
@@ -291,6 +292,14 @@ const csv::TableRow* TableFile::next_record() {
     note(fmt::format("Passed over line {}, which is a remark or a total: {}", row->line, shown(*row)));
   }
   return nullptr;
+}
+
+bool TableFile::is_listed_key(const csv::TableRow& row) const {
+  if (!options_.is_listed || !key_ || options_.key_columns.size() > 1 || columns_.size() == 1 ||
+      !has_width(row))
+    return false;
+  const std::string_view cell = row.cells[*key_];
+  return csv::is_filled(cell) && options_.is_listed(padded_ ? csv::trimmed(cell) : cell);
 }
 
 /// Null at the end. It moves `row`.

@@ -66,6 +66,7 @@ class TableFile {
   void check_footer();
   [[nodiscard]] bool has_width(const csv::TableRow& row) const;
   const csv::StoredRow* look_ahead(const csv::TableRow*& row);
+  [[nodiscard]] bool is_listed_key(const csv::TableRow& row) const;
   bool is_title(const csv::TableRow& row);
   [[nodiscard]] bool has_records_shape(const csv::TableRow& row) const;
   csv::RowKind classify(csv::TableBody& body, const csv::TableRow& row) const;

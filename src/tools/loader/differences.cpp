@@ -20,6 +20,7 @@ constexpr std::uint32_t kLeastAirBytes = 16;
 std::uint32_t air_bytes_for(const Value& before, const Value& after) {
   if (const auto* text = std::get_if<std::string>(&after))
     return 1 + static_cast<std::uint32_t>(text->size());
+  if (!has_value(after)) return 1;
   const auto number = [](const Value& value) { return has_value(value) ? std::get<std::int64_t>(value) : 0; };
   const std::uint64_t code = zigzag(wrapping_subtract(number(after), number(before)));
   return 1 + static_cast<std::uint32_t>(std::bit_width(code)) / 7;

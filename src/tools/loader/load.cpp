@@ -78,6 +78,18 @@ void take_bundle_ledger(FeedLink& link, FeedLedger& ledger, const LoadOptions& o
   if (error) on_note(fmt::format("It is no longer needed, but could not be renamed: {}", error.message()));
 }
 
+importer::ImportedFile read_file(FeedLink& link, const std::filesystem::path& file, const Schema& schema,
+                                 importer::ImportOptions spelling) {
+  spelling.is_listed = [&](std::string_view key) {
+    if (key.size() > kMaxKeyBytes || !is_utf8(key)) return false;
+    bool listed = false;
+    link.ask({"HGET", key, schema.fields[kKeyField].name},
+             [&](ReplyReader& replies) { listed = replies.next().text().has_value(); });
+    return listed;
+  };
+  return importer::read_records(file, schema, spelling);
+}
+
 /// One try at making the feed agree with a file.
 class Attempt {
  public:
@@ -188,7 +200,7 @@ void load_file(const std::filesystem::path& file, const importer::ImportOptions&
                const FeedAccess& access, const LoadOptions& options, const LoadListener& listener) {
   FeedLink link = open_link(access, listener.on_note);
   const Schema schema = schema_from_json(ask_text(link, "KESTREL.SCHEMA"));
-  const importer::ImportedFile imported = importer::read_records(file, schema, spelling);
+  const importer::ImportedFile imported = read_file(link, file, schema, spelling);
   for (const std::string& note : imported.notes) listener.on_note(note);
   if (options.replace && imported.bad_rows > 0) {
     throw InputError(
